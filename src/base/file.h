@@ -1,0 +1,65 @@
+// Files, read and written by offset and never mapped. Failures of the disk, a full one included,
+// throw Unavailable and name the path. Reading past the end throws Corrupt.
+#pragma once
+
+#include <filesystem>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/units.h"
+
+namespace harrow {
+
+using Path = std::filesystem::path;
+
+class File {
+ public:
+  static File open(const Path& path);    // For reading.
+  static File create(const Path& path);  // Empty, for reading and writing, by the owner alone.
+
+  File(File&& other) noexcept;
+  File& operator=(File&& other) noexcept;
+  ~File();
+
+  void read(Bytes offset, std::span<std::byte> into) const;
+  void write(Bytes offset, std::span<const std::byte> from);
+  void resize(Bytes size);
+  void sync();
+  Bytes size() const;
+
+  const Path& path() const { return path_; }
+  int descriptor() const { return descriptor_; }
+
+ private:
+  File(Path path, int flags);
+
+  Path path_;
+  int descriptor_ = -1;
+};
+
+std::string read_file(const Path& path);
+
+// Gives a written file its final name, such that both survive a power loss.
+void publish(File& file, const Path& final_path);
+
+// Replaces `path` as a whole, durably.
+void write_file_durably(const Path& path, std::string_view content);
+
+void sync_folder(const Path& folder);
+
+// A new folder inside `parent`, removed with its content when this object ends.
+class TemporaryFolder {
+ public:
+  explicit TemporaryFolder(const Path& parent = std::filesystem::temp_directory_path());
+  TemporaryFolder(const TemporaryFolder&) = delete;
+  TemporaryFolder& operator=(const TemporaryFolder&) = delete;
+  ~TemporaryFolder();
+
+  const Path& path() const { return path_; }
+
+ private:
+  Path path_;
+};
+
+}  // namespace harrow

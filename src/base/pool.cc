@@ -1,0 +1,105 @@
+#include "base/pool.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.h"
+
+namespace harrow {
+
+Allocation::Allocation(Allocation&& other) noexcept {
+  *this = std::move(other);
+}
+
+Allocation& Allocation::operator=(Allocation&& other) noexcept {
+  std::swap(pool_, other.pool_);
+  stretches_.swap(other.stretches_);
+  return *this;
+}
+
+Allocation::~Allocation() {
+  for (std::span<Complex> stretch : stretches_) pool_->give_back(stretch);
+}
+
+void Allocation::copy_to(Complex* target) const {
+  for (std::span<Complex> stretch : stretches_) target = std::ranges::copy(stretch, target).out;
+}
+
+void Allocation::copy_from(const Complex* source) {
+  for (std::span<Complex> stretch : stretches_) {
+    std::copy_n(source, stretch.size(), stretch.data());
+    source += stretch.size();
+  }
+}
+
+Pool::Pool(std::uint64_t planned_elements, std::uint64_t allocated_elements)
+    : planned_elements_(round_up(planned_elements, kGrain)),
+      free_elements_(round_up(allocated_elements, kGrain)) {
+  mapped_bytes_ = std::max(planned_elements_ + free_elements_, kGrain) * sizeof(Complex);
+  void* mapping =
+      ::mmap(nullptr, mapped_bytes_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (mapping == MAP_FAILED) {
+    throw Unavailable("the system will not lend {} of memory", format_bytes(mapped_bytes_));
+  }
+  // Tiles are gathered with large strides, which on small pages miss the TLB at every row.
+  ::madvise(mapping, mapped_bytes_, MADV_HUGEPAGE);
+  mapping_ = static_cast<Complex*>(mapping);
+  if (free_elements_ > 0) free_.emplace(mapping_ + planned_elements_, free_elements_);
+}
+
+Pool::~Pool() {
+  ::munmap(mapping_, mapped_bytes_);
+}
+
+Allocation Pool::allocate(std::uint64_t elements) {
+  HARROW_CHECK(elements > 0 && round_up(elements, kGrain) <= free_elements_);
+  Allocation allocation;
+  allocation.pool_ = this;
+  const auto whole =
+      std::ranges::find_if(free_, [&](const auto& stretch) { return stretch.second >= elements; });
+  if (whole != free_.end()) {
+    allocation.stretches_.push_back(take(whole, elements));
+    return allocation;
+  }
+  while (elements > 0) {
+    const std::uint64_t count = std::min(elements, free_.begin()->second);
+    allocation.stretches_.push_back(take(free_.begin(), count));
+    elements -= count;
+  }
+  return allocation;
+}
+
+std::span<Complex> Pool::take(FreeList::iterator stretch, std::uint64_t elements) {
+  const std::uint64_t rounded = round_up(elements, kGrain);
+  auto entry = free_.extract(stretch);
+  const std::span<Complex> taken(entry.key(), elements);
+  entry.key() += rounded;
+  entry.mapped() -= rounded;
+  if (entry.mapped() > 0) free_.insert(std::move(entry));
+  free_elements_ -= rounded;
+  return taken;
+}
+
+void Pool::give_back(std::span<Complex> stretch) {
+  Complex* start = stretch.data();
+  std::uint64_t length = round_up(stretch.size(), kGrain);
+  free_elements_ += length;
+
+  auto next = free_.lower_bound(start);
+  if (next != free_.end() && next->first == start + length) {
+    length += next->second;
+    next = free_.erase(next);
+  }
+  if (next != free_.begin()) {
+    auto& [previous_start, previous_length] = *std::prev(next);
+    if (previous_start + previous_length == start) {
+      previous_length += length;
+      return;
+    }
+  }
+  free_.emplace_hint(next, start, length);
+}
+
+}  // namespace harrow

@@ -1,0 +1,73 @@
+// The memory that a gang member computes in: one mapping, sized by the plan's bound, so that the
+// process can never hold more than it was promised. For one thread.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <map>
+#include <optional>
+#include <span>
+
+#include "base/units.h"
+
+namespace harrow {
+
+class Pool;
+
+// Elements in one or more separate stretches of the pool, given back when it ends.
+class Allocation {
+ public:
+  using Stretches = boost::container::small_vector<std::span<Complex>, 1>;
+
+  Allocation() = default;
+  Allocation(Allocation&& other) noexcept;
+  Allocation& operator=(Allocation&& other) noexcept;
+  ~Allocation();
+
+  const Stretches& stretches() const { return stretches_; }
+  bool contiguous() const { return stretches_.size() == 1; }
+  Complex* data() const { return stretches_.front().data(); }
+
+  void copy_to(Complex* target) const;
+  void copy_from(const Complex* source);
+
+ private:
+  friend class Pool;
+
+  Pool* pool_ = nullptr;
+  Stretches stretches_;
+};
+
+// The front of the mapping is laid out by the plan. The rest is allocated at run time. An
+// allocation is contiguous when it can be and scattered when it must be, so fragmentation never
+// makes one fail, and counting elements is enough to prove that a program fits.
+class Pool {
+ public:
+  // Every allocation is rounded up to this many elements: one cache line.
+  static constexpr std::uint64_t kGrain = 4;
+
+  Pool(std::uint64_t planned_elements, std::uint64_t allocated_elements);
+  Pool(const Pool&) = delete;
+  Pool& operator=(const Pool&) = delete;
+  ~Pool();
+
+  std::span<Complex> planned() const { return {mapping_, planned_elements_}; }
+  std::uint64_t free_elements() const { return free_elements_; }
+
+  // Throws Bug if fewer are free: the plan's bound was wrong.
+  Allocation allocate(std::uint64_t elements);
+
+ private:
+  friend class Allocation;
+  using FreeList = std::map<Complex*, std::uint64_t>;
+
+  std::span<Complex> take(FreeList::iterator stretch, std::uint64_t elements);
+  void give_back(std::span<Complex> stretch);
+
+  Complex* mapping_ = nullptr;
+  Bytes mapped_bytes_ = 0;
+  std::uint64_t planned_elements_ = 0;
+  std::uint64_t free_elements_ = 0;
+  FreeList free_;  // By address; neighbours are merged.
+};
+
+}  // namespace harrow

@@ -1,0 +1,40 @@
+// A checkpoint is one file, a *capture*, from each member of a gang, all taken at one position.
+// The executor writes and reads them, and checks every byte; keeping them safe is the store's work.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <span>
+
+#include "base/ids.h"
+#include "plan/plan.h"
+
+namespace harrow {
+
+// The place before an operation. Positions only advance while a range is run: first through the
+// invariant operations with `slice` empty, then through the others for each slice.
+struct Position {
+  std::optional<std::uint64_t> slice;
+  std::uint32_t operation = 0;
+
+  // A checkpoint taken here holds only invariant values, and serves any range.
+  bool invariant() const { return !slice; }
+
+  auto operator<=>(const Position&) const = default;
+};
+
+// Steps of `range` that lie before `position`, not counting the invariant ones.
+std::uint64_t steps_before(const Program& program, SliceRange range, const Position& position);
+
+class Checkpoint {
+ public:
+  virtual ~Checkpoint() = default;
+
+  virtual Position position() const = 0;
+  virtual Rank gang_size() const = 0;
+
+  // Bytes of the capture that `rank` wrote. Throws Unavailable or Corrupt.
+  virtual void read(Rank rank, Bytes offset, std::span<std::byte> into) = 0;
+};
+
+}  // namespace harrow

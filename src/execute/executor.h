@@ -1,0 +1,85 @@
+// One member's share of a gang's work. Every member makes the same calls in the same order, on its
+// compute thread. The embedded mode is a gang of one.
+//
+// Any exception ends the gang: the executor has then aborted the transport, and cannot be used
+// again. GangBroken, Unavailable and Corrupt are worth another try with a new gang; Bug is not.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/file.h"
+#include "execute/checkpoint.h"
+#include "plan/plan.h"
+#include "wire/transport.h"
+
+namespace harrow {
+
+struct ExecutionStats {
+  double flops = 0;
+  Bytes bytes_sent = 0;
+  Bytes checkpoint_bytes = 0;  // Captured, before redundancy.
+  Seconds computing{};
+  Seconds waiting{};
+  Seconds checkpointing{};
+};
+
+// How the node around an executor follows and steers it. Called on the compute thread, possibly
+// millions of times, so each call must be cheap.
+class Supervisor {
+ public:
+  virtual ~Supervisor() = default;
+
+  // This member has done everything before `position`.
+  virtual void reached(const Position& /*position*/, const ExecutionStats& /*so_far*/) {}
+
+  // Throws to end the work at once. Asked after every block.
+  virtual void check_alive() {}
+
+  // Asked at each place that suits a checkpoint. One is taken if some member says kDue and none
+  // says kBusy, so that all agree.
+  enum class Wish { kNone, kDue, kBusy };
+  virtual Wish checkpoint_wish(const Position& /*position*/) { return Wish::kNone; }
+
+  // Where to write this member's capture, and then that it is written (but not synced). A capture
+  // that fails, on a full disk say, is reported with no file, and the work goes on.
+  virtual Path capture_path(const Position& /*position*/) { return {}; }
+  virtual void captured(const Position& /*position*/, const std::optional<Path>& /*file*/) {}
+};
+
+struct ExecutorSetup {
+  const Plan& plan;
+  Path leaf_file;
+  Transport* transport = nullptr;  // None for a gang of one.
+  Supervisor& supervisor;
+  unsigned threads = 1;
+};
+
+// A second run with other rounding, for `verify`: it differs from the first by about its error.
+enum class Rounding { kPlain, kPerturbed };
+
+struct RangeTask {
+  SliceRange slices;
+  Path sum_file;  // Rank 0 writes it: see execute/sum_file.h.
+  // A checkpoint of this range, or of the invariant values alone, taken by a gang of any size.
+  Checkpoint* resume_from = nullptr;
+  Rounding rounding = Rounding::kPlain;
+};
+
+class Executor {
+ public:
+  // Maps the pool: bound_memory(program, gang size).pool bytes, until it is destroyed.
+  explicit Executor(const ExecutorSetup& setup);
+  ~Executor();
+
+  // Invariant values are computed or restored by the first call, and kept for later ones.
+  void run(const RangeTask& task);
+
+  const ExecutionStats& stats() const;
+
+ private:
+  class Member;
+  std::unique_ptr<Member> member_;
+};
+
+}  // namespace harrow

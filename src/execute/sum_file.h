@@ -1,0 +1,34 @@
+// The sum of a range of slices, in a file (docs/formats/sum.md), and the result that all ranges
+// make. Both may exceed a node's memory, so they are handled a chunk at a time. A scalar's sum file
+// is about 100 bytes.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "base/file.h"
+#include "plan/plan.h"
+
+namespace harrow {
+
+struct ResultSummary {
+  std::vector<std::uint64_t> shape;
+  std::int64_t exp2 = 0;
+  double error_estimate = 0;  // Relative to the largest element; may be infinite.
+};
+
+// The content of each range's sum file, by range number. Each is asked for once, in order, and
+// need last only until the next call.
+using SumFiles = std::function<Path(std::uint64_t range)>;
+
+// Adds the ranges in their fixed order, and writes the mantissa to `result_file` as row-major
+// complex doubles. Holds about 2 MiB, and uses the folder of `result_file` for scratch files.
+// Throws Corrupt if a sum file is damaged or is not that of its range.
+ResultSummary assemble_result(const Plan& plan, const SumFiles& sums, const Path& result_file);
+
+// The largest difference between two results of one plan, over the largest element of the first.
+double relative_difference(const ResultSummary& first, const Path& first_file,
+                           const ResultSummary& second, const Path& second_file);
+
+}  // namespace harrow

@@ -1,0 +1,28 @@
+// The structure of a tensor network, without its values.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace harrow {
+
+// Indices are numbered from 0 in order of first appearance in `inputs`.
+using IndexId = std::uint32_t;
+using Indices = std::vector<IndexId>;
+
+// An index may be on any number of tensors, repeated on one, or in the output. One that is not in
+// the output is summed over. There is at least one tensor.
+struct Network {
+  std::vector<Indices> inputs;       // By tensor: the index on each of its axes.
+  Indices output;                    // Distinct, and each on some tensor.
+  std::vector<std::uint64_t> sizes;  // By index; at least 1.
+  std::vector<std::string> labels;   // By index: what the user called it.
+};
+
+// Reads {"inputs", "output", "size_dict"}. Labels are strings or integers; other keys are ignored.
+// Throws Refused, naming the tensor or the index at fault.
+Network parse_network(std::string_view json);
+
+}  // namespace harrow

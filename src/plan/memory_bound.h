@@ -1,0 +1,35 @@
+// The most memory that any member of a gang needs, at any moment of a program.
+#pragma once
+
+#include <cstdint>
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "plan/program.h"
+
+namespace harrow {
+
+// What the executor needs of the pool's allocated part, counting each piece rounded up to
+// Pool::kGrain. With n(v) = ceil(blocks of v / gang size), and besides all other live blocked
+// values (a kept invariant input is one of those, and then counts as `in` = 0):
+//
+//   Load      n(result) * block
+//   Phase     max(n(phase) * max(in, out), n(result) * block of result) + window
+//             where `in` and `out` are a block before and after the run. The window is `out` when
+//             there is an exchange, else 0. Gathering needs n(phase) * max(in, out).
+//   Multiply  all three values, and the operand blocks of two rounds
+struct MemoryBound {
+  std::uint64_t allocated_elements = 0;  // The pool's allocated part.
+  Bytes pool = 0;                        // That, the replicated values and the workspace.
+  Bytes overhead = 0;  // The process, the plan, piece records, tables, BLAS, checkpoint buffers.
+
+  Bytes total() const { return pool + overhead; }
+};
+
+// Never grows with the gang's size.
+MemoryBound bound_memory(const Program& program, Rank gang_size);
+
+// The part of a node's cap that a gang may use. The rest is for planning and uploads meanwhile.
+Bytes gang_allowance(Bytes cap);
+
+}  // namespace harrow

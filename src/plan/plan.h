@@ -1,0 +1,100 @@
+// A plan: everything that is decided about a job before it runs. It is made once and stored, and
+// with the leaf file it is all that a gang needs.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "network/network.h"
+#include "plan/program.h"
+
+namespace harrow {
+
+// Leaves are numbered from 0, and each step's result takes the next number.
+using SsaPath = std::vector<std::pair<std::uint32_t, std::uint32_t>>;
+
+struct ClusterProfile {
+  Rank nodes = 1;
+  std::optional<Bytes> memory;  // Each node's cap. None sets no bound.
+  unsigned threads = 1;         // Compute threads of each node.
+  unsigned cores = 0;           // In all; fewer than nodes * threads on shared hosts. 0: enough.
+  bool embedded = false;        // No node around the engine, so the whole cap is the gang's.
+
+  double flops_per_core = 60e9;        // Of zgemm.
+  double memory_bytes_per_core = 8e9;  // Per second, as are the next two.
+  double network_bytes_per_node = 1.5e9;
+  double disk_bytes_per_node = 0.5e9;
+};
+
+enum class Objective { kTime, kFlops };
+
+struct PlanOptions {
+  Objective objective = Objective::kTime;
+  std::optional<Seconds> budget;  // By default a tenth of the predicted run time, within limits.
+  unsigned search_threads = 1;
+  std::optional<Bytes> search_memory;  // What planning itself may hold.
+  std::uint64_t seed = 0;
+
+  std::optional<SsaPath> path;  // The user's own order, which is then followed.
+  Indices sliced;               // Indices that the user wants sliced.
+  std::uint64_t min_slices = 1;
+  std::optional<double> max_width;  // log2 of the largest tensor that a slice may have.
+  std::optional<Rank> gang_size;    // Distribute over this many nodes, however small the job is.
+};
+
+struct SliceRange {
+  std::uint64_t begin = 0;
+  std::uint64_t end = 0;
+
+  auto operator<=>(const SliceRange&) const = default;
+};
+
+struct Prediction {
+  double flops = 0;             // Of the tree over all slices: 8 for each multiply-add.
+  double unsliced_flops = 0;    // Of the same tree without slicing.
+  double width = 0;             // log2 of a slice's largest tensor.
+  std::uint64_t exchanges = 0;  // In one slice.
+  double bytes_sent = 0;        // By the whole job.
+  Bytes peak_node_bytes = 0;    // On a gang of `gang_size`.
+  Bytes checkpoint_bytes = 0;   // The largest checkpoint, before redundancy.
+  Seconds slice_time{};         // On a gang of `gang_size`.
+  Seconds time{};               // Of the whole job, alone on the cluster.
+  Seconds restore_time{};
+};
+
+struct Plan {
+  Network network;  // Without its labels, which only cost memory on a node.
+  SsaPath path;
+  Program program;
+  std::uint64_t slices = 1;
+  std::uint64_t slices_per_range = 1;  // Ranges are the units of commit.
+  Rank min_nodes = 1;                  // The smallest gang that fits the profile's nodes.
+  Rank gang_size = 1;                  // The best gang when nodes are to spare; no more help.
+  Prediction prediction;
+
+  std::uint64_t ranges() const { return divide_up(slices, slices_per_range); }
+  SliceRange range(std::uint64_t number) const {
+    return {number * slices_per_range, std::min(slices, (number + 1) * slices_per_range)};
+  }
+};
+
+// Does no I/O. Throws Refused, with the figures, for an invalid path or a job that can never fit.
+// Once stopped it returns the best plan so far.
+Plan make_plan(const Network& network, const ClusterProfile& profile, const PlanOptions& options,
+               std::stop_token stop = {});
+
+std::string encode_plan(const Plan& plan);
+
+// Checks every reference and size, so that the executor can trust it. Throws Corrupt.
+Plan decode_plan(std::string_view bytes);
+
+// Steps of the tree in the operations [begin, end).
+std::uint64_t count_steps(const Program& program, std::size_t begin, std::size_t end);
+
+}  // namespace harrow

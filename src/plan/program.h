@@ -1,0 +1,111 @@
+// A program: what a gang does for one slice. It fixes the blocks but not who holds them, so it
+// runs on a gang of any size that has the memory. See docs/engine.md.
+#pragma once
+
+#include <cstdint>
+#include <variant>
+#include <vector>
+
+#include "network/network.h"
+#include "tensor/modes.h"
+
+namespace harrow {
+
+// An index's value is the sum over its modes of digit * stride. Where a size has a large prime
+// factor its modes may span a little more than the size; the elements beyond it are zeros.
+struct ModeOrigin {
+  IndexId index = 0;
+  std::uint64_t stride = 0;
+};
+
+using ValueId = std::uint32_t;
+
+// A tensor that one operation makes and one later operation uses. Sliced modes are on no value.
+//
+// A replicated value is whole on every member, at a planned place. A blocked value is cut along
+// `block_modes`: the block numbered by their digits is held by block_owner(). Blocks are also what
+// lets a gang of one work in place.
+struct Value {
+  Modes block_modes;         // Empty for a replicated value.
+  Modes modes;               // The layout of the value, or of each block.
+  std::uint64_t offset = 0;  // Of a replicated value, in elements.
+
+  bool blocked() const { return !block_modes.empty(); }
+};
+
+// Reads a leaf: fixes its sliced modes, takes diagonals, and sums the modes that `result` lacks.
+// A blocked result's blocks are in one piece.
+struct Load {
+  std::uint32_t leaf = 0;
+  ValueId result = 0;
+};
+
+struct Absorb {
+  ValueId operand = 0;  // Replicated.
+  Modes summed;         // On both the running tensor and the operand; never block modes.
+};
+
+// A run of steps on each block with no communication, then at most one exchange.
+//
+// A blocked input has exactly `block_modes`. A replicated one is cut along those that it has; the
+// others must come with operands. With no block modes, every member does the whole run, from a
+// replicated input to a replicated result.
+//
+// The result's block modes may differ from the phase's. Those that leave (in the phase's order)
+// must lead `result.modes`, and each choice of them is a *piece* of the result's block, which
+// comes from one block of the phase. So a replicated result is gathered, and one with the phase's
+// block modes needs no exchange and has blocks in one piece.
+struct Phase {
+  ValueId input = 0;
+  Modes block_modes;
+  Modes summed_first;  // Modes of the input's layout, summed before the first step.
+  std::vector<Absorb> steps;
+  ValueId result = 0;
+};
+
+// A fat step: all three values are blocked, and the operands' blocks are in one piece. A block mode
+// of one value is a block mode of each that has the mode. Blocks are laid out as
+// left[batch, rows, inner], right[batch, inner, columns], result[batch, rows, columns].
+//
+// Each result block is computed by its owner, from operand blocks that their owners send. The order
+// of the result's block modes thus makes the process grid. To split the inner dimension over the
+// grid too, keep some inner block modes on the result, and sum them in the next phase.
+struct Multiply {
+  ValueId left = 0;
+  ValueId right = 0;
+  ValueId result = 0;
+  // A member works on this many of its consecutive result blocks at once. A *round* is such a group
+  // with one choice of the summed block modes; two rounds' operand blocks are in memory at a time.
+  std::uint32_t blocks_per_group = 1;
+};
+
+struct Operation {
+  std::variant<Load, Phase, Multiply> action;
+  std::uint32_t steps = 0;        // Steps of the contraction tree that it completes.
+  bool checkpoint_after = false;  // Live data is small here, compared with the neighbourhood.
+};
+
+struct Program {
+  std::vector<ModeOrigin> origins;  // By mode id.
+  Modes modes;                      // By mode id.
+  Modes sliced;                     // A slice's number is their digits, row-major. Open ones lead.
+  std::vector<Value> values;
+  std::vector<Operation> operations;
+
+  // The first operations touch no sliced mode and run once. Their values that later operations use
+  // are kept for all slices. With a single slice this is 0.
+  std::uint32_t invariant_operations = 0;
+
+  // Has exactly the unsliced modes of the output, in any layout. It is made after the invariant
+  // operations.
+  ValueId result = 0;
+
+  // The planned part of the pool: replicated values, then the workspace. The workspace serves every
+  // run, and holds at least one block of each blocked Load and of each Multiply's three values
+  // together, and twice the result (one block of it, if it is blocked).
+  std::uint64_t replicated_elements = 0;
+  std::uint64_t workspace_elements = 0;
+  unsigned threads = 1;  // The most compute threads that the workspace serves.
+};
+
+}  // namespace harrow

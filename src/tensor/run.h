@@ -1,0 +1,72 @@
+// A run: consecutive steps in which one tensor absorbs others, inside one process.
+//
+// Every local contraction is a run, from two scalars to a block that absorbs thirty site tensors.
+// A Run is compiled from shapes once, and then executed on each block or slice without allocating.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "tensor/magnitude.h"
+#include "tensor/modes.h"
+#include "tensor/workers.h"
+
+namespace harrow {
+
+// Multiplies by the operand, matching shared modes, then sums over `summed`. A summed mode is on
+// both; a shared mode that is not summed stays (a hyper-index).
+struct RunStep {
+  Modes operand;
+  std::vector<std::uint64_t> strides;  // Of the operand's modes, in elements: it may be a view.
+  Modes summed;
+};
+
+struct RunShape {
+  Modes input;
+  std::size_t input_part_modes = 0;  // This many leading modes choose the part, not the offset.
+  Modes summed_first;                // Modes of the input to sum over before the first step.
+  std::vector<RunStep> steps;        // With none, the run only permutes.
+  Modes output;                      // The modes that remain, in any order.
+  std::size_t output_part_modes = 0;
+};
+
+struct RunCost {
+  // Everything that executing needs: tiles, staging, intermediates. At most twice the largest
+  // tensor of the run, plus a bounded amount for each thread.
+  std::uint64_t workspace_elements = 0;
+  double multiply_adds = 0;
+  // The time on one core, counted as multiply-adds at zgemm's speed, and as elements read and
+  // written by passes over memory.
+  double weighted_multiply_adds = 0;
+  double elements_moved = 0;
+};
+
+// Cheap, for the planner: builds no tables. The same on every processor.
+RunCost run_cost(const RunShape& shape, unsigned threads);
+
+class Run {
+ public:
+  Run(const RunShape& shape, unsigned threads);
+  Run(Run&&) noexcept;
+  ~Run();
+
+  // Offsets in the workspace where the caller may, if it likes, put the whole input and the whole
+  // output: for when its own memory is scattered or not yet free.
+  std::uint64_t input_staging() const;
+  std::uint64_t output_staging() const;
+
+  // Heap memory that this object holds. Under 256 KiB, plus a little for each step and part.
+  Bytes table_bytes() const;
+
+  // Input parts may have different exponents. Sets the output parts' magnitudes. Leaves the
+  // operands unchanged, and the input too unless it is staged. Input and output do not overlap.
+  void execute(std::span<const Part> input, std::span<const Part> operands, std::span<Part> output,
+               std::span<Complex> workspace, Workers& workers) const;
+
+ private:
+  struct Compiled;
+  std::unique_ptr<Compiled> compiled_;
+};
+
+}  // namespace harrow

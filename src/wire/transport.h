@@ -1,0 +1,48 @@
+// One member's links to the rest of its gang. This is the seam where RDMA would come in.
+//
+// Messages between two members arrive in the order sent, and the receiver knows each one's length.
+// They move in the background, straight from and into the caller's memory. A message waits at its
+// sender until a receive is posted for it, without holding up other peers or the other direction.
+// A message that completes is intact and comes from this gang's epoch; otherwise the gang breaks.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/error.h"
+#include "base/ids.h"
+
+namespace harrow {
+
+// The gang was aborted or lost a member. It cannot be used again.
+class GangBroken : public Unavailable {
+ public:
+  using Unavailable::Unavailable;
+};
+
+class Transport {
+ public:
+  using Ticket = std::uint64_t;  // The caller's name for a transfer.
+  // The stretches of one message, never empty. The two ends may cut it differently.
+  using Buffers = std::vector<std::span<std::byte>>;
+
+  virtual ~Transport() = default;
+
+  virtual Rank rank() const = 0;
+  virtual Rank size() const = 0;
+
+  // Never to or from oneself. The buffers stay in use until the ticket is returned, or abort() is.
+  virtual void send(Rank to, Buffers buffers, Ticket ticket) = 0;
+  virtual void receive(Rank from, Buffers buffers, Ticket ticket) = 0;
+
+  // The transfers completed since the last call. `wait` sleeps until there is one. Both throw
+  // GangBroken.
+  virtual std::vector<Ticket> poll() = 0;
+  virtual std::vector<Ticket> wait() = 0;
+
+  // From any thread, at any time. When it returns, no buffer will be touched again.
+  virtual void abort() = 0;
+};
+
+}  // namespace harrow
