@@ -8,7 +8,7 @@
 
 namespace harrow {
 
-// Indices are numbered from 0 in order of first appearance in `inputs`.
+// Indices are numbered from 0, and each is on some tensor.
 using IndexId = std::uint32_t;
 using Indices = std::vector<IndexId>;
 

@@ -26,9 +26,10 @@ using ValueId = std::uint32_t;
 // `block_modes`: the block numbered by their digits is held by block_owner(). Blocks are also what
 // lets a gang of one work in place.
 struct Value {
-  Modes block_modes;         // Empty for a replicated value.
-  Modes modes;               // The layout of the value, or of each block.
-  std::uint64_t offset = 0;  // Of a replicated value, in elements.
+  Modes block_modes;              // Empty for a replicated value.
+  Modes modes;                    // The layout of the value, or of each block.
+  std::uint64_t offset = 0;       // Of a replicated value, in elements.
+  std::uint32_t piece_modes = 0;  // Of a blocked value: how many of `modes` choose a piece.
 
   bool blocked() const { return !block_modes.empty(); }
 };

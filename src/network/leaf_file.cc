@@ -1,0 +1,109 @@
+#include "network/leaf_file.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/error.h"
+
+namespace harrow {
+namespace {
+
+// Small, because a program reads its leaves in the tree's order and not in the file's.
+constexpr std::uint64_t kPageElements = 512;
+constexpr std::uint32_t kLeafFormat = 1;
+
+struct LeafIndex {
+  std::uint32_t format = kLeafFormat;
+  std::vector<std::uint64_t> tensor_ends;
+};
+
+// On disk, a page is its elements and then their checksum, seeded with the page's number.
+constexpr Bytes page_offset(std::uint64_t page) {
+  return page * (kPageElements * sizeof(Complex) + sizeof(Checksum));
+}
+
+}  // namespace
+
+LeafWriter::LeafWriter(const Path& leaf_file) : file_(File::create(leaf_file)) {
+  page_.reserve(kPageElements);
+}
+
+void LeafWriter::append(std::span<const Complex> values) {
+  elements_ += values.size();
+  while (!values.empty()) {
+    const std::size_t count = std::min<std::size_t>(values.size(), kPageElements - page_.size());
+    page_.insert(page_.end(), values.begin(), values.begin() + count);
+    values = values.subspan(count);
+    if (page_.size() == kPageElements) flush_page();
+  }
+}
+
+void LeafWriter::end_tensor() {
+  tensor_ends_.push_back(elements_);
+}
+
+void LeafWriter::finish() {
+  if (!page_.empty()) flush_page();
+  const std::string index = encode(LeafIndex{.tensor_ends = tensor_ends_});
+  const Bytes index_offset = page_offset(pages_);
+  file_.write(index_offset, bytes_of(index));
+  file_.write(index_offset + index.size(), std::as_bytes(std::span(&index_offset, 1)));
+}
+
+void LeafWriter::flush_page() {
+  page_.resize(kPageElements);
+  const auto bytes = std::as_bytes(std::span(page_));
+  const Checksum sum = checksum(bytes, pages_);
+  file_.write(page_offset(pages_), bytes);
+  file_.write(page_offset(pages_) + bytes.size(), std::as_bytes(std::span(&sum, 1)));
+  ++pages_;
+  page_.clear();
+}
+
+LeafReader::LeafReader(const Path& leaf_file) : file_(File::open(leaf_file)) {
+  constexpr Bytes kLargestIndex = 16 * MiB;
+  Bytes index_offset = 0;
+  if (file_.size() < sizeof index_offset) throw Corrupt("{} is truncated", leaf_file.string());
+  const Bytes index_end = file_.size() - sizeof index_offset;
+  file_.read(index_end, std::as_writable_bytes(std::span(&index_offset, 1)));
+  if (index_offset > index_end || index_end - index_offset > kLargestIndex) {
+    throw Corrupt("{} has a damaged index", leaf_file.string());
+  }
+
+  std::string bytes(index_end - index_offset, '\0');
+  file_.read(index_offset, std::as_writable_bytes(std::span(bytes)));
+  LeafIndex index = decode<LeafIndex>(bytes);
+  if (index.format != kLeafFormat || !std::ranges::is_sorted(index.tensor_ends)) {
+    throw Corrupt("{} is not a leaf file of format {}", leaf_file.string(), kLeafFormat);
+  }
+  tensor_ends_ = std::move(index.tensor_ends);
+  page_.resize(kPageElements + 1);  // The last element receives the checksum.
+}
+
+std::uint64_t LeafReader::elements(std::size_t tensor) const {
+  HARROW_CHECK(tensor < tensors());
+  return tensor_ends_[tensor] - (tensor == 0 ? 0 : tensor_ends_[tensor - 1]);
+}
+
+std::span<const Complex> LeafReader::read(std::size_t tensor, std::uint64_t first) {
+  HARROW_CHECK(first < elements(tensor));
+  const std::uint64_t remaining = elements(tensor) - first;
+  const std::uint64_t element = tensor_ends_[tensor] - remaining;
+  if (element / kPageElements != page_number_) load_page(element / kPageElements);
+  const std::uint64_t inside = element % kPageElements;
+  return std::span(page_).subspan(inside, std::min(remaining, kPageElements - inside));
+}
+
+void LeafReader::load_page(std::uint64_t page) {
+  page_number_ = UINT64_MAX;
+  const auto bytes = std::as_writable_bytes(std::span(page_)).first(page_offset(1));
+  file_.read(page_offset(page), bytes);
+  Checksum stored = 0;
+  std::memcpy(&stored, bytes.last(sizeof stored).data(), sizeof stored);
+  if (stored != checksum(bytes.first(bytes.size() - sizeof stored), page)) {
+    throw Corrupt("page {} of {} fails its checksum", page, file_.path().string());
+  }
+  page_number_ = page;
+}
+
+}  // namespace harrow

@@ -1,0 +1,53 @@
+// A network's values as nodes keep them: plain complex doubles that can be read by offset, with a
+// checksum for each page (docs/formats/network.md).
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/checksum.h"
+#include "base/file.h"
+
+namespace harrow {
+
+// Writes a leaf file: tensor after tensor, each in row-major order.
+class LeafWriter {
+ public:
+  explicit LeafWriter(const Path& leaf_file);
+
+  void append(std::span<const Complex> values);
+  void end_tensor();
+  void finish();
+
+ private:
+  void flush_page();
+
+  File file_;
+  std::vector<Complex> page_;
+  std::vector<std::uint64_t> tensor_ends_;
+  std::uint64_t elements_ = 0;
+  std::uint64_t pages_ = 0;
+};
+
+// Reads a leaf file, checking every byte that it hands out. Throws Corrupt. For one thread.
+class LeafReader {
+ public:
+  explicit LeafReader(const Path& leaf_file);
+
+  std::size_t tensors() const { return tensor_ends_.size(); }
+  std::uint64_t elements(std::size_t tensor) const;
+
+  // Elements of `tensor` from `first` on: at least one, and as many as are at hand. They are valid
+  // until the next call.
+  std::span<const Complex> read(std::size_t tensor, std::uint64_t first);
+
+ private:
+  void load_page(std::uint64_t page);
+
+  File file_;
+  std::vector<std::uint64_t> tensor_ends_;
+  std::vector<Complex> page_;
+  std::uint64_t page_number_ = UINT64_MAX;
+};
+
+}  // namespace harrow

@@ -1,0 +1,141 @@
+#include "network/network.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <unordered_map>
+
+#include "base/error.h"
+
+namespace harrow {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr std::uint64_t kLargestSize = std::uint64_t{1} << 40;
+constexpr int kDeepestNesting = 64;
+
+// Builds the network from parser events. A document tree of 4,000 tensors would take several times
+// the network's own memory, on a node that has little to spare.
+class NetworkBuilder {
+ public:
+  // Called for each event. Containers are entered, and nothing is kept in a tree.
+  bool operator()(int depth, Json::parse_event_t event, const Json& token) {
+    using enum Json::parse_event_t;
+    if (depth > kDeepestNesting) throw Refused("the network's JSON is nested too deeply");
+    if (depth == 0) {
+      if (event != object_start && event != object_end) {
+        throw Refused("a network must be a JSON object with inputs, output and size_dict");
+      }
+    } else if (depth == 1 && event == key) {
+      section_ = token.get<std::string>();
+    } else if (section_ == "inputs") {
+      on_inputs(depth, event, token);
+    } else if (section_ == "output") {
+      on_output(depth, event, token);
+    } else if (section_ == "size_dict") {
+      on_sizes(depth, event, token);
+    }
+    return event == object_start || event == array_start;
+  }
+
+  Network finish() && {
+    if (network_.inputs.empty()) throw Refused("the network has no tensors in `inputs`");
+    if (!has_output_) throw Refused("the network has no `output`; give [] for a scalar");
+    for (const std::string& label : network_.labels) {
+      const std::uint64_t size = known_[label].size;
+      if (size == 0) throw Refused("index '{:.80}' has no size in `size_dict`", label);
+      network_.sizes.push_back(size);
+    }
+    for (const std::string& label : output_labels_) {
+      const std::optional<IndexId> index = known_[label].index;
+      if (!index) throw Refused("output index '{:.80}' is on no tensor", label);
+      if (std::ranges::count(network_.output, *index) > 0) {
+        throw Refused("output index '{:.80}' is given twice", label);
+      }
+      network_.output.push_back(*index);
+    }
+    return std::move(network_);
+  }
+
+ private:
+  struct Known {
+    std::optional<IndexId> index;
+    std::uint64_t size = 0;
+  };
+
+  static bool is_array(Json::parse_event_t event) {
+    return event == Json::parse_event_t::array_start || event == Json::parse_event_t::array_end;
+  }
+
+  static std::optional<std::string> label_of(const Json& token) {
+    if (token.is_string()) return token.get<std::string>();
+    if (token.is_number_integer()) return token.dump();
+    return std::nullopt;
+  }
+
+  void on_inputs(int depth, Json::parse_event_t event, const Json& token) {
+    if (depth <= 2) {
+      if (!is_array(event)) throw Refused("`inputs` must be a list of lists of index labels");
+      if (depth == 2 && event == Json::parse_event_t::array_start) network_.inputs.emplace_back();
+      return;
+    }
+    const std::optional<std::string> label = label_of(token);
+    if (!label) {
+      throw Refused("tensor t{} has a label that is neither a string nor an integer",
+                    network_.inputs.size() - 1);
+    }
+    Known& known = known_[*label];
+    if (!known.index) {
+      known.index = network_.labels.size();
+      network_.labels.push_back(*label);
+    }
+    network_.inputs.back().push_back(*known.index);
+  }
+
+  void on_output(int depth, Json::parse_event_t event, const Json& token) {
+    has_output_ = true;
+    if (depth == 1 && is_array(event)) return;
+    const std::optional<std::string> label = label_of(token);
+    if (depth != 2 || !label) throw Refused("`output` must be a list of index labels");
+    output_labels_.push_back(*label);
+  }
+
+  void on_sizes(int depth, Json::parse_event_t event, const Json& token) {
+    using enum Json::parse_event_t;
+    if (depth == 1) {
+      if (event == object_start || event == object_end) return;
+      throw Refused("`size_dict` must be an object from index labels to sizes");
+    }
+    if (event == key) {
+      sized_label_ = token.get<std::string>();
+      return;
+    }
+    if (!token.is_number_unsigned() || token < 1 || token > kLargestSize) {
+      throw Refused("the size of index '{:.80}' must be a whole number from 1 to 2^40",
+                    sized_label_);
+    }
+    known_[sized_label_].size = token.get<std::uint64_t>();
+  }
+
+  Network network_;
+  std::unordered_map<std::string, Known> known_;
+  std::vector<std::string> output_labels_;
+  bool has_output_ = false;
+  std::string section_;
+  std::string sized_label_;
+};
+
+}  // namespace
+
+Network parse_network(std::string_view json) {
+  NetworkBuilder builder;
+  try {
+    const Json discarded = Json::parse(json, std::ref(builder));
+  } catch (const Json::exception& error) {
+    throw Refused("the network is not valid JSON: {:.200}", error.what());
+  }
+  return std::move(builder).finish();
+}
+
+}  // namespace harrow

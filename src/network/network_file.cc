@@ -1,0 +1,163 @@
+#include "network/network_file.h"
+
+#include <zip.h>
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+#include <memory>
+
+#include "base/error.h"
+#include "network/npy.h"
+
+namespace harrow {
+namespace {
+
+constexpr std::uint64_t kBatchElements = 4096;
+
+class Archive {
+ public:
+  explicit Archive(const Path& path) : zip_(zip_open(path.c_str(), ZIP_RDONLY, nullptr)) {
+    if (!zip_) throw Refused("the network file is truncated, or is not an .npz archive");
+  }
+
+  // Passes the entry's bytes to `read`, which must take them all. `subject` opens any refusal.
+  template <typename Read>
+  void read_entry(const std::string& name, std::string_view subject, Read read) {
+    const std::unique_ptr<zip_file_t, Close> entry(
+        zip_fopen(zip_.get(), (name + ".npy").c_str(), 0));
+    if (!entry) throw Refused("{} is missing from the .npz file, or cannot be read", subject);
+    const ByteSource source = [&](std::span<std::byte> into) {
+      const auto wanted = static_cast<zip_int64_t>(into.size());
+      if (zip_fread(entry.get(), into.data(), into.size()) != wanted) {
+        throw Refused("is truncated or damaged");
+      }
+    };
+    try {
+      read(source);
+      // Only a read past the end makes libzip check the entry's CRC.
+      std::byte extra;
+      if (zip_fread(entry.get(), &extra, 1) != 0) throw Refused("is damaged");
+    } catch (const Refused& refusal) {
+      throw Refused("{} {}", subject, refusal.what());
+    }
+  }
+
+ private:
+  struct Close {
+    void operator()(zip_t* zip) const { zip_discard(zip); }
+    void operator()(zip_file_t* entry) const { zip_fclose(entry); }
+  };
+
+  std::unique_ptr<zip_t, Close> zip_;
+};
+
+Network structure_in(Archive& archive, const NetworkLimits& limits) {
+  std::string json;
+  archive.read_entry("network", "the entry `network`", [&](const ByteSource& source) {
+    json = read_npy_text(read_npy_header(source), source, limits.structure_bytes);
+  });
+  return parse_network(json);
+}
+
+void check_shape(const Network& network, const Indices& axes, const NpyHeader& header) {
+  if (header.shape.size() != axes.size()) {
+    throw Refused("has {} axes but {} index labels", header.shape.size(), axes.size());
+  }
+  for (std::size_t axis = 0; axis < axes.size(); ++axis) {
+    if (header.shape[axis] != network.sizes[axes[axis]]) {
+      throw Refused("has size {} on axis {}, but its index '{:.80}' has size {}",
+                    header.shape[axis], axis, network.labels[axes[axis]],
+                    network.sizes[axes[axis]]);
+    }
+  }
+}
+
+double count_elements(const Network& network, const Indices& axes) {
+  double elements = 1;
+  for (IndexId index : axes) elements *= static_cast<double>(network.sizes[index]);
+  return elements;
+}
+
+void copy_values(const NpyHeader& header, const ByteSource& source, std::uint64_t elements,
+                 LeafWriter& writer) {
+  std::vector<Complex> batch;
+  for (std::uint64_t done = 0; done < elements; done += batch.size()) {
+    batch.resize(std::min(kBatchElements, elements - done));
+    read_npy_numbers(header, source, batch);
+    const auto bad = std::ranges::find_if(batch, [](Complex value) {
+      return !std::isfinite(value.real()) || !std::isfinite(value.imag());
+    });
+    if (bad != batch.end()) {
+      throw Refused("holds NaN or infinity, at element {}", done + (bad - batch.begin()));
+    }
+    writer.append(batch);
+  }
+  writer.end_tensor();
+}
+
+// Checked before anything is inflated, so that a small archive cannot fill the disk.
+void check_total_size(const Network& network, const NetworkLimits& limits) {
+  double bytes = 0;
+  for (const Indices& axes : network.inputs) {
+    bytes += count_elements(network, axes) * sizeof(Complex);
+  }
+  if (bytes > static_cast<double>(limits.value_bytes)) {
+    throw Refused("the network's tensors take {}, and there is room for {}", format_bytes(bytes),
+                  format_bytes(limits.value_bytes));
+  }
+}
+
+// libzip holds a record for every entry, so their number must be known to be sane before opening.
+void check_entry_count(const Path& npz, const NetworkLimits& limits) {
+  constexpr Bytes kEndRecord = 22;
+  constexpr Bytes kDirectorySizeField = 12;
+  const File file = File::open(npz);
+  std::string tail(std::min(file.size(), 64 * KiB + kEndRecord), '\0');
+  file.read(file.size() - tail.size(), std::as_writable_bytes(std::span(tail)));
+  const std::size_t end = tail.rfind("PK\x05\x06");
+  if (end == tail.npos || tail.size() - end < kEndRecord) return;  // libzip will refuse it.
+  std::uint32_t directory_bytes = 0;
+  std::memcpy(&directory_bytes, tail.data() + end + kDirectorySizeField, sizeof directory_bytes);
+  if (directory_bytes > limits.structure_bytes) {
+    throw Refused("the .npz file's list of arrays is {} long, and the limit is {}",
+                  format_bytes(directory_bytes), format_bytes(limits.structure_bytes));
+  }
+}
+
+}  // namespace
+
+Network read_structure(const Path& file) {
+  if (!std::filesystem::is_regular_file(file)) throw Refused("there is no file {}", file.string());
+  const File opened = File::open(file);
+  std::string magic(std::min<Bytes>(2, opened.size()), '\0');
+  opened.read(0, std::as_writable_bytes(std::span(magic)));
+  if (magic != "PK") return parse_network(read_file(file));
+  Archive archive(file);
+  return structure_in(archive, {});
+}
+
+Network unpack_network(const Path& npz, const Path& leaf_file, const NetworkLimits& limits) {
+  if (!std::filesystem::is_regular_file(npz)) throw Refused("there is no file {}", npz.string());
+  check_entry_count(npz, limits);
+  Archive archive(npz);
+  Network network = structure_in(archive, limits);
+  check_total_size(network, limits);
+
+  LeafWriter writer(leaf_file);
+  for (std::size_t tensor = 0; tensor < network.inputs.size(); ++tensor) {
+    const std::string name = fmt::format("t{}", tensor);
+    Indices& axes = network.inputs[tensor];
+    archive.read_entry(name, "tensor " + name, [&](const ByteSource& source) {
+      const NpyHeader header = read_npy_header(source);
+      check_shape(network, axes, header);
+      if (header.fortran_order) std::ranges::reverse(axes);
+      copy_values(header, source, static_cast<std::uint64_t>(count_elements(network, axes)),
+                  writer);
+    });
+  }
+  writer.finish();
+  return network;
+}
+
+}  // namespace harrow

@@ -1,0 +1,134 @@
+#include "network/network_file.h"
+
+#include <gmock/gmock.h>
+#include <zip.h>
+
+#include <cmath>
+#include <map>
+
+#include "base/error.h"
+
+namespace harrow {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr std::string_view kMatrixTimesVector =
+    R"({"note": {"x": [1]}, "inputs": [["a", 7], [7]], "output": ["a"],
+        "size_dict": {"a": 2, "7": 3, "unused": 9}})";
+
+std::string npy(std::string_view type, std::string_view shape, std::string_view data,
+                std::string_view fortran = "False") {
+  const std::string header =
+      fmt::format("{{'descr': '{}', 'fortran_order': {}, 'shape': {}, }}\n", type, fortran, shape);
+  return std::string("\x93NUMPY\x01\x00", 8) + static_cast<char>(header.size()) + '\0' + header +
+         std::string(data);
+}
+
+template <typename T>
+std::string raw(std::vector<T> values) {
+  return {reinterpret_cast<const char*>(values.data()), values.size() * sizeof(T)};
+}
+
+class NetworkFile : public testing::Test {
+ protected:
+  void write_archive() {
+    zip_t* zip = zip_open(npz_.c_str(), ZIP_CREATE | ZIP_TRUNCATE, nullptr);
+    for (const auto& [name, bytes] : entries_) {
+      zip_file_add(zip, (name + ".npy").c_str(),
+                   zip_source_buffer(zip, bytes.data(), bytes.size(), 0), 0);
+    }
+    zip_close(zip);
+  }
+
+  Network unpack() {
+    write_archive();
+    return unpack_network(npz_, leaves_, limits_);
+  }
+
+  void expect_refusal(const std::string& words) {
+    EXPECT_THAT([&] { unpack(); }, ThrowsMessage<Refused>(HasSubstr(words)));
+  }
+
+  TemporaryFolder folder_;
+  Path npz_ = folder_.path() / "network.npz";
+  Path leaves_ = folder_.path() / "leaves";
+  NetworkLimits limits_;
+  std::map<std::string, std::string> entries_ = {
+      {"network", npy(fmt::format("|S{}", kMatrixTimesVector.size()), "()", kMatrixTimesVector)},
+      {"t0", npy("<f4", "(2, 3)", raw<float>({1, 2, 3, 4, 5, 6}))},
+      {"t1", npy("<c16", "(3,)", raw<double>({1, -1, 2, -2, 3, -3}))}};
+};
+
+TEST_F(NetworkFile, PromotesValuesToComplexDoubles) {
+  const Network network = unpack();
+  EXPECT_THAT(network.inputs, ElementsAre(Indices{0, 1}, Indices{1}));
+  EXPECT_THAT(network.sizes, ElementsAre(2, 3));
+  LeafReader reader(leaves_);
+  EXPECT_EQ(reader.read(0, 4)[0], Complex(5, 0));
+  EXPECT_EQ(reader.read(1, 2)[0], Complex(3, -3));
+}
+
+TEST_F(NetworkFile, ReversesTheIndicesOfAFortranArray) {
+  entries_["t0"] = npy("<f4", "(2, 3)", raw<float>({1, 4, 2, 5, 3, 6}), "True");
+  EXPECT_EQ(unpack().inputs[0], (Indices{1, 0}));
+}
+
+TEST_F(NetworkFile, NamesTheTensorWithAWrongSize) {
+  entries_["t1"] = npy("<f8", "(2,)", raw<double>({1, 2}));
+  expect_refusal("tensor t1 has size 2 on axis 0, but its index '7' has size 3");
+}
+
+TEST_F(NetworkFile, NamesTheTensorThatIsNotFinite) {
+  entries_["t1"] = npy("<f8", "(3,)", raw<double>({1, NAN, 2}));
+  expect_refusal("tensor t1 holds NaN or infinity, at element 1");
+}
+
+TEST_F(NetworkFile, NamesTheTensorThatIsShortOrMissing) {
+  entries_["t1"] = npy("<f8", "(3,)", raw<double>({1, 2}));
+  expect_refusal("tensor t1 is truncated");
+  entries_.erase("t1");
+  expect_refusal("tensor t1 is missing");
+}
+
+TEST_F(NetworkFile, RefusesMoreThanItsLimits) {
+  limits_.value_bytes = 100;
+  expect_refusal("take 144 B");
+  limits_.structure_bytes = 50;
+  expect_refusal("the limit is 50 B");
+}
+
+TEST_F(NetworkFile, RefusesATruncatedArchive) {
+  write_archive();
+  std::filesystem::resize_file(npz_, std::filesystem::file_size(npz_) / 2);
+  EXPECT_THROW(unpack_network(npz_, leaves_), Refused);
+}
+
+TEST_F(NetworkFile, NeverHandsOutADamagedLeaf) {
+  unpack();
+  std::string bytes = read_file(leaves_);
+  bytes[3] ^= 1;
+  write_file_durably(leaves_, bytes);
+  EXPECT_THROW(LeafReader(leaves_).read(0, 0), Corrupt);
+}
+
+TEST(Network, RefusesABadStructureByName) {
+  const std::pair<const char*, const char*> cases[] = {
+      {R"({"inputs": [["a"]], "output": ["b"], "size_dict": {"a": 2}})", "'b' is on no tensor"},
+      {R"({"inputs": [["a"]], "output": ["a", "a"], "size_dict": {"a": 2}})", "'a' is given twice"},
+      {R"({"inputs": [["a"]], "output": [], "size_dict": {}})", "'a' has no size"},
+      {R"({"inputs": [["a"]], "output": [], "size_dict": {"a": 0}})", "size of index 'a'"},
+      {R"({"inputs": [[], [1.5]], "output": [], "size_dict": {}})", "tensor t1"},
+      {R"({"inputs": [], "output": [], "size_dict": {}})", "no tensors"},
+      {R"({"inputs": [[]]})", "no `output`"},
+      {R"([1])", "JSON object"},
+      {R"({"inputs": [)", "not valid JSON"}};
+  for (const auto& [json, words] : cases) {
+    EXPECT_THAT([text = json] { parse_network(text); }, ThrowsMessage<Refused>(HasSubstr(words)));
+  }
+}
+
+}  // namespace
+}  // namespace harrow

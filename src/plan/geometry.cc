@@ -1,0 +1,161 @@
+#include "plan/geometry.h"
+
+#include <algorithm>
+#include <iterator>
+
+namespace harrow {
+
+bool contains(const Modes& modes, Mode mode) {
+  return std::ranges::find(modes, mode) != modes.end();
+}
+
+Modes without(const Modes& modes, const Modes& others) {
+  Modes result;
+  std::ranges::copy_if(modes, std::back_inserter(result),
+                       [&](Mode mode) { return !contains(others, mode); });
+  return result;
+}
+
+Modes shared_with(const Modes& modes, const Modes& others) {
+  Modes result;
+  std::ranges::copy_if(modes, std::back_inserter(result),
+                       [&](Mode mode) { return contains(others, mode); });
+  return result;
+}
+
+Modes followed_by(Modes modes, const Modes& others) {
+  modes.insert(modes.end(), others.begin(), others.end());
+  return modes;
+}
+
+std::vector<std::uint64_t> strides_in(const Modes& modes, const Modes& layout) {
+  std::vector<std::uint64_t> strides(modes.size());
+  std::uint64_t stride = 1;
+  for (auto mode = layout.rbegin(); mode != layout.rend(); ++mode) {
+    const auto found = std::ranges::find(modes, *mode);
+    if (found != modes.end()) strides[found - modes.begin()] = stride;
+    stride *= mode->size;
+  }
+  return strides;
+}
+
+Projection::Projection(const Modes& from, const std::vector<std::uint64_t>& strides) {
+  for (std::size_t i = from.size(); i-- > 0;) {
+    if (!digits_.empty() && digits_.back().size * digits_.back().stride == strides[i]) {
+      digits_.back().size *= from[i].size;
+    } else {
+      digits_.push_back({from[i].size, strides[i]});
+    }
+  }
+}
+
+std::uint64_t Projection::operator()(std::uint64_t number) const {
+  std::uint64_t image = 0;
+  for (const Digit& digit : digits_) {
+    image += number % digit.size * digit.stride;
+    number /= digit.size;
+  }
+  return image;
+}
+
+std::uint64_t Projection::contiguous() const {
+  return !digits_.empty() && digits_.front().stride == 1 ? digits_.front().size : 1;
+}
+
+std::vector<ValueId> inputs_of(const Operation& operation) {
+  std::vector<ValueId> inputs;
+  if (const auto* phase = std::get_if<Phase>(&operation.action)) {
+    inputs.push_back(phase->input);
+    for (const Absorb& step : phase->steps) inputs.push_back(step.operand);
+  } else if (const auto* multiply = std::get_if<Multiply>(&operation.action)) {
+    inputs = {multiply->left, multiply->right};
+  }
+  return inputs;
+}
+
+ValueId result_of(const Operation& operation) {
+  return std::visit([](const auto& action) { return action.result; }, operation.action);
+}
+
+ExchangeShape exchange_shape(const Program& program, const Phase& phase) {
+  const Value& result = program.values[phase.result];
+  return {.leaving = without(phase.block_modes, result.block_modes),
+          .arriving = without(result.block_modes, phase.block_modes),
+          .piece = without(result.modes, phase.block_modes)};
+}
+
+RunShape run_shape(const Program& program, const Phase& phase) {
+  const Value& input = program.values[phase.input];
+  const ExchangeShape exchange = exchange_shape(program, phase);
+  RunShape shape{.input = without(input.modes, phase.block_modes),
+                 .input_part_modes = input.piece_modes,
+                 .summed_first = phase.summed_first,
+                 .output = followed_by(exchange.arriving, exchange.piece),
+                 .output_part_modes = exchange.arriving.size()};
+  shape.steps.reserve(phase.steps.size());
+  for (const Absorb& step : phase.steps) {
+    const Modes& whole = program.values[step.operand].modes;
+    const Modes view = without(whole, phase.block_modes);
+    shape.steps.push_back({view, strides_in(view, whole), step.summed});
+  }
+  return shape;
+}
+
+MultiplyGeometry::MultiplyGeometry(const Program& program, const Multiply& multiply)
+    : blocks_per_group_(multiply.blocks_per_group) {
+  const Value& left = program.values[multiply.left];
+  const Value& right = program.values[multiply.right];
+  const Value& result = program.values[multiply.result];
+
+  product_ = {.batch = volume(shared_with(shared_with(left.modes, right.modes), result.modes)),
+              .rows = volume(without(left.modes, right.modes)),
+              .inner = volume(without(left.modes, result.modes)),
+              .columns = volume(without(right.modes, left.modes))};
+
+  const Modes summed = without(left.block_modes, result.block_modes);
+  terms_ = volume(summed);
+  result_blocks_ = volume(result.block_modes);
+  left_ = {{result.block_modes, left.block_modes}, {summed, left.block_modes}};
+  right_ = {{result.block_modes, right.block_modes}, {summed, right.block_modes}};
+}
+
+std::uint64_t MultiplyGeometry::left_block(std::uint64_t result_block, std::uint64_t term) const {
+  return left_.from_result(result_block) + left_.from_term(term);
+}
+
+std::uint64_t MultiplyGeometry::right_block(std::uint64_t result_block, std::uint64_t term) const {
+  return right_.from_result(result_block) + right_.from_term(term);
+}
+
+std::vector<BlockRange> MultiplyGeometry::groups(Rank rank, Rank gang_size) const {
+  const BlockRange owned = owned_blocks(rank, result_blocks_, gang_size);
+  std::vector<BlockRange> groups;
+  for (std::uint64_t begin = owned.begin; begin < owned.end; begin += blocks_per_group_) {
+    groups.push_back({begin, std::min(owned.end, begin + blocks_per_group_)});
+  }
+  return groups;
+}
+
+std::vector<std::uint64_t> MultiplyGeometry::left_blocks(BlockRange group,
+                                                         std::uint64_t term) const {
+  return left_.blocks(group, term);
+}
+
+std::vector<std::uint64_t> MultiplyGeometry::right_blocks(BlockRange group,
+                                                          std::uint64_t term) const {
+  return right_.blocks(group, term);
+}
+
+std::vector<std::uint64_t> MultiplyGeometry::Operand::blocks(BlockRange group,
+                                                             std::uint64_t term) const {
+  std::vector<std::uint64_t> blocks;
+  const std::uint64_t base = from_term(term);
+  for (std::uint64_t block = group.begin; block < group.end; ++block) {
+    blocks.push_back(base + from_result(block));
+  }
+  std::ranges::sort(blocks);
+  blocks.erase(std::unique(blocks.begin(), blocks.end()), blocks.end());
+  return blocks;
+}
+
+}  // namespace harrow

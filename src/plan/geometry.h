@@ -1,0 +1,98 @@
+// What follows from a program's operations: the shapes of runs, and who needs which block. The
+// memory bound, the cost model and the executor all take it from here, so they cannot disagree.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "plan/ownership.h"
+#include "plan/program.h"
+#include "tensor/matrix_product.h"
+#include "tensor/run.h"
+
+namespace harrow {
+
+bool contains(const Modes& modes, Mode mode);
+
+// These keep the order of `modes`.
+Modes without(const Modes& modes, const Modes& others);
+Modes shared_with(const Modes& modes, const Modes& others);
+Modes followed_by(Modes modes, const Modes& others);
+
+// The stride of each of `modes` in `layout`; 0 for one that `layout` lacks.
+std::vector<std::uint64_t> strides_in(const Modes& modes, const Modes& layout);
+
+// Takes a row-major number over some modes to the sum of each digit times that mode's stride.
+class Projection {
+ public:
+  Projection() = default;
+  Projection(const Modes& from, const std::vector<std::uint64_t>& strides);
+  // What the digits of `from` contribute to a row-major number over `to`.
+  Projection(const Modes& from, const Modes& to) : Projection(from, strides_in(from, to)) {}
+
+  std::uint64_t operator()(std::uint64_t number) const;
+
+  // How many consecutive numbers, from any multiple of this count, have consecutive images.
+  std::uint64_t contiguous() const;
+
+ private:
+  struct Digit {
+    std::uint64_t size = 0;
+    std::uint64_t stride = 0;
+  };
+  std::vector<Digit> digits_;  // Fastest first, with neighbours merged where strides allow.
+};
+
+// The values that an operation reads, and the one that it makes.
+std::vector<ValueId> inputs_of(const Operation& operation);
+ValueId result_of(const Operation& operation);
+
+// A piece is one choice of the staying, leaving and arriving modes.
+struct ExchangeShape {
+  Modes leaving;   // Block modes of the phase alone.
+  Modes arriving;  // Block modes of its result alone.
+  Modes piece;     // The layout of a piece.
+};
+
+ExchangeShape exchange_shape(const Program& program, const Phase& phase);
+
+// The run that each block of the phase goes through. Its output parts are the pieces.
+RunShape run_shape(const Program& program, const Phase& phase);
+
+// Who multiplies what in a fat step.
+class MultiplyGeometry {
+ public:
+  MultiplyGeometry(const Program& program, const Multiply& multiply);
+
+  // Of one product of two blocks.
+  const ProductShape& product() const { return product_; }
+
+  // Each result block is the sum of this many products.
+  std::uint64_t terms() const { return terms_; }
+  std::uint64_t left_block(std::uint64_t result_block, std::uint64_t term) const;
+  std::uint64_t right_block(std::uint64_t result_block, std::uint64_t term) const;
+
+  // A member's result blocks, cut into the groups that it works on at once.
+  std::vector<BlockRange> groups(Rank rank, Rank gang_size) const;
+
+  // The distinct operand blocks of one round, ascending. Their number does not depend on the term.
+  std::vector<std::uint64_t> left_blocks(BlockRange group, std::uint64_t term) const;
+  std::vector<std::uint64_t> right_blocks(BlockRange group, std::uint64_t term) const;
+
+ private:
+  struct Operand {
+    Projection from_result;
+    Projection from_term;
+
+    std::vector<std::uint64_t> blocks(BlockRange group, std::uint64_t term) const;
+  };
+
+  ProductShape product_;
+  std::uint64_t terms_ = 1;
+  std::uint64_t result_blocks_ = 1;
+  std::uint64_t blocks_per_group_ = 1;
+  Operand left_;
+  Operand right_;
+};
+
+}  // namespace harrow
