@@ -1,0 +1,63 @@
+// All that a node does about the ledger: it finds the voters, stays registered, and runs an etcd
+// member whenever it is a voter. It takes two threads. See docs/ledger.md.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/file.h"
+#include "ledger/membership.h"
+
+namespace harrow {
+
+class HttpServer;
+
+struct LedgerConfig {
+  NodeProfile self;    // `disk` and `pid` are filled in here.
+  Path folder;         // For the ledger alone, inside the node's folder.
+  std::string secret;  // The cluster's.
+
+  // HTTP addresses ("ip:port") of the first five voters: the same list on every node, at every
+  // start. A node whose own address is among them is a founder. etcd takes free ports on that ip.
+  // A lone founder gives a ledger that survives nothing, for tests.
+  std::vector<std::string> founders;
+  // Further nodes to ask for the way, for joining when no founder is left.
+  std::vector<std::string> contacts;
+
+  // The folder is all that a founder has, so five empty ones look like a new cluster. Only with
+  // this set do they found one. Pass it at the first start; it is harmless while any founder
+  // remembers the cluster.
+  bool may_found = true;
+};
+
+class LedgerService {
+ public:
+  // Adds its routes to `server`, and returns at once. The server must stop before this ends.
+  LedgerService(LedgerConfig config, HttpServer& server);
+  // Leaves the cluster, and ends this node's etcd.
+  ~LedgerService();
+
+  // Usable at once; it is Unavailable until a quorum has been found.
+  Ledger& ledger();
+
+  // This node's profile, completed.
+  const NodeProfile& profile() const;
+
+  // This node's current incarnation. Empty before it has registered, and from when it learns that
+  // its lease has ended until it has registered again.
+  std::optional<LiveNode> self() const;
+
+  // Whether this node's etcd member has caught up and votes.
+  bool is_voter() const;
+
+  // Empty while the ledger answers. Otherwise a sentence for clients: why not, and what to do.
+  std::string trouble() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace harrow

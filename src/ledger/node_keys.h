@@ -1,0 +1,17 @@
+// Where the records of nodes lie in the ledger. For this folder; others use ledger/membership.h.
+#pragma once
+
+#include "base/codec.h"
+#include "ledger/membership.h"
+
+namespace harrow {
+
+inline const std::string kLivePrefix = "nodes/live/";    // NodeProfile, under the node's lease.
+inline const std::string kKnownPrefix = "nodes/known/";  // NodeProfile, for good.
+inline const std::string kVoterPrefix = "nodes/voter/";  // etcd's pid, under the node's lease.
+
+inline LiveNode live_node_of(const Entry& entry) {
+  return {decode<NodeProfile>(entry.value), Incarnation{entry.modified}, entry.lease};
+}
+
+}  // namespace harrow

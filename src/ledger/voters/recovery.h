@@ -1,0 +1,23 @@
+// The operator's way out when too many voters are gone for good. Nothing calls it automatically.
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace harrow {
+
+struct RecoveryPlan {
+  std::string survivor;  // The HTTP address of the voter whose log is the newest that was found.
+  std::string findings;  // What each voter said, a line each.
+  std::string risk;      // What may be lost. Show it, and have the operator agree.
+};
+
+// Asks the nodes at `addresses`, and the voters that they know of. Changes nothing. Throws Refused
+// if the ledger has a quorum, or if no log is found.
+RecoveryPlan plan_recovery(const std::vector<std::string>& addresses, const std::string& secret);
+
+// Makes the survivor's log the ledger. The other voters discard theirs, and five are appointed
+// anew.
+void force_recovery(const RecoveryPlan& plan, const std::string& secret);
+
+}  // namespace harrow
