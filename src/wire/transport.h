@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -19,6 +20,10 @@ namespace harrow {
 class GangBroken : public Unavailable {
  public:
   using Unavailable::Unavailable;
+
+  // The member whose link failed first, if known. It is a hint: that member may be healthy, and
+  // have left because of another.
+  std::optional<Rank> peer;
 };
 
 class Transport {

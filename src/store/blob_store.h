@@ -1,0 +1,76 @@
+// Blobs: files named by their SHA-256, such as leaf files, plans, large sums and results.
+//
+// The store moves and checks copies; the caller records who holds them. Lists of `live` nodes may
+// include this one, and may be out of date. All calls block, and throw Unavailable when stopped.
+// For any number of threads.
+#pragma once
+
+#include <stop_token>
+#include <vector>
+
+#include "base/checksum.h"
+#include "store/disk.h"
+#include "wire/http_client.h"
+#include "wire/http_server.h"
+
+namespace harrow {
+
+inline constexpr std::size_t kBlobCopies = 3;
+
+struct Blob {
+  Digest digest;
+  Bytes size = 0;
+
+  auto operator<=>(const Blob&) const = default;
+};
+
+struct StoredBlob {
+  Blob blob;
+  std::vector<NodeId> holders;  // Each has checked and synced its copy.
+};
+
+struct LocalBlob {
+  Blob blob;
+  Seconds age;  // Since it was last put, fetched or confirmed.
+};
+
+class BlobStore {
+ public:
+  // Adds its routes, so before server.start(). Stop the server before destroying this.
+  BlobStore(Peer self, Disk& disk, HttpServer& server, HttpClient& client);
+
+  // Takes over `file`, which is on the store's disk (Disk::scratch_path). Returns once three nodes
+  // have synced it, on three hosts if so many answer. Otherwise throws Unavailable.
+  StoredBlob put(const Path& file, const std::vector<Peer>& live, std::stop_token stop = {});
+  StoredBlob put_bytes(std::string_view content, const std::vector<Peer>& live,
+                       std::stop_token stop = {});
+
+  // The path of a checked local copy, downloaded if need be. `hints` may have one (other members
+  // of the gang, say) and are asked first, to spare the holders. Both are tried in a random order.
+  // Throws Unavailable if none gives a good copy.
+  Path fetch(const Blob& blob, const std::vector<Peer>& holders,
+             const std::vector<Peer>& hints = {}, std::stop_token stop = {});
+
+  // Has the live holders check their copies, makes up any that are missing, and returns the three
+  // that hold it now. Runs on any node. Throws Unavailable if it cannot.
+  std::vector<NodeId> repair(const StoredBlob& stored, const std::vector<Peer>& live,
+                             std::stop_token stop = {});
+
+  // Reads the local copy through. A damaged one is removed. Does not change its age.
+  bool verify(const Blob& blob);
+
+  // Copies held for others and fetched ones alike.
+  std::vector<LocalBlob> list() const;
+
+  // Keeps a copy younger than `least_age`, since its holders may be on their way to the ledger.
+  void remove(const Digest& digest, Seconds least_age);
+
+ private:
+  Path path_of(const Digest& digest) const;
+
+  const Peer self_;
+  Disk& disk_;
+  HttpClient& client_;
+};
+
+}  // namespace harrow

@@ -1,0 +1,82 @@
+// Captures: the file that each member of a gang writes at a checkpoint. The store cuts one into
+// shards on several nodes, such that it survives the loss of any two, and reads it back anywhere.
+//
+// The caller keeps each capture's placement in the checkpoint's manifest. Lists of `live` nodes may
+// include this one, and may be out of date. All calls block, and throw Unavailable when stopped.
+#pragma once
+
+#include <memory>
+#include <stop_token>
+#include <vector>
+
+#include "store/disk.h"
+#include "wire/http_client.h"
+#include "wire/http_server.h"
+
+namespace harrow {
+
+// Never used for two checkpoints.
+struct CheckpointId {
+  JobId job;
+  Epoch epoch;               // Of the gang that took it.
+  std::uint64_t number = 0;  // Among that gang's checkpoints.
+
+  auto operator<=>(const CheckpointId&) const = default;
+};
+
+struct CapturePlacement {
+  Bytes size = 0;
+  std::vector<NodeId> holders;  // By shard. All but two of them suffice.
+
+  auto operator<=>(const CapturePlacement&) const = default;
+};
+
+struct LocalCheckpoint {
+  CheckpointId id;
+  Bytes bytes = 0;  // Of the shards on this node.
+  Seconds age;      // Since the newest of them came.
+};
+
+// Reads the captures of one checkpoint, with under 1 MiB of buffers. For one thread.
+class CaptureReader {
+ public:
+  virtual ~CaptureReader() = default;
+
+  // Checked bytes, rebuilt around dead, paused, wiped or damaged holders. Throws Unavailable if
+  // too few shards are left, and Corrupt past the capture's end.
+  virtual void read(Rank rank, Bytes offset, std::span<std::byte> into) = 0;
+};
+
+// For any number of threads.
+class CaptureStore {
+ public:
+  // Adds its routes, so before server.start(). Stop the server before destroying this.
+  CaptureStore(Peer self, Disk& disk, HttpServer& server, HttpClient& client);
+
+  // Returns once every shard is synced; call it on a background thread. Removes `file` whatever
+  // happens. Throws Unavailable unless at least three nodes take a shard.
+  CapturePlacement protect(const CheckpointId& checkpoint, Rank rank, const Path& file,
+                           const std::vector<Peer>& live, std::stop_token stop = {});
+
+  // `placements` is by rank. Holders that are not in `live` count as lost.
+  std::unique_ptr<CaptureReader> open(const CheckpointId& checkpoint,
+                                      std::vector<CapturePlacement> placements,
+                                      const std::vector<Peer>& live, std::stop_token stop = {});
+
+  // Asks these nodes, briefly, to remove a checkpoint. What they miss is left for collection.
+  void remove_from(const std::vector<Peer>& holders, const CheckpointId& checkpoint);
+
+  // This node's shards.
+  std::vector<LocalCheckpoint> list() const;
+  void remove(const CheckpointId& checkpoint);
+
+ private:
+  const Peer self_;
+  Disk& disk_;
+  HttpClient& client_;
+};
+
+// Whether enough holders of every capture are in `live` for a restore to be worth trying.
+bool restorable(const std::vector<CapturePlacement>& placements, const std::vector<Peer>& live);
+
+}  // namespace harrow

@@ -1,0 +1,40 @@
+// The store's folder on this node, and the budget that everything in it shares.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "base/file.h"
+
+namespace harrow {
+
+// For any number of threads.
+class Disk {
+ public:
+  // Creates the folder, and clears the scratch files that an earlier process left.
+  Disk(Path folder, Bytes budget);
+
+  const Path& folder() const { return folder_; }
+
+  // An unused name on this disk, for an upload, a sum or a capture. The caller removes the file,
+  // or gives it to a store.
+  Path scratch_path();
+
+  // A scratch file of `size` bytes. Throws Unavailable, with the figures, if there is no room.
+  File create_scratch(Bytes size);
+
+  // What is left of the budget, or of the file system if that is less. Walks the folder.
+  Bytes available();
+
+ private:
+  Bytes measure_available() const;
+
+  const Path folder_;
+  const Bytes budget_;
+  std::atomic<std::uint64_t> next_name_ = 0;
+  std::mutex mutex_;
+  Bytes room_ = 0;  // At the last measurement, less what was handed out since.
+  Clock::time_point measured_at_;
+};
+
+}  // namespace harrow

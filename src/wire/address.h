@@ -1,0 +1,33 @@
+// Where nodes listen, and what a node knows about itself and its peers.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+
+namespace harrow {
+
+// A node has one port, for HTTP and for its gangs.
+struct Address {
+  std::string ip;  // Numeric, IPv4 or IPv6.
+  std::uint16_t port = 0;
+
+  std::string text() const;  // "127.1.0.3:7400" or "[::1]:7400"
+  // Reads "host:port", resolving a name. Throws Refused.
+  static Address parse(std::string_view text);
+
+  auto operator<=>(const Address&) const = default;
+};
+
+struct Peer {
+  NodeId id;
+  std::string host;  // Names the machine: nodes that share one may fail together.
+  Address address;
+
+  auto operator<=>(const Peer&) const = default;
+};
+
+}  // namespace harrow

@@ -1,0 +1,39 @@
+// Forming gangs. Each pair of members proves the cluster's secret, the job and the epoch to each
+// other before any data flows, so neither a stranger nor a member of an older gang gets in.
+#pragma once
+
+#include <memory>
+#include <stop_token>
+#include <vector>
+
+#include "wire/http_server.h"
+#include "wire/transport.h"
+
+namespace harrow {
+
+// The same on every member, but for `rank`. No two gangs may share a job and an epoch.
+struct GangSpec {
+  JobId job;
+  Epoch epoch;
+  Rank rank = 0;
+  std::vector<Address> members;  // Their HTTP addresses, by rank.
+};
+
+// One for each node. Gangs share the server's port.
+class GangPort {
+ public:
+  // Before server.start(). Stop the server before destroying this.
+  explicit GangPort(HttpServer& server);
+  ~GangPort();
+
+  // Returns when this member is linked to all the others, which may call it earlier or later.
+  // Throws GangBroken after `timeout`, or at once when stopped. Once it has returned, `stop`
+  // aborts the transport, which must not outlive this port.
+  std::unique_ptr<Transport> form(const GangSpec& spec, Seconds timeout, std::stop_token stop = {});
+
+ private:
+  class Lobby;
+  std::unique_ptr<Lobby> lobby_;
+};
+
+}  // namespace harrow

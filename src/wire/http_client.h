@@ -1,0 +1,118 @@
+// HTTP requests, on the caller's thread. The client has no threads, reuses connections, ignores
+// proxy settings, and sends from the node's own address.
+//
+// A request that fails may still have been served, and one that meets a stale connection is sent
+// again, so what it asks for must be safe to do twice.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <stop_token>
+#include <vector>
+
+#include "base/file.h"
+#include "wire/address.h"
+#include "wire/http.h"
+
+namespace harrow {
+
+struct ByteRange {
+  Bytes offset = 0;
+  Bytes size = 0;
+};
+
+// A body made as it is sent. `read` fills all of `into`, and may be asked to go back.
+struct BodySource {
+  Bytes size = 0;
+  std::function<void(Bytes offset, std::span<std::byte> into)> read;
+
+  static BodySource from_file(const Path& path);
+};
+
+// Takes a successful reply's body as it comes. If it throws, the request fails with that error.
+using BodySink = std::function<void(std::span<const std::byte>)>;
+
+BodySink sink_to_file(const Path& path);
+
+struct HttpCall {
+  Address to;
+  std::string method = "GET";
+  std::string target;  // Path and query: see url_escape.
+  HttpHeaders headers;
+  std::string body;
+  std::optional<BodySource> source;  // Instead of `body`.
+  BodySink sink;                     // Instead of HttpResult::body.
+  std::optional<ByteRange> range;
+  Bytes reply_limit = 4 * MiB;  // Of HttpResult::body.
+  Seconds timeout{10};          // For the whole request.
+};
+
+struct HttpResult {
+  int status = 0;
+  std::string body;
+  std::exception_ptr failure;  // Set if no whole reply came.
+
+  bool ok() const { return !failure && status / 100 == 2; }
+  // Unless ok(), throws the failure, or the server's error: see wire/http.h.
+  void check() const;
+  std::string error_message() const;
+};
+
+struct HttpClientOptions {
+  std::string source_ip;  // Empty lets the system choose.
+  std::string token;      // Sent as the bearer token, unless empty.
+};
+
+// For any number of threads.
+class HttpClient {
+ public:
+  explicit HttpClient(HttpClientOptions options);
+  ~HttpClient();
+
+  // Throws Unavailable if no whole reply comes, or when stopped. An error status is returned.
+  HttpResult send(HttpCall call, std::stop_token stop = {});
+
+  // Makes `count` calls, many at a time. Results are in the calls' order; failures are not thrown.
+  std::vector<HttpResult> send_all(std::size_t count,
+                                   const std::function<HttpCall(std::size_t)>& make_call,
+                                   std::stop_token stop = {});
+
+ private:
+  friend class HttpBatch;
+  class Connections;
+
+  HttpClientOptions options_;
+  std::unique_ptr<Connections> connections_;
+};
+
+// Requests in flight together, driven by one thread. Those unfinished when it ends are dropped.
+class HttpBatch {
+ public:
+  using Tag = std::size_t;  // The caller's name for a request; unique among those in flight.
+  struct Finished {
+    Tag tag;
+    HttpResult result;
+  };
+
+  explicit HttpBatch(HttpClient& client, std::stop_token stop = {});
+  ~HttpBatch();
+
+  void start(Tag tag, HttpCall call);
+  void cancel(Tag tag);
+  std::size_t in_flight() const;
+  // Since this request last moved a byte.
+  Seconds silence(Tag tag) const;
+
+  // The next to finish, or nothing after `patience`. Throws Unavailable when stopped.
+  std::optional<Finished> next(Seconds patience);
+
+ private:
+  class Driver;
+  std::unique_ptr<Driver> driver_;
+};
+
+std::string url_escape(std::string_view text);
+
+}  // namespace harrow

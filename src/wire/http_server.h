@@ -1,0 +1,119 @@
+// A node's HTTP/1.1 server. One thread watches all sockets and never blocks; handlers run in lanes
+// of a few threads each, so slow work cannot delay quick work. A connection holds no buffer while
+// it waits, and bodies in memory share one budget, so memory is bounded whatever clients do.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/file.h"
+#include "wire/address.h"
+#include "wire/http.h"
+
+namespace harrow {
+
+// Who a user's token belongs to.
+struct Caller {
+  std::string owner;
+  bool administrator = false;
+};
+
+struct HttpRequest {
+  std::string method;
+  std::string path;
+  // The route's {names}, and the query's parameters, percent-decoded. They are untrusted.
+  std::map<std::string, std::string, std::less<>> parameters;
+  HttpHeaders headers;
+  Caller caller;                        // With Access::kUser.
+  std::optional<Bytes> content_length;  // Empty for a chunked body.
+  std::string body;
+  // Holds the body instead, on a route with `open_upload`. Not synced. Its path is removed once
+  // the reply is given, so rename it to keep it.
+  std::shared_ptr<File> upload;
+
+  // Throws Refused if there is none.
+  const std::string& parameter(std::string_view name) const;
+};
+
+struct HttpResponse {
+  int status = 200;
+  std::string content_type = kJsonType;
+  std::string body;
+  HttpHeaders headers;
+  // Sent instead of `body`, honouring a Range header. It may be unlinked meanwhile.
+  std::shared_ptr<File> file;
+
+  static HttpResponse error(int status, std::string_view message);
+  static HttpResponse error(const std::exception& failure);
+  static HttpResponse from_file(const Path& path);
+};
+
+// Gives a deferred reply, from any thread, even after the server has stopped. Only the first call
+// counts. If every copy is dropped without one, the client gets a 503.
+using HttpReply = std::function<void(HttpResponse)>;
+
+enum class Access {
+  kCluster,  // The cluster's secret.
+  kUser,     // A token that `authenticate` knows, or the cluster's secret (an administrator).
+  kPublic,
+};
+
+// A handler may wait on another node only for routes in a lane listed before its own.
+enum class Lane {
+  kQuick,  // Never waits for a peer, the ledger or a sync.
+  kDisk,   // Waits for this node's disk alone.
+  kSlow,   // Waits for the ledger or peers. What takes many seconds should defer its reply.
+};
+
+struct Route {
+  std::string method;
+  std::string path;  // "/v1/jobs/{id}/result"
+  Access access = Access::kCluster;
+  Lane lane = Lane::kQuick;
+  Bytes body_limit = 256 * KiB;
+  // Streams the body to the file that this creates. Called after authentication and before the
+  // body is read; may throw to turn it away.
+  std::function<File(const HttpRequest&)> open_upload;
+};
+
+struct HttpServerOptions {
+  Address address;  // Port 0 takes a free one.
+  std::string cluster_secret;
+  // Runs in the slow lane, so it may read the ledger, and throw Unavailable.
+  std::function<std::optional<Caller>(std::string_view token)> authenticate;
+};
+
+class HttpServer {
+ public:
+  // Exceptions become error replies: see wire/http.h.
+  using Handler = std::function<HttpResponse(const HttpRequest&)>;
+  // The request stays valid until the reply is given or dropped, or the server stops.
+  using DeferredHandler = std::function<void(const HttpRequest&, HttpReply)>;
+  // Takes over a connected socket. Must not block.
+  using SocketHandler = std::function<void(int descriptor)>;
+
+  // Binds the address, or throws Unavailable. Connections wait until start().
+  explicit HttpServer(HttpServerOptions options);
+  ~HttpServer();
+
+  const Address& address() const;
+  const std::string& cluster_secret() const;
+
+  // All before start().
+  void route(Route route, Handler handler);
+  void route_deferred(Route route, DeferredHandler handler);
+  // Connections that begin with `first_byte` speak another protocol.
+  void divert(std::byte first_byte, SocketHandler handler);
+
+  void start();
+  // Closes every connection and waits for running handlers. Call it before destroying anything
+  // that they use.
+  void stop();
+
+ private:
+  class Listener;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace harrow
