@@ -1,0 +1,121 @@
+// Where a job's records lie in the ledger: docs/formats/jobs.md.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/codec.h"
+#include "base/ids.h"
+#include "ledger/transaction.h"
+
+namespace harrow::job_keys {
+
+inline const std::string kRecords = "jobs/record/";
+inline const std::string kEnds = "jobs/end/";
+inline const std::string kQueue = "jobs/queue/";
+inline const std::string kLoans = "jobs/loan/";
+inline const std::string kGangs = "jobs/gangs/";
+inline const std::string kBlobs = "jobs/blob/";
+
+inline std::string record(const JobId& job) {
+  return kRecords + job.value;
+}
+
+inline std::string end(const JobId& job) {
+  return kEnds + job.value;
+}
+
+inline std::string queue(const JobId& job) {
+  return kQueue + job.value;
+}
+
+inline std::string loan(const JobId& job) {
+  return kLoans + job.value;
+}
+
+inline std::string gangs(const JobId& job) {
+  return kGangs + job.value;
+}
+
+inline std::string progress(const JobId& job) {
+  return "jobs/progress/" + job.value;
+}
+
+inline std::string duties(const NodeId& node) {
+  return fmt::format("jobs/duty/{}/", node);
+}
+
+inline std::string idempotency(const std::string& owner, const std::string& key) {
+  return "jobs/key/" + digest(bytes_of(encode(std::pair(owner, key)))).hex();
+}
+
+inline std::string idempotency_of(const JobId& job) {
+  return "jobs/key-of/" + job.value;
+}
+
+// All that is under this prefix goes when the job ends.
+inline std::string work(const JobId& job) {
+  return fmt::format("jobs/work/{}/", job);
+}
+
+inline std::string plan_hash(const JobId& job) {
+  return work(job) + "plan-hash";
+}
+
+inline std::string epoch(const JobId& job) {
+  return work(job) + "epoch";
+}
+
+inline std::string done_tasks(const JobId& job) {
+  return work(job) + "done";
+}
+
+inline std::string sums(const JobId& job) {
+  return work(job) + "sum/";
+}
+
+inline std::string sum(const JobId& job, std::uint64_t task) {
+  return fmt::format("{}{:020}", sums(job), task);
+}
+
+inline std::string checkpoints(const JobId& job) {
+  return work(job) + "checkpoint/";
+}
+
+// So does all that is under this one.
+inline std::string work_blobs(const JobId& job) {
+  return fmt::format("{}{}/work/", kBlobs, job);
+}
+
+inline std::string leaves_blob(const JobId& job) {
+  return work_blobs(job) + "leaves";
+}
+
+inline std::string plan_blob(const JobId& job) {
+  return work_blobs(job) + "plan";
+}
+
+inline std::string sum_blob(const JobId& job, std::uint64_t task) {
+  return fmt::format("{}sum-{}", work_blobs(job), task);
+}
+
+inline std::string result_blob(const JobId& job) {
+  return fmt::format("{}{}/result", kBlobs, job);
+}
+
+// The job named in `key` right after `prefix`.
+inline JobId job_in(const std::string& key, const std::string& prefix) {
+  return {key.substr(prefix.size(), key.find('/', prefix.size()) - prefix.size())};
+}
+
+}  // namespace harrow::job_keys
+
+namespace harrow {
+
+template <typename T>
+std::optional<T> decode_entry(const std::optional<Entry>& entry) {
+  if (!entry) return std::nullopt;
+  return decode<T>(entry->value);
+}
+
+}  // namespace harrow

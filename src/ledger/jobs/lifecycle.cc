@@ -1,0 +1,84 @@
+#include "ledger/jobs/lifecycle.h"
+
+#include "ledger/jobs/keys.h"
+
+namespace harrow {
+namespace {
+
+QueueEntry queue_entry_of(const JobRecord& record) {
+  const JobShape& shape = record.shape;
+  // A first guess, which the coordinator replaces once it has one of its own.
+  const auto wanted =
+      static_cast<Rank>(std::min<std::uint64_t>(shape.tasks() * shape.gang_size, UINT32_MAX));
+  return {.owner = record.owner,
+          .priority = record.priority,
+          .accepted_at = record.accepted_at,
+          .shape = shape,
+          .demand = {.wanted = wanted, .remaining_work = shape.work}};
+}
+
+}  // namespace
+
+JobId create_job(Ledger& ledger, const NewJob& job, Transaction with) {
+  const JobId& id = job.record.id;
+  Transaction transaction = std::move(with);
+  transaction.conditions.push_back(absent(job_keys::record(id)));
+  transaction.puts.push_back({job_keys::record(id), encode(job.record)});
+  transaction.puts.push_back({job_keys::queue(id), encode(queue_entry_of(job.record))});
+  transaction.puts.push_back({job_keys::plan_hash(id), job.plan.digest.hex()});
+  transaction.puts.push_back({job_keys::leaves_blob(id), encode(job.leaves)});
+  transaction.puts.push_back({job_keys::plan_blob(id), encode(job.plan)});
+  transaction.reads = {job_keys::record(id)};
+  if (!job.idempotency_key.empty()) {
+    const std::string key = job_keys::idempotency(job.record.owner, job.idempotency_key);
+    transaction.conditions.push_back(absent(key));
+    transaction.puts.push_back({key, id.value});
+    transaction.puts.push_back({job_keys::idempotency_of(id), key});
+    transaction.reads.push_back(key);
+  }
+
+  const auto outcome = ledger.commit_or_throw(transaction);
+  if (outcome.reads.front()) return id;
+  if (outcome.reads.back()) return JobId{outcome.reads.back()->value};
+  throw Unavailable("job {} was not accepted: this node lost its place in the cluster", id);
+}
+
+std::optional<JobId> find_job_by_key(Ledger& ledger, const std::string& owner,
+                                     const std::string& idempotency_key) {
+  const auto entry = ledger.get(job_keys::idempotency(owner, idempotency_key));
+  if (!entry) return std::nullopt;
+  return JobId{entry->value};
+}
+
+void cancel_job(Ledger& ledger, const JobId& job) {
+  const auto record = ledger.get(job_keys::record(job));
+  if (!record) return;
+  Transaction transaction = ending(job, {.state = JobState::kCancelled, .ended_at = wall_now()});
+  transaction.conditions.push_back(created_at(record->key, record->created));
+  ledger.commit_or_throw(transaction);
+}
+
+bool delete_job(Ledger& ledger, const JobId& job) {
+  const auto entries = ledger.get_all({job_keys::end(job), job_keys::idempotency_of(job)});
+  if (!entries[0]) return false;
+  Transaction transaction{
+      .conditions = {created_at(entries[0]->key, entries[0]->created)},
+      .deletes = {job_keys::record(job), job_keys::end(job), job_keys::progress(job),
+                  job_keys::result_blob(job), job_keys::idempotency_of(job)}};
+  if (entries[1]) transaction.deletes.push_back(entries[1]->value);
+  ledger.commit_or_throw(transaction);
+  return true;
+}
+
+Transaction ending(const JobId& job, const JobEnd& end) {
+  Transaction transaction{.conditions = {absent(job_keys::end(job))},
+                          .puts = {{job_keys::end(job), encode(end)}},
+                          .deletes = {job_keys::queue(job), job_keys::gangs(job)},
+                          .prefix_deletes = {job_keys::work(job), job_keys::work_blobs(job)}};
+  if (end.result && end.result->mantissa.blob) {
+    transaction.puts.push_back({job_keys::result_blob(job), encode(*end.result->mantissa.blob)});
+  }
+  return transaction;
+}
+
+}  // namespace harrow

@@ -1,0 +1,34 @@
+// A job's beginning and end. Each is one transaction, and safe to repeat. All throw Unavailable if
+// the ledger does not say what became of it.
+#pragma once
+
+#include "ledger/jobs/records.h"
+#include "ledger/ledger.h"
+
+namespace harrow {
+
+struct NewJob {
+  JobRecord record;
+  BlobRecord leaves;  // Both are already synced on their holders.
+  BlobRecord plan;
+  std::string idempotency_key;  // Empty for none. Each owner has keys of their own.
+};
+
+// Returns the job's id, or that of the job that the key already made. `with` is the caller's part
+// of the transaction; if only its conditions fail, this throws Unavailable.
+JobId create_job(Ledger& ledger, const NewJob& job, Transaction with = {});
+
+std::optional<JobId> find_job_by_key(Ledger& ledger, const std::string& owner,
+                                     const std::string& idempotency_key);
+
+// Does nothing to a job that has ended, or is unknown.
+void cancel_job(Ledger& ledger, const JobId& job);
+
+// Forgets a job, its result and its key. False, with nothing changed, unless it has ended.
+bool delete_job(Ledger& ledger, const JobId& job);
+
+// Ends a job that has not ended, and drops all that only served to run it. No coordinator can
+// write after this.
+Transaction ending(const JobId& job, const JobEnd& end);
+
+}  // namespace harrow

@@ -1,0 +1,37 @@
+#include "ledger/jobs/records.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace harrow {
+
+void JobCosts::add(const JobCosts& more) {
+  flops += more.flops;
+  bytes_sent += more.bytes_sent;
+  checkpoint_bytes += more.checkpoint_bytes;
+  peak_node_bytes = std::max(peak_node_bytes, more.peak_node_bytes);
+  computing += more.computing;
+  waiting += more.waiting;
+  checkpointing += more.checkpointing;
+}
+
+std::string_view name_of(JobState state) {
+  switch (state) {
+    case JobState::kQueued:
+      return "queued";
+    case JobState::kRunning:
+      return "running";
+    case JobState::kPaused:
+      return "paused";
+    case JobState::kDone:
+      return "done";
+    case JobState::kFailed:
+      return "failed";
+    case JobState::kCancelled:
+      return "cancelled";
+  }
+  throw Corrupt("a record has the unknown job state {}", static_cast<int>(state));
+}
+
+}  // namespace harrow

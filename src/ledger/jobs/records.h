@@ -1,0 +1,187 @@
+// What the ledger holds about a job. See docs/formats/jobs.md for the keys and who writes each.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/checksum.h"
+#include "base/ids.h"
+#include "base/units.h"
+#include "ledger/membership.h"
+
+namespace harrow {
+
+// Since 1970. It is shown to users and ages the queue; safety never rests on it.
+using WallTime = Seconds;
+
+inline WallTime wall_now() {
+  return std::chrono::system_clock::now().time_since_epoch();
+}
+
+struct BlobRecord {
+  Digest digest;
+  Bytes size = 0;
+  std::vector<NodeId> holders;
+
+  bool operator==(const BlobRecord&) const = default;
+};
+
+// A sum or a result: in the ledger itself if it is small, and otherwise a blob.
+struct Content {
+  std::string bytes;
+  std::optional<BlobRecord> blob;
+};
+
+// All that scheduling knows of a plan. Made by shape_of() in schedule/job_shape.h.
+struct JobShape {
+  std::uint64_t slices = 1;
+  std::uint64_t slices_per_range = 1;
+  std::uint64_t invariant_steps = 0;
+  std::uint64_t slice_steps = 0;
+  std::uint32_t passes = 1;  // 2 with `verify`: every range is run again with perturbed rounding.
+  Rank min_nodes = 1;
+  Rank gang_size = 1;
+  Bytes member_bytes = 0;  // What each member of a gang of `min_nodes` needs.
+  Seconds work{};          // Predicted, if one node did all passes.
+  Bytes checkpoint_bytes = 0;
+
+  std::uint64_t ranges() const { return divide_up(slices, slices_per_range); }
+  // A task is one range in one pass: pass * ranges() + range.
+  std::uint64_t tasks() const { return ranges() * passes; }
+  std::uint64_t steps() const { return invariant_steps + passes * slices * slice_steps; }
+
+  bool operator==(const JobShape&) const = default;
+};
+
+// Written at acceptance, and never changed.
+struct JobRecord {
+  JobId id;  // Has no '/'.
+  std::string owner;
+  std::string name;
+  std::int32_t priority = 0;  // Among the owner's own jobs; the greatest goes first.
+  double tolerance = 1e-10;
+  JobShape shape;
+  WallTime submitted_at{};
+  WallTime accepted_at{};
+  Seconds planning_time{};
+};
+
+// Work that was lost to failures is counted too.
+struct JobCosts {
+  double flops = 0;
+  Bytes bytes_sent = 0;
+  Bytes checkpoint_bytes = 0;
+  Bytes peak_node_bytes = 0;  // The most private memory that a member was seen to hold.
+  Seconds computing{};        // These three are summed over members.
+  Seconds waiting{};
+  Seconds checkpointing{};
+
+  void add(const JobCosts& more);
+
+  bool operator==(const JobCosts&) const = default;
+};
+
+// The high-water marks. Only the job's coordinator writes them.
+struct Progress {
+  Epoch epoch;                 // Of that coordinator.
+  std::uint64_t sequence = 0;  // Of this write, among that coordinator's.
+  std::uint64_t slices_done = 0;
+  std::uint64_t steps_done = 0;
+  std::uint64_t recoveries = 0;
+  JobCosts costs;
+  std::optional<WallTime> started_at;
+  std::string trouble;  // Why a job that has its nodes cannot go on; otherwise empty.
+
+  bool operator==(const Progress&) const = default;
+};
+
+// Steps are counted within the gang's range, after the invariant ones. For a job of one range that
+// is the scale of `steps_done`.
+struct GangStatus {
+  Epoch epoch;
+  std::vector<NodeId> members;
+  std::uint64_t range = 0;
+  std::uint64_t current_step = 0;
+  std::uint64_t checkpoint_step = 0;   // Where a successor would start.
+  std::optional<WallTime> resumed_at;  // When it first completed a step after a failure.
+
+  bool operator==(const GangStatus&) const = default;
+};
+
+enum class JobState { kQueued, kRunning, kPaused, kDone, kFailed, kCancelled };
+
+// "queued", "running", ...
+std::string_view name_of(JobState state);
+
+struct JobResult {
+  std::vector<std::uint64_t> shape;
+  std::int64_t exp2 = 0;
+  double error_estimate = 0;
+  Content mantissa;  // Row-major complex doubles.
+};
+
+// Written once.
+struct JobEnd {
+  JobState state = JobState::kFailed;
+  std::string reason;
+  WallTime ended_at{};
+  std::optional<JobResult> result;
+};
+
+struct NodeRef {
+  NodeId id;
+  Incarnation incarnation;
+
+  auto operator<=>(const NodeRef&) const = default;
+};
+
+inline NodeRef ref_of(const LiveNode& node) {
+  return {node.profile.id, node.incarnation};
+}
+
+// What a coordinator asks of the allocator.
+struct Demand {
+  Rank wanted = 0;  // The most nodes that the job can use.
+  Seconds remaining_work{};
+  bool started = false;
+  std::uint64_t loan_number = 0;  // Of the newest loan that it has seen.
+  std::vector<NodeId> keeping;    // Recalled nodes that still compute for it.
+  std::vector<NodeRef> shunned;   // Nodes that have failed it lately.
+  // It gets nowhere from where it is, and asks for a successor on another node.
+  std::optional<std::uint64_t> resigned_placement;
+
+  bool operator==(const Demand&) const = default;
+};
+
+// Exists from acceptance to the job's end. It is all that the allocator reads of a job.
+struct QueueEntry {
+  std::string owner;
+  std::int32_t priority = 0;
+  WallTime accepted_at{};
+  JobShape shape;
+  Demand demand;
+};
+
+struct Borrowed {
+  NodeRef node;
+  std::string address;
+
+  bool operator==(const Borrowed&) const = default;
+};
+
+// The allocator's answer. Only it writes this.
+struct Loan {
+  std::uint64_t number = 0;  // Rises with each write.
+  std::optional<NodeRef> coordinator;
+  std::uint64_t placement = 0;  // The loan's number when that coordinator was placed.
+  std::vector<Borrowed> nodes;
+  std::vector<NodeRef> recalled;  // To be given back at the next range or checkpoint.
+  bool paused = false;            // With no nodes: it lacks more than its turn.
+  std::string reason;             // Why it has no nodes.
+
+  bool operator==(const Loan&) const = default;
+};
+
+}  // namespace harrow

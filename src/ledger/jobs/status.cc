@@ -1,0 +1,131 @@
+#include "ledger/jobs/status.h"
+
+#include <algorithm>
+
+#include "ledger/jobs/keys.h"
+
+namespace harrow {
+namespace {
+
+// The order of a job's keys in a read.
+enum Part { kRecord, kEnd, kProgress, kGangs, kLoan, kResultBlob, kParts };
+
+constexpr std::size_t kJobsPerRead = 16;
+
+using Parts = std::span<const std::optional<Entry>>;
+
+void describe_ended(JobStatus& status, JobEnd end, Parts parts) {
+  status.state = end.state;
+  status.reason = std::move(end.reason);
+  status.ended_at = end.ended_at;
+  status.result = std::move(end.result);
+  if (status.result) status.result->mantissa.blob = decode_entry<BlobRecord>(parts[kResultBlob]);
+}
+
+void describe_unfinished(JobStatus& status, Parts parts) {
+  const Loan loan = decode_entry<Loan>(parts[kLoan]).value_or(Loan{});
+  if (loan.coordinator) status.coordinator = loan.coordinator->id;
+  if (parts[kGangs]) status.gangs = decode<std::vector<GangStatus>>(parts[kGangs]->value);
+
+  const bool started = status.progress.started_at.has_value();
+  if (loan.nodes.empty() && !loan.reason.empty()) {
+    status.state = loan.paused || started ? JobState::kPaused : JobState::kQueued;
+    status.reason = loan.reason;
+  } else if (!status.progress.trouble.empty()) {
+    status.state = JobState::kPaused;
+    status.reason = status.progress.trouble;
+  } else {
+    status.state = started ? JobState::kRunning : JobState::kQueued;
+  }
+}
+
+JobStatus status_of(Parts parts, Revision revision) {
+  JobStatus status{.record = decode<JobRecord>(parts[kRecord]->value), .revision = revision};
+  status.progress = decode_entry<Progress>(parts[kProgress]).value_or(Progress{});
+  if (parts[kEnd]) {
+    describe_ended(status, decode<JobEnd>(parts[kEnd]->value), parts);
+  } else {
+    describe_unfinished(status, parts);
+  }
+  return status;
+}
+
+// Leaves out those that are unknown.
+std::vector<JobStatus> read_statuses(Ledger& ledger, std::span<const JobId> jobs) {
+  Transaction reading;
+  for (const JobId& job : jobs) {
+    reading.reads.insert(reading.reads.end(),
+                         {job_keys::record(job), job_keys::end(job), job_keys::progress(job),
+                          job_keys::gangs(job), job_keys::loan(job), job_keys::result_blob(job)});
+  }
+  const auto outcome = ledger.commit_or_throw(reading);
+  std::vector<JobStatus> statuses;
+  for (std::size_t i = 0; i < jobs.size(); ++i) {
+    const Parts parts = Parts(outcome.reads).subspan(i * kParts, kParts);
+    if (parts[kRecord]) statuses.push_back(status_of(parts, outcome.revision));
+  }
+  return statuses;
+}
+
+}  // namespace
+
+// The times come from different nodes' clocks, so a difference may be a little below zero.
+Seconds JobStatus::queued_time(WallTime now) const {
+  const WallTime until = progress.started_at.value_or(ended_at.value_or(now));
+  return std::max(Seconds{0}, until - record.accepted_at);
+}
+
+Seconds JobStatus::running_time(WallTime now) const {
+  if (!progress.started_at) return {};
+  return std::max(Seconds{0}, ended_at.value_or(now) - *progress.started_at);
+}
+
+std::optional<JobStatus> read_job_status(Ledger& ledger, const JobId& job) {
+  std::vector<JobStatus> statuses = read_statuses(ledger, {&job, 1});
+  if (statuses.empty()) return std::nullopt;
+  return std::move(statuses.front());
+}
+
+void list_jobs(Ledger& ledger, const std::function<bool(const JobRecord&)>& wanted,
+               const std::function<void(JobStatus)>& visit) {
+  std::vector<JobId> batch;
+  const auto flush = [&] {
+    for (JobStatus& status : read_statuses(ledger, batch)) visit(std::move(status));
+    batch.clear();
+  };
+  ledger.scan(job_keys::kRecords, [&](Entry entry) {
+    const auto record = decode<JobRecord>(entry.value);
+    if (wanted(record)) batch.push_back(record.id);
+    if (batch.size() == kJobsPerRead) flush();
+  });
+  if (!batch.empty()) flush();
+}
+
+std::map<NodeId, std::vector<JobId>> read_jobs_by_node(Ledger& ledger) {
+  std::map<NodeId, std::vector<JobId>> jobs;
+  ledger.scan(job_keys::kGangs, [&](Entry entry) {
+    const JobId job = job_keys::job_in(entry.key, job_keys::kGangs);
+    for (const GangStatus& gang : decode<std::vector<GangStatus>>(entry.value)) {
+      for (const NodeId& member : gang.members) jobs[member].push_back(job);
+    }
+  });
+  return jobs;
+}
+
+std::map<JobId, std::string> read_unfinished_jobs(Ledger& ledger) {
+  std::map<JobId, std::string> owners;
+  ledger.scan(job_keys::kQueue, [&](Entry entry) {
+    owners[job_keys::job_in(entry.key, job_keys::kQueue)] = decode<QueueEntry>(entry.value).owner;
+  });
+  return owners;
+}
+
+void watch_job_ends(Ledger& ledger, Revision after, const std::function<void(const JobId&)>& ended,
+                    std::stop_token stop) {
+  const auto visit = [&](const std::vector<Change>& changes) {
+    for (const Change& change : changes) ended(job_keys::job_in(change.entry.key, job_keys::kEnds));
+  };
+  ledger.watch(job_keys::kEnds, after, visit, stop);
+}
+
+}  // namespace harrow

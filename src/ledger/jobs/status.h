@@ -1,0 +1,45 @@
+// Jobs as clients see them. Each status is read at one revision, linearizably, so its progress is
+// never behind that of an earlier one. All throw Unavailable.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "ledger/jobs/records.h"
+#include "ledger/ledger.h"
+
+namespace harrow {
+
+struct JobStatus {
+  JobRecord record;  // Totals are record.shape.slices and record.shape.steps().
+  JobState state = JobState::kQueued;
+  std::string reason;
+  Progress progress;
+  std::vector<GangStatus> gangs;
+  std::optional<NodeId> coordinator;
+  std::optional<WallTime> ended_at;
+  std::optional<JobResult> result;  // When done. Its blob names the present holders.
+  Revision revision = 0;
+
+  // Up to `now`, if they are not over yet.
+  Seconds queued_time(WallTime now) const;
+  Seconds running_time(WallTime now) const;
+};
+
+std::optional<JobStatus> read_job_status(Ledger& ledger, const JobId& job);
+
+// Visits, in the order of their ids, the jobs that `wanted` chooses. Holds a few at a time.
+void list_jobs(Ledger& ledger, const std::function<bool(const JobRecord&)>& wanted,
+               const std::function<void(JobStatus)>& visit);
+
+// The jobs that each busy node is computing for.
+std::map<NodeId, std::vector<JobId>> read_jobs_by_node(Ledger& ledger);
+
+// The owner of each job that has not ended.
+std::map<JobId, std::string> read_unfinished_jobs(Ledger& ledger);
+
+// Tells of the jobs that end later than `after`. Returns as Ledger::watch does.
+void watch_job_ends(Ledger& ledger, Revision after, const std::function<void(const JobId&)>& ended,
+                    std::stop_token stop);
+
+}  // namespace harrow
