@@ -1,0 +1,25 @@
+// Writes one member's capture, and restores a member from the captures of a gang of any size
+// (docs/formats/capture.md). Where each record lies follows from the plan and the position alone.
+#pragma once
+
+#include "execute/checkpoint.h"
+#include "execute/context.h"
+#include "execute/range_sum.h"
+
+namespace harrow {
+
+// The work that a capture belongs to.
+struct CaptureScope {
+  Context& context;
+  const RangeTask& task;
+  const SumLayout& sum_layout;
+  RangeSum* sum;  // Of rank 0 alone.
+};
+
+// Returns the file's size.
+Bytes write_capture(const CaptureScope& scope, const Position& position, const Path& path);
+
+// Fills the member's values, and its sum, which must both be empty. Throws Corrupt or Unavailable.
+void restore_capture(const CaptureScope& scope, Checkpoint& checkpoint);
+
+}  // namespace harrow

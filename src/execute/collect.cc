@@ -1,0 +1,62 @@
+#include "execute/collect.h"
+
+#include "execute/transfers.h"
+
+namespace harrow {
+namespace {
+
+void send_blocks(Context& context, Share& share) {
+  Transfers transfers(context);
+  for (std::uint64_t block = share.blocks.begin; block < share.blocks.end; ++block) {
+    Transport::Buffers buffers;
+    for (Piece& piece : share.block(block)) append_piece(buffers, piece);
+    transfers.send(0, std::move(buffers));
+  }
+  transfers.finish();
+}
+
+// The block's pieces, from its owner if that is another member. They may lie in the workspace.
+std::vector<Part> fetch_block(Context& context, Share& share, std::uint64_t block, Rank owner) {
+  std::vector<Part> parts(share.pieces_per_block);
+  Transport::Buffers buffers;
+  for (std::size_t i = 0; i < parts.size(); ++i) {
+    Complex* staging = context.values.workspace().data() + i * share.piece_elements;
+    if (owner == context.rank) {
+      parts[i] = share.block(block)[i].contiguous(staging);
+    } else {
+      parts[i].data = staging;
+      append_part(buffers, parts[i], share.piece_elements);
+    }
+  }
+  Transfers transfers(context);
+  if (owner != context.rank) transfers.receive(owner, std::move(buffers));
+  transfers.finish();
+  return parts;
+}
+
+}  // namespace
+
+void collect_result(Context& context, const SumLayout& layout, std::uint64_t slice, RangeSum* sum) {
+  const ValueId result = context.program.result;
+  const Value& value = context.program.values[result];
+  std::uint64_t chunk = layout.first_chunk(slice);
+  if (!value.blocked()) {
+    if (sum) sum->add(chunk, context.values.replicated(result), volume(value.modes));
+    return;
+  }
+
+  Share& share = context.values.share(result);
+  if (!sum) send_blocks(context, share);
+  const std::uint64_t blocks = volume(value.block_modes);
+  for (std::uint64_t block = 0; sum && block < blocks; ++block) {
+    const Rank owner = block_owner(block, blocks, context.gang_size);
+    for (const Part& part : fetch_block(context, share, block, owner)) {
+      sum->add(chunk, part, share.piece_elements);
+      chunk += share.piece_elements / layout.chunk_elements;
+    }
+    context.supervisor.check_alive();
+  }
+  context.values.release(result);
+}
+
+}  // namespace harrow

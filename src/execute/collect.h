@@ -1,0 +1,13 @@
+// Adds a finished slice's result to its range's sum, which rank 0 keeps.
+#pragma once
+
+#include "execute/context.h"
+#include "execute/range_sum.h"
+
+namespace harrow {
+
+// Every member calls it; only rank 0 has a `sum`. A blocked result passes through rank 0 one block
+// at a time, so the output need not fit one node.
+void collect_result(Context& context, const SumLayout& layout, std::uint64_t slice, RangeSum* sum);
+
+}  // namespace harrow

@@ -1,0 +1,32 @@
+// What every operation of one member works with.
+#pragma once
+
+#include "execute/executor.h"
+#include "execute/values.h"
+#include "tensor/workers.h"
+
+namespace harrow {
+
+struct Context {
+  explicit Context(const ExecutorSetup& setup)
+      : plan(setup.plan),
+        program(setup.plan.program),
+        transport(setup.transport),
+        rank(transport ? transport->rank() : 0),
+        gang_size(transport ? transport->size() : 1),
+        supervisor(setup.supervisor),
+        workers(std::min(setup.threads, program.threads)),
+        values(program, rank, gang_size) {}
+
+  const Plan& plan;
+  const Program& program;
+  Transport* const transport;
+  const Rank rank;
+  const Rank gang_size;
+  Supervisor& supervisor;
+  Workers workers;
+  Values values;
+  ExecutionStats stats;
+};
+
+}  // namespace harrow

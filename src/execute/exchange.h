@@ -1,0 +1,65 @@
+// The exchange that ends a phase: in place, and overlapped with the phase's computing.
+// docs/engine.md shows why it cannot deadlock.
+#pragma once
+
+#include <list>
+#include <vector>
+
+#include "execute/context.h"
+#include "execute/transfers.h"
+#include "plan/geometry.h"
+
+namespace harrow {
+
+class Exchange {
+ public:
+  // Computing a block frees `freed_per_block` elements of the pool. Starts the result's share.
+  Exchange(Context& context, const Phase& phase, std::uint64_t freed_per_block);
+
+  std::uint64_t pieces_per_block() const { return pieces_per_block_; }
+  std::uint64_t piece_elements() const { return result_.piece_elements; }
+
+  // Whether a block's pieces can be allocated before its input is freed.
+  bool has_room_for_block() const;
+
+  // Takes the pieces of this member's next block, in the order of the arriving modes.
+  void deliver(std::uint64_t block, std::vector<Piece> pieces);
+
+  // Returns once the result's share is whole and every piece has left.
+  void finish();
+
+ private:
+  // The pieces that one block of the phase has for one member.
+  struct Message {
+    std::uint64_t block = 0;
+    BlockRange pieces;
+  };
+
+  Message message_for(Rank member, std::uint64_t block) const;
+  std::vector<Message> list_incoming() const;
+  Piece& destination(std::uint64_t block, std::uint64_t piece);
+  void send(Rank member, std::span<Piece> pieces);
+  void receive_while_there_is_room();
+
+  Context& context_;
+  Share& result_;
+  std::uint64_t phase_blocks_;
+  std::uint64_t result_blocks_;
+  std::uint64_t pieces_per_block_ = 1;
+  Projection staying_;   // From a block of the phase to the first result block that it feeds,
+  Projection arriving_;  // from one of its pieces to how far beyond that the piece goes,
+  Projection leaving_;   // and from the block to its pieces' place inside those blocks.
+
+  // All in elements of the pool.
+  std::uint64_t piece_room_ = 0;
+  std::uint64_t growth_per_block_ = 0;
+  std::uint64_t held_for_output_ = 0;
+
+  std::uint64_t blocks_to_compute_;
+  std::vector<Message> incoming_;
+  std::size_t receives_posted_ = 0;
+  std::list<std::vector<Piece>> outgoing_;
+  Transfers transfers_;
+};
+
+}  // namespace harrow

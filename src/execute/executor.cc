@@ -1,0 +1,193 @@
+#include "execute/executor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <unordered_map>
+
+#include "execute/capture.h"
+#include "execute/collect.h"
+#include "execute/load.h"
+#include "execute/multiply.h"
+#include "execute/phase.h"
+#include "execute/range_sum.h"
+#include "execute/transfers.h"
+#include "execute/tunables.h"
+
+namespace harrow {
+
+class Executor::Member {
+ public:
+  explicit Member(const ExecutorSetup& setup)
+      : context_(setup), loader_(context_, setup.leaf_file), sum_layout_(setup.plan) {}
+
+  void run(const RangeTask& task) {
+    HARROW_CHECK(task.slices.begin < task.slices.end && task.slices.end <= context_.plan.slices);
+    counted_until_ = Clock::now();
+    if (context_.rank == 0) sum_.emplace(sum_layout_, task.slices, File::create(task.sum_file));
+
+    const std::uint32_t first_varying = context_.program.invariant_operations;
+    Position position = starting_position(task);
+    if (position.invariant()) {
+      advance(task, position, first_varying);
+      position.slice = task.slices.begin;
+    }
+    invariants_ = task.rounding;
+    for (std::uint64_t slice = *position.slice; slice < task.slices.end; ++slice) {
+      position.slice = slice;
+      advance(task, position, context_.program.operations.size());
+      collect_result(context_, sum_layout_, slice, sum());
+      position.operation = first_varying;
+    }
+
+    if (sum_) sum_->flush();
+    sum_.reset();
+    count_time();
+  }
+
+  void abort() {
+    if (context_.transport) context_.transport->abort();
+  }
+
+  const ExecutionStats& stats() const { return context_.stats; }
+
+ private:
+  // Only plain invariant values are ever checkpointed, so that any range can use the checkpoint.
+  static bool can_checkpoint(const RangeTask& task, const Position& position) {
+    return !position.invariant() || task.rounding == Rounding::kPlain;
+  }
+
+  Position starting_position(const RangeTask& task) {
+    Checkpoint* checkpoint = task.resume_from;
+    if (checkpoint && !can_checkpoint(task, checkpoint->position())) checkpoint = nullptr;
+    const Position saved = checkpoint ? checkpoint->position() : Position{};
+    if (saved.invariant() && invariants_ == task.rounding) {
+      return {.operation = context_.program.invariant_operations};
+    }
+    context_.values.release_all();
+    if (checkpoint) {
+      check_position(task, saved);
+      const Clock::time_point start = Clock::now();
+      restore_capture(capture_scope(task), *checkpoint);
+      context_.stats.checkpointing += Clock::now() - start;
+    }
+    return saved;
+  }
+
+  void check_position(const RangeTask& task, const Position& position) const {
+    const Program& program = context_.program;
+    const bool in_range = position.invariant()
+                              ? position.operation <= program.invariant_operations
+                              : *position.slice >= task.slices.begin &&
+                                    *position.slice < task.slices.end &&
+                                    position.operation >= program.invariant_operations &&
+                                    position.operation <= program.operations.size();
+    if (!in_range) {
+      throw Corrupt("a checkpoint is not of slices {} to {}", task.slices.begin, task.slices.end);
+    }
+  }
+
+  void advance(const RangeTask& task, Position& position, std::size_t end) {
+    while (position.operation < end) {
+      const Operation& operation = context_.program.operations[position.operation];
+      execute(operation, task, position);
+      ++position.operation;
+      count_time();
+      context_.supervisor.check_alive();
+      context_.supervisor.reached(position, context_.stats);
+
+      const bool last = position.operation == end;
+      const bool range_done = last && position.slice == task.slices.end - 1;
+      if ((operation.checkpoint_after || last) && !range_done && can_checkpoint(task, position)) {
+        offer_checkpoint(task, position);
+      }
+    }
+  }
+
+  void execute(const Operation& operation, const RangeTask& task, const Position& position) {
+    if (const auto* load = std::get_if<Load>(&operation.action)) {
+      loader_.load(*load, position.slice.value_or(0), task.rounding);
+    } else if (const auto* multiply = std::get_if<Multiply>(&operation.action)) {
+      execute_multiply(context_, *multiply);
+    } else {
+      execute_phase(std::get<Phase>(operation.action), position);
+    }
+  }
+
+  void execute_phase(const Phase& phase, const Position& position) {
+    if (const auto cached = phases_.find(position.operation); cached != phases_.end()) {
+      return cached->second.execute();
+    }
+    CompiledPhase compiled(context_, phase);
+    compiled.execute();
+    const bool runs_again = context_.plan.slices > 1 && !position.invariant();
+    if (runs_again && phase_bytes_ + compiled.heap_bytes() <= kPhaseCacheBytes) {
+      phase_bytes_ += compiled.heap_bytes();
+      phases_.emplace(position.operation, std::move(compiled));
+    }
+  }
+
+  void offer_checkpoint(const RangeTask& task, const Position& position) {
+    constexpr std::uint8_t kDue = 1, kBusy = 2;
+    Supervisor& supervisor = context_.supervisor;
+    const Supervisor::Wish wish = supervisor.checkpoint_wish(position);
+    const std::uint8_t flags =
+        (wish == Supervisor::Wish::kDue ? kDue : 0) | (wish == Supervisor::Wish::kBusy ? kBusy : 0);
+    if (or_across_gang(context_, flags) != kDue) return;
+
+    const Clock::time_point start = Clock::now();
+    std::optional<Path> file = supervisor.capture_path(position);
+    try {
+      context_.stats.checkpoint_bytes += write_capture(capture_scope(task), position, *file);
+    } catch (const Unavailable& failure) {
+      spdlog::warn("skipping a checkpoint: {}", failure.what());
+      std::error_code ignored;
+      std::filesystem::remove(*file, ignored);
+      file.reset();
+    }
+    context_.stats.checkpointing += Clock::now() - start;
+    supervisor.captured(position, file);
+  }
+
+  CaptureScope capture_scope(const RangeTask& task) { return {context_, task, sum_layout_, sum()}; }
+
+  RangeSum* sum() { return sum_ ? &*sum_ : nullptr; }
+
+  // Whatever time is not spent waiting or checkpointing is spent computing.
+  void count_time() {
+    const Clock::time_point now = Clock::now();
+    busy_ += now - std::exchange(counted_until_, now);
+    context_.stats.computing = busy_ - context_.stats.waiting - context_.stats.checkpointing;
+  }
+
+  Context context_;
+  Loader loader_;
+  const SumLayout sum_layout_;
+  std::optional<RangeSum> sum_;
+  std::optional<Rounding> invariants_;  // How the invariant values that we hold were made.
+  std::unordered_map<std::uint32_t, CompiledPhase> phases_;
+  Bytes phase_bytes_ = 0;
+  Seconds busy_{};
+  Clock::time_point counted_until_;
+};
+
+Executor::Executor(const ExecutorSetup& setup) try : member_(std::make_unique<Member>(setup)) {
+} catch (...) {
+  if (setup.transport) setup.transport->abort();
+}
+
+Executor::~Executor() = default;
+
+void Executor::run(const RangeTask& task) {
+  try {
+    member_->run(task);
+  } catch (...) {
+    member_->abort();
+    throw;
+  }
+}
+
+const ExecutionStats& Executor::stats() const {
+  return member_->stats();
+}
+
+}  // namespace harrow

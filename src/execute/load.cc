@@ -1,0 +1,208 @@
+#include "execute/load.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <random>
+
+#include "execute/tunables.h"
+
+namespace harrow {
+namespace {
+
+using Place = ArrayMap::Place;
+
+// A compensated sum in extended precision. A leaf's values count as exact, so a trace must not lose
+// anything to cancellation, nor overflow on the way.
+class WideSum {
+ public:
+  void add(long double term) {
+    const long double total = sum_ + term;
+    lost_ += std::abs(sum_) >= std::abs(term) ? (sum_ - total) + term : (term - total) + sum_;
+    sum_ = total;
+  }
+
+  double scaled_down(int shift) const {
+    return static_cast<double>(std::ldexp(sum_ + lost_, -shift));
+  }
+
+ private:
+  long double sum_ = 0;
+  long double lost_ = 0;
+};
+
+// Where one block's elements come from, and where they go.
+struct Target {
+  Place start;
+  Allocation::Stretches stretches;
+
+  Complex& at(std::uint64_t offset) const {
+    auto stretch = stretches.begin();
+    for (; offset >= stretch->size(); ++stretch) offset -= stretch->size();
+    return (*stretch)[offset];
+  }
+};
+
+// Goes through a leaf in the file's order, for all targets at once, so that a page is read about
+// once however the value is laid out. A *row* is the result's modes that lie within about a page.
+class LeafScan {
+ public:
+  LeafScan(LeafReader& reader, std::uint32_t leaf, const ArrayMap& map, const Modes& layout,
+           const Modes& summed)
+      : reader_(reader),
+        leaf_(leaf),
+        map_(map),
+        terms_(volume(summed)),
+        term_(map.locator(summed)) {
+    Modes outer = shared_with(map.modes(), layout);
+    Modes row;
+    while (!outer.empty() && map.stride(outer.back()) * outer.back().size <= kLeafRowElements) {
+      row.insert(row.begin(), outer.back());
+      outer.pop_back();
+    }
+    rows_ = volume(outer);
+    row_source_ = map.locator(outer);
+    row_target_ = Projection(outer, layout);
+
+    const ArrayMap::Locator source = map.locator(row);
+    const Projection target(row, layout);
+    row_.resize(volume(row));
+    for (std::uint64_t i = 0; i < row_.size(); ++i) row_[i] = {source(i), target(i)};
+  }
+
+  // Writes the values times 2^-shift. Returns false if a sum overflowed.
+  bool fill(const std::vector<Target>& targets, int shift) {
+    for (std::uint64_t row = 0; row < rows_; ++row) {
+      for (const Target& target : targets) {
+        const Place start = target.start + row_source_(row);
+        if (terms_ == 1) {
+          copy_row(start, target, row_target_(row));
+        } else if (!sum_row(start, target, row_target_(row), shift)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+ private:
+  struct Element {
+    Place source;
+    std::uint64_t target = 0;
+  };
+
+  void copy_row(const Place& start, const Target& target, std::uint64_t offset) {
+    for (const Element& element : row_) target.at(offset + element.target) = read(start, element);
+  }
+
+  bool sum_row(const Place& start, const Target& target, std::uint64_t offset, int shift) {
+    std::vector<std::pair<WideSum, WideSum>> sums(row_.size());
+    for (std::uint64_t term = 0; term < terms_; ++term) {
+      const Place term_start = start + term_(term);
+      for (std::size_t i = 0; i < row_.size(); ++i) {
+        const Complex value = read(term_start, row_[i]);
+        sums[i].first.add(value.real());
+        sums[i].second.add(value.imag());
+      }
+    }
+    for (std::size_t i = 0; i < row_.size(); ++i) {
+      const Complex sum(sums[i].first.scaled_down(shift), sums[i].second.scaled_down(shift));
+      if (!std::isfinite(sum.real()) || !std::isfinite(sum.imag())) return false;
+      target.at(offset + row_[i].target) = sum;
+    }
+    return true;
+  }
+
+  Complex read(const Place& start, const Element& element) {
+    if (!map_.holds(start, element.source)) return 0;
+    const std::uint64_t offset = start.offset + element.source.offset;
+    if (offset - at_hand_from_ >= at_hand_.size()) {
+      at_hand_ = reader_.read(leaf_, offset);
+      at_hand_from_ = offset;
+    }
+    return at_hand_[offset - at_hand_from_];
+  }
+
+  LeafReader& reader_;
+  std::uint32_t leaf_;
+  const ArrayMap& map_;
+  std::uint64_t terms_;
+  ArrayMap::Locator term_;
+  std::uint64_t rows_ = 1;
+  ArrayMap::Locator row_source_;
+  Projection row_target_;
+  std::vector<Element> row_;
+  std::span<const Complex> at_hand_;
+  std::uint64_t at_hand_from_ = 0;
+};
+
+// Moves each number by a few units in its last place. That changes every later rounding, and shows
+// how much the network amplifies errors of that size.
+void perturb(std::span<Complex> values, std::uint32_t leaf, std::uint64_t start) {
+  constexpr double kLargestChange = 2 * std::numeric_limits<double>::epsilon();
+  const std::uint64_t key[] = {leaf, start};
+  std::minstd_rand random(checksum(std::as_bytes(std::span(key))));
+  std::uniform_real_distribution change(-kLargestChange, kLargestChange);
+  for (Complex& value : values) {
+    value += Complex(value.real() * change(random), value.imag() * change(random));
+  }
+}
+
+}  // namespace
+
+Loader::Loader(Context& context, const Path& leaf_file)
+    : context_(context), reader_(leaf_file), modes_by_index_(context.program) {
+  if (reader_.tensors() != context.plan.network.inputs.size()) {
+    throw Corrupt("{} holds {} tensors, but the plan has {}", leaf_file.string(), reader_.tensors(),
+                  context.plan.network.inputs.size());
+  }
+}
+
+void Loader::load(const Load& load, std::uint64_t slice, Rounding rounding) {
+  const Value& value = context_.program.values[load.result];
+  const Modes& sliced = context_.program.sliced;
+  const ArrayMap map(context_.plan, modes_by_index_, context_.plan.network.inputs[load.leaf]);
+  HARROW_CHECK(map.elements() == reader_.elements(load.leaf));
+  const std::uint64_t elements = volume(value.modes);
+  const Place slice_start = map.locator(sliced)(slice);
+  Values& values = context_.values;
+
+  std::vector<Target> targets;
+  if (value.blocked()) {
+    Share& share = values.start_share(load.result);
+    const ArrayMap::Locator block_start = map.locator(value.block_modes);
+    for (std::uint64_t block = share.blocks.begin; block < share.blocks.end; ++block) {
+      Allocation& allocation = share.block(block).front().elements;
+      allocation = values.pool().allocate(elements);
+      targets.push_back({slice_start + block_start(block), allocation.stretches()});
+    }
+    std::ranges::sort(targets, {}, [](const Target& target) { return target.start.offset; });
+  } else {
+    targets.push_back({slice_start, {{values.replicated(load.result).data, elements}}});
+  }
+
+  const Modes summed =
+      without(without(without(map.modes(), value.modes), value.block_modes), sliced);
+  LeafScan scan(reader_, load.leaf, map, value.modes, summed);
+  constexpr int kShiftStep = 64;  // No sum has 2^64 terms.
+  int shift = 0;
+  while (!scan.fill(targets, shift)) shift += kShiftStep;
+
+  const auto finish = [&](Part& part, std::uint64_t block) {
+    part.magnitude = normalize({part.data, elements});
+    part.magnitude.exp2 += shift;
+    if (rounding == Rounding::kPerturbed) {
+      perturb({part.data, elements}, load.leaf, slice_start.offset + (block << 32));
+    }
+  };
+  if (!value.blocked()) return finish(values.replicated(load.result), 0);
+  Share& share = values.share(load.result);
+  for (std::uint64_t block = share.blocks.begin; block < share.blocks.end; ++block) {
+    Piece& piece = share.block(block).front();
+    Part part = piece.contiguous(values.workspace().data());
+    finish(part, block);
+    piece.update(part);
+  }
+}
+
+}  // namespace harrow

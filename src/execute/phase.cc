@@ -1,0 +1,170 @@
+#include "execute/phase.h"
+
+#include <algorithm>
+
+#include "execute/exchange.h"
+#include "execute/transfers.h"
+
+namespace harrow {
+
+CompiledPhase::CompiledPhase(Context& context, const Phase& phase)
+    : CompiledPhase(context, phase, run_shape(context.program, phase)) {}
+
+// Runs are compiled for the plan's threads, since that is what the workspace was sized for.
+CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShape& shape)
+    : context_(context),
+      phase_(phase),
+      run_(shape, context.program.threads),
+      flops_per_block_(8 * run_cost(shape, context.program.threads).multiply_adds),
+      input_elements_(volume(shape.input)),
+      operands_(phase.steps.size()) {
+  if (phase.block_modes.empty()) return;
+  const std::vector<Value>& values = context.program.values;
+  input_start_ = Projection(phase.block_modes, values[phase.input].modes);
+  input_elements_at_ = Projection(shape.input, values[phase.input].modes);
+  for (const Absorb& step : phase.steps) {
+    operand_starts_.emplace_back(phase.block_modes, values[step.operand].modes);
+  }
+}
+
+Bytes CompiledPhase::heap_bytes() const {
+  constexpr Bytes kPerOperand = sizeof(Part) + 2 * sizeof(Projection);
+  return sizeof(*this) + run_.table_bytes() + input_.capacity() * sizeof(Part) +
+         operands_.size() * kPerOperand;
+}
+
+void CompiledPhase::execute() {
+  if (phase_.block_modes.empty()) {
+    execute_replicated();
+  } else if (context_.program.values[phase_.result].blocked()) {
+    execute_and_exchange();
+  } else {
+    execute_and_gather();
+  }
+  context_.values.release(phase_.input);
+}
+
+void CompiledPhase::execute_replicated() {
+  Values& values = context_.values;
+  for (std::size_t i = 0; i < operands_.size(); ++i) {
+    operands_[i] = values.replicated(phase_.steps[i].operand);
+  }
+  run_.execute({&values.replicated(phase_.input), 1}, operands_,
+               {&values.replicated(phase_.result), 1}, values.workspace(), context_.workers);
+  if (context_.rank == 0) context_.stats.flops += flops_per_block_;
+}
+
+// Each block is computed straight into its place in the result, and sent from there to all.
+void CompiledPhase::execute_and_gather() {
+  const Rank size = context_.gang_size;
+  const std::uint64_t blocks = volume(phase_.block_modes);
+  const std::uint64_t elements = volume(context_.program.values[phase_.result].modes) / blocks;
+  Part& result = context_.values.replicated(phase_.result);
+  std::vector<Magnitude> magnitudes(blocks);
+  const auto buffers_of = [&](BlockRange range) -> Transport::Buffers {
+    return {std::as_writable_bytes(std::span(magnitudes).subspan(range.begin, range.size())),
+            std::as_writable_bytes(
+                std::span(result.data + range.begin * elements, range.size() * elements))};
+  };
+
+  const BlockRange mine = owned_blocks(context_.rank, blocks, size);
+  for (std::uint64_t block = mine.begin; block < mine.end; ++block) {
+    Part output{result.data + block * elements};
+    run_block(block, {&output, 1});
+    magnitudes[block] = output.magnitude;
+  }
+
+  Transfers transfers(context_);
+  for (Rank distance = 1; distance < size; ++distance) {
+    const Rank peer = (context_.rank + distance) % size;
+    const BlockRange theirs = owned_blocks(peer, blocks, size);
+    if (theirs.size() > 0) transfers.receive(peer, buffers_of(theirs));
+    if (mine.size() > 0) transfers.send(peer, buffers_of(mine));
+  }
+  transfers.finish();
+
+  std::vector<Part> parts(blocks);
+  for (std::uint64_t block = 0; block < blocks; ++block) {
+    parts[block] = {result.data + block * elements, magnitudes[block]};
+  }
+  result.magnitude = unify(parts, elements);
+}
+
+void CompiledPhase::execute_and_exchange() {
+  std::uint64_t freed_per_block = 0;
+  if (consumes_input()) {
+    const Share& input = context_.values.share(phase_.input);
+    freed_per_block = input.pieces_per_block * round_up(input.piece_elements, Pool::kGrain);
+  }
+  Exchange exchange(context_, phase_, freed_per_block);
+  const BlockRange mine =
+      owned_blocks(context_.rank, volume(phase_.block_modes), context_.gang_size);
+  for (std::uint64_t block = mine.begin; block < mine.end; ++block) {
+    exchange.deliver(block, compute_pieces(block, exchange));
+  }
+  exchange.finish();
+}
+
+// The run writes straight into the pieces if there is room for them beside the input. Otherwise,
+// and for any piece that is scattered, it writes to its staging area.
+std::vector<Piece> CompiledPhase::compute_pieces(std::uint64_t block, const Exchange& exchange) {
+  Pool& pool = context_.values.pool();
+  const std::uint64_t elements = exchange.piece_elements();
+  Complex* staging = context_.values.workspace().data() + run_.output_staging();
+  const bool allocate_first = exchange.has_room_for_block();
+
+  std::vector<Piece> pieces(exchange.pieces_per_block());
+  std::vector<Part> output(pieces.size());
+  for (std::size_t i = 0; i < pieces.size(); ++i) {
+    Allocation& allocation = pieces[i].elements;
+    if (allocate_first) allocation = pool.allocate(elements);
+    output[i].data = allocation.contiguous() ? allocation.data() : staging + i * elements;
+  }
+  run_block(block, output);
+  for (std::size_t i = 0; i < pieces.size(); ++i) {
+    if (!allocate_first) pieces[i].elements = pool.allocate(elements);
+    pieces[i].update(output[i]);
+  }
+  return pieces;
+}
+
+void CompiledPhase::run_block(std::uint64_t block, std::span<Part> output) {
+  Values& values = context_.values;
+  find_input(block);
+  for (std::size_t i = 0; i < operands_.size(); ++i) {
+    operands_[i] = values.replicated(phase_.steps[i].operand);
+    operands_[i].data += operand_starts_[i](block);
+  }
+  run_.execute(input_, operands_, output, values.workspace(), context_.workers);
+  if (consumes_input()) {
+    for (Piece& piece : values.share(phase_.input).block(block)) piece = {};
+  }
+  context_.stats.flops += flops_per_block_;
+  context_.supervisor.check_alive();
+}
+
+void CompiledPhase::find_input(std::uint64_t block) {
+  Values& values = context_.values;
+  Complex* staging = values.workspace().data() + run_.input_staging();
+  input_.clear();
+  if (context_.program.values[phase_.input].blocked()) {
+    Share& share = values.share(phase_.input);
+    for (const Piece& piece : share.block(block)) {
+      input_.push_back(piece.contiguous(staging + input_.size() * share.piece_elements));
+    }
+    return;
+  }
+  const Part& whole = values.replicated(phase_.input);
+  const Complex* start = whole.data + input_start_(block);
+  const std::uint64_t row = input_elements_at_.contiguous();
+  for (std::uint64_t element = 0; element < input_elements_; element += row) {
+    std::copy_n(start + input_elements_at_(element), row, staging + element);
+  }
+  input_.push_back({staging, whole.magnitude});
+}
+
+bool CompiledPhase::consumes_input() const {
+  return context_.program.values[phase_.input].blocked() && !context_.values.kept(phase_.input);
+}
+
+}  // namespace harrow

@@ -1,0 +1,51 @@
+// One member's part of a Phase: each of its blocks goes through the run, and on to the exchange.
+#pragma once
+
+#include <vector>
+
+#include "execute/context.h"
+#include "plan/geometry.h"
+#include "tensor/run.h"
+
+namespace harrow {
+
+class Exchange;
+
+// Compiled once, and then good for every slice.
+class CompiledPhase {
+ public:
+  CompiledPhase(Context& context, const Phase& phase);
+
+  void execute();
+
+  Bytes heap_bytes() const;
+
+ private:
+  CompiledPhase(Context& context, const Phase& phase, const RunShape& shape);
+
+  void execute_replicated();
+  void execute_and_gather();
+  void execute_and_exchange();
+  std::vector<Piece> compute_pieces(std::uint64_t block, const Exchange& exchange);
+
+  // Runs one block into `output`, and lets its input go.
+  void run_block(std::uint64_t block, std::span<Part> output);
+  void find_input(std::uint64_t block);
+  bool consumes_input() const;
+
+  Context& context_;
+  const Phase& phase_;
+  Run run_;
+  double flops_per_block_;
+  std::uint64_t input_elements_;  // Of one block.
+
+  // From a block's number to where its part of a replicated value starts.
+  Projection input_start_;
+  std::vector<Projection> operand_starts_;
+  Projection input_elements_at_;  // From an element of that part of the input to its offset.
+
+  std::vector<Part> input_;
+  std::vector<Part> operands_;
+};
+
+}  // namespace harrow

@@ -1,0 +1,119 @@
+#include "execute/range_sum.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "execute/tunables.h"
+#include "plan/geometry.h"
+
+namespace harrow {
+namespace {
+
+constexpr std::uint64_t kSumFormat = 1;
+
+struct Trailer {
+  Magnitude magnitude;
+  Checksum checksum = 0;
+};
+
+}  // namespace
+
+SumLayout::SumLayout(const Plan& plan) {
+  const Program& program = plan.program;
+  const Value& result = program.values[program.result];
+  for (Mode mode : program.sliced) {
+    const bool open = std::ranges::count(plan.network.output, program.origins[mode.id].index) > 0;
+    HARROW_CHECK(!open || slices_per_section == 1);
+    if (open) {
+      outer.push_back(mode);
+    } else {
+      slices_per_section *= mode.size;
+    }
+  }
+
+  Modes leading = result.modes;
+  while (leading.size() > result.piece_modes &&
+         chunk_elements * leading.back().size <= kSumChunkElements) {
+    chunk_elements *= leading.back().size;
+    chunk.insert(chunk.begin(), leading.back());
+    leading.pop_back();
+  }
+  leading = followed_by(result.block_modes, leading);
+  chunks_per_section = volume(leading);
+  outer = followed_by(outer, leading);
+}
+
+RangeSum::RangeSum(const SumLayout& layout, SliceRange range, File file)
+    : layout_(layout),
+      range_(range),
+      file_(std::move(file)),
+      first_chunk_(layout.first_chunk(range.begin)),
+      end_chunk_(first_chunk_ + file_.size() / record_bytes()),
+      elements_(layout.chunk_elements),
+      part_{elements_.data()} {}
+
+void RangeSum::add(std::uint64_t chunk, const Part& term, std::uint64_t elements) {
+  for (std::uint64_t done = 0; done < elements; done += elements_.size(), ++chunk) {
+    if (chunk == end_chunk_) start(chunk);
+    read(chunk);
+    add_to(part_, {term.data + done, term.magnitude}, elements_.size());
+    changed_ = true;
+  }
+}
+
+const Part& RangeSum::read(std::uint64_t chunk) {
+  if (held_ == chunk) return part_;
+  flush();
+  held_.reset();
+  const Bytes offset = (chunk - first_chunk_) * record_bytes();
+  const auto bytes = std::as_writable_bytes(std::span(elements_));
+  Trailer trailer;
+  file_.read(offset, bytes);
+  file_.read(offset + bytes.size(), std::as_writable_bytes(std::span(&trailer, 1)));
+  part_.magnitude = trailer.magnitude;
+  if (trailer.checksum != record_checksum(chunk)) {
+    throw Corrupt("the sum of slices {} to {} fails its checksum at chunk {}", range_.begin,
+                  range_.end, chunk);
+  }
+  held_ = chunk;
+  return part_;
+}
+
+void RangeSum::restore(std::uint64_t chunk, const Part& sum) {
+  start(chunk);
+  std::copy_n(sum.data, elements_.size(), elements_.data());
+  part_.magnitude = sum.magnitude;
+}
+
+void RangeSum::flush() {
+  if (!changed_) return;
+  const Bytes offset = (*held_ - first_chunk_) * record_bytes();
+  const auto bytes = std::as_bytes(std::span(elements_));
+  const Trailer trailer{part_.magnitude, record_checksum(*held_)};
+  file_.write(offset, bytes);
+  file_.write(offset + bytes.size(), std::as_bytes(std::span(&trailer, 1)));
+  changed_ = false;
+}
+
+void RangeSum::start(std::uint64_t chunk) {
+  HARROW_CHECK(chunk == end_chunk_);
+  flush();
+  std::ranges::fill(elements_, Complex());
+  part_.magnitude = {};
+  held_ = end_chunk_++;
+  changed_ = true;
+}
+
+Bytes RangeSum::record_bytes() const {
+  return layout_.chunk_elements * sizeof(Complex) + sizeof(Trailer);
+}
+
+// Covers what the record is a sum of, so that it cannot pass for another range's or chunk's.
+Checksum RangeSum::record_checksum(std::uint64_t chunk) const {
+  const std::uint64_t identity[] = {kSumFormat, range_.begin, range_.end, chunk};
+  Checksum sum = checksum(std::as_bytes(std::span(identity)));
+  sum = checksum(std::as_bytes(std::span(&part_.magnitude, 1)), sum);
+  return checksum(std::as_bytes(std::span(elements_)), sum);
+}
+
+}  // namespace harrow

@@ -1,0 +1,72 @@
+// The running sum of a range of slices, in its sum file (docs/formats/sum.md). Terms are added in
+// the order of their slices, whatever the gang.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/checksum.h"
+#include "base/file.h"
+#include "plan/plan.h"
+#include "tensor/magnitude.h"
+
+namespace harrow {
+
+// The whole output is row-major over `outer` and then `chunk`. Slices that agree on the sliced open
+// modes add into the same *section* of it.
+struct SumLayout {
+  explicit SumLayout(const Plan& plan);
+
+  std::uint64_t first_chunk(std::uint64_t slice) const {
+    return slice / slices_per_section * chunks_per_section;
+  }
+  // One past the last chunk that the slices before `slice` add into.
+  std::uint64_t chunks_before(std::uint64_t slice) const {
+    return divide_up(slice, slices_per_section) * chunks_per_section;
+  }
+
+  Modes outer;
+  Modes chunk;
+  std::uint64_t chunk_elements = 1;
+  std::uint64_t chunks_per_section = 1;
+  std::uint64_t slices_per_section = 1;
+};
+
+// Chunks are numbered over the whole output. The latest one stays in memory, so that summing a
+// small output costs no I/O.
+class RangeSum {
+ public:
+  // `file` is empty, or is a whole sum file of this range.
+  RangeSum(const SumLayout& layout, SliceRange range, File file);
+
+  std::uint64_t first_chunk() const { return first_chunk_; }
+
+  // Adds consecutive chunks that share a magnitude. No chunk may be skipped on first use.
+  void add(std::uint64_t chunk, const Part& term, std::uint64_t elements);
+
+  // Valid until the next call. Throws Corrupt if the file does not hold it intact.
+  const Part& read(std::uint64_t chunk);
+
+  // Appends a chunk as it was once read.
+  void restore(std::uint64_t chunk, const Part& sum);
+
+  void flush();
+
+ private:
+  void start(std::uint64_t chunk);
+  Bytes record_bytes() const;
+  Checksum record_checksum(std::uint64_t chunk) const;
+
+  const SumLayout& layout_;
+  SliceRange range_;
+  File file_;
+  std::uint64_t first_chunk_;
+  std::uint64_t end_chunk_;  // Those before it have been started.
+
+  std::optional<std::uint64_t> held_;
+  bool changed_ = false;
+  std::vector<Complex> elements_;
+  Part part_;
+};
+
+}  // namespace harrow

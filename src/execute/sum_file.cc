@@ -1,0 +1,118 @@
+#include "execute/sum_file.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/error.h"
+#include "execute/array_map.h"
+#include "execute/range_sum.h"
+#include "execute/tunables.h"
+
+namespace harrow {
+namespace {
+
+void add_ranges(const Plan& plan, const SumLayout& layout, const SumFiles& sums, RangeSum& total) {
+  for (std::uint64_t number = 0; number < plan.ranges(); ++number) {
+    const SliceRange range = plan.range(number);
+    RangeSum sum(layout, range, File::open(sums(number)));
+    for (auto chunk = sum.first_chunk(); chunk < layout.chunks_before(range.end); ++chunk) {
+      total.add(chunk, sum.read(chunk), layout.chunk_elements);
+    }
+  }
+}
+
+// The last modes of the result, as far as they are contiguous in its file.
+Modes row_modes(const ArrayMap& map) {
+  Modes row;
+  for (auto mode = map.modes().rbegin(); mode != map.modes().rend(); ++mode) {
+    if (map.stride(*mode) != volume(row) || volume(row) * mode->size > kResultRowElements) break;
+    row.insert(row.begin(), *mode);
+  }
+  return row;
+}
+
+// A transpose on disk: reads whole chunks and writes whole rows, through a tile that has both.
+void write_result(const SumLayout& layout, RangeSum& total, const Magnitude& whole,
+                  const ArrayMap& map, File& result) {
+  const Modes row = row_modes(map);
+  const Modes tile_chunks = without(row, layout.chunk);
+  const Modes tile_rows = without(layout.chunk, row);
+  const Modes tile_layout = followed_by(tile_chunks, layout.chunk);
+  const Modes tiles = without(layout.outer, row);
+
+  const Projection first_chunk(tiles, layout.outer), next_chunk(tile_chunks, layout.outer);
+  const Projection row_in_tile(tile_rows, tile_layout), element_in_tile(row, tile_layout);
+  const ArrayMap::Locator tile_place = map.locator(tiles), row_place = map.locator(tile_rows),
+                          element_place = map.locator(row);
+
+  std::vector<Complex> tile(volume(tile_layout));
+  std::vector<Complex> elements;
+  for (std::uint64_t number = 0; number < volume(tiles); ++number) {
+    for (std::uint64_t i = 0; i < volume(tile_chunks); ++i) {
+      const Part& chunk = total.read(first_chunk(number) + next_chunk(i));
+      Complex* target = &tile[i * layout.chunk_elements];
+      std::copy_n(chunk.data, layout.chunk_elements, target);
+      rescale({target, chunk.magnitude}, layout.chunk_elements, whole);
+    }
+    for (std::uint64_t i = 0; i < volume(tile_rows); ++i) {
+      const ArrayMap::Place start = tile_place(number) + row_place(i);
+      std::uint64_t length = volume(row);  // Padding can only be at a row's end.
+      while (length > 0 && !map.holds(start, element_place(length - 1))) --length;
+      elements.resize(length);
+      const Complex* source = &tile[row_in_tile(i)];
+      for (std::uint64_t j = 0; j < length; ++j) elements[j] = source[element_in_tile(j)];
+      result.write(start.offset * sizeof(Complex), std::as_bytes(std::span(elements)));
+    }
+  }
+}
+
+}  // namespace
+
+ResultSummary assemble_result(const Plan& plan, const SumFiles& sums, const Path& result_file) {
+  const SumLayout layout(plan);
+  const TemporaryFolder scratch(std::filesystem::absolute(result_file).parent_path());
+  RangeSum total(layout, {0, plan.slices}, File::create(scratch.path() / "total"));
+  add_ranges(plan, layout, sums, total);
+
+  Magnitude whole = total.read(0).magnitude;
+  for (std::uint64_t chunk = 1; chunk < volume(layout.outer); ++chunk) {
+    whole = joined(whole, total.read(chunk).magnitude);
+  }
+
+  File result = File::create(result_file);
+  const ArrayMap map(plan, ModesByIndex(plan.program), plan.network.output);
+  write_result(layout, total, whole, map, result);
+  HARROW_CHECK(result.size() == map.elements() * sizeof(Complex));
+
+  ResultSummary summary{.exp2 = whole.largest == 0 ? 0 : whole.exp2,
+                        .error_estimate = relative_error(whole)};
+  for (IndexId index : plan.network.output) summary.shape.push_back(plan.network.sizes[index]);
+  return summary;
+}
+
+double relative_difference(const ResultSummary& first, const Path& first_file,
+                           const ResultSummary& second, const Path& second_file) {
+  const File files[] = {File::open(first_file), File::open(second_file)};
+  // Beyond this the second is zero or infinite beside the first, which is all that matters.
+  constexpr std::int64_t kWidestShift = 4096;
+  const int shift = std::clamp(second.exp2 - first.exp2, -kWidestShift, kWidestShift);
+
+  double largest = 0;
+  double difference = 0;
+  std::vector<Complex> ours, theirs;
+  const std::uint64_t elements = files[0].size() / sizeof(Complex);
+  for (std::uint64_t done = 0; done < elements; done += ours.size()) {
+    ours.resize(std::min(kSumChunkElements, elements - done));
+    theirs.resize(ours.size());
+    files[0].read(done * sizeof(Complex), std::as_writable_bytes(std::span(ours)));
+    files[1].read(done * sizeof(Complex), std::as_writable_bytes(std::span(theirs)));
+    for (std::size_t i = 0; i < ours.size(); ++i) {
+      const Complex other(std::ldexp(theirs[i].real(), shift), std::ldexp(theirs[i].imag(), shift));
+      largest = std::max(largest, std::abs(ours[i]));
+      difference = std::max(difference, std::abs(ours[i] - other));
+    }
+  }
+  return difference == 0 ? 0 : difference / largest;
+}
+
+}  // namespace harrow

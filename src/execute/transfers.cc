@@ -1,0 +1,72 @@
+#include "execute/transfers.h"
+
+namespace harrow {
+
+Transfers::~Transfers() {
+  if (!pending_.empty()) context_.transport->abort();
+}
+
+void Transfers::send(Rank to, Transport::Buffers buffers, Done done) {
+  for (std::span<std::byte> buffer : buffers) context_.stats.bytes_sent += buffer.size();
+  context_.transport->send(to, std::move(buffers), enrol(std::move(done)));
+}
+
+void Transfers::receive(Rank from, Transport::Buffers buffers, Done done) {
+  context_.transport->receive(from, std::move(buffers), enrol(std::move(done)));
+}
+
+void Transfers::poll() {
+  if (!pending_.empty()) complete(context_.transport->poll());
+}
+
+void Transfers::wait() {
+  HARROW_CHECK(!pending_.empty());
+  const Clock::time_point start = Clock::now();
+  const std::vector<Transport::Ticket> tickets = context_.transport->wait();
+  context_.stats.waiting += Clock::now() - start;
+  complete(tickets);
+}
+
+void Transfers::finish() {
+  while (!pending_.empty()) wait();
+}
+
+Transport::Ticket Transfers::enrol(Done done) {
+  pending_.emplace(next_ticket_, std::move(done));
+  return next_ticket_++;
+}
+
+void Transfers::complete(const std::vector<Transport::Ticket>& tickets) {
+  for (Transport::Ticket ticket : tickets) {
+    auto entry = pending_.extract(ticket);
+    HARROW_CHECK(!entry.empty());
+    if (entry.mapped()) entry.mapped()();
+  }
+}
+
+void append_piece(Transport::Buffers& buffers, Piece& piece) {
+  buffers.push_back(bytes_at(piece.magnitude));
+  for (std::span<Complex> stretch : piece.elements.stretches()) {
+    buffers.push_back(std::as_writable_bytes(stretch));
+  }
+}
+
+void append_part(Transport::Buffers& buffers, Part& part, std::uint64_t elements) {
+  buffers.push_back(bytes_at(part.magnitude));
+  buffers.push_back(std::as_writable_bytes(std::span(part.data, elements)));
+}
+
+std::uint8_t or_across_gang(Context& context, std::uint8_t flags) {
+  const Rank size = context.gang_size;
+  for (Rank distance = 1; distance < size; distance *= 2) {
+    std::uint8_t heard = 0;
+    Transfers transfers(context);
+    transfers.receive((context.rank + size - distance) % size, {bytes_at(heard)});
+    transfers.send((context.rank + distance) % size, {bytes_at(flags)});
+    transfers.finish();
+    flags |= heard;
+  }
+  return flags;
+}
+
+}  // namespace harrow

@@ -1,0 +1,24 @@
+// The executor's memory outside the pool. The plan's memory bound allows for all of it.
+#pragma once
+
+#include "base/units.h"
+
+namespace harrow {
+
+// Compiled phases kept from one slice to the next. Holds a compact network's whole program.
+inline constexpr Bytes kPhaseCacheBytes = 1 * MiB;
+
+// Captures are written and read through this much. A read may be a request to another node, so it
+// must be large enough to hide a round trip.
+inline constexpr Bytes kCaptureBufferBytes = 512 * KiB;
+
+// A sum file is added to in chunks of at most this many elements. Part of its format.
+inline constexpr std::uint64_t kSumChunkElements = 1024;
+
+// The result is written in rows of up to this many elements. Times a chunk, it makes 2 MiB.
+inline constexpr std::uint64_t kResultRowElements = 128;
+
+// A leaf is read in rows of up to this many elements: one page of the leaf file.
+inline constexpr std::uint64_t kLeafRowElements = 512;
+
+}  // namespace harrow

@@ -1,0 +1,67 @@
+#include "execute/values.h"
+
+#include <set>
+
+#include "plan/geometry.h"
+#include "plan/memory_bound.h"
+
+namespace harrow {
+
+Part Piece::contiguous(Complex* staging) const {
+  if (elements.contiguous()) return {elements.data(), magnitude};
+  elements.copy_to(staging);
+  return {staging, magnitude};
+}
+
+void Piece::update(const Part& part) {
+  if (part.data != elements.data()) elements.copy_from(part.data);
+  magnitude = part.magnitude;
+}
+
+Share share_shape(const Value& value, Rank rank, Rank gang_size) {
+  const auto first_inner = value.modes.begin() + value.piece_modes;
+  return {.blocks = owned_blocks(rank, volume(value.block_modes), gang_size),
+          .pieces_per_block = volume({value.modes.begin(), first_inner}),
+          .piece_elements = volume({first_inner, value.modes.end()})};
+}
+
+Values::Values(const Program& program, Rank rank, Rank gang_size)
+    : program_(program),
+      rank_(rank),
+      gang_size_(gang_size),
+      pool_(round_up(program.replicated_elements, Pool::kGrain) + program.workspace_elements,
+            bound_memory(program, gang_size).allocated_elements),
+      replicated_(program.values.size()),
+      kept_(program.values.size()) {
+  for (ValueId value = 0; value < program.values.size(); ++value) {
+    replicated_[value].data = pool_.planned().data() + program.values[value].offset;
+  }
+  for (ValueId value : live_before(program.invariant_operations)) kept_[value] = true;
+}
+
+std::span<Complex> Values::workspace() const {
+  return pool_.planned().subspan(round_up(program_.replicated_elements, Pool::kGrain));
+}
+
+Share& Values::start_share(ValueId value) {
+  Share& share = shares_[value] = share_shape(program_.values[value], rank_, gang_size_);
+  share.pieces.resize(share.blocks.size() * share.pieces_per_block);
+  return share;
+}
+
+void Values::release(ValueId value) {
+  if (program_.values[value].blocked() && !kept(value)) shares_.erase(value);
+}
+
+std::vector<ValueId> Values::live_before(std::size_t operation) const {
+  std::set<ValueId> live;
+  for (const Operation& done : std::span(program_.operations).first(operation)) {
+    for (ValueId input : inputs_of(done)) {
+      if (!kept(input)) live.erase(input);
+    }
+    live.insert(result_of(done));
+  }
+  return {live.begin(), live.end()};
+}
+
+}  // namespace harrow

@@ -1,0 +1,75 @@
+// The values that one member holds, all in its pool, and when each is let go.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <unordered_map>
+#include <vector>
+
+#include "base/pool.h"
+#include "plan/ownership.h"
+#include "plan/program.h"
+#include "tensor/magnitude.h"
+
+namespace harrow {
+
+struct Piece {
+  Allocation elements;
+  Magnitude magnitude;
+
+  // The piece where it lies, or a copy at `staging` if it is scattered.
+  Part contiguous(Complex* staging) const;
+
+  // Takes over `part`, which is what contiguous() returned, with any changes.
+  void update(const Part& part);
+};
+
+// One member's blocks of a blocked value.
+struct Share {
+  BlockRange blocks;
+  std::uint64_t pieces_per_block = 1;
+  std::uint64_t piece_elements = 0;
+  std::vector<Piece> pieces;
+
+  std::span<Piece> block(std::uint64_t number) {
+    return std::span(pieces).subspan((number - blocks.begin) * pieces_per_block, pieces_per_block);
+  }
+};
+
+// The share of `rank`, with no pieces.
+Share share_shape(const Value& value, Rank rank, Rank gang_size);
+
+class Values {
+ public:
+  Values(const Program& program, Rank rank, Rank gang_size);
+
+  Pool& pool() { return pool_; }
+  std::span<Complex> workspace() const;
+
+  Part& replicated(ValueId value) { return replicated_[value]; }
+
+  // A new share's pieces have no elements yet.
+  Share& start_share(ValueId value);
+  Share& share(ValueId value) { return shares_.at(value); }
+
+  // Whether the value serves every slice, so that its user must leave it whole.
+  bool kept(ValueId value) const { return kept_[value]; }
+
+  // Its user has finished with it.
+  void release(ValueId value);
+  void release_all() { shares_.clear(); }
+
+  // The values that exist before an operation, ascending.
+  std::vector<ValueId> live_before(std::size_t operation) const;
+
+ private:
+  const Program& program_;
+  Rank rank_;
+  Rank gang_size_;
+  Pool pool_;
+  std::vector<Part> replicated_;
+  std::unordered_map<ValueId, Share> shares_;
+  std::vector<bool> kept_;
+};
+
+}  // namespace harrow
