@@ -1,0 +1,18 @@
+#include "base/random.h"
+
+#include <fmt/ranges.h>
+#include <sys/random.h>
+
+#include <vector>
+
+#include "base/error.h"
+
+namespace harrow {
+
+std::string random_hex(std::size_t bytes) {
+  std::vector<unsigned char> random(bytes);
+  HARROW_CHECK(::getentropy(random.data(), random.size()) == 0);
+  return fmt::format("{:02x}", fmt::join(random, ""));
+}
+
+}  // namespace harrow
