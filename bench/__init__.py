@@ -1,0 +1,1 @@
+"""The standard workloads and the program that runs them. See README.md."""
