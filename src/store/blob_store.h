@@ -1,4 +1,5 @@
-// Blobs: files named by their SHA-256, such as leaf files, plans, large sums and results.
+// Blobs: a job's files, named by their SHA-256: its leaves, plan, large sums and result. Jobs share
+// none, so collecting one job's blobs never races with storing another's.
 //
 // The store moves and checks copies; the caller records who holds them. Lists of `live` nodes may
 // include this one, and may be out of date. All calls block, and throw Unavailable when stopped.
@@ -18,6 +19,7 @@ namespace harrow {
 inline constexpr std::size_t kBlobCopies = 3;
 
 struct Blob {
+  JobId job;
   Digest digest;
   Bytes size = 0;
 
@@ -41,8 +43,9 @@ class BlobStore {
 
   // Takes over `file`, which is on the store's disk (Disk::scratch_path). Returns once three nodes
   // have synced it, on three hosts if so many answer. Otherwise throws Unavailable.
-  StoredBlob put(const Path& file, const std::vector<Peer>& live, std::stop_token stop = {});
-  StoredBlob put_bytes(std::string_view content, const std::vector<Peer>& live,
+  StoredBlob put(const JobId& job, const Path& file, const std::vector<Peer>& live,
+                 std::stop_token stop = {});
+  StoredBlob put_bytes(const JobId& job, std::string_view content, const std::vector<Peer>& live,
                        std::stop_token stop = {});
 
   // The path of a checked local copy, downloaded if need be. `hints` may have one (other members
@@ -59,14 +62,15 @@ class BlobStore {
   // Reads the local copy through. A damaged one is removed. Does not change its age.
   bool verify(const Blob& blob);
 
-  // Copies held for others and fetched ones alike.
-  std::vector<LocalBlob> list() const;
+  // What is on this disk: copies held for others and fetched ones alike.
+  std::vector<JobId> jobs() const;
+  std::vector<LocalBlob> list(const JobId& job) const;
 
-  // Keeps a copy younger than `least_age`, since its holders may be on their way to the ledger.
-  void remove(const Digest& digest, Seconds least_age);
+  void remove(const Blob& blob);
+  void remove_job(const JobId& job);
 
  private:
-  Path path_of(const Digest& digest) const;
+  Path path_of(const Blob& blob) const;
 
   const Peer self_;
   Disk& disk_;
