@@ -28,7 +28,7 @@ struct CallOptions {
 
 // One peer's answer in a fan-out.
 template <typename Reply>
-struct Outcome {
+struct PeerReply {
   std::optional<Reply> reply;
   std::string error;  // If there is no reply.
 };
@@ -94,7 +94,7 @@ auto call_each(HttpClient& client, const std::vector<Address>& peers, MakeReques
   const auto make = [&](std::size_t i) {
     return make_call(peers[i], request_for(i), options.timeout);
   };
-  std::vector<Outcome<typename Request::Reply>> outcomes;
+  std::vector<PeerReply<typename Request::Reply>> outcomes;
   for (const HttpResult& result : client.send_all(peers.size(), make, options.stop)) {
     try {
       outcomes.push_back({.reply = read_reply<Request>(result)});

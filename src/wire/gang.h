@@ -19,6 +19,14 @@ struct GangSpec {
   std::vector<Address> members;  // Their HTTP addresses, by rank.
 };
 
+// The time for forming ran out.
+class GangNotFormed : public GangBroken {
+ public:
+  using GangBroken::GangBroken;
+
+  std::vector<Rank> missing;  // The members with which this one has no link.
+};
+
 // One for each node. Gangs share the server's port.
 class GangPort {
  public:
@@ -27,8 +35,8 @@ class GangPort {
   ~GangPort();
 
   // Returns when this member is linked to all the others, which may call it earlier or later.
-  // Throws GangBroken after `timeout`, or at once when stopped. Once it has returned, `stop`
-  // aborts the transport, which must not outlive this port.
+  // Throws GangNotFormed after `timeout`, and GangBroken at once when stopped. Once it has
+  // returned, `stop` aborts the transport, which must not outlive this port.
   std::unique_ptr<Transport> form(const GangSpec& spec, Seconds timeout, std::stop_token stop = {});
 
  private:

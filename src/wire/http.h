@@ -9,6 +9,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/error.h"
+
 namespace harrow {
 
 // Names are in lower case.
@@ -16,6 +18,19 @@ using HttpHeaders = std::map<std::string, std::string, std::less<>>;
 
 inline constexpr char kJsonType[] = "application/json";
 inline constexpr char kBinaryType[] = "application/octet-stream";
+
+// Thrown by a handler that wants a status of its own.
+class HttpError : public Error {
+ public:
+  template <typename... Args>
+  HttpError(int status, fmt::format_string<Args...> format, Args&&... args)
+      : Error(format, std::forward<Args>(args)...), status_(status) {}
+
+  int status() const { return status_; }
+
+ private:
+  int status_;
+};
 
 std::string error_body(std::string_view message);
 int status_of(const std::exception& error);

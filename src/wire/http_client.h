@@ -108,6 +108,9 @@ class HttpBatch {
   // The next to finish, or nothing after `patience`. Throws Unavailable when stopped.
   std::optional<Finished> next(Seconds patience);
 
+  // From any thread: makes the current or the following next() return nothing at once.
+  void wake();
+
  private:
   class Driver;
   std::unique_ptr<Driver> driver_;

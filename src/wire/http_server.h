@@ -10,6 +10,7 @@
 #include "base/file.h"
 #include "wire/address.h"
 #include "wire/http.h"
+#include "wire/socket.h"
 
 namespace harrow {
 
@@ -28,8 +29,8 @@ struct HttpRequest {
   Caller caller;                        // With Access::kUser.
   std::optional<Bytes> content_length;  // Empty for a chunked body.
   std::string body;
-  // Holds the body instead, on a route with `open_upload`. Not synced. Its path is removed once
-  // the reply is given, so rename it to keep it.
+  // Holds the body instead, on a route with `open_upload`. Not synced. Its path is removed with
+  // the last copy of this pointer, so rename it to keep it.
   std::shared_ptr<File> upload;
 
   // Throws Refused if there is none.
@@ -91,7 +92,7 @@ class HttpServer {
   // The request stays valid until the reply is given or dropped, or the server stops.
   using DeferredHandler = std::function<void(const HttpRequest&, HttpReply)>;
   // Takes over a connected socket. Must not block.
-  using SocketHandler = std::function<void(int descriptor)>;
+  using SocketHandler = std::function<void(Socket)>;
 
   // Binds the address, or throws Unavailable. Connections wait until start().
   explicit HttpServer(HttpServerOptions options);

@@ -1,0 +1,45 @@
+// One request as a libcurl handle. TLS for outgoing requests would be set up here.
+#pragma once
+
+#include <curl/curl.h>
+
+#include "wire/http_client.h"
+
+namespace harrow::wire {
+
+// Must not move, since libcurl holds its address.
+class CurlTransfer {
+ public:
+  CurlTransfer(const HttpClientOptions& options, HttpCall call);
+  CurlTransfer(const CurlTransfer&) = delete;
+  CurlTransfer& operator=(const CurlTransfer&) = delete;
+
+  CURL* handle() const { return handle_.get(); }
+  Seconds silence() const { return Clock::now() - last_progress_; }
+  HttpResult finish(CURLcode code);
+
+ private:
+  template <typename Value>
+  void set(CURLoption option, Value value) {
+    curl_easy_setopt(handle(), option, value);
+  }
+
+  void set_connection(const HttpClientOptions& options);
+  void set_headers(const HttpClientOptions& options);
+  void set_bodies();
+  int status() const;
+
+  static std::size_t on_read(char* into, std::size_t, std::size_t room, void* self);
+  static int on_seek(void* self, curl_off_t offset, int origin);
+  static std::size_t on_write(char* from, std::size_t, std::size_t size, void* self);
+  void receive(std::string_view bytes);
+
+  HttpCall call_;
+  HttpResult result_;
+  Bytes sent_ = 0;
+  Clock::time_point last_progress_ = Clock::now();
+  std::unique_ptr<curl_slist, void (*)(curl_slist*)> headers_{nullptr, curl_slist_free_all};
+  std::unique_ptr<CURL, void (*)(CURL*)> handle_{curl_easy_init(), curl_easy_cleanup};
+};
+
+}  // namespace harrow::wire

@@ -1,0 +1,290 @@
+#include "wire/server/connection.h"
+
+#include <array>
+
+#include "base/checksum.h"
+
+namespace harrow::wire {
+namespace {
+
+using Watcher = boost::asio::posix::stream_descriptor;
+
+// What a parser allocates for each byte of a head made of the shortest possible headers.
+constexpr Bytes kParserBlowUp = 16;
+
+Clock::time_point after(Seconds time) {
+  return Clock::now() + std::chrono::duration_cast<Clock::duration>(time);
+}
+
+template <std::size_t Size>
+std::string_view read_into(std::array<char, Size>& buffer, Socket& socket) {
+  return {buffer.data(), socket.read(std::as_writable_bytes(std::span(buffer)))};
+}
+
+}  // namespace
+
+Connection::Connection(ServerCore& core, Socket socket)
+    : core_(core),
+      socket_(std::move(socket)),
+      watcher_(core.loop, socket_.descriptor()),
+      timer_(core.loop),
+      head_share_(core.head_bytes),
+      reply_share_(core.message_bytes) {}
+
+Connection::~Connection() {
+  if (watcher_.is_open()) watcher_.release();
+}
+
+void Connection::start() {
+  become_expendable(kSilenceLimit);
+  run(&Connection::detect_protocol);
+}
+
+void Connection::close() {
+  if (!watcher_.is_open()) return;
+  const auto self = shared_from_this();
+  stop_being_expendable();
+  timer_.cancel();
+  watcher_.release();
+  socket_ = {};
+  core_.connections.erase(this);
+}
+
+void Connection::detect_protocol() {
+  std::byte first{};
+  if (socket_.peek({&first, 1}) == 0) {
+    return wait(Direction::kIn, nullptr, &Connection::detect_protocol);
+  }
+  const auto diversion = core_.diversions.find(first);
+  if (diversion == core_.diversions.end()) return read_head();
+  Socket socket = std::move(socket_);
+  close();
+  diversion->second(std::move(socket));
+}
+
+void Connection::await_head() {
+  become_expendable(kSilenceLimit);
+  if (unparsed_.empty()) return wait(Direction::kIn, nullptr, &Connection::read_head);
+  run_on_loop(&Connection::read_head);  // Pipelined; let other connections go first.
+}
+
+void Connection::read_head() {
+  if (!parser_) {
+    parser_.emplace();
+    terms_ = {};
+    head_size_ = unparsed_.size();
+    parse({});
+  }
+  while (!parser_->has_head()) {
+    std::array<char, 2 * KiB> buffer;
+    const std::string_view bytes = read_into(buffer, socket_);
+    if (bytes.empty()) {
+      wait(Direction::kIn, nullptr, &Connection::read_head);
+      return charge_unfinished_head();
+    }
+    in_request_ = true;
+    head_size_ += bytes.size();
+    if (head_size_ > 2 * kHeadLimit) throw HttpError(431, "the request's head is too long");
+    parse(bytes);
+  }
+  route_head();
+}
+
+void Connection::route_head() {
+  in_request_ = true;
+  stop_being_expendable();
+  HttpRequest head = parser_->take_head();
+  const auto header = [&](const char* name) {
+    return head.headers.contains(name) ? head.headers[name] : "";
+  };
+  terms_ = {header("range"), parser_->keep_alive(), head.method == "HEAD"};
+  expects_continue_ = header("expect") == "100-continue";
+  intake_ = std::make_shared<Intake>(core_, std::move(head));
+  if (intake_->authenticated()) return admit();
+  run_in(&core_.slow, &Connection::authenticate);
+}
+
+void Connection::authenticate() {
+  intake_->authenticate();
+  run_on_loop(&Connection::admit);
+}
+
+void Connection::admit() {
+  run_in(body_lane(), &Connection::open_body);
+}
+
+void Connection::open_body() {
+  intake_->open_body();
+  parser_->send_body_to([this](std::string_view bytes) { intake_->add_body(bytes); });
+  if (expects_continue_) socket_.write(bytes_of("HTTP/1.1 100 Continue\r\n\r\n"));
+  parse({});
+  read_body();
+}
+
+void Connection::read_body() {
+  std::array<char, kTransferBuffer> buffer;
+  for (Bytes turn = 0; !parser_->done();) {
+    const std::string_view bytes = turn < kTransferTurn ? read_into(buffer, socket_) : "";
+    if (bytes.empty() && (turn >= kTransferTurn || !linger(Direction::kIn, body_lane()))) {
+      return run_when_ready(Direction::kIn, body_lane(), &Connection::read_body);
+    }
+    turn += bytes.size();
+    parse(bytes);
+  }
+  dispatch();
+}
+
+void Connection::dispatch() {
+  parser_.reset();
+  Intake::dispatch(std::move(intake_),
+                   [mailbox = core_.mailbox, weak = weak_from_this()](HttpResponse response) {
+                     mailbox->post([weak, response = std::move(response)]() mutable {
+                       if (const auto self = weak.lock()) self->begin_reply(std::move(response));
+                     });
+                   });
+}
+
+void Connection::write_reply() {
+  ThreadLane* const lane = reply_.file ? &core_.transfer : nullptr;
+  const Bytes turn_end = reply_.offset + kTransferTurn;
+  while (text_sent_ < reply_.text.size() || reply_.offset < reply_.end) {
+    if (reply_.offset < turn_end && (write_some() || linger(Direction::kOut, lane))) continue;
+    // A slow reader may keep its reply in memory only within the budget. One reply is always let
+    // through, however large.
+    const Bytes limit = std::max<Bytes>(kMessageBudget, reply_.text.size() + kMessageBudget / 2);
+    if (reply_share_.held() == 0 && !reply_share_.try_add(reply_.text.size(), limit)) {
+      throw Unavailable("no room to hold a reply");
+    }
+    return run_when_ready(Direction::kOut, lane, &Connection::write_reply);
+  }
+  reply_.file.reset();  // Closing an unlinked file is slow, so not on the loop.
+  lane ? run_on_loop(&Connection::finish_reply) : finish_reply();
+}
+
+void Connection::finish_reply() {
+  std::string().swap(reply_.text);
+  reply_share_.set(0);
+  if (terms_.keep_alive) return await_head();
+  socket_.finish_writing();
+  become_expendable(kDrainTime);
+  drain();
+}
+
+void Connection::drain() {
+  std::array<char, kTransferBuffer> buffer;
+  read_into(buffer, socket_);
+  wait(Direction::kIn, nullptr, &Connection::drain);
+}
+
+void Connection::run(Step step) {
+  try {
+    (this->*step)();
+  } catch (const std::exception& error) {
+    intake_.reset();
+    core_.mailbox->post([self = shared_from_this(), response = HttpResponse::error(error)] {
+      self->in_request_ ? self->refuse(response) : self->close();
+    });
+  }
+}
+
+void Connection::run_on_loop(Step step) {
+  core_.mailbox->post([self = shared_from_this(), step] {
+    if (self->watcher_.is_open()) self->run(step);
+  });
+}
+
+void Connection::run_in(ThreadLane* lane, Step step) {
+  if (!lane) return run(step);
+  lane->post([self = shared_from_this(), step] { self->run(step); });
+}
+
+void Connection::run_when_ready(Direction direction, ThreadLane* lane, Step step) {
+  core_.mailbox->post([=, self = shared_from_this()] { self->wait(direction, lane, step); });
+}
+
+void Connection::wait(Direction direction, ThreadLane* lane, Step step) {
+  if (!watcher_.is_open()) return;
+  waiting_ = true;
+  watch_deadline();
+  watcher_.async_wait(direction == Direction::kIn ? Watcher::wait_read : Watcher::wait_write,
+                      [=, self = shared_from_this()](boost::system::error_code error) {
+                        self->waiting_ = false;
+                        if (error || !self->watcher_.is_open()) return self->close();
+                        self->run_in(lane, step);
+                      });
+}
+
+void Connection::watch_deadline() {
+  timer_.expires_at(fixed_deadline_.value_or(after(kSilenceLimit)));
+  timer_.async_wait([weak = weak_from_this()](boost::system::error_code error) {
+    const auto self = weak.lock();
+    if (!error && self && self->waiting_ && self->timer_.expiry() <= Clock::now()) self->close();
+  });
+}
+
+void Connection::parse(std::string_view bytes) {
+  if (!unparsed_.empty()) bytes = unparsed_.append(bytes);
+  bytes.remove_prefix(parser_->feed(bytes));
+  if (bytes.size() > 2 * kHeadLimit) throw HttpError(400, "too much was sent ahead");
+  std::string(bytes).swap(unparsed_);
+}
+
+void Connection::charge_unfinished_head() {
+  head_share_.set(head_size_ * kParserBlowUp);
+  const auto holds_memory = [](Connection* other) { return other->head_share_.held() > 0; };
+  while (*core_.head_bytes > kHeadBudget) {
+    (*std::ranges::find_if(core_.expendable, holds_memory))->close();
+  }
+}
+
+void Connection::begin_reply(HttpResponse response) {
+  if (!watcher_.is_open()) return;
+  in_request_ = false;
+  text_sent_ = 0;
+  try {
+    reply_ = format_reply(std::move(response), terms_);
+  } catch (const std::exception&) {
+    return close();
+  }
+  run_in(reply_.file ? &core_.transfer : nullptr, &Connection::write_reply);
+}
+
+// The rest of the request is unread, so the connection cannot serve another.
+void Connection::refuse(HttpResponse response) {
+  stop_being_expendable();
+  parser_.reset();
+  std::string().swap(unparsed_);
+  terms_.keep_alive = false;
+  begin_reply(std::move(response));
+}
+
+bool Connection::write_some() {
+  const std::string_view text = std::string_view(reply_.text).substr(text_sent_);
+  const std::size_t count =
+      text.empty() ? socket_.write(*reply_.file, reply_.offset, reply_.end - reply_.offset)
+                   : socket_.write(bytes_of(text));
+  (text.empty() ? reply_.offset : text_sent_) += count;
+  return count > 0;
+}
+
+bool Connection::linger(Direction direction, ThreadLane* lane) {
+  return lane && !lane->has_backlog() && socket_.wait(direction, kTransferLinger);
+}
+
+ThreadLane* Connection::body_lane() const {
+  return intake_->route().open_upload ? &core_.transfer : nullptr;
+}
+
+void Connection::become_expendable(Seconds time_allowed) {
+  fixed_deadline_ = after(time_allowed);
+  expendable_entry_ = core_.expendable.insert(core_.expendable.end(), this);
+}
+
+void Connection::stop_being_expendable() {
+  if (expendable_entry_) core_.expendable.erase(*expendable_entry_);
+  expendable_entry_.reset();
+  fixed_deadline_.reset();
+  head_share_.set(0);
+}
+
+}  // namespace harrow::wire

@@ -1,0 +1,83 @@
+// One client's connection, as a chain of steps: read a head, admit it, read the body, wait for the
+// handler, write the reply, and again.
+//
+// Exactly one step is pending or running at a time, so the state needs no lock. Steps run on the
+// event loop, except those that touch a file or the ledger, which are sent to a lane.
+#pragma once
+
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/steady_timer.hpp>
+
+#include "wire/server/intake.h"
+#include "wire/server/message.h"
+
+namespace harrow::wire {
+
+// Its public functions are for the loop's thread.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(ServerCore& core, Socket socket);
+  ~Connection();
+
+  void start();
+  void close();
+
+ private:
+  using Step = void (Connection::*)();
+
+  // The steps, in order.
+  void detect_protocol();
+  void await_head();
+  void read_head();
+  void route_head();
+  void authenticate();
+  void admit();
+  void open_body();
+  void read_body();
+  void dispatch();
+  void write_reply();
+  void finish_reply();
+  void drain();
+
+  // How one step leads to the next.
+  void run(Step step);
+  void run_on_loop(Step step);
+  void run_in(ThreadLane* lane, Step step);  // Null means the loop.
+  void run_when_ready(Direction direction, ThreadLane* lane, Step step);
+  void wait(Direction direction, ThreadLane* lane, Step step);
+  void watch_deadline();
+
+  void parse(std::string_view bytes);
+  void charge_unfinished_head();
+  void begin_reply(HttpResponse response);
+  void refuse(HttpResponse response);
+  bool write_some();
+  bool linger(Direction direction, ThreadLane* lane);
+  ThreadLane* body_lane() const;
+  void become_expendable(Seconds time_allowed);
+  void stop_being_expendable();
+
+  ServerCore& core_;
+  Socket socket_;
+  boost::asio::posix::stream_descriptor watcher_;  // Borrows the socket's descriptor.
+  boost::asio::steady_timer timer_;
+  std::optional<Clock::time_point> fixed_deadline_;  // Unlike silence, progress does not move it.
+  std::optional<std::list<Connection*>::iterator> expendable_entry_;
+  bool waiting_ = false;
+
+  std::string unparsed_;
+  std::size_t head_size_ = 0;
+  std::optional<RequestParser> parser_;
+  std::shared_ptr<Intake> intake_;
+  bool expects_continue_ = false;
+  bool in_request_ = false;  // A failure can still be answered.
+
+  ReplyTerms terms_;
+  OutgoingReply reply_;
+  std::size_t text_sent_ = 0;
+
+  BudgetShare head_share_;
+  BudgetShare reply_share_;
+};
+
+}  // namespace harrow::wire

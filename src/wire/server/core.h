@@ -1,0 +1,63 @@
+// What a server's connections share: the event loop, the lanes, the routes and the budgets.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <list>
+#include <unordered_map>
+
+#include "wire/server/budget.h"
+#include "wire/server/router.h"
+#include "wire/server/thread_lane.h"
+#include "wire/tunables.h"
+
+namespace harrow::wire {
+
+class Connection;
+
+// The way to the event loop from other threads. Deferred replies keep it beyond the server's end.
+class Mailbox {
+ public:
+  explicit Mailbox(boost::asio::io_context& loop) : loop_(&loop) {}
+
+  void post(std::function<void()> task) {
+    const std::lock_guard lock(mutex_);
+    if (loop_) boost::asio::post(*loop_, std::move(task));
+  }
+
+  void close() {
+    const std::lock_guard lock(mutex_);
+    loop_ = nullptr;
+  }
+
+ private:
+  std::mutex mutex_;
+  boost::asio::io_context* loop_;
+};
+
+struct ServerCore {
+  ThreadLane& lane(Lane kind) {
+    return kind == Lane::kQuick ? quick : kind == Lane::kDisk ? disk : slow;
+  }
+
+  HttpServerOptions options;
+  Router router;
+  std::map<std::byte, HttpServer::SocketHandler> diversions;
+
+  BudgetShare::Total head_bytes = std::make_shared<std::atomic<Bytes>>();
+  BudgetShare::Total message_bytes = std::make_shared<std::atomic<Bytes>>();
+
+  boost::asio::io_context loop{1};
+  std::shared_ptr<Mailbox> mailbox = std::make_shared<Mailbox>(loop);
+  ThreadLane quick{"http-quick", kQuickThreads};
+  ThreadLane disk{"http-disk", kDiskThreads};
+  ThreadLane slow{"http-slow", kSlowThreads};
+  ThreadLane transfer{"http-transfer", kTransferThreads};
+
+  // For the loop's thread alone. Connections that are serving no request may be closed to make
+  // room, and are listed by how long they have waited.
+  std::list<Connection*> expendable;
+  std::unordered_map<Connection*, std::shared_ptr<Connection>> connections;
+};
+
+}  // namespace harrow::wire

@@ -1,0 +1,134 @@
+#include "wire/server/intake.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/algorithm/string/predicate.hpp>
+
+#include "base/checksum.h"
+
+namespace harrow::wire {
+namespace {
+
+// Lets only the first reply through, and gives one if nobody else does.
+class ReplyOnce {
+ public:
+  ReplyOnce(std::shared_ptr<Intake> intake, HttpReply reply)
+      : intake_(std::move(intake)), reply_(std::move(reply)) {}
+
+  ~ReplyOnce() {
+    if (!given_) give(HttpResponse::error(503, "the node dropped the request; try again"));
+  }
+
+  void give(HttpResponse response) {
+    if (given_.exchange(true)) return;
+    reply_(std::move(response));
+    intake_.reset();
+  }
+
+ private:
+  std::shared_ptr<Intake> intake_;
+  HttpReply reply_;
+  std::atomic<bool> given_ = false;
+};
+
+void discard_upload(File* file) {
+  std::error_code ignored;
+  std::filesystem::remove(file->path(), ignored);
+  delete file;
+}
+
+Bytes head_size(const HttpRequest& request) {
+  constexpr Bytes kEntryOverhead = 100;  // A map's node with two strings.
+  Bytes size = request.path.size();
+  for (const auto* entries : {&request.headers, &request.parameters}) {
+    for (const auto& [name, value] : *entries) size += kEntryOverhead + name.size() + value.size();
+  }
+  return size;
+}
+
+}  // namespace
+
+Intake::Intake(ServerCore& core, HttpRequest head)
+    : core_(core),
+      request_(std::move(head)),
+      endpoint_(&core.router.find(request_)),
+      share_(core.message_bytes) {
+  if (route().access == Access::kPublic) {
+    authenticated_ = true;
+  } else if (token().empty()) {
+    throw HttpError(401, "the request needs the header 'Authorization: Bearer TOKEN'");
+  } else if (secrets_match(token(), core_.options.cluster_secret)) {
+    request_.caller = {.owner = "admin", .administrator = true};
+    authenticated_ = true;
+  } else if (route().access == Access::kCluster || !core_.options.authenticate) {
+    throw HttpError(401, "the token is not valid here");
+  }
+  charge(kRequestOverhead + head_size(request_));
+}
+
+void Intake::authenticate() {
+  const std::optional<Caller> caller = core_.options.authenticate(token());
+  if (!caller) throw HttpError(401, "the token is not valid here");
+  request_.caller = *caller;
+  authenticated_ = true;
+}
+
+void Intake::open_body() {
+  const Bytes announced = request_.content_length.value_or(0);
+  check_body_size(announced);
+  if (route().open_upload) {
+    request_.upload.reset(new File(route().open_upload(request_)), discard_upload);
+  } else {
+    charge(announced);
+    request_.body.reserve(announced);
+  }
+}
+
+void Intake::add_body(std::string_view bytes) {
+  check_body_size(body_size_ + bytes.size());
+  if (request_.upload) {
+    request_.upload->write(body_size_, bytes_of(bytes));
+  } else {
+    if (!request_.content_length) charge(2 * bytes.size());  // A string grows by doubling.
+    request_.body += bytes;
+  }
+  body_size_ += bytes.size();
+}
+
+void Intake::dispatch(std::shared_ptr<Intake> self, HttpReply reply) {
+  ThreadLane& lane = self->core_.lane(self->route().lane);
+  lane.post([self = std::move(self), reply = std::move(reply)] {
+    const auto once = std::make_shared<ReplyOnce>(self, reply);
+    try {
+      self->endpoint_->handler(self->request_,
+                               [once](HttpResponse response) { once->give(std::move(response)); });
+    } catch (const std::exception& error) {
+      if (status_of(error) == 500) spdlog::error("{} failed: {}", self->route().path, error.what());
+      once->give(HttpResponse::error(error));
+    }
+  });
+}
+
+std::string_view Intake::token() const {
+  constexpr std::string_view kScheme = "Bearer ";
+  const auto header = request_.headers.find("authorization");
+  if (header == request_.headers.end() || !boost::istarts_with(header->second, kScheme)) return {};
+  return std::string_view(header->second).substr(kScheme.size());
+}
+
+void Intake::charge(Bytes amount) {
+  const Bytes limit = route().access == Access::kCluster ? kMessageBudget : kMessageBudget / 2;
+  if (!share_.try_add(amount, limit)) {
+    throw Unavailable("this node already holds {} of requests; try again, or try another node",
+                      format_bytes(*core_.message_bytes));
+  }
+}
+
+void Intake::check_body_size(Bytes size) const {
+  if (size > route().body_limit) {
+    throw HttpError(413, "the body has {} bytes or more, but the limit is {}", size,
+                    route().body_limit);
+  }
+}
+
+}  // namespace harrow::wire

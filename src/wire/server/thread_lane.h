@@ -1,0 +1,44 @@
+// A queue of tasks, served by up to a fixed number of threads that exist only while needed.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+namespace harrow::wire {
+
+class ThreadLane {
+ public:
+  ThreadLane(std::string name, unsigned threads);
+  ~ThreadLane();
+
+  // Tasks must not throw. Once stopped, drops the task.
+  void post(std::function<void()> task);
+  bool has_backlog();
+
+  // Waits for running tasks and drops the rest.
+  void stop();
+
+ private:
+  struct Slot {
+    std::thread thread;
+    bool running = false;
+  };
+
+  void start_thread();
+  void serve(Slot& slot);
+
+  const std::string name_;
+  std::mutex mutex_;
+  std::condition_variable wake_;
+  std::deque<std::function<void()>> tasks_;
+  std::vector<Slot> slots_;
+  std::size_t idle_ = 0;
+  bool stopped_ = false;
+};
+
+}  // namespace harrow::wire

@@ -1,0 +1,57 @@
+// A TCP socket that never blocks, and that child processes do not inherit. Every byte that the
+// server or a gang moves goes through here, which makes this the seam for TLS.
+#pragma once
+
+#include <sys/uio.h>
+
+#include <optional>
+#include <span>
+
+#include "base/file.h"
+#include "wire/address.h"
+
+namespace harrow {
+
+enum class Direction { kIn, kOut };
+
+// Failures throw Unavailable, as does reading once the other end has closed.
+class Socket {
+ public:
+  Socket() = default;
+  static Socket listen(const Address& address);
+  // Only begins to connect: a failure shows in the first read or write.
+  static Socket connect(const std::string& source_ip, const Address& to);
+
+  Socket(Socket&& other) noexcept;
+  Socket& operator=(Socket&& other) noexcept;
+  ~Socket();
+
+  int descriptor() const { return descriptor_; }
+  std::uint16_t local_port() const;
+
+  std::optional<Socket> accept();
+
+  // These return how many bytes moved: 0 means "not now".
+  std::size_t read(std::span<std::byte> into);
+  std::size_t read(std::span<const iovec> into);
+  std::size_t peek(std::span<std::byte> into);
+  std::size_t write(std::span<const std::byte> from);
+  std::size_t write(std::span<const iovec> from);
+  // The calling thread must have SIGPIPE blocked.
+  std::size_t write(const File& file, Bytes offset, Bytes size);
+
+  // Whether it became ready, or failed, within `patience`.
+  bool wait(Direction direction, Seconds patience) const;
+
+  void finish_writing();
+  // Bounds the kernel's memory for this socket, in each direction.
+  void limit_buffers(Bytes size);
+
+ private:
+  explicit Socket(int descriptor) : descriptor_(descriptor) {}
+  void set_option(int level, int name, int value);
+
+  int descriptor_ = -1;
+};
+
+}  // namespace harrow

@@ -1,0 +1,56 @@
+// The limits and times of HTTP and of gangs.
+#pragma once
+
+#include "base/units.h"
+
+namespace harrow::wire {
+
+// Threads of the server's lanes. They start when needed and end when idle, since 1,000 nodes may
+// share one host's process table.
+inline constexpr unsigned kQuickThreads = 2;
+inline constexpr unsigned kDiskThreads = 3;
+inline constexpr unsigned kSlowThreads = 6;
+inline constexpr unsigned kTransferThreads = 2;  // Move bodies between sockets and files.
+inline constexpr Seconds kThreadIdleTime{20};
+
+// Every node of a large cluster may call one node at once.
+inline constexpr std::size_t kMaxConnections = 4096;
+
+// Several times what browsers and our own clients send.
+inline constexpr Bytes kHeadLimit = 8 * KiB;
+inline constexpr std::size_t kMaxHeaders = 48;
+
+// Memory for unfinished heads. Beyond it, the connections that have waited longest are closed.
+inline constexpr Bytes kHeadBudget = 512 * KiB;
+
+// Memory for requests being served and replies being sent. Users get half, so that they cannot
+// crowd out the cluster's own calls.
+inline constexpr Bytes kMessageBudget = 4 * MiB;
+inline constexpr Bytes kRequestOverhead = 1 * KiB;  // Its structures, roughly.
+
+// The server closes a connection that is silent for this long. Clients drop theirs sooner, so that
+// they rarely send on one that is closing.
+inline constexpr Seconds kSilenceLimit{30};
+inline constexpr Seconds kReuseLimit{20};
+
+// How long a refused body is read and discarded. Closing at once would reset the connection, and
+// the client would lose the reason.
+inline constexpr Seconds kDrainTime{10};
+
+// A body moves through a buffer that stays in cache, and yields its thread after each turn.
+inline constexpr Bytes kTransferBuffer = 64 * KiB;
+inline constexpr Bytes kTransferTurn = 4 * MiB;
+// A transfer thread with nothing else to do waits this long for more, saving two thread switches.
+inline constexpr Seconds kTransferLinger{0.002};
+
+// After accept() fails, for want of descriptors say.
+inline constexpr Seconds kAcceptPause{0.1};
+
+// Requests of one fan-out in flight at once: about 30 KiB each.
+inline constexpr std::size_t kFanOut = 64;
+
+// The client keeps this many idle sets of connections, one set for each concurrent caller.
+inline constexpr std::size_t kIdleConnectionSets = 4;
+inline constexpr long kConnectionsPerSet = 64;
+
+}  // namespace harrow::wire
