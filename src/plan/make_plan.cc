@@ -1,0 +1,177 @@
+// Planning from end to end: simplify, search, then lay out the finalists and keep the fastest.
+#include <cmath>
+#include <optional>
+
+#include "base/error.h"
+#include "plan/layout/lay_out.h"
+#include "plan/order/greedy.h"
+#include "plan/order/path.h"
+#include "plan/order/search.h"
+#include "plan/order/simplify.h"
+#include "plan/order/slicing.h"
+#include "plan/order/tunables.h"
+#include "plan/plan.h"
+
+namespace harrow {
+namespace {
+
+using namespace order;
+
+Slicing required_slicing(const Network& network, const PlanOptions& options) {
+  Slicing slicing;
+  double slices = 1;
+  for (IndexId index : options.sliced) {
+    if (index >= network.sizes.size()) {
+      throw Refused("cannot slice index {}: the network has {} indices", index,
+                    network.sizes.size());
+    }
+    const bool repeated = std::ranges::count(slicing, index, &SlicedIndex::index) > 0;
+    if (repeated || network.sizes[index] == 1) continue;
+    slicing.push_back({index, padded_size(network.sizes[index])});
+    slices *= slicing.back().factor;
+  }
+  slices = std::max<double>(slices, options.min_slices);
+  if (slices > kMostSlices) {
+    throw Refused("{:.3g} slices were asked for, but a job can have at most {:.3g}", slices,
+                  kMostSlices);
+  }
+  return slicing;
+}
+
+void check_request(const Network& network, const ClusterProfile& profile,
+                   const PlanOptions& options) {
+  if (profile.nodes == 0 || profile.threads == 0) {
+    throw Refused("cannot plan for {} nodes of {} threads", profile.nodes, profile.threads);
+  }
+  if (options.gang_size && (*options.gang_size == 0 || *options.gang_size > profile.nodes)) {
+    throw Refused("a gang of {} was asked for, but there are {} nodes", *options.gang_size,
+                  profile.nodes);
+  }
+  if (options.max_width && !(*options.max_width >= 0)) {
+    throw Refused("max_width is {}, but no tensor has less than 2^0 elements", *options.max_width);
+  }
+  if (options.path) check_path(*options.path, network.inputs.size());
+}
+
+class Planner {
+ public:
+  Planner(const Network& network, const ClusterProfile& profile, const PlanOptions& options)
+      : network_(network),
+        profile_(profile),
+        options_(options),
+        graph_(network),
+        scoring_(profile, options),
+        required_(required_slicing(network, options)),
+        random_(options.seed) {}
+
+  Plan plan(std::stop_token stop) {
+    std::vector<Candidate> finalists = options_.path ? follow_path(stop) : search(stop);
+    if (finalists.empty()) refuse_hopeless(greedy_path(graph_, random_));
+    // Only the winner's choices are kept while the next is laid out: two plans are much memory.
+    std::optional<Plan> plan;
+    const Candidate* best = nullptr;
+    double least_cost = 0;
+    for (Candidate& finalist : finalists) {
+      if (best && (stop.stop_requested() || options_.objective == Objective::kFlops)) break;
+      plan.reset();
+      plan = fit(finalist);
+      if (!plan) continue;
+      if (best && plan->prediction.time.count() >= least_cost) {
+        plan.reset();
+        continue;
+      }
+      best = &finalist;
+      least_cost = plan->prediction.time.count();
+    }
+    if (!best) refuse_too_large(finalists.front().path);
+    if (!plan) plan = lay_out(network_, best->path, best->slicing, profile_, options_).plan;
+    check_not_absurd(plan.value());
+    return std::move(*plan);
+  }
+
+ private:
+  std::vector<Candidate> follow_path(std::stop_token stop) const {
+    const SsaPath& path = *options_.path;
+    if (widest_step(graph_, path).width > kHopelessWidth) refuse_hopeless(path);
+    auto finalists = search_slicings({graph_, scoring_, required_, options_}, path, stop);
+    for (Candidate& finalist : finalists) finalist.path = path;
+    return finalists;
+  }
+
+  std::vector<Candidate> search(std::stop_token stop) const {
+    const Simplified simplified = simplify(graph_);
+    auto finalists = search_orders({simplified.core, scoring_, required_, options_}, stop);
+    for (Candidate& finalist : finalists) {
+      finalist.path = Tree(graph_, scoring_, simplified.expand(finalist.path), {}).path();
+    }
+    return finalists;
+  }
+
+  // The search saw only estimates and a simplified network, so this may have to slice further.
+  std::optional<Plan> fit(Candidate& finalist) {
+    for (double narrowing = 0;; narrowing = 1) {
+      if (!slice_as_asked(finalist, narrowing)) return std::nullopt;
+      Layout layout = lay_out(network_, finalist.path, finalist.slicing, profile_, options_);
+      if (layout.plan) return std::move(layout.plan);
+    }
+  }
+
+  bool slice_as_asked(Candidate& finalist, double narrowing) {
+    Tree tree(graph_, scoring_, finalist.path, finalist.slicing);
+    slice_to_count(tree, options_.min_slices, random_);
+    const double width =
+        std::min(options_.max_width.value_or(kHopelessWidth), tree.totals().width - narrowing);
+    const bool narrow = slice_to_width(tree, width, random_);
+    finalist.slicing = tree.slicing();
+    return narrow;
+  }
+
+  [[noreturn]] void refuse_hopeless(const SsaPath& path) const {
+    const auto [step, width] = widest_step(graph_, path);
+    throw Refused("step {} of {} makes a tensor of 2^{:.0f} elements, which no cluster can hold",
+                  step, options_.path ? "the path" : "the best order found", width);
+  }
+
+  // Says what the job would need without slicing.
+  [[noreturn]] void refuse_too_large(const SsaPath& path) const {
+    const Layout whole = lay_out(network_, path, required_, profile_, options_);
+    if (!whole.plan) throw Refused("{}", describe(whole.shortfall, profile_));
+    throw Refused("slicing this network from a width of {:.1f} to {:.1f} takes over {:.3g} slices",
+                  whole.plan->prediction.width, scoring_.width_limit(), kMostSlices);
+  }
+
+  void check_not_absurd(const Plan& plan) const {
+    if (options_.objective == Objective::kFlops || !profile_.memory) return;
+    const Prediction& prediction = plan.prediction;
+    const double overhead = prediction.flops / prediction.unsliced_flops;
+    const bool oversliced = overhead > kAbsurdOverhead && prediction.time > kAbsurdOverheadTime;
+    if (!oversliced && prediction.time <= kAbsurdTime) return;
+
+    const std::string cost = fmt::format(
+        "{:.3g} flops in {} slices would take {:.3g} hours on {} nodes", prediction.flops,
+        plan.slices, prediction.time / std::chrono::hours(1), profile_.nodes);
+    if (!oversliced) throw Refused("the job is too much work: {}", cost);
+    const Layout whole = lay_out(network_, plan.path, required_, profile_, options_);
+    if (!whole.plan) {
+      throw Refused("{} (slicing is no help: {})", describe(whole.shortfall, profile_), cost);
+    }
+  }
+
+  const Network& network_;
+  const ClusterProfile& profile_;
+  const PlanOptions& options_;
+  const Graph graph_;
+  const Scoring scoring_;
+  const Slicing required_;
+  Random random_;
+};
+
+}  // namespace
+
+Plan make_plan(const Network& network, const ClusterProfile& profile, const PlanOptions& options,
+               std::stop_token stop) {
+  check_request(network, profile, options);
+  return Planner(network, profile, options).plan(std::move(stop));
+}
+
+}  // namespace harrow

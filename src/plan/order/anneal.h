@@ -1,0 +1,28 @@
+// Simulated annealing of a tree by rotations.
+//
+// A rotation is judged by the ratio in which it changes the work of its own two steps, not of the
+// whole tree. Cheap parts of the tree are thus kept as well ordered as dear ones.
+#pragma once
+
+#include <cstddef>
+
+#include "plan/order/beam.h"
+#include "plan/order/random.h"
+#include "plan/order/tree.h"
+
+namespace harrow::order {
+
+struct Cooling {
+  double temperature = 0;  // At the start. It falls to kCold, and the last passes are at zero.
+  std::size_t passes = 0;  // Each tries one rotation at every step.
+  double width_limit = 0;
+};
+
+// Once interrupted it only descends to the nearest minimum.
+void anneal(Tree& tree, const Cooling& cooling, Random& random, const Interrupt& interrupt);
+
+// Also trades sliced indices, other than the first `fixed`, as the tree changes.
+void anneal_with_slicing(Tree& tree, const Cooling& cooling, std::size_t fixed, Random& random,
+                         const Interrupt& interrupt);
+
+}  // namespace harrow::order

@@ -1,0 +1,173 @@
+#include "plan/order/beam.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "plan/order/random.h"
+#include "plan/order/tunables.h"
+
+namespace harrow::order {
+namespace {
+
+constexpr std::size_t kSeenSlots = 16 * kWidestBeam;
+constexpr std::size_t kStepsPerInterrupt = 64;
+
+// All states of a beam have absorbed the same number of tensors.
+struct State {
+  Legs boundary;
+  std::vector<bool> absorbed;
+  double work = 0;  // Beyond that of the best state.
+  std::uint64_t key = 0;
+  std::size_t cursor = 0;  // The first place in the old order whose tensor is not absorbed.
+};
+
+struct Move {
+  double rank = 0;
+  double work = 0;
+  std::uint32_t place = 0;  // Of the tensor, in the old order.
+  std::uint32_t state = 0;
+
+  bool operator>(const Move& other) const {
+    return rank != other.rank ? rank > other.rank : place > other.place;
+  }
+};
+
+// How a state was reached.
+struct Footprint {
+  std::uint32_t state = 0;
+  TensorId tensor = 0;
+};
+
+class Beam {
+ public:
+  Beam(const Graph& graph, const Tensors& order, const BeamSettings& settings)
+      : graph_(graph),
+        widths_(graph.indices().widths),
+        order_(order),
+        settings_(settings),
+        joiner_(graph.indices()),
+        place_(graph.size()),
+        offered_(graph.size()),
+        seen_(std::min(kSeenSlots, 16 * settings.states)) {
+    for (std::size_t place = 0; place < order.size(); ++place) place_[order[place]] = place;
+    trail_.reserve((order.size() - settings.kept) * settings.states);
+  }
+
+  void begin(const Legs& start) {
+    State state{.boundary = start, .absorbed = std::vector<bool>(graph_.size())};
+    State next;
+    for (std::size_t place = 0; place < settings_.kept; ++place) {
+      absorb(state, order_[place], next);
+      std::swap(state, next);
+    }
+    states_ = {state};
+  }
+
+  void advance() {
+    moves_.clear();
+    for (std::size_t state = 0; state < states_.size(); ++state) offer_moves(state);
+    take_best_moves();
+  }
+
+  double best_width() const { return width_of(states_.front().boundary, widths_); }
+
+  Tensors best_order() const {
+    Tensors order = order_;
+    std::size_t state = 0;
+    for (std::size_t place = order.size(); place-- > settings_.kept;) {
+      const Footprint footprint = trail_[(place - settings_.kept) * settings_.states + state];
+      order[place] = footprint.tensor;
+      state = footprint.state;
+    }
+    return order;
+  }
+
+ private:
+  void absorb(const State& state, TensorId tensor, State& next) {
+    joiner_.join(state.boundary, graph_.legs(tensor), next.boundary);
+    next.absorbed = state.absorbed;
+    next.absorbed[tensor] = true;
+    next.key = state.key ^ tensor_key(tensor);
+    next.cursor = state.cursor;
+    while (next.cursor < order_.size() && next.absorbed[order_[next.cursor]]) ++next.cursor;
+  }
+
+  // The boundary's neighbours, and the old order's next tensor so that there is always a move.
+  void offer_moves(std::uint32_t number) {
+    const State& state = states_[number];
+    const double width = width_of(state.boundary, widths_);
+    ++offer_round_;
+    const auto offer = [&](TensorId tensor) {
+      if (state.absorbed[tensor] || offered_[tensor] == offer_round_) return;
+      offered_[tensor] = offer_round_;
+      const Legs& legs = graph_.legs(tensor);
+      const Overlap overlap = joiner_.overlap_held(legs, widths_);
+      const double step = width + width_of(legs, widths_) - overlap.shared;
+      const double work = state.work + std::exp2(step);
+      const double rank = work + settings_.horizon * std::exp2(step - overlap.summed);
+      moves_.push_back({rank, work, place_[tensor], number});
+    };
+    joiner_.hold(state.boundary);
+    offer(order_[state.cursor]);
+    for (Leg leg : state.boundary) {
+      const auto holders = graph_.holders(leg.index);
+      if (holders.size() <= kMostNeighbours) std::ranges::for_each(holders, offer);
+    }
+    joiner_.release(state.boundary);
+  }
+
+  void take_best_moves() {
+    std::ranges::make_heap(moves_, std::greater<>());
+    const double least_work = moves_.front().work;
+    const std::size_t row = trail_.size();
+    trail_.resize(row + settings_.states);
+    next_states_.resize(settings_.states);
+    std::size_t count = 0;
+    for (; count < settings_.states && !moves_.empty(); moves_.pop_back()) {
+      std::ranges::pop_heap(moves_, std::greater<>());
+      const Move& move = moves_.back();
+      const TensorId tensor = order_[move.place];
+      const std::uint64_t key = states_[move.state].key ^ tensor_key(tensor);
+      if (std::exchange(seen_[key % seen_.size()], key) == key && count > 0) continue;
+      absorb(states_[move.state], tensor, next_states_[count]);
+      next_states_[count].work = move.work - least_work;
+      trail_[row + count++] = {move.state, tensor};
+    }
+    next_states_.resize(count);
+    std::swap(states_, next_states_);
+  }
+
+  const Graph& graph_;
+  const Widths& widths_;
+  const Tensors& order_;
+  const BeamSettings settings_;
+  Joiner joiner_;
+  std::vector<std::uint32_t> place_;    // By tensor.
+  std::vector<std::uint32_t> offered_;  // By tensor: the last round in which it was.
+  std::uint32_t offer_round_ = 0;
+  std::vector<std::uint64_t> seen_;  // Keys of recent states, to drop a second way to one.
+  std::vector<State> states_;        // Best first.
+  std::vector<State> next_states_;
+  std::vector<Move> moves_;
+  std::vector<Footprint> trail_;  // By step, then state.
+};
+
+}  // namespace
+
+std::uint64_t tensor_key(TensorId tensor) {
+  return Random(tensor).bits();
+}
+
+std::optional<Tensors> beam_search(const Graph& graph, const Legs& start, const Tensors& order,
+                                   const BeamSettings& settings, const Interrupt& interrupt) {
+  Beam beam(graph, order, settings);
+  beam.begin(start);
+  for (std::size_t place = settings.kept; place < order.size(); ++place) {
+    if (place % kStepsPerInterrupt == 0 && interrupt()) return std::nullopt;
+    if (beam.best_width() > kHopelessWidth) return std::nullopt;
+    beam.advance();
+  }
+  return beam.best_order();
+}
+
+}  // namespace harrow::order

@@ -1,0 +1,29 @@
+// Beam search for the rest of a sweep: the order in which one boundary tensor absorbs the others.
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <optional>
+
+#include "plan/order/graph.h"
+
+namespace harrow::order {
+
+// Asked now and then by anything that takes long; true means give up.
+using Interrupt = std::function<bool()>;
+
+struct BeamSettings {
+  std::size_t kept = 0;    // Tensors at the start of the order that stay in place.
+  std::size_t states = 1;  // The beam's width.
+  double horizon = 0;      // See kBeamHorizon.
+};
+
+// Identifies a set of tensors: the exclusive or of its members' keys.
+std::uint64_t tensor_key(TensorId tensor);
+
+// Rearranges `order`, which also breaks ties. The boundary has the legs `start` before the first
+// tensor. Returns none if interrupted, or if the boundary becomes hopelessly wide.
+std::optional<Tensors> beam_search(const Graph& graph, const Legs& start, const Tensors& order,
+                                   const BeamSettings& settings, const Interrupt& interrupt);
+
+}  // namespace harrow::order

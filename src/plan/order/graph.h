@@ -1,0 +1,92 @@
+// A network as the order search sees it: tensors that are sparse sets of legs.
+//
+// An index is summed by the step that brings all its *pins* together: one for each of the network's
+// tensors that has it, and one more, which never comes, if it is open. So hyper-indices, traces and
+// open indices need no cases of their own.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "network/network.h"
+#include "plan/plan.h"
+
+namespace harrow::order {
+
+using TensorId = std::uint32_t;
+using Tensors = std::vector<TensorId>;
+
+struct Leg {
+  IndexId index = 0;
+  std::uint32_t pins = 0;  // How many of the index's pins are inside this tensor.
+};
+
+using Legs = std::vector<Leg>;  // Distinct indices, in no order.
+
+// By index: log2 of its size.
+using Widths = std::vector<double>;
+
+struct IndexTable {
+  std::vector<std::uint64_t> sizes;  // As the engine pads them.
+  Widths widths;
+  std::vector<std::uint32_t> pins;
+};
+
+class Graph {
+ public:
+  // Leaves out indices of size 1, and those that a tensor sums alone.
+  explicit Graph(const Network& network);
+  Graph(IndexTable indices, std::vector<Legs> tensors);
+
+  const IndexTable& indices() const { return indices_; }
+  std::size_t size() const { return tensors_.size(); }
+  const Legs& legs(TensorId tensor) const { return tensors_[tensor]; }
+
+  std::span<const TensorId> holders(IndexId index) const {
+    return {holders_.data() + first_holder_[index], holders_.data() + first_holder_[index + 1]};
+  }
+
+ private:
+  void list_holders();
+
+  IndexTable indices_;
+  std::vector<Legs> tensors_;
+  std::vector<std::uint32_t> first_holder_;
+  Tensors holders_;
+};
+
+double width_of(const Legs& legs, const Widths& widths);
+
+// Widths of the indices that two tensors have in common, and of those that their step sums.
+struct Overlap {
+  double shared = 0;
+  double summed = 0;
+};
+
+// Works out steps in time linear in their legs. One thread's scratch space.
+class Joiner {
+ public:
+  explicit Joiner(const IndexTable& indices) : pins_(&indices.pins), held_(pins_->size()) {}
+
+  Overlap overlap(const Legs& left, const Legs& right, const Widths& widths);
+
+  // `result` must be neither operand.
+  void join(const Legs& left, const Legs& right, Legs& result);
+
+  // For comparing one tensor with many: hold() it, call overlap_held(), then release() it.
+  void hold(const Legs& legs);
+  Overlap overlap_held(const Legs& other, const Widths& widths) const;
+  void release(const Legs& legs);
+
+ private:
+  const std::vector<std::uint32_t>* pins_;
+  std::vector<std::uint32_t> held_;  // By index: the held tensor's pins.
+};
+
+// The tensors that can be reached from `start`, nearest first.
+Tensors breadth_first(const Graph& graph, TensorId start);
+
+std::vector<Tensors> components(const Graph& graph);
+
+}  // namespace harrow::order

@@ -1,0 +1,74 @@
+#include "plan/order/scoring.h"
+
+#include <cmath>
+
+#include "plan/layout/lay_out.h"
+
+namespace harrow::order {
+namespace {
+
+constexpr double kFlopsPerMultiplyAdd = 8;
+
+}  // namespace
+
+Scoring::Scoring(const ClusterProfile& profile, const PlanOptions& options)
+    : objective_(options.objective),
+      nodes_(profile.nodes),
+      threads_(profile.threads),
+      cores_(profile.cores > 0 ? profile.cores : nodes_ * threads_),
+      multiply_adds_per_core_(profile.flops_per_core / kFlopsPerMultiplyAdd),
+      exchange_overhead_(kSentPerMultiplyAdd * multiply_adds_per_core_ * threads_ /
+                         profile.network_bytes_per_node),
+      least_gang_(options.gang_size.value_or(1)),
+      min_slices_(options.min_slices),
+      max_width_(options.max_width.value_or(kHopelessWidth)),
+      node_width_(widest_fitting(profile, 1)),
+      cluster_width_(widest_fitting(profile, options.gang_size.value_or(profile.nodes))),
+      replicated_(std::exp2(node_width_ - kReplicatedMargin)) {}
+
+double Scoring::step_elements(const StepSizes& sizes) const {
+  const auto [operand, running] = std::minmax(sizes.left, sizes.right);
+  return operand +
+         (operand <= replicated_ ? std::max(running, sizes.result) : running + sizes.result);
+}
+
+double Scoring::invariant_repeats(double slices) const {
+  return objective_ == Objective::kFlops ? 1 : std::min(slices, nodes_);
+}
+
+double Scoring::seconds_on(double nodes, double work) const {
+  return work / (multiply_adds_per_core_ * std::min(cores_, nodes * threads_));
+}
+
+double Scoring::least_seconds(const Totals& totals) const {
+  const double slices = std::max(totals.slices, min_slices_);
+  const double overhead = objective_ == Objective::kTime ? kSliceOverhead * slices : 0;
+  return seconds_on(nodes_, totals.work + overhead);
+}
+
+// The better of the smallest gangs that fit and of gangs large enough to use idle nodes.
+double Scoring::seconds_on_cluster(const Totals& totals) const {
+  const auto with_gangs_of = [&](double gang) {
+    const double gangs = std::min(totals.slices, std::floor(nodes_ / gang));
+    const double rounding = std::ceil(totals.slices / gangs) * gangs / totals.slices;
+    const double exchanging = exchange_overhead_ * (1 - 1 / gang);
+    const double work = totals.work + kSliceOverhead * totals.slices * gang;
+    return seconds_on(gangs * gang, work * rounding * (1 + exchanging));
+  };
+  const double fitting = std::ceil(std::exp2(totals.peak_width - node_width_));
+  const double least = std::min(std::max(fitting, least_gang_), nodes_);
+  const double useful = std::min(nodes_ / std::min(totals.slices, std::floor(nodes_ / least)),
+                                 std::exp2(totals.width) / kLeastShare);
+  const double seconds =
+      std::min(with_gangs_of(least), with_gangs_of(std::max(least, std::floor(useful))));
+  return seconds * (1 + kGangDoublingPenalty * std::log2(least));
+}
+
+Score Scoring::score(const Totals& totals) const {
+  const double excess = std::max(totals.width - max_width_, totals.peak_width - cluster_width_);
+  return {.excess = excess > kWidthTolerance ? excess : 0,
+          .seconds =
+              objective_ == Objective::kFlops ? least_seconds(totals) : seconds_on_cluster(totals)};
+}
+
+}  // namespace harrow::order

@@ -1,0 +1,86 @@
+// What the search minimises: a cheap estimate of a tree's time, or its flops. Only lay_out() knows
+// the real cost, so this need only rank trees well enough to pick a few finalists.
+#pragma once
+
+#include <algorithm>
+#include <compare>
+
+#include "plan/order/tunables.h"
+#include "plan/plan.h"
+
+namespace harrow::order {
+
+// Elements of a step's three tensors.
+struct StepSizes {
+  double left = 0;
+  double right = 0;
+  double result = 0;
+};
+
+// A sliced tree, summed up.
+struct Totals {
+  double work = 0;  // Of all slices, by Scoring::step_work().
+  double slices = 1;
+  double width = 0;       // Of a slice's largest tensor.
+  double peak_width = 0;  // log2 of the most elements that are live at once.
+};
+
+struct Score {
+  double excess =
+      0;  // Bits by which the tree is too wide. It must fit before anything else counts.
+  double seconds = 0;  // When ranking by flops, as if all cores ran at the speed of zgemm.
+
+  auto operator<=>(const Score&) const = default;
+};
+
+class Scoring {
+ public:
+  Scoring(const ClusterProfile& profile, const PlanOptions& options);
+
+  // In multiply-adds: the step's own, and as many as moving its elements takes.
+  double step_work(double multiply_adds, const StepSizes& sizes) const {
+    const double elements = sizes.left + sizes.right + sizes.result;
+    if (objective_ == Objective::kFlops) return multiply_adds + kTieBreakElement * elements;
+    const double operand = std::min(sizes.left, sizes.right);
+    const bool fused = operand <= kFusedOperand || elements <= kCachedTensor;
+    const double moving = fused                    ? kFusedElement
+                          : operand <= replicated_ ? kStreamedElement
+                                                   : kFatElement;
+    return multiply_adds + moving * elements + kStepOverhead;
+  }
+
+  // Elements held during the step. A tensor absorbs a replicated operand in place.
+  double step_elements(const StepSizes& sizes) const;
+
+  // How often a step that touches no sliced index runs: once on each gang.
+  double invariant_repeats(double slices) const;
+
+  Score score(const Totals& totals) const;
+
+  // No further slicing of the tree can bring its score below this.
+  double least_seconds(const Totals& totals) const;
+
+  // The widest tensor that can be allowed.
+  double width_limit() const { return std::min(max_width_, cluster_width_); }
+
+  double min_slices() const { return min_slices_; }
+
+ private:
+  double seconds_on_cluster(const Totals& totals) const;
+  double seconds_on(double nodes, double work) const;
+
+  Objective objective_;
+  double nodes_;
+  double threads_;
+  double cores_;
+  double multiply_adds_per_core_;  // Per second.
+  double exchange_overhead_;       // Time that a gang spends exchanging, over that computing.
+  double least_gang_;
+  double min_slices_;
+  double max_width_;
+  double node_width_;
+  double cluster_width_;
+  double replicated_;  // Elements of the largest replicated operand.
+};
+
+}  // namespace harrow::order

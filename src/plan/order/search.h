@@ -1,0 +1,30 @@
+// The search for an order and a slicing together.
+//
+// It goes in rounds of growing effort. In each, every method makes a tree, which is annealed and
+// then sliced one index at a time for as long as that could pay; then a leading candidate is
+// annealed again with its slicing. One thread and one seed always give the same candidates in the
+// same order; the clock only decides when rounds stop growing, and which is the last.
+#pragma once
+
+#include <stop_token>
+#include <vector>
+
+#include "plan/order/contest.h"
+
+namespace harrow::order {
+
+struct Problem {
+  const Graph& graph;
+  const Scoring& scoring;
+  const Slicing& required;  // Every candidate's slicing begins with these indices.
+  const PlanOptions& options;
+};
+
+// Best first. They may be too wide, and none is returned if every tree was hopeless.
+std::vector<Candidate> search_orders(const Problem& problem, std::stop_token stop);
+
+// The same for a path that must stay as it is.
+std::vector<Candidate> search_slicings(const Problem& problem, const SsaPath& path,
+                                       std::stop_token stop);
+
+}  // namespace harrow::order

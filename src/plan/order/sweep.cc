@@ -1,0 +1,115 @@
+#include "plan/order/sweep.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <numeric>
+
+#include "plan/order/path.h"
+#include "plan/order/tunables.h"
+
+namespace harrow::order {
+namespace {
+
+// Fewer tensors than this have no order that annealing would not find at once.
+constexpr std::size_t kShortestSwept = 5;
+
+// Multiply-adds of each step.
+std::vector<double> step_works(const Graph& graph, Legs boundary, const Tensors& order) {
+  const Widths& widths = graph.indices().widths;
+  Joiner joiner(graph.indices());
+  std::vector<double> works;
+  Legs next;
+  for (TensorId tensor : order) {
+    const Legs& legs = graph.legs(tensor);
+    const double shared = joiner.overlap(boundary, legs, widths).shared;
+    works.push_back(std::exp2(width_of(boundary, widths) + width_of(legs, widths) - shared));
+    joiner.join(boundary, legs, next);
+    std::swap(boundary, next);
+  }
+  return works;
+}
+
+double total_work(const Graph& graph, const Tensors& order) {
+  const std::vector<double> works = step_works(graph, {}, order);
+  return std::accumulate(works.begin(), works.end(), 0.0);
+}
+
+// Wherever both orders have absorbed the same set, either can take over from the other.
+void adopt_cheaper_stretches(const Graph& graph, const Legs& start, const Tensors& rival,
+                             Tensors& order) {
+  const std::vector<double> works = step_works(graph, start, order);
+  const std::vector<double> rival_works = step_works(graph, start, rival);
+  std::size_t begin = 0;
+  std::uint64_t difference = 0;
+  double saving = 0;
+  for (std::size_t place = 0; place < order.size(); ++place) {
+    difference ^= tensor_key(order[place]) ^ tensor_key(rival[place]);
+    saving += works[place] - rival_works[place];
+    if (difference != 0) continue;
+    const auto stretch = std::span(rival).subspan(begin, place + 1 - begin);
+    if (saving > 0) std::ranges::copy(stretch, order.begin() + begin);
+    begin = place + 1;
+    saving = 0;
+  }
+}
+
+// The output's pins. A sweep run backwards starts with these, and then has the same boundaries.
+Legs open_legs(const Graph& graph, const Tensors& component) {
+  std::map<IndexId, std::uint32_t> inside;
+  for (TensorId tensor : component) {
+    for (Leg leg : graph.legs(tensor)) inside[leg.index] += leg.pins;
+  }
+  Legs legs;
+  for (auto [index, pins] : inside) {
+    if (pins < graph.indices().pins[index]) legs.push_back({index, 1});
+  }
+  return legs;
+}
+
+void turn_if_cheaper(const Graph& graph, Tensors& order) {
+  Tensors reversed(order.rbegin(), order.rend());
+  if (total_work(graph, reversed) < total_work(graph, order)) order = std::move(reversed);
+}
+
+}  // namespace
+
+Sweep::Sweep(const Graph& graph, Random& random) : graph_(graph), orders_(components(graph)) {
+  for (Tensors& order : orders_) {
+    if (order.size() < kShortestSwept) continue;
+    order = breadth_first(graph, order[random.below(order.size())]);
+    order = breadth_first(graph, order.back());
+  }
+}
+
+void Sweep::improve(std::size_t beam_states, Random& random, const Interrupt& interrupt) {
+  for (Tensors& order : orders_) {
+    if (order.size() < kShortestSwept) continue;
+    const auto search_from = [&](const Legs& start, double kept_share) {
+      const BeamSettings settings{
+          .kept = static_cast<std::size_t>(kept_share * order.size()),
+          .states = std::clamp<std::size_t>(kMostBeamTrail / order.size(), 1, beam_states),
+          .horizon = kBeamHorizon * std::exp2(random.between(-1, 2))};
+      if (const auto rival = beam_search(graph_, start, order, settings, interrupt)) {
+        adopt_cheaper_stretches(graph_, start, *rival, order);
+      }
+    };
+    search_from({}, random.between(0.2, 0.6));
+    std::ranges::reverse(order);
+    search_from(open_legs(graph_, order), random.between(0.1, 0.4));
+    std::ranges::reverse(order);
+    turn_if_cheaper(graph_, order);
+  }
+}
+
+SsaPath Sweep::path() const {
+  PathBuilder builder(graph_);
+  for (const Tensors& order : orders_) {
+    TensorId boundary = order.front();
+    for (TensorId tensor : std::span(order).subspan(1)) boundary = builder.join(boundary, tensor);
+  }
+  builder.finish();
+  return builder.path();
+}
+
+}  // namespace harrow::order

@@ -1,0 +1,148 @@
+#include "plan/order/tree.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+namespace harrow::order {
+
+Tree::Tree(const Graph& graph, const Scoring& scoring, const SsaPath& path, Slicing slicing)
+    : graph_(&graph), scoring_(&scoring), joiner_(graph.indices()) {
+  nodes_.reserve(graph.size() + path.size());
+  for (TensorId leaf = 0; leaf < graph.size(); ++leaf) nodes_.push_back({.legs = graph.legs(leaf)});
+  for (auto [left, right] : path) {
+    joiner_.join(nodes_[left].legs, nodes_[right].legs, scratch_);
+    nodes_.push_back({.legs = scratch_, .children = {left, right}});
+  }
+  reslice(std::move(slicing));
+}
+
+Tree::Figures Tree::step_figures(const Figures& left, const Figures& right, double width,
+                                 double summed) const {
+  const double elements = std::exp2(width);
+  const double work =
+      scoring_->step_work(std::exp2(width + summed), {left.elements, right.elements, elements});
+  const bool varies = left.varies || right.varies;
+  return {width, elements, summed, work * (varies ? slices_ : invariant_repeats_), varies};
+}
+
+void Tree::reslice(Slicing slicing) {
+  slicing_ = std::move(slicing);
+  widths_ = graph_->indices().widths;
+  slices_ = 1;
+  for (auto [index, factor] : slicing_) {
+    widths_[index] = std::log2(static_cast<double>(graph_->indices().sizes[index] / factor));
+    slices_ *= factor;
+  }
+  invariant_repeats_ = scoring_->invariant_repeats(slices_);
+
+  for (TensorId leaf = 0; is_leaf(leaf); ++leaf) {
+    const double width = width_of(nodes_[leaf].legs, widths_);
+    nodes_[leaf].figures = {.width = width, .elements = std::exp2(width)};
+  }
+  for (const SlicedIndex& sliced : slicing_) {
+    for (TensorId leaf : graph_->holders(sliced.index)) nodes_[leaf].figures.varies = true;
+  }
+  for (TensorId step : steps_bottom_up()) {
+    Node& node = nodes_[step];
+    const Node& left = nodes_[node.children[0]];
+    const Node& right = nodes_[node.children[1]];
+    node.figures = step_figures(left.figures, right.figures, width_of(node.legs, widths_),
+                                joiner_.overlap(left.legs, right.legs, widths_).summed);
+  }
+}
+
+Tree::Rotation Tree::consider(TensorId parent, unsigned side, unsigned kept_side) {
+  const Node& top = nodes_[parent];
+  const Node& middle = nodes_[top.children[side]];
+  Rotation rotation{.parent = parent,
+                    .middle = top.children[side],
+                    .kept = middle.children[kept_side],
+                    .lifted = middle.children[1 - kept_side],
+                    .lowered = top.children[1 - side]};
+  const Node& kept = nodes_[rotation.kept];
+  const Node& lowered = nodes_[rotation.lowered];
+  const Overlap overlap = joiner_.overlap(kept.legs, lowered.legs, widths_);
+  const double width = kept.figures.width + lowered.figures.width - overlap.shared - overlap.summed;
+  rotation.new_middle = step_figures(kept.figures, lowered.figures, width, overlap.summed);
+  // The two steps together sum the same indices as before.
+  const double summed = top.figures.summed + middle.figures.summed - overlap.summed;
+  rotation.new_parent =
+      step_figures(rotation.new_middle, nodes_[rotation.lifted].figures, top.figures.width, summed);
+  return rotation;
+}
+
+void Tree::rotate(const Rotation& rotation) {
+  Node& middle = nodes_[rotation.middle];
+  joiner_.join(nodes_[rotation.kept].legs, nodes_[rotation.lowered].legs, scratch_);
+  middle.legs = scratch_;
+  middle.children = {rotation.kept, rotation.lowered};
+  middle.figures = rotation.new_middle;
+  // Rounding in a width that is worked out from others would grow from rotation to rotation.
+  middle.figures.width = width_of(middle.legs, widths_);
+  nodes_[rotation.parent].children = {rotation.middle, rotation.lifted};
+  nodes_[rotation.parent].figures = rotation.new_parent;
+}
+
+Tensors Tree::steps_bottom_up() const {
+  Tensors steps;
+  steps.reserve(graph_->size());
+  if (graph_->size() > 1) steps.push_back(nodes_.size() - 1);
+  for (std::size_t next = 0; next < steps.size(); ++next) {
+    for (TensorId child : nodes_[steps[next]].children) {
+      if (!is_leaf(child)) steps.push_back(child);
+    }
+  }
+  std::ranges::reverse(steps);
+  return steps;
+}
+
+Totals Tree::totals() const {
+  Totals totals{.slices = slices_};
+  std::vector<double> peaks;  // By node: the most elements live while it is made.
+  peaks.reserve(nodes_.size());
+  for (const Node& node : nodes_) {
+    totals.work += node.figures.work;
+    totals.width = std::max(totals.width, node.figures.width);
+    peaks.push_back(node.figures.elements);
+  }
+  double kept = 0;  // Invariant operands stay for all slices.
+  for (TensorId step : steps_bottom_up()) {
+    const auto [left, right] = nodes_[step].children;
+    const Figures& made = nodes_[step].figures;
+    const StepSizes sizes{nodes_[left].figures.elements, nodes_[right].figures.elements,
+                          made.elements};
+    const double operands = std::min(std::max(peaks[left], sizes.left + peaks[right]),
+                                     std::max(peaks[right], sizes.right + peaks[left]));
+    peaks[step] = std::max(operands, scoring_->step_elements(sizes));
+    for (TensorId child : {left, right}) {
+      const Figures& operand = nodes_[child].figures;
+      if (made.varies && !operand.varies && !is_leaf(child)) kept += operand.elements;
+    }
+  }
+  totals.peak_width = std::log2(peaks.back() + kept);
+  return totals;
+}
+
+SsaPath Tree::path() const {
+  std::vector<std::uint32_t> steps_below(nodes_.size());  // Its own included.
+  const Tensors steps = steps_bottom_up();
+  for (TensorId step : steps) {
+    const auto [left, right] = nodes_[step].children;
+    steps_below[step] = steps_below[left] + steps_below[right] + 1;
+  }
+  // From the root down, each subtree takes the stretch of the path that ends at its own step.
+  Tensors numbers(nodes_.size());
+  std::iota(numbers.begin(), numbers.end(), 0);
+  SsaPath path(steps.size());
+  for (auto step = steps.rbegin(); step != steps.rend(); ++step) {
+    auto [first, second] = nodes_[*step].children;
+    if (steps_below[first] < steps_below[second]) std::swap(first, second);
+    if (!is_leaf(second)) numbers[second] = numbers[*step] - 1;
+    if (!is_leaf(first)) numbers[first] = numbers[*step] - 1 - steps_below[second];
+    path[numbers[*step] - graph_->size()] = {numbers[first], numbers[second]};
+  }
+  return path;
+}
+
+}  // namespace harrow::order

@@ -1,0 +1,99 @@
+// The order search's tunables. Work is counted in complex multiply-adds at the speed of zgemm, and
+// a width is log2 of a tensor's elements. journal/order-search.md has the measurements.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/units.h"
+
+namespace harrow::order {
+
+// Widths are sums of logarithms, so equal ones may differ by rounding.
+inline constexpr double kWidthTolerance = 1e-6;
+
+// ---- What is hopeless
+
+// No slicing saves a tree this wide, and merely holding its legs would take too much memory.
+inline constexpr double kHopelessWidth = 120;
+// Slice numbers must stay well inside 64 bits.
+inline constexpr double kMostSlices = 0x1p48;
+// Nobody waits this long for an answer.
+inline constexpr Seconds kAbsurdTime{365 * 86400.0};
+// Slicing that multiplies the work by this much is absurd too, once it takes long enough to matter.
+inline constexpr double kAbsurdOverhead = 1000;
+inline constexpr Seconds kAbsurdOverheadTime{3600};
+
+// ---- Starts
+
+// Simplifying takes only steps that are too cheap to matter: log2 of their multiply-adds.
+inline constexpr double kNegligibleStep = 12;
+// An index on more tensors says little about which are neighbours, and has too many pairs to try.
+inline constexpr std::size_t kMostNeighbours = 24;
+// A beam ranks its states by work so far plus this many multiply-adds for each boundary element.
+inline constexpr double kBeamHorizon = 64;
+inline constexpr std::size_t kFirstBeam = 4;
+// Bounds the beam's width times the number of tensors, at 8 bytes each.
+inline constexpr std::size_t kMostBeamTrail = 1 << 17;
+inline constexpr std::size_t kWidestBeam = 512;
+
+// ---- Scoring
+
+// Multiply-adds that moving one element of a step costs: inside a tile, through memory, and
+// through the blocks of a fat step.
+inline constexpr double kFusedElement = 1.5;
+inline constexpr double kStreamedElement = 8;
+inline constexpr double kFatElement = 30;
+// Elements of the largest operand that still fuses, and of the largest tensor that stays in cache.
+inline constexpr double kFusedOperand = 1 << 12;
+inline constexpr double kCachedTensor = 1 << 14;
+// An operand is replicated if it is narrower by this much than what one node holds.
+inline constexpr double kReplicatedMargin = 3;
+// Multiply-adds lost in setting up a step (about 1 us) and a slice (about 20 us).
+inline constexpr double kStepOverhead = 8e3;
+inline constexpr double kSliceOverhead = 1.5e5;
+// When ranking by flops, elements only break ties, in favour of narrow trees.
+inline constexpr double kTieBreakElement = 0.002;
+// Bytes that a gang's exchanges send for each multiply-add of a typical stem.
+inline constexpr double kSentPerMultiplyAdd = 0.1;
+// Elements for each member, below which a larger gang is no faster.
+inline constexpr double kLeastShare = 1 << 17;
+// Nodes held are lost to other jobs, so each doubling of the least gang counts as this much time.
+inline constexpr double kGangDoublingPenalty = 0.05;
+
+// ---- Annealing. At temperature T, a rotation that doubles its steps' work has odds 2^(-1/T).
+
+inline constexpr double kHot = 0.6;
+inline constexpr double kWarm = 0.2;
+inline constexpr double kCold = 0.02;
+// Each bit beyond the width limit counts as this many doublings of a rotation's work.
+inline constexpr double kExcessPenalty = 2;
+// After each new slice the tree is annealed for this fraction of the round.
+inline constexpr std::size_t kRepairDivisor = 8;
+// Passes over the tree between two attempts to trade one sliced index for another.
+inline constexpr std::size_t kPassesPerTrade = 16;
+
+// ---- Effort
+
+inline constexpr double kBudgetShare = 0.1;  // Of the predicted run time.
+inline constexpr Seconds kLongestBudget{60};
+// Annealing passes of the first round. Later ones double, until one takes this share of the budget.
+inline constexpr std::size_t kFirstPasses = 8;
+inline constexpr double kLongestRoundShare = 0.06;
+// A smaller gain than this ratio is not progress.
+inline constexpr double kProgress = 1.03;
+// The search has converged when it has spent this many times the effort that its last progress
+// took: while a sweep leads, otherwise, and when the user has set the budget.
+inline constexpr double kSweepPatience = 3;
+inline constexpr double kPatience = 16;
+inline constexpr double kGivenBudgetPatience = 256;
+// A method that trails the best by this ratio gets only this fraction of a round's effort.
+inline constexpr double kTrailing = 3;
+inline constexpr std::size_t kTrailingDivisor = 8;
+// So many candidates are laid out, if their scores are within this ratio of the best.
+inline constexpr std::size_t kFinalists = 3;
+inline constexpr double kFinalistRatio = 1.6;
+// What one search thread holds for each tensor: a tree, or a beam.
+inline constexpr Bytes kThreadBytesPerTensor = 1 * KiB;
+
+}  // namespace harrow::order
