@@ -1,0 +1,184 @@
+"""Submitting to a cluster, and asking about it."""
+
+import hashlib
+import json
+import os
+import tempfile
+import time
+import uuid
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import IO, Any
+
+import httpx
+
+from .connection import Connection
+from .errors import Refused
+from .job import Job
+from .network import Labels, as_network
+from .options import engine_options
+from .records import JobStatus, Node, State, from_json
+
+DEFAULT_PORT = 7411
+# Long enough for a cluster to get over the loss of two voters several times.
+DEFAULT_PATIENCE_SECONDS = 120
+# A submission first refreshes a list of nodes that is older than this.
+NODE_LIST_SECONDS = 60
+# Beyond the planner's budget. This only ends a wait for a node that is healthy, yet never answers.
+ACCEPTANCE_SECONDS = 600
+UPLOAD_CHUNK_BYTES = 1 << 20
+
+
+class Client:
+    """A way into a cluster, through any of its nodes; `connect` makes one. Threads may share it."""
+
+    def __init__(
+        self,
+        addresses: Iterable[str],
+        token: str,
+        *,
+        patience: float = DEFAULT_PATIENCE_SECONDS,
+        pinned: bool = False,
+    ):
+        self._connection = Connection(addresses, token, patience)
+        self._pinned = pinned
+        self._nodes_listed_at = time.monotonic()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes the sockets. Jobs go on."""
+        self._connection.close()
+
+    def submit(
+        self,
+        arrays: Any,
+        inputs: Iterable[Labels] | None = None,
+        output: Labels | None = None,
+        *,
+        optimize: Any = None,
+        idempotency_key: str | None = None,
+        **options: Any,
+    ) -> Job:
+        """Returns once the job is planned and safely stored, or raises Refused.
+
+        Args:
+            arrays: The tensors; or, without `inputs`, a quimb TensorNetwork.
+            inputs: For each tensor, a hashable label for each axis. An index may be on any number
+                of tensors, or repeated on one.
+            output: The open indices, in order. By default, those that appear only once.
+            optimize: Your own order: a linear path, an SSA path, or a cotengra tree with its
+                sliced indices.
+            idempotency_key: Submissions with the same key make one job.
+            **options: Any of these; docs/http-api.md has the details.
+                name, owner, priority: Only an administrator may name another owner.
+                tolerance: The relative error beyond which `result` raises Inexact (1e-10).
+                verify: Run twice with different rounding, to measure the error.
+                min_slices, max_width, sliced_indices: Slice at least this much.
+                gang_size: Distribute each slice over this many nodes.
+                planning_seconds, seed, objective, reuse_plan: For the planner.
+        """
+        network = as_network(arrays, inputs, output)
+        options = engine_options(network.structure, optimize, options, len(network.factors))
+        if options.get("tolerance") == float("inf"):
+            options["tolerance"] = 1e308  # JSON has no infinity.
+        if not self._pinned and time.monotonic() - self._nodes_listed_at > NODE_LIST_SECONDS:
+            self.nodes()
+        with tempfile.TemporaryFile() as file:
+            network.write(file)
+            file.flush()
+            return self._upload(options, file, idempotency_key or uuid.uuid4().hex)
+
+    def job(self, id: str) -> Job:
+        """Picks up a job that was submitted earlier, from anywhere. Raises NotFound."""
+        job = Job(self._connection, id)
+        job.status()
+        return job
+
+    def jobs(
+        self, *, owner: str | None = None, name: str | None = None, state: State | None = None
+    ) -> list[JobStatus]:
+        """The jobs that this token may see, oldest first."""
+        filters = {"owner": owner, "name": name, "state": state}
+        filters = {key: value for key, value in filters.items() if value is not None}
+        reply = self._connection.call("GET", "/v1/jobs", **filters)
+        return [JobStatus.from_json(job) for job in reply["jobs"]]
+
+    def nodes(self) -> list[Node]:
+        """Every node that the cluster knows of, alive or not."""
+        reply = self._connection.call("GET", "/v1/nodes")
+        nodes = [from_json(Node, node) for node in reply["nodes"]]
+        if not self._pinned:
+            self._connection.learn({node.address: node.alive for node in nodes})
+            self._nodes_listed_at = time.monotonic()
+        return nodes
+
+    def _upload(self, options: dict[str, Any], npz: IO[bytes], key: str) -> Job:
+        first_line = json.dumps(options).encode() + b"\n"
+
+        def body() -> Iterator[bytes]:
+            # By offset, since an attempt that was given up may still be reading.
+            yield first_line
+            offset = 0
+            while chunk := os.pread(npz.fileno(), UPLOAD_CHUNK_BYTES, offset):
+                offset += len(chunk)
+                yield chunk
+
+        digest, length = hashlib.sha256(), 0
+        for chunk in body():
+            digest.update(chunk)
+            length += len(chunk)
+        headers = {
+            "Content-Length": str(length),
+            "Harrow-SHA256": digest.hexdigest(),
+            "Idempotency-Key": key,
+        }
+        longest = ACCEPTANCE_SECONDS + options.get("planning_seconds", 0)
+
+        def attempt(address: str, timeout: float) -> httpx.Response:
+            def post() -> httpx.Response:
+                timeouts = httpx.Timeout(longest, connect=timeout)
+                return self._connection.send(
+                    "POST", address, "/v1/jobs", content=body(), headers=headers, timeout=timeouts
+                )
+
+            return self._connection.while_healthy(address, timeout, post)
+
+        return Job(self._connection, self._connection.on_any_node(attempt).json()["id"])
+
+
+def connect(
+    address: str | Iterable[str] | None = None,
+    token: str | None = None,
+    *,
+    patience: float = DEFAULT_PATIENCE_SECONDS,
+    pinned: bool = False,
+) -> Client:
+    """Connects to a running cluster.
+
+    Args:
+        address: "HOST:PORT" of any node, or several. By default, $HARROW_ADDRESS.
+        token: By default, what the file $HARROW_TOKEN_FILE holds.
+        patience: For how many seconds a request tries node after node before raising Unavailable.
+        pinned: Use only the given addresses. Otherwise the client learns of all nodes, spreads its
+            requests over them, and moves on by itself when one fails.
+    """
+    address = address or _from_environment("HARROW_ADDRESS", "address")
+    if token is None:
+        token = Path(_from_environment("HARROW_TOKEN_FILE", "token")).read_text().strip()
+    addresses = address.split(",") if isinstance(address, str) else address
+    addresses = [text if ":" in text else f"{text}:{DEFAULT_PORT}" for text in addresses]
+    client = Client(addresses, token, patience=patience, pinned=pinned)
+    if not pinned:
+        client.nodes()
+    return client
+
+
+def _from_environment(variable: str, argument: str) -> str:
+    if variable not in os.environ:
+        raise Refused(f"give `{argument}`, or set {variable}")
+    return os.environ[variable]

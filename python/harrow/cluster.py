@@ -1,0 +1,84 @@
+"""A whole cluster on this host, for trying things out and for tests."""
+
+import os
+import shutil
+import tempfile
+import weakref
+from pathlib import Path
+from typing import Any
+
+from . import command
+from .client import Client, connect
+
+
+class LocalCluster:
+    """Starts `nodes` processes that may each use `memory`, and returns when all are ready.
+
+    The cluster stops when it is closed, or when this process ends in any way.
+
+    Args:
+        nodes: At least five.
+        memory: Each node's cap, such as "128MiB", or in bytes.
+        checkpoint_seconds: By default the interval follows from the cost of a checkpoint.
+        threads: For computing, on each node.
+        disk: Each node's disk budget, such as "10GiB".
+        directory: For the nodes' disks and logs. By default a temporary one.
+    """
+
+    def __init__(
+        self,
+        nodes: int = 5,
+        memory: str | int = "256MiB",
+        *,
+        checkpoint_seconds: float | None = None,
+        threads: int | None = None,
+        disk: str | int | None = None,
+        directory: str | Path | None = None,
+    ):
+        temporary = None if directory else tempfile.mkdtemp(prefix="harrow-cluster-")
+        self.directory = Path(directory or temporary).absolute()
+        flags = command.flags(
+            nodes=nodes,
+            memory=memory,
+            checkpoint_seconds=checkpoint_seconds,
+            threads=threads,
+            disk=disk,
+            parent=os.getpid(),
+        )
+        try:
+            #: The content of cluster.json: each node's address, folder, log and command.
+            self.layout: dict[str, Any] = command.report("up", "--dir", self.directory, *flags)
+        except BaseException:
+            if temporary:
+                shutil.rmtree(temporary, ignore_errors=True)
+            raise
+        self.addresses: list[str] = self.layout["addresses"]
+        self.token: str = Path(self.layout["token_file"]).read_text().strip()
+        # At exit, not when this object is collected: `LocalCluster().client()` must go on working.
+        self._stop = weakref.finalize(LocalCluster, _take_down, self.directory, temporary)
+
+    def __enter__(self) -> "LocalCluster":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        return f"LocalCluster({len(self.addresses)} nodes in {self.directory})"
+
+    def client(self, node: str | None = None, **options: Any) -> Client:
+        """A client with the administrator's token. Given a `node`'s id, it talks to no other."""
+        if node is None:
+            return connect(self.addresses, self.token, **options)
+        address = {entry["id"]: entry["address"] for entry in self.layout["nodes"]}[node]
+        return connect(address, self.token, pinned=True, **options)
+
+    def close(self) -> None:
+        """Ends every process of the cluster, and removes its jobs and results."""
+        self._stop()
+
+
+def _take_down(directory: Path, temporary: str | None) -> None:
+    command.run("down", "--dir", directory)
+    if temporary:
+        shutil.rmtree(temporary, ignore_errors=True)

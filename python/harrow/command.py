@@ -1,0 +1,58 @@
+"""Runs the `harrow` program (docs/command-line.md)."""
+
+import json
+import os
+import shutil
+import subprocess
+from pathlib import Path
+from typing import Any
+
+from .errors import HarrowError, Refused, Unavailable
+
+_ERROR_BY_EXIT_CODE = {2: Refused, 3: Unavailable}
+_EXIT_INEXACT = 4  # The JSON says so too.
+
+
+def find_program() -> str:
+    """$HARROW_PROGRAM; or the one built in the checkout that holds this file; or on the PATH."""
+    built = Path(__file__).resolve().parents[2] / "build" / "harrow"
+    program = os.environ.get("HARROW_PROGRAM") or shutil.which(built) or shutil.which("harrow")
+    if not program:
+        raise HarrowError(
+            "the `harrow` program is missing: run `make build`, or set HARROW_PROGRAM"
+        )
+    return str(program)
+
+
+def flags(**options: Any) -> list[str]:
+    """`min_slices=4, verify=True, seed=None` gives `--min-slices 4 --verify`."""
+    arguments = []
+    for name, value in options.items():
+        flag = "--" + name.replace("_", "-")
+        if value is True:
+            arguments.append(flag)
+        elif value is not None and value is not False:
+            arguments += [flag, str(value)]
+    return arguments
+
+
+def run(*arguments: str | Path) -> str:
+    """Returns what the command printed, or raises its complaint."""
+    done = subprocess.run(
+        [find_program(), *arguments],
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        encoding="utf-8",
+        errors="replace",
+    )
+    if done.returncode in (0, _EXIT_INEXACT):
+        return done.stdout
+    _, found, sentence = done.stderr.rpartition("harrow: ")
+    if not found:
+        sentence = f"`harrow {arguments[0]}` ended with code {done.returncode}: {sentence}"
+    raise _ERROR_BY_EXIT_CODE.get(done.returncode, HarrowError)(sentence.strip())
+
+
+def report(*arguments: str | Path) -> Any:
+    """Runs a command that reports, and returns its JSON."""
+    return json.loads(run(*arguments, "--json"))

@@ -1,0 +1,151 @@
+"""Gets a request served by some node, moving on from those that are dead, paused or cut off.
+
+Every request is safe to repeat, so any doubt about a node is settled by asking another.
+"""
+
+import concurrent.futures
+import itertools
+import random
+import threading
+import time
+from collections.abc import Callable, Iterable
+from typing import Any, TypeVar
+
+import httpx
+
+from .errors import HarrowError, NotFound, Refused, Unauthorized, Unavailable
+
+# A paused node raises no error, so silence must count as one. The time allowed grows with each
+# failed attempt, in case the cluster is only busy.
+FIRST_TIMEOUT_SECONDS = 3
+LONGEST_TIMEOUT_SECONDS = 12
+# How long a node that failed us is tried last.
+SHUN_SECONDS = 30
+# Attempts made one after the other, before the first pause between them.
+EAGER_ATTEMPTS = 4
+LONGEST_PAUSE_SECONDS = 0.5
+# While a node plans a submission, it is asked this often whether it is still there.
+PROBE_SECONDS = 2
+
+_ERROR_BY_STATUS = {
+    400: Refused,
+    401: Unauthorized,
+    403: Unauthorized,
+    404: NotFound,
+    413: Refused,
+    422: Unavailable,
+    503: Unavailable,
+}
+
+# Our own, so that a user's seeded sequence is neither disturbed nor followed.
+_RANDOM = random.SystemRandom()
+
+Answer = TypeVar("Answer")
+
+
+class _Busy(Unavailable):
+    """The node is well, but is planning another job."""
+
+
+class Connection:
+    """The nodes that we know of, and which of them to try first. For any number of threads."""
+
+    def __init__(self, addresses: Iterable[str], token: str, patience: float):
+        self._patience = patience
+        self._http = httpx.Client(
+            headers={"Authorization": f"Bearer {token}"} if token else {},
+            limits=httpx.Limits(max_connections=None, max_keepalive_connections=16),
+            trust_env=False,
+        )
+        self._lock = threading.Lock()
+        self._shunned_until = dict.fromkeys(addresses, 0.0)  # By address.
+
+    def close(self) -> None:
+        self._http.close()
+
+    def learn(self, alive_by_address: dict[str, bool]) -> None:
+        with self._lock:
+            for address, alive in alive_by_address.items():
+                self._shunned_until.setdefault(address, 0.0)
+                if not alive:
+                    self._shunned_until[address] = time.monotonic() + SHUN_SECONDS
+
+    def call(self, method: str, path: str, patience: float | None = None, **params: Any) -> Any:
+        """A request with no body, and its JSON. The node may take `params["wait"]` seconds more."""
+
+        def attempt(address: str, timeout: float) -> Any:
+            timeouts = httpx.Timeout(timeout, read=timeout + params.get("wait", 0))
+            return self.send(method, address, path, timeout=timeouts, params=params).json()
+
+        return self.on_any_node(attempt, patience)
+
+    def on_any_node(
+        self, attempt: Callable[[str, float], Answer], patience: float | None = None
+    ) -> Answer:
+        """Calls `attempt(address, timeout)` until it does not raise Unavailable."""
+        patience = self._patience if patience is None else min(patience, self._patience)
+        deadline, timeout = time.monotonic() + patience, FIRST_TIMEOUT_SECONDS
+        for attempts in itertools.count(1):
+            address = self._choose()
+            try:
+                return attempt(address, timeout)
+            except _Busy:
+                deadline = time.monotonic() + patience
+            except Unavailable as error:
+                self.learn({address: False})
+                timeout = min(timeout + 1, LONGEST_TIMEOUT_SECONDS)
+                if time.monotonic() >= deadline:
+                    raise Unavailable(f"no node served in {patience:.0f} s; {error}") from None
+            if attempts >= EAGER_ATTEMPTS:
+                time.sleep(_RANDOM.random() * min(0.01 * attempts, LONGEST_PAUSE_SECONDS))
+
+    def send(self, method: str, address: str, path: str, **arguments: Any) -> httpx.Response:
+        """One attempt at one node."""
+        base = address if "://" in address else f"http://{address}"
+        try:
+            response = self._http.request(method, base + path, **arguments)
+        except httpx.TransportError as error:
+            raise Unavailable(f"{address}: {error or type(error).__name__}") from None
+        if response.is_success:
+            return response
+        if response.status_code == httpx.codes.TOO_MANY_REQUESTS:
+            raise _Busy
+        kind = _ERROR_BY_STATUS.get(response.status_code, HarrowError)
+        sentence = _sentence(response)
+        raise kind(f"{address}: {sentence}" if kind in (Unavailable, HarrowError) else sentence)
+
+    def while_healthy(self, address: str, timeout: float, request: Callable[[], Answer]) -> Answer:
+        """Waits for a request that may rightly take long, but only while its node shows life."""
+        future = concurrent.futures.Future()
+
+        def run() -> None:
+            try:
+                future.set_result(request())
+            except Exception as error:
+                future.set_exception(error)
+
+        # Not an executor's thread: one left waiting on a paused node must not delay our exit.
+        threading.Thread(target=run, daemon=True).start()
+        while not concurrent.futures.wait([future], PROBE_SECONDS).done:
+            try:
+                self.send("GET", address, "/v1/health", timeout=timeout)
+            except Unavailable:
+                if not future.done():
+                    raise
+        return future.result()
+
+    def _choose(self) -> str:
+        """Any node that is not shunned, or else the one that failed longest ago."""
+        now = time.monotonic()
+        with self._lock:
+            trusted = [address for address, until in self._shunned_until.items() if until <= now]
+            if trusted:
+                return _RANDOM.choice(trusted)
+            return min(self._shunned_until, key=self._shunned_until.get)
+
+
+def _sentence(response: httpx.Response) -> str:
+    try:
+        return response.json()["error"]
+    except (ValueError, KeyError, TypeError):
+        return f"HTTP status {response.status_code}"

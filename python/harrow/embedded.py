@@ -1,0 +1,104 @@
+"""Contracting and planning without a cluster: the same engine, as a child process."""
+
+import json
+import tempfile
+from collections.abc import Hashable, Iterable, Mapping
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Literal
+
+import numpy as np
+
+from . import command
+from .client import Client
+from .network import Labels, Structure, as_network
+from .options import engine_options
+from .records import from_json
+from .result import Result, checked_result
+
+
+@dataclass(frozen=True)
+class Plan:
+    """How a network would be contracted, and at what predicted cost."""
+
+    ssa_path: list[tuple[int, int]] = field(repr=False)  # Over the given tensors.
+    sliced_indices: list[Hashable]
+    slices: int
+    flops: float  # A complex multiply-add is 8.
+    width: float  # log2 of the elements of a slice's largest tensor.
+    min_nodes: int
+    gang_size: int
+    peak_node_bytes: int
+    bytes_sent: float
+    seconds: float
+
+
+def contract(
+    arrays: Any,
+    inputs: Iterable[Labels] | None = None,
+    output: Labels | None = None,
+    *,
+    optimize: Any = None,
+    client: Client | None = None,
+    **options: Any,
+) -> Result:
+    """Contracts a network on this machine, or through `client`, and waits for the result.
+
+    The arguments are those of `Client.submit`. On this machine, `memory` (such as "2GiB") and
+    `threads` limit what is used; by default that is most of it. Raises Refused or Inexact.
+    """
+    if client is not None:
+        return client.submit(arrays, inputs, output, optimize=optimize, **options).result()
+
+    network = as_network(arrays, inputs, output)
+    options = engine_options(network.structure, optimize, options, len(network.factors))
+    with tempfile.TemporaryDirectory(prefix="harrow-") as folder:
+        source, target = Path(folder, "network.npz"), Path(folder, "mantissa.npy")
+        with source.open("wb") as file:
+            network.write(file)
+        summary = command.report("run", source, "--out", target, *_flags(options, folder))
+        return checked_result(summary, np.load(target))
+
+
+def plan(
+    inputs: Iterable[Labels],
+    output: Labels | None,
+    size_dict: Mapping[Hashable, int],
+    *,
+    nodes: int = 1,
+    memory: str | int | None = None,
+    seconds: float | None = None,
+    objective: Literal["time", "flops"] = "time",
+    optimize: Any = None,
+    **options: Any,
+) -> Plan:
+    """Plans for a cluster of `nodes` with `memory` each, which need not exist.
+
+    `memory=None` sets no bound. `seconds` is the planner's budget; by default it follows the job.
+    `objective="flops"` ranks orders by flops alone. The other options are `Client.submit`'s, and
+    `threads` for each node. Raises Refused if the network cannot fit.
+    """
+    structure = Structure(inputs, output, size_dict)
+    options |= {"nodes": nodes, "memory": memory, "objective": objective}
+    options.setdefault("planning_seconds", seconds)
+    options = engine_options(structure, optimize, options)
+    with tempfile.TemporaryDirectory(prefix="harrow-") as folder:
+        source = Path(folder, "network.json")
+        source.write_bytes(structure.to_json())
+        report = command.report("plan", source, *_flags(options, folder))
+
+    labels = {name: label for label, name in structure.names.items()}
+    report["sliced_indices"] = [labels[name] for name in report["sliced_indices"]]
+    report["ssa_path"] = [tuple(pair) for pair in report["ssa_path"]]
+    return from_json(Plan, report)
+
+
+def _flags(options: dict[str, Any], folder: str) -> list[str]:
+    """The command takes its path in a file, which is written to `folder`."""
+    options = dict(options)
+    sliced = [f"--slice={name}" for name in options.pop("sliced_indices", [])]
+    if "path" in options:
+        file = Path(folder, "path.json")
+        file.write_text(json.dumps(options["path"]))
+        options["path"] = file
+    return sliced + command.flags(**options)

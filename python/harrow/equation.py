@@ -1,0 +1,100 @@
+"""numpy's einsum, in all its forms."""
+
+from collections import Counter
+from collections.abc import Hashable
+from typing import Any
+
+import numpy as np
+
+from .client import Client
+from .embedded import contract
+from .errors import Refused
+
+Term = list[Hashable]  # Labels, and at most one Ellipsis.
+
+
+def einsum(
+    *operands: Any,
+    out: np.ndarray | None = None,
+    dtype: Any = None,
+    order: str = "K",
+    casting: str = "safe",
+    optimize: Any = None,
+    client: Client | None = None,
+    **options: Any,
+) -> Any:
+    """Like `numpy.einsum`, on this machine or through `client`, always in complex doubles.
+
+    Takes `einsum("ab,bc->ac", a, b)` with any Unicode letters, or `einsum(a, [0, 1], b, [1, 2])`
+    with any hashable labels; an implicit output; and ellipses, which broadcast. `out`, `dtype`,
+    `order` and `casting` apply to the result. The other options are those of `contract`.
+
+    Raises OverflowError for a value beyond the range of a float: `contract` can give that.
+    """
+    if isinstance(operands[0], str):
+        arrays, (terms, output) = operands[1:], _parse(operands[0])
+    else:
+        arrays, terms = operands[:-1:2], [list(term) for term in operands[1::2]]
+        output = list(operands[-1]) if len(operands) % 2 else None
+    if len(terms) != len(arrays):
+        raise Refused(f"the equation has {len(terms)} terms, but there are {len(arrays)} arrays")
+
+    shapes = [np.shape(array) for array in arrays]
+    inputs, output = _expand(terms, output, shapes)
+    inputs = _broadcast(inputs, shapes)
+    value = contract(arrays, inputs, output, optimize=optimize, client=client, **options).value
+    if out is not None:
+        np.copyto(out, value, casting=casting)
+        return out
+    return value.astype(dtype or complex, order=order, casting=casting, copy=False)
+
+
+def _parse(equation: str) -> tuple[list[Term], Term | None]:
+    left, arrow, right = equation.replace(" ", "").partition("->")
+    return [_parse_term(text) for text in left.split(",")], _parse_term(right) if arrow else None
+
+
+def _parse_term(text: str) -> Term:
+    before, dots, after = text.partition("...")
+    if set(before + after) & set(".,->"):
+        raise Refused(f"{text!r} is not a term of an einsum equation")
+    return [*before, ..., *after] if dots else list(text)
+
+
+def _expand(
+    terms: list[Term], output: Term | None, shapes: list[tuple[int, ...]]
+) -> tuple[list[Term], Term]:
+    """Labels the axes that ellipses stand for, from the right, and finds an implicit output."""
+    hidden = [
+        len(shape) - len(term) + 1 if ... in term else 0
+        for term, shape in zip(terms, shapes, strict=True)
+    ]
+    if output is None:
+        counts = Counter(label for term in terms for label in term if label is not ...)
+        output = [..., *sorted(label for label, count in counts.items() if count == 1)]
+    elif max(hidden) > 0 and ... not in output:
+        raise Refused("the inputs have axes under an ellipsis, but the output has no ellipsis")
+    inputs = [_fill(term, axes) for term, axes in zip(terms, hidden, strict=True)]
+    return inputs, _fill(output, max(hidden))
+
+
+def _fill(term: Term, axes: int) -> Term:
+    if ... not in term:
+        return term
+    if term.count(...) > 1:
+        raise Refused("a term of an einsum equation may have only one ellipsis")
+    at = term.index(...)
+    return [*term[:at], *((..., axis) for axis in range(-axes, 0)), *term[at + 1 :]]
+
+
+def _broadcast(inputs: list[Term], shapes: list[tuple[int, ...]]) -> list[Term]:
+    """An axis of size 1 whose label is longer elsewhere gets a label of its own."""
+    long_by_tensor = [
+        {label for label, size in zip(term, shape, strict=False) if size != 1}
+        for term, shape in zip(inputs, shapes, strict=True)
+    ]
+    long = set().union(*long_by_tensor)
+    return [
+        [(label, "of", tensor) if label in long and label not in here else label for label in term]
+        for tensor, (term, here) in enumerate(zip(inputs, long_by_tensor, strict=True))
+    ]

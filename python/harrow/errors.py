@@ -1,0 +1,54 @@
+"""What can go wrong, by what the caller can do about it."""
+
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from .records import JobStatus
+    from .result import Result
+
+
+class HarrowError(Exception):
+    """The base of all of Harrow's errors."""
+
+
+class Refused(HarrowError, ValueError):
+    """The input is bad, or can never run here. Trying again will not help."""
+
+
+class Unauthorized(Refused):
+    """The token is unknown, or does not allow this."""
+
+
+class NotFound(HarrowError, LookupError):
+    """There is no such job, or it is another owner's."""
+
+
+class Unavailable(HarrowError, ConnectionError):
+    """No node could serve. Trying again may help; accepted jobs are not affected."""
+
+
+class JobFailed(HarrowError):
+    """The job failed or was cancelled, and so has no result. `status` says which, and why."""
+
+    def __init__(self, status: "JobStatus"):
+        super().__init__(status)
+        self.status = status
+
+    def __str__(self) -> str:
+        ending = "was cancelled" if self.status.state == "cancelled" else "failed"
+        reason = f": {self.status.reason}" if self.status.reason else ""
+        return f"job {self.status.id} {ending}{reason}"
+
+
+class Inexact(HarrowError, ArithmeticError):
+    """Rounding may have spoilt the result by more than the tolerance. It is in `result`."""
+
+    def __init__(self, result: "Result"):
+        super().__init__(result)
+        self.result = result
+
+    def __str__(self) -> str:
+        return (
+            f"the estimated relative error, {self.result.error_estimate:.1e}, exceeds the "
+            "tolerance; raise `tolerance`, or take this exception's `result`"
+        )

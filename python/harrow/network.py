@@ -1,0 +1,115 @@
+"""From what users have to what the engine reads (docs/formats/network.md).
+
+The engine checks networks. Only what cannot be written to a file at all is refused here.
+"""
+
+import json
+from collections import Counter
+from collections.abc import Hashable, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import IO, Any
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from .errors import Refused
+
+Labels = Sequence[Hashable]
+
+_LARGEST_POWER_OF_TEN = 300  # That one float is sure to hold.
+_TYPES_READ_BY_ENGINE = (np.float32, np.float64, np.complex64, np.complex128)
+
+
+class Structure:
+    """A network without its values. Labels may be anything hashable; `names` has them as text."""
+
+    def __init__(
+        self, inputs: Iterable[Labels], output: Labels | None, sizes: Mapping[Hashable, int]
+    ):
+        self.inputs = [tuple(labels) for labels in inputs]
+        counts = Counter(label for labels in self.inputs for label in labels)
+        if output is None:
+            output = [label for label, count in counts.items() if count == 1]
+        self.output = tuple(output)
+        self.sizes = sizes
+        self.names = _distinct_names([*counts, *self.output])
+
+    def to_json(self, extra_scalars: int = 0) -> bytes:
+        names = self.names
+        inputs = [[names[label] for label in labels] for labels in self.inputs]
+        structure = {
+            "inputs": inputs + [[]] * extra_scalars,
+            "output": [names[label] for label in self.output],
+            "size_dict": {
+                name: int(self.sizes[label]) for label, name in names.items() if label in self.sizes
+            },
+        }
+        return json.dumps(structure, separators=(",", ":")).encode()
+
+
+@dataclass(frozen=True)
+class Network:
+    structure: Structure
+    arrays: list[np.ndarray]
+    # More tensors, after the user's: scalars whose product may be beyond a float's range.
+    factors: list[float]
+
+    def write(self, file: IO[bytes]) -> None:
+        text = np.frombuffer(self.structure.to_json(len(self.factors)), dtype=np.uint8)
+        tensors = {f"t{number}": array for number, array in enumerate(self.arrays + self.factors)}
+        np.savez(file, network=text, **tensors)
+
+
+def as_network(arrays: Any, inputs: Iterable[Labels] | None, output: Labels | None) -> Network:
+    """From arrays with their labels, or from a quimb TensorNetwork."""
+    factors = []
+    if inputs is None:
+        if not hasattr(arrays, "tensor_map"):
+            raise TypeError("give arrays with their `inputs`, or a quimb TensorNetwork")
+        factors = _factors_of_power_of_ten(float(arrays.exponent))
+        inputs = [tensor.inds for tensor in arrays.tensors]
+        arrays = [tensor.data for tensor in arrays.tensors]
+
+    arrays = [_as_numbers(array, number) for number, array in enumerate(arrays)]
+    inputs = [tuple(labels) for labels in inputs]
+    return Network(Structure(inputs, output, _sizes(arrays, inputs)), arrays, factors)
+
+
+def _as_numbers(array: ArrayLike, number: int) -> np.ndarray:
+    try:
+        array = np.asarray(array)
+        return array if array.dtype.type in _TYPES_READ_BY_ENGINE else array.astype(complex)
+    except (TypeError, ValueError) as error:
+        raise Refused(f"tensor {number} is not an array of numbers: {error}") from None
+
+
+def _sizes(arrays: list[np.ndarray], inputs: list[Labels]) -> dict[Hashable, int]:
+    if len(arrays) != len(inputs):
+        raise Refused(f"there are {len(arrays)} arrays, but labels for {len(inputs)}")
+    sizes = {}
+    for number, (array, labels) in enumerate(zip(arrays, inputs, strict=True)):
+        if array.ndim != len(labels):
+            raise Refused(f"tensor {number} has shape {array.shape}, but labels {labels}")
+        for label, size in zip(labels, array.shape, strict=True):
+            sizes.setdefault(label, size)
+    return sizes
+
+
+def _distinct_names(labels: Iterable[Hashable]) -> dict[Hashable, str]:
+    """Close to the labels, so that the engine's messages name them; but 7 is not "7"."""
+    names, taken = {}, set()
+    for label in dict.fromkeys(labels):
+        name = str(label).encode(errors="backslashreplace").decode()
+        while name in taken:
+            name += "'"
+        taken.add(name)
+        names[label] = name
+    return names
+
+
+def _factors_of_power_of_ten(exponent: float) -> list[float]:
+    if not np.isfinite(exponent):
+        raise Refused(f"the network's exponent is {exponent}")
+    count, rest = divmod(abs(exponent), _LARGEST_POWER_OF_TEN)
+    powers = [_LARGEST_POWER_OF_TEN] * int(count) + [rest]
+    return [10.0 ** (power if exponent > 0 else -power) for power in powers if power]

@@ -1,0 +1,84 @@
+"""From keyword arguments to the options of docs/http-api.md, with any order as an SSA path."""
+
+import itertools
+import operator
+from collections.abc import Hashable, Iterable
+from typing import Any
+
+from .errors import Refused
+from .network import Structure
+
+
+def engine_options(
+    structure: Structure, optimize: Any, options: dict[str, Any], extra_scalars: int = 0
+) -> dict[str, Any]:
+    """`extra_scalars` tensors follow the user's, who knows nothing of them."""
+    options = {name: _plain(value) for name, value in options.items() if value is not None}
+    sliced = list(options.pop("sliced_indices", []))
+    if hasattr(optimize, "get_ssa_path"):
+        sliced += _sliced_by_tree(optimize, structure)
+        optimize = optimize.get_ssa_path()
+    # numpy's True, "greedy" and the like all mean that we choose.
+    if not (optimize is None or isinstance(optimize, str | bool)):
+        options["path"] = _ssa_pairs(_steps(optimize), len(structure.inputs), extra_scalars)
+    if sliced:
+        names = (structure.names.get(label, str(label)) for label in sliced)
+        options["sliced_indices"] = list(dict.fromkeys(names))
+    return options
+
+
+def _plain(value: Any) -> Any:
+    """numpy's scalars are not JSON."""
+    return value.item() if getattr(value, "ndim", None) == 0 else value
+
+
+def _sliced_by_tree(tree: Any, structure: Structure) -> list[Hashable]:
+    """cotengra may have renamed the labels, so they are matched by position."""
+    if list(map(len, tree.inputs)) != list(map(len, structure.inputs)):
+        raise Refused("the contraction tree was made for another network")
+    if any(info.project is not None for info in tree.sliced_inds.values()):
+        raise Refused("the contraction tree projects an index; select that entry in the arrays")
+    ours = dict(zip(itertools.chain(*tree.inputs), itertools.chain(*structure.inputs), strict=True))
+    return [ours[label] for label in tree.sliced_inds]
+
+
+def _steps(path: Iterable) -> list[list[int]]:
+    try:
+        steps = (step for step in path if not isinstance(step, str))  # numpy's "einsum_path".
+        return [[operator.index(operand) for operand in step] for step in steps]
+    except TypeError:
+        raise Refused(f"`optimize` must be a path or a cotengra tree, not {path!r:.80}") from None
+
+
+def _ssa_pairs(steps: list[list[int]], tensors: int, extra_scalars: int) -> list[list[int]]:
+    """From a linear or an SSA path, whose steps may have any number of operands.
+
+    Only an SSA path names a tensor beyond the given ones; a path of one step is the same in both.
+    """
+    is_ssa = any(operand >= tensors for step in steps for operand in step)
+    live = {number: number for number in range(tensors)}  # From the path's SSA ids to ours.
+    pairs, fresh = [], itertools.count(tensors + extra_scalars)
+
+    def contract(operands: list[int]) -> int:
+        product = operands[0]
+        for operand in operands[1:]:
+            pairs.append([product, operand])
+            product = next(fresh)
+        return product
+
+    for number, step in enumerate(steps):
+        ids = live if is_ssa else range(len(live))
+        if not step or len(set(step)) < len(step) or any(operand not in ids for operand in step):
+            raise Refused(
+                f"step {number} of the path, {tuple(step)}, names a tensor that does not exist "
+                "or is already used"
+            )
+        if not is_ssa:
+            by_position = list(live)
+            step = [by_position[operand] for operand in step]
+        live[tensors + number] = contract([live.pop(operand) for operand in step])
+
+    if len(live) > 1:
+        raise Refused(f"the path leaves {len(live)} tensors, not one")
+    contract([*live.values(), *range(tensors, tensors + extra_scalars)] or [0])
+    return pairs

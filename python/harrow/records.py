@@ -1,0 +1,65 @@
+"""What a cluster reports about its jobs and nodes. docs/http-api.md describes each field."""
+
+from dataclasses import dataclass, fields
+from typing import Any, Literal, TypeVar
+
+State = Literal["queued", "running", "paused", "done", "failed", "cancelled"]
+Record = TypeVar("Record")
+
+
+def from_json(kind: type[Record], json: dict[str, Any]) -> Record:
+    """Ignores unknown keys, since replies may gain some."""
+    return kind(**{field.name: json[field.name] for field in fields(kind)})
+
+
+@dataclass(frozen=True)
+class GangStatus:
+    """The nodes that work on one slice together. Unlike a job's, its steps may go back."""
+
+    epoch: int
+    nodes: list[str]
+    current_step: int
+    checkpoint_step: int
+    resumed_at: int | None  # The step at which it started after a failure.
+
+
+@dataclass(frozen=True)
+class JobStatus:
+    """A job at one moment. `slices_done` and `steps_done` never go back."""
+
+    id: str
+    name: str
+    owner: str
+    state: State
+    reason: str  # Why it is paused, has failed or waits.
+    slices_done: int
+    slices_total: int
+    steps_done: int
+    steps_total: int
+    gangs: list[GangStatus]
+    submitted_at: float
+    ended_at: float | None
+
+    @property
+    def ended(self) -> bool:
+        return self.state in ("done", "failed", "cancelled")
+
+    @classmethod
+    def from_json(cls, json: dict[str, Any]) -> "JobStatus":
+        gangs = [from_json(GangStatus, gang) for gang in json["gangs"]]
+        return from_json(cls, json | {"gangs": gangs})
+
+
+@dataclass(frozen=True)
+class Node:
+    """One process of the cluster."""
+
+    id: str
+    address: str
+    host: str
+    pid: int
+    alive: bool
+    voter: bool
+    memory: int  # Its cap, in bytes.
+    threads: int
+    jobs: list[str]  # The ids of those that it is computing for.

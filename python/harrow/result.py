@@ -1,0 +1,89 @@
+"""The value of a network, which may be far beyond the range of a float."""
+
+import decimal
+import math
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from .errors import Inexact
+
+_WIDE_DECIMALS = decimal.Context(prec=20, Emax=decimal.MAX_EMAX, Emin=decimal.MIN_EMIN)
+# No float survives a shift of more bits than this, and numpy's exponents are narrow integers.
+_LONGEST_SHIFT = 4096
+
+
+class Stats(dict[str, float]):
+    """What a job cost. Read a figure as `stats.flops` or as `stats["flops"]`.
+
+    The figures are `flops`, `bytes_sent`, `checkpoint_bytes`, `recoveries`, `peak_node_bytes`,
+    `planning_seconds`, `queued_seconds` and `running_seconds`.
+    """
+
+    def __getattr__(self, name: str) -> float:
+        if name not in self:
+            raise AttributeError(name)
+        return self[name]
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Result:
+    """The tensor `mantissa * 2**exp2`, with one axis for each index of the output."""
+
+    mantissa: np.ndarray
+    exp2: int
+    error_estimate: float  # Of the largest error, relative to the largest entry.
+    stats: Stats
+
+    @property
+    def value(self) -> Any:
+        """The tensor in complex doubles: an array, or a number if there is no open index.
+
+        Raises OverflowError rather than give infinity or a false zero.
+        """
+        shift = max(-_LONGEST_SHIFT, min(self.exp2, _LONGEST_SHIFT))
+        value = np.empty(self.mantissa.shape, dtype=complex)
+        with np.errstate(over="ignore", under="ignore"):
+            value.real = np.ldexp(self.mantissa.real, shift)
+            value.imag = np.ldexp(self.mantissa.imag, shift)
+            lost_digits = self.mantissa.any() and np.abs(value).max() < np.finfo(float).tiny
+        if lost_digits or np.isinf(value).any() or np.any((value == 0) & (self.mantissa != 0)):
+            raise OverflowError(
+                f"{self!r} is beyond the range of a float; use `mantissa` and `exp2`, or `log()`"
+            )
+        return value[()]
+
+    def log(self) -> Any:
+        """The complex natural logarithm of each entry, however large or small."""
+        with np.errstate(divide="ignore"):
+            return np.log(self.mantissa) + self.exp2 * math.log(2)
+
+    def __complex__(self) -> complex:
+        return complex(self.value)
+
+    def __repr__(self) -> str:
+        text = np.array2string(
+            self.mantissa,
+            formatter={"all": self._format_entry},
+            separator=", ",
+            prefix="Result(",
+            threshold=16,
+            edgeitems=2,
+        )
+        return f"Result({text}, error_estimate={self.error_estimate:.1e})"
+
+    def _format_entry(self, entry: complex) -> str:
+        with decimal.localcontext(_WIDE_DECIMALS):
+            scale = decimal.Decimal(2) ** self.exp2
+            real, imag = (decimal.Decimal(part) * scale for part in (entry.real, entry.imag))
+        return (f"{real:.6g}" if real else "0") + (f"{imag:+.6g}j" if imag else "")
+
+
+def checked_result(summary: dict[str, Any], mantissa: np.ndarray) -> Result:
+    """From the JSON that the API and the command share. Raises Inexact."""
+    estimate = math.inf if summary["error_estimate"] is None else summary["error_estimate"]
+    result = Result(mantissa, summary["exp2"], estimate, Stats(summary["stats"]))
+    if summary["inexact"]:
+        raise Inexact(result)
+    return result
