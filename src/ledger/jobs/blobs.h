@@ -2,8 +2,6 @@
 // and then its result alone. All throw Unavailable.
 #pragma once
 
-#include <functional>
-
 #include "ledger/jobs/records.h"
 #include "ledger/ledger.h"
 
@@ -16,10 +14,17 @@ struct BlobEntry {
   Revision modified = 0;
 };
 
-using BlobVisitor = std::function<void(BlobEntry)>;
+// Up to `limit` entries whose keys follow `key`, as they are now. The empty key precedes all.
+std::vector<BlobEntry> read_blobs_after(Ledger& ledger, const std::string& key, std::size_t limit);
 
-void scan_blobs(Ledger& ledger, const BlobVisitor& visit);
-void scan_blobs_of(Ledger& ledger, const JobId& job, const BlobVisitor& visit);
+// What may still be asked of a job's blobs. Once `all` is false, it stays so.
+struct BlobNeed {
+  bool all = false;  // The job is being accepted, or has not ended.
+  std::optional<BlobRecord> result;
+};
+
+// For a job of which some blob has been seen.
+BlobNeed read_blob_need(Ledger& ledger, const JobId& job);
 
 // False, with nothing changed, if the entry has changed or gone since it was read.
 bool replace_holders(Ledger& ledger, const BlobEntry& entry, std::vector<NodeId> holders);

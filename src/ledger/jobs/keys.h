@@ -17,6 +17,11 @@ inline const std::string kLoans = "jobs/loan/";
 inline const std::string kGangs = "jobs/gangs/";
 inline const std::string kBlobs = "jobs/blob/";
 
+// Stands, under the accepting node's lease, while a job's first blobs are stored.
+inline std::string accepting(const JobId& job) {
+  return "jobs/accepting/" + job.value;
+}
+
 inline std::string record(const JobId& job) {
   return kRecords + job.value;
 }
