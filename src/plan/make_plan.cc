@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "plan/layout/lay_out.h"
 #include "plan/order/greedy.h"
+#include "plan/order/locality.h"
 #include "plan/order/path.h"
 #include "plan/order/search.h"
 #include "plan/order/simplify.h"
@@ -76,12 +77,13 @@ class Planner {
       plan.reset();
       plan = fit(finalist);
       if (!plan) continue;
-      if (best && plan->prediction.time.count() >= least_cost) {
+      const double cost = plan->prediction.time.count() * scoring_.holding_penalty(plan->min_nodes);
+      if (best && cost >= least_cost) {
         plan.reset();
         continue;
       }
       best = &finalist;
-      least_cost = plan->prediction.time.count();
+      least_cost = cost;
     }
     if (!best) refuse_too_large(finalists.front().path);
     if (!plan) plan = lay_out(network_, best->path, best->slicing, profile_, options_).plan;
@@ -98,11 +100,13 @@ class Planner {
     return finalists;
   }
 
-  std::vector<Candidate> search(std::stop_token stop) const {
+  std::vector<Candidate> search(std::stop_token stop) {
     const Simplified simplified = simplify(graph_);
     auto finalists = search_orders({simplified.core, scoring_, required_, options_}, stop);
     for (Candidate& finalist : finalists) {
-      finalist.path = Tree(graph_, scoring_, simplified.expand(finalist.path), {}).path();
+      const Tree tree(simplified.core, scoring_, finalist.path, finalist.slicing);
+      const SsaPath path = local_path(tree, scoring_.phase_width(finalist.totals), random_);
+      finalist.path = linearize(simplified.expand(path));
     }
     return finalists;
   }

@@ -58,8 +58,9 @@ bool descend(Tree& tree, double width_limit) {
   return moved;
 }
 
-void settle(Tree& tree, double width_limit) {
+void settle(Tree& tree, double width_limit, Effort& effort) {
   for (std::size_t pass = 0; pass < kMostDescents; ++pass) {
+    effort.spend(tree.graph().size());
     if (!descend(tree, width_limit)) return;
   }
 }
@@ -70,17 +71,19 @@ double temperature_at(const Cooling& cooling, std::size_t pass) {
 
 }  // namespace
 
-void anneal(Tree& tree, const Cooling& cooling, Random& random, const Interrupt& interrupt) {
-  anneal_with_slicing(tree, cooling, tree.slicing().size(), random, interrupt);
+void anneal(Tree& tree, const Cooling& cooling, Random& random, Effort& effort) {
+  anneal_with_slicing(tree, cooling, tree.slicing().size(), random, effort);
 }
 
 void anneal_with_slicing(Tree& tree, const Cooling& cooling, std::size_t fixed, Random& random,
-                         const Interrupt& interrupt) {
-  for (std::size_t pass = 0; pass < cooling.passes && !interrupt(); ++pass) {
+                         Effort& effort) {
+  for (std::size_t pass = 0; pass < cooling.passes && effort.spend(tree.graph().size()); ++pass) {
     shake(tree, temperature_at(cooling, pass), cooling.width_limit, random);
-    if (pass % kPassesPerTrade == 0) trade_slice(tree, fixed, cooling.width_limit, random);
+    if (pass % kPassesPerTrade != 0 || tree.slicing().size() == fixed) continue;
+    trade_slice(tree, fixed, cooling.width_limit, random);
+    effort.spend(kRotationsPerSlicingTensor * tree.graph().size());
   }
-  settle(tree, cooling.width_limit);
+  settle(tree, cooling.width_limit, effort);
 }
 
 }  // namespace harrow::order

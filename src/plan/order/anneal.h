@@ -6,7 +6,7 @@
 
 #include <cstddef>
 
-#include "plan/order/beam.h"
+#include "plan/order/effort.h"
 #include "plan/order/random.h"
 #include "plan/order/tree.h"
 
@@ -18,11 +18,11 @@ struct Cooling {
   double width_limit = 0;
 };
 
-// Once interrupted it only descends to the nearest minimum.
-void anneal(Tree& tree, const Cooling& cooling, Random& random, const Interrupt& interrupt);
+// Once the effort runs out it only descends to the nearest minimum.
+void anneal(Tree& tree, const Cooling& cooling, Random& random, Effort& effort);
 
 // Also trades sliced indices, other than the first `fixed`, as the tree changes.
 void anneal_with_slicing(Tree& tree, const Cooling& cooling, std::size_t fixed, Random& random,
-                         const Interrupt& interrupt);
+                         Effort& effort);
 
 }  // namespace harrow::order

@@ -10,7 +10,7 @@ namespace harrow::order {
 namespace {
 
 constexpr std::size_t kSeenSlots = 16 * kWidestBeam;
-constexpr std::size_t kStepsPerInterrupt = 64;
+constexpr std::size_t kStepsPerCount = 16;
 
 // All states of a beam have absorbed the same number of tensors.
 struct State {
@@ -66,8 +66,12 @@ class Beam {
   void advance() {
     moves_.clear();
     for (std::size_t state = 0; state < states_.size(); ++state) offer_moves(state);
+    uncounted_moves_ += moves_.size();
     take_best_moves();
   }
+
+  // Those weighed since the last call.
+  std::size_t count_moves() { return std::exchange(uncounted_moves_, 0); }
 
   double best_width() const { return width_of(states_.front().boundary, widths_); }
 
@@ -149,6 +153,7 @@ class Beam {
   std::vector<State> states_;        // Best first.
   std::vector<State> next_states_;
   std::vector<Move> moves_;
+  std::size_t uncounted_moves_ = 0;
   std::vector<Footprint> trail_;  // By step, then state.
 };
 
@@ -159,11 +164,12 @@ std::uint64_t tensor_key(TensorId tensor) {
 }
 
 std::optional<Tensors> beam_search(const Graph& graph, const Legs& start, const Tensors& order,
-                                   const BeamSettings& settings, const Interrupt& interrupt) {
+                                   const BeamSettings& settings, Effort& effort) {
   Beam beam(graph, order, settings);
   beam.begin(start);
   for (std::size_t place = settings.kept; place < order.size(); ++place) {
-    if (place % kStepsPerInterrupt == 0 && interrupt()) return std::nullopt;
+    if (place % kStepsPerCount == 0 && !effort.spend(kRotationsPerBeamMove * beam.count_moves()))
+      return std::nullopt;
     if (beam.best_width() > kHopelessWidth) return std::nullopt;
     beam.advance();
   }

@@ -2,15 +2,12 @@
 #pragma once
 
 #include <cstddef>
-#include <functional>
 #include <optional>
 
+#include "plan/order/effort.h"
 #include "plan/order/graph.h"
 
 namespace harrow::order {
-
-// Asked now and then by anything that takes long; true means give up.
-using Interrupt = std::function<bool()>;
 
 struct BeamSettings {
   std::size_t kept = 0;    // Tensors at the start of the order that stay in place.
@@ -22,8 +19,8 @@ struct BeamSettings {
 std::uint64_t tensor_key(TensorId tensor);
 
 // Rearranges `order`, which also breaks ties. The boundary has the legs `start` before the first
-// tensor. Returns none if interrupted, or if the boundary becomes hopelessly wide.
+// tensor. Returns none if the effort runs out, or if the boundary becomes hopelessly wide.
 std::optional<Tensors> beam_search(const Graph& graph, const Legs& start, const Tensors& order,
-                                   const BeamSettings& settings, const Interrupt& interrupt);
+                                   const BeamSettings& settings, Effort& effort);
 
 }  // namespace harrow::order

@@ -15,12 +15,7 @@ bool is_progress(const Score& score, const Score& before) {
 
 }  // namespace
 
-Contest::Contest(const PlanOptions& options, std::stop_token stop)
-    : stop_(std::move(stop)),
-      budget_given_(options.budget.has_value()),
-      budget_seconds_(options.budget.value_or(kLongestBudget).count()) {}
-
-void Contest::enter(const Tree& tree, const Totals& totals, Start start) {
+void Contest::enter(const Tree& tree, const Totals& totals, Start start, Seconds spent) {
   const Score score = tree.scoring().score(totals);
   const std::lock_guard lock(mutex_);
   const auto rival = std::ranges::find_if(candidates_, [&](const Candidate& candidate) {
@@ -38,11 +33,9 @@ void Contest::enter(const Tree& tree, const Totals& totals, Start start) {
   const Score best = candidates_.front().score;
   if (!last_progress_ || is_progress(best, *last_progress_)) {
     last_progress_ = best;
-    effort_at_progress_ = effort_;
+    spent_at_progress_ = std::max(spent_at_progress_, spent);
   }
-  if (!budget_given_ && best.excess == 0) {
-    budget_seconds_ = std::min(kBudgetShare * best.seconds, kLongestBudget.count());
-  }
+  if (best.excess == 0) budget_.follow(Seconds(best.seconds));
 }
 
 std::vector<Candidate> Contest::finalists() const {
@@ -63,26 +56,14 @@ double Contest::best_seconds() const {
   return fits ? candidates_.front().score.seconds : std::numeric_limits<double>::infinity();
 }
 
-bool Contest::stopped() const {
-  return budget_given_ ? out_of_time() : stop_.stop_requested();
-}
-
-bool Contest::out_of_time() const {
-  return stop_.stop_requested() || Clock::now() - began_ >= budget();
-}
-
-void Contest::count_effort(double passes) {
+bool Contest::converged(Seconds spent) const {
   const std::lock_guard lock(mutex_);
-  effort_ += passes;
-}
-
-bool Contest::converged() const {
-  const std::lock_guard lock(mutex_);
-  const bool sweep_leads = !candidates_.empty() && candidates_.front().start == Start::kSweep;
-  const double patience = budget_given_ ? kGivenBudgetPatience
-                          : sweep_leads ? kSweepPatience
-                                        : kPatience;
-  return effort_ >= patience * std::max<double>(effort_at_progress_, kFirstPasses);
+  if (candidates_.empty()) return true;  // Every start was hopeless.
+  const bool sweep_leads = candidates_.front().start == Start::kSweep;
+  const double patience = budget_.given() ? kGivenBudgetPatience
+                          : sweep_leads   ? kSweepPatience
+                                          : kPatience;
+  return spent >= patience * spent_at_progress_;
 }
 
 }  // namespace harrow::order

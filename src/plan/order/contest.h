@@ -1,33 +1,33 @@
-// What the search's threads share: the best candidates so far, and whether to go on.
+// The best candidates so far, shared by the search's threads.
 #pragma once
 
-#include <atomic>
 #include <mutex>
 #include <optional>
-#include <stop_token>
 #include <vector>
 
+#include "plan/order/effort.h"
 #include "plan/order/tree.h"
 
 namespace harrow::order {
 
 // Where a tree came from, before annealing.
-enum class Start { kGreedy, kSweep };
+enum class Start { kSweep, kGreedy, kBisection, kUser };
 
 struct Candidate {
   SsaPath path;
   Slicing slicing;
   Totals totals;
   Score score;
-  Start start = Start::kGreedy;
+  Start start = Start::kUser;
 };
 
-// Thread-safe.
+// Thread-safe. Keeps the budget in step with the best candidate.
 class Contest {
  public:
-  Contest(const PlanOptions& options, std::stop_token stop);
+  explicit Contest(Budget& budget) : budget_(budget) {}
 
-  void enter(const Tree& tree, const Totals& totals, Start start);
+  // `spent` is the effort of the thread that found the tree.
+  void enter(const Tree& tree, const Totals& totals, Start start, Seconds spent);
 
   // Best first, of different widths, and all with a chance of being the fastest.
   std::vector<Candidate> finalists() const;
@@ -35,27 +35,15 @@ class Contest {
   // Infinite until some candidate fits.
   double best_seconds() const;
 
-  // The user's, or else one that follows from the best candidate so far.
-  Seconds budget() const { return Seconds(budget_seconds_.load()); }
-
-  bool stopped() const;      // By the user: with the stop token, or by a budget of their own.
-  bool out_of_time() const;  // Stopped, or past the budget.
-
-  // Counts a round of so many annealing passes.
-  void count_effort(double passes);
-  bool converged() const;
+  // Whether a thread that has spent so much should give up hope of progress.
+  bool converged(Seconds spent) const;
 
  private:
-  const std::stop_token stop_;
-  const bool budget_given_;
-  const Clock::time_point began_ = Clock::now();
-  std::atomic<double> budget_seconds_;
-
+  Budget& budget_;
   mutable std::mutex mutex_;
   std::vector<Candidate> candidates_;  // Best first.
   std::optional<Score> last_progress_;
-  double effort_ = 0;
-  double effort_at_progress_ = 0;
+  Seconds spent_at_progress_{};
 };
 
 }  // namespace harrow::order

@@ -1,5 +1,6 @@
 #include "plan/order/path.h"
 
+#include <numeric>
 #include <queue>
 
 #include "base/error.h"
@@ -27,6 +28,35 @@ void check_path(const SsaPath& path, std::size_t tensors) {
     throw Refused("the path has {} steps, but joining {} tensors takes {}", path.size(), tensors,
                   tensors - 1);
   }
+}
+
+SsaPath linearize(const SsaPath& steps) {
+  if (steps.empty()) return {};
+  const std::size_t leaves = steps.size() + 1;
+  Tensors top_down = {static_cast<TensorId>(leaves + steps.size() - 1)};
+  for (std::size_t next = 0; next < top_down.size(); ++next) {
+    const auto [left, right] = steps[top_down[next] - leaves];
+    if (left >= leaves) top_down.push_back(left);
+    if (right >= leaves) top_down.push_back(right);
+  }
+  std::vector<std::uint32_t> steps_in(leaves + steps.size());  // By subtree.
+  for (auto step = top_down.rbegin(); step != top_down.rend(); ++step) {
+    const auto [left, right] = steps[*step - leaves];
+    steps_in[*step] = steps_in[left] + steps_in[right] + 1;
+  }
+
+  // Each subtree takes the stretch of the path that ends at its own step.
+  Tensors numbers(steps_in.size());
+  std::iota(numbers.begin(), numbers.end(), 0);
+  SsaPath path(steps.size());
+  for (TensorId step : top_down) {
+    auto [first, second] = steps[step - leaves];
+    if (steps_in[first] < steps_in[second]) std::swap(first, second);
+    if (second >= leaves) numbers[second] = numbers[step] - 1;
+    if (first >= leaves) numbers[first] = numbers[step] - 1 - steps_in[second];
+    path[numbers[step] - leaves] = {numbers[first], numbers[second]};
+  }
+  return path;
 }
 
 PathBuilder::PathBuilder(const Graph& graph)

@@ -10,6 +10,10 @@ namespace harrow::order {
 // Throws Refused, naming the pair at fault, unless `path` joins all the tensors into one.
 void check_path(const SsaPath& path, std::size_t tensors);
 
+// The path of a tree whose steps are in any order but for the root, which is last. It finishes one
+// subtree at a time, the larger first, so that few tensors wait.
+SsaPath linearize(const SsaPath& steps);
+
 // Writes a path step by step. It keeps the legs of unused tensors only, so it needs little memory
 // however bad the path is.
 class PathBuilder {

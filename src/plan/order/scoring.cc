@@ -61,7 +61,17 @@ double Scoring::seconds_on_cluster(const Totals& totals) const {
                                  std::exp2(totals.width) / kLeastShare);
   const double seconds =
       std::min(with_gangs_of(least), with_gangs_of(std::max(least, std::floor(useful))));
-  return seconds * (1 + kGangDoublingPenalty * std::log2(least));
+  return seconds * holding_penalty(least);
+}
+
+double Scoring::holding_penalty(double least_gang) const {
+  const bool tight = least_gang > 1 && least_gang > kTightShare * nodes_;
+  return (1 + kGangDoublingPenalty * std::log2(least_gang)) * (tight ? kTightPenalty : 1);
+}
+
+double Scoring::phase_width(const Totals& totals) const {
+  const double gang = std::ceil(std::min(nodes_, cores_) / totals.slices);
+  return std::min(totals.width - std::log2(gang), node_width_) - std::log2(kBlocksPerMember);
 }
 
 Score Scoring::score(const Totals& totals) const {

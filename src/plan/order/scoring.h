@@ -57,6 +57,12 @@ class Scoring {
 
   Score score(const Totals& totals) const;
 
+  // What a plan's time is multiplied by, for the fewest nodes that it can run on.
+  double holding_penalty(double least_gang) const;
+
+  // Bits of the running tensor that a phase can touch, and still leave enough blocks.
+  double phase_width(const Totals& totals) const;
+
   // No further slicing of the tree can bring its score below this.
   double least_seconds(const Totals& totals) const;
 

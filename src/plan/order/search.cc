@@ -6,8 +6,10 @@
 #include <map>
 
 #include "plan/order/anneal.h"
+#include "plan/order/bisect.h"
 #include "plan/order/greedy.h"
 #include "plan/order/path.h"
+#include "plan/order/reroot.h"
 #include "plan/order/slicing.h"
 #include "plan/order/sweep.h"
 #include "plan/order/tunables.h"
@@ -15,108 +17,141 @@
 namespace harrow::order {
 namespace {
 
-// Slices `tree` further and further, entering each stage, until no later one could win. `repair`
-// adapts the tree after each slice. Returns the least time of a stage that fits.
-double enter_slicings(Tree& tree, Start start, Contest& contest, Random& random,
-                      const std::function<void()>& repair) {
-  const Scoring& scoring = tree.scoring();
-  double least = std::numeric_limits<double>::infinity();
-  for (bool exhausted = false;;) {
-    const Totals totals = tree.totals();
-    const Score score = scoring.score(totals);
-    const bool enough = exhausted || totals.slices >= scoring.min_slices();
-    if (enough) contest.enter(tree, totals, start);
-    if (enough && score.excess == 0) least = std::min(least, score.seconds);
-    const double to_beat = contest.best_seconds() * (enough && score.excess == 0 ? 1 : kTrailing);
-    if (exhausted || scoring.least_seconds(totals) * kProgress >= to_beat) return least;
-    exhausted = !slice_further(tree, random);
-    if (!exhausted) repair();
-  }
-}
+constexpr double kNever = std::numeric_limits<double>::infinity();
 
 // One thread's part of the search.
 class Searcher {
  public:
-  Searcher(const Problem& problem, Contest& contest, std::uint64_t seed)
-      : problem_(problem), contest_(contest), random_(seed), sweep_(problem.graph, random_) {}
+  Searcher(const Problem& problem, const Budget& budget, Contest& contest, std::uint64_t seed)
+      : problem_(problem), budget_(budget), contest_(contest), effort_(budget), random_(seed) {}
 
-  // Needs little time, and a poor order costs much, so only the user may cut it short.
+  // Needs little time, and a poor order costs much, so the default budget does not cut it short.
   void run_first_round() {
-    interrupt_ = [this] { return contest_.stopped(); };
-    try_sweep(kFirstPasses);
-    try_greedy(kFirstPasses);
-    contest_.count_effort(kFirstPasses);
+    try_start(Start::kSweep, kFirstPasses);
+    try_start(Start::kGreedy, kFirstPasses);
+    if (contest_.best_seconds() == kNever) try_start(Start::kBisection, kFirstPasses);
   }
 
   void run_rounds() {
-    interrupt_ = [this] { return contest_.out_of_time(); };
+    effort_.heed_budget();
     std::size_t passes = kFirstPasses;
-    Seconds last_round{};
-    while (!contest_.out_of_time() && !contest_.converged()) {
-      if (last_round < kLongestRoundShare * contest_.budget()) passes *= 2;
-      const Clock::time_point began = Clock::now();
-      contest_.count_effort(passes);
-      try_sweep(share_of(passes, Start::kSweep));
-      try_greedy(share_of(passes, Start::kGreedy));
-      reheat_finalist(passes);
-      last_round = Clock::now() - began;
+    for (Seconds last_round{}; !done();) {
+      if (last_round < kLongestRoundShare * budget_.amount()) passes *= 2;
+      const Seconds before = effort_.spent();
+      for (Start start : {Start::kSweep, Start::kBisection, Start::kGreedy}) {
+        if (!effort_.exhausted()) try_start(start, passes / (trails(start) ? kTrailingDivisor : 1));
+      }
+      if (!effort_.exhausted()) reheat_finalist(passes);
+      last_round = effort_.spent() - before;
     }
+  }
+
+  void slice_path(const SsaPath& path) {
+    Tree tree(problem_.graph, problem_.scoring, path, problem_.required);
+    do {
+      tree.reslice(problem_.required);
+      enter_slicings(tree, Start::kUser, [&] {
+        trade_slice(tree, problem_.required.size(), tree.totals().width, random_);
+      });
+      effort_.heed_budget();
+    } while (!done());
+  }
+
+  bool worth_more_threads() {
+    effort_.heed_budget();
+    return !done() && budget_.amount() > kLeastThreadedBudget;
   }
 
  private:
-  std::size_t share_of(std::size_t passes, Start start) const {
+  bool done() const { return effort_.exhausted() || contest_.converged(effort_.spent()); }
+
+  bool trails(Start start) const {
     const auto least = least_seconds_.find(start);
-    const bool trails =
-        least != least_seconds_.end() && least->second > kTrailing * contest_.best_seconds();
-    return trails ? passes / kTrailingDivisor : passes;
+    return least != least_seconds_.end() && least->second > kTrailing * contest_.best_seconds();
   }
 
-  void try_sweep(std::size_t passes) {
+  SsaPath first_path(Start start, std::size_t passes) {
+    effort_.spend(kRotationsPerStartTensor * problem_.graph.size());
+    if (start == Start::kGreedy) return greedy_path(problem_.graph, random_);
+    if (start == Start::kBisection) return bisection_path(problem_.graph, random_, effort_);
+    if (!sweep_) sweep_.emplace(problem_.graph, random_);
+    sweep_->improve(std::min(kFirstBeam * passes / kFirstPasses, kWidestBeam), random_, effort_);
+    return sweep_->path();
+  }
+
+  void try_start(Start start, std::size_t passes) {
     if (passes < kFirstPasses) return;
-    const std::size_t states = std::min(kFirstBeam * passes / kFirstPasses, kWidestBeam);
-    sweep_.improve(states, random_, interrupt_);
-    develop(sweep_.path(), Start::kSweep, kCold, passes);
-  }
-
-  void try_greedy(std::size_t passes) {
-    if (passes < kFirstPasses) return;
-    develop(greedy_path(problem_.graph, random_), Start::kGreedy, kHot, passes);
-  }
-
-  void develop(const SsaPath& path, Start start, double temperature, std::size_t passes) {
-    double seconds = std::numeric_limits<double>::infinity();
-    if (widest_step(problem_.graph, path).width <= kHopelessWidth) {
-      Tree tree(problem_.graph, problem_.scoring, path, problem_.required);
-      anneal(tree, {temperature, passes, kHopelessWidth}, random_, interrupt_);
-      seconds = slice_and_enter(tree, start, passes);
-    }
-    double& least = least_seconds_.try_emplace(start, seconds).first->second;
-    least = std::min(least, seconds);
-  }
-
-  double slice_and_enter(Tree& tree, Start start, std::size_t passes) {
-    const double temperature = start == Start::kSweep ? kCold : kWarm;
-    return enter_slicings(tree, start, contest_, random_, [&] {
-      const Cooling cooling{temperature, passes / kRepairDivisor, tree.totals().width};
-      anneal(tree, cooling, random_, interrupt_);
-    });
+    const SsaPath path = first_path(start, passes);
+    double& least = least_seconds_.try_emplace(start, kNever).first->second;
+    const double width = widest_step(problem_.graph, path).width;
+    if (width > kHopelessWidth) return;
+    Tree tree(problem_.graph, problem_.scoring, path, problem_.required);
+    const double temperature = start == Start::kSweep ? kCold : kHot;
+    anneal(tree, {temperature, passes, width}, random_, effort_);
+    least = std::min(least, develop(tree, start, passes));
+    if (start == Start::kSweep) narrow(sweep_->path(), start);
   }
 
   void reheat_finalist(std::size_t passes) {
     const std::vector<Candidate> finalists = contest_.finalists();
-    if (finalists.empty() || interrupt_()) return;
+    if (finalists.empty()) return;
     const Candidate& finalist = finalists[random_.below(finalists.size())];
     Tree tree(problem_.graph, problem_.scoring, finalist.path, finalist.slicing);
-    const Cooling cooling{random_.between(kCold, kHot), passes, finalist.totals.width};
-    anneal_with_slicing(tree, cooling, problem_.required.size(), random_, interrupt_);
-    slice_and_enter(tree, finalist.start, passes);
+    const double slack = finalist.slicing.empty() ? random_.below(3) - 1.0 : 0;
+    const Cooling cooling{random_.between(kCold, kHot), passes, finalist.totals.width + slack};
+    anneal_with_slicing(tree, cooling, problem_.required.size(), random_, effort_);
+    develop(tree, finalist.start, passes);
+  }
+
+  // Trades flops for width without slicing, as by merging kets with bras.
+  void narrow(const SsaPath& path, Start start) {
+    Tree tree(problem_.graph, problem_.scoring, path, problem_.required);
+    for (double limit = tree.totals().width - kNarrowing; !effort_.exhausted();) {
+      anneal(tree, {kCold, kFirstPasses, limit}, random_, effort_);
+      const Totals totals = tree.totals();
+      if (totals.width > limit + kWidthTolerance) return;
+      if (totals.slices >= problem_.scoring.min_slices()) {
+        contest_.enter(tree, totals, start, effort_.spent());
+      }
+      limit = totals.width - kNarrowing;
+    }
+  }
+
+  double develop(Tree& tree, Start start, std::size_t passes) {
+    const double temperature = start == Start::kSweep ? kCold : kWarm;
+    reroot(tree);
+    return enter_slicings(tree, start, [&] {
+      anneal(tree, {temperature, passes / kRepairDivisor, tree.totals().width}, random_, effort_);
+      reroot(tree);
+    });
+  }
+
+  // Slices `tree` further and further, entering each stage, until no later one could win. `repair`
+  // adapts the tree after each slice. Returns the least time of a stage that fits.
+  double enter_slicings(Tree& tree, Start start, const std::function<void()>& repair) {
+    const Scoring& scoring = problem_.scoring;
+    double least = kNever;
+    for (bool sliced_out = false;;) {
+      effort_.spend(kRotationsPerSlicingTensor * problem_.graph.size());
+      const Totals totals = tree.totals();
+      const Score score = scoring.score(totals);
+      const bool enough = sliced_out || totals.slices >= scoring.min_slices();
+      if (enough) contest_.enter(tree, totals, start, effort_.spent());
+      if (enough && score.excess == 0) least = std::min(least, score.seconds);
+      // Until a stage fits, go on a little longer: that tells whether this start is promising.
+      const double to_beat = contest_.best_seconds() * (least == kNever ? kTrailing : 1);
+      if (sliced_out || scoring.least_seconds(totals) * kProgress >= to_beat) return least;
+      sliced_out = !slice_further(tree, random_);
+      if (!sliced_out && !budget_.stopped()) repair();
+    }
   }
 
   const Problem& problem_;
+  const Budget& budget_;
   Contest& contest_;
+  Effort effort_;
   Random random_;
-  Sweep sweep_;
-  Interrupt interrupt_;
+  std::optional<Sweep> sweep_;
   std::map<Start, double> least_seconds_;
 };
 
@@ -131,15 +166,16 @@ unsigned thread_count(const Problem& problem) {
 }  // namespace
 
 std::vector<Candidate> search_orders(const Problem& problem, std::stop_token stop) {
-  Contest contest(problem.options, std::move(stop));
+  Budget budget(problem.options, std::move(stop));
+  Contest contest(budget);
   Random seeds(problem.options.seed);
-  Searcher searcher(problem, contest, seeds.bits());
+  Searcher searcher(problem, budget, contest, seeds.bits());
   searcher.run_first_round();
 
   std::vector<std::future<void>> others;
-  while (others.size() + 1 < thread_count(problem) && !contest.out_of_time()) {
+  while (others.size() + 1 < thread_count(problem) && searcher.worth_more_threads()) {
     others.push_back(std::async(std::launch::async, [&, seed = seeds.bits()] {
-      Searcher(problem, contest, seed).run_rounds();
+      Searcher(problem, budget, contest, seed).run_rounds();
     }));
   }
   searcher.run_rounds();
@@ -149,16 +185,9 @@ std::vector<Candidate> search_orders(const Problem& problem, std::stop_token sto
 
 std::vector<Candidate> search_slicings(const Problem& problem, const SsaPath& path,
                                        std::stop_token stop) {
-  Contest contest(problem.options, std::move(stop));
-  Random random(problem.options.seed);
-  Tree tree(problem.graph, problem.scoring, path, problem.required);
-  do {
-    contest.count_effort(kFirstPasses);
-    tree.reslice(problem.required);
-    enter_slicings(tree, Start::kGreedy, contest, random, [&] {
-      trade_slice(tree, problem.required.size(), tree.totals().width, random);
-    });
-  } while (!contest.out_of_time() && !contest.converged());
+  Budget budget(problem.options, std::move(stop));
+  Contest contest(budget);
+  Searcher(problem, budget, contest, problem.options.seed).slice_path(path);
   return contest.finalists();
 }
 

@@ -2,8 +2,8 @@
 //
 // It goes in rounds of growing effort. In each, every method makes a tree, which is annealed and
 // then sliced one index at a time for as long as that could pay; then a leading candidate is
-// annealed again with its slicing. One thread and one seed always give the same candidates in the
-// same order; the clock only decides when rounds stop growing, and which is the last.
+// annealed again with its slicing. With one thread and the default budget, the seed decides the
+// result.
 #pragma once
 
 #include <stop_token>

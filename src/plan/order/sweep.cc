@@ -5,6 +5,7 @@
 #include <map>
 #include <numeric>
 
+#include "plan/order/beam.h"
 #include "plan/order/path.h"
 #include "plan/order/tunables.h"
 
@@ -82,7 +83,7 @@ Sweep::Sweep(const Graph& graph, Random& random) : graph_(graph), orders_(compon
   }
 }
 
-void Sweep::improve(std::size_t beam_states, Random& random, const Interrupt& interrupt) {
+void Sweep::improve(std::size_t beam_states, Random& random, Effort& effort) {
   for (Tensors& order : orders_) {
     if (order.size() < kShortestSwept) continue;
     const auto search_from = [&](const Legs& start, double kept_share) {
@@ -90,7 +91,7 @@ void Sweep::improve(std::size_t beam_states, Random& random, const Interrupt& in
           .kept = static_cast<std::size_t>(kept_share * order.size()),
           .states = std::clamp<std::size_t>(kMostBeamTrail / order.size(), 1, beam_states),
           .horizon = kBeamHorizon * std::exp2(random.between(-1, 2))};
-      if (const auto rival = beam_search(graph_, start, order, settings, interrupt)) {
+      if (const auto rival = beam_search(graph_, start, order, settings, effort)) {
         adopt_cheaper_stretches(graph_, start, *rival, order);
       }
     };

@@ -7,7 +7,7 @@
 
 #include <vector>
 
-#include "plan/order/beam.h"
+#include "plan/order/effort.h"
 #include "plan/order/graph.h"
 #include "plan/order/random.h"
 
@@ -18,7 +18,7 @@ class Sweep {
   Sweep(const Graph& graph, Random& random);
 
   // Searches again in both directions, and keeps each stretch that came out cheaper.
-  void improve(std::size_t beam_states, Random& random, const Interrupt& interrupt);
+  void improve(std::size_t beam_states, Random& random, Effort& effort);
 
   SsaPath path() const;
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 namespace harrow::order {
 
@@ -124,25 +123,13 @@ Totals Tree::totals() const {
   return totals;
 }
 
-SsaPath Tree::path() const {
-  std::vector<std::uint32_t> steps_below(nodes_.size());  // Its own included.
-  const Tensors steps = steps_bottom_up();
-  for (TensorId step : steps) {
-    const auto [left, right] = nodes_[step].children;
-    steps_below[step] = steps_below[left] + steps_below[right] + 1;
+SsaPath Tree::steps() const {
+  SsaPath steps;
+  steps.reserve(graph_->size());
+  for (const Node& node : std::span(nodes_).subspan(graph_->size())) {
+    steps.emplace_back(node.children[0], node.children[1]);
   }
-  // From the root down, each subtree takes the stretch of the path that ends at its own step.
-  Tensors numbers(nodes_.size());
-  std::iota(numbers.begin(), numbers.end(), 0);
-  SsaPath path(steps.size());
-  for (auto step = steps.rbegin(); step != steps.rend(); ++step) {
-    auto [first, second] = nodes_[*step].children;
-    if (steps_below[first] < steps_below[second]) std::swap(first, second);
-    if (!is_leaf(second)) numbers[second] = numbers[*step] - 1;
-    if (!is_leaf(first)) numbers[first] = numbers[*step] - 1 - steps_below[second];
-    path[numbers[*step] - graph_->size()] = {numbers[first], numbers[second]};
-  }
-  return path;
+  return steps;
 }
 
 }  // namespace harrow::order

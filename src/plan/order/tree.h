@@ -10,6 +10,7 @@
 
 #include "plan/layout/lay_out.h"
 #include "plan/order/graph.h"
+#include "plan/order/path.h"
 #include "plan/order/scoring.h"
 
 namespace harrow::order {
@@ -50,6 +51,7 @@ class Tree {
   const std::vector<Node>& nodes() const { return nodes_; }
   bool is_leaf(TensorId node) const { return node < graph_->size(); }
   const Slicing& slicing() const { return slicing_; }
+  const Widths& widths() const { return widths_; }
   double slices() const { return slices_; }
 
   void reslice(Slicing slicing);
@@ -61,8 +63,9 @@ class Tree {
 
   Totals totals() const;
 
-  // Takes the larger subtree first, so that few tensors wait.
-  SsaPath path() const;
+  // The children of each node but the leaves. Unlike in a path, they may be numbered after it.
+  SsaPath steps() const;
+  SsaPath path() const { return linearize(steps()); }
 
  private:
   Tensors steps_bottom_up() const;

@@ -36,6 +36,8 @@ inline constexpr std::size_t kFirstBeam = 4;
 // Bounds the beam's width times the number of tensors, at 8 bytes each.
 inline constexpr std::size_t kMostBeamTrail = 1 << 17;
 inline constexpr std::size_t kWidestBeam = 512;
+// Each bisection draws the least share of a side from between this and a half.
+inline constexpr double kLeastSideShare = 0.05;
 
 // ---- Scoring
 
@@ -59,7 +61,10 @@ inline constexpr double kSentPerMultiplyAdd = 0.1;
 // Elements for each member, below which a larger gang is no faster.
 inline constexpr double kLeastShare = 1 << 17;
 // Nodes held are lost to other jobs, so each doubling of the least gang counts as this much time.
-inline constexpr double kGangDoublingPenalty = 0.05;
+inline constexpr double kGangDoublingPenalty = 0.12;
+// A job that needs nearly all the nodes pauses when one fails, which counts as this ratio of time.
+inline constexpr double kTightShare = 0.9;
+inline constexpr double kTightPenalty = 1.5;
 
 // ---- Annealing. At temperature T, a rotation that doubles its steps' work has odds 2^(-1/T).
 
@@ -70,13 +75,36 @@ inline constexpr double kCold = 0.02;
 inline constexpr double kExcessPenalty = 2;
 // After each new slice the tree is annealed for this fraction of the round.
 inline constexpr std::size_t kRepairDivisor = 8;
+// Bits by which a sweep is asked to narrow at a time; less than any index.
+inline constexpr double kNarrowing = 0.25;
 // Passes over the tree between two attempts to trade one sliced index for another.
 inline constexpr std::size_t kPassesPerTrade = 16;
 
+// ---- Locality
+
+// Bits of the running tensor that a run on one tile may touch: the tile's, less the SIMD lanes.
+inline constexpr double kTileWidth = 11;
+// A phase leaves spectators enough for so many blocks on each member.
+inline constexpr double kBlocksPerMember = 8;
+// A run is the longest of so many attempts, each looking so many steps ahead.
+inline constexpr std::size_t kLocalityAttempts = 8;
+inline constexpr std::size_t kLocalityWindow = 160;
+// In bits. It only breaks ties.
+inline constexpr double kLocalityNoise = 0.5;
+
 // ---- Effort
+
+// What trying one rotation takes on one core, and what other work takes in rotations.
+inline constexpr Seconds kRotationTime{70e-9};
+inline constexpr double kRotationsPerBeamMove = 1;
+inline constexpr double kRotationsPerCutMove = 8;
+inline constexpr double kRotationsPerStartTensor = 25;
+inline constexpr double kRotationsPerSlicingTensor = 6;
 
 inline constexpr double kBudgetShare = 0.1;  // Of the predicted run time.
 inline constexpr Seconds kLongestBudget{60};
+// A shorter search is over before more threads would help.
+inline constexpr Seconds kLeastThreadedBudget{0.02};
 // Annealing passes of the first round. Later ones double, until one takes this share of the budget.
 inline constexpr std::size_t kFirstPasses = 8;
 inline constexpr double kLongestRoundShare = 0.06;
