@@ -10,6 +10,9 @@
 #include "wire/transport.h"
 
 namespace harrow {
+namespace wire {
+class Lobby;
+}
 
 // The same on every member, but for `rank`. No two gangs may share a job and an epoch.
 struct GangSpec {
@@ -35,13 +38,14 @@ class GangPort {
   ~GangPort();
 
   // Returns when this member is linked to all the others, which may call it earlier or later.
-  // Throws GangNotFormed after `timeout`, and GangBroken at once when stopped. Once it has
-  // returned, `stop` aborts the transport, which must not outlive this port.
+  // Throws GangNotFormed after `timeout`, and GangBroken at once if a member's process is gone or
+  // when stopped. Once it has returned, `stop` aborts the transport, which must not outlive this
+  // port.
   std::unique_ptr<Transport> form(const GangSpec& spec, Seconds timeout, std::stop_token stop = {});
 
  private:
-  class Lobby;
-  std::unique_ptr<Lobby> lobby_;
+  const std::string own_ip_;
+  std::unique_ptr<wire::Lobby> lobby_;
 };
 
 }  // namespace harrow

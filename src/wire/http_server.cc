@@ -34,7 +34,6 @@ class HttpServer::Listener {
   }
 
   void start() {
-    watcher_.assign(socket_.descriptor());
     await_connections();
     thread_ = std::thread([this] { run_loop(); });
   }
@@ -43,7 +42,7 @@ class HttpServer::Listener {
     core.mailbox->close();
     core.loop.stop();
     if (thread_.joinable()) thread_.join();
-    if (watcher_.is_open()) watcher_.release();
+    watcher_.stop();
     socket_ = {};
     for (auto* lane : {&core.transfer, &core.quick, &core.disk, &core.slow}) lane->stop();
     while (!core.connections.empty()) core.connections.begin()->first->close();
@@ -67,8 +66,8 @@ class HttpServer::Listener {
   }
 
   void await_connections() {
-    watcher_.async_wait(watcher_.wait_read, [this](boost::system::error_code error) {
-      if (!error && watcher_.is_open()) accept_connections();
+    watcher_.when_ready(Direction::kIn, [this] {
+      if (watcher_.watching()) accept_connections();
     });
   }
 
@@ -102,7 +101,7 @@ class HttpServer::Listener {
   }
 
   Socket socket_;
-  boost::asio::posix::stream_descriptor watcher_{core.loop};  // Borrows the socket's descriptor.
+  wire::Watcher watcher_{core.loop, socket_};
   boost::asio::steady_timer pause_{core.loop};
   std::thread thread_;
 };

@@ -53,4 +53,16 @@ inline constexpr std::size_t kFanOut = 64;
 inline constexpr std::size_t kIdleConnectionSets = 4;
 inline constexpr long kConnectionsPerSet = 64;
 
+// Kernel memory for one member's links, shared equally by both directions of each. A link gets at
+// least two of loopback's 64 KiB packets, below which TCP stalls on delayed acknowledgements.
+inline constexpr Bytes kGangSocketMemory = 8 * MiB;
+inline constexpr Bytes kLeastLinkBuffer = 128 * KiB;
+
+// A link moves this much at a time, so that it is checksummed while in cache, and so that other
+// links, and the compute thread that posted it, soon get their turn.
+inline constexpr Bytes kLinkTurn = 256 * KiB;
+
+// Links that arrived before their gang's member asked for them: two gangs of the largest size.
+inline constexpr std::size_t kLobbySize = 2048;
+
 }  // namespace harrow::wire

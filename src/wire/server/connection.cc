@@ -7,8 +7,6 @@
 namespace harrow::wire {
 namespace {
 
-using Watcher = boost::asio::posix::stream_descriptor;
-
 // What a parser allocates for each byte of a head made of the shortest possible headers.
 constexpr Bytes kParserBlowUp = 16;
 
@@ -26,14 +24,10 @@ std::string_view read_into(std::array<char, Size>& buffer, Socket& socket) {
 Connection::Connection(ServerCore& core, Socket socket)
     : core_(core),
       socket_(std::move(socket)),
-      watcher_(core.loop, socket_.descriptor()),
+      watcher_(core.loop, socket_),
       timer_(core.loop),
       head_share_(core.head_bytes),
       reply_share_(core.message_bytes) {}
-
-Connection::~Connection() {
-  if (watcher_.is_open()) watcher_.release();
-}
 
 void Connection::start() {
   become_expendable(kSilenceLimit);
@@ -41,11 +35,11 @@ void Connection::start() {
 }
 
 void Connection::close() {
-  if (!watcher_.is_open()) return;
+  if (!watcher_.watching()) return;
   const auto self = shared_from_this();
   stop_being_expendable();
   timer_.cancel();
-  watcher_.release();
+  watcher_.stop();
   socket_ = {};
   core_.connections.erase(this);
 }
@@ -189,7 +183,7 @@ void Connection::run(Step step) {
 
 void Connection::run_on_loop(Step step) {
   core_.mailbox->post([self = shared_from_this(), step] {
-    if (self->watcher_.is_open()) self->run(step);
+    if (self->watcher_.watching()) self->run(step);
   });
 }
 
@@ -203,15 +197,13 @@ void Connection::run_when_ready(Direction direction, ThreadLane* lane, Step step
 }
 
 void Connection::wait(Direction direction, ThreadLane* lane, Step step) {
-  if (!watcher_.is_open()) return;
+  if (!watcher_.watching()) return;
   waiting_ = true;
   watch_deadline();
-  watcher_.async_wait(direction == Direction::kIn ? Watcher::wait_read : Watcher::wait_write,
-                      [=, self = shared_from_this()](boost::system::error_code error) {
-                        self->waiting_ = false;
-                        if (error || !self->watcher_.is_open()) return self->close();
-                        self->run_in(lane, step);
-                      });
+  watcher_.when_ready(direction, [=, self = shared_from_this()] {
+    self->waiting_ = false;
+    if (self->watcher_.watching()) self->run_in(lane, step);
+  });
 }
 
 void Connection::watch_deadline() {
@@ -238,7 +230,7 @@ void Connection::charge_unfinished_head() {
 }
 
 void Connection::begin_reply(HttpResponse response) {
-  if (!watcher_.is_open()) return;
+  if (!watcher_.watching()) return;
   in_request_ = false;
   text_sent_ = 0;
   try {

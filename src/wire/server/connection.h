@@ -5,11 +5,11 @@
 // event loop, except those that touch a file or the ledger, which are sent to a lane.
 #pragma once
 
-#include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/steady_timer.hpp>
 
 #include "wire/server/intake.h"
 #include "wire/server/message.h"
+#include "wire/watcher.h"
 
 namespace harrow::wire {
 
@@ -17,7 +17,6 @@ namespace harrow::wire {
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   Connection(ServerCore& core, Socket socket);
-  ~Connection();
 
   void start();
   void close();
@@ -59,7 +58,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   ServerCore& core_;
   Socket socket_;
-  boost::asio::posix::stream_descriptor watcher_;  // Borrows the socket's descriptor.
+  Watcher watcher_;
   boost::asio::steady_timer timer_;
   std::optional<Clock::time_point> fixed_deadline_;  // Unlike silence, progress does not move it.
   std::optional<std::list<Connection*>::iterator> expendable_entry_;

@@ -1,0 +1,228 @@
+#include "wire/gang.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+#include <thread>
+
+#include "wire/gang/formation.h"
+#include "wire/testing/local_gang.h"
+
+namespace harrow {
+namespace {
+
+using namespace std::chrono_literals;
+using Message = std::vector<std::byte>;
+
+Message random_message(std::uint32_t seed, Bytes size) {
+  Message message(size);
+  std::ranges::generate(
+      message, [random = std::minstd_rand(seed)]() mutable { return std::byte(random()); });
+  return message;
+}
+
+Transport::Buffers cut_at_random(std::span<std::byte> rest, std::minstd_rand& random) {
+  const Bytes longest = Bytes{16} << random() % 16;
+  Transport::Buffers stretches;
+  while (!rest.empty()) {
+    stretches.push_back(rest.first(std::min(1 + random() % longest, rest.size())));
+    rest = rest.subspan(stretches.back().size());
+  }
+  return stretches;
+}
+
+void wait_for(Transport& transport, std::size_t count) {
+  while (count > 0) count -= transport.wait().size();
+}
+
+// Posts every send before any receive, and checks what comes.
+void exchange(Transport& transport, const std::vector<Bytes>& sizes) {
+  std::minstd_rand random(transport.rank() + 1);
+  const auto content = [&](Rank from, Rank to, Bytes size) {
+    return random_message(1 + from * 1000 + to + size, size);
+  };
+  std::deque<Message> sent, received, expected;
+  for (const bool sending : {true, false}) {
+    for (Rank peer = 0; peer < transport.size(); ++peer) {
+      if (peer == transport.rank()) continue;
+      for (const Bytes size : sizes) {
+        if (sending) {
+          sent.push_back(content(transport.rank(), peer, size));
+          transport.send(peer, cut_at_random(sent.back(), random), 0);
+        } else {
+          expected.push_back(content(peer, transport.rank(), size));
+          transport.receive(peer, cut_at_random(received.emplace_back(size), random), 0);
+        }
+      }
+    }
+  }
+  wait_for(transport, sent.size() + received.size());
+  EXPECT_TRUE(received == expected);
+}
+
+// Each member leaves as soon as it has finished.
+void exchange_everywhere(LocalGang& gang, const std::vector<Bytes>& sizes) {
+  std::vector<std::jthread> threads;
+  for (auto& member : gang.form()) {
+    threads.emplace_back([&, member = std::move(member)] { exchange(*member, sizes); });
+  }
+}
+
+template <typename Failure = GangBroken>
+Failure failure_of(const std::function<void()>& action) {
+  try {
+    action();
+  } catch (const Failure& error) {
+    return error;
+  }
+  ADD_FAILURE() << "the gang did not break";
+  return Failure("none");
+}
+
+std::size_t open_descriptors() {
+  return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+}
+
+Socket send_raw(const Address& to, std::span<const std::byte> bytes) {
+  Socket socket = Socket::connect("127.0.0.1", to);
+  socket.wait(Direction::kOut, 30s);
+  socket.write(bytes);
+  return socket;
+}
+
+TEST(Gang, MessagesArriveInOrderHoweverTheyAreCut) {
+  LocalGang gang(5);
+  exchange_everywhere(gang, {1, 8, 16 * KiB, 256 * KiB, 256 * KiB + 9, 3, 4 * MiB + 1, 100});
+}
+
+TEST(Gang, AGangOfOneOrOfManyForms) {
+  for (const Rank size : {1, 24}) {
+    LocalGang gang(size);
+    exchange_everywhere(gang, {100});
+  }
+}
+
+TEST(Gang, AnUnreceivedMessageHoldsUpNothingElse) {
+  LocalGang gang(3);
+  Message large(64 * MiB), small(8), reply(8);
+  const auto members = gang.form();
+  members[0]->send(1, {large}, 1);
+  members[0]->send(2, {small}, 2);
+  EXPECT_THAT(members[0]->wait(), testing::ElementsAre(2));
+  members[1]->send(0, {small}, 0);
+  members[0]->receive(1, {reply}, 3);
+  EXPECT_THAT(members[0]->wait(), testing::ElementsAre(3));
+}
+
+TEST(Gang, AbortFreesAMemberWaitingOnASilentPeerAndItsBuffers) {
+  LocalGang gang(2);
+  const auto members = gang.form();
+  Message in(8), out = random_message(1, 8);
+  members[0]->receive(1, {in}, 0);
+  std::jthread aborter([&] { members[0]->abort(); });
+  EXPECT_FALSE(failure_of([&] { members[0]->wait(); }).peer);
+  members[1]->send(0, {out}, 0);
+  std::this_thread::sleep_for(20ms);
+  EXPECT_EQ(in, Message(8));
+}
+
+TEST(Gang, ALostMemberIsNamed) {
+  LocalGang gang(3);
+  Message in(8);
+  auto members = gang.form();
+  members[0]->receive(2, {in}, 0);
+  members[2].reset();
+  EXPECT_EQ(failure_of([&] { members[0]->wait(); }).peer, 2);
+}
+
+TEST(Gang, ADeadMemberEndsFormingAtOnce) {
+  LocalGang gang(3);
+  gang.kill(2);
+  EXPECT_EQ(failure_of([&] { gang.port(0).form(gang.spec(0, Epoch{1}), 1h); }).peer, 2);
+}
+
+TEST(Gang, FormingCanBeStopped) {
+  LocalGang gang(3);
+  std::stop_source stop;
+  std::jthread stopper([&] {
+    std::this_thread::sleep_for(20ms);
+    stop.request_stop();
+  });
+  EXPECT_THROW(gang.port(1).form(gang.spec(1, Epoch{1}), 1h, stop.get_token()), GangBroken);
+}
+
+TEST(Gang, AMemberOfAnotherEpochIsNotLetIn) {
+  LocalGang gang(2);
+  std::jthread stale(
+      [&] { EXPECT_THROW(gang.port(0).form(gang.spec(0, Epoch{1}), 300ms), GangNotFormed); });
+  const auto form = [&] { gang.port(1).form(gang.spec(1, Epoch{2}), 300ms); };
+  EXPECT_THAT(failure_of<GangNotFormed>(form).missing, testing::ElementsAre(0));
+}
+
+TEST(Gang, StrangersWhoComeFirstTakeNobodysPlace) {
+  LocalGang gang(2);
+  const GangSpec spec = gang.spec(1, Epoch{1});
+  const wire::Hello forged = wire::Signer("a guess").hello(wire::name_of(spec), 0, 1);
+  const wire::Hello recorded = wire::Signer(gang.kSecret).hello(wire::name_of(spec), 0, 1);
+  Message junk = random_message(1, 500);
+  junk[0] = wire::kGangFirstByte;
+  const Socket strangers[] = {send_raw(spec.members[1], std::as_bytes(std::span(&forged, 1))),
+                              send_raw(spec.members[1], std::as_bytes(std::span(&recorded, 1))),
+                              send_raw(spec.members[1], junk),
+                              send_raw(spec.members[1], std::span(junk).first(1))};
+  exchange_everywhere(gang, {100});
+}
+
+TEST(Gang, ARecordedHelloCannotFinishTheHandshake) {
+  LocalGang gang(2);
+  const GangSpec spec = gang.spec(1, Epoch{1});
+  const wire::Hello recorded = wire::Signer(gang.kSecret).hello(wire::name_of(spec), 0, 1);
+  std::jthread replayer([&] {
+    Socket socket = send_raw(spec.members[1], std::as_bytes(std::span(&recorded, 1)));
+    socket.wait(Direction::kIn, 30s);
+    socket.write(std::as_bytes(std::span(recorded.signature.bytes)));
+    std::this_thread::sleep_for(300ms);
+  });
+  EXPECT_THROW(gang.port(1).form(spec, 300ms), GangNotFormed);
+}
+
+TEST(Gang, DamageToAnyByteOnTheWireBreaksTheGang) {
+  LocalGang gang(2);
+  constexpr Bytes kContent = 4, kFrame = 8 + kContent + 8;
+  // Member 0 is played by hand. The last round damages nothing, and must succeed.
+  for (Bytes damaged = 0; damaged <= kFrame; ++damaged) {
+    auto forming = std::async([&] { return gang.port(1).form(gang.spec(1, Epoch{damaged}), 60s); });
+    wire::Lobby lobby(gang.kSecret);
+    auto links = wire::link_up(gang.spec(0, Epoch{damaged}), "127.0.0.1", lobby, 60s, {});
+    Message frame(kFrame + 1), in(kContent);
+    frame[0] = std::byte{kContent};
+    const Checksum sum = checksum(std::span(frame).first(8 + kContent), links[1].send_seed);
+    std::memcpy(&frame[8 + kContent], &sum, sizeof sum);
+    frame[damaged] ^= std::byte{0x10};
+    links[1].socket.write(frame);
+
+    const auto member = forming.get();
+    member->receive(0, {in}, 7);
+    if (damaged == kFrame) {
+      EXPECT_THAT(member->wait(), testing::ElementsAre(7));
+    } else {
+      EXPECT_EQ(failure_of([&] { member->wait(); }).peer, 0);
+    }
+  }
+}
+
+TEST(Gang, ThousandsOfGangsLeaveNoDescriptorBehind) {
+  LocalGang gang(3);
+  Message out(MiB);
+  const std::size_t before = open_descriptors();
+  for (std::uint64_t round = 0; round < 1000; ++round) {
+    EXPECT_THROW(gang.port(0).form(gang.spec(0, Epoch{~round}), 100us), GangBroken);
+    const auto members = gang.form();
+    members[0]->send(1, {out}, 0);
+    if (round % 2) members[1]->abort();
+  }
+  EXPECT_LE(open_descriptors(), before + 4);  // The last abandoned links may still be in a lobby.
+}
+
+}  // namespace
+}  // namespace harrow

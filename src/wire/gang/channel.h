@@ -1,0 +1,65 @@
+// One direction of a link: a queue of messages, moved between the caller's memory and the socket.
+//
+// On the wire a message is its length (8 bytes), its content, and a checksum (8 bytes) of both,
+// seeded by the link and the message's number. Nothing is read until a receive is posted, so TCP's
+// own window holds the sender back, and nothing is ever written outside the posted buffers.
+#pragma once
+
+#include <deque>
+
+#include "base/checksum.h"
+#include "wire/socket.h"
+#include "wire/transport.h"
+
+namespace harrow::wire {
+
+// For one thread at a time. Must not move.
+class Channel {
+ public:
+  Channel(Direction direction, std::uint64_t seed) : direction_(direction), next_seed_(seed) {}
+
+  bool idle() const { return queue_.empty(); }
+  void post(Transport::Buffers buffers, Transport::Ticket ticket);
+
+  // Moves about one turn's bytes, or as many as the socket allows. Adds the tickets of finished
+  // messages to `completed`. Throws Unavailable or Corrupt.
+  void advance(Socket& socket, std::vector<Transport::Ticket>& completed);
+
+  void clear() { queue_.clear(); }
+
+ private:
+  struct Message {
+    Transport::Buffers frame;  // The length, the caller's buffers, the checksum.
+    Bytes content_size = 0;
+    Transport::Ticket ticket = 0;
+  };
+
+  // A place in the front message's frame.
+  struct Cursor {
+    std::size_t stretch = 0;
+    std::size_t within = 0;
+    Bytes offset = 0;
+
+    // Calls `visit` with each piece from here to `end`, and moves there.
+    template <typename Visit>
+    void walk(const Transport::Buffers& frame, Bytes end, Visit visit);
+  };
+
+  void begin_message();
+  Bytes move_some(Socket& socket);
+  void sum_up_to(Bytes offset);
+  void check_received() const;
+
+  const Direction direction_;
+  std::uint64_t next_seed_;
+  std::deque<Message> queue_;
+
+  // Of the front message, once begun.
+  std::optional<ChecksumStream> sum_;
+  Cursor moved_;
+  Cursor summed_;
+  std::uint64_t length_field_ = 0;
+  Checksum checksum_field_ = 0;
+};
+
+}  // namespace harrow::wire

@@ -1,0 +1,191 @@
+#include "wire/gang/formation.h"
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/post.hpp>
+
+#include "wire/tunables.h"
+#include "wire/watcher.h"
+
+namespace harrow::wire {
+namespace {
+
+// One side of a handshake under way.
+struct Attempt {
+  Attempt(boost::asio::io_context& loop, Rank peer, Socket connected, const Hello& hello)
+      : peer(peer), socket(std::move(connected)), watcher(loop, socket), hello(hello) {}
+
+  // A new socket always has room for these few bytes.
+  template <typename Message>
+  void say(const Message& message) {
+    if (socket.write(std::as_bytes(std::span(&message, 1))) != sizeof message) {
+      throw Unavailable("the connection takes no data");
+    }
+  }
+
+  // Whether all of it has come. Each side hears one message.
+  template <typename Message>
+  bool hear(Message& message) {
+    heard += socket.read(std::as_writable_bytes(std::span(&message, 1)).subspan(heard));
+    return heard == sizeof message;
+  }
+
+  Rank peer;
+  Socket socket;
+  Watcher watcher;
+  Hello hello;
+  Answer answer;
+  Proof proof;
+  std::size_t heard = 0;
+};
+
+class Formation {
+ public:
+  Formation(const GangSpec& spec, Lobby& lobby)
+      : spec_(spec),
+        lobby_(lobby),
+        signer_(lobby.signer()),
+        member_(name_of(spec), spec.rank),
+        links_(spec.members.size()),
+        unlinked_(spec.members.size() - 1) {
+    lobby_.expect(member_, [this] { boost::asio::post(loop_, [this] { answer_visitors(); }); });
+  }
+
+  ~Formation() { lobby_.stop_expecting(member_); }
+
+  std::vector<ProvenLink> run(const std::string& own_ip, Seconds timeout, std::stop_token stop) {
+    const auto deadline = Clock::now() + std::chrono::duration_cast<Clock::duration>(timeout);
+    const auto keep_running = boost::asio::make_work_guard(loop_);
+    const std::stop_callback on_stop(stop, [this] { loop_.stop(); });
+    for (Rank peer = spec_.rank + 1; peer < links_.size(); ++peer) dial(own_ip, peer);
+    answer_visitors();
+    while (unlinked_ > 0 && loop_.run_one_until(deadline) > 0) {
+    }
+    if (stop.stop_requested()) throw GangBroken("the gang was stopped while it formed");
+    if (unlinked_ > 0) throw timed_out(timeout);
+    return std::move(links_);
+  }
+
+ private:
+  using Step = void (Formation::*)(Attempt&);
+
+  void dial(const std::string& own_ip, Rank peer) {
+    try {
+      Attempt& attempt = begin(peer, Socket::connect(own_ip, spec_.members[peer]),
+                               signer_.hello(member_.first, spec_.rank, peer));
+      when_ready(attempt, Direction::kOut, &Formation::say_hello);
+    } catch (const Unavailable& error) {
+      throw lost_link(peer, spec_.members[peer], error.what());
+    }
+  }
+
+  void say_hello(Attempt& attempt) {
+    attempt.say(attempt.hello);
+    when_ready(attempt, Direction::kIn, &Formation::hear_answer);
+  }
+
+  void hear_answer(Attempt& attempt) {
+    if (!attempt.hear(attempt.answer)) {
+      return when_ready(attempt, Direction::kIn, &Formation::hear_answer);
+    }
+    if (!signer_.genuine(attempt.hello, attempt.answer)) throw Unavailable("its answer is false");
+    attempt.say(signer_.proof(attempt.hello, attempt.answer));
+    complete(attempt);
+  }
+
+  void answer_visitors() {
+    for (Visitor& visitor : lobby_.take(member_)) {
+      if (visitor.hello.dialler >= spec_.rank) continue;
+      take_step(begin(visitor.hello.dialler, std::move(visitor.socket), visitor.hello),
+                &Formation::say_answer);
+    }
+  }
+
+  void say_answer(Attempt& attempt) {
+    attempt.answer = signer_.answer(attempt.hello);
+    attempt.say(attempt.answer);
+    when_ready(attempt, Direction::kIn, &Formation::hear_proof);
+  }
+
+  void hear_proof(Attempt& attempt) {
+    if (!attempt.hear(attempt.proof)) {
+      return when_ready(attempt, Direction::kIn, &Formation::hear_proof);
+    }
+    if (!signer_.genuine(attempt.hello, attempt.answer, attempt.proof)) {
+      throw Unavailable("its proof is false");
+    }
+    if (linked(attempt.peer)) throw Unavailable("it is linked already");
+    complete(attempt);
+  }
+
+  Attempt& begin(Rank peer, Socket socket, const Hello& hello) {
+    socket.limit_buffers(std::max(kGangSocketMemory / (2 * (links_.size() - 1)), kLeastLinkBuffer));
+    return attempts_.emplace_back(loop_, peer, std::move(socket), hello);
+  }
+
+  void when_ready(Attempt& attempt, Direction direction, Step step) {
+    attempt.watcher.when_ready(direction, [this, &attempt, step] { take_step(attempt, step); });
+  }
+
+  // A visitor that fails may be an impostor, so the real one can still come.
+  void take_step(Attempt& attempt, Step step) {
+    try {
+      (this->*step)(attempt);
+    } catch (const Unavailable& error) {
+      const Rank peer = attempt.peer;
+      if (peer > spec_.rank) throw lost_link(peer, spec_.members[peer], error.what());
+      attempts_.remove_if([&](const Attempt& other) { return &other == &attempt; });
+    }
+  }
+
+  void complete(Attempt& attempt) {
+    attempt.watcher.stop();
+    links_[attempt.peer] = {std::move(attempt.socket),
+                            signer_.seed(attempt.hello, attempt.answer, spec_.rank),
+                            signer_.seed(attempt.hello, attempt.answer, attempt.peer)};
+    --unlinked_;
+  }
+
+  bool linked(Rank peer) const { return links_[peer].socket.descriptor() >= 0; }
+
+  GangNotFormed timed_out(Seconds timeout) const {
+    std::vector<Rank> missing;
+    for (Rank peer = 0; peer < links_.size(); ++peer) {
+      if (peer != spec_.rank && !linked(peer)) missing.push_back(peer);
+    }
+    GangNotFormed error("{} of {} members did not join within {:.3g} s, the first at {}",
+                        missing.size(), links_.size(), timeout.count(),
+                        spec_.members[missing.front()].text());
+    error.peer = missing.front();
+    error.missing = std::move(missing);
+    return error;
+  }
+
+  const GangSpec& spec_;
+  Lobby& lobby_;
+  const Signer& signer_;
+  const Lobby::Member member_;
+  boost::asio::io_context loop_{1};
+  std::list<Attempt> attempts_;
+  std::vector<ProvenLink> links_;
+  std::size_t unlinked_;
+};
+
+}  // namespace
+
+std::vector<ProvenLink> link_up(const GangSpec& spec, const std::string& own_ip, Lobby& lobby,
+                                Seconds timeout, std::stop_token stop) {
+  HARROW_CHECK(spec.rank < spec.members.size());
+  try {
+    return Formation(spec, lobby).run(own_ip, timeout, std::move(stop));
+  } catch (const boost::system::system_error& error) {
+    throw GangBroken("this node cannot join a gang: {}", error.what());
+  }
+}
+
+GangBroken lost_link(Rank peer, const Address& address, std::string_view cause) {
+  GangBroken error("the link to member {} at {} failed: {}", peer, address.text(), cause);
+  error.peer = peer;
+  return error;
+}
+
+}  // namespace harrow::wire

@@ -1,0 +1,21 @@
+// Links one member to the rest of its gang, on the caller's thread: it dials every higher rank and
+// is dialled by every lower one, all at once.
+#pragma once
+
+#include "wire/gang/lobby.h"
+
+namespace harrow::wire {
+
+struct ProvenLink {
+  Socket socket;
+  std::uint64_t send_seed = 0;
+  std::uint64_t receive_seed = 0;
+};
+
+// By rank; the member's own entry is empty. Throws as GangPort::form does.
+std::vector<ProvenLink> link_up(const GangSpec& spec, const std::string& own_ip, Lobby& lobby,
+                                Seconds timeout, std::stop_token stop);
+
+GangBroken lost_link(Rank peer, const Address& address, std::string_view cause);
+
+}  // namespace harrow::wire

@@ -1,0 +1,76 @@
+#include "wire/gang/handshake.h"
+
+#include <openssl/crypto.h>
+#include <openssl/hmac.h>
+
+#include "base/codec.h"
+#include "base/random.h"
+
+namespace harrow::wire {
+namespace {
+
+static_assert(std::has_unique_object_representations_v<Hello>);
+static_assert(std::has_unique_object_representations_v<Answer>);
+
+Nonce new_nonce() {
+  Nonce nonce;
+  random_hex(nonce.size() / 2).copy(nonce.data(), nonce.size());
+  return nonce;
+}
+
+bool same(const Digest& left, const Digest& right) {
+  return CRYPTO_memcmp(left.bytes.data(), right.bytes.data(), left.bytes.size()) == 0;
+}
+
+}  // namespace
+
+Digest name_of(const GangSpec& spec) {
+  GangSpec common = spec;
+  common.rank = 0;
+  return digest(bytes_of(encode(common)));
+}
+
+Hello Signer::hello(const Digest& gang, Rank dialler, Rank listener) const {
+  Hello hello{.gang = gang, .dialler = dialler, .listener = listener, .nonce = new_nonce()};
+  hello.signature = sign("hello", hello, {});
+  return hello;
+}
+
+Answer Signer::answer(const Hello& hello) const {
+  const Nonce nonce = new_nonce();
+  return {nonce, sign("answer", hello, nonce)};
+}
+
+Proof Signer::proof(const Hello& hello, const Answer& answer) const {
+  return sign("proof", hello, answer.nonce);
+}
+
+bool Signer::genuine(const Hello& hello) const {
+  return same(hello.signature, sign("hello", hello, {}));
+}
+
+bool Signer::genuine(const Hello& hello, const Answer& answer) const {
+  return same(answer.signature, sign("answer", hello, answer.nonce));
+}
+
+bool Signer::genuine(const Hello& hello, const Answer& answer, const Proof& given) const {
+  return same(given, proof(hello, answer));
+}
+
+std::uint64_t Signer::seed(const Hello& hello, const Answer& answer, Rank sender) const {
+  const Digest key = sign("seed", hello, answer.nonce);
+  return checksum(std::as_bytes(std::span(key.bytes)), sender);
+}
+
+Digest Signer::sign(std::string_view purpose, const Hello& hello, const Nonce& second_nonce) const {
+  std::string text = fmt::format("harrow gang {}:", purpose);
+  text.append(reinterpret_cast<const char*>(&hello), offsetof(Hello, signature));
+  text.append(second_nonce.data(), second_nonce.size());
+  Digest signature;
+  HARROW_CHECK(HMAC(EVP_sha256(), secret_.data(), secret_.size(),
+                    reinterpret_cast<const unsigned char*>(text.data()), text.size(),
+                    signature.bytes.data(), nullptr));
+  return signature;
+}
+
+}  // namespace harrow::wire

@@ -1,0 +1,63 @@
+// How two members prove to each other that they know the secret and mean the same gang. No I/O.
+//
+//   dialler (the lower rank)                       listener
+//     Hello: gang, ranks, nonce, signature  ->     keeps it until its member asks
+//                                           <-     Answer: nonce, signature over both nonces
+//     Proof: signature over both nonces     ->
+//
+// Signatures are HMAC-SHA256 under the cluster's secret, which never crosses the wire. A recorded
+// Hello can be played again, but its Proof cannot.
+#pragma once
+
+#include "base/checksum.h"
+#include "wire/gang.h"
+
+namespace harrow::wire {
+
+// Neither HTTP nor TLS begins with it. A new version of this protocol takes another.
+inline constexpr std::byte kGangFirstByte{0xA1};
+
+using Nonce = std::array<char, 32>;
+
+// These are sent as they lie in memory, and have no padding.
+struct Hello {
+  std::array<std::byte, 4> protocol{kGangFirstByte};
+  Digest gang;
+  Rank dialler = 0;
+  Rank listener = 0;
+  Nonce nonce{};
+  Digest signature;
+};
+
+struct Answer {
+  Nonce nonce{};
+  Digest signature;
+};
+
+using Proof = Digest;
+
+// Names the job, the epoch and every member's place.
+Digest name_of(const GangSpec& spec);
+
+class Signer {
+ public:
+  explicit Signer(std::string secret) : secret_(std::move(secret)) {}
+
+  Hello hello(const Digest& gang, Rank dialler, Rank listener) const;
+  Answer answer(const Hello& hello) const;
+  Proof proof(const Hello& hello, const Answer& answer) const;
+
+  bool genuine(const Hello& hello) const;
+  bool genuine(const Hello& hello, const Answer& answer) const;
+  bool genuine(const Hello& hello, const Answer& answer, const Proof& proof) const;
+
+  // Seeds the checksums of what `sender` sends on this link, so that they fit no other link.
+  std::uint64_t seed(const Hello& hello, const Answer& answer, Rank sender) const;
+
+ private:
+  Digest sign(std::string_view purpose, const Hello& hello, const Nonce& second_nonce) const;
+
+  std::string secret_;
+};
+
+}  // namespace harrow::wire

@@ -1,0 +1,42 @@
+// Where dialled links wait until the member that they are meant for begins to form its gang.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <mutex>
+
+#include "wire/gang/handshake.h"
+
+namespace harrow::wire {
+
+struct Visitor {
+  Hello hello;  // Genuine, but perhaps a recording.
+  Socket socket;
+};
+
+// For any number of threads.
+class Lobby {
+ public:
+  explicit Lobby(std::string secret) : signer_(std::move(secret)) {}
+
+  const Signer& signer() const { return signer_; }
+
+  // Closes the socket unless a genuine Hello has arrived on it, whole. Never blocks.
+  void admit(Socket socket);
+
+  // `ring` is called, under the lobby's lock, whenever a visitor comes for this member.
+  using Member = std::pair<Digest, Rank>;
+  void expect(const Member& member, std::function<void()> ring);
+  void stop_expecting(const Member& member);
+
+  std::list<Visitor> take(const Member& member);
+
+ private:
+  const Signer signer_;
+  std::mutex mutex_;
+  std::list<Visitor> visitors_;  // Oldest first.
+  std::map<Member, std::function<void()>> bells_;
+};
+
+}  // namespace harrow::wire

@@ -1,0 +1,52 @@
+// For tests: several nodes' gang ports in one process, joined by real sockets.
+#pragma once
+
+#include <deque>
+#include <future>
+
+#include "wire/gang.h"
+
+namespace harrow {
+
+class LocalGang {
+ public:
+  static constexpr char kSecret[] = "a secret for tests";
+
+  explicit LocalGang(Rank size) {
+    for (Rank rank = 0; rank < size; ++rank) addresses_.push_back(nodes_.emplace_back().address());
+  }
+
+  GangSpec spec(Rank rank, Epoch epoch) const { return {JobId{"job"}, epoch, rank, addresses_}; }
+  GangPort& port(Rank rank) { return nodes_[rank].port; }
+  void kill(Rank rank) { nodes_[rank].server.stop(); }
+
+  // A new gang of all the nodes, by rank.
+  std::vector<std::unique_ptr<Transport>> form() {
+    ++epoch_.value;
+    std::vector<std::future<std::unique_ptr<Transport>>> forming;
+    for (Rank rank = 0; rank < nodes_.size(); ++rank) {
+      forming.push_back(std::async(std::launch::async, [this, rank] {
+        return port(rank).form(spec(rank, epoch_), Seconds(60));
+      }));
+    }
+    std::vector<std::unique_ptr<Transport>> members;
+    for (auto& member : forming) members.push_back(member.get());
+    return members;
+  }
+
+ private:
+  struct Node {
+    Node() { server.start(); }
+    ~Node() { server.stop(); }
+    Address address() const { return server.address(); }
+
+    HttpServer server{{{"127.0.0.1", 0}, kSecret}};
+    GangPort port{server};
+  };
+
+  std::deque<Node> nodes_;
+  std::vector<Address> addresses_;
+  Epoch epoch_;
+};
+
+}  // namespace harrow
