@@ -1,0 +1,97 @@
+"""Runs a standard workload on a real cluster, checks every answer and prints its figures.
+
+The figures are one line of JSON, the last. The exit code is 1 if any job failed or was wrong, or
+if any node exceeded its memory cap.
+"""
+
+import argparse
+import contextlib
+import json
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+import harrow
+
+from .driver import Driver, generate, say
+from .figures import job_figures, run_figures, zgemm_limit
+from .workloads.standard import NAMES, Workload, standard_workload
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="bench/run", description=__doc__)
+    parser.add_argument("name", choices=NAMES)
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--small", action="store_true", help="the same widths, a tenth of the work")
+    parser.add_argument("--kills", type=int, help="kill this many busy nodes, evenly spaced")
+    parser.add_argument("--timeout", type=float, default=7200, help="seconds for all the jobs")
+    parser.add_argument("--jobs-file", type=Path, help="write each job's figures here, as JSON")
+    parser.add_argument("--limit", type=float, help="the cluster's zgemm limit in GFlop/s")
+
+    own = parser.add_argument_group("a new cluster on this host; by default the workload's own")
+    own.add_argument("--nodes", type=int)
+    own.add_argument("--memory", help="each node's cap, such as 128MiB")
+    own.add_argument("--threads", type=int, help="for computing, on each node")
+    own.add_argument("--checkpoint-seconds", type=float)
+
+    running = parser.add_argument_group("or a running cluster, which only --kills will harm")
+    running.add_argument("--dir", type=Path, help="as given to `harrow up`")
+    running.add_argument("--address", help="HOST:PORT[,...]")
+    running.add_argument("--token-file", type=Path, help="the administrator's, with --address")
+    return parser.parse_args()
+
+
+@contextlib.contextmanager
+def open_cluster(arguments: argparse.Namespace, workload: Workload) -> Iterator[harrow.Client]:
+    if arguments.dir:
+        layout = json.loads((arguments.dir / "cluster.json").read_text())
+        yield harrow.connect(layout["addresses"], Path(layout["token_file"]).read_text().strip())
+    elif arguments.address:
+        token = arguments.token_file and arguments.token_file.read_text().strip()
+        yield harrow.connect(arguments.address, token)
+    else:
+        nodes, memory = arguments.nodes or workload.nodes, arguments.memory or workload.memory
+        say(f"starting {nodes} nodes of {memory}")
+        with harrow.LocalCluster(
+            nodes,
+            memory,
+            threads=arguments.threads,
+            checkpoint_seconds=arguments.checkpoint_seconds or workload.checkpoint_seconds,
+        ) as cluster:
+            yield cluster.client()
+
+
+def kill_times(arguments: argparse.Namespace, workload: Workload) -> tuple[float, ...]:
+    if arguments.kills is not None:
+        return tuple((kill + 1) / (arguments.kills + 2) for kill in range(arguments.kills))
+    return () if arguments.dir or arguments.address else workload.kill_at
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    workload = standard_workload(arguments.name, arguments.seed, arguments.small)
+    entries = generate(workload, arguments.seed)
+    limit = arguments.limit * 1e9 if arguments.limit else zgemm_limit()
+    with open_cluster(arguments, workload) as client:
+        nodes = [node for node in client.nodes() if node.alive]
+        driver = Driver(client, entries, arguments.timeout)
+        run = driver.run(kill_times(arguments, workload), arguments.seed)
+
+    for failure in run.failures():
+        say(f"FAILED: {failure}")
+    if arguments.jobs_file:
+        arguments.jobs_file.write_text(json.dumps(list(map(job_figures, entries)), indent=1))
+    setting = {
+        "workload": arguments.name,
+        "seed": arguments.seed,
+        "small": arguments.small,
+        "nodes": len(nodes),
+        "cap_bytes": max(node.memory for node in nodes),
+        "threads": max(node.threads for node in nodes),
+    }
+    print(json.dumps(setting | run_figures(run, limit)))
+    return 1 if run.failures() else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,141 @@
+"""Takes one workload through a cluster: submits on time, kills nodes, and checks every answer."""
+
+import contextlib
+import multiprocessing
+import os
+import random
+import signal
+import sys
+import time
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
+from dataclasses import dataclass, field
+
+import harrow
+
+from .memory import MemoryWatch, on_this_host
+from .workloads.problem import Problem
+from .workloads.standard import Recipe, Workload
+
+TOLERANCE = 1e-10
+PROGRESS_POLL_SECONDS = 0.5
+# The promises cover two failures at once, and a quick run leaves no time to replace a voter.
+MOST_VOTERS_KILLED = 2
+
+
+@dataclass
+class Entry:
+    """One job, and what became of it. Times are seconds from the start of the run."""
+
+    recipe: Recipe
+    problem: Problem
+    job: harrow.Job | None = None
+    submitted: float = 0
+    answered: float = 0
+    result: harrow.Result | None = None
+    error: float | None = None
+    failure: str = ""
+
+
+@dataclass
+class Run:
+    entries: list[Entry]
+    memory: MemoryWatch
+    killed: list[harrow.Node] = field(default_factory=list)
+
+    def failures(self) -> list[str]:
+        failed = (entry for entry in self.entries if entry.failure)
+        return [f"{e.recipe.name}: {e.failure}" for e in failed] + self.memory.violations()
+
+
+def say(text: str) -> None:
+    print(text, file=sys.stderr, flush=True)
+
+
+def generate(workload: Workload, seed: int) -> list[Entry]:
+    recipes = workload.recipes
+    workers = min(len(recipes), len(os.sched_getaffinity(0)))
+    with ProcessPoolExecutor(workers, multiprocessing.get_context("spawn")) as pool:
+        problems = pool.map(Recipe.make, recipes, [seed] * len(recipes))
+        return [Entry(*pair) for pair in zip(recipes, problems, strict=True)]
+
+
+class Driver:
+    def __init__(self, client: harrow.Client, entries: list[Entry], timeout: float):
+        self._client = client
+        self._run = Run(entries, MemoryWatch(client.nodes()))
+        self._timeout = timeout
+
+    def run(self, kill_at: tuple[float, ...], seed: int) -> Run:
+        rng, kill_at = random.Random(seed), list(kill_at)
+        pool = ThreadPoolExecutor(len(self._run.entries))
+        with self._run.memory:
+            self._started = time.monotonic()
+            futures = [pool.submit(self._see_through, entry) for entry in self._run.entries]
+            while kill_at and wait(futures, PROGRESS_POLL_SECONDS).not_done:
+                if self._share_done() >= kill_at[0] and self._kill_a_busy_node(rng):
+                    kill_at.pop(0)
+            for future in futures:
+                future.result()
+        return self._run
+
+    def _now(self) -> float:
+        return time.monotonic() - self._started
+
+    def _see_through(self, entry: Entry) -> None:
+        time.sleep(max(0, entry.recipe.arrival_seconds - self._now()))
+        entry.submitted = self._now()
+        try:
+            entry.job = self._submit(entry.recipe, entry.problem)
+            entry.result = entry.job.result(self._timeout - self._now())
+        except harrow.Inexact as alarm:
+            entry.result, entry.failure = alarm.result, str(alarm)
+        except (harrow.HarrowError, TimeoutError) as error:
+            entry.failure = f"{type(error).__name__}: {error}"
+            if entry.job:
+                with contextlib.suppress(harrow.HarrowError):
+                    entry.job.cancel()
+        entry.answered = self._now()
+
+        if entry.result:
+            entry.error = entry.problem.reference.error_of(entry.result.mantissa, entry.result.exp2)
+            if entry.error > TOLERANCE:
+                entry.failure = f"WRONG ANSWER, with a relative error of {entry.error:.1e}"
+        verdict = entry.failure or f"right to {entry.error:.0e}"
+        turnaround = entry.answered - entry.submitted
+        say(f"{entry.answered:7.1f} s  {entry.recipe.name} after {turnaround:.1f} s: {verdict}")
+
+    def _submit(self, recipe: Recipe, problem: Problem) -> harrow.Job:
+        return self._client.submit(
+            problem.arrays,
+            problem.inputs,
+            problem.output,
+            optimize=problem.ssa_path,
+            name=recipe.name,
+            owner=recipe.owner,
+            reuse_plan=False,
+            **recipe.options,
+        )
+
+    def _share_done(self) -> float:
+        entries = self._run.entries
+        shares = {job.id: job.steps_done / max(job.steps_total, 1) for job in self._client.jobs()}
+        done = sum(e.problem.cost.flops * shares.get(e.job.id, 0) for e in entries if e.job)
+        return done / sum(entry.problem.cost.flops for entry in entries)
+
+    def _kill_a_busy_node(self, rng: random.Random) -> bool:
+        killed = self._run.killed
+        ours = {entry.job.id: entry.recipe.name for entry in self._run.entries if entry.job}
+        spare_voters = sum(node.voter for node in killed) >= MOST_VOTERS_KILLED
+        busy = [
+            node
+            for node in self._client.nodes()
+            if ours.keys() & node.jobs and not (node.voter and spare_voters) and on_this_host(node)
+        ]
+        if not busy:
+            return False
+        victim = rng.choice(busy)
+        os.kill(victim.pid, signal.SIGKILL)
+        killed.append(victim)
+        names = ", ".join(ours.get(job, job) for job in victim.jobs)
+        say(f"{self._now():7.1f} s  killed node {victim.id}, which was computing for {names}")
+        return True

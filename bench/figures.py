@@ -1,0 +1,63 @@
+"""What a run measured. README.md says what each figure means."""
+
+import math
+from typing import Any
+
+import numpy as np
+
+from harrow import command
+
+from .driver import Entry, Run
+
+_SUMMED_STATS = ("bytes_sent", "checkpoint_bytes", "recoveries", "planning_seconds")
+
+
+def zgemm_limit(seconds: float = 3) -> float:
+    """Flops a second, over all of this machine's cores."""
+    return command.report("limit", *command.flags(seconds=seconds))["flops_per_second"]
+
+
+def job_figures(entry: Entry) -> dict[str, Any]:
+    return {
+        "name": entry.recipe.name,
+        "submitted": round(entry.submitted, 2),
+        "answered": round(entry.answered, 2),
+        "best_known_flops": entry.problem.cost.flops,
+        "error": _finite(entry.error),
+        "error_estimate": entry.result and _finite(entry.result.error_estimate),
+        "stats": entry.result and entry.result.stats,
+    }
+
+
+def run_figures(run: Run, limit: float) -> dict[str, Any]:
+    entries = run.entries
+    correct = [entry for entry in entries if not entry.failure]
+    results = [entry.result for entry in entries if entry.result]
+    seconds = max(e.answered for e in entries) - min(e.submitted for e in entries)
+    flops = sum(entry.problem.cost.flops for entry in correct)
+    turnarounds = [entry.answered - entry.submitted for entry in entries]
+    return {
+        "ok": not run.failures(),
+        "jobs": len(entries),
+        "correct": len(correct),
+        "seconds": round(seconds, 2),
+        "jobs_per_hour": round(3600 * len(correct) / seconds, 1),
+        "flops": flops,
+        "gflops_per_second": round(flops / seconds / 1e9, 1),
+        "zgemm_limit_gflops_per_second": round(limit / 1e9, 1),
+        "share_of_limit": round(flops / seconds / limit, 4),
+        "median_turnaround_seconds": round(np.median(turnarounds), 2),
+        "p95_turnaround_seconds": round(np.percentile(turnarounds, 95), 2),
+        "engine_flops": sum(result.stats.flops for result in results),
+        **{name: sum(result.stats[name] for result in results) for name in _SUMMED_STATS},
+        "kills": len(run.killed),
+        "largest_error": _finite(max((e.error for e in entries if e.result), default=None)),
+        "peak_node_bytes": max(run.memory.peaks, default=None),
+        "nodes_sampled": len(run.memory.nodes),
+        "samples_per_node": run.memory.samples,
+    }
+
+
+def _finite(number: float | None) -> float | None:
+    """JSON has no infinity."""
+    return number if number is not None and math.isfinite(number) else None
