@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <span>
 
 #include "base/units.h"
@@ -14,7 +15,19 @@ namespace harrow {
 
 struct Magnitude {
   std::int64_t exp2 = 0;
-  double largest = 0;  // Of the stored real and imaginary parts. 0 if all are: exp2 is then void.
+  // No stored real or imaginary part is larger, and 0 means that all are 0. The parts that one run
+  // writes share one bound.
+  double largest = 0;
+
+  // For the error estimate: see noise.h. All are per element and in the stored units, so a part's
+  // magnitude also serves for a view of it.
+  double rms = 0;          // The root mean square of the elements,
+  double noise = 0;        // of their errors,
+  double fresh_noise = 0;  // and of the share of those that cancellation can still amplify.
+  float roundings = 0;     // How many the elements have been through.
+  float lost_log2 = -std::numeric_limits<float>::infinity();  // What underflow may have taken.
+
+  bool operator==(const Magnitude&) const = default;
 };
 
 struct Part {
@@ -32,6 +45,7 @@ Magnitude unify(std::span<const Part> parts, std::uint64_t elements);
 void add_to(Part& sum, const Part& term, std::uint64_t elements);
 
 // The magnitude of two disjoint parts of one tensor taken together, without touching elements.
+// It serves `rescale` and `relative_error`, and is no input for a step.
 Magnitude joined(const Magnitude& first, const Magnitude& second);
 
 // Rewrites a part's elements for the exponent of `whole`, which `joined` made from it and others.

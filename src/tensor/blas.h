@@ -1,0 +1,30 @@
+// OpenBLAS, with the kernel that this processor's features call for. It is loaded on first use, so
+// a node that multiplies nothing large pays nothing for it. Safe to call from several threads.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/units.h"
+
+namespace harrow {
+
+// A row-major matrix inside a larger one.
+struct MatrixView {
+  Complex* data = nullptr;
+  std::uint64_t rows = 0, columns = 0, row_stride = 0;
+};
+
+// sum = scale * left * right + sum_scale * sum. With a sum_scale of 0, `sum` is not read.
+void zgemm(double scale, const MatrixView& left, const MatrixView& right, double sum_scale,
+           const MatrixView& sum);
+
+// Such as "SkylakeX". OPENBLAS_CORETYPE in the environment overrides our choice.
+std::string blas_kernel_name();
+
+// The flops a second of this thread, multiplying square matrices for about `duration`. A complex
+// multiply-add is 8 flops. Allocates 48 * size^2 bytes: the zgemm limit is defined with 1024, and
+// 192 reads about the same in 1.7 MiB.
+double measure_zgemm_rate(Seconds duration, std::uint64_t size = 1024);
+
+}  // namespace harrow

@@ -1,0 +1,99 @@
+// From modes to addresses: layouts as strides, and loops that walk several layouts at once.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <boost/container/small_vector.hpp>
+#include <cstdint>
+#include <span>
+
+#include "tensor/modes.h"
+
+namespace harrow {
+
+// Where an element is in a tensor made of parts: the part in the high bits, and the offset within
+// it in the low ones. Positions add as offsets do, so a mode that chooses the part has a stride.
+using Position = std::uint64_t;
+inline constexpr int kOffsetBits = 40;
+
+constexpr std::uint64_t part_of(Position position) {
+  return position >> kOffsetBits;
+}
+
+constexpr std::uint64_t offset_of(Position position) {
+  return position & ((Position{1} << kOffsetBits) - 1);
+}
+
+inline bool contains(const Modes& modes, Mode mode) {
+  return std::ranges::find(modes, mode) != modes.end();
+}
+
+// These keep the order of their first argument.
+Modes among(const Modes& modes, const Modes& others);
+Modes without(const Modes& modes, const Modes& others);
+Modes followed_by(Modes modes, const Modes& others);
+
+struct Layout {
+  Modes modes;
+  std::vector<Position> strides;
+
+  // Row-major, with the first `part_modes` choosing the part.
+  static Layout dense(Modes modes, std::size_t part_modes = 0);
+
+  // 0 for a mode that it lacks.
+  Position stride(Mode mode) const;
+};
+
+// One position in each of up to three layouts.
+using Positions = std::array<Position, 3>;
+
+struct Loop {
+  std::uint64_t size = 1;
+  Positions strides{};
+};
+
+// Nested loops, the innermost first. There is at least one.
+using Loops = boost::container::small_vector<Loop, 2>;
+
+// Loops over `modes`, the last varying fastest, merged wherever all the layouts allow.
+Loops loops_over(const Modes& modes, std::initializer_list<const Layout*> layouts);
+
+std::uint64_t iterations(const Loops& loops);
+
+// Walks loops, and starts again after the last iteration.
+class Odometer {
+ public:
+  explicit Odometer(std::span<const Loop> loops, std::uint64_t start = 0) : loops_(loops) {
+    for (std::size_t i = 0; i < loops.size(); ++i) {
+      digits_[i] = start == 0 ? 0 : start % loops[i].size;
+      if (start == 0) continue;
+      start /= loops[i].size;
+      move(loops[i], digits_[i]);
+    }
+  }
+  explicit Odometer(const Loops& loops, std::uint64_t start = 0)
+      : Odometer(std::span(loops.data(), loops.size()), start) {}
+
+  Position operator[](std::size_t layout) const { return positions_[layout]; }
+
+  void advance() {
+    for (std::size_t i = 0; i < loops_.size(); ++i) {
+      if (++digits_[i] < loops_[i].size) return move(loops_[i], 1);
+      digits_[i] = 0;
+      move(loops_[i], 1 - loops_[i].size);
+    }
+  }
+
+ private:
+  void move(const Loop& loop, std::uint64_t steps) {
+    positions_[0] += steps * loop.strides[0];
+    positions_[1] += steps * loop.strides[1];
+    positions_[2] += steps * loop.strides[2];
+  }
+
+  std::span<const Loop> loops_;
+  std::array<std::uint64_t, 64> digits_;
+  Positions positions_{};
+};
+
+}  // namespace harrow

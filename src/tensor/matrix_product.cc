@@ -1,0 +1,74 @@
+#include "tensor/matrix_product.h"
+
+#include <cmath>
+
+#include "tensor/blas.h"
+#include "tensor/noise.h"
+#include "tensor/pass.h"
+
+namespace harrow {
+namespace {
+
+struct Tally {
+  void include(const Tally& other) {
+    sum.include(other.sum);
+    underflowed |= other.underflowed;
+  }
+
+  Extent sum;
+  bool underflowed = false;
+};
+
+// The magnitude that the product would have if its terms neither cancelled nor lined up.
+// Cancellation shows afterwards, when the sum's norm is measured and its noise stays.
+Magnitude expected_product(const ProductShape& shape, const Magnitude& left,
+                           const Magnitude& right) {
+  const double gain = right.rms * std::sqrt(shape.inner);
+  Magnitude product = after_step(left, right, {.signal = gain, .terms = gain, .average = gain});
+  product.largest = left.largest * right.largest;
+  return product;
+}
+
+}  // namespace
+
+void add_product(const ProductShape& shape, const Part& left, const Part& right, Part& sum,
+                 Workers& workers) {
+  const Magnitude product =
+      expected_product(shape, levelled(left.magnitude), levelled(right.magnitude));
+  Magnitude total = joined(sum.magnitude, product);
+  const double sum_scale = scale_for(sum.magnitude, total.exp2);
+  const std::int64_t stored_exp2 = left.magnitude.exp2 + right.magnitude.exp2;
+  const double scale = product.largest == 0 ? 0 : power_of_two(stored_exp2 - total.exp2);
+
+  const double work = static_cast<double>(shape.batch) * shape.rows * shape.inner * shape.columns;
+  const std::uint64_t threads =
+      std::clamp<double>(work / kMultiplyAddsPerThread, 1, workers.threads());
+  const std::uint64_t strips =
+      std::max(divide_up(shape.rows, kBlasRows), divide_up(threads, shape.batch));
+  const Tally tally = tally_tasks<Tally>(workers, shape.batch * strips, [&](std::uint64_t task) {
+    const std::uint64_t batch = task / strips, strip = task % strips;
+    const std::uint64_t first = batch * shape.rows + shape.rows * strip / strips;
+    const std::uint64_t rows = batch * shape.rows + shape.rows * (strip + 1) / strips - first;
+    if (rows == 0) return Tally{};
+    Complex* const written = sum.data + first * shape.columns;
+    take_underflow_flag();
+    zgemm(scale, {left.data + first * shape.inner, rows, shape.inner, shape.inner},
+          {right.data + batch * shape.inner * shape.columns, shape.inner, shape.columns,
+           shape.columns},
+          sum_scale, {written, rows, shape.columns, shape.columns});
+    const bool underflowed = take_underflow_flag();
+    return Tally{simd().measure({written, rows * shape.columns}), underflowed};
+  });
+
+  set_extent(total, tally.sum, shape.batch * shape.rows * shape.columns);
+  note_rounding(total, total.rms);
+  if (tally.underflowed) {
+    note_underflow(total);
+    // zgemm multiplies the stored elements before it scales them.
+    total.lost_log2 =
+        std::max(total.lost_log2, static_cast<float>(stored_exp2 - total.exp2 - 1022));
+  }
+  sum.magnitude = total;
+}
+
+}  // namespace harrow

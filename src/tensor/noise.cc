@@ -1,0 +1,75 @@
+#include "tensor/noise.h"
+
+#include <algorithm>
+#include <cfenv>
+#include <cmath>
+
+#include "tensor/tunables.h"
+
+namespace harrow {
+namespace {
+
+double in_quadrature(double first, double second) {
+  return std::sqrt(first * first + second * second);
+}
+
+// The relative noise that the next cancellation amplifies.
+double exposed_noise(const Magnitude& magnitude) {
+  return std::max(kNoiseMemory * magnitude.fresh_noise / magnitude.rms,
+                  kRounding * std::sqrt(magnitude.roundings));
+}
+
+// What was lost may lie anywhere, so it grows as an average element does.
+float lost_after(const Magnitude& loser, const Magnitude& other, double gain) {
+  if (std::isinf(loser.lost_log2)) return loser.lost_log2;
+  return loser.lost_log2 + std::max<float>(std::log2(gain), other.lost_log2);
+}
+
+}  // namespace
+
+StepGains StepGains::from(const ProductShape& shape, const Norms& norms, bool underflowed) {
+  const double columns = shape.columns;
+  const double per_input = norms.input == 0 ? 0 : std::sqrt(shape.inner / columns) / norms.input;
+  return {.signal = norms.output * per_input,
+          .terms = norms.terms * per_input,
+          .average = norms.operand / std::sqrt(shape.batch * columns),
+          .underflowed = underflowed};
+}
+
+Magnitude after_step(const Magnitude& input, const Magnitude& operand, const StepGains& gains) {
+  Magnitude result{.exp2 = input.exp2 + operand.exp2,
+                   .roundings = input.roundings + operand.roundings + 1,
+                   .lost_log2 = std::max(lost_after(input, operand, gains.average),
+                                         lost_after(operand, input, input.rms))};
+  if (input.rms == 0 || operand.rms == 0) {
+    const double operand_noise = operand.rms == 0 ? operand.noise : 0;
+    result.noise = input.noise * gains.average + (input.rms + input.noise) * operand_noise;
+    result.fresh_noise = result.noise = std::min(result.noise, kLargestNoise);
+    return result;
+  }
+  result.rms = input.rms * gains.signal;
+  const double exposed = in_quadrature(exposed_noise(input), exposed_noise(operand));
+  const double settled = std::max(input.noise / input.rms, operand.noise / operand.rms);
+  result.fresh_noise = std::min(in_quadrature(exposed, kRounding), 1.0) * input.rms *
+                       std::max(gains.terms, gains.signal);
+  result.noise = std::max(result.fresh_noise, std::min(settled, 1.0) * result.rms);
+  if (gains.underflowed) note_underflow(result);
+  return result;
+}
+
+void note_rounding(Magnitude& magnitude, double terms) {
+  magnitude.noise = in_quadrature(magnitude.noise, kRounding * terms);
+  magnitude.fresh_noise = in_quadrature(magnitude.fresh_noise, kRounding * terms);
+}
+
+void note_underflow(Magnitude& magnitude) {
+  magnitude.lost_log2 = std::max(magnitude.lost_log2, -1022.0f);
+}
+
+bool take_underflow_flag() {
+  if (!std::fetestexcept(FE_UNDERFLOW)) return false;
+  std::feclearexcept(FE_UNDERFLOW);
+  return true;
+}
+
+}  // namespace harrow

@@ -1,0 +1,49 @@
+// The running error estimate: how the noise in a Magnitude passes through steps and sums.
+// docs/accuracy.md says what it sees and what it cannot.
+//
+// A step amplifies noise, relative to the signal, by the factor by which its terms cancel. Doing
+// that to all the noise at every step would cry wolf, because old noise has been shaped by the same
+// tensors as the signal, and cancels as the signal does. So only *fresh* noise is amplified, and a
+// share of it settles at each step. Settled noise keeps its ratio to the signal.
+#pragma once
+
+#include "tensor/magnitude.h"
+#include "tensor/matrix_product.h"
+
+namespace harrow {
+
+// The relative error that one step adds to an element whose terms do not cancel.
+inline constexpr double kRounding = 0x1p-53;
+
+// Of a levelled magnitude: far beyond hopeless, and its square is far from overflowing.
+inline constexpr double kLargestNoise = 0x1p200;
+
+// What one step made of elements whose root mean square was 1.
+struct StepGains {
+  double signal = 0;   // The root mean square of the output;
+  double terms = 0;    // what it would be if the same products had random signs;
+  double average = 0;  // and what it would be for an input of white noise.
+  bool underflowed = false;
+
+  // From 2-norms: of the input, of all the products and of the output, which may be of a sample of
+  // the shape's rows, and of the whole operand.
+  struct Norms {
+    double input = 0, terms = 0, output = 0, operand = 0;
+  };
+  static StepGains from(const ProductShape& shape, const Norms& norms, bool underflowed);
+};
+
+// The magnitude after a step on elements stored as `input` and `operand` say. Its `largest` is
+// left for the caller to set.
+Magnitude after_step(const Magnitude& input, const Magnitude& operand, const StepGains& gains);
+
+// Adds the rounding of a sum whose terms have the root mean square `terms`.
+void note_rounding(Magnitude& magnitude, double terms);
+
+// Notes that elements stored with this magnitude's exponent have lost digits to underflow.
+void note_underflow(Magnitude& magnitude);
+
+// Whether arithmetic on this thread has underflowed since the last call.
+bool take_underflow_flag();
+
+}  // namespace harrow

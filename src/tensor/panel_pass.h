@@ -1,0 +1,39 @@
+// One step with a large operand, as a matrix product. Panels are packed straight from the tensors'
+// own layouts, so neither is ever permuted as a whole.
+//
+// The factor with more modes of its own has the *rows*, which go into the SIMD lanes. The other has
+// the *columns*.
+#pragma once
+
+#include <array>
+
+#include "tensor/matrix_product.h"
+#include "tensor/pass.h"
+#include "tensor/pass_plan.h"
+
+namespace harrow {
+
+class PanelPass : public Pass {
+ public:
+  // For each thread.
+  static std::uint64_t scratch_rows(const ProductShape& shape);
+
+  // The arguments are as DirectPass's.
+  PanelPass(const PassPlan& plan, Layout& layout, const Layout* output);
+
+  Magnitude execute(const PassData& data, Workers& workers) const override;
+  Bytes table_bytes() const override;
+
+ private:
+  struct Tally;
+  class Panel;
+
+  // Over the factor with the rows, the one with the columns, and the output.
+  Loops batch_, rows_, inner_, columns_;
+  ProductShape whole_, panel_;
+  bool operand_has_rows_;
+  std::uint64_t thread_rows_;
+  unsigned threads_;
+};
+
+}  // namespace harrow

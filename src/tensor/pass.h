@@ -1,0 +1,68 @@
+// A pass: one trip of a tensor through memory, which completes one or more steps of a run.
+#pragma once
+
+#include <mutex>
+#include <span>
+
+#include "tensor/loops.h"
+#include "tensor/simd.h"
+#include "tensor/workers.h"
+
+namespace harrow {
+
+// What a pass works on in one execution.
+struct PassData {
+  Source input;
+  Magnitude magnitude;             // Of the whole input, for the source's exponent.
+  std::span<const Part> operands;  // One for each of its steps.
+  std::span<const Part> output;
+  Row* scratch = nullptr;
+};
+
+class Pass {
+ public:
+  virtual ~Pass() = default;
+
+  // Returns the magnitude of the whole output.
+  virtual Magnitude execute(const PassData& data, Workers& workers) const = 0;
+
+  virtual Bytes table_bytes() const = 0;
+};
+
+// The modes of one step, by what becomes of them.
+struct StepModes {
+  StepModes(const Modes& input, const Modes& operand, const Modes& summed_modes)
+      : batch(without(among(input, operand), summed_modes)),
+        rest(without(input, operand)),
+        summed(among(input, summed_modes)),
+        fresh(without(operand, input)) {}
+
+  Modes output() const { return followed_by(followed_by(batch, fresh), rest); }
+
+  Modes batch;   // On both, and kept.
+  Modes rest;    // On the input alone.
+  Modes summed;  // In the input's order.
+  Modes fresh;   // On the operand alone.
+};
+
+// Runs the tasks, and adds up the tallies that they return. Does not allocate.
+template <typename Tally, typename Task>
+Tally tally_tasks(Workers& workers, std::uint64_t tasks, const Task& task) {
+  if (tasks == 1) return task(0);
+  Tally total;
+  std::mutex mutex;
+  const auto run = [&](std::uint64_t index, unsigned) {
+    const Tally tally = task(index);
+    const std::lock_guard lock(mutex);
+    total.include(tally);
+  };
+  workers.for_each(tasks, std::cref(run));
+  return total;
+}
+
+template <typename Container>
+Bytes heap_bytes(const Container& container) {
+  return container.capacity() * sizeof(typename Container::value_type);
+}
+
+}  // namespace harrow

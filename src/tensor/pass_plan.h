@@ -1,0 +1,54 @@
+// Cuts a run into passes, from sizes alone. Both the cost of a run and its tables start from here.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "tensor/matrix_product.h"
+#include "tensor/run.h"
+
+namespace harrow {
+
+enum class PassKind {
+  kTile,    // Several steps with small operands, on tiles that stay in cache.
+  kPanel,   // One step, as a matrix product.
+  kDirect,  // One step that is tiny, or has too few rows and columns for SIMD.
+};
+
+struct PassPlan {
+  PassKind kind = PassKind::kDirect;
+  std::span<const RunStep> steps;
+  ProductShape first_shape;  // The running tensor has the rows, and the operand the columns.
+  bool has_operands = true;  // Otherwise its one step multiplies by ones.
+  unsigned threads = 1;
+  std::uint64_t tile_rows = 0;  // The room in each tile of a tile pass.
+  std::uint64_t scratch_rows = 0;
+  std::uint64_t output_elements = 0;
+};
+
+// Passes read and write two buffers in turn, and the first also stages the input.
+// It refers to the shape, which must outlive it.
+class RunPlan {
+ public:
+  RunPlan(const RunShape& shape, unsigned threads);
+  RunPlan(const RunPlan&) = delete;
+
+  const std::vector<PassPlan>& passes() const { return passes_; }
+  const RunCost& cost() const { return cost_; }
+
+  // Offsets in the workspace, in elements.
+  std::uint64_t second_buffer() const { return buffer_elements_[0]; }
+  std::uint64_t scratch() const { return buffer_elements_[0] + buffer_elements_[1]; }
+
+ private:
+  void add_pass(std::span<const RunStep> steps);
+
+  unsigned threads_;
+  Modes modes_;   // Of the running tensor, after the passes so far.
+  RunStep ones_;  // Stands for `summed_first`, or for a bare permutation.
+  std::vector<PassPlan> passes_;
+  std::uint64_t buffer_elements_[2] = {};
+  RunCost cost_;
+};
+
+}  // namespace harrow

@@ -1,0 +1,230 @@
+#include "tensor/run.h"
+
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include <deque>
+
+#include "base/error.h"
+#include "tensor/testing.h"
+
+namespace harrow::testing {
+namespace {
+
+struct Limits {
+  std::uint64_t tensor = 0, operand = 0, steps = 0;
+};
+
+// A random run, with random parts, views, exponents and staging, and its expected result.
+class RandomRun {
+ public:
+  RandomRun(std::uint64_t seed, const Limits& limits) : random_(seed), limits_(limits) {
+    odd_sizes_ = chance(2);
+    make_input();
+    if (chance(5)) sum_first();
+    for (auto steps = below(limits.steps + 1); steps > 0; --steps) add_step();
+    shape_.output = shuffled(expected_.modes);
+    shape_.output_part_modes = part_modes(shape_.output);
+    expected_ = contract(expected_, {{}, {1}}, shape_.output);
+  }
+
+  void check(Workers& workers) {
+    const unsigned threads = 1 + below(4);
+    const harrow::Run run(shape_, threads);
+    const std::uint64_t needed = run_cost(shape_, threads).workspace_elements, shift = below(4);
+    std::vector<Complex> memory(shift + needed + 1, Complex(NAN, NAN));
+    const std::span workspace = std::span(memory).subspan(shift, needed);
+    if (chance(2)) stage_input(workspace.data() + run.input_staging());
+
+    const std::uint64_t elements = volume(shape_.output);
+    std::vector<Complex> own(elements, Complex(NAN, NAN));
+    Complex* place = chance(2) ? own.data() : workspace.data() + run.output_staging();
+    std::vector<Part> output(count_parts(shape_.output, shape_.output_part_modes));
+    for (std::size_t i = 0; i < output.size(); ++i) {
+      output[i].data = place + (output.size() - 1 - i) * (elements / output.size());
+    }
+    run.execute(input_, operands_, output, workspace, workers);
+
+    const double error = difference(true_values(output, elements), expected_.values);
+    ASSERT_LT(error, 1e-11);
+    ASSERT_LT(relative_error(output[0].magnitude), 1e-11);
+    ASSERT_LE(error, 30 * relative_error(output[0].magnitude));
+    ASSERT_TRUE(std::isnan(memory.back().real())) << "wrote beyond the workspace";
+    ASSERT_LT(run.table_bytes(), 256 * KiB);
+  }
+
+ private:
+  std::uint64_t below(std::uint64_t end) { return random_() % end; }
+  bool chance(std::uint64_t one_in) { return below(one_in) == 0; }
+
+  Modes shuffled(Modes modes) {
+    std::ranges::shuffle(modes, random_);
+    return modes;
+  }
+
+  // New modes with at most `elements` between them.
+  Modes new_modes(std::uint64_t elements) {
+    constexpr std::uint32_t kSizes[] = {2, 2, 2, 2, 3, 3, 3, 5, 5, 7, 4, 13};
+    Modes modes;
+    while (true) {
+      const std::uint32_t size = odd_sizes_ ? kSizes[below(std::size(kSizes))] : 2;
+      if (volume(modes) * size > elements) return modes;
+      modes.push_back({next_id_++, size});
+    }
+  }
+
+  std::uint64_t any_size(std::uint64_t most) {
+    return std::pow(most + 1, std::uniform_real_distribution()(random_));
+  }
+
+  std::size_t part_modes(const Modes& modes) {
+    return chance(2) ? 0 : below(std::min<std::size_t>(modes.size(), 3) + 1);
+  }
+
+  static std::uint64_t count_parts(const Modes& modes, std::size_t part_modes) {
+    return volume({modes.begin(), modes.begin() + part_modes});
+  }
+
+  Part new_part(std::uint64_t elements, std::int64_t exp2) {
+    std::vector<Complex>& values = storage_.emplace_back(random_values(elements, random_));
+    if (chance(60)) std::ranges::fill(values, 0);
+    Part part{values.data(), normalize(values)};
+    part.magnitude.exp2 += exp2;
+    return part;
+  }
+
+  void make_input() {
+    shape_.input = new_modes(chance(3) ? any_size(limits_.tensor) : limits_.tensor);
+    shape_.input_part_modes = part_modes(shape_.input);
+    const std::uint64_t elements = volume(shape_.input);
+    const std::uint64_t parts = count_parts(shape_.input, shape_.input_part_modes);
+    const std::int64_t exp2 = below(6000) - 3000, spread = chance(4) ? 900 : 4;
+    while (input_.size() < parts) {
+      input_.push_back(new_part(elements / parts, exp2 + below(spread)));
+    }
+    expected_ = {shape_.input, true_values(input_, elements)};
+  }
+
+  void sum_first() {
+    for (Mode mode : shape_.input) {
+      if (chance(3)) shape_.summed_first.push_back(mode);
+    }
+    expected_ = contract(expected_, {{}, {1}}, without(shape_.input, shape_.summed_first));
+  }
+
+  void add_step() {
+    RunStep step;
+    const std::uint64_t shared = any_size(limits_.operand);
+    for (Mode mode : shuffled(expected_.modes)) {
+      if (volume(step.operand) * mode.size > shared) break;
+      step.operand.push_back(mode);
+      if (!chance(5)) step.summed.push_back(mode);
+    }
+    const Modes kept = without(expected_.modes, step.summed);
+    const auto room =
+        std::min(limits_.tensor / volume(kept), limits_.operand / volume(step.operand));
+    const Modes fresh = new_modes(chance(3) ? any_size(room) : room);
+    step.operand = shuffled(followed_by(step.operand, fresh));
+
+    const Layout stored = Layout::dense(shuffled(followed_by(step.operand, new_modes(below(4)))));
+    for (Mode mode : step.operand) step.strides.push_back(stored.stride(mode));
+    const Part& part = operands_.emplace_back(new_part(volume(stored.modes), below(400) - 200));
+    Reference operand{step.operand};
+    for_each_element(step.operand, {stored}, [&](const Positions& at) {
+      operand.values.push_back(true_value(part, at[0]));
+    });
+    expected_ = contract(expected_, operand, followed_by(kept, fresh));
+    shape_.steps.push_back(step);
+  }
+
+  void stage_input(Complex* place) {
+    for (Part& part : input_) {
+      Complex* end = std::copy_n(part.data, volume(shape_.input) / input_.size(), place);
+      part.data = std::exchange(place, end);
+    }
+  }
+
+  Random random_;
+  Limits limits_;
+  bool odd_sizes_ = false;
+  std::uint32_t next_id_ = 0;
+  RunShape shape_;
+  std::deque<std::vector<Complex>> storage_;
+  std::vector<Part> input_, operands_;
+  Reference expected_;
+};
+
+// Each run is checked with every instruction set that this processor has.
+void check_random_runs(std::uint64_t count, const Limits& limits) {
+  Workers workers(3);
+  const std::int64_t supported = hwy::SupportedTargets();
+  for (std::uint64_t seed = 0; seed < count && !::testing::Test::HasFailure(); ++seed) {
+    const RandomRun original(seed, limits);
+    for (std::int64_t rest = supported; rest != 0; rest &= rest - 1) {
+      SCOPED_TRACE(fmt::format("seed {} with {}", seed, hwy::TargetName(rest & -rest)));
+      hwy::SetSupportedTargetsForTest(rest);
+      RandomRun(original).check(workers);
+    }
+  }
+  hwy::SetSupportedTargetsForTest(0);
+}
+
+TEST(Run, TinyRunsMatchANaiveContraction) {
+  check_random_runs(3000, {.tensor = 64, .operand = 32, .steps = 6});
+}
+
+TEST(Run, LongRunsOfSmallOperandsMatchANaiveContraction) {
+  check_random_runs(400, {.tensor = 2000, .operand = 64, .steps = 40});
+}
+
+TEST(Run, RunsOfManyTilesMatchANaiveContraction) {
+  check_random_runs(25, {.tensor = 150'000, .operand = 64, .steps = 12});
+}
+
+TEST(Run, RunsWithLargeOperandsMatchANaiveContraction) {
+  check_random_runs(60, {.tensor = 70'000, .operand = 70'000, .steps = 2});
+}
+
+// Each step multiplies the second half of the tensor, which is all that there is, by `factor`.
+double log2_after_scaling_steps(std::uint32_t spectators, int steps, double factor) {
+  const Mode half{0, 2}, spectator{1, spectators};
+  RunShape shape{.input = {half, spectator}, .output = {half, spectator}};
+  std::vector<std::vector<Complex>> tensors{std::vector<Complex>(2 * spectators, 1)};
+  std::fill_n(tensors[0].begin(), spectators, 0);
+  for (int i = 0; i < steps; ++i) {
+    shape.steps.push_back(dense_step({half}, {}));
+    tensors.push_back({1, factor});
+  }
+  WholeRun run(shape, tensors);
+  const Part result = run.execute();
+  if (factor > 1e-150) {  // Beyond this the estimate cannot rule out underflow.
+    EXPECT_LT(relative_error(result.magnitude), 1e-13);
+  }
+  return std::log2(result.data[spectators].real()) + result.magnitude.exp2;
+}
+
+TEST(Run, ManyStepsNeitherOverflowNorUnderflow) {
+  for (const std::uint32_t spectators : {2, 512}) {
+    for (const double factor : {1e300, 1.99, 1e-3, 1e-40, 1e-200}) {
+      EXPECT_NEAR(log2_after_scaling_steps(spectators, 100, factor), 100 * std::log2(factor), 1e-9);
+    }
+  }
+}
+
+TEST(Run, ALongInnerProductIsSharedAmongThreads) {
+  const Modes modes{{0, 700}, {1, 300}};
+  Random random(1);
+  const auto left = random_values(volume(modes), random);
+  const auto right = random_values(volume(modes), random);
+  Precise expected = 0;
+  for (std::size_t i = 0; i < left.size(); ++i) expected += Precise(left[i]) * Precise(right[i]);
+  WholeRun run({.input = modes, .steps = {dense_step(modes, modes)}}, {left, right}, 3);
+  EXPECT_LT(difference({true_value(run.execute(), 0)}, {expected}), 1e-13);
+}
+
+TEST(Run, AShapeThatLosesAModeIsABug) {
+  EXPECT_THROW(harrow::Run({.input = {{0, 2}, {1, 2}}, .output = {{0, 2}}}, 1), Bug);
+}
+
+}  // namespace
+}  // namespace harrow::testing

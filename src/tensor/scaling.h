@@ -1,0 +1,65 @@
+// Powers of two. Multiplying by one is exact, so exponents never change a result's digits.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <cstdint>
+#include <span>
+
+#include "tensor/magnitude.h"
+
+namespace harrow {
+
+// 2^exponent. Zero below the normal doubles, and no more than the largest power above them.
+inline double power_of_two(std::int64_t exponent) {
+  const std::int64_t biased = std::clamp<std::int64_t>(exponent + 1023, 0, 2046);
+  return std::bit_cast<double>(biased << 52);
+}
+
+// floor(log2(value)) of a positive normal double, and -1023 for anything smaller.
+inline std::int64_t exponent_of(double value) {
+  return (std::bit_cast<std::int64_t>(value) >> 52) - 1023;
+}
+
+// What to multiply stored elements by, to express them with the exponent `exp2`.
+inline double scale_for(const Magnitude& magnitude, std::int64_t exp2) {
+  return magnitude.largest == 0 ? 0 : power_of_two(magnitude.exp2 - exp2);
+}
+
+// The same true values, described for another exponent. Notes it if they underflow.
+Magnitude with_exponent(const Magnitude& magnitude, std::int64_t exp2);
+
+// The same true values, with the exponent that puts `largest` in [1, 2); of zeros, their noise.
+Magnitude levelled(const Magnitude& magnitude);
+
+// The levelled magnitude of the parts of one tensor taken together.
+Magnitude whole_of(std::span<const Part> parts);
+
+// std::norm takes a square root on the way.
+inline double square_of(Complex value) {
+  return value.real() * value.real() + value.imag() * value.imag();
+}
+
+// What was seen of some elements while they were written.
+struct Extent {
+  double largest = 0;
+  double squares = 0;
+
+  static Extent of(Complex value) {
+    return {std::max(std::abs(value.real()), std::abs(value.imag())), square_of(value)};
+  }
+
+  // The squares of elements below 2^-537 vanish.
+  double norm() const { return std::max(std::sqrt(squares), largest); }
+
+  void include(const Extent& other) {
+    largest = std::max(largest, other.largest);
+    squares += other.squares;
+  }
+};
+
+// Sets `largest` and `rms` from the extent of all the elements.
+void set_extent(Magnitude& magnitude, const Extent& extent, std::uint64_t elements);
+
+}  // namespace harrow

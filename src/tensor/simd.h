@@ -1,0 +1,74 @@
+// The inner loops, compiled from one source for each instruction set and chosen at run time.
+//
+// They work on rows. A row holds one element for each of kLanes choices of the spectators, with
+// real and imaginary parts apart, so that a step is plain multiply-adds with no shuffles.
+#pragma once
+
+#include <span>
+
+#include "tensor/loops.h"
+#include "tensor/scaling.h"
+#include "tensor/tunables.h"
+
+namespace harrow {
+
+// Only the kernels know the order of the lanes.
+struct alignas(64) Row {
+  double real[kLanes];
+  double imaginary[kLanes];
+};
+
+// A tensor to read, and the exponent to express it with.
+struct Source {
+  std::span<const Part> parts;
+  std::int64_t exp2 = 0;
+
+  Complex operator[](Position position) const {
+    const Part& part = parts[part_of(position)];
+    return part.data[offset_of(position)] * scale_for(part.magnitude, exp2);
+  }
+};
+
+struct RowPlace {
+  Position position = 0;
+  std::uint64_t row = 0;
+};
+
+// Where the rows of a tile lie in a tensor: one at the sum of each outer and each inner place.
+struct TilePlaces {
+  std::span<const Position> lanes;  // From 1 to kLanes. Missing lanes are zeros.
+  std::span<const RowPlace> outer;
+  std::span<const RowPlace> inner;
+};
+
+// output[group_rows[g] + column_rows[c]] = sum over k of input[g * inner + k] * matrix[c * inner +
+// k]
+struct RowProduct {
+  const Row* input = nullptr;
+  const Complex* matrix = nullptr;
+  Row* output = nullptr;
+  std::size_t inner = 0;
+  std::span<const std::uint16_t> group_rows;
+  std::span<const std::uint16_t> column_rows;
+};
+
+struct WeighedRows {
+  double squares = 0;
+  double weighted_squares = 0;
+};
+
+struct SimdKernels {
+  // Returns the sum of the squares that it read.
+  double (*gather)(const Source& source, const TilePlaces& places, Row* tile);
+  Extent (*scatter)(const Row* tile, const TilePlaces& places, std::span<const Part> target);
+  void (*multiply)(const RowProduct& product);
+  void (*multiply_add)(const RowProduct& product);
+  // Each group has a row for each weight.
+  WeighedRows (*weigh)(const Row* rows, std::size_t groups, std::span<const double> weights);
+  Extent (*measure)(std::span<const Complex> values);
+};
+
+// Those for the best instruction set of this processor.
+const SimdKernels& simd();
+
+}  // namespace harrow

@@ -1,0 +1,53 @@
+// The tunables of src/tensor. The measurements behind them are in journal/kernels.md and
+// journal/error-estimates.md.
+#pragma once
+
+#include <cstdint>
+
+namespace harrow {
+
+// Spectator elements in one row of a tile: one AVX-512 vector. The same on every processor, so
+// that plans and workspaces are too.
+inline constexpr std::uint32_t kLanes = 8;
+
+// Rows of 128 bytes in a tile. A thread has two tiles, which must stay in its L2 cache.
+inline constexpr std::uint64_t kTileRows = 4096;
+
+// A smaller tile takes in spectators up to this many rows, to spread the cost of starting one.
+inline constexpr std::uint64_t kFilledTileRows = 256;
+
+// Neighbouring elements that a tile should write together, so that cache lines are written whole.
+inline constexpr std::uint64_t kStretchElements = 8;
+
+// Elements of all the operands of one tile pass, which share the cache with the tiles.
+inline constexpr std::uint64_t kTileOperandElements = 16384;
+
+// Steps in one pass. Each may grow the elements by 2^14, and their squares must not overflow.
+inline constexpr std::size_t kStepsPerPass = 32;
+
+// A tile is weighed step by step if its squares exceed those of all weighed tiles by this factor.
+inline constexpr double kHeavierTile = 4;
+
+// The panels of a step with a large operand, in elements. Together they fill 1.1 MiB.
+inline constexpr std::uint64_t kPanelRows = 192, kPanelColumns = 192, kPanelInner = 96;
+
+// Below this many multiply-adds, plain loops finish before a tile has been set up.
+inline constexpr double kDirectMultiplyAdds = 128;
+
+// Multiply-adds that are worth waking one more thread for: about 30 microseconds.
+inline constexpr double kMultiplyAddsPerThread = 1 << 18;
+
+// The sides of one call to zgemm, in elements. They bound what OpenBLAS touches of its buffer.
+inline constexpr std::uint64_t kBlasRows = 512;
+
+// The share of amplified noise that the next step can amplify again. The rest has come to look
+// like the signal, and grows and shrinks with it.
+inline constexpr double kNoiseMemory = 0.5;
+
+// The cost model, in multiply-adds at zgemm's speed.
+inline constexpr double kCostOfTileElement = 3;     // Reading or writing it in one step.
+inline constexpr double kCostOfPackedElement = 12;  // Copying it into or out of a panel.
+inline constexpr double kCostOfDirectTerm = 20;     // One multiply-add without SIMD.
+inline constexpr double kCostOfStep = 1000;         // Bookkeeping.
+
+}  // namespace harrow

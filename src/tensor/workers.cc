@@ -1,0 +1,80 @@
+#include "tensor/workers.h"
+
+#include <condition_variable>
+#include <exception>
+#include <mutex>
+#include <thread>
+#include <utility>
+#include <vector>
+
+namespace harrow {
+
+struct Workers::State {
+  // Takes tasks until none is left. The lock is held except while one runs.
+  void drain(std::unique_lock<std::mutex>& lock, unsigned thread) {
+    while (next_task < tasks) {
+      const std::uint64_t task = next_task++;
+      lock.unlock();
+      std::exception_ptr thrown;
+      try {
+        (*work)(task, thread);
+      } catch (...) {
+        thrown = std::current_exception();
+      }
+      lock.lock();
+      if (thrown) failure = thrown;
+      if (++finished_tasks == tasks) finished.notify_one();
+    }
+  }
+
+  void serve(unsigned thread) {
+    std::unique_lock lock(mutex);
+    while (!stopping) {
+      drain(lock, thread);
+      if (!stopping) posted.wait(lock);
+    }
+  }
+
+  std::mutex mutex;
+  std::condition_variable posted, finished;
+  const std::function<void(std::uint64_t, unsigned)>* work = nullptr;
+  std::uint64_t tasks = 0, next_task = 0, finished_tasks = 0;
+  std::exception_ptr failure;
+  bool stopping = false;
+  std::vector<std::jthread> helpers;  // Last, so that they are joined first.
+};
+
+Workers::Workers(unsigned threads) : state_(std::make_unique<State>()) {
+  for (unsigned thread = 1; thread < threads; ++thread) {
+    state_->helpers.emplace_back([state = state_.get(), thread] { state->serve(thread); });
+  }
+}
+
+Workers::~Workers() {
+  const std::lock_guard lock(state_->mutex);
+  state_->stopping = true;
+  state_->posted.notify_all();
+}
+
+unsigned Workers::threads() const {
+  return state_->helpers.size() + 1;
+}
+
+void Workers::for_each(std::uint64_t tasks,
+                       const std::function<void(std::uint64_t, unsigned)>& work) {
+  if (tasks <= 1 || threads() == 1) {
+    for (std::uint64_t task = 0; task < tasks; ++task) work(task, 0);
+    return;
+  }
+  State& state = *state_;
+  std::unique_lock lock(state.mutex);
+  state.work = &work;
+  state.tasks = tasks;
+  state.next_task = state.finished_tasks = 0;
+  state.posted.notify_all();
+  state.drain(lock, 0);
+  state.finished.wait(lock, [&] { return state.finished_tasks == tasks; });
+  if (state.failure) std::rethrow_exception(std::exchange(state.failure, nullptr));
+}
+
+}  // namespace harrow
