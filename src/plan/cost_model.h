@@ -1,6 +1,9 @@
 // Predicts what a program costs on a gang, from the rates in a cluster's profile.
 #pragma once
 
+#include <vector>
+
+#include "plan/gang_rates.h"
 #include "plan/plan.h"
 
 namespace harrow {
@@ -8,5 +11,33 @@ namespace harrow {
 // The time that one gang of `gang_size`, at least plan.min_nodes, needs for all of the plan's
 // slices. It walks the program, which takes milliseconds: keep the answer.
 Seconds predict(const Plan& plan, const ClusterProfile& profile, Rank gang_size);
+
+struct Cost {
+  Seconds time{};
+  double bytes_sent = 0;  // By all members together.
+  std::uint64_t exchanges = 0;
+};
+
+struct ProgramCost {
+  Cost invariant;
+  Cost slice;
+};
+
+// Asks the kernels about each run once, and then answers quickly for any gang.
+class CostModel {
+ public:
+  // The program must outlive it.
+  CostModel(const Program& program, const ClusterProfile& profile);
+
+  Cost operation(std::size_t number, const GangRates& rates) const;
+  ProgramCost program(const GangRates& rates) const;
+
+ private:
+  Cost cost_of(const Phase& phase, const GangRates& rates) const;
+  Cost cost_of(const Multiply& multiply, const GangRates& rates) const;
+
+  const Program& program_;
+  std::vector<double> block_seconds_;  // By operation: one member's own work on one block.
+};
 
 }  // namespace harrow

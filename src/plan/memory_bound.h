@@ -29,6 +29,16 @@ struct MemoryBound {
 // Never grows with the gang's size.
 MemoryBound bound_memory(const Program& program, Rank gang_size);
 
+// The part of the overhead that every program has.
+Bytes fixed_overhead(unsigned threads);
+
+// The least workspace that serves a program on its `threads`.
+std::uint64_t needed_workspace(const Program& program);
+
+// At most so many blocks of `operand` go into one round for any `group` consecutive result blocks.
+std::uint64_t most_operand_blocks(const Modes& result_block_modes, const Modes& operand,
+                                  std::uint64_t group);
+
 // The part of a node's cap that a gang may use. The rest is for planning and uploads meanwhile.
 Bytes gang_allowance(Bytes cap);
 

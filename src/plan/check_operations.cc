@@ -1,0 +1,180 @@
+#include <algorithm>
+
+#include "plan/check_rule.h"
+#include "plan/geometry.h"
+
+namespace harrow::plan_check {
+namespace {
+
+bool same_set(const Modes& first, const Modes& second) {
+  return std::ranges::is_permutation(first, second);
+}
+
+Modes all_modes(const Value& value) {
+  return followed_by(value.block_modes, value.modes);
+}
+
+// Runs the program on modes alone.
+class Walk {
+ public:
+  Walk(const Network& network, const Program& program)
+      : network_(network),
+        program_(program),
+        modes_of_index_(network.sizes.size()),
+        holders_(program.modes.size()),
+        loaded_(network.inputs.size()),
+        states_(program.values.size(), State::kUnmade) {
+    for (Mode mode : program.modes) modes_of_index_[program.origins[mode.id].index].push_back(mode);
+    for (const Indices& axes : network.inputs) hold(unsliced(modes_on(axes)));
+    hold(unsliced(modes_on(network.output)));
+  }
+
+  void run() {
+    for (std::size_t i = 0; i < program_.operations.size(); ++i) {
+      const Operation& operation = program_.operations[i];
+      invariant_ = i < program_.invariant_operations;
+      const std::size_t steps =
+          std::visit([this](const auto& action) { return check(action); }, operation.action);
+      require(operation.steps == steps, "an operation miscounts its steps");
+    }
+    require(program_.result == result_of(program_.operations.back()),
+            "the result is not made last");
+    require(same_set(all_modes(use(program_.result)), unsliced(modes_on(network_.output))),
+            "the result does not have the output's modes");
+    require(std::ranges::count(loaded_, false) == 0, "a leaf is never loaded");
+    require(std::ranges::count(states_, State::kUsed) == std::ssize(states_),
+            "a value is never used");
+  }
+
+ private:
+  enum class State : std::uint8_t { kUnmade, kLive, kUsed };
+
+  Modes modes_on(const Indices& axes) const {
+    Modes modes;
+    for (IndexId index : axes) modes = followed_by(modes, without(modes_of_index_[index], modes));
+    return modes;
+  }
+
+  Modes unsliced(const Modes& modes) const { return without(modes, program_.sliced); }
+
+  void hold(const Modes& modes) {
+    for (Mode mode : modes) ++holders_[mode.id];
+  }
+
+  const Value& change(ValueId id, State from, State to) {
+    require(id < states_.size() && states_[id] == from, "a value is made or used out of turn");
+    states_[id] = to;
+    return program_.values[id];
+  }
+
+  const Value& use(ValueId id) { return change(id, State::kLive, State::kUsed); }
+  const Value& make(ValueId id) { return change(id, State::kUnmade, State::kLive); }
+
+  // Two tensors become one.
+  Modes join(const Modes& first, const Modes& second) {
+    for (Mode mode : shared_with(second, first)) --holders_[mode.id];
+    return followed_by(first, without(second, first));
+  }
+
+  Modes sum(const Modes& modes, const Modes& summed) {
+    for (Mode mode : summed) {
+      require(contains(modes, mode), "a mode is summed where it is not");
+      require(holders_[mode.id] == 1, "a mode is summed while another tensor has it");
+      holders_[mode.id] = 0;
+    }
+    return without(modes, summed);
+  }
+
+  // Each returns its steps of the tree.
+  std::size_t check(const Load& load) {
+    require(load.leaf < loaded_.size() && !loaded_[load.leaf], "a leaf is unknown or loaded twice");
+    loaded_[load.leaf] = true;
+    const Modes whole = modes_on(network_.inputs[load.leaf]);
+    const Modes modes = unsliced(whole);
+    require(!invariant_ || modes == whole, "an invariant operation loads a sliced leaf");
+    const Value& result = make(load.result);
+    require(result.piece_modes == 0, "a loaded block is in pieces");
+    const Modes kept = all_modes(result);
+    require(same_set(sum(modes, without(modes, kept)), kept),
+            "a load has modes that its leaf lacks");
+    return 0;
+  }
+
+  std::size_t check(const Phase& phase) {
+    check_modes(program_, phase.block_modes);
+    const Value& input = use(phase.input);
+    require(!input.blocked() || input.block_modes == phase.block_modes,
+            "a phase has other block modes than its input");
+    require(shared_with(phase.summed_first, phase.block_modes).empty(), "a block mode is summed");
+    Modes running = sum(all_modes(input), phase.summed_first);
+    for (const Absorb& step : phase.steps) {
+      const Value& operand = use(step.operand);
+      require(!operand.blocked(), "an operand is blocked");
+      require(shared_with(step.summed, phase.block_modes).empty(), "a block mode is summed");
+      require(shared_with(shared_with(step.summed, operand.modes), running) == step.summed,
+              "a summed mode is not on both sides");
+      running = sum(join(running, operand.modes), step.summed);
+      check_modes(program_, running);
+    }
+    require(without(phase.block_modes, running).empty(), "a block mode is on no tensor");
+    check_exchange(phase, running);
+    return phase.steps.size();
+  }
+
+  void check_exchange(const Phase& phase, const Modes& running) {
+    const Value& result = make(phase.result);
+    require(same_set(all_modes(result), running), "a phase's result has the wrong modes");
+    require(!phase.block_modes.empty() || !result.blocked(),
+            "a replicated phase has a blocked result");
+    const Modes leaving = without(phase.block_modes, result.block_modes);
+    require(std::equal(leaving.begin(), leaving.end(), result.modes.begin()),
+            "leaving modes do not lead");
+    require(!result.blocked() || result.piece_modes == leaving.size(),
+            "a result's pieces are wrong");
+  }
+
+  std::size_t check(const Multiply& multiply) {
+    const Value& left = use(multiply.left);
+    const Value& right = use(multiply.right);
+    const Value& result = make(multiply.result);
+    require(multiply.blocks_per_group >= 1, "a multiply has empty groups");
+    const Modes block_modes =
+        followed_by(followed_by(left.block_modes, right.block_modes), result.block_modes);
+    for (const Value* value : {&left, &right, &result}) {
+      require(value->blocked() && value->piece_modes == 0,
+              "a multiply's value is not in whole blocks");
+      require(shared_with(value->modes, block_modes).empty(),
+              "a multiply's values are cut differently");
+    }
+
+    const Modes summed = without(shared_with(all_modes(left), all_modes(right)), all_modes(result));
+    require(same_set(sum(join(all_modes(left), all_modes(right)), summed), all_modes(result)),
+            "a multiply's result has the wrong modes");
+
+    const Modes batch = shared_with(shared_with(left.modes, right.modes), result.modes);
+    const Modes rows = without(left.modes, right.modes);
+    const Modes inner = without(left.modes, result.modes);
+    const Modes columns = without(right.modes, left.modes);
+    require(left.modes == followed_by(followed_by(batch, rows), inner) &&
+                right.modes == followed_by(followed_by(batch, inner), columns) &&
+                result.modes == followed_by(followed_by(batch, rows), columns),
+            "a multiply's blocks are not matrices");
+    return 1;
+  }
+
+  const Network& network_;
+  const Program& program_;
+  std::vector<Modes> modes_of_index_;
+  std::vector<std::uint32_t> holders_;  // By mode: the tensors that have it, the output among them.
+  std::vector<bool> loaded_;
+  std::vector<State> states_;
+  bool invariant_ = false;
+};
+
+}  // namespace
+
+void check_operations(const Network& network, const Program& program) {
+  Walk(network, program).run();
+}
+
+}  // namespace harrow::plan_check

@@ -1,0 +1,157 @@
+#include "plan/check_plan.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "base/pool.h"
+#include "plan/check_rule.h"
+#include "plan/geometry.h"
+#include "plan/liveness.h"
+#include "plan/memory_bound.h"
+
+namespace harrow {
+namespace plan_check {
+namespace {
+
+constexpr unsigned kMostThreads = 4096;
+
+void check_network(const Network& network) {
+  require(!network.inputs.empty(), "there is no tensor");
+  enum class Seen { kNo, kOnTensor, kInOutput };
+  std::vector<Seen> seen(network.sizes.size(), Seen::kNo);
+  for (const Indices& axes : network.inputs) {
+    for (IndexId index : axes) {
+      require(index < seen.size(), "a tensor has an unknown index");
+      seen[index] = Seen::kOnTensor;
+    }
+  }
+  require(std::ranges::count(seen, Seen::kNo) == 0, "an index is on no tensor");
+  for (IndexId index : network.output) {
+    require(index < seen.size() && seen[index] == Seen::kOnTensor,
+            "an output index is unknown or repeated");
+    seen[index] = Seen::kInOutput;
+  }
+}
+
+void check_path(const SsaPath& path, std::size_t leaves) {
+  require(path.size() + 1 == leaves, "the path does not join all the tensors");
+  std::vector<bool> used(leaves);
+  for (const auto& [first, second] : path) {
+    for (std::uint32_t tensor : {first, second}) {
+      require(tensor < used.size() && !used[tensor], "the path uses a tensor that is not there");
+      used[tensor] = true;
+    }
+    used.push_back(false);
+  }
+}
+
+// An index's modes are the digits of a number that reaches its size, in order of falling stride.
+void check_origins(const Network& network, const Program& program) {
+  require(program.origins.size() == program.modes.size(), "modes and origins differ in number");
+  std::vector<std::uint64_t> spans(network.sizes.size(), 1);
+  for (std::size_t id = program.modes.size(); id-- > 0;) {
+    const auto [index, stride] = program.origins[id];
+    require(program.modes[id].id == id && program.modes[id].size >= 2, "a mode is malformed");
+    require(index < spans.size() && stride == spans[index], "a mode has the wrong origin");
+    require(static_cast<double>(stride) * program.modes[id].size <= kMostElements,
+            "an index is too large");
+    spans[index] *= program.modes[id].size;
+  }
+  for (IndexId index = 0; index < spans.size(); ++index) {
+    require(network.sizes[index] <= spans[index] && spans[index] / 2 < network.sizes[index],
+            "an index's modes do not match its size");
+  }
+}
+
+void check_slices(const Plan& plan) {
+  const Program& program = plan.program;
+  check_modes(program, program.sliced);
+  const auto is_open = [&](Mode mode) {
+    return std::ranges::count(plan.network.output, program.origins[mode.id].index) > 0;
+  };
+  require(std::ranges::is_partitioned(program.sliced, is_open), "open sliced modes do not lead");
+  require(plan.slices == volume(program.sliced), "the number of slices is wrong");
+  require(1 <= plan.slices_per_range && plan.slices_per_range <= plan.slices,
+          "a range's length is wrong");
+  require(plan.slices > 1 || program.invariant_operations == 0,
+          "one slice has invariant operations");
+  require(program.invariant_operations < program.operations.size(), "a slice has no operations");
+}
+
+void check_values(const Program& program) {
+  for (const Value& value : program.values) {
+    const Modes all = followed_by(value.block_modes, value.modes);
+    check_modes(program, all);
+    require(shared_with(all, program.sliced).empty(), "a value has a sliced mode");
+    require(value.piece_modes <= (value.blocked() ? value.modes.size() : 0),
+            "a value has too many piece modes");
+  }
+}
+
+void check_places(const Program& program) {
+  require(
+      program.replicated_elements <= kMostElements && program.workspace_elements <= kMostElements,
+      "the pool is too large");
+  require(program.workspace_elements >= needed_workspace(program), "the workspace is too small");
+
+  const std::vector<bool> kept = kept_values(program);
+  std::map<std::uint64_t, std::uint64_t> live;  // From begin to end.
+  for (const Operation& operation : program.operations) {
+    if (const Value& value = program.values[result_of(operation)]; !value.blocked()) {
+      const std::uint64_t end = value.offset + stored_elements(value);
+      require(value.offset % Pool::kGrain == 0 && value.offset < end &&
+                  end <= program.replicated_elements,
+              "a replicated value lies outside its memory");
+      const auto next = live.lower_bound(end);
+      require(next == live.begin() || std::prev(next)->second <= value.offset,
+              "live values overlap");
+      live[value.offset] = end;
+    }
+    for (ValueId input : inputs_of(operation)) {
+      if (!program.values[input].blocked() && !kept[input])
+        live.erase(program.values[input].offset);
+    }
+  }
+}
+
+void check_prediction(const Prediction& prediction) {
+  for (double figure :
+       {prediction.flops, prediction.width, prediction.bytes_sent, prediction.slice_time.count(),
+        prediction.time.count(), prediction.restore_time.count()}) {
+    require(std::isfinite(figure) && figure >= 0, "a predicted figure is not a number");
+  }
+}
+
+}  // namespace
+
+void check_modes(const Program& program, const Modes& modes) {
+  double elements = 1;
+  for (auto mode = modes.begin(); mode != modes.end(); ++mode) {
+    require(mode->id < program.modes.size() && *mode == program.modes[mode->id],
+            "a mode is unknown");
+    require(std::find(modes.begin(), mode, *mode) == mode, "a mode is repeated");
+    elements *= mode->size;
+    require(elements <= kMostElements, "a tensor is too large");
+  }
+}
+
+}  // namespace plan_check
+
+void check_plan(const Plan& plan) {
+  using namespace plan_check;
+  const Program& program = plan.program;
+  check_network(plan.network);
+  check_path(plan.path, plan.network.inputs.size());
+  check_origins(plan.network, program);
+  check_slices(plan);
+  check_values(program);
+  require(1 <= program.threads && program.threads <= kMostThreads,
+          "the number of threads is wrong");
+  require(1 <= plan.min_nodes && plan.min_nodes <= plan.gang_size, "the gang's size is wrong");
+  check_prediction(plan.prediction);
+  check_operations(plan.network, program);
+  check_places(program);
+}
+
+}  // namespace harrow

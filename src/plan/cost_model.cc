@@ -1,0 +1,113 @@
+#include "plan/cost_model.h"
+
+#include <algorithm>
+
+#include "plan/geometry.h"
+#include "plan/tunables.h"
+
+namespace harrow {
+namespace {
+
+// Members differ only in where their ranges begin, so a few stand for all.
+constexpr Rank kSampledMembers = 4;
+
+double block_seconds(const Program& program, const Load& load, const GangRates& rates) {
+  return rates.disk(volume(program.values[load.result].modes));
+}
+
+double block_seconds(const Program& program, const Phase& phase, const GangRates& rates) {
+  const RunCost cost = run_cost(run_shape(program, phase), program.threads);
+  return rates.arithmetic(cost.weighted_multiply_adds) + rates.memory(cost.elements_moved) +
+         rates.run_overhead(phase.steps.size());
+}
+
+double block_seconds(const Program& program, const Multiply& multiply, const GangRates& rates) {
+  const MultiplyGeometry geometry(program, multiply);
+  const ProductShape& shape = geometry.product();
+  double work = shape.batch;
+  double slowdown = 1;
+  for (double extent : {shape.rows, shape.inner, shape.columns}) {
+    work *= extent;
+    slowdown += kProductRampExtent / extent;
+  }
+  return geometry.terms() * (rates.arithmetic(work * slowdown) + rates.run_overhead(1));
+}
+
+const Modes& worked_blocks(const Program& program, const Operation& operation) {
+  if (const auto* phase = std::get_if<Phase>(&operation.action)) return phase->block_modes;
+  return program.values[result_of(operation)].block_modes;
+}
+
+}  // namespace
+
+CostModel::CostModel(const Program& program, const ClusterProfile& profile) : program_(program) {
+  const GangRates rates(profile, 1);
+  block_seconds_.reserve(program.operations.size());
+  for (const Operation& operation : program.operations) {
+    block_seconds_.push_back(
+        std::visit([&](const auto& action) { return block_seconds(program, action, rates); },
+                   operation.action));
+  }
+}
+
+Cost CostModel::operation(std::size_t number, const GangRates& rates) const {
+  const Operation& operation = program_.operations[number];
+  Cost cost;
+  if (const auto* phase = std::get_if<Phase>(&operation.action)) cost = cost_of(*phase, rates);
+  if (const auto* fat = std::get_if<Multiply>(&operation.action)) cost = cost_of(*fat, rates);
+  const Modes& blocks = worked_blocks(program_, operation);
+  const double turns = blocks.empty() ? rates.replicated_turns() : rates.turns(volume(blocks));
+  cost.time += kOperationTime + Seconds(turns * block_seconds_[number]);
+  return cost;
+}
+
+ProgramCost CostModel::program(const GangRates& rates) const {
+  ProgramCost total;
+  for (std::size_t number = 0; number < program_.operations.size(); ++number) {
+    const Cost cost = operation(number, rates);
+    Cost& part = number < program_.invariant_operations ? total.invariant : total.slice;
+    part.time += cost.time;
+    part.bytes_sent += cost.bytes_sent;
+    part.exchanges += cost.exchanges;
+  }
+  return total;
+}
+
+Cost CostModel::cost_of(const Phase& phase, const GangRates& rates) const {
+  const Value& result = program_.values[phase.result];
+  const Modes& from = phase.block_modes;
+  if (from == result.block_modes) return {};
+  const double elements = volume(result.block_modes) * volume(result.modes);
+  const double share = share_sent(from, result.block_modes, rates.gang_size());
+  return {.time = Seconds(rates.exchange(from, result.block_modes, elements)),
+          .bytes_sent = share * elements * sizeof(Complex),
+          .exchanges = 1};
+}
+
+Cost CostModel::cost_of(const Multiply& multiply, const GangRates& rates) const {
+  const MultiplyGeometry geometry(program_, multiply);
+  const Rank gang_size = rates.gang_size();
+  const Rank samples = std::min(gang_size, kSampledMembers);
+  double elements = 0, messages = 0;
+  for (Rank sample = 0; sample < samples; ++sample) {
+    for (BlockRange group : geometry.groups(sample * gang_size / samples, gang_size)) {
+      const double left = geometry.left_blocks(group, 0).size();
+      const double right = geometry.right_blocks(group, 0).size();
+      elements += left * volume(program_.values[multiply.left].modes) +
+                  right * volume(program_.values[multiply.right].modes);
+      messages += left + right;
+    }
+  }
+  const double remote_terms = geometry.terms() * (1 - 1.0 / gang_size) / samples;
+  return {
+      .time = Seconds(rates.replicated_turns() * remote_terms * rates.network(elements, messages)),
+      .bytes_sent = gang_size * remote_terms * elements * sizeof(Complex)};
+}
+
+Seconds predict(const Plan& plan, const ClusterProfile& profile, Rank gang_size) {
+  const GangRates rates(profile, gang_size);
+  const ProgramCost cost = CostModel(plan.program, profile).program(rates);
+  return Seconds(rates.forming()) + cost.invariant.time + plan.slices * cost.slice.time;
+}
+
+}  // namespace harrow

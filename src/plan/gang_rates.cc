@@ -1,0 +1,94 @@
+#include "plan/gang_rates.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "plan/tunables.h"
+
+namespace harrow {
+
+double count_pieces(std::span<const Mode> from, std::span<const Mode> to) {
+  double pieces = 1;
+  for (Mode mode : from) pieces *= mode.size;
+  for (Mode mode : to) {
+    if (std::ranges::find(from, mode) == from.end()) pieces *= mode.size;
+  }
+  return pieces;
+}
+
+// Think of a block's number as a fraction, whose digits are its modes. A digit that is replaced
+// moves the block by about a third of the cell that the digits before it leave open. It changes
+// owner for certain if that is more than a member's range, and in proportion if it is less.
+double share_sent(std::span<const Mode> from, std::span<const Mode> to, Rank gang_size) {
+  if (from.empty()) return 0;
+  if (to.empty()) return gang_size - 1.0;
+  double staying = 1;
+  std::uint64_t cells = 1;
+  bool aligned = true;
+  for (std::size_t i = 0; i < std::max(from.size(), to.size()); ++i) {
+    if (aligned && cells % gang_size == 0) break;
+    const bool in_both = i < from.size() && i < to.size();
+    const double size = i < from.size() ? from[i].size : to[i].size;
+    aligned = aligned && in_both && from[i].size == to[i].size;
+    if (!aligned || from[i] != to[i]) {
+      const double members_in_cell = static_cast<double>(gang_size) / cells;
+      staying *= 1 - std::min(1 - 1 / size, members_in_cell * (1 - 1 / (size * size)) / 3);
+    }
+    cells *= static_cast<std::uint64_t>(size);
+  }
+  return std::min(1 - staying, 1 - 1.0 / gang_size);
+}
+
+double concurrent_nodes(const ClusterProfile& profile) {
+  if (profile.cores == 0) return INFINITY;
+  return static_cast<double>(profile.cores) / profile.threads;
+}
+
+GangRates::GangRates(const ClusterProfile& profile, Rank gang_size, double gangs)
+    : profile_(profile),
+      gang_size_(gang_size),
+      crowding_(std::max(1.0, gang_size * gangs / concurrent_nodes(profile))) {}
+
+double GangRates::turns(double blocks) const {
+  return std::max(std::ceil(blocks / gang_size_), blocks / gang_size_ * crowding_);
+}
+
+double GangRates::arithmetic(double multiply_adds) const {
+  return 8 * multiply_adds / (profile_.flops_per_core * profile_.threads);
+}
+
+double GangRates::memory(double elements_moved) const {
+  return elements_moved * sizeof(Complex) / (profile_.memory_bytes_per_core * profile_.threads);
+}
+
+double GangRates::disk(double elements) const {
+  return elements * sizeof(Complex) / profile_.disk_bytes_per_node;
+}
+
+double GangRates::network(double elements, double messages) const {
+  return elements * sizeof(Complex) / profile_.network_bytes_per_node +
+         messages * kMessageTime.count();
+}
+
+double GangRates::run_overhead(double steps) {
+  return kRunTime.count() + steps * kRunStepTime.count();
+}
+
+double GangRates::exchange(std::span<const Mode> from, std::span<const Mode> to,
+                           double elements) const {
+  if (from.empty() || std::ranges::equal(from, to)) return 0;
+  const double blocks = count_pieces(from, {});
+  const double pieces_per_block = count_pieces(from, to) / blocks;
+  const double share = share_sent(from, to, gang_size_);
+  const double messages =
+      to.empty() ? share : share * std::min<double>(pieces_per_block, gang_size_);
+  const double per_block =
+      pieces_per_block * kPieceTime.count() + network(share * elements / blocks, messages);
+  return turns(blocks) * per_block + (share > 0 ? kExchangeLatency.count() : 0);
+}
+
+double GangRates::forming() const {
+  return (gang_size_ - 1) * kFormingTimePerMember.count();
+}
+
+}  // namespace harrow

@@ -1,0 +1,51 @@
+// What the elementary kinds of work cost a gang of one size, in seconds. Both the layout search and
+// the prediction for a finished program are sums of these.
+#pragma once
+
+#include <span>
+
+#include "plan/plan.h"
+
+namespace harrow {
+
+// The share of a tensor that changes owner when its block modes change. An estimate, for
+// ownership by consecutive ranges. Empty `to` is a gather, whose share is above 1.
+double share_sent(std::span<const Mode> from, std::span<const Mode> to, Rank gang_size);
+
+// How many of the profile's nodes can compute at the same time.
+double concurrent_nodes(const ClusterProfile& profile);
+
+class GangRates {
+ public:
+  // `gangs` of this size run side by side, and share the profile's cores.
+  GangRates(const ClusterProfile& profile, Rank gang_size, double gangs = 1);
+
+  Rank gang_size() const { return gang_size_; }
+
+  // The gang's time for work on `blocks`, over the time of one member for one of them.
+  double turns(double blocks) const;
+  // The same for work that every member does.
+  double replicated_turns() const { return crowding_; }
+
+  // One member's time for these.
+  double arithmetic(double multiply_adds) const;
+  double memory(double elements_moved) const;
+  double disk(double elements) const;
+  double network(double elements, double messages) const;
+  static double run_overhead(double steps);
+
+  // The gang's time to move a tensor of `elements` between two sets of block modes.
+  double exchange(std::span<const Mode> from, std::span<const Mode> to, double elements) const;
+
+  double forming() const;
+
+ private:
+  ClusterProfile profile_;
+  Rank gang_size_ = 1;
+  double crowding_ = 1;  // Members for each one that can compute at a time; at least 1.
+};
+
+// Into how many pieces an exchange cuts the tensor.
+double count_pieces(std::span<const Mode> from, std::span<const Mode> to);
+
+}  // namespace harrow

@@ -1,0 +1,236 @@
+#include "plan/layout/build_program.h"
+
+#include <algorithm>
+#include <deque>
+#include <iterator>
+
+#include "plan/geometry.h"
+#include "plan/layout/grid.h"
+#include "plan/layout/invariants.h"
+#include "plan/layout/route.h"
+#include "plan/layout/tunables.h"
+
+namespace harrow::layout {
+namespace {
+
+// A subtree that has yet to be turned into operations, and the value that they must make.
+struct Request {
+  TreeId node = 0;
+  ValueId value = 0;
+  Demand::Kind kind = Demand::Kind::kAny;  // The value already has the modes that are demanded.
+};
+
+// Trees can be thousands of stems deep, so the work waits in a list and not on the call stack.
+using Task = std::variant<Request, Operation>;
+using Tasks = std::deque<Task>;
+
+class Builder {
+ public:
+  Builder(const ModeTable& table, const ModeTree& tree, const Limits& limits,
+          const GangRates& rates)
+      : tree_(tree),
+        limits_(limits),
+        rates_(rates),
+        kept_(choose_kept(tree, limits.kept)),
+        program_(table.empty_program()) {
+    // Growing these would hold them twice over; room that is never touched costs nothing.
+    program_.values.reserve(2 * tree.size());
+    program_.operations.reserve(2 * tree.size());
+  }
+
+  Program run() {
+    program_.result = add_value({});
+    carry_out({tree_.root(), program_.result});
+
+    std::vector<Operation>& operations = program_.operations;
+    const std::size_t varying = operations.size();
+    kept_.assign(kept_.size(), false);
+    std::ranges::stable_sort(postponed_, std::greater(),
+                             [&](const Request& request) { return excess(request.node); });
+    for (const Request& request : postponed_) carry_out(request);
+    std::rotate(operations.begin(), operations.begin() + varying, operations.end());
+    program_.invariant_operations = static_cast<std::uint32_t>(operations.size() - varying);
+    return std::move(program_);
+  }
+
+ private:
+  void carry_out(const Request& first) {
+    Tasks waiting{first};
+    while (!waiting.empty()) {
+      Task task = std::move(waiting.front());
+      waiting.pop_front();
+      if (auto* operation = std::get_if<Operation>(&task)) {
+        program_.operations.push_back(std::move(*operation));
+      } else if (const Request& request = std::get<Request>(task); kept_[request.node]) {
+        postponed_.push_back(request);
+      } else {
+        for (expand(request); !expansion_.empty(); expansion_.pop_back()) {
+          waiting.push_front(std::move(expansion_.back()));
+        }
+      }
+    }
+  }
+
+  // Appends the tasks for one stem to `expansion_`, in the order in which they are to be done.
+  void expand(const Request& request) {
+    Stem stem;
+    TreeId bottom = request.node;
+    for (; !tree_[bottom].is_leaf() && !kept_[bottom] && !is_fat(bottom);
+         bottom = tree_[bottom].main) {
+      stem.steps.push_back(step_to(tree_, bottom));
+    }
+    const bool large_leaf = tree_[bottom].is_leaf() && !kept_[bottom] && needs_file_order(bottom);
+    if (tree_[bottom].is_leaf() && stem.steps.empty() && !large_leaf) return load_as_asked(request);
+
+    std::optional<Grid> grid;
+    std::optional<Modes> start;
+    stem.start = tree_[bottom].modes;
+    if (large_leaf) start = leading_modes(stem.start);
+    if (!kept_[bottom] && is_fat(bottom)) {
+      grid = choose_grid(tree_, bottom, limits_, rates_.gang_size());
+      start = grid->result.block_modes;
+      stem.start = followed_by(stem.start, grid->split);
+      if (!grid->split.empty()) stem.steps.push_back({.summed = grid->split});
+    }
+    std::ranges::reverse(stem.steps);
+
+    const Value& asked = program_.values[request.value];
+    Route route =
+        find_route(stem, start, {request.kind, asked.block_modes, asked.modes}, limits_, rates_);
+    const std::vector<std::optional<ValueId>> early = request_early_operands(stem);
+    const ValueId input = route.segments.empty() ? request.value : add_value({});
+    program_.values[input].block_modes = route.start_block_modes;
+    if (grid) {
+      multiply(bottom, std::move(*grid), input);
+    } else if (large_leaf) {
+      load(bottom, input);
+    } else {
+      expansion_.push_back(Request{bottom, input, Demand::Kind::kBlockModes});
+    }
+    follow(stem, std::move(route), early, {input, request.value});
+  }
+
+  bool is_fat(TreeId id) const {
+    return !tree_[id].is_leaf() && tree_[tree_[id].operand].elements > limits_.operand;
+  }
+
+  bool needs_file_order(TreeId leaf) const {
+    return tree_[leaf].elements > std::max(limits_.operand, kSmallLeafElements);
+  }
+
+  // The block modes that make each block one stretch of the leaf's file.
+  Modes leading_modes(Modes modes) const {
+    const double elements = elements_of(modes);
+    const double blocks = std::max(
+        {2.0, elements / limits_.block, std::min(limits_.blocks, elements / limits_.small_block)});
+    while (elements_of(modes) / modes.back().size >= blocks) modes.pop_back();
+    return modes;
+  }
+
+  void load_as_asked(const Request& request) {
+    const TreeNode& leaf = tree_[request.node];
+    if (request.kind == Demand::Kind::kAny && leaf.elements > limits_.block) {
+      program_.values[request.value].block_modes = leading_modes(leaf.modes);
+    }
+    if (request.kind != Demand::Kind::kExact) return load(request.node, request.value);
+    expansion_.push_back(Operation{Load{request.node, request.value}});
+  }
+
+  void load(TreeId leaf, ValueId result) {
+    Value& value = program_.values[result];
+    value.modes = without(tree_[leaf].modes, value.block_modes);
+    expansion_.push_back(Operation{Load{leaf, result}});
+  }
+
+  void multiply(TreeId id, Grid grid, ValueId result) {
+    Request left{tree_[id].main, add_value(std::move(grid.left)), Demand::Kind::kExact};
+    Request right{tree_[id].operand, add_value(std::move(grid.right)), Demand::Kind::kExact};
+    program_.values[result] = std::move(grid.result);
+    const bool left_first = std::pair(excess(left.node), tree_[left.node].leaves) >=
+                            std::pair(excess(right.node), tree_[right.node].leaves);
+    expansion_.push_back(left_first ? left : right);
+    expansion_.push_back(left_first ? right : left);
+    expansion_.push_back(
+        Operation{Multiply{left.value, right.value, result, grid.blocks_per_group}, 1});
+  }
+
+  // Memory that a subtree needs only while it is computed. The one with more should go first.
+  double excess(TreeId id) const { return tree_[id].peak - tree_[id].elements; }
+
+  // An operand is made just before its phase, unless making it takes so much memory that it is
+  // better done while the running tensor does not yet exist. Returns those operands, by step.
+  std::vector<std::optional<ValueId>> request_early_operands(const Stem& stem) {
+    const std::vector<double> sizes = sizes_along(elements_of(stem.start), stem.steps);
+    const double widest = std::ranges::max(sizes);
+    std::vector<std::size_t> heavy;
+    for (std::size_t i = 0; i < stem.steps.size(); ++i) {
+      const TreeId operand = stem.steps[i].operand;
+      if (operand == kNoNode || tree_[operand].peak <= limits_.operand) continue;
+      const bool smaller = tree_[operand].elements < std::min(sizes[i], excess(operand));
+      if (smaller && sizes[i] + tree_[operand].peak > widest) heavy.push_back(i);
+    }
+    std::ranges::stable_sort(heavy, std::greater(), [&](std::size_t i) {
+      return sizes[i] + excess(stem.steps[i].operand);
+    });
+
+    std::vector<std::optional<ValueId>> early(stem.steps.size());
+    double held = 0;
+    for (std::size_t i : heavy) {
+      if (held >= limits_.operand) break;
+      held += tree_[stem.steps[i].operand].elements;
+      early[i] = request_operand(stem.steps[i].operand);
+    }
+    return early;
+  }
+
+  ValueId request_operand(TreeId id) {
+    const ValueId value = add_value({});
+    expansion_.push_back(Request{id, value, Demand::Kind::kBlockModes});
+    return value;
+  }
+
+  void follow(Stem& stem, Route route, const std::vector<std::optional<ValueId>>& early,
+              std::pair<ValueId, ValueId> from_to) {
+    ValueId running = from_to.first;
+    for (std::size_t i = 0; i < route.segments.size(); ++i) {
+      Segment& segment = route.segments[i];
+      Phase phase{.input = running, .block_modes = std::move(segment.block_modes)};
+      phase.steps.reserve(segment.end - segment.begin);
+      for (std::size_t place = segment.begin; place < segment.end; ++place) {
+        StemStep& step = stem.steps[place];
+        if (step.operand == kNoNode) {
+          phase.summed_first = std::move(step.summed);
+        } else {
+          const ValueId operand = early[place] ? *early[place] : request_operand(step.operand);
+          phase.steps.push_back({operand, std::move(step.summed)});
+        }
+      }
+      running = phase.result = i + 1 < route.segments.size() ? add_value({}) : from_to.second;
+      program_.values[running] = std::move(route.results[i]);
+      const auto steps = static_cast<std::uint32_t>(phase.steps.size());
+      expansion_.push_back(Operation{std::move(phase), steps});
+    }
+  }
+
+  ValueId add_value(Value value) {
+    program_.values.push_back(std::move(value));
+    return static_cast<ValueId>(program_.values.size() - 1);
+  }
+
+  const ModeTree& tree_;
+  const Limits& limits_;
+  const GangRates& rates_;
+  std::vector<bool> kept_;
+  Program program_;
+  Tasks expansion_;
+  std::vector<Request> postponed_;  // For kept values.
+};
+
+}  // namespace
+
+Program build_program(const ModeTable& table, const ModeTree& tree, const Limits& limits,
+                      const GangRates& rates) {
+  return Builder(table, tree, limits, rates).run();
+}
+
+}  // namespace harrow::layout

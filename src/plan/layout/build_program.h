@@ -1,0 +1,15 @@
+// Turns a tree into operations, from the root down. The operation that uses a value says how it
+// must be cut, and the stem that makes it ends with whatever exchange delivers that.
+#pragma once
+
+#include "plan/gang_rates.h"
+#include "plan/layout/limits.h"
+#include "plan/layout/mode_tree.h"
+
+namespace harrow::layout {
+
+// The program has no offsets, workspace or checkpoint marks yet.
+Program build_program(const ModeTable& table, const ModeTree& tree, const Limits& limits,
+                      const GangRates& rates);
+
+}  // namespace harrow::layout

@@ -1,0 +1,224 @@
+#include "plan/layout/lay_out.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/error.h"
+#include "plan/layout/build_program.h"
+#include "plan/layout/pacing.h"
+#include "plan/layout/placement.h"
+#include "plan/layout/tunables.h"
+#include "plan/memory_bound.h"
+
+namespace harrow {
+namespace layout {
+namespace {
+
+// The largest gang that a refusal will suggest.
+constexpr Rank kMostNodes = 1 << 24;
+
+// Roughly what the pool of one node can be.
+double pool_elements(const ClusterProfile& profile) {
+  const std::optional<Bytes> limit = allowance(profile);
+  if (!limit) return INFINITY;
+  const Bytes fixed = fixed_overhead(profile.threads) + kTypicalPlanBytes;
+  return std::max<double>(*limit - std::min(*limit, fixed), kLeastPoolBytes) / sizeof(Complex);
+}
+
+struct Candidate {
+  Limits limits;
+  Rank min_nodes = 1;
+  double score = 0;
+};
+
+class Search {
+ public:
+  Search(const Network& network, const SsaPath& path, const Slicing& slicing,
+         const ClusterProfile& profile, const PlanOptions& options)
+      : network_(network),
+        path_(path),
+        profile_(profile),
+        fixed_gang_(options.gang_size),
+        table_(network, slicing),
+        tree_(network, path, table_),
+        widest_(tree_[tree_.widest()].elements),
+        pool_(pool_elements(profile)) {
+    profile_.nodes = std::max(profile.nodes, fixed_gang_.value_or(1));
+    most_nodes_ = fixed_gang_.value_or(profile.nodes);
+    shortfall_ = {.step = std::max<std::size_t>(tree_.widest(), network.inputs.size()) -
+                          network.inputs.size(),
+                  .tensor_bytes = widest_ * sizeof(Complex),
+                  .node_bytes = INFINITY,
+                  .allowance = allowance(profile).value_or(0)};
+  }
+
+  Layout run() {
+    const bool countable = !tree_.hopeless() && table_.slices() <= kMostElements;
+    if (countable) {
+      // A job that cannot fit is laid out for the gang that it would need, to say how large that
+      // is.
+      gang_size_ = fixed_gang_.value_or(expected_gang_size());
+      for (double kept : {pool_ * gang_size_ / 2, pool_ / 8, 0.0}) {
+        try_block_sizes(kept);
+        if (table_.slices() == 1 || (best_ && best_->min_nodes <= gang_size_)) break;
+      }
+    }
+    if (best_) return {.plan = finish(*best_)};
+    if (!std::isfinite(shortfall_.node_bytes))
+      shortfall_.node_bytes = shortfall_.tensor_bytes / most_nodes_;
+    return {.shortfall = shortfall_};
+  }
+
+ private:
+  // The program is shaped for this gang, though it will run on others too.
+  Rank expected_gang_size() const {
+    const TreeNode& root = tree_[tree_.root()];
+    const double for_memory = std::ceil(kMemorySlack * root.peak / pool_);
+    const double work = GangRates(profile_, 1).arithmetic(root.multiply_adds);
+    const double nodes = std::min<double>(profile_.nodes, concurrent_nodes(profile_));
+    const double for_speed = std::min(nodes / table_.slices(), work / kWorkPerMember.count());
+    const double most = root.peak / pool_ > most_nodes_ ? kMostNodes : most_nodes_;
+    return static_cast<Rank>(std::clamp(std::max(for_memory, for_speed), 1.0, most));
+  }
+
+  // Whether even tiny tensors are to be distributed.
+  bool forced() const { return fixed_gang_ > 1u; }
+
+  Limits limits_for(double block, double kept) const {
+    Limits limits{.block = block,
+                  .small_block = std::min(block, kSmallBlockElements),
+                  .operand = std::min(kOperandBlocks * block, std::max(block, pool_ / 4)),
+                  .pieces = widest_ / kSmallPieceElements,
+                  .spare = std::min(widest_, pool_ * gang_size_ / 8),
+                  .kept = kept};
+    if (gang_size_ > 1) {
+      limits.blocks =
+          std::clamp<double>(widest_ / block, gang_size_, kBlocksPerMember * gang_size_);
+    }
+    if (forced()) limits.operand = std::min(limits.operand, std::cbrt(widest_ * widest_));
+    return limits;
+  }
+
+  // Large blocks make long phases, and small ones fit and balance. Goes down until it gets worse.
+  void try_block_sizes(double kept) {
+    const double for_gang = gang_size_ == 1 ? 2 * widest_ : widest_ / (2 * gang_size_);
+    const double least = forced() ? 1 : kSmallBlockElements;
+    const double for_memory =
+        std::isfinite(pool_) ? pool_ / 4 : kLargeBlockElementsPerThread * profile_.threads;
+    double block =
+        std::exp2(std::floor(std::log2(std::max(least, std::min(for_gang, for_memory)))));
+    for (int failures = 0; block >= 1 && failures < kBlockSizeFailures; block /= 2) {
+      failures = try_limits(limits_for(block, kept)) ? 0 : failures + 1;
+      if (block <= kSmallBlockElements && (best_ || block <= kSmallBlockElements / 16)) break;
+      if (best_ && gang_size_ == 1 && best_->min_nodes == 1 && widest_ <= kCacheElements) break;
+    }
+  }
+
+  // Returns whether this is the best so far, or while none fits, the closest.
+  bool try_limits(const Limits& limits) {
+    const Program program = build(limits);
+    const std::optional<Rank> min_nodes = fewest_nodes(program, profile_, most_nodes_);
+    if (!min_nodes) return !best_ && note_shortfall(program);
+    const Candidate candidate{limits, *min_nodes, score(program, *min_nodes)};
+    if (best_ && best_->score <= candidate.score * kWorthwhileGain) return false;
+    best_ = candidate;
+    return true;
+  }
+
+  bool note_shortfall(const Program& program) {
+    const double node_bytes = bound_memory(program, most_nodes_).total();
+    const std::optional<Rank> nodes = fewest_nodes(program, profile_, kMostNodes);
+    const bool fewer = nodes && (!shortfall_.nodes || nodes < shortfall_.nodes);
+    const bool smaller = node_bytes < shortfall_.node_bytes;
+    if (fewer) shortfall_.nodes = nodes;
+    if (smaller) shortfall_.node_bytes = node_bytes;
+    return fewer || smaller;
+  }
+
+  // The gang that runs it may be the one expected, that one less a failed node, or the smallest.
+  double score(const Program& program, Rank min_nodes) const {
+    const CostModel model(program, profile_);
+    const Rank expected = std::clamp(gang_size_, min_nodes, most_nodes_);
+    const auto seconds = [&](Rank size) {
+      return job_time(model, profile_, std::max(size, min_nodes), table_.slices()).count();
+    };
+    const Rank spares =
+        min_nodes == 1 ? kSpareNodes : std::min(kSpareNodes, profile_.nodes - min_nodes);
+    return (seconds(expected) + seconds(expected - 1)) * std::pow(min_nodes, kNodesExponent) *
+           std::pow(kMissingSparePenalty, kSpareNodes - spares);
+  }
+
+  Program build(const Limits& limits) const {
+    const Rank size = gang_size_;
+    const GangRates rates(profile_, size, count_gangs(profile_, size, table_.slices()));
+    Program program = build_program(table_, tree_, limits, rates);
+    program.threads = profile_.threads;
+    program.workspace_elements = needed_workspace(program);
+    place_replicated_values(program);
+    return program;
+  }
+
+  // Builds the winner again, so that only one program is ever in memory.
+  Plan finish(const Candidate& winner) const {
+    Plan plan{.program = build(winner.limits),
+              .slices = volume(table_.sliced()),
+              .min_nodes = winner.min_nodes};
+    plan.network = {network_.inputs, network_.output, network_.sizes};
+    plan.path = path_;
+    const CostModel model(plan.program, profile_);
+    plan.gang_size = fixed_gang_ ? *fixed_gang_
+                                 : best_gang_size(model, profile_, plan.min_nodes, table_.slices());
+    pace(plan, model, table_, profile_);
+    plan.prediction.width = std::log2(widest_);
+    plan.prediction.flops = 8 * multiply_adds(tree_, table_.slices());
+    return plan;
+  }
+
+  const Network& network_;
+  const SsaPath& path_;
+  ClusterProfile profile_;
+  std::optional<Rank> fixed_gang_;
+  ModeTable table_;
+  ModeTree tree_;
+  double widest_ = 1;
+  double pool_ = 0;
+  Rank most_nodes_ = 1;
+  Rank gang_size_ = 1;
+  std::optional<Candidate> best_;
+  Shortfall shortfall_;
+};
+
+}  // namespace
+}  // namespace layout
+
+Layout lay_out(const Network& network, const SsaPath& path, const Slicing& slicing,
+               const ClusterProfile& profile, const PlanOptions& options) {
+  Layout result = layout::Search(network, path, slicing, profile, options).run();
+  if (!result.plan) return result;
+  Prediction& prediction = result.plan->prediction;
+  prediction.unsliced_flops = prediction.flops;
+  if (result.plan->slices > 1) {
+    const layout::ModeTree whole(network, path, layout::ModeTable(network, {}));
+    prediction.unsliced_flops = 8 * whole[whole.root()].multiply_adds;
+  }
+  return result;
+}
+
+std::string describe(const Shortfall& shortfall, const ClusterProfile& profile) {
+  const std::string need = fmt::format("step {} makes a tensor of {}", shortfall.step,
+                                       format_bytes(shortfall.tensor_bytes));
+  if (!profile.memory) return need + ", which no machine could hold";
+  const std::string remedy = shortfall.nodes
+                                 ? fmt::format("{} such nodes would fit it", *shortfall.nodes)
+                                 : "no number of such nodes would fit it";
+  return fmt::format("{}, so on {} node{} of {} each would need {} but can give a job {}; {}", need,
+                     profile.nodes, profile.nodes == 1 ? "" : "s", format_bytes(*profile.memory),
+                     format_bytes(shortfall.node_bytes), format_bytes(shortfall.allowance), remedy);
+}
+
+double widest_fitting(const ClusterProfile& profile, Rank nodes) {
+  const double elements = layout::pool_elements(profile) * nodes / layout::kMemorySlack;
+  return std::log2(std::min(elements, layout::kMostElements));
+}
+
+}  // namespace harrow

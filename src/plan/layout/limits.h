@@ -1,0 +1,18 @@
+// The sizes that shape one candidate program. lay_out() tries several and keeps the fastest.
+#pragma once
+
+namespace harrow::layout {
+
+// All in elements, or counts. They are aims: a step that cannot meet them still gets a correct
+// layout, and the memory bound is worked out from the finished program.
+struct Limits {
+  double block = 0;        // Of a block, or a replicated tensor, anywhere in a run.
+  double small_block = 0;  // Blocks are not cut below this for parallelism alone.
+  double operand = 0;      // A step whose smaller side exceeds this is a multiply.
+  double blocks = 1;       // So many keep the gang evenly busy.
+  double pieces = 0;       // In one exchange, over the whole gang.
+  double spare = 0;        // Over the whole gang: memory that may be spent to save traffic.
+  double kept = 0;         // Of all the slice-invariant values that are kept.
+};
+
+}  // namespace harrow::layout

@@ -1,0 +1,113 @@
+#include "plan/layout/mode_tree.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.h"
+#include "plan/layout/tunables.h"
+
+namespace harrow::layout {
+namespace {
+
+// By mode id: on how many tensors it is, counting the output as one.
+std::vector<std::uint32_t> count_holders(const Network& network, const ModeTable& table) {
+  std::vector<std::uint32_t> holders(table.size());
+  for (const Indices& axes : network.inputs) {
+    for (Mode mode : table.modes_on(axes)) ++holders[mode.id];
+  }
+  for (Mode mode : table.modes_on(network.output)) ++holders[mode.id];
+  return holders;
+}
+
+template <typename Uses>
+Uses merged(const Uses& first, const Uses& second) {
+  Uses all(first.size() + second.size());
+  std::ranges::merge(first, second, all.begin());
+  Uses uses;
+  uses.reserve(all.size());
+  for (const auto& [mode, count] : all) {
+    if (uses.empty() || uses.back().first != mode) uses.emplace_back(mode, 0);
+    uses.back().second += count;
+  }
+  return uses;
+}
+
+bool should_absorb(const TreeNode& node, const TreeNode& other) {
+  const bool both_tiny = std::max(node.elements, other.elements) <= kTinyElements;
+  if (both_tiny && node.leaves != other.leaves) return node.leaves > other.leaves;
+  return std::pair(node.elements, node.leaves) >= std::pair(other.elements, other.leaves);
+}
+
+}  // namespace
+
+ModeTree::ModeTree(const Network& network, const SsaPath& path, const ModeTable& table) {
+  HARROW_CHECK(path.size() + 1 == network.inputs.size());
+  const std::vector<std::uint32_t> holders = count_holders(network, table);
+  std::vector<Uses> uses;
+  nodes_.reserve(2 * path.size() + 1);
+  uses.reserve(2 * path.size() + 1);
+
+  for (const Indices& axes : network.inputs) {
+    TreeNode leaf{.modes = table.modes_on(axes), .varies = !table.sliced_on(axes).empty()};
+    std::erase_if(leaf.modes, [&](Mode mode) { return holders[mode.id] == 1; });
+    leaf.peak = leaf.elements = elements_of(leaf.modes);
+    uses.emplace_back();
+    for (Mode mode : leaf.modes) uses.back().emplace_back(mode, 1);
+    std::ranges::sort(uses.back());
+    add(std::move(leaf));
+  }
+
+  for (const auto& [first, second] : path) {
+    Uses joint = merged(std::exchange(uses.at(first), {}), std::exchange(uses.at(second), {}));
+    double work = 1;
+    for (const auto& [mode, count] : joint) work *= mode.size;
+    std::erase_if(joint, [&](const auto& use) { return use.second == holders[use.first.id]; });
+    add(join(first, second, joint, work));
+    uses.push_back(std::move(joint));
+  }
+  HARROW_CHECK(nodes_.back().leaves == network.inputs.size());
+}
+
+bool ModeTree::hopeless() const {
+  return nodes_[widest_].elements > kMostElements;
+}
+
+void ModeTree::add(TreeNode node) {
+  nodes_.push_back(std::move(node));
+  if (nodes_.back().elements > nodes_[widest_].elements) widest_ = root();
+  if (hopeless()) nodes_.back().modes = Modes();
+}
+
+TreeNode ModeTree::join(TreeId first, TreeId second, const Uses& uses, double multiply_adds) const {
+  if (!should_absorb(nodes_[first], nodes_[second])) std::swap(first, second);
+  const TreeNode& main = nodes_[first];
+  const TreeNode& operand = nodes_[second];
+
+  TreeNode node{.multiply_adds = main.multiply_adds + operand.multiply_adds + multiply_adds,
+                .main = first,
+                .operand = second,
+                .leaves = main.leaves + operand.leaves,
+                .varies = main.varies || operand.varies};
+  node.modes.reserve(uses.size());
+  for (const auto& [mode, count] : uses) node.modes.push_back(mode);
+  node.elements = elements_of(node.modes);
+
+  const double children = std::min(std::max(main.peak, main.elements + operand.peak),
+                                   std::max(operand.peak, operand.elements + main.peak));
+  node.peak = std::max(children, node.elements + operand.elements);
+  return node;
+}
+
+double multiply_adds(const ModeTree& tree, double slices) {
+  double total = 0;
+  for (TreeId id = 0; id < tree.size(); ++id) {
+    const TreeNode& node = tree[id];
+    if (node.is_leaf()) continue;
+    const double own =
+        node.multiply_adds - tree[node.main].multiply_adds - tree[node.operand].multiply_adds;
+    total += node.varies ? own * slices : own;
+  }
+  return total;
+}
+
+}  // namespace harrow::layout

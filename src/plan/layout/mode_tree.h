@@ -1,0 +1,56 @@
+// The contraction tree of one slice, in modes. Nodes are numbered as in an SSA path.
+//
+// A leaf has lost the modes that nothing else has, since loading sums them. So every mode that a
+// step sums is on both of its children.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "plan/layout/mode_table.h"
+
+namespace harrow::layout {
+
+using TreeId = std::uint32_t;
+inline constexpr TreeId kNoNode = UINT32_MAX;
+
+struct TreeNode {
+  Modes modes;  // A leaf's are in its file's order, and a step's in order of id.
+  double elements = 1;
+  double peak = 1;           // Roughly, the most elements live while its subtree is computed.
+  double multiply_adds = 0;  // Of its subtree.
+  TreeId main = kNoNode;     // The child that absorbs the other: as a rule, the larger.
+  TreeId operand = kNoNode;
+  std::uint32_t leaves = 1;
+  bool varies = false;  // From slice to slice.
+
+  bool is_leaf() const { return main == kNoNode; }
+};
+
+class ModeTree {
+ public:
+  ModeTree(const Network& network, const SsaPath& path, const ModeTable& table);
+
+  const TreeNode& operator[](TreeId id) const { return nodes_[id]; }
+  std::size_t size() const { return nodes_.size(); }
+  TreeId root() const { return static_cast<TreeId>(nodes_.size() - 1); }
+  TreeId widest() const { return widest_; }
+
+  // Too wide to count in 64 bits. Its nodes then have sizes, but no modes.
+  bool hopeless() const;
+
+ private:
+  // For each mode of a node, on how many of its leaves the mode is.
+  using Uses = std::vector<std::pair<Mode, std::uint32_t>>;
+
+  void add(TreeNode node);
+  TreeNode join(TreeId first, TreeId second, const Uses& uses, double multiply_adds) const;
+
+  std::vector<TreeNode> nodes_;
+  TreeId widest_ = 0;
+};
+
+// Of the whole job, with slice-invariant steps counted once.
+double multiply_adds(const ModeTree& tree, double slices);
+
+}  // namespace harrow::layout

@@ -1,0 +1,149 @@
+#include "plan/layout/pacing.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "plan/layout/tunables.h"
+#include "plan/liveness.h"
+#include "plan/memory_bound.h"
+
+namespace harrow::layout {
+namespace {
+
+struct Timeline {
+  std::vector<double> live;   // Elements after each operation.
+  std::vector<Seconds> done;  // When each operation ends.
+};
+
+// Marks the operation in [begin, end) that leaves the least live data, among those that end between
+// one and three half intervals from now; and so on from there. A long operation stretches that
+// window, which then includes the few after it that take no time.
+void mark_checkpoints(Program& program, const Timeline& timeline, std::size_t begin,
+                      std::size_t end) {
+  if (begin == end) return;
+  const auto start_of = [&](std::size_t i) { return i == 0 ? Seconds() : timeline.done[i - 1]; };
+  const Seconds interval =
+      std::max(kMarkInterval, kMarkShareOfSlice * (start_of(end) - start_of(begin)));
+  while (begin < end) {
+    std::size_t best = begin;
+    while (best + 1 < end && timeline.done[best] - start_of(begin) < interval / 2) ++best;
+    const Seconds latest = timeline.done[best] + interval;
+    for (std::size_t i = best + 1; i < end && timeline.done[i] <= latest; ++i) {
+      if (timeline.live[i] < timeline.live[best]) best = i;
+    }
+    program.operations[best].checkpoint_after = true;
+    begin = best + 1;
+  }
+}
+
+std::uint64_t slices_per_range(const Plan& plan, const ModeTable& table, double gangs) {
+  const Value& result = plan.program.values[plan.program.result];
+  const double sum_bytes =
+      elements_of(result.block_modes) * elements_of(result.modes) * sizeof(Complex);
+  const Seconds total = plan.slices * plan.prediction.slice_time;
+  const double for_balance =
+      std::min(kRangesPerGang * gangs, std::max(kRangesAlwaysAllowed, total / kShortRange));
+  // Sums of different open slices are all part of the output, so they cost nothing extra.
+  const double most =
+      std::min(kMostRanges, std::max(table.open_slices(), kMostSumBytes / sum_bytes));
+  const double ranges = std::clamp(std::max(for_balance, total / kLongRange), 1.0, most);
+  return divide_up(plan.slices, static_cast<std::uint64_t>(ranges));
+}
+
+}  // namespace
+
+std::optional<Bytes> allowance(const ClusterProfile& profile) {
+  if (!profile.memory || profile.embedded) return profile.memory;
+  return gang_allowance(*profile.memory);
+}
+
+std::optional<Rank> fewest_nodes(const Program& program, const ClusterProfile& profile, Rank most) {
+  const std::optional<Bytes> limit = allowance(profile);
+  const auto fits = [&](Rank size) {
+    return !limit || bound_memory(program, size).total() <= *limit;
+  };
+  if (fits(1)) return 1;
+  if (!fits(most)) return std::nullopt;
+  Rank too_few = 1;
+  while (too_few + 1 < most) {
+    const Rank middle = too_few + (most - too_few) / 2;
+    (fits(middle) ? most : too_few) = middle;
+  }
+  return most;
+}
+
+double count_gangs(const ClusterProfile& profile, Rank gang_size, double slices) {
+  const double useful =
+      std::min<double>(profile.nodes / gang_size, std::ceil(concurrent_nodes(profile) / gang_size));
+  return std::clamp(useful, 1.0, slices);
+}
+
+Seconds job_time(const CostModel& model, const ClusterProfile& profile, Rank gang_size,
+                 double slices) {
+  const double gangs = count_gangs(profile, gang_size, slices);
+  const GangRates rates(profile, gang_size, gangs);
+  const ProgramCost cost = model.program(rates);
+  return Seconds(rates.forming()) + cost.invariant.time +
+         std::ceil(slices / gangs) * cost.slice.time;
+}
+
+Rank best_gang_size(const CostModel& model, const ClusterProfile& profile, Rank least,
+                    double slices) {
+  std::map<Rank, Seconds> times;
+  const auto consider = [&](double size) {
+    if (size < least || size > profile.nodes || times.contains(static_cast<Rank>(size))) return;
+    times[static_cast<Rank>(size)] = job_time(model, profile, static_cast<Rank>(size), slices);
+  };
+  consider(least);
+  consider(profile.nodes);
+  consider(std::floor(profile.nodes / slices));
+  consider(std::floor(concurrent_nodes(profile)));
+  for (double size = 1; size < profile.nodes; size *= 2) {
+    consider(size);
+    consider(std::floor(1.5 * size));
+  }
+
+  Seconds best = Seconds::max();
+  for (const auto& [size, time] : times) best = std::min(best, time);
+  for (const auto& [size, time] : times) {
+    if (time <= kGangSlack * best) return size;
+  }
+  return least;
+}
+
+void pace(Plan& plan, const CostModel& model, const ModeTable& table,
+          const ClusterProfile& profile) {
+  Program& program = plan.program;
+  const GangRates rates(profile, plan.gang_size);
+  Timeline timeline{.live = live_elements(program)};
+  Seconds elapsed{};
+  for (std::size_t i = 0; i < program.operations.size(); ++i) {
+    timeline.done.push_back(elapsed += model.operation(i, rates).time);
+  }
+  mark_checkpoints(program, timeline, 0, program.invariant_operations);
+  mark_checkpoints(program, timeline, program.invariant_operations, program.operations.size());
+
+  double largest_checkpoint = 0;
+  for (std::size_t i = 0; i < program.operations.size(); ++i) {
+    if (!program.operations[i].checkpoint_after) continue;
+    largest_checkpoint = std::max(largest_checkpoint, timeline.live[i]);
+  }
+  const double restored = largest_checkpoint / plan.gang_size;
+
+  const ProgramCost cost = model.program(rates);
+  const double gangs = count_gangs(profile, plan.gang_size, table.slices());
+  Prediction& prediction = plan.prediction;
+  prediction.exchanges = cost.slice.exchanges;
+  prediction.bytes_sent = gangs * cost.invariant.bytes_sent + plan.slices * cost.slice.bytes_sent;
+  prediction.peak_node_bytes = bound_memory(program, plan.gang_size).total();
+  prediction.checkpoint_bytes = static_cast<Bytes>(largest_checkpoint) * sizeof(Complex);
+  prediction.slice_time = cost.slice.time;
+  prediction.time = job_time(model, profile, plan.gang_size, table.slices());
+  prediction.restore_time =
+      Seconds(rates.forming() + rates.disk(restored) + rates.network(restored, 0));
+  plan.slices_per_range =
+      slices_per_range(plan, table, std::max(1u, profile.nodes / plan.gang_size));
+}
+
+}  // namespace harrow::layout

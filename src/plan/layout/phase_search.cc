@@ -1,0 +1,189 @@
+#include "plan/layout/phase_search.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "plan/layout/block_modes.h"
+#include "plan/layout/tunables.h"
+#include "plan/tunables.h"
+
+namespace harrow::layout {
+namespace {
+
+using ModeList = boost::container::small_vector<Mode, 16>;
+
+ModeList modes_of(const Blocking& blocking) {
+  ModeList modes;
+  for (LiveMode live : blocking) modes.push_back(live.mode);
+  return modes;
+}
+
+std::span<const Mode> view(const ModeList& modes) {
+  return {modes.data(), modes.size()};
+}
+
+// The cheapest known way to a place, by its last phase.
+struct Arrival {
+  double seconds = INFINITY;
+  std::uint32_t from = 0;
+  Modes block_modes;
+};
+
+class PhaseSearch {
+ public:
+  PhaseSearch(const Stem& stem, const StemEnds& ends, const Limits& limits, const GangRates& rates)
+      : stem_(stem),
+        ends_(ends),
+        limits_(limits),
+        rates_(rates),
+        cursor_(stem),
+        sizes_(sizes_along(elements_of(stem.start), stem.steps)),
+        arrivals_(sizes_.size()) {
+    for (std::size_t i = 0; i < stem.steps.size(); ++i) {
+      work_before_.push_back(work_before_.back() + sizes_[i] * elements_of(stem.steps[i].added));
+    }
+    arrivals_[0] = {.seconds = 0, .block_modes = ends.start.value_or(Modes())};
+  }
+
+  std::vector<Segment> run() {
+    for (place_ = 0; place_ < stem_.steps.size(); ++place_) {
+      if (std::isfinite(arrivals_[place_].seconds)) leave_place();
+    }
+    std::vector<Segment> segments;
+    for (std::uint32_t end = place_; end > 0; end = arrivals_[end].from) {
+      segments.push_back({arrivals_[end].from, end, std::move(arrivals_[end].block_modes)});
+    }
+    std::ranges::reverse(segments);
+    return segments;
+  }
+
+ private:
+  void leave_place() {
+    cursor_.advance_to(place_);
+    look_ahead();
+    Blocking previous;
+    for (Mode mode : arrivals_[place_].block_modes) previous.push_back(cursor_.lifetime(mode));
+
+    tried_.clear();
+    try_phase({}, place_);
+    if (!previous.empty()) try_phase(previous, place_);
+
+    const std::vector<LiveMode> spectators = find_spectators();
+    const std::uint32_t farthest = farthest_end(spectators);
+    for (std::uint32_t end = place_ + 1; end <= farthest; ++end) {
+      // Going further than `end` would take other block modes, so each such place is an option.
+      const bool turning = end == farthest || blocks_needed(end + 1) > blocks_needed(end) ||
+                           std::ranges::count(previous, end, &LiveMode::until) > 0;
+      if (!turning) continue;
+      try_phase(choose_blocking(previous, spectators, {end, blocks_needed(end)}), end);
+    }
+  }
+
+  // Finds how far any phase from here may go, and the widest tensor on the way to each place.
+  void look_ahead() {
+    const double most_operands = std::max(limits_.operand, kPhaseOperandElements);
+    const std::size_t last = std::min(stem_.steps.size(), place_ + kMostPhaseSteps);
+    widest_.assign(1, sizes_[place_]);
+    double operands = 0;
+    for (horizon_ = place_; horizon_ < last; ++horizon_) {
+      operands += stem_.steps[horizon_].operand_elements();
+      if (horizon_ > place_ && operands > most_operands) break;
+      widest_.push_back(std::max(widest_.back(), sizes_[horizon_ + 1]));
+    }
+  }
+
+  double widest_until(std::uint32_t end) const { return widest_[end - place_]; }
+
+  double blocks_needed(std::uint32_t end) const {
+    const double widest = widest_until(end);
+    return std::max(widest / limits_.block, std::min(limits_.blocks, widest / limits_.small_block));
+  }
+
+  // A replicated tensor can also be cut along the modes that its next operand brings.
+  std::vector<LiveMode> find_spectators() const {
+    std::vector<LiveMode> spectators = cursor_.live();
+    const bool blocked_start = place_ == 0 && sizes_[0] > limits_.operand;
+    if (arrivals_[place_].block_modes.empty() && !blocked_start) {
+      for (Mode mode : stem_.steps[place_].added) spectators.push_back(cursor_.lifetime(mode));
+      std::ranges::stable_sort(spectators, std::greater(), &LiveMode::until);
+    }
+    return spectators;
+  }
+
+  // One step is always possible, with whatever spectators it has.
+  std::uint32_t farthest_end(std::span<const LiveMode> spectators) const {
+    double blocks = 1;
+    auto next = spectators.begin();
+    for (std::uint32_t end = horizon_; end > place_ + 1; --end) {
+      for (; next != spectators.end() && next->until >= end; ++next) blocks *= next->mode.size;
+      if (blocks >= blocks_needed(end)) return end;
+    }
+    return place_ + 1;
+  }
+
+  // `at_least` is a place that the phase may reach even if its blocks are too large.
+  void try_phase(const Blocking& blocking, std::uint32_t at_least) {
+    const ModeList modes = modes_of(blocking);
+    const double blocks = count_pieces(view(modes), {});
+    std::uint32_t last = horizon_;
+    for (LiveMode live : blocking) last = std::min(last, live.until);
+    while (last > at_least && widest_until(last) > blocks * limits_.block) --last;
+    if (last == place_ || std::ranges::count(tried_, modes) > 0) return;
+    tried_.push_back(modes);
+
+    const Arrival& start = arrivals_[place_];
+    const double entry = start.seconds + moving(start.block_modes, view(modes), sizes_[place_]);
+    // Stopping early is of use only where the tensor is narrower than at every later place.
+    double narrowest = INFINITY;
+    for (std::uint32_t end = last; end > place_; --end) {
+      if (sizes_[end] >= narrowest) continue;
+      narrowest = sizes_[end];
+      double seconds = entry + running(end, blocks);
+      if (end == stem_.steps.size() && ends_.finish) {
+        seconds += moving(view(modes), *ends_.finish, sizes_[end]);
+      }
+      if (seconds < arrivals_[end].seconds) {
+        arrivals_[end] = {seconds, place_, Modes(modes.begin(), modes.end())};
+      }
+    }
+  }
+
+  double moving(std::span<const Mode> from, std::span<const Mode> to, double elements) const {
+    const double seconds = rates_.exchange(from, to, elements);
+    const double blocks = count_pieces(from, {});
+    if (count_pieces(from, to) <= most_pieces(blocks, count_pieces(to, {}), limits_))
+      return seconds;
+    return seconds + rates_.turns(blocks) * rates_.memory(2 * elements / blocks);  // For a hop.
+  }
+
+  double running(std::uint32_t end, double blocks) const {
+    const double whole = rates_.arithmetic(work_before_[end] - work_before_[place_]) +
+                         rates_.memory(sizes_[place_] + sizes_[end]);
+    const double turns = blocks > 1 ? rates_.turns(blocks) : rates_.replicated_turns();
+    return kOperationTime.count() + turns * (whole / blocks + rates_.run_overhead(end - place_));
+  }
+
+  const Stem& stem_;
+  const StemEnds& ends_;
+  const Limits& limits_;
+  const GangRates& rates_;
+  StemCursor cursor_;
+  std::vector<double> sizes_;
+  std::vector<double> work_before_{0};
+  std::vector<Arrival> arrivals_;
+
+  // Of the place being left.
+  std::uint32_t place_ = 0;
+  std::uint32_t horizon_ = 0;
+  std::vector<double> widest_;
+  std::vector<ModeList> tried_;
+};
+
+}  // namespace
+
+std::vector<Segment> find_phases(const Stem& stem, const StemEnds& ends, const Limits& limits,
+                                 const GangRates& rates) {
+  return PhaseSearch(stem, ends, limits, rates).run();
+}
+
+}  // namespace harrow::layout

@@ -1,0 +1,75 @@
+#include "plan/layout/placement.h"
+
+#include <array>
+#include <map>
+
+#include "plan/geometry.h"
+#include "plan/layout/tunables.h"
+#include "plan/liveness.h"
+
+namespace harrow::layout {
+namespace {
+
+// First fit, in a region that grows when it must.
+class Region {
+ public:
+  std::uint64_t size() const { return size_; }
+
+  std::uint64_t take(std::uint64_t elements) {
+    for (auto gap = gaps_.begin(); gap != gaps_.end(); ++gap) {
+      const auto [begin, end] = *gap;
+      if (end - begin < elements && end != size_) continue;
+      gaps_.erase(gap);
+      if (begin + elements < end) gaps_[begin + elements] = end;
+      size_ = std::max(size_, begin + elements);
+      return begin;
+    }
+    size_ += elements;
+    return size_ - elements;
+  }
+
+  void give_back(std::uint64_t begin, std::uint64_t elements) {
+    std::uint64_t end = begin + elements;
+    if (auto after = gaps_.extract(end)) end = after.mapped();
+    const auto next = gaps_.lower_bound(begin);
+    if (next != gaps_.begin() && std::prev(next)->second == begin) begin = std::prev(next)->first;
+    gaps_[begin] = end;
+  }
+
+ private:
+  std::map<std::uint64_t, std::uint64_t> gaps_;  // From begin to end.
+  std::uint64_t size_ = 0;
+};
+
+}  // namespace
+
+void place_replicated_values(Program& program) {
+  enum { kLarge, kSmall, kKept };
+  std::array<Region, 3> regions;
+  const std::vector<bool> kept = kept_values(program);
+  const auto region_of = [&](ValueId id) {
+    if (kept[id]) return kKept;
+    return stored_elements(program.values[id]) < kSmallValueElements ? kSmall : kLarge;
+  };
+
+  for (const Operation& operation : program.operations) {
+    const ValueId result = result_of(operation);
+    if (Value& value = program.values[result]; !value.blocked()) {
+      value.offset = regions[region_of(result)].take(stored_elements(value));
+    }
+    for (ValueId input : inputs_of(operation)) {
+      const Value& value = program.values[input];
+      if (value.blocked() || kept[input]) continue;
+      regions[region_of(input)].give_back(value.offset, stored_elements(value));
+    }
+  }
+
+  const std::array<std::uint64_t, 3> bases{0, regions[kLarge].size(),
+                                           regions[kLarge].size() + regions[kSmall].size()};
+  for (ValueId id = 0; id < program.values.size(); ++id) {
+    if (!program.values[id].blocked()) program.values[id].offset += bases[region_of(id)];
+  }
+  program.replicated_elements = bases[kKept] + regions[kKept].size();
+}
+
+}  // namespace harrow::layout

@@ -1,0 +1,115 @@
+#include "plan/layout/route.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "plan/geometry.h"
+#include "plan/layout/block_modes.h"
+#include "plan/layout/reorder.h"
+#include "plan/layout/tunables.h"
+
+namespace harrow::layout {
+namespace {
+
+// The step that finishes a split sum stays first, where a phase has a place for it.
+std::span<StemStep> movable_steps(Stem& stem, std::size_t begin, std::size_t end) {
+  if (begin < end && stem.steps[begin].operand == kNoNode) ++begin;
+  return std::span(stem.steps).subspan(begin, end - begin);
+}
+
+std::vector<Segment> order_and_cut(Stem& stem, const StemEnds& ends, const Limits& limits,
+                                   const GangRates& rates) {
+  const double widest = std::ranges::max(sizes_along(elements_of(stem.start), stem.steps));
+  const double block = std::min(limits.block, std::max(limits.small_block, widest / limits.blocks));
+  if (widest > block) gather_local_steps(movable_steps(stem, 0, stem.steps.size()), block);
+
+  std::vector<Segment> segments = find_phases(stem, ends, limits, rates);
+  if (std::min(widest, block) > kTileElements) {
+    for (const Segment& segment : segments) {
+      gather_local_steps(movable_steps(stem, segment.begin, segment.end), kTileElements);
+    }
+  }
+  return segments;
+}
+
+// Adds the segments without steps that must come between the last one and `block_modes`.
+void add_hops(std::vector<Segment>& segments, const Modes& block_modes, const Limits& limits) {
+  if (segments.empty()) return;
+  const std::uint32_t place = segments.back().end;
+  for (Modes& hop : hops_between(segments.back().block_modes, block_modes, limits)) {
+    segments.push_back({place, place, std::move(hop)});
+  }
+}
+
+// An exchange can deliver any block modes, but only a phase that has them can cut a replicated
+// value or join the pieces of a block.
+void add_delivery(std::vector<Segment>& segments, const Demand& demand, const Limits& limits) {
+  if (demand.kind == Demand::Kind::kAny || demand.block_modes.empty()) return;
+  add_hops(segments, demand.block_modes, limits);
+  const Segment& last = segments.back();
+  const bool exact = demand.kind == Demand::Kind::kExact;
+  if (last.block_modes.empty() || (exact && last.block_modes != demand.block_modes)) {
+    segments.push_back({last.end, last.end, demand.block_modes});
+  }
+}
+
+// The modes that live longest vary fastest: they are the spectators of the next steps, which the
+// kernel wants in its lanes.
+Value value_between(const Modes& phase, const Modes& next, const StemCursor& cursor) {
+  Modes modes;
+  modes.reserve(cursor.live().size());
+  for (const LiveMode& live : std::views::reverse(cursor.live())) modes.push_back(live.mode);
+
+  Value value;
+  if (!phase.empty()) value.block_modes = next;
+  const Modes leading = phase.empty() ? shared_with(next, modes) : without(phase, next);
+  value.modes = followed_by(leading, without(without(modes, leading), value.block_modes));
+  value.modes.shrink_to_fit();
+  if (value.blocked()) value.piece_modes = static_cast<std::uint32_t>(leading.size());
+  return value;
+}
+
+std::vector<Value> lay_out_results(const Stem& stem, const std::vector<Segment>& segments,
+                                   const Demand& demand) {
+  StemCursor cursor(stem);
+  std::vector<Value> results;
+  for (std::size_t i = 0; i < segments.size(); ++i) {
+    const Modes& own = segments[i].block_modes;
+    const Modes& last = demand.kind == Demand::Kind::kAny ? own : demand.block_modes;
+    cursor.advance_to(segments[i].end);
+    results.push_back(
+        value_between(own, i + 1 < segments.size() ? segments[i + 1].block_modes : last, cursor));
+  }
+  if (demand.kind == Demand::Kind::kExact) results.back().modes = demand.modes;
+  return results;
+}
+
+}  // namespace
+
+Route find_route(Stem& stem, const std::optional<Modes>& start, const Demand& demand,
+                 const Limits& limits, const GangRates& rates) {
+  StemEnds ends{.start = start};
+  if (demand.kind != Demand::Kind::kAny) ends.finish = demand.block_modes;
+  std::vector<Segment> phases = order_and_cut(stem, ends, limits, rates);
+
+  Route route;
+  if (start) {
+    route.start_block_modes = *start;
+    const bool served =
+        demand.kind != Demand::Kind::kExact && ends.finish.value_or(*start) == start;
+    if (phases.empty() && served) return route;
+    if (phases.empty() || phases[0].block_modes != start) route.segments.push_back({0, 0, *start});
+  } else if (elements_of(stem.start) > limits.operand) {
+    route.start_block_modes = phases.at(0).block_modes;
+  }
+
+  for (Segment& phase : phases) {
+    add_hops(route.segments, phase.block_modes, limits);
+    route.segments.push_back(std::move(phase));
+  }
+  add_delivery(route.segments, demand, limits);
+  route.results = lay_out_results(stem, route.segments, demand);
+  return route;
+}
+
+}  // namespace harrow::layout

@@ -1,0 +1,89 @@
+// Figures that steer the layout stage. None of them affects a result. Elements are 16 bytes.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/units.h"
+
+namespace harrow::layout {
+
+// A larger prime factor is padded away: as a mode it would make blocks too coarse to fit or deal.
+inline constexpr std::uint64_t kLargestPrime = 64;
+// Padding aims at these primes, which costs at most 8% of an index.
+inline constexpr std::uint64_t kLargestPaddingPrime = 7;
+
+// Counts of elements and slices are 64-bit, with room for bytes and sums.
+inline constexpr double kMostElements = 0x1p56;
+
+// Blocks are not cut below this for parallelism alone: each costs microseconds to set up.
+inline constexpr double kSmallBlockElements = 4096;
+// With this many blocks each, the fullest member has at most an eighth more than the mean.
+inline constexpr double kBlocksPerMember = 8;
+// The largest block where memory has no cap. Larger ones would only enlarge the workspace.
+inline constexpr double kLargeBlockElementsPerThread = 0x1p22;
+// A piece of 8 KiB is 64 times its record, and still streams at memory speed.
+inline constexpr double kSmallPieceElements = 512;
+// However small the pieces get, a block may be cut in so many: a second exchange would cost more.
+inline constexpr double kPiecesAlwaysAllowed = 16;
+
+// A replicated operand may be this many blocks large. Beyond it, each block would read more of the
+// operand than of itself by too much, and a multiply is better.
+inline constexpr double kOperandBlocks = 4;
+// Two rounds of a multiply's operand blocks may take this many blocks of memory.
+inline constexpr double kPanelBlocks = 8;
+// zgemm falls off below about this inner extent.
+inline constexpr double kThinInnerExtent = 96;
+
+// Bounds a run's tables, and the distance between places for a checkpoint.
+inline constexpr std::size_t kMostPhaseSteps = 96;
+// A phase's operands are all live at once. They may always have this many elements together.
+inline constexpr double kPhaseOperandElements = 0x1p15;
+// Steps are ordered so that several in a row touch at most this much: a tile without its lanes.
+inline constexpr double kTileElements = 0x1p11;
+// Steps that widen a tensor are moved only with those that narrow it again, up to so many in all.
+inline constexpr std::size_t kMostBundledSteps = 6;
+
+// Up to this size, which of two tensors absorbs the other matters less than a long stem.
+inline constexpr double kTinyElements = 256;
+// A leaf this small is read in any order at no cost. A larger one is read in the file's order.
+inline constexpr double kSmallLeafElements = 4096;
+// Replicated values below this size have their own region, so that they fragment only that.
+inline constexpr std::uint64_t kSmallValueElements = 1024;
+
+// For a first guess at a node's pool: the decoded plan of 4,000 tensors, and a floor.
+inline constexpr Bytes kTypicalPlanBytes = 2 * MiB;
+inline constexpr Bytes kLeastPoolBytes = 256 * KiB;
+// A gang needs about this much more memory than its tensors: workspace, window, uneven shares.
+inline constexpr double kMemorySlack = 1.2;
+// A tensor this small stays in cache, so one node gains nothing by cutting it into blocks.
+inline constexpr double kCacheElements = 0x1p15;
+// The search for a block size ends after so many in a row that were not better by this factor.
+inline constexpr int kBlockSizeFailures = 2;
+inline constexpr double kWorthwhileGain = 1.01;
+
+// A member is worth adding to a gang if it gets this much work; forming a gang takes about as long.
+inline constexpr Seconds kWorkPerMember{0.1};
+// The gang chosen is the smallest whose time is within this factor of the best.
+inline constexpr double kGangSlack = 1.05;
+// A layout that needs twice the nodes must be 15% faster, since nodes are shared between jobs.
+inline constexpr double kNodesExponent = 0.2;
+// A layout should leave room for the two failures that the cluster promises to survive. Its time
+// counts this many times over for each one that would pause the job.
+inline constexpr std::uint32_t kSpareNodes = 2;
+inline constexpr double kMissingSparePenalty = 1.5;
+
+// Places for a checkpoint are about this far apart, or this share of a long slice.
+inline constexpr Seconds kMarkInterval{0.2};
+inline constexpr double kMarkShareOfSlice = 1.0 / 512;
+
+// A range is what a failure can cost, and each is a commit in the ledger.
+inline constexpr Seconds kLongRange{2};
+inline constexpr Seconds kShortRange{0.05};
+inline constexpr double kRangesPerGang = 8;
+inline constexpr double kRangesAlwaysAllowed = 16;
+inline constexpr double kMostRanges = 4096;
+// All the ranges' sums are stored three times and added up by one node.
+inline constexpr Bytes kMostSumBytes = 256 * MiB;
+
+}  // namespace harrow::layout

@@ -1,0 +1,44 @@
+#include "plan/liveness.h"
+
+#include "base/pool.h"
+#include "plan/geometry.h"
+
+namespace harrow {
+
+std::vector<bool> kept_values(const Program& program) {
+  std::vector<bool> kept(program.values.size());
+  for (std::size_t i = 0; i < program.invariant_operations; ++i) {
+    kept[result_of(program.operations[i])] = true;
+    for (ValueId input : inputs_of(program.operations[i])) kept[input] = false;
+  }
+  return kept;
+}
+
+std::uint64_t count_block_pieces(const Value& value) {
+  std::uint64_t pieces = 1;
+  for (std::size_t i = 0; i < value.piece_modes; ++i) pieces *= value.modes[i].size;
+  return pieces;
+}
+
+std::uint64_t stored_elements(const Value& value) {
+  const std::uint64_t pieces = count_block_pieces(value);
+  return pieces * round_up(volume(value.modes) / pieces, Pool::kGrain);
+}
+
+std::vector<double> live_elements(const Program& program) {
+  const std::vector<bool> kept = kept_values(program);
+  const auto elements = [&](ValueId id) {
+    return volume(program.values[id].block_modes) * volume(program.values[id].modes);
+  };
+  std::vector<double> after;
+  after.reserve(program.operations.size());
+  std::uint64_t live = 0;
+  for (const Operation& operation : program.operations) {
+    live += elements(result_of(operation));
+    for (ValueId input : inputs_of(operation)) live -= kept[input] ? 0 : elements(input);
+    after.push_back(static_cast<double>(live));
+  }
+  return after;
+}
+
+}  // namespace harrow

@@ -1,0 +1,181 @@
+#include "plan/memory_bound.h"
+
+#include <algorithm>
+
+#include "base/pool.h"
+#include "plan/geometry.h"
+#include "plan/liveness.h"
+#include "plan/tunables.h"
+
+namespace harrow {
+namespace {
+
+// What the fullest member holds.
+struct Holding {
+  std::uint64_t elements = 0;
+  std::uint64_t pieces = 0;
+
+  Holding operator+(Holding other) const {
+    return {elements + other.elements, pieces + other.pieces};
+  }
+  Holding operator-(Holding other) const {
+    return {elements - other.elements, pieces - other.pieces};
+  }
+  Holding operator*(std::uint64_t count) const { return {elements * count, pieces * count}; }
+};
+
+Holding larger(Holding first, Holding second) {
+  return {std::max(first.elements, second.elements), std::max(first.pieces, second.pieces)};
+}
+
+class BlockedMemory {
+ public:
+  BlockedMemory(const Program& program, Rank gang_size)
+      : program_(program), gang_size_(gang_size), kept_(kept_values(program)) {}
+
+  Holding peak() const {
+    Holding live, peak;
+    for (const Operation& operation : program_.operations) {
+      for (ValueId input : inputs_of(operation)) live = live - consumed(input);
+      const auto needs = [this](const auto& action) { return during(action); };
+      peak = larger(peak, live + std::visit(needs, operation.action));
+      live = live + share(result_of(operation));
+    }
+    return peak;
+  }
+
+ private:
+  std::uint64_t most_blocks(const Modes& block_modes) const {
+    return divide_up(volume(block_modes), gang_size_);
+  }
+
+  Holding block(ValueId id) const {
+    const Value& value = program_.values[id];
+    if (!value.blocked()) return {};
+    return {stored_elements(value), count_block_pieces(value)};
+  }
+
+  Holding share(ValueId id) const {
+    return block(id) * most_blocks(program_.values[id].block_modes);
+  }
+  Holding consumed(ValueId id) const { return kept_[id] ? Holding{} : share(id); }
+
+  Holding during(const Load& load) const { return share(load.result); }
+
+  Holding during(const Phase& phase) const {
+    if (phase.block_modes.empty()) return {};
+    const ExchangeShape exchange = exchange_shape(program_, phase);
+    const Holding in = kept_[phase.input] ? Holding{} : block(phase.input);
+    const Holding out =
+        Holding{round_up(volume(exchange.piece), Pool::kGrain), 1} * volume(exchange.arriving);
+    const Value& result = program_.values[phase.result];
+    const bool has_window = result.blocked() && result.block_modes != phase.block_modes;
+
+    Holding needed = larger(larger(in, out) * most_blocks(phase.block_modes), share(phase.result));
+    if (has_window) needed = needed + out;
+    // The result's records exist from the start, beside the input's and those of unsent pieces.
+    needed.pieces += result.blocked() ? share(phase.result).pieces : volume(phase.block_modes);
+    return needed;
+  }
+
+  Holding during(const Multiply& multiply) const {
+    const Modes& grid = program_.values[multiply.result].block_modes;
+    const std::uint64_t group =
+        std::min<std::uint64_t>(multiply.blocks_per_group, most_blocks(grid));
+    Holding needed = share(multiply.result);
+    for (ValueId operand : {multiply.left, multiply.right}) {
+      const Modes& block_modes = program_.values[operand].block_modes;
+      needed = needed + consumed(operand) +
+               block(operand) * (2 * most_operand_blocks(grid, block_modes, group));
+    }
+    return needed;
+  }
+
+  const Program& program_;
+  Rank gang_size_ = 1;
+  std::vector<bool> kept_;
+};
+
+template <typename T>
+Bytes heap_bytes(const std::vector<T>& vector) {
+  constexpr Bytes kHeader = 8, kAlignment = 16, kLeast = 32;  // Of glibc's allocator.
+  if (vector.empty()) return 0;
+  return std::max(kLeast, round_up(vector.size() * sizeof(T) + kHeader, kAlignment));
+}
+
+// The decoded plan, and the executor's record of each value. A leaf's axes take no more than its
+// modes do, and the path no more than the loads.
+Bytes plan_bytes(const Program& program) {
+  Bytes bytes = heap_bytes(program.origins) + 2 * heap_bytes(program.modes) +
+                2 * heap_bytes(program.values) + heap_bytes(program.operations);
+  for (const Value& value : program.values) {
+    bytes += heap_bytes(value.block_modes) + heap_bytes(value.modes);
+  }
+  for (const Operation& operation : program.operations) {
+    if (const auto* load = std::get_if<Load>(&operation.action)) {
+      bytes += sizeof(Indices) + sizeof(Load) + heap_bytes(program.values[load->result].modes);
+    } else if (const auto* phase = std::get_if<Phase>(&operation.action)) {
+      bytes += heap_bytes(phase->block_modes) + heap_bytes(phase->steps);
+      for (const Absorb& step : phase->steps) bytes += heap_bytes(step.summed);
+    }
+  }
+  return bytes;
+}
+
+bool multiplies(const Program& program) {
+  return std::ranges::any_of(program.operations, [](const Operation& operation) {
+    return std::holds_alternative<Multiply>(operation.action);
+  });
+}
+
+}  // namespace
+
+MemoryBound bound_memory(const Program& program, Rank gang_size) {
+  const Holding peak = BlockedMemory(program, gang_size).peak();
+  const std::uint64_t planned = program.replicated_elements + program.workspace_elements;
+  const Bytes blas = multiplies(program) ? program.threads * kBlasBytesPerThread : 0;
+  return {.allocated_elements = peak.elements,
+          .pool = (peak.elements + planned) * sizeof(Complex),
+          .overhead = fixed_overhead(program.threads) + plan_bytes(program) +
+                      peak.pieces * kPieceRecordBytes + blas};
+}
+
+Bytes fixed_overhead(unsigned threads) {
+  return kProcessBytes + kRunTableBytes + kFileBufferBytes + threads * kThreadBytes;
+}
+
+std::uint64_t needed_workspace(const Program& program) {
+  const auto block = [&](ValueId id) { return stored_elements(program.values[id]); };
+  std::uint64_t elements = 2 * block(program.result);
+  for (const Operation& operation : program.operations) {
+    std::uint64_t needed = 0;
+    if (const auto* phase = std::get_if<Phase>(&operation.action)) {
+      needed = run_cost(run_shape(program, *phase), program.threads).workspace_elements;
+    } else if (const auto* multiply = std::get_if<Multiply>(&operation.action)) {
+      needed = block(multiply->left) + block(multiply->right) + block(multiply->result);
+    } else if (program.values[result_of(operation)].blocked()) {
+      needed = block(result_of(operation));
+    }
+    elements = std::max(elements, needed);
+  }
+  return round_up(elements, Pool::kGrain);
+}
+
+// Cut the result's block modes anywhere. The group meets few choices of the leading ones, and for
+// each it needs at most every choice of the operand's modes among the trailing ones.
+std::uint64_t most_operand_blocks(const Modes& result_block_modes, const Modes& operand,
+                                  std::uint64_t group) {
+  std::uint64_t most = group, trailing = 1, choices = 1;
+  for (auto mode = result_block_modes.rbegin(); mode != result_block_modes.rend(); ++mode) {
+    trailing *= mode->size;
+    if (contains(operand, *mode)) choices *= mode->size;
+    most = std::min(most, (divide_up(group - 1, trailing) + 1) * choices);
+  }
+  return std::min(most, choices);
+}
+
+Bytes gang_allowance(Bytes cap) {
+  return cap - std::min(kPlanningReserve, cap / 4);
+}
+
+}  // namespace harrow

@@ -1,0 +1,35 @@
+#include "plan/plan.h"
+
+#include "base/codec.h"
+#include "plan/check_plan.h"
+
+namespace harrow {
+namespace {
+
+// The first byte of an encoded plan. See docs/formats/plan.md.
+constexpr char kPlanVersion = 1;
+
+}  // namespace
+
+std::string encode_plan(const Plan& plan) {
+  return kPlanVersion + encode(plan);
+}
+
+Plan decode_plan(std::string_view bytes) {
+  if (bytes.empty()) throw Corrupt("the plan is empty");
+  if (bytes[0] != kPlanVersion) {
+    throw Corrupt("the plan has format {}, but this version reads only {}", int{bytes[0]},
+                  int{kPlanVersion});
+  }
+  Plan plan = decode<Plan>(bytes.substr(1));
+  check_plan(plan);
+  return plan;
+}
+
+std::uint64_t count_steps(const Program& program, std::size_t begin, std::size_t end) {
+  std::uint64_t steps = 0;
+  for (std::size_t i = begin; i < end; ++i) steps += program.operations[i].steps;
+  return steps;
+}
+
+}  // namespace harrow

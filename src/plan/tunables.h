@@ -1,0 +1,37 @@
+// Figures of the memory bound and the cost model that do not depend on the cluster's profile.
+#pragma once
+
+#include "base/units.h"
+
+namespace harrow {
+
+// Held back from a node's cap for one planning or upload at a time, or a quarter of a small cap.
+inline constexpr Bytes kPlanningReserve = 10 * MiB;
+
+// A node's threads, HTTP server, ledger client and store buffers.
+inline constexpr Bytes kProcessBytes = 7 * MiB;
+// The cache of compiled runs, and the current one.
+inline constexpr Bytes kRunTableBytes = 1 * MiB + 256 * KiB;
+// Buffers for leaves, captures and sums.
+inline constexpr Bytes kFileBufferBytes = 512 * KiB;
+// A compute thread's stack, as far as it is touched.
+inline constexpr Bytes kThreadBytes = 64 * KiB;
+// The executor's and the transport's records of one piece.
+inline constexpr Bytes kPieceRecordBytes = 128;
+
+// Calls into the kernel and wake-ups at both ends.
+inline constexpr Seconds kMessageTime{20e-6};
+// Allocating a piece, and its exponent.
+inline constexpr Seconds kPieceTime{0.5e-6};
+// Members wait for the slowest one's last message.
+inline constexpr Seconds kExchangeLatency{300e-6};
+// Of any operation, of each run on a block, and of each step in it, however small.
+inline constexpr Seconds kOperationTime{1e-6};
+inline constexpr Seconds kRunTime{1e-6};
+inline constexpr Seconds kRunStepTime{0.2e-6};
+// Every member connects to every other, and fetches the job's files.
+inline constexpr Seconds kFormingTimePerMember{2e-3};
+// A multiply's block product runs at e / (e + this) of zgemm's speed for each of its extents e.
+inline constexpr double kProductRampExtent = 8;
+
+}  // namespace harrow
