@@ -218,7 +218,7 @@ std::string describe(const Shortfall& shortfall, const ClusterProfile& profile) 
 
 double widest_fitting(const ClusterProfile& profile, Rank nodes) {
   const double elements = layout::pool_elements(profile) * nodes / layout::kMemorySlack;
-  return std::log2(std::min(elements, layout::kMostElements));
+  return std::log2(elements);
 }
 
 }  // namespace harrow

@@ -22,11 +22,11 @@ std::uint64_t padded_size(std::uint64_t size);
 
 // How far an order is from fitting the profile, for a refusal or for slicing further.
 struct Shortfall {
-  std::uint64_t step = 0;         // Of the path: the one with the largest result.
-  double tensor_bytes = 0;        // Of that result, in one slice.
-  double node_bytes = 0;          // What each node would need, on all the profile's nodes.
-  Bytes allowance = 0;            // What a gang may use of each node.
-  std::optional<Rank> nodes;      // So many such nodes would fit it. None if no number would.
+  std::uint64_t step = 0;     // Of the path: the one with the largest result.
+  double tensor_bytes = 0;    // Of that result, in one slice.
+  double node_bytes = 0;      // What each node would need, on all the profile's nodes.
+  Bytes allowance = 0;        // What a gang may use of each node.
+  std::optional<Rank> nodes;  // So many such nodes would fit it. None if no number would.
 };
 
 struct Layout {

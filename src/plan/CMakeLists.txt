@@ -1,0 +1,1 @@
+harrow_layer(plan harrow_network harrow_tensor)

@@ -1,0 +1,162 @@
+#include "plan/layout/lay_out.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "plan/cost_model.h"
+#include "plan/geometry.h"
+#include "plan/layout/testing.h"
+#include "plan/memory_bound.h"
+
+namespace harrow {
+namespace {
+
+using layout::Example;
+using testing::HasSubstr;
+
+ClusterProfile cluster(Rank nodes, Bytes memory) {
+  return {.nodes = nodes, .memory = memory};
+}
+
+Layout lay_out(const Example& example, const ClusterProfile& profile,
+               std::optional<Rank> gang_size = {}) {
+  return harrow::lay_out(example.network, example.path, example.slicing, profile,
+                         {.gang_size = gang_size});
+}
+
+// Decoding checks every rule of a program.
+Plan checked_plan(const Example& example, const ClusterProfile& profile,
+                  std::optional<Rank> gang_size = {}) {
+  const Layout layout = lay_out(example, profile, gang_size);
+  if (!layout.plan) throw Refused("{}", describe(layout.shortfall, profile));
+  return decode_plan(encode_plan(*layout.plan));
+}
+
+void count_kinds(const Program& program, std::map<std::string, int>& counts) {
+  counts["invariant"] += program.invariant_operations > 0;
+  counts["blocked result"] += program.values[program.result].blocked();
+  for (const Operation& operation : program.operations) {
+    const Value& result = program.values[result_of(operation)];
+    if (const auto* phase = std::get_if<Phase>(&operation.action)) {
+      const bool blocked = !phase->block_modes.empty();
+      const Value& input = program.values[phase->input];
+      counts["exchange"] += result.piece_modes > 0;
+      counts["gather"] += blocked && !result.blocked();
+      counts["cut"] += blocked && !input.blocked();
+      counts["cut by operand"] +=
+          !input.blocked() && !without(phase->block_modes, input.modes).empty();
+      counts["split sum"] += !phase->summed_first.empty();
+      counts["fused"] += blocked && phase->steps.size() > 1;
+    } else {
+      counts[std::holds_alternative<Load>(operation.action) ? "blocked load" : "multiply"] +=
+          result.blocked();
+    }
+  }
+}
+
+TEST(LayOut, RandomTreesGiveValidProgramsOfEveryKind) {
+  std::map<std::string, int> counts;
+  for (unsigned seed = 0; seed < 3000; ++seed) {
+    SCOPED_TRACE(seed);
+    const Example example = layout::random_example(seed);
+    const std::array<std::optional<Rank>, 7> gangs{std::nullopt, 1, 2, 3, 5, 7, 12};
+    const Plan plan = checked_plan(example, {.nodes = 12}, gangs[seed % gangs.size()]);
+    ASSERT_EQ(count_steps(plan.program, 0, plan.program.operations.size()), example.path.size());
+    ASSERT_TRUE(plan.program.operations.back().checkpoint_after);
+    count_kinds(plan.program, counts);
+  }
+  EXPECT_EQ(counts.size(), 10);
+  for (const auto& [kind, count] : counts) EXPECT_GE(count, 50) << kind;
+}
+
+TEST(LayOut, TheBoundNeverGrowsWithTheGang) {
+  for (unsigned seed = 0; seed < 300; ++seed) {
+    const Program program = checked_plan(layout::random_example(seed), {}, 5).program;
+    for (Rank size = 1; size < 20; ++size) {
+      ASSERT_GE(bound_memory(program, size).total(), bound_memory(program, size + 1).total());
+    }
+  }
+}
+
+TEST(LayOut, OnlyLargePrimeFactorsArePadded) {
+  EXPECT_EQ(padded_size(1), 1);
+  EXPECT_EQ(padded_size(61 * 6), 61 * 6);
+  EXPECT_EQ(padded_size(67), 70);
+  EXPECT_EQ(padded_size(1'000'003), 1'000'188);
+}
+
+TEST(LayOut, ASmallJobGetsOneNode) {
+  const Plan plan = checked_plan(layout::strip_example(4, 10, 4), cluster(32, 64 * MiB));
+  EXPECT_EQ(plan.gang_size, 1);
+  EXPECT_EQ(plan.prediction.bytes_sent, 0);
+}
+
+TEST(LayOut, AStripOfEightCapsFitsTwelveNodes) {
+  const Plan plan = checked_plan(layout::strip_example(12, 167, 4), cluster(12, 128 * MiB));
+  EXPECT_EQ(plan.prediction.width, 26);
+  EXPECT_LE(bound_memory(plan.program, 12).total(), gang_allowance(128 * MiB));
+}
+
+TEST(LayOut, AStripSendsLittleAndSparesNodes) {
+  const ClusterProfile profile = cluster(32, 128 * MiB);
+  const Plan plan = checked_plan(layout::strip_example(12, 167, 4), profile);
+  EXPECT_LE(plan.prediction.bytes_sent, 200.0 * GiB);
+  EXPECT_LE(plan.min_nodes, 16);
+  EXPECT_EQ(plan.gang_size, 32);
+  EXPECT_LT(predict(plan, profile, 31), 1.15 * predict(plan, profile, 32));
+}
+
+TEST(LayOut, CommutingGatesShareAPhase) {
+  // In the given order, each layer of the circuit would need an exchange or two.
+  constexpr int kLayers = 100;
+  const Plan plan = checked_plan(layout::circuit_example(25, kLayers), cluster(32, 64 * MiB));
+  EXPECT_LT(plan.prediction.exchanges, kLayers / 4);
+}
+
+TEST(LayOut, MatricesLargerThanANodeAreMultipliedOnAGrid) {
+  const Plan plan = checked_plan(layout::chain_example(3, 6000), cluster(64, 64 * MiB));
+  std::map<std::string, int> counts;
+  count_kinds(plan.program, counts);
+  EXPECT_EQ(counts["multiply"], 3);
+  EXPECT_LE(plan.min_nodes, 62);
+  // SUMMA on 8 x 8 sends each operand 8 times; two more are for changes of layout.
+  EXPECT_LE(plan.prediction.bytes_sent, 3 * 19.0 * 6000 * 6000 * sizeof(Complex));
+}
+
+TEST(LayOut, AShortfallSaysHowManyNodesWouldFit) {
+  const Example example = layout::strip_example(12, 8, 4);
+  const ClusterProfile profile = cluster(4, 64 * MiB);
+  const Layout layout = lay_out(example, profile);
+  ASSERT_FALSE(layout.plan);
+  ASSERT_TRUE(layout.shortfall.nodes);
+  EXPECT_THAT(describe(layout.shortfall, profile), HasSubstr("1.0 GiB"));
+  EXPECT_TRUE(lay_out(example, cluster(*layout.shortfall.nodes, 64 * MiB)).plan);
+}
+
+TEST(LayOut, AHopelessOrderIsAShortfall) {
+  const Layout layout = lay_out(layout::strip_example(60, 70, 4), {});
+  EXPECT_FALSE(layout.plan);
+  EXPECT_GT(layout.shortfall.tensor_bytes, 0x1p120);
+}
+
+TEST(LayOut, ATreeOfAnyDepthNeedsLittleStack) {
+  // The vector is the smaller side of each step, so each stem is the operand of the next.
+  Example example = layout::chain_example(20'000, 32);
+  example.network.sizes.front() = 1;
+  EXPECT_EQ(checked_plan(example, {}).path.size(), 20'000);
+}
+
+TEST(LayOut, ManySlicesMakeFewRanges) {
+  Example example = layout::strip_example(6, 12, 4);
+  for (IndexId index = 40; index < 48; ++index) example.slicing.push_back({index, 4});
+  const Plan plan = checked_plan(example, cluster(1000, 64 * MiB));
+  EXPECT_EQ(plan.slices, 65'536);
+  EXPECT_EQ(plan.gang_size, 1);
+  EXPECT_LE(plan.ranges(), 4096);
+  EXPECT_GE(plan.ranges(), 16);
+  EXPECT_GT(plan.program.invariant_operations, 0);
+}
+
+}  // namespace
+}  // namespace harrow
