@@ -1,32 +1,8 @@
 #include "plan/geometry.h"
 
 #include <algorithm>
-#include <iterator>
 
 namespace harrow {
-
-bool contains(const Modes& modes, Mode mode) {
-  return std::ranges::find(modes, mode) != modes.end();
-}
-
-Modes without(const Modes& modes, const Modes& others) {
-  Modes result;
-  std::ranges::copy_if(modes, std::back_inserter(result),
-                       [&](Mode mode) { return !contains(others, mode); });
-  return result;
-}
-
-Modes shared_with(const Modes& modes, const Modes& others) {
-  Modes result;
-  std::ranges::copy_if(modes, std::back_inserter(result),
-                       [&](Mode mode) { return contains(others, mode); });
-  return result;
-}
-
-Modes followed_by(Modes modes, const Modes& others) {
-  modes.insert(modes.end(), others.begin(), others.end());
-  return modes;
-}
 
 std::vector<std::uint64_t> strides_in(const Modes& modes, const Modes& layout) {
   std::vector<std::uint64_t> strides(modes.size());

@@ -12,13 +12,6 @@
 
 namespace harrow {
 
-bool contains(const Modes& modes, Mode mode);
-
-// These keep the order of `modes`.
-Modes without(const Modes& modes, const Modes& others);
-Modes shared_with(const Modes& modes, const Modes& others);
-Modes followed_by(Modes modes, const Modes& others);
-
 // The stride of each of `modes` in `layout`; 0 for one that `layout` lacks.
 std::vector<std::uint64_t> strides_in(const Modes& modes, const Modes& layout);
 

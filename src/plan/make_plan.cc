@@ -115,7 +115,7 @@ class Planner {
   std::optional<Plan> fit(Candidate& finalist) {
     for (double narrowing = 0;; narrowing = 1) {
       if (!slice_as_asked(finalist, narrowing)) return std::nullopt;
-      Layout layout = lay_out(network_, finalist.path, finalist.slicing, profile_, options_);
+      LayoutOutcome layout = lay_out(network_, finalist.path, finalist.slicing, profile_, options_);
       if (layout.plan) return std::move(layout.plan);
     }
   }
@@ -138,7 +138,7 @@ class Planner {
 
   // Says what the job would need without slicing.
   [[noreturn]] void refuse_too_large(const SsaPath& path) const {
-    const Layout whole = lay_out(network_, path, required_, profile_, options_);
+    const LayoutOutcome whole = lay_out(network_, path, required_, profile_, options_);
     if (!whole.plan) throw Refused("{}", describe(whole.shortfall, profile_));
     throw Refused("slicing this network from a width of {:.1f} to {:.1f} takes over {:.3g} slices",
                   whole.plan->prediction.width, scoring_.width_limit(), kMostSlices);
@@ -155,7 +155,7 @@ class Planner {
         "{:.3g} flops in {} slices would take {:.3g} hours on {} nodes", prediction.flops,
         plan.slices, prediction.time / std::chrono::hours(1), profile_.nodes);
     if (!oversliced) throw Refused("the job is too much work: {}", cost);
-    const Layout whole = lay_out(network_, plan.path, required_, profile_, options_);
+    const LayoutOutcome whole = lay_out(network_, plan.path, required_, profile_, options_);
     if (!whole.plan) {
       throw Refused("{} (slicing is no help: {})", describe(whole.shortfall, profile_), cost);
     }

@@ -41,7 +41,7 @@ DirectPass::DirectPass(const PassPlan& plan, Layout& layout, const Layout* outpu
   Layout result =
       output ? *output : Layout::dense(followed_by(without(layout.modes, step.summed), fresh));
   kept_ = loops_over(result.modes, {&layout, &operand, &result});
-  summed_ = loops_over(among(layout.modes, step.summed), {&layout, &operand});
+  summed_ = loops_over(shared_with(layout.modes, step.summed), {&layout, &operand});
   outputs_ = iterations(kept_);
   terms_ = iterations(summed_);
   layout = std::move(result);

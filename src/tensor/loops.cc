@@ -4,23 +4,6 @@
 
 namespace harrow {
 
-Modes among(const Modes& modes, const Modes& others) {
-  Modes result = modes;
-  std::erase_if(result, [&](Mode mode) { return !contains(others, mode); });
-  return result;
-}
-
-Modes without(const Modes& modes, const Modes& others) {
-  Modes result = modes;
-  std::erase_if(result, [&](Mode mode) { return contains(others, mode); });
-  return result;
-}
-
-Modes followed_by(Modes modes, const Modes& others) {
-  modes.insert(modes.end(), others.begin(), others.end());
-  return modes;
-}
-
 Layout Layout::dense(Modes modes, std::size_t part_modes) {
   std::vector<Position> strides(modes.size());
   Position stride = 1;

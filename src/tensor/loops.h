@@ -24,15 +24,6 @@ constexpr std::uint64_t offset_of(Position position) {
   return position & ((Position{1} << kOffsetBits) - 1);
 }
 
-inline bool contains(const Modes& modes, Mode mode) {
-  return std::ranges::find(modes, mode) != modes.end();
-}
-
-// These keep the order of their first argument.
-Modes among(const Modes& modes, const Modes& others);
-Modes without(const Modes& modes, const Modes& others);
-Modes followed_by(Modes modes, const Modes& others);
-
 struct Layout {
   Modes modes;
   std::vector<Position> strides;

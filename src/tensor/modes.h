@@ -2,6 +2,7 @@
 // over 2, distributed over 3 and kept whole over 5.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -22,5 +23,14 @@ inline std::uint64_t volume(const Modes& modes) {
   for (Mode mode : modes) elements *= mode.size;
   return elements;
 }
+
+inline bool contains(const Modes& modes, Mode mode) {
+  return std::ranges::find(modes, mode) != modes.end();
+}
+
+// These keep the order of `modes`.
+Modes without(const Modes& modes, const Modes& others);
+Modes shared_with(const Modes& modes, const Modes& others);
+Modes followed_by(Modes modes, const Modes& others);
 
 }  // namespace harrow

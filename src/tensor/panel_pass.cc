@@ -166,7 +166,7 @@ PanelPass::PanelPass(const PassPlan& plan, Layout& layout, const Layout* output)
   batch_ = loops(modes.batch);
   rows_ = loops(modes.rest);
   inner_ = loops(modes.summed);
-  columns_ = loops(among(result.modes, modes.fresh));
+  columns_ = loops(shared_with(result.modes, modes.fresh));
   whole_ = {volume(modes.batch), volume(modes.rest), volume(modes.summed), volume(modes.fresh)};
   panel_ = panel_of(whole_);
   layout = std::move(result);

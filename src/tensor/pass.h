@@ -32,9 +32,9 @@ class Pass {
 // The modes of one step, by what becomes of them.
 struct StepModes {
   StepModes(const Modes& input, const Modes& operand, const Modes& summed_modes)
-      : batch(without(among(input, operand), summed_modes)),
+      : batch(without(shared_with(input, operand), summed_modes)),
         rest(without(input, operand)),
-        summed(among(input, summed_modes)),
+        summed(shared_with(input, summed_modes)),
         fresh(without(operand, input)) {}
 
   Modes output() const { return followed_by(followed_by(batch, fresh), rest); }

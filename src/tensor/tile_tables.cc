@@ -62,7 +62,7 @@ RowPlaces places_of(const Layout& tile, const Layout& tensor) {
     }
     return places;
   };
-  const Modes modes = among(tensor.modes, tile.modes);
+  const Modes modes = shared_with(tensor.modes, tile.modes);
   const Modes inner = innermost(modes, 64);
   return {table(without(modes, inner)), table(inner)};
 }
@@ -73,7 +73,7 @@ Layout layout_before(const StepModes& step) {
 
 TileStep tables_of(const RunStep& step, const StepModes& modes, const Layout& next) {
   const Layout operand{step.operand, step.strides};
-  const Modes columns = among(next.modes, modes.fresh);
+  const Modes columns = shared_with(next.modes, modes.fresh);
   return {.inner = volume(modes.summed),
           .batch_rows = rows_of(modes.batch, next),
           .group_rows = rows_of(modes.rest, next),

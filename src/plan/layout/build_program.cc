@@ -111,7 +111,9 @@ class Builder {
   }
 
   bool is_fat(TreeId id) const {
-    return !tree_[id].is_leaf() && tree_[tree_[id].operand].elements > limits_.operand;
+    const TreeNode& node = tree_[id];
+    return !node.is_leaf() &&
+           std::min(tree_[node.main].elements, tree_[node.operand].elements) > limits_.operand;
   }
 
   bool needs_file_order(TreeId leaf) const {

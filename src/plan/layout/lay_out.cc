@@ -52,7 +52,7 @@ class Search {
                   .allowance = allowance(profile).value_or(0)};
   }
 
-  Layout run() {
+  LayoutOutcome run() {
     const bool countable = !tree_.hopeless() && table_.slices() <= kMostElements;
     if (countable) {
       // A job that cannot fit is laid out for the gang that it would need, to say how large that
@@ -191,9 +191,9 @@ class Search {
 }  // namespace
 }  // namespace layout
 
-Layout lay_out(const Network& network, const SsaPath& path, const Slicing& slicing,
-               const ClusterProfile& profile, const PlanOptions& options) {
-  Layout result = layout::Search(network, path, slicing, profile, options).run();
+LayoutOutcome lay_out(const Network& network, const SsaPath& path, const Slicing& slicing,
+                      const ClusterProfile& profile, const PlanOptions& options) {
+  LayoutOutcome result = layout::Search(network, path, slicing, profile, options).run();
   if (!result.plan) return result;
   Prediction& prediction = result.plan->prediction;
   prediction.unsliced_flops = prediction.flops;

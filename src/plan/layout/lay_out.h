@@ -29,15 +29,15 @@ struct Shortfall {
   std::optional<Rank> nodes;  // So many such nodes would fit it. None if no number would.
 };
 
-struct Layout {
+struct LayoutOutcome {
   std::optional<Plan> plan;  // None if it does not fit,
   Shortfall shortfall;       // and then this says by how much.
 };
 
 // `path` must be valid and join all the tensors. Of the options only `gang_size` matters here.
 // Takes about 0.1 s for 4,000 tensors. Candidates are compared by `plan->prediction.time`.
-Layout lay_out(const Network& network, const SsaPath& path, const Slicing& slicing,
-               const ClusterProfile& profile, const PlanOptions& options);
+LayoutOutcome lay_out(const Network& network, const SsaPath& path, const Slicing& slicing,
+                      const ClusterProfile& profile, const PlanOptions& options);
 
 // The shortfall as a sentence for the user.
 std::string describe(const Shortfall& shortfall, const ClusterProfile& profile);
