@@ -1,0 +1,1 @@
+harrow_layer(execute harrow_plan harrow_wire)
