@@ -1,0 +1,176 @@
+#include "cli/cluster_commands.h"
+
+#include <fmt/ranges.h>
+
+#include "base/checksum.h"
+#include "base/error.h"
+#include "base/file_chunks.h"
+#include "base/random.h"
+#include "cli/cluster_client.h"
+#include "cli/result_output.h"
+#include "cli/tunables.h"
+
+namespace harrow {
+namespace {
+
+using nlohmann::json;
+using Row = std::vector<std::string>;
+
+std::string text(const json& object, const char* key) {
+  const json& value = object.at(key);
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+void print_table(const std::vector<Row>& rows) {
+  std::vector<std::size_t> widths(rows.front().size());
+  for (const Row& row : rows) {
+    for (std::size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
+  }
+  for (const Row& row : rows) {
+    for (std::size_t i = 0; i + 1 < row.size(); ++i) fmt::print("{:{}}  ", row[i], widths[i]);
+    fmt::print("{}\n", row.back());
+  }
+}
+
+std::string fraction(const json& job, const char* done, const char* total) {
+  return text(job, done) + "/" + text(job, total);
+}
+
+std::string describe_job(const json& job, Format format) {
+  if (format == Format::kJson) return job.dump();
+  std::size_t nodes = 0;
+  for (const json& gang : job.at("gangs")) nodes += gang.at("nodes").size();
+  const std::string reason = text(job, "reason");
+  return fmt::format(
+      "{} {}: {} slices, {} steps{}{}", text(job, "id"), text(job, "state"),
+      fraction(job, "slices_done", "slices_total"), fraction(job, "steps_done", "steps_total"),
+      nodes > 0 ? fmt::format(", on {} nodes", nodes) : "", reason.empty() ? "" : "; " + reason);
+}
+
+ExitCode print_job(const json& job, Format format) {
+  fmt::print("{}\n", describe_job(job, format));
+  return ExitCode::kSuccess;
+}
+
+std::string job_path(const std::string& id) {
+  return "/v1/jobs/" + url_escape(id);
+}
+
+// Shows the job each time that it has been read, and throws unless it ends as done.
+json await_done(ClusterClient& client, const std::string& id, Seconds period,
+                const std::function<void(const json&)>& show) {
+  for (Seconds wait{0};; wait = period) {
+    const json job = client.request("GET", fmt::format("{}?wait={}", job_path(id), wait.count()));
+    show(job);
+    const std::string state = job.at("state");
+    if (state == "done") return job;
+    if (state == "failed") throw Error("job {} failed: {}", id, text(job, "reason"));
+    if (state == "cancelled") throw Error("job {} was cancelled", id);
+  }
+}
+
+ExitCode await_result(ClusterClient& client, const std::string& id, const ResultOutput& output) {
+  const json summary = await_done(client, id, kLongPoll, [](const json&) {}).at("result");
+  const TemporaryFolder scratch = scratch_beside(output.npy_file);
+  const Path mantissa = scratch.path() / "mantissa";
+  const auto download = [&] {
+    return HttpCall{.target = job_path(id) + "/result", .sink = sink_to_file(mantissa)};
+  };
+  client.send(download, [&] {
+    if (digest_of(File::open(mantissa)).hex() != summary.at("sha256")) {
+      throw Corrupt("the result of job {} was damaged on its way", id);
+    }
+  });
+  return report_result(summary, mantissa, output);
+}
+
+// The line of options, then the file.
+BodySource submission_body(const std::string& options, const File& network) {
+  const auto read = [&](Bytes offset, std::span<std::byte> into) {
+    const auto head = bytes_of(options).subspan(std::min<Bytes>(offset, options.size()));
+    const std::size_t from_head = std::min(head.size(), into.size());
+    std::copy_n(head.begin(), from_head, into.begin());
+    if (from_head < into.size()) {
+      network.read(offset + from_head - options.size(), into.subspan(from_head));
+    }
+  };
+  return {options.size() + network.size(), read};
+}
+
+}  // namespace
+
+ExitCode SubmitCommand::run() const {
+  const std::string options = format_submission(submission) + "\n";
+  const File file = File::open(network);
+  const HttpCall call{.method = "POST",
+                      .target = "/v1/jobs",
+                      .headers = {{"idempotency-key", key.empty() ? random_hex(16) : key},
+                                  {"harrow-sha256", digest_of(file, options).hex()}},
+                      .source = submission_body(options, file)};
+  ClusterClient client(access);
+  client.discover_nodes();
+  const json job = json::parse(client.send([&] { return call; }).body);
+  if (wait) return await_result(client, job.at("id"), output);
+  fmt::print("{}\n", output.format == Format::kJson ? job.dump() : text(job, "id"));
+  return ExitCode::kSuccess;
+}
+
+ExitCode JobCommand::status() const {
+  return print_job(ClusterClient(access).request("GET", job_path(job)), output.format);
+}
+
+ExitCode JobCommand::watch() const {
+  ClusterClient client(access);
+  client.discover_nodes();
+  std::string shown;
+  await_done(client, job, kWatchPeriod, [&](const json& now) {
+    const std::string line = describe_job(now, output.format);
+    if (std::exchange(shown, line) != line) fmt::print("{}\n", line);
+    std::fflush(stdout);
+  });
+  return ExitCode::kSuccess;
+}
+
+ExitCode JobCommand::result() const {
+  ClusterClient client(access);
+  client.discover_nodes();
+  return await_result(client, job, output);
+}
+
+ExitCode JobCommand::cancel() const {
+  return print_job(ClusterClient(access).request("POST", job_path(job) + "/cancel"), output.format);
+}
+
+ExitCode JobCommand::remove() const {
+  ClusterClient(access).request("DELETE", job_path(job));
+  return ExitCode::kSuccess;
+}
+
+ExitCode ListCommand::jobs() const {
+  const json reply = ClusterClient(access).request(
+      "GET", fmt::format("/v1/jobs?owner={}&name={}&state={}", url_escape(owner), url_escape(name),
+                         url_escape(state)));
+  std::vector<Row> rows{{"JOB", "NAME", "OWNER", "STATE", "SLICES", "STEPS", "REASON"}};
+  for (const json& job : reply.at("jobs")) {
+    rows.push_back({text(job, "id"), text(job, "name"), text(job, "owner"), text(job, "state"),
+                    fraction(job, "slices_done", "slices_total"),
+                    fraction(job, "steps_done", "steps_total"), text(job, "reason")});
+  }
+  format == Format::kJson ? fmt::print("{}\n", reply.dump()) : print_table(rows);
+  return ExitCode::kSuccess;
+}
+
+ExitCode ListCommand::nodes() const {
+  const json reply = ClusterClient(access).request("GET", "/v1/nodes");
+  std::vector<Row> rows{{"NODE", "ADDRESS", "HOST", "PID", "STATE", "MEMORY", "THREADS", "JOBS"}};
+  for (const json& node : reply.at("nodes")) {
+    const char* state = node.at("alive") != true ? "gone" : node.at("voter") ? "voter" : "alive";
+    rows.push_back({text(node, "id"), text(node, "address"), text(node, "host"), text(node, "pid"),
+                    state, format_bytes(node.at("memory")), text(node, "threads"),
+                    fmt::format("{}", fmt::join(node.at("jobs").get<Row>(), ","))});
+  }
+  format == Format::kJson ? fmt::print("{}\n", reply.dump()) : print_table(rows);
+  return ExitCode::kSuccess;
+}
+
+}  // namespace harrow

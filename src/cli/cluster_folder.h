@@ -1,0 +1,47 @@
+// The folder of a cluster on this host: what lies where (docs/command-line.md).
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/file.h"
+#include "cli/processes.h"
+
+namespace harrow {
+
+struct LocalNode {
+  std::string id;
+  std::string address;
+  bool voter = false;  // At the start. The ledger replaces voters that are lost.
+  std::string data;
+  std::string pid_file;
+  std::string log;
+  CommandLine command;  // Restarts it.
+};
+
+class ClusterFolder {
+ public:
+  explicit ClusterFolder(const Path& folder);
+
+  const Path& path() const { return folder_; }
+  Path description_file() const { return folder_ / "cluster.json"; }
+  Path token_file() const { return folder_ / "admin.token"; }
+  Path secret_file() const { return folder_ / "cluster.secret"; }
+  Path nodes_folder() const { return folder_ / "nodes"; }
+
+  bool holds_cluster() const;
+
+  // Makes the folder, its secrets and its description. Throws Refused if anything is in the way.
+  void create(const std::vector<LocalNode>& nodes) const;
+
+  // Throws Refused if there is no cluster here.
+  std::vector<LocalNode> read_nodes() const;
+
+  // Removes what `create` and the nodes made, and the folder if that leaves it empty.
+  void remove() const;
+
+ private:
+  Path folder_;
+};
+
+}  // namespace harrow

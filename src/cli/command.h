@@ -1,0 +1,25 @@
+// What all commands share: how they print, and how they end (docs/command-line.md).
+#pragma once
+
+#include <fmt/format.h>
+
+#include <string_view>
+
+#include "base/file.h"
+
+namespace harrow {
+
+enum class ExitCode { kSuccess = 0, kFailure = 1, kRefused = 2, kUnavailable = 3, kInexact = 4 };
+
+enum class Format { kText, kJson };
+
+struct ResultOutput {
+  Format format = Format::kText;
+  Path npy_file;  // Empty for none.
+};
+
+inline void print_failure(std::string_view sentence) {
+  fmt::print(stderr, "harrow: {}\n", sentence);
+}
+
+}  // namespace harrow

@@ -1,0 +1,167 @@
+#include "cli/embedded_commands.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <numeric>
+#include <thread>
+
+#include "cli/result_output.h"
+#include "cli/tunables.h"
+#include "execute/embedded.h"
+#include "network/network_file.h"
+#include "node/api/json_forms.h"
+#include "node/machine.h"
+#include "tensor/blas.h"
+
+namespace harrow {
+namespace {
+
+using nlohmann::json;
+
+struct TimedPlan {
+  Plan plan;
+  Seconds planning_time;
+};
+
+TimedPlan plan_network(const Network& network, const ClusterProfile& profile,
+                       const PlanRequest& request, const SearchResources& search) {
+  PlanOptions options = plan_options(request, network);
+  options.search_threads = search.threads;
+  options.search_memory = search.memory;
+  const auto began = Clock::now();
+  Plan plan = make_plan(network, profile, options);
+  return {std::move(plan), Clock::now() - began};
+}
+
+std::vector<std::string> sliced_labels(const Plan& plan, const Network& network) {
+  std::vector<std::string> labels;
+  for (const Mode& mode : plan.program.sliced) {
+    const std::string& label = network.labels[plan.program.origins[mode.id].index];
+    if (std::ranges::count(labels, label) == 0) labels.push_back(label);
+  }
+  return labels;
+}
+
+json plan_json(const TimedPlan& timed, const Network& network) {
+  const Plan& plan = timed.plan;
+  const Prediction& predicted = plan.prediction;
+  return {{"ssa_path", plan.path},
+          {"sliced_indices", sliced_labels(plan, network)},
+          {"slices", plan.slices},
+          {"flops", predicted.flops},
+          {"unsliced_flops", predicted.unsliced_flops},
+          {"width", predicted.width},
+          {"exchanges", predicted.exchanges},
+          {"min_nodes", plan.min_nodes},
+          {"gang_size", plan.gang_size},
+          {"peak_node_bytes", predicted.peak_node_bytes},
+          {"bytes_sent", predicted.bytes_sent},
+          {"checkpoint_bytes", predicted.checkpoint_bytes},
+          {"seconds", predicted.time.count()},
+          {"restore_seconds", predicted.restore_time.count()},
+          {"planning_seconds", timed.planning_time.count()}};
+}
+
+void print_plan(const TimedPlan& timed, const Network& network) {
+  const Plan& plan = timed.plan;
+  const Prediction& predicted = plan.prediction;
+  fmt::print("tensors:     {}, the largest intermediate of 2^{:.1f} elements\n",
+             network.inputs.size(), predicted.width);
+  fmt::print("flops:       {:.3g}\n", predicted.flops);
+  if (plan.slices > 1) {
+    fmt::print("slices:      {}, for {:.2f} times the flops, over {}\n", plan.slices,
+               predicted.flops / predicted.unsliced_flops,
+               fmt::join(sliced_labels(plan, network), " "));
+  }
+  fmt::print("gang:        {} nodes, and at least {}\n", plan.gang_size, plan.min_nodes);
+  fmt::print("memory:      {} on a node\n", format_bytes(predicted.peak_node_bytes));
+  fmt::print("traffic:     {} in all, with {} exchanges in a slice\n",
+             format_bytes(predicted.bytes_sent), predicted.exchanges);
+  fmt::print("checkpoint:  {}, restored in {:.1f} s\n", format_bytes(predicted.checkpoint_bytes),
+             predicted.restore_time.count());
+  fmt::print("time:        {:.3g} s predicted, after {:.3g} s of planning\n",
+             predicted.time.count(), timed.planning_time.count());
+}
+
+// Runs the plan into `mantissa`, and describes that as a cluster would describe a job.
+JobStatus run_plan(const RunCommand& command, const Plan& plan, const Path& leaves,
+                   const Path& mantissa) {
+  JobStatus job{.record = {.tolerance = command.submission.tolerance, .accepted_at = wall_now()}};
+  job.progress.started_at = job.record.accepted_at;
+  const auto run_pass = [&](const Path& file, Rounding rounding) {
+    const EmbeddedResult pass = run_embedded(plan, leaves, file, command.threads, rounding);
+    job.progress.costs.add({.flops = pass.stats.flops,
+                            .peak_node_bytes = peak_private_memory(),
+                            .computing = pass.stats.computing});
+    return pass.summary;
+  };
+
+  const ResultSummary summary = run_pass(mantissa, Rounding::kPlain);
+  job.result = {summary.shape, summary.exp2, summary.error_estimate};
+  if (command.submission.verify) {
+    const Path other = mantissa.string() + "-perturbed";
+    const double difference =
+        relative_difference(summary, mantissa, run_pass(other, Rounding::kPerturbed), other);
+    job.result->error_estimate = std::max(summary.error_estimate, difference);
+  }
+  job.ended_at = wall_now();
+  return job;
+}
+
+}  // namespace
+
+ExitCode RunCommand::run() const {
+  tame_allocator();
+  const ClusterProfile profile{
+      .memory = memory ? *memory : static_cast<Bytes>(kEmbeddedMemoryShare * available_memory()),
+      .threads = threads,
+      .embedded = true};
+  const SearchResources resources{search.threads, search.memory.value_or(*profile.memory / 2)};
+
+  const TemporaryFolder scratch = scratch_beside(output.npy_file);
+  const Path leaves = scratch.path() / "leaves";
+  const Path mantissa = scratch.path() / "mantissa";
+  const auto [plan, planning_time] =
+      plan_network(unpack_network(network, leaves), profile, submission.plan, resources);
+  release_free_memory();
+
+  JobStatus job = run_plan(*this, plan, leaves, mantissa);
+  job.record.planning_time = planning_time;
+  return report_result(result_json(job), mantissa, output);
+}
+
+ExitCode PlanCommand::run() const {
+  const Network structure = read_structure(network);
+  const TimedPlan plan = plan_network(structure, profile, request, search);
+  if (format == Format::kJson) {
+    fmt::print("{}\n", to_text(plan_json(plan, structure)));
+  } else {
+    print_plan(plan, structure);
+  }
+  return ExitCode::kSuccess;
+}
+
+ExitCode LimitCommand::run() const {
+  // All cores over the same seconds: one that ran alone for a while would read too high.
+  std::vector<double> rates(cores);
+  {
+    std::vector<std::jthread> threads;
+    for (double& rate : rates) {
+      threads.emplace_back([&rate, this] { rate = measure_zgemm_rate(Seconds(seconds)); });
+    }
+  }
+  const double total = std::reduce(rates.begin(), rates.end());
+  if (format == Format::kJson) {
+    fmt::print("{}\n", to_text({{"flops_per_second", total},
+                                {"cores", cores},
+                                {"seconds", seconds},
+                                {"kernel", blas_kernel_name()}}));
+  } else {
+    fmt::print("{:.0f} GFlop/s on {} cores, with OpenBLAS's {} kernel\n", total / 1e9, cores,
+               blas_kernel_name());
+  }
+  return ExitCode::kSuccess;
+}
+
+}  // namespace harrow

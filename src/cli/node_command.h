@@ -1,0 +1,44 @@
+// The operator's commands for a cluster across hosts: node and recover.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/command.h"
+
+namespace harrow {
+
+struct NodeCommand {
+  std::string id;
+  std::string host;
+  std::string address;
+  std::string listen;  // Empty for `address`. Without a port, takes that of `address`.
+  std::vector<std::string> voters;
+  std::vector<std::string> contacts;
+  bool rejoin = false;
+  Path data;
+  std::optional<Bytes> disk;
+  Bytes memory = 0;
+  unsigned threads = 1;
+  unsigned cores = 1;
+  std::optional<double> checkpoint_seconds;
+  Path secret_file;
+  Path admin_token_file;
+  Path log;  // Empty for standard error.
+  Path pid_file;
+
+  // Until SIGTERM or SIGINT.
+  ExitCode run() const;
+};
+
+struct RecoverCommand {
+  Path folder;  // A local cluster's, in place of the next two.
+  std::vector<std::string> addresses;
+  Path secret_file;
+  bool accept_the_risk = false;
+
+  ExitCode run() const;
+};
+
+}  // namespace harrow

@@ -1,0 +1,29 @@
+// Starting, finding and ending processes on this host.
+#pragma once
+
+#include <sys/types.h>
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/file.h"
+
+namespace harrow {
+
+using CommandLine = std::vector<std::string>;
+
+Path own_program();
+
+// Starts a process in a session of its own, with none of our descriptors, and with its output
+// appended to `log`. Throws Unavailable.
+pid_t start_detached(const CommandLine& command, const Path& log);
+
+// Ends every other process whose command line `selects`, paused ones too, and returns when none is
+// left. Each gets `grace` to stop cleanly.
+void end_processes(const std::function<bool(const CommandLine&)>& selects, Seconds grace);
+
+// Returns once the process has ended. It need not be our child.
+void wait_for_exit(pid_t process);
+
+}  // namespace harrow

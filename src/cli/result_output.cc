@@ -1,0 +1,94 @@
+#include "cli/result_output.h"
+
+#include <fmt/ranges.h>
+
+#include <cmath>
+#include <vector>
+
+#include "base/file_chunks.h"
+
+namespace harrow {
+namespace {
+
+using nlohmann::json;
+using Shape = std::vector<std::uint64_t>;
+
+constexpr std::uint64_t kMaxPrintedElements = 256;
+
+std::string npy_header(const Shape& shape) {
+  constexpr std::string_view kMagicAndVersion("\x93NUMPY\x01\x00", 8);
+  constexpr std::size_t kPrefixBytes = kMagicAndVersion.size() + 2;
+  std::string text = fmt::format("{{'descr': '<c16', 'fortran_order': False, 'shape': ({}{})}}",
+                                 fmt::join(shape, ", "), shape.size() == 1 ? "," : "");
+  text.resize(round_up(kPrefixBytes + text.size() + 1, 64) - kPrefixBytes, ' ');
+  text.back() = '\n';
+  return fmt::format("{}{}{}{}", kMagicAndVersion, char(text.size()), char(text.size() >> 8), text);
+}
+
+void write_npy(const File& mantissa, const Shape& shape, const Path& path) {
+  File npy = File::create(path);
+  const std::string header = npy_header(shape);
+  npy.write(0, bytes_of(header));
+  for_each_chunk(mantissa, [&](Bytes offset, std::span<const std::byte> chunk) {
+    npy.write(header.size() + offset, chunk);
+  });
+}
+
+// None if they are too many to print.
+std::vector<Complex> printable_elements(const File& mantissa) {
+  const std::uint64_t count = mantissa.size() / sizeof(Complex);
+  std::vector<Complex> elements(count <= kMaxPrintedElements ? count : 0);
+  mantissa.read(0, std::as_writable_bytes(std::span(elements)));
+  return elements;
+}
+
+void print_text(const json& summary, const std::vector<Complex>& elements) {
+  const Shape shape = summary.at("shape");
+  const std::int64_t exp2 = summary.at("exp2");
+  if (!shape.empty()) fmt::print("shape: {}\n", fmt::join(shape, " x "));
+  for (const Complex& element : elements) {
+    fmt::print("{} {} {}i\n", format_scaled(element.real(), exp2), element.imag() < 0 ? '-' : '+',
+               format_scaled(std::abs(element.imag()), exp2));
+  }
+  if (elements.empty()) fmt::print("value: the mantissa, which --out saves, times 2^{}\n", exp2);
+  const json& error = summary.at("error_estimate");
+  fmt::print("error estimate: {:.1e}\n", error.is_null() ? INFINITY : error.get<double>());
+}
+
+}  // namespace
+
+TemporaryFolder scratch_beside(const Path& npy_file) {
+  if (npy_file.empty()) return TemporaryFolder();
+  return TemporaryFolder(std::filesystem::absolute(npy_file).parent_path());
+}
+
+ExitCode report_result(json summary, const Path& mantissa_file, const ResultOutput& output) {
+  const File mantissa = File::open(mantissa_file);
+  if (!output.npy_file.empty()) write_npy(mantissa, summary.at("shape"), output.npy_file);
+
+  const std::vector<Complex> elements = printable_elements(mantissa);
+  if (output.format == Format::kJson) {
+    json& listed = summary["mantissa"];
+    for (const Complex& element : elements) listed.push_back({element.real(), element.imag()});
+    fmt::print("{}\n", summary.dump());
+  } else {
+    print_text(summary, elements);
+  }
+
+  if (!summary.at("inexact").get<bool>()) return ExitCode::kSuccess;
+  print_failure("the result's estimated rounding error exceeds the tolerance");
+  return ExitCode::kInexact;
+}
+
+std::string format_scaled(double mantissa, std::int64_t exp2) {
+  if (mantissa == 0) return "0";
+  // Whole powers of ten move into the exponent; long double keeps the digits while they do.
+  const long double log10_scale = exp2 * std::log10(2.0L);
+  const long double whole = std::floor(log10_scale);
+  const std::string rest = fmt::format("{:.11e}", mantissa * std::pow(10.0L, log10_scale - whole));
+  const std::size_t e = rest.find('e');
+  const std::int64_t exponent = std::stoll(rest.substr(e + 1)) + std::llround(whole);
+  return fmt::format("{}e{:+03}", rest.substr(0, e), exponent);
+}
+
+}  // namespace harrow

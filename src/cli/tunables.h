@@ -1,0 +1,33 @@
+// The command line's tunables.
+#pragma once
+
+#include "base/units.h"
+
+namespace harrow {
+
+// Of the available memory, what `run` takes by default. The rest is for the user's own arrays.
+inline constexpr double kEmbeddedMemoryShare = 0.8;
+
+// How long `up` waits for its nodes. Far beyond the usual, since the host may be busy.
+inline constexpr Seconds kStartPatience{180};
+
+// How long `down` lets nodes stop cleanly, and then how long a killed process may take to go.
+inline constexpr Seconds kStopGrace{10};
+inline constexpr Seconds kKillPatience{60};
+
+// While a user waits for processes to start or end, and while a cluster waits for its parent.
+inline constexpr Seconds kProcessPollPeriod{0.02};
+inline constexpr Seconds kParentPollPeriod{0.25};
+
+// A request may rightly take hours, so a node that is silent for this long is asked whether it
+// lives, and is left if that takes as long again.
+inline constexpr Seconds kProbePeriod{4};
+
+// After every known node has declined a request.
+inline constexpr Seconds kRoundPause{0.2};
+
+// How long one request waits for a job to end: while showing its progress, and otherwise.
+inline constexpr Seconds kWatchPeriod{1};
+inline constexpr Seconds kLongPoll{30};
+
+}  // namespace harrow

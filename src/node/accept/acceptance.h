@@ -1,0 +1,51 @@
+// From an uploaded body to an accepted job: unpack, plan, store, commit (promise 1).
+//
+// A job exists from one ledger transaction, made after its leaf file and plan are synced on three
+// nodes. From before the first copy until that transaction, a mark under this node's lease keeps
+// collectors away. The transaction needs the mark, so a job whose copies may have been collected
+// can never be created.
+#pragma once
+
+#include <optional>
+#include <stop_token>
+
+#include "ledger/jobs/lifecycle.h"
+#include "node/accept/plan_cache.h"
+#include "node/accept/submission.h"
+#include "node/config.h"
+#include "schedule/scheduler.h"
+
+namespace harrow {
+
+struct Upload {
+  std::shared_ptr<File> body;
+  Caller caller;
+  std::string idempotency_key;  // Empty for none.
+  std::string sha256;           // Likewise.
+  WallTime arrived_at{};
+};
+
+// For one thread: it takes the memory that the node holds back from gangs.
+class Acceptance {
+ public:
+  Acceptance(const NodeConfig& config, const NodeParts& parts);
+
+  // The new job, or the one that the upload's key has already made.
+  JobId accept(const Upload& upload, std::stop_token stop);
+
+ private:
+  struct Census;
+
+  Census take_census() const;
+  Plan plan_job(const Network& network, const Submission& submission, const Census& census,
+                std::stop_token stop);
+  JobId store_and_commit(NewJob job, const Path& leaf_file, const Path& plan_file,
+                         std::stop_token stop) const;
+
+  const NodeConfig& config_;
+  const NodeParts& parts_;
+  const Bytes memory_;
+  PlanCache plans_;
+};
+
+}  // namespace harrow

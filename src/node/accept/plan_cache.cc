@@ -1,0 +1,100 @@
+#include "node/accept/plan_cache.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/codec.h"
+#include "node/tunables.h"
+
+namespace harrow {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Rendezvous hashing: a node that comes or goes moves only its own share of the keys.
+HttpCall call_keeper(const Digest& key, const std::vector<Peer>& live) {
+  const std::string name = key.hex();
+  const auto weight = [&](const Peer& peer) { return checksum(bytes_of(name + peer.id.value)); };
+  return {.to = std::ranges::max_element(live, {}, weight)->address,
+          .target = "/plans/" + name,
+          .reply_limit = kMaxCachedPlanBytes,
+          .timeout = kPlanCachePatience};
+}
+
+}  // namespace
+
+Digest plan_key(const Network& network, const ClusterProfile& profile, const PlanOptions& options) {
+  DigestStream key;
+  for (const std::string& part : {encode(network.inputs), encode(network.output),
+                                  encode(network.sizes), encode(profile), encode(options)}) {
+    key.add(bytes_of(part));
+  }
+  return key.finish();
+}
+
+PlanCache::PlanCache(Disk& disk, HttpServer& server, HttpClient& client)
+    : folder_(disk.folder() / "plans"), client_(client) {
+  server.route({.method = "GET", .path = "/plans/{key}", .lane = Lane::kDisk},
+               [this](const HttpRequest& request) {
+                 if (!fs::exists(path_of(request))) return HttpResponse::error(404, "no such plan");
+                 return HttpResponse::from_file(path_of(request));
+               });
+
+  const auto open_upload = [&disk](const HttpRequest& request) {
+    return disk.create_scratch(request.content_length.value_or(0));
+  };
+  server.route({.method = "PUT",
+                .path = "/plans/{key}",
+                .lane = Lane::kDisk,
+                .body_limit = kMaxCachedPlanBytes,
+                .open_upload = open_upload},
+               [this](const HttpRequest& request) {
+                 fs::create_directories(folder_);
+                 fs::rename(request.upload->path(), path_of(request));
+                 forget_oldest();
+                 return HttpResponse{};
+               });
+}
+
+// The key is stored in front of the plan, so that a misplaced file cannot pass for another's.
+std::optional<Plan> PlanCache::find(const Digest& key, const std::vector<Peer>& live) {
+  try {
+    const HttpResult result = client_.send(call_keeper(key, live));
+    const std::string name = key.hex();
+    if (!result.ok() || !result.body.starts_with(name)) return std::nullopt;
+    return decode_plan(std::string_view(result.body).substr(name.size()));
+  } catch (const Error& error) {
+    spdlog::info("planning afresh, since the earlier plan is out of reach: {}", error.what());
+    return std::nullopt;
+  }
+}
+
+void PlanCache::keep(const Digest& key, const Plan& plan, const std::vector<Peer>& live) {
+  HttpCall call = call_keeper(key, live);
+  call.method = "PUT";
+  call.body = key.hex() + encode_plan(plan);
+  try {
+    client_.send(std::move(call)).check();
+  } catch (const Error& error) {
+    spdlog::info("a plan will not be reused: {}", error.what());
+  }
+}
+
+Path PlanCache::path_of(const HttpRequest& request) const {
+  return folder_ / Digest::from_hex(request.parameter("key")).hex();
+}
+
+void PlanCache::forget_oldest() const {
+  std::error_code gone_meanwhile;
+  std::multimap<fs::file_time_type, Path> by_age;
+  for (const auto& entry : fs::directory_iterator(folder_)) {
+    by_age.emplace(entry.last_write_time(gone_meanwhile), entry.path());
+  }
+  for (; by_age.size() > kCachedPlans; by_age.erase(by_age.begin())) {
+    fs::remove(by_age.begin()->second, gone_meanwhile);
+  }
+}
+
+}  // namespace harrow

@@ -1,0 +1,37 @@
+// Plans that were made before, so that a parameter scan is planned once whichever nodes it reaches.
+//
+// A plan is kept on the disk of the live node that its key hashes to. Nothing depends on it: when
+// that node is gone or slow, or its file is damaged, the job is planned again.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/checksum.h"
+#include "plan/plan.h"
+#include "store/disk.h"
+#include "wire/http_client.h"
+#include "wire/http_server.h"
+
+namespace harrow {
+
+// Of all that decides a plan. Labels do not.
+Digest plan_key(const Network& network, const ClusterProfile& profile, const PlanOptions& options);
+
+class PlanCache {
+ public:
+  // Adds its routes, so before server.start(). Stop the server before destroying this.
+  PlanCache(Disk& disk, HttpServer& server, HttpClient& client);
+
+  std::optional<Plan> find(const Digest& key, const std::vector<Peer>& live);
+  void keep(const Digest& key, const Plan& plan, const std::vector<Peer>& live);
+
+ private:
+  Path path_of(const HttpRequest& request) const;
+  void forget_oldest() const;
+
+  const Path folder_;
+  HttpClient& client_;
+};
+
+}  // namespace harrow

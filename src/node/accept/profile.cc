@@ -1,0 +1,42 @@
+#include "node/accept/profile.h"
+
+#include <algorithm>
+#include <map>
+
+namespace harrow {
+namespace {
+
+void keep_roomiest(std::vector<NodeProfile>& nodes) {
+  std::ranges::sort(nodes, std::greater(), &NodeProfile::memory_cap);
+  const auto room = [&](std::size_t count) { return count * nodes[count - 1].memory_cap; };
+  std::size_t best = 1;
+  for (std::size_t count = 2; count <= nodes.size(); ++count) {
+    if (room(count) >= room(best)) best = count;
+  }
+  nodes.resize(best);
+}
+
+unsigned count_cores(const std::vector<NodeProfile>& nodes) {
+  std::map<std::string_view, unsigned> by_host;
+  for (const NodeProfile& node : nodes) {
+    unsigned& cores = by_host[node.host];
+    cores = std::min(cores + node.threads, std::max(cores, node.host_cores));
+  }
+  unsigned total = 0;
+  for (const auto& [host, cores] : by_host) total += cores;
+  return total;
+}
+
+}  // namespace
+
+ClusterProfile profile_of(std::vector<NodeProfile> nodes) {
+  keep_roomiest(nodes);
+  const Bytes memory = nodes.back().memory_cap;
+  std::ranges::sort(nodes, {}, &NodeProfile::threads);
+  return {.nodes = static_cast<Rank>(nodes.size()),
+          .memory = memory,
+          .threads = nodes[nodes.size() / 2].threads,
+          .cores = count_cores(nodes)};
+}
+
+}  // namespace harrow

@@ -1,0 +1,36 @@
+#include "node/accept/profile.h"
+
+#include <gtest/gtest.h>
+
+namespace harrow {
+namespace {
+
+NodeProfile node(const std::string& host, Bytes cap) {
+  return {.host = host, .memory_cap = cap, .threads = 2, .host_cores = 8};
+}
+
+TEST(Profile, NodesOfOneHostShareItsCores) {
+  std::vector nodes(10, node("crowded", 64 * MiB));
+  nodes.push_back(node("alone", 64 * MiB));
+  const ClusterProfile profile = profile_of(nodes);
+  EXPECT_EQ(profile.nodes, 11u);
+  EXPECT_EQ(profile.threads, 2u);
+  EXPECT_EQ(profile.cores, 8u + 2u);
+}
+
+TEST(Profile, OneSmallNodeDoesNotShrinkTheOthers) {
+  std::vector nodes(6, node("a", 1 * GiB));
+  nodes.push_back(node("a", 64 * MiB));
+  EXPECT_EQ(profile_of(nodes).nodes, 6u);
+  EXPECT_EQ(profile_of(nodes).memory, 1 * GiB);
+}
+
+TEST(Profile, OneLargeNodeDoesNotHideTheOthers) {
+  std::vector nodes(6, node("a", 64 * MiB));
+  nodes.push_back(node("a", 256 * MiB));
+  EXPECT_EQ(profile_of(nodes).nodes, 7u);
+  EXPECT_EQ(profile_of(nodes).memory, 64 * MiB);
+}
+
+}  // namespace
+}  // namespace harrow

@@ -1,0 +1,194 @@
+#include "node/accept/submission.h"
+
+#include <algorithm>
+#include <limits>
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "node/tunables.h"
+
+namespace harrow {
+namespace {
+
+using nlohmann::json;
+
+// Nothing valid nests deeper than a path inside the options, and printing a value recurses.
+constexpr int kMaxDepth = 4;
+
+json parse_json(std::string_view text, std::string_view what) {
+  const auto check_depth = [what](int depth, json::parse_event_t, json&) {
+    if (depth > kMaxDepth) throw Refused("cannot read {}: the JSON nests too deeply", what);
+    return true;
+  };
+  json value = json::parse(text, check_depth, /*allow_exceptions=*/false);
+  if (value.is_discarded()) throw Refused("cannot read {}: that is not valid JSON", what);
+  return value;
+}
+
+// One option's value, read as the type that the option has.
+struct Option {
+  std::string_view name;
+  const json& value;
+
+  [[noreturn]] void refuse(std::string_view expected) const {
+    throw Refused("the option {} must be {}, not {:.60}", name, expected,
+                  value.dump(-1, ' ', true));
+  }
+
+  bool flag() const {
+    if (!value.is_boolean()) refuse("true or false");
+    return value;
+  }
+
+  double number() const {
+    if (!value.is_number() || value.get<double>() < 0) refuse("a number that is not negative");
+    return value;
+  }
+
+  template <typename T>
+  T integer(T least = std::numeric_limits<T>::min()) const {
+    const bool fits = value.is_number_unsigned() ? std::in_range<T>(value.get<std::uint64_t>())
+                                                 : value.is_number_integer() &&
+                                                       std::in_range<T>(value.get<std::int64_t>());
+    if (!fits || value.get<T>() < least) {
+      refuse(fmt::format("an integer from {} to {}", least, std::numeric_limits<T>::max()));
+    }
+    return value;
+  }
+
+  std::string text() const {
+    if (!value.is_string() || value.get_ref<const std::string&>().size() > kMaxNameLength) {
+      refuse(fmt::format("text of at most {} bytes", kMaxNameLength));
+    }
+    return value;
+  }
+
+  Objective objective() const {
+    if (value != "time" && value != "flops") refuse(R"("time" or "flops")");
+    return value == "time" ? Objective::kTime : Objective::kFlops;
+  }
+
+  std::vector<std::string> labels() const {
+    if (!value.is_array()) refuse("a list of labels");
+    std::vector<std::string> labels;
+    for (const json& label : value) {
+      if (!label.is_string() && !label.is_number_integer()) refuse("a list of labels");
+      labels.push_back(label.is_string() ? label.get<std::string>() : label.dump());
+    }
+    return labels;
+  }
+
+  SsaPath path() const {
+    if (!value.is_array()) refuse("a list of pairs");
+    SsaPath path;
+    for (const json& step : value) {
+      if (!step.is_array() || step.size() != 2) Option{name, step}.refuse("made of pairs");
+      path.emplace_back(Option{"path's entry", step[0]}.integer<std::uint32_t>(),
+                        Option{"path's entry", step[1]}.integer<std::uint32_t>());
+    }
+    return path;
+  }
+};
+
+void set_plan_option(PlanRequest& plan, const Option& option) {
+  if (option.name == "objective") {
+    plan.objective = option.objective();
+  } else if (option.name == "planning_seconds") {
+    plan.planning_seconds = option.number();
+    if (Seconds(*plan.planning_seconds) > kMaxPlanningTime) {
+      option.refuse(fmt::format("at most {}", kMaxPlanningTime.count()));
+    }
+  } else if (option.name == "seed") {
+    plan.seed = option.integer<std::uint64_t>();
+  } else if (option.name == "path") {
+    plan.path = option.path();
+  } else if (option.name == "sliced_indices") {
+    plan.sliced_indices = option.labels();
+  } else if (option.name == "min_slices") {
+    plan.min_slices = option.integer<std::uint64_t>(1);
+  } else if (option.name == "max_width") {
+    plan.max_width = option.number();
+  } else if (option.name == "gang_size") {
+    plan.gang_size = option.integer<Rank>(1);
+  } else {
+    throw Refused("there is no option '{:.60}'; docs/http-api.md lists them", option.name);
+  }
+}
+
+void set_option(Submission& submission, const Option& option) {
+  if (option.name == "name") {
+    submission.name = option.text();
+  } else if (option.name == "owner") {
+    submission.owner = option.text();
+  } else if (option.name == "priority") {
+    submission.priority = option.integer<std::int32_t>();
+  } else if (option.name == "tolerance") {
+    submission.tolerance = option.number();
+  } else if (option.name == "verify") {
+    submission.verify = option.flag();
+  } else if (option.name == "reuse_plan") {
+    submission.reuse_plan = option.flag();
+  } else {
+    set_plan_option(submission.plan, option);
+  }
+}
+
+template <typename T>
+json or_null(const std::optional<T>& value) {
+  return value ? json(*value) : json();
+}
+
+}  // namespace
+
+Submission parse_submission(std::string_view text) {
+  const json options = parse_json(text, "the options");
+  if (!options.is_object()) throw Refused("the options must be a JSON object");
+  Submission submission;
+  for (const auto& [name, value] : options.items()) {
+    if (!value.is_null()) set_option(submission, {name, value});
+  }
+  return submission;
+}
+
+SsaPath parse_path(std::string_view text) {
+  return Option{"path", parse_json(text, "the path")}.path();
+}
+
+PlanOptions plan_options(const PlanRequest& request, const Network& network) {
+  PlanOptions options{.objective = request.objective,
+                      .seed = request.seed,
+                      .path = request.path,
+                      .min_slices = request.min_slices,
+                      .max_width = request.max_width,
+                      .gang_size = request.gang_size};
+  if (request.planning_seconds) options.budget = Seconds(*request.planning_seconds);
+  for (const std::string& label : request.sliced_indices) {
+    const auto found = std::ranges::find(network.labels, label);
+    if (found == network.labels.end()) {
+      throw Refused("the index '{:.60}' is to be sliced, but no tensor has it", label);
+    }
+    options.sliced.push_back(found - network.labels.begin());
+  }
+  return options;
+}
+
+std::string format_submission(const Submission& submission) {
+  const PlanRequest& plan = submission.plan;
+  const json options{{"name", submission.name},
+                     {"owner", submission.owner},
+                     {"priority", submission.priority},
+                     {"tolerance", submission.tolerance},
+                     {"verify", submission.verify},
+                     {"reuse_plan", submission.reuse_plan},
+                     {"objective", plan.objective == Objective::kTime ? "time" : "flops"},
+                     {"planning_seconds", or_null(plan.planning_seconds)},
+                     {"seed", plan.seed},
+                     {"path", or_null(plan.path)},
+                     {"sliced_indices", plan.sliced_indices},
+                     {"min_slices", plan.min_slices},
+                     {"max_width", or_null(plan.max_width)},
+                     {"gang_size", or_null(plan.gang_size)}};
+  return options.dump();
+}
+
+}  // namespace harrow

@@ -1,0 +1,43 @@
+// What a user asks for beside the network itself, and its JSON form (docs/http-api.md).
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "plan/plan.h"
+
+namespace harrow {
+
+// The user's say in planning. Indices are named by label, since the network is not yet read.
+struct PlanRequest {
+  Objective objective = Objective::kTime;
+  std::optional<double> planning_seconds;
+  std::uint64_t seed = 0;
+  std::optional<SsaPath> path;
+  std::vector<std::string> sliced_indices;
+  std::uint64_t min_slices = 1;
+  std::optional<double> max_width;
+  std::optional<Rank> gang_size;
+};
+
+struct Submission {
+  std::string name;
+  std::string owner;  // Empty for the token's own.
+  std::int32_t priority = 0;
+  double tolerance = 1e-10;
+  bool verify = false;
+  bool reuse_plan = true;
+  PlanRequest plan;
+};
+
+// These throw Refused, naming the option at fault.
+Submission parse_submission(std::string_view json);
+SsaPath parse_path(std::string_view json);
+PlanOptions plan_options(const PlanRequest& request, const Network& network);
+
+// One line of JSON.
+std::string format_submission(const Submission& submission);
+
+}  // namespace harrow

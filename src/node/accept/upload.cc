@@ -1,0 +1,41 @@
+#include "node/accept/upload.h"
+
+#include "base/error.h"
+#include "base/file_chunks.h"
+
+namespace harrow {
+namespace {
+
+void drop_front(File& file, Bytes count) {
+  for_each_chunk(file, [&](Bytes offset, std::span<const std::byte> chunk) {
+    if (offset + chunk.size() <= count) return;
+    const Bytes first = std::max(offset, count);
+    file.write(first - count, chunk.subspan(first - offset));
+  });
+  file.resize(file.size() - count);
+}
+
+}  // namespace
+
+std::string take_options(File& body, Bytes limit) {
+  const Bytes readable = std::min(limit, body.size());
+  std::string line;
+  std::size_t end = std::string::npos;
+  while (end == std::string::npos && line.size() < readable) {
+    const std::size_t known = line.size();
+    line.resize(std::min(readable, 2 * known + 4 * KiB));
+    body.read(known, std::as_writable_bytes(std::span(line).subspan(known)));
+    if (!line.starts_with('{')) break;
+    end = line.find('\n', known);
+  }
+  if (!line.starts_with('{')) return "{}";
+  if (end == std::string::npos) {
+    throw Refused("the options must be one line of at most {}, followed by the .npz file",
+                  format_bytes(limit));
+  }
+  drop_front(body, end + 1);
+  line.resize(end);
+  return line;
+}
+
+}  // namespace harrow

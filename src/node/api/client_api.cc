@@ -1,0 +1,236 @@
+#include "node/api/client_api.h"
+
+#include <spdlog/spdlog.h>
+
+#include <charconv>
+
+#include "node/api/json_forms.h"
+#include "node/api/json_list.h"
+#include "node/machine.h"
+#include "node/peers.h"
+#include "node/tunables.h"
+
+namespace harrow {
+namespace {
+
+constexpr char kAdministrator[] = "admin";
+
+// Empty if absent. Serves headers and parameters alike.
+std::string value_of(const HttpHeaders& fields, std::string_view name) {
+  const auto found = fields.find(name);
+  return found == fields.end() ? "" : found->second;
+}
+
+bool may_see(const Caller& caller, const JobRecord& job) {
+  return caller.administrator || caller.owner == job.owner;
+}
+
+HttpError no_such_job(const JobId& job) {
+  return HttpError(404, "there is no job {:.64}", job.value);
+}
+
+HttpError busy() {
+  return HttpError(429, "this node is planning another job; try another node");
+}
+
+HttpResponse job_response(const JobId& id, const std::optional<JobStatus>& job) {
+  if (!job) throw no_such_job(id);
+  return {.body = to_text(job_json(*job)) + "\n"};
+}
+
+Seconds requested_wait(const HttpRequest& request) {
+  const std::string text = value_of(request.parameters, "wait");
+  double seconds = 0;
+  const char* end = text.data() + text.size();
+  if (std::from_chars(text.data(), end, seconds).ptr != end || !(seconds >= 0)) {
+    throw Refused("wait must be a number of seconds, not '{:.20}'", text);
+  }
+  return std::min(Seconds(seconds), kMaxWait);
+}
+
+}  // namespace
+
+std::optional<Caller> authenticate(const NodeConfig& config, std::string_view token) {
+  if (!secrets_match(token, config.admin_token)) return std::nullopt;
+  return Caller{.owner = kAdministrator, .administrator = true};
+}
+
+ClientApi::ClientApi(const NodeConfig& config, const NodeParts& parts,
+                     const LedgerService& ledger_service)
+    : parts_(parts),
+      ledger_service_(ledger_service),
+      acceptance_(config, parts),
+      waiters_(parts.ledger),
+      planner_("planner", 1),
+      fetchers_("results", kResultFetches) {
+  const auto add = [this](Route route, auto handler) {
+    route.access = Access::kUser;
+    route.lane = Lane::kSlow;
+    parts_.server.route_deferred(route, [=, this](const HttpRequest& request, HttpReply reply) {
+      try {
+        (this->*handler)(request, reply);
+      } catch (const std::exception& error) {
+        reply(failure(error));
+      }
+    });
+  };
+  add({.method = "POST",
+       .path = "/v1/jobs",
+       .body_limit = config.disk_budget,
+       .open_upload = [this](const HttpRequest& request) { return open_upload(request); }},
+      &ClientApi::submit);
+  add({"GET", "/v1/jobs"}, &ClientApi::list_jobs);
+  add({"GET", "/v1/jobs/{id}"}, &ClientApi::get_job);
+  add({"GET", "/v1/jobs/{id}/result"}, &ClientApi::get_result);
+  add({"POST", "/v1/jobs/{id}/cancel"}, &ClientApi::cancel);
+  add({"DELETE", "/v1/jobs/{id}"}, &ClientApi::remove);
+  add({"GET", "/v1/nodes"}, &ClientApi::list_nodes);
+  add({"GET", "/v1/health"}, &ClientApi::health);
+}
+
+ClientApi::~ClientApi() {
+  stop_.request_stop();
+}
+
+HttpResponse ClientApi::failure(const std::exception& error) const {
+  HttpResponse response = HttpResponse::error(error);
+  if (response.status == 500) spdlog::error("a client's request failed: {}", error.what());
+  const std::string trouble = response.status == 503 ? ledger_service_.trouble() : "";
+  return trouble.empty() ? response : HttpResponse::error(503, trouble);
+}
+
+HttpResponse ClientApi::answer(const std::function<HttpResponse()>& work) const {
+  try {
+    return work();
+  } catch (const std::exception& error) {
+    return failure(error);
+  }
+}
+
+void ClientApi::require_ledger() const {
+  const std::string trouble = ledger_service_.trouble();
+  if (!trouble.empty()) throw Unavailable("{}", trouble);
+  if (!parts_.self()) throw Unavailable("this node has not yet joined the cluster; try another");
+}
+
+JobStatus ClientApi::visible_job(const HttpRequest& request) const {
+  const JobId id{request.parameter("id")};
+  std::optional<JobStatus> job = read_job_status(parts_.ledger, id);
+  if (!job || !may_see(request.caller, job->record)) throw no_such_job(id);
+  return std::move(*job);
+}
+
+File ClientApi::open_upload(const HttpRequest& request) const {
+  if (value_of(request.headers, "idempotency-key").size() > kMaxNameLength) {
+    throw Refused("an idempotency key may have at most {} characters", kMaxNameLength);
+  }
+  require_ledger();
+  if (submissions_ > 0) throw busy();
+  return parts_.disk.create_scratch(request.content_length.value_or(0));
+}
+
+void ClientApi::submit(const HttpRequest& request, const HttpReply& reply) {
+  const Upload upload{.body = request.upload,
+                      .caller = request.caller,
+                      .idempotency_key = value_of(request.headers, "idempotency-key"),
+                      .sha256 = value_of(request.headers, "harrow-sha256"),
+                      .arrived_at = wall_now()};
+  const bool may_queue = upload.body->size() >= kQueuedUploadBytes;
+  if (submissions_++ > 0 && !may_queue) {
+    --submissions_;
+    throw busy();
+  }
+  planner_.post([this, upload, reply] {
+    lower_thread_priority();
+    HttpResponse response = answer([&] {
+      const JobId id = acceptance_.accept(upload, stop_.get_token());
+      return job_response(id, read_job_status(parts_.ledger, id));
+    });
+    release_free_memory();
+    --submissions_;  // Before the reply, so that the same client's next job finds us free.
+    reply(std::move(response));
+  });
+}
+
+void ClientApi::get_job(const HttpRequest& request, const HttpReply& reply) {
+  const Seconds wait = requested_wait(request);
+  const JobStatus job = visible_job(request);
+  const JobId id = job.record.id;
+  if (job.ended_at || wait == Seconds::zero()) return reply(job_response(id, job));
+  waiters_.wait(id, wait, [this, id, reply](const JobWaiters::Reading& read) {
+    reply(answer([&] { return job_response(id, read()); }));
+  });
+}
+
+void ClientApi::get_result(const HttpRequest& request, const HttpReply& reply) {
+  const JobStatus job = visible_job(request);
+  if (!job.result) {
+    throw HttpError(409, "job {} has no result: it is {}", job.record.id, name_of(job.state));
+  }
+  const Content& mantissa = job.result->mantissa;
+  if (!mantissa.blob) return reply({.content_type = kBinaryType, .body = mantissa.bytes});
+  fetchers_.post([this, reply, result = stored_blob(job.record.id, *mantissa.blob)] {
+    reply(answer([&] { return fetch_result(result); }));
+  });
+}
+
+HttpResponse ClientApi::fetch_result(const StoredBlob& result) const {
+  std::vector<Peer> holders;
+  for (const NodeId& id : result.holders) {
+    if (const auto node = find_live_node(parts_.ledger, id)) {
+      holders.push_back(peer_of(node->profile));
+    }
+  }
+  return HttpResponse::from_file(parts_.blobs.fetch(result.blob, holders, {}, stop_.get_token()));
+}
+
+void ClientApi::cancel(const HttpRequest& request, const HttpReply& reply) {
+  const JobId id = visible_job(request).record.id;
+  cancel_job(parts_.ledger, id);
+  reply(job_response(id, read_job_status(parts_.ledger, id)));
+}
+
+void ClientApi::remove(const HttpRequest& request, const HttpReply& reply) {
+  const JobId id = visible_job(request).record.id;
+  cancel_job(parts_.ledger, id);
+  delete_job(parts_.ledger, id);
+  spdlog::info("job {}: deleted by {}", id, request.caller.owner);
+  reply({.body = "{}\n"});
+}
+
+void ClientApi::list_jobs(const HttpRequest& request, const HttpReply& reply) {
+  const auto passes = [&](std::string_view filter, std::string_view value) {
+    const std::string wanted = value_of(request.parameters, filter);
+    return wanted.empty() || wanted == value;
+  };
+  const auto wanted = [&](const JobRecord& job) {
+    return may_see(request.caller, job) && passes("owner", job.owner) && passes("name", job.name);
+  };
+  JsonList list("jobs", parts_.disk);
+  harrow::list_jobs(parts_.ledger, wanted, [&](const JobStatus& job) {
+    if (passes("state", name_of(job.state))) list.add(to_text(job_json(job)));
+  });
+  reply(list.finish());
+}
+
+void ClientApi::list_nodes(const HttpRequest& request, const HttpReply& reply) {
+  auto jobs = read_jobs_by_node(parts_.ledger);
+  if (!request.caller.administrator) {
+    auto owners = read_unfinished_jobs(parts_.ledger);
+    for (auto& [node, ids] : jobs) {
+      std::erase_if(ids, [&](const JobId& id) { return owners[id] != request.caller.owner; });
+    }
+  }
+  JsonList list("nodes", parts_.disk);
+  for (const NodeStatus& node : read_all_nodes(parts_.ledger)) {
+    list.add(to_text(node_json(node, jobs[node.profile.id])));
+  }
+  reply(list.finish());
+}
+
+void ClientApi::health(const HttpRequest&, const HttpReply& reply) {
+  require_ledger();
+  reply({.body = to_text({{"node", ledger_service_.profile().id.value}}) + "\n"});
+}
+
+}  // namespace harrow

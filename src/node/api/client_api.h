@@ -1,0 +1,51 @@
+// What clients may ask of any node (docs/http-api.md).
+//
+// The node keeps nothing about jobs: each answer comes from a linearizable read of the ledger, or
+// is a 503 that says why there can be none. So a node with an old disk has nothing stale to say.
+#pragma once
+
+#include <atomic>
+
+#include "ledger/ledger_service.h"
+#include "node/accept/acceptance.h"
+#include "node/api/job_waiters.h"
+
+namespace harrow {
+
+// Whose token this is, if anyone's.
+std::optional<Caller> authenticate(const NodeConfig& config, std::string_view token);
+
+class ClientApi {
+ public:
+  // Adds its routes, so before server.start(). Stop the server before destroying this.
+  ClientApi(const NodeConfig& config, const NodeParts& parts, const LedgerService& ledger_service);
+  ~ClientApi();
+
+ private:
+  HttpResponse failure(const std::exception& error) const;
+  HttpResponse answer(const std::function<HttpResponse()>& work) const;
+  void require_ledger() const;
+  JobStatus visible_job(const HttpRequest& request) const;
+
+  File open_upload(const HttpRequest& request) const;
+  void submit(const HttpRequest& request, const HttpReply& reply);
+  void get_job(const HttpRequest& request, const HttpReply& reply);
+  void get_result(const HttpRequest& request, const HttpReply& reply);
+  HttpResponse fetch_result(const StoredBlob& result) const;
+  void cancel(const HttpRequest& request, const HttpReply& reply);
+  void remove(const HttpRequest& request, const HttpReply& reply);
+  void list_jobs(const HttpRequest& request, const HttpReply& reply);
+  void list_nodes(const HttpRequest& request, const HttpReply& reply);
+  void health(const HttpRequest& request, const HttpReply& reply);
+
+  const NodeParts& parts_;
+  const LedgerService& ledger_service_;
+  Acceptance acceptance_;
+  std::atomic<unsigned> submissions_ = 0;  // Being planned, or waiting for that.
+  std::stop_source stop_;
+  JobWaiters waiters_;
+  wire::ThreadLane planner_;
+  wire::ThreadLane fetchers_;
+};
+
+}  // namespace harrow

@@ -1,0 +1,54 @@
+// Requests that wait for a job to end. However many there are, they take two threads and one watch
+// of the ledger, and none while nobody waits.
+//
+// The watch only says when to look: every answer comes from a linearizable read.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <map>
+#include <mutex>
+
+#include "ledger/jobs/status.h"
+#include "wire/server/thread_lane.h"
+
+namespace harrow {
+
+class JobWaiters {
+ public:
+  // Gives the job, or nothing if it has been deleted. Throws if the ledger could not be read.
+  using Reading = std::function<std::optional<JobStatus>()>;
+  using Answer = std::function<void(const Reading&)>;
+
+  explicit JobWaiters(Ledger& ledger);
+  ~JobWaiters();  // Drops the answers that are still owed.
+
+  // Answers once the job has ended, or `patience` has run out. The answer must not throw.
+  void wait(const JobId& job, Seconds patience, Answer answer);
+
+ private:
+  struct Waiter {
+    Clock::time_point deadline;
+    Clock::time_point next_look;
+    Answer answer;
+  };
+  using Waiters = std::multimap<JobId, Waiter>;
+
+  void serve();
+  void follow_ends(std::stop_token stop);
+  void look_now(const std::function<bool(const JobId&)>& concerned);
+  std::optional<JobId> next_due();
+  void look_at(const JobId& job);
+  Answer take(Waiters::iterator waiter);
+  void fail_all(std::exception_ptr failure);
+
+  Ledger& ledger_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  Waiters waiters_;  // Only the serving thread removes any.
+  bool serving_ = false;
+  bool stopping_ = false;
+  wire::ThreadLane thread_{"waiters", 1};
+};
+
+}  // namespace harrow

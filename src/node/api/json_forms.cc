@@ -1,0 +1,106 @@
+#include "node/api/json_forms.h"
+
+namespace harrow {
+namespace {
+
+using nlohmann::json;
+
+template <typename SomeId>
+json names_of(const std::vector<SomeId>& ids) {
+  json names = json::array();
+  for (const SomeId& id : ids) names.push_back(id.value);
+  return names;
+}
+
+json gangs_json(const std::vector<GangStatus>& gangs) {
+  json list = json::array();
+  for (const GangStatus& gang : gangs) {
+    list.push_back({{"epoch", gang.epoch.value},
+                    {"nodes", names_of(gang.members)},
+                    {"range", gang.range},
+                    {"current_step", gang.current_step},
+                    {"checkpoint_step", gang.checkpoint_step},
+                    {"resumed_at", gang.resumed_at ? json(*gang.resumed_at) : json()}});
+  }
+  return list;
+}
+
+json stats_json(const JobStatus& job) {
+  const JobCosts& costs = job.progress.costs;
+  const WallTime now = wall_now();
+  return {{"flops", costs.flops},
+          {"bytes_sent", costs.bytes_sent},
+          {"checkpoint_bytes", costs.checkpoint_bytes},
+          {"recoveries", job.progress.recoveries},
+          {"peak_node_bytes", costs.peak_node_bytes},
+          {"planning_seconds", job.record.planning_time.count()},
+          {"queued_seconds", job.queued_time(now).count()},
+          {"running_seconds", job.running_time(now).count()},
+          {"computing_node_seconds", costs.computing.count()},
+          {"waiting_node_seconds", costs.waiting.count()},
+          {"checkpointing_node_seconds", costs.checkpointing.count()}};
+}
+
+json stored_result_json(const JobStatus& job) {
+  const auto& [bytes, blob] = job.result->mantissa;
+  json result = result_json(job);
+  result["bytes"] = blob ? blob->size : bytes.size();
+  result["sha256"] = (blob ? blob->digest : digest(bytes_of(bytes))).hex();
+  return result;
+}
+
+}  // namespace
+
+json job_json(const JobStatus& job) {
+  const JobRecord& record = job.record;
+  return {{"id", record.id.value},
+          {"name", record.name},
+          {"owner", record.owner},
+          {"priority", record.priority},
+          {"tolerance", record.tolerance},
+          {"state", name_of(job.state)},
+          {"reason", job.reason},
+          {"submitted_at", record.submitted_at.count()},
+          {"ended_at", job.ended_at ? json(job.ended_at->count()) : json()},
+          {"slices_done", job.progress.slices_done},
+          {"slices_total", record.shape.slices},
+          {"steps_done", job.progress.steps_done},
+          {"steps_total", record.shape.steps()},
+          {"coordinator", job.coordinator ? json(job.coordinator->value) : json()},
+          {"gangs", gangs_json(job.gangs)},
+          {"plan",
+           {{"min_nodes", record.shape.min_nodes},
+            {"gang_size", record.shape.gang_size},
+            {"node_seconds", record.shape.work.count()}}},
+          {"stats", stats_json(job)},
+          {"result", job.result ? stored_result_json(job) : json()}};
+}
+
+json result_json(const JobStatus& job) {
+  const JobResult& result = *job.result;
+  return {{"shape", result.shape},
+          {"exp2", result.exp2},
+          {"error_estimate", result.error_estimate},
+          {"inexact", !(result.error_estimate <= job.record.tolerance)},
+          {"stats", stats_json(job)}};
+}
+
+json node_json(const NodeStatus& node, const std::vector<JobId>& jobs) {
+  const NodeProfile& profile = node.profile;
+  return {{"id", profile.id.value},
+          {"address", profile.address},
+          {"host", profile.host},
+          {"pid", profile.pid},
+          {"alive", node.alive},
+          {"voter", node.voter},
+          {"etcd_pid", node.voter ? json(node.etcd_pid) : json()},
+          {"memory", profile.memory_cap},
+          {"threads", profile.threads},
+          {"jobs", names_of(jobs)}};
+}
+
+std::string to_text(const json& value) {
+  return value.dump(-1, ' ', false, json::error_handler_t::replace);
+}
+
+}  // namespace harrow

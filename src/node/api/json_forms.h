@@ -1,0 +1,22 @@
+// Jobs, results and nodes as clients see them (docs/http-api.md).
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "ledger/jobs/status.h"
+#include "ledger/membership.h"
+
+namespace harrow {
+
+nlohmann::json job_json(const JobStatus& job);
+
+// The "result" of a job that is done, but for the mantissa's size and digest.
+nlohmann::json result_json(const JobStatus& job);
+
+nlohmann::json node_json(const NodeStatus& node, const std::vector<JobId>& jobs);
+
+// A reason may quote input that is not UTF-8, which this replaces.
+std::string to_text(const nlohmann::json& value);
+
+}  // namespace harrow

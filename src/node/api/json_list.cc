@@ -1,0 +1,33 @@
+#include "node/api/json_list.h"
+
+#include "base/checksum.h"
+#include "node/tunables.h"
+
+namespace harrow {
+
+JsonList::JsonList(std::string_view name, Disk& disk)
+    : disk_(disk), text_(fmt::format(R"({{"{}":[)", name)) {}
+
+void JsonList::add(std::string_view element) {
+  if (!std::exchange(empty_, false)) text_ += ',';
+  text_ += element;
+  if (text_.size() > kListBytesInMemory) spill();
+}
+
+HttpResponse JsonList::finish() {
+  text_ += "]}\n";
+  if (!file_) return {.body = std::move(text_)};
+  spill();
+  return {.file = std::move(file_)};
+}
+
+void JsonList::spill() {
+  if (!file_) {
+    file_ = std::make_shared<File>(File::create(disk_.scratch_path()));
+    std::filesystem::remove(file_->path());
+  }
+  file_->write(file_->size(), bytes_of(text_));
+  text_.clear();
+}
+
+}  // namespace harrow

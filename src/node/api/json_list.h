@@ -1,0 +1,28 @@
+// A reply of the form {"name": [...]} that may be larger than the memory at hand.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "store/disk.h"
+#include "wire/http_server.h"
+
+namespace harrow {
+
+class JsonList {
+ public:
+  JsonList(std::string_view name, Disk& disk);
+
+  void add(std::string_view element);
+  HttpResponse finish();
+
+ private:
+  void spill();
+
+  Disk& disk_;
+  std::string text_;            // What follows the file's content.
+  std::shared_ptr<File> file_;  // Nameless, once the list has grown long.
+  bool empty_ = true;
+};
+
+}  // namespace harrow

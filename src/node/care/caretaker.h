@@ -1,0 +1,39 @@
+// Keeps three good copies of every blob in the ledger, so that two more failures can be survived.
+//
+// One voter is elected for this. Two caretakers at once would only waste work: holders change by
+// compare-and-swap, and only to nodes that have just checked and synced their copy.
+#pragma once
+
+#include <memory>
+#include <set>
+
+#include "ledger/jobs/blobs.h"
+#include "ledger/live_nodes.h"
+#include "schedule/scheduler.h"
+
+namespace harrow {
+
+// For one thread.
+class Caretaker {
+ public:
+  explicit Caretaker(const NodeParts& parts);
+
+  // Does what is due, if this node has the office. Throws Unavailable.
+  void tend(std::stop_token stop);
+
+ private:
+  bool hold_office();
+  void repair_doubtful(const LiveNodes::Snapshot& live, std::stop_token stop);
+  void scrub_some(const LiveNodes::Snapshot& live, std::stop_token stop);
+  void repair(const BlobEntry& entry, const LiveNodes::Snapshot& live, std::stop_token stop);
+
+  const NodeParts& parts_;
+  std::unique_ptr<LiveNodes> live_;  // While in office.
+  Incarnation trusted_;              // The copies of nodes up to this one have been checked,
+  std::set<std::string> failed_;     // but for these entries.
+  std::string scrubbed_up_to_;
+  Clock::time_point next_scan_;
+  Clock::time_point next_scrub_;
+};
+
+}  // namespace harrow

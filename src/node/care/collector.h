@@ -1,0 +1,28 @@
+// Removes from this node's disk what no job will ask for again.
+//
+// It looks at the disk first and asks the ledger afterwards. A file is written only once the ledger
+// says that it may be needed, and that never becomes true a second time. So "not needed" is final
+// for any file already seen, however long either side pauses.
+#pragma once
+
+#include "schedule/scheduler.h"
+
+namespace harrow {
+
+// For one thread.
+class Collector {
+ public:
+  Collector(const NodeParts& parts, NodeId self);
+
+  // Throws Unavailable.
+  void collect();
+
+ private:
+  void collect_blobs(const JobId& job, Seconds elapsed);
+
+  const NodeParts& parts_;
+  const NodeId self_;
+  std::optional<Clock::time_point> last_round_;
+};
+
+}  // namespace harrow

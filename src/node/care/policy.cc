@@ -1,0 +1,33 @@
+#include "node/care/policy.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "node/tunables.h"
+
+namespace harrow {
+
+bool needs_repair(const BlobRecord& blob, const LiveNodes::Snapshot& live, Incarnation trusted) {
+  const auto is_trusted = [&](const NodeId& holder) {
+    const auto node = live.find(holder);
+    return node != live.end() && node->second.incarnation <= trusted;
+  };
+  return blob.holders.size() < kBlobCopies || !std::ranges::all_of(blob.holders, is_trusted);
+}
+
+bool collection_is_due(Seconds age, Seconds elapsed) {
+  if (age < kFirstCollectionAge) return false;
+  const Seconds last_due =
+      age >= kLongestCollectionGap
+          ? kLongestCollectionGap * std::floor(age / kLongestCollectionGap)
+          : kFirstCollectionAge * std::exp2(std::floor(std::log2(age / kFirstCollectionAge)));
+  return age - last_due <= elapsed;
+}
+
+bool is_garbage(const LocalBlob& copy, const BlobNeed& need, const NodeId& self) {
+  if (need.all) return false;
+  if (!need.result || need.result->digest != copy.blob.digest) return true;
+  return std::ranges::count(need.result->holders, self) == 0 && copy.age > kSurplusCopyAge;
+}
+
+}  // namespace harrow

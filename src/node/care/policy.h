@@ -1,0 +1,20 @@
+// The decisions of background care, as pure functions.
+#pragma once
+
+#include "ledger/jobs/blobs.h"
+#include "ledger/live_nodes.h"
+#include "store/blob_store.h"
+
+namespace harrow {
+
+// Whether a blob's copies should be checked at once: one is missing, or its holder has started
+// anew, perhaps on a wiped or old disk, since all holders up to `trusted` were checked.
+bool needs_repair(const BlobRecord& blob, const LiveNodes::Snapshot& live, Incarnation trusted);
+
+// Whether to ask if a file of this age is still needed, when files were last considered `elapsed`
+// ago. Asking grows rarer with age.
+bool collection_is_due(Seconds age, Seconds elapsed);
+
+bool is_garbage(const LocalBlob& copy, const BlobNeed& need, const NodeId& self);
+
+}  // namespace harrow

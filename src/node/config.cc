@@ -1,0 +1,35 @@
+#include "node/config.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "node/tunables.h"
+
+namespace harrow {
+
+Address parse_node_address(const std::string& text, std::uint16_t default_port) {
+  const bool has_port = text.find(':') != std::string::npos && !text.ends_with(']');
+  return Address::parse(has_port ? text : fmt::format("{}:{}", text, default_port));
+}
+
+std::string read_secret(const Path& file) {
+  if (!std::filesystem::is_regular_file(file)) throw Refused("{} is not a file", file.string());
+  std::string secret = read_file(file);
+  secret.erase(secret.find_last_not_of(" \r\n") + 1);
+  const auto is_visible = [](unsigned char letter) { return std::isgraph(letter) != 0; };
+  if (secret.size() < kMinSecretLength || !std::ranges::all_of(secret, is_visible)) {
+    throw Refused(
+        "{} must hold one word of at least {} characters; `openssl rand -hex 32` makes one",
+        file.string(), kMinSecretLength);
+  }
+  return secret;
+}
+
+void check_memory_cap(Bytes cap) {
+  if (cap < kMinMemoryCap) {
+    throw Refused("a node needs at least {} of memory, not {}", format_bytes(kMinMemoryCap),
+                  format_bytes(cap));
+  }
+}
+
+}  // namespace harrow

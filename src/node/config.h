@@ -1,0 +1,44 @@
+// What a node is told when it starts.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/file.h"
+#include "base/ids.h"
+#include "wire/address.h"
+
+namespace harrow {
+
+// A cluster has this many voters, and refuses jobs with fewer nodes.
+inline constexpr std::size_t kLeastNodes = 5;
+
+inline constexpr std::uint16_t kDefaultPort = 7411;
+
+struct NodeConfig {
+  NodeId id;
+  std::string host;  // Nodes with the same one fail together.
+  Address address;   // As others reach it.
+  Address listen;
+  std::vector<Address> founders;  // The first voters.
+  std::vector<Address> contacts;  // Other nodes that know the way to the ledger.
+  bool may_found = true;
+
+  Path data;
+  Bytes disk_budget = 0;
+  Bytes memory_cap = 0;
+  unsigned threads = 1;
+  unsigned host_cores = 1;
+  std::optional<Seconds> checkpoint_interval;
+
+  std::string secret;
+  std::string admin_token;
+};
+
+// These throw Refused.
+Address parse_node_address(const std::string& text, std::uint16_t default_port = kDefaultPort);
+std::string read_secret(const Path& file);
+void check_memory_cap(Bytes cap);
+
+}  // namespace harrow

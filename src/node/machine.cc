@@ -1,0 +1,85 @@
+#include "node/machine.h"
+
+#include <malloc.h>
+#include <sched.h>
+#include <signal.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <climits>
+#include <fstream>
+#include <optional>
+
+#include "node/tunables.h"
+
+namespace harrow {
+namespace {
+
+// A line such as "MemAvailable: 1234 kB" in a file of /proc.
+std::optional<Bytes> read_size(const char* file, std::string_view name) {
+  std::ifstream lines(file);
+  for (std::string word; lines >> word;) {
+    if (Bytes kib = 0; word == name && lines >> kib) return kib * KiB;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::string host_name() {
+  char name[HOST_NAME_MAX + 1] = {};
+  ::gethostname(name, HOST_NAME_MAX);
+  return name;
+}
+
+unsigned usable_cores() {
+  cpu_set_t allowed;
+  std::uint64_t cores = ::sched_getaffinity(0, sizeof allowed, &allowed) == 0
+                            ? CPU_COUNT(&allowed)
+                            : ::sysconf(_SC_NPROCESSORS_ONLN);
+  std::uint64_t quota = 0, period = 0;
+  if (std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period && period > 0) {
+    cores = std::min(cores, divide_up(quota, period));
+  }
+  return std::max<unsigned>(cores, 1);
+}
+
+Bytes available_memory() {
+  Bytes available = read_size("/proc/meminfo", "MemAvailable:")
+                        .value_or(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
+  if (Bytes limit = 0; std::ifstream("/sys/fs/cgroup/memory.max") >> limit) {
+    available = std::min(available, limit);
+  }
+  return available;
+}
+
+Bytes peak_private_memory() {
+  const Bytes files = read_size("/proc/self/status", "RssFile:").value_or(0);
+  return std::max(read_size("/proc/self/status", "VmHWM:").value_or(0), files) - files;
+}
+
+void prepare_process() {
+  ::signal(SIGPIPE, SIG_IGN);
+  rlimit descriptors;
+  if (::getrlimit(RLIMIT_NOFILE, &descriptors) == 0) {
+    descriptors.rlim_cur = descriptors.rlim_max;
+    ::setrlimit(RLIMIT_NOFILE, &descriptors);
+  }
+}
+
+void tame_allocator() {
+  ::mallopt(M_ARENA_MAX, kMallocArenas);
+  // Setting these also stops glibc from raising them, up to 32 MiB, after each large free.
+  ::mallopt(M_MMAP_THRESHOLD, kMallocMapThreshold);
+  ::mallopt(M_TRIM_THRESHOLD, kMallocTrimThreshold);
+}
+
+void release_free_memory() {
+  ::malloc_trim(0);
+}
+
+void lower_thread_priority() {
+  ::setpriority(PRIO_PROCESS, ::gettid(), kPlanningNiceness);
+}
+
+}  // namespace harrow

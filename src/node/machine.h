@@ -1,0 +1,31 @@
+// What this machine offers, and how a process is set up to live within a memory cap on it.
+#pragma once
+
+#include <string>
+
+#include "base/units.h"
+
+namespace harrow {
+
+std::string host_name();
+
+// Both respect the process's control group, and the first its affinity.
+unsigned usable_cores();
+Bytes available_memory();
+
+// The most that this process has held, less the files that it maps now.
+Bytes peak_private_memory();
+
+// Before any thread starts: ignores SIGPIPE, and raises the limit on descriptors.
+void prepare_process();
+
+// Before any thread starts: makes freed memory go back to the system, where the cap is read.
+void tame_allocator();
+
+// Gives back what a burst of small allocations left in the heap.
+void release_free_memory();
+
+// Lets leases, etcd and requests come before the calling thread, and any that it starts.
+void lower_thread_priority();
+
+}  // namespace harrow

@@ -1,0 +1,109 @@
+#include "node/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "ledger/ledger_service.h"
+#include "ledger/rest.h"
+#include "node/api/client_api.h"
+#include "node/care/caretaker.h"
+#include "node/care/collector.h"
+#include "node/machine.h"
+#include "node/tunables.h"
+#include "schedule/scheduler.h"
+
+namespace harrow {
+namespace {
+
+std::vector<std::string> texts_of(const std::vector<Address>& addresses) {
+  std::vector<std::string> texts;
+  for (const Address& address : addresses) texts.push_back(address.text());
+  return texts;
+}
+
+HttpServerOptions server_options(const NodeConfig& config) {
+  return {
+      .address = config.listen,
+      .cluster_secret = config.secret,
+      .authenticate = [&config](std::string_view token) { return authenticate(config, token); }};
+}
+
+// Traffic leaves from the node's own address, so that a firewall can tell a host's nodes apart.
+HttpClientOptions client_options(const NodeConfig& config) {
+  return {.source_ip = config.listen.ip == config.address.ip ? config.address.ip : "",
+          .token = config.secret};
+}
+
+LedgerConfig ledger_config(const NodeConfig& config) {
+  return {.self = {.id = config.id,
+                   .host = config.host,
+                   .address = config.address.text(),
+                   .memory_cap = config.memory_cap,
+                   .threads = config.threads,
+                   .host_cores = config.host_cores},
+          .folder = config.data / "ledger",
+          .secret = config.secret,
+          .founders = texts_of(config.founders),
+          .contacts = texts_of(config.contacts),
+          .may_found = config.may_found};
+}
+
+// A chore that fails is simply due again in the next round.
+void attempt(std::string_view chore, const std::function<void()>& work) {
+  try {
+    work();
+  } catch (const Unavailable& error) {
+    spdlog::debug("{} must wait: {}", chore, error.what());
+  } catch (const std::exception& error) {
+    spdlog::error("{} failed: {}", chore, error.what());
+  }
+}
+
+void do_chores(const NodeParts& parts, const NodeId& self, std::stop_token stop) {
+  Caretaker caretaker(parts);
+  Collector collector(parts, self);
+  while (rest(kRepairPeriod, stop)) {
+    attempt("repair", [&] { caretaker.tend(stop); });
+    attempt("collection", [&] { collector.collect(); });
+    release_free_memory();
+  }
+}
+
+}  // namespace
+
+// Each part uses only those before it.
+struct Node::Parts {
+  const NodeConfig config;
+  const Peer self{config.id, config.host, config.address};
+  HttpServer server{server_options(config)};
+  HttpClient client{client_options(config)};
+  LedgerService ledger_service{ledger_config(config), server};
+  GangPort gang_port{server};
+  Disk disk{config.data / "store", config.disk_budget};
+  BlobStore blobs{self, disk, server, client};
+  CaptureStore captures{self, disk, server, client};
+  const NodeParts shared{.ledger = ledger_service.ledger(),
+                         .server = server,
+                         .client = client,
+                         .gang_port = gang_port,
+                         .disk = disk,
+                         .blobs = blobs,
+                         .captures = captures,
+                         .self = [this] { return ledger_service.self(); },
+                         .may_allocate = [this] { return ledger_service.is_voter(); },
+                         .checkpoint_interval = config.checkpoint_interval};
+  Scheduler scheduler{shared};
+  ClientApi api{config, shared, ledger_service};
+  std::jthread chores{[this](std::stop_token stop) { do_chores(shared, config.id, stop); }};
+};
+
+Node::Node(NodeConfig config) : parts_(new Parts{.config = std::move(config)}) {
+  parts_->server.start();
+}
+
+Node::~Node() {
+  parts_->server.stop();
+}
+
+}  // namespace harrow

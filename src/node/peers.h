@@ -1,0 +1,24 @@
+// The store's view of the ledger's records.
+#pragma once
+
+#include <vector>
+
+#include "ledger/jobs/records.h"
+#include "ledger/membership.h"
+#include "store/blob_store.h"
+
+namespace harrow {
+
+inline Peer peer_of(const NodeProfile& node) {
+  return {node.id, node.host, Address::parse(node.address)};
+}
+
+inline BlobRecord record_of(const StoredBlob& stored) {
+  return {stored.blob.digest, stored.blob.size, stored.holders};
+}
+
+inline StoredBlob stored_blob(const JobId& job, const BlobRecord& record) {
+  return {{job, record.digest, record.size}, record.holders};
+}
+
+}  // namespace harrow

@@ -1,0 +1,73 @@
+// The node's tunables. None of the times bears on safety.
+#pragma once
+
+#include "base/units.h"
+
+namespace harrow {
+
+// Below this, the process and one planning leave a gang nothing.
+inline constexpr Bytes kMinMemoryCap = 32 * MiB;
+
+// Each arena keeps its own free memory, and glibc would make eight for each core.
+inline constexpr int kMallocArenas = 2;
+// Larger blocks get a mapping of their own, which `free` gives back at once.
+inline constexpr int kMallocMapThreshold = 128 * KiB;
+inline constexpr int kMallocTrimThreshold = 256 * KiB;
+
+// Behind leases and requests (0), but ahead of computing, since a user is waiting.
+inline constexpr int kPlanningNiceness = 5;
+
+// Too long to guess, if it is random.
+inline constexpr std::size_t kMinSecretLength = 16;
+
+// Of names, owners and idempotency keys, which lie in the ledger.
+inline constexpr std::size_t kMaxNameLength = 200;
+
+// A node plans one job at a time, so nobody may hold it for ever.
+inline constexpr Seconds kMaxPlanningTime{3600};
+
+// Memory for each byte of JSON while it is parsed: a network's structure, and a line of options,
+// which becomes a tree.
+inline constexpr Bytes kStructureExpansion = 10;
+inline constexpr Bytes kOptionsExpansion = 24;
+
+// A smaller upload that finds the node planning is sent elsewhere; a larger one waits its turn,
+// since sending it again would cost more.
+inline constexpr Bytes kQueuedUploadBytes = 64 * MiB;
+
+// Plans that one node keeps for others, and how long they wait for it before planning themselves.
+inline constexpr std::size_t kCachedPlans = 32;
+inline constexpr Bytes kMaxCachedPlanBytes = 64 * MiB;
+inline constexpr Seconds kPlanCachePatience{1};
+
+// The longest wait for a job's end in one request. Proxies tend to cut longer ones.
+inline constexpr Seconds kMaxWait{60};
+// Waiting requests hear of an end from a watch. They also look for themselves this often, in case
+// the watch has stalled or the ledger is lost.
+inline constexpr Seconds kWaitRecheck{2};
+// The watch outlasts the last waiter by this much, since clients ask again at once.
+inline constexpr Seconds kWatchLinger{3};
+
+// A longer list goes to a file before it is sent.
+inline constexpr Bytes kListBytesInMemory = 64 * KiB;
+
+// Large results that one node fetches for its clients at once.
+inline constexpr unsigned kResultFetches = 2;
+
+// The caretaker looks for missing copies this often, and has sound-looking ones read through at
+// most this often. On a large store each takes at most the given share of its time.
+inline constexpr Seconds kRepairPeriod{1};
+inline constexpr Seconds kScrubPeriod{10};
+inline constexpr double kCareTimeShare = 0.1;
+inline constexpr std::size_t kBlobsPerPage = 128;
+
+// A node asks whether a file is still needed when it is this old, and again at each doubling of
+// its age, but at least once in the longer time. So 1,000 idle nodes hardly load the ledger.
+inline constexpr Seconds kFirstCollectionAge{2};
+inline constexpr Seconds kLongestCollectionGap{128};
+
+// A copy of a result that the ledger does not list may be a repair on its way there, or may be
+// being downloaded. After this long it is neither.
+inline constexpr Seconds kSurplusCopyAge{600};
+
+}  // namespace harrow
