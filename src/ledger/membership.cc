@@ -11,6 +11,16 @@ std::optional<LiveNode> find_live_node(Ledger& ledger, const NodeId& id) {
   return entry ? std::optional(live_node_of(*entry)) : std::nullopt;
 }
 
+std::vector<LiveNode> find_live_nodes(Ledger& ledger, const std::set<NodeId>& ids) {
+  std::vector<std::string> keys;
+  for (const NodeId& id : ids) keys.push_back(kLivePrefix + id.value);
+  std::vector<LiveNode> nodes;
+  for (const auto& entry : ledger.get_all(std::move(keys))) {
+    if (entry) nodes.push_back(live_node_of(*entry));
+  }
+  return nodes;
+}
+
 std::vector<LiveNode> read_live_nodes(Ledger& ledger) {
   std::vector<LiveNode> nodes;
   ledger.scan(kLivePrefix, [&](Entry entry) { nodes.push_back(live_node_of(entry)); });

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -48,6 +49,7 @@ struct NodeStatus {
 
 // Each reads the ledger, and sorts by id. To follow the live nodes, hold a LiveNodes instead.
 std::optional<LiveNode> find_live_node(Ledger& ledger, const NodeId& id);
+std::vector<LiveNode> find_live_nodes(Ledger& ledger, const std::set<NodeId>& ids);
 std::vector<LiveNode> read_live_nodes(Ledger& ledger);
 std::vector<NodeStatus> read_all_nodes(Ledger& ledger);
 

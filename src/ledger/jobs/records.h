@@ -104,8 +104,11 @@ struct GangStatus {
   std::vector<NodeId> members;
   std::uint64_t range = 0;
   std::uint64_t current_step = 0;
-  std::uint64_t checkpoint_step = 0;   // Where a successor would start.
-  std::optional<WallTime> resumed_at;  // When it first completed a step after a failure.
+  std::uint64_t checkpoint_step = 0;  // Where a successor would start.
+  // If it took up work that a failure had cut short: the step that it started from, and when it
+  // had completed one more.
+  std::optional<std::uint64_t> resumed_at;
+  std::optional<WallTime> resumed_time;
 
   bool operator==(const GangStatus&) const = default;
 };
@@ -146,8 +149,8 @@ struct Demand {
   Rank wanted = 0;  // The most nodes that the job can use.
   Seconds remaining_work{};
   bool started = false;
-  std::uint64_t loan_number = 0;  // Of the newest loan that it has seen.
-  std::vector<NodeId> keeping;    // Recalled nodes that still compute for it.
+  std::uint64_t loan_number = 0;  // Of the newest loan with a recall that it has seen.
+  std::vector<NodeId> in_use;     // The members of its gangs, sorted.
   std::vector<NodeRef> shunned;   // Nodes that have failed it lately.
   // It gets nowhere from where it is, and asks for a successor on another node.
   std::optional<std::uint64_t> resigned_placement;
@@ -166,6 +169,7 @@ struct QueueEntry {
 
 struct Borrowed {
   NodeRef node;
+  std::string host;
   std::string address;
 
   bool operator==(const Borrowed&) const = default;
