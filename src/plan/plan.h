@@ -78,6 +78,10 @@ struct Plan {
   Rank gang_size = 1;                  // The best gang when nodes are to spare; no more help.
   Prediction prediction;
 
+  // A second run is the only error estimate that sees everything (docs/accuracy.md). A job that
+  // takes under about half a second of one core gets it without asking.
+  bool cheap_to_verify() const { return prediction.flops <= 2e10 && slices <= 64; }
+
   std::uint64_t ranges() const { return divide_up(slices, slices_per_range); }
   SliceRange range(std::uint64_t number) const {
     return {number * slices_per_range, std::min(slices, (number + 1) * slices_per_range)};

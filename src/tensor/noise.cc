@@ -4,7 +4,6 @@
 #include <cfenv>
 #include <cmath>
 
-#include "tensor/tunables.h"
 
 namespace harrow {
 namespace {
@@ -13,10 +12,13 @@ double in_quadrature(double first, double second) {
   return std::sqrt(first * first + second * second);
 }
 
-// The relative noise that the next cancellation amplifies.
+// The relative noise that the next cancellation amplifies: all the roundings so far, times the
+// power 3/4 of what they have been amplified by. Steps that each cancel by c thus never suggest more
+// than c^4, however many there are.
 double exposed_noise(const Magnitude& magnitude) {
-  return std::max(kNoiseMemory * magnitude.fresh_noise / magnitude.rms,
-                  kRounding * std::sqrt(magnitude.roundings));
+  const double plain = kRounding * std::sqrt(magnitude.roundings + 1);
+  const double amplified = std::max(plain, magnitude.fresh_noise / magnitude.rms);
+  return std::sqrt(amplified * std::sqrt(amplified * plain));
 }
 
 // What was lost may lie anywhere, so it grows as an average element does.
@@ -48,9 +50,9 @@ Magnitude after_step(const Magnitude& input, const Magnitude& operand, const Ste
     return result;
   }
   result.rms = input.rms * gains.signal;
-  const double exposed = in_quadrature(exposed_noise(input), exposed_noise(operand));
+  const double exposed = std::max(exposed_noise(input), exposed_noise(operand));
   const double settled = std::max(input.noise / input.rms, operand.noise / operand.rms);
-  result.fresh_noise = std::min(in_quadrature(exposed, kRounding), 1.0) * input.rms *
+  result.fresh_noise = std::min(exposed, 1.0) * input.rms *
                        std::max(gains.terms, gains.signal);
   result.noise = std::max(result.fresh_noise, std::min(settled, 1.0) * result.rms);
   if (gains.underflowed) note_underflow(result);

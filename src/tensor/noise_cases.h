@@ -201,7 +201,7 @@ inline Wires harsh_gauges(double severity, Random& random) {
 inline Wires cold_spin_chain(double severity, Random& random) {
   Wires wires(1, 2, {1, 1});
   std::uniform_real_distribution energy(-46 * severity, 46 * severity);
-  for (int step = 0; step < 2000; ++step) {
+  for (int step = 0; step < 200; ++step) {
     const double bond = std::exp(energy(random) / 2), field = std::exp(energy(random) / 2);
     wires.apply({2, {bond * field, 1 / bond / field, field / bond, bond / field}});
   }

@@ -1,5 +1,4 @@
-// The tunables of src/tensor. The measurements behind them are in journal/kernels.md and
-// journal/error-estimates.md.
+// The tunables of src/tensor. The measurements behind them are in journal/kernels.md.
 #pragma once
 
 #include <cstdint>
@@ -39,10 +38,6 @@ inline constexpr double kMultiplyAddsPerThread = 1 << 18;
 
 // The sides of one call to zgemm, in elements. They bound what OpenBLAS touches of its buffer.
 inline constexpr std::uint64_t kBlasRows = 512;
-
-// The share of amplified noise that the next step can amplify again. The rest has come to look
-// like the signal, and grows and shrinks with it.
-inline constexpr double kNoiseMemory = 0.5;
 
 // The cost model, in multiply-adds at zgemm's speed.
 inline constexpr double kCostOfTileElement = 3;     // Reading or writing it in one step.
