@@ -4,32 +4,11 @@
 // It learns of new and cancelled jobs from the ledger, so nobody needs to tell it.
 #pragma once
 
-#include <functional>
 #include <memory>
-#include <optional>
 
-#include "ledger/ledger.h"
-#include "ledger/membership.h"
-#include "store/blob_store.h"
-#include "store/capture_store.h"
-#include "wire/gang.h"
+#include "schedule/node_parts.h"
 
 namespace harrow {
-
-// The parts of the node that it uses. All outlive it.
-struct NodeParts {
-  Ledger& ledger;
-  HttpServer& server;
-  HttpClient& client;
-  GangPort& gang_port;
-  Disk& disk;
-  BlobStore& blobs;
-  CaptureStore& captures;
-  std::function<std::optional<LiveNode>()> self;  // LedgerService::self
-  std::function<bool()> may_allocate;             // LedgerService::is_voter
-  // The cluster's `checkpoint_seconds`. Without it the interval follows from cost and failures.
-  std::optional<Seconds> checkpoint_interval;
-};
 
 class Scheduler {
  public:

@@ -67,6 +67,11 @@ inline std::string plan_hash(const JobId& job) {
   return work(job) + "plan-hash";
 }
 
+// Holds the job's id. A condition can ask for a key's value, but not for its mere presence.
+inline std::string unfinished(const JobId& job) {
+  return work(job) + "unfinished";
+}
+
 inline std::string epoch(const JobId& job) {
   return work(job) + "epoch";
 }

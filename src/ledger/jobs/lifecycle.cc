@@ -25,6 +25,7 @@ JobId create_job(Ledger& ledger, const NewJob& job, Transaction with) {
   transaction.conditions.push_back(absent(job_keys::record(id)));
   transaction.puts.push_back({job_keys::record(id), encode(job.record)});
   transaction.puts.push_back({job_keys::queue(id), encode(queue_entry_of(job.record))});
+  transaction.puts.push_back({job_keys::unfinished(id), id.value});
   transaction.puts.push_back({job_keys::plan_hash(id), job.plan.digest.hex()});
   transaction.puts.push_back({job_keys::leaves_blob(id), encode(job.leaves)});
   transaction.puts.push_back({job_keys::plan_blob(id), encode(job.plan)});
@@ -51,11 +52,7 @@ std::optional<JobId> find_job_by_key(Ledger& ledger, const std::string& owner,
 }
 
 void cancel_job(Ledger& ledger, const JobId& job) {
-  const auto record = ledger.get(job_keys::record(job));
-  if (!record) return;
-  Transaction transaction = ending(job, {.state = JobState::kCancelled, .ended_at = wall_now()});
-  transaction.conditions.push_back(created_at(record->key, record->created));
-  ledger.commit_or_throw(transaction);
+  ledger.commit_or_throw(ending(job, {.state = JobState::kCancelled, .ended_at = wall_now()}));
 }
 
 bool delete_job(Ledger& ledger, const JobId& job) {
@@ -71,7 +68,7 @@ bool delete_job(Ledger& ledger, const JobId& job) {
 }
 
 Transaction ending(const JobId& job, const JobEnd& end) {
-  Transaction transaction{.conditions = {absent(job_keys::end(job))},
+  Transaction transaction{.conditions = {value_is(job_keys::unfinished(job), job.value)},
                           .puts = {{job_keys::end(job), encode(end)}},
                           .deletes = {job_keys::queue(job), job_keys::gangs(job)},
                           .prefix_deletes = {job_keys::work(job), job_keys::work_blobs(job)}};

@@ -1,0 +1,1 @@
+harrow_layer(schedule harrow_execute harrow_ledger harrow_store)

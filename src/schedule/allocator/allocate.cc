@@ -1,0 +1,128 @@
+#include "schedule/allocator/allocate.h"
+
+#include "schedule/allocator/idle_nodes.h"
+#include "schedule/allocator/shares.h"
+
+namespace harrow {
+namespace {
+
+bool in_use(const Applicant& job, const NodeRef& node) {
+  return std::ranges::binary_search(job.demand().in_use, node.id);
+}
+
+// Drops from a loan what has died, failed the job, or been given back.
+void prune(Applicant& job, const Nodes& nodes) {
+  Loan& loan = job.loan;
+  const auto gone = [&](const NodeRef& node) { return !find_live(nodes, node) || job.shuns(node); };
+  if (loan.coordinator &&
+      (!find_live(nodes, *loan.coordinator) || job.demand().resigned_placement == loan.placement)) {
+    loan.coordinator.reset();
+  }
+  // Gangs do not outlive their coordinator.
+  const auto given_back = [&](const NodeRef& node) {
+    return !loan.coordinator || (job.demand().loan_number >= loan.number && !in_use(job, node));
+  };
+  std::erase_if(loan.nodes, [&](const Borrowed& borrowed) { return gone(borrowed.node); });
+  std::erase_if(loan.recalled, [&](const NodeRef& node) { return gone(node) || given_back(node); });
+}
+
+// Unused nodes go first, and then those lent last, which are in the newest gangs.
+void recall_down_to(Applicant& job, std::size_t count) {
+  std::vector<Borrowed>& nodes = job.loan.nodes;
+  if (nodes.size() <= count) return;
+  std::ranges::stable_partition(nodes, [&](const Borrowed& one) { return in_use(job, one.node); });
+  for (; nodes.size() > count; nodes.pop_back()) job.loan.recalled.push_back(nodes.back().node);
+}
+
+void lend(Applicant& job, const std::vector<Borrowed>& nodes) {
+  job.loan.nodes.insert(job.loan.nodes.end(), nodes.begin(), nodes.end());
+}
+
+// Brings each admitted job up to its need, or else leaves it with nothing, so that two jobs never
+// wait for each other's nodes. Returns whether one went short.
+bool meet_needs(std::vector<Applicant>& jobs, IdleNodes& idle) {
+  bool short_of_nodes = false;
+  for (Applicant& job : jobs) {
+    if (job.running()) continue;
+    if (job.target > 0) {
+      // Nodes that are too few for it are still kept from the jobs behind it.
+      const std::vector<Borrowed> found = idle.take(job, job.need() - job.held());
+      if (job.held() + found.size() == job.need()) {
+        lend(job, found);
+        continue;
+      }
+      short_of_nodes = true;
+      job.loan.reason =
+          fmt::format("waiting for {} nodes, which other jobs are giving back", job.need());
+    }
+    recall_down_to(job, 0);
+  }
+  return short_of_nodes;
+}
+
+// Returns whether a job is left with so much less than its share that others should make room.
+bool grow(std::vector<Applicant>& jobs, IdleNodes& idle) {
+  bool unfair = false;
+  for (Applicant& job : jobs) {
+    if (!job.running() || job.held() >= job.target) continue;
+    lend(job, idle.take(job, job.target - job.held()));
+    unfair |= 2 * job.held() <= job.target;
+  }
+  return unfair;
+}
+
+// On one of the job's own nodes if possible: that spreads coordinators, and a failure that strikes
+// one would have stopped a gang of the job anyway. A job with no nodes needs a coordinator only to
+// stop shunning nodes in due time.
+void place_coordinators(std::vector<Applicant>& jobs, const Nodes& nodes) {
+  std::map<NodeId, std::size_t> duties;
+  for (const Applicant& job : jobs) {
+    if (job.loan.coordinator) ++duties[job.loan.coordinator->id];
+  }
+  for (Applicant& job : jobs) {
+    if (job.loan.coordinator) continue;
+    std::vector<NodeRef> candidates;
+    for (const Borrowed& borrowed : job.loan.nodes) candidates.push_back(borrowed.node);
+    if (candidates.empty() && !job.demand().shunned.empty()) {
+      for (const auto& [id, node] : nodes) candidates.push_back(ref_of(node));
+    }
+    if (candidates.empty()) continue;
+    job.loan.coordinator = std::ranges::min(candidates, {}, [&](const NodeRef& node) {
+      return std::pair(job.shuns(node), duties[node.id]);
+    });
+    job.loan.placement = job.loan.number + 1;
+    ++duties[job.loan.coordinator->id];
+  }
+}
+
+}  // namespace
+
+Loans allocate(const Queue& queue, const Loans& before, const Nodes& nodes, WallTime now) {
+  const auto loan_before = [&](const JobId& job) {
+    return before.contains(job) ? before.at(job) : Loan{};
+  };
+  std::vector<Applicant> jobs;
+  for (const auto& [id, entry] : queue) {
+    prune(jobs.emplace_back(Applicant{&id, &entry, loan_before(id)}), nodes);
+  }
+
+  const Capacity capacity(nodes);
+  sort_by_precedence(jobs, now);
+  admit(jobs, capacity, now);
+  share_out(jobs, capacity);
+
+  // A job keeps more than its share until another lacks nodes, since regrouping costs time.
+  IdleNodes idle(nodes, jobs);
+  const bool nodes_are_scarce = meet_needs(jobs, idle) || grow(jobs, idle);
+  for (Applicant& job : jobs) recall_down_to(job, nodes_are_scarce ? job.target : job.most());
+  place_coordinators(jobs, nodes);
+
+  Loans after;
+  for (Applicant& job : jobs) {
+    if (job.loan != loan_before(*job.id)) ++job.loan.number;
+    after[*job.id] = std::move(job.loan);
+  }
+  return after;
+}
+
+}  // namespace harrow

@@ -1,0 +1,21 @@
+// The allocator's one decision: which nodes each job may use, and where its coordinator runs. It
+// is a pure function of what the ledger holds, so a new allocator has nothing to rebuild.
+//
+// No node is in two loans. A node that is taken back stays `recalled`, and is lent to nobody else,
+// until the job's coordinator says that it has let go. See journal/scheduling.md.
+#pragma once
+
+#include <map>
+
+#include "ledger/jobs/records.h"
+
+namespace harrow {
+
+using Queue = std::map<JobId, QueueEntry>;
+using Loans = std::map<JobId, Loan>;
+using Nodes = std::map<NodeId, LiveNode>;
+
+// Returns a loan for each job in the queue. One that differs from before has the next number.
+Loans allocate(const Queue& queue, const Loans& before, const Nodes& nodes, WallTime now);
+
+}  // namespace harrow

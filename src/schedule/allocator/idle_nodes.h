@@ -1,0 +1,22 @@
+// The nodes that are in no loan, in the order in which to lend them.
+#pragma once
+
+#include <vector>
+
+#include "schedule/allocator/allocate.h"
+#include "schedule/allocator/applicant.h"
+
+namespace harrow {
+
+class IdleNodes {
+ public:
+  IdleNodes(const Nodes& nodes, const std::vector<Applicant>& jobs);
+
+  // Removes up to `count` that the job can use.
+  std::vector<Borrowed> take(const Applicant& job, std::size_t count);
+
+ private:
+  std::vector<const LiveNode*> nodes_;
+};
+
+}  // namespace harrow

@@ -1,0 +1,70 @@
+#include "schedule/allocator/loan_book.h"
+
+#include "ledger/jobs/keys.h"
+#include "schedule/tunables.h"
+
+namespace harrow {
+namespace {
+
+constexpr char kVersionKey[] = "jobs/loans-version";
+
+// A copy of the loan lies where its coordinator's node is watching.
+std::string duty_key(const JobId& job, const Loan& loan) {
+  return job_keys::duties(loan.coordinator->id) + job.value;
+}
+
+bool only_explains(const Loan& loan) {
+  return !loan.coordinator && loan.nodes.empty() && loan.recalled.empty();
+}
+
+}  // namespace
+
+LoanBook::LoanBook(Ledger& ledger, const Tenure& tenure) : fence_(fence(tenure)) {
+  // The version first: if a late transaction lands during the scan, our next one is rejected.
+  if (const auto version = ledger.get(kVersionKey)) version_ = version->modified;
+  ledger.scan(job_keys::kLoans, [&](Entry entry) {
+    loans_[job_keys::job_in(entry.key, job_keys::kLoans)] = decode<Loan>(entry.value);
+  });
+}
+
+std::optional<Transaction> LoanBook::change_to(const Loans& wanted) {
+  Transaction transaction;
+  std::vector<JobId> ended;
+  for (const auto& [job, loan] : loans_) {
+    if (!wanted.contains(job) && ended.size() < kJobsPerRound) ended.push_back(job);
+  }
+  for (const JobId& job : ended) remove(job, transaction);
+
+  std::size_t explanations = 0;
+  for (const auto& [job, loan] : wanted) {
+    const Loan& old = loans_[job];
+    if (loan == old) continue;
+    if (only_explains(old) && only_explains(loan) && ++explanations > kJobsPerRound) continue;
+    write(job, loan, transaction);
+  }
+
+  if (transaction.puts.empty() && transaction.deletes.empty()) return std::nullopt;
+  transaction.conditions = {fence_, modified_at(kVersionKey, version_)};
+  transaction.puts.push_back({kVersionKey, ""});
+  return transaction;
+}
+
+void LoanBook::write(const JobId& job, const Loan& loan, Transaction& transaction) {
+  Loan& old = loans_[job];
+  if (old.coordinator && (!loan.coordinator || loan.coordinator->id != old.coordinator->id)) {
+    transaction.deletes.push_back(duty_key(job, old));
+  }
+  const std::string record = encode(loan);
+  transaction.puts.push_back({job_keys::loan(job), record});
+  if (loan.coordinator) transaction.puts.push_back({duty_key(job, loan), record});
+  old = loan;
+}
+
+void LoanBook::remove(const JobId& job, Transaction& transaction) {
+  const Loan& old = loans_.at(job);
+  transaction.deletes.push_back(job_keys::loan(job));
+  if (old.coordinator) transaction.deletes.push_back(duty_key(job, old));
+  loans_.erase(job);
+}
+
+}  // namespace harrow

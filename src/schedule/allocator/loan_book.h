@@ -1,0 +1,35 @@
+// The loans as the ledger holds them, and the transactions that change them.
+//
+// Each transaction carries the allocator's fence and names the one before it. So one whose outcome
+// was unknown cannot land after a later one, and lend a node twice.
+#pragma once
+
+#include <optional>
+
+#include "ledger/election.h"
+#include "schedule/allocator/allocate.h"
+
+namespace harrow {
+
+class LoanBook {
+ public:
+  // Reads the ledger. Throws Unavailable.
+  LoanBook(Ledger& ledger, const Tenure& tenure);
+
+  const Loans& loans() const { return loans_; }
+
+  // The transaction that makes the loans `wanted`, but for changes that can wait for the next one.
+  // None if nothing differs. Follow it with `committed`, or else read a new book.
+  std::optional<Transaction> change_to(const Loans& wanted);
+  void committed(Revision revision) { version_ = revision; }
+
+ private:
+  void write(const JobId& job, const Loan& loan, Transaction& transaction);
+  void remove(const JobId& job, Transaction& transaction);
+
+  Condition fence_;
+  Revision version_ = 0;
+  Loans loans_;
+};
+
+}  // namespace harrow

@@ -1,0 +1,153 @@
+#include "schedule/allocator/shares.h"
+
+#include <tuple>
+
+#include "schedule/tunables.h"
+
+namespace harrow {
+namespace {
+
+using OwnerNodes = std::map<std::string_view, std::size_t>;
+
+bool waited_long(const Applicant& job, WallTime now) {
+  return now - job.entry->accepted_at > kQueuePatience;
+}
+
+auto standing(const Applicant& job) {
+  return std::tuple(!job.running(), !job.demand().started);
+}
+
+auto urgency(const Applicant& job, WallTime now) {
+  const bool overdue = waited_long(job, now);
+  return std::tuple(!overdue, overdue ? Seconds{} : job.demand().remaining_work,
+                    job.entry->accepted_at);
+}
+
+// The place kept for the first job that finds too few nodes. Later jobs may pass it only if that
+// is not expected to delay it ("EASY" backfilling).
+struct Reservation {
+  Seconds starts_in{};
+  std::size_t nodes_to_spare = 0;  // Once it has started.
+
+  bool let_pass(const Applicant& job) {
+    if (job.time_on(job.need()) <= starts_in) return true;
+    if (job.need() > nodes_to_spare) return false;
+    nodes_to_spare -= job.need();
+    return true;
+  }
+};
+
+class Admission {
+ public:
+  Admission(const Capacity& capacity, WallTime now) : capacity_(capacity), now_(now) {}
+
+  void consider(Applicant& job) {
+    job.loan.paused = !job.running() && capacity_.usable_by(job) < job.need();
+    job.loan.reason = job.running() ? "" : job.loan.paused ? shortage(job) : obstacle(job);
+    if (!job.loan.reason.empty()) return;
+    job.target = job.need();
+    needed_ += job.need();
+    owners_[job.entry->owner] += job.need();
+    endings_.emplace(job.time_on(std::max(job.held(), job.need())), job.need());
+    if (!job.running()) ++newly_admitted_;
+  }
+
+ private:
+  std::string shortage(const Applicant& job) const {
+    const std::size_t large_enough = capacity_.with_memory_for(job);
+    const std::size_t failing = large_enough - capacity_.usable_by(job);
+    return fmt::format(
+        "it needs {} nodes with {} of memory each for computing, but only {} of the {} live nodes "
+        "have that{}; it will go on when there are enough",
+        job.need(), format_bytes(job.entry->shape.member_bytes), large_enough, capacity_.live(),
+        failing == 0 ? "" : fmt::format(", and {} of those have just failed it", failing));
+  }
+
+  // Empty if there is none.
+  std::string obstacle(const Applicant& job) {
+    if (needed_ + job.need() > capacity_.live()) {
+      if (!reservation_) reservation_ = reserve_for(job);
+      return turn(job);
+    }
+    if (needed_ >= busy_limit_for(job)) {
+      return fmt::format("waiting for processors: {} computing nodes keep them all busy",
+                         capacity_.busy_limit());
+    }
+    if (newly_admitted_ == kJobsPerRound) return turn(job);
+    return !reservation_ || reservation_->let_pass(job) ? "" : turn(job);
+  }
+
+  std::string turn(const Applicant& job) const {
+    return fmt::format("waiting for its turn at {} of the {} live nodes", job.need(),
+                       capacity_.live());
+  }
+
+  std::size_t busy_limit_for(const Applicant& job) const {
+    if (job.demand().started || job.demand().remaining_work < kSmallWork) return capacity_.live();
+    const bool owner_left_out = waited_long(job, now_) && !owners_.contains(job.entry->owner);
+    return capacity_.busy_limit() * (owner_left_out ? 2 : 1);
+  }
+
+  Reservation reserve_for(const Applicant& job) const {
+    std::size_t available = capacity_.live() - needed_;
+    for (const auto& [ends_in, nodes] : endings_) {
+      available += nodes;
+      if (available >= job.need()) return {ends_in, available - job.need()};
+    }
+    return {};
+  }
+
+  const Capacity& capacity_;
+  const WallTime now_;
+  std::size_t needed_ = 0;  // By the admitted jobs together.
+  std::size_t newly_admitted_ = 0;
+  OwnerNodes owners_;
+  std::multimap<Seconds, std::size_t> endings_;
+  std::optional<Reservation> reservation_;
+};
+
+}  // namespace
+
+void sort_by_precedence(std::vector<Applicant>& jobs, WallTime now) {
+  std::ranges::stable_sort(jobs, {}, [&](const Applicant& job) {
+    return std::tuple(standing(job), -std::int64_t{job.entry->priority}, urgency(job, now));
+  });
+  // A job's turn is the number of nodes that its owner's earlier jobs need.
+  OwnerNodes owners;
+  std::map<const JobId*, std::size_t> turns;
+  for (const Applicant& job : jobs) {
+    turns[job.id] = owners[job.entry->owner];
+    owners[job.entry->owner] += job.need();
+  }
+  std::ranges::stable_sort(jobs, {}, [&](const Applicant& job) {
+    return std::tuple(standing(job), turns[job.id], urgency(job, now));
+  });
+}
+
+void admit(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime now) {
+  Admission admission(capacity, now);
+  for (Applicant& job : jobs) admission.consider(job);
+}
+
+void share_out(std::vector<Applicant>& jobs, const Capacity& capacity) {
+  OwnerNodes owners;
+  std::vector<Applicant*> growing;
+  std::size_t shared = 0;
+  for (Applicant& job : jobs) {
+    owners[job.entry->owner] += job.target;
+    shared += job.target;
+    if (job.target > 0 && job.target < job.most()) growing.push_back(&job);
+  }
+  const auto claim = [&](const Applicant* job) {
+    return std::tuple(owners[job->entry->owner], -std::int64_t{job->entry->priority},
+                      -job->time_on(job->target));
+  };
+  for (; shared < capacity.busy_limit() && !growing.empty(); ++shared) {
+    const auto next = std::ranges::min_element(growing, {}, claim);
+    Applicant& job = **next;
+    ++owners[job.entry->owner];
+    if (++job.target == job.most()) growing.erase(next);
+  }
+}
+
+}  // namespace harrow

@@ -1,0 +1,25 @@
+// Which jobs run now, and on how many nodes. This counts nodes; allocate.cc picks them.
+//
+// Jobs are admitted at the fewest nodes that they need, while there are nodes and processors for
+// them. What is left is then shared out. So a job never waits because another has more than it
+// needs.
+#pragma once
+
+#include <vector>
+
+#include "schedule/allocator/capacity.h"
+
+namespace harrow {
+
+// Running jobs first; then those that a failure interrupted; then owners take turns by the nodes
+// that they hold; and within a turn the long-waiting, or else the short, go first.
+void sort_by_precedence(std::vector<Applicant>& jobs, WallTime now);
+
+// Takes jobs in their order of precedence. Gives each a target, or a reason why it waits.
+void admit(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime now);
+
+// Raises the targets of admitted jobs until they fill the processors: equally between owners, and
+// for each owner where the most work is left for each node.
+void share_out(std::vector<Applicant>& jobs, const Capacity& capacity);
+
+}  // namespace harrow

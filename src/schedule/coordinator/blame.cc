@@ -1,0 +1,105 @@
+#include "schedule/coordinator/blame.h"
+
+#include <algorithm>
+#include <set>
+
+#include "schedule/tunables.h"
+
+namespace harrow {
+namespace {
+
+using Cause = Finding::Cause;
+
+// Names the members that failed in this way, with the words of the first.
+Finding failures_of(const Gang& gang, Failure::Kind kind, Cause cause) {
+  Finding finding;
+  for (const Seat& seat : gang.seats) {
+    if (!seat.failure || seat.failure->kind != kind) continue;
+    if (finding.culprits.empty()) {
+      finding = {cause, fmt::format("node {}: {}", seat.member.node.id, seat.failure->message)};
+    }
+    finding.culprits.push_back(seat.member.node);
+  }
+  return finding;
+}
+
+Finding lost_members(const Gang& gang) {
+  Finding finding;
+  for (const Seat& seat : gang.seats) {
+    if (!seat.lost) continue;
+    finding.cause = Cause::kLostMembers;
+    finding.message = fmt::format("node {} stopped answering", seat.member.node.id);
+    finding.culprits.push_back(seat.member.node);
+  }
+  return finding;
+}
+
+// Few members that between them are on every cut link: each time, the one that is on the most.
+Finding cut_links(const Gang& gang, const NodeId& coordinator) {
+  std::set<std::pair<Rank, Rank>> links;
+  for (Rank rank = 0; rank < gang.size(); ++rank) {
+    if (!gang.seats[rank].failure) continue;
+    for (const Rank other : gang.seats[rank].failure->unlinked) {
+      if (other < gang.size()) links.insert(std::minmax(rank, other));
+    }
+  }
+  const auto node = [&](Rank rank) -> const NodeRef& { return gang.seats[rank].member.node; };
+  Finding finding;
+  if (links.empty()) return finding;
+  finding = {Cause::kCutLinks,
+             fmt::format("nodes {} and {} cannot reach each other", node(links.begin()->first).id,
+                         node(links.begin()->second).id)};
+  while (!links.empty()) {
+    std::map<Rank, std::size_t> counts;
+    for (const auto& [one, other] : links) {
+      ++counts[one];
+      ++counts[other];
+    }
+    const Rank worst = std::ranges::max_element(counts, {}, [&](const auto& count) {
+                         return std::pair(count.second, node(count.first).id != coordinator);
+                       })->first;
+    finding.culprits.push_back(node(worst));
+    std::erase_if(links, [&](auto link) { return link.first == worst || link.second == worst; });
+  }
+  return finding;
+}
+
+}  // namespace
+
+Finding examine(const Gang& gang, const NodeId& coordinator) {
+  for (Finding finding : {
+           failures_of(gang, Failure::Kind::kDeterministic, Cause::kDeterministic),
+           lost_members(gang),
+           failures_of(gang, Failure::Kind::kOwn, Cause::kOwnTrouble),
+           failures_of(gang, Failure::Kind::kCheckpoint, Cause::kCheckpoint),
+           cut_links(gang, coordinator),
+       }) {
+    if (finding.cause == Cause::kUnknown) continue;
+    const bool innocent =
+        finding.cause == Cause::kDeterministic || finding.cause == Cause::kCheckpoint;
+    if (innocent) finding.culprits.clear();
+    return finding;
+  }
+  const Finding broken = failures_of(gang, Failure::Kind::kGangBroken, Cause::kUnknown);
+  return {.message = broken.culprits.empty() ? "its gang stalled" : broken.message};
+}
+
+void ShunList::add(const NodeRef& node, Seconds now) {
+  if (!contains(node)) until_[node] = now + backed_off(kShunTime, strikes_[node]++);
+}
+
+bool ShunList::expire(Seconds now) {
+  return std::erase_if(until_, [&](const auto& shunned) { return shunned.second <= now; }) > 0;
+}
+
+std::vector<NodeRef> ShunList::nodes() const {
+  std::vector<NodeRef> nodes;
+  for (const auto& [node, until] : until_) nodes.push_back(node);
+  return nodes;
+}
+
+Seconds backed_off(Seconds time, unsigned repeats) {
+  return time * (1u << std::min(repeats, 2u));
+}
+
+}  // namespace harrow

@@ -1,0 +1,49 @@
+// Why a gang broke, from all that its members said, and which nodes to do without for a while.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "schedule/coordinator/gang.h"
+
+namespace harrow {
+
+struct Finding {
+  enum class Cause {
+    kDeterministic,
+    kLostMembers,
+    kOwnTrouble,
+    kCheckpoint,
+    kCutLinks,
+    kUnknown,
+  };
+
+  Cause cause = Cause::kUnknown;
+  std::string message;
+  std::vector<NodeRef> culprits;
+};
+
+// The first cause that applies, in the order above. Of the two ends of a cut link it spares
+// `coordinator`.
+Finding examine(const Gang& gang, const NodeId& coordinator);
+
+// Nodes that failed the job lately. It is forgiving, because it may be wrong about who was at
+// fault.
+class ShunList {
+ public:
+  void add(const NodeRef& node, Seconds now);
+  // Returns whether any was let back.
+  bool expire(Seconds now);
+
+  bool contains(const NodeRef& node) const { return until_.contains(node); }
+  std::vector<NodeRef> nodes() const;
+
+ private:
+  std::map<NodeRef, Seconds> until_;
+  std::map<NodeRef, unsigned> strikes_;
+};
+
+// `time`, doubled for each repeat, at most twice.
+Seconds backed_off(Seconds time, unsigned repeats);
+
+}  // namespace harrow

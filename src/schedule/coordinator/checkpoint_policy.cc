@@ -1,0 +1,25 @@
+#include "schedule/coordinator/checkpoint_policy.h"
+
+#include <cmath>
+
+#include "schedule/tunables.h"
+
+namespace harrow {
+
+CheckpointPolicy::CheckpointPolicy(const JobShape& shape, std::optional<Seconds> fixed_interval)
+    : fixed_interval_(fixed_interval),
+      cost_(shape.checkpoint_bytes / (kAssumedCheckpointRate * shape.gang_size)) {}
+
+Seconds CheckpointPolicy::interval(Seconds gang_time, std::uint64_t failures) const {
+  if (fixed_interval_) return *fixed_interval_;
+  const Seconds between_failures =
+      failures == 0 ? std::max(gang_time, kAssumedFailureInterval) : gang_time / failures;
+  const Seconds best{std::sqrt(2 * cost_.count() * between_failures.count())};
+  return std::max({best, 2 * cost_, kLeastDefaultCheckpointInterval});
+}
+
+Seconds CheckpointPolicy::regroup_time() const {
+  return kRegroupTime + 2 * cost_;
+}
+
+}  // namespace harrow

@@ -1,0 +1,29 @@
+// How often a job takes checkpoints, and what changing a gang costs.
+#pragma once
+
+#include <optional>
+
+#include "ledger/jobs/records.h"
+
+namespace harrow {
+
+class CheckpointPolicy {
+ public:
+  CheckpointPolicy(const JobShape& shape, std::optional<Seconds> fixed_interval);
+
+  // From the start of a capture until it was protected, on the slowest member.
+  void measured(Seconds cost) { cost_ = cost; }
+
+  // Young's rule, sqrt(2 * cost * time between failures), which makes the least of checkpointing
+  // and redone work together. `gang_time` is how long gangs ran while `failures` struck.
+  Seconds interval(Seconds gang_time, std::uint64_t failures) const;
+
+  // Taking a checkpoint, forming a new gang, and restoring.
+  Seconds regroup_time() const;
+
+ private:
+  std::optional<Seconds> fixed_interval_;
+  Seconds cost_;
+};
+
+}  // namespace harrow

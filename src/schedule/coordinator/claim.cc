@@ -1,0 +1,59 @@
+#include "schedule/coordinator/claim.h"
+
+#include "ledger/jobs/keys.h"
+
+namespace harrow {
+namespace {
+
+// The order of the reads.
+enum Part { kEpoch, kPlanHash, kQueue, kProgress, kDone, kGangs };
+
+// Names the epoch that it replaces, so that it cannot land late and depose our own next claim.
+Transaction claiming(const JobId& job, const Condition& duty, Revision last_epoch) {
+  return {
+      .conditions = {duty, value_is(job_keys::unfinished(job), job.value),
+                     modified_at(job_keys::epoch(job), last_epoch)},
+      .puts = {{job_keys::epoch(job), ""}},
+      .reads = {job_keys::epoch(job), job_keys::plan_hash(job), job_keys::queue(job),
+                job_keys::progress(job), job_keys::done_tasks(job), job_keys::gangs(job)},
+  };
+}
+
+}  // namespace
+
+std::optional<Claim> claim_job(Ledger& ledger, const JobId& job, const Condition& duty) {
+  Outcome outcome = ledger.commit_or_throw(claiming(job, duty, 0));
+  if (!outcome.committed() && outcome.reads[kEpoch]) {
+    outcome = ledger.commit_or_throw(claiming(job, duty, outcome.reads[kEpoch]->modified));
+  }
+  const auto& reads = outcome.reads;
+  if (!outcome.committed()) return std::nullopt;
+
+  Claim claim{.job = job,
+              .epoch = Epoch{outcome.revision},
+              .plan = Digest::from_hex(reads[kPlanHash]->value),
+              .entry = decode<QueueEntry>(reads[kQueue]->value),
+              .done = decode_entry<TaskSet>(reads[kDone]).value_or(TaskSet{})};
+  if (reads[kProgress]) {
+    claim.progress = decode<Progress>(reads[kProgress]->value);
+    claim.progress_revision = reads[kProgress]->modified;
+    claim.manifests = read_manifests(ledger, job);
+    std::erase_if(claim.manifests,
+                  [&](const auto& slot) { return slot.second.plan != claim.plan; });
+  }
+  if (reads[kGangs]) {
+    claim.gangs_cut_short = decode<std::vector<GangStatus>>(reads[kGangs]->value).size();
+  }
+  return claim;
+}
+
+Manifests read_manifests(Ledger& ledger, const JobId& job) {
+  const std::string prefix = job_keys::checkpoints(job);
+  Manifests manifests;
+  ledger.scan(prefix, [&](Entry entry) {
+    manifests[std::stoull(entry.key.substr(prefix.size()))] = decode<Manifest>(entry.value);
+  });
+  return manifests;
+}
+
+}  // namespace harrow

@@ -1,0 +1,35 @@
+// Becoming a job's coordinator: one transaction takes a new epoch, which fences every earlier
+// coordinator, and reads what they left.
+#pragma once
+
+#include <map>
+
+#include "ledger/ledger.h"
+#include "schedule/coordinator/task_set.h"
+#include "schedule/messages.h"
+
+namespace harrow {
+
+// Checkpoints are kept by *slot*: a task's number, or for the invariant values of a pass, the
+// number of tasks plus the pass.
+using Manifests = std::map<std::uint64_t, Manifest>;
+
+struct Claim {
+  JobId job;
+  Epoch epoch;
+  Digest plan;
+  QueueEntry entry;
+  Progress progress;
+  Revision progress_revision = 0;
+  TaskSet done;
+  Manifests manifests;
+  std::size_t gangs_cut_short = 0;  // Those of the last coordinator.
+};
+
+// `duty` holds while the allocator wants this node to coordinate the job. Returns nothing if it
+// does not, or if the job has ended. Throws Unavailable.
+std::optional<Claim> claim_job(Ledger& ledger, const JobId& job, const Condition& duty);
+
+Manifests read_manifests(Ledger& ledger, const JobId& job);
+
+}  // namespace harrow

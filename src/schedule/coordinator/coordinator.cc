@@ -1,0 +1,239 @@
+#include "schedule/coordinator/coordinator.h"
+
+#include <algorithm>
+
+#include "schedule/tunables.h"
+
+namespace harrow {
+
+Coordinator::Coordinator(const Claim& claim, CoordinatorSettings settings, Seconds now)
+    : job_(claim.job),
+      epoch_(claim.epoch),
+      plan_(claim.plan),
+      shape_(claim.entry.shape),
+      settings_(std::move(settings)),
+      now_(now),
+      ticked_at_(now),
+      pending_(claim.done.complement(shape_.tasks())),
+      slices_finished_(slices_in(shape_, claim.done)),
+      checkpoints_(shape_, settings_.checkpoint_interval),
+      book_(claim),
+      progress_(claim.progress),
+      demand_(claim.entry.demand),
+      write_due_(now + kCommitInterval) {
+  for (const NodeRef& node : demand_.shunned) shunned_.add(node, now);
+  if (claim.gangs_cut_short > 0) ++progress_.recoveries;
+  // Tasks are handed out in order, so those that were running are the first pending ones.
+  for (TaskSet rest = pending_; !rest.empty() && interrupted_.size() < claim.gangs_cut_short;) {
+    interrupted_.insert(rest.take_first());
+  }
+}
+
+void Coordinator::on_loan(const Loan& loan, Revision revision, Seconds now) {
+  if (over_ || revision <= loan_revision_) return;
+  now_ = now;
+  loan_ = loan;
+  loan_revision_ = revision;
+  mark_lost_loans();
+  staff();
+  write_if_due();
+}
+
+Order Coordinator::on_report(const Report& report, Seconds now) {
+  const auto found = gangs_.find(report.gang);
+  if (found == gangs_.end() || report.rank >= found->second.size()) return {};
+  now_ = now;
+  Gang& gang = found->second;
+  Seat& seat = gang.seats[report.rank];
+  if (seat.nonce.value_or(report.nonce) != report.nonce) {
+    seat.failure = Failure{.message = "it joined its gang twice"};
+    open_inquiry(gang);
+    return {};
+  }
+  seat.nonce = report.nonce;
+  seat.heard_at = now;
+  seat.lost = false;
+  seat.waiting = report.waiting;
+  progress_.costs.add(seat.account(report.costs));
+  if (report.rank == 0 && report.serial == gang.assignment.serial) note_step(gang, report.step);
+
+  // Each of these may end the gang.
+  const auto lives = [&] { return gangs_.contains(report.gang); };
+  if (report.capture) note_capture(gang, report.rank, *report.capture);
+  if (lives() && report.finished) note_finished(gang, *report.finished);
+  if (lives() && report.failure) {
+    seat.failure = report.failure;
+    open_inquiry(gang);
+  }
+  const Order order = lives() ? order_for(gang, report) : Order{};
+  write_if_due();
+  return order;
+}
+
+void Coordinator::on_written(const Outcome& outcome, Seconds now) {
+  if (over_) return;
+  now_ = now;
+  writing_ = false;
+  switch (book_.settle(outcome)) {
+    case JobBook::Fate::kOver:
+      return on_relieved();
+    case JobBook::Fate::kUndecided:
+      write_not_before_ = now + kCallRetryInterval;
+      return write_within({});
+    case JobBook::Fate::kApplied:
+      if (end_ || book_.waiting_sums() >= kSumsPerCommit) write_within({});
+      staff();
+      write_if_due();
+  }
+}
+
+void Coordinator::on_tick(Seconds now) {
+  if (over_) return;
+  now_ = now;
+  check_gangs();
+  ticked_at_ = now;
+  if (shunned_.expire(now) || now >= write_due_) staff();
+  write_if_due();
+}
+
+void Coordinator::on_relieved() {
+  while (!gangs_.empty()) disband(gangs_.begin()->first);
+  over_ = true;
+}
+
+Actions Coordinator::take_actions() {
+  std::ranges::move(book_.take_discards(), std::back_inserter(actions_.discards));
+  return std::exchange(actions_, {});
+}
+
+void Coordinator::note_step(Gang& gang, std::uint64_t step) {
+  if (!gang.has_task() || step <= gang.step) return;
+  gang.step = std::min(step, gang.last_step);
+  losing_members_since_.reset();
+  last_trouble_.clear();
+  if (interrupted_.erase(gang.assignment.task) > 0) {
+    gang.resumed_time = wall_time();
+    write_within({});
+  }
+}
+
+void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
+  const std::vector<Capture> captures = gang.add_capture(rank, capture);
+  if (captures.empty()) return;
+  Manifest manifest{plan_, {job_, gang.epoch, capture.number}, capture.position, capture.step};
+  for (const Capture& one : captures) {
+    if (one.placement) manifest.captures.push_back(*one.placement);
+  }
+  const bool invariant = capture.position.invariant();
+  const std::uint64_t slot = invariant ? invariant_slot(capture.task) : capture.task;
+  const Manifest* older = book_.checkpoint(slot);
+  const bool useful = manifest.captures.size() == gang.size() &&
+                      (invariant || capture.task == gang.assignment.task) &&
+                      (!older || older->position < manifest.position);
+  if (!useful) return actions_.discards.push_back(discard_of(manifest.id, manifest.captures));
+
+  book_.set_checkpoint(slot, std::move(manifest));
+  checkpoints_.measured(std::ranges::max(captures, {}, &Capture::cost).cost);
+  unexplained_failures_ = 0;
+  write_within({});
+  if (gang.retiring && !gang.broken_at) {
+    disband(gang.epoch);
+    staff();
+  }
+}
+
+void Coordinator::note_finished(Gang& gang, const Finished& finished) {
+  if (finished.serial != gang.assignment.serial) return;
+  for (Rank rank = 0; rank < std::min<std::size_t>(gang.size(), finished.costs.size()); ++rank) {
+    progress_.costs.add(gang.seats[rank].account(finished.costs[rank]));
+  }
+  if (!gang.has_task()) return end_job(JobState::kDone, "", finished.result);
+
+  const std::uint64_t task = gang.assignment.task;
+  note_step(gang, gang.last_step);
+  interrupted_.erase(task);
+  book_.add_sum(task, finished.sum);
+  slices_finished_ += slices_in(shape_, task);
+  unexplained_failures_ = 0;
+  if (has_work_to_give() && !gang.retiring && !gang.broken_at) return assign(gang);
+
+  gang.assignment.kind = Assignment::Kind::kNone;
+  if (pending_.empty() && gangs_.size() == 1) write_within({});
+  if (gang.broken_at) return close_inquiry(gang.epoch);
+  disband(gang.epoch);
+  staff();
+}
+
+Order Coordinator::order_for(const Gang& gang, const Report& report) const {
+  const JobCosts& costs = progress_.costs;
+  const Seconds gang_time = (costs.computing + costs.waiting + costs.checkpointing) / gang.size();
+  const bool hurry = gang.retiring && gang.time_left(now_) > checkpoints_.regroup_time();
+  // With many gangs, their finished ranges show progress well enough.
+  const bool followed_closely = report.rank == 0 && gangs_.size() <= kCloselyFollowedGangs;
+  Order order{
+      .dismissed = false,
+      .checkpoint_interval =
+          hurry ? Seconds{0} : checkpoints_.interval(gang_time, progress_.recoveries),
+      .report_interval = followed_closely ? kLeaderReportInterval : kMemberReportInterval,
+  };
+  if (!report.briefed) {
+    order.briefing = Briefing{plan_};
+    for (const Seat& seat : gang.seats) order.briefing->members.push_back(seat.member);
+  }
+  if (report.rank == 0 && report.serial < gang.assignment.serial)
+    order.assignment = gang.assignment;
+  return order;
+}
+
+void Coordinator::end_job(JobState state, std::string reason, std::optional<JobResult> result) {
+  end_ = JobEnd{state, std::move(reason), wall_time(), std::move(result)};
+  while (!gangs_.empty()) disband(gangs_.begin()->first);
+  write_within({});
+}
+
+void Coordinator::write_within(Seconds delay) {
+  write_due_ = std::min(write_due_, now_ + delay);
+}
+
+void Coordinator::write_if_due() {
+  if (over_ || writing_ || now_ < write_due_ || now_ < write_not_before_) return;
+  const bool repeat = book_.has_write_in_flight();
+  actions_.write = book_.write(snapshot());
+  writing_ = actions_.write.has_value();
+  // A repeat carries none of the news that was due.
+  if (!repeat) write_due_ = now_ + kCommitInterval;
+}
+
+Snapshot Coordinator::snapshot() {
+  progress_.steps_done = std::max(progress_.steps_done, steps_done());
+  const bool held_up = !end_ && gangs_.empty() && !demand_.shunned.empty();
+  progress_.trouble = held_up ? last_trouble_ : "";
+  Snapshot snapshot{.progress = progress_, .demand = demand_, .end = end_};
+  for (const auto& [epoch, gang] : gangs_) {
+    const Manifest* saved = gang.has_task() ? resume_point(gang.assignment.task) : nullptr;
+    GangStatus status{.epoch = epoch,
+                      .range = gang.assignment.task % shape_.ranges(),
+                      .current_step = gang.step,
+                      .checkpoint_step = saved ? saved->step : 0,
+                      .resumed_at = gang.resumed_at,
+                      .resumed_time = gang.resumed_time};
+    for (const Seat& seat : gang.seats) status.members.push_back(seat.member.node.id);
+    if (gang.has_task()) snapshot.gangs.push_back(std::move(status));
+  }
+  return snapshot;
+}
+
+// Every gang runs the invariant steps, but they count once.
+std::uint64_t Coordinator::steps_done() const {
+  std::uint64_t invariant = slices_finished_ > 0 ? shape_.invariant_steps : 0;
+  std::uint64_t others = slices_finished_ * shape_.slice_steps;
+  for (const auto& [epoch, gang] : gangs_) {
+    if (!gang.has_task()) continue;
+    const std::uint64_t own_invariant = std::min(gang.step, shape_.invariant_steps);
+    invariant = std::max(invariant, own_invariant);
+    others += gang.step - own_invariant;
+  }
+  return invariant + others;
+}
+
+}  // namespace harrow

@@ -1,0 +1,127 @@
+// One job's coordinator: it forms gangs from the nodes lent to it, hands them tasks, and commits
+// what they finish. It does no I/O and reads no clock: events go in, and actions come out.
+//
+// Each task is at any moment pending, assigned to one gang, or finished. A gang that breaks is
+// never repaired: its task goes to a new gang, with a new epoch, from the newest checkpoint.
+//
+// The methods are in three files: coordinator.cc (events and commits), staffing.cc (forming,
+// growing and retiring gangs) and recovery.cc (failures).
+#pragma once
+
+#include "schedule/coordinator/blame.h"
+#include "schedule/coordinator/checkpoint_policy.h"
+#include "schedule/coordinator/job_book.h"
+
+namespace harrow {
+
+struct CoordinatorSettings {
+  NodeRef self;
+  std::string address;
+  std::optional<Seconds> checkpoint_interval;
+  WallTime clock_origin{};  // The wall time at which the events' clock read zero.
+};
+
+struct Letter {
+  Borrowed to;
+  Summons summons;
+};
+
+struct Actions {
+  std::vector<Letter> letters;       // Tell of those that fail: on_unreachable.
+  std::optional<Transaction> write;  // Tell its outcome: on_written. No other comes until then.
+  std::vector<Discard> discards;
+};
+
+class Coordinator {
+ public:
+  Coordinator(const Claim& claim, CoordinatorSettings settings, Seconds now);
+
+  void on_loan(const Loan& loan, Revision revision, Seconds now);
+  Order on_report(const Report& report, Seconds now);
+  void on_unreachable(const Letter& letter, Seconds now);
+  void on_written(const Outcome& outcome, Seconds now);
+  void on_tick(Seconds now);  // Every kTickInterval.
+  // Dismisses its gangs, and is over.
+  void on_relieved();
+
+  Actions take_actions();
+
+  // It was relieved or deposed, or the job has ended. Only its last actions remain.
+  bool over() const { return over_; }
+
+ private:
+  // coordinator.cc
+  void note_step(Gang& gang, std::uint64_t step);
+  void note_capture(Gang& gang, Rank rank, const Capture& capture);
+  void note_finished(Gang& gang, const Finished& finished);
+  Order order_for(const Gang& gang, const Report& report) const;
+  void end_job(JobState state, std::string reason, std::optional<JobResult> result);
+  void write_within(Seconds delay);
+  void write_if_due();
+  Snapshot snapshot();
+  std::uint64_t steps_done() const;
+  WallTime wall_time() const { return settings_.clock_origin + now_; }
+
+  // staffing.cc
+  void staff();
+  void form_gang(std::span<const Borrowed> members);
+  void assign(Gang& gang);
+  void mark_retiring(std::size_t idle_nodes);
+  void disband(Epoch epoch);
+  void summon(const Gang& gang, Rank rank, Summons::Purpose purpose);
+  void update_demand();
+  std::vector<Borrowed> idle_nodes() const;
+  bool has_work_to_give() const;
+  bool worth_growing(const Gang& gang, std::size_t size) const;
+  bool has_recalled_member(const Gang& gang) const;
+  std::uint64_t invariant_slot(std::uint64_t task) const;
+  const Manifest* resume_point(std::uint64_t task) const;
+
+  // recovery.cc
+  void check_gangs();
+  void check_members(Gang& gang);
+  void mark_lost_loans();
+  void open_inquiry(Gang& gang);
+  void close_inquiry(Epoch epoch);
+  void act_on(const Finding& finding, const Gang& gang);
+  void give_up_checkpoint(const Assignment& assignment);
+  void shun(const NodeRef& node);
+  void resign_if_cut_off();
+
+  const JobId job_;
+  const Epoch epoch_;
+  const Digest plan_;
+  const JobShape shape_;
+  const CoordinatorSettings settings_;
+  Seconds now_;
+  Seconds ticked_at_;
+  Actions actions_;
+  bool over_ = false;
+
+  Loan loan_;
+  Revision loan_revision_ = 0;
+  std::map<Epoch, Gang> gangs_;
+  std::uint64_t gangs_formed_ = 0;
+  TaskSet pending_;
+  std::uint64_t slices_finished_ = 0;  // In all passes, committed or not.
+  CheckpointPolicy checkpoints_;
+
+  JobBook book_;
+  Progress progress_;
+  Demand demand_;
+  std::optional<JobEnd> end_;
+  Seconds write_due_;
+  Seconds write_not_before_{};
+  bool writing_ = false;
+
+  ShunList shunned_;
+  Seconds form_not_before_{};
+  std::string last_trouble_;             // Why nodes that are alive were shunned.
+  std::set<std::uint64_t> interrupted_;  // Tasks that have not advanced since a failure.
+  std::map<CheckpointId, unsigned> failed_restores_;
+  std::map<std::uint64_t, unsigned> deterministic_failures_;  // By task.
+  unsigned unexplained_failures_ = 0;                         // Since work was last saved.
+  std::optional<Seconds> losing_members_since_;               // Unless a gang has advanced since.
+};
+
+}  // namespace harrow

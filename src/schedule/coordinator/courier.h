@@ -1,0 +1,38 @@
+// Carries out what coordinators need not wait for: letters, and the removal of old checkpoints.
+// A peer that does not answer holds up no letter to another.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "schedule/coordinator/coordinator.h"
+#include "schedule/node_parts.h"
+
+namespace harrow {
+
+class Courier {
+ public:
+  // `on_failure` runs on this object's thread.
+  Courier(const NodeParts& parts, std::function<void(const Letter&)> on_failure);
+
+  void post(std::vector<Letter> letters);
+  void discard(std::vector<Discard> discards);
+
+ private:
+  void deliver(std::stop_token stop);
+  void remove_checkpoints(std::stop_token stop);
+
+  const NodeParts& parts_;
+  const std::function<void(const Letter&)> on_failure_;
+  std::mutex mutex_;
+  std::condition_variable_any discarded_;
+  std::vector<Letter> letters_;
+  std::deque<Discard> discards_;
+  HttpBatch batch_;  // The deliverer's; others only wake it.
+  std::jthread deliverer_;
+  std::jthread remover_;
+};
+
+}  // namespace harrow

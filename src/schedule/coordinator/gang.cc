@@ -1,0 +1,53 @@
+#include "schedule/coordinator/gang.h"
+
+#include <algorithm>
+
+namespace harrow {
+namespace {
+
+// Totals may come out of order.
+template <typename T>
+T gain(T& seen, T total) {
+  return total > seen ? total - std::exchange(seen, total) : T{};
+}
+
+}  // namespace
+
+JobCosts Seat::account(const JobCosts& totals) {
+  return {.flops = gain(costs.flops, totals.flops),
+          .bytes_sent = gain(costs.bytes_sent, totals.bytes_sent),
+          .checkpoint_bytes = gain(costs.checkpoint_bytes, totals.checkpoint_bytes),
+          .peak_node_bytes = totals.peak_node_bytes,
+          .computing = gain(costs.computing, totals.computing),
+          .waiting = gain(costs.waiting, totals.waiting),
+          .checkpointing = gain(costs.checkpointing, totals.checkpointing)};
+}
+
+Seconds Gang::time_left(Seconds now) const {
+  if (step <= first_step || step >= last_step) return {};
+  return (now - assigned_at) * (static_cast<double>(last_step - step) / (step - first_step));
+}
+
+bool Gang::stalled(Seconds limit) const {
+  return std::ranges::all_of(seats, [&](const Seat& seat) { return seat.waiting >= limit; });
+}
+
+bool Gang::all_accounted_for() const {
+  return std::ranges::all_of(seats, [](const Seat& seat) { return seat.failure || seat.lost; });
+}
+
+// A member takes no new capture until its last one was received here, and the gang takes none
+// unless all can. So only the captures of one checkpoint are ever outstanding.
+std::vector<Capture> Gang::add_capture(Rank rank, const Capture& capture) {
+  if (capture.number != checkpoints + 1) return {};
+  seats[rank].capture = capture;
+  if (!std::ranges::all_of(seats, [](const Seat& seat) { return seat.capture.has_value(); })) {
+    return {};
+  }
+  ++checkpoints;
+  std::vector<Capture> captures;
+  for (Seat& seat : seats) captures.push_back(*std::exchange(seat.capture, std::nullopt));
+  return captures;
+}
+
+}  // namespace harrow

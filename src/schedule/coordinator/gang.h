@@ -1,0 +1,56 @@
+// A gang, as its coordinator knows it from the members' reports.
+#pragma once
+
+#include <vector>
+
+#include "schedule/messages.h"
+
+namespace harrow {
+
+struct Seat {
+  Borrowed member;
+  std::optional<std::uint64_t> nonce;  // Once it has reported.
+  Seconds heard_at{};
+  Seconds waiting{};
+  JobCosts costs;  // As far as they have been added to the job's.
+  std::optional<Capture> capture;
+  std::optional<Failure> failure;
+  bool lost = false;  // Silent or unreachable.
+
+  // What a member's running totals have gained since the last ones.
+  JobCosts account(const JobCosts& totals);
+};
+
+struct Gang {
+  Epoch epoch;
+  Revision loan = 0;
+  std::vector<Seat> seats;  // By rank.
+  Seconds summoned_at{};
+
+  Assignment assignment;
+  Seconds assigned_at{};
+  std::uint64_t first_step = 0;
+  std::uint64_t step = 0;
+  std::uint64_t last_step = 0;
+  std::optional<std::uint64_t> resumed_at;
+  std::optional<WallTime> resumed_time;
+
+  std::uint64_t checkpoints = 0;  // Those that every member has reported on.
+  bool retiring = false;          // It ends at its next checkpoint, to be formed anew.
+  std::optional<Seconds> broken_at;
+
+  Rank size() const { return seats.size(); }
+  bool has_task() const { return assignment.kind == Assignment::Kind::kTask; }
+
+  // For its assignment, at the pace so far. Zero until there is a pace.
+  Seconds time_left(Seconds now) const;
+
+  bool stalled(Seconds limit) const;
+  // Whether every member has said how it failed, or cannot.
+  bool all_accounted_for() const;
+
+  // Takes note of a member's capture. Returns all of them, by rank, once they are in.
+  std::vector<Capture> add_capture(Rank rank, const Capture& capture);
+};
+
+}  // namespace harrow

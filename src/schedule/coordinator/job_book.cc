@@ -1,0 +1,166 @@
+#include "schedule/coordinator/job_book.h"
+
+#include "ledger/jobs/keys.h"
+#include "ledger/jobs/lifecycle.h"
+#include "schedule/tunables.h"
+
+namespace harrow {
+
+Discard discard_of(const CheckpointId& checkpoint, const std::vector<CapturePlacement>& captures) {
+  Discard discard{checkpoint};
+  for (const CapturePlacement& capture : captures) {
+    discard.holders.insert(capture.holders.begin(), capture.holders.end());
+  }
+  return discard;
+}
+
+std::uint64_t slices_in(const JobShape& shape, std::uint64_t task) {
+  const std::uint64_t first = task % shape.ranges() * shape.slices_per_range;
+  return std::min(shape.slices_per_range, shape.slices - first);
+}
+
+std::uint64_t slices_in(const JobShape& shape, const TaskSet& tasks) {
+  const auto slices_before = [&](std::uint64_t task) {
+    return task / shape.ranges() * shape.slices + task % shape.ranges() * shape.slices_per_range;
+  };
+  std::uint64_t slices = 0;
+  for (const auto& [begin, end] : tasks.runs) slices += slices_before(end) - slices_before(begin);
+  return slices;
+}
+
+JobBook::JobBook(const Claim& claim)
+    : job_(claim.job),
+      epoch_(claim.epoch),
+      plan_(claim.plan),
+      entry_(claim.entry),
+      done_(claim.done),
+      slices_run_(slices_in(entry_.shape, done_)),
+      written_{.progress = claim.progress,
+               .gangs = std::vector<GangStatus>(claim.gangs_cut_short),
+               .demand = claim.entry.demand},
+      progress_revision_(claim.progress_revision),
+      manifests_(claim.manifests) {
+  written_.progress.epoch = epoch_;
+  written_.progress.sequence = 0;
+}
+
+void JobBook::add_sum(std::uint64_t task, Content sum) {
+  waiting_sums_.emplace_back(task, std::move(sum));
+}
+
+bool JobBook::all_committed() const {
+  return sums_in_flight_ == 0 && done_.size() == entry_.shape.tasks();
+}
+
+const Manifest* JobBook::checkpoint(std::uint64_t slot) const {
+  const auto found = manifests_.find(slot);
+  return found == manifests_.end() ? nullptr : &found->second;
+}
+
+void JobBook::set_checkpoint(std::uint64_t slot, Manifest manifest) {
+  drop_checkpoint(slot);
+  manifests_[slot] = std::move(manifest);
+  changed_slots_.insert(slot);
+}
+
+void JobBook::drop_checkpoint(std::uint64_t slot) {
+  const auto old = manifests_.extract(slot);
+  if (!old) return;
+  discards_waiting_.push_back(discard_of(old.mapped().id, old.mapped().captures));
+  changed_slots_.insert(slot);
+}
+
+const std::optional<Transaction>& JobBook::write(Snapshot snapshot) {
+  if (in_flight_) return in_flight_;
+  Transaction transaction;
+  if (snapshot.end) {
+    transaction = ending(job_, *snapshot.end);
+    while (!manifests_.empty()) drop_checkpoint(manifests_.begin()->first);
+  } else {
+    write_sums(transaction);
+    write_checkpoints(transaction);
+  }
+
+  snapshot.progress.epoch = epoch_;
+  snapshot.progress.sequence = written_.progress.sequence;
+  snapshot.progress.slices_done = slices_run_ / entry_.shape.passes;
+  if (transaction.puts.empty() && transaction.deletes.empty() && !is_news(snapshot)) {
+    return in_flight_;
+  }
+  ++snapshot.progress.sequence;
+  write_snapshot(snapshot, transaction);
+  written_ = std::move(snapshot);
+
+  transaction.conditions.push_back(value_is(job_keys::plan_hash(job_), plan_.hex()));
+  transaction.conditions.push_back(modified_at(job_keys::epoch(job_), epoch_.value));
+  transaction.conditions.push_back(modified_at(job_keys::progress(job_), progress_revision_));
+  transaction.reads = {job_keys::progress(job_)};
+  discards_in_flight_ = std::exchange(discards_waiting_, {});
+  return in_flight_ = std::move(transaction);
+}
+
+JobBook::Fate JobBook::settle(const Outcome& outcome) {
+  if (!outcome.decided()) return Fate::kUndecided;
+  // A rejection may only mean that an earlier copy of this transaction got there first.
+  if (!is_ours(outcome.reads.front())) return Fate::kOver;
+  progress_revision_ = outcome.reads.front()->modified;
+  in_flight_.reset();
+  sums_in_flight_ = 0;
+  std::ranges::move(std::exchange(discards_in_flight_, {}), std::back_inserter(discards_ready_));
+  return written_.end ? Fate::kOver : Fate::kApplied;
+}
+
+std::vector<Discard> JobBook::take_discards() {
+  return std::exchange(discards_ready_, {});
+}
+
+// A sum's key is its range's done mark.
+void JobBook::write_sums(Transaction& transaction) {
+  for (; !waiting_sums_.empty() && sums_in_flight_ < kSumsPerCommit; ++sums_in_flight_) {
+    const auto& [task, sum] = waiting_sums_.front();
+    transaction.conditions.push_back(absent(job_keys::sum(job_, task)));
+    transaction.puts.push_back({job_keys::sum(job_, task), encode(sum)});
+    if (sum.blob) transaction.puts.push_back({job_keys::sum_blob(job_, task), encode(*sum.blob)});
+    done_.insert(task);
+    slices_run_ += slices_in(entry_.shape, task);
+    drop_checkpoint(task);
+    waiting_sums_.pop_front();
+  }
+  if (sums_in_flight_ > 0) transaction.puts.push_back({job_keys::done_tasks(job_), encode(done_)});
+}
+
+void JobBook::write_checkpoints(Transaction& transaction) {
+  for (const std::uint64_t slot : std::exchange(changed_slots_, {})) {
+    std::string key = job_keys::checkpoints(job_) + std::to_string(slot);
+    if (const Manifest* manifest = checkpoint(slot)) {
+      transaction.puts.push_back({std::move(key), encode(*manifest)});
+    } else {
+      transaction.deletes.push_back(std::move(key));
+    }
+  }
+}
+
+void JobBook::write_snapshot(const Snapshot& snapshot, Transaction& transaction) {
+  HARROW_CHECK(snapshot.progress.slices_done >= written_.progress.slices_done);
+  HARROW_CHECK(snapshot.progress.steps_done >= written_.progress.steps_done);
+  transaction.puts.push_back({job_keys::progress(job_), encode(snapshot.progress)});
+  if (snapshot.end) return;
+  if (snapshot.gangs != written_.gangs) {
+    transaction.puts.push_back({job_keys::gangs(job_), encode(snapshot.gangs)});
+  }
+  if (snapshot.demand != written_.demand) {
+    entry_.demand = snapshot.demand;
+    transaction.puts.push_back({job_keys::queue(job_), encode(entry_)});
+  }
+}
+
+bool JobBook::is_news(const Snapshot& snapshot) const {
+  return snapshot.progress != written_.progress || snapshot.gangs != written_.gangs ||
+         snapshot.demand != written_.demand;
+}
+
+bool JobBook::is_ours(const std::optional<Entry>& progress) const {
+  return progress && progress->value == encode(written_.progress);
+}
+
+}  // namespace harrow

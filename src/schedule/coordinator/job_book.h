@@ -1,0 +1,87 @@
+// What a coordinator keeps in the ledger, and the transactions that put it there. This is where
+// "exactly once" lives: see journal/exactly-once.md.
+//
+// One transaction is in flight at a time, and is sent again until its fate is known. Each checks
+// the plan's hash, the coordinator's epoch, that its ranges are not done, and that it directly
+// follows the one before. So it applies at most once and in order, or the coordinator is deposed.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "schedule/coordinator/claim.h"
+
+namespace harrow {
+
+// Shards that nothing refers to any more.
+struct Discard {
+  CheckpointId checkpoint;
+  std::set<NodeId> holders;
+};
+
+Discard discard_of(const CheckpointId& checkpoint, const std::vector<CapturePlacement>& captures);
+
+// The part of a write that is simply replaced by the next.
+struct Snapshot {
+  Progress progress;  // The book fills in epoch, sequence and slices_done.
+  std::vector<GangStatus> gangs;
+  Demand demand;
+  std::optional<JobEnd> end;
+};
+
+class JobBook {
+ public:
+  explicit JobBook(const Claim& claim);
+
+  void add_sum(std::uint64_t task, Content sum);
+  std::size_t waiting_sums() const { return waiting_sums_.size(); }
+  bool all_committed() const;
+
+  const Manifest* checkpoint(std::uint64_t slot) const;
+  void set_checkpoint(std::uint64_t slot, Manifest manifest);
+  void drop_checkpoint(std::uint64_t slot);
+
+  // The transaction in flight, or else a new one. None if nothing has changed.
+  const std::optional<Transaction>& write(Snapshot snapshot);
+
+  bool has_write_in_flight() const { return in_flight_.has_value(); }
+
+  enum class Fate { kApplied, kUndecided, kOver };  // kOver: deposed, or the job has ended.
+  Fate settle(const Outcome& outcome);
+
+  // Checkpoints whose removal from the ledger has been committed.
+  std::vector<Discard> take_discards();
+
+ private:
+  void write_sums(Transaction& transaction);
+  void write_checkpoints(Transaction& transaction);
+  void write_snapshot(const Snapshot& snapshot, Transaction& transaction);
+  bool is_news(const Snapshot& snapshot) const;
+  bool is_ours(const std::optional<Entry>& progress) const;
+
+  const JobId job_;
+  const Epoch epoch_;
+  const Digest plan_;
+  QueueEntry entry_;
+
+  // These include the transaction in flight: it either applies, or ends this coordinator.
+  TaskSet done_;
+  std::uint64_t slices_run_ = 0;  // In all passes.
+  Snapshot written_;
+  std::optional<Transaction> in_flight_;
+  std::size_t sums_in_flight_ = 0;
+  std::vector<Discard> discards_in_flight_;
+  Revision progress_revision_ = 0;
+
+  std::deque<std::pair<std::uint64_t, Content>> waiting_sums_;
+  Manifests manifests_;
+  std::set<std::uint64_t> changed_slots_;
+  std::vector<Discard> discards_waiting_;
+  std::vector<Discard> discards_ready_;
+};
+
+// In the task's range.
+std::uint64_t slices_in(const JobShape& shape, std::uint64_t task);
+std::uint64_t slices_in(const JobShape& shape, const TaskSet& tasks);
+
+}  // namespace harrow

@@ -1,0 +1,121 @@
+#include "schedule/coordinator/post.h"
+
+#include "schedule/tunables.h"
+
+namespace harrow {
+namespace {
+
+Seconds steady_now() {
+  return Clock::now().time_since_epoch();
+}
+
+}  // namespace
+
+Post::Post(const NodeParts& parts, Courier& courier, JobId job, const Versioned<Loan>& duty)
+    : parts_(parts),
+      courier_(courier),
+      job_(std::move(job)),
+      duty_created_(duty.created),
+      placement_(duty.record.placement),
+      duty_(duty),
+      writer_([this](std::stop_token stop) { work(stop); }) {}
+
+bool Post::serves(const Versioned<Loan>& duty) const {
+  return duty.created == duty_created_ && duty.record.placement == placement_;
+}
+
+void Post::on_duty(const Versioned<Loan>& duty) {
+  {
+    std::lock_guard lock(mutex_);
+    duty_ = duty;
+  }
+  handle([&](Coordinator& it, Seconds now) { it.on_loan(duty.record, duty.modified, now); });
+}
+
+Order Post::on_report(const Report& report) {
+  Order order;
+  handle([&](Coordinator& it, Seconds now) { order = it.on_report(report, now); });
+  return order;
+}
+
+void Post::on_unreachable(const Letter& letter) {
+  handle([&](Coordinator& it, Seconds now) { it.on_unreachable(letter, now); });
+}
+
+void Post::relieve() {
+  writer_.request_stop();
+  handle([](Coordinator& it, Seconds) { it.on_relieved(); });
+}
+
+// A coordinator that is deposed while its duty stands, by a predecessor's late claim say, claims
+// the job again.
+void Post::work(std::stop_token stop) {
+  do {
+    try {
+      if (!take_office(stop)) continue;
+      const std::jthread clock([this](std::stop_token stop_clock) { keep_time(stop_clock); });
+      write_until_over(stop);
+    } catch (const Error& error) {
+      spdlog::warn("job {}: its coordinator starts afresh: {}", job_, error.what());
+    }
+    handle([](Coordinator& it, Seconds) { it.on_relieved(); });
+  } while (rest(kRetryInterval, stop));
+  stopped_ = true;
+}
+
+bool Post::take_office(std::stop_token stop) {
+  std::unique_lock lock(mutex_);
+  const NodeRef placed = *duty_.record.coordinator;
+  lock.unlock();
+  const auto self = parts_.self();
+  if (!self || ref_of(*self) != placed) return false;
+  const std::string duty_key = job_keys::duties(placed.id) + job_.value;
+  const auto claim = claim_job(parts_.ledger, job_, created_at(duty_key, duty_created_));
+  if (!claim || stop.stop_requested()) return false;
+
+  spdlog::info("job {}: coordinating, in epoch {}", job_, claim->epoch);
+  const CoordinatorSettings settings{placed, self->profile.address, parts_.checkpoint_interval,
+                                     wall_now() - steady_now()};
+  lock.lock();
+  coordinator_.emplace(*claim, settings, steady_now());
+  write_.reset();
+  lock.unlock();
+  handle([&](Coordinator& it, Seconds now) { it.on_loan(duty_.record, duty_.modified, now); });
+  return true;
+}
+
+void Post::write_until_over(std::stop_token stop) {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, stop, [&] { return write_ || !coordinator_; });
+    if (stop.stop_requested() || !coordinator_) return;
+    const Transaction transaction = *std::exchange(write_, std::nullopt);
+    lock.unlock();
+    const Outcome outcome = parts_.ledger.commit(transaction);
+    handle([&](Coordinator& it, Seconds now) { it.on_written(outcome, now); });
+  }
+}
+
+void Post::keep_time(std::stop_token stop) {
+  while (rest(kTickInterval, stop)) handle([](Coordinator& it, Seconds now) { it.on_tick(now); });
+}
+
+void Post::handle(const std::function<void(Coordinator&, Seconds now)>& event) {
+  std::lock_guard lock(mutex_);
+  if (!coordinator_) return;
+  try {
+    event(*coordinator_, steady_now());
+    Actions actions = coordinator_->take_actions();
+    courier_.post(std::move(actions.letters));
+    courier_.discard(std::move(actions.discards));
+    if (actions.write) write_ = std::move(actions.write);
+    if (coordinator_->over()) coordinator_.reset();
+  } catch (const Error& error) {
+    // Its state can no longer be trusted, but the ledger's can.
+    spdlog::error("job {}: its coordinator starts afresh: {}", job_, error.what());
+    coordinator_.reset();
+  }
+  if (write_ || !coordinator_) changed_.notify_one();
+}
+
+}  // namespace harrow

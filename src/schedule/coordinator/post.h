@@ -1,0 +1,55 @@
+// One job's coordinator at work on this node. Events reach it under one lock, which is never held
+// during I/O. One thread keeps its time, and one speaks to the ledger.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "schedule/coordinator/courier.h"
+#include "schedule/follower.h"
+
+namespace harrow {
+
+class Post {
+ public:
+  Post(const NodeParts& parts, Courier& courier, JobId job, const Versioned<Loan>& duty);
+
+  // Whether `duty` is the placement that this post was made for.
+  bool serves(const Versioned<Loan>& duty) const;
+
+  void on_duty(const Versioned<Loan>& duty);
+  Order on_report(const Report& report);
+  void on_unreachable(const Letter& letter);
+
+  // Dismisses its gangs, and lets its threads end. Does not wait for them.
+  void relieve();
+  bool has_stopped() const { return stopped_; }
+  void join() { writer_.join(); }
+
+ private:
+  void work(std::stop_token stop);
+  bool take_office(std::stop_token stop);
+  void write_until_over(std::stop_token stop);
+  void keep_time(std::stop_token stop);
+
+  // Gives the coordinator an event, if there is one, and carries out its actions.
+  void handle(const std::function<void(Coordinator&, Seconds now)>& event);
+
+  const NodeParts& parts_;
+  Courier& courier_;
+  const JobId job_;
+  const Revision duty_created_;
+  const std::uint64_t placement_;
+
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  Versioned<Loan> duty_;
+  std::optional<Coordinator> coordinator_;
+  std::optional<Transaction> write_;
+  std::atomic<bool> stopped_ = false;
+  std::jthread writer_;
+};
+
+}  // namespace harrow

@@ -1,0 +1,139 @@
+// The coordinator's handling of failures. At the first sign of one it opens an *inquiry*: every
+// member of the gang is asked to report. The first word usually comes from a bystander whose link
+// broke, so acting on it alone would blame the wrong node, or miss an error that will come again.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "schedule/coordinator/coordinator.h"
+#include "schedule/tunables.h"
+
+namespace harrow {
+
+void Coordinator::on_unreachable(const Letter& letter, Seconds now) {
+  const auto found = gangs_.find(letter.summons.gang);
+  if (found == gangs_.end()) return;
+  now_ = now;
+  Gang& gang = found->second;
+  Seat& seat = gang.seats[letter.summons.rank];
+  // One lost letter says little about a member that is reporting, unless its gang has broken.
+  if (seat.failure || (seat.nonce && !gang.broken_at)) return;
+  seat.lost = true;
+  open_inquiry(gang);
+  write_if_due();
+}
+
+void Coordinator::check_gangs() {
+  // If we were paused ourselves, the members' silence is not theirs.
+  const bool slept = now_ - ticked_at_ > kSilenceLimit / 2;
+  std::vector<Epoch> failed;
+  for (auto& [epoch, gang] : gangs_) {
+    if (slept) {
+      for (Seat& seat : gang.seats) seat.heard_at = now_;
+    }
+    check_members(gang);
+    // The members of a stalled gang, or of one with a silent member, have nothing more to tell.
+    const bool has_lost = std::ranges::any_of(gang.seats, &Seat::lost);
+    if (has_lost || gang.stalled(backed_off(kStallLimit, unexplained_failures_)) ||
+        (gang.broken_at && now_ - *gang.broken_at >= kInquiryTime)) {
+      failed.push_back(epoch);
+    }
+  }
+  for (const Epoch epoch : failed) close_inquiry(epoch);
+}
+
+void Coordinator::check_members(Gang& gang) {
+  const bool summon_again = now_ - gang.summoned_at >= kSummonsInterval;
+  if (summon_again) gang.summoned_at = now_;
+  for (Rank rank = 0; rank < gang.size(); ++rank) {
+    Seat& seat = gang.seats[rank];
+    if (now_ - seat.heard_at >= kSilenceLimit) seat.lost = true;
+    if (summon_again && !seat.nonce) summon(gang, rank, Summons::Purpose::kJoin);
+  }
+}
+
+// A node leaves a loan without being recalled only if it has died or failed us.
+void Coordinator::mark_lost_loans() {
+  std::set<NodeRef> held(loan_.recalled.begin(), loan_.recalled.end());
+  for (const Borrowed& borrowed : loan_.nodes) held.insert(borrowed.node);
+  std::vector<Epoch> failed;
+  for (auto& [epoch, gang] : gangs_) {
+    for (Seat& seat : gang.seats) seat.lost |= !held.contains(seat.member.node);
+    if (std::ranges::any_of(gang.seats, &Seat::lost)) failed.push_back(epoch);
+  }
+  for (const Epoch epoch : failed) close_inquiry(epoch);
+}
+
+void Coordinator::open_inquiry(Gang& gang) {
+  if (gang.all_accounted_for()) return close_inquiry(gang.epoch);
+  if (gang.broken_at) return;
+  gang.broken_at = now_;
+  for (Rank rank = 0; rank < gang.size(); ++rank) {
+    if (!gang.seats[rank].failure) summon(gang, rank, Summons::Purpose::kReport);
+  }
+}
+
+void Coordinator::close_inquiry(Epoch epoch) {
+  if (!gangs_.contains(epoch)) return;
+  const Gang gang = gangs_.at(epoch);
+  const Finding finding = examine(gang, settings_.self.id);
+  spdlog::warn("job {}: gang {} of {} nodes broke at step {}: {}", job_, epoch, gang.size(),
+               gang.step, finding.message);
+  progress_.steps_done = std::max(progress_.steps_done, steps_done());
+  disband(epoch);
+  if (gang.has_task() && interrupted_.insert(gang.assignment.task).second) ++progress_.recoveries;
+  for (const NodeRef& culprit : finding.culprits) shun(culprit);
+  act_on(finding, gang);
+  write_within({});
+  staff();
+}
+
+void Coordinator::act_on(const Finding& finding, const Gang& gang) {
+  const Assignment& assignment = gang.assignment;
+  switch (finding.cause) {
+    case Finding::Cause::kDeterministic:
+      if (++deterministic_failures_[assignment.task] < kAttempts) return;
+      return end_job(JobState::kFailed, finding.message, std::nullopt);
+    case Finding::Cause::kLostMembers:
+      return resign_if_cut_off();
+    case Finding::Cause::kOwnTrouble:
+    case Finding::Cause::kCutLinks:
+      unexplained_failures_ = 0;
+      last_trouble_ = finding.message;
+      return;
+    case Finding::Cause::kCheckpoint:
+      return give_up_checkpoint(assignment);
+    case Finding::Cause::kUnknown:
+      // Forming the next gang shows a link that is cut outright. Any other fault is found by
+      // leaving out each member in turn.
+      if (++unexplained_failures_ <= kAttempts) return;
+      last_trouble_ = finding.message;
+      return shun(gang.seats[unexplained_failures_ % gang.size()].member.node);
+  }
+}
+
+void Coordinator::give_up_checkpoint(const Assignment& assignment) {
+  const std::optional<Manifest>& tried = assignment.resume_from;
+  if (!tried || ++failed_restores_[tried->id] < kAttempts) return;
+  const std::uint64_t slot =
+      tried->position.invariant() ? invariant_slot(assignment.task) : assignment.task;
+  const Manifest* kept = book_.checkpoint(slot);
+  if (kept && kept->id == tried->id) book_.drop_checkpoint(slot);
+}
+
+void Coordinator::shun(const NodeRef& node) {
+  shunned_.add(node, now_);
+  form_not_before_ = now_ + kReplacementWait;
+}
+
+// From here, being cut off from the other nodes looks like their failing one after another.
+void Coordinator::resign_if_cut_off() {
+  if (!losing_members_since_) losing_members_since_ = now_;
+  if (now_ - *losing_members_since_ < kResignAfter || !gangs_.empty()) return;
+  spdlog::warn("job {}: its coordinator keeps losing members, and asks to be moved", job_);
+  demand_.resigned_placement = loan_.placement;
+  demand_.shunned = {settings_.self};
+  demand_.in_use.clear();
+}
+
+}  // namespace harrow

@@ -1,0 +1,162 @@
+// The coordinator's use of its loan: forming, growing and retiring gangs, and what it asks for.
+#include <algorithm>
+
+#include "schedule/coordinator/coordinator.h"
+#include "schedule/tunables.h"
+
+namespace harrow {
+
+void Coordinator::staff() {
+  if (over_ || end_ || demand_.resigned_placement == loan_.placement) return;
+  const std::vector<Borrowed> idle = idle_nodes();
+  std::span<const Borrowed> left = idle;
+  // The allocator drops a shunned node and lends its replacement in one step.
+  const bool awaiting_replacement =
+      now_ < form_not_before_ && std::ranges::any_of(loan_.nodes, [&](const Borrowed& borrowed) {
+        return shunned_.contains(borrowed.node);
+      });
+  while (!awaiting_replacement && has_work_to_give() && left.size() >= shape_.min_nodes) {
+    const std::size_t size = std::min<std::size_t>(left.size(), shape_.gang_size);
+    form_gang(left.first(size));
+    left = left.subspan(size);
+  }
+  if (book_.all_committed() && gangs_.empty() && !left.empty()) form_gang(left.first(1));
+  mark_retiring(awaiting_replacement ? 0 : left.size());
+  update_demand();
+}
+
+void Coordinator::form_gang(std::span<const Borrowed> members) {
+  HARROW_CHECK(++gangs_formed_ >> kGangSerialBits == 0);
+  const Epoch epoch{epoch_.value << kGangSerialBits | gangs_formed_};
+  Gang& gang = gangs_[epoch] = {.epoch = epoch, .loan = loan_revision_, .summoned_at = now_};
+  for (const Borrowed& member : members) gang.seats.push_back({.member = member, .heard_at = now_});
+  assign(gang);
+  for (Rank rank = 0; rank < gang.size(); ++rank) summon(gang, rank, Summons::Purpose::kJoin);
+  if (!progress_.started_at) progress_.started_at = wall_time();
+  if (gang.has_task()) write_within({});
+}
+
+void Coordinator::assign(Gang& gang) {
+  const Assignment last = std::exchange(gang.assignment, {});
+  Assignment& next = gang.assignment;
+  next = {.serial = last.serial + 1, .kind = Assignment::Kind::kAssembly, .passes = shape_.passes};
+  if (pending_.empty()) return;
+
+  next.saves_invariants = last.saves_invariants || std::ranges::none_of(gangs_, [](auto& other) {
+                            return other.second.assignment.saves_invariants;
+                          });
+  next.kind = Assignment::Kind::kTask;
+  next.task = pending_.take_first();
+  const bool holds_invariants =
+      last.serial > 0 && invariant_slot(last.task) == invariant_slot(next.task);
+  gang.first_step = holds_invariants ? shape_.invariant_steps : 0;
+  const Manifest* saved = resume_point(next.task);
+  if (saved && !(holds_invariants && saved->position.invariant())) {
+    next.resume_from = *saved;
+    gang.first_step = saved->step;
+  }
+  gang.assigned_at = now_;
+  gang.step = gang.first_step;
+  gang.last_step = shape_.invariant_steps + slices_in(shape_, next.task) * shape_.slice_steps;
+  if (interrupted_.contains(next.task)) {
+    gang.resumed_at = next.resumed_at = gang.first_step;
+    gang.resumed_time.reset();
+  }
+}
+
+void Coordinator::mark_retiring(std::size_t idle_nodes) {
+  for (auto& [epoch, gang] : gangs_) {
+    const std::size_t size = std::min<std::size_t>(shape_.gang_size, gang.size() + idle_nodes);
+    const bool grows = worth_growing(gang, size);
+    if (grows) idle_nodes -= size - gang.size();
+    const bool was_retiring = std::exchange(gang.retiring, grows || has_recalled_member(gang));
+    if (gang.retiring && !was_retiring) summon(gang, 0, Summons::Purpose::kReport);
+  }
+}
+
+// Its members learn of it from the reply to their next report.
+void Coordinator::disband(Epoch epoch) {
+  const Gang gang = std::move(gangs_.extract(epoch).mapped());
+  if (gang.has_task()) pending_.insert(gang.assignment.task);
+  std::vector<CapturePlacement> unfinished;
+  for (Rank rank = 0; rank < gang.size(); ++rank) {
+    const Seat& seat = gang.seats[rank];
+    if (seat.capture && seat.capture->placement) unfinished.push_back(*seat.capture->placement);
+    summon(gang, rank, Summons::Purpose::kReport);
+  }
+  if (unfinished.empty()) return;
+  actions_.discards.push_back(discard_of({job_, epoch, gang.checkpoints + 1}, unfinished));
+}
+
+void Coordinator::summon(const Gang& gang, Rank rank, Summons::Purpose purpose) {
+  actions_.letters.push_back(
+      {gang.seats[rank].member, {purpose, job_, gang.epoch, rank, gang.loan, settings_.address}});
+}
+
+void Coordinator::update_demand() {
+  Demand next = demand_;
+  std::uint64_t wanted = pending_.size() * shape_.gang_size;
+  next.in_use.clear();
+  for (const auto& [epoch, gang] : gangs_) {
+    // Until its pace is known a gang keeps its claim, so that its nodes are not lent to and fro.
+    const bool may_grow = gang.step == gang.first_step || worth_growing(gang, shape_.gang_size);
+    wanted += gang.has_task() && may_grow ? shape_.gang_size : gang.size();
+    for (const Seat& seat : gang.seats) next.in_use.push_back(seat.member.node.id);
+  }
+  std::ranges::sort(next.in_use);
+  next.wanted = std::clamp<std::uint64_t>(wanted, 1, UINT32_MAX);
+  next.started = progress_.started_at.has_value();
+  next.shunned = shunned_.nodes();
+  if (!loan_.recalled.empty()) next.loan_number = loan_.number;
+
+  // In steps of a tenth, since each change makes the allocator think again.
+  const double done =
+      static_cast<double>(steps_done()) / std::max<std::uint64_t>(shape_.steps(), 1);
+  const Seconds remaining = shape_.work * (1 - done);
+  if (remaining < 0.9 * next.remaining_work) next.remaining_work = remaining;
+
+  const bool allocator_waits = next.shunned != demand_.shunned ||
+                               next.loan_number != demand_.loan_number ||
+                               (!loan_.recalled.empty() && next.in_use != demand_.in_use);
+  if (allocator_waits) write_within({});
+  demand_ = std::move(next);
+}
+
+std::vector<Borrowed> Coordinator::idle_nodes() const {
+  std::set<std::string_view> busy;
+  for (const auto& [epoch, gang] : gangs_) {
+    for (const Seat& seat : gang.seats) busy.insert(seat.member.node.id.value);
+  }
+  std::vector<Borrowed> idle;
+  std::ranges::copy_if(loan_.nodes, std::back_inserter(idle), [&](const Borrowed& borrowed) {
+    return !busy.contains(borrowed.node.id.value) && !shunned_.contains(borrowed.node);
+  });
+  return idle;
+}
+
+bool Coordinator::has_work_to_give() const {
+  return !pending_.empty() && book_.waiting_sums() < kMostWaitingSums;
+}
+
+bool Coordinator::worth_growing(const Gang& gang, std::size_t size) const {
+  if (!gang.has_task() || size < kLeastGrowth * gang.size()) return false;
+  const Seconds saved = gang.time_left(now_) * (1 - static_cast<double>(gang.size()) / size);
+  return saved > 2 * checkpoints_.regroup_time();
+}
+
+bool Coordinator::has_recalled_member(const Gang& gang) const {
+  return std::ranges::any_of(gang.seats, [&](const Seat& seat) {
+    return std::ranges::find(loan_.recalled, seat.member.node) != loan_.recalled.end();
+  });
+}
+
+std::uint64_t Coordinator::invariant_slot(std::uint64_t task) const {
+  return shape_.tasks() + task / shape_.ranges();
+}
+
+const Manifest* Coordinator::resume_point(std::uint64_t task) const {
+  const Manifest* own = book_.checkpoint(task);
+  return own ? own : book_.checkpoint(invariant_slot(task));
+}
+
+}  // namespace harrow

@@ -1,0 +1,46 @@
+#include "schedule/coordinator/task_set.h"
+
+#include "base/error.h"
+
+namespace harrow {
+
+std::uint64_t TaskSet::size() const {
+  std::uint64_t count = 0;
+  for (const auto& [begin, end] : runs) count += end - begin;
+  return count;
+}
+
+bool TaskSet::contains(std::uint64_t task) const {
+  const auto after = runs.upper_bound(task);
+  return after != runs.begin() && task < std::prev(after)->second;
+}
+
+TaskSet TaskSet::complement(std::uint64_t tasks) const {
+  TaskSet others;
+  std::uint64_t next = 0;
+  for (const auto& [begin, end] : runs) {
+    if (next < begin) others.runs[next] = begin;
+    next = end;
+  }
+  if (next < tasks) others.runs[next] = tasks;
+  return others;
+}
+
+void TaskSet::insert(std::uint64_t task) {
+  HARROW_CHECK(!contains(task));
+  std::uint64_t end = task + 1;
+  if (const auto following = runs.extract(end)) end = following.mapped();
+  const auto after = runs.upper_bound(task);
+  const bool extends = after != runs.begin() && std::prev(after)->second == task;
+  runs[extends ? std::prev(after)->first : task] = end;
+}
+
+std::uint64_t TaskSet::take_first() {
+  HARROW_CHECK(!empty());
+  const auto [begin, end] = *runs.begin();
+  runs.erase(runs.begin());
+  if (begin + 1 < end) runs[begin + 1] = end;
+  return begin;
+}
+
+}  // namespace harrow

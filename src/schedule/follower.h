@@ -1,0 +1,76 @@
+// A local copy of the records under one prefix of the ledger, kept current by a watch on a thread
+// of its own. It may lag, but it never goes back.
+#pragma once
+
+#include <spdlog/spdlog.h>
+
+#include <functional>
+#include <map>
+#include <thread>
+
+#include "ledger/jobs/keys.h"
+#include "ledger/ledger.h"
+#include "ledger/rest.h"
+#include "ledger/tunables.h"
+
+namespace harrow {
+
+template <typename Record>
+struct Versioned {
+  Record record;
+  Revision created = 0;
+  Revision modified = 0;
+};
+
+// The keys are the prefix and then a job's id.
+template <typename Record>
+class Follower {
+ public:
+  using Records = std::map<JobId, Versioned<Record>>;
+
+  // `on_change` runs on this object's thread, after each reading and each change.
+  Follower(Ledger& ledger, std::string prefix, std::function<void(const Records&)> on_change)
+      : ledger_(ledger),
+        prefix_(std::move(prefix)),
+        on_change_(std::move(on_change)),
+        thread_([this](std::stop_token stop) { follow(stop); }) {}
+
+ private:
+  void follow(std::stop_token stop) {
+    do {
+      try {
+        read_and_watch(stop);
+      } catch (const Error& error) {
+        spdlog::debug("following {}: {}", prefix_, error.what());
+      }
+    } while (rest(kRetryInterval, stop));
+  }
+
+  void read_and_watch(std::stop_token stop) {
+    Records records;
+    const auto put = [&](const Entry& entry) {
+      records[job_keys::job_in(entry.key, prefix_)] = {decode<Record>(entry.value), entry.created,
+                                                       entry.modified};
+    };
+    const auto apply = [&](const std::vector<Change>& changes) {
+      for (const Change& change : changes) {
+        if (change.kind == Change::Kind::kPut) {
+          put(change.entry);
+        } else {
+          records.erase(job_keys::job_in(change.entry.key, prefix_));
+        }
+      }
+      on_change_(records);
+    };
+    const Revision revision = ledger_.scan(prefix_, put);
+    on_change_(records);
+    ledger_.watch(prefix_, revision, apply, stop);
+  }
+
+  Ledger& ledger_;
+  const std::string prefix_;
+  const std::function<void(const Records&)> on_change_;
+  std::jthread thread_;
+};
+
+}  // namespace harrow

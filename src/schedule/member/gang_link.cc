@@ -1,0 +1,78 @@
+#include "schedule/member/gang_link.h"
+
+namespace harrow {
+namespace {
+
+template <typename T>
+Transport::Buffers buffer_of(T& value) {
+  static_assert(std::has_unique_object_representations_v<T> || std::is_same_v<T, JobCosts>);
+  return {std::as_writable_bytes(std::span(&value, 1))};
+}
+
+Transport::Buffers buffer_of(std::string& bytes) {
+  return {std::as_writable_bytes(std::span(bytes))};
+}
+
+}  // namespace
+
+GangLink::GangLink(std::unique_ptr<Transport> transport, Mailbox& mailbox)
+    : transport_(std::move(transport)), mailbox_(mailbox) {}
+
+void GangLink::send(Rank to, Buffers buffers, Ticket ticket) {
+  transport_->send(to, std::move(buffers), ticket);
+}
+
+void GangLink::receive(Rank from, Buffers buffers, Ticket ticket) {
+  transport_->receive(from, std::move(buffers), ticket);
+}
+
+std::vector<Transport::Ticket> GangLink::wait() {
+  mailbox_.begin_waiting();
+  std::vector<Ticket> tickets = transport_->wait();
+  mailbox_.end_waiting();
+  return tickets;
+}
+
+void GangLink::announce(const Assignment& assignment) {
+  std::string bytes = encode(assignment);
+  std::uint64_t length = bytes.size();
+  for (Rank other = 1; other < size(); ++other) {
+    send(other, buffer_of(length), 0);
+    send(other, buffer_of(bytes), 0);
+  }
+  complete(2 * (size() - 1));
+}
+
+Assignment GangLink::listen() {
+  std::uint64_t length = 0;
+  receive(0, buffer_of(length), 0);
+  complete(1);
+  std::string bytes(length, '\0');
+  receive(0, buffer_of(bytes), 0);
+  complete(1);
+  return decode<Assignment>(bytes);
+}
+
+std::vector<JobCosts> GangLink::gather(JobCosts own) {
+  if (rank() != 0) {
+    send(0, buffer_of(own), 0);
+    complete(1);
+    return {};
+  }
+  std::vector<JobCosts> all(size(), own);
+  for (Rank other = 1; other < size(); ++other) receive(other, buffer_of(all[other]), 0);
+  complete(size() - 1);
+  return all;
+}
+
+// The buffers are the caller's locals, so nothing may touch them once this has thrown.
+void GangLink::complete(std::size_t transfers) {
+  try {
+    for (std::size_t completed = 0; completed < transfers;) completed += wait().size();
+  } catch (...) {
+    abort();
+    throw;
+  }
+}
+
+}  // namespace harrow

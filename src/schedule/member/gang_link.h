@@ -1,0 +1,37 @@
+// A member's transport, with what scheduling adds to it: it notes when the member waits, which is
+// how a stalled gang is seen, and it carries the gang's own talk between two assignments.
+#pragma once
+
+#include <memory>
+
+#include "schedule/member/mailbox.h"
+#include "wire/transport.h"
+
+namespace harrow {
+
+class GangLink : public Transport {
+ public:
+  GangLink(std::unique_ptr<Transport> transport, Mailbox& mailbox);
+
+  Rank rank() const override { return transport_->rank(); }
+  Rank size() const override { return transport_->size(); }
+  void send(Rank to, Buffers buffers, Ticket ticket) override;
+  void receive(Rank from, Buffers buffers, Ticket ticket) override;
+  std::vector<Ticket> poll() override { return transport_->poll(); }
+  std::vector<Ticket> wait() override;
+  void abort() override { transport_->abort(); }
+
+  // These are for when the executor has no transfer under way.
+  void announce(const Assignment& assignment);  // On rank 0,
+  Assignment listen();                          // and on the others.
+  // Gives rank 0 everyone's, by rank.
+  std::vector<JobCosts> gather(JobCosts own);
+
+ private:
+  void complete(std::size_t transfers);
+
+  std::unique_ptr<Transport> transport_;
+  Mailbox& mailbox_;
+};
+
+}  // namespace harrow

@@ -1,0 +1,172 @@
+#include "schedule/member/gang_work.h"
+
+#include <malloc.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include "plan/memory_bound.h"
+#include "schedule/member/assembly.h"
+#include "schedule/member/gang_link.h"
+#include "schedule/member/overseer.h"
+#include "schedule/tunables.h"
+
+namespace harrow {
+namespace {
+
+class GangWork {
+ public:
+  GangWork(const NodeParts& parts, const Summons& summons, const Briefing& briefing,
+           Mailbox& mailbox, std::stop_token stop)
+      : parts_(parts),
+        summons_(summons),
+        briefing_(briefing),
+        mailbox_(mailbox),
+        stop_(stop),
+        files_(parts, summons.job, stop) {}
+
+  // Ends only by throwing.
+  void run() {
+    try {
+      form_and_work();
+    } catch (const Corrupt& error) {
+      // A damaged copy is fetched anew by the next gang, and a damaged checkpoint is given up.
+      if (!files_.verify_copies()) throw GangBroken("{}", error.what());
+      if (restoring_ && !overseer_->has_advanced()) throw CheckpointUnreadable("{}", error.what());
+      throw;
+    }
+  }
+
+  void abort() {
+    if (link_) link_->abort();
+  }
+
+ private:
+  void form_and_work() {
+    // Forming comes before fetching, whose time differs from member to member.
+    if (briefing_.members.size() > 1) link_.emplace(form(), mailbox_);
+    // Threads inherit this, so the transport's own keeps the node's usual priority.
+    ::setpriority(PRIO_PROCESS, ::gettid(), kComputeNiceness);
+    while (true) {
+      const Assignment assignment = next_assignment();
+      Finished finished = assignment.kind == Assignment::Kind::kAssembly ? run_assembly(assignment)
+                                                                         : run_task(assignment);
+      if (summons_.rank != 0) continue;
+      mailbox_.update(Mailbox::Urgency::kUrgent,
+                      [&](Report& report) { report.finished = std::move(finished); });
+    }
+  }
+
+  std::unique_ptr<Transport> form() {
+    GangSpec spec{summons_.job, summons_.gang, summons_.rank};
+    for (const Borrowed& one : briefing_.members)
+      spec.members.push_back(Address::parse(one.address));
+    return parts_.gang_port.form(spec, kFormingTimeout, stop_);
+  }
+
+  Assignment next_assignment() {
+    if (summons_.rank != 0) return link_->listen();
+    const Assignment assignment = mailbox_.next_assignment(stop_);
+    if (link_) link_->announce(assignment);
+    return assignment;
+  }
+
+  Finished run_assembly(const Assignment& assignment) {
+    const Plan plan = files_.fetch_plan(briefing_.plan);
+    return {.serial = assignment.serial,
+            .result = assemble(parts_, files_, summons_.job, plan, assignment.passes)};
+  }
+
+  Finished run_task(const Assignment& assignment) {
+    if (!executor_) start_executor();
+    const ScratchFile sum(parts_.disk);
+    execute(assignment, sum.path());
+    const JobCosts costs = costs_of(executor_->stats());
+    Finished finished{.serial = assignment.serial,
+                      .costs = link_ ? link_->gather(costs) : std::vector{costs}};
+    if (summons_.rank == 0) finished.sum = files_.keep(sum);
+    return finished;
+  }
+
+  void start_executor() {
+    const auto self = parts_.self();
+    if (!self) throw Unavailable("it has lost its place in the cluster");
+    const Plan& plan = inputs_.emplace(files_.fetch_inputs(briefing_.plan)).plan;
+    const Bytes needed = bound_memory(plan.program, briefing_.members.size()).total();
+    const Bytes allowed = gang_allowance(self->profile.memory_cap);
+    if (needed > allowed) {
+      throw Unavailable("a gang of {} needs {} on each node, but it can spare only {}",
+                        briefing_.members.size(), format_bytes(needed), format_bytes(allowed));
+    }
+    overseer_.emplace(parts_, summons_, briefing_, plan, mailbox_, stop_);
+    executor_.emplace(ExecutorSetup{plan, inputs_->leaf_file, link_ ? &*link_ : nullptr, *overseer_,
+                                    std::min(self->profile.threads, plan.program.threads)});
+  }
+
+  void execute(const Assignment& assignment, const Path& sum_file) {
+    const Plan& plan = inputs_->plan;
+    const auto checkpoint = assignment.resume_from ? files_.open(*assignment.resume_from) : nullptr;
+    overseer_->begin(assignment);
+    restoring_ = checkpoint != nullptr;
+    executor_->run({
+        .slices = plan.range(assignment.task % plan.ranges()),
+        .sum_file = sum_file,
+        .resume_from = checkpoint.get(),
+        .rounding = assignment.task < plan.ranges() ? Rounding::kPlain : Rounding::kPerturbed,
+    });
+  }
+
+  const NodeParts& parts_;
+  const Summons& summons_;
+  const Briefing& briefing_;
+  Mailbox& mailbox_;
+  const std::stop_token stop_;
+  JobFiles files_;
+  std::optional<GangLink> link_;
+  std::optional<JobFiles::Inputs> inputs_;
+  std::optional<Overseer> overseer_;
+  std::optional<Executor> executor_;
+  bool restoring_ = false;
+};
+
+// Of the exception being handled.
+Failure current_failure() {
+  using Kind = Failure::Kind;
+  try {
+    throw;
+  } catch (const GangNotFormed& error) {
+    return {Kind::kGangBroken, error.what(), error.missing};
+  } catch (const GangBroken& error) {
+    return {Kind::kGangBroken, error.what()};
+  } catch (const CheckpointUnreadable& error) {
+    return {Kind::kCheckpoint, error.what()};
+  } catch (const Unavailable& error) {
+    return {Kind::kOwn, error.what()};
+  } catch (const Corrupt& error) {
+    return {Kind::kOwn, error.what()};
+  } catch (const std::system_error& error) {
+    return {Kind::kOwn, error.what()};
+  } catch (const std::bad_alloc&) {
+    return {Kind::kOwn, "the system has no memory left"};
+  } catch (const std::exception& error) {
+    return {Kind::kDeterministic, error.what()};
+  }
+}
+
+}  // namespace
+
+void work_in_gang(const NodeParts& parts, const Summons& summons, const Briefing& briefing,
+                  Mailbox& mailbox, std::stop_token stop) {
+  // The failure is reported before the work is taken down, which may wait for a capture.
+  std::optional<GangWork> work(std::in_place, parts, summons, briefing, mailbox, stop);
+  try {
+    work->run();
+  } catch (...) {
+    const Failure failure = current_failure();
+    mailbox.update(Mailbox::Urgency::kUrgent, [&](Report& report) { report.failure = failure; });
+    work->abort();
+  }
+  work.reset();
+  ::malloc_trim(0);
+}
+
+}  // namespace harrow

@@ -1,0 +1,13 @@
+// What a member's compute thread does, from forming the gang until it is dismissed or breaks.
+#pragma once
+
+#include "schedule/member/mailbox.h"
+#include "schedule/node_parts.h"
+
+namespace harrow {
+
+// Throws nothing: a failure goes to the mailbox. All its memory is given back when it returns.
+void work_in_gang(const NodeParts& parts, const Summons& summons, const Briefing& briefing,
+                  Mailbox& mailbox, std::stop_token stop);
+
+}  // namespace harrow

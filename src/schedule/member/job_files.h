@@ -1,0 +1,63 @@
+// A member's way to a job's blobs and checkpoints: the ledger says who holds them now, and the
+// store moves them. Everything blocks, and throws Unavailable when stopped.
+#pragma once
+
+#include <memory>
+
+#include "schedule/messages.h"
+#include "schedule/node_parts.h"
+
+namespace harrow {
+
+// A name on the store's disk. Whatever is there goes when this ends.
+class ScratchFile {
+ public:
+  explicit ScratchFile(Disk& disk) : path_(disk.scratch_path()) {}
+  ScratchFile(const ScratchFile&) = delete;
+  ScratchFile& operator=(const ScratchFile&) = delete;
+  ~ScratchFile();
+
+  const Path& path() const { return path_; }
+
+ private:
+  Path path_;
+};
+
+// Neither the node nor its gang is at fault: the job must go back to an earlier point.
+class CheckpointUnreadable : public Unavailable {
+ public:
+  using Unavailable::Unavailable;
+};
+
+class JobFiles {
+ public:
+  JobFiles(const NodeParts& parts, JobId job, std::stop_token stop);
+
+  struct Inputs {
+    Plan plan;
+    Path leaf_file;
+  };
+  // The plan must be the one with this hash.
+  Inputs fetch_inputs(const Digest& plan);
+  Plan fetch_plan(const Digest& plan);
+  // The blob whose record is at `key` in the ledger.
+  Path fetch(const std::string& key);
+
+  // Reads through the local copies of the job's blobs, and removes damaged ones. False if any was.
+  bool verify_copies();
+
+  // Makes a sum or a result safe to commit: three nodes have synced it, unless it is small.
+  Content keep(const ScratchFile& file);
+
+  // It, and its reads, throw CheckpointUnreadable.
+  std::unique_ptr<Checkpoint> open(const Manifest& manifest);
+
+ private:
+  std::vector<Path> fetch_all(std::vector<std::string> keys);
+
+  const NodeParts& parts_;
+  const JobId job_;
+  const std::stop_token stop_;
+};
+
+}  // namespace harrow

@@ -1,0 +1,65 @@
+#include "schedule/member/mailbox.h"
+
+#include <random>
+
+namespace harrow {
+namespace {
+
+std::uint64_t random_nonce() {
+  std::random_device source;
+  return std::uniform_int_distribution<std::uint64_t>()(source);
+}
+
+}  // namespace
+
+Mailbox::Mailbox(const Summons& summons)
+    : report_{summons.job, summons.gang, summons.rank, random_nonce()} {}
+
+void Mailbox::update(Urgency urgency, const std::function<void(Report&)>& change) {
+  std::lock_guard lock(mutex_);
+  change(report_);
+  if (urgency == Urgency::kRoutine) return;
+  urgent_ = true;
+  changed_.notify_all();
+}
+
+Assignment Mailbox::next_assignment(std::stop_token stop) {
+  std::unique_lock lock(mutex_);
+  if (!changed_.wait(lock, stop, [&] { return assignment_.has_value(); })) {
+    throw Unavailable("the gang was dismissed");
+  }
+  return *std::exchange(assignment_, std::nullopt);
+}
+
+Report Mailbox::outgoing() {
+  std::lock_guard lock(mutex_);
+  urgent_ = false;
+  const Clock::time_point since = waiting_since_;
+  const Clock::time_point now = Clock::now();
+  report_.waiting = since < now ? Seconds(now - since) : Seconds{};
+  return report_;
+}
+
+void Mailbox::delivered(const Report& report, const Order& order) {
+  std::lock_guard lock(mutex_);
+  checkpoint_interval_ = order.checkpoint_interval;
+  if (order.briefing) report_.briefed = true;
+  if (report.capture) {
+    report_.capture.reset();
+    capturing_ = false;
+  }
+  if (report.finished) report_.finished.reset();
+  if (order.assignment && order.assignment->serial > report_.serial) {
+    assignment_ = order.assignment;
+    report_.serial = assignment_->serial;
+    report_.step = 0;
+    changed_.notify_all();
+  }
+}
+
+void Mailbox::wait_to_report(Seconds interval, std::stop_token stop) {
+  std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, stop, interval, [&] { return urgent_; });
+}
+
+}  // namespace harrow

@@ -1,0 +1,47 @@
+// Where a member's work and its link to the coordinator meet: the report to send next, and the
+// last order received. For any thread.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+
+#include "schedule/messages.h"
+
+namespace harrow {
+
+class Mailbox {
+ public:
+  explicit Mailbox(const Summons& summons);
+
+  // For the work. News that is `kUrgent` is reported at once.
+  enum class Urgency { kRoutine, kUrgent };
+  void update(Urgency urgency, const std::function<void(Report&)>& change);
+  // Throws Unavailable when stopped.
+  Assignment next_assignment(std::stop_token stop);
+  Seconds checkpoint_interval() const { return checkpoint_interval_; }
+  // From the start of a capture until the coordinator has heard of it.
+  bool capturing() const { return capturing_; }
+  void begin_capture() { capturing_ = true; }
+  void begin_waiting() { waiting_since_ = Clock::now(); }
+  void end_waiting() { waiting_since_ = Clock::time_point::max(); }
+
+  // For the link.
+  Report outgoing();
+  void delivered(const Report& report, const Order& order);
+  // Returns early if there is urgent news, or when stopped.
+  void wait_to_report(Seconds interval, std::stop_token stop);
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  Report report_;
+  bool urgent_ = false;
+  std::optional<Assignment> assignment_;
+  std::atomic<Seconds> checkpoint_interval_{Seconds::max()};
+  std::atomic<bool> capturing_ = false;
+  std::atomic<Clock::time_point> waiting_since_ = Clock::time_point::max();
+};
+
+}  // namespace harrow

@@ -1,0 +1,80 @@
+#include "schedule/member/member.h"
+
+#include <spdlog/spdlog.h>
+
+#include "ledger/rest.h"
+#include "schedule/member/gang_work.h"
+#include "schedule/tunables.h"
+
+namespace harrow {
+
+Member::Member(const NodeParts& parts)
+    : parts_(parts), thread_([this](std::stop_token stop) { serve_gangs(stop); }) {
+  serve<Summons>(parts.server, Lane::kQuick, [this](const Summons& summons) {
+    on_summons(summons);
+    return Done{};
+  });
+}
+
+void Member::on_summons(const Summons& summons) {
+  std::lock_guard lock(mutex_);
+  if (newest_ && newest_->summons.job == summons.job && newest_->summons.gang == summons.gang) {
+    return newest_->mailbox.update(Mailbox::Urgency::kUrgent, [](Report&) {});
+  }
+  if (summons.purpose != Summons::Purpose::kJoin) return;
+  if (newest_) {
+    if (!summons.outranks(newest_->summons)) return;
+    newest_->end.request_stop();
+  }
+  newest_ = std::make_shared<Enlistment>(summons);
+  summoned_.notify_one();
+}
+
+void Member::serve_gangs(std::stop_token stop) {
+  std::unique_lock lock(mutex_);
+  while (summoned_.wait(lock, stop, [&] { return newest_ != nullptr; }) && !stop.stop_requested()) {
+    const std::shared_ptr<Enlistment> enlistment = newest_;
+    lock.unlock();
+    {
+      const std::stop_callback on_stop(stop, [&] { enlistment->end.request_stop(); });
+      std::jthread worker;
+      try {
+        report_until_dismissed(*enlistment, worker);
+      } catch (const std::exception& error) {
+        spdlog::warn("job {}: leaving its gang: {}", enlistment->summons.job, error.what());
+      }
+      enlistment->end.request_stop();
+    }
+    lock.lock();
+    if (newest_ == enlistment) newest_.reset();
+  }
+}
+
+void Member::report_until_dismissed(Enlistment& enlistment, std::jthread& worker) {
+  Mailbox& mailbox = enlistment.mailbox;
+  const std::stop_token stop = enlistment.end.get_token();
+  const Address coordinator = Address::parse(enlistment.summons.coordinator);
+  Clock::time_point answered_at = Clock::now();
+  while (!stop.stop_requested()) {
+    const Report report = mailbox.outgoing();
+    Order order;
+    try {
+      order = call(parts_.client, coordinator, report, {kCallTimeout, stop});
+    } catch (const Error&) {
+      if (Clock::now() - answered_at >= kAbandonAfter && !stop.stop_requested()) throw;
+      rest(kCallRetryInterval, stop);
+      continue;
+    }
+    if (order.dismissed) return;
+    answered_at = Clock::now();
+    mailbox.delivered(report, order);
+    if (order.briefing && !worker.joinable()) {
+      worker = std::jthread([&, stop, briefing = *order.briefing] {
+        work_in_gang(parts_, enlistment.summons, briefing, enlistment.mailbox, stop);
+      });
+    }
+    mailbox.wait_to_report(order.report_interval, stop);
+  }
+}
+
+}  // namespace harrow

@@ -1,0 +1,38 @@
+// A node as a member of gangs, one at a time. One thread reports to the coordinator, and another,
+// at a lower priority, computes. A gang's work has ended, and its memory is free, before the next
+// one's begins.
+#pragma once
+
+#include <thread>
+
+#include "schedule/member/mailbox.h"
+#include "schedule/node_parts.h"
+
+namespace harrow {
+
+class Member {
+ public:
+  // Adds its route.
+  explicit Member(const NodeParts& parts);
+
+ private:
+  struct Enlistment {
+    explicit Enlistment(const Summons& summons) : summons(summons), mailbox(summons) {}
+
+    const Summons summons;
+    Mailbox mailbox;
+    std::stop_source end;
+  };
+
+  void on_summons(const Summons& summons);
+  void serve_gangs(std::stop_token stop);
+  void report_until_dismissed(Enlistment& enlistment, std::jthread& worker);
+
+  const NodeParts& parts_;
+  std::mutex mutex_;
+  std::condition_variable_any summoned_;
+  std::shared_ptr<Enlistment> newest_;  // Being served, or next to be.
+  std::jthread thread_;
+};
+
+}  // namespace harrow

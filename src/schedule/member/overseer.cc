@@ -1,0 +1,131 @@
+#include "schedule/member/overseer.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "schedule/tunables.h"
+
+namespace harrow {
+namespace {
+
+Bytes private_memory() {
+  std::uint64_t mapped = 0, resident = 0, from_files = 0;
+  std::ifstream("/proc/self/statm") >> mapped >> resident >> from_files;
+  return (resident - from_files) * ::sysconf(_SC_PAGESIZE);
+}
+
+}  // namespace
+
+JobCosts costs_of(const ExecutionStats& stats) {
+  return {stats.flops,     stats.bytes_sent, stats.checkpoint_bytes, private_memory(),
+          stats.computing, stats.waiting,    stats.checkpointing};
+}
+
+Overseer::Overseer(const NodeParts& parts, const Summons& summons, const Briefing& briefing,
+                   const Plan& plan, Mailbox& mailbox, std::stop_token stop)
+    : parts_(parts),
+      summons_(summons),
+      briefing_(briefing),
+      plan_(plan),
+      mailbox_(mailbox),
+      stop_(std::move(stop)),
+      invariant_steps_(count_steps(plan.program, 0, plan.program.invariant_operations)) {}
+
+void Overseer::begin(const Assignment& assignment) {
+  task_ = assignment.task;
+  saves_invariants_ = assignment.saves_invariants;
+  advanced_ = false;
+  awaited_step_ = assignment.resumed_at;
+  saved_at_ = Clock::now();
+  has_captured_ = false;
+}
+
+void Overseer::reached(const Position& position, const ExecutionStats& so_far) {
+  advanced_ = true;
+  const Clock::time_point now = Clock::now();
+  if (!awaited_step_ && now - sampled_at_ < kStepSampleInterval) return;
+  sampled_at_ = now;
+  const std::uint64_t step = step_at(position);
+  const bool resumed = awaited_step_ && step > *awaited_step_;
+  if (resumed) awaited_step_.reset();
+  const JobCosts costs = costs_of(so_far);
+  const bool urgent = resumed && summons_.rank == 0;
+  mailbox_.update(urgent ? Mailbox::Urgency::kUrgent : Mailbox::Urgency::kRoutine,
+                  [&](Report& report) {
+                    const Bytes peak = report.costs.peak_node_bytes;
+                    report.step = step;
+                    report.costs = costs;
+                    report.costs.peak_node_bytes = std::max(peak, costs.peak_node_bytes);
+                  });
+}
+
+void Overseer::check_alive() {
+  if (stop_.stop_requested()) throw GangBroken("the gang was dismissed");
+}
+
+// Rank 0 alone keeps the time.
+Supervisor::Wish Overseer::checkpoint_wish(const Position& position) {
+  if (mailbox_.capturing()) return Wish::kBusy;
+  if (summons_.rank != 0) return Wish::kNone;
+  const Seconds interval = mailbox_.checkpoint_interval();
+  const Seconds since = Clock::now() - saved_at_;
+  if (interval == Seconds{0}) {
+    return !has_captured_ || since >= kCheckpointRetryInterval ? Wish::kDue : Wish::kNone;
+  }
+  const bool ours_to_save = !position.invariant() || saves_invariants_;
+  return ours_to_save && since >= interval ? Wish::kDue : Wish::kNone;
+}
+
+Path Overseer::capture_path(const Position&) {
+  mailbox_.begin_capture();
+  saved_at_ = Clock::now();
+  has_captured_ = true;
+  return parts_.disk.scratch_path();
+}
+
+void Overseer::captured(const Position& position, const std::optional<Path>& file) {
+  const Capture capture{++captures_, task_, position, step_at(position)};
+  // The coordinator must never see a checkpoint ahead of the gang that took it.
+  mailbox_.update(Mailbox::Urgency::kRoutine, [&](Report& report) { report.step = capture.step; });
+  protector_ = std::jthread(&Overseer::protect, this, capture, file, saved_at_);
+}
+
+std::uint64_t Overseer::step_at(const Position& position) const {
+  if (position.invariant()) return count_steps(plan_.program, 0, position.operation);
+  const SliceRange slices = plan_.range(task_ % plan_.ranges());
+  return invariant_steps_ + steps_before(plan_.program, slices, position);
+}
+
+void Overseer::protect(Capture capture, const std::optional<Path>& file, Clock::time_point began) {
+  try {
+    if (file) {
+      capture.placement = parts_.captures.protect({summons_.job, summons_.gang, capture.number},
+                                                  summons_.rank, *file, shard_holders(), stop_);
+    }
+  } catch (const std::exception& error) {
+    if (!stop_.stop_requested()) {
+      spdlog::warn("job {}: going on without a checkpoint: {}", summons_.job, error.what());
+    }
+    std::error_code ignored;
+    std::filesystem::remove(*file, ignored);
+  }
+  capture.cost = Clock::now() - began;
+  mailbox_.update(Mailbox::Urgency::kUrgent, [&](Report& report) { report.capture = capture; });
+}
+
+// Where it can, a gang keeps its checkpoints to itself: it then disturbs no other job, and asks
+// nothing of the ledger.
+std::vector<Peer> Overseer::shard_holders() const {
+  if (briefing_.members.size() < kSelfSufficientGang) {
+    return peers_of(read_live_nodes(parts_.ledger));
+  }
+  std::vector<Peer> peers;
+  for (const Borrowed& member : briefing_.members) {
+    peers.push_back({member.node.id, member.host, Address::parse(member.address)});
+  }
+  return peers;
+}
+
+}  // namespace harrow

@@ -1,0 +1,129 @@
+// What a coordinator and the members of its gangs say to each other.
+//
+// A member sends its whole state in each Report, and the Order in reply says all that it should
+// do. So any message may be lost, doubled or late, and the next one puts things right. A Summons
+// only makes a member report now.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "execute/checkpoint.h"
+#include "ledger/jobs/records.h"
+#include "store/capture_store.h"
+#include "wire/call.h"
+
+namespace harrow {
+
+// A gang's epoch is its coordinator's, followed by a serial number.
+inline constexpr unsigned kGangSerialBits = 24;
+
+inline Epoch coordinator_epoch_of(Epoch gang) {
+  return {gang.value >> kGangSerialBits};
+}
+
+// A checkpoint, as the ledger holds it.
+struct Manifest {
+  Digest plan;
+  CheckpointId id;
+  Position position;
+  std::uint64_t step = 0;
+  std::vector<CapturePlacement> captures;  // By rank.
+};
+
+struct Summons {
+  static constexpr char kName[] = "summons";
+  using Reply = Done;
+
+  // kJoin takes a node from a gang of an older loan. kReport is for a node that is in the gang.
+  enum class Purpose { kJoin, kReport };
+
+  Purpose purpose = Purpose::kJoin;
+  JobId job;
+  Epoch gang;
+  Rank rank = 0;
+  Revision loan = 0;        // When the node was last seen lent to this job.
+  std::string coordinator;  // Its address.
+
+  bool outranks(const Summons& other) const {
+    return std::tie(loan, gang) > std::tie(other.loan, other.gang);
+  }
+};
+
+struct Briefing {
+  Digest plan;
+  std::vector<Borrowed> members;  // By rank.
+};
+
+// One piece of work. Rank 0 gets it, and passes it on to the gang.
+struct Assignment {
+  enum class Kind { kNone, kTask, kAssembly };
+
+  std::uint64_t serial = 0;  // Among this gang's, from 1.
+  Kind kind = Kind::kNone;
+  std::uint64_t task = 0;  // See JobShape::tasks.
+  std::uint32_t passes = 1;
+  std::optional<Manifest> resume_from;
+  std::optional<std::uint64_t> resumed_at;  // Its first step, if a failure had cut the task short.
+  bool saves_invariants = false;  // All gangs compute them, but one checkpoint serves all.
+};
+
+struct Order {
+  bool dismissed = true;
+  std::optional<Briefing> briefing;      // Until the member has one.
+  std::optional<Assignment> assignment;  // Until rank 0 has it.
+  Seconds checkpoint_interval{};         // Zero asks for one at the next place that suits.
+  Seconds report_interval{};
+};
+
+// One member's part of a checkpoint.
+struct Capture {
+  std::uint64_t number = 0;  // Among the gang's checkpoints, from 1.
+  std::uint64_t task = 0;
+  Position position;
+  std::uint64_t step = 0;
+  std::optional<CapturePlacement> placement;  // None if it could not be written or protected.
+  Seconds cost{};
+};
+
+struct Finished {
+  std::uint64_t serial = 0;
+  Content sum;                      // Of a task.
+  std::optional<JobResult> result;  // Of the assembly.
+  std::vector<JobCosts> costs;      // By rank, since the gang began.
+};
+
+struct Failure {
+  enum class Kind {
+    kGangBroken,     // Another member's doing, or a link's.
+    kOwn,            // This node's disk, or what it could not reach. Another node may do better.
+    kCheckpoint,     // The checkpoint to resume from could not be read.
+    kDeterministic,  // Any node would fail in the same way.
+  };
+
+  Kind kind = Kind::kGangBroken;
+  std::string message;
+  std::vector<Rank> unlinked;  // If the gang did not form: those that this member could not reach.
+};
+
+struct Report {
+  static constexpr char kName[] = "report";
+  using Reply = Order;
+
+  JobId job;
+  Epoch gang;
+  Rank rank = 0;
+  // Differs each time that a node joins. One that joins twice has lost what it held.
+  std::uint64_t nonce = 0;
+  bool briefed = false;
+  std::uint64_t serial = 0;  // Of the newest assignment that it has.
+  std::uint64_t step = 0;    // Within that assignment.
+  Seconds waiting{};         // For its peers, without a break, up to now.
+  JobCosts costs;            // Since the gang began.
+  std::optional<Capture> capture;
+  std::optional<Finished> finished;
+  std::optional<Failure> failure;
+};
+
+}  // namespace harrow

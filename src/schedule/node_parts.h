@@ -1,0 +1,40 @@
+// What scheduling uses of the node around it.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "ledger/ledger.h"
+#include "ledger/membership.h"
+#include "store/blob_store.h"
+#include "store/capture_store.h"
+#include "wire/gang.h"
+
+namespace harrow {
+
+// All outlive the Scheduler.
+struct NodeParts {
+  Ledger& ledger;
+  HttpServer& server;
+  HttpClient& client;
+  GangPort& gang_port;
+  Disk& disk;
+  BlobStore& blobs;
+  CaptureStore& captures;
+  std::function<std::optional<LiveNode>()> self;  // LedgerService::self
+  std::function<bool()> may_allocate;             // LedgerService::is_voter
+  // The cluster's `checkpoint_seconds`. Without it the interval follows from cost and failures.
+  std::optional<Seconds> checkpoint_interval;
+};
+
+inline Peer peer_of(const NodeProfile& node) {
+  return {node.id, node.host, Address::parse(node.address)};
+}
+
+inline std::vector<Peer> peers_of(const std::vector<LiveNode>& nodes) {
+  std::vector<Peer> peers;
+  for (const LiveNode& node : nodes) peers.push_back(peer_of(node.profile));
+  return peers;
+}
+
+}  // namespace harrow

@@ -1,0 +1,40 @@
+#include "schedule/scheduler.h"
+
+#include <algorithm>
+
+#include "schedule/allocator/allocator.h"
+#include "schedule/coordinator/coordinators.h"
+#include "schedule/member/member.h"
+
+namespace harrow {
+
+struct Scheduler::Roles {
+  explicit Roles(NodeParts node_parts) : parts(std::move(node_parts)) {}
+
+  const NodeParts parts;
+  Member member{parts};
+  Coordinators coordinators{parts};
+  Allocator allocator{parts};
+};
+
+Scheduler::Scheduler(NodeParts parts) : roles_(std::make_unique<Roles>(std::move(parts))) {}
+
+Scheduler::~Scheduler() = default;
+
+// A gang is listed from its forming on, and its manifests are in the ledger no later than its
+// removal from the list. So the list is read first.
+bool checkpoint_is_needed(Ledger& ledger, const CheckpointId& checkpoint) {
+  const JobId& job = checkpoint.job;
+  const auto entries = ledger.get_all({job_keys::epoch(job), job_keys::gangs(job)});
+  if (!entries[0]) return false;
+  if (coordinator_epoch_of(checkpoint.epoch).value == entries[0]->modified) {
+    const auto gangs =
+        decode_entry<std::vector<GangStatus>>(entries[1]).value_or(std::vector<GangStatus>{});
+    const auto later = std::ranges::lower_bound(gangs, checkpoint.epoch, {}, &GangStatus::epoch);
+    if (later == gangs.end() || later->epoch == checkpoint.epoch) return true;
+  }
+  return std::ranges::any_of(read_manifests(ledger, job),
+                             [&](const auto& slot) { return slot.second.id == checkpoint; });
+}
+
+}  // namespace harrow

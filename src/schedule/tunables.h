@@ -1,0 +1,91 @@
+// Scheduling's tunables. None bears on safety: a wrong one costs only time.
+#pragma once
+
+#include <cstddef>
+
+#include "base/units.h"
+
+namespace harrow {
+
+// --- The allocator
+
+// Where nodes share a host, this many compute threads to a core keep it busy while some wait for
+// each other. More only add checkpoints and work that a failure can strike.
+inline constexpr double kThreadsPerCore = 3;
+// But this many nodes of a host may always work, so that a small cluster is used in full.
+inline constexpr std::size_t kLeastBusyPerHost = 64;
+// A job with less work than this starts on idle nodes even if the processors are busy.
+inline constexpr Seconds kSmallWork{5};
+// After this wait a job goes before those with less work.
+inline constexpr Seconds kQueuePatience{120};
+// Keeps the allocator's transactions within the ledger's limits in a burst of submissions.
+inline constexpr std::size_t kJobsPerRound = 256;
+// How often a voter looks whether the allocator's role is vacant, and the allocator reconsiders.
+inline constexpr Seconds kCampaignInterval{0.5};
+
+// --- Noticing failures. Their sum must leave room for a restore within the promised 60 s.
+
+inline constexpr Seconds kTickInterval{0.05};
+// Rank 0 reports this often, so that status is fresh; other members only show that they live.
+inline constexpr Seconds kLeaderReportInterval{0.25};
+inline constexpr Seconds kMemberReportInterval{1};
+// A job with more gangs than this hears from their ranks 0 no more often than from the others.
+inline constexpr std::size_t kCloselyFollowedGangs = 64;
+// A member that has not been heard for this long is given up.
+inline constexpr Seconds kSilenceLimit{5};
+// A member that has not reached its coordinator for this long gives up. By then it was given up.
+inline constexpr Seconds kAbandonAfter{10};
+inline constexpr Seconds kCallTimeout{2};
+inline constexpr Seconds kCallRetryInterval{0.1};
+inline constexpr Seconds kSummonsInterval{1};
+// Longer than kSilenceLimit, so that a silent member is named before its peers are suspected.
+inline constexpr Seconds kFormingTimeout{7};
+// A gang whose members have all waited this long for each other is stalled. The limit doubles, up
+// to twice, after a stall that no cut link explains, since a slow network looks the same.
+inline constexpr Seconds kStallLimit{8};
+// How long the members of a broken gang have to say what they saw.
+inline constexpr Seconds kInquiryTime{1};
+// How long a new gang waits for the allocator to replace a failed node, before it does without.
+inline constexpr Seconds kReplacementWait{1};
+// A node that failed a job is kept from it this long; doubled, up to twice, if it does so again.
+inline constexpr Seconds kShunTime{10};
+// A coordinator whose gangs have fallen silent on it for this long may itself be the one cut off.
+inline constexpr Seconds kResignAfter{10};
+// A checkpoint is given up, or a job failed, at this many attempts: one might have been bad luck.
+inline constexpr unsigned kAttempts = 2;
+
+// --- Commits
+
+// Finished ranges and progress wait this long to share a transaction. The job's last does not.
+inline constexpr Seconds kCommitInterval{0.2};
+inline constexpr std::size_t kSumsPerCommit = 256;
+inline constexpr std::size_t kSumsPerPage = 128;  // When they are read back.
+// With this many sums waiting for the ledger, no more work is handed out.
+inline constexpr std::size_t kMostWaitingSums = 1024;
+// A sum or a result up to this size goes into the ledger itself.
+inline constexpr Bytes kInlineBytes = 2 * KiB;
+
+// --- Checkpoints and regrouping
+
+// The time between a gang's failures that is assumed until some are seen.
+inline constexpr Seconds kAssumedFailureInterval{3600};
+// What a member protects in a second, until that is measured.
+inline constexpr double kAssumedCheckpointRate = 200e6;
+inline constexpr Seconds kLeastDefaultCheckpointInterval{10};
+// The pause after a checkpoint that failed, so that a full disk is not tried at every phase.
+inline constexpr Seconds kCheckpointRetryInterval{2};
+// A gang of this size holds its own checkpoints' shards. A smaller one borrows others' disks.
+inline constexpr std::size_t kSelfSufficientGang = 8;
+// Forming a gang and fetching its files, besides the checkpoint that regrouping needs.
+inline constexpr Seconds kRegroupTime{1};
+// A running gang is regrouped only to grow by this factor.
+inline constexpr double kLeastGrowth = 1.4;
+
+// --- The member
+
+// Computing yields to leases, reports and etcd.
+inline constexpr int kComputeNiceness = 10;
+// How often the compute thread turns its position into a step.
+inline constexpr Seconds kStepSampleInterval{0.02};
+
+}  // namespace harrow
