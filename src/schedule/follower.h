@@ -13,7 +13,7 @@
 #include "ledger/rest.h"
 #include "ledger/tunables.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 template <typename Record>
 struct Versioned {
@@ -73,4 +73,4 @@ class Follower {
   std::jthread thread_;
 };
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -14,7 +14,7 @@
 #include "store/capture_store.h"
 #include "wire/call.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 // A gang's epoch is its coordinator's, followed by a serial number.
 inline constexpr unsigned kGangSerialBits = 24;
@@ -126,4 +126,4 @@ struct Report {
   std::optional<Failure> failure;
 };
 
-}  // namespace harrow
+}  // namespace harrow::schedule

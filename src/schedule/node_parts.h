@@ -6,6 +6,7 @@
 
 #include "ledger/ledger.h"
 #include "ledger/membership.h"
+#include "schedule/peers.h"
 #include "store/blob_store.h"
 #include "store/capture_store.h"
 #include "wire/gang.h"
@@ -26,15 +27,5 @@ struct NodeParts {
   // The cluster's `checkpoint_seconds`. Without it the interval follows from cost and failures.
   std::optional<Seconds> checkpoint_interval;
 };
-
-inline Peer peer_of(const NodeProfile& node) {
-  return {node.id, node.host, Address::parse(node.address)};
-}
-
-inline std::vector<Peer> peers_of(const std::vector<LiveNode>& nodes) {
-  std::vector<Peer> peers;
-  for (const LiveNode& node : nodes) peers.push_back(peer_of(node.profile));
-  return peers;
-}
 
 }  // namespace harrow

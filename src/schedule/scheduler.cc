@@ -12,9 +12,9 @@ struct Scheduler::Roles {
   explicit Roles(NodeParts node_parts) : parts(std::move(node_parts)) {}
 
   const NodeParts parts;
-  Member member{parts};
-  Coordinators coordinators{parts};
-  Allocator allocator{parts};
+  schedule::Member member{parts};
+  schedule::Coordinators coordinators{parts};
+  schedule::Allocator allocator{parts};
 };
 
 Scheduler::Scheduler(NodeParts parts) : roles_(std::make_unique<Roles>(std::move(parts))) {}
@@ -27,13 +27,13 @@ bool checkpoint_is_needed(Ledger& ledger, const CheckpointId& checkpoint) {
   const JobId& job = checkpoint.job;
   const auto entries = ledger.get_all({job_keys::epoch(job), job_keys::gangs(job)});
   if (!entries[0]) return false;
-  if (coordinator_epoch_of(checkpoint.epoch).value == entries[0]->modified) {
+  if (schedule::coordinator_epoch_of(checkpoint.epoch).value == entries[0]->modified) {
     const auto gangs =
         decode_entry<std::vector<GangStatus>>(entries[1]).value_or(std::vector<GangStatus>{});
     const auto later = std::ranges::lower_bound(gangs, checkpoint.epoch, {}, &GangStatus::epoch);
     if (later == gangs.end() || later->epoch == checkpoint.epoch) return true;
   }
-  return std::ranges::any_of(read_manifests(ledger, job),
+  return std::ranges::any_of(schedule::read_manifests(ledger, job),
                              [&](const auto& slot) { return slot.second.id == checkpoint; });
 }
 

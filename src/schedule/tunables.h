@@ -5,7 +5,7 @@
 
 #include "base/units.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 // --- The allocator
 
@@ -88,4 +88,4 @@ inline constexpr int kComputeNiceness = 10;
 // How often the compute thread turns its position into a step.
 inline constexpr Seconds kStepSampleInterval{0.02};
 
-}  // namespace harrow
+}  // namespace harrow::schedule

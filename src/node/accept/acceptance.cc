@@ -8,10 +8,10 @@
 #include "network/network_file.h"
 #include "node/accept/profile.h"
 #include "node/accept/upload.h"
-#include "node/peers.h"
 #include "node/tunables.h"
 #include "plan/memory_bound.h"
 #include "schedule/job_shape.h"
+#include "schedule/peers.h"
 
 namespace harrow {
 namespace {

@@ -7,8 +7,8 @@
 #include "node/api/json_forms.h"
 #include "node/api/json_list.h"
 #include "node/machine.h"
-#include "node/peers.h"
 #include "node/tunables.h"
+#include "schedule/peers.h"
 
 namespace harrow {
 namespace {

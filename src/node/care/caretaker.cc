@@ -7,8 +7,8 @@
 
 #include "ledger/election.h"
 #include "node/care/policy.h"
-#include "node/peers.h"
 #include "node/tunables.h"
+#include "schedule/peers.h"
 
 namespace harrow {
 namespace {

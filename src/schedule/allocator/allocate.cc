@@ -3,7 +3,7 @@
 #include "schedule/allocator/idle_nodes.h"
 #include "schedule/allocator/shares.h"
 
-namespace harrow {
+namespace harrow::schedule {
 namespace {
 
 bool in_use(const Applicant& job, const NodeRef& node) {
@@ -125,4 +125,4 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& nodes, Wall
   return after;
 }
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -9,7 +9,7 @@
 
 #include "ledger/jobs/records.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 using Queue = std::map<JobId, QueueEntry>;
 using Loans = std::map<JobId, Loan>;
@@ -18,4 +18,4 @@ using Nodes = std::map<NodeId, LiveNode>;
 // Returns a loan for each job in the queue. One that differs from before has the next number.
 Loans allocate(const Queue& queue, const Loans& before, const Nodes& nodes, WallTime now);
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -5,7 +5,7 @@
 #include "schedule/follower.h"
 #include "schedule/tunables.h"
 
-namespace harrow {
+namespace harrow::schedule {
 namespace {
 
 // The queue and the live nodes, as the watches last told of them.
@@ -83,4 +83,4 @@ bool Allocator::holds(const Tenure& tenure) const {
   return self && ref_of(*self) == NodeRef{tenure.holder, tenure.incarnation};
 }
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -8,7 +8,7 @@
 #include "ledger/election.h"
 #include "schedule/node_parts.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 inline constexpr char kAllocatorRole[] = "allocator";
 
@@ -25,4 +25,4 @@ class Allocator {
   std::jthread thread_;
 };
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -6,7 +6,7 @@
 #include "ledger/jobs/records.h"
 #include "plan/memory_bound.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 struct Applicant {
   const JobId* id = nullptr;
@@ -34,4 +34,4 @@ struct Applicant {
   }
 };
 
-}  // namespace harrow
+}  // namespace harrow::schedule

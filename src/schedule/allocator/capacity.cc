@@ -2,7 +2,7 @@
 
 #include "schedule/tunables.h"
 
-namespace harrow {
+namespace harrow::schedule {
 namespace {
 
 std::size_t busy_limit_of_host(const NodeProfile& one_of_its_nodes) {
@@ -40,4 +40,4 @@ const LiveNode* find_live(const Nodes& nodes, const NodeRef& node) {
   return live ? &found->second : nullptr;
 }
 
-}  // namespace harrow
+}  // namespace harrow::schedule

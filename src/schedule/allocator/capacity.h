@@ -6,7 +6,7 @@
 #include "schedule/allocator/allocate.h"
 #include "schedule/allocator/applicant.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 class Capacity {
  public:
@@ -29,4 +29,4 @@ class Capacity {
 // Null if this incarnation is over.
 const LiveNode* find_live(const Nodes& nodes, const NodeRef& node);
 
-}  // namespace harrow
+}  // namespace harrow::schedule

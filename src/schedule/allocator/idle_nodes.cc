@@ -3,7 +3,7 @@
 #include <set>
 #include <tuple>
 
-namespace harrow {
+namespace harrow::schedule {
 
 IdleNodes::IdleNodes(const Nodes& nodes, const std::vector<Applicant>& jobs) {
   std::set<std::string_view> lent;
@@ -41,4 +41,4 @@ std::vector<Borrowed> IdleNodes::take(const Applicant& job, std::size_t count) {
   return taken;
 }
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -6,7 +6,7 @@
 #include "schedule/allocator/allocate.h"
 #include "schedule/allocator/applicant.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 class IdleNodes {
  public:
@@ -19,4 +19,4 @@ class IdleNodes {
   std::vector<const LiveNode*> nodes_;
 };
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -3,7 +3,7 @@
 #include "ledger/jobs/keys.h"
 #include "schedule/tunables.h"
 
-namespace harrow {
+namespace harrow::schedule {
 namespace {
 
 constexpr char kVersionKey[] = "jobs/loans-version";
@@ -67,4 +67,4 @@ void LoanBook::remove(const JobId& job, Transaction& transaction) {
   loans_.erase(job);
 }
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -9,7 +9,7 @@
 #include "ledger/election.h"
 #include "schedule/allocator/allocate.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 class LoanBook {
  public:
@@ -32,4 +32,4 @@ class LoanBook {
   Loans loans_;
 };
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -4,7 +4,7 @@
 
 #include "schedule/tunables.h"
 
-namespace harrow {
+namespace harrow::schedule {
 namespace {
 
 using OwnerNodes = std::map<std::string_view, std::size_t>;
@@ -150,4 +150,4 @@ void share_out(std::vector<Applicant>& jobs, const Capacity& capacity) {
   }
 }
 
-}  // namespace harrow
+}  // namespace harrow::schedule

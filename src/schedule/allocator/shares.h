@@ -9,7 +9,7 @@
 
 #include "schedule/allocator/capacity.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 // Running jobs first; then those that a failure interrupted; then owners take turns by the nodes
 // that they hold; and within a turn the long-waiting, or else the short, go first.
@@ -22,4 +22,4 @@ void admit(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime now)
 // for each owner where the most work is left for each node.
 void share_out(std::vector<Applicant>& jobs, const Capacity& capacity);
 
-}  // namespace harrow
+}  // namespace harrow::schedule

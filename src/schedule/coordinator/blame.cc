@@ -5,7 +5,7 @@
 
 #include "schedule/tunables.h"
 
-namespace harrow {
+namespace harrow::schedule {
 namespace {
 
 using Cause = Finding::Cause;
@@ -102,4 +102,4 @@ Seconds backed_off(Seconds time, unsigned repeats) {
   return time * (1u << std::min(repeats, 2u));
 }
 
-}  // namespace harrow
+}  // namespace harrow::schedule

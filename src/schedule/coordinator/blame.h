@@ -6,7 +6,7 @@
 
 #include "schedule/coordinator/gang.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 struct Finding {
   enum class Cause {
@@ -46,4 +46,4 @@ class ShunList {
 // `time`, doubled for each repeat, at most twice.
 Seconds backed_off(Seconds time, unsigned repeats);
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -4,7 +4,7 @@
 
 #include "schedule/tunables.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 CheckpointPolicy::CheckpointPolicy(const JobShape& shape, std::optional<Seconds> fixed_interval)
     : fixed_interval_(fixed_interval),
@@ -22,4 +22,4 @@ Seconds CheckpointPolicy::regroup_time() const {
   return kRegroupTime + 2 * cost_;
 }
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -5,7 +5,7 @@
 
 #include "ledger/jobs/records.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 class CheckpointPolicy {
  public:
@@ -26,4 +26,4 @@ class CheckpointPolicy {
   Seconds cost_;
 };
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -2,7 +2,7 @@
 
 #include "ledger/jobs/keys.h"
 
-namespace harrow {
+namespace harrow::schedule {
 namespace {
 
 // The order of the reads.
@@ -56,4 +56,4 @@ Manifests read_manifests(Ledger& ledger, const JobId& job) {
   return manifests;
 }
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -8,7 +8,7 @@
 #include "schedule/coordinator/task_set.h"
 #include "schedule/messages.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 // Checkpoints are kept by *slot*: a task's number, or for the invariant values of a pass, the
 // number of tasks plus the pass.
@@ -32,4 +32,4 @@ std::optional<Claim> claim_job(Ledger& ledger, const JobId& job, const Condition
 
 Manifests read_manifests(Ledger& ledger, const JobId& job);
 
-}  // namespace harrow
+}  // namespace harrow::schedule

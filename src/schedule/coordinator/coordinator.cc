@@ -4,7 +4,7 @@
 
 #include "schedule/tunables.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 Coordinator::Coordinator(const Claim& claim, CoordinatorSettings settings, Seconds now)
     : job_(claim.job),
@@ -236,4 +236,4 @@ std::uint64_t Coordinator::steps_done() const {
   return invariant + others;
 }
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -12,7 +12,7 @@
 #include "schedule/coordinator/checkpoint_policy.h"
 #include "schedule/coordinator/job_book.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 struct CoordinatorSettings {
   NodeRef self;
@@ -124,4 +124,4 @@ class Coordinator {
   std::optional<Seconds> losing_members_since_;               // Unless a gang has advanced since.
 };
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -2,7 +2,7 @@
 
 #include "schedule/tunables.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 Coordinators::Coordinators(const NodeParts& parts)
     : parts_(parts),
@@ -61,4 +61,4 @@ std::shared_ptr<Post> Coordinators::find(const JobId& job) {
   return found == posts_.end() ? nullptr : found->second;
 }
 
-}  // namespace harrow
+}  // namespace harrow::schedule

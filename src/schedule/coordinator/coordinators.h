@@ -5,7 +5,7 @@
 
 #include "schedule/coordinator/post.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 class Coordinators {
  public:
@@ -29,4 +29,4 @@ class Coordinators {
   std::jthread starter_;
 };
 
-}  // namespace harrow
+}  // namespace harrow::schedule

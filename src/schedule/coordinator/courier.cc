@@ -4,7 +4,7 @@
 
 #include "schedule/tunables.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 // The threads start at first use: most nodes of a large cluster never coordinate.
 Courier::Courier(const NodeParts& parts, std::function<void(const Letter&)> on_failure)
@@ -68,4 +68,4 @@ void Courier::remove_checkpoints(std::stop_token stop) {
   }
 }
 
-}  // namespace harrow
+}  // namespace harrow::schedule

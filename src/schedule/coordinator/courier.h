@@ -10,7 +10,7 @@
 #include "schedule/coordinator/coordinator.h"
 #include "schedule/node_parts.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 class Courier {
  public:
@@ -35,4 +35,4 @@ class Courier {
   std::jthread remover_;
 };
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace harrow {
+namespace harrow::schedule {
 namespace {
 
 // Totals may come out of order.
@@ -50,4 +50,4 @@ std::vector<Capture> Gang::add_capture(Rank rank, const Capture& capture) {
   return captures;
 }
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -5,7 +5,7 @@
 
 #include "schedule/messages.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 struct Seat {
   Borrowed member;
@@ -53,4 +53,4 @@ struct Gang {
   std::vector<Capture> add_capture(Rank rank, const Capture& capture);
 };
 
-}  // namespace harrow
+}  // namespace harrow::schedule

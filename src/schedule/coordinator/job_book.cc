@@ -4,7 +4,7 @@
 #include "ledger/jobs/lifecycle.h"
 #include "schedule/tunables.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 Discard discard_of(const CheckpointId& checkpoint, const std::vector<CapturePlacement>& captures) {
   Discard discard{checkpoint};
@@ -163,4 +163,4 @@ bool JobBook::is_ours(const std::optional<Entry>& progress) const {
   return progress && progress->value == encode(written_.progress);
 }
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -11,7 +11,7 @@
 
 #include "schedule/coordinator/claim.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 // Shards that nothing refers to any more.
 struct Discard {
@@ -84,4 +84,4 @@ class JobBook {
 std::uint64_t slices_in(const JobShape& shape, std::uint64_t task);
 std::uint64_t slices_in(const JobShape& shape, const TaskSet& tasks);
 
-}  // namespace harrow
+}  // namespace harrow::schedule

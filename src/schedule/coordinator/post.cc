@@ -2,7 +2,7 @@
 
 #include "schedule/tunables.h"
 
-namespace harrow {
+namespace harrow::schedule {
 namespace {
 
 Seconds steady_now() {
@@ -118,4 +118,4 @@ void Post::handle(const std::function<void(Coordinator&, Seconds now)>& event) {
   if (write_ || !coordinator_) changed_.notify_one();
 }
 
-}  // namespace harrow
+}  // namespace harrow::schedule

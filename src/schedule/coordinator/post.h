@@ -10,7 +10,7 @@
 #include "schedule/coordinator/courier.h"
 #include "schedule/follower.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 class Post {
  public:
@@ -52,4 +52,4 @@ class Post {
   std::jthread writer_;
 };
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -8,7 +8,7 @@
 #include "schedule/coordinator/coordinator.h"
 #include "schedule/tunables.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 void Coordinator::on_unreachable(const Letter& letter, Seconds now) {
   const auto found = gangs_.find(letter.summons.gang);
@@ -136,4 +136,4 @@ void Coordinator::resign_if_cut_off() {
   demand_.in_use.clear();
 }
 
-}  // namespace harrow
+}  // namespace harrow::schedule

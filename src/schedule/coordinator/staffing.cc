@@ -4,7 +4,7 @@
 #include "schedule/coordinator/coordinator.h"
 #include "schedule/tunables.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 void Coordinator::staff() {
   if (over_ || end_ || demand_.resigned_placement == loan_.placement) return;
@@ -159,4 +159,4 @@ const Manifest* Coordinator::resume_point(std::uint64_t task) const {
   return own ? own : book_.checkpoint(invariant_slot(task));
 }
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -2,7 +2,7 @@
 
 #include "base/error.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 std::uint64_t TaskSet::size() const {
   std::uint64_t count = 0;
@@ -43,4 +43,4 @@ std::uint64_t TaskSet::take_first() {
   return begin;
 }
 
-}  // namespace harrow
+}  // namespace harrow::schedule

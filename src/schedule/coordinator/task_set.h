@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <map>
 
-namespace harrow {
+namespace harrow::schedule {
 
 // An aggregate, so that it can be stored.
 struct TaskSet {
@@ -20,4 +20,4 @@ struct TaskSet {
   std::uint64_t take_first();
 };
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -4,7 +4,7 @@
 #include "ledger/jobs/keys.h"
 #include "schedule/tunables.h"
 
-namespace harrow {
+namespace harrow::schedule {
 namespace {
 
 // Hands out the sums in the order of their tasks, holding one page of the ledger at a time.
@@ -64,4 +64,4 @@ JobResult assemble(const NodeParts& parts, JobFiles& files, const JobId& job, co
   return {std::move(summary.shape), summary.exp2, summary.error_estimate, files.keep(mantissa)};
 }
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -4,10 +4,10 @@
 
 #include "schedule/member/job_files.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 // With two passes, the result is that of the first, and their difference enters its error estimate.
 JobResult assemble(const NodeParts& parts, JobFiles& files, const JobId& job, const Plan& plan,
                    std::uint32_t passes);
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -1,6 +1,6 @@
 #include "schedule/member/gang_link.h"
 
-namespace harrow {
+namespace harrow::schedule {
 namespace {
 
 template <typename T>
@@ -75,4 +75,4 @@ void GangLink::complete(std::size_t transfers) {
   }
 }
 
-}  // namespace harrow
+}  // namespace harrow::schedule

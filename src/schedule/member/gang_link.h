@@ -7,7 +7,7 @@
 #include "schedule/member/mailbox.h"
 #include "wire/transport.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 class GangLink : public Transport {
  public:
@@ -34,4 +34,4 @@ class GangLink : public Transport {
   Mailbox& mailbox_;
 };
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -10,7 +10,7 @@
 #include "schedule/member/overseer.h"
 #include "schedule/tunables.h"
 
-namespace harrow {
+namespace harrow::schedule {
 namespace {
 
 class GangWork {
@@ -169,4 +169,4 @@ void work_in_gang(const NodeParts& parts, const Summons& summons, const Briefing
   ::malloc_trim(0);
 }
 
-}  // namespace harrow
+}  // namespace harrow::schedule

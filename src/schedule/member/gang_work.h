@@ -4,10 +4,10 @@
 #include "schedule/member/mailbox.h"
 #include "schedule/node_parts.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 // Throws nothing: a failure goes to the mailbox. All its memory is given back when it returns.
 void work_in_gang(const NodeParts& parts, const Summons& summons, const Briefing& briefing,
                   Mailbox& mailbox, std::stop_token stop);
 
-}  // namespace harrow
+}  // namespace harrow::schedule

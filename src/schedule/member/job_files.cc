@@ -5,7 +5,7 @@
 #include "ledger/jobs/keys.h"
 #include "schedule/tunables.h"
 
-namespace harrow {
+namespace harrow::schedule {
 namespace {
 
 class StoredCheckpoint : public Checkpoint {
@@ -77,7 +77,7 @@ std::vector<Path> JobFiles::fetch_all(std::vector<std::string> keys) {
     std::ranges::copy_if(live, std::back_inserter(holders), [&](const Peer& peer) {
       return std::ranges::find(record.holders, peer.id) != record.holders.end();
     });
-    files.push_back(parts_.blobs.fetch({job_, record.digest, record.size}, holders, {}, stop_));
+    files.push_back(parts_.blobs.fetch(stored_blob(job_, record).blob, holders, {}, stop_));
   }
   return files;
 }
@@ -91,8 +91,7 @@ bool JobFiles::verify_copies() {
 Content JobFiles::keep(const ScratchFile& file) {
   if (File::open(file.path()).size() <= kInlineBytes) return {.bytes = read_file(file.path())};
   const std::vector<Peer> live = peers_of(read_live_nodes(parts_.ledger));
-  StoredBlob stored = parts_.blobs.put(job_, file.path(), live, stop_);
-  return {.blob = BlobRecord{stored.blob.digest, stored.blob.size, std::move(stored.holders)}};
+  return {.blob = record_of(parts_.blobs.put(job_, file.path(), live, stop_))};
 }
 
 std::unique_ptr<Checkpoint> JobFiles::open(const Manifest& manifest) {
@@ -109,4 +108,4 @@ std::unique_ptr<Checkpoint> JobFiles::open(const Manifest& manifest) {
       manifest, parts_.captures.open(manifest.id, manifest.captures, live, stop_));
 }
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -7,7 +7,7 @@
 #include "schedule/messages.h"
 #include "schedule/node_parts.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 // A name on the store's disk. Whatever is there goes when this ends.
 class ScratchFile {
@@ -60,4 +60,4 @@ class JobFiles {
   const std::stop_token stop_;
 };
 
-}  // namespace harrow
+}  // namespace harrow::schedule

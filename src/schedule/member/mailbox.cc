@@ -2,7 +2,7 @@
 
 #include <random>
 
-namespace harrow {
+namespace harrow::schedule {
 namespace {
 
 std::uint64_t random_nonce() {
@@ -62,4 +62,4 @@ void Mailbox::wait_to_report(Seconds interval, std::stop_token stop) {
   changed_.wait_for(lock, stop, interval, [&] { return urgent_; });
 }
 
-}  // namespace harrow
+}  // namespace harrow::schedule

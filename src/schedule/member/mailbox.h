@@ -9,7 +9,7 @@
 
 #include "schedule/messages.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 class Mailbox {
  public:
@@ -44,4 +44,4 @@ class Mailbox {
   std::atomic<Clock::time_point> waiting_since_ = Clock::time_point::max();
 };
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -6,7 +6,7 @@
 #include "schedule/member/gang_work.h"
 #include "schedule/tunables.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 Member::Member(const NodeParts& parts)
     : parts_(parts), thread_([this](std::stop_token stop) { serve_gangs(stop); }) {
@@ -77,4 +77,4 @@ void Member::report_until_dismissed(Enlistment& enlistment, std::jthread& worker
   }
 }
 
-}  // namespace harrow
+}  // namespace harrow::schedule

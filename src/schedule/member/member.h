@@ -8,7 +8,7 @@
 #include "schedule/member/mailbox.h"
 #include "schedule/node_parts.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 class Member {
  public:
@@ -35,4 +35,4 @@ class Member {
   std::jthread thread_;
 };
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -7,7 +7,7 @@
 
 #include "schedule/tunables.h"
 
-namespace harrow {
+namespace harrow::schedule {
 namespace {
 
 Bytes private_memory() {
@@ -128,4 +128,4 @@ std::vector<Peer> Overseer::shard_holders() const {
   return peers;
 }
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -8,7 +8,7 @@
 #include "schedule/member/mailbox.h"
 #include "schedule/node_parts.h"
 
-namespace harrow {
+namespace harrow::schedule {
 
 class Overseer : public Supervisor {
  public:
@@ -53,4 +53,4 @@ class Overseer : public Supervisor {
 // With the memory that the process holds now as its peak.
 JobCosts costs_of(const ExecutionStats& stats);
 
-}  // namespace harrow
+}  // namespace harrow::schedule

@@ -13,6 +13,12 @@ inline Peer peer_of(const NodeProfile& node) {
   return {node.id, node.host, Address::parse(node.address)};
 }
 
+inline std::vector<Peer> peers_of(const std::vector<LiveNode>& nodes) {
+  std::vector<Peer> peers;
+  for (const LiveNode& node : nodes) peers.push_back(peer_of(node.profile));
+  return peers;
+}
+
 inline BlobRecord record_of(const StoredBlob& stored) {
   return {stored.blob.digest, stored.blob.size, stored.holders};
 }
