@@ -99,7 +99,7 @@ JobStatus run_plan(const RunCommand& command, const Plan& plan, const Path& leav
 
   const ResultSummary summary = run_pass(mantissa, Rounding::kPlain);
   job.result = {summary.shape, summary.exp2, summary.error_estimate};
-  if (command.submission.verify) {
+  if (command.submission.verifies(plan)) {
     const Path other = mantissa.string() + "-perturbed";
     const double difference =
         relative_difference(summary, mantissa, run_pass(other, Rounding::kPerturbed), other);

@@ -106,6 +106,10 @@ void check_total_size(const Network& network, const NetworkLimits& limits) {
     throw Refused("the network's tensors take {}, and there is room for {}", format_bytes(bytes),
                   format_bytes(limits.value_bytes));
   }
+  if (bytes > static_cast<double>(limits.free_bytes)) {
+    throw Unavailable("the network's tensors take {}, and this disk has {} free",
+                      format_bytes(bytes), format_bytes(limits.free_bytes));
+  }
 }
 
 // libzip holds a record for every entry, so their number must be known to be sane before opening.

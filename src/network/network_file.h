@@ -14,6 +14,7 @@ namespace harrow {
 struct NetworkLimits {
   Bytes structure_bytes = 1 * GiB;  // Of JSON. Parsing takes up to about ten times this in memory.
   Bytes value_bytes = Bytes{1} << 50;  // Of the leaf file.
+  Bytes free_bytes = Bytes{1} << 50;   // Likewise, but only for now: more throws Unavailable.
 };
 
 // The structure in an .npz file, or in a file that holds the JSON alone. Throws Refused.

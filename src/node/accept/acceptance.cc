@@ -33,6 +33,10 @@ Submission read_submission(const Upload& upload, Bytes memory) {
   return submission;
 }
 
+Bytes disk_size(const NodeConfig& config) {
+  return std::min<Bytes>(config.disk_budget, std::filesystem::space(config.data).capacity);
+}
+
 // Keeps a job's blobs from being collected until the job is in the ledger, or never will be.
 class AcceptanceMark {
  public:
@@ -88,12 +92,13 @@ JobId Acceptance::accept(const Upload& upload, std::stop_token stop) {
              .idempotency_key = upload.idempotency_key};
   {
     const NetworkLimits limits{.structure_bytes = memory_ / kStructureExpansion,
-                               .value_bytes = parts_.disk.available()};
+                               .value_bytes = disk_size(config_),
+                               .free_bytes = parts_.disk.available()};
     const Network network = unpack_network(upload.body->path(), leaf_file, limits);
     const auto began = Clock::now();
     const Plan plan = plan_job(network, submission, census, stop);
     job.record.planning_time = Clock::now() - began;
-    job.record.shape = shape_of(plan, submission.verify ? Verify::kYes : Verify::kNo);
+    job.record.shape = shape_of(plan, submission.verifies(plan) ? Verify::kYes : Verify::kNo);
     File::create(plan_file).write(0, bytes_of(encode_plan(plan)));
   }
   return store_and_commit(std::move(job), leaf_file, plan_file, stop);

@@ -30,6 +30,8 @@ struct Submission {
   bool verify = false;
   bool reuse_plan = true;
   PlanRequest plan;
+
+  bool verifies(const Plan& made) const { return verify || made.cheap_to_verify(); }
 };
 
 // These throw Refused, naming the option at fault.

@@ -68,6 +68,7 @@ ClientApi::ClientApi(const NodeConfig& config, const NodeParts& parts,
     route.lane = Lane::kSlow;
     parts_.server.route_deferred(route, [=, this](const HttpRequest& request, HttpReply reply) {
       try {
+        require_ledger();
         (this->*handler)(request, reply);
       } catch (const std::exception& error) {
         reply(failure(error));
@@ -107,6 +108,7 @@ HttpResponse ClientApi::answer(const std::function<HttpResponse()>& work) const 
   }
 }
 
+// Spares a client the seconds that a read would take to fail.
 void ClientApi::require_ledger() const {
   const std::string trouble = ledger_service_.trouble();
   if (!trouble.empty()) throw Unavailable("{}", trouble);
@@ -229,7 +231,6 @@ void ClientApi::list_nodes(const HttpRequest& request, const HttpReply& reply) {
 }
 
 void ClientApi::health(const HttpRequest&, const HttpReply& reply) {
-  require_ledger();
   reply({.body = to_text({{"node", ledger_service_.profile().id.value}}) + "\n"});
 }
 
