@@ -5,6 +5,8 @@
 
 namespace harrow {
 
+// ---- Clients ----
+
 // A transaction's limits. etcd's defaults (128 and 1.5 MiB) are too small to lend 1,000 nodes.
 inline constexpr std::size_t kMaxOperations = 4096;
 inline constexpr Bytes kMaxTransactionBytes = 4 * MiB;
@@ -12,7 +14,66 @@ inline constexpr Bytes kMaxTransactionBytes = 4 * MiB;
 // How long one call keeps trying. It outlasts an election, which takes one to two seconds.
 inline constexpr Seconds kLedgerPatience{5};
 
-// The pause before background work that failed is tried again.
+// How long a silent member is waited for. A read just moves on, so it can be hasty; a write that
+// is given up has an unknown outcome, so it also allows for a slow fsync.
+inline constexpr Seconds kConnectTimeout{1};
+inline constexpr Seconds kReadTimeout{1.2};
+inline constexpr Seconds kWriteTimeout{2.5};
+
+// The pause before work that failed is tried again.
 inline constexpr Seconds kRetryInterval{0.25};
+
+// A watch on a member that hangs is silent, like one on a quiet prefix. It ends as soon as another
+// call leaves that member, and after this long in any case.
+inline constexpr Seconds kWatchLifetime{30};
+
+// Each saves a TLS handshake, and costs about 100 KiB here and 60 KiB in etcd.
+inline constexpr std::size_t kIdleConnections = 3;
+
+// ---- Membership ----
+
+// A silent node is gone after 8 to 10 s; a live one may miss three renewals in a row.
+inline constexpr std::chrono::seconds kLeaseLifetime{10};
+inline constexpr Seconds kRenewalInterval{2};
+
+// How often a node in good standing rereads the roster.
+inline constexpr Seconds kRosterInterval{30};
+
+// Nodes named in the roster besides the voters, for one who returns after all of those changed.
+inline constexpr std::size_t kRosterContacts = 16;
+
+// How many nodes are asked for the way at a time, when the ledger cannot be reached.
+inline constexpr std::size_t kAskedAtOnce = 8;
+
+// ---- Voters ----
+
+// etcd listens at its node's port plus these, so that a node's address says where its member is.
+inline constexpr int kClientPortOffset = 1000;
+inline constexpr int kPeerPortOffset = 2000;
+
+// The pace of a voter's checks: at rest, and while voters are being founded or replaced.
+inline constexpr Seconds kVoterInterval{0.5};
+inline constexpr Seconds kBusyVoterInterval{0.1};
+
+// For asking a member or a node how it is, and for having a node stop or start its member.
+inline constexpr Seconds kProbeTimeout{1};
+inline constexpr Seconds kOrderTimeout{5};
+
+// A silent voter is replaced after this long. One whose port refuses is replaced at once.
+inline constexpr Seconds kVoterSilence{8};
+
+// A new member has this long to open its port, and then to catch up.
+inline constexpr Seconds kStartAllowance{3};
+inline constexpr Seconds kCatchUpAllowance{30};
+
+// A node that failed to become a voter, or a disk that etcd failed on, is passed over this long.
+inline constexpr Seconds kShunTime{20};
+
+// How often the steward compares the members' contents, and calls on absent founders.
+inline constexpr Seconds kAuditInterval{30};
+inline constexpr Seconds kFounderCallInterval{2};
+
+// etcd's own log is emptied at this size.
+inline constexpr Bytes kEtcdLogLimit = 16 * MiB;
 
 }  // namespace harrow

@@ -1,4 +1,4 @@
-// A real etcd of one member, on a loopback address of its own, for tests. It starts in about 0.3 s.
+// A real etcd of one member, on a loopback address of its own, for tests.
 #pragma once
 
 #include <memory>

@@ -1,0 +1,164 @@
+#include "ledger/etcd/etcd_process.h"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <future>
+#include <sstream>
+
+#include "base/error.h"
+#include "ledger/tunables.h"
+
+namespace harrow {
+namespace {
+
+using Strings = std::vector<std::string>;
+
+// Leases end if etcd is starved, so it runs ahead of the nodes where the system permits that.
+constexpr int kNiceness = -10;
+
+Path find_etcd() {
+  const char* path = std::getenv("PATH");
+  std::istringstream folders(fmt::format("{}:/usr/bin", path ? path : ""));
+  for (std::string folder; std::getline(folders, folder, ':');) {
+    const Path candidate = Path(folder) / "etcd";
+    if (access(candidate.c_str(), X_OK) == 0) return candidate;
+  }
+  throw Unavailable("etcd is not on the PATH; install the package etcd-server");
+}
+
+Strings identity_flags(const EtcdLaunch& launch) {
+  using Mode = EtcdLaunch::Mode;
+  if (launch.mode == Mode::kResume || launch.mode == Mode::kAlone) {
+    // With "existing" and no peers, an etcd that finds no data stops instead of founding a cluster.
+    return {"--initial-advertise-peer-urls=" + peer_url(launch.node),
+            "--initial-cluster-state=existing",
+            fmt::format("--force-new-cluster={}", launch.mode == Mode::kAlone)};
+  }
+  const Member* self = find_member(launch.members, launch.node);
+  HARROW_CHECK(self != nullptr);
+  Strings cluster;
+  for (const Member& member : launch.members) {
+    cluster.push_back(fmt::format("{}={}", member.node.text(), tagged_peer_url(member)));
+  }
+  return {"--initial-advertise-peer-urls=" + tagged_peer_url(*self),
+          fmt::format("--initial-cluster={}", fmt::join(cluster, ",")),
+          fmt::format("--initial-cluster-state={}", launch.mode == Mode::kFound ? "new" : "existing")};
+}
+
+Strings tls_flags(const Path& folder, const Credentials& credentials) {
+  Strings flags = {"--client-cert-auth", "--peer-client-cert-auth",
+                   // A member connects from whichever address the system picks.
+                   "--experimental-peer-skip-client-san-verification"};
+  for (const auto& [name, text] : {std::pair("trusted-ca", credentials.authority),
+                                   std::pair("cert", credentials.certificate),
+                                   std::pair("key", credentials.key)}) {
+    const Path path = folder / fmt::format("{}.pem", name);
+    File::create(path).write(0, std::as_bytes(std::span(text)));
+    flags.push_back(fmt::format("--{}-file={}", name, path.string()));
+    flags.push_back(fmt::format("--peer-{}-file={}", name, path.string()));
+  }
+  return flags;
+}
+
+Strings command_line(const EtcdLaunch& launch, const Credentials& credentials) {
+  Strings words = {
+      find_etcd(),
+      "--name=" + launch.node.text(),
+      "--data-dir=" + etcd_data_in(launch.folder).string(),
+      "--listen-client-urls=" + client_url(launch.node),
+      "--advertise-client-urls=" + client_url(launch.node),
+      "--listen-peer-urls=" + peer_url(launch.node),
+      // A member that was cut off does not unseat the leader when it returns.
+      "--pre-vote",
+      // etcd's check forbids adding a member while one is down. voters/steward_rules.h has ours.
+      "--strict-reconfig-check=false",
+      fmt::format("--max-txn-ops={}", kMaxOperations),
+      fmt::format("--max-request-bytes={}", kMaxTransactionBytes),
+      // History and log are cut back as it runs, and the space is reused.
+      "--auto-compaction-mode=periodic",
+      "--auto-compaction-retention=1m",
+      "--snapshot-count=10000",
+      "--max-wals=2",
+      fmt::format("--quota-backend-bytes={}", 8 * GiB),
+      "--logger=zap",
+      "--log-level=warn",
+  };
+  for (const Strings& flags : {identity_flags(launch), tls_flags(launch.folder, credentials)}) {
+    words.insert(words.end(), flags.begin(), flags.end());
+  }
+  return words;
+}
+
+File open_log(const Path& folder) {
+  std::error_code ignored;
+  std::filesystem::create_directories(folder, ignored);
+  std::filesystem::rename(folder / "etcd.log", folder / "etcd.previous.log", ignored);
+  File log = File::create(folder / "etcd.log");
+  fcntl(log.descriptor(), F_SETFL, O_APPEND);
+  return log;
+}
+
+// Runs in the child, which shares the parent's memory until the exec: system calls only.
+[[noreturn]] void become_etcd(char* const* arguments, int log, pid_t parent) {
+  // Go would start a thread for each of the host's cores, and they spin looking for work.
+  const char* const environment[] = {"GOMAXPROCS=4", nullptr};
+  sigset_t none;
+  sigemptyset(&none);
+  sigprocmask(SIG_SETMASK, &none, nullptr);
+  setpriority(PRIO_PROCESS, 0, kNiceness);
+  dup2(log, STDOUT_FILENO);
+  dup2(log, STDERR_FILENO);
+  close_range(STDERR_FILENO + 1, ~0U, 0);
+  if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent) {
+    execve(arguments[0], arguments, const_cast<char* const*>(environment));
+  }
+  _exit(127);
+}
+
+pid_t spawn(Strings words, int log) {
+  std::vector<char*> arguments;
+  for (std::string& word : words) arguments.push_back(word.data());
+  arguments.push_back(nullptr);
+  const pid_t parent = getpid();
+  // A forked copy of a full node would count against its memory cap.
+  const pid_t child = vfork();
+  if (child == 0) become_etcd(arguments.data(), log, parent);
+  return child;
+}
+
+}  // namespace
+
+EtcdProcess::EtcdProcess(const EtcdLaunch& launch, const Credentials& credentials)
+    : log_(open_log(launch.folder)) {
+  std::promise<pid_t> promise;
+  std::future<pid_t> spawned = promise.get_future();
+  parent_ = std::jthread(
+      [this, words = command_line(launch, credentials), promise = std::move(promise)]() mutable {
+        const pid_t child = spawn(std::move(words), log_.descriptor());
+        promise.set_value(child);
+        // It is reaped only by the destructor, so that its pid cannot pass to another process.
+        siginfo_t how;
+        while (child > 0 && waitid(P_PID, child, &how, WEXITED | WNOWAIT) != 0 && errno == EINTR) {
+        }
+        running_ = false;
+      });
+  pid_ = spawned.get();
+  if (pid_ < 0) throw Unavailable("the system has no room to start etcd as another process");
+}
+
+EtcdProcess::~EtcdProcess() {
+  kill(pid_, SIGKILL);
+  parent_.join();
+  waitpid(pid_, nullptr, 0);
+}
+
+void EtcdProcess::trim_log() {
+  if (log_.size() > kEtcdLogLimit) log_.resize(0);
+}
+
+}  // namespace harrow

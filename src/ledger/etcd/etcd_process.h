@@ -1,0 +1,52 @@
+// One etcd, as a child of this process and in its process group. It dies with this object, and with
+// this process however that ends.
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+#include <thread>
+
+#include "base/file.h"
+#include "ledger/etcd/credentials.h"
+#include "ledger/etcd/member.h"
+
+namespace harrow {
+
+struct EtcdLaunch {
+  enum class Mode {
+    kFound,   // With no data, as one of `members`, all of them new.
+    kJoin,    // With no data, as one of `members`, to which it has been added.
+    kResume,  // From its data, as whoever it was. Unsafe by itself: see docs/ledger.md.
+    kAlone,   // From its data, dropping every other member.
+  };
+
+  Mode mode = Mode::kFound;
+  Path folder;  // Gets data/, the credentials and etcd.log.
+  Address node;
+  Members members;
+};
+
+inline Path etcd_data_in(const Path& folder) { return folder / "data"; }
+
+class EtcdProcess {
+ public:
+  // Throws Unavailable if etcd is not installed or cannot be started.
+  EtcdProcess(const EtcdLaunch& launch, const Credentials& credentials);
+  // Kills it, which loses nothing that it has acknowledged, and waits until it is gone.
+  ~EtcdProcess();
+
+  pid_t pid() const { return pid_; }
+  bool running() const { return running_; }
+
+  // Call now and then, to keep etcd.log within its limit.
+  void trim_log();
+
+ private:
+  File log_;
+  pid_t pid_ = 0;
+  std::atomic<bool> running_ = true;
+  std::jthread parent_;  // The kernel ties a child's life to the thread that made it.
+};
+
+}  // namespace harrow

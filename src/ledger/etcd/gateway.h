@@ -1,0 +1,67 @@
+// HTTPS requests to etcd, on the caller's thread. Unlike wire/http_client.h it presents a client
+// certificate, and it can promise that a request is sent at most once and tell whether it was.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "ledger/etcd/credentials.h"
+
+namespace harrow {
+
+enum class Repeat { kHarmless, kNever };
+
+// A member without a leader turns down what needs one at once, before it has proposed anything.
+enum class Needs { kLeader, kOnlyThisMember };
+
+struct GatewayRequest {
+  std::string url;
+  std::string body;
+  Seconds timeout{};
+  Repeat repeat = Repeat::kHarmless;
+  Needs needs = Needs::kLeader;
+  std::string method = "POST";
+  // Takes a streamed reply line by line, instead of GatewayReply::body, until it returns false.
+  std::function<bool(std::string_view)> take_line;
+  std::stop_token stop;
+};
+
+struct GatewayReply {
+  enum class Fate {
+    kRefused,     // Nothing listens there.
+    kNotSent,     // No connection could be made.
+    kUnanswered,  // It may have been served.
+    kAnswered,
+  };
+
+  Fate fate = Fate::kNotSent;
+  int status = 0;
+  std::string body;  // Or, without an answer, what went wrong.
+
+  bool ok() const { return fate == Fate::kAnswered && status == 200; }
+};
+
+// For any number of threads.
+class Gateway {
+ public:
+  explicit Gateway(Credentials credentials);
+  ~Gateway();
+
+  GatewayReply send(const GatewayRequest& request);
+
+  const Credentials& credentials() const { return credentials_; }
+
+ private:
+  class Connection;
+
+  const Credentials credentials_;
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<Connection>> idle_;
+};
+
+}  // namespace harrow

@@ -1,0 +1,49 @@
+#include "ledger/etcd/member_client.h"
+
+#include "base/error.h"
+#include "ledger/tunables.h"
+
+namespace harrow {
+
+Probe MemberClient::probe() {
+  const GatewayReply reply = gateway_.send({.url = client_url(node_) + "/v3/maintenance/status",
+                                            .body = "{}",
+                                            .timeout = kProbeTimeout,
+                                            .needs = Needs::kOnlyThisMember});
+  if (!reply.ok()) return {.refused = reply.fate == GatewayReply::Fate::kRefused};
+  return {.status = etcd::read_status(reply.body)};
+}
+
+Members MemberClient::members() { return etcd::read_members(order("list", "{}")); }
+
+ContentHash MemberClient::hash(Revision revision) {
+  // The gateway's own path for this is shadowed by another call's.
+  const auto [compacted, hash] =
+      etcd::read_hash(body_of(gateway_.send({.url = peer_url(node_) + "/members/hashKV",
+                                             .body = etcd::hash_request(revision),
+                                             .timeout = kOrderTimeout,
+                                             .method = "GET"})));
+  return {compacted, hash};
+}
+
+Members MemberClient::add_learner(const Member& learner) {
+  return etcd::read_members(order("add", etcd::learner_request(learner)));
+}
+
+void MemberClient::promote(MemberId id) { order("promote", etcd::id_request(id)); }
+
+void MemberClient::remove(MemberId id) { order("remove", etcd::id_request(id)); }
+
+std::string MemberClient::order(std::string_view path, std::string body) {
+  return body_of(gateway_.send({.url = fmt::format("{}/v3/cluster/member/{}", client_url(node_), path),
+                                .body = std::move(body),
+                                .timeout = kWriteTimeout,
+                                .repeat = Repeat::kNever}));
+}
+
+std::string MemberClient::body_of(GatewayReply reply) const {
+  if (!reply.ok()) throw Unavailable("etcd at {}: {}", node_.text(), etcd::read_error(reply.body));
+  return std::move(reply.body);
+}
+
+}  // namespace harrow

@@ -1,0 +1,44 @@
+// Questions and orders for one particular etcd member. All but `probe` throw Unavailable.
+#pragma once
+
+#include "ledger/etcd/gateway.h"
+#include "ledger/etcd/messages.h"
+
+namespace harrow {
+
+struct Probe {
+  std::optional<MemberStatus> status;
+  bool refused = false;  // Nothing listens, which silence alone would not prove.
+};
+
+// Members whose contents agree at a revision have equal hashes if `compacted` is equal.
+struct ContentHash {
+  std::int64_t compacted = 0;
+  std::uint32_t hash = 0;
+
+  bool operator==(const ContentHash&) const = default;
+};
+
+class MemberClient {
+ public:
+  MemberClient(Gateway& gateway, Address node) : gateway_(gateway), node_(std::move(node)) {}
+
+  Probe probe();
+  Members members();
+  ContentHash hash(Revision revision);
+
+  // Returns the members, with the new one. `learner.id` is ignored.
+  Members add_learner(const Member& learner);
+  // Fails until it has caught up.
+  void promote(MemberId id);
+  void remove(MemberId id);
+
+ private:
+  std::string order(std::string_view path, std::string body);
+  std::string body_of(GatewayReply reply) const;
+
+  Gateway& gateway_;
+  Address node_;
+};
+
+}  // namespace harrow

@@ -1,0 +1,248 @@
+#include "ledger/etcd/messages.h"
+
+#include <openssl/evp.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+
+namespace harrow::etcd {
+namespace {
+
+using Json = nlohmann::json;
+
+auto* unsigned_bytes(std::string& text) { return reinterpret_cast<unsigned char*>(text.data()); }
+auto* unsigned_bytes(const std::string& text) {
+  return reinterpret_cast<const unsigned char*>(text.data());
+}
+
+std::string to_base64(const std::string& bytes) {
+  std::string text(divide_up(bytes.size(), 3) * 4 + 1, '\0');
+  text.resize(EVP_EncodeBlock(unsigned_bytes(text), unsigned_bytes(bytes), bytes.size()));
+  return text;
+}
+
+std::string from_base64(const std::string& text) {
+  std::string bytes(divide_up(text.size(), 4) * 3, '\0');
+  const int size = EVP_DecodeBlock(unsigned_bytes(bytes), unsigned_bytes(text), text.size());
+  if (size < 0) throw std::invalid_argument("bad base64");
+  bytes.resize(size - text.ends_with("=") - text.ends_with("=="));
+  return bytes;
+}
+
+// The gateway writes 64-bit numbers as strings, and leaves out whatever is zero or empty.
+std::uint64_t number(const Json& object, const char* name) {
+  return std::stoull(object.value(name, "0"));
+}
+
+const Json& list(const Json& object, const char* name) {
+  static const Json kEmpty = Json::array();
+  return object.contains(name) ? object[name] : kEmpty;
+}
+
+template <typename Failure = Unavailable, typename Read>
+auto parse(std::string_view text, Read read) {
+  try {
+    return read(Json::parse(text));
+  } catch (const std::exception& error) {
+    throw Failure("etcd's message '{:.200}' cannot be used: {}", text, error.what());
+  }
+}
+
+// To etcd, the key of one zero byte means "no bound".
+Json keys_under(const std::string& prefix, const std::string& from = "") {
+  std::string end = prefix;
+  while (end.ends_with('\xff')) end.pop_back();
+  if (!end.empty()) ++end.back();
+  const std::string unbounded(1, '\0');
+  return {{"key", to_base64(std::max({prefix, from, unbounded}))},
+          {"range_end", to_base64(std::max(end, unbounded))}};
+}
+
+Json one_key(const std::string& key) { return {{"key", to_base64(key)}}; }
+
+Json comparison(const Condition& condition) {
+  Json json = one_key(condition.key);
+  switch (condition.kind) {
+    case Condition::Kind::kCreatedAt:
+      json.update({{"target", "CREATE"}, {"create_revision", condition.revision}});
+      break;
+    case Condition::Kind::kModifiedAt:
+      json.update({{"target", "MOD"}, {"mod_revision", condition.revision}});
+      break;
+    case Condition::Kind::kValueIs:
+      json.update({{"target", "VALUE"}, {"value", to_base64(condition.value)}});
+      break;
+  }
+  return json;
+}
+
+Entry entry_of(const Json& pair) {
+  return {.key = from_base64(pair.at("key")),
+          .value = from_base64(pair.value("value", "")),
+          .created = number(pair, "create_revision"),
+          .modified = number(pair, "mod_revision"),
+          .lease = LeaseId{static_cast<std::int64_t>(number(pair, "lease"))}};
+}
+
+Member member_of(MemberId id, const Json& attributes) {
+  Member member = member_at(id, attributes.at("peerURLs").at(0));
+  member.learner = attributes.value("isLearner", false);
+  return member;
+}
+
+Members by_id(Members members) {
+  std::ranges::sort(members, {}, &Member::id);
+  return members;
+}
+
+}  // namespace
+
+std::string transaction_request(const Transaction& transaction) {
+  // Written piece by piece: a tree of thousands of operations would take megabytes.
+  std::vector<std::string> conditions, changes, reads;
+  const auto operation = [](const char* kind, const Json& request) {
+    return Json{{kind, request}}.dump();
+  };
+  for (const Condition& each : transaction.conditions) conditions.push_back(comparison(each).dump());
+  for (const std::string& key : transaction.deletes) {
+    changes.push_back(operation("request_delete_range", one_key(key)));
+  }
+  for (const std::string& prefix : transaction.prefix_deletes) {
+    changes.push_back(operation("request_delete_range", keys_under(prefix)));
+  }
+  for (const Put& put : transaction.puts) {
+    Json request = one_key(put.key);
+    request.update({{"value", to_base64(put.value)}, {"lease", std::to_string(put.lease.value)}});
+    changes.push_back(operation("request_put", request));
+  }
+  for (const std::string& key : transaction.reads) {
+    reads.push_back(operation("request_range", one_key(key)));
+  }
+  // A member would judge conditions alone from its own copy, however stale.
+  if (changes.empty() && reads.empty()) reads.push_back(operation("request_range", one_key("-")));
+  changes.insert(changes.end(), reads.begin(), reads.end());
+  return fmt::format(R"({{"compare":[{}],"success":[{}],"failure":[{}]}})",
+                     fmt::join(conditions, ","), fmt::join(changes, ","), fmt::join(reads, ","));
+}
+
+Outcome read_outcome(std::string_view reply, std::size_t reads) {
+  return parse(reply, [&](const Json& json) {
+    Outcome outcome{json.value("succeeded", false) ? Verdict::kCommitted : Verdict::kRejected,
+                    number(json.at("header"), "revision")};
+    const Json& responses = list(json, "responses");
+    for (std::size_t i = 0; i < reads; ++i) {
+      const Json& found = list(responses.at(responses.size() - reads + i).at("response_range"), "kvs");
+      outcome.reads.push_back(found.empty() ? std::nullopt : std::optional(entry_of(found[0])));
+    }
+    return outcome;
+  });
+}
+
+std::string page_request(const PageRequest& request) {
+  Json json = keys_under(request.prefix, request.from);
+  json.update({{"limit", request.limit}, {"revision", request.revision}});
+  return json.dump();
+}
+
+Page read_page(std::string_view reply) {
+  return parse(reply, [](const Json& json) {
+    Page page{.more = json.value("more", false), .revision = number(json.at("header"), "revision")};
+    for (const Json& pair : list(json, "kvs")) page.entries.push_back(entry_of(pair));
+    return page;
+  });
+}
+
+std::string watch_request(const std::string& prefix, Revision after) {
+  Json request = keys_under(prefix);
+  request["start_revision"] = after + 1;
+  return Json{{"create_request", request}}.dump();
+}
+
+std::optional<std::vector<Change>> read_changes(std::string_view line) {
+  return parse(line, [](const Json& json) -> std::optional<std::vector<Change>> {
+    if (!json.contains("result") || json["result"].value("canceled", false)) return std::nullopt;
+    std::vector<Change> changes;
+    for (const Json& event : list(json["result"], "events")) {
+      const bool deleted = event.value("type", "PUT") == "DELETE";
+      changes.push_back(
+          {deleted ? Change::Kind::kDelete : Change::Kind::kPut, entry_of(event.at("kv"))});
+    }
+    return changes;
+  });
+}
+
+std::string grant_request(std::chrono::seconds lifetime) {
+  return Json{{"TTL", lifetime.count()}}.dump();
+}
+
+LeaseId read_grant(std::string_view reply) {
+  return parse(reply,
+               [](const Json& json) { return LeaseId{std::stoll(json.at("ID").get<std::string>())}; });
+}
+
+bool read_renewal(std::string_view reply) {
+  return parse(reply.substr(0, reply.find('\n')),
+               [](const Json& json) { return std::stoll(json.at("result").value("TTL", "0")) > 0; });
+}
+
+std::string learner_request(const Member& member) {
+  return Json{{"peerURLs", Json::array({tagged_peer_url(member)})}, {"isLearner", true}}.dump();
+}
+
+Members read_members(std::string_view reply) {
+  return parse(reply, [](const Json& json) {
+    Members members;
+    for (const Json& each : json.at("members")) {
+      members.push_back(member_of(MemberId{number(each, "ID")}, each));
+    }
+    return by_id(members);
+  });
+}
+
+MemberStatus read_status(std::string_view reply) {
+  return parse(reply, [](const Json& json) {
+    return MemberStatus{.id = {number(json.at("header"), "member_id")},
+                        .leader = {number(json, "leader")},
+                        .committed = number(json, "raftIndex"),
+                        .revision = number(json.at("header"), "revision"),
+                        .learner = json.value("isLearner", false)};
+  });
+}
+
+std::string hash_request(Revision revision) { return Json{{"revision", revision}}.dump(); }
+
+std::pair<std::int64_t, std::uint32_t> read_hash(std::string_view reply) {
+  return parse(reply, [](const Json& json) {
+    return std::pair(json.value("compact_revision", std::int64_t{0}),
+                     json.value("hash", std::uint32_t{0}));
+  });
+}
+
+std::string read_error(std::string_view reply) {
+  const Json json = Json::parse(reply, nullptr, /*allow_exceptions=*/false);
+  const bool usual = json.contains("error") && json["error"].is_string();
+  return usual ? json["error"].get<std::string>() : std::string(reply.substr(0, 200));
+}
+
+Member read_logged_member(std::string_view record) {
+  return parse<Corrupt>(record, [](const Json& json) {
+    const MemberId id{json.at("id").get<std::uint64_t>()};
+    return json.value("isPromote", false) ? Member{id} : member_of(id, json);
+  });
+}
+
+Members read_snapshot_members(std::string_view store) {
+  return parse<Corrupt>(store, [](const Json& json) {
+    Members members;
+    const Json& folder = json.at("/Root/Children/0/Children/members/Children"_json_pointer);
+    for (const auto& [hex_id, node] : folder.items()) {
+      const std::string attributes = node.at("/Children/raftAttributes/Value"_json_pointer);
+      members.push_back(member_of({std::stoull(hex_id, nullptr, 16)}, Json::parse(attributes)));
+    }
+    return by_id(members);
+  });
+}
+
+}  // namespace harrow::etcd
