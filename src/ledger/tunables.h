@@ -45,6 +45,9 @@ inline constexpr std::size_t kRosterContacts = 16;
 // How many nodes are asked for the way at a time, when the ledger cannot be reached.
 inline constexpr std::size_t kAskedAtOnce = 8;
 
+// How long a node that stops tries to say so. Its lease would expire anyway.
+inline constexpr Seconds kFarewellTimeout{0.5};
+
 // ---- Voters ----
 
 // etcd listens at its node's port plus these, so that a node's address says where its member is.
@@ -55,6 +58,12 @@ inline constexpr int kPeerPortOffset = 2000;
 inline constexpr Seconds kVoterInterval{0.5};
 inline constexpr Seconds kBusyVoterInterval{0.1};
 
+// How often any other node checks whether the roster names it. An invitation wakes it at once.
+inline constexpr Seconds kBystanderInterval{10};
+
+// Members without a leader are left to elect one for this long; then they count as stuck.
+inline constexpr Seconds kElectionAllowance{30};
+
 // For asking a member or a node how it is, and for having a node stop or start its member.
 inline constexpr Seconds kProbeTimeout{1};
 inline constexpr Seconds kOrderTimeout{5};
@@ -63,7 +72,7 @@ inline constexpr Seconds kOrderTimeout{5};
 inline constexpr Seconds kVoterSilence{8};
 
 // A new member has this long to open its port, and then to catch up.
-inline constexpr Seconds kStartAllowance{3};
+inline constexpr Seconds kStartAllowance{5};
 inline constexpr Seconds kCatchUpAllowance{30};
 
 // A node that failed to become a voter, or a disk that etcd failed on, is passed over this long.

@@ -205,7 +205,7 @@ MemberStatus read_status(std::string_view reply) {
   return parse(reply, [](const Json& json) {
     return MemberStatus{.id = {number(json.at("header"), "member_id")},
                         .leader = {number(json, "leader")},
-                        .committed = number(json, "raftIndex"),
+                        .applied = number(json, "raftAppliedIndex"),
                         .revision = number(json.at("header"), "revision"),
                         .learner = json.value("isLearner", false)};
   });
@@ -226,10 +226,10 @@ std::string read_error(std::string_view reply) {
   return usual ? json["error"].get<std::string>() : std::string(reply.substr(0, 200));
 }
 
-Member read_logged_member(std::string_view record) {
+std::optional<Member> read_added_member(std::string_view record) {
   return parse<Corrupt>(record, [](const Json& json) {
     const MemberId id{json.at("id").get<std::uint64_t>()};
-    return json.value("isPromote", false) ? Member{id} : member_of(id, json);
+    return json.value("isPromote", false) ? std::nullopt : std::optional(member_of(id, json));
   });
 }
 

@@ -15,7 +15,7 @@ namespace harrow {
 struct MemberStatus {
   MemberId id;
   MemberId leader;  // The default if it knows of none.
-  LogIndex committed = 0;
+  LogIndex applied = 0;
   Revision revision = 0;
   bool learner = false;
 
@@ -56,8 +56,8 @@ std::pair<std::int64_t, std::uint32_t> read_hash(std::string_view reply);
 // The sentence in an error reply.
 std::string read_error(std::string_view reply);
 
-// A member as etcd writes it in its log, and the members in one of its snapshots. Throw Corrupt.
-Member read_logged_member(std::string_view record);
+// The member that a log entry adds (none, for a promotion), and those in a snapshot. Throw Corrupt.
+std::optional<Member> read_added_member(std::string_view record);
 Members read_snapshot_members(std::string_view store);
 
 }  // namespace etcd

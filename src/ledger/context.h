@@ -1,0 +1,19 @@
+// What a node's ledger threads share. LedgerService owns all of it.
+#pragma once
+
+#include "ledger/etcd/etcd_ledger.h"
+#include "ledger/roster.h"
+#include "wire/http_client.h"
+
+namespace harrow {
+
+struct LedgerContext {
+  Address node;
+  std::vector<Address> founders;  // As many as there should be voters.
+  HttpClient& peers;
+  Gateway& gateway;
+  EtcdLedger& ledger;
+  RosterKeeper& rosters;
+};
+
+}  // namespace harrow

@@ -1,0 +1,105 @@
+#include "ledger/ledger_service.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <future>
+#include <set>
+
+#include "ledger/tunables.h"
+#include "ledger/voters/voter.h"
+
+namespace harrow {
+namespace {
+
+std::vector<Address> parse_all(const std::vector<std::string>& texts) {
+  std::set<Address> addresses;
+  for (const std::string& text : texts) {
+    if (!addresses.insert(Address::parse(text)).second) throw Refused("{} is listed twice", text);
+  }
+  return {addresses.begin(), addresses.end()};
+}
+
+std::string disk_identity(const Path& folder) {
+  const Path file = folder / "disk";
+  try {
+    return decode<std::string>(read_file(file));
+  } catch (const Error& error) {
+    spdlog::debug("this disk is new: {}", error.what());
+  }
+  const std::string identity = fmt::format("{:016x}", random_word());
+  try {
+    write_file_durably(file, encode(identity));
+  } catch (const Unavailable& error) {
+    spdlog::warn("this disk will pass for a new one at the next start too: {}", error.what());
+  }
+  return identity;
+}
+
+LedgerConfig completed(LedgerConfig config) {
+  if (config.founders.empty()) throw Refused("a node needs the addresses of the first voters");
+  const Address address = Address::parse(config.self.address);
+  peer_url(address);  // Refuses now a port that could never be a voter's.
+  std::filesystem::create_directories(config.folder);
+  config.self.address = address.text();
+  config.self.disk = disk_identity(config.folder);
+  config.self.pid = getpid();
+  return config;
+}
+
+}  // namespace
+
+struct LedgerService::Parts {
+  const LedgerConfig config;
+  const Address node = Address::parse(config.self.address);
+  const std::vector<Address> founders = parse_all(config.founders);
+  HttpClient peers{{.source_ip = node.ip, .token = config.secret}};
+  Gateway gateway{derive_credentials(config.secret, node.ip)};
+  EtcdLedger ledger{gateway, founders};
+  RosterKeeper rosters{config.folder / "roster"};
+  const LedgerContext context{node, founders, peers, gateway, ledger, rosters};
+  Seat seat{{config.folder / "member", node, config.may_found}, gateway, rosters};
+  Presence presence{context, config.self, parse_all(config.contacts)};
+  Voter voter{context, seat, presence};
+};
+
+LedgerService::LedgerService(LedgerConfig config, HttpServer& server)
+    : parts_(new Parts{completed(std::move(config))}) {
+  Parts* parts = parts_.get();
+  serve<AskWay>(server, Lane::kQuick, [parts](const AskWay&) {
+    return Way{parts->rosters.get(), parts->voter.diagnosis()};
+  });
+  serve<TellRoster>(server, Lane::kDisk, [parts](const TellRoster& news) {
+    parts->rosters.hear(news.roster);
+    return Done{};
+  });
+  serve<AskReport>(server, Lane::kDisk, [parts](const AskReport&) { return parts->seat.report(); });
+  serve<Freeze>(server, Lane::kDisk,
+                [parts](const Freeze& order) { return parts->seat.freeze(order.ballot); });
+  serve<StartMember>(server, Lane::kDisk, [parts](const StartMember& order) {
+    parts->seat.start(order);
+    return Done{};
+  });
+}
+
+LedgerService::~LedgerService() {
+  const auto farewell = std::async(std::launch::async, [this] { parts_->presence.leave(); });
+  farewell.wait_for(kFarewellTimeout);
+  parts_->ledger.shut_down();
+}
+
+Ledger& LedgerService::ledger() { return parts_->ledger; }
+
+const NodeProfile& LedgerService::profile() const { return parts_->config.self; }
+
+std::optional<LiveNode> LedgerService::self() const { return parts_->presence.self(); }
+
+bool LedgerService::is_voter() const { return parts_->voter.votes(); }
+
+std::string LedgerService::trouble() const {
+  const std::string trouble = parts_->presence.trouble();
+  const std::string diagnosis = parts_->voter.diagnosis();
+  return trouble.empty() || diagnosis.empty() ? trouble : diagnosis;
+}
+
+}  // namespace harrow

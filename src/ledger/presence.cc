@@ -1,0 +1,114 @@
+#include "ledger/presence.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "ledger/rest.h"
+#include "ledger/tunables.h"
+#include "ledger/voters/calls.h"
+
+namespace harrow {
+
+Presence::Presence(const LedgerContext& context, NodeProfile profile, std::vector<Address> contacts)
+    : context_(context),
+      profile_(std::move(profile)),
+      contacts_(std::move(contacts)),
+      thread_([this](std::stop_token stop) { run(stop); }) {}
+
+std::optional<LiveNode> Presence::self() const {
+  std::lock_guard lock(mutex_);
+  return self_;
+}
+
+std::string Presence::trouble() const {
+  std::lock_guard lock(mutex_);
+  return trouble_;
+}
+
+void Presence::leave() {
+  thread_.request_stop();
+  try {
+    if (const auto node = self()) evict(context_.ledger, *node);
+  } catch (const Unavailable& error) {
+    spdlog::debug("leaving the cluster: {}", error.what());
+  }
+}
+
+void Presence::run(std::stop_token stop) {
+  // A node that starts may have been away for long, and asking is quicker than failing.
+  ask_the_way(trouble(), stop);
+  Seconds pause;
+  do {
+    try {
+      follow_roster();
+      stay_registered(stop);
+      set_trouble("");
+      if (!roster_read_at_ || Clock::now() > *roster_read_at_ + kRosterInterval ||
+          failovers_seen_ != context_.ledger.failovers()) {
+        failovers_seen_ = context_.ledger.failovers();
+        if (context_.rosters.refresh(context_.ledger)) roster_read_at_ = Clock::now();
+      }
+      pause = kRenewalInterval;
+    } catch (const std::exception& error) {
+      ask_the_way(error.what(), stop);
+      pause = kRetryInterval;
+    }
+  } while (rest(pause, stop));
+}
+
+void Presence::stay_registered(std::stop_token stop) {
+  if (const auto node = self()) {
+    if (context_.ledger.renew_lease(node->lease) || stop.stop_requested()) return;
+    spdlog::warn("this node's lease has ended; it registers again");
+    set_self(std::nullopt);
+  }
+  set_self(register_node(context_.ledger, profile_, context_.ledger.grant_lease(kLeaseLifetime)));
+}
+
+void Presence::follow_roster() {
+  const auto roster = context_.rosters.get();
+  if (!roster) return;
+  // The leader first: the others would pass every renewal and write on to it.
+  std::vector<Address> voters = {roster->leader};
+  for (const Member& member : roster->members) {
+    if (member.node != roster->leader) voters.push_back(member.node);
+  }
+  if (voters != followed_) context_.ledger.set_voters(followed_ = voters);
+}
+
+void Presence::ask_the_way(const std::string& failure, std::stop_token stop) {
+  std::set<Address> known(context_.founders.begin(), context_.founders.end());
+  known.insert(contacts_.begin(), contacts_.end());
+  known.insert(followed_.begin(), followed_.end());
+  if (const auto roster = context_.rosters.get()) {
+    known.insert(roster->contacts.begin(), roster->contacts.end());
+  }
+  std::vector<Address> asked;
+  std::ranges::sample(known, std::back_inserter(asked), kAskedAtOnce, std::mt19937_64(random_word()));
+  std::string diagnosis = failure;
+  try {
+    for (const auto& answer : call_all(context_.peers, asked, AskWay{}, {kProbeTimeout, stop})) {
+      if (!answer.reply) continue;
+      if (answer.reply->roster) context_.rosters.hear(*answer.reply->roster);
+      if (!answer.reply->diagnosis.empty()) diagnosis = answer.reply->diagnosis;
+    }
+  } catch (const Unavailable&) {
+    return;  // Stopped.
+  }
+  set_trouble(diagnosis);
+}
+
+void Presence::set_self(std::optional<LiveNode> self) {
+  std::lock_guard lock(mutex_);
+  self_ = std::move(self);
+}
+
+void Presence::set_trouble(std::string trouble) {
+  std::lock_guard lock(mutex_);
+  if (trouble != trouble_) spdlog::info("{}", trouble.empty() ? "the ledger answers" : trouble);
+  trouble_ = std::move(trouble);
+}
+
+}  // namespace harrow

@@ -1,0 +1,47 @@
+// Keeps a node registered, and its ledger client pointed at the voters of the day, on one thread.
+// In good standing that costs one renewal every two seconds.
+#pragma once
+
+#include <mutex>
+#include <thread>
+
+#include "ledger/context.h"
+#include "ledger/membership.h"
+
+namespace harrow {
+
+class Presence {
+ public:
+  Presence(const LedgerContext& context, NodeProfile profile, std::vector<Address> contacts);
+
+  std::optional<LiveNode> self() const;
+
+  // Empty while the ledger answers.
+  std::string trouble() const;
+
+  // Stops registering, and ends the registration if the ledger can be reached.
+  void leave();
+
+ private:
+  void run(std::stop_token stop);
+  void stay_registered(std::stop_token stop);
+  void follow_roster();
+  void ask_the_way(const std::string& failure, std::stop_token stop);
+  void set_self(std::optional<LiveNode> self);
+  void set_trouble(std::string trouble);
+
+  const LedgerContext& context_;
+  const NodeProfile profile_;
+  const std::vector<Address> contacts_;
+
+  std::vector<Address> followed_;  // The voters as last given to the ledger client.
+  std::optional<Clock::time_point> roster_read_at_;
+  std::uint64_t failovers_seen_ = 0;
+
+  mutable std::mutex mutex_;
+  std::optional<LiveNode> self_;
+  std::string trouble_ = "this node has only just started, and has not reached the ledger yet";
+  std::jthread thread_;
+};
+
+}  // namespace harrow

@@ -1,0 +1,55 @@
+// Who the voters are. The steward writes it in the ledger; every node keeps the newest that it has
+// heard of on its disk, and tells any peer who asks.
+#pragma once
+
+#include <mutex>
+#include <optional>
+
+#include "base/file.h"
+#include "ledger/etcd/member.h"
+#include "ledger/ledger.h"
+
+namespace harrow {
+
+inline constexpr char kRosterKey[] = "ledger/roster";
+
+// Counts an operator's forced recoveries. Logs of different eras cannot be compared.
+using Era = std::uint32_t;
+
+struct Roster {
+  Era era = 0;
+  LogIndex index = 0;  // The log is committed this far, so a roster also exposes logs that are old.
+  Members members;
+  Address leader;
+  std::vector<Address> contacts;  // Some other nodes, who would know of a later roster.
+
+  bool newer_than(const Roster& other) const {
+    return std::pair(era, index) > std::pair(other.era, other.index);
+  }
+  bool operator==(const Roster&) const = default;
+};
+
+// For any number of threads.
+class RosterKeeper {
+ public:
+  // A missing or damaged file means that none is known.
+  explicit RosterKeeper(Path file);
+
+  std::optional<Roster> get() const;
+
+  // Keeps it if it is newer.
+  void hear(const Roster& roster);
+
+  // Reads the ledger's, which overrules what was merely heard. Throws Unavailable.
+  std::optional<Roster> refresh(Ledger& ledger);
+
+ private:
+  void keep(const Roster& roster);
+
+  const Path file_;
+  std::mutex writing_;  // Taken first, so that `get` never waits for the disk.
+  mutable std::mutex mutex_;
+  std::optional<Roster> roster_;
+};
+
+}  // namespace harrow

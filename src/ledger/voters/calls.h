@@ -1,0 +1,84 @@
+// What nodes say to each other about the voters. Any of it may be served late or twice, so whatever
+// starts a member carries a ballot, and works once at most.
+#pragma once
+
+#include <map>
+#include <random>
+
+#include "ledger/etcd/etcd_process.h"
+#include "ledger/etcd/log_summary.h"
+#include "ledger/roster.h"
+#include "wire/call.h"
+
+namespace harrow {
+
+// Random. A node holds one in memory: the last that froze it, or a fresh one once it, or its etcd,
+// has started since.
+using Ballot = Id<struct BallotTag, std::uint64_t>;
+
+inline std::uint64_t random_word() {
+  std::random_device random;
+  return std::uniform_int_distribution<std::uint64_t>()(random);
+}
+
+// A node's account of its etcd member, if any.
+struct Report {
+  enum class State {
+    kStopped,
+    kElecting,  // Running, without a leader.
+    kStuck,     // The same, for too long.
+    kServing,
+  };
+
+  Ballot ballot;
+  State state = State::kStopped;
+  Era era = 0;                    // Of the log.
+  std::optional<LogSummary> log;  // Left out while serving. Exact only when stopped.
+  bool damaged = false;           // The log cannot be read, or etcd has lately failed on this disk.
+  bool may_found = false;
+  std::optional<Roster> roster;
+};
+
+using Reports = std::map<Address, Report>;  // Of the nodes that answered.
+
+struct AskReport {
+  static constexpr char kName[] = "ledger-report";
+  using Reply = Report;
+};
+
+// Stops the member, and voids every earlier ballot.
+struct Freeze {
+  static constexpr char kName[] = "ledger-freeze";
+  using Reply = Report;
+  Ballot ballot;
+};
+
+// Starts a member, if the node still holds `ballot`. To found or join, it first discards its data.
+struct StartMember {
+  static constexpr char kName[] = "ledger-start";
+  using Reply = Done;
+  Ballot ballot;
+  EtcdLaunch::Mode mode = EtcdLaunch::Mode::kFound;
+  Era era = 0;
+  Members members;               // To found or join.
+  std::optional<Roster> roster;  // To join: the proof that the data discarded is obsolete.
+};
+
+struct TellRoster {
+  static constexpr char kName[] = "ledger-tell";
+  using Reply = Done;
+  Roster roster;
+};
+
+struct Way {
+  std::optional<Roster> roster;
+  std::string diagnosis;  // From a voter: why the ledger does not serve.
+};
+
+// From a node that cannot reach the ledger.
+struct AskWay {
+  static constexpr char kName[] = "ledger-way";
+  using Reply = Way;
+};
+
+}  // namespace harrow

@@ -1,0 +1,57 @@
+#include "ledger/voters/checkup.h"
+
+#include <spdlog/spdlog.h>
+
+#include <limits>
+
+#include "base/error.h"
+#include "ledger/tunables.h"
+
+namespace harrow {
+
+std::vector<MemberView> Checkup::examine(const Members& members) {
+  std::erase_if(histories_, [&](const auto& known) { return !find_member(members, known.first); });
+  std::vector<MemberView> views;
+  for (const Member& member : members) {
+    History& history = histories_[member.id];
+    const Probe probe = MemberClient(gateway_, member.node).probe();
+    views.push_back({.member = member,
+                     .health = judge(member, probe, history),
+                     .leads = probe.status && probe.status->leads() && probe.status->id == member.id});
+  }
+  return views;
+}
+
+Health Checkup::judge(const Member& member, const Probe& probe, History& history) {
+  history.revision.reset();
+  if (probe.status && probe.status->id == member.id && probe.status->has_leader()) {
+    history.last_sound = Clock::now();
+    history.revision = probe.status->revision;
+    return history.diverged ? Health::kDiverged : Health::kSound;
+  }
+  // A member that has ended is never started again while there is a quorum.
+  Seconds allowance = probe.refused ? Seconds::zero() : kVoterSilence;
+  if (member.learner) allowance = probe.refused ? kStartAllowance : kCatchUpAllowance;
+  return Clock::now() >= history.last_sound + allowance ? Health::kLost : Health::kDoubtful;
+}
+
+void Checkup::audit(const Members& members) {
+  Revision common = std::numeric_limits<Revision>::max();
+  for (const auto& [id, history] : histories_) common = std::min(common, history.revision.value_or(common));
+  std::map<MemberId, ContentHash> hashes;
+  for (const Member& member : members) {
+    if (!histories_[member.id].revision) continue;
+    try {
+      hashes[member.id] = MemberClient(gateway_, member.node).hash(common);
+    } catch (const Unavailable& error) {
+      spdlog::debug("left out of the ledger's audit: {}", error.what());
+    }
+  }
+  for (const MemberId id : dissenters(hashes)) {
+    spdlog::error("the voter at {} differs from the others at revision {}, and will be replaced",
+                  find_member(members, id)->node.text(), common);
+    histories_[id].diverged = true;
+  }
+}
+
+}  // namespace harrow

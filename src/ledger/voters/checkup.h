@@ -1,0 +1,32 @@
+// The steward's knowledge of each member's health, gathered from the members themselves.
+#pragma once
+
+#include "ledger/voters/steward_rules.h"
+
+namespace harrow {
+
+class Checkup {
+ public:
+  explicit Checkup(Gateway& gateway) : gateway_(gateway) {}
+
+  // Asks each member. The views lack their hosts.
+  std::vector<MemberView> examine(const Members& members);
+
+  // Compares the content of those that answered last time: etcd's database has no checksums. Those
+  // who differ are kDiverged from the next examination on.
+  void audit(const Members& members);
+
+ private:
+  struct History {
+    Clock::time_point last_sound = Clock::now();  // Or first seen.
+    std::optional<Revision> revision;             // If it answered last time.
+    bool diverged = false;
+  };
+
+  Health judge(const Member& member, const Probe& probe, History& history);
+
+  Gateway& gateway_;
+  std::map<MemberId, History> histories_;
+};
+
+}  // namespace harrow

@@ -1,0 +1,82 @@
+#include "ledger/voters/restart.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "ledger/tunables.h"
+
+namespace harrow {
+namespace {
+
+// Throws unless every node answers.
+template <typename Request>
+std::map<Address, typename Request::Reply> order_all(HttpClient& client,
+                                                     const std::set<Address>& nodes,
+                                                     const Request& request, std::stop_token stop) {
+  const std::vector<Address> list(nodes.begin(), nodes.end());
+  const auto answers = call_all(client, list, request, {kOrderTimeout, stop});
+  std::map<Address, typename Request::Reply> replies;
+  for (std::size_t i = 0; i < list.size(); ++i) {
+    if (!answers[i].reply) {
+      throw Unavailable("the ledger cannot start at {}: {}", list[i].text(), answers[i].error);
+    }
+    replies[list[i]] = *answers[i].reply;
+  }
+  return replies;
+}
+
+}  // namespace
+
+Reports survey(HttpClient& client, std::set<Address> nodes, std::stop_token stop) {
+  Reports reports;
+  std::set<Address> asked;
+  while (!nodes.empty()) {
+    const std::vector<Address> list(nodes.begin(), nodes.end());
+    const auto answers = call_all(client, list, AskReport{}, {kProbeTimeout, stop});
+    for (std::size_t i = 0; i < list.size(); ++i) {
+      if (answers[i].reply) reports[list[i]] = *answers[i].reply;
+    }
+    asked.merge(nodes);
+    nodes = members_mentioned(reports);
+    std::erase_if(nodes, [&](const Address& node) { return asked.contains(node); });
+  }
+  return reports;
+}
+
+Reports freeze_all(HttpClient& client, const std::set<Address>& nodes, Ballot ballot,
+                   std::stop_token stop) {
+  const Reports frozen = order_all(client, nodes, Freeze{ballot}, stop);
+  // Each held the ballot before this second round began, and still holds it after.
+  for (const auto& [node, report] : order_all(client, nodes, AskReport{}, stop)) {
+    if (report.ballot != ballot) {
+      throw Unavailable("the ledger's restart was interrupted at {}", node.text());
+    }
+  }
+  return frozen;
+}
+
+void carry_out(HttpClient& client, const Restart& restart, Reports reports,
+               const std::vector<Address>& founders, std::stop_token stop) {
+  const Ballot ballot{random_word()};
+  for (const auto& [node, report] : freeze_all(client, restart.stopping, ballot, stop)) {
+    reports[node] = report;
+  }
+  const Restart checked = decide_restart(reports, founders);
+  if (checked.kind == Restart::Kind::kWait ||
+      !std::ranges::includes(restart.stopping, checked.stopping)) {
+    throw Unavailable("{}", checked.reason);
+  }
+  StartMember order{.ballot = ballot, .mode = EtcdLaunch::Mode::kResume, .era = checked.era};
+  if (checked.kind == Restart::Kind::kFound) {
+    order.mode = EtcdLaunch::Mode::kFound;
+    for (const Address& node : checked.starting) {
+      order.members.push_back({.node = node, .tag = random_word()});
+    }
+  }
+  spdlog::info("{}: starting {} of {} voters", checked.reason, checked.starting.size(),
+               checked.stopping.size());
+  order_all(client, checked.starting, order, stop);
+}
+
+}  // namespace harrow

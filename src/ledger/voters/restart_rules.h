@@ -1,0 +1,36 @@
+// When the ledger has no quorum: whether members may start from their disks, and which. Pure.
+//
+// An acknowledged write is on three disks, and at most two disks are old, empty or damaged. So once
+// every voter has been heard, the newest log holds every such write. We start that member and only
+// as many more as make a quorum. Every election then needs its vote, and Raft gives that vote to no
+// log behind its own. docs/ledger.md has the whole argument.
+#pragma once
+
+#include <set>
+
+#include "ledger/voters/calls.h"
+
+namespace harrow {
+
+struct Restart {
+  enum class Kind { kWait, kFound, kResume };
+
+  Kind kind = Kind::kWait;
+  std::string reason;  // For clients: why the ledger does not serve now.
+  Era era = 0;
+  Address coordinator;         // The one node that should act, so that none gets in another's way.
+  std::set<Address> stopping;  // All of these must be stopped at one moment,
+  std::set<Address> starting;  // and then these are started.
+};
+
+Restart decide_restart(const Reports& reports, const std::vector<Address>& founders);
+
+// Every node that some report takes for a member.
+std::set<Address> members_mentioned(const Reports& reports);
+
+Era newest_era(const Reports& reports);
+
+// Whether some member of the newest era has a leader.
+bool has_quorum(const Reports& reports);
+
+}  // namespace harrow

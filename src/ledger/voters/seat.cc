@@ -1,0 +1,152 @@
+#include "ledger/voters/seat.h"
+
+#include <spdlog/spdlog.h>
+
+#include "ledger/tunables.h"
+
+namespace harrow {
+namespace {
+
+using Mode = EtcdLaunch::Mode;
+
+Path era_file(const Path& folder) { return folder / "era"; }
+
+}  // namespace
+
+Seat::Seat(SeatConfig config, Gateway& gateway, RosterKeeper& rosters)
+    : config_(std::move(config)),
+      gateway_(gateway),
+      rosters_(rosters),
+      occupied_(std::filesystem::exists(etcd_data_in(config_.folder))) {}
+
+Report Seat::report() {
+  std::lock_guard lock(mutex_);
+  return make_report();
+}
+
+Report Seat::freeze(Ballot ballot) {
+  std::lock_guard lock(mutex_);
+  notice_exit();
+  stop();
+  ballot_ = ballot;
+  return make_report();
+}
+
+void Seat::start(const StartMember& order) {
+  std::lock_guard lock(mutex_);
+  if (order.ballot != ballot_) {
+    throw Unavailable("the node at {} has restarted or had another order since", config_.node.text());
+  }
+  ballot_ = {random_word()};
+  stop();
+  if (order.roster) rosters_.hear(*order.roster);
+  if (order.mode == Mode::kFound || order.mode == Mode::kJoin) discard();
+  if (order.mode == Mode::kAlone) commit_whole_log(etcd_data_in(config_.folder));
+  if (order.mode != Mode::kResume) {
+    std::filesystem::create_directories(config_.folder);
+    sync_folder(config_.folder.parent_path());
+    write_file_durably(era_file(config_.folder), encode(order.era));
+  }
+  process_ = std::make_unique<EtcdProcess>(
+      EtcdLaunch{order.mode, config_.folder, config_.node, order.members}, gateway_.credentials());
+  spdlog::info("started etcd as process {}", process_->pid());
+  era_ = order.era;
+  occupied_ = true;
+  on_trial_ = order.mode == Mode::kResume;
+  leaderless_since_ = Clock::now();
+  started_.notify_all();
+}
+
+std::optional<Serving> Seat::observe() {
+  std::unique_lock lock(mutex_);
+  notice_exit();
+  if (!process_) return std::nullopt;
+  process_->trim_log();
+  const Ballot ballot = ballot_;
+  lock.unlock();
+  const auto status = MemberClient(gateway_, config_.node).probe().status;
+  lock.lock();
+  if (ballot != ballot_ || !process_) return std::nullopt;
+  if (!status || !status->has_leader()) {
+    if (!leaderless_since_) leaderless_since_ = Clock::now();
+    return std::nullopt;
+  }
+  leaderless_since_.reset();
+  disk_.reset();
+  on_trial_ = false;
+  return Serving{*status, era_, process_->pid()};
+}
+
+void Seat::condemn() {
+  std::lock_guard lock(mutex_);
+  stop();
+  failed_at_ = Clock::now();
+}
+
+void Seat::vacate(Ballot ballot) {
+  std::lock_guard lock(mutex_);
+  if (ballot != ballot_ || !occupied_) return;
+  spdlog::info("this node is no longer a voter");
+  stop();
+  discard();
+}
+
+bool Seat::occupied(Seconds time, std::stop_token stop) {
+  std::unique_lock lock(mutex_);
+  return started_.wait_for(lock, stop, time, [this] { return occupied_; });
+}
+
+Report Seat::make_report() {
+  notice_exit();
+  Report report{.ballot = ballot_, .state = state(), .may_found = config_.may_found};
+  if (report.state != Report::State::kServing) {
+    if (!disk_) read_disk();
+    report.log = disk_->log;
+    report.damaged = disk_->unreadable || (failed_at_ && Clock::now() < *failed_at_ + kShunTime);
+  }
+  report.era = era_;
+  report.roster = rosters_.get();
+  return report;
+}
+
+Report::State Seat::state() const {
+  if (!process_) return Report::State::kStopped;
+  if (!leaderless_since_) return Report::State::kServing;
+  return Clock::now() < *leaderless_since_ + kElectionAllowance ? Report::State::kElecting
+                                                                : Report::State::kStuck;
+}
+
+void Seat::read_disk() {
+  try {
+    disk_ = {summarize_log(etcd_data_in(config_.folder))};
+    if (disk_->log) era_ = decode<Era>(read_file(era_file(config_.folder)));
+  } catch (const Error& error) {
+    spdlog::warn("this node's copy of the ledger cannot be used: {}", error.what());
+    disk_ = {.unreadable = true};
+  }
+}
+
+void Seat::notice_exit() {
+  if (!process_ || process_->running()) return;
+  spdlog::warn("etcd has ended; see {}", (config_.folder / "etcd.log").string());
+  if (on_trial_) failed_at_ = Clock::now();
+  stop();
+}
+
+void Seat::stop() {
+  process_.reset();
+  disk_.reset();
+}
+
+void Seat::discard() {
+  // Renamed first, so that a crash cannot leave half of it to pass for a log.
+  const Path data = etcd_data_in(config_.folder);
+  const Path discarded = config_.folder / "discarded";
+  std::filesystem::remove_all(discarded);
+  if (std::filesystem::exists(data)) std::filesystem::rename(data, discarded);
+  std::filesystem::remove_all(discarded);
+  occupied_ = false;
+  failed_at_.reset();
+}
+
+}  // namespace harrow

@@ -1,0 +1,79 @@
+// A node's place for one etcd member: the process and its data. It never starts the member of its
+// own accord, not even after a crash, because it cannot tell that its disk is old.
+#pragma once
+
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+
+#include "ledger/etcd/member_client.h"
+#include "ledger/voters/calls.h"
+
+namespace harrow {
+
+struct SeatConfig {
+  Path folder;  // For the seat alone.
+  Address node;
+  bool may_found = false;
+};
+
+// A member that is running and has a leader.
+struct Serving {
+  MemberStatus status;
+  Era era = 0;
+  pid_t pid = 0;
+};
+
+// For any number of threads.
+class Seat {
+ public:
+  Seat(SeatConfig config, Gateway& gateway, RosterKeeper& rosters);
+
+  Report report();
+  Report freeze(Ballot ballot);
+  // Throws Unavailable if the ballot is void.
+  void start(const StartMember& order);
+
+  // Asks the member how it is. Call it regularly, from one thread: reports rest on it.
+  std::optional<Serving> observe();
+
+  // Stops a member whose content is wrong.
+  void condemn();
+
+  // Discards the member and its data, unless it has been started or frozen since `ballot`.
+  void vacate(Ballot ballot);
+
+  // Whether there is a member or data, after waiting at most `time` for there to be.
+  bool occupied(Seconds time = {}, std::stop_token stop = {});
+
+ private:
+  // These need the mutex held.
+  Report make_report();
+  Report::State state() const;
+  void read_disk();
+  void notice_exit();
+  void stop();
+  void discard();
+
+  const SeatConfig config_;
+  Gateway& gateway_;
+  RosterKeeper& rosters_;
+
+  std::mutex mutex_;
+  std::condition_variable_any started_;
+  Ballot ballot_{random_word()};
+  std::unique_ptr<EtcdProcess> process_;
+  Era era_ = 0;
+  bool occupied_ = false;
+  bool on_trial_ = false;  // Resumed from its disk, and not yet seen to serve.
+  std::optional<Clock::time_point> leaderless_since_;
+  std::optional<Clock::time_point> failed_at_;
+
+  struct Disk {
+    std::optional<LogSummary> log;
+    bool unreadable = false;
+  };
+  std::optional<Disk> disk_;  // Read when first needed.
+};
+
+}  // namespace harrow

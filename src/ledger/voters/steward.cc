@@ -1,0 +1,145 @@
+#include "ledger/voters/steward.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "ledger/tunables.h"
+
+namespace harrow {
+namespace {
+
+const LiveNode* node_at(const Address& address, const LiveNodes::Snapshot& nodes) {
+  const std::string text = address.text();
+  for (const auto& [id, node] : nodes) {
+    if (node.profile.address == text) return &node;
+  }
+  return nullptr;
+}
+
+// Evenly spaced by name, which tends to spread them over hosts.
+std::vector<Address> choose_contacts(const LiveNodes::Snapshot& nodes) {
+  const std::size_t stride = divide_up(nodes.size(), kRosterContacts);
+  std::vector<Address> contacts;
+  for (std::size_t place = 0; const auto& [id, node] : nodes) {
+    if (place++ % stride == 0) contacts.push_back(Address::parse(node.profile.address));
+  }
+  return contacts;
+}
+
+bool is_due(Clock::time_point& last, Seconds interval) {
+  if (last != Clock::time_point{} && Clock::now() < last + interval) return false;
+  last = Clock::now();
+  return true;
+}
+
+}  // namespace
+
+Steward::Steward(const LedgerContext& context, Seat& seat, Era era)
+    : context_(context),
+      seat_(seat),
+      era_(era),
+      own_(context.gateway, context.node),
+      checkup_(context.gateway),
+      live_(context.ledger) {}
+
+Seconds Steward::tend(std::stop_token stop) {
+  const auto nodes = live_.snapshot();
+  if (!nodes) return kBusyVoterInterval;
+  const Members members = own_.members();
+  if (!published_ || published_->members != members) publish_roster(*nodes);
+
+  std::vector<MemberView> views = checkup_.examine(members);
+  if (is_due(last_audit_, kAuditInterval)) {
+    // Before any move, because a new member copies the leader.
+    checkup_.audit(members);
+    publish_roster(*nodes);
+    return kBusyVoterInterval;
+  }
+  for (MemberView& view : views) {
+    if (const LiveNode* node = node_at(view.member.node, *nodes)) view.host = node->profile.host;
+    if (view.member.node == context_.node && view.health == Health::kDiverged) {
+      seat_.condemn();
+      return kVoterInterval;
+    }
+  }
+  const Move move = next_move(views, candidates(*nodes), context_.founders.size());
+  make(move, members, *nodes, stop);
+  if (move != Move{} || members != voters_among(members)) return kBusyVoterInterval;
+  if (is_due(last_founder_call_, kFounderCallInterval)) call_absent_founders(*nodes, stop);
+  return kVoterInterval;
+}
+
+std::vector<Candidate> Steward::candidates(const Nodes& nodes) {
+  std::erase_if(shunned_, [](const auto& each) { return Clock::now() > each.second + kShunTime; });
+  std::vector<Candidate> candidates;
+  for (const auto& [id, node] : nodes) {
+    if (shunned_.contains(node.incarnation)) continue;
+    const Address address = Address::parse(node.profile.address);
+    candidates.push_back({address, node.profile.host, std::ranges::count(context_.founders, address) > 0});
+  }
+  return candidates;
+}
+
+void Steward::make(const Move& move, const Members& members, const Nodes& nodes,
+                   std::stop_token stop) {
+  Ballot ballot;
+  try {
+    if (move.add) ballot = call(context_.peers, *move.add, AskReport{}, {kProbeTimeout, stop}).ballot;
+  } catch (const Unavailable&) {
+    return shun(*move.add, nodes);
+  }
+  if (move.remove) {
+    const Member& leaving = *find_member(members, *move.remove);
+    spdlog::info("removing the ledger's member at {}", leaving.node.text());
+    if (leaving.learner) shun(leaving.node, nodes);
+    own_.remove(leaving.id);
+  }
+  if (move.add) {
+    spdlog::info("adding the node at {} to the ledger as a learner", move.add->text());
+    const Members joined = own_.add_learner({.node = *move.add, .tag = random_word()});
+    if (std::ranges::count(joined, *move.add, &Member::node) > 1) {
+      throw Unavailable("another steward has added {} meanwhile", move.add->text());
+    }
+    const StartMember order{ballot, EtcdLaunch::Mode::kJoin, era_, joined, publish_roster(nodes)};
+    call(context_.peers, *move.add, order, {kOrderTimeout, stop});
+  }
+  if (move.promote) {
+    own_.promote(*move.promote);
+    spdlog::info("the node at {} now votes", find_member(members, *move.promote)->node.text());
+  }
+}
+
+void Steward::shun(const Address& node, const Nodes& nodes) {
+  if (const LiveNode* live = node_at(node, nodes)) shunned_[live->incarnation] = Clock::now();
+}
+
+Roster Steward::publish_roster(const Nodes& nodes) {
+  const auto entry = context_.ledger.get(kRosterKey);
+  // Read before the members, so that they are at least as new as the index claims.
+  const auto status = own_.probe().status;
+  if (!status || !status->leads()) throw Unavailable("this node's member no longer leads");
+  Roster roster{era_, status->applied, own_.members(), context_.node, choose_contacts(nodes)};
+  if (entry) {
+    Roster stored = decode<Roster>(entry->value);
+    if (stored.newer_than(roster)) throw Unavailable("this node's member is behind the roster");
+    // Every node writes each new roster to its disk, so the index alone is no reason for one.
+    const LogIndex index = std::exchange(roster.index, stored.index);
+    if (roster == stored) return *(published_ = roster);
+    roster.index = index;
+  }
+  const Transaction update{.conditions = {modified_at(kRosterKey, entry ? entry->modified : 0)},
+                           .puts = {{kRosterKey, encode(roster)}}};
+  if (!context_.ledger.commit(update).committed()) throw Unavailable("the roster was not written");
+  context_.rosters.hear(roster);
+  return *(published_ = roster);
+}
+
+// A founder that returns with an empty disk knows only the other founders, and all may be gone.
+void Steward::call_absent_founders(const Nodes& nodes, std::stop_token stop) {
+  std::vector<Address> absent = context_.founders;
+  std::erase_if(absent, [&](const Address& founder) { return node_at(founder, nodes); });
+  call_all(context_.peers, absent, TellRoster{*published_}, {kVoterInterval, stop});
+}
+
+}  // namespace harrow

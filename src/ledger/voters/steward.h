@@ -1,0 +1,41 @@
+// The duties of the node whose member leads: it replaces lost voters, as steward_rules.h decides,
+// and writes the roster. One that has lost the lead without knowing it can do no harm, since every
+// change goes through Raft.
+#pragma once
+
+#include "ledger/context.h"
+#include "ledger/live_nodes.h"
+#include "ledger/voters/checkup.h"
+#include "ledger/voters/seat.h"
+
+namespace harrow {
+
+class Steward {
+ public:
+  Steward(const LedgerContext& context, Seat& seat, Era era);
+
+  // One round. Returns how soon the next is due. Throws Unavailable.
+  Seconds tend(std::stop_token stop);
+
+ private:
+  using Nodes = LiveNodes::Snapshot;
+
+  std::vector<Candidate> candidates(const Nodes& nodes);
+  void make(const Move& move, const Members& members, const Nodes& nodes, std::stop_token stop);
+  void shun(const Address& node, const Nodes& nodes);
+  Roster publish_roster(const Nodes& nodes);
+  void call_absent_founders(const Nodes& nodes, std::stop_token stop);
+
+  const LedgerContext& context_;
+  Seat& seat_;
+  const Era era_;
+  MemberClient own_;
+  Checkup checkup_;
+  LiveNodes live_;
+  std::optional<Roster> published_;
+  std::map<Incarnation, Clock::time_point> shunned_;  // Since when.
+  Clock::time_point last_audit_;
+  Clock::time_point last_founder_call_;
+};
+
+}  // namespace harrow

@@ -1,0 +1,107 @@
+#include "ledger/voters/steward_rules.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace harrow {
+namespace {
+
+using Views = std::vector<MemberView>;
+
+bool answers(const MemberView& view) {
+  return view.health == Health::kSound || view.health == Health::kDiverged;
+}
+
+bool must_go(const MemberView& view) {
+  return view.health == Health::kLost || view.health == Health::kDiverged;
+}
+
+// The others must still be a quorum, or the ledger would stop.
+bool can_spare(const MemberView& leaving, const Views& voters) {
+  const std::size_t others = std::ranges::count_if(voters, answers) - answers(leaving);
+  return !leaving.leads && others >= quorum_of(voters.size() - 1);
+}
+
+std::size_t voters_on(const std::string& host, const Views& voters) {
+  return std::ranges::count_if(voters, [&](auto& view) { return view.host == host && !must_go(view); });
+}
+
+const MemberView* view_at(const Address& node, const Views& views) {
+  const auto found = std::ranges::find_if(views, [&](auto& view) { return view.member.node == node; });
+  return found == views.end() ? nullptr : &*found;
+}
+
+// The voter of a full set whose place should go to a node on `host`, if any.
+const MemberView* voter_to_replace(const Views& voters, const std::string& host) {
+  const bool all_sound =
+      std::ranges::all_of(voters, [](auto& view) { return view.health == Health::kSound; });
+  const MemberView* crowded = nullptr;
+  std::size_t crowd = voters_on(host, voters) + 1;
+  for (const MemberView& view : voters) {
+    if (!can_spare(view, voters)) continue;
+    if (must_go(view)) return &view;
+    if (all_sound && !view.host.empty() && voters_on(view.host, voters) > crowd) {
+      crowded = &view;
+      crowd = voters_on(view.host, voters);
+    }
+  }
+  return crowded;
+}
+
+// A node can replace its own member only once that is removed: etcd would hand it the old one's
+// messages.
+const Candidate* best_candidate(const std::vector<Candidate>& candidates, const Views& voters,
+                                std::size_t wanted) {
+  const auto cost = [&](const Candidate& each) {
+    return std::tuple(voters_on(each.host, voters), !view_at(each.node, voters), !each.founder);
+  };
+  const Candidate* best = nullptr;
+  for (const Candidate& candidate : candidates) {
+    const MemberView* own = view_at(candidate.node, voters);
+    if (own && !(must_go(*own) && voters.size() >= wanted && can_spare(*own, voters))) continue;
+    if (!best || cost(candidate) < cost(*best)) best = &candidate;
+  }
+  return best;
+}
+
+Move settle_learner(const MemberView& learner, const Views& voters, std::size_t wanted) {
+  const MemberId id = learner.member.id;
+  if (must_go(learner)) return {.remove = id};
+  if (learner.health == Health::kDoubtful) return {};
+  if (voters.size() < wanted) return {.promote = id};
+  const MemberView* leaving = voter_to_replace(voters, learner.host);
+  return leaving ? Move{.remove = leaving->member.id, .promote = id} : Move{.remove = id};
+}
+
+}  // namespace
+
+Move next_move(const Views& members, const std::vector<Candidate>& candidates, std::size_t wanted) {
+  Views voters = members;
+  std::erase_if(voters, [](auto& view) { return view.member.learner; });
+  for (const MemberView& view : members) {
+    if (view.member.learner) return settle_learner(view, voters, wanted);
+  }
+  const Candidate* candidate = best_candidate(candidates, voters, wanted);
+  if (!candidate) return {};
+  if (voters.size() < wanted) return {.add = candidate->node};
+  if (const MemberView* own = view_at(candidate->node, voters)) {
+    return {.remove = own->member.id, .add = candidate->node};
+  }
+  // The voter stays until its successor has caught up.
+  return voter_to_replace(voters, candidate->host) ? Move{.add = candidate->node} : Move{};
+}
+
+std::vector<MemberId> dissenters(const std::map<MemberId, ContentHash>& hashes) {
+  for (const auto& [first, common] : hashes) {
+    const std::size_t sharing = std::ranges::count(std::views::values(hashes), common);
+    if (sharing < quorum_of(hashes.size())) continue;
+    std::vector<MemberId> others;
+    for (const auto& [id, own] : hashes) {
+      if (own.compacted == common.compacted && own.hash != common.hash) others.push_back(id);
+    }
+    return others;
+  }
+  return {};
+}
+
+}  // namespace harrow

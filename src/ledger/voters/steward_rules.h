@@ -1,0 +1,52 @@
+// While the ledger has a quorum: the next change to its members. Pure.
+//
+// A voter is removed only from a full set, so five voters are never fewer than four, a quorum is
+// always three, and every acknowledged write is on three disks. A new member is a learner, with no
+// vote, until it has caught up.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "ledger/etcd/member_client.h"
+
+namespace harrow {
+
+enum class Health {
+  kSound,
+  kDoubtful,  // Silent or starting, but not for long.
+  kLost,
+  kDiverged,  // It answers and votes, but its content differs from the others'.
+};
+
+struct MemberView {
+  Member member;
+  Health health = Health::kSound;
+  std::string host;  // Empty if unknown.
+  bool leads = false;
+};
+
+// A live node that might become a voter. It may be running a member now.
+struct Candidate {
+  Address node;
+  std::string host;
+  bool founder = false;
+};
+
+// Done in this order. All empty means that nothing is to be done.
+struct Move {
+  std::optional<MemberId> remove;
+  std::optional<Address> add;
+  std::optional<MemberId> promote;
+
+  bool operator==(const Move&) const = default;
+};
+
+// `wanted` is the size of a full set.
+Move next_move(const std::vector<MemberView>& members, const std::vector<Candidate>& candidates,
+               std::size_t wanted);
+
+// Those whose hash differs from the one that most of them share.
+std::vector<MemberId> dissenters(const std::map<MemberId, ContentHash>& hashes);
+
+}  // namespace harrow

@@ -1,0 +1,110 @@
+#include "ledger/voters/voter.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "ledger/node_keys.h"
+#include "ledger/rest.h"
+#include "ledger/tunables.h"
+#include "ledger/voters/restart.h"
+
+namespace harrow {
+
+Voter::Voter(const LedgerContext& context, Seat& seat, const Presence& presence)
+    : context_(context),
+      seat_(seat),
+      presence_(presence),
+      thread_([this](std::stop_token stop) { run(stop); }) {}
+
+std::string Voter::diagnosis() const {
+  std::lock_guard lock(mutex_);
+  return diagnosis_;
+}
+
+void Voter::run(std::stop_token stop) {
+  Seconds pause;
+  do {
+    try {
+      pause = attend(stop);
+    } catch (const std::exception& error) {
+      if (!stop.stop_requested()) spdlog::info("tending the voters: {}", error.what());
+      pause = kRetryInterval;
+    }
+  } while (rest(pause, stop));
+}
+
+Seconds Voter::attend(std::stop_token stop) {
+  const std::optional<Serving> serving = seat_.observe();
+  votes_ = serving && !serving->status.learner;
+  if (!serving || !serving->status.leads()) steward_.reset();
+  if (serving) {
+    set_diagnosis("");
+    set_mark(serving);
+    if (!serving->status.leads()) return mark_ ? kVoterInterval : kBusyVoterInterval;
+    if (!steward_) steward_.emplace(context_, seat_, serving->era);
+    return steward_->tend(stop);
+  }
+  if (is_concerned()) {
+    seek_quorum(stop);
+    return kRetryInterval;
+  }
+  set_diagnosis("");
+  set_mark(std::nullopt);
+  seat_.occupied(kBystanderInterval, stop);
+  return kBusyVoterInterval;
+}
+
+bool Voter::is_concerned() {
+  if (seat_.occupied()) return true;
+  const auto roster = context_.rosters.get();
+  return roster ? find_member(roster->members, context_.node) != nullptr
+                : std::ranges::count(context_.founders, context_.node) > 0;
+}
+
+void Voter::seek_quorum(std::stop_token stop) {
+  const Report own = seat_.report();
+  std::set<Address> nodes(context_.founders.begin(), context_.founders.end());
+  nodes.insert(context_.node);
+  const Reports reports = survey(context_.peers, nodes, stop);
+  for (const auto& [node, report] : reports) {
+    if (report.roster) context_.rosters.hear(*report.roster);
+  }
+  const Restart restart = decide_restart(reports, context_.founders);
+  if (restart.kind != Restart::Kind::kWait && restart.coordinator == context_.node) {
+    try {
+      carry_out(context_.peers, restart, reports, context_.founders, stop);
+    } catch (const Unavailable& error) {
+      set_diagnosis(error.what());
+      throw;
+    }
+  }
+  set_diagnosis(restart.reason);
+  if (has_quorum(reports)) retire_if_removed(own);
+}
+
+void Voter::retire_if_removed(const Report& own) {
+  if (own.state != Report::State::kStopped && own.state != Report::State::kStuck) return;
+  // The roster stays on this disk, as proof that the log discarded was obsolete.
+  const auto roster = context_.rosters.refresh(context_.ledger);
+  if (roster && !find_member(roster->members, context_.node)) seat_.vacate(own.ballot);
+}
+
+void Voter::set_mark(const std::optional<Serving>& serving) {
+  const auto self = presence_.self();
+  if (!self) return;
+  std::optional<Mark> mark;
+  if (serving && !serving->status.learner) mark = {self->lease, serving->pid};
+  if (mark == mark_) return;
+  const std::string key = kVoterPrefix + self->profile.id.value;
+  Transaction change{.deletes = {key}};
+  if (mark) change = {.puts = {{key, encode<std::uint32_t>(mark->pid), mark->lease}}};
+  if (context_.ledger.commit_or_throw(change).committed()) mark_ = mark;
+}
+
+void Voter::set_diagnosis(std::string diagnosis) {
+  std::lock_guard lock(mutex_);
+  diagnosis_ = std::move(diagnosis);
+}
+
+}  // namespace harrow

@@ -1,0 +1,51 @@
+// A node's part in keeping five voters, on one thread that sleeps unless the node is one. While its
+// member leads it is the steward. While its member does not serve it finds out why, and then either
+// retires, waits to be invited as a learner, or helps to restart the ledger.
+#pragma once
+
+#include <atomic>
+#include <thread>
+
+#include "ledger/presence.h"
+#include "ledger/voters/steward.h"
+
+namespace harrow {
+
+class Voter {
+ public:
+  Voter(const LedgerContext& context, Seat& seat, const Presence& presence);
+
+  bool votes() const { return votes_; }
+
+  // Why this node's member does not serve. Empty if it does, or if there is none.
+  std::string diagnosis() const;
+
+ private:
+  // The mark in the ledger by which clients see that this node votes.
+  struct Mark {
+    LeaseId lease;
+    pid_t pid = 0;
+
+    bool operator==(const Mark&) const = default;
+  };
+
+  void run(std::stop_token stop);
+  Seconds attend(std::stop_token stop);
+  bool is_concerned();
+  void seek_quorum(std::stop_token stop);
+  void retire_if_removed(const Report& own);
+  void set_mark(const std::optional<Serving>& serving);
+  void set_diagnosis(std::string diagnosis);
+
+  const LedgerContext& context_;
+  Seat& seat_;
+  const Presence& presence_;
+  std::optional<Steward> steward_;
+  std::optional<Mark> mark_;
+  std::atomic<bool> votes_ = false;
+  mutable std::mutex mutex_;
+  std::string diagnosis_;
+  std::jthread thread_;
+};
+
+}  // namespace harrow
