@@ -88,13 +88,21 @@ LedgerService::~LedgerService() {
   parts_->ledger.shut_down();
 }
 
-Ledger& LedgerService::ledger() { return parts_->ledger; }
+Ledger& LedgerService::ledger() {
+  return parts_->ledger;
+}
 
-const NodeProfile& LedgerService::profile() const { return parts_->config.self; }
+const NodeProfile& LedgerService::profile() const {
+  return parts_->config.self;
+}
 
-std::optional<LiveNode> LedgerService::self() const { return parts_->presence.self(); }
+std::optional<LiveNode> LedgerService::self() const {
+  return parts_->presence.self();
+}
 
-bool LedgerService::is_voter() const { return parts_->voter.votes(); }
+bool LedgerService::is_voter() const {
+  return parts_->voter.votes();
+}
 
 std::string LedgerService::trouble() const {
   const std::string trouble = parts_->presence.trouble();

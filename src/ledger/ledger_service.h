@@ -20,8 +20,8 @@ struct LedgerConfig {
   std::string secret;  // The cluster's.
 
   // HTTP addresses ("ip:port") of the first five voters: the same list on every node, at every
-  // start. A node whose own address is among them is a founder. etcd takes the ports 1000 and 2000 above.
-  // A lone founder gives a ledger that survives nothing, for tests.
+  // start. A node whose own address is among them is a founder. etcd takes the ports 1000 and 2000
+  // above. A lone founder gives a ledger that survives nothing, for tests.
   std::vector<std::string> founders;
   // Further nodes to ask for the way, for joining when no founder is left.
   std::vector<std::string> contacts;

@@ -86,7 +86,8 @@ void Presence::ask_the_way(const std::string& failure, std::stop_token stop) {
     known.insert(roster->contacts.begin(), roster->contacts.end());
   }
   std::vector<Address> asked;
-  std::ranges::sample(known, std::back_inserter(asked), kAskedAtOnce, std::mt19937_64(random_word()));
+  std::ranges::sample(known, std::back_inserter(asked), kAskedAtOnce,
+                      std::mt19937_64(random_word()));
   std::string diagnosis = failure;
   try {
     for (const auto& answer : call_all(context_.peers, asked, AskWay{}, {kProbeTimeout, stop})) {

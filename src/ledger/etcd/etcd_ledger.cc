@@ -24,7 +24,9 @@ bool says(const GatewayReply& reply, std::string_view phrase) {
          reply.body.find(phrase) != std::string::npos;
 }
 
-bool lease_has_ended(const GatewayReply& reply) { return says(reply, "lease not found"); }
+bool lease_has_ended(const GatewayReply& reply) {
+  return says(reply, "lease not found");
+}
 
 // Every member would give the same answer.
 bool is_final(const GatewayReply& reply) {
@@ -63,7 +65,9 @@ std::uint64_t EtcdLedger::failovers() const {
   return failovers_;
 }
 
-void EtcdLedger::shut_down() { shutdown_.request_stop(); }
+void EtcdLedger::shut_down() {
+  shutdown_.request_stop();
+}
 
 Outcome EtcdLedger::commit(const Transaction& transaction) {
   GatewayRequest request{.body = etcd::transaction_request(transaction),

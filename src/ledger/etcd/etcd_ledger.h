@@ -1,5 +1,6 @@
 // The ledger as etcd serves it. Calls stay with one member until it fails them, then move to the
-// next. Any member will do: one that is stale, removed or cut off cannot complete a read or a write.
+// next. Any member will do: one that is stale, removed or cut off cannot complete a read or a
+// write.
 #pragma once
 
 #include <mutex>

@@ -45,18 +45,19 @@ Strings identity_flags(const EtcdLaunch& launch) {
   for (const Member& member : launch.members) {
     cluster.push_back(fmt::format("{}={}", member.node.text(), tagged_peer_url(member)));
   }
-  return {"--initial-advertise-peer-urls=" + tagged_peer_url(*self),
-          fmt::format("--initial-cluster={}", fmt::join(cluster, ",")),
-          fmt::format("--initial-cluster-state={}", launch.mode == Mode::kFound ? "new" : "existing")};
+  return {
+      "--initial-advertise-peer-urls=" + tagged_peer_url(*self),
+      fmt::format("--initial-cluster={}", fmt::join(cluster, ",")),
+      fmt::format("--initial-cluster-state={}", launch.mode == Mode::kFound ? "new" : "existing")};
 }
 
 Strings tls_flags(const Path& folder, const Credentials& credentials) {
   Strings flags = {"--client-cert-auth", "--peer-client-cert-auth",
                    // A member connects from whichever address the system picks.
                    "--experimental-peer-skip-client-san-verification"};
-  for (const auto& [name, text] : {std::pair("trusted-ca", credentials.authority),
-                                   std::pair("cert", credentials.certificate),
-                                   std::pair("key", credentials.key)}) {
+  for (const auto& [name, text] :
+       {std::pair("trusted-ca", credentials.authority), std::pair("cert", credentials.certificate),
+        std::pair("key", credentials.key)}) {
     const Path path = folder / fmt::format("{}.pem", name);
     File::create(path).write(0, std::as_bytes(std::span(text)));
     flags.push_back(fmt::format("--{}-file={}", name, path.string()));

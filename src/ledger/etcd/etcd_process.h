@@ -27,7 +27,9 @@ struct EtcdLaunch {
   Members members;
 };
 
-inline Path etcd_data_in(const Path& folder) { return folder / "data"; }
+inline Path etcd_data_in(const Path& folder) {
+  return folder / "data";
+}
 
 class EtcdProcess {
  public:

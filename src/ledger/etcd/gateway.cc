@@ -10,7 +10,9 @@
 namespace harrow {
 namespace {
 
-long milliseconds(Seconds time) { return std::max(1L, static_cast<long>(time.count() * 1000)); }
+long milliseconds(Seconds time) {
+  return std::max(1L, static_cast<long>(time.count() * 1000));
+}
 
 // One request in flight, as libcurl's callbacks see it.
 struct Transfer {

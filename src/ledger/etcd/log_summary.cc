@@ -79,7 +79,7 @@ Snapshot newest_snapshot(const Path& folder, LogIndex committed) {
 }
 
 // As etcd does: a second learner, or the promotion of a member that has gone, changes nothing.
-void apply(std::string_view encoded, Members& members) {
+void change_members(std::string_view encoded, Members& members) {
   const protobuf::Message change = protobuf::parse(encoded);
   const MemberId id{change.number[kChangedMember]};
   const auto at = std::ranges::lower_bound(members, id, {}, &Member::id);
@@ -109,8 +109,8 @@ std::optional<LogSummary> summarize_log(const Path& data) {
                      .latest = base.members};
   for (const auto& [index, change] : log.changes) {
     if (index <= base.position.index) continue;
-    if (index <= log.committed) apply(change, summary.settled);
-    apply(change, summary.latest);
+    if (index <= log.committed) change_members(change, summary.settled);
+    change_members(change, summary.latest);
     summary.last_change = index;
   }
   return summary;

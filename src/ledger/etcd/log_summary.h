@@ -19,9 +19,9 @@ struct LogPosition {
 struct LogSummary {
   MemberId owner;
   LogPosition end;
-  LogIndex committed = 0;  // As far as this disk knows. It lags.
-  Members settled;         // The members as of `committed`.
-  Members latest;          // The members if the whole log commits.
+  LogIndex committed = 0;    // As far as this disk knows. It lags.
+  Members settled;           // The members as of `committed`.
+  Members latest;            // The members if the whole log commits.
   LogIndex last_change = 0;  // Where `latest` came about, if it differs from `settled`.
 };
 

@@ -42,6 +42,8 @@ const Member* find_member(const Members& members, const Address& node);
 
 Members voters_among(Members members);
 
-constexpr std::size_t quorum_of(std::size_t voters) { return voters / 2 + 1; }
+constexpr std::size_t quorum_of(std::size_t voters) {
+  return voters / 2 + 1;
+}
 
 }  // namespace harrow

@@ -14,7 +14,9 @@ Probe MemberClient::probe() {
   return {.status = etcd::read_status(reply.body)};
 }
 
-Members MemberClient::members() { return etcd::read_members(order("list", "{}")); }
+Members MemberClient::members() {
+  return etcd::read_members(order("list", "{}"));
+}
 
 ContentHash MemberClient::hash(Revision revision) {
   // The gateway's own path for this is shadowed by another call's.
@@ -30,15 +32,20 @@ Members MemberClient::add_learner(const Member& learner) {
   return etcd::read_members(order("add", etcd::learner_request(learner)));
 }
 
-void MemberClient::promote(MemberId id) { order("promote", etcd::id_request(id)); }
+void MemberClient::promote(MemberId id) {
+  order("promote", etcd::id_request(id));
+}
 
-void MemberClient::remove(MemberId id) { order("remove", etcd::id_request(id)); }
+void MemberClient::remove(MemberId id) {
+  order("remove", etcd::id_request(id));
+}
 
 std::string MemberClient::order(std::string_view path, std::string body) {
-  return body_of(gateway_.send({.url = fmt::format("{}/v3/cluster/member/{}", client_url(node_), path),
-                                .body = std::move(body),
-                                .timeout = kWriteTimeout,
-                                .repeat = Repeat::kNever}));
+  return body_of(
+      gateway_.send({.url = fmt::format("{}/v3/cluster/member/{}", client_url(node_), path),
+                     .body = std::move(body),
+                     .timeout = kWriteTimeout,
+                     .repeat = Repeat::kNever}));
 }
 
 std::string MemberClient::body_of(GatewayReply reply) const {

@@ -12,7 +12,9 @@ namespace {
 
 using Json = nlohmann::json;
 
-auto* unsigned_bytes(std::string& text) { return reinterpret_cast<unsigned char*>(text.data()); }
+auto* unsigned_bytes(std::string& text) {
+  return reinterpret_cast<unsigned char*>(text.data());
+}
 auto* unsigned_bytes(const std::string& text) {
   return reinterpret_cast<const unsigned char*>(text.data());
 }
@@ -60,7 +62,9 @@ Json keys_under(const std::string& prefix, const std::string& from = "") {
           {"range_end", to_base64(std::max(end, unbounded))}};
 }
 
-Json one_key(const std::string& key) { return {{"key", to_base64(key)}}; }
+Json one_key(const std::string& key) {
+  return {{"key", to_base64(key)}};
+}
 
 Json comparison(const Condition& condition) {
   Json json = one_key(condition.key);
@@ -105,7 +109,8 @@ std::string transaction_request(const Transaction& transaction) {
   const auto operation = [](const char* kind, const Json& request) {
     return Json{{kind, request}}.dump();
   };
-  for (const Condition& each : transaction.conditions) conditions.push_back(comparison(each).dump());
+  for (const Condition& each : transaction.conditions)
+    conditions.push_back(comparison(each).dump());
   for (const std::string& key : transaction.deletes) {
     changes.push_back(operation("request_delete_range", one_key(key)));
   }
@@ -133,7 +138,8 @@ Outcome read_outcome(std::string_view reply, std::size_t reads) {
                     number(json.at("header"), "revision")};
     const Json& responses = list(json, "responses");
     for (std::size_t i = 0; i < reads; ++i) {
-      const Json& found = list(responses.at(responses.size() - reads + i).at("response_range"), "kvs");
+      const Json& found =
+          list(responses.at(responses.size() - reads + i).at("response_range"), "kvs");
       outcome.reads.push_back(found.empty() ? std::nullopt : std::optional(entry_of(found[0])));
     }
     return outcome;
@@ -178,13 +184,15 @@ std::string grant_request(std::chrono::seconds lifetime) {
 }
 
 LeaseId read_grant(std::string_view reply) {
-  return parse(reply,
-               [](const Json& json) { return LeaseId{std::stoll(json.at("ID").get<std::string>())}; });
+  return parse(reply, [](const Json& json) {
+    return LeaseId{std::stoll(json.at("ID").get<std::string>())};
+  });
 }
 
 bool read_renewal(std::string_view reply) {
-  return parse(reply.substr(0, reply.find('\n')),
-               [](const Json& json) { return std::stoll(json.at("result").value("TTL", "0")) > 0; });
+  return parse(reply.substr(0, reply.find('\n')), [](const Json& json) {
+    return std::stoll(json.at("result").value("TTL", "0")) > 0;
+  });
 }
 
 std::string learner_request(const Member& member) {
@@ -211,7 +219,9 @@ MemberStatus read_status(std::string_view reply) {
   });
 }
 
-std::string hash_request(Revision revision) { return Json{{"revision", revision}}.dump(); }
+std::string hash_request(Revision revision) {
+  return Json{{"revision", revision}}.dump();
+}
 
 std::pair<std::int64_t, std::uint32_t> read_hash(std::string_view reply) {
   return parse(reply, [](const Json& json) {

@@ -74,7 +74,8 @@ WalRecord Wal::check(std::string_view encoded) {
   const protobuf::Message message = protobuf::parse(encoded);
   const WalRecord record{message.number[kKindField], message.bytes[kDataField]};
   // Each file begins with the checksum so far, and earlier files may have been deleted.
-  if (record.kind == WalRecord::kChain && checksum_ == 0) checksum_ = message.number[kChecksumField];
+  if (record.kind == WalRecord::kChain && checksum_ == 0)
+    checksum_ = message.number[kChecksumField];
   const std::uint32_t expected = etcd_checksum(record.data, checksum_);
   if (expected != message.number[kChecksumField]) {
     throw Corrupt("{} fails its checksum at byte {}", file_->path().string(), offset_);
@@ -96,9 +97,10 @@ bool Wal::is_torn(Bytes frame_end) const {
 
 void Wal::append(const WalRecord& record) {
   HARROW_CHECK(!next() && file_);
-  std::string encoded = protobuf::number_field(kKindField, record.kind) +
-                        protobuf::number_field(kChecksumField, etcd_checksum(record.data, checksum_)) +
-                        protobuf::bytes_field(kDataField, record.data);
+  std::string encoded =
+      protobuf::number_field(kKindField, record.kind) +
+      protobuf::number_field(kChecksumField, etcd_checksum(record.data, checksum_)) +
+      protobuf::bytes_field(kDataField, record.data);
   const Bytes padding = round_up(encoded.size(), kWord) - encoded.size();
   const std::uint64_t word = encoded.size() | (padding == 0 ? 0 : (0x80 | padding) << kSizeBits);
   encoded.append(padding, '\0').insert(0, reinterpret_cast<const char*>(&word), kWord);

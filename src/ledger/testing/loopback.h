@@ -2,16 +2,22 @@
 #pragma once
 
 #include <random>
+#include <vector>
 
 #include "wire/address.h"
 
 namespace harrow {
 
-// One of eight million loopback addresses, so its ports can be fixed.
-inline Address random_loopback_address() {
+// Each is one of eight million loopback addresses, so its ports can be fixed.
+inline std::vector<Address> random_loopback_addresses(std::size_t count) {
   std::random_device random;
-  return {fmt::format("127.{}.{}.{}", 128 + random() % 127, random() % 256, 1 + random() % 254),
-          7411};
+  const std::uint32_t first = random();
+  std::vector<Address> addresses;
+  for (std::size_t i = first; i < first + count; ++i) {
+    addresses.push_back(
+        {fmt::format("127.{}.{}.{}", 128 + i / 250 / 256 % 127, i / 250 % 256, 1 + i % 250), 7411});
+  }
+  return addresses;
 }
 
 }  // namespace harrow

@@ -9,7 +9,7 @@ namespace harrow {
 
 struct TestLedger::Parts {
   TemporaryFolder folder;
-  Address address = random_loopback_address();
+  Address address = random_loopback_addresses(1)[0];
   Gateway gateway{derive_credentials("test", address.ip)};
   EtcdProcess process{{.folder = folder.path(), .node = address, .members = {{.node = address}}},
                       gateway.credentials()};
@@ -24,6 +24,8 @@ TestLedger::TestLedger() : parts_(std::make_unique<Parts>()) {
 
 TestLedger::~TestLedger() = default;
 
-Ledger& TestLedger::ledger() { return parts_->ledger; }
+Ledger& TestLedger::ledger() {
+  return parts_->ledger;
+}
 
 }  // namespace harrow

@@ -15,9 +15,10 @@ std::vector<MemberView> Checkup::examine(const Members& members) {
   for (const Member& member : members) {
     History& history = histories_[member.id];
     const Probe probe = MemberClient(gateway_, member.node).probe();
-    views.push_back({.member = member,
-                     .health = judge(member, probe, history),
-                     .leads = probe.status && probe.status->leads() && probe.status->id == member.id});
+    views.push_back(
+        {.member = member,
+         .health = judge(member, probe, history),
+         .leads = probe.status && probe.status->leads() && probe.status->id == member.id});
   }
   return views;
 }
@@ -37,7 +38,8 @@ Health Checkup::judge(const Member& member, const Probe& probe, History& history
 
 void Checkup::audit(const Members& members) {
   Revision common = std::numeric_limits<Revision>::max();
-  for (const auto& [id, history] : histories_) common = std::min(common, history.revision.value_or(common));
+  for (const auto& [id, history] : histories_)
+    common = std::min(common, history.revision.value_or(common));
   std::map<MemberId, ContentHash> hashes;
   for (const Member& member : members) {
     if (!histories_[member.id].revision) continue;

@@ -26,7 +26,8 @@ Address choose_survivor(const Reports& reports) {
     if (!best || rank(report) > rank(reports.at(*best))) best = &node;
   }
   if (!best) {
-    throw Refused("none of the {} nodes that answered has a usable copy of the ledger", reports.size());
+    throw Refused("none of the {} nodes that answered has a usable copy of the ledger",
+                  reports.size());
   }
   return *best;
 }
@@ -52,8 +53,10 @@ RecoveryPlan plan_recovery(const std::vector<std::string>& addresses, const std:
   }
   plan.risk = fmt::format(
       "The ledger will go on from the log at {}, which ends at entry {}. Whatever only the other "
-      "voters knew is lost for good: accepted jobs may vanish, progress may go back, and epochs may "
-      "be given out twice, so restart every node that is computing first. If the voters that do not "
+      "voters knew is lost for good: accepted jobs may vanish, progress may go back, and epochs "
+      "may "
+      "be given out twice, so restart every node that is computing first. If the voters that do "
+      "not "
       "answer are only cut off, there will be two clusters: make sure that they are off.",
       plan.survivor, reports.at(survivor).log->end.index);
   return plan;
@@ -67,7 +70,8 @@ void force_recovery(const RecoveryPlan& plan, const std::string& secret) {
   const Reports frozen = freeze_all(client, {answering.begin(), answering.end()}, ballot);
   const Address survivor = choose_survivor(frozen);
   if (survivor.text() != plan.survivor) {
-    throw Refused("the newest log is now at {}, not at {}; look again", survivor.text(), plan.survivor);
+    throw Refused("the newest log is now at {}, not at {}; look again", survivor.text(),
+                  plan.survivor);
   }
   const StartMember order{ballot, EtcdLaunch::Mode::kAlone, newest_era(frozen) + 1};
   call(client, survivor, order, {kOrderTimeout});

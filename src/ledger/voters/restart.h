@@ -8,8 +8,8 @@ namespace harrow {
 // Asks `nodes`, and then whoever their answers take for a member.
 Reports survey(HttpClient& client, std::set<Address> nodes, std::stop_token stop = {});
 
-// Stops the members of `nodes`, and returns their exact reports. Throws Unavailable unless there was
-// a moment when all were stopped and held `ballot`: no earlier order can start one after that.
+// Stops the members of `nodes`, and returns their exact reports. Throws Unavailable unless there
+// was a moment when all were stopped and held `ballot`: no earlier order can start one after that.
 Reports freeze_all(HttpClient& client, const std::set<Address>& nodes, Ballot ballot,
                    std::stop_token stop = {});
 

@@ -46,7 +46,8 @@ bool remembers_nothing(const Report& report) {
 Restart decide_founding(const Reports& reports, const Addresses& founders) {
   if (can_elect(founders, reports)) return wait_because("the ledger is being founded");
   if (const std::string missing = unheard(founders, reports); !missing.empty()) {
-    return wait_because("the ledger cannot start until all its voters answer; missing: {}", missing);
+    return wait_because("the ledger cannot start until all its voters answer; missing: {}",
+                        missing);
   }
   if (!std::ranges::all_of(founders, [&](auto& node) { return reports.at(node).may_found; })) {
     return wait_because(
@@ -54,7 +55,11 @@ Restart decide_founding(const Reports& reports, const Addresses& founders) {
         "cluster, or restore their disks",
         founders.size());
   }
-  return {Restart::Kind::kFound, "the ledger is being founded", 0, *founders.begin(), founders,
+  return {Restart::Kind::kFound,
+          "the ledger is being founded",
+          0,
+          *founders.begin(),
+          founders,
           founders};
 }
 
@@ -81,7 +86,8 @@ Evidence weigh(const Reports& reports) {
   return evidence;
 }
 
-// A change of members that is not known to have committed may have, or not: both sets must be heard.
+// A change of members that is not known to have committed may have, or not: both sets must be
+// heard.
 Addresses voters_to_hear(const Evidence& evidence) {
   Addresses voters = nodes_of(voters_among(evidence.newest->latest));
   if (evidence.newest->last_change > evidence.committed) {
@@ -105,7 +111,8 @@ std::vector<Address> fit_to_resume(const Reports& reports, const Evidence& evide
       fit.push_back(voter.node);
     }
   }
-  std::ranges::stable_sort(fit, std::greater(), [&](auto& node) { return evidence.logs.at(node)->end; });
+  std::ranges::stable_sort(fit, std::greater(),
+                           [&](auto& node) { return evidence.logs.at(node)->end; });
   return fit;
 }
 
@@ -113,8 +120,9 @@ Restart choose_members(const Reports& reports, const Evidence& evidence, const A
   const std::size_t quorum = quorum_of(voters.size());
   const std::vector<Address> fit = fit_to_resume(reports, evidence, quorum);
   if (fit.size() < quorum) {
-    return wait_because("only {} of the ledger's {} voters have a usable disk, and {} are needed; {}",
-                        fit.size(), voters.size(), quorum, kWayOut);
+    return wait_because(
+        "only {} of the ledger's {} voters have a usable disk, and {} are needed; {}", fit.size(),
+        voters.size(), quorum, kWayOut);
   }
   const LogPosition best = evidence.logs.at(fit[0])->end;
   const bool outdone = std::ranges::any_of(voters, [&](const Address& node) {
@@ -123,12 +131,17 @@ Restart choose_members(const Reports& reports, const Evidence& evidence, const A
   });
   if (outdone || best.index < evidence.committed) {
     return wait_because(
-        "the ledger's newest usable log, at {}, ends at entry {}, but later entries were written; {}",
+        "the ledger's newest usable log, at {}, ends at entry {}, but later entries were written; "
+        "{}",
         fit[0].text(), best.index, kWayOut);
   }
   const Addresses starting(fit.begin(), fit.begin() + quorum);
-  return {Restart::Kind::kResume, "the ledger is restarting from its voters' disks", evidence.era,
-          *std::ranges::min_element(fit), voters, starting};
+  return {Restart::Kind::kResume,
+          "the ledger is restarting from its voters' disks",
+          evidence.era,
+          *std::ranges::min_element(fit),
+          voters,
+          starting};
 }
 
 }  // namespace

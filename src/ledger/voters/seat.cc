@@ -9,7 +9,9 @@ namespace {
 
 using Mode = EtcdLaunch::Mode;
 
-Path era_file(const Path& folder) { return folder / "era"; }
+Path era_file(const Path& folder) {
+  return folder / "era";
+}
 
 }  // namespace
 
@@ -35,7 +37,8 @@ Report Seat::freeze(Ballot ballot) {
 void Seat::start(const StartMember& order) {
   std::lock_guard lock(mutex_);
   if (order.ballot != ballot_) {
-    throw Unavailable("the node at {} has restarted or had another order since", config_.node.text());
+    throw Unavailable("the node at {} has restarted or had another order since",
+                      config_.node.text());
   }
   ballot_ = {random_word()};
   stop();

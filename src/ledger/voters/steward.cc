@@ -76,7 +76,8 @@ std::vector<Candidate> Steward::candidates(const Nodes& nodes) {
   for (const auto& [id, node] : nodes) {
     if (shunned_.contains(node.incarnation)) continue;
     const Address address = Address::parse(node.profile.address);
-    candidates.push_back({address, node.profile.host, std::ranges::count(context_.founders, address) > 0});
+    candidates.push_back(
+        {address, node.profile.host, std::ranges::count(context_.founders, address) > 0});
   }
   return candidates;
 }
@@ -85,7 +86,8 @@ void Steward::make(const Move& move, const Members& members, const Nodes& nodes,
                    std::stop_token stop) {
   Ballot ballot;
   try {
-    if (move.add) ballot = call(context_.peers, *move.add, AskReport{}, {kProbeTimeout, stop}).ballot;
+    if (move.add)
+      ballot = call(context_.peers, *move.add, AskReport{}, {kProbeTimeout, stop}).ballot;
   } catch (const Unavailable&) {
     return shun(*move.add, nodes);
   }

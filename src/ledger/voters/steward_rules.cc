@@ -23,11 +23,13 @@ bool can_spare(const MemberView& leaving, const Views& voters) {
 }
 
 std::size_t voters_on(const std::string& host, const Views& voters) {
-  return std::ranges::count_if(voters, [&](auto& view) { return view.host == host && !must_go(view); });
+  return std::ranges::count_if(voters,
+                               [&](auto& view) { return view.host == host && !must_go(view); });
 }
 
 const MemberView* view_at(const Address& node, const Views& views) {
-  const auto found = std::ranges::find_if(views, [&](auto& view) { return view.member.node == node; });
+  const auto found =
+      std::ranges::find_if(views, [&](auto& view) { return view.member.node == node; });
   return found == views.end() ? nullptr : &*found;
 }
 

@@ -1,0 +1,189 @@
+// Real nodes and real etcd members, failing under a load of writes.
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "ledger/etcd/wal.h"
+#include "ledger/membership.h"
+#include "ledger/testing/eventually.h"
+#include "ledger/testing/test_cluster.h"
+#include "ledger/testing/writers.h"
+#include "ledger/voters/recovery.h"
+
+namespace harrow {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+using Nodes = TestCluster::Nodes;
+
+class VoterTest : public testing::Test {
+ protected:
+  void found(std::vector<std::string> hosts) {
+    cluster_.emplace(std::move(hosts));
+    cluster_->start(cluster_->all());
+    voters_ = cluster_->settle();
+    writers_.emplace(cluster_->ledger());
+    ASSERT_TRUE(writers_->progress());
+  }
+
+  void found(std::size_t nodes) { found(std::vector<std::string>(nodes, "host")); }
+
+  void TearDown() override {
+    if (writers_ && !HasFatalFailure()) {
+      EXPECT_TRUE(writers_->progress());
+      EXPECT_THAT(writers_->broken_promises(), IsEmpty());
+    }
+    if (HasFailure()) fmt::print("{}", cluster_->logs());
+  }
+
+  // The disks as a snapshot of the machines would have them.
+  void save_disks(const Nodes& nodes) {
+    for (const std::size_t node : nodes) {
+      cluster_->signal(node, SIGSTOP);
+      cluster_->save_disk(node);
+      cluster_->signal(node, SIGCONT);
+    }
+  }
+
+  bool comes_to_say(std::size_t node, const std::string& phrase) {
+    return eventually([&] { return cluster_->diagnosis(node).find(phrase) != std::string::npos; });
+  }
+
+  NodeStatus status_of(std::size_t node) {
+    for (const NodeStatus& each : read_all_nodes(cluster_->ledger())) {
+      if (each.profile.address == cluster_->address(node).text()) return each;
+    }
+    return {};
+  }
+
+  std::optional<TestCluster> cluster_;
+  std::optional<Writers> writers_;
+  Nodes voters_;
+};
+
+// The faults of etcd/plain_etcd.test.cc, which lose a write there.
+TEST_F(VoterTest, AWriteOnThreeDisksSurvivesOneRolledBackAndOneWiped) {
+  found(5);
+  const Nodes knowing = {voters_[0], voters_[1], voters_[2]};
+  const Nodes ignorant = {voters_[3], voters_[4]};
+  cluster_->kill(ignorant);
+  save_disks({knowing[1]});
+  ASSERT_TRUE(writers_->progress());
+  cluster_->kill(knowing);
+  cluster_->roll_back(knowing[1]);
+  cluster_->wipe(knowing[2]);
+
+  cluster_->start({knowing[1], knowing[2], ignorant[0], ignorant[1]});
+  ASSERT_TRUE(comes_to_say(ignorant[0], "missing: " + cluster_->address(knowing[0]).text()));
+  for (const std::size_t node : {knowing[1], knowing[2], ignorant[0], ignorant[1]}) {
+    EXPECT_EQ(cluster_->report(node).state, Report::State::kStopped);
+  }
+  cluster_->start({knowing[0]});
+  cluster_->settle();
+}
+
+TEST_F(VoterTest, VotersThatReturnWhileAQuorumLivesAreNewMembers) {
+  found(5);
+  const auto members = [&] {
+    return decode<Roster>(cluster_->ledger().get(kRosterKey)->value).members;
+  };
+  const Members before = members();
+  const Nodes returning = {voters_[0], voters_[1]};
+  save_disks({returning[0]});
+  cluster_->kill(returning);
+  cluster_->roll_back(returning[0]);
+  cluster_->wipe(returning[1]);
+  cluster_->start(returning);
+  cluster_->settle();
+  for (const std::size_t node : returning) {
+    EXPECT_FALSE(find_member(members(), find_member(before, cluster_->address(node))->id));
+  }
+}
+
+TEST_F(VoterTest, LostVotersAreReplacedUntilNoFounderIsLeftAndAllStillFindTheLedger) {
+  found(11);
+  ASSERT_TRUE(eventually([&] { return cluster_->report(10).roster.has_value(); }));
+  cluster_->kill({10});
+  for (const Nodes& pair : {Nodes{0, 1}, Nodes{2, 3}, Nodes{4}}) {
+    cluster_->kill(pair);
+    voters_ = cluster_->settle();
+  }
+  EXPECT_TRUE(eventually([&] { return status_of(voters_[4]).voter; }));
+  // A founder on an empty disk must neither found a cluster nor stay lost, and it shows the way.
+  cluster_->wipe(0);
+  cluster_->start({0, 10});
+  for (const std::size_t node : {0, 10}) {
+    EXPECT_TRUE(eventually([&] {
+      const auto roster = cluster_->report(node).roster;
+      return roster && find_member(roster->members, cluster_->address(voters_[4]));
+    }));
+    EXPECT_TRUE(eventually([&] { return status_of(node).alive && !status_of(node).voter; }));
+  }
+}
+
+TEST_F(VoterTest, ThreeRestartWhileTwoRunOnAndOneLogIsDamaged) {
+  found(5);
+  const Nodes restarted = {voters_[1], voters_[2], voters_[3]};
+  cluster_->kill(restarted);
+  const Path wal = files_in(cluster_->etcd_data(restarted[0]) / "member" / "wal", ".wal").at(0);
+  std::fstream(wal).seekp(2000) << "damage";
+  std::fstream(cluster_->etcd_data(restarted[1]) / "member" / "snap" / "db")
+      << std::string(64 * KiB, 'x');
+  cluster_->start(restarted);
+  cluster_->settle();
+}
+
+TEST_F(VoterTest, APausedLeaderIsReplacedAndItsNodeRegistersAgain) {
+  found(6);
+  const std::size_t paused = voters_[0];
+  const NodeId id{cluster_->address(paused).text()};
+  ASSERT_TRUE(eventually([&] { return status_of(paused).voter; }));
+  const Incarnation before = find_live_node(cluster_->ledger(), id)->incarnation;
+  cluster_->signal(paused, SIGSTOP);
+  EXPECT_THAT(cluster_->settle(), Not(Contains(paused)));
+  EXPECT_TRUE(eventually([&] { return !status_of(paused).alive; }));
+  cluster_->signal(paused, SIGCONT);
+  ASSERT_TRUE(eventually([&] { return status_of(paused).alive; }));
+  EXPECT_GT(find_live_node(cluster_->ledger(), id)->incarnation, before);
+  EXPECT_TRUE(eventually([&] { return !std::filesystem::exists(cluster_->etcd_data(paused)); }));
+}
+
+TEST_F(VoterTest, VotersSpreadOverHostsAndACrashedMemberIsReplaced) {
+  found({"a", "a", "a", "a", "a", "b", "b", "c", "c"});
+  const auto on_first_host = [](std::size_t node) { return node < 5; };
+  ASSERT_TRUE(eventually(
+      [&] { return std::ranges::count_if(voters_ = cluster_->settle(), on_first_host) == 2; }));
+  ASSERT_TRUE(eventually([&] { return status_of(voters_[1]).voter; }));
+  const pid_t crashed = status_of(voters_[1]).etcd_pid;
+  kill(crashed, SIGKILL);
+  EXPECT_TRUE(eventually([&] { return kill(crashed, 0) != 0; }));
+  cluster_->settle();
+}
+
+TEST_F(VoterTest, WithThreeGoneForGoodOnlyTheOperatorRestartsTheLedger) {
+  found(8);
+  const std::vector<std::string> ask = {cluster_->address(voters_[0]).text()};
+  EXPECT_THROW(plan_recovery(ask, kTestSecret), Refused);
+  // The leader survives with all that was acknowledged, so here nothing may be lost.
+  const Nodes gone = {voters_[2], voters_[3], voters_[4]};
+  cluster_->kill(gone);
+  for (const std::size_t node : {voters_[0], voters_[1]}) {
+    ASSERT_TRUE(comes_to_say(node, "harrow recover"));
+  }
+  const RecoveryPlan plan = plan_recovery(ask, kTestSecret);
+  EXPECT_THAT(plan.findings, HasSubstr(cluster_->address(gone[0]).text() + " does not answer"));
+  force_recovery(plan, kTestSecret);
+  cluster_->settle();
+  // They are a quorum of the old era, and must yield to the new.
+  cluster_->start(gone);
+  for (const std::size_t node : gone) {
+    EXPECT_TRUE(eventually([&] { return !std::filesystem::exists(cluster_->etcd_data(node)); }));
+  }
+}
+
+}  // namespace
+}  // namespace harrow
