@@ -33,7 +33,7 @@ struct StoredBlob {
 
 struct LocalBlob {
   Blob blob;
-  Seconds age;  // Since it was last put, fetched or confirmed.
+  Seconds age;  // Since it came, or since a repair last counted on it.
 };
 
 class BlobStore {
@@ -70,11 +70,19 @@ class BlobStore {
   void remove_job(const JobId& job);
 
  private:
+  Path folder_of(const JobId& job) const;
   Path path_of(const Blob& blob) const;
+
+  void add_routes(HttpServer& server);
+  void keep(const Blob& blob, File& file);
+  bool confirm(const Blob& blob);
+  void remove_damaged(const File& file);
 
   const Peer self_;
   Disk& disk_;
   HttpClient& client_;
+  std::mutex
+      renaming_;  // So that removing a damaged copy cannot hit the good one that replaces it.
 };
 
 }  // namespace harrow

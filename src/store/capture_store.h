@@ -37,7 +37,7 @@ struct LocalCheckpoint {
   Seconds age;      // Since the newest of them came.
 };
 
-// Reads the captures of one checkpoint, with under 1 MiB of buffers. For one thread.
+// Reads the captures of one checkpoint, with about 1 MiB of buffers. For one thread.
 class CaptureReader {
  public:
   virtual ~CaptureReader() = default;
@@ -71,6 +71,9 @@ class CaptureStore {
   void remove(const CheckpointId& checkpoint);
 
  private:
+  Path folder_of(const CheckpointId& checkpoint) const;
+  void add_routes(HttpServer& server);
+
   const Peer self_;
   Disk& disk_;
   HttpClient& client_;

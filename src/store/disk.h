@@ -20,15 +20,16 @@ class Disk {
   // or gives it to a store.
   Path scratch_path();
 
+  // What can be recomputed may not take the last of the budget.
+  enum class Need { kEssential, kRecomputable };
+
   // A scratch file of `size` bytes. Throws Unavailable, with the figures, if there is no room.
-  File create_scratch(Bytes size);
+  File create_scratch(Bytes size, Need need = Need::kEssential);
 
   // What is left of the budget, or of the file system if that is less. Walks the folder.
-  Bytes available();
+  Bytes available() const;
 
  private:
-  Bytes measure_available() const;
-
   const Path folder_;
   const Bytes budget_;
   std::atomic<std::uint64_t> next_name_ = 0;

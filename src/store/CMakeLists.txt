@@ -1,0 +1,3 @@
+pkg_check_modules(ISAL REQUIRED IMPORTED_TARGET libisal)
+
+harrow_layer(store harrow_wire PkgConfig::ISAL)

@@ -1,0 +1,226 @@
+#include "store/blob_store.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include "base/file_chunks.h"
+#include "store/blob_download.h"
+#include "store/folders.h"
+#include "store/routes.h"
+#include "store/spread.h"
+#include "store/tunables.h"
+#include "wire/call.h"
+
+namespace harrow {
+namespace {
+
+Blob blob_named_by(const HttpRequest& request) {
+  return {JobId{request.parameter("job")}, Digest::from_hex(request.parameter("digest")),
+          request.content_length.value_or(0)};
+}
+
+bool has_node(const std::vector<Peer>& peers, const NodeId& id) {
+  return std::ranges::find(peers, id, &Peer::id) != peers.end();
+}
+
+// Chooses three holders, from `confirmed` if their hosts allow, and sends the others a copy.
+std::vector<NodeId> make_copies(HttpClient& client, const Blob& blob,
+                                const std::function<BodySource()>& content,
+                                const std::vector<Peer>& confirmed, const std::vector<Peer>& live,
+                                std::stop_token stop) {
+  const auto request = [&](std::size_t, const Peer& peer) -> std::optional<HttpCall> {
+    if (has_node(confirmed, peer.id)) return std::nullopt;
+    return HttpCall{.to = peer.address,
+                    .method = "PUT",
+                    .target = store::blob_target(peer.id, blob),
+                    .source = content()};
+  };
+  const store::SpreadTask task{kBlobCopies, store::in_random_order(live, confirmed), request,
+                               store::kBlobPatience + store::disk_time(blob.size),
+                               store::kGiveUpAfter + store::disk_time(blob.size)};
+  store::SpreadResult result = store::spread(client, task, std::move(stop));
+  if (result.holders.empty()) {
+    throw Unavailable("cannot store {} on {} nodes: {} of {} failed ({})", format_bytes(blob.size),
+                      kBlobCopies, result.failed.size(), task.candidates.size(), result.last_error);
+  }
+  return std::move(result.holders);
+}
+
+}  // namespace
+
+BlobStore::BlobStore(Peer self, Disk& disk, HttpServer& server, HttpClient& client)
+    : self_(std::move(self)), disk_(disk), client_(client) {
+  add_routes(server);
+}
+
+void BlobStore::add_routes(HttpServer& server) {
+  server.route(store::upload_route(store::kBlobRoute, self_.id, disk_, Disk::Need::kEssential),
+               [this](const HttpRequest& request) {
+                 const Blob blob = blob_named_by(request);
+                 if (digest_of(*request.upload) != blob.digest) {
+                   throw Corrupt("a copy of {} bytes arrived damaged", blob.size);
+                 }
+                 keep(blob, *request.upload);
+                 return HttpResponse{};
+               });
+  // Whoever reads a copy checks it, so it can be sent as it lies.
+  server.route({"GET", store::kBlobRoute}, [this](const HttpRequest& request) {
+    return HttpResponse::from_file(path_of(blob_named_by(request)));
+  });
+  serve<store::ConfirmBlob>(server, Lane::kDisk, [this](const store::ConfirmBlob& request) {
+    store::check_addressee(request.node, self_.id);
+    return confirm(request.blob);
+  });
+}
+
+StoredBlob BlobStore::put(const JobId& job, const Path& path, const std::vector<Peer>& live,
+                          std::stop_token stop) {
+  const store::Discarder discarder(path);
+  const BodySource content = BodySource::from_file(path);
+  File file = File::open(path);
+  const Blob blob{job, digest_of(file), file.size()};
+  std::vector<Peer> confirmed;
+  try {
+    keep(blob, file);
+    confirmed.push_back(self_);
+  } catch (const Unavailable& error) {
+    spdlog::warn("this node keeps no copy of a file of job {}: {}", job, error.what());
+  }
+  const auto same_content = [&] { return content; };
+  return {blob, make_copies(client_, blob, same_content, confirmed, live, std::move(stop))};
+}
+
+StoredBlob BlobStore::put_bytes(const JobId& job, std::string_view content,
+                                const std::vector<Peer>& live, std::stop_token stop) {
+  File file = disk_.create_scratch(content.size());
+  const store::Discarder discarder(file.path());
+  file.write(0, bytes_of(content));
+  return put(job, file.path(), live, std::move(stop));
+}
+
+Path BlobStore::fetch(const Blob& blob, const std::vector<Peer>& holders,
+                      const std::vector<Peer>& hints, std::stop_token stop) {
+  if (verify(blob)) return path_of(blob);
+  std::vector<Peer> sources = store::in_random_order(hints);
+  std::erase_if(sources, [&](const Peer& hint) { return has_node(holders, hint.id); });
+  sources.resize(std::min(sources.size(), store::kHintsInAll));
+  const std::vector<Peer> sure = store::in_random_order(holders);
+  sources.insert(sources.begin() + std::min(sources.size(), store::kHintsFirst), sure.begin(),
+                 sure.end());
+  std::erase_if(sources, [&](const Peer& source) { return source.id == self_.id; });
+  store::download(client_, disk_, blob, sources, path_of(blob), std::move(stop));
+  return path_of(blob);
+}
+
+std::vector<NodeId> BlobStore::repair(const StoredBlob& stored, const std::vector<Peer>& live,
+                                      std::stop_token stop) {
+  const Blob& blob = stored.blob;
+  std::vector<Peer> holders;
+  std::vector<Address> addresses;
+  for (const NodeId& id : stored.holders) {
+    const auto peer = std::ranges::find(live, id, &Peer::id);
+    if (peer == live.end()) continue;
+    holders.push_back(*peer);
+    addresses.push_back(peer->address);
+  }
+  const auto question = [&](std::size_t i) { return store::ConfirmBlob{holders[i].id, blob}; };
+  const Seconds timeout = CallOptions().timeout + store::disk_time(blob.size);
+  const auto answers = call_each(client_, addresses, question, {timeout, stop});
+  std::vector<Peer> confirmed;
+  for (std::size_t i = 0; i < holders.size(); ++i) {
+    if (answers[i].reply.value_or(false)) confirmed.push_back(holders[i]);
+  }
+
+  std::optional<BodySource> content;
+  const auto fetch_once = [&] {
+    // With no holder confirmed, a slow one or a cached copy is the last hope.
+    if (!content) {
+      content = BodySource::from_file(confirmed.empty() ? fetch(blob, holders, live, stop)
+                                                        : fetch(blob, confirmed, {}, stop));
+    }
+    return *content;
+  };
+  return make_copies(client_, blob, fetch_once, confirmed, live, stop);
+}
+
+bool BlobStore::verify(const Blob& blob) {
+  const Path path = path_of(blob);
+  std::error_code ignored;
+  if (!std::filesystem::exists(path, ignored)) return false;
+  const File file = File::open(path);
+  try {
+    if (digest_of(file) == blob.digest) return true;
+  } catch (const Error& error) {
+    spdlog::warn("{}", error.what());
+  }
+  remove_damaged(file);
+  return false;
+}
+
+std::vector<JobId> BlobStore::jobs() const {
+  std::vector<JobId> jobs;
+  for (const Path& folder : store::entries_of(disk_.folder() / "blobs")) {
+    if (store::is_safe_name(folder.filename().string())) jobs.push_back({folder.filename()});
+  }
+  return jobs;
+}
+
+std::vector<LocalBlob> BlobStore::list(const JobId& job) const {
+  std::vector<LocalBlob> blobs;
+  for (const Path& path : store::entries_of(folder_of(job))) {
+    try {
+      const Digest digest = Digest::from_hex(path.filename().string());
+      blobs.push_back({{job, digest, store::size_of(path)}, store::age_of(path)});
+    } catch (const Corrupt&) {
+      spdlog::warn("{} does not belong in the store", path.string());
+    }
+  }
+  return blobs;
+}
+
+void BlobStore::remove(const Blob& blob) {
+  store::discard(path_of(blob));
+}
+
+void BlobStore::remove_job(const JobId& job) {
+  store::discard(folder_of(job));
+}
+
+Path BlobStore::folder_of(const JobId& job) const {
+  return disk_.folder() / "blobs" / store::checked_name(job);
+}
+
+Path BlobStore::path_of(const Blob& blob) const {
+  return folder_of(blob.job) / blob.digest.hex();
+}
+
+void BlobStore::keep(const Blob& blob, File& file) {
+  store::make_folder(folder_of(blob.job));
+  file.sync();  // First, since it may replace a good copy.
+  {
+    const std::lock_guard lock(renaming_);
+    store::move_file(file.path(), path_of(blob));
+  }
+  store::sync_way_to(path_of(blob), disk_.folder());
+}
+
+bool BlobStore::confirm(const Blob& blob) {
+  if (!verify(blob)) return false;
+  File file = File::open(path_of(blob));
+  ::futimens(file.descriptor(), nullptr);
+  file.sync();  // It may be a fetched copy.
+  store::sync_way_to(file.path(), disk_.folder());
+  return true;
+}
+
+void BlobStore::remove_damaged(const File& file) {
+  spdlog::warn("removing {}, which is damaged", file.path().string());
+  const std::lock_guard lock(renaming_);
+  struct stat opened, named;
+  if (::fstat(file.descriptor(), &opened) == 0 && ::stat(file.path().c_str(), &named) == 0 &&
+      opened.st_ino == named.st_ino) {
+    store::discard(file.path());
+  }
+}
+
+}  // namespace harrow

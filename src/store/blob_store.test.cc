@@ -1,0 +1,132 @@
+#include "store/blob_store.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "store/blob_download.h"
+#include "store/testing/local_stores.h"
+
+namespace harrow {
+namespace {
+
+using testing::HasSubstr;
+using testing::UnorderedElementsAre;
+
+const JobId kJob{"job"};
+const std::string kContent = random_content(MiB + 5);
+
+StoredBlob put(LocalStores& nodes, std::string_view content = kContent) {
+  return nodes[0].blobs.put_bytes(kJob, content, nodes.peers());
+}
+
+void expect_three_good_copies(LocalStores& nodes, const StoredBlob& stored) {
+  EXPECT_EQ(std::set(stored.holders.begin(), stored.holders.end()).size(), 3);
+  for (const NodeId& id : stored.holders) EXPECT_TRUE(nodes[id].blobs.verify(stored.blob));
+}
+
+TEST(Blobs, APutBlobIsOnThreeNodesAndCanBeFetchedAnywhere) {
+  for (const std::string& content : {std::string(), kContent}) {
+    LocalStores nodes(5);
+    const StoredBlob stored = put(nodes, content);
+    expect_three_good_copies(nodes, stored);
+    for (int i = 0; i < 5; ++i) {
+      const Path path = nodes[i].blobs.fetch(stored.blob, nodes.peers(stored.holders));
+      EXPECT_TRUE(read_file(path) == content);
+      EXPECT_TRUE(std::filesystem::is_empty(nodes[i].disk.folder() / "scratch"));
+    }
+  }
+}
+
+TEST(Blobs, CopiesGoToThreeHostsWhereThereAreThree) {
+  LocalStores nodes(8);
+  nodes.add("second");
+  nodes.add("third").kill();
+  nodes.add("third");
+  EXPECT_THAT(put(nodes).holders, UnorderedElementsAre(NodeId{"n0"}, NodeId{"n8"}, NodeId{"n10"}));
+}
+
+TEST(Blobs, PutGoesPastDeadPausedAndFullNodes) {
+  LocalStores nodes(3);
+  nodes.add("dead").kill();
+  nodes.add("paused").pause();
+  nodes.add("full", 10 * KiB);
+  EXPECT_THAT(put(nodes).holders, UnorderedElementsAre(NodeId{"n0"}, NodeId{"n1"}, NodeId{"n2"}));
+}
+
+TEST(Blobs, PutFailsWithTheReasonRatherThanSettleForTwo) {
+  LocalStores nodes(2);
+  nodes.add("host", 10 * KiB);
+  EXPECT_THAT([&] { put(nodes); }, testing::ThrowsMessage<Unavailable>(HasSubstr("no room")));
+}
+
+TEST(Blobs, ANodeAtAnothersAddressDoesNotCountAsIt) {
+  LocalStores nodes(3);
+  std::vector<Peer> live = nodes.peers();
+  live[2].id = NodeId{"gone"};
+  EXPECT_THROW(nodes[0].blobs.put_bytes(kJob, kContent, live), Unavailable);
+}
+
+TEST(Blobs, FetchGoesPastPausedAndDamagedCopiesAndTheDamagedOneIsDropped) {
+  LocalStores nodes(3);
+  const StoredBlob stored = put(nodes);
+  nodes[0].pause();
+  nodes[1].corrupt();
+  StoreNode& reader = nodes.add();
+  const Path path =
+      reader.blobs.fetch(stored.blob, {nodes[2].peer}, {nodes[0].peer, nodes[1].peer});
+  EXPECT_TRUE(read_file(path) == kContent);
+  EXPECT_TRUE(nodes[1].blobs.list(kJob).empty());
+}
+
+TEST(Blobs, ADamagedLocalCopyIsFetchedAgainOrIsAnError) {
+  LocalStores nodes(3);
+  const StoredBlob stored = put(nodes);
+  nodes[0].corrupt();
+  EXPECT_TRUE(read_file(nodes[0].blobs.fetch(stored.blob, nodes.peers())) == kContent);
+  for (int i = 0; i < 3; ++i) nodes[i].corrupt();
+  EXPECT_THROW(nodes[0].blobs.fetch(stored.blob, nodes.peers()), Unavailable);
+}
+
+TEST(Blobs, RepairRestoresThreeCopiesAfterEachPairOfLosses) {
+  LocalStores nodes(4);
+  StoredBlob stored = put(nodes);
+  EXPECT_THAT(nodes[3].blobs.repair(stored, nodes.peers()),
+              testing::UnorderedElementsAreArray(stored.holders));
+
+  nodes[stored.holders[0]].wipe();
+  nodes[stored.holders[1]].corrupt();
+  stored.holders = nodes[3].blobs.repair(stored, nodes.peers());
+  expect_three_good_copies(nodes, stored);
+
+  nodes[stored.holders[0]].kill();
+  nodes[stored.holders[1]].kill();
+  StoreNode& newcomer = nodes.add();
+  stored.holders = newcomer.blobs.repair(stored, nodes.peers());
+  expect_three_good_copies(nodes, stored);
+}
+
+TEST(Blobs, ADamagedOrMisnamedUploadIsNotKept) {
+  LocalStores nodes(1);
+  StoreNode& node = nodes[0];
+  const Blob blob{kJob, digest(bytes_of("good")), 4};
+  const std::string escape = "/cluster/nodes/n0/blobs/..%2F../" + blob.digest.hex();
+  const std::string target = store::blob_target(node.peer.id, blob);
+  EXPECT_EQ(node.client.send({node.peer.address, "PUT", target, {}, "evil"}).status, 422);
+  EXPECT_EQ(node.client.send({node.peer.address, "PUT", escape, {}, "good"}).status, 400);
+  EXPECT_TRUE(node.blobs.jobs().empty());
+}
+
+TEST(Blobs, RemovingGivesTheBudgetBack) {
+  LocalStores nodes(2);
+  StoreNode& small = nodes.add("host", 3 * MiB / 2);
+  const StoredBlob first = put(nodes);
+  EXPECT_THROW(put(nodes, random_content(MiB)), Unavailable);
+  ASSERT_THAT(small.blobs.jobs(), testing::ElementsAre(kJob));
+  EXPECT_EQ(small.blobs.list(kJob).at(0).blob, first.blob);
+  small.blobs.remove_job(kJob);
+  expect_three_good_copies(nodes, put(nodes, random_content(MiB)));
+}
+
+}  // namespace
+}  // namespace harrow

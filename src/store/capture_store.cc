@@ -1,0 +1,152 @@
+#include "store/capture_store.h"
+
+#include <algorithm>
+
+#include "store/folders.h"
+#include "store/routes.h"
+#include "store/shard_names.h"
+#include "store/shard_reader.h"
+#include "store/shard_source.h"
+#include "store/spread.h"
+#include "store/tunables.h"
+#include "wire/call.h"
+
+namespace harrow {
+namespace {
+
+using store::kParityShards;
+
+struct RemoveCheckpoint {
+  static constexpr char kName[] = "remove-checkpoint";
+  using Reply = Done;
+  CheckpointId checkpoint;
+};
+
+// Where there are several hosts, none gets more shards than may be lost, if that leaves three.
+std::size_t choose_shard_count(Bytes size, const std::vector<Peer>& candidates) {
+  std::map<std::string_view, std::size_t> nodes_by_host;
+  for (const Peer& peer : candidates) ++nodes_by_host[peer.host];
+  std::size_t places = 0;
+  for (const auto& [host, nodes] : nodes_by_host) {
+    places += nodes_by_host.size() == 1 ? nodes : std::min(nodes, kParityShards);
+  }
+  const std::size_t worthwhile = std::min(size / store::kLeastShardSize, store::kMostDataShards);
+  return std::max(std::min(worthwhile + kParityShards, places), 1 + kParityShards);
+}
+
+store::SpreadResult send_shards(HttpClient& client, const File& capture,
+                                const store::ShardCode& code, const std::vector<Peer>& candidates,
+                                std::stop_token stop) {
+  store::ShardMaker maker(capture, code);
+  const auto request = [&](std::size_t shard, const Peer& peer) {
+    return HttpCall{.to = peer.address,
+                    .method = "PUT",
+                    .target = store::shard_target(peer.id, code.name(shard)),
+                    .source = maker.source(shard)};
+  };
+  const Seconds syncing = store::disk_time(code.shard_size());
+  return store::spread(client,
+                       {code.shards(), candidates, request, store::kShardPatience + syncing,
+                        store::kGiveUpAfter + syncing},
+                       std::move(stop));
+}
+
+}  // namespace
+
+CaptureStore::CaptureStore(Peer self, Disk& disk, HttpServer& server, HttpClient& client)
+    : self_(std::move(self)), disk_(disk), client_(client) {
+  add_routes(server);
+}
+
+void CaptureStore::add_routes(HttpServer& server) {
+  const auto path_named_by = [this](const HttpRequest& request) {
+    const auto checkpoint = store::parse_checkpoint_name(request.parameter("checkpoint"));
+    const std::string& shard = request.parameter("shard");
+    if (!checkpoint || !store::is_safe_name(shard)) throw Refused("that is not a shard's name");
+    return folder_of(*checkpoint) / shard;
+  };
+  server.route(store::upload_route(store::kShardRoute, self_.id, disk_, Disk::Need::kRecomputable),
+               [=, this](const HttpRequest& request) {
+                 // Renaming first lets one commit of the file system's journal serve all the syncs.
+                 // A torn shard under its final name is harmless, since readers check every cell.
+                 const Path path = path_named_by(request);
+                 store::make_folder(path.parent_path());
+                 store::move_file(request.upload->path(), path);
+                 request.upload->sync();
+                 store::sync_way_to(path, disk_.folder());
+                 return HttpResponse{};
+               });
+  server.route({"GET", store::kShardRoute}, [=](const HttpRequest& request) {
+    return HttpResponse::from_file(path_named_by(request));
+  });
+  serve<RemoveCheckpoint>(server, Lane::kDisk, [this](const RemoveCheckpoint& request) {
+    remove(request.checkpoint);
+    return Done{};
+  });
+}
+
+CapturePlacement CaptureStore::protect(const CheckpointId& checkpoint, Rank rank, const Path& file,
+                                       const std::vector<Peer>& live, std::stop_token stop) {
+  const store::Discarder discarder(file);
+  const File capture = File::open(file);
+  std::vector<Peer> candidates = store::in_random_order(live, {self_});
+  // When too few of the nodes take a shard, those that do may still hold a narrower code.
+  constexpr int kRounds = 3;
+  for (int round = 1;; ++round) {
+    const store::ShardCode code(checkpoint, rank, capture.size(),
+                                choose_shard_count(capture.size(), candidates));
+    store::SpreadResult result = send_shards(client_, capture, code, candidates, stop);
+    if (!result.holders.empty()) return {code.capture_size(), std::move(result.holders)};
+    std::erase_if(candidates, [&](const Peer& peer) { return result.failed.contains(peer.id); });
+    if (candidates.size() <= kParityShards || round == kRounds) {
+      throw Unavailable("cannot spread a capture of {} over {} nodes ({})",
+                        format_bytes(code.capture_size()), code.shards(), result.last_error);
+    }
+  }
+}
+
+std::unique_ptr<CaptureReader> CaptureStore::open(const CheckpointId& checkpoint,
+                                                  std::vector<CapturePlacement> placements,
+                                                  const std::vector<Peer>& live,
+                                                  std::stop_token stop) {
+  std::vector<Peer> reachable{self_};
+  reachable.insert(reachable.end(), live.begin(), live.end());
+  return std::make_unique<store::ShardReader>(client_, checkpoint, std::move(placements), reachable,
+                                              std::move(stop));
+}
+
+void CaptureStore::remove_from(const std::vector<Peer>& holders, const CheckpointId& checkpoint) {
+  std::set<Address> addresses;
+  for (const Peer& holder : holders) addresses.insert(holder.address);
+  call_all(client_, {addresses.begin(), addresses.end()}, RemoveCheckpoint{checkpoint},
+           {store::kCourtesyTimeout});
+}
+
+std::vector<LocalCheckpoint> CaptureStore::list() const {
+  std::vector<LocalCheckpoint> checkpoints;
+  for (const Path& folder : store::entries_of(disk_.folder() / "shards")) {
+    if (const auto id = store::parse_checkpoint_name(folder.filename())) {
+      checkpoints.push_back({*id, store::size_of(folder), store::age_of(folder)});
+    }
+  }
+  return checkpoints;
+}
+
+void CaptureStore::remove(const CheckpointId& checkpoint) {
+  store::discard(folder_of(checkpoint));
+}
+
+Path CaptureStore::folder_of(const CheckpointId& checkpoint) const {
+  return disk_.folder() / "shards" / store::checkpoint_name(checkpoint);
+}
+
+bool restorable(const std::vector<CapturePlacement>& placements, const std::vector<Peer>& live) {
+  std::set<NodeId> ids;
+  for (const Peer& peer : live) ids.insert(peer.id);
+  const auto lost = [&](const NodeId& holder) { return !ids.contains(holder); };
+  return std::ranges::all_of(placements, [&](const CapturePlacement& placement) {
+    return std::ranges::count_if(placement.holders, lost) <= std::ptrdiff_t{kParityShards};
+  });
+}
+
+}  // namespace harrow

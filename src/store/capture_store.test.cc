@@ -1,0 +1,154 @@
+#include "store/capture_store.h"
+
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "store/testing/local_stores.h"
+
+namespace harrow {
+namespace {
+
+const CheckpointId kCheckpoint{JobId{"job"}, Epoch{7}, 3};
+const std::string kContent = random_content(3 * MiB + 17);
+
+CapturePlacement protect(LocalStores& nodes, std::string_view content = kContent) {
+  return nodes[0].captures.protect(kCheckpoint, 0, nodes[0].write_scratch(content), nodes.peers());
+}
+
+std::string read(CaptureReader& reader, Bytes offset, Bytes size, Rank rank = 0) {
+  std::string bytes(size, '\0');
+  reader.read(rank, offset, std::as_writable_bytes(std::span(bytes)));
+  return bytes;
+}
+
+// On a new node, which holds no shard itself.
+std::string read_all(LocalStores& nodes, const CapturePlacement& placement) {
+  StoreNode& node = nodes.add();
+  return read(*node.captures.open(kCheckpoint, {placement}, nodes.peers()), 0, placement.size);
+}
+
+TEST(Captures, AnySizeSurvivesTheLossOfAnyTwoHolders) {
+  for (const std::size_t count : {3, 4, 5, 8}) {
+    for (const Bytes size : {Bytes{0}, Bytes{1}, 600 * KiB, 1536 * KiB, 2 * MiB + 1}) {
+      LocalStores nodes(count);
+      const std::string content = random_content(size);
+      const CapturePlacement placement = protect(nodes, content);
+      StoreNode& node = nodes.add();
+      for (const NodeId& first : placement.holders) {
+        for (const NodeId& second : placement.holders) {
+          std::vector<Peer> live = nodes.peers();
+          std::erase_if(live, [&](const Peer& p) { return p.id == first || p.id == second; });
+          ASSERT_TRUE(restorable({placement}, live));
+          ASSERT_TRUE(read(*node.captures.open(kCheckpoint, {placement}, live), 0, size) ==
+                      content);
+        }
+      }
+    }
+  }
+}
+
+TEST(Captures, ReadsGoAroundHoldersThatFailUnannounced) {
+  using Fault = void (StoreNode::*)();
+  const Fault faults[] = {&StoreNode::kill, &StoreNode::wipe, &StoreNode::corrupt,
+                          &StoreNode::pause};
+  for (int i = 0; i < 4; ++i) {
+    LocalStores nodes(9);
+    const CapturePlacement placement = protect(nodes);
+    ASSERT_EQ(placement.holders.size(), 8);
+    (nodes[placement.holders[i]].*faults[i])();
+    (nodes[placement.holders[4 + i]].*faults[(i + 1) % 4])();
+    EXPECT_TRUE(read_all(nodes, placement) == kContent);
+  }
+}
+
+TEST(Captures, ThreeLossesAreAnErrorAndNeverWrongBytes) {
+  LocalStores nodes(8);
+  const CapturePlacement placement = protect(nodes);
+  for (int i = 0; i < 3; ++i) nodes[i].corrupt();
+  EXPECT_THROW(read_all(nodes, placement), Unavailable);
+  EXPECT_FALSE(restorable({placement}, {nodes[0].peer, nodes[1].peer}));
+}
+
+TEST(Captures, AShardOfAnotherCheckpointDoesNotPassForThisOne) {
+  LocalStores nodes(3);
+  const CapturePlacement placement = protect(nodes);
+  CheckpointId other = kCheckpoint;
+  ++other.number;
+  for (int i = 0; i < 3; ++i) {
+    const Path shards = nodes[i].disk.folder() / "shards";
+    std::filesystem::rename(shards / "job.7.3", shards / "job.7.4");
+  }
+  const auto reader = nodes[0].captures.open(other, {placement}, nodes.peers());
+  EXPECT_THROW(read(*reader, 0, 1), Unavailable);
+}
+
+TEST(Captures, AnyRangeOfAnyRankCanBeRead) {
+  LocalStores nodes(7);
+  const std::string contents[] = {kContent, random_content(MiB)};
+  std::vector<CapturePlacement> placements;
+  for (Rank rank = 0; rank < 2; ++rank) {
+    const Path file = nodes[rank].write_scratch(contents[rank]);
+    placements.push_back(nodes[rank].captures.protect(kCheckpoint, rank, file, nodes.peers()));
+    EXPECT_FALSE(std::filesystem::exists(file));
+  }
+  nodes[1].kill();
+  const auto reader = nodes[2].captures.open(kCheckpoint, placements, nodes.peers());
+  std::minstd_rand random;
+  for (int i = 0; i < 300; ++i) {
+    const Rank rank = random() % 2;
+    const Bytes offset = random() % contents[rank].size();
+    const Bytes size = random() % (contents[rank].size() - offset + 1) >> random() % 12;
+    ASSERT_TRUE(read(*reader, offset, size, rank) == contents[rank].substr(offset, size));
+  }
+  EXPECT_THROW(read(*reader, MiB, 1, 1), Corrupt);
+}
+
+TEST(Captures, TheCodeNarrowsToTheNodesThatTakeAShard) {
+  LocalStores nodes(4);
+  nodes.add().kill();
+  nodes.add("host", 10 * KiB);
+  const CapturePlacement placement = protect(nodes);
+  EXPECT_EQ(placement.holders.size(), 4);
+  EXPECT_TRUE(read_all(nodes, placement) == kContent);
+  nodes[1].kill();
+  nodes[2].kill();
+  nodes[3].kill();
+  EXPECT_THROW(protect(nodes), Unavailable);
+}
+
+TEST(Captures, NoHostHoldsMoreShardsThanMayBeLost) {
+  LocalStores nodes(6);
+  for (const char* host : {"second", "second", "second", "third"}) nodes.add(host);
+  std::map<std::string, int> shards;
+  for (const NodeId& id : protect(nodes).holders) EXPECT_LE(++shards[nodes[id].peer.host], 2);
+}
+
+TEST(Captures, ProtectingCanBeStoppedWhileAHolderIsPaused) {
+  LocalStores nodes(3);
+  nodes[2].pause();
+  std::stop_source stop;
+  std::jthread stopper([&] {
+    nodes[2].silent_port.wait(Direction::kIn, Seconds(60));
+    stop.request_stop();
+  });
+  const Path file = nodes[0].write_scratch(kContent);
+  const auto run = [&] {
+    nodes[0].captures.protect(kCheckpoint, 0, file, nodes.peers(), stop.get_token());
+  };
+  EXPECT_THAT(run, testing::ThrowsMessage<Unavailable>(testing::HasSubstr("cancelled")));
+  EXPECT_FALSE(std::filesystem::exists(file));
+}
+
+TEST(Captures, CheckpointsAreListedAndRemoved) {
+  LocalStores nodes(4);
+  protect(nodes);
+  const LocalCheckpoint local = nodes[1].captures.list().at(0);
+  EXPECT_EQ(local.id, kCheckpoint);
+  EXPECT_GT(local.bytes, kContent.size() / 2);
+  nodes[1].captures.remove(kCheckpoint);
+  EXPECT_TRUE(nodes[1].captures.list().empty());
+}
+
+}  // namespace
+}  // namespace harrow

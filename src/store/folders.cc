@@ -1,0 +1,73 @@
+#include "store/folders.h"
+
+#include <algorithm>
+#include <cctype>
+
+#include "base/error.h"
+
+namespace harrow::store {
+
+namespace fs = std::filesystem;
+
+bool is_safe_name(std::string_view name) {
+  constexpr std::size_t kLongest = 64;
+  const auto safe = [](unsigned char c) { return std::isalnum(c) || c == '-' || c == '_'; };
+  return !name.empty() && name.size() <= kLongest && std::ranges::all_of(name, safe);
+}
+
+const std::string& checked_name(const JobId& job) {
+  if (!is_safe_name(job.value)) throw Refused("'{:.80}' is not a job's id", job.value);
+  return job.value;
+}
+
+void make_folder(const Path& folder) {
+  std::error_code error;
+  fs::create_directories(folder, error);
+  if (error) throw Unavailable("cannot make {}: {}", folder.string(), error.message());
+}
+
+void move_file(const Path& from, const Path& to) {
+  std::error_code error;
+  fs::rename(from, to, error);
+  if (error) throw Unavailable("cannot create {}: {}", to.string(), error.message());
+}
+
+void sync_way_to(const Path& file, const Path& root) {
+  Path folder = root;
+  for (const Path& name : file.lexically_relative(root)) {
+    sync_folder(folder);
+    folder /= name;
+  }
+}
+
+std::vector<Path> entries_of(const Path& folder) {
+  std::vector<Path> entries;
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error); !error && entry != end(entry);
+       entry.increment(error)) {
+    entries.push_back(entry->path());
+  }
+  return entries;
+}
+
+Bytes size_of(const Path& path) {
+  std::error_code error;
+  const Bytes size = fs::file_size(path, error);
+  if (!error) return size;
+  Bytes total = 0;
+  for (const Path& entry : entries_of(path)) total += size_of(entry);
+  return total;
+}
+
+Seconds age_of(const Path& path) {
+  std::error_code error;
+  const auto written = fs::last_write_time(path, error);
+  return error ? Seconds(0) : std::max<Seconds>(fs::file_time_type::clock::now() - written, {});
+}
+
+void discard(const Path& path) {
+  std::error_code ignored;
+  fs::remove_all(path, ignored);
+}
+
+}  // namespace harrow::store

@@ -1,0 +1,38 @@
+// Small things that both stores do with folders, which may vanish under them at any moment.
+#pragma once
+
+#include <vector>
+
+#include "base/file.h"
+#include "base/ids.h"
+
+namespace harrow::store {
+
+bool is_safe_name(std::string_view name);
+// Throws Refused unless the id is safe as part of a file's name.
+const std::string& checked_name(const JobId& job);
+
+// These throw Unavailable.
+void make_folder(const Path& folder);  // With its parents.
+void move_file(const Path& from, const Path& to);
+void sync_way_to(const Path& file, const Path& root);  // Syncs each folder from `root` down.
+
+// These take what is missing as empty.
+std::vector<Path> entries_of(const Path& folder);
+Bytes size_of(const Path& path);  // Of a file, or of all that is in a folder.
+Seconds age_of(const Path& path);
+void discard(const Path& path);
+
+// Discards its path when it ends.
+class Discarder {
+ public:
+  explicit Discarder(Path path) : path_(std::move(path)) {}
+  Discarder(const Discarder&) = delete;
+  Discarder& operator=(const Discarder&) = delete;
+  ~Discarder() { discard(path_); }
+
+ private:
+  Path path_;
+};
+
+}  // namespace harrow::store

@@ -1,0 +1,16 @@
+// What shards are called, on disk and in requests.
+#pragma once
+
+#include "store/shard_code.h"
+
+namespace harrow::store {
+
+inline constexpr char kShardRoute[] = "/cluster/nodes/{node}/shards/{checkpoint}/{shard}";
+
+std::string shard_target(const NodeId& node, const ShardName& name);
+
+// "JOB.EPOCH.NUMBER", and back.
+std::string checkpoint_name(const CheckpointId& checkpoint);
+std::optional<CheckpointId> parse_checkpoint_name(const std::string& name);
+
+}  // namespace harrow::store

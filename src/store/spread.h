@@ -1,0 +1,32 @@
+// Puts several parts (the copies of a blob, the shards of a capture) each on a node of its own, on
+// as many hosts as answer. A node that fails is replaced at once. One that is silent gets a rival,
+// and the first to finish holds the part.
+#pragma once
+
+#include <set>
+
+#include "wire/http_client.h"
+
+namespace harrow::store {
+
+struct SpreadTask {
+  std::size_t parts = 0;
+  std::vector<Peer> candidates;  // Distinct. Among equally good hosts, earlier ones come first.
+  // The request that stores `part` on `peer`, or nothing if it is there already.
+  std::function<std::optional<HttpCall>(std::size_t part, const Peer& peer)> request;
+  Seconds patience;       // Of silence, before the first rival. It doubles for each further one.
+  Seconds give_up_after;  // Of silence from all that are trying for a part.
+};
+
+struct SpreadResult {
+  std::vector<NodeId> holders;  // By part. Empty if some part found no node.
+  std::set<NodeId> failed;
+  std::string last_error = "too few nodes are live";
+};
+
+SpreadResult spread(HttpClient& client, const SpreadTask& task, std::stop_token stop);
+
+// `first`, then the rest in a random order, each node and each address only once.
+std::vector<Peer> in_random_order(std::vector<Peer> peers, const std::vector<Peer>& first = {});
+
+}  // namespace harrow::store

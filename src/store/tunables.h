@@ -1,0 +1,52 @@
+// The sizes and times of the store. Times only decide when to try elsewhere, never what is safe.
+#pragma once
+
+#include "base/units.h"
+
+namespace harrow::store {
+
+// Of the file system, left for the ledger and the logs.
+inline constexpr Bytes kFileSystemReserve = 256 * MiB;
+// Of the budget, closed to checkpoints so that they cannot keep a result from being stored.
+inline constexpr Bytes kEssentialReserve = 64 * MiB;
+// How long a measurement of the disk is trusted.
+inline constexpr Seconds kMeasurementLife{10};
+
+// After this much silence a second node is tried beside the first. Someone waits for a blob or a
+// read; nobody waits for a shard, and trying twice would only add to a busy disk's load.
+inline constexpr Seconds kReadPatience{1};
+inline constexpr Seconds kBlobPatience{1};
+inline constexpr Seconds kShardPatience{4};
+
+// After this much silence from every node that could serve, the operation fails.
+inline constexpr Seconds kGiveUpAfter{15};
+
+// A node is silent while it checks and syncs a file, so it gets extra time at this rate (bytes/s).
+inline constexpr double kSlowDiskRate = 20e6;
+
+inline Seconds disk_time(Bytes size) {
+  return Seconds(size / kSlowDiskRate);
+}
+
+// Transfers are judged by their silence, not their length.
+inline constexpr Seconds kLongestTransfer{24 * 3600};
+inline constexpr Seconds kSilenceCheckInterval{0.1};
+
+// For requests whose answer is not needed.
+inline constexpr Seconds kCourtesyTimeout{1};
+
+// Hints asked for a blob before its holders, and in all.
+inline constexpr std::size_t kHintsFirst = 3;
+inline constexpr std::size_t kHintsInAll = 16;
+
+// 6+2 stores 1.33 times a capture. 12+2 would save 12% more, for twice the requests and syncs.
+inline constexpr std::size_t kMostDataShards = 6;
+// Below this a shard costs more in syncs than it saves in bytes.
+inline constexpr Bytes kLeastShardSize = 256 * KiB;
+
+// A reader's buffer, filled ahead when reads are consecutive. Larger reads bypass it.
+inline constexpr Bytes kReadWindow = 768 * KiB;
+// The most that is read again when a holder fails in the middle.
+inline constexpr Bytes kLargestFetch = 32 * MiB;
+
+}  // namespace harrow::store
