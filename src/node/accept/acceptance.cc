@@ -146,8 +146,7 @@ JobId Acceptance::store_and_commit(NewJob job, const Path& leaf_file, const Path
                                    std::stop_token stop) const {
   const JobId id = job.record.id;
   // Planning may have taken long, so the census is stale.
-  std::vector<Peer> live;
-  for (const LiveNode& node : read_live_nodes(parts_.ledger)) live.push_back(peer_of(node.profile));
+  const std::vector<Peer> live = peers_of(read_live_nodes(parts_.ledger));
 
   const AcceptanceMark mark(parts_.ledger, id, parts_.self());
   job.leaves = record_of(parts_.blobs.put(id, leaf_file, live, stop));

@@ -13,7 +13,7 @@
 #include "node/accept/plan_cache.h"
 #include "node/accept/submission.h"
 #include "node/config.h"
-#include "schedule/scheduler.h"
+#include "schedule/node_parts.h"
 
 namespace harrow {
 

@@ -9,7 +9,7 @@
 
 #include "ledger/jobs/blobs.h"
 #include "ledger/live_nodes.h"
-#include "schedule/scheduler.h"
+#include "schedule/node_parts.h"
 
 namespace harrow {
 

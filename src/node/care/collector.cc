@@ -4,6 +4,7 @@
 
 #include "node/care/policy.h"
 #include "node/tunables.h"
+#include "schedule/scheduler.h"
 
 namespace harrow {
 

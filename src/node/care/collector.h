@@ -5,7 +5,7 @@
 // for any file already seen, however long either side pauses.
 #pragma once
 
-#include "schedule/scheduler.h"
+#include "schedule/node_parts.h"
 
 namespace harrow {
 

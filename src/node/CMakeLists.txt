@@ -1,0 +1,1 @@
+harrow_layer(node harrow_schedule nlohmann_json::nlohmann_json)
