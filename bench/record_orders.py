@@ -38,6 +38,19 @@ def search(grid: Grid, seconds: float) -> cotengra.ContractionTree:
     return anneal(min(starts, key=lambda tree: tree.contraction_cost()), seconds)
 
 
+def needed_flops(tree: cotengra.ContractionTree) -> float:
+    """A subtree that no sliced index touches is counted once, and any other once a slice."""
+    touched = {
+        leaf: not tree.sliced_inds.keys().isdisjoint(labels)
+        for leaf, labels in zip(tree.gen_leaves(), tree.inputs, strict=True)
+    }
+    flops = 0
+    for parent, left, right in tree.traverse():
+        touched[parent] = touched[left] or touched[right]
+        flops += 8 * tree.get_flops(parent) * (tree.nslices if touched[parent] else 1)
+    return flops
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("grid", type=int, nargs=3)
@@ -49,7 +62,7 @@ def main() -> None:
     while tree.nslices < arguments.slices:
         tree.slice_(target_slices=2)
         tree = anneal(tree, arguments.seconds / 16)
-    flops, width = 8 * tree.contraction_cost(), math.log2(tree.max_size())
+    flops, width = needed_flops(tree), math.log2(tree.max_size())
     print(f"{tuple(arguments.grid)}: Cost({flops:.3e}, 2**{width:.0f}),  # {tree.nslices} slices")
 
 

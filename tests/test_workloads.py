@@ -9,6 +9,9 @@ from bench.workloads.disguise import pad, shuffle
 from bench.workloads.lattice import Lattice
 from bench.workloads.peps import peps_norm
 from bench.workloads.problem import Problem
+from bench.workloads.standard import night, standard_workload
+
+from .networks import contract_with_numpy
 
 LATTICES = [
     Lattice("square", 4, 9),
@@ -19,23 +22,6 @@ LATTICES = [
     Lattice("triangular", 3, 6),
     Lattice("honeycomb", 5, 6, (3,)),
 ]
-
-
-def contract(problem: Problem, path=None, damage=None) -> np.ndarray:
-    """Along `path`, or tensor after tensor. `damage` may change the result of each step."""
-    count = len(problem.arrays)
-    path = path or [(0, 1), *((count + tensor - 2, tensor) for tensor in range(2, count))]
-    live = dict(enumerate(zip(problem.arrays, problem.inputs, strict=True)))
-    for step, pair in enumerate(path):
-        operands = [live.pop(tensor) for tensor in pair]
-        needed = {label for _, labels in live.values() for label in labels} | set(problem.output)
-        seen = list(dict.fromkeys(label for _, labels in operands for label in labels))
-        kept = [label for label in seen if label in needed] if live else problem.output
-        arguments = [part for a, labels in operands for part in (a, list(map(seen.index, labels)))]
-        product = np.einsum(*arguments, list(map(seen.index, kept)), optimize=True)
-        live[count + step] = (damage(step, product) if damage else product, kept)
-    [(result, _)] = live.values()
-    return result
 
 
 def site_by_site(problem: Problem) -> Problem:
@@ -50,7 +36,7 @@ def site_by_site(problem: Problem) -> Problem:
 @pytest.mark.parametrize("lattice", LATTICES, ids=str)
 def test_peps_norm_matches_a_plain_sweep(lattice, open_sites):
     problem = site_by_site(peps_norm(lattice, np.random.default_rng(1), open_sites))
-    assert problem.reference.error_of(contract(problem), 0) < 1e-13
+    assert problem.reference.error_of(contract_with_numpy(problem), 0) < 1e-13
     assert min(np.abs(array).min() for array in problem.arrays) > 1e-6
 
 
@@ -58,7 +44,7 @@ def test_peps_norm_matches_a_plain_sweep(lattice, open_sites):
 def test_circuit_amplitude_matches_a_state_vector(seed):
     grid = Grid(1 + seed % 3, 4, cycles=1 + seed)
     problem = circuit_amplitude(grid, np.random.default_rng(seed), open_qubits=seed % 4)
-    assert problem.reference.error_of(contract(problem), 0) < 1e-13
+    assert problem.reference.error_of(contract_with_numpy(problem), 0) < 1e-13
 
 
 @pytest.mark.parametrize("multiplies", [1, 2, 12])
@@ -66,7 +52,7 @@ def test_padded_and_shuffled_chain_matches_its_path(multiplies):
     rng = np.random.default_rng(2)
     problem = shuffle(pad(matrix_chain(Chain((2, 3, 4), multiplies), rng), 100, rng), rng)
     assert len(problem.arrays) == 100
-    assert problem.reference.error_of(contract(problem, problem.ssa_path), 0) < 1e-13
+    assert problem.reference.error_of(contract_with_numpy(problem), 0) < 1e-13
 
 
 @pytest.mark.parametrize("kind", ["lattice", "circuit", "chain"])
@@ -87,4 +73,32 @@ def test_dropping_any_one_block_changes_the_answer(kind):
                 product.reshape(64, -1)[block] = 0
             return product
 
-        assert problem.reference.error_of(contract(problem, problem.ssa_path, drop), 0) > 1e-7
+        assert problem.reference.error_of(contract_with_numpy(problem, drop), 0) > 1e-7
+
+
+@pytest.mark.parametrize(
+    ("name", "tensors", "width", "teraflops"),
+    [("strip", 4008, 26, 14), ("deep", 4005, 25, 1), ("fat", 41, 25.1, 21)],
+)
+def test_standard_workloads_are_as_specified(name, tensors, width, teraflops):
+    [recipe] = standard_workload(name, seed=0, small=False).recipes
+    problem = recipe.make(seed=0)
+    assert len(problem.arrays) == tensors
+    assert round(np.log2(problem.cost.largest), 1) == width
+    assert round(problem.cost.flops / 1e12) == teraflops
+
+
+def test_the_night_is_as_specified():
+    recipes = night(seed=0, small=False).recipes
+    costs = {recipe.name: recipe.cost() for recipe in recipes}
+    mix = {"lattice": (16, 55), "deep": (12, 20), "compact": (8, 15), "fat": (4, 10)}
+    for family, (jobs, teraflops) in mix.items():
+        flops = [cost.flops for name, cost in costs.items() if name.startswith(family)]
+        assert len(flops) == jobs
+        assert sum(flops) == pytest.approx(teraflops * 1e12, rel=0.05)
+
+    long = [cost for name, cost in costs.items() if name.startswith(("lattice", "deep"))]
+    caps = [16 * cost.largest / 2**26 for cost in long]
+    assert sum(count >= 8 for count in caps) >= 20
+    assert max(caps) == 64
+    assert max(recipe.arrival_seconds for recipe in recipes) <= 30

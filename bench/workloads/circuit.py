@@ -1,8 +1,8 @@
 """Amplitudes of random circuits on a grid of qubits.
 
-A cycle is a random one-qubit gate on every qubit, and then an iSWAP on a quarter of the couplers,
-in Sycamore's order. All gates are Clifford gates, so the amplitude is a Gauss sum. A Haar-random
-gauge on every wire then makes each tensor dense.
+A cycle is a random one-qubit gate on every qubit, and then an iSWAP on a staggered quarter of
+the couplers. All gates are Clifford gates, so the amplitude is a Gauss sum. A Haar-random gauge on
+every wire then makes each tensor dense.
 """
 
 import itertools
@@ -17,11 +17,12 @@ from .gauss_sum import QuadraticForm, gauss_sum
 from .problem import Cost, Labels, Problem, Scaled
 from .recorded import RECORDED_CIRCUITS
 
-PATTERN = "ABCDCDAB"
-# For each letter: the step to the other qubit, and the parity of row + column at the first one.
-COUPLERS = {"A": ((1, 0), 0), "B": ((1, 0), 1), "C": ((0, 1), 1), "D": ((0, 1), 0)}
+# By cycle, in turn: the step to the other qubit, and the parity of row + column at the first one.
+COUPLERS = [((1, 0), 0), ((0, 1), 0), ((1, 0), 1), ((0, 1), 1)]
 
-HADAMARD = np.array([[1, 1], [1, -1]]) / np.sqrt(2)
+# Stands for 1 / sqrt(2), up to a phase, and is exact: thousands of equal roundings would add up.
+ROOT_HALF = (1 + 1j) / 2
+HADAMARD = np.array([[1, 1], [1, -1]]) * ROOT_HALF
 ISWAP = np.array([[1, 0, 0, 0], [0, 0, 1j, 0], [0, 1j, 0, 0], [0, 0, 0, 1]]).reshape(2, 2, 2, 2)
 
 
@@ -36,7 +37,7 @@ class Grid:
         return self.rows * self.columns
 
     def pairs(self, cycle: int) -> list[tuple[int, int]]:
-        (down, right), parity = COUPLERS[PATTERN[cycle % len(PATTERN)]]
+        (down, right), parity = COUPLERS[cycle % len(COUPLERS)]
         return [
             (row * self.columns + column, (row + down) * self.columns + column + right)
             for row in range(self.rows - down)
@@ -72,7 +73,7 @@ class _Circuit:
         self.form = QuadraticForm()
         self.bits = []  # By qubit: the bit of the sum that its last wire carries.
         for wire, turns in enumerate(rng.integers(4, size=qubits).tolist()):
-            self.add(_phases(turns) / np.sqrt(2), (wire,))
+            self.add(_phases(turns) * ROOT_HALF, (wire,))
             self.bits.append(self.form.add_bit(turns))
 
     def add(self, array: np.ndarray, labels: Labels) -> None:
@@ -92,11 +93,11 @@ class _Circuit:
         self.bits[first], self.bits[second] = self.bits[second], self.bits[first]
 
     def amplitude(self, closing: list[int]) -> complex:
-        """With qubit q projected on (1, i^closing[q]) / sqrt(2)."""
+        """With qubit q projected on (1, i^closing[q])."""
         form = self.form.copy()
         for bit, turns in zip(self.bits, closing, strict=True):
             form.linear[bit] += turns
-        return gauss_sum(form, root_twos=-len(form.linear) - len(closing))
+        return gauss_sum(form, root_halves=len(form.linear) + len(closing))
 
     def _add_gate(self, array: np.ndarray, qubits: list[int]) -> None:
         before = [self.wires[qubit] for qubit in qubits]
@@ -117,7 +118,7 @@ def circuit_amplitude(grid: Grid, rng: Generator, open_qubits: int = 0) -> Probl
 
     closing, amplitudes = _nonzero_amplitudes(circuit, open_qubits, rng)
     for wire, turns in zip(circuit.wires[open_qubits:], closing, strict=True):
-        circuit.add(_phases(turns) / np.sqrt(2), (wire,))
+        circuit.add(_phases(turns) * ROOT_HALF, (wire,))
     output = tuple(("open", qubit) for qubit in range(open_qubits))
     for qubit, label in enumerate(output):
         basis = haar_unitary(rng, 2)

@@ -51,8 +51,9 @@ def gauge(
     for bond in bonds:
         (first, first_axis), (second, second_axis) = ends[bond]
         unitary = draw(rng, arrays[first].shape[first_axis])
+        inverse = np.linalg.inv(unitary)  # Its adjoint would be off by a rounding, always one way.
         arrays[first] = apply_to_axis(arrays[first], first_axis, unitary)
-        arrays[second] = apply_to_axis(arrays[second], second_axis, unitary.conj())
+        arrays[second] = apply_to_axis(arrays[second], second_axis, inverse.T)
     return replace(problem, arrays=arrays)
 
 
@@ -87,7 +88,7 @@ def pad(problem: Problem, tensors: int, rng: Generator) -> Problem:
         unitary = haar_unitary(rng, arrays[tensor].shape[axis])
         arrays[tensor] = apply_to_axis(arrays[tensor], axis, unitary)
         inputs[tensor] = (*labels[:axis], inner, *labels[axis + 1 :])
-        arrays.append(unitary.conj().T)
+        arrays.append(np.linalg.inv(unitary))
         inputs.append((inner, labels[axis]))
         hosts.append(tensor)
 

@@ -45,9 +45,9 @@ class QuadraticForm:
         return QuadraticForm(list(self.linear), [set(bits) for bits in self.neighbours])
 
 
-def gauss_sum(form: QuadraticForm, root_twos: int) -> complex:
-    """The sum, times sqrt(2)^`root_twos`. Uses `form` up."""
-    eighths, substituted = 0, set()
+def gauss_sum(form: QuadraticForm, root_halves: int) -> complex:
+    """The sum, times ((1 + i) / 2)^`root_halves`. Uses `form` up."""
+    root_twos, eighths, substituted = -root_halves, root_halves, set()
     for bit in range(len(form.linear)):
         if bit in substituted:
             continue

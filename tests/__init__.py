@@ -1,0 +1,1 @@
+"""Tests from outside: through the Python client, the command line and HTTP."""

@@ -1,0 +1,25 @@
+import pytest
+
+import harrow
+from bench.memory import MemoryWatch
+
+pytest.register_assert_rewrite("tests.support")
+
+
+@pytest.fixture(scope="session")
+def cluster():
+    """For tests that harm no node. Whatever they do, none may die or exceed its cap."""
+    with harrow.LocalCluster(nodes=13, memory="64MiB", checkpoint_seconds=1) as cluster:
+        client = cluster.client()
+        before = client.nodes()
+        with MemoryWatch(before) as watch:
+            yield cluster
+        assert len(watch.nodes) == 13
+        assert not watch.violations()
+        assert {node.pid for node in client.nodes() if node.alive} == {node.pid for node in before}
+
+
+@pytest.fixture
+def client(cluster):
+    with cluster.client() as client:
+        yield client

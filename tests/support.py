@@ -1,0 +1,108 @@
+"""What the tests share besides fixtures."""
+
+import os
+import subprocess
+import time
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import httpx
+
+import harrow
+from bench.workloads.lattice import Lattice
+from bench.workloads.problem import Problem
+from bench.workloads.standard import Recipe
+from harrow.command import find_program
+
+CORES = len(os.sched_getaffinity(0))
+# Only ends a test that hangs. No test asserts speed.
+PATIENCE_SECONDS = 180
+
+
+def assert_right(problem: Problem, result: harrow.Result) -> None:
+    if problem.reference.mantissa.any():
+        assert problem.reference.error_of(result.mantissa, result.exp2) < 1e-10
+    else:
+        assert result.mantissa.shape == problem.reference.mantissa.shape
+        assert not result.mantissa.any()
+
+
+def submit(client: harrow.Client, problem: Problem, **options: Any) -> harrow.Job:
+    options.setdefault("optimize", problem.ssa_path)
+    return client.submit(problem.arrays, problem.inputs, problem.output, **options)
+
+
+def contract(problem: Problem, **options: Any) -> harrow.Result:
+    options.setdefault("optimize", problem.ssa_path)
+    return harrow.contract(problem.arrays, problem.inputs, problem.output, **options)
+
+
+def solve(client: harrow.Client, problem: Problem, **options: Any) -> harrow.Result:
+    """Submits, waits, and checks the answer."""
+    result = submit(client, problem, **options).result(PATIENCE_SECONDS)
+    assert_right(problem, result)
+    return result
+
+
+def strip(width: int, length: int) -> Problem:
+    """Its largest intermediate has 4^(width + 1) elements: 64 MiB at a width of 10."""
+    return Recipe("strip", Lattice("square", width, length)).make(seed=0)
+
+
+def submit_endless_job(client: harrow.Client, **options: Any) -> harrow.Job:
+    """Slicing a long network multiplies its work: this would take hours."""
+    return submit(client, strip(8, 100), min_slices=1 << 16, planning_seconds=0.1, **options)
+
+
+def for_each_seed(check: Callable[[int], Any], seeds: Iterable[int], threads: int) -> list:
+    """Runs them side by side, and reports all that fail."""
+    with ThreadPoolExecutor(threads) as pool:
+        futures = {seed: pool.submit(check, seed) for seed in seeds}
+    failures = [
+        f"seed {seed}: {future.exception()!r:.300}"
+        for seed, future in futures.items()
+        if future.exception()
+    ]
+    assert not failures, f"{len(failures)} of {len(futures)} failed:\n" + "\n".join(failures[:20])
+    return [future.result() for future in futures.values()]
+
+
+def eventually(condition: Callable[[], Any]) -> Any:
+    """Waits until `condition` gives something true, and returns that."""
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while not (found := condition()):
+        assert time.monotonic() < deadline, f"still false after {PATIENCE_SECONDS} s"
+        time.sleep(0.05)
+    return found
+
+
+def run_command(*arguments: Any) -> subprocess.CompletedProcess:
+    return subprocess.run(
+        [find_program(), *map(str, arguments)],
+        capture_output=True,
+        text=True,
+        timeout=PATIENCE_SECONDS,
+    )
+
+
+def request(
+    cluster: harrow.LocalCluster, method: str, path: str, node: int = 0, **arguments: Any
+) -> httpx.Response:
+    """Plain HTTP, as the administrator unless `headers` are given."""
+    arguments.setdefault("headers", {"Authorization": f"Bearer {cluster.token}"})
+    url = f"http://{cluster.addresses[node]}{path}"
+    return httpx.request(method, url, timeout=PATIENCE_SECONDS, trust_env=False, **arguments)
+
+
+def processes_naming(folder: Path) -> list[int]:
+    """Those with `folder` in their command line: a cluster's nodes and etcd members."""
+    found = []
+    for file in Path("/proc").glob("[0-9]*/cmdline"):
+        try:
+            if bytes(folder) in file.read_bytes():
+                found.append(int(file.parent.name))
+        except OSError:
+            continue
+    return found

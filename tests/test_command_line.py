@@ -1,0 +1,96 @@
+"""The `harrow` command, as a script would use it."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from .support import PATIENCE_SECONDS, eventually, processes_naming, run_command, strip
+
+COMMANDS = "run plan limit up down node submit status watch result cancel jobs nodes"
+
+
+def report(*arguments):
+    done = run_command(*arguments, "--json")
+    assert done.returncode == 0, done.stderr
+    return json.loads(done.stdout)
+
+
+@pytest.fixture
+def problem(tmp_path):
+    problem = strip(5, 12)
+    problem.save(tmp_path, "strip")
+    return problem
+
+
+def assert_right(problem, summary):
+    [(real, imag)] = summary["mantissa"]
+    assert problem.reference.error_of(np.array(complex(real, imag)), summary["exp2"]) < 1e-10
+
+
+@pytest.mark.parametrize("command", COMMANDS.split())
+def test_each_command_has_help(command):
+    done = run_command(command, "--help")
+    assert done.returncode == 0
+    assert "--" in done.stdout
+
+
+def test_run_and_plan_need_no_cluster(problem, tmp_path):
+    assert_right(problem, report("run", tmp_path / "strip.npz", "--memory", "64MiB"))
+    for file in ("strip.json", "strip.npz"):
+        plan = report("plan", tmp_path / file, "--nodes", 32, "--memory", "128MiB")
+        assert len(plan["ssa_path"]) == len(problem.arrays) - 1
+    for command in ("run", "plan"):
+        assert run_command(command, tmp_path / "strip.npz").stdout.strip()
+
+
+def test_a_job_goes_from_submit_to_result(cluster, problem, tmp_path):
+    where = ("--dir", cluster.directory)
+    job = report("submit", tmp_path / "strip.npz", "--name", "from-a-script", *where)["id"]
+    assert run_command("watch", job, *where).returncode == 0
+    assert report("status", job, *where)["state"] == "done"
+    assert_right(problem, report("result", job, "--out", tmp_path / "mantissa.npy", *where))
+    assert np.load(tmp_path / "mantissa.npy").shape == ()
+    assert report("cancel", job, *where)["state"] == "done"
+    assert job in run_command("jobs", *where).stdout
+    assert len(report("nodes", *where)["nodes"]) == 13
+
+
+def test_a_failure_is_one_sentence_and_an_exit_code(cluster, problem, tmp_path):
+    whole = (tmp_path / "strip.npz").read_bytes()
+    (tmp_path / "cut.npz").write_bytes(whole[: len(whole) // 2])
+    for code, word, *arguments in [
+        (2, "truncated", "run", tmp_path / "cut.npz"),
+        (2, "absent.npz", "run", tmp_path / "absent.npz"),
+        (2, "lots", "run", tmp_path / "strip.npz", "--memory", "lots"),
+        (2, "truncated", "submit", tmp_path / "cut.npz", "--dir", cluster.directory),
+        (1, "jnone", "status", "jnone", "--dir", cluster.directory),
+    ]:
+        done = run_command(*arguments)
+        [sentence] = done.stderr.splitlines()
+        assert done.returncode == code, sentence
+        assert sentence.startswith("harrow: ")
+        assert word in sentence
+
+
+def test_down_leaves_nothing_behind_not_even_a_paused_node(tmp_path):
+    folder = tmp_path / "cluster"
+    report("up", "--nodes", 6, "--memory", "64MiB", "--dir", folder, "--parent", os.getpid())
+    nodes = report("nodes", "--dir", folder)["nodes"]
+    assert len(processes_naming(folder)) >= 6 + 5
+    os.killpg(next(node["pid"] for node in nodes if node["voter"]), signal.SIGSTOP)
+
+    assert run_command("down", "--dir", folder).returncode == 0
+    assert not processes_naming(folder)
+    assert not list(folder.glob("*"))
+
+
+def test_a_local_cluster_ends_with_the_process_that_started_it(tmp_path):
+    script = f"import harrow, os; harrow.LocalCluster(directory='{tmp_path}'); os._exit(7)"
+    done = subprocess.run([sys.executable, "-c", script], timeout=PATIENCE_SECONDS)
+    assert done.returncode == 7
+    eventually(lambda: not processes_naming(tmp_path))

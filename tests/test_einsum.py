@@ -1,0 +1,81 @@
+"""`harrow.einsum` against `numpy.einsum`."""
+
+import numpy as np
+import pytest
+
+import harrow
+from bench.workloads.disguise import gaussian
+
+EQUATIONS = [
+    ("ab,bc->ac", (2, 3), (3, 4)),
+    ("cb, ba", (2, 3), (3, 4)),
+    ("bA,a", (2, 3), (4,)),
+    ("ii", (3, 3)),
+    ("ii->i", (3, 3)),
+    ("ij->", (3, 2)),
+    ("ijk->kij", (2, 3, 4)),
+    (",", (), ()),
+    (",i->i", (), (5,)),
+    ("i,i,i->i", (5,), (5,), (5,)),
+    ("...ij,...jk", (5, 2, 3), (5, 3, 4)),
+    ("...ij,...jk->k...i", (6, 1, 2, 3), (5, 3, 4)),
+    ("i...i", (3, 2, 3)),
+    ("a...,b...->...", (2, 1), (3,)),
+    ("ab,ab->ab", (1, 3), (2, 1)),
+    ("ab,bc", (2, 1), (3, 4)),
+]
+
+
+def arrays(*shapes):
+    rng = np.random.default_rng(0)
+    return [gaussian(rng, *shape) for shape in shapes]
+
+
+def assert_same(value, expected):
+    assert np.shape(value) == np.shape(expected)
+    assert np.abs(value - expected).max() < 1e-12 * np.abs(expected).max()
+
+
+@pytest.mark.parametrize("case", EQUATIONS, ids=lambda case: case[0])
+def test_equations_mean_what_they_mean_to_numpy(case):
+    equation, operands = case[0], arrays(*case[1:])
+    assert_same(harrow.einsum(equation, *operands), np.einsum(equation, *operands))
+
+
+@pytest.mark.parametrize("output", [[], [[2, ..., 7]]])
+def test_operands_may_be_interleaved_with_labels(output):
+    a, b = arrays((5, 2, 3), (3, 4))
+    operands = [a, [..., 7, 1], b, [1, 2], *output]
+    assert_same(harrow.einsum(*operands), np.einsum(*operands))
+
+
+def test_labels_may_be_any_letters_or_any_hashables():
+    a, b = arrays((2, 3), (3, 4))
+    assert_same(harrow.einsum("λψ,ψ字->字λ", a, b), (a @ b).T)
+    assert_same(harrow.einsum(a, [7, "7"], b, ["7", (0, 1)], [7, (0, 1)]), a @ b)
+
+
+def test_operands_may_be_anything_that_numpy_makes_an_array_of():
+    backwards = np.arange(12, dtype=">i2").reshape(3, 4).T[::-1]
+    operands = [backwards, [True, False, True], np.float16([1, 2, 3, 4]), 2]
+    assert_same(harrow.einsum("ab,b,a,", *operands), np.einsum("ab,b,a,", *operands))
+
+
+def test_numpys_keywords_are_honoured():
+    operands = ["ab,bc,cd,de->ae", *arrays((2, 3), (3, 4), (4, 5), (5, 2))]
+    expected, out = np.einsum(*operands), np.empty((2, 2), dtype=complex)
+    for optimize in (True, "greedy", np.einsum_path(*operands)[0], [(0, 1, 2, 3)]):
+        assert harrow.einsum(*operands, optimize=optimize, out=out) is out
+        assert_same(out, expected)
+
+
+def test_a_client_moves_the_work_to_its_cluster(client):
+    a, b = arrays((2, 3), (3, 4))
+    assert_same(harrow.einsum("ab,bc", a, b, client=client, name="einsum"), a @ b)
+    assert [job.state for job in client.jobs(name="einsum")] == ["done"]
+
+
+@pytest.mark.parametrize("equation", ["ab", "ab,bc,cd", "ab,b.c", "ab,bc->z", "a...,bc->a", "a,bc"])
+def test_a_bad_equation_is_refused(equation):
+    with pytest.raises(harrow.Refused):
+        harrow.einsum(equation, *arrays((2, 3), (3, 4)))

@@ -1,0 +1,62 @@
+"""One failure at a time, as a user meets it."""
+
+import os
+import signal
+
+import pytest
+
+import harrow
+from bench.memory import MemoryWatch
+from bench.workloads.circuit import Grid
+from bench.workloads.standard import Recipe
+
+from .networks import random_network
+from .support import PATIENCE_SECONDS, assert_right, eventually, solve, strip, submit
+
+
+@pytest.fixture
+def cluster():
+    with harrow.LocalCluster(nodes=7, memory="64MiB", checkpoint_seconds=0.5) as cluster:
+        with MemoryWatch(cluster.client().nodes()) as watch:
+            yield cluster
+        assert not watch.violations()
+
+
+def busy_node(client: harrow.Client, job: harrow.Job) -> harrow.Node:
+    eventually(lambda: job.status().steps_done)
+    assert not job.status().ended, "the job is too short for this test"
+    return eventually(lambda: [node for node in client.nodes() if job.id in node.jobs])[0]
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=lambda fault: fault.name)
+def test_a_long_job_outlives_a_member_of_its_gang(client, fault):
+    problem = strip(10, 100)
+    job = submit(client, problem, gang_size=4)
+    victim = busy_node(client, job)
+    os.killpg(victim.pid, fault)
+
+    result = job.result(PATIENCE_SECONDS)
+    assert_right(problem, result)
+    assert result.stats.recoveries >= 1
+    eventually(lambda: [node.id for node in client.nodes() if not node.alive] == [victim.id])
+
+
+def test_each_slice_counts_once_when_a_node_is_killed(client):
+    problem = Recipe("sliced", Grid(7, 7, 10)).make(seed=0)
+    job = submit(client, problem, min_slices=1024)
+    os.killpg(busy_node(client, job).pid, signal.SIGKILL)
+    assert_right(problem, job.result(PATIENCE_SECONDS))
+
+
+def test_the_client_moves_on_from_a_dead_node_and_a_paused_one(cluster):
+    dead, paused, *_ = cluster.client().nodes()
+    clients = [harrow.connect(node.address, cluster.token) for node in (dead, paused)]
+    stuck = cluster.client(dead.id, patience=1)
+    os.killpg(dead.pid, signal.SIGKILL)
+    os.killpg(paused.pid, signal.SIGSTOP)
+
+    for seed in range(12):
+        solve(clients[seed % 2], random_network(seed), name="moved")
+    assert len(clients[0].jobs(name="moved")) == 12
+    with pytest.raises(harrow.Unavailable, match=dead.address):
+        stuck.nodes()
