@@ -18,9 +18,16 @@ def gaussian(rng: Generator, *shape: int) -> np.ndarray:
     return rng.standard_normal(shape) + 1j * rng.standard_normal(shape)
 
 
+def haar_isometry(rng: Generator, rows: int, columns: int) -> np.ndarray:
+    """A uniformly random matrix with orthonormal rows."""
+    q, r = np.linalg.qr(gaussian(rng, columns, rows))
+    q = (q * (r.diagonal() / np.abs(r.diagonal()))).T
+    # QR's rounding is biased, which would show in a product of thousands. A Newton step removes it.
+    return q + (np.eye(rows) - q @ q.conj().T) @ q / 2
+
+
 def haar_unitary(rng: Generator, size: int) -> np.ndarray:
-    q, r = np.linalg.qr(gaussian(rng, size, size))
-    return q * (r.diagonal() / np.abs(r.diagonal()))
+    return haar_isometry(rng, size, size)
 
 
 def flat_unitary(rng: Generator, size: int) -> np.ndarray:

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.random import Generator
 
 from .counting import Indices, Tally
-from .disguise import apply_to_axis, flat_unitary, gauge, gaussian, haar_unitary, rescale
+from .disguise import apply_to_axis, flat_unitary, gauge, haar_isometry, rescale
 from .lattice import Bond, Lattice, Site
 from .problem import Cost, Labels, Problem, Scaled
 
@@ -62,15 +62,14 @@ def _ranks(lattice: Lattice) -> dict[Bond, int]:
 def _isometric_kets(lattice: Lattice, rng: Generator) -> list[np.ndarray]:
     ranks = _ranks(lattice)
     # Orthonormal rows that spread the part in use over the whole bond, so that no entry is zero.
-    spread = {bond: haar_unitary(rng, size)[: ranks[bond]] for bond, size in lattice.sizes.items()}
+    spread = {bond: haar_isometry(rng, ranks[bond], size) for bond, size in lattice.sizes.items()}
 
     kets = []
     for site in lattice.sites:
         bonds = lattice.bonds_at[site]
         shape = [*(ranks[bond] for bond in bonds), PHYSICAL_SIZE]
         incoming = math.prod(ranks[bond] for bond in bonds if bond[1] == site)
-        isometry, _ = np.linalg.qr(gaussian(rng, math.prod(shape) // incoming, incoming))
-        ket = isometry.T.reshape(shape)
+        ket = haar_isometry(rng, incoming, math.prod(shape) // incoming).reshape(shape)
         for axis, bond in enumerate(bonds):
             ket = apply_to_axis(ket, axis, spread[bond] if bond[0] == site else spread[bond].conj())
         kets.append(ket)
