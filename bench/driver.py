@@ -113,7 +113,7 @@ class Driver:
             name=recipe.name,
             owner=recipe.owner,
             reuse_plan=False,
-            **recipe.options,
+            min_slices=recipe.min_slices,
         )
 
     def _share_done(self) -> float:

@@ -63,7 +63,7 @@ def main() -> None:
         tree.slice_(target_slices=2)
         tree = anneal(tree, arguments.seconds / 16)
     flops, width = needed_flops(tree), math.log2(tree.max_size())
-    print(f"{tuple(arguments.grid)}: Cost({flops:.3e}, 2**{width:.0f}),  # {tree.nslices} slices")
+    print(f"{(*arguments.grid, tree.nslices)}: Cost({flops:.3e}, 2**{width:.0f}),")
 
 
 if __name__ == "__main__":

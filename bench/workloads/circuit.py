@@ -6,7 +6,7 @@ every wire then makes each tensor dense.
 """
 
 import itertools
-from dataclasses import dataclass
+from dataclasses import astuple, dataclass, replace
 
 import numpy as np
 from numpy.random import Generator
@@ -31,6 +31,7 @@ class Grid:
     rows: int
     columns: int
     cycles: int
+    slices: int = 1  # The least that the job asks for.
 
     @property
     def qubits(self) -> int:
@@ -142,14 +143,11 @@ def _nonzero_amplitudes(
 
 
 def best_cost(grid: Grid) -> Cost:
-    """The recorded figure, if there is one; otherwise the better of two plain sweeps."""
-    if recorded := RECORDED_CIRCUITS.get((grid.rows, grid.columns, grid.cycles)):
-        return recorded
-    in_time = [frozenset(gate) for gate in grid.merged_inputs()]
-    in_space = sorted(in_time, key=lambda gate: sorted(gate)[:1])
-    costs = []
-    for gates in (in_time, in_space):
-        tally = Tally({label: 2 for gate in gates for label in gate})
-        tally.absorb(gates)
-        costs.append(tally.cost())
-    return min(costs, key=lambda cost: cost.flops)
+    """The recorded figure, or else the unsliced one, or else that of the sweep in time."""
+    for key in (astuple(grid), astuple(replace(grid, slices=1))):
+        if key in RECORDED_CIRCUITS:
+            return RECORDED_CIRCUITS[key]
+    gates = [frozenset(gate) for gate in grid.merged_inputs()]
+    tally = Tally({label: 2 for gate in gates for label in gate})
+    tally.absorb(gates)
+    return tally.cost()

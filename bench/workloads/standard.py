@@ -1,6 +1,6 @@
 """The six standard workloads of INTERFACE.md. Their shapes and flop counts are frozen."""
 
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -24,7 +24,10 @@ class Recipe:
     tensors: int = 0  # If the network has fewer, it is padded to this many.
     owner: str | None = None
     arrival_seconds: float = 0
-    options: dict = field(default_factory=dict)  # For `submit`.
+
+    @property
+    def min_slices(self) -> int:
+        return self.shape.slices if isinstance(self.shape, Grid) else 1
 
     def cost(self) -> Cost:
         match self.shape:
@@ -60,10 +63,10 @@ class Workload:
 # Name: full shape, small shape, nodes, cap.
 SINGLE_JOBS = {
     "strip": (Lattice("square", 12, 167), Lattice("square", 12, 23), 32, "128MiB"),
-    "deep": (Grid(5, 5, 113), Grid(5, 5, 22), 32, "64MiB"),
+    "deep": (Grid(5, 5, 113), Grid(5, 5, 23), 32, "64MiB"),
     "compact": (Grid(7, 7, 10), Grid(7, 7, 9), 32, "64MiB"),
     "fat": (Chain((10, 20, 30), 12), Chain((10, 20, 30), 1), 64, "64MiB"),
-    "slices": (Grid(8, 8, 10), Grid(7, 8, 10), 1000, "64MiB"),
+    "slices": (Grid(6, 6, 14, slices=65536), Grid(6, 7, 11, slices=65536), 1000, "64MiB"),
     # Beyond the standard six: `strip` with other bonds, at about its size and flops.
     "strip-3": (Lattice("square", 7, 214, (3,)), Lattice("square", 7, 25, (3,)), 32, "128MiB"),
     "strip-mixed": (
@@ -74,7 +77,6 @@ SINGLE_JOBS = {
     ),
 }
 NAMES = [*SINGLE_JOBS, "night"]
-SLICES = 65536
 
 
 def _lattices(kind: str, width: int, bonds: tuple[int, ...], *lengths: int) -> list[Shape]:
@@ -111,12 +113,21 @@ NIGHT_SHAPES = {
         _lattices("cylinder", 6, (3,), 49, 7),
     ],
     "deep": [
-        *[_grids(5, 5, 113, 22)] * 6,
-        *[_grids(2, 13, 114, 22)] * 4,
-        *[_grids(3, 9, 80, 22)] * 1,
-        *[_grids(4, 6, 120, 22)] * 1,
+        *[_grids(5, 5, 113, 23)] * 4,
+        *[_grids(2, 13, 114, 36)] * 5,
+        *[_grids(3, 9, 80, 25)] * 2,
+        _grids(4, 6, 120, 26),
     ],
-    "compact": [*[_grids(7, 8, 10, 9)] * 8],
+    "compact": [
+        _grids(6, 6, 14, 12),
+        _grids(7, 8, 11, 10),
+        _grids(8, 8, 10, 9),
+        _grids(8, 8, 10, 9),
+        _grids(7, 7, 11, 10),
+        _grids(6, 6, 13, 12),
+        _grids(8, 9, 9, 8),
+        _grids(6, 7, 12, 11),
+    ],
     "fat": [
         _chains((8, 16, 32), 5, 1),
         _chains((10, 15, 24), 7, 1),
@@ -159,5 +170,4 @@ def standard_workload(name: str, seed: int, small: bool) -> Workload:
     if name == "night":
         return night(seed, small)
     *shapes, nodes, memory = SINGLE_JOBS[name]
-    options = {"min_slices": SLICES} if name == "slices" else {}
-    return Workload([Recipe(name, shapes[small], options=options)], nodes, memory)
+    return Workload([Recipe(name, shapes[small])], nodes, memory)
