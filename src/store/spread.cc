@@ -50,35 +50,43 @@ class Spreader {
 
   void attend(Part& part) {
     if (part.holder || unused_.empty()) return;
+    const Seconds patience = task_.patience * ((1 << part.trying.size()) / 2);
+    if (silence(part) < patience) return;
+
+    auto crowding = crowding_apart_from(part);
+    const auto crowd = [&](Candidate candidate) { return crowding[peer(candidate).host]; };
+    const Candidate chosen = std::ranges::min(unused_, {}, crowd);
     if (!part.trying.empty()) {
-      if (silence(part) < task_.patience * (1 << (part.trying.size() - 1))) return;
+      const bool worse_host = crowd(chosen) > crowd(part.trying.back());
+      if (worse_host && silence(part) < patience * kPatienceForAHost) return;
       ++silences_[peer(part.trying.back()).host];
     }
-    const Candidate chosen = take_best_for(part);
-    std::optional<HttpCall> call = task_.request(&part - parts_.data(), peer(chosen));
-    if (!call) return award(part, chosen);
-    call->timeout = kLongestTransfer;
-    batch_.start(chosen, std::move(*call));
-    part.trying.push_back(chosen);
+    std::erase(unused_, chosen);
+    start(part, chosen);
   }
 
-  Candidate take_best_for(const Part& part) {
+  void start(Part& part, Candidate candidate) {
+    std::optional<HttpCall> call = task_.request(&part - parts_.data(), peer(candidate));
+    if (!call) return award(part, candidate);
+    call->timeout = kLongestTransfer;
+    batch_.start(candidate, std::move(*call));
+    part.trying.push_back(candidate);
+  }
+
+  // By host: how much it should be avoided.
+  std::map<std::string_view, std::size_t> crowding_apart_from(const Part& part) const {
     std::map<std::string_view, std::size_t> crowding;
     for (const Part& other : parts_) {
       if (&other == &part) continue;
       if (other.holder) ++crowding[peer(*other.holder).host];
       for (const Candidate candidate : other.trying) ++crowding[peer(candidate).host];
     }
-    for (const auto& [host, count] : silences_) {
+    auto silences = silences_;
+    if (!part.trying.empty()) ++silences[peer(part.trying.back()).host];
+    for (const auto& [host, count] : silences) {
       if (count >= kSilencesOfALostHost) crowding[host] += parts_.size();
     }
-    const auto best = std::ranges::min_element(unused_, {}, [&](Candidate candidate) {
-      const auto found = crowding.find(peer(candidate).host);
-      return found == crowding.end() ? 0 : found->second;
-    });
-    const Candidate chosen = *best;
-    unused_.erase(best);
-    return chosen;
+    return crowding;
   }
 
   void settle(const HttpBatch::Finished& finished) {

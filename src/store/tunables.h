@@ -17,6 +17,8 @@ inline constexpr Seconds kMeasurementLife{10};
 inline constexpr Seconds kReadPatience{1};
 inline constexpr Seconds kBlobPatience{1};
 inline constexpr Seconds kShardPatience{4};
+// That many times longer, if the second node would put two parts on one host.
+inline constexpr int kPatienceForAHost = 3;
 
 // After this much silence from every node that could serve, the operation fails.
 inline constexpr Seconds kGiveUpAfter{15};
