@@ -83,6 +83,10 @@ LedgerService::LedgerService(LedgerConfig config, HttpServer& server)
 }
 
 LedgerService::~LedgerService() {
+  leave();
+}
+
+void LedgerService::leave() {
   const auto farewell = std::async(std::launch::async, [this] { parts_->presence.leave(); });
   farewell.wait_for(kFarewellTimeout);
   parts_->ledger.shut_down();

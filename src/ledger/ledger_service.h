@@ -39,6 +39,10 @@ class LedgerService {
   // Leaves the cluster, and ends this node's etcd.
   ~LedgerService();
 
+  // Leaves the cluster ahead of time. From then on every use of the ledger fails at once, so that
+  // the node's other parts can stop without waiting for it.
+  void leave();
+
   // Usable at once; it is Unavailable until a quorum has been found.
   Ledger& ledger();
 

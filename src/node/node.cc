@@ -103,6 +103,7 @@ Node::Node(NodeConfig config) : parts_(new Parts{.config = std::move(config)}) {
 }
 
 Node::~Node() {
+  parts_->ledger_service.leave();
   parts_->server.stop();
 }
 
