@@ -1,0 +1,108 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/error.h"
+#include "plan/order/test_networks.h"
+#include "plan/plan.h"
+
+namespace harrow {
+namespace {
+
+using namespace order::testing;
+using ::testing::AllOf;
+using ::testing::HasSubstr;
+
+const ClusterProfile kCluster{.nodes = 32, .memory = 64 * MiB};
+
+std::string refusal(const Network& network, const ClusterProfile& profile,
+                    const PlanOptions& options = {}) {
+  try {
+    make_plan(network, profile, options);
+  } catch (const Refused& refused) {
+    return refused.what();
+  }
+  return "accepted";
+}
+
+std::uint64_t parts_of(const Plan& plan, IndexId index) {
+  std::uint64_t parts = 1;
+  for (Mode mode : plan.program.sliced) {
+    if (plan.program.origins[mode.id].index == index) parts *= mode.size;
+  }
+  return parts;
+}
+
+TEST(MakePlan, HonoursWhatIsAskedOfAnyNetwork) {
+  for (unsigned seed = 0; seed < 1000; ++seed) {
+    SCOPED_TRACE(seed);
+    const Network network = perverse_network(seed);
+    PlanOptions options{.seed = seed, .min_slices = 1 + seed % 7};
+    if (seed % 2 == 0) options.max_width = seed % 5;
+    if (seed % 3 == 0) options.gang_size = 1 + seed % 5;
+    if (seed % 4 == 1) options.path = path_in_given_order(network);
+    if (seed % 5 == 1 && !network.sizes.empty()) options.sliced = {0, 0};
+    const Plan plan = decode_plan(encode_plan(make_plan(network, kCluster, options)));
+
+    const std::uint64_t most_slices =
+        std::accumulate(network.sizes.begin(), network.sizes.end(), 1ull, std::multiplies<>());
+    EXPECT_GE(plan.slices, std::min(options.min_slices, most_slices));
+    EXPECT_LE(plan.prediction.width, options.max_width.value_or(64) + 1e-6);
+    EXPECT_EQ(plan.gang_size, options.gang_size.value_or(plan.gang_size));
+    EXPECT_EQ(plan.path, options.path.value_or(plan.path));
+    for (IndexId index : options.sliced) EXPECT_EQ(parts_of(plan, index), network.sizes[index]);
+  }
+}
+
+TEST(MakePlan, DistributesALongNetworkAndDoesNotSliceIt) {
+  const Plan plan = make_plan(shuffled(peps_norm(Lattice::kSquare, 11, 60)), kCluster, {});
+  EXPECT_EQ(plan.slices, 1);
+  EXPECT_GT(plan.min_nodes, 1);
+}
+
+TEST(MakePlan, SlicesACompactNetworkThatTheClusterCouldNotHold) {
+  const ClusterProfile few{.nodes = 2, .memory = 64 * MiB};
+  const Plan plan = make_plan(shuffled(circuit(7, 16)), few, {});
+  EXPECT_GT(plan.slices, 1);
+  EXPECT_LT(plan.prediction.flops, 10 * plan.prediction.unsliced_flops);
+}
+
+TEST(MakePlan, SlicesOpenIndicesOfAnOutputThatDoesNotFit) {
+  Network network;
+  add_index(network, 4, {0, 1});
+  network.output = {add_index(network, 4096, {0}), add_index(network, 4096, {1})};
+  const Plan plan = make_plan(network, {.nodes = 2, .memory = 64 * MiB}, {});
+  EXPECT_GT(parts_of(plan, network.output[0]) * parts_of(plan, network.output[1]), 1);
+}
+
+TEST(MakePlan, RefusesALongNetworkThatDoesNotFitAndSaysWhatWould) {
+  const Network network = shuffled(peps_norm(Lattice::kSquare, 12, 60));
+  EXPECT_THAT(refusal(network, {.nodes = 5, .memory = 64 * MiB}),
+              AllOf(HasSubstr("GiB"), HasSubstr("5 nodes"), HasSubstr("would fit it")));
+  EXPECT_EQ(refusal(network, {.nodes = 5, .memory = 1 * GiB}), "accepted");
+}
+
+TEST(MakePlan, RefusesANetworkThatNoClusterCouldHold) {
+  EXPECT_THAT(refusal(peps_norm(Lattice::kSquare, 30, 30, 8), kCluster), HasSubstr("no cluster"));
+}
+
+TEST(MakePlan, NamesTheBadPairOfAPath) {
+  Network network;
+  add_index(network, 2, {0, 1, 2});
+  const auto with = [&](SsaPath path) { return refusal(network, kCluster, {.path = path}); };
+  EXPECT_THAT(with({{0, 1}, {1, 3}}), AllOf(HasSubstr("(1, 3)"), HasSubstr("second time")));
+  EXPECT_THAT(with({{0, 3}, {1, 2}}), AllOf(HasSubstr("(0, 3)"), HasSubstr("only 0 to 2")));
+  EXPECT_THAT(with({{2, 2}, {0, 1}}), AllOf(HasSubstr("(2, 2)"), HasSubstr("itself")));
+  EXPECT_THAT(with({{0, 1}}), HasSubstr("joining 3 tensors takes 2"));
+  EXPECT_EQ(with({{2, 0}, {3, 1}}), "accepted");
+}
+
+TEST(MakePlan, GivesAPlanEvenIfStoppedAtOnce) {
+  std::stop_source stop;
+  stop.request_stop();
+  const Network network = shuffled(circuit(5, 12));
+  const Plan plan = make_plan(network, kCluster, {.budget = Seconds(3600)}, stop.get_token());
+  EXPECT_EQ(plan.path.size(), network.inputs.size() - 1);
+}
+
+}  // namespace
+}  // namespace harrow

@@ -1,0 +1,100 @@
+#include "plan/order/search.h"
+
+#include <gtest/gtest.h>
+
+#include "plan/order/bisect.h"
+#include "plan/order/greedy.h"
+#include "plan/order/simplify.h"
+#include "plan/order/sweep.h"
+#include "plan/order/test_networks.h"
+
+namespace harrow::order {
+namespace {
+
+using namespace testing;
+
+SsaPath best_path(const Network& network, const PlanOptions& options = {}) {
+  const Simplified simplified = simplify(Graph(network));
+  const Scoring scoring({.nodes = 32, .memory = 128 * MiB}, options);
+  return simplified.expand(search_orders({simplified.core, scoring, {}, options}, {}).at(0).path);
+}
+
+// The search gets the network shuffled; the hand takes the tensors in their given order.
+void expect_as_good_as_by_hand(const Network& network) {
+  const PathCost by_hand = cost_of(network, path_in_given_order(network));
+  const Network given = shuffled(network);
+  const PathCost found = cost_of(given, best_path(given));
+  EXPECT_LE(found.multiply_adds, 1.05 * by_hand.multiply_adds);
+  EXPECT_LE(found.width, by_hand.width + kWidthTolerance);
+}
+
+TEST(Search, EveryStartJoinsAllTheTensorsOfAnyNetwork) {
+  const Budget budget({}, {});
+  for (unsigned seed = 0; seed < 500; ++seed) {
+    const Graph graph(perverse_network(seed));
+    Random random(seed);
+    Effort effort(budget);
+    Sweep sweep(graph, random);
+    sweep.improve(3, random, effort);
+    check_path(sweep.path(), graph.size());
+    check_path(greedy_path(graph, random), graph.size());
+    check_path(bisection_path(graph, random, effort), graph.size());
+    const Simplified simplified = simplify(graph);
+    check_path(simplified.expand(greedy_path(simplified.core, random)), graph.size());
+  }
+}
+
+TEST(Search, FindsWidth26ForTheShuffledStrip) {
+  const Network network = shuffled(peps_norm(Lattice::kSquare, 12, 167));
+  const PathCost cost = cost_of(network, best_path(network));
+  EXPECT_EQ(cost.width, 26);
+  EXPECT_LE(std::log10(cost.multiply_adds), 12.28);
+}
+
+TEST(Search, SweepsAStripWithBondsOfThree) {
+  expect_as_good_as_by_hand(peps_norm(Lattice::kSquare, 6, 60, 3));
+}
+
+TEST(Search, SweepsACylinder) {
+  expect_as_good_as_by_hand(peps_norm(Lattice::kCylinder, 10, 50));
+}
+
+TEST(Search, SweepsATriangularLattice) {
+  expect_as_good_as_by_hand(peps_norm(Lattice::kTriangular, 6, 60));
+}
+
+TEST(Search, SweepsADeepCircuitAlongTime) {
+  expect_as_good_as_by_hand(circuit(5, 100));
+}
+
+TEST(Search, CutsAShallowCircuitAcrossSpace) {
+  const Network network = circuit(7, 8);
+  const double along_time = cost_of(network, path_in_given_order(network)).multiply_adds;
+  EXPECT_LT(cost_of(network, best_path(network)).multiply_adds, 1e-5 * along_time);
+}
+
+TEST(Search, TheSeedDecidesThePath) {
+  const Network network = shuffled(circuit(6, 14));
+  EXPECT_EQ(best_path(network, {.seed = 7}), best_path(network, {.seed = 7}));
+  EXPECT_NE(best_path(network, {.seed = 7}), best_path(network, {.seed = 8}));
+}
+
+TEST(Search, SeveralThreadsShareOneContest) {
+  const Network network = shuffled(circuit(6, 14));
+  const SsaPath path = best_path(network, {.budget = Seconds(0.2), .search_threads = 4});
+  check_path(path, network.inputs.size());
+}
+
+TEST(Search, AnIndexOnThousandsOfTensorsIsNoObstacle) {
+  Network network;
+  const IndexId batch = add_index(network, 8192, {0});
+  for (std::size_t tensor = 1; tensor < 3000; ++tensor) {
+    add_index(network, 2, {tensor - 1, tensor});
+    network.inputs[tensor].push_back(batch);
+  }
+  network = shuffled(network);
+  EXPECT_LE(cost_of(network, best_path(network)).width, 15);
+}
+
+}  // namespace
+}  // namespace harrow::order
