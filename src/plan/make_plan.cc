@@ -5,7 +5,6 @@
 #include "base/error.h"
 #include "plan/layout/lay_out.h"
 #include "plan/order/greedy.h"
-#include "plan/order/locality.h"
 #include "plan/order/path.h"
 #include "plan/order/search.h"
 #include "plan/order/simplify.h"
@@ -68,26 +67,9 @@ class Planner {
   Plan plan(std::stop_token stop) {
     std::vector<Candidate> finalists = options_.path ? follow_path(stop) : search(stop);
     if (finalists.empty()) refuse_hopeless(greedy_path(graph_, random_));
-    // Only the winner's choices are kept while the next is laid out: two plans are much memory.
-    std::optional<Plan> plan;
-    const Candidate* best = nullptr;
-    double least_cost = 0;
-    for (Candidate& finalist : finalists) {
-      if (best && (stop.stop_requested() || options_.objective == Objective::kFlops)) break;
-      plan.reset();
-      plan = fit(finalist);
-      if (!plan) continue;
-      const double cost = plan->prediction.time.count() * scoring_.holding_penalty(plan->min_nodes);
-      if (best && cost >= least_cost) {
-        plan.reset();
-        continue;
-      }
-      best = &finalist;
-      least_cost = cost;
-    }
-    if (!best) refuse_too_large(finalists.front().path);
-    if (!plan) plan = lay_out(network_, best->path, best->slicing, profile_, options_).plan;
-    check_not_absurd(plan.value());
+    std::optional<Plan> plan = lay_out_best(finalists, stop);
+    if (!plan) refuse_too_large(finalists.front().path);
+    check_not_absurd(*plan, finalists.front().path);
     return std::move(*plan);
   }
 
@@ -100,26 +82,58 @@ class Planner {
     return finalists;
   }
 
-  std::vector<Candidate> search(std::stop_token stop) {
+  std::vector<Candidate> search(std::stop_token stop) const {
     const Simplified simplified = simplify(graph_);
     auto finalists = search_orders({simplified.core, scoring_, required_, options_}, stop);
     for (Candidate& finalist : finalists) {
-      const Tree tree(simplified.core, scoring_, finalist.path, finalist.slicing);
-      const SsaPath path = local_path(tree, scoring_.phase_width(finalist.totals), random_);
-      finalist.path = linearize(simplified.expand(path));
+      finalist.path = linearize(simplified.expand(finalist.path));
     }
     return finalists;
   }
 
-  // The search saw only estimates and a simplified network, so this may have to slice further.
-  std::optional<Plan> fit(Candidate& finalist) {
-    for (double narrowing = 0;; narrowing = 1) {
-      if (!slice_as_asked(finalist, narrowing)) return std::nullopt;
-      LayoutOutcome layout = lay_out(network_, finalist.path, finalist.slicing, profile_, options_);
-      if (layout.plan) return std::move(layout.plan);
+  // Two plans are much memory, so only one exists at a time and the winner may be laid out twice.
+  std::optional<Plan> lay_out_best(std::vector<Candidate>& finalists, std::stop_token stop) {
+    std::optional<Plan> plan;
+    const Candidate* best = nullptr;
+    double least_cost = 0;
+    for (Candidate& finalist : finalists) {
+      if (best && (stop.stop_requested() || !worth_trying(finalist, *best))) break;
+      plan.reset();
+      // Slicing further than the search meant to is a last resort.
+      plan = best || finalist.gamble ? lay_out_as_it_is(finalist) : slice_until_it_fits(finalist);
+      if (!plan) continue;
+      const double cost = plan->prediction.time.count() * scoring_.holding_penalty(plan->min_nodes);
+      if (best && cost >= least_cost) {
+        plan.reset();
+        continue;
+      }
+      best = &finalist;
+      least_cost = cost;
     }
+    if (plan || !best) return plan;
+    return lay_out(network_, best->path, best->slicing, profile_, options_).plan;
   }
 
+  bool worth_trying(const Candidate& finalist, const Candidate& best) const {
+    const Seconds budget = options_.budget.value_or(kBudgetShare * Seconds(best.score.seconds));
+    return options_.objective == Objective::kTime &&
+           budget > kLayoutTimePerTensor * graph_.size() &&
+           finalist.score.seconds < kFinalistRatio * best.score.seconds;
+  }
+
+  std::optional<Plan> lay_out_as_it_is(Candidate& finalist) {
+    if (!slice_as_asked(finalist, 0)) return std::nullopt;
+    return lay_out(network_, finalist.path, finalist.slicing, profile_, options_).plan;
+  }
+
+  std::optional<Plan> slice_until_it_fits(Candidate& finalist) {
+    do {
+      if (std::optional<Plan> plan = lay_out_as_it_is(finalist)) return plan;
+    } while (slice_as_asked(finalist, 1));
+    return std::nullopt;
+  }
+
+  // The search did not see the tensors and indices that simplifying hid.
   bool slice_as_asked(Candidate& finalist, double narrowing) {
     Tree tree(graph_, scoring_, finalist.path, finalist.slicing);
     slice_to_count(tree, options_.min_slices, random_);
@@ -127,6 +141,7 @@ class Planner {
         std::min(options_.max_width.value_or(kHopelessWidth), tree.totals().width - narrowing);
     const bool narrow = slice_to_width(tree, width, random_);
     finalist.slicing = tree.slicing();
+    finalist.score.seconds = scoring_.score(tree.totals()).seconds;
     return narrow;
   }
 
@@ -141,10 +156,10 @@ class Planner {
     const LayoutOutcome whole = lay_out(network_, path, required_, profile_, options_);
     if (!whole.plan) throw Refused("{}", describe(whole.shortfall, profile_));
     throw Refused("slicing this network from a width of {:.1f} to {:.1f} takes over {:.3g} slices",
-                  whole.plan->prediction.width, scoring_.width_limit(), kMostSlices);
+                  whole.plan->prediction.width, options_.max_width.value_or(0), kMostSlices);
   }
 
-  void check_not_absurd(const Plan& plan) const {
+  void check_not_absurd(const Plan& plan, const SsaPath& cheapest) const {
     if (options_.objective == Objective::kFlops || !profile_.memory) return;
     const Prediction& prediction = plan.prediction;
     const double overhead = prediction.flops / prediction.unsliced_flops;
@@ -155,7 +170,7 @@ class Planner {
         "{:.3g} flops in {} slices would take {:.3g} hours on {} nodes", prediction.flops,
         plan.slices, prediction.time / std::chrono::hours(1), profile_.nodes);
     if (!oversliced) throw Refused("the job is too much work: {}", cost);
-    const LayoutOutcome whole = lay_out(network_, plan.path, required_, profile_, options_);
+    const LayoutOutcome whole = lay_out(network_, cheapest, required_, profile_, options_);
     if (!whole.plan) {
       throw Refused("{} (slicing is no help: {})", describe(whole.shortfall, profile_), cost);
     }

@@ -61,7 +61,7 @@ TEST(MakePlan, DistributesALongNetworkAndDoesNotSliceIt) {
 
 TEST(MakePlan, SlicesACompactNetworkThatTheClusterCouldNotHold) {
   const ClusterProfile few{.nodes = 2, .memory = 64 * MiB};
-  const Plan plan = make_plan(shuffled(circuit(7, 16)), few, {});
+  const Plan plan = make_plan(shuffled(circuit(7, 12)), few, {.budget = Seconds(0.5)});
   EXPECT_GT(plan.slices, 1);
   EXPECT_LT(plan.prediction.flops, 10 * plan.prediction.unsliced_flops);
 }
@@ -79,6 +79,11 @@ TEST(MakePlan, RefusesALongNetworkThatDoesNotFitAndSaysWhatWould) {
   EXPECT_THAT(refusal(network, {.nodes = 5, .memory = 64 * MiB}),
               AllOf(HasSubstr("GiB"), HasSubstr("5 nodes"), HasSubstr("would fit it")));
   EXPECT_EQ(refusal(network, {.nodes = 5, .memory = 1 * GiB}), "accepted");
+}
+
+TEST(MakePlan, FitsAStripWhoseWidestTensorsLiveOnlyInsidePhases) {
+  const Network network = shuffled(peps_norm(Lattice::kSquare, 7, 30, 3));
+  EXPECT_EQ(make_plan(network, {.nodes = 9, .memory = 128 * MiB}, {}).slices, 1);
 }
 
 TEST(MakePlan, RefusesANetworkThatNoClusterCouldHold) {

@@ -9,44 +9,75 @@
 namespace harrow::order {
 namespace {
 
+constexpr double kDistinctWidth = 0.5;
+
 bool is_progress(const Score& score, const Score& before) {
   return Score{score.excess, score.seconds * kProgress} < before;
+}
+
+// Keeps the best few, and only the best of each width.
+void rank(std::vector<Candidate>& ranking, Candidate entrant, const Tree& tree) {
+  const auto rival = std::ranges::find_if(ranking, [&](const Candidate& candidate) {
+    return std::abs(candidate.totals.width - entrant.totals.width) < kDistinctWidth;
+  });
+  if (rival != ranking.end()) {
+    if (rival->score <= entrant.score) return;
+    ranking.erase(rival);
+  }
+  const auto place = std::ranges::upper_bound(ranking, entrant.score, {}, &Candidate::score);
+  if (place == ranking.end() && ranking.size() == kFinalists) return;
+  entrant.path = tree.path();
+  entrant.slicing = tree.slicing();
+  ranking.insert(place, std::move(entrant));
+  if (ranking.size() > kFinalists) ranking.pop_back();
+}
+
+Seconds default_budget(const Candidate& best, const Scoring& scoring) {
+  const Seconds run_time(best.score.seconds);
+  if (best.totals.is_long()) return kBudgetShare * run_time;
+  return std::max(kBudgetShare * run_time,
+                  std::min(kCompactCoreShare * scoring.cores() * run_time, kCompactBudget));
 }
 
 }  // namespace
 
 void Contest::enter(const Tree& tree, const Totals& totals, Start start, Seconds spent) {
-  const Score score = tree.scoring().score(totals);
+  const Scoring& scoring = tree.scoring();
+  const Score score = scoring.score(totals);
   const std::lock_guard lock(mutex_);
-  const auto rival = std::ranges::find_if(candidates_, [&](const Candidate& candidate) {
-    return std::abs(candidate.totals.width - totals.width) < 0.5;
-  });
-  if (rival != candidates_.end()) {
-    if (rival->score <= score) return;
-    candidates_.erase(rival);
+  rank(candidates_, {.totals = totals, .score = score, .start = start}, tree);
+  if (score.excess > 0 && scoring.might_fit(totals)) {
+    rank(gambles_, {.totals = totals, .score = {0, score.seconds}, .start = start, .gamble = true},
+         tree);
   }
-  const auto place = std::ranges::upper_bound(candidates_, score, {}, &Candidate::score);
-  if (place == candidates_.end() && candidates_.size() == kFinalists) return;
-  candidates_.insert(place, {tree.path(), tree.slicing(), totals, score, start});
-  if (candidates_.size() > kFinalists) candidates_.pop_back();
 
-  const Score best = candidates_.front().score;
-  if (!last_progress_ || is_progress(best, *last_progress_)) {
-    last_progress_ = best;
+  const Candidate& best = candidates_.front();
+  if (!last_progress_ || is_progress(best.score, *last_progress_)) {
+    last_progress_ = best.score;
     spent_at_progress_ = std::max(spent_at_progress_, spent);
   }
-  if (best.excess == 0) budget_.follow(Seconds(best.seconds));
+  if (best.score.excess == 0) budget_.set_default(default_budget(best, scoring));
 }
 
-std::vector<Candidate> Contest::finalists() const {
+std::vector<Candidate> Contest::leaders() const {
   const std::lock_guard lock(mutex_);
-  std::vector<Candidate> finalists;
+  std::vector<Candidate> leaders;
   for (const Candidate& candidate : candidates_) {
     const Score best = candidates_.front().score;
     if (candidate.score <= Score{best.excess, best.seconds * kFinalistRatio}) {
-      finalists.push_back(candidate);
+      leaders.push_back(candidate);
     }
   }
+  return leaders;
+}
+
+std::vector<Candidate> Contest::finalists() const {
+  std::vector<Candidate> finalists = leaders();
+  const std::lock_guard lock(mutex_);
+  const auto faster = [&](const Candidate& gamble) {
+    return is_progress(gamble.score, candidates_.front().score);
+  };
+  finalists.insert(finalists.begin(), gambles_.begin(), std::ranges::find_if_not(gambles_, faster));
   return finalists;
 }
 
@@ -59,9 +90,9 @@ double Contest::best_seconds() const {
 bool Contest::converged(Seconds spent) const {
   const std::lock_guard lock(mutex_);
   if (candidates_.empty()) return true;  // Every start was hopeless.
-  const bool sweep_leads = candidates_.front().start == Start::kSweep;
+  const bool is_long = candidates_.front().totals.is_long();
   const double patience = budget_.given() ? kGivenBudgetPatience
-                          : sweep_leads   ? kSweepPatience
+                          : is_long       ? kLongPatience
                                           : kPatience;
   return spent >= patience * spent_at_progress_;
 }

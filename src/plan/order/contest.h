@@ -19,6 +19,7 @@ struct Candidate {
   Totals totals;
   Score score;
   Start start = Start::kUser;
+  bool gamble = false;  // Seems a little too wide, which its score leaves out.
 };
 
 // Thread-safe. Keeps the budget in step with the best candidate.
@@ -30,6 +31,9 @@ class Contest {
   void enter(const Tree& tree, const Totals& totals, Start start, Seconds spent);
 
   // Best first, of different widths, and all with a chance of being the fastest.
+  std::vector<Candidate> leaders() const;
+
+  // The same, after those that would be faster still if they turned out to fit.
   std::vector<Candidate> finalists() const;
 
   // Infinite until some candidate fits.
@@ -42,6 +46,7 @@ class Contest {
   Budget& budget_;
   mutable std::mutex mutex_;
   std::vector<Candidate> candidates_;  // Best first.
+  std::vector<Candidate> gambles_;     // Likewise.
   std::optional<Score> last_progress_;
   Seconds spent_at_progress_{};
 };

@@ -12,8 +12,8 @@ Budget::Budget(const PlanOptions& options, std::stop_token stop)
       longest_(options.budget.value_or(kLongestBudget)),
       amount_(longest_) {}
 
-void Budget::follow(Seconds run_time) {
-  if (!given_) amount_ = std::min(kBudgetShare * run_time, longest_);
+void Budget::set_default(Seconds amount) {
+  if (!given_) amount_ = std::min(amount, longest_);
 }
 
 bool Budget::stopped() const {

@@ -16,8 +16,8 @@ class Budget {
  public:
   Budget(const PlanOptions& options, std::stop_token stop);
 
-  // Sets the default budget from the run time of the best plan so far.
-  void follow(Seconds run_time);
+  // Has no effect on a budget that the user gave.
+  void set_default(Seconds amount);
 
   bool given() const { return given_; }
   Seconds amount() const { return amount_.load(); }

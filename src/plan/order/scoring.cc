@@ -69,9 +69,9 @@ double Scoring::holding_penalty(double least_gang) const {
   return (1 + kGangDoublingPenalty * std::log2(least_gang)) * (tight ? kTightPenalty : 1);
 }
 
-double Scoring::phase_width(const Totals& totals) const {
-  const double gang = std::ceil(std::min(nodes_, cores_) / totals.slices);
-  return std::min(totals.width - std::log2(gang), node_width_) - std::log2(kBlocksPerMember);
+bool Scoring::might_fit(const Totals& totals) const {
+  return totals.width <= max_width_ + kWidthTolerance &&
+         totals.peak_width <= cluster_width_ + kTransientWidth;
 }
 
 Score Scoring::score(const Totals& totals) const {

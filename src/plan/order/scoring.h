@@ -19,10 +19,14 @@ struct StepSizes {
 
 // A sliced tree, summed up.
 struct Totals {
-  double work = 0;  // Of all slices, by Scoring::step_work().
+  double work = 0;          // Of all slices, by Scoring::step_work().
+  double dearest_step = 0;  // Its part of that work.
   double slices = 1;
   double width = 0;       // Of a slice's largest tensor.
   double peak_width = 0;  // log2 of the most elements that are live at once.
+
+  // Whether the work is spread over many steps, as in a sweep of a long network.
+  bool is_long() const { return work > kLongSteps * dearest_step; }
 };
 
 struct Score {
@@ -60,14 +64,14 @@ class Scoring {
   // What a plan's time is multiplied by, for the fewest nodes that it can run on.
   double holding_penalty(double least_gang) const;
 
-  // Bits of the running tensor that a phase can touch, and still leave enough blocks.
-  double phase_width(const Totals& totals) const;
-
   // No further slicing of the tree can bring its score below this.
   double least_seconds(const Totals& totals) const;
 
-  // The widest tensor that can be allowed.
-  double width_limit() const { return std::min(max_width_, cluster_width_); }
+  // Whether lay_out() might fit the tree after all: a tensor that lives only inside a phase is
+  // never whole.
+  bool might_fit(const Totals& totals) const;
+
+  double cores() const { return cores_; }
 
   double min_slices() const { return min_slices_; }
 

@@ -41,7 +41,7 @@ class Searcher {
       for (Start start : {Start::kSweep, Start::kBisection, Start::kGreedy}) {
         if (!effort_.exhausted()) try_start(start, passes / (trails(start) ? kTrailingDivisor : 1));
       }
-      if (!effort_.exhausted()) reheat_finalist(passes);
+      if (!effort_.exhausted()) reheat_leader(passes);
       last_round = effort_.spent() - before;
     }
   }
@@ -92,15 +92,15 @@ class Searcher {
     if (start == Start::kSweep) narrow(sweep_->path(), start);
   }
 
-  void reheat_finalist(std::size_t passes) {
-    const std::vector<Candidate> finalists = contest_.finalists();
-    if (finalists.empty()) return;
-    const Candidate& finalist = finalists[random_.below(finalists.size())];
-    Tree tree(problem_.graph, problem_.scoring, finalist.path, finalist.slicing);
-    const double slack = finalist.slicing.empty() ? random_.below(3) - 1.0 : 0;
-    const Cooling cooling{random_.between(kCold, kHot), passes, finalist.totals.width + slack};
+  void reheat_leader(std::size_t passes) {
+    const std::vector<Candidate> leaders = contest_.leaders();
+    if (leaders.empty()) return;
+    const Candidate& leader = leaders[random_.below(leaders.size())];
+    Tree tree(problem_.graph, problem_.scoring, leader.path, leader.slicing);
+    const double slack = leader.slicing.empty() ? random_.below(3) - 1.0 : 0;
+    const Cooling cooling{random_.between(kCold, kHot), passes, leader.totals.width + slack};
     anneal_with_slicing(tree, cooling, problem_.required.size(), random_, effort_);
-    develop(tree, finalist.start, passes);
+    develop(tree, leader.start, passes);
   }
 
   // Trades flops for width without slicing, as by merging kets with bras.

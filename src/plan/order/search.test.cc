@@ -74,13 +74,13 @@ TEST(Search, CutsAShallowCircuitAcrossSpace) {
 }
 
 TEST(Search, TheSeedDecidesThePath) {
-  const Network network = shuffled(circuit(6, 14));
+  const Network network = shuffled(circuit(6, 10));
   EXPECT_EQ(best_path(network, {.seed = 7}), best_path(network, {.seed = 7}));
   EXPECT_NE(best_path(network, {.seed = 7}), best_path(network, {.seed = 8}));
 }
 
 TEST(Search, SeveralThreadsShareOneContest) {
-  const Network network = shuffled(circuit(6, 14));
+  const Network network = shuffled(circuit(6, 10));
   const SsaPath path = best_path(network, {.budget = Seconds(0.2), .search_threads = 4});
   check_path(path, network.inputs.size());
 }

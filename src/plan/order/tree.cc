@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "plan/order/path.h"
+
 namespace harrow::order {
 
 Tree::Tree(const Graph& graph, const Scoring& scoring, const SsaPath& path, Slicing slicing)
@@ -102,6 +104,7 @@ Totals Tree::totals() const {
   peaks.reserve(nodes_.size());
   for (const Node& node : nodes_) {
     totals.work += node.figures.work;
+    totals.dearest_step = std::max(totals.dearest_step, node.figures.work);
     totals.width = std::max(totals.width, node.figures.width);
     peaks.push_back(node.figures.elements);
   }
@@ -123,13 +126,13 @@ Totals Tree::totals() const {
   return totals;
 }
 
-SsaPath Tree::steps() const {
+SsaPath Tree::path() const {
   SsaPath steps;
   steps.reserve(graph_->size());
   for (const Node& node : std::span(nodes_).subspan(graph_->size())) {
     steps.emplace_back(node.children[0], node.children[1]);
   }
-  return steps;
+  return linearize(steps);
 }
 
 }  // namespace harrow::order

@@ -10,7 +10,6 @@
 
 #include "plan/layout/lay_out.h"
 #include "plan/order/graph.h"
-#include "plan/order/path.h"
 #include "plan/order/scoring.h"
 
 namespace harrow::order {
@@ -51,7 +50,6 @@ class Tree {
   const std::vector<Node>& nodes() const { return nodes_; }
   bool is_leaf(TensorId node) const { return node < graph_->size(); }
   const Slicing& slicing() const { return slicing_; }
-  const Widths& widths() const { return widths_; }
   double slices() const { return slices_; }
 
   void reslice(Slicing slicing);
@@ -63,9 +61,7 @@ class Tree {
 
   Totals totals() const;
 
-  // The children of each node but the leaves. Unlike in a path, they may be numbered after it.
-  SsaPath steps() const;
-  SsaPath path() const { return linearize(steps()); }
+  SsaPath path() const;
 
  private:
   Tensors steps_bottom_up() const;

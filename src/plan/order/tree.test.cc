@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "plan/order/anneal.h"
+#include "plan/order/path.h"
 #include "plan/order/reroot.h"
 #include "plan/order/slicing.h"
 #include "plan/order/test_networks.h"

@@ -58,6 +58,8 @@ inline constexpr double kSliceOverhead = 1.5e5;
 inline constexpr double kTieBreakElement = 0.002;
 // Bytes that a gang's exchanges send for each multiply-add of a typical stem.
 inline constexpr double kSentPerMultiplyAdd = 0.1;
+// Bits by which the tensors between phases may be narrower than the widest inside one.
+inline constexpr double kTransientWidth = 4.5;
 // Elements for each member, below which a larger gang is no faster.
 inline constexpr double kLeastShare = 1 << 17;
 // Nodes held are lost to other jobs, so each doubling of the least gang counts as this much time.
@@ -80,18 +82,6 @@ inline constexpr double kNarrowing = 0.25;
 // Passes over the tree between two attempts to trade one sliced index for another.
 inline constexpr std::size_t kPassesPerTrade = 16;
 
-// ---- Locality
-
-// Bits of the running tensor that a run on one tile may touch: the tile's, less the SIMD lanes.
-inline constexpr double kTileWidth = 11;
-// A phase leaves spectators enough for so many blocks on each member.
-inline constexpr double kBlocksPerMember = 8;
-// A run is the longest of so many attempts, each looking so many steps ahead.
-inline constexpr std::size_t kLocalityAttempts = 8;
-inline constexpr std::size_t kLocalityWindow = 160;
-// In bits. It only breaks ties.
-inline constexpr double kLocalityNoise = 0.5;
-
 // ---- Effort
 
 // What trying one rotation takes on one core, and what other work takes in rotations.
@@ -108,11 +98,17 @@ inline constexpr Seconds kLeastThreadedBudget{0.02};
 // Annealing passes of the first round. Later ones double, until one takes this share of the budget.
 inline constexpr std::size_t kFirstPasses = 8;
 inline constexpr double kLongestRoundShare = 0.06;
+// A tree is long if its work is that of so many of its dearest steps.
+inline constexpr double kLongSteps = 64;
+// Searching a compact network for longer often halves its work, and takes one core where the run
+// takes them all. So it may also have this share of the run's core-seconds, up to this long.
+inline constexpr double kCompactCoreShare = 0.02;
+inline constexpr Seconds kCompactBudget{0.5};
 // A smaller gain than this ratio is not progress.
 inline constexpr double kProgress = 1.03;
 // The search has converged when it has spent this many times the effort that its last progress
-// took: while a sweep leads, otherwise, and when the user has set the budget.
-inline constexpr double kSweepPatience = 3;
+// took: on a long network, otherwise, and when the user has set the budget.
+inline constexpr double kLongPatience = 3;
 inline constexpr double kPatience = 16;
 inline constexpr double kGivenBudgetPatience = 256;
 // A method that trails the best by this ratio gets only this fraction of a round's effort.
@@ -121,6 +117,8 @@ inline constexpr std::size_t kTrailingDivisor = 8;
 // So many candidates are laid out, if their scores are within this ratio of the best.
 inline constexpr std::size_t kFinalists = 3;
 inline constexpr double kFinalistRatio = 1.6;
+// What laying out one takes. The others get their turn only if the budget has room for it.
+inline constexpr Seconds kLayoutTimePerTensor{20e-6};
 // What one search thread holds for each tensor: a tree, or a beam.
 inline constexpr Bytes kThreadBytesPerTensor = 1 * KiB;
 
