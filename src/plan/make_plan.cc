@@ -84,7 +84,7 @@ class Planner {
 
   std::vector<Candidate> search(std::stop_token stop) const {
     const Simplified simplified = simplify(graph_);
-    auto finalists = search_orders({simplified.core, scoring_, required_, options_}, stop);
+    auto finalists = search_orders({simplified.core(), scoring_, required_, options_}, stop);
     for (Candidate& finalist : finalists) {
       finalist.path = linearize(simplified.expand(finalist.path));
     }

@@ -74,7 +74,7 @@ class Searcher {
     effort_.spend(kRotationsPerStartTensor * problem_.graph.size());
     if (start == Start::kGreedy) return greedy_path(problem_.graph, random_);
     if (start == Start::kBisection) return bisection_path(problem_.graph, random_, effort_);
-    if (!sweep_) sweep_.emplace(problem_.graph, random_);
+    if (!sweep_) sweep_.emplace(problem_.graph, random_, effort_);
     sweep_->improve(std::min(kFirstBeam * passes / kFirstPasses, kWidestBeam), random_, effort_);
     return sweep_->path();
   }
@@ -86,10 +86,15 @@ class Searcher {
     const double width = widest_step(problem_.graph, path).width;
     if (width > kHopelessWidth) return;
     Tree tree(problem_.graph, problem_.scoring, path, problem_.required);
-    const double temperature = start == Start::kSweep ? kCold : kHot;
-    anneal(tree, {temperature, passes, width}, random_, effort_);
+    if (start == Start::kSweep) {
+      // First as narrow as it was found, and then free to part kets from bras.
+      anneal(tree, {kCold, passes / 2, width}, random_, effort_);
+      enter(tree, tree.totals(), start);
+      anneal(tree, {kCold, passes / 2, width + kWidening}, random_, effort_);
+    } else {
+      anneal(tree, {kHot, passes, width}, random_, effort_);
+    }
     least = std::min(least, develop(tree, start, passes));
-    if (start == Start::kSweep) narrow(sweep_->path(), start);
   }
 
   void reheat_leader(std::size_t passes) {
@@ -103,18 +108,9 @@ class Searcher {
     develop(tree, leader.start, passes);
   }
 
-  // Trades flops for width without slicing, as by merging kets with bras.
-  void narrow(const SsaPath& path, Start start) {
-    Tree tree(problem_.graph, problem_.scoring, path, problem_.required);
-    for (double limit = tree.totals().width - kNarrowing; !effort_.exhausted();) {
-      anneal(tree, {kCold, kFirstPasses, limit}, random_, effort_);
-      const Totals totals = tree.totals();
-      if (totals.width > limit + kWidthTolerance) return;
-      if (totals.slices >= problem_.scoring.min_slices()) {
-        contest_.enter(tree, totals, start, effort_.spent());
-      }
-      limit = totals.width - kNarrowing;
-    }
+  void enter(const Tree& tree, const Totals& totals, Start start) {
+    if (totals.slices < problem_.scoring.min_slices()) return;
+    contest_.enter(tree, totals, start, effort_.spent());
   }
 
   double develop(Tree& tree, Start start, std::size_t passes) {

@@ -16,7 +16,7 @@ using namespace testing;
 SsaPath best_path(const Network& network, const PlanOptions& options = {}) {
   const Simplified simplified = simplify(Graph(network));
   const Scoring scoring({.nodes = 32, .memory = 128 * MiB}, options);
-  return simplified.expand(search_orders({simplified.core, scoring, {}, options}, {}).at(0).path);
+  return simplified.expand(search_orders({simplified.core(), scoring, {}, options}, {}).at(0).path);
 }
 
 // The search gets the network shuffled; the hand takes the tensors in their given order.
@@ -34,13 +34,13 @@ TEST(Search, EveryStartJoinsAllTheTensorsOfAnyNetwork) {
     const Graph graph(perverse_network(seed));
     Random random(seed);
     Effort effort(budget);
-    Sweep sweep(graph, random);
+    Sweep sweep(graph, random, effort);
     sweep.improve(3, random, effort);
     check_path(sweep.path(), graph.size());
     check_path(greedy_path(graph, random), graph.size());
     check_path(bisection_path(graph, random, effort), graph.size());
     const Simplified simplified = simplify(graph);
-    check_path(simplified.expand(greedy_path(simplified.core, random)), graph.size());
+    check_path(simplified.expand(greedy_path(simplified.core(), random)), graph.size());
   }
 }
 
@@ -61,6 +61,10 @@ TEST(Search, SweepsACylinder) {
 
 TEST(Search, SweepsATriangularLattice) {
   expect_as_good_as_by_hand(peps_norm(Lattice::kTriangular, 6, 60));
+}
+
+TEST(Search, SweepsAHoneycombWhoseBreadthFirstFrontSlants) {
+  expect_as_good_as_by_hand(peps_norm(Lattice::kHoneycomb, 22, 90));
 }
 
 TEST(Search, SweepsADeepCircuitAlongTime) {

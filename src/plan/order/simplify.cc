@@ -6,13 +6,25 @@
 #include "plan/order/tunables.h"
 
 namespace harrow::order {
+namespace {
+
+std::vector<Legs> unused_legs(const PathBuilder& steps) {
+  std::vector<Legs> tensors;
+  for (TensorId tensor : steps.unused()) tensors.push_back(steps.legs(tensor));
+  return tensors;
+}
+
+}  // namespace
+
+Simplified::Simplified(const Graph& graph, const PathBuilder& steps)
+    : steps_(steps.path()), origins_(steps.unused()), core_(graph.indices(), unused_legs(steps)) {}
 
 SsaPath Simplified::expand(const SsaPath& core_path) const {
-  const std::size_t first_result = origins.size() + 2 * steps.size();
+  const std::size_t first_result = origins_.size() + 2 * steps_.size();
   const auto renumber = [&](TensorId tensor) -> TensorId {
-    return tensor < origins.size() ? origins[tensor] : tensor - origins.size() + first_result;
+    return tensor < origins_.size() ? origins_[tensor] : tensor - origins_.size() + first_result;
   };
-  SsaPath path = steps;
+  SsaPath path = steps_;
   for (auto [left, right] : core_path) path.emplace_back(renumber(left), renumber(right));
   return path;
 }
@@ -23,11 +35,7 @@ Simplified simplify(const Graph& graph) {
     if (grows || step.work > kNegligibleStep) return std::nullopt;
     return step.work;
   };
-  const PathBuilder builder = join_greedily(graph, rank);
-  Tensors origins = builder.unused();
-  std::vector<Legs> tensors;
-  for (TensorId origin : origins) tensors.push_back(builder.legs(origin));
-  return {Graph(graph.indices(), std::move(tensors)), builder.path(), std::move(origins)};
+  return Simplified(graph, join_greedily(graph, rank));
 }
 
 }  // namespace harrow::order

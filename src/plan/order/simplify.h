@@ -1,20 +1,27 @@
 // Takes the steps that no order would regret, so that the search has fewer tensors to arrange.
 //
 // Merging a ket with its bra is not one of them: with bonds of 3 it more than doubles the work.
-// Annealing makes that merge where it pays.
+// Sweeps are found on merged twins (twins.h), and annealing parts them again where that pays.
 #pragma once
 
-#include "plan/order/graph.h"
+#include "plan/order/path.h"
 
 namespace harrow::order {
 
-struct Simplified {
-  Graph core;
-  SsaPath steps;    // Over the original tensors.
-  Tensors origins;  // By tensor of the core: its number after `steps`.
+// What is left of a graph after some steps.
+class Simplified {
+ public:
+  Simplified(const Graph& graph, const PathBuilder& steps);
+
+  const Graph& core() const { return core_; }
 
   // A path over the original tensors, from one over the core.
   SsaPath expand(const SsaPath& core_path) const;
+
+ private:
+  SsaPath steps_;
+  Tensors origins_;  // By tensor of the core: its number after the steps.
+  Graph core_;
 };
 
 // Takes each cheap step whose result is no larger than an operand: this absorbs vectors, matrices

@@ -7,7 +7,9 @@
 
 #include "plan/order/beam.h"
 #include "plan/order/path.h"
+#include "plan/order/spectral.h"
 #include "plan/order/tunables.h"
+#include "plan/order/twins.h"
 
 namespace harrow::order {
 namespace {
@@ -75,11 +77,13 @@ void turn_if_cheaper(const Graph& graph, Tensors& order) {
 
 }  // namespace
 
-Sweep::Sweep(const Graph& graph, Random& random) : graph_(graph), orders_(components(graph)) {
+Sweep::Sweep(const Graph& graph, Random& random, Effort& effort)
+    : merged_(merge_twins(graph)), graph_(merged_.core()), orders_(components(graph_)) {
   for (Tensors& order : orders_) {
     if (order.size() < kShortestSwept) continue;
-    order = breadth_first(graph, order[random.below(order.size())]);
-    order = breadth_first(graph, order.back());
+    order = breadth_first(graph_, order[random.below(order.size())]);
+    order = breadth_first(graph_, order.back());
+    order = straighten(graph_, std::move(order), effort);
   }
 }
 
@@ -110,7 +114,7 @@ SsaPath Sweep::path() const {
     for (TensorId tensor : std::span(order).subspan(1)) boundary = builder.join(boundary, tensor);
   }
   builder.finish();
-  return builder.path();
+  return merged_.expand(builder.path());
 }
 
 }  // namespace harrow::order

@@ -31,7 +31,7 @@ inline Network shuffled(Network network, unsigned seed = 1) {
   return network;
 }
 
-enum class Lattice { kSquare, kCylinder, kTriangular };
+enum class Lattice { kSquare, kCylinder, kTriangular, kHoneycomb };
 
 // The norm of a PEPS, ket and bra apart. Tensors are in the order of a sweep by hand.
 inline Network peps_norm(Lattice lattice, std::size_t width, std::size_t length,
@@ -49,6 +49,7 @@ inline Network peps_norm(Lattice lattice, std::size_t width, std::size_t length,
       add_index(network, 2, {site, site + 1});
       if (!last_column || lattice == Lattice::kCylinder) bind(site, ket(row, (column + 1) % width));
       if (row + 1 == length) continue;
+      if (lattice == Lattice::kHoneycomb && (row + column) % 2 != 0) continue;
       bind(site, ket(row + 1, column));
       if (lattice == Lattice::kTriangular && !last_column) bind(site, ket(row + 1, column + 1));
     }

@@ -30,6 +30,11 @@ inline constexpr Seconds kAbsurdOverheadTime{3600};
 inline constexpr double kNegligibleStep = 12;
 // An index on more tensors says little about which are neighbours, and has too many pairs to try.
 inline constexpr std::size_t kMostNeighbours = 24;
+// Twins are chance, not kets and bras, unless this share of the tensors has one.
+inline constexpr double kTwinShare = 0.6;
+// The potential that orders a sweep is good enough at this relative residual, or after so long.
+inline constexpr double kSpectralTolerance = 1e-2;
+inline constexpr std::size_t kMostSpectralRounds = 1000;
 // A beam ranks its states by work so far plus this many multiply-adds for each boundary element.
 inline constexpr double kBeamHorizon = 64;
 inline constexpr std::size_t kFirstBeam = 4;
@@ -77,8 +82,8 @@ inline constexpr double kCold = 0.02;
 inline constexpr double kExcessPenalty = 2;
 // After each new slice the tree is annealed for this fraction of the round.
 inline constexpr std::size_t kRepairDivisor = 8;
-// Bits by which a sweep is asked to narrow at a time; less than any index.
-inline constexpr double kNarrowing = 0.25;
+// Bits by which annealing may widen a sweep: room for a physical index.
+inline constexpr double kWidening = 2;
 // Passes over the tree between two attempts to trade one sliced index for another.
 inline constexpr std::size_t kPassesPerTrade = 16;
 
@@ -87,6 +92,7 @@ inline constexpr std::size_t kPassesPerTrade = 16;
 // What trying one rotation takes on one core, and what other work takes in rotations.
 inline constexpr Seconds kRotationTime{70e-9};
 inline constexpr double kRotationsPerBeamMove = 1;
+inline constexpr double kRotationsPerSpectralBond = 0.05;
 inline constexpr double kRotationsPerCutMove = 8;
 inline constexpr double kRotationsPerStartTensor = 25;
 inline constexpr double kRotationsPerSlicingTensor = 6;

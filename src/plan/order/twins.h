@@ -1,0 +1,14 @@
+// Finds the ket and the bra of each site of a two-layer network, from the graph alone.
+//
+// Two neighbours are twins if the layers run side by side around them: every other neighbour of one
+// is next to a neighbour of the other. An ordinary bond fails this in its own direction.
+#pragma once
+
+#include "plan/order/simplify.h"
+
+namespace harrow::order {
+
+// Merges nothing unless most tensors have a twin.
+Simplified merge_twins(const Graph& graph);
+
+}  // namespace harrow::order
