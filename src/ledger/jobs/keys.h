@@ -14,6 +14,7 @@ inline const std::string kRecords = "jobs/record/";
 inline const std::string kEnds = "jobs/end/";
 inline const std::string kQueue = "jobs/queue/";
 inline const std::string kLoans = "jobs/loan/";
+inline const std::string kDuties = "jobs/duty/";
 inline const std::string kGangs = "jobs/gangs/";
 inline const std::string kBlobs = "jobs/blob/";
 
@@ -47,7 +48,7 @@ inline std::string progress(const JobId& job) {
 }
 
 inline std::string duties(const NodeId& node) {
-  return fmt::format("jobs/duty/{}/", node);
+  return kDuties + node.value + "/";
 }
 
 inline std::string idempotency(const std::string& owner, const std::string& key) {

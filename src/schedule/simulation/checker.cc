@@ -1,0 +1,123 @@
+#include "schedule/simulation/checker.h"
+
+#include "ledger/jobs/keys.h"
+
+namespace harrow::simulation {
+namespace {
+
+// Every key that matters here is "jobs/KIND/JOB", perhaps with more after it.
+JobId job_of(const std::string& key) {
+  return job_keys::job_in(key, key.substr(0, key.find('/', sizeof "jobs") + 1));
+}
+
+}  // namespace
+
+void Checker::committed(const Transaction& transaction, Revision revision) {
+  std::optional<JobId> progressed;
+  bool lends = false;
+  for (const Put& put : transaction.puts) {
+    trace_ = checksum(bytes_of(put.value), checksum(bytes_of(put.key), trace_));
+    see_put(put, revision);
+    if (put.key == job_keys::progress(job_of(put.key))) progressed = job_of(put.key);
+    lends |= put.key.starts_with(job_keys::kLoans);
+  }
+  for (const std::string& key : transaction.deletes) {
+    if (const auto job = jobs_.find(job_of(key)); job != jobs_.end()) {
+      job->second.checkpoints.erase(key);
+    }
+  }
+  if (progressed) check_totals(*progressed);
+  if (lends) check_loans();
+}
+
+void Checker::discarded(const CheckpointId& checkpoint) {
+  discarded_.insert(checkpoint);
+  for (const auto& [key, kept] : jobs_.at(checkpoint.job).checkpoints) {
+    require(kept != checkpoint, "the shards of {} were removed while it was in the ledger", key);
+  }
+}
+
+void Checker::see_put(const Put& put, Revision revision) {
+  const JobId id = job_of(put.key);
+  if (put.key.starts_with(job_keys::kRecords)) {
+    jobs_[id].shape = decode<JobRecord>(put.value).shape;
+  } else if (put.key.starts_with(job_keys::kLoans)) {
+    see_loan(id, decode<Loan>(put.value));
+  } else if (put.key.starts_with(job_keys::kEnds)) {
+    see_end(id, decode<JobEnd>(put.value));
+  } else if (put.key == job_keys::progress(id)) {
+    see_progress(id, decode<Progress>(put.value));
+  } else if (put.key.starts_with(job_keys::work(id)) || put.key == job_keys::queue(id)) {
+    see_work(id, put, revision);
+  }
+}
+
+void Checker::see_work(const JobId& id, const Put& put, Revision revision) {
+  Job& job = jobs_.at(id);
+  require(!job.end, "{} was written after its job had ended", put.key);
+  if (put.key == job_keys::epoch(id)) {
+    job.epoch = revision;
+  } else if (put.key.starts_with(job_keys::sums(id))) {
+    see_sum(id, put);
+  } else if (put.key.starts_with(job_keys::checkpoints(id))) {
+    const CheckpointId checkpoint = decode<schedule::Manifest>(put.value).id;
+    require(!discarded_.contains(checkpoint), "{} names shards that were removed", put.key);
+    job.checkpoints[put.key] = checkpoint;
+  }
+}
+
+void Checker::see_sum(const JobId& id, const Put& put) {
+  Job& job = jobs_.at(id);
+  const auto sum = decode<SimulatedSum>(decode<Content>(put.value).bytes);
+  require(put.key == job_keys::sum(sum.job, sum.task), "{} holds task {}'s sum", put.key, sum.task);
+  require(job.committed.insert(sum.task).second, "{} was committed twice", put.key);
+  const std::uint64_t first = sum.task % job.shape.ranges() * job.shape.slices_per_range;
+  job.slices_committed += std::min(job.shape.slices, first + job.shape.slices_per_range) - first;
+}
+
+void Checker::see_progress(const JobId& id, const Progress& progress) {
+  Job& job = jobs_.at(id);
+  require(progress.epoch.value == job.epoch, "job {} took a write from epoch {} in epoch {}", id,
+          progress.epoch, job.epoch);
+  require(progress.slices_done >= job.progress.slices_done &&
+              progress.steps_done >= job.progress.steps_done,
+          "job {} went back from {} slices and {} steps to {} and {}", id, job.progress.slices_done,
+          job.progress.steps_done, progress.slices_done, progress.steps_done);
+  job.progress = progress;
+}
+
+void Checker::see_end(const JobId& id, JobEnd end) {
+  Job& job = jobs_.at(id);
+  require(!job.end, "job {} ended twice", id);
+  require(end.state != JobState::kDone || job.committed.size() == job.shape.tasks(),
+          "job {} is done with {} of {} tasks", id, job.committed.size(), job.shape.tasks());
+  job.end = std::move(end);
+  job.checkpoints.clear();
+}
+
+void Checker::see_loan(const JobId& id, const Loan& loan) {
+  std::vector<NodeId>& lent = jobs_.at(id).lent = {};
+  for (const Borrowed& borrowed : loan.nodes) lent.push_back(borrowed.node.id);
+  for (const NodeRef& node : loan.recalled) lent.push_back(node.id);
+}
+
+void Checker::check_totals(const JobId& id) const {
+  const Job& job = jobs_.at(id);
+  const Progress& progress = job.progress;
+  require(progress.slices_done == job.slices_committed / job.shape.passes,
+          "job {} shows {} slices, with {} committed in {} passes", id, progress.slices_done,
+          job.slices_committed, job.shape.passes);
+  const bool done = job.end && job.end->state == JobState::kDone;
+  require(done ? progress.steps_done == job.shape.steps() : progress.steps_done <= job.shape.steps(),
+          "job {} shows {} of {} steps", id, progress.steps_done, job.shape.steps());
+}
+
+void Checker::check_loans() const {
+  std::set<NodeId> lent;
+  for (const auto& [id, job] : jobs_) {
+    if (job.end) continue;
+    for (const NodeId& node : job.lent) require(lent.insert(node).second, "{} is lent twice", node);
+  }
+}
+
+}  // namespace harrow::simulation

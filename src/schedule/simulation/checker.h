@@ -1,0 +1,59 @@
+// Stands before the simulated ledger, sees every transaction that commits, and throws Bug at the
+// first that breaks a promise. It keeps its own account, and trusts none of the coordinator's.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "ledger/ledger.h"
+#include "schedule/messages.h"
+
+namespace harrow::simulation {
+
+// What the simulated gangs give as a task's sum.
+struct SimulatedSum {
+  JobId job;
+  std::uint64_t task = 0;
+};
+
+class Checker {
+ public:
+  struct Job {
+    JobShape shape;
+    std::set<std::uint64_t> committed;
+    std::uint64_t slices_committed = 0;
+    Progress progress;
+    Revision epoch = 0;
+    std::optional<JobEnd> end;
+    std::map<std::string, CheckpointId> checkpoints;  // By key.
+    std::vector<NodeId> lent;
+  };
+
+  void committed(const Transaction& transaction, Revision revision);
+  void discarded(const CheckpointId& checkpoint);
+
+  const std::map<JobId, Job>& jobs() const { return jobs_; }
+  // Of all that committed, in order.
+  Checksum trace() const { return trace_; }
+
+ private:
+  void see_put(const Put& put, Revision revision);
+  void see_work(const JobId& id, const Put& put, Revision revision);
+  void see_sum(const JobId& id, const Put& put);
+  void see_progress(const JobId& id, const Progress& progress);
+  void see_end(const JobId& id, JobEnd end);
+  void see_loan(const JobId& id, const Loan& loan);
+  void check_totals(const JobId& id) const;
+  void check_loans() const;
+
+  std::map<JobId, Job> jobs_;
+  std::set<CheckpointId> discarded_;
+  Checksum trace_ = 0;
+};
+
+template <typename... Args>
+void require(bool holds, fmt::format_string<Args...> format, Args&&... args) {
+  if (!holds) throw Bug(format, std::forward<Args>(args)...);
+}
+
+}  // namespace harrow::simulation

@@ -1,0 +1,91 @@
+// A simulated cluster: the real allocator, coordinator and ledger transactions, in shells that
+// follow schedule/allocator/allocator.cc and schedule/coordinator/post.cc, around model members.
+#pragma once
+
+#include <memory>
+
+#include "schedule/allocator/loan_book.h"
+#include "schedule/coordinator/coordinator.h"
+#include "schedule/simulation/members.h"
+
+namespace harrow::simulation {
+
+struct ClusterSettings {
+  std::uint64_t seed = 0;
+  std::size_t nodes = 5;
+  std::optional<Seconds> checkpoint_interval;
+  // Changes each transaction before the ledger sees it, to show that the checker can fail.
+  std::function<void(Transaction&)> sabotage;
+};
+
+class Cluster {
+ public:
+  explicit Cluster(ClusterSettings settings);
+
+  World& world() { return world_; }
+  Members& members() { return members_; }
+  Ledger& ledger() { return ledger_; }
+  const Checker& checker() const { return checker_; }
+
+  JobId submit(const std::string& owner, const JobShape& shape, const Nature& nature);
+  void cancel(const JobId& job);
+  void kill(MachineNumber machine);
+  void restart(MachineNumber machine);
+
+  // Returns false if `limit` passes first. `done` is asked after each change to the ledger.
+  bool run_until(const std::function<bool()>& done, Seconds limit);
+  bool all_ended() const;
+
+ private:
+  // A ledger whose commits the checker sees.
+  class CheckedLedger : public MemoryLedger {
+   public:
+    explicit CheckedLedger(Cluster& cluster) : cluster_(cluster) {}
+    Outcome commit(const Transaction& transaction) override;
+
+   private:
+    Cluster& cluster_;
+  };
+
+  struct Post {
+    Revision duty_created = 0;
+    std::uint64_t placement = 0;
+    std::optional<schedule::Coordinator> coordinator;
+    std::uint64_t term = 0;  // Counts claims, so that an outcome reaches only who asked for it.
+  };
+
+  // All that a process holds in memory.
+  struct Process {
+    Seconds renewed_at{};
+    std::optional<schedule::LoanBook> book;
+    bool allocating = false;
+    std::map<JobId, Post> posts;
+  };
+
+  void start(MachineNumber machine);
+  void keep_leases();
+  void announce(const Transaction& transaction);
+
+  void campaign(MachineNumber machine);
+  void allocate(MachineNumber machine);
+
+  void follow_duties(MachineNumber machine);
+  void take_office(MachineNumber machine, const JobId& job, const Entry& duty);
+  using CoordinatorEvent = std::function<void(schedule::Coordinator&)>;
+  void handle(MachineNumber machine, const JobId& job, const CoordinatorEvent& event);
+  void keep_time(MachineNumber machine, const JobId& job, std::uint64_t term);
+  bool in_office(MachineNumber machine, const JobId& job, std::uint64_t term) const;
+  void deliver(MachineNumber from, const schedule::Letter& letter);
+
+  const ClusterSettings settings_;
+  Checker checker_;
+  CheckedLedger ledger_{*this};
+  World world_;
+  std::map<JobId, Nature> natures_;
+  Members members_;
+  std::vector<Process> processes_;
+  std::uint64_t terms_ = 0;
+  bool ledger_changed_ = false;
+};
+
+}  // namespace harrow::simulation

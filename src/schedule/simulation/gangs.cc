@@ -1,0 +1,168 @@
+// The model members' work together: forming, computing, checkpointing and breaking.
+#include <algorithm>
+
+#include "schedule/simulation/members.h"
+#include "schedule/tunables.h"
+
+namespace harrow::simulation {
+
+using namespace schedule;
+
+namespace {
+
+constexpr Seconds kStride{0.25};
+
+std::uint64_t last_step_of(const JobShape& shape, std::uint64_t task) {
+  const std::uint64_t first = task % shape.ranges() * shape.slices_per_range;
+  const std::uint64_t slices = std::min(shape.slices_per_range, shape.slices - first);
+  return shape.invariant_steps + slices * shape.slice_steps;
+}
+
+// The model has one step to an operation.
+Position position_at(const JobShape& shape, std::uint64_t task, std::uint64_t step) {
+  if (step < shape.invariant_steps) return {.operation = static_cast<std::uint32_t>(step)};
+  const std::uint64_t own = step - shape.invariant_steps;
+  return {task % shape.ranges() * shape.slices_per_range + own / shape.slice_steps,
+          static_cast<std::uint32_t>(shape.invariant_steps + own % shape.slice_steps)};
+}
+
+}  // namespace
+
+void Members::come_to_form(MachineNumber machine, const Briefing& briefing) {
+  const Report& report = enlistments_.at(machine).report;
+  const GangName name{report.job, report.gang};
+  const auto [found, is_first] = gangs_.try_emplace(name);
+  Gang& gang = found->second;
+  if (is_first) {
+    for (const Borrowed& one : briefing.members) gang.members.push_back(world_.number_of(one.address));
+    require(gang.members.size() <= checker_.jobs().at(report.job).shape.gang_size, "a gang is too large");
+    gang.nonces.resize(gang.members.size());
+    gang.began_at = world_.now();
+    world_.after(Seconds{0.02}, [=, this] { advance(name); });
+  }
+  gang.nonces[report.rank] = report.nonce;
+}
+
+void Members::advance(const GangName& name) {
+  Gang& gang = gangs_.at(name);
+  if (hold_together(gang)) {
+    Enlistment& leader = *member(gang, 0);
+    if (leader.assignment && leader.assignment->serial > gang.serial) begin(gang, leader);
+    if (gang.working) compute(gang, leader);
+  }
+  for (Rank rank = 0; rank < gang.members.size(); ++rank) {
+    const Enlistment* one = member(gang, rank);
+    if (one && !one->report.failure) return world_.after(kStride, [=, this] { advance(name); });
+  }
+  gangs_.erase(name);
+}
+
+// Returns whether the gang can compute now. Otherwise its members wait, or fail.
+bool Members::hold_together(Gang& gang) {
+  bool whole = true, broken = false;
+  for (Rank rank = 0; rank < gang.members.size(); ++rank) {
+    const Enlistment* one = member(gang, rank);
+    broken |= gang.nonces[rank] != 0 && (!one || one->report.failure);
+    whole &= one && world_.awake(gang.members[rank]) && unlinked(gang, rank).empty();
+  }
+  if (whole && !broken) {
+    gang.formed = true;
+    gang.moved_at = world_.now();
+  }
+  const bool timed_out = !gang.formed && world_.now() - gang.began_at >= kFormingTimeout;
+  for (Rank rank = 0; rank < gang.members.size(); ++rank) {
+    Enlistment* one = member(gang, rank);
+    if (!one || one->report.failure || !world_.awake(gang.members[rank])) continue;
+    one->report.waiting = gang.formed ? world_.now() - gang.moved_at : Seconds{};
+    if (!broken && !timed_out) continue;
+    one->report.failure = Failure{.unlinked = timed_out ? unlinked(gang, rank) : std::vector<Rank>{}};
+    report_after(gang.members[rank], {});
+  }
+  return whole && !broken;
+}
+
+std::vector<Rank> Members::unlinked(const Gang& gang, Rank rank) const {
+  std::vector<Rank> ranks;
+  for (Rank other = 0; other < gang.members.size(); ++other) {
+    const MachineNumber here = gang.members[rank], there = gang.members[other];
+    if (gang.nonces[other] == 0 || !world_.linked(here, there) || !world_.linked(there, here)) {
+      ranks.push_back(other);
+    }
+  }
+  return ranks;
+}
+
+void Members::begin(Gang& gang, Enlistment& leader) {
+  const Assignment& assignment = *leader.assignment;
+  const Checker::Job& job = checker_.jobs().at(leader.report.job);
+  gang.serial = assignment.serial;
+  if (assignment.kind == Assignment::Kind::kAssembly) {
+    require(job.committed.size() == job.shape.tasks(), "assembling with sums uncommitted");
+    leader.report.finished = Finished{.serial = gang.serial, .result = JobResult{}};
+    return report_after(gang.members[0], {});
+  }
+  require(gang.members.size() >= job.shape.min_nodes, "a gang is too small for its job");
+  gang.step = gang.holds_invariants ? job.shape.invariant_steps : 0;
+  if (const auto& manifest = assignment.resume_from) {
+    const auto stored = stored_.find(manifest->id);
+    if (stored == stored_.end()) return fail(gang, 0, Failure::Kind::kCheckpoint);
+    require(manifest->position.invariant() || stored->second == assignment.task,
+            "task {} resumes from a checkpoint of task {}", assignment.task, stored->second);
+    gang.step = manifest->step;
+  }
+  gang.working = true;
+  gang.saved_at = world_.now();
+}
+
+void Members::compute(Gang& gang, Enlistment& leader) {
+  const JobId& job = leader.report.job;
+  const JobShape& shape = checker_.jobs().at(job).shape;
+  const Nature& nature = natures_.at(job);
+  const std::uint64_t task = leader.assignment->task;
+  gang.step += nature.steps_per_node_second * gang.members.size() * kStride.count();
+  leader.report.step = std::min<double>(gang.step, last_step_of(shape, task) - 1);
+  if (gang.step < last_step_of(shape, task)) {
+    if (world_.now() - gang.saved_at >= leader.order.checkpoint_interval) take_checkpoint(gang, leader);
+    return;
+  }
+  gang.working = false;
+  gang.holds_invariants = true;
+  if (nature.poisoned && task == shape.tasks() - 1) {
+    return fail(gang, world_.below(gang.members.size()), Failure::Kind::kDeterministic);
+  }
+  if (world_.machines[gang.members[0]].disk_full_until > world_.now()) {
+    return fail(gang, 0, Failure::Kind::kOwn);
+  }
+  leader.report.finished = Finished{gang.serial, {encode(SimulatedSum{job, task})}};
+  report_after(gang.members[0], {});
+}
+
+void Members::take_checkpoint(Gang& gang, const Enlistment& leader) {
+  for (Rank rank = 0; rank < gang.members.size(); ++rank) {
+    if (member(gang, rank)->report.capture) return;
+  }
+  const Report& report = leader.report;
+  const std::uint64_t task = leader.assignment->task;
+  const Position position = position_at(checker_.jobs().at(report.job).shape, task, report.step);
+  gang.saved_at = world_.now();
+  stored_[{report.job, report.gang, ++gang.checkpoints}] = task;
+  for (Rank rank = 0; rank < gang.members.size(); ++rank) {
+    Capture capture{gang.checkpoints, task, position, report.step, {}, Seconds{0.2}};
+    const Machine& machine = world_.machines[gang.members[rank]];
+    if (machine.disk_full_until <= world_.now()) capture.placement = {1, {machine.self.profile.id}};
+    member(gang, rank)->report.capture = capture;
+    report_after(gang.members[rank], Seconds{world_.uniform(0, 0.2)});
+  }
+}
+
+// The culprit reports after a moment, so that its peers' reports may come first.
+void Members::fail(Gang& gang, Rank culprit, Failure::Kind kind) {
+  member(gang, culprit)->report.failure = Failure{kind, "simulated"};
+  report_after(gang.members[culprit], Seconds{world_.uniform(0, 2 * kStride.count())});
+}
+
+Members::Enlistment* Members::member(const Gang& gang, Rank rank) {
+  return enlisted(gang.members[rank], gang.nonces[rank]);
+}
+
+}  // namespace harrow::simulation

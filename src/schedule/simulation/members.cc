@@ -1,0 +1,70 @@
+// The model members' side of the protocol, after schedule/member/member.cc and mailbox.cc.
+#include "schedule/simulation/members.h"
+
+#include "schedule/tunables.h"
+
+namespace harrow::simulation {
+
+using namespace schedule;
+
+Members::Members(World& world, const Checker& checker, const std::map<JobId, Nature>& natures,
+                 Answer answer)
+    : world_(world), checker_(checker), natures_(natures), answer_(std::move(answer)) {}
+
+void Members::on_summons(MachineNumber machine, const Summons& summons) {
+  const auto current = enlistments_.find(machine);
+  const Summons* held = current == enlistments_.end() ? nullptr : &current->second.summons;
+  if (held && held->job == summons.job && held->gang == summons.gang) return report(machine);
+  if (summons.purpose != Summons::Purpose::kJoin || (held && !summons.outranks(*held))) return;
+  enlistments_[machine] = {.summons = summons,
+                           .report = {summons.job, summons.gang, summons.rank, ++nonces_},
+                           .answered_at = world_.now()};
+  report(machine);
+}
+
+void Members::report(MachineNumber machine) {
+  Enlistment& enlistment = enlistments_.at(machine);
+  if (world_.now() - enlistment.answered_at >= kAbandonAfter) return on_death(machine);
+  report_after(machine, kCallTimeout);
+  const MachineNumber coordinator = world_.number_of(enlistment.summons.coordinator);
+  world_.send(machine, coordinator, [=, this, round = enlistment.round, sent = enlistment.report] {
+    world_.send(coordinator, machine, [=, this, order = answer_(coordinator, sent)] {
+      const Enlistment* still = enlisted(machine, sent.nonce);
+      if (still && still->round == round) on_order(machine, sent, order);
+    });
+  });
+}
+
+// Takes the place of any report that was planned or awaited.
+void Members::report_after(MachineNumber machine, Seconds delay) {
+  Enlistment& enlistment = enlistments_.at(machine);
+  world_.on(machine, delay, [=, this, nonce = enlistment.report.nonce, round = ++enlistment.round] {
+    const Enlistment* still = enlisted(machine, nonce);
+    if (still && still->round == round) report(machine);
+  });
+}
+
+void Members::on_order(MachineNumber machine, const Report& sent, const Order& order) {
+  if (order.dismissed) return on_death(machine);
+  Enlistment& enlistment = enlistments_.at(machine);
+  Report& report = enlistment.report;
+  enlistment.answered_at = world_.now();
+  enlistment.order = {.checkpoint_interval = order.checkpoint_interval};
+  if (sent.capture) report.capture.reset();
+  if (sent.finished) report.finished.reset();
+  if (order.assignment && order.assignment->serial > report.serial) {
+    enlistment.assignment = order.assignment;
+    report.serial = order.assignment->serial;
+    report.step = 0;
+  }
+  if (order.briefing && !std::exchange(report.briefed, true)) come_to_form(machine, *order.briefing);
+  report_after(machine, order.report_interval);
+}
+
+Members::Enlistment* Members::enlisted(MachineNumber machine, std::uint64_t nonce) {
+  const auto found = enlistments_.find(machine);
+  const bool same = found != enlistments_.end() && found->second.report.nonce == nonce;
+  return same ? &found->second : nullptr;
+}
+
+}  // namespace harrow::simulation

@@ -1,0 +1,84 @@
+// A model of gang members. They speak the real protocol, but their computing is a counter that
+// advances while the whole gang is present, awake and linked.
+#pragma once
+
+#include "schedule/messages.h"
+#include "schedule/simulation/checker.h"
+#include "schedule/simulation/world.h"
+
+namespace harrow::simulation {
+
+// How a simulated job behaves, beside its shape.
+struct Nature {
+  double steps_per_node_second = 1;
+  bool poisoned = false;  // Its last task always fails.
+};
+
+class Members {
+ public:
+  using Answer = std::function<schedule::Order(MachineNumber, const schedule::Report&)>;
+
+  // `answer` is the coordinators' side of a report.
+  Members(World& world, const Checker& checker, const std::map<JobId, Nature>& natures,
+          Answer answer);
+
+  void on_summons(MachineNumber machine, const schedule::Summons& summons);
+  void on_death(MachineNumber machine) { enlistments_.erase(machine); }
+  // As when too many of their holders lose their disks.
+  void lose_checkpoints() { stored_.clear(); }
+  void on_discard(const CheckpointId& checkpoint) { stored_.erase(checkpoint); }
+
+ private:
+  struct Enlistment {
+    schedule::Summons summons;
+    schedule::Report report;
+    schedule::Order order;
+    std::optional<schedule::Assignment> assignment;
+    Seconds answered_at{};
+    std::uint64_t round = 0;  // Of its reports; an answer to an earlier one comes too late.
+  };
+
+  struct Gang {
+    std::vector<MachineNumber> members;
+    std::vector<std::uint64_t> nonces;  // Of those that have come to form it; otherwise 0.
+    Seconds began_at{};
+    bool formed = false;
+    Seconds moved_at{};
+    std::uint64_t serial = 0;  // Of the assignment in hand, or last finished.
+    bool working = false;
+    double step = 0;
+    bool holds_invariants = false;
+    std::uint64_t checkpoints = 0;
+    Seconds saved_at{};
+  };
+  using GangName = std::pair<JobId, Epoch>;
+
+  // members.cc
+  void report(MachineNumber machine);
+  void report_after(MachineNumber machine, Seconds delay);
+  void on_order(MachineNumber machine, const schedule::Report& report,
+                const schedule::Order& order);
+  Enlistment* enlisted(MachineNumber machine, std::uint64_t nonce);
+
+  // gangs.cc
+  void come_to_form(MachineNumber machine, const schedule::Briefing& briefing);
+  void advance(const GangName& name);
+  bool hold_together(Gang& gang);
+  std::vector<Rank> unlinked(const Gang& gang, Rank rank) const;
+  void begin(Gang& gang, Enlistment& leader);
+  void compute(Gang& gang, Enlistment& leader);
+  void take_checkpoint(Gang& gang, const Enlistment& leader);
+  void fail(Gang& gang, Rank culprit, schedule::Failure::Kind kind);
+  Enlistment* member(const Gang& gang, Rank rank);
+
+  World& world_;
+  const Checker& checker_;
+  const std::map<JobId, Nature>& natures_;
+  const Answer answer_;
+  std::map<MachineNumber, Enlistment> enlistments_;
+  std::map<GangName, Gang> gangs_;
+  std::map<CheckpointId, std::uint64_t> stored_;  // The task of each.
+  std::uint64_t nonces_ = 0;
+};
+
+}  // namespace harrow::simulation

@@ -1,0 +1,153 @@
+// The simulated shells of the allocator and the coordinators. Between deciding on a transaction and
+// its reaching the ledger there is always a gap, in which the machine may pause and be deposed.
+#include "ledger/jobs/keys.h"
+#include "schedule/allocator/allocator.h"
+#include "schedule/simulation/cluster.h"
+#include "schedule/tunables.h"
+
+namespace harrow::simulation {
+
+using namespace schedule;
+
+namespace {
+
+constexpr Seconds kLedgerLatency{0.01};
+// Longer than the real one, which would be most of the simulator's work.
+constexpr Seconds kTick{0.25};
+
+}  // namespace
+
+void Cluster::campaign(MachineNumber machine) {
+  Process& process = processes_[machine];
+  const LiveNode& self = world_.machines[machine].self;
+  try {
+    if (!process.book) {
+      LedgerLink link(world_, ledger_, machine);
+      const Tenure tenure = harrow::campaign(link, kAllocatorRole, self);
+      if (ref_of(self) != NodeRef{tenure.holder, tenure.incarnation}) return;
+      process.book.emplace(link, tenure);
+    }
+    allocate(machine);
+  } catch (const Unavailable&) {
+    // It stands again at its next round.
+  }
+}
+
+void Cluster::allocate(MachineNumber machine) {
+  Process& process = processes_[machine];
+  if (!process.book || process.allocating || !world_.reaches_ledger(machine)) return;
+  Queue queue;
+  ledger_.scan(job_keys::kQueue, [&](Entry entry) {
+    queue[job_keys::job_in(entry.key, job_keys::kQueue)] = decode<QueueEntry>(entry.value);
+  });
+  if (queue.empty() && process.book->loans().empty()) return;
+  Nodes nodes;
+  for (LiveNode& node : read_live_nodes(ledger_)) nodes[node.profile.id] = node;
+  const auto change =
+      process.book->change_to(schedule::allocate(queue, process.book->loans(), nodes, world_.now()));
+  if (!change) return;
+  process.allocating = true;
+  world_.on(machine, kLedgerLatency, [=, this, &process] {
+    process.allocating = false;
+    const Outcome outcome = world_.commit_from(machine, *change);
+    if (!outcome.committed()) return process.book.reset();
+    process.book->committed(outcome.revision);
+    allocate(machine);
+  });
+}
+
+void Cluster::follow_duties(MachineNumber machine) {
+  if (!world_.reaches_ledger(machine)) return;
+  const std::string prefix = job_keys::duties(world_.machines[machine].self.profile.id);
+  std::map<JobId, Entry> duties;
+  ledger_.scan(prefix, [&](Entry entry) { duties[job_keys::job_in(entry.key, prefix)] = entry; });
+
+  std::erase_if(processes_[machine].posts, [&](const auto& held) {
+    const auto& [job, post] = held;
+    const auto duty = duties.find(job);
+    if (duty != duties.end() && duty->second.created == post.duty_created &&
+        decode<Loan>(duty->second.value).placement == post.placement) {
+      return false;
+    }
+    handle(machine, job, [](Coordinator& it) { it.on_relieved(); });
+    return true;
+  });
+  for (const auto& [job, duty] : duties) {
+    const auto loan = decode<Loan>(duty.value);
+    const Post fresh{duty.created, loan.placement};
+    const Post& post = processes_[machine].posts.try_emplace(job, fresh).first->second;
+    if (!post.coordinator && loan.coordinator == ref_of(world_.machines[machine].self)) {
+      take_office(machine, job, duty);
+    }
+    handle(machine, job, [&](Coordinator& it) { it.on_loan(loan, duty.modified, world_.now()); });
+  }
+}
+
+void Cluster::take_office(MachineNumber machine, const JobId& job, const Entry& duty) {
+  std::optional<Claim> claim;
+  try {
+    LedgerLink link(world_, ledger_, machine);
+    claim = claim_job(link, job, created_at(duty.key, duty.created));
+  } catch (const Unavailable&) {
+    world_.on(machine, kTick, [=, this] { follow_duties(machine); });
+  }
+  if (!claim) return;
+  const LiveNode& self = world_.machines[machine].self;
+  Post& post = processes_[machine].posts.at(job);
+  post.coordinator.emplace(
+      *claim, CoordinatorSettings{ref_of(self), self.profile.address, settings_.checkpoint_interval},
+      world_.now());
+  post.term = ++terms_;
+  keep_time(machine, job, post.term);
+}
+
+void Cluster::keep_time(MachineNumber machine, const JobId& job, std::uint64_t term) {
+  world_.on(machine, kTick, [=, this] {
+    if (!in_office(machine, job, term)) return;
+    handle(machine, job, [&](Coordinator& it) { it.on_tick(world_.now()); });
+    keep_time(machine, job, term);
+  });
+}
+
+bool Cluster::in_office(MachineNumber machine, const JobId& job, std::uint64_t term) const {
+  const auto post = processes_[machine].posts.find(job);
+  return post != processes_[machine].posts.end() && post->second.coordinator &&
+         post->second.term == term;
+}
+
+void Cluster::handle(MachineNumber machine, const JobId& job, const CoordinatorEvent& event) {
+  const auto found = processes_[machine].posts.find(job);
+  if (found == processes_[machine].posts.end() || !found->second.coordinator) return;
+  Post& post = found->second;
+  event(*post.coordinator);
+  Actions actions = post.coordinator->take_actions();
+  if (post.coordinator->over()) post.coordinator.reset();
+  for (const Letter& letter : actions.letters) deliver(machine, letter);
+  for (const Discard& discard : actions.discards) {
+    checker_.discarded(discard.checkpoint);
+    members_.on_discard(discard.checkpoint);
+  }
+  if (!actions.write) return;
+  world_.on(machine, kLedgerLatency, [=, this, term = post.term, write = std::move(*actions.write)] {
+    const Outcome outcome = world_.commit_from(machine, write);
+    if (!in_office(machine, job, term)) return;
+    handle(machine, job, [&](Coordinator& it) { it.on_written(outcome, world_.now()); });
+  });
+}
+
+// A dead node refuses the connection at once. Any other trouble shows as a timeout.
+void Cluster::deliver(MachineNumber from, const Letter& letter) {
+  const MachineNumber to = world_.number_of(letter.to.address);
+  const auto acknowledged = std::make_shared<bool>(false);
+  world_.send(from, to, [=, this] {
+    members_.on_summons(to, letter.summons);
+    world_.send(to, from, [=] { *acknowledged = true; });
+  });
+  const bool refused = !world_.machines[to].up && world_.linked(from, to) && world_.linked(to, from);
+  world_.on(from, refused ? Seconds{0.001} : kCallTimeout, [=, this] {
+    if (*acknowledged) return;
+    handle(from, letter.summons.job, [&](Coordinator& it) { it.on_unreachable(letter, world_.now()); });
+  });
+}
+
+}  // namespace harrow::simulation

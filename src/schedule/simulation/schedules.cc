@@ -1,0 +1,120 @@
+#include "schedule/simulation/schedules.h"
+
+#include "ledger/jobs/keys.h"
+
+namespace harrow::simulation {
+namespace {
+
+constexpr double kStormSeconds = 20;
+constexpr double kLongestFaultSeconds = 25;
+constexpr Seconds kTimeToFinish{300};
+
+JobShape random_shape(World& world, std::size_t nodes) {
+  JobShape shape{.slices = world.chance(0.4) ? 1 : 2 + world.below(30),
+                 .slices_per_range = 1 + world.below(5),
+                 .slice_steps = 1 + world.below(200),
+                 .passes = world.chance(0.2) ? 2u : 1u,
+                 .min_nodes = static_cast<Rank>(1 + world.below(world.chance(0.2) ? nodes : 3)),
+                 .work = Seconds{world.uniform(0.1, 40)}};
+  if (shape.slices > 1) shape.invariant_steps = world.below(300);
+  shape.gang_size = shape.min_nodes + world.below(nodes - shape.min_nodes + 1);
+  return shape;
+}
+
+void plan_job(Cluster& cluster, std::map<JobId, std::set<JobState>>& allowed_ends) {
+  World& world = cluster.world();
+  const JobShape shape = random_shape(world, world.machines.size());
+  const Nature nature{shape.steps() / shape.work.count(), world.chance(0.05)};
+  const JobId job = cluster.submit(world.chance(0.5) ? "one" : "another", shape, nature);
+  allowed_ends[job] = {nature.poisoned ? JobState::kFailed : JobState::kDone};
+  if (!world.chance(0.1)) return;
+  allowed_ends[job].insert(JobState::kCancelled);
+  world.after(Seconds{world.uniform(0, 5)}, [&cluster, job] { cluster.cancel(job); });
+}
+
+void strike_at_random(Cluster& cluster) {
+  World& world = cluster.world();
+  const auto fault = static_cast<Fault>(world.below(kFaults));
+  // The low numbers hold the roles, and are lent first.
+  const MachineNumber victim = world.below(world.chance(0.5) ? 3 : world.machines.size());
+  const MachineNumber other = world.below(world.machines.size());
+  strike(cluster, fault, victim, other, Seconds{world.uniform(0.1, kLongestFaultSeconds)});
+}
+
+Weather random_weather(World& world) {
+  const auto draw = [&](double most) { return world.chance(0.5) ? world.uniform(0, most) : 0; };
+  return {draw(0.15), draw(0.2), draw(0.1), draw(0.3)};
+}
+
+void require_nothing_left(Ledger& ledger) {
+  for (const char* prefix : {"jobs/queue/", "jobs/loan/", "jobs/duty/", "jobs/gangs/", "jobs/work/"}) {
+    ledger.scan(prefix, [](Entry entry) { throw Bug("{} was left behind", entry.key); });
+  }
+}
+
+}  // namespace
+
+void strike(Cluster& cluster, Fault fault, MachineNumber victim, MachineNumber other, Seconds time) {
+  World& world = cluster.world();
+  Machine& machine = world.machines[victim];
+  const Seconds until = world.now() + time;
+  switch (fault) {
+    case Fault::kKill:
+      cluster.kill(victim);
+      return world.after(time, [&cluster, victim] { cluster.restart(victim); });
+    case Fault::kPause:
+      machine.paused_until = std::max(machine.paused_until, until);
+      return;
+    case Fault::kIsolate:
+      strike(cluster, Fault::kCutFromLedger, victim, other, time);
+      return strike(cluster, Fault::kCutFromNodes, victim, other, time);
+    case Fault::kCutFromNodes:
+      for (MachineNumber one = 0; one < world.machines.size(); ++one) world.cut(one, victim, time);
+      return strike(cluster, Fault::kMute, victim, other, time);
+    case Fault::kCutFromLedger:
+      machine.off_ledger_until = until;
+      return;
+    case Fault::kMute:
+      for (MachineNumber one = 0; one < world.machines.size(); ++one) world.cut(victim, one, time);
+      return;
+    case Fault::kCutLink:
+      return world.cut(victim, other, time);
+    case Fault::kFillDisk:
+      machine.disk_full_until = until;
+      return;
+    case Fault::kLoseCheckpoints:
+      return cluster.members().lose_checkpoints();
+  }
+}
+
+Checksum run_schedule(std::uint64_t seed, std::function<void(Transaction&)> sabotage) {
+  Cluster cluster({.seed = seed,
+                   .nodes = 5 + seed % 4,
+                   .checkpoint_interval = seed % 3 ? std::optional(Seconds{2}) : std::nullopt,
+                   .sabotage = std::move(sabotage)});
+  World& world = cluster.world();
+  world.weather = random_weather(world);
+  std::map<JobId, std::set<JobState>> allowed_ends;
+  for (auto jobs = 1 + world.below(4); jobs > 0; --jobs) {
+    world.after(Seconds{world.uniform(0, 8)}, [&] { plan_job(cluster, allowed_ends); });
+  }
+  for (auto faults = 1 + world.below(8); faults > 0; --faults) {
+    world.after(Seconds{world.uniform(0, kStormSeconds)}, [&] { strike_at_random(cluster); });
+  }
+  cluster.run_until([] { return false; }, Seconds{kStormSeconds});
+
+  world.weather = {};
+  cluster.run_until([&] { return cluster.all_ended(); }, kTimeToFinish);
+  for (const auto& [id, job] : cluster.checker().jobs()) {
+    require(job.end.has_value(), "job {} is stuck at step {} of {}", id, job.progress.steps_done,
+            job.shape.steps());
+    require(allowed_ends.at(id).contains(job.end->state), "job {} ended as {}: {}", id,
+            name_of(job.end->state), job.end->reason);
+  }
+  // Long enough for every fault to end, and for every late message and transaction to land.
+  cluster.run_until([] { return false; }, Seconds{kLongestFaultSeconds + 5});
+  require_nothing_left(cluster.ledger());
+  return cluster.checker().trace();
+}
+
+}  // namespace harrow::simulation

@@ -1,0 +1,28 @@
+// Fault schedules: a cluster, its jobs and what befalls them, all drawn from one seed.
+#pragma once
+
+#include "schedule/simulation/cluster.h"
+
+namespace harrow::simulation {
+
+enum class Fault {
+  kKill,
+  kPause,
+  kIsolate,       // From the other nodes and from the ledger.
+  kCutFromNodes,  // It still reaches the ledger, and so keeps its lease.
+  kCutFromLedger,
+  kMute,  // One way: it hears the other nodes, but they do not hear it.
+  kCutLink,
+  kFillDisk,
+  kLoseCheckpoints,
+};
+inline constexpr int kFaults = static_cast<int>(Fault::kLoseCheckpoints) + 1;
+
+// `other` is the far end of a cut link. A killed node restarts after `time`.
+void strike(Cluster& cluster, Fault fault, MachineNumber victim, MachineNumber other, Seconds time);
+
+// Runs the schedule of `seed`. Throws Bug if a promise is broken, or if a job does not end as it
+// should once the faults have stopped. Returns a checksum of all that the ledger saw.
+Checksum run_schedule(std::uint64_t seed, std::function<void(Transaction&)> sabotage = {});
+
+}  // namespace harrow::simulation

@@ -1,0 +1,114 @@
+#include "schedule/simulation/world.h"
+
+#include "base/error.h"
+
+namespace harrow::simulation {
+namespace {
+
+// Longer than any timeout, so that what is late finds the world changed.
+constexpr double kLatestSeconds = 20;
+
+}  // namespace
+
+World::World(std::uint64_t seed, Commit commit) : random_(seed), commit_(std::move(commit)) {}
+
+void World::step() {
+  const auto next = events_.extract(events_.begin());
+  now_ = next.key();
+  next.mapped()();
+}
+
+// Not std::uniform_real_distribution, whose results differ between libraries.
+double World::uniform(double low, double high) {
+  return low + (high - low) * static_cast<double>(random_() >> 11) * 0x1p-53;
+}
+
+void World::after(Seconds delay, Event event) {
+  events_.emplace(now_ + delay, std::move(event));
+}
+
+void World::on(MachineNumber machine, Seconds delay, Event event) {
+  after(delay, [=, this, generation = machines[machine].generation, event = std::move(event)] {
+    run_on(machine, generation, event);
+  });
+}
+
+void World::every(MachineNumber machine, Seconds interval, Event event) {
+  on(machine, interval, [=, this] {
+    event();
+    every(machine, interval, event);
+  });
+}
+
+void World::run_on(MachineNumber number, std::uint64_t generation, const Event& event) {
+  const Machine& machine = machines[number];
+  if (!machine.up || machine.generation != generation) return;
+  if (machine.paused_until <= now_) return event();
+  events_.emplace(machine.paused_until, [=, this] { run_on(number, generation, event); });
+}
+
+void World::send(MachineNumber from, MachineNumber to, Event arrival) {
+  if (!linked(from, to) || chance(weather.loss)) return;
+  if (chance(weather.duplication)) on(to, latency(), arrival);
+  on(to, latency(), std::move(arrival));
+}
+
+void World::cut(MachineNumber from, MachineNumber to, Seconds time) {
+  if (from != to) cut_until_[{from, to}] = now_ + time;
+}
+
+bool World::linked(MachineNumber from, MachineNumber to) const {
+  const auto cut = cut_until_.find({from, to});
+  return cut == cut_until_.end() || cut->second <= now_;
+}
+
+bool World::awake(MachineNumber machine) const {
+  return machines[machine].up && machines[machine].paused_until <= now_;
+}
+
+bool World::reaches_ledger(MachineNumber machine) const {
+  return machines[machine].off_ledger_until <= now_;
+}
+
+Outcome World::commit_from(MachineNumber machine, const Transaction& transaction) {
+  if (!reaches_ledger(machine)) return {.verdict = Verdict::kNotSent};
+  if (!chance(weather.unknown_outcome)) return commit_(transaction);
+  if (chance(0.4)) {
+    commit_(transaction);
+  } else if (chance(0.7)) {
+    const double latest = chance(0.5) ? 0.5 : kLatestSeconds;
+    after(Seconds{uniform(0, latest)}, [=, this] { commit_(transaction); });
+  }
+  return {.verdict = Verdict::kUnknown};
+}
+
+Seconds World::latency() {
+  return Seconds{chance(weather.lateness) ? uniform(0, kLatestSeconds) : uniform(0.0002, 0.005)};
+}
+
+Outcome LedgerLink::commit(const Transaction& transaction) {
+  return world_.commit_from(machine_, transaction);
+}
+
+Page LedgerLink::read_page(const PageRequest& request) {
+  if (!world_.reaches_ledger(machine_)) throw Unavailable("the ledger is cut off");
+  return ledger_.read_page(request);
+}
+
+void LedgerLink::watch(const std::string&, Revision, const ChangeVisitor&, std::stop_token) {
+  throw Bug("the simulator has no watches");
+}
+
+LeaseId LedgerLink::grant_lease(std::chrono::seconds lifetime) {
+  return ledger_.grant_lease(lifetime);
+}
+
+bool LedgerLink::renew_lease(LeaseId lease) {
+  return ledger_.renew_lease(lease);
+}
+
+void LedgerLink::revoke_lease(LeaseId lease) {
+  ledger_.revoke_lease(lease);
+}
+
+}  // namespace harrow::simulation

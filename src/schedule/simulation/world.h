@@ -1,0 +1,101 @@
+// The simulator's world: a clock, machines that die and pause, a network that loses, doubles and
+// delays, and a ledger whose answers get lost. Everything follows from one seed, on one thread.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <random>
+#include <set>
+
+#include "ledger/jobs/records.h"
+#include "ledger/memory_ledger.h"
+
+namespace harrow::simulation {
+
+using Event = std::function<void()>;
+using MachineNumber = std::size_t;
+
+struct Machine {
+  LiveNode self;                 // As it last registered.
+  bool up = true;                // Its process runs, or is paused.
+  std::uint64_t generation = 0;  // Of its process. Events meant for an earlier one are dropped.
+  Seconds paused_until{};
+  Seconds off_ledger_until{};
+  Seconds disk_full_until{};
+};
+
+// The chance of each, for each message or transaction.
+struct Weather {
+  double loss = 0;
+  double duplication = 0;
+  double lateness = 0;
+  double unknown_outcome = 0;
+};
+
+class World {
+ public:
+  // The ledger is reached through `commit`, which is where a checker stands.
+  using Commit = std::function<Outcome(const Transaction&)>;
+  World(std::uint64_t seed, Commit commit);
+
+  Seconds now() const { return now_; }
+  // Runs the next event.
+  void step();
+
+  bool chance(double probability) { return uniform(0, 1) < probability; }
+  double uniform(double low, double high);
+  std::uint64_t below(std::uint64_t limit) { return random_() % limit; }
+
+  void after(Seconds delay, Event event);
+  // In the machine's present process. A pause puts it off.
+  void on(MachineNumber machine, Seconds delay, Event event);
+  // Runs `event` in the machine's present process, again and again.
+  void every(MachineNumber machine, Seconds interval, Event event);
+
+  void send(MachineNumber from, MachineNumber to, Event arrival);
+  void cut(MachineNumber from, MachineNumber to, Seconds time);
+  bool linked(MachineNumber from, MachineNumber to) const;
+  bool awake(MachineNumber machine) const;
+  bool reaches_ledger(MachineNumber machine) const;
+
+  // A transaction whose outcome is unknown may have applied, may apply much later, or never.
+  Outcome commit_from(MachineNumber machine, const Transaction& transaction);
+
+  MachineNumber number_of(const std::string& address) const { return std::stoul(address); }
+
+  std::vector<Machine> machines;
+  Weather weather;
+
+ private:
+  void run_on(MachineNumber machine, std::uint64_t generation, const Event& event);
+  Seconds latency();
+
+  std::mt19937_64 random_;
+  const Commit commit_;
+  Seconds now_{};
+  std::multimap<Seconds, Event> events_;  // Those of one time run in the order made.
+  std::map<std::pair<MachineNumber, MachineNumber>, Seconds> cut_until_;
+};
+
+// The ledger as one machine reaches it, for code that takes a Ledger.
+class LedgerLink : public Ledger {
+ public:
+  LedgerLink(World& world, Ledger& ledger, MachineNumber machine)
+      : world_(world), ledger_(ledger), machine_(machine) {}
+
+  Outcome commit(const Transaction& transaction) override;
+  Page read_page(const PageRequest& request) override;
+
+  // The simulator delivers changes, and keeps leases, itself.
+  void watch(const std::string&, Revision, const ChangeVisitor&, std::stop_token) override;
+  LeaseId grant_lease(std::chrono::seconds) override;
+  bool renew_lease(LeaseId) override;
+  void revoke_lease(LeaseId) override;
+
+ private:
+  World& world_;
+  Ledger& ledger_;
+  const MachineNumber machine_;
+};
+
+}  // namespace harrow::simulation
