@@ -23,8 +23,11 @@ Coordinator::Coordinator(const Claim& claim, CoordinatorSettings settings, Secon
       write_due_(now + kCommitInterval) {
   for (const NodeRef& node : demand_.shunned) shunned_.add(node, now);
   if (claim.gangs_cut_short > 0) ++progress_.recoveries;
-  // Tasks are handed out in order, so those that were running are the first pending ones.
-  for (TaskSet rest = pending_; !rest.empty() && interrupted_.size() < claim.gangs_cut_short;) {
+  // Tasks are handed out in order, so those that were running are the first pending ones. One was
+  // cut short even if the last coordinator had lost its gang before its own end.
+  const std::size_t cut_short =
+      progress_.started_at ? std::max<std::size_t>(claim.gangs_cut_short, 1) : 0;
+  for (TaskSet rest = pending_; !rest.empty() && interrupted_.size() < cut_short;) {
     interrupted_.insert(rest.take_first());
   }
 }

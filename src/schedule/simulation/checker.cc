@@ -108,8 +108,9 @@ void Checker::check_totals(const JobId& id) const {
           "job {} shows {} slices, with {} committed in {} passes", id, progress.slices_done,
           job.slices_committed, job.shape.passes);
   const bool done = job.end && job.end->state == JobState::kDone;
-  require(done ? progress.steps_done == job.shape.steps() : progress.steps_done <= job.shape.steps(),
-          "job {} shows {} of {} steps", id, progress.steps_done, job.shape.steps());
+  require(
+      done ? progress.steps_done == job.shape.steps() : progress.steps_done <= job.shape.steps(),
+      "job {} shows {} of {} steps", id, progress.steps_done, job.shape.steps());
 }
 
 void Checker::check_loans() const {

@@ -51,7 +51,8 @@ Cluster::Cluster(ClusterSettings settings)
 JobId Cluster::submit(const std::string& owner, const JobShape& shape, const Nature& nature) {
   const JobId id{fmt::format("job{}", natures_.size())};
   natures_[id] = nature;
-  return create_job(ledger_, {{.id = id, .owner = owner, .shape = shape, .accepted_at = world_.now()}});
+  return create_job(ledger_,
+                    {{.id = id, .owner = owner, .shape = shape, .accepted_at = world_.now()}});
 }
 
 void Cluster::cancel(const JobId& job) {
@@ -111,7 +112,9 @@ void Cluster::keep_leases() {
 // Plays the watches, which may lag.
 void Cluster::announce(const Transaction& transaction) {
   ledger_changed_ = true;
-  const auto lag = [&] { return Seconds{world_.uniform(0, world_.chance(world_.weather.lateness) ? 3 : 0.01)}; };
+  const auto lag = [&] {
+    return Seconds{world_.uniform(0, world_.chance(world_.weather.lateness) ? 3 : 0.01)};
+  };
   const auto tell = [&](const std::string& key) {
     if (!key.starts_with(job_keys::kQueue) && !key.starts_with(job_keys::kDuties)) return;
     for (MachineNumber machine = 0; machine < processes_.size(); ++machine) {

@@ -34,8 +34,10 @@ void Members::come_to_form(MachineNumber machine, const Briefing& briefing) {
   const auto [found, is_first] = gangs_.try_emplace(name);
   Gang& gang = found->second;
   if (is_first) {
-    for (const Borrowed& one : briefing.members) gang.members.push_back(world_.number_of(one.address));
-    require(gang.members.size() <= checker_.jobs().at(report.job).shape.gang_size, "a gang is too large");
+    for (const Borrowed& one : briefing.members)
+      gang.members.push_back(world_.number_of(one.address));
+    require(gang.members.size() <= checker_.jobs().at(report.job).shape.gang_size,
+            "a gang is too large");
     gang.nonces.resize(gang.members.size());
     gang.began_at = world_.now();
     world_.after(Seconds{0.02}, [=, this] { advance(name); });
@@ -75,7 +77,8 @@ bool Members::hold_together(Gang& gang) {
     if (!one || one->report.failure || !world_.awake(gang.members[rank])) continue;
     one->report.waiting = gang.formed ? world_.now() - gang.moved_at : Seconds{};
     if (!broken && !timed_out) continue;
-    one->report.failure = Failure{.unlinked = timed_out ? unlinked(gang, rank) : std::vector<Rank>{}};
+    one->report.failure =
+        Failure{.unlinked = timed_out ? unlinked(gang, rank) : std::vector<Rank>{}};
     report_after(gang.members[rank], {});
   }
   return whole && !broken;
@@ -122,7 +125,8 @@ void Members::compute(Gang& gang, Enlistment& leader) {
   gang.step += nature.steps_per_node_second * gang.members.size() * kStride.count();
   leader.report.step = std::min<double>(gang.step, last_step_of(shape, task) - 1);
   if (gang.step < last_step_of(shape, task)) {
-    if (world_.now() - gang.saved_at >= leader.order.checkpoint_interval) take_checkpoint(gang, leader);
+    if (world_.now() - gang.saved_at >= leader.order.checkpoint_interval)
+      take_checkpoint(gang, leader);
     return;
   }
   gang.working = false;

@@ -57,7 +57,8 @@ void Members::on_order(MachineNumber machine, const Report& sent, const Order& o
     report.serial = order.assignment->serial;
     report.step = 0;
   }
-  if (order.briefing && !std::exchange(report.briefed, true)) come_to_form(machine, *order.briefing);
+  if (order.briefing && !std::exchange(report.briefed, true))
+    come_to_form(machine, *order.briefing);
   report_after(machine, order.report_interval);
 }
 

@@ -43,8 +43,8 @@ void Cluster::allocate(MachineNumber machine) {
   if (queue.empty() && process.book->loans().empty()) return;
   Nodes nodes;
   for (LiveNode& node : read_live_nodes(ledger_)) nodes[node.profile.id] = node;
-  const auto change =
-      process.book->change_to(schedule::allocate(queue, process.book->loans(), nodes, world_.now()));
+  const auto change = process.book->change_to(
+      schedule::allocate(queue, process.book->loans(), nodes, world_.now()));
   if (!change) return;
   process.allocating = true;
   world_.on(machine, kLedgerLatency, [=, this, &process] {
@@ -95,7 +95,8 @@ void Cluster::take_office(MachineNumber machine, const JobId& job, const Entry& 
   const LiveNode& self = world_.machines[machine].self;
   Post& post = processes_[machine].posts.at(job);
   post.coordinator.emplace(
-      *claim, CoordinatorSettings{ref_of(self), self.profile.address, settings_.checkpoint_interval},
+      *claim,
+      CoordinatorSettings{ref_of(self), self.profile.address, settings_.checkpoint_interval},
       world_.now());
   post.term = ++terms_;
   keep_time(machine, job, post.term);
@@ -128,11 +129,12 @@ void Cluster::handle(MachineNumber machine, const JobId& job, const CoordinatorE
     members_.on_discard(discard.checkpoint);
   }
   if (!actions.write) return;
-  world_.on(machine, kLedgerLatency, [=, this, term = post.term, write = std::move(*actions.write)] {
-    const Outcome outcome = world_.commit_from(machine, write);
-    if (!in_office(machine, job, term)) return;
-    handle(machine, job, [&](Coordinator& it) { it.on_written(outcome, world_.now()); });
-  });
+  world_.on(machine, kLedgerLatency,
+            [=, this, term = post.term, write = std::move(*actions.write)] {
+              const Outcome outcome = world_.commit_from(machine, write);
+              if (!in_office(machine, job, term)) return;
+              handle(machine, job, [&](Coordinator& it) { it.on_written(outcome, world_.now()); });
+            });
 }
 
 // A dead node refuses the connection at once. Any other trouble shows as a timeout.
@@ -143,10 +145,12 @@ void Cluster::deliver(MachineNumber from, const Letter& letter) {
     members_.on_summons(to, letter.summons);
     world_.send(to, from, [=] { *acknowledged = true; });
   });
-  const bool refused = !world_.machines[to].up && world_.linked(from, to) && world_.linked(to, from);
+  const bool refused =
+      !world_.machines[to].up && world_.linked(from, to) && world_.linked(to, from);
   world_.on(from, refused ? Seconds{0.001} : kCallTimeout, [=, this] {
     if (*acknowledged) return;
-    handle(from, letter.summons.job, [&](Coordinator& it) { it.on_unreachable(letter, world_.now()); });
+    handle(from, letter.summons.job,
+           [&](Coordinator& it) { it.on_unreachable(letter, world_.now()); });
   });
 }
 

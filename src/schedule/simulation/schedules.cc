@@ -47,14 +47,16 @@ Weather random_weather(World& world) {
 }
 
 void require_nothing_left(Ledger& ledger) {
-  for (const char* prefix : {"jobs/queue/", "jobs/loan/", "jobs/duty/", "jobs/gangs/", "jobs/work/"}) {
+  for (const char* prefix :
+       {"jobs/queue/", "jobs/loan/", "jobs/duty/", "jobs/gangs/", "jobs/work/"}) {
     ledger.scan(prefix, [](Entry entry) { throw Bug("{} was left behind", entry.key); });
   }
 }
 
 }  // namespace
 
-void strike(Cluster& cluster, Fault fault, MachineNumber victim, MachineNumber other, Seconds time) {
+void strike(Cluster& cluster, Fault fault, MachineNumber victim, MachineNumber other,
+            Seconds time) {
   World& world = cluster.world();
   Machine& machine = world.machines[victim];
   const Seconds until = world.now() + time;

@@ -76,7 +76,7 @@ TEST_F(Simulation, WithoutTheOrderOfLoansANodeIsLentTwice) {
 }
 
 // From a fault that never heals until a new gang has completed a step.
-Seconds time_to_resume(std::uint64_t seed, Fault fault, MachineNumber victim, std::size_t nodes) {
+Seconds time_to_resume(std::uint64_t seed, Fault fault, Rank victim, std::size_t nodes) {
   Cluster cluster({.seed = seed, .nodes = nodes, .checkpoint_interval = Seconds{5}});
   const JobShape shape{.slice_steps = 100'000, .min_nodes = 6, .gang_size = 8};
   const JobId job = cluster.submit("owner", shape, {.steps_per_node_second = 10});
@@ -84,7 +84,10 @@ Seconds time_to_resume(std::uint64_t seed, Fault fault, MachineNumber victim, st
   const GangStatus before = read_job_status(cluster.ledger(), job)->gangs.at(0);
 
   const Seconds struck_at = cluster.world().now();
-  strike(cluster, fault, victim, (victim + 3) % 8, Seconds{1000});
+  const auto member = [&](Rank rank) {
+    return cluster.world().number_of(before.members.at(rank).value);
+  };
+  strike(cluster, fault, member(victim), member((victim + 3) % 8), Seconds{1000});
   const auto resumed = [&] {
     const auto gangs = read_job_status(cluster.ledger(), job)->gangs;
     if (gangs.empty() || !gangs[0].resumed_time) return false;
@@ -97,9 +100,9 @@ Seconds time_to_resume(std::uint64_t seed, Fault fault, MachineNumber victim, st
 
 TEST_F(Simulation, AJobResumesFromItsCheckpointWithinAMinuteOfAnyOneFault) {
   const std::map<std::string, Fault> faults{
-      {"killed", Fault::kKill},       {"paused", Fault::kPause},
-      {"isolated", Fault::kIsolate},  {"cut from nodes", Fault::kCutFromNodes},
-      {"muted", Fault::kMute},        {"cut from the ledger", Fault::kCutFromLedger},
+      {"killed", Fault::kKill},      {"paused", Fault::kPause},
+      {"isolated", Fault::kIsolate}, {"cut from nodes", Fault::kCutFromNodes},
+      {"muted", Fault::kMute},       {"cut from the ledger", Fault::kCutFromLedger},
       {"one link", Fault::kCutLink},
   };
   for (const auto& [name, fault] : faults) {
