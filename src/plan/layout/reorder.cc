@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <optional>
+#include <random>
+#include <ranges>
 #include <unordered_map>
 
 #include "plan/layout/tunables.h"
@@ -82,94 +84,130 @@ void link(std::vector<Bundle>& bundles, std::span<const StemStep> steps) {
   }
 }
 
-// Takes, again and again, the ready bundle that touches the least that the stretch has not.
+// Bundles that touch little together, as they are being gathered.
+struct Stretch {
+  std::vector<std::uint32_t> taken;
+  std::vector<std::uint32_t> ready;  // Ascending, so the first is the earliest bundle left.
+  double size = 1;                   // Of the running tensor after it.
+  Modes local;                       // The live modes that it has added.
+  double widest = 1;                 // Of its tensors, without their spectators.
+
+  // By what factor the bundle enlarges the part of the tensor that the stretch touches.
+  double price(const Bundle& bundle) const {
+    double factor = 1;
+    for (Mode mode : bundle.touched) factor *= contains(local, mode) ? 1 : mode.size;
+    return factor;
+  }
+
+  double widest_with(const Bundle& bundle) const {
+    return price(bundle) * std::max(widest, elements_of(local) * bundle.rise);
+  }
+
+  bool may_take(std::uint32_t id, const Bundle& bundle) const {
+    const bool may_overtake = bundle.growth <= kRounding && size <= bundle.size_before * kRounding;
+    return may_overtake || id == ready.front();
+  }
+};
+
+// Grows each stretch several times over, breaking ties at random, and keeps the longest.
 class Scheduler {
  public:
   Scheduler(std::span<const StemStep> steps, double capacity)
       : steps_(steps), capacity_(capacity), bundles_(make_bundles(steps)) {
     link(bundles_, steps);
-    for (std::uint32_t id = 0; id < bundles_.size(); ++id) {
-      if (bundles_[id].waiting_for == 0) ready_.push_back(id);
-    }
   }
 
-  std::vector<std::size_t> order() {
-    std::vector<std::size_t> order;
-    while (!ready_.empty()) {
-      const std::uint32_t id = next();
-      take(id);
-      for (std::size_t i = bundles_[id].begin; i < bundles_[id].end; ++i) order.push_back(i);
+  // The steps of each stretch, by their old numbers.
+  std::vector<std::vector<std::size_t>> stretches() {
+    Stretch start;
+    for (std::uint32_t id = 0; id < bundles_.size(); ++id) {
+      if (bundles_[id].waiting_for == 0) start.ready.push_back(id);
     }
-    return order;
+    std::vector<std::vector<std::size_t>> stretches;
+    while (!start.ready.empty()) {
+      Stretch longest = longest_from(start);
+      std::vector<std::size_t>& order = stretches.emplace_back();
+      for (std::uint32_t id : longest.taken) {
+        for (std::uint32_t follower : bundles_[id].followers) --bundles_[follower].waiting_for;
+        for (std::size_t i = bundles_[id].begin; i < bundles_[id].end; ++i) order.push_back(i);
+      }
+      start = {.ready = std::move(longest.ready), .size = longest.size};
+    }
+    return stretches;
   }
 
  private:
-  // By what factor the bundle enlarges the part of the tensor that the stretch touches.
-  double price(const Bundle& bundle) const {
-    double factor = 1;
-    for (Mode mode : bundle.touched) {
-      if (std::ranges::find(local_, mode) == local_.end()) factor *= mode.size;
+  Stretch longest_from(const Stretch& start) {
+    had_choice_ = false;
+    Stretch longest = grow(start, 0);
+    for (int attempt = 1; attempt < kStretchAttempts && had_choice_; ++attempt) {
+      Stretch stretch = grow(start, kStretchNoise);
+      if (stretch.taken.size() > longest.taken.size()) longest = std::move(stretch);
     }
-    return factor;
+    return longest;
   }
 
-  double widest_with(const Bundle& bundle) const {
-    return price(bundle) * std::max(widest_, elements_of(local_) * bundle.rise);
+  // Leaves the bundles as they were.
+  Stretch grow(Stretch stretch, double noise) {
+    while (const std::optional<std::uint32_t> id = cheapest(stretch, noise)) take(stretch, *id);
+    if (stretch.taken.empty()) take(stretch, stretch.ready.front());
+    for (std::uint32_t id : stretch.taken) {
+      for (std::uint32_t follower : bundles_[id].followers) ++bundles_[follower].waiting_for;
+    }
+    return stretch;
   }
 
-  bool may_overtake(const Bundle& bundle) const {
-    return bundle.growth <= kRounding && size_ <= bundle.size_before * kRounding;
-  }
-
-  // The first ready bundle is the earliest one left, which may always come next.
-  std::uint32_t next() {
+  std::optional<std::uint32_t> cheapest(const Stretch& stretch, double noise) {
     std::optional<std::uint32_t> best;
     double best_price = 0;
-    for (std::uint32_t id : ready_) {
+    for (std::uint32_t id : stretch.ready | std::views::take(kMostReadySteps)) {
       const Bundle& bundle = bundles_[id];
-      if (id != ready_.front() && !may_overtake(bundle)) continue;
-      if ((best && price(bundle) >= best_price) || widest_with(bundle) > capacity_) continue;
+      if (!stretch.may_take(id, bundle) || stretch.widest_with(bundle) > capacity_) continue;
+      double price = stretch.price(bundle);
+      if (price == 1) return id;
+      price *= 1 + noise * random_() / random_.max();
+      if (best) had_choice_ = true;
+      if (best && price >= best_price) continue;
       best = id;
-      best_price = price(bundle);
-      if (best_price == 1) break;
+      best_price = price;
     }
-    if (best) return *best;
-    local_.clear();
-    widest_ = 1;
-    return ready_.front();
+    return best;
   }
 
-  void take(std::uint32_t id) {
+  void take(Stretch& stretch, std::uint32_t id) {
     const Bundle& bundle = bundles_[id];
-    widest_ = widest_with(bundle);
-    size_ *= bundle.growth;
+    stretch.taken.push_back(id);
+    stretch.widest = stretch.widest_with(bundle);
+    stretch.size *= bundle.growth;
     for (const StemStep& step : steps_.subspan(bundle.begin, bundle.end - bundle.begin)) {
-      for (Mode mode : step.summed) std::erase(local_, mode);
-      local_.insert(local_.end(), step.added.begin(), step.added.end());
+      for (Mode mode : step.summed) std::erase(stretch.local, mode);
+      stretch.local.insert(stretch.local.end(), step.added.begin(), step.added.end());
     }
-    std::erase(ready_, id);
+    std::erase(stretch.ready, id);
     for (std::uint32_t follower : bundle.followers) {
       if (--bundles_[follower].waiting_for > 0) continue;
-      ready_.insert(std::ranges::lower_bound(ready_, follower), follower);
+      stretch.ready.insert(std::ranges::lower_bound(stretch.ready, follower), follower);
     }
   }
 
   std::span<const StemStep> steps_;
   double capacity_ = 0;
   std::vector<Bundle> bundles_;
-  std::vector<std::uint32_t> ready_;  // Ascending.
-  double size_ = 1;
-  Modes local_;        // The live modes that this stretch has added.
-  double widest_ = 1;  // Of the stretch so far, without its spectators.
+  std::minstd_rand random_;  // Always the same seed: a layout is a function of its inputs.
+  bool had_choice_ = false;
 };
 
 }  // namespace
 
-void gather_local_steps(std::span<StemStep> steps, double capacity) {
-  if (steps.size() < 3) return;
+void gather_local_steps(std::span<StemStep> steps, std::span<const double> capacities) {
+  if (steps.size() < 3 || capacities.empty()) return;
+  const auto stretches = Scheduler(steps, capacities.front()).stretches();
   std::vector<StemStep> ordered;
   ordered.reserve(steps.size());
-  for (std::size_t i : Scheduler(steps, capacity).order()) ordered.push_back(std::move(steps[i]));
+  for (const std::vector<std::size_t>& stretch : stretches) {
+    for (std::size_t i : stretch) ordered.push_back(std::move(steps[i]));
+    gather_local_steps(std::span(ordered).last(stretch.size()), capacities.subspan(1));
+  }
   std::ranges::move(ordered, steps.begin());
 }
 

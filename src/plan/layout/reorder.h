@@ -1,5 +1,6 @@
 // Reorders a stem's commuting steps so that long stretches of them touch few modes, as state-vector
-// simulators do with gates. With a block's capacity a stretch is a phase; with a tile's, a pass.
+// simulators do with gates. A stretch that fits a member's share needs no network, one that fits a
+// block is a phase, and one that fits a tile is a pass.
 //
 // No step becomes wider or dearer than it was, and each still sums and adds the same modes.
 #pragma once
@@ -10,7 +11,8 @@
 
 namespace harrow::layout {
 
-// `capacity` is the most elements that the modes touched by one stretch should span.
-void gather_local_steps(std::span<StemStep> steps, double capacity);
+// A capacity is the most elements that the modes touched by one stretch should span. The stretches
+// for each capacity are cut into shorter ones for the next.
+void gather_local_steps(std::span<StemStep> steps, std::span<const double> capacities);
 
 }  // namespace harrow::layout

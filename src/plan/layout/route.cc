@@ -1,6 +1,7 @@
 #include "plan/layout/route.h"
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 
 #include "plan/geometry.h"
@@ -21,12 +22,15 @@ std::vector<Segment> order_and_cut(Stem& stem, const StemEnds& ends, const Limit
                                    const GangRates& rates) {
   const double widest = std::ranges::max(sizes_along(elements_of(stem.start), stem.steps));
   const double block = std::min(limits.block, std::max(limits.small_block, widest / limits.blocks));
-  if (widest > block) gather_local_steps(movable_steps(stem, 0, stem.steps.size()), block);
+  if (widest > block) {
+    const std::array capacities{std::max(block, widest / rates.gang_size()), block};
+    gather_local_steps(movable_steps(stem, 0, stem.steps.size()), capacities);
+  }
 
   std::vector<Segment> segments = find_phases(stem, ends, limits, rates);
   if (std::min(widest, block) > kTileElements) {
     for (const Segment& segment : segments) {
-      gather_local_steps(movable_steps(stem, segment.begin, segment.end), kTileElements);
+      gather_local_steps(movable_steps(stem, segment.begin, segment.end), {&kTileElements, 1});
     }
   }
   return segments;
