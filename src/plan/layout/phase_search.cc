@@ -22,27 +22,12 @@ std::span<const Mode> view(const ModeList& modes) {
   return {modes.data(), modes.size()};
 }
 
-// A way to a place, by its last phase.
+// The cheapest known way to a place, by its last phase.
 struct Arrival {
-  double seconds = 0;
+  double seconds = INFINITY;
   std::uint32_t from = 0;
-  std::uint32_t from_arrival = 0;
   Modes block_modes;
 };
-
-// The cheapest few with different block modes, the cheapest first.
-using Arrivals = std::vector<Arrival>;
-
-void offer(Arrivals& arrivals, Arrival arrival) {
-  const auto same = std::ranges::find(arrivals, arrival.block_modes, &Arrival::block_modes);
-  if (same != arrivals.end()) {
-    if (same->seconds <= arrival.seconds) return;
-    arrivals.erase(same);
-  }
-  if (arrivals.size() == kArrivalsKept) arrivals.pop_back();
-  const auto place = std::ranges::upper_bound(arrivals, arrival.seconds, {}, &Arrival::seconds);
-  arrivals.insert(place, std::move(arrival));
-}
 
 class PhaseSearch {
  public:
@@ -57,32 +42,27 @@ class PhaseSearch {
     for (std::size_t i = 0; i < stem.steps.size(); ++i) {
       work_before_.push_back(work_before_.back() + sizes_[i] * elements_of(stem.steps[i].added));
     }
-    arrivals_[0].push_back({.block_modes = ends.start.value_or(Modes())});
+    arrivals_[0] = {.seconds = 0, .block_modes = ends.start.value_or(Modes())};
   }
 
   std::vector<Segment> run() {
     for (place_ = 0; place_ < stem_.steps.size(); ++place_) {
-      if (arrivals_[place_].empty()) continue;
-      cursor_.advance_to(place_);
-      look_ahead();
-      for (arrival_ = 0; arrival_ < arrivals_[place_].size(); ++arrival_) leave_place();
+      if (std::isfinite(arrivals_[place_].seconds)) leave_place();
     }
     std::vector<Segment> segments;
-    for (std::uint32_t end = place_, way = 0; end > 0; end = segments.back().begin) {
-      Arrival& arrival = arrivals_[end][way];
-      segments.push_back({arrival.from, end, std::move(arrival.block_modes)});
-      way = arrival.from_arrival;
+    for (std::uint32_t end = place_; end > 0; end = arrivals_[end].from) {
+      segments.push_back({arrivals_[end].from, end, std::move(arrivals_[end].block_modes)});
     }
     std::ranges::reverse(segments);
     return segments;
   }
 
  private:
-  const Arrival& start() const { return arrivals_[place_][arrival_]; }
-
   void leave_place() {
+    cursor_.advance_to(place_);
+    look_ahead();
     Blocking previous;
-    for (Mode mode : start().block_modes) previous.push_back(cursor_.lifetime(mode));
+    for (Mode mode : arrivals_[place_].block_modes) previous.push_back(cursor_.lifetime(mode));
 
     tried_.clear();
     try_phase({}, place_);
@@ -123,7 +103,7 @@ class PhaseSearch {
   std::vector<LiveMode> find_spectators() const {
     std::vector<LiveMode> spectators = cursor_.live();
     const bool blocked_start = place_ == 0 && sizes_[0] > limits_.operand;
-    if (start().block_modes.empty() && !blocked_start) {
+    if (arrivals_[place_].block_modes.empty() && !blocked_start) {
       for (Mode mode : stem_.steps[place_].added) spectators.push_back(cursor_.lifetime(mode));
       std::ranges::stable_sort(spectators, std::greater(), &LiveMode::until);
     }
@@ -151,7 +131,8 @@ class PhaseSearch {
     if (last == place_ || std::ranges::count(tried_, modes) > 0) return;
     tried_.push_back(modes);
 
-    const double entry = start().seconds + moving(start().block_modes, view(modes), sizes_[place_]);
+    const Arrival& start = arrivals_[place_];
+    const double entry = start.seconds + moving(start.block_modes, view(modes), sizes_[place_]);
     // Stopping early is of use only where the tensor is narrower than at every later place.
     double narrowest = INFINITY;
     for (std::uint32_t end = last; end > place_; --end) {
@@ -161,9 +142,8 @@ class PhaseSearch {
       if (end == stem_.steps.size() && ends_.finish) {
         seconds += moving(view(modes), *ends_.finish, sizes_[end]);
       }
-      Arrivals& known = arrivals_[end];
-      if (known.size() < kArrivalsKept || seconds < known.back().seconds) {
-        offer(known, {seconds, place_, arrival_, Modes(modes.begin(), modes.end())});
+      if (seconds < arrivals_[end].seconds) {
+        arrivals_[end] = {seconds, place_, Modes(modes.begin(), modes.end())};
       }
     }
   }
@@ -190,11 +170,10 @@ class PhaseSearch {
   StemCursor cursor_;
   std::vector<double> sizes_;
   std::vector<double> work_before_{0};
-  std::vector<Arrivals> arrivals_;
+  std::vector<Arrival> arrivals_;
 
   // Of the place being left.
   std::uint32_t place_ = 0;
-  std::uint32_t arrival_ = 0;
   std::uint32_t horizon_ = 0;
   std::vector<double> widest_;
   std::vector<ModeList> tried_;

@@ -48,8 +48,6 @@ inline constexpr std::size_t kMostBundledSteps = 6;
 inline constexpr int kStretchAttempts = 12;
 inline constexpr double kStretchNoise = 4;
 inline constexpr std::size_t kMostReadySteps = 32;
-// The search for phases remembers so many ways to each place.
-inline constexpr std::size_t kArrivalsKept = 4;
 
 // Up to this size, which of two tensors absorbs the other matters less than a long stem.
 inline constexpr double kTinyElements = 256;
