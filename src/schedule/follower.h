@@ -37,13 +37,16 @@ class Follower {
 
  private:
   void follow(std::stop_token stop) {
-    do {
+    while (!stop.stop_requested()) {
+      const Clock::time_point began = Clock::now();
       try {
         read_and_watch(stop);
       } catch (const Error& error) {
         spdlog::debug("following {}: {}", prefix_, error.what());
       }
-    } while (rest(kRetryInterval, stop));
+      // A watch that has merely run its time is renewed at once.
+      rest(kRetryInterval - (Clock::now() - began), stop);
+    }
   }
 
   void read_and_watch(std::stop_token stop) {

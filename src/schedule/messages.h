@@ -43,8 +43,9 @@ struct Summons {
   JobId job;
   Epoch gang;
   Rank rank = 0;
-  Revision loan = 0;        // When the node was last seen lent to this job.
-  std::string coordinator;  // Its address.
+  Revision loan = 0;            // When the node was last seen lent to this job.
+  std::string coordinator;      // Its address.
+  std::uint64_t placement = 0;  // The coordinator's: see Loan.
 
   bool outranks(const Summons& other) const {
     return std::tie(loan, gang) > std::tie(other.loan, other.gang);

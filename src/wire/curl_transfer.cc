@@ -79,6 +79,12 @@ int CurlTransfer::status() const {
 
 HttpResult CurlTransfer::finish(CURLcode code) {
   result_.status = status();
+  long system_error = 0;
+  curl_easy_getinfo(handle_.get(), CURLINFO_OS_ERRNO, &system_error);
+  if (code == CURLE_COULDNT_CONNECT && system_error == ECONNREFUSED) {
+    result_.failure = std::make_exception_ptr(
+        ConnectionRefused("no answer from {}: nothing listens there", call_.to.text()));
+  }
   if (code != CURLE_OK && !result_.failure) {
     const std::string cause = code == CURLE_OPERATION_TIMEDOUT
                                   ? fmt::format("it took more than {:.3g} s", call_.timeout.count())

@@ -12,11 +12,18 @@
 #include <stop_token>
 #include <vector>
 
+#include "base/error.h"
 #include "base/file.h"
 #include "wire/address.h"
 #include "wire/http.h"
 
 namespace harrow {
+
+// The host answered that nothing listens at the address: most likely the process has died.
+class ConnectionRefused : public Unavailable {
+ public:
+  using Unavailable::Unavailable;
+};
 
 struct ByteRange {
   Bytes offset = 0;

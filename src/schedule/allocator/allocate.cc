@@ -74,7 +74,7 @@ bool grow(std::vector<Applicant>& jobs, IdleNodes& idle) {
 // On one of the job's own nodes if possible: that spreads coordinators, and a failure that strikes
 // one would have stopped a gang of the job anyway. A job with no nodes needs a coordinator only to
 // stop shunning nodes in due time.
-void place_coordinators(std::vector<Applicant>& jobs, const Nodes& nodes) {
+void place_coordinators(std::vector<Applicant>& jobs, const Nodes& nodes, const NodeId& allocator) {
   std::map<NodeId, std::size_t> duties;
   for (const Applicant& job : jobs) {
     if (job.loan.coordinator) ++duties[job.loan.coordinator->id];
@@ -88,7 +88,7 @@ void place_coordinators(std::vector<Applicant>& jobs, const Nodes& nodes) {
     }
     if (candidates.empty()) continue;
     job.loan.coordinator = std::ranges::min(candidates, {}, [&](const NodeRef& node) {
-      return std::pair(job.shuns(node), duties[node.id]);
+      return std::tuple(job.shuns(node), node.id == allocator, duties[node.id]);
     });
     job.loan.placement = job.loan.number + 1;
     ++duties[job.loan.coordinator->id];
@@ -97,7 +97,8 @@ void place_coordinators(std::vector<Applicant>& jobs, const Nodes& nodes) {
 
 }  // namespace
 
-Loans allocate(const Queue& queue, const Loans& before, const Nodes& nodes, WallTime now) {
+Loans allocate(const Queue& queue, const Loans& before, const Nodes& nodes, const NodeId& allocator,
+               WallTime now) {
   const auto loan_before = [&](const JobId& job) {
     return before.contains(job) ? before.at(job) : Loan{};
   };
@@ -112,10 +113,10 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& nodes, Wall
   share_out(jobs, capacity);
 
   // A job keeps more than its share until another lacks nodes, since regrouping costs time.
-  IdleNodes idle(nodes, jobs);
+  IdleNodes idle(nodes, jobs, allocator);
   const bool nodes_are_scarce = meet_needs(jobs, idle) || grow(jobs, idle);
   for (Applicant& job : jobs) recall_down_to(job, nodes_are_scarce ? job.target : job.most());
-  place_coordinators(jobs, nodes);
+  place_coordinators(jobs, nodes, allocator);
 
   Loans after;
   for (Applicant& job : jobs) {

@@ -16,6 +16,9 @@ using Loans = std::map<JobId, Loan>;
 using Nodes = std::map<NodeId, LiveNode>;
 
 // Returns a loan for each job in the queue. One that differs from before has the next number.
-Loans allocate(const Queue& queue, const Loans& before, const Nodes& nodes, WallTime now);
+// The `allocator` keeps work off its own node where it can: losing both roles at once takes a whole
+// lease to repair.
+Loans allocate(const Queue& queue, const Loans& before, const Nodes& nodes, const NodeId& allocator,
+               WallTime now);
 
 }  // namespace harrow::schedule

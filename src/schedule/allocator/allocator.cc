@@ -70,7 +70,8 @@ void Allocator::serve(const Tenure& tenure, std::stop_token stop) {
   while (!stop.stop_requested() && holds(tenure)) {
     const auto [queue, nodes] = inputs.next(stop);
     if (!queue || !nodes) continue;
-    const auto change = book.change_to(allocate(*queue, book.loans(), *nodes, wall_now()));
+    const auto change =
+        book.change_to(allocate(*queue, book.loans(), *nodes, tenure.holder, wall_now()));
     if (!change) continue;
     const Outcome outcome = parts_.ledger.commit(*change);
     if (!outcome.committed()) return;

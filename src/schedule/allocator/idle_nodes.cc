@@ -5,7 +5,8 @@
 
 namespace harrow::schedule {
 
-IdleNodes::IdleNodes(const Nodes& nodes, const std::vector<Applicant>& jobs) {
+IdleNodes::IdleNodes(const Nodes& nodes, const std::vector<Applicant>& jobs,
+                     const NodeId& allocator) {
   std::set<std::string_view> lent;
   std::set<NodeRef> shunned;
   for (const Applicant& job : jobs) {
@@ -18,14 +19,17 @@ IdleNodes::IdleNodes(const Nodes& nodes, const std::vector<Applicant>& jobs) {
     if (lent.contains(id.value)) threads_on_host[node.profile.host] += node.profile.threads;
   }
 
-  // Last come nodes that failed some job, then those on crowded hosts, then those with much memory.
-  std::multimap<std::tuple<bool, double, Bytes>, const LiveNode*> ranked;
+  // Last come nodes that failed some job; before them the allocator's, those on crowded hosts, and
+  // those with much memory.
+  std::multimap<std::tuple<bool, bool, double, Bytes>, const LiveNode*> ranked;
   for (const auto& [id, node] : nodes) {
     if (lent.contains(id.value)) continue;
     const NodeProfile& profile = node.profile;
     const double threads = threads_on_host[profile.host] += profile.threads;
     const double crowding = threads / std::max(profile.host_cores, 1u);
-    ranked.emplace(std::tuple(shunned.contains(ref_of(node)), crowding, profile.memory_cap), &node);
+    ranked.emplace(
+        std::tuple(shunned.contains(ref_of(node)), id == allocator, crowding, profile.memory_cap),
+        &node);
   }
   for (const auto& [rank, node] : ranked) nodes_.push_back(node);
 }

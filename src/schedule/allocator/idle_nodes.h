@@ -10,7 +10,7 @@ namespace harrow::schedule {
 
 class IdleNodes {
  public:
-  IdleNodes(const Nodes& nodes, const std::vector<Applicant>& jobs);
+  IdleNodes(const Nodes& nodes, const std::vector<Applicant>& jobs, const NodeId& allocator);
 
   // Removes up to `count` that the job can use.
   std::vector<Borrowed> take(const Applicant& job, std::size_t count);

@@ -90,7 +90,8 @@ void Coordinator::disband(Epoch epoch) {
 
 void Coordinator::summon(const Gang& gang, Rank rank, Summons::Purpose purpose) {
   actions_.letters.push_back(
-      {gang.seats[rank].member, {purpose, job_, gang.epoch, rank, gang.loan, settings_.address}});
+      {gang.seats[rank].member,
+       {purpose, job_, gang.epoch, rank, gang.loan, settings_.address, loan_.placement}});
 }
 
 void Coordinator::update_demand() {

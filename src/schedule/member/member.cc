@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "ledger/rest.h"
+#include "schedule/coordinator/claim.h"
 #include "schedule/member/gang_work.h"
 #include "schedule/tunables.h"
 
@@ -60,6 +61,9 @@ void Member::report_until_dismissed(Enlistment& enlistment, std::jthread& worker
     Order order;
     try {
       order = call(parts_.client, coordinator, report, {kCallTimeout, stop});
+    } catch (const ConnectionRefused&) {
+      resign_for(parts_.ledger, report.job, enlistment.summons.placement);
+      throw;
     } catch (const Error&) {
       if (Clock::now() - answered_at >= kAbandonAfter && !stop.stop_requested()) throw;
       rest(kCallRetryInterval, stop);

@@ -2,11 +2,11 @@
 
 #include "ledger/jobs/keys.h"
 #include "ledger/jobs/lifecycle.h"
+#include "ledger/tunables.h"
 
 namespace harrow::simulation {
 namespace {
 
-constexpr std::chrono::seconds kLeaseLifetime{8};
 constexpr std::size_t kCandidates = 3;
 
 }  // namespace
@@ -26,7 +26,7 @@ Outcome Cluster::CheckedLedger::commit(const Transaction& original) {
 Cluster::Cluster(ClusterSettings settings)
     : settings_(std::move(settings)),
       world_(settings_.seed, [this](const Transaction& one) { return ledger_.commit(one); }),
-      members_(world_, checker_, natures_,
+      members_(world_, ledger_, checker_, natures_,
                [this](MachineNumber machine, const schedule::Report& report) {
                  schedule::Order order;
                  handle(machine, report.job,

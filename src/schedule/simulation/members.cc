@@ -1,15 +1,20 @@
 // The model members' side of the protocol, after schedule/member/member.cc and mailbox.cc.
 #include "schedule/simulation/members.h"
 
+#include "schedule/coordinator/claim.h"
 #include "schedule/tunables.h"
 
 namespace harrow::simulation {
 
 using namespace schedule;
 
-Members::Members(World& world, const Checker& checker, const std::map<JobId, Nature>& natures,
-                 Answer answer)
-    : world_(world), checker_(checker), natures_(natures), answer_(std::move(answer)) {}
+Members::Members(World& world, Ledger& ledger, const Checker& checker,
+                 const std::map<JobId, Nature>& natures, Answer answer)
+    : world_(world),
+      ledger_(ledger),
+      checker_(checker),
+      natures_(natures),
+      answer_(std::move(answer)) {}
 
 void Members::on_summons(MachineNumber machine, const Summons& summons) {
   const auto current = enlistments_.find(machine);
@@ -27,12 +32,23 @@ void Members::report(MachineNumber machine) {
   if (world_.now() - enlistment.answered_at >= kAbandonAfter) return on_death(machine);
   report_after(machine, kCallTimeout);
   const MachineNumber coordinator = world_.number_of(enlistment.summons.coordinator);
+  if (world_.refuses(machine, coordinator)) return leave_dead_coordinator(machine);
   world_.send(machine, coordinator, [=, this, round = enlistment.round, sent = enlistment.report] {
     world_.send(coordinator, machine, [=, this, order = answer_(coordinator, sent)] {
       const Enlistment* still = enlisted(machine, sent.nonce);
       if (still && still->round == round) on_order(machine, sent, order);
     });
   });
+}
+
+void Members::leave_dead_coordinator(MachineNumber machine) {
+  const Summons summons = enlistments_.extract(machine).mapped().summons;
+  try {
+    LedgerLink link(world_, ledger_, machine);
+    resign_for(link, summons.job, summons.placement);
+  } catch (const Unavailable&) {
+    // Its lease will tell.
+  }
 }
 
 // Takes the place of any report that was planned or awaited.

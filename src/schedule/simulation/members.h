@@ -19,8 +19,8 @@ class Members {
   using Answer = std::function<schedule::Order(MachineNumber, const schedule::Report&)>;
 
   // `answer` is the coordinators' side of a report.
-  Members(World& world, const Checker& checker, const std::map<JobId, Nature>& natures,
-          Answer answer);
+  Members(World& world, Ledger& ledger, const Checker& checker,
+          const std::map<JobId, Nature>& natures, Answer answer);
 
   void on_summons(MachineNumber machine, const schedule::Summons& summons);
   void on_death(MachineNumber machine) { enlistments_.erase(machine); }
@@ -55,6 +55,7 @@ class Members {
 
   // members.cc
   void report(MachineNumber machine);
+  void leave_dead_coordinator(MachineNumber machine);
   void report_after(MachineNumber machine, Seconds delay);
   void on_order(MachineNumber machine, const schedule::Report& report,
                 const schedule::Order& order);
@@ -72,6 +73,7 @@ class Members {
   Enlistment* member(const Gang& gang, Rank rank);
 
   World& world_;
+  Ledger& ledger_;
   const Checker& checker_;
   const std::map<JobId, Nature>& natures_;
   const Answer answer_;

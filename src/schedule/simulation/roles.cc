@@ -43,8 +43,8 @@ void Cluster::allocate(MachineNumber machine) {
   if (queue.empty() && process.book->loans().empty()) return;
   Nodes nodes;
   for (LiveNode& node : read_live_nodes(ledger_)) nodes[node.profile.id] = node;
-  const auto change = process.book->change_to(
-      schedule::allocate(queue, process.book->loans(), nodes, world_.now()));
+  const auto change = process.book->change_to(schedule::allocate(
+      queue, process.book->loans(), nodes, world_.machines[machine].self.profile.id, world_.now()));
   if (!change) return;
   process.allocating = true;
   world_.on(machine, kLedgerLatency, [=, this, &process] {
@@ -137,7 +137,6 @@ void Cluster::handle(MachineNumber machine, const JobId& job, const CoordinatorE
             });
 }
 
-// A dead node refuses the connection at once. Any other trouble shows as a timeout.
 void Cluster::deliver(MachineNumber from, const Letter& letter) {
   const MachineNumber to = world_.number_of(letter.to.address);
   const auto acknowledged = std::make_shared<bool>(false);
@@ -145,9 +144,7 @@ void Cluster::deliver(MachineNumber from, const Letter& letter) {
     members_.on_summons(to, letter.summons);
     world_.send(to, from, [=] { *acknowledged = true; });
   });
-  const bool refused =
-      !world_.machines[to].up && world_.linked(from, to) && world_.linked(to, from);
-  world_.on(from, refused ? Seconds{0.001} : kCallTimeout, [=, this] {
+  world_.on(from, world_.refuses(from, to) ? Seconds{0.001} : kCallTimeout, [=, this] {
     if (*acknowledged) return;
     handle(from, letter.summons.job,
            [&](Coordinator& it) { it.on_unreachable(letter, world_.now()); });

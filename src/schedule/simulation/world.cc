@@ -62,6 +62,10 @@ bool World::linked(MachineNumber from, MachineNumber to) const {
   return cut == cut_until_.end() || cut->second <= now_;
 }
 
+bool World::refuses(MachineNumber from, MachineNumber to) const {
+  return !machines[to].up && linked(from, to) && linked(to, from);
+}
+
 bool World::awake(MachineNumber machine) const {
   return machines[machine].up && machines[machine].paused_until <= now_;
 }

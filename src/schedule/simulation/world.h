@@ -55,6 +55,8 @@ class World {
   void send(MachineNumber from, MachineNumber to, Event arrival);
   void cut(MachineNumber from, MachineNumber to, Seconds time);
   bool linked(MachineNumber from, MachineNumber to) const;
+  // A dead node refuses a connection at once. Any other trouble shows as a timeout.
+  bool refuses(MachineNumber from, MachineNumber to) const;
   bool awake(MachineNumber machine) const;
   bool reaches_ledger(MachineNumber machine) const;
 
