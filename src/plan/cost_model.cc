@@ -88,15 +88,22 @@ Cost CostModel::cost_of(const Multiply& multiply, const GangRates& rates) const 
   const MultiplyGeometry geometry(program_, multiply);
   const Rank gang_size = rates.gang_size();
   const Rank samples = std::min(gang_size, kSampledMembers);
+  const std::uint64_t blocks = volume(program_.values[multiply.result].block_modes);
   double elements = 0, messages = 0;
+  const auto add_groups = [&](BlockRange group, std::uint64_t count) {
+    if (count == 0) return;
+    const double left = count * geometry.left_blocks(group, 0).size();
+    const double right = count * geometry.right_blocks(group, 0).size();
+    elements += left * volume(program_.values[multiply.left].modes) +
+                right * volume(program_.values[multiply.right].modes);
+    messages += left + right;
+  };
   for (Rank sample = 0; sample < samples; ++sample) {
-    for (BlockRange group : geometry.groups(sample * gang_size / samples, gang_size)) {
-      const double left = geometry.left_blocks(group, 0).size();
-      const double right = geometry.right_blocks(group, 0).size();
-      elements += left * volume(program_.values[multiply.left].modes) +
-                  right * volume(program_.values[multiply.right].modes);
-      messages += left + right;
-    }
+    const BlockRange owned = owned_blocks(sample * gang_size / samples, blocks, gang_size);
+    // Its first group stands for all the full ones.
+    const std::uint64_t full = multiply.blocks_per_group;
+    add_groups({owned.begin, owned.begin + full}, owned.size() / full);
+    add_groups({owned.end - owned.size() % full, owned.end}, 1);
   }
   const double remote_terms = geometry.terms() * (1 - 1.0 / gang_size) / samples;
   return {

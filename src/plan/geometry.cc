@@ -53,6 +53,12 @@ ValueId result_of(const Operation& operation) {
   return std::visit([](const auto& action) { return action.result; }, operation.action);
 }
 
+bool has_multiply(const Program& program) {
+  return std::ranges::any_of(program.operations, [](const Operation& operation) {
+    return std::holds_alternative<Multiply>(operation.action);
+  });
+}
+
 ExchangeShape exchange_shape(const Program& program, const Phase& phase) {
   const Value& result = program.values[phase.result];
   return {.leaving = without(phase.block_modes, result.block_modes),

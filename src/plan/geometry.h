@@ -40,6 +40,8 @@ class Projection {
 std::vector<ValueId> inputs_of(const Operation& operation);
 ValueId result_of(const Operation& operation);
 
+bool has_multiply(const Program& program);
+
 // A piece is one choice of the staying, leaving and arriving modes.
 struct ExchangeShape {
   Modes leaving;   // Block modes of the phase alone.

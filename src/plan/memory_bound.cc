@@ -87,6 +87,9 @@ class BlockedMemory {
       const Modes& block_modes = program_.values[operand].block_modes;
       needed = needed + consumed(operand) +
                block(operand) * (2 * most_operand_blocks(grid, block_modes, group));
+      // All sends are posted at once: each block, to at most every result block that needs it.
+      const std::uint64_t users = volume(without(grid, block_modes));
+      needed.pieces += kRecordsPerSend * most_blocks(block_modes) * users;
     }
     return needed;
   }
@@ -122,18 +125,12 @@ Bytes plan_bytes(const Program& program) {
   return bytes;
 }
 
-bool multiplies(const Program& program) {
-  return std::ranges::any_of(program.operations, [](const Operation& operation) {
-    return std::holds_alternative<Multiply>(operation.action);
-  });
-}
-
 }  // namespace
 
 MemoryBound bound_memory(const Program& program, Rank gang_size) {
   const Holding peak = BlockedMemory(program, gang_size).peak();
   const std::uint64_t planned = program.replicated_elements + program.workspace_elements;
-  const Bytes blas = multiplies(program) ? program.threads * kBlasBytesPerThread : 0;
+  const Bytes blas = has_multiply(program) ? program.threads * kBlasBytesPerThread : 0;
   return {.allocated_elements = peak.elements,
           .pool = (peak.elements + planned) * sizeof(Complex),
           .overhead = fixed_overhead(program.threads) + plan_bytes(program) +

@@ -18,6 +18,8 @@ inline constexpr Bytes kFileBufferBytes = 512 * KiB;
 inline constexpr Bytes kThreadBytes = 64 * KiB;
 // The executor's and the transport's records of one piece.
 inline constexpr Bytes kPieceRecordBytes = 128;
+// A send that waits for its receive takes as much as so many of those.
+inline constexpr std::uint64_t kRecordsPerSend = 2;
 
 // Calls into the kernel and wake-ups at both ends.
 inline constexpr Seconds kMessageTime{20e-6};

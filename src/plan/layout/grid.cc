@@ -1,6 +1,7 @@
 #include "plan/layout/grid.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "plan/geometry.h"
 #include "plan/layout/tunables.h"
@@ -8,11 +9,6 @@
 
 namespace harrow::layout {
 namespace {
-
-// Splitting the inner extent costs a pass and an exchange of the result, so it has to be this much
-// longer than the others: for the cuts that make the grid, and for the finer ones.
-constexpr double kSplitRatio = 2;
-constexpr double kFineSplitRatio = 16;
 
 class GridSearch {
  public:
@@ -31,15 +27,11 @@ class GridSearch {
   Grid run() {
     cut_result();
     cut_inner();
-    Grid grid{.left = {.block_modes = block_modes_of(left_), .modes = block(rows_, inner_)},
-              .right = {.block_modes = block_modes_of(right_), .modes = block(inner_, columns_)},
-              .result = {.block_modes = grid_, .modes = block(rows_, columns_)},
-              .split = split_,
-              .blocks_per_group = 1};
-    while (grid.blocks_per_group < elements_of(grid_) && panels_fit(grid.blocks_per_group + 1)) {
-      ++grid.blocks_per_group;
-    }
-    return grid;
+    return {.left = {.block_modes = block_modes_of(left_), .modes = block(rows_, inner_)},
+            .right = {.block_modes = block_modes_of(right_), .modes = block(inner_, columns_)},
+            .result = {.block_modes = grid_, .modes = block(rows_, columns_)},
+            .split = split_,
+            .blocks_per_group = largest_group()};
   }
 
  private:
@@ -125,11 +117,19 @@ class GridSearch {
     }
   }
 
+  std::uint32_t largest_group() const {
+    const auto groups =
+        std::views::iota(2u, std::uint32_t(std::min(elements_of(grid_), kMostGroupBlocks)) + 1);
+    return 1 +
+           (std::ranges::partition_point(groups, [&](auto group) { return panels_fit(group); }) -
+            groups.begin());
+  }
+
   bool panels_fit(std::uint64_t group) const {
     const double round =
         most_operand_blocks(grid_, left_, group) * block_elements(rows_, inner_) +
         most_operand_blocks(grid_, right_, group) * block_elements(inner_, columns_);
-    return 2 * round <= kPanelBlocks * limits_.block;
+    return 2 * round <= limits_.panels;
   }
 
   const Modes& left_;

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/error.h"
+#include "plan/geometry.h"
 #include "plan/layout/build_program.h"
 #include "plan/layout/pacing.h"
 #include "plan/layout/placement.h"
@@ -63,10 +64,18 @@ class Search {
         if (table_.slices() == 1 || (best_ && best_->min_nodes <= gang_size_)) break;
       }
     }
-    if (best_) return {.plan = finish(*best_)};
-    if (!std::isfinite(shortfall_.node_bytes))
-      shortfall_.node_bytes = shortfall_.tensor_bytes / most_nodes_;
-    return {.shortfall = shortfall_};
+    if (!best_) {
+      if (!countable) shortfall_.node_bytes = shortfall_.tensor_bytes / most_nodes_;
+      return {.shortfall = shortfall_};
+    }
+    if (gang_size_ > 1) {
+      Limits thorough = best_->limits;
+      thorough.ways = kThoroughWays;
+      Program program = build(thorough);
+      if (try_program(program, thorough)) return {.plan = finish(std::move(program))};
+    }
+    // Building the winner again is what keeps only one program in memory at a time.
+    return {.plan = finish(build(best_->limits))};
   }
 
  private:
@@ -86,8 +95,10 @@ class Search {
 
   Limits limits_for(double block, double kept) const {
     Limits limits{.block = block,
+                  .whole = gang_size_ == 1 || forced() ? block : kWholeShareOfBlock * block,
                   .small_block = std::min(block, kSmallBlockElements),
                   .operand = std::min(kOperandBlocks * block, std::max(block, pool_ / 4)),
+                  .panels = kMostPanelBlocks * block,
                   .pieces = widest_ / kSmallPieceElements,
                   .spare = std::min(widest_, pool_ * gang_size_ / 8),
                   .kept = kept};
@@ -99,24 +110,38 @@ class Search {
     return limits;
   }
 
+  double largest_block() const {
+    const double lone =
+        std::max(kLoneBlockElementsPerThread * profile_.threads, widest_ / kMostBlocks);
+    const double useful =
+        gang_size_ == 1 ? std::min(2 * widest_, lone) : widest_ / (2 * gang_size_);
+    const double least = forced() ? 1 : kSmallBlockElements;
+    return std::exp2(std::floor(std::log2(std::max(least, std::min(useful, pool_ / 4)))));
+  }
+
   // Large blocks make long phases, and small ones fit and balance. Goes down until it gets worse.
   void try_block_sizes(double kept) {
-    const double for_gang = gang_size_ == 1 ? 2 * widest_ : widest_ / (2 * gang_size_);
-    const double least = forced() ? 1 : kSmallBlockElements;
-    const double for_memory =
-        std::isfinite(pool_) ? pool_ / 4 : kLargeBlockElementsPerThread * profile_.threads;
-    double block =
-        std::exp2(std::floor(std::log2(std::max(least, std::min(for_gang, for_memory)))));
-    for (int failures = 0; block >= 1 && failures < kBlockSizeFailures; block /= 2) {
-      failures = try_limits(limits_for(block, kept)) ? 0 : failures + 1;
-      if (block <= kSmallBlockElements && (best_ || block <= kSmallBlockElements / 16)) break;
+    int failures = 0;
+    for (double block = largest_block(); block >= 1 && failures < kBlockSizeFailures; block /= 2) {
+      failures = try_panel_sizes(limits_for(block, kept)) ? 0 : failures + 1;
+      if (block <= (best_ ? kSmallBlockElements : kLeastBlockElements)) break;
       if (best_ && gang_size_ == 1 && best_->min_nodes == 1 && widest_ <= kCacheElements) break;
     }
   }
 
+  // Large panels save a multiply traffic, and small ones save it memory.
+  bool try_panel_sizes(Limits limits) {
+    bool improved = false;
+    for (; limits.panels >= kLeastPanelBlocks * limits.block; limits.panels /= 2) {
+      const Program program = build(limits);
+      improved |= try_program(program, limits);
+      if (!has_multiply(program) || gang_size_ == 1) break;
+    }
+    return improved;
+  }
+
   // Returns whether this is the best so far, or while none fits, the closest.
-  bool try_limits(const Limits& limits) {
-    const Program program = build(limits);
+  bool try_program(const Program& program, const Limits& limits) {
     const std::optional<Rank> min_nodes = fewest_nodes(program, profile_, most_nodes_);
     if (!min_nodes) return !best_ && note_shortfall(program);
     const Candidate candidate{limits, *min_nodes, score(program, *min_nodes)};
@@ -135,16 +160,18 @@ class Search {
     return fewer || smaller;
   }
 
-  // The gang that runs it may be the one expected, that one less a failed node, or the smallest.
+  // Judges by two neighbouring gangs, since one size may divide the blocks evenly by luck.
   double score(const Program& program, Rank min_nodes) const {
     const CostModel model(program, profile_);
     const Rank expected = std::clamp(gang_size_, min_nodes, most_nodes_);
+    Rank neighbour = expected > min_nodes ? expected - 1 : expected + 1;
+    if (expected == 1) neighbour = 1;
     const auto seconds = [&](Rank size) {
-      return job_time(model, profile_, std::max(size, min_nodes), table_.slices()).count();
+      return job_time(model, profile_, size, table_.slices()).count();
     };
     const Rank spares =
         min_nodes == 1 ? kSpareNodes : std::min(kSpareNodes, profile_.nodes - min_nodes);
-    return (seconds(expected) + seconds(expected - 1)) * std::pow(min_nodes, kNodesExponent) *
+    return (seconds(expected) + seconds(neighbour)) * std::pow(min_nodes, kNodesExponent) *
            std::pow(kMissingSparePenalty, kSpareNodes - spares);
   }
 
@@ -158,11 +185,10 @@ class Search {
     return program;
   }
 
-  // Builds the winner again, so that only one program is ever in memory.
-  Plan finish(const Candidate& winner) const {
-    Plan plan{.program = build(winner.limits),
+  Plan finish(Program program) const {
+    Plan plan{.program = std::move(program),
               .slices = volume(table_.sliced()),
-              .min_nodes = winner.min_nodes};
+              .min_nodes = best_->min_nodes};
     plan.network = {network_.inputs, network_.output, network_.sizes};
     plan.path = path_;
     const CostModel model(plan.program, profile_);

@@ -6,13 +6,16 @@ namespace harrow::layout {
 // All in elements, or counts. They are aims: a step that cannot meet them still gets a correct
 // layout, and the memory bound is worked out from the finished program.
 struct Limits {
-  double block = 0;        // Of a block, or a replicated tensor, anywhere in a run.
+  double block = 0;        // Of a block, anywhere in a run.
+  double whole = 0;        // The same for a running tensor that is replicated.
   double small_block = 0;  // Blocks are not cut below this for parallelism alone.
   double operand = 0;      // A step whose smaller side exceeds this is a multiply.
+  double panels = 0;       // Of two rounds of a multiply's operand blocks.
   double blocks = 1;       // So many keep the gang evenly busy.
   double pieces = 0;       // In one exchange, over the whole gang.
   double spare = 0;        // Over the whole gang: memory that may be spent to save traffic.
   double kept = 0;         // Of all the slice-invariant values that are kept.
+  unsigned ways = 1;       // That the search for phases remembers to each place.
 };
 
 }  // namespace harrow::layout

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <memory>
+#include <utility>
 
 #include "plan/layout/block_modes.h"
 #include "plan/layout/tunables.h"
@@ -22,12 +24,27 @@ std::span<const Mode> view(const ModeList& modes) {
   return {modes.data(), modes.size()};
 }
 
-// The cheapest known way to a place, by its last phase.
-struct Arrival {
-  double seconds = INFINITY;
-  std::uint32_t from = 0;
-  Modes block_modes;
+// A way to a place: its last phase, and the way to that. Ways that lead nowhere are freed.
+struct Way {
+  double seconds = 0;
+  Segment last;
+  std::shared_ptr<const Way> before;
 };
+
+// The cheapest few that end with different block modes, the cheapest first.
+using Ways = std::vector<std::shared_ptr<const Way>>;
+
+void offer(Ways& ways, Way way, std::size_t most) {
+  const auto same = std::ranges::find_if(
+      ways, [&](const auto& known) { return known->last.block_modes == way.last.block_modes; });
+  if (same != ways.end()) {
+    if ((*same)->seconds <= way.seconds) return;
+    ways.erase(same);
+  }
+  if (ways.size() == most) ways.pop_back();
+  const auto place = std::ranges::upper_bound(ways, way.seconds, {}, &Way::seconds);
+  ways.insert(place, std::make_shared<const Way>(std::move(way)));
+}
 
 class PhaseSearch {
  public:
@@ -38,20 +55,27 @@ class PhaseSearch {
         rates_(rates),
         cursor_(stem),
         sizes_(sizes_along(elements_of(stem.start), stem.steps)),
-        arrivals_(sizes_.size()) {
+        ways_(sizes_.size()) {
     for (std::size_t i = 0; i < stem.steps.size(); ++i) {
       work_before_.push_back(work_before_.back() + sizes_[i] * elements_of(stem.steps[i].added));
     }
-    arrivals_[0] = {.seconds = 0, .block_modes = ends.start.value_or(Modes())};
+    offer(ways_[0], {.last = {.block_modes = ends.start.value_or(Modes())}}, 1);
   }
 
   std::vector<Segment> run() {
     for (place_ = 0; place_ < stem_.steps.size(); ++place_) {
-      if (std::isfinite(arrivals_[place_].seconds)) leave_place();
+      if (ways_[place_].empty()) continue;
+      cursor_.advance_to(place_);
+      look_ahead();
+      for (auto& way : std::exchange(ways_[place_], {})) {
+        way_ = std::move(way);
+        leave_place();
+      }
     }
+    // Holding one link at a time frees the chain without recursion.
     std::vector<Segment> segments;
-    for (std::uint32_t end = place_; end > 0; end = arrivals_[end].from) {
-      segments.push_back({arrivals_[end].from, end, std::move(arrivals_[end].block_modes)});
+    for (way_ = std::exchange(ways_.back(), {}).front(); way_->before; way_ = way_->before) {
+      segments.push_back(way_->last);
     }
     std::ranges::reverse(segments);
     return segments;
@@ -59,10 +83,8 @@ class PhaseSearch {
 
  private:
   void leave_place() {
-    cursor_.advance_to(place_);
-    look_ahead();
     Blocking previous;
-    for (Mode mode : arrivals_[place_].block_modes) previous.push_back(cursor_.lifetime(mode));
+    for (Mode mode : way_->last.block_modes) previous.push_back(cursor_.lifetime(mode));
 
     tried_.clear();
     try_phase({}, place_);
@@ -96,14 +118,15 @@ class PhaseSearch {
 
   double blocks_needed(std::uint32_t end) const {
     const double widest = widest_until(end);
-    return std::max(widest / limits_.block, std::min(limits_.blocks, widest / limits_.small_block));
+    const double for_balance = std::min(limits_.blocks, widest / limits_.small_block);
+    return std::max({widest / limits_.block, for_balance, widest > limits_.whole ? 2.0 : 1.0});
   }
 
   // A replicated tensor can also be cut along the modes that its next operand brings.
   std::vector<LiveMode> find_spectators() const {
     std::vector<LiveMode> spectators = cursor_.live();
     const bool blocked_start = place_ == 0 && sizes_[0] > limits_.operand;
-    if (arrivals_[place_].block_modes.empty() && !blocked_start) {
+    if (way_->last.block_modes.empty() && !blocked_start) {
       for (Mode mode : stem_.steps[place_].added) spectators.push_back(cursor_.lifetime(mode));
       std::ranges::stable_sort(spectators, std::greater(), &LiveMode::until);
     }
@@ -127,12 +150,13 @@ class PhaseSearch {
     const double blocks = count_pieces(view(modes), {});
     std::uint32_t last = horizon_;
     for (LiveMode live : blocking) last = std::min(last, live.until);
-    while (last > at_least && widest_until(last) > blocks * limits_.block) --last;
+    const double room = blocking.empty() ? limits_.whole : blocks * limits_.block;
+    while (last > at_least && widest_until(last) > room) --last;
     if (last == place_ || std::ranges::count(tried_, modes) > 0) return;
     tried_.push_back(modes);
 
-    const Arrival& start = arrivals_[place_];
-    const double entry = start.seconds + moving(start.block_modes, view(modes), sizes_[place_]);
+    const double entry =
+        way_->seconds + moving(way_->last.block_modes, view(modes), sizes_[place_]);
     // Stopping early is of use only where the tensor is narrower than at every later place.
     double narrowest = INFINITY;
     for (std::uint32_t end = last; end > place_; --end) {
@@ -142,8 +166,10 @@ class PhaseSearch {
       if (end == stem_.steps.size() && ends_.finish) {
         seconds += moving(view(modes), *ends_.finish, sizes_[end]);
       }
-      if (seconds < arrivals_[end].seconds) {
-        arrivals_[end] = {seconds, place_, Modes(modes.begin(), modes.end())};
+      Ways& known = ways_[end];
+      if (known.size() < limits_.ways || seconds < known.back()->seconds) {
+        offer(known, {seconds, {place_, end, Modes(modes.begin(), modes.end())}, way_},
+              limits_.ways);
       }
     }
   }
@@ -170,10 +196,11 @@ class PhaseSearch {
   StemCursor cursor_;
   std::vector<double> sizes_;
   std::vector<double> work_before_{0};
-  std::vector<Arrival> arrivals_;
+  std::vector<Ways> ways_;  // By place, for those ahead.
 
   // Of the place being left.
   std::uint32_t place_ = 0;
+  std::shared_ptr<const Way> way_;
   std::uint32_t horizon_ = 0;
   std::vector<double> widest_;
   std::vector<ModeList> tried_;

@@ -1,6 +1,6 @@
 // Cuts a stem into phases and chooses their block modes, by a shortest path over the places between
 // steps. An edge is a phase, and costs its exchange, its pass over memory, and its arithmetic on
-// the fullest member. Each place remembers only the cheapest way there, with its block modes.
+// the fullest member. Each place remembers the few cheapest ways there, with their block modes.
 #pragma once
 
 #include <optional>

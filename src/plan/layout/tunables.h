@@ -18,10 +18,17 @@ inline constexpr double kMostElements = 0x1p56;
 
 // Blocks are not cut below this for parallelism alone: each costs microseconds to set up.
 inline constexpr double kSmallBlockElements = 4096;
+// Nor below this for memory, since their records would outweigh what is saved.
+inline constexpr double kLeastBlockElements = 256;
 // With this many blocks each, the fullest member has at most an eighth more than the mean.
 inline constexpr double kBlocksPerMember = 8;
-// The largest block where memory has no cap. Larger ones would only enlarge the workspace.
-inline constexpr double kLargeBlockElementsPerThread = 0x1p22;
+// A gang of one has no exchanges to save, so larger blocks would only enlarge its workspace.
+inline constexpr double kLoneBlockElementsPerThread = 0x1p18;
+// A tensor too large for any machine is still planned, in at most about so many blocks.
+inline constexpr double kMostBlocks = 0x1p20;
+// In a gang, a replicated running tensor is at most this share of a block. Its input and its result
+// have places of their own, which would otherwise take memory from the blocks for the whole job.
+inline constexpr double kWholeShareOfBlock = 0.25;
 // A piece of 8 KiB is 64 times its record, and still streams at memory speed.
 inline constexpr double kSmallPieceElements = 512;
 // However small the pieces get, a block may be cut in so many: a second exchange would cost more.
@@ -30,10 +37,15 @@ inline constexpr double kPiecesAlwaysAllowed = 16;
 // A replicated operand may be this many blocks large. Beyond it, each block would read more of the
 // operand than of itself by too much, and a multiply is better.
 inline constexpr double kOperandBlocks = 4;
-// Two rounds of a multiply's operand blocks may take this many blocks of memory.
-inline constexpr double kPanelBlocks = 8;
+// Two rounds of a multiply's operand blocks may take at most, and at least, so many blocks.
+inline constexpr double kMostPanelBlocks = 8, kLeastPanelBlocks = 2;
+// Each round lists the operand blocks of its group, so a group has no more result blocks than this.
+inline constexpr double kMostGroupBlocks = 1024;
 // zgemm falls off below about this inner extent.
-inline constexpr double kThinInnerExtent = 96;
+inline constexpr double kThinInnerExtent = 64;
+// Splitting the inner extent costs a pass and an exchange of the result, so it has to be this much
+// longer than the others: for the cuts that make the grid, and for the finer ones.
+inline constexpr double kSplitRatio = 2, kFineSplitRatio = 16;
 
 // Bounds a run's tables, and the distance between places for a checkpoint.
 inline constexpr std::size_t kMostPhaseSteps = 96;
@@ -65,7 +77,10 @@ inline constexpr double kMemorySlack = 1.2;
 inline constexpr double kCacheElements = 0x1p15;
 // The search for a block size ends after so many in a row that were not better by this factor.
 inline constexpr int kBlockSizeFailures = 2;
-inline constexpr double kWorthwhileGain = 1.01;
+inline constexpr double kWorthwhileGain = 1.002;
+
+// The best block size is tried once more, with a search for phases that remembers so many ways.
+inline constexpr unsigned kThoroughWays = 8;
 
 // A member is worth adding to a gang if it gets this much work; forming a gang takes about as long.
 inline constexpr Seconds kWorkPerMember{0.1};
