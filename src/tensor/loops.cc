@@ -5,17 +5,17 @@
 namespace harrow {
 
 Layout Layout::dense(Modes modes, std::size_t part_modes) {
-  std::vector<Position> strides(modes.size());
-  Position stride = 1;
+  std::vector<Location> strides(modes.size());
+  Location stride = 1;
   for (std::size_t i = modes.size(); i-- > 0;) {
-    if (i + 1 == part_modes) stride = Position{1} << kOffsetBits;
+    if (i + 1 == part_modes) stride = Location{1} << kOffsetBits;
     strides[i] = stride;
     stride *= modes[i].size;
   }
   return {std::move(modes), std::move(strides)};
 }
 
-Position Layout::stride(Mode mode) const {
+Location Layout::stride(Mode mode) const {
   const auto found = std::ranges::find(modes, mode);
   return found == modes.end() ? 0 : strides[found - modes.begin()];
 }

@@ -12,35 +12,35 @@
 namespace harrow {
 
 // Where an element is in a tensor made of parts: the part in the high bits, and the offset within
-// it in the low ones. Positions add as offsets do, so a mode that chooses the part has a stride.
-using Position = std::uint64_t;
+// it in the low ones. Locations add as offsets do, so a mode that chooses the part has a stride.
+using Location = std::uint64_t;
 inline constexpr int kOffsetBits = 40;
 
-constexpr std::uint64_t part_of(Position position) {
-  return position >> kOffsetBits;
+constexpr std::uint64_t part_of(Location location) {
+  return location >> kOffsetBits;
 }
 
-constexpr std::uint64_t offset_of(Position position) {
-  return position & ((Position{1} << kOffsetBits) - 1);
+constexpr std::uint64_t offset_of(Location location) {
+  return location & ((Location{1} << kOffsetBits) - 1);
 }
 
 struct Layout {
   Modes modes;
-  std::vector<Position> strides;
+  std::vector<Location> strides;
 
   // Row-major, with the first `part_modes` choosing the part.
   static Layout dense(Modes modes, std::size_t part_modes = 0);
 
   // 0 for a mode that it lacks.
-  Position stride(Mode mode) const;
+  Location stride(Mode mode) const;
 };
 
-// One position in each of up to three layouts.
-using Positions = std::array<Position, 3>;
+// One location in each of up to three layouts.
+using Locations = std::array<Location, 3>;
 
 struct Loop {
   std::uint64_t size = 1;
-  Positions strides{};
+  Locations strides{};
 };
 
 // Nested loops, the innermost first. There is at least one.
@@ -65,7 +65,7 @@ class Odometer {
   explicit Odometer(const Loops& loops, std::uint64_t start = 0)
       : Odometer(std::span(loops.data(), loops.size()), start) {}
 
-  Position operator[](std::size_t layout) const { return positions_[layout]; }
+  Location operator[](std::size_t layout) const { return locations_[layout]; }
 
   void advance() {
     for (std::size_t i = 0; i < loops_.size(); ++i) {
@@ -77,14 +77,14 @@ class Odometer {
 
  private:
   void move(const Loop& loop, std::uint64_t steps) {
-    positions_[0] += steps * loop.strides[0];
-    positions_[1] += steps * loop.strides[1];
-    positions_[2] += steps * loop.strides[2];
+    locations_[0] += steps * loop.strides[0];
+    locations_[1] += steps * loop.strides[1];
+    locations_[2] += steps * loop.strides[2];
   }
 
   std::span<const Loop> loops_;
   std::array<std::uint64_t, 64> digits_;
-  Positions positions_{};
+  Locations locations_{};
 };
 
 }  // namespace harrow

@@ -4,7 +4,6 @@
 #include <cfenv>
 #include <cmath>
 
-
 namespace harrow {
 namespace {
 
@@ -13,8 +12,8 @@ double in_quadrature(double first, double second) {
 }
 
 // The relative noise that the next cancellation amplifies: all the roundings so far, times the
-// power 3/4 of what they have been amplified by. Steps that each cancel by c thus never suggest more
-// than c^4, however many there are.
+// power 3/4 of what they have been amplified by. Steps that each cancel by c thus never suggest
+// more than c^4, however many there are.
 double exposed_noise(const Magnitude& magnitude) {
   const double plain = kRounding * std::sqrt(magnitude.roundings + 1);
   const double amplified = std::max(plain, magnitude.fresh_noise / magnitude.rms);
@@ -52,8 +51,7 @@ Magnitude after_step(const Magnitude& input, const Magnitude& operand, const Ste
   result.rms = input.rms * gains.signal;
   const double exposed = std::max(exposed_noise(input), exposed_noise(operand));
   const double settled = std::max(input.noise / input.rms, operand.noise / operand.rms);
-  result.fresh_noise = std::min(exposed, 1.0) * input.rms *
-                       std::max(gains.terms, gains.signal);
+  result.fresh_noise = std::min(exposed, 1.0) * input.rms * std::max(gains.terms, gains.signal);
   result.noise = std::max(result.fresh_noise, std::min(settled, 1.0) * result.rms);
   if (gains.underflowed) note_underflow(result);
   return result;

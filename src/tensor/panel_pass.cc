@@ -51,7 +51,7 @@ class PanelPass::Panel {
     groups_ = divide_up(rows_, kLanes);
     sums_ = scratch;
     packed_rows_ = sums_ + groups_ * columns_;
-    packed_columns_ = reinterpret_cast<Complex*>(packed_rows_ + groups_ * panel.inner);
+    packed_columns_ = reinterpret_cast<Factor*>(packed_rows_ + groups_ * panel.inner);
     locate(Odometer(pass.batch_, number / across / down));
   }
 
@@ -81,7 +81,7 @@ class PanelPass::Panel {
   }
 
  private:
-  using RowPositions = std::array<Position, kPanelRows>;
+  using RowLocations = std::array<Location, kPanelRows>;
 
   void locate(const Odometer& batch) {
     Odometer row(pass_.rows_, first_row_);
@@ -98,18 +98,18 @@ class PanelPass::Panel {
     for (std::uint64_t group = 0; group < groups_; ++group) group_rows_[group] = group * columns_;
   }
 
-  std::span<const Position> lanes(const RowPositions& positions, std::uint64_t group) const {
-    return {&positions[group * kLanes], std::min<std::uint64_t>(kLanes, rows_ - group * kLanes)};
+  std::span<const Location> lanes(const RowLocations& locations, std::uint64_t group) const {
+    return {&locations[group * kLanes], std::min<std::uint64_t>(kLanes, rows_ - group * kLanes)};
   }
 
   void pack_columns(const Source& factor) {
     std::fill_n(weights_.begin(), inner_, 0);
-    Complex* packed = packed_columns_;
-    for (const Position column : std::span(factor_columns_).first(columns_)) {
+    Factor* packed = packed_columns_;
+    for (const Location column : std::span(factor_columns_).first(columns_)) {
       for (std::uint64_t k = 0; k < inner_; ++k) {
         const Complex value = factor[column + column_terms_[k]];
         weights_[k] += square_of(value);
-        *packed++ = value;
+        *packed++ = Factor::of(value);
       }
     }
     if (first_row_ > 0) return;
@@ -133,21 +133,21 @@ class PanelPass::Panel {
   Tally& tally_;
   std::uint64_t first_row_, first_column_, rows_, columns_, groups_, inner_ = 0;
   Row *sums_, *packed_rows_;
-  Complex* packed_columns_;
-  RowPositions factor_lanes_, output_lanes_;
-  std::array<Position, kPanelColumns> factor_columns_;
+  Factor* packed_columns_;
+  RowLocations factor_lanes_, output_lanes_;
+  std::array<Location, kPanelColumns> factor_columns_;
   std::array<RowPlace, kPanelColumns> output_columns_;
   std::array<std::uint16_t, kPanelColumns> column_rows_;
   std::array<std::uint16_t, kPanelRows / kLanes> group_rows_;
   std::array<RowPlace, kPanelInner> row_terms_;
-  std::array<Position, kPanelInner> column_terms_;
+  std::array<Location, kPanelInner> column_terms_;
   std::array<double, kPanelInner> weights_;
 };
 
 std::uint64_t PanelPass::scratch_rows(const ProductShape& shape) {
   const ProductShape panel = panel_of(shape);
   return panel.rows / kLanes * (panel.columns + panel.inner) +
-         divide_up(panel.columns * panel.inner, kLanes);
+         divide_up(panel.columns * panel.inner * sizeof(Factor), sizeof(Row));
 }
 
 PanelPass::PanelPass(const PassPlan& plan, Layout& layout, const Layout* output)

@@ -75,9 +75,9 @@ RunShape single_step(const std::vector<std::vector<std::uint32_t>>& factors) {
 }
 
 // The best of several short timings, since the machine may be busy.
-double best_seconds(const std::function<void()>& action) {
+double best_seconds(const std::function<void()>& action, Seconds duration) {
   double best = INFINITY;
-  for (const auto end = Clock::now() + Seconds(0.3); Clock::now() < end;) {
+  for (const auto end = Clock::now() + duration; Clock::now() < end;) {
     const auto start = Clock::now();
     int count = 0;
     for (; Clock::now() - start < Seconds(0.002); ++count) action();
@@ -92,9 +92,10 @@ void report(std::string_view name, const RunShape& shape, unsigned threads) {
   for (const RunStep& step : shape.steps) {
     tensors.push_back(random_values(volume(step.operand), random));
   }
-  WholeRun run(shape, std::move(tensors), threads);
+  WholeRun run(shape, tensors, threads);
+  run.execute();  // Touches all the memory.
   const RunCost cost = run_cost(shape, threads);
-  const double seconds = best_seconds([&] { run.execute(); });
+  const double seconds = best_seconds([&] { run.execute(); }, Seconds(0.3));
   double zgemm_rate = 0;
   for (int i = 0; i < 10; ++i) {
     zgemm_rate = std::max(zgemm_rate, threads * measure_zgemm_rate(Seconds(0.005), 384));
@@ -104,8 +105,8 @@ void report(std::string_view name, const RunShape& shape, unsigned threads) {
              shape.steps.size(), cost.elements_moved / 2 / volume(shape.input), seconds * 1e6,
              rate / 1e9, 100 * rate / zgemm_rate,
              100 * cost.multiply_adds / cost.weighted_multiply_adds,
-             best_seconds([&] { Run(shape, threads); }) * 1e6,
-             best_seconds([&] { run_cost(shape, threads); }) * 1e6);
+             best_seconds([&] { Run(shape, threads); }, Seconds(0.01)) * 1e6,
+             best_seconds([&] { run_cost(shape, threads); }, Seconds(0.01)) * 1e6);
 }
 
 }  // namespace
@@ -116,14 +117,14 @@ int main(int count, char** arguments) {
   const std::pair<std::string_view, harrow::RunShape> cases[] = {
       {"strip 1MiB", strip(8, {2, 2})},
       {"strip 4MiB", strip(9, {2, 2})},
-      {"strip 256MiB", strip(12, {2, 2})},
+      {"strip 64MiB", strip(11, {2, 2})},
       {"bonds 3 3MiB", strip(11, {3})},
       {"bonds 5 6MiB", strip(8, {5})},
       {"bonds 6 4MiB", strip(7, {2, 3})},
       {"bonds 9 8MiB", strip(6, {3, 3})},
       {"circuit 1MiB", circuit(16)},
       {"circuit 8MiB", circuit(19)},
-      {"circuit 256MiB", circuit(24)},
+      {"circuit 64MiB", circuit(22)},
       {"large operand", single_step({{20}, {30}, {30}, {20}})},
       {"small 16KiB", strip(5, {2, 2})},
       {"tiny", single_step({{2}, {2}, {2}})},

@@ -130,7 +130,7 @@ class RandomRun {
     for (Mode mode : step.operand) step.strides.push_back(stored.stride(mode));
     const Part& part = operands_.emplace_back(new_part(volume(stored.modes), below(400) - 200));
     Reference operand{step.operand};
-    for_each_element(step.operand, {stored}, [&](const Positions& at) {
+    for_each_element(step.operand, {stored}, [&](const Locations& at) {
       operand.values.push_back(true_value(part, at[0]));
     });
     expected_ = contract(expected_, operand, followed_by(kept, fresh));

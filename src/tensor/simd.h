@@ -18,38 +18,94 @@ struct alignas(64) Row {
   double imaginary[kLanes];
 };
 
+// An element c + di of an operand, ready for a product in three multiplications:
+//   (a + bi)(c + di) = (d(a - b) + a(c - d)) + (d(a - b) + b(c + d))i.
+// Of the ways to do so, this one rounds as the usual four do when the operand is real.
+struct Factor {
+  static Factor of(Complex value) {
+    return {value.imag(), value.real() - value.imag(), value.real() + value.imag()};
+  }
+
+  double shared, for_real, for_imaginary;
+};
+
 // A tensor to read, and the exponent to express it with.
 struct Source {
   std::span<const Part> parts;
   std::int64_t exp2 = 0;
 
-  Complex operator[](Position position) const {
-    const Part& part = parts[part_of(position)];
-    return part.data[offset_of(position)] * scale_for(part.magnitude, exp2);
+  Complex operator[](Location location) const {
+    const Part& part = parts[part_of(location)];
+    return part.data[offset_of(location)] * scale_for(part.magnitude, exp2);
   }
 };
 
 struct RowPlace {
-  Position position = 0;
+  Location location = 0;
   std::uint64_t row = 0;
 };
 
 // Where the rows of a tile lie in a tensor: one at the sum of each outer and each inner place.
 struct TilePlaces {
-  std::span<const Position> lanes;  // From 1 to kLanes. Missing lanes are zeros.
+  std::span<const Location> lanes;  // From 1 to kLanes. Missing lanes are zeros.
   std::span<const RowPlace> outer;
   std::span<const RowPlace> inner;
+};
+
+// Asks the cache for the rows of a tile a few at a time, so that memory works while a step does.
+class Lookahead {
+ public:
+  Lookahead() = default;
+  Lookahead(std::span<const Part> parts, const TilePlaces& places)
+      : parts_(parts.data()), outer_(places.outer), inner_(places.inner) {
+    // Two lanes of each row, in turn, meet every cache line whichever modes are innermost.
+    constexpr std::size_t kTurns[kLanes] = {0, 4, 2, 6, 1, 5, 3, 7};
+    for (std::size_t i = 0; i < kLanes; ++i) {
+      lanes_[i] = places.lanes[std::min(kTurns[i], places.lanes.size() - 1)];
+    }
+  }
+
+  [[gnu::always_inline]] void fetch(std::size_t rows) {
+    if (outer_.empty()) return;
+    const Location start = outer_.front().location;
+    for (const auto end = std::min(next_ + rows, inner_.size()); next_ < end; ++next_) {
+      touch(start + inner_[next_].location + lanes_[2 * next_ % kLanes]);
+      touch(start + inner_[next_].location + lanes_[2 * next_ % kLanes + 1]);
+    }
+    if (next_ < inner_.size()) return;
+    next_ = 0;
+    outer_ = outer_.subspan(1);
+  }
+
+ private:
+  [[gnu::always_inline]] void touch(Location location) const {
+    constexpr int kRead = 0, kIntoL2 = 2;
+    __builtin_prefetch(parts_[part_of(location)].data + offset_of(location), kRead, kIntoL2);
+  }
+
+  const Part* parts_ = nullptr;
+  std::span<const RowPlace> outer_, inner_;
+  std::array<Location, kLanes> lanes_{};
+  std::size_t next_ = 0;
+};
+
+// The memory that a thread will need next, and how many rows of it to ask for with each million
+// products of rows.
+struct Upcoming {
+  Lookahead input, output;
+  std::uint64_t pace = 0;
 };
 
 // output[group_rows[g] + column_rows[c]] = sum over k of input[g * inner + k] * matrix[c * inner +
 // k]
 struct RowProduct {
   const Row* input = nullptr;
-  const Complex* matrix = nullptr;
+  const Factor* matrix = nullptr;
   Row* output = nullptr;
   std::size_t inner = 0;
   std::span<const std::uint16_t> group_rows;
   std::span<const std::uint16_t> column_rows;
+  Upcoming* upcoming = nullptr;
 };
 
 struct WeighedRows {

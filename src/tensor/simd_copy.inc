@@ -35,30 +35,39 @@ HWY_INLINE void transpose([[maybe_unused]] Vector& first, [[maybe_unused]] Vecto
 // The addresses of the lanes of the rows that lie in one part. A row is 2 * kLanes numbers.
 class Lanes {
  public:
-  Lanes(std::span<const Part> parts, std::span<const Position> positions)
-      : parts_(parts), positions_(positions) {}
+  Lanes(std::span<const Part> parts, std::span<const Location> locations)
+      : parts_(parts.data()), count_(locations.size()) {
+    for (std::size_t lane = 0; lane < kLanes; ++lane) {
+      const Location location = locations[lane < count_ ? lane : 0];
+      lane_parts_[lane] = part_of(location);
+      offsets_[lane] = offset_of(location);
+      adjacent_ = adjacent_ && location == locations[0] + lane;
+      in_one_part_ = in_one_part_ && lane_parts_[lane] == lane_parts_[0];
+    }
+  }
 
   // Returns whether the row's part is not the last one's.
-  HWY_INLINE bool move_to(Position row) {
+  HWY_INLINE bool move_to(Location row) {
     offset_ = 2 * offset_of(row);
     if (HWY_LIKELY(part_of(row) == part_)) return false;
     part_ = part_of(row);
-    adjacent_ = true;
-    for (std::size_t lane = 0; lane < kLanes; ++lane) {
-      const Position position = positions_[lane < positions_.size() ? lane : 0];
-      Complex* data = parts_[part_ + part_of(position)].data + offset_of(position);
-      starts_[lane] = reinterpret_cast<double*>(data);
-      adjacent_ = adjacent_ && starts_[lane] == starts_[0] + 2 * lane;
-    }
+    starts_[0] = start(0);
+    if (adjacent_) return true;
+#pragma GCC unroll 8
+    for (std::size_t lane = 1; lane < kLanes; ++lane) starts_[lane] = start(lane);
     return true;
   }
 
   // One for each number of a row.
-  void find_scales(std::int64_t exp2, double* scales) const {
-    std::fill_n(scales, 2 * kLanes, 0);
-    for (std::size_t lane = 0; lane < positions_.size(); ++lane) {
-      const Magnitude& magnitude = parts_[part_ + part_of(positions_[lane])].magnitude;
-      scales[2 * lane] = scales[2 * lane + 1] = scale_for(magnitude, exp2);
+  HWY_INLINE void find_scales(std::int64_t exp2, double* scales) const {
+    if (in_one_part_ && count_ == kLanes) {
+      const Vector scale = hn::Set(kTag, scale_for(part(0).magnitude, exp2));
+      for (std::size_t i = 0; i < 2 * kLanes; i += kWidth) hn::Store(scale, kTag, scales + i);
+      return;
+    }
+    for (std::size_t lane = 0; lane < kLanes; ++lane) {
+      const double scale = lane < count_ ? scale_for(part(lane).magnitude, exp2) : 0;
+      scales[2 * lane] = scales[2 * lane + 1] = scale;
     }
   }
 
@@ -73,6 +82,14 @@ class Lanes {
   }
 
  private:
+  HWY_INLINE const Part& part(std::size_t lane) const {
+    return parts_[part_ + lane_parts_[lane]];
+  }
+
+  HWY_INLINE double* start(std::size_t lane) const {
+    return reinterpret_cast<double*>(part(lane).data + offsets_[lane]);
+  }
+
   HWY_INLINE double* address(std::size_t number) const {
     return starts_[number / 2] + offset_ + number % 2;
   }
@@ -98,11 +115,12 @@ class Lanes {
     }
   }
 
-  std::span<const Part> parts_;
-  std::span<const Position> positions_;
-  std::uint64_t part_ = ~std::uint64_t{0};
-  std::uint64_t offset_ = 0;
-  bool adjacent_ = false;
+  const Part* parts_;
+  std::size_t count_;
+  std::uint64_t lane_parts_[kLanes], offsets_[kLanes];
+  bool adjacent_ = true, in_one_part_ = true;
+
+  std::uint64_t part_ = ~std::uint64_t{0}, offset_ = 0;  // Of the current row.
   double* starts_[kLanes] = {};
 };
 
@@ -112,7 +130,7 @@ double gather(const Source& source, const TilePlaces& places, Row* tile) {
   Vector squares = hn::Zero(kTag);
   for (const RowPlace outer : places.outer) {
     for (const RowPlace inner : places.inner) {
-      if (lanes.move_to(outer.position + inner.position)) lanes.find_scales(source.exp2, scales);
+      if (lanes.move_to(outer.location + inner.location)) lanes.find_scales(source.exp2, scales);
       Row& row = tile[outer.row + inner.row];
 #pragma GCC unroll 8
       for (std::size_t lane = 0; lane < kLanes; lane += kWidth) {
@@ -133,7 +151,7 @@ Extent scatter(const Row* tile, const TilePlaces& places, std::span<const Part> 
   VectorExtent seen;
   for (const RowPlace outer : places.outer) {
     for (const RowPlace inner : places.inner) {
-      lanes.move_to(outer.position + inner.position);
+      lanes.move_to(outer.location + inner.location);
       const Row& row = tile[outer.row + inner.row];
 #pragma GCC unroll 8
       for (std::size_t done = kWidth; done <= kLanes; done += kWidth) {

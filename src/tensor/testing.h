@@ -6,6 +6,7 @@
 #include <map>
 #include <random>
 
+#include "base/pool.h"
 #include "tensor/loops.h"
 #include "tensor/run.h"
 
@@ -22,11 +23,11 @@ struct Reference {
 // Calls visit(offsets) for each choice of the digits of `modes`, with one offset for each layout.
 template <typename Visit>
 void for_each_element(const Modes& modes, const std::array<Layout, 3>& layouts, Visit visit) {
-  std::vector<Positions> strides;
+  std::vector<Locations> strides;
   for (Mode mode : modes) {
     strides.push_back({layouts[0].stride(mode), layouts[1].stride(mode), layouts[2].stride(mode)});
   }
-  const auto descend = [&](auto& self, std::size_t depth, Positions at) -> void {
+  const auto descend = [&](auto& self, std::size_t depth, Locations at) -> void {
     if (depth == modes.size()) return visit(at);
     for (std::uint32_t digit = 0; digit < modes[depth].size; ++digit) {
       self(self, depth + 1, at);
@@ -40,7 +41,7 @@ inline Reference contract(const Reference& left, const Reference& right, const M
   Reference result{output, std::vector<Precise>(volume(output))};
   for_each_element(followed_by(left.modes, without(right.modes, left.modes)),
                    {Layout::dense(left.modes), Layout::dense(right.modes), Layout::dense(output)},
-                   [&](const Positions& at) {
+                   [&](const Locations& at) {
                      result.values[at[2]] += left.values[at[0]] * right.values[at[1]];
                    });
   return result;
@@ -86,29 +87,41 @@ inline RunStep dense_step(const Modes& operand, const Modes& summed) {
 // A run whose tensors are each in one part, with the memory to execute it.
 class WholeRun {
  public:
-  WholeRun(const RunShape& shape, std::vector<std::vector<Complex>> tensors, unsigned threads = 1)
+  WholeRun(const RunShape& shape, const std::vector<std::vector<Complex>>& tensors,
+           unsigned threads = 1)
       : run_(shape, threads),
-        tensors_(std::move(tensors)),
-        result_(volume(shape.output)),
-        workspace_(run_cost(shape, threads).workspace_elements),
-        workers_(threads) {
-    for (auto& tensor : tensors_) parts_.push_back({tensor.data(), normalize(tensor)});
+        workers_(threads),
+        pool_(run_cost(shape, threads).workspace_elements, room_for(tensors, shape.output)),
+        result_(pool_.allocate(volume(shape.output))) {
+    for (const std::vector<Complex>& tensor : tensors) {
+      Allocation& place = tensors_.emplace_back(pool_.allocate(tensor.size()));
+      place.copy_from(tensor.data());
+      parts_.push_back({place.data(), normalize({place.data(), tensor.size()})});
+    }
   }
 
   // The input is the first tensor, and the others are the operands.
   Part execute() {
     Part output{result_.data()};
-    run_.execute(std::span(parts_).first(1), std::span(parts_).subspan(1), {&output, 1}, workspace_,
-                 workers_);
+    run_.execute(std::span(parts_).first(1), std::span(parts_).subspan(1), {&output, 1},
+                 pool_.planned(), workers_);
     return output;
   }
 
  private:
+  static std::uint64_t room_for(const std::vector<std::vector<Complex>>& tensors,
+                                const Modes& output) {
+    std::uint64_t elements = round_up(volume(output), Pool::kGrain);
+    for (const auto& tensor : tensors) elements += round_up(tensor.size(), Pool::kGrain);
+    return elements;
+  }
+
   Run run_;
-  std::vector<std::vector<Complex>> tensors_;
-  std::vector<Part> parts_;
-  std::vector<Complex> result_, workspace_;
   Workers workers_;
+  Pool pool_;
+  Allocation result_;
+  std::vector<Allocation> tensors_;
+  std::vector<Part> parts_;
 };
 
 }  // namespace harrow::testing

@@ -16,7 +16,7 @@ constexpr std::int64_t kBoostLog2 = 250, kLargestBoostLog2 = 1000;
 // An operand as the kernel reads it.
 struct Matrix {
   Magnitude magnitude;
-  Complex* elements = nullptr;
+  Factor* elements = nullptr;
   double* weights = nullptr;  // For each batch and inner index, the squares of its columns.
   double squares = 0;
   std::int64_t boost_log2 = 0;
@@ -26,14 +26,15 @@ using Matrices = boost::container::static_vector<Matrix, kStepsPerPass>;
 void pack(const TileStep& step, const Part& operand, Matrix& matrix) {
   const double scale = scale_for(operand.magnitude, matrix.magnitude.exp2);
   Odometer from(step.operand);
-  Complex* to = matrix.elements;
+  Factor* to = matrix.elements;
   for (std::size_t batch = 0; batch < step.batch_rows.size(); ++batch) {
     const std::span weights(matrix.weights + batch * step.inner, step.inner);
     std::ranges::fill(weights, 0);
     for (std::size_t column = 0; column < step.column_rows.size(); ++column) {
       for (double& weight : weights) {
-        *to = operand.data[from[0]] * scale;
-        weight += square_of(*to++);
+        const Complex value = operand.data[from[0]] * scale;
+        *to++ = Factor::of(value);
+        weight += square_of(value);
         from.advance();
       }
     }
@@ -47,9 +48,9 @@ Matrices pack_all(const std::vector<TileStep>& steps, std::span<const Part> oper
   for (std::size_t i = 0; i < steps.size(); ++i) {
     const std::size_t weights = steps[i].batch_rows.size() * steps[i].inner;
     matrices.push_back({.magnitude = levelled(operands[i].magnitude),
-                        .elements = reinterpret_cast<Complex*>(free + weights),
+                        .elements = reinterpret_cast<Factor*>(free + weights),
                         .weights = free});
-    free += weights * (1 + 2 * steps[i].column_rows.size());
+    free += weights * (1 + 3 * steps[i].column_rows.size());
     pack(steps[i], operands[i], matrices.back());
   }
   return matrices;
@@ -88,13 +89,11 @@ class TileWorker {
              std::span<Row> scratch)
       : tables_(tables), data_(data), matrices_(matrices), scratch_(scratch) {}
 
-  void process(std::uint64_t first_spectator, std::size_t lanes) {
-    Odometer spectator(tables_.spectators, first_spectator);
-    lanes_ = lanes;
-    for (std::size_t lane = 0; lane < lanes; ++lane, spectator.advance()) {
-      input_lanes_[lane] = spectator[0];
-      output_lanes_[lane] = spectator[1];
-    }
+  void process(std::uint64_t first_spectator) {
+    const Lanes next = lanes_from(first_spectator + kLanes);
+    lanes_ = lanes_from(first_spectator);
+    upcoming_ = {.output = {data_.output, output_places(lanes_)}, .pace = tables_.pace};
+    if (next.count > 0) upcoming_.input = {data_.input.parts, input_places(next)};
     double& weighed_output = tally.before[matrices_.size()].squares;
     weighing_ = gather() > kHeavierTile * tally.before[0].squares;
     const Extent written = scatter(apply_steps());
@@ -110,16 +109,35 @@ class TileWorker {
   Tally tally;
 
  private:
-  double gather() {
-    const RowPlaces& rows = tables_.input_rows;
-    return simd_.gather(data_.input, {{input_lanes_.data(), lanes_}, rows.outer, rows.inner},
-                        scratch_.data());
+  struct Lanes {
+    std::array<Location, kLanes> input, output;
+    std::size_t count = 0;
+  };
+
+  Lanes lanes_from(std::uint64_t first) const {
+    Lanes lanes;
+    Odometer spectator(tables_.spectators, first);
+    for (; lanes.count < kLanes && first + lanes.count < spectators_; ++lanes.count) {
+      lanes.input[lanes.count] = spectator[0];
+      lanes.output[lanes.count] = spectator[1];
+      spectator.advance();
+    }
+    return lanes;
   }
 
+  TilePlaces input_places(const Lanes& lanes) const {
+    return {{lanes.input.data(), lanes.count}, tables_.input_rows.outer, tables_.input_rows.inner};
+  }
+
+  TilePlaces output_places(const Lanes& lanes) const {
+    return {
+        {lanes.output.data(), lanes.count}, tables_.output_rows.outer, tables_.output_rows.inner};
+  }
+
+  double gather() { return simd_.gather(data_.input, input_places(lanes_), scratch_.data()); }
+
   Extent scatter(const Row* tile) {
-    const RowPlaces& rows = tables_.output_rows;
-    return simd_.scatter(tile, {{output_lanes_.data(), lanes_}, rows.outer, rows.inner},
-                         data_.output);
+    return simd_.scatter(tile, output_places(lanes_), data_.output);
   }
 
   const Row* apply_steps() {
@@ -133,7 +151,7 @@ class TileWorker {
 
   void apply_step(std::size_t index, const Row* from, Row* to) {
     const TileStep& step = tables_.steps[index];
-    const Complex* matrix = matrices_[index].elements;
+    const Factor* matrix = matrices_[index].elements;
     const double* weights = matrices_[index].weights;
     for (const std::uint16_t batch_row : step.batch_rows) {
       if (weighing_) {
@@ -142,7 +160,8 @@ class TileWorker {
         tally.before[index].squares += weighed.squares;
         tally.before[index].weighted_squares += weighed.weighted_squares;
       }
-      simd_.multiply({from, matrix, to + batch_row, step.inner, step.group_rows, step.column_rows});
+      simd_.multiply({from, matrix, to + batch_row, step.inner, step.group_rows, step.column_rows,
+                      &upcoming_});
       from += step.group_rows.size() * step.inner;
       matrix += step.column_rows.size() * step.inner;
       weights += step.inner;
@@ -158,8 +177,9 @@ class TileWorker {
   const PassData& data_;
   const Matrices& matrices_;
   std::span<Row> scratch_;
-  std::array<Position, kLanes> input_lanes_, output_lanes_;
-  std::size_t lanes_ = 0;
+  const std::uint64_t spectators_ = iterations(tables_.spectators);
+  Lanes lanes_;
+  Upcoming upcoming_;
   bool weighing_ = false;
 };
 
@@ -209,8 +229,8 @@ Magnitude magnitude_after(Magnitude magnitude, const std::vector<TileStep>& step
 }  // namespace
 
 std::uint64_t TilePass::scratch_rows(const PassPlan& plan, std::uint64_t operand_elements) {
-  // An operand's weights take at most half the room of its elements.
-  return 2 * plan.tile_rows * plan.threads + divide_up(3 * operand_elements, 2 * kLanes);
+  // An element of an operand takes three numbers, and at most one more for a weight.
+  return 2 * plan.tile_rows * plan.threads + divide_up(4 * operand_elements, 2 * kLanes);
 }
 
 TilePass::TilePass(const PassPlan& plan, Layout& layout, const Layout* output)
@@ -232,7 +252,7 @@ Magnitude TilePass::execute(const PassData& data, Workers& workers) const {
       take_underflow_flag();
       for (std::uint64_t first; (first = next.fetch_add(stretch)) < spectators;) {
         for (const auto end = std::min(first + stretch, spectators); first < end; first += kLanes) {
-          worker.process(first, std::min<std::uint64_t>(kLanes, end - first));
+          worker.process(first);
         }
       }
       worker.tally.underflowed = take_underflow_flag();

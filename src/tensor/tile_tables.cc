@@ -45,7 +45,7 @@ std::vector<std::uint16_t> rows_of(const Modes& modes, const Layout& tile) {
   std::vector<std::uint16_t> rows(volume(modes));
   std::size_t filled = 1;
   for (Mode mode : modes | std::views::reverse) {
-    const Position stride = tile.stride(mode);
+    const Location stride = tile.stride(mode);
     for (std::size_t i = filled; i < filled * mode.size; ++i) rows[i] = rows[i - filled] + stride;
     filled *= mode.size;
   }
@@ -107,6 +107,12 @@ TileTables::TileTables(const PassPlan& plan, Layout& layout, const Layout* outpu
     tile = layout_before(modes[i]);
   }
   input_rows = places_of(tile, layout);
+  std::uint64_t products = 0;
+  for (const TileStep& step : steps) {
+    products +=
+        step.batch_rows.size() * step.group_rows.size() * step.column_rows.size() * step.inner;
+  }
+  pace = (std::max(volume(tile.modes), volume(in_tile)) << 20) / products;
   spectators = loops_over(outer, {&layout, &result});
   layout = std::move(result);
 }
