@@ -52,50 +52,6 @@ struct TilePlaces {
   std::span<const RowPlace> inner;
 };
 
-// Asks the cache for the rows of a tile a few at a time, so that memory works while a step does.
-class Lookahead {
- public:
-  Lookahead() = default;
-  Lookahead(std::span<const Part> parts, const TilePlaces& places)
-      : parts_(parts.data()), outer_(places.outer), inner_(places.inner) {
-    // Two lanes of each row, in turn, meet every cache line whichever modes are innermost.
-    constexpr std::size_t kTurns[kLanes] = {0, 4, 2, 6, 1, 5, 3, 7};
-    for (std::size_t i = 0; i < kLanes; ++i) {
-      lanes_[i] = places.lanes[std::min(kTurns[i], places.lanes.size() - 1)];
-    }
-  }
-
-  [[gnu::always_inline]] void fetch(std::size_t rows) {
-    if (outer_.empty()) return;
-    const Location start = outer_.front().location;
-    for (const auto end = std::min(next_ + rows, inner_.size()); next_ < end; ++next_) {
-      touch(start + inner_[next_].location + lanes_[2 * next_ % kLanes]);
-      touch(start + inner_[next_].location + lanes_[2 * next_ % kLanes + 1]);
-    }
-    if (next_ < inner_.size()) return;
-    next_ = 0;
-    outer_ = outer_.subspan(1);
-  }
-
- private:
-  [[gnu::always_inline]] void touch(Location location) const {
-    constexpr int kRead = 0, kIntoL2 = 2;
-    __builtin_prefetch(parts_[part_of(location)].data + offset_of(location), kRead, kIntoL2);
-  }
-
-  const Part* parts_ = nullptr;
-  std::span<const RowPlace> outer_, inner_;
-  std::array<Location, kLanes> lanes_{};
-  std::size_t next_ = 0;
-};
-
-// The memory that a thread will need next, and how many rows of it to ask for with each million
-// products of rows.
-struct Upcoming {
-  Lookahead input, output;
-  std::uint64_t pace = 0;
-};
-
 // output[group_rows[g] + column_rows[c]] = sum over k of input[g * inner + k] * matrix[c * inner +
 // k]
 struct RowProduct {
@@ -105,7 +61,6 @@ struct RowProduct {
   std::size_t inner = 0;
   std::span<const std::uint16_t> group_rows;
   std::span<const std::uint16_t> column_rows;
-  Upcoming* upcoming = nullptr;
 };
 
 struct WeighedRows {

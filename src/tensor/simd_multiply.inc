@@ -2,7 +2,8 @@
 
 enum class Output { kReplace, kAdd };
 
-// A block's sums fill the registers: 32 with AVX-512, and otherwise 16.
+// A block has three sums for each group and column. They fill the registers: 32 with AVX-512, and
+// otherwise 16.
 constexpr std::size_t kBlockGroups = kWidth == kLanes ? 2 : 1;
 constexpr std::size_t kBlockColumns = 4;
 
@@ -34,7 +35,7 @@ HWY_INLINE void multiply_block(const RowProduct& product, std::size_t group, std
     for (std::size_t i = 0; i < kSums; ++i) {
       const Row& row = input[i % kGroups * inner + k];
       const Factor& factor = matrix[i / kGroups * inner + k];
-      if (i < kGroups) prefetch(&row + kGroups * inner);
+      if (i < kGroups) prefetch(&row + kGroups * inner);  // The next block's, from L2.
       const Vector a = hn::Load(kTag, row.real + lane), b = hn::Load(kTag, row.imaginary + lane);
       shared[i] = hn::MulAdd(a - b, hn::Set(kTag, factor.shared), shared[i]);
       real[i] = hn::MulAdd(a, hn::Set(kTag, factor.for_real), real[i]);
@@ -58,14 +59,8 @@ void multiply_columns(const RowProduct product, std::size_t column, std::size_t 
     if (columns < kColumns)
       return multiply_columns<kOutput, kColumns - 1>(product, column, columns);
   }
-  const std::size_t products = kBlockGroups * kColumns * product.inner;
-  const std::size_t ahead = product.upcoming ? 1 + (product.upcoming->pace * products >> 20) : 0;
   std::size_t group = 0;
   for (; group + kBlockGroups <= product.group_rows.size(); group += kBlockGroups) {
-    if (ahead > 0) {
-      product.upcoming->output.fetch(ahead);
-      product.upcoming->input.fetch(ahead);
-    }
     for (std::size_t lane = 0; lane < kLanes; lane += kWidth) {
       multiply_block<kOutput, kBlockGroups, kColumns>(product, group, column, lane);
     }

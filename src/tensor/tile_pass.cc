@@ -89,11 +89,13 @@ class TileWorker {
              std::span<Row> scratch)
       : tables_(tables), data_(data), matrices_(matrices), scratch_(scratch) {}
 
-  void process(std::uint64_t first_spectator) {
-    const Lanes next = lanes_from(first_spectator + kLanes);
-    lanes_ = lanes_from(first_spectator);
-    upcoming_ = {.output = {data_.output, output_places(lanes_)}, .pace = tables_.pace};
-    if (next.count > 0) upcoming_.input = {data_.input.parts, input_places(next)};
+  void process(std::uint64_t first_spectator, std::size_t lanes) {
+    Odometer spectator(tables_.spectators, first_spectator);
+    lanes_ = lanes;
+    for (std::size_t lane = 0; lane < lanes; ++lane, spectator.advance()) {
+      input_lanes_[lane] = spectator[0];
+      output_lanes_[lane] = spectator[1];
+    }
     double& weighed_output = tally.before[matrices_.size()].squares;
     weighing_ = gather() > kHeavierTile * tally.before[0].squares;
     const Extent written = scatter(apply_steps());
@@ -109,35 +111,16 @@ class TileWorker {
   Tally tally;
 
  private:
-  struct Lanes {
-    std::array<Location, kLanes> input, output;
-    std::size_t count = 0;
-  };
-
-  Lanes lanes_from(std::uint64_t first) const {
-    Lanes lanes;
-    Odometer spectator(tables_.spectators, first);
-    for (; lanes.count < kLanes && first + lanes.count < spectators_; ++lanes.count) {
-      lanes.input[lanes.count] = spectator[0];
-      lanes.output[lanes.count] = spectator[1];
-      spectator.advance();
-    }
-    return lanes;
+  double gather() {
+    const RowPlaces& rows = tables_.input_rows;
+    return simd_.gather(data_.input, {{input_lanes_.data(), lanes_}, rows.outer, rows.inner},
+                        scratch_.data());
   }
-
-  TilePlaces input_places(const Lanes& lanes) const {
-    return {{lanes.input.data(), lanes.count}, tables_.input_rows.outer, tables_.input_rows.inner};
-  }
-
-  TilePlaces output_places(const Lanes& lanes) const {
-    return {
-        {lanes.output.data(), lanes.count}, tables_.output_rows.outer, tables_.output_rows.inner};
-  }
-
-  double gather() { return simd_.gather(data_.input, input_places(lanes_), scratch_.data()); }
 
   Extent scatter(const Row* tile) {
-    return simd_.scatter(tile, output_places(lanes_), data_.output);
+    const RowPlaces& rows = tables_.output_rows;
+    return simd_.scatter(tile, {{output_lanes_.data(), lanes_}, rows.outer, rows.inner},
+                         data_.output);
   }
 
   const Row* apply_steps() {
@@ -160,8 +143,7 @@ class TileWorker {
         tally.before[index].squares += weighed.squares;
         tally.before[index].weighted_squares += weighed.weighted_squares;
       }
-      simd_.multiply({from, matrix, to + batch_row, step.inner, step.group_rows, step.column_rows,
-                      &upcoming_});
+      simd_.multiply({from, matrix, to + batch_row, step.inner, step.group_rows, step.column_rows});
       from += step.group_rows.size() * step.inner;
       matrix += step.column_rows.size() * step.inner;
       weights += step.inner;
@@ -177,9 +159,8 @@ class TileWorker {
   const PassData& data_;
   const Matrices& matrices_;
   std::span<Row> scratch_;
-  const std::uint64_t spectators_ = iterations(tables_.spectators);
-  Lanes lanes_;
-  Upcoming upcoming_;
+  std::array<Location, kLanes> input_lanes_, output_lanes_;
+  std::size_t lanes_ = 0;
   bool weighing_ = false;
 };
 
@@ -252,7 +233,7 @@ Magnitude TilePass::execute(const PassData& data, Workers& workers) const {
       take_underflow_flag();
       for (std::uint64_t first; (first = next.fetch_add(stretch)) < spectators;) {
         for (const auto end = std::min(first + stretch, spectators); first < end; first += kLanes) {
-          worker.process(first);
+          worker.process(first, std::min<std::uint64_t>(kLanes, end - first));
         }
       }
       worker.tally.underflowed = take_underflow_flag();

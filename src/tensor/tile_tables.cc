@@ -107,12 +107,6 @@ TileTables::TileTables(const PassPlan& plan, Layout& layout, const Layout* outpu
     tile = layout_before(modes[i]);
   }
   input_rows = places_of(tile, layout);
-  std::uint64_t products = 0;
-  for (const TileStep& step : steps) {
-    products +=
-        step.batch_rows.size() * step.group_rows.size() * step.column_rows.size() * step.inner;
-  }
-  pace = (std::max(volume(tile.modes), volume(in_tile)) << 20) / products;
   spectators = loops_over(outer, {&layout, &result});
   layout = std::move(result);
 }

@@ -34,7 +34,6 @@ struct TileTables {
   Loops spectators;
   RowPlaces input_rows, output_rows;
   std::vector<TileStep> steps;
-  std::uint64_t pace = 0;  // See Upcoming.
 };
 
 }  // namespace harrow

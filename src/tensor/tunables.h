@@ -27,7 +27,7 @@ inline constexpr std::size_t kStepsPerPass = 32;
 // A tile is weighed step by step if its squares exceed those of all weighed tiles by this factor.
 inline constexpr double kHeavierTile = 4;
 
-// The panels of a step with a large operand, in elements. Together they fill 1.1 MiB.
+// The panels of a step with a large operand, in elements. Together they fill 1.3 MiB.
 inline constexpr std::uint64_t kPanelRows = 192, kPanelColumns = 192, kPanelInner = 96;
 
 // Below this many multiply-adds, plain loops finish before a tile has been set up.
@@ -40,7 +40,7 @@ inline constexpr double kMultiplyAddsPerThread = 1 << 18;
 inline constexpr std::uint64_t kBlasRows = 512;
 
 // The cost model, in multiply-adds at zgemm's speed.
-inline constexpr double kCostOfTileElement = 3;     // Reading or writing it in one step.
+inline constexpr double kCostOfTileElement = 2;     // Reading or writing it in one step.
 inline constexpr double kCostOfPackedElement = 12;  // Copying it into or out of a panel.
 inline constexpr double kCostOfDirectTerm = 20;     // One multiply-add without SIMD.
 inline constexpr double kCostOfStep = 1000;         // Bookkeeping.
