@@ -3,7 +3,7 @@
 //   store_capture_store_perf NODES CAPTURE_SIZE [copies]
 //
 // Every node protects one capture, and then reads its neighbour's. `copies` shows each node only
-// two peers, which makes the code three plain copies.
+// two peers, as in a cluster of three, where the code is three plain copies.
 #include <algorithm>
 #include <random>
 

@@ -1,3 +1,3 @@
 find_package(CURL REQUIRED)
 
-harrow_layer(wire harrow_base CURL::libcurl nlohmann_json::nlohmann_json gloo)
+harrow_layer(wire harrow_base CURL::libcurl nlohmann_json::nlohmann_json)

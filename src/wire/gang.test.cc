@@ -96,7 +96,7 @@ TEST(Gang, MessagesArriveInOrderHoweverTheyAreCut) {
 }
 
 TEST(Gang, AGangOfOneOrOfManyForms) {
-  for (const Rank size : {1, 24}) {
+  for (const Rank size : {1, 16}) {
     LocalGang gang(size);
     exchange_everywhere(gang, {100});
   }

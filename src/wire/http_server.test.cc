@@ -47,6 +47,7 @@ class Http : public testing::Test {
     server.route_deferred({"GET", "/later"}, [this](const HttpRequest&, HttpReply reply) {
       deferred.set_value(std::move(reply));
     });
+    server.route_deferred({"GET", "/never"}, [](const HttpRequest&, HttpReply) {});
     const auto open = [this](const HttpRequest&) { return File::create(folder.path() / "part"); };
     server.route({"PUT", "/file", Access::kCluster, Lane::kDisk, 64 * MiB, open},
                  [this](const HttpRequest& request) {
@@ -167,11 +168,7 @@ TEST_F(Http, ADeferredReplyComesFromAnyThreadAndOnlyOnce) {
 }
 
 TEST_F(Http, ADroppedReplyIsAnError) {
-  std::jthread dropper([&] {
-    deferred.get_future().wait();
-    deferred = {};
-  });
-  EXPECT_EQ(client.send({.to = address, .target = "/later"}).status, 503);
+  EXPECT_EQ(client.send({.to = address, .target = "/never"}).status, 503);
 }
 
 TEST_F(Http, AWaitingCallCanBeStoppedAndItsReplyMayOutliveTheServer) {

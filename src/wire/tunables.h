@@ -53,10 +53,10 @@ inline constexpr std::size_t kFanOut = 64;
 inline constexpr std::size_t kIdleConnectionSets = 4;
 inline constexpr long kConnectionsPerSet = 64;
 
-// Kernel memory for one member's links, shared equally by both directions of each. A link gets at
-// least two of loopback's 64 KiB packets, below which TCP stalls on delayed acknowledgements.
+// Kernel memory for one member's links, shared equally by both directions of each. With 128 KiB
+// each way, a link on loopback moved a quarter less than with 256 KiB; more gained nothing.
 inline constexpr Bytes kGangSocketMemory = 8 * MiB;
-inline constexpr Bytes kLeastLinkBuffer = 128 * KiB;
+inline constexpr Bytes kLeastLinkBuffer = 256 * KiB;
 
 // A link moves this much at a time, so that it is checksummed while in cache, and so that other
 // links, and the compute thread that posted it, soon get their turn.

@@ -104,6 +104,8 @@ void Connection::authenticate() {
 }
 
 void Connection::admit() {
+  // A body in memory holds part of the budget, so it may not trickle in for ever.
+  if (!body_lane()) fixed_deadline_ = after(kSilenceLimit);
   run_in(body_lane(), &Connection::open_body);
 }
 
@@ -232,6 +234,7 @@ void Connection::charge_unfinished_head() {
 void Connection::begin_reply(HttpResponse response) {
   if (!watcher_.watching()) return;
   in_request_ = false;
+  fixed_deadline_.reset();
   text_sent_ = 0;
   try {
     reply_ = format_reply(std::move(response), terms_);

@@ -125,9 +125,10 @@ void Intake::charge(Bytes amount) {
 }
 
 void Intake::check_body_size(Bytes size) const {
-  if (size > route().body_limit) {
-    throw HttpError(413, "the body has {} bytes or more, but the limit is {}", size,
-                    route().body_limit);
+  // Else a stranger could hold the budget by promising a body to a public page.
+  const Bytes limit = route().method == "GET" ? 0 : route().body_limit;
+  if (size > limit) {
+    throw HttpError(413, "the body has {} bytes or more, but the limit is {}", size, limit);
   }
 }
 
