@@ -46,6 +46,7 @@ class Beam {
         order_(order),
         settings_(settings),
         joiner_(graph.indices()),
+        in_start_(widths_.size()),
         place_(graph.size()),
         offered_(graph.size()),
         seen_(std::min(kSeenSlots, 16 * settings.states)) {
@@ -56,6 +57,7 @@ class Beam {
   void begin(const Legs& start) {
     State state{.boundary = start, .absorbed = std::vector<bool>(graph_.size())};
     State next;
+    for (Leg leg : start) in_start_[leg.index] = true;
     for (std::size_t place = 0; place < settings_.kept; ++place) {
       absorb(state, order_[place], next);
       std::swap(state, next);
@@ -114,6 +116,8 @@ class Beam {
     joiner_.hold(state.boundary);
     offer(order_[state.cursor]);
     for (Leg leg : state.boundary) {
+      // Such a leg leads to the far end. Closing it early would leave an island there.
+      if (in_start_[leg.index] && leg.pins == 1) continue;
       const auto holders = graph_.holders(leg.index);
       if (holders.size() <= kMostNeighbours) std::ranges::for_each(holders, offer);
     }
@@ -146,6 +150,7 @@ class Beam {
   const Tensors& order_;
   const BeamSettings settings_;
   Joiner joiner_;
+  std::vector<bool> in_start_;          // By index.
   std::vector<std::uint32_t> place_;    // By tensor.
   std::vector<std::uint32_t> offered_;  // By tensor: the last round in which it was.
   std::uint32_t offer_round_ = 0;

@@ -90,7 +90,9 @@ double Contest::best_seconds() const {
 bool Contest::converged(Seconds spent) const {
   const std::lock_guard lock(mutex_);
   if (candidates_.empty()) return true;  // Every start was hopeless.
-  const bool is_long = candidates_.front().totals.is_long();
+  const Candidate& best = candidates_.front();
+  if (best.start == Start::kUser) return spent >= kPatience * spent_at_progress_;
+  const bool is_long = best.totals.is_long();
   const double patience = budget_.given() ? kGivenBudgetPatience
                           : is_long       ? kLongPatience
                                           : kPatience;

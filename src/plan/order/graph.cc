@@ -37,9 +37,8 @@ struct Visited {
   std::vector<bool> indices;
 };
 
-Tensors visit_from(const Graph& graph, TensorId start, Visited& visited) {
-  Tensors reached = {start};
-  visited.tensors[start] = true;
+Tensors visit_from(const Graph& graph, Tensors reached, Visited& visited) {
+  for (TensorId start : reached) visited.tensors[start] = true;
   for (std::size_t next = 0; next < reached.size(); ++next) {
     for (Leg leg : graph.legs(reached[next])) {
       if (visited.indices[leg.index]) continue;
@@ -134,16 +133,16 @@ void Joiner::join(const Legs& left, const Legs& right, Legs& result) {
   result.resize(count);
 }
 
-Tensors breadth_first(const Graph& graph, TensorId start) {
+Tensors breadth_first(const Graph& graph, Tensors starts) {
   Visited visited(graph);
-  return visit_from(graph, start, visited);
+  return visit_from(graph, std::move(starts), visited);
 }
 
 std::vector<Tensors> components(const Graph& graph) {
   Visited visited(graph);
   std::vector<Tensors> found;
   for (TensorId tensor = 0; tensor < graph.size(); ++tensor) {
-    if (!visited.tensors[tensor]) found.push_back(visit_from(graph, tensor, visited));
+    if (!visited.tensors[tensor]) found.push_back(visit_from(graph, {tensor}, visited));
   }
   return found;
 }

@@ -84,8 +84,8 @@ class Joiner {
   std::vector<std::uint32_t> held_;  // By index: the held tensor's pins.
 };
 
-// The tensors that can be reached from `start`, nearest first.
-Tensors breadth_first(const Graph& graph, TensorId start);
+// `starts`, and then the tensors that can be reached from them, nearest first.
+Tensors breadth_first(const Graph& graph, Tensors starts);
 
 std::vector<Tensors> components(const Graph& graph);
 

@@ -3,14 +3,16 @@
 //   plan_search_perf STRUCTURE.json [objective=flops] [seconds=3] [threads=1] [seed=0]
 //                    [nodes=32] [cores=32] [memory=64MiB] [max_width=30] [min_slices=1]
 //
-// With whole=1 it runs make_plan() instead, and also prints how much memory that took.
+// With whole=1 it runs make_plan() instead, and also prints how much memory that took. Only
+// then does path=SSA_PATH.json count.
 #include <fmt/format.h>
 
 #include <cmath>
 #include <fstream>
-#include <iterator>
+#include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "base/file.h"
 #include "plan/order/search.h"
 #include "plan/order/simplify.h"
 
@@ -43,6 +45,8 @@ void set(Request& request, const std::string& key, const std::string& value) {
     request.options.max_width = std::stod(value);
   } else if (key == "min_slices") {
     request.options.min_slices = std::stoull(value);
+  } else if (key == "path") {
+    request.options.path = nlohmann::json::parse(read_file(value));
   } else if (key == "whole") {
     request.whole = value == "1";
   } else {
@@ -86,8 +90,7 @@ void report_search(const Request& request) {
 }
 
 void run(const std::vector<std::string>& arguments) {
-  std::ifstream file(arguments.at(0));
-  Request request{parse_network(std::string(std::istreambuf_iterator<char>(file), {}))};
+  Request request{parse_network(read_file(arguments.at(0)))};
   for (const std::string& setting : std::span(arguments).subspan(1)) {
     const std::size_t equals = setting.find('=');
     set(request, setting.substr(0, equals), setting.substr(equals + 1));

@@ -34,7 +34,7 @@ TEST(Search, EveryStartJoinsAllTheTensorsOfAnyNetwork) {
     const Graph graph(perverse_network(seed));
     Random random(seed);
     Effort effort(budget);
-    Sweep sweep(graph, random, effort);
+    Sweep sweep(graph, random);
     sweep.improve(3, random, effort);
     check_path(sweep.path(), graph.size());
     check_path(greedy_path(graph, random), graph.size());
@@ -65,6 +65,15 @@ TEST(Search, SweepsATriangularLattice) {
 
 TEST(Search, SweepsAHoneycombWhoseBreadthFirstFrontSlants) {
   expect_as_good_as_by_hand(peps_norm(Lattice::kHoneycomb, 22, 90));
+}
+
+TEST(Search, SweepsTowardsOpenIndices) {
+  Network network = peps_norm(Lattice::kHoneycomb, 12, 100, 3);
+  const std::size_t last = network.inputs.size() - 1;
+  for (std::size_t back = 0; back < 4; ++back) {
+    network.output.push_back(add_index(network, 2, {last - back}));
+  }
+  expect_as_good_as_by_hand(network);
 }
 
 TEST(Search, SweepsADeepCircuitAlongTime) {

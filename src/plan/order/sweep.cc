@@ -6,8 +6,8 @@
 #include <numeric>
 
 #include "plan/order/beam.h"
+#include "plan/order/min_cut.h"
 #include "plan/order/path.h"
-#include "plan/order/spectral.h"
 #include "plan/order/tunables.h"
 #include "plan/order/twins.h"
 
@@ -18,10 +18,11 @@ namespace {
 constexpr std::size_t kShortestSwept = 5;
 
 // Multiply-adds of each step.
-std::vector<double> step_works(const Graph& graph, Legs boundary, const Tensors& order) {
+std::vector<double> step_works(const Graph& graph, const Tensors& order) {
   const Widths& widths = graph.indices().widths;
   Joiner joiner(graph.indices());
   std::vector<double> works;
+  Legs boundary;
   Legs next;
   for (TensorId tensor : order) {
     const Legs& legs = graph.legs(tensor);
@@ -34,15 +35,14 @@ std::vector<double> step_works(const Graph& graph, Legs boundary, const Tensors&
 }
 
 double total_work(const Graph& graph, const Tensors& order) {
-  const std::vector<double> works = step_works(graph, {}, order);
+  const std::vector<double> works = step_works(graph, order);
   return std::accumulate(works.begin(), works.end(), 0.0);
 }
 
 // Wherever both orders have absorbed the same set, either can take over from the other.
-void adopt_cheaper_stretches(const Graph& graph, const Legs& start, const Tensors& rival,
-                             Tensors& order) {
-  const std::vector<double> works = step_works(graph, start, order);
-  const std::vector<double> rival_works = step_works(graph, start, rival);
+void adopt_cheaper_stretches(const Graph& graph, const Tensors& rival, Tensors& order) {
+  const std::vector<double> works = step_works(graph, order);
+  const std::vector<double> rival_works = step_works(graph, rival);
   std::size_t begin = 0;
   std::uint64_t difference = 0;
   double saving = 0;
@@ -70,6 +70,19 @@ Legs open_legs(const Graph& graph, const Tensors& component) {
   return legs;
 }
 
+// From the place `settings.kept` to the end, and from there back to the start.
+bool search_both_ways(const Graph& graph, BeamSettings settings, Tensors& order, Effort& effort) {
+  for (const Legs& start : {Legs(), open_legs(graph, order)}) {
+    // Ties go to the tensors nearest to the cut, so that the front keeps the cut's shape.
+    order = breadth_first(graph, {order.begin(), order.begin() + settings.kept});
+    const std::optional<Tensors> found = beam_search(graph, start, order, settings, effort);
+    if (!found) return false;
+    order.assign(found->rbegin(), found->rend());
+    settings.kept = order.size() - settings.kept;
+  }
+  return true;
+}
+
 void turn_if_cheaper(const Graph& graph, Tensors& order) {
   Tensors reversed(order.rbegin(), order.rend());
   if (total_work(graph, reversed) < total_work(graph, order)) order = std::move(reversed);
@@ -77,32 +90,28 @@ void turn_if_cheaper(const Graph& graph, Tensors& order) {
 
 }  // namespace
 
-Sweep::Sweep(const Graph& graph, Random& random, Effort& effort)
+Sweep::Sweep(const Graph& graph, Random& random)
     : merged_(merge_twins(graph)), graph_(merged_.core()), orders_(components(graph_)) {
   for (Tensors& order : orders_) {
     if (order.size() < kShortestSwept) continue;
-    order = breadth_first(graph_, order[random.below(order.size())]);
-    order = breadth_first(graph_, order.back());
-    order = straighten(graph_, std::move(order), effort);
+    order = breadth_first(graph_, {order[random.below(order.size())]});
+    order = breadth_first(graph_, {order.back()});
   }
 }
 
 void Sweep::improve(std::size_t beam_states, Random& random, Effort& effort) {
   for (Tensors& order : orders_) {
     if (order.size() < kShortestSwept) continue;
-    const auto search_from = [&](const Legs& start, double kept_share) {
-      const BeamSettings settings{
-          .kept = static_cast<std::size_t>(kept_share * order.size()),
-          .states = std::clamp<std::size_t>(kMostBeamTrail / order.size(), 1, beam_states),
-          .horizon = kBeamHorizon * std::exp2(random.between(-1, 2))};
-      if (const auto rival = beam_search(graph_, start, order, settings, effort)) {
-        adopt_cheaper_stretches(graph_, start, *rival, order);
-      }
-    };
-    search_from({}, random.between(0.2, 0.6));
-    std::ranges::reverse(order);
-    search_from(open_legs(graph_, order), random.between(0.1, 0.4));
-    std::ranges::reverse(order);
+    BeamSettings settings{
+        .states = std::clamp<std::size_t>(kMostBeamTrail / order.size(), 1, beam_states),
+        .horizon = kBeamHorizon * std::exp2(random.between(-3, 3))};
+    Tensors rival = order;
+    const std::size_t begin = 1 + random.between(0.1, 0.5) * order.size();
+    const std::size_t end = begin + kCutWindowShare * order.size();
+    settings.kept = move_to_narrowest_cut(graph_, rival, begin, end, effort);
+    if (search_both_ways(graph_, settings, rival, effort)) {
+      adopt_cheaper_stretches(graph_, rival, order);
+    }
     turn_if_cheaper(graph_, order);
   }
 }

@@ -1,8 +1,8 @@
 // Sweeps, found from the graph alone: one boundary tensor absorbs a component from end to end.
 //
-// Kets are merged with their bras first. The first order is spectral, which has the right direction
-// but may cut more than it must. A beam search restarted in the middle lets that front settle into
-// a narrowest cut, and a second one carries the settled front back to the start.
+// Kets are merged with their bras first. The first order is breadth first from a far corner, which
+// has the right direction but a slanting front. So a narrowest cut is found near its middle, and a
+// beam search carries that front out to both ends.
 #pragma once
 
 #include <vector>
@@ -16,7 +16,7 @@ namespace harrow::order {
 
 class Sweep {
  public:
-  Sweep(const Graph& graph, Random& random, Effort& effort);
+  Sweep(const Graph& graph, Random& random);
 
   // Searches again in both directions, and keeps each stretch that came out cheaper.
   void improve(std::size_t beam_states, Random& random, Effort& effort);

@@ -32,12 +32,11 @@ inline constexpr double kNegligibleStep = 12;
 inline constexpr std::size_t kMostNeighbours = 24;
 // Twins are chance, not kets and bras, unless this share of the tensors has one.
 inline constexpr double kTwinShare = 0.6;
-// The potential that orders a sweep is good enough at this relative residual, or after so long.
-inline constexpr double kSpectralTolerance = 1e-2;
-inline constexpr std::size_t kMostSpectralRounds = 1000;
+// A sweep starts from the narrowest cut in a window with this share of the tensors.
+inline constexpr double kCutWindowShare = 0.35;
 // A beam ranks its states by work so far plus this many multiply-adds for each boundary element.
-inline constexpr double kBeamHorizon = 64;
-inline constexpr std::size_t kFirstBeam = 4;
+inline constexpr double kBeamHorizon = 256;
+inline constexpr std::size_t kFirstBeam = 8;
 // Bounds the beam's width times the number of tensors, at 8 bytes each.
 inline constexpr std::size_t kMostBeamTrail = 1 << 17;
 inline constexpr std::size_t kWidestBeam = 512;
@@ -92,7 +91,7 @@ inline constexpr std::size_t kPassesPerTrade = 16;
 // What trying one rotation takes on one core, and what other work takes in rotations.
 inline constexpr Seconds kRotationTime{70e-9};
 inline constexpr double kRotationsPerBeamMove = 1;
-inline constexpr double kRotationsPerSpectralBond = 0.05;
+inline constexpr double kRotationsPerArc = 0.05;
 inline constexpr double kRotationsPerCutMove = 8;
 inline constexpr double kRotationsPerStartTensor = 25;
 inline constexpr double kRotationsPerSlicingTensor = 6;
