@@ -8,4 +8,6 @@ harrow_layer(ledger harrow_wire nlohmann_json::nlohmann_json CURL::libcurl OpenS
 # A node with nothing but its ledger, for the voters' tests to kill.
 add_executable(ledger_test_node testing/main.cc)
 target_link_libraries(ledger_test_node PRIVATE harrow_ledger)
-add_dependencies(ledger_test ledger_test_node)
+foreach(user ledger_test ledger_membership_perf ledger_soak_perf)
+  add_dependencies(${user} ledger_test_node)
+endforeach()

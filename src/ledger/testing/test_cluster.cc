@@ -131,7 +131,7 @@ std::string TestCluster::logs() const {
       if (!fs::exists(log)) continue;
       const std::string lines = read_file(log);
       text += fmt::format("---- {} {}\n{}", address(node).text(), log.string(),
-                          lines.substr(lines.size() - std::min(lines.size(), 2 * KiB)));
+                          lines.substr(lines.size() - std::min(lines.size(), 4 * KiB)));
     }
   }
   return text;

@@ -137,6 +137,30 @@ TEST_F(VoterTest, ThreeRestartWhileTwoRunOnAndOneLogIsDamaged) {
   cluster_->settle();
 }
 
+TEST_F(VoterTest, AMemberWhoseDatabaseWasSilentlyChangedIsFoundOut) {
+  found(5);
+  const std::string truth(100, 't');
+  cluster_->ledger().commit_or_throw({.puts = {{"audited", truth}}});
+  // The leader's disk is sure to be among those resumed, if only it and two others are newest.
+  const std::size_t changed = voters_[0];
+  const Path database = cluster_->etcd_data(changed) / "member" / "snap" / "db";
+  ASSERT_TRUE(eventually([&] { return read_file(database).find(truth) != std::string::npos; }));
+  cluster_->kill({voters_[3], voters_[4]});
+  ASSERT_TRUE(writers_->progress());
+  cluster_->kill(cluster_->all());
+  std::string bytes = read_file(database);
+  for (std::size_t at; (at = bytes.find(truth)) != std::string::npos;) bytes[at] = 'f';
+  write_file_durably(database, bytes);
+
+  cluster_->start(cluster_->all());
+  Gateway gateway(derive_credentials(kTestSecret, "127.0.0.1"));
+  for (const std::size_t node : cluster_->all()) {
+    EtcdLedger member(gateway, {cluster_->address(node)});
+    EXPECT_TRUE(eventually([&] { return member.get("audited").value().value == truth; }));
+  }
+  EXPECT_THAT(cluster_->logs(), HasSubstr("differs from the others"));
+}
+
 TEST_F(VoterTest, APausedLeaderIsReplacedAndItsNodeRegistersAgain) {
   found(6);
   const std::size_t paused = voters_[0];

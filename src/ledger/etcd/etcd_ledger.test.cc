@@ -1,0 +1,122 @@
+#include "ledger/etcd/etcd_ledger.h"
+
+#include <gmock/gmock.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <fstream>
+#include <future>
+
+#include "ledger/etcd/etcd_process.h"
+#include "ledger/etcd/log_summary.h"
+#include "ledger/etcd/member_client.h"
+#include "ledger/etcd/wal.h"
+#include "ledger/testing/eventually.h"
+#include "ledger/testing/loopback.h"
+#include "wire/http_client.h"
+
+namespace harrow {
+namespace {
+
+class EtcdTest : public testing::Test {
+ protected:
+  void SetUp() override { start(EtcdLaunch::Mode::kFound); }
+
+  void start(EtcdLaunch::Mode mode) {
+    process_.emplace(EtcdLaunch{mode, folder_.path(), node_, {{.node = node_, .tag = 7}}},
+                     gateway_.credentials());
+    ASSERT_TRUE(eventually([&] { return ledger_.commit({}).committed(); }));
+  }
+
+  void pause() {
+    kill(process_->pid(), SIGSTOP);
+    siginfo_t how;
+    waitid(P_PID, process_->pid(), &how, WSTOPPED);
+  }
+
+  TemporaryFolder folder_;
+  const Path data_ = etcd_data_in(folder_.path());
+  const Address node_ = random_loopback_addresses(1)[0];
+  const Address nobody_ = random_loopback_addresses(1)[0];
+  Gateway gateway_{derive_credentials("test", node_.ip)};
+  std::optional<EtcdProcess> process_;
+  EtcdLedger ledger_{gateway_, {nobody_, node_}};
+};
+
+TEST_F(EtcdTest, AWriteThatAMemberMayHaveTakenIsUnknownAndOneThatNoneTookIsNot) {
+  pause();
+  EXPECT_EQ(ledger_.commit({.puts = {{"late"}}}).verdict, Verdict::kUnknown);
+  kill(process_->pid(), SIGCONT);
+  ASSERT_TRUE(eventually([&] { return ledger_.commit({}).committed(); }));
+
+  // libcurl would send this one again, be refused, and report only that.
+  pause();
+  auto dying = std::async([&] { return ledger_.commit({.puts = {{"in flight"}}}); });
+  dying.wait_for(Seconds(1));
+  process_.reset();
+  EXPECT_EQ(dying.get().verdict, Verdict::kUnknown);
+  EXPECT_EQ(ledger_.commit({.puts = {{"never"}}}).verdict, Verdict::kNotSent);
+}
+
+TEST_F(EtcdTest, AStrangerGetsNothingAtEitherPort) {
+  // The stranger trusts our authority, so it is etcd that ends the talk.
+  Credentials forged = derive_credentials("a guess", node_.ip);
+  forged.authority = gateway_.credentials().authority;
+  Gateway stranger(forged);
+  HttpClient plain({});
+  for (const std::string& url : {client_url(node_), peer_url(node_)}) {
+    const GatewayRequest request{.url = url + "/version", .timeout = Seconds(30), .method = "GET"};
+    EXPECT_TRUE(eventually([&] { return gateway_.send(request).ok(); }));
+    EXPECT_NE(stranger.send(request).fate, GatewayReply::Fate::kAnswered);
+    const Address port = Address::parse(url.substr(url.rfind('/') + 1));
+    const auto ask = [&](std::size_t) { return HttpCall{.to = port, .target = "/version"}; };
+    EXPECT_FALSE(plain.send_all(1, ask)[0].ok());
+  }
+  EXPECT_TRUE(process_->running());
+}
+
+TEST_F(EtcdTest, TheLogOnDiskSaysWhatTheMemberDid) {
+  MemberClient member(gateway_, node_);
+  const Members members = member.add_learner({.node = nobody_, .tag = 8});
+  // More than the entries between two snapshots, so the members must be read from one.
+  std::vector<std::jthread> threads;
+  for (int i = 0; i < 16; ++i) {
+    threads.emplace_back([&] {
+      Gateway gateway(gateway_.credentials());
+      EtcdLedger ledger(gateway, {node_});
+      while (files_in(data_ / "member" / "snap", ".snap").empty()) ledger.commit({.puts = {{"k"}}});
+    });
+  }
+  threads.clear();
+  ledger_.commit_or_throw({.puts = {{"last"}}});
+  const MemberStatus status = member.probe().status.value();
+  process_.reset();
+
+  const LogSummary log = summarize_log(data_).value();
+  EXPECT_EQ(log.owner, status.id);
+  EXPECT_EQ(log.end.index, status.applied);
+  EXPECT_EQ(log.settled, members);
+  EXPECT_EQ(log.latest, members);
+
+  commit_whole_log(data_);
+  EXPECT_EQ(summarize_log(data_)->committed, log.end.index);
+  start(EtcdLaunch::Mode::kAlone);
+  EXPECT_TRUE(ledger_.get("last"));
+}
+
+TEST_F(EtcdTest, ATornEndOfTheLogIsDroppedButOtherDamageIsReported) {
+  const std::string value(4 * KiB, 'v');
+  ledger_.commit_or_throw({.puts = {{"key", value}}});
+  process_.reset();
+  const LogIndex end = summarize_log(data_)->end.index;
+  const Path wal = files_in(data_ / "member" / "wal", ".wal").at(0);
+  const Bytes sector = round_up(read_file(wal).find(value), 512);
+
+  std::fstream(wal).seekp(sector) << 'w';
+  EXPECT_THROW(summarize_log(data_), Corrupt);
+  std::fstream(wal).seekp(sector) << std::string(512, '\0');
+  EXPECT_EQ(summarize_log(data_)->end.index, end - 1);
+}
+
+}  // namespace
+}  // namespace harrow

@@ -1,0 +1,149 @@
+#include "ledger/voters/restart_rules.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+namespace harrow {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using Kind = Restart::Kind;
+
+Address node(std::uint16_t number) {
+  return {"10.0.0.1", number};
+}
+
+Members voters(const std::vector<std::uint16_t>& numbers) {
+  Members members;
+  for (const std::uint16_t number : numbers) members.push_back({{number}, node(number)});
+  return members;
+}
+
+class RestartRulesTest : public testing::Test {
+ protected:
+  RestartRulesTest() {
+    for (std::uint16_t i = 1; i <= 5; ++i) {
+      founders_.push_back(node(i));
+      at(i) = {.log = LogSummary{{i}, {2, 100U + i}, 90, five_, five_}, .may_found = true};
+    }
+  }
+
+  Report& at(std::uint16_t number) { return reports_[node(number)]; }
+  Restart decide() const { return decide_restart(reports_, founders_); }
+
+  void expect_wait(const std::string& phrase) const {
+    EXPECT_EQ(decide().kind, Kind::kWait);
+    EXPECT_THAT(decide().reason, HasSubstr(phrase));
+  }
+
+  const Members five_ = voters({1, 2, 3, 4, 5});
+  std::vector<Address> founders_;
+  Reports reports_;
+};
+
+TEST_F(RestartRulesTest, StartsTheNewestAndOnlyAQuorum) {
+  at(1).log->end = {3, 95};  // A later term beats a longer log.
+  EXPECT_EQ(decide().kind, Kind::kResume);
+  EXPECT_THAT(decide().starting, ElementsAre(node(1), node(4), node(5)));
+  EXPECT_EQ(decide().stopping.size(), 5);
+}
+
+TEST_F(RestartRulesTest, WaitsForEveryVoterEvenWhenTwoNeverStopped) {
+  at(1).state = at(2).state = Report::State::kElecting;
+  EXPECT_EQ(decide().stopping.size(), 5);
+  reports_.erase(node(3));
+  expect_wait("missing: 10.0.0.1:3");
+}
+
+TEST_F(RestartRulesTest, LeavesAQuorumAloneUntilItIsStuck) {
+  at(1).state = at(2).state = at(3).state = Report::State::kElecting;
+  expect_wait("electing");
+  at(1).state = Report::State::kStuck;
+  EXPECT_EQ(decide().kind, Kind::kResume);
+  at(1).state = Report::State::kServing;
+  expect_wait("has a leader");
+}
+
+TEST_F(RestartRulesTest, NeverStartsADiskThatIsEmptyDamagedOrAnEarlierMembers) {
+  at(5).damaged = true;
+  at(4).log->owner = {44};
+  at(4).log->end = {2, 50};
+  EXPECT_THAT(decide().starting, ElementsAre(node(1), node(2), node(3)));
+  at(3) = {};
+  expect_wait("only 2 of the ledger's 5 voters");
+}
+
+TEST_F(RestartRulesTest, FoundsOnlyWhenAllFoundersAnswerAndNoneRemembers) {
+  for (auto& [address, report] : reports_) report.log.reset();
+  at(1).log = {{1}, {1, 5}, 5, five_, five_};  // An earlier founding that never had a leader.
+  EXPECT_EQ(decide().kind, Kind::kFound);
+  at(2).damaged = true;
+  EXPECT_EQ(decide().kind, Kind::kWait);
+  at(2) = {.may_found = true, .roster = Roster{.index = 900, .members = voters({6, 7, 8, 9, 10})}};
+  EXPECT_EQ(decide().kind, Kind::kWait);
+  at(2) = {};
+  expect_wait("--rejoin");
+  reports_.erase(node(2));
+  expect_wait("missing: 10.0.0.1:2");
+}
+
+TEST_F(RestartRulesTest, ARemovalInFlightNeedsTheLeavingVoterUntilItIsKnownCommitted) {
+  at(5).log->latest = voters({2, 3, 4, 5});
+  at(5).log->last_change = 101;
+  reports_.erase(node(1));
+  expect_wait("missing: 10.0.0.1:1");
+  at(2).log->committed = 101;
+  EXPECT_THAT(decide().starting, ElementsAre(node(3), node(4), node(5)));
+}
+
+TEST_F(RestartRulesTest, AVoterWhosePromotionIsInFlightIsHeardButNotStarted) {
+  at(5).log->settled[3].learner = true;
+  at(5).log->last_change = 101;
+  EXPECT_EQ(decide().stopping.size(), 5);
+  EXPECT_THAT(decide().starting, ElementsAre(node(2), node(3), node(5)));
+}
+
+TEST_F(RestartRulesTest, TheNewestLogNamesTheVotersWhateverStaleDisksBelieve) {
+  const Members later = voters({3, 4, 5, 6, 7});
+  at(5).log = {{5}, {3, 200}, 200, later, later};
+  EXPECT_TRUE(members_mentioned(reports_).contains(node(7)));
+  expect_wait("missing: 10.0.0.1:6, 10.0.0.1:7");
+}
+
+TEST_F(RestartRulesTest, RetiredVotersKeepStaleDisksFromRevivingAnOldLedger) {
+  at(1) = at(2) = {.roster = Roster{.index = 900, .members = voters({6, 7, 8, 9, 10})}};
+  expect_wait("later entries were written");
+}
+
+TEST_F(RestartRulesTest, LogsFromBeforeAForcedRecoveryDoNotCount) {
+  at(1) = {.era = 1, .log = LogSummary{{1}, {2, 50}, 50, voters({1}), voters({1})}};
+  EXPECT_THAT(decide().starting, ElementsAre(node(1)));
+  EXPECT_EQ(decide().era, 1);
+}
+
+TEST_F(RestartRulesTest, WhicheverTwoDisksAreSpoiltEveryAcknowledgedWriteIsKept) {
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 10000; ++trial) {
+    std::vector<LogIndex> ends;
+    for (std::uint16_t i = 1; i <= 5; ++i) {
+      ends.push_back(6 + random() % 8);
+      at(i) = {.log = LogSummary{{i}, {2, ends.back()}, 5, five_, five_}};
+    }
+    std::ranges::sort(ends);
+    for (int spoilt = 0; spoilt < 2; ++spoilt) {
+      Report& report = at(1 + random() % 5);
+      if (report.log) report.log->end.index -= random() % (report.log->end.index - 5);
+      if (random() % 3 == 0) report = {.damaged = random() % 2 == 0};
+    }
+    const Restart restart = decide();
+    ASSERT_EQ(restart.starting.size(), 3);
+    EXPECT_TRUE(std::ranges::any_of(restart.starting, [&](const Address& started) {
+      return reports_[started].log->end.index >= ends[2];
+    }));
+  }
+}
+
+}  // namespace
+}  // namespace harrow

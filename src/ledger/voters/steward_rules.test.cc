@@ -1,0 +1,95 @@
+#include "ledger/voters/steward_rules.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <random>
+
+namespace harrow {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+Address node(std::uint16_t number) {
+  return {"10.0.0.1", number};
+}
+
+class StewardRulesTest : public testing::Test {
+ protected:
+  StewardRulesTest() {
+    for (std::uint16_t i = 0; i < 5; ++i) {
+      views_.push_back({{{i}, node(i)}, Health::kSound, std::to_string(i), i == 0});
+    }
+  }
+
+  Move next() const { return next_move(views_, candidates_, 5); }
+
+  // Makes the move; a learner catches up at once.
+  void make(const Move& move) {
+    std::erase_if(views_, [&](auto& view) { return view.member.id == move.remove; });
+    if (move.add) {
+      const std::string host = std::ranges::find(candidates_, *move.add, &Candidate::node)->host;
+      views_.push_back({{{next_id_++}, *move.add, 0, true}, Health::kSound, host});
+    }
+    for (MemberView& view : views_) view.member.learner &= view.member.id != move.promote;
+  }
+
+  std::vector<MemberView> views_;
+  std::vector<Candidate> candidates_;
+  std::uint64_t next_id_ = 100;
+};
+
+TEST_F(StewardRulesTest, ALostVoterStaysUntilItsSuccessorOnAFreshHostHasCaughtUp) {
+  views_[1].health = Health::kLost;
+  EXPECT_EQ(next(), Move{});
+  candidates_ = {{node(5), "0"}, {node(6), "fresh"}};
+  EXPECT_EQ(next(), Move{.add = node(6)});
+  make(next());
+  views_.back().health = Health::kDoubtful;
+  EXPECT_EQ(next(), Move{});
+  views_.back().health = Health::kSound;
+  EXPECT_EQ(next(), (Move{.remove = MemberId{1}, .promote = MemberId{100}}));
+  views_[1].health = Health::kSound;  // It was only silent.
+  EXPECT_EQ(next(), Move{.remove = MemberId{100}});
+}
+
+TEST_F(StewardRulesTest, AReturningNodeFirstLosesItsOwnOldMember) {
+  views_[1].health = views_[2].health = Health::kLost;
+  candidates_ = {{node(0), "0"}, {node(2), "2"}};
+  EXPECT_EQ(next(), (Move{.remove = MemberId{2}, .add = node(2)}));
+}
+
+TEST_F(StewardRulesTest, AVoterThatTheQuorumNeedsIsKeptThoughItDiverges) {
+  views_[1].health = views_[2].health = Health::kDoubtful;
+  views_[3].health = Health::kDiverged;
+  candidates_ = {{node(3), "3"}, {node(5), "5"}};
+  EXPECT_EQ(next(), Move{});
+}
+
+TEST_F(StewardRulesTest, AlwaysEndsWithFiveSoundVotersAndNeverHasFewerThanFour) {
+  std::mt19937 random(1);
+  const auto votes = [](const MemberView& view) { return !view.member.learner; };
+  for (int trial = 0; trial < 2000; ++trial) {
+    candidates_.clear();
+    for (std::uint16_t i = 0; i < 8; ++i)
+      candidates_.push_back({node(i), std::to_string(random() % 4)});
+    for (MemberView& view : views_) view.host = candidates_[view.member.node.port].host;
+    for (int lost = 0; lost < 2; ++lost) views_[1 + random() % 4].health = Health::kLost;
+    for (int moves = 0; next() != Move{}; ++moves) {
+      ASSERT_LT(moves, 20);
+      make(next());
+      ASSERT_THAT(std::ranges::count_if(views_, votes), testing::AnyOf(4, 5));
+    }
+    ASSERT_EQ(std::ranges::count(views_, Health::kSound, &MemberView::health), 5);
+  }
+}
+
+TEST(Dissenters, AreThoseWhoDifferFromAMajorityOnTheSameHistory) {
+  EXPECT_THAT(dissenters({{{1}, {0, 7}}, {{2}, {0, 8}}, {{3}, {0, 7}}}), ElementsAre(MemberId{2}));
+  EXPECT_THAT(dissenters({{{1}, {0, 7}}, {{2}, {5, 8}}, {{3}, {0, 7}}}), IsEmpty());
+  EXPECT_THAT(dissenters({{{1}, {0, 7}}, {{2}, {0, 8}}}), IsEmpty());
+}
+
+}  // namespace
+}  // namespace harrow
