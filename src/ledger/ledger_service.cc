@@ -6,6 +6,7 @@
 #include <future>
 #include <set>
 
+#include "base/random.h"
 #include "ledger/tunables.h"
 #include "ledger/voters/voter.h"
 
@@ -27,7 +28,7 @@ std::string disk_identity(const Path& folder) {
   } catch (const Error& error) {
     spdlog::debug("this disk is new: {}", error.what());
   }
-  const std::string identity = fmt::format("{:016x}", random_word());
+  const std::string identity = random_hex(8);
   try {
     write_file_durably(file, encode(identity));
   } catch (const Unavailable& error) {

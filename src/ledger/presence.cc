@@ -72,7 +72,7 @@ void Presence::follow_roster() {
   if (!roster) return;
   // The leader first: the others would pass every renewal and write on to it.
   std::vector<Address> voters = {roster->leader};
-  for (const Member& member : roster->members) {
+  for (const Member& member : voters_among(roster->members)) {
     if (member.node != roster->leader) voters.push_back(member.node);
   }
   if (voters != followed_) context_.ledger.set_voters(followed_ = voters);

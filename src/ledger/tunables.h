@@ -71,9 +71,10 @@ inline constexpr Seconds kOrderTimeout{5};
 // A silent voter is replaced after this long. One whose port refuses is replaced at once.
 inline constexpr Seconds kVoterSilence{8};
 
-// A new member has this long to open its port, and then to catch up.
+// A new member has this long to open its port, and then to catch up. A joining etcd waits 10 to
+// 20 s for each member that is paused.
 inline constexpr Seconds kStartAllowance{5};
-inline constexpr Seconds kCatchUpAllowance{30};
+inline constexpr Seconds kCatchUpAllowance{60};
 
 // A node that failed to become a voter, or a disk that etcd failed on, is passed over this long.
 inline constexpr Seconds kShunTime{20};

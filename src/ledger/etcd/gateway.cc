@@ -50,6 +50,13 @@ int before_sending(Transfer* transfer, char*, char*, int, int) {
                                                              : CURL_PREREQFUNC_OK;
 }
 
+curl_slist* headers_for(Needs needs) {
+  // An empty value drops libcurl's own header. With Accept, etcd logs a warning for each request.
+  curl_slist* headers = curl_slist_append(curl_slist_append(nullptr, "Expect:"), "Accept:");
+  if (needs == Needs::kLeader) curl_slist_append(headers, "Grpc-Metadata-Hasleader: true");
+  return headers;
+}
+
 }  // namespace
 
 class Gateway::Connection {
@@ -134,9 +141,8 @@ class Gateway::Connection {
 
   CURL* easy_ = curl_easy_init();
   CURLM* multi_ = curl_multi_init();
-  curl_slist* plain_headers_ = curl_slist_append(nullptr, "Expect:");
-  curl_slist* leader_headers_ =
-      curl_slist_append(curl_slist_append(nullptr, "Expect:"), "Grpc-Metadata-Hasleader: true");
+  curl_slist* plain_headers_ = headers_for(Needs::kOnlyThisMember);
+  curl_slist* leader_headers_ = headers_for(Needs::kLeader);
 };
 
 Gateway::Gateway(Credentials credentials) : credentials_(std::move(credentials)) {

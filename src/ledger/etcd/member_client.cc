@@ -21,7 +21,7 @@ Members MemberClient::members() {
 ContentHash MemberClient::hash(Revision revision) {
   // The gateway's own path for this is shadowed by another call's.
   const auto [compacted, hash] =
-      etcd::read_hash(body_of(gateway_.send({.url = peer_url(node_) + "/members/hashKV",
+      etcd::read_hash(body_of(gateway_.send({.url = peer_url(node_) + "/members/hashkv",
                                              .body = etcd::hash_request(revision),
                                              .timeout = kOrderTimeout,
                                              .method = "GET"})));

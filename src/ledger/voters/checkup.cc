@@ -46,7 +46,7 @@ void Checkup::audit(const Members& members) {
     try {
       hashes[member.id] = MemberClient(gateway_, member.node).hash(common);
     } catch (const Unavailable& error) {
-      spdlog::debug("left out of the ledger's audit: {}", error.what());
+      spdlog::warn("left out of the ledger's audit: {}", error.what());
     }
   }
   for (const MemberId id : dissenters(hashes)) {

@@ -50,8 +50,10 @@ void Seat::start(const StartMember& order) {
     sync_folder(config_.folder.parent_path());
     write_file_durably(era_file(config_.folder), encode(order.era));
   }
+  failed_at_ = Clock::now();  // Stands if the disk is full, so that another is chosen next time.
   process_ = std::make_unique<EtcdProcess>(
       EtcdLaunch{order.mode, config_.folder, config_.node, order.members}, gateway_.credentials());
+  failed_at_.reset();
   spdlog::info("started etcd as process {}", process_->pid());
   era_ = order.era;
   occupied_ = true;

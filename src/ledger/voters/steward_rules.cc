@@ -68,7 +68,7 @@ const Candidate* best_candidate(const std::vector<Candidate>& candidates, const 
 
 Move settle_learner(const MemberView& learner, const Views& voters, std::size_t wanted) {
   const MemberId id = learner.member.id;
-  if (must_go(learner)) return {.remove = id};
+  if (must_go(learner) || learner.host.empty()) return {.remove = id};
   if (learner.health == Health::kDoubtful) return {};
   if (voters.size() < wanted) return {.promote = id};
   const MemberView* leaving = voter_to_replace(voters, learner.host);
@@ -86,11 +86,12 @@ Move next_move(const Views& members, const std::vector<Candidate>& candidates, s
   const Candidate* candidate = best_candidate(candidates, voters, wanted);
   if (!candidate) return {};
   if (voters.size() < wanted) return {.add = candidate->node};
-  if (const MemberView* own = view_at(candidate->node, voters)) {
-    return {.remove = own->member.id, .add = candidate->node};
-  }
-  // The voter stays until its successor has caught up.
-  return voter_to_replace(voters, candidate->host) ? Move{.add = candidate->node} : Move{};
+  const MemberView* own = view_at(candidate->node, voters);
+  const MemberView* leaving = own ? own : voter_to_replace(voters, candidate->host);
+  if (!leaving) return {};
+  // A sound voter stays until its successor has caught up. A paused one would hold that up.
+  if (!must_go(*leaving)) return {.add = candidate->node};
+  return {.remove = leaving->member.id, .add = candidate->node};
 }
 
 std::vector<MemberId> dissenters(const std::map<MemberId, ContentHash>& hashes) {

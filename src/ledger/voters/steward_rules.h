@@ -22,7 +22,7 @@ enum class Health {
 struct MemberView {
   Member member;
   Health health = Health::kSound;
-  std::string host;  // Empty if unknown.
+  std::string host;  // Empty if its node is not live.
   bool leads = false;
 };
 

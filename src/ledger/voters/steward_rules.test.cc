@@ -40,17 +40,26 @@ class StewardRulesTest : public testing::Test {
   std::uint64_t next_id_ = 100;
 };
 
-TEST_F(StewardRulesTest, ALostVoterStaysUntilItsSuccessorOnAFreshHostHasCaughtUp) {
+TEST_F(StewardRulesTest, ALostVoterGivesWayToALearnerOnAFreshHostOnceThereIsOne) {
   views_[1].health = Health::kLost;
   EXPECT_EQ(next(), Move{});
   candidates_ = {{node(5), "0"}, {node(6), "fresh"}};
-  EXPECT_EQ(next(), Move{.add = node(6)});
+  EXPECT_EQ(next(), (Move{.remove = MemberId{1}, .add = node(6)}));
   make(next());
+  EXPECT_EQ(next(), Move{.promote = MemberId{100}});
   views_.back().health = Health::kDoubtful;
   EXPECT_EQ(next(), Move{});
-  views_.back().health = Health::kSound;
+  views_.back().host.clear();
+  EXPECT_EQ(next(), Move{.remove = MemberId{100}});
+}
+
+TEST_F(StewardRulesTest, ASoundVoterLeavesACrowdedHostOnlyWhenNothingElseIsWrong) {
+  views_[1].host = "0";
+  candidates_ = {{node(5), "fresh"}};
+  EXPECT_EQ(next(), Move{.add = node(5)});
+  make(next());
   EXPECT_EQ(next(), (Move{.remove = MemberId{1}, .promote = MemberId{100}}));
-  views_[1].health = Health::kSound;  // It was only silent.
+  views_[2].health = Health::kDoubtful;
   EXPECT_EQ(next(), Move{.remove = MemberId{100}});
 }
 

@@ -85,6 +85,7 @@ void Voter::seek_quorum(std::stop_token stop) {
 
 void Voter::retire_if_removed(const Report& own) {
   if (own.state != Report::State::kStopped && own.state != Report::State::kStuck) return;
+  set_mark(std::nullopt);
   // The roster stays on this disk, as proof that the log discarded was obsolete.
   const auto roster = context_.rosters.refresh(context_.ledger);
   if (roster && !find_member(roster->members, context_.node)) seat_.vacate(own.ballot);

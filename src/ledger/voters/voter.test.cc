@@ -141,7 +141,7 @@ TEST_F(VoterTest, AMemberWhoseDatabaseWasSilentlyChangedIsFoundOut) {
   found(5);
   const std::string truth(100, 't');
   cluster_->ledger().commit_or_throw({.puts = {{"audited", truth}}});
-  // The leader's disk is sure to be among those resumed, if only it and two others are newest.
+  // Two voters are left behind, so that this disk is sure to be among the three resumed.
   const std::size_t changed = voters_[0];
   const Path database = cluster_->etcd_data(changed) / "member" / "snap" / "db";
   ASSERT_TRUE(eventually([&] { return read_file(database).find(truth) != std::string::npos; }));
