@@ -40,6 +40,7 @@ class TestCluster {
   // first. Throws, with the nodes' logs, if that never happens.
   Nodes settle();
 
+  // The first that it gives: a node that has just been started may not listen yet.
   Report report(std::size_t node);
   std::string diagnosis(std::size_t node);
   std::string logs() const;
