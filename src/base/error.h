@@ -22,6 +22,12 @@ class Refused : public Error {
   using Error::Error;
 };
 
+// Reading the input would take more memory than the caller allowed.
+class TooLarge : public Refused {
+ public:
+  using Refused::Refused;
+};
+
 // A peer, the ledger or a disk did not serve us. Trying again later or elsewhere may help.
 class Unavailable : public Error {
  public:

@@ -38,6 +38,8 @@ class Archive {
       // Only a read past the end makes libzip check the entry's CRC.
       std::byte extra;
       if (zip_fread(entry.get(), &extra, 1) != 0) throw Refused("is damaged");
+    } catch (const TooLarge& refusal) {
+      throw TooLarge("{} {}", subject, refusal.what());
     } catch (const Refused& refusal) {
       throw Refused("{} {}", subject, refusal.what());
     }
@@ -124,8 +126,8 @@ void check_entry_count(const Path& npz, const NetworkLimits& limits) {
   std::uint32_t directory_bytes = 0;
   std::memcpy(&directory_bytes, tail.data() + end + kDirectorySizeField, sizeof directory_bytes);
   if (directory_bytes > limits.structure_bytes) {
-    throw Refused("the .npz file's list of arrays is {} long, and the limit is {}",
-                  format_bytes(directory_bytes), format_bytes(limits.structure_bytes));
+    throw TooLarge("the .npz file's list of arrays is {} long, and the limit is {}",
+                   format_bytes(directory_bytes), format_bytes(limits.structure_bytes));
   }
 }
 

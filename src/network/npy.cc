@@ -121,7 +121,7 @@ std::string read_npy_text(const NpyHeader& header, const ByteSource& source, Byt
   if (!one_string && !byte_array) throw Refused("must be one string of JSON");
   const std::uint64_t length = one_string ? header.width : header.shape[0];
   if (length > limit) {
-    throw Refused("is {} long, and the limit is {}", format_bytes(length), format_bytes(limit));
+    throw TooLarge("is {} long, and the limit is {}", format_bytes(length), format_bytes(limit));
   }
   if (header.kind != 'U') return read_string(source, length);
 

@@ -80,6 +80,7 @@ struct Node::Parts {
   HttpClient client{client_options(config)};
   LedgerService ledger_service{ledger_config(config), server};
   GangPort gang_port{server};
+  GangMemory gang_memory;
   Disk disk{config.data / "store", config.disk_budget};
   BlobStore blobs{self, disk, server, client};
   CaptureStore captures{self, disk, server, client};
@@ -87,6 +88,7 @@ struct Node::Parts {
                          .server = server,
                          .client = client,
                          .gang_port = gang_port,
+                         .gang_memory = gang_memory,
                          .disk = disk,
                          .blobs = blobs,
                          .captures = captures,

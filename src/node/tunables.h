@@ -31,6 +31,10 @@ inline constexpr Seconds kMaxPlanningTime{3600};
 inline constexpr Bytes kStructureExpansion = 10;
 inline constexpr Bytes kOptionsExpansion = 24;
 
+// What planning holds. On lattices it was measured at 1.4 KiB for a tensor of four axes.
+inline constexpr Bytes kPlanningBytesPerTensor = 1 * KiB;
+inline constexpr Bytes kPlanningBytesPerAxis = 192;
+
 // A smaller upload that finds the node planning is sent elsewhere; a larger one waits its turn,
 // since sending it again would cost more.
 inline constexpr Bytes kQueuedUploadBytes = 64 * MiB;

@@ -172,7 +172,7 @@ std::uint64_t most_operand_blocks(const Modes& result_block_modes, const Modes& 
 }
 
 Bytes gang_allowance(Bytes cap) {
-  return cap - std::min(kPlanningReserve, cap / 4);
+  return cap - std::clamp(kPlanningReserve, cap / 64, cap / 4);
 }
 
 }  // namespace harrow

@@ -5,7 +5,8 @@
 
 namespace harrow {
 
-// Held back from a node's cap for one planning or upload at a time, or a quarter of a small cap.
+// Held back from a node's cap for one planning or upload at a time; but at least a 64th of the
+// cap, and at most a quarter.
 inline constexpr Bytes kPlanningReserve = 10 * MiB;
 
 // A node's threads, HTTP server, ledger client and store buffers.

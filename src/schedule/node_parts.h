@@ -6,6 +6,7 @@
 
 #include "ledger/ledger.h"
 #include "ledger/membership.h"
+#include "schedule/gang_memory.h"
 #include "schedule/peers.h"
 #include "store/blob_store.h"
 #include "store/capture_store.h"
@@ -19,6 +20,7 @@ struct NodeParts {
   HttpServer& server;
   HttpClient& client;
   GangPort& gang_port;
+  GangMemory& gang_memory;
   Disk& disk;
   BlobStore& blobs;
   CaptureStore& captures;

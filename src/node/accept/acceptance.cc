@@ -16,16 +16,20 @@
 namespace harrow {
 namespace {
 
+constexpr char kLeafFile[] = "leaves";
+constexpr char kPlanFile[] = "plan";
+
 // Begins with the time, so that the ledger lists the oldest job first.
 JobId new_job_id(WallTime now) {
   return {fmt::format("j{:011x}{}", static_cast<std::uint64_t>(now.count() * 1000), random_hex(4))};
 }
 
-Submission read_submission(const Upload& upload, Bytes memory) {
+Submission read_submission(const Upload& upload, Bytes cap) {
   if (!upload.sha256.empty() && digest_of(*upload.body).hex() != upload.sha256) {
     throw Corrupt("the upload does not match its Harrow-SHA256 header; send it again");
   }
-  Submission submission = parse_submission(take_options(*upload.body, memory / kOptionsExpansion));
+  const Bytes longest_line = (cap - gang_allowance(cap)) / kOptionsExpansion;
+  Submission submission = parse_submission(take_options(*upload.body, longest_line));
   if (submission.owner.empty()) submission.owner = upload.caller.owner;
   if (submission.owner != upload.caller.owner && !upload.caller.administrator) {
     throw HttpError(403, "only an administrator may submit for '{}'", submission.owner);
@@ -35,6 +39,19 @@ Submission read_submission(const Upload& upload, Bytes memory) {
 
 Bytes disk_size(const NodeConfig& config) {
   return std::min<Bytes>(config.disk_budget, std::filesystem::space(config.data).capacity);
+}
+
+// A search that was cut short may be off by orders of magnitude, so neither its plan nor its
+// refusal is final.
+Plan plan_in_full(const Network& network, const ClusterProfile& profile, const PlanOptions& options,
+                  std::stop_token stop) {
+  try {
+    Plan plan = make_plan(network, profile, options, stop);
+    if (!stop.stop_requested()) return plan;
+  } catch (const Refused&) {
+    if (!stop.stop_requested()) throw;
+  }
+  throw HttpError(429, "this node had to stop planning; try another node");
 }
 
 // Keeps a job's blobs from being collected until the job is in the ledger, or never will be.
@@ -67,41 +84,64 @@ struct Acceptance::Census {
 };
 
 Acceptance::Acceptance(const NodeConfig& config, const NodeParts& parts)
-    : config_(config),
-      parts_(parts),
-      memory_(config.memory_cap - gang_allowance(config.memory_cap)),
-      plans_(parts.disk, parts.server, parts.client) {}
+    : config_(config), parts_(parts), plans_(parts.disk, parts.server, parts.client) {}
 
 JobId Acceptance::accept(const Upload& upload, std::stop_token stop) {
-  const Submission submission = read_submission(upload, memory_);
+  const Submission submission = read_submission(upload, config_.memory_cap);
   if (!upload.idempotency_key.empty()) {
     const auto earlier = find_job_by_key(parts_.ledger, submission.owner, upload.idempotency_key);
     if (earlier) return *earlier;
   }
-  const Census census = take_census();
-
-  const TemporaryFolder scratch(parts_.disk.scratch_path().parent_path());
-  const Path leaf_file = scratch.path() / "leaves";
-  const Path plan_file = scratch.path() / "plan";
-  NewJob job{.record = {.id = new_job_id(upload.arrived_at),
-                        .owner = submission.owner,
-                        .name = submission.name,
-                        .priority = submission.priority,
-                        .tolerance = submission.tolerance,
-                        .submitted_at = upload.arrived_at},
+  const TemporaryFolder folder(parts_.disk.scratch_path().parent_path());
+  NewJob job{.record = prepare(upload, submission, folder.path(), stop),
              .idempotency_key = upload.idempotency_key};
-  {
-    const NetworkLimits limits{.structure_bytes = memory_ / kStructureExpansion,
-                               .value_bytes = disk_size(config_),
-                               .free_bytes = parts_.disk.available()};
-    const Network network = unpack_network(upload.body->path(), leaf_file, limits);
-    const auto began = Clock::now();
-    const Plan plan = plan_job(network, submission, census, stop);
-    job.record.planning_time = Clock::now() - began;
-    job.record.shape = shape_of(plan, submission.verifies(plan) ? Verify::kYes : Verify::kNo);
-    File::create(plan_file).write(0, bytes_of(encode_plan(plan)));
+  return store_and_commit(std::move(job), folder.path(), stop);
+}
+
+// Leaves the leaf file and the plan in `folder`.
+JobRecord Acceptance::prepare(const Upload& upload, const Submission& submission,
+                              const Path& folder, std::stop_token stop) {
+  const Census census = take_census();
+  PlanningMemory memory(config_.memory_cap, parts_.gang_memory, stop);
+  const Network network = unpack(upload.body->path(), folder / kLeafFile, memory);
+
+  const auto began = Clock::now();
+  const Plan plan = plan_job(network, submission, census, memory);
+  File::create(folder / kPlanFile).write(0, bytes_of(encode_plan(plan)));
+  return {.id = new_job_id(upload.arrived_at),
+          .owner = submission.owner,
+          .name = submission.name,
+          .priority = submission.priority,
+          .tolerance = submission.tolerance,
+          .shape = shape_of(plan, submission.verifies(plan) ? Verify::kYes : Verify::kNo),
+          .submitted_at = upload.arrived_at,
+          .planning_time = Clock::now() - began};
+}
+
+// Also makes sure of the memory to plan the network in.
+Network Acceptance::unpack(const Path& npz, const Path& leaf_file, PlanningMemory& memory) const {
+  const auto unpack_in_memory = [&] {
+    return unpack_network(npz, leaf_file,
+                          {.structure_bytes = memory.size() / kStructureExpansion,
+                           .value_bytes = disk_size(config_),
+                           .free_bytes = parts_.disk.available()});
+  };
+  Network network;
+  try {
+    network = unpack_in_memory();
+  } catch (const TooLarge&) {
+    memory.enlarge();
+    network = unpack_in_memory();
   }
-  return store_and_commit(std::move(job), leaf_file, plan_file, stop);
+
+  const Bytes need = planning_need(network);
+  if (need > memory.largest_size()) {
+    throw Refused("planning {} tensors takes about {}, but a node of {} has {} for it",
+                  network.inputs.size(), format_bytes(need), format_bytes(config_.memory_cap),
+                  format_bytes(memory.largest_size()));
+  }
+  if (need > memory.size()) memory.enlarge();
+  return network;
 }
 
 Acceptance::Census Acceptance::take_census() const {
@@ -123,34 +163,32 @@ Acceptance::Census Acceptance::take_census() const {
 
 // A plan for the live nodes runs now. Failing that, one for all known nodes waits for the others.
 Plan Acceptance::plan_job(const Network& network, const Submission& submission,
-                          const Census& census, std::stop_token stop) {
+                          const Census& census, const PlanningMemory& memory) {
   PlanOptions options = plan_options(submission.plan, network);
   const Digest key = plan_key(network, census.live, options);
   if (submission.reuse_plan) {
     if (std::optional<Plan> plan = plans_.find(key, census.peers)) return std::move(*plan);
   }
   options.search_threads = config_.threads;
-  options.search_memory = memory_;
+  options.search_memory = memory.size();
   try {
-    Plan plan = make_plan(network, census.live, options, stop);
-    if (!stop.stop_requested()) plans_.keep(key, plan, census.peers);
+    Plan plan = plan_in_full(network, census.live, options, memory.stop());
+    plans_.keep(key, plan, census.peers);
     return plan;
   } catch (const Refused&) {
-    if (stop.stop_requested()) throw Unavailable("this node is stopping; try another");
     if (encode(census.known) == encode(census.live)) throw;
-    return make_plan(network, census.known, options, stop);
+    return plan_in_full(network, census.known, options, memory.stop());
   }
 }
 
-JobId Acceptance::store_and_commit(NewJob job, const Path& leaf_file, const Path& plan_file,
-                                   std::stop_token stop) const {
+JobId Acceptance::store_and_commit(NewJob job, const Path& folder, std::stop_token stop) const {
   const JobId id = job.record.id;
   // Planning may have taken long, so the census is stale.
   const std::vector<Peer> live = peers_of(read_live_nodes(parts_.ledger));
 
   const AcceptanceMark mark(parts_.ledger, id, parts_.self());
-  job.leaves = record_of(parts_.blobs.put(id, leaf_file, live, stop));
-  job.plan = record_of(parts_.blobs.put(id, plan_file, live, stop));
+  job.leaves = record_of(parts_.blobs.put(id, folder / kLeafFile, live, stop));
+  job.plan = record_of(parts_.blobs.put(id, folder / kPlanFile, live, stop));
   job.record.accepted_at = wall_now();
   const JobId accepted = create_job(parts_.ledger, job, {.conditions = {mark.stands()}});
   if (accepted == id) {

@@ -11,6 +11,7 @@
 
 #include "ledger/jobs/lifecycle.h"
 #include "node/accept/plan_cache.h"
+#include "node/accept/planning_memory.h"
 #include "node/accept/submission.h"
 #include "node/config.h"
 #include "schedule/node_parts.h"
@@ -37,14 +38,15 @@ class Acceptance {
   struct Census;
 
   Census take_census() const;
+  JobRecord prepare(const Upload& upload, const Submission& submission, const Path& folder,
+                    std::stop_token stop);
+  Network unpack(const Path& npz, const Path& leaf_file, PlanningMemory& memory) const;
   Plan plan_job(const Network& network, const Submission& submission, const Census& census,
-                std::stop_token stop);
-  JobId store_and_commit(NewJob job, const Path& leaf_file, const Path& plan_file,
-                         std::stop_token stop) const;
+                const PlanningMemory& memory);
+  JobId store_and_commit(NewJob job, const Path& folder, std::stop_token stop) const;
 
   const NodeConfig& config_;
   const NodeParts& parts_;
-  const Bytes memory_;
   PlanCache plans_;
 };
 

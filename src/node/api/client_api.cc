@@ -148,7 +148,6 @@ void ClientApi::submit(const HttpRequest& request, const HttpReply& reply) {
       const JobId id = acceptance_.accept(upload, stop_.get_token());
       return job_response(id, read_job_status(parts_.ledger, id));
     });
-    release_free_memory();
     --submissions_;  // Before the reply, so that the same client's next job finds us free.
     reply(std::move(response));
   });

@@ -156,6 +156,8 @@ Failure current_failure() {
 
 void work_in_gang(const NodeParts& parts, const Summons& summons, const Briefing& briefing,
                   Mailbox& mailbox, std::stop_token stop) {
+  const GangMemory::Hold memory = parts.gang_memory.take(stop);
+  if (!memory) return;
   // The failure is reported before the work is taken down, which may wait for a capture.
   std::optional<GangWork> work(std::in_place, parts, summons, briefing, mailbox, stop);
   try {

@@ -1,0 +1,40 @@
+#include "node/accept/planning_memory.h"
+
+#include "node/machine.h"
+#include "node/tunables.h"
+#include "plan/memory_bound.h"
+#include "wire/http.h"
+
+namespace harrow {
+
+Bytes planning_need(const Network& network) {
+  Bytes need = network.inputs.size() * kPlanningBytesPerTensor;
+  for (const Indices& axes : network.inputs) need += axes.size() * kPlanningBytesPerAxis;
+  return need;
+}
+
+PlanningMemory::PlanningMemory(Bytes cap, GangMemory& gang_memory, std::stop_token stop)
+    : cap_(cap),
+      size_(cap - gang_allowance(cap)),
+      gang_memory_(gang_memory),
+      forward_stop_(stop, [this] { stop_.request_stop(); }) {}
+
+// Before the loan ends, so that the gang finds the pages free.
+PlanningMemory::~PlanningMemory() {
+  release_free_memory();
+}
+
+Bytes PlanningMemory::largest_size() const {
+  return cap_ - fixed_overhead(1);
+}
+
+void PlanningMemory::enlarge() {
+  if (!loan_) loan_ = gang_memory_.borrow(stop_);
+  if (!loan_) {
+    throw HttpError(429, "this node is computing, and has only {} to plan in; try another node",
+                    format_bytes(size_));
+  }
+  size_ = largest_size();
+}
+
+}  // namespace harrow

@@ -1,0 +1,40 @@
+// The memory in which one job is unpacked and planned. That is the part of the cap which is held
+// back from gangs, and for a larger network the gang's part too, if the node has no gang.
+#pragma once
+
+#include <functional>
+
+#include "base/units.h"
+#include "network/network.h"
+#include "schedule/gang_memory.h"
+
+namespace harrow {
+
+// An upper estimate of what planning holds, the network and the plan included.
+Bytes planning_need(const Network& network);
+
+class PlanningMemory {
+ public:
+  PlanningMemory(Bytes cap, GangMemory& gang_memory, std::stop_token stop);
+  ~PlanningMemory();
+
+  Bytes size() const { return size_; }
+  // With the gang's part.
+  Bytes largest_size() const;
+
+  // Borrows the gang's part. If a gang has it, throws a 429, since another node may be idle.
+  void enlarge();
+
+  // Stops with the constructor's, and when a gang wants its part back.
+  std::stop_token stop() const { return stop_.get_token(); }
+
+ private:
+  const Bytes cap_;
+  Bytes size_;
+  GangMemory& gang_memory_;
+  std::stop_source stop_;
+  const std::stop_callback<std::function<void()>> forward_stop_;
+  GangMemory::Hold loan_{nullptr, nullptr};
+};
+
+}  // namespace harrow
