@@ -49,6 +49,8 @@ inline constexpr Seconds kInquiryTime{1};
 inline constexpr Seconds kReplacementWait{1};
 // A node that failed a job is kept from it this long; doubled, up to twice, if it does so again.
 inline constexpr Seconds kShunTime{10};
+// For this long afterwards it is no reason to regroup a running gang, and a repeat counts.
+inline constexpr Seconds kGrudgeTime{300};
 // A coordinator whose gangs have fallen silent on it for this long may itself be the one cut off.
 inline constexpr Seconds kResignAfter{10};
 // A checkpoint is given up, or a job failed, at this many attempts: one might have been bad luck.
@@ -79,7 +81,7 @@ inline constexpr std::size_t kSelfSufficientGang = 8;
 // Forming a gang and fetching its files, besides the checkpoint that regrouping needs.
 inline constexpr Seconds kRegroupTime{1};
 // A running gang is regrouped only to grow by this factor.
-inline constexpr double kLeastGrowth = 1.4;
+inline constexpr double kLeastGrowth = 1.15;
 
 // --- The member
 

@@ -139,8 +139,8 @@ void share_out(std::vector<Applicant>& jobs, const Capacity& capacity) {
     if (job.target > 0 && job.target < job.most()) growing.push_back(&job);
   }
   const auto claim = [&](const Applicant* job) {
-    return std::tuple(owners[job->entry->owner], -std::int64_t{job->entry->priority},
-                      -job->time_on(job->target));
+    return std::tuple(job->demand().remaining_work < kSmallWork, owners[job->entry->owner],
+                      -std::int64_t{job->entry->priority}, -job->time_on(job->target));
   };
   for (; shared < capacity.busy_limit() && !growing.empty(); ++shared) {
     const auto next = std::ranges::min_element(growing, {}, claim);

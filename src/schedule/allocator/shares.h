@@ -19,7 +19,7 @@ void sort_by_precedence(std::vector<Applicant>& jobs, WallTime now);
 void admit(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime now);
 
 // Raises the targets of admitted jobs until they fill the processors: equally between owners, and
-// for each owner where the most work is left for each node.
+// for each owner where the most work is left for each node. Jobs that are nearly over come last.
 void share_out(std::vector<Applicant>& jobs, const Capacity& capacity);
 
 }  // namespace harrow::schedule

@@ -85,16 +85,29 @@ Finding examine(const Gang& gang, const NodeId& coordinator) {
 }
 
 void ShunList::add(const NodeRef& node, Seconds now) {
-  if (!contains(node)) until_[node] = now + backed_off(kShunTime, strikes_[node]++);
+  Grudge& grudge = grudges_[node];
+  if (!grudge.shunned)
+    grudge = {true, now + backed_off(kShunTime, grudge.strikes), grudge.strikes + 1};
 }
 
 bool ShunList::expire(Seconds now) {
-  return std::erase_if(until_, [&](const auto& shunned) { return shunned.second <= now; }) > 0;
+  bool let_back = false;
+  for (auto& [node, grudge] : grudges_) {
+    if (grudge.until <= now) let_back |= std::exchange(grudge.shunned, false);
+  }
+  std::erase_if(grudges_, [&](const auto& one) { return one.second.until + kGrudgeTime <= now; });
+  return let_back;
+}
+
+bool ShunList::contains(const NodeRef& node) const {
+  return suspects(node) && grudges_.at(node).shunned;
 }
 
 std::vector<NodeRef> ShunList::nodes() const {
   std::vector<NodeRef> nodes;
-  for (const auto& [node, until] : until_) nodes.push_back(node);
+  for (const auto& [node, grudge] : grudges_) {
+    if (grudge.shunned) nodes.push_back(node);
+  }
   return nodes;
 }
 

@@ -35,12 +35,19 @@ class ShunList {
   // Returns whether any was let back.
   bool expire(Seconds now);
 
-  bool contains(const NodeRef& node) const { return until_.contains(node); }
+  bool contains(const NodeRef& node) const;
+  // Shunned now, or not long ago.
+  bool suspects(const NodeRef& node) const { return grudges_.contains(node); }
   std::vector<NodeRef> nodes() const;
 
  private:
-  std::map<NodeRef, Seconds> until_;
-  std::map<NodeRef, unsigned> strikes_;
+  struct Grudge {
+    bool shunned = false;
+    Seconds until{};  // Of its last shunning.
+    unsigned strikes = 0;
+  };
+
+  std::map<NodeRef, Grudge> grudges_;
 };
 
 // `time`, doubled for each repeat, at most twice.

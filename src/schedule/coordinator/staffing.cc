@@ -21,7 +21,8 @@ void Coordinator::staff() {
     left = left.subspan(size);
   }
   if (book_.all_committed() && gangs_.empty() && !left.empty()) form_gang(left.first(1));
-  mark_retiring(awaiting_replacement ? 0 : left.size());
+  mark_retiring(std::ranges::count_if(
+      left, [&](const Borrowed& one) { return !shunned_.suspects(one.node); }));
   update_demand();
 }
 
@@ -132,6 +133,8 @@ std::vector<Borrowed> Coordinator::idle_nodes() const {
   std::ranges::copy_if(loan_.nodes, std::back_inserter(idle), [&](const Borrowed& borrowed) {
     return !busy.contains(borrowed.node.id.value) && !shunned_.contains(borrowed.node);
   });
+  std::ranges::stable_partition(idle,
+                                [&](const Borrowed& one) { return !shunned_.suspects(one.node); });
   return idle;
 }
 

@@ -1,0 +1,52 @@
+#include "ledger/jobs/lifecycle.h"
+
+#include <gtest/gtest.h>
+
+#include "ledger/jobs/blobs.h"
+#include "ledger/jobs/status.h"
+#include "ledger/testing/test_ledger.h"
+
+namespace harrow {
+namespace {
+
+class JobLifecycle : public testing::Test {
+ protected:
+  JobId create(std::string id, std::string owner, std::string key) {
+    return create_job(ledger_, {.record = {.id = {id}, .owner = owner}, .idempotency_key = key});
+  }
+
+  std::vector<BlobEntry> blobs() { return read_blobs_after(ledger_, "", 10); }
+
+  TestLedger etcd_;
+  Ledger& ledger_ = etcd_.ledger();
+};
+
+TEST_F(JobLifecycle, OneOwnersKeyMakesOneJob) {
+  EXPECT_EQ(create("first", "ann", "key").value, "first");
+  EXPECT_EQ(create("first", "ann", "key").value, "first");
+  EXPECT_EQ(create("second", "ann", "key").value, "first");
+  EXPECT_EQ(create("third", "bob", "key").value, "third");
+  EXPECT_EQ(read_unfinished_jobs(ledger_).size(), 2u);
+}
+
+TEST_F(JobLifecycle, AJobEndsOnceAndThenNeedsOnlyItsResult) {
+  const JobId job = create("job", "ann", "key");
+  const BlobEntry leaves = blobs().at(0);
+  EXPECT_FALSE(delete_job(ledger_, job));
+
+  const JobResult result{.mantissa = {.blob = BlobRecord{.holders = {NodeId{"old"}}}}};
+  ASSERT_TRUE(ledger_.commit(ending(job, {JobState::kDone, "", {}, result})).committed());
+  cancel_job(ledger_, job);
+  EXPECT_FALSE(replace_holders(ledger_, leaves, {}));
+  ASSERT_EQ(blobs().size(), 1u);
+  EXPECT_TRUE(replace_holders(ledger_, blobs()[0], {NodeId{"new"}}));
+  const JobStatus status = *read_job_status(ledger_, job);
+  EXPECT_EQ(status.state, JobState::kDone);
+  EXPECT_EQ(status.result->mantissa.blob->holders.at(0).value, "new");
+
+  EXPECT_TRUE(delete_job(ledger_, job));
+  ledger_.scan("jobs/", [](Entry entry) { ADD_FAILURE() << entry.key << " is left"; });
+}
+
+}  // namespace
+}  // namespace harrow

@@ -1,0 +1,163 @@
+#include "schedule/allocator/allocate.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "schedule/tunables.h"
+
+namespace harrow::schedule {
+namespace {
+
+using testing::HasSubstr;
+
+class Allocate : public testing::Test {
+ protected:
+  // Each on a host of its own, unless `host` is given.
+  void add_nodes(std::size_t count, Bytes cap = 64 * MiB, std::string host = "",
+                 unsigned cores = 1) {
+    for (std::size_t i = 0; i < count; ++i) {
+      const NodeId id{fmt::format("n{:04}", named_++)};
+      nodes_[id] = {{.id = id,
+                     .host = host.empty() ? id.value : host,
+                     .memory_cap = cap,
+                     .threads = 1,
+                     .host_cores = cores}};
+    }
+  }
+
+  QueueEntry& submit(std::string job, std::string owner, Rank least, Rank most,
+                     double work = 1000) {
+    return queue_[JobId{job}] = {.owner = owner,
+                                 .accepted_at = now_,
+                                 .shape = {.min_nodes = least, .gang_size = most},
+                                 .demand = {.wanted = most, .remaining_work = Seconds{work}}};
+  }
+
+  void decide() { loans_ = allocate(queue_, loans_, nodes_, NodeId{"n0000"}, now_); }
+
+  // Decides, with coordinators that give back at once, until nothing changes.
+  void settle() {
+    for (Loans before; decide(), loans_ != before; before = loans_) {
+      for (auto& [job, entry] : queue_) {
+        entry.demand.loan_number = loans_[job].number;
+        entry.demand.started |= !loans_[job].nodes.empty();
+      }
+    }
+  }
+
+  const Loan& loan(std::string job) { return loans_.at(JobId{job}); }
+  std::size_t held(std::string job) { return loan(job).nodes.size(); }
+
+  Nodes nodes_;
+  Queue queue_;
+  Loans loans_;
+  WallTime now_{};
+  std::size_t named_ = 0;
+};
+
+TEST_F(Allocate, AJobAloneGetsAllThatItCanUse) {
+  add_nodes(32);
+  submit("a", "ann", 4, 20);
+  settle();
+  EXPECT_EQ(held("a"), 20u);
+}
+
+TEST_F(Allocate, OwnersShareEquallyHoweverManyJobsEachHas) {
+  add_nodes(40);
+  for (const char* job : {"a1", "a2", "a3", "a4"}) submit(job, "ann", 2, 40);
+  settle();
+  submit("b", "bob", 2, 40);
+  settle();
+  EXPECT_EQ(held("b"), 20u);
+  EXPECT_EQ(held("a1"), 5u);
+}
+
+TEST_F(Allocate, ARecalledNodeIsNotLentUntilItsGangHasLetGo) {
+  add_nodes(8);
+  Demand& large = submit("large", "ann", 4, 8).demand;
+  settle();
+  for (const auto& [id, node] : nodes_) large.in_use.push_back(id);
+  submit("small", "bob", 1, 8, 0.1);
+  settle();
+  ASSERT_EQ(loan("large").recalled.size(), 1u);
+  EXPECT_EQ(held("small"), 0u);
+
+  std::erase(large.in_use, loan("large").recalled[0].id);
+  settle();
+  EXPECT_EQ(held("small"), 1u);
+  EXPECT_EQ(held("large"), 7u);
+}
+
+TEST_F(Allocate, ADeadOrShunnedNodeIsReplacedInOneStep) {
+  add_nodes(10);
+  Demand& demand = submit("a", "ann", 4, 4).demand;
+  settle();
+  const NodeRef shunned = loan("a").nodes[2].node;
+  demand.shunned = {shunned};
+  nodes_.erase(loan("a").nodes[1].node.id);
+  decide();
+  EXPECT_EQ(held("a"), 4u);
+  for (const Borrowed& one : loan("a").nodes) EXPECT_NE(one.node, shunned);
+}
+
+TEST_F(Allocate, WithTooFewNodesAJobPausesWithFiguresAndGoesOnWhenTheyReturn) {
+  add_nodes(6);
+  submit("a", "ann", 6, 6).shape.member_bytes = 40 * MiB;
+  settle();
+  nodes_.erase(nodes_.begin());
+  add_nodes(3, 32 * MiB);
+  settle();
+  EXPECT_TRUE(loan("a").paused);
+  EXPECT_THAT(loan("a").reason, HasSubstr("needs 6 nodes with 40"));
+  EXPECT_THAT(loan("a").reason, HasSubstr("only 5 of the 8 live nodes"));
+
+  add_nodes(1);
+  settle();
+  EXPECT_EQ(held("a"), 6u);
+  EXPECT_EQ(loan("a").reason, "");
+}
+
+TEST_F(Allocate, OnlyJobsThatWillNotDelayAWideOnePassIt) {
+  add_nodes(16);
+  submit("running", "ann", 8, 8, 800);  // Ends in 100 s.
+  settle();
+  submit("wide", "bob", 16, 16, 1e5);
+  now_ += 2 * kQueuePatience;
+  submit("short", "cat", 2, 2, 100);
+  submit("long", "dan", 2, 2, 1000);
+  settle();
+  EXPECT_EQ(held("short"), 2u);
+  EXPECT_EQ(held("long"), 0u);
+  EXPECT_THAT(loan("wide").reason, HasSubstr("waiting for its turn at 16"));
+
+  queue_.erase(JobId{"running"});
+  queue_.erase(JobId{"short"});
+  settle();
+  EXPECT_EQ(held("wide"), 16u);
+}
+
+TEST_F(Allocate, OnASharedHostLargeJobsWaitForProcessorsButSmallOnesDoNot) {
+  add_nodes(512, 64 * MiB, "host", 32);
+  for (int i = 0; i < 40; ++i)
+    submit(fmt::format("job{}", i), fmt::format("owner{}", i), 12, 32, 100 + i);
+  settle();
+  EXPECT_EQ(held("job0"), 12u);
+  EXPECT_THAT(loan("job39").reason, HasSubstr("waiting for processors"));
+  submit("small", "ann", 1, 1, 0.1);
+  settle();
+  EXPECT_EQ(held("small"), 1u);
+}
+
+TEST_F(Allocate, CoordinatorsAreSpreadAndKeptOffTheAllocatorsNode) {
+  add_nodes(20);
+  for (int i = 0; i < 10; ++i) submit(fmt::format("job{}", i), "ann", 2, 2);
+  settle();
+  std::set<NodeId> coordinators;
+  for (const auto& [job, loan] : loans_) coordinators.insert(loan.coordinator->id);
+  EXPECT_EQ(coordinators.size(), 10u);
+  EXPECT_FALSE(coordinators.contains(NodeId{"n0000"}));
+}
+
+}  // namespace
+}  // namespace harrow::schedule

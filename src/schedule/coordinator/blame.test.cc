@@ -1,0 +1,55 @@
+#include "schedule/coordinator/blame.h"
+
+#include <gmock/gmock.h>
+
+#include "schedule/tunables.h"
+
+namespace harrow::schedule {
+namespace {
+
+using testing::ElementsAre;
+
+NodeRef node(int number) {
+  return {NodeId{std::to_string(number)}};
+}
+
+// Every member has seen its links break.
+Gang broken_gang(int size) {
+  Gang gang;
+  for (int i = 0; i < size; ++i) gang.seats.push_back({.member = {node(i)}, .failure = Failure{}});
+  return gang;
+}
+
+TEST(Blame, TheMemberWithAnErrorOfItsOwnIsBlamedAndNotItsBystanders) {
+  Gang gang = broken_gang(4);
+  gang.seats[2].failure = Failure{Failure::Kind::kOwn, "the disk is full"};
+  const Finding finding = examine(gang, node(0).id);
+  EXPECT_THAT(finding.culprits, ElementsAre(node(2)));
+  EXPECT_EQ(finding.message, "node 2: the disk is full");
+}
+
+TEST(Blame, TheNodeOnTheMostCutLinksIsLeftOut) {
+  Gang gang = broken_gang(5);
+  for (const int rank : {0, 1, 4}) gang.seats[rank].failure->unlinked = {3};
+  EXPECT_THAT(examine(gang, node(0).id).culprits, ElementsAre(node(3)));
+}
+
+TEST(Blame, OfOneCutLinkTheCoordinatorsEndIsSpared) {
+  Gang gang = broken_gang(3);
+  gang.seats[2].failure->unlinked = {0};
+  EXPECT_THAT(examine(gang, node(0).id).culprits, ElementsAre(node(2)));
+  EXPECT_THAT(examine(gang, node(2).id).culprits, ElementsAre(node(0)));
+}
+
+TEST(ShunList, ANodeThatFailsAgainIsShunnedForLonger) {
+  ShunList list;
+  list.add(node(1), Seconds{0});
+  EXPECT_TRUE(list.expire(kShunTime));
+  list.add(node(1), kShunTime);
+  EXPECT_FALSE(list.expire(2 * kShunTime));
+  EXPECT_TRUE(list.expire(3 * kShunTime));
+  EXPECT_TRUE(list.suspects(node(1)));
+}
+
+}  // namespace
+}  // namespace harrow::schedule
