@@ -1,5 +1,6 @@
 #include "wire/gang.h"
 
+#include <arpa/inet.h>
 #include <gmock/gmock.h>
 
 #include <random>
@@ -184,6 +185,23 @@ TEST(Gang, ARecordedHelloCannotFinishTheHandshake) {
     std::this_thread::sleep_for(300ms);
   });
   EXPECT_THROW(gang.port(1).form(spec, 300ms), GangNotFormed);
+}
+
+TEST(Gang, LinksAndRequestsLeaveFromTheNodesOwnAddress) {
+  HttpServer server({{"127.3.2.1", 0}, "secret"});
+  GangPort port(server);
+  HttpClient client({.source_ip = "127.3.2.1"});
+  Socket silent = Socket::listen({"127.0.0.1", 0});
+  const Address target{"127.0.0.1", silent.local_port()};
+  EXPECT_THROW(port.form({{}, {}, 0, {server.address(), target}}, 200ms), GangNotFormed);
+  EXPECT_THROW(client.send({.to = target, .target = "/", .timeout = 500ms}), Unavailable);
+  for (int i = 0; i < 2; ++i) {
+    sockaddr_in source{};
+    socklen_t size = sizeof source;
+    const Socket accepted = silent.accept().value();
+    ::getpeername(accepted.descriptor(), reinterpret_cast<sockaddr*>(&source), &size);
+    EXPECT_STREQ(::inet_ntoa(source.sin_addr), "127.3.2.1");
+  }
 }
 
 TEST(Gang, DamageToAnyByteOnTheWireBreaksTheGang) {

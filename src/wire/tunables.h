@@ -13,8 +13,8 @@ inline constexpr unsigned kSlowThreads = 6;
 inline constexpr unsigned kTransferThreads = 2;  // Move bodies between sockets and files.
 inline constexpr Seconds kThreadIdleTime{20};
 
-// Every node of a large cluster may call one node at once.
-inline constexpr std::size_t kMaxConnections = 4096;
+// Every node of a large cluster may call one node at once. Each costs about 1.1 KiB while it waits.
+inline constexpr std::size_t kMaxConnections = 2048;
 
 // Several times what browsers and our own clients send.
 inline constexpr Bytes kHeadLimit = 8 * KiB;

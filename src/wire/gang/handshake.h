@@ -6,7 +6,7 @@
 //     Proof: signature over both nonces     ->
 //
 // Signatures are HMAC-SHA256 under the cluster's secret, which never crosses the wire. A recorded
-// Hello can be played again, but its Proof cannot.
+// Hello can be played again, but its Proof cannot. See docs/formats/gang-link.md.
 #pragma once
 
 #include "base/checksum.h"

@@ -1,10 +1,10 @@
 #include "wire/server/message.h"
 
+#include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/beast/core/buffers_range.hpp>
 #include <boost/beast/http/parser.hpp>
 #include <charconv>
-#include <ranges>
 
 #include "wire/tunables.h"
 
@@ -45,8 +45,9 @@ std::optional<Number> parse_number(std::string_view text, int base) {
 
 void parse_query(std::string query, HttpRequest& request) {
   std::ranges::replace(query, '+', ' ');
-  for (const auto part : std::views::split(query, '&')) {
-    const std::string_view pair(part.begin(), part.end());
+  for (std::string_view rest = query; !rest.empty();) {
+    const std::string_view pair = rest.substr(0, rest.find('&'));
+    rest.remove_prefix(std::min(pair.size() + 1, rest.size()));
     const std::size_t equals = pair.find('=');
     const std::string_view value = equals == pair.npos ? "" : pair.substr(equals + 1);
     request.parameters[percent_decode(pair.substr(0, equals))] = percent_decode(value);

@@ -1,4 +1,8 @@
-// Any bytes, through the request parser, the router and the handling of ranges.
+// Any bytes, through the request parser, the router and the handling of ranges. After a build:
+//
+//   clang++ -std=c++20 -O1 -fsanitize=fuzzer,address,undefined -Isrc -o build/http_fuzz
+//     src/wire/server/{message.fuzz,message,router}.cc build/src/wire/libharrow_wire.a
+//     build/src/base/libharrow_base.a -lfmt -lxxhash -lcrypto -lcurl -lspdlog
 #include "wire/server/message.h"
 #include "wire/server/router.h"
 
