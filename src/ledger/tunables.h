@@ -68,6 +68,9 @@ inline constexpr Seconds kElectionAllowance{30};
 inline constexpr Seconds kProbeTimeout{1};
 inline constexpr Seconds kOrderTimeout{5};
 
+// Enough for the first founder's etcd to be ready for the others' questions.
+inline constexpr Seconds kFounderHeadStart{0.2};
+
 // A silent voter is replaced after this long. One whose port refuses is replaced at once.
 inline constexpr Seconds kVoterSilence{8};
 

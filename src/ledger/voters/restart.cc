@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "ledger/rest.h"
 #include "ledger/tunables.h"
 
 namespace harrow {
@@ -24,6 +25,19 @@ std::map<Address, typename Request::Reply> order_all(HttpClient& client,
     replies[list[i]] = *answers[i].reply;
   }
   return replies;
+}
+
+// A new etcd asks its peers, in the order of their URLs, whether it has run before, and answers
+// nobody meanwhile. Started together, each would wait a second for each of the others.
+void found(HttpClient& client, std::set<Address> founders, Ballot ballot, std::stop_token stop) {
+  StartMember order{ballot, EtcdLaunch::Mode::kFound};
+  for (const Address& node : founders)
+    order.members.push_back({.node = node, .tag = random_word()});
+  const Address first = std::ranges::min(order.members, {}, tagged_peer_url).node;
+  order_all(client, {first}, order, stop);
+  rest(kFounderHeadStart, stop);
+  founders.erase(first);
+  order_all(client, founders, order, stop);
 }
 
 }  // namespace
@@ -67,16 +81,11 @@ void carry_out(HttpClient& client, const Restart& restart, Reports reports,
       !std::ranges::includes(restart.stopping, checked.stopping)) {
     throw Unavailable("{}", checked.reason);
   }
-  StartMember order{.ballot = ballot, .mode = EtcdLaunch::Mode::kResume, .era = checked.era};
-  if (checked.kind == Restart::Kind::kFound) {
-    order.mode = EtcdLaunch::Mode::kFound;
-    for (const Address& node : checked.starting) {
-      order.members.push_back({.node = node, .tag = random_word()});
-    }
-  }
   spdlog::info("{}: starting {} of {} voters", checked.reason, checked.starting.size(),
                checked.stopping.size());
-  order_all(client, checked.starting, order, stop);
+  if (checked.kind == Restart::Kind::kFound) return found(client, checked.starting, ballot, stop);
+  order_all(client, checked.starting, StartMember{ballot, EtcdLaunch::Mode::kResume, checked.era},
+            stop);
 }
 
 }  // namespace harrow
