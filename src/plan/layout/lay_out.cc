@@ -169,9 +169,10 @@ class Search {
     const auto seconds = [&](Rank size) {
       return job_time(model, profile_, size, table_.slices()).count();
     };
-    const Rank spares =
+    const double share = static_cast<double>(min_nodes) / profile_.nodes;
+ const Rank spares =
         min_nodes == 1 ? kSpareNodes : std::min(kSpareNodes, profile_.nodes - min_nodes);
-    return (seconds(expected) + seconds(neighbour)) * std::pow(min_nodes, kNodesExponent) *
+    return (seconds(expected) + seconds(neighbour)) * std::pow(share + kNegligibleShare, kNodesExponent) *
            std::pow(kMissingSparePenalty, kSpareNodes - spares);
   }
 

@@ -86,8 +86,9 @@ inline constexpr unsigned kThoroughWays = 8;
 inline constexpr Seconds kWorkPerMember{0.1};
 // The gang chosen is the smallest whose time is within this factor of the best.
 inline constexpr double kGangSlack = 1.05;
-// A layout that needs twice the nodes must be 15% faster, since nodes are shared between jobs.
-inline constexpr double kNodesExponent = 0.2;
+// A layout that needs twice the nodes must be up to a fifth faster, since other jobs want them too.
+// That counts for less and less as it needs less than this share of the cluster.
+inline constexpr double kNodesExponent = 0.3, kNegligibleShare = 0.125;
 // A layout should leave room for the two failures that the cluster promises to survive. Its time
 // counts this many times over for each one that would pause the job.
 inline constexpr std::uint32_t kSpareNodes = 2;
