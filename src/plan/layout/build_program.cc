@@ -20,6 +20,13 @@ struct Request {
   Demand::Kind kind = Demand::Kind::kAny;  // The value already has the modes that are demanded.
 };
 
+// Where a stem begins: at a leaf, a kept value or a multiply.
+struct Foot {
+  TreeId node = 0;
+  std::optional<Modes> block_modes;  // If the stem has no say in them.
+  std::optional<Grid> grid;
+};
+
 // Trees can be thousands of stems deep, so the work waits in a list and not on the call stack.
 using Task = std::variant<Request, Operation>;
 using Tasks = std::deque<Task>;
@@ -73,41 +80,47 @@ class Builder {
 
   // Appends the tasks for one stem to `expansion_`, in the order in which they are to be done.
   void expand(const Request& request) {
-    Stem stem;
-    TreeId bottom = request.node;
-    for (; !tree_[bottom].is_leaf() && !kept_[bottom] && !is_fat(bottom);
-         bottom = tree_[bottom].main) {
-      stem.steps.push_back(step_to(tree_, bottom));
-    }
-    const bool large_leaf = tree_[bottom].is_leaf() && !kept_[bottom] && needs_file_order(bottom);
-    if (tree_[bottom].is_leaf() && stem.steps.empty() && !large_leaf) return load_as_asked(request);
-
-    std::optional<Grid> grid;
-    std::optional<Modes> start;
-    stem.start = tree_[bottom].modes;
-    if (large_leaf) start = leading_modes(stem.start);
-    if (!kept_[bottom] && is_fat(bottom)) {
-      grid = choose_grid(tree_, bottom, limits_, rates_.gang_size());
-      start = grid->result.block_modes;
-      stem.start = followed_by(stem.start, grid->split);
-      if (!grid->split.empty()) stem.steps.push_back({.summed = grid->split});
-    }
-    std::ranges::reverse(stem.steps);
-
+    if (tree_[request.node].is_leaf() && !needs_file_order(request.node))
+      return load_as_asked(request);
+    const Foot foot = find_foot(request.node);
+    Stem stem = stem_between(foot, request.node);
     const Value& asked = program_.values[request.value];
-    Route route =
-        find_route(stem, start, {request.kind, asked.block_modes, asked.modes}, limits_, rates_);
+    Route route = find_route(stem, foot.block_modes, {request.kind, asked.block_modes, asked.modes},
+                             limits_, rates_);
+
     const std::vector<std::optional<ValueId>> early = request_early_operands(stem);
     const ValueId input = route.segments.empty() ? request.value : add_value({});
     program_.values[input].block_modes = route.start_block_modes;
-    if (grid) {
-      multiply(bottom, std::move(*grid), input);
-    } else if (large_leaf) {
-      load(bottom, input);
+    if (foot.grid) {
+      multiply(foot.node, *foot.grid, input);
+    } else if (foot.block_modes) {
+      load(foot.node, input);
     } else {
-      expansion_.push_back(Request{bottom, input, Demand::Kind::kBlockModes});
+      expansion_.push_back(Request{foot.node, input, Demand::Kind::kBlockModes});
     }
     follow(stem, std::move(route), early, {input, request.value});
+  }
+
+  Foot find_foot(TreeId id) const {
+    while (!tree_[id].is_leaf() && !kept_[id] && !is_fat(id)) id = tree_[id].main;
+    if (kept_[id]) return {id};
+    if (is_fat(id)) {
+      const Grid grid = choose_grid(tree_, id, limits_, rates_.gang_size());
+      return {id, grid.result.block_modes, grid};
+    }
+    if (needs_file_order(id)) return {id, leading_modes(tree_[id].modes)};
+    return {id};
+  }
+
+  Stem stem_between(const Foot& foot, TreeId top) const {
+    Stem stem{.start = tree_[foot.node].modes};
+    for (; top != foot.node; top = tree_[top].main) stem.steps.push_back(step_to(tree_, top));
+    if (foot.grid && !foot.grid->split.empty()) {
+      stem.start = followed_by(stem.start, foot.grid->split);
+      stem.steps.push_back({.summed = foot.grid->split});
+    }
+    std::ranges::reverse(stem.steps);
+    return stem;
   }
 
   bool is_fat(TreeId id) const {

@@ -26,6 +26,9 @@ double pool_elements(const ClusterProfile& profile) {
   return std::max<double>(*limit - std::min(*limit, fixed), kLeastPoolBytes) / sizeof(Complex);
 }
 
+// From fitting: the nodes that would be needed, and then the bytes that no number of them saves.
+using Distance = std::pair<Rank, Bytes>;
+
 struct Candidate {
   Limits limits;
   Rank min_nodes = 1;
@@ -54,20 +57,12 @@ class Search {
   }
 
   LayoutOutcome run() {
-    const bool countable = !tree_.hopeless() && table_.slices() <= kMostElements;
-    if (countable) {
-      // A job that cannot fit is laid out for the gang that it would need, to say how large that
-      // is.
-      gang_size_ = fixed_gang_.value_or(expected_gang_size());
-      for (double kept : {pool_ * gang_size_ / 2, pool_ / 8, 0.0}) {
-        try_block_sizes(kept);
-        if (table_.slices() == 1 || (best_ && best_->min_nodes <= gang_size_)) break;
-      }
-    }
-    if (!best_) {
-      if (!countable) shortfall_.node_bytes = shortfall_.tensor_bytes / most_nodes_;
+    if (tree_.hopeless() || table_.slices() > kMostElements) {
+      shortfall_.node_bytes = shortfall_.tensor_bytes / most_nodes_;
       return {.shortfall = shortfall_};
     }
+    try_gangs();
+    if (!best_) return {.shortfall = shortfall_};
     if (gang_size_ > 1) {
       Limits thorough = best_->limits;
       thorough.ways = kThoroughWays;
@@ -79,19 +74,39 @@ class Search {
   }
 
  private:
-  // The program is shaped for this gang, though it will run on others too.
-  Rank expected_gang_size() const {
+  // The program is shaped for one gang, though it will run on others too. A job that does not fit
+  // is last shaped for the gang that its memory asks for, so that the advice to use so many nodes
+  // holds when it is followed.
+  void try_gangs() {
+    if (fixed_gang_) return try_gang(*fixed_gang_);
     const TreeNode& root = tree_[tree_.root()];
-    const double for_memory = std::ceil(kMemorySlack * root.peak / pool_);
+    const auto for_memory = static_cast<Rank>(
+        std::clamp<double>(std::ceil(kMemorySlack * root.peak / pool_), 1, kMostNodes));
     const double work = GangRates(profile_, 1).arithmetic(root.multiply_adds);
     const double nodes = std::min<double>(profile_.nodes, concurrent_nodes(profile_));
-    const double for_speed = std::min(nodes / table_.slices(), work / kWorkPerMember.count());
-    const double most = root.peak / pool_ > most_nodes_ ? kMostNodes : most_nodes_;
-    return static_cast<Rank>(std::clamp(std::max(for_memory, for_speed), 1.0, most));
+    const auto for_speed =
+        static_cast<Rank>(std::min(nodes / table_.slices(), work / kWorkPerMember.count()));
+
+    const Rank expected = std::min(std::max(for_memory, for_speed), most_nodes_);
+    if (expected != for_memory && root.peak / pool_ <= most_nodes_) try_gang(expected);
+    if (best_) return;
+    closest_.reset();
+    try_gang(for_memory);
+  }
+
+  // Keeps fewer slice-invariant values only if they would make the gang larger.
+  void try_gang(Rank size) {
+    gang_size_ = size;
+    for (double kept : {pool_ * size / 2, pool_ / 8, 0.0}) {
+      try_block_sizes(kept);
+      if (table_.slices() == 1 || (best_ && best_->min_nodes <= size)) break;
+    }
   }
 
   // Whether even tiny tensors are to be distributed.
   bool forced() const { return fixed_gang_ > 1u; }
+
+  double spare() const { return kSpareShareOfMemory * pool_ * gang_size_; }
 
   Limits limits_for(double block, double kept) const {
     Limits limits{.block = block,
@@ -100,7 +115,7 @@ class Search {
                   .operand = std::min(kOperandBlocks * block, std::max(block, pool_ / 4)),
                   .panels = kMostPanelBlocks * block,
                   .pieces = widest_ / kSmallPieceElements,
-                  .spare = std::min(widest_, pool_ * gang_size_ / 8),
+                  .spare = std::min(widest_, spare()),
                   .kept = kept};
     if (gang_size_ > 1) {
       limits.blocks =
@@ -123,19 +138,24 @@ class Search {
   void try_block_sizes(double kept) {
     int failures = 0;
     for (double block = largest_block(); block >= 1 && failures < kBlockSizeFailures; block /= 2) {
-      failures = try_panel_sizes(limits_for(block, kept)) ? 0 : failures + 1;
+      failures = try_multiplies(limits_for(block, kept)) ? 0 : failures + 1;
       if (block <= (best_ ? kSmallBlockElements : kLeastBlockElements)) break;
       if (best_ && gang_size_ == 1 && best_->min_nodes == 1 && widest_ <= kCacheElements) break;
     }
   }
 
-  // Large panels save a multiply traffic, and small ones save it memory.
-  bool try_panel_sizes(Limits limits) {
-    bool improved = false;
-    for (; limits.panels >= kLeastPanelBlocks * limits.block; limits.panels /= 2) {
-      const Program program = build(limits);
-      improved |= try_program(program, limits);
-      if (!has_multiply(program) || gang_size_ == 1) break;
+  // A multiply can trade memory for traffic: by smaller panels, or by copies of its result.
+  bool try_multiplies(const Limits& limits) {
+    Program program = build(limits);
+    bool improved = try_program(program, limits);
+    if (!has_multiply(program) || gang_size_ == 1) return improved;
+    program = {};
+    for (Limits thin = limits; (thin.panels /= 2) >= kLeastPanelBlocks * limits.block;) {
+      improved |= try_program(build(thin), thin);
+    }
+    for (Limits copied = limits;
+         (copied.spare *= 2) <= std::min(spare(), widest_ * std::cbrt(gang_size_));) {
+      improved |= try_program(build(copied), copied);
     }
     return improved;
   }
@@ -150,14 +170,16 @@ class Search {
     return true;
   }
 
+  // What counts as closer does not depend on the nodes at hand, so more nodes see the same search.
   bool note_shortfall(const Program& program) {
-    const double node_bytes = bound_memory(program, most_nodes_).total();
+    shortfall_.node_bytes =
+        std::min<double>(shortfall_.node_bytes, bound_memory(program, most_nodes_).total());
     const std::optional<Rank> nodes = fewest_nodes(program, profile_, kMostNodes);
-    const bool fewer = nodes && (!shortfall_.nodes || nodes < shortfall_.nodes);
-    const bool smaller = node_bytes < shortfall_.node_bytes;
-    if (fewer) shortfall_.nodes = nodes;
-    if (smaller) shortfall_.node_bytes = node_bytes;
-    return fewer || smaller;
+    const Distance distance{nodes.value_or(kMostNodes), bound_memory(program, kMostNodes).total()};
+    if (closest_ && *closest_ <= distance) return false;
+    closest_ = distance;
+    shortfall_.nodes = nodes;
+    return true;
   }
 
   // Judges by two neighbouring gangs, since one size may divide the blocks evenly by luck.
@@ -170,9 +192,10 @@ class Search {
       return job_time(model, profile_, size, table_.slices()).count();
     };
     const double share = static_cast<double>(min_nodes) / profile_.nodes;
- const Rank spares =
+    const Rank spares =
         min_nodes == 1 ? kSpareNodes : std::min(kSpareNodes, profile_.nodes - min_nodes);
-    return (seconds(expected) + seconds(neighbour)) * std::pow(share + kNegligibleShare, kNodesExponent) *
+    return (seconds(expected) + seconds(neighbour)) *
+           std::pow(share + kNegligibleShare, kNodesExponent) *
            std::pow(kMissingSparePenalty, kSpareNodes - spares);
   }
 
@@ -212,6 +235,7 @@ class Search {
   Rank most_nodes_ = 1;
   Rank gang_size_ = 1;
   std::optional<Candidate> best_;
+  std::optional<Distance> closest_;
   Shortfall shortfall_;
 };
 

@@ -35,7 +35,7 @@ struct LayoutOutcome {
 };
 
 // `path` must be valid and join all the tensors. Of the options only `gang_size` matters here.
-// Takes about 0.1 s for 4,000 tensors. Candidates are compared by `plan->prediction.time`.
+// Takes about 0.2 s for 4,000 tensors. Candidates are compared by `plan->prediction.time`.
 LayoutOutcome lay_out(const Network& network, const SsaPath& path, const Slicing& slicing,
                       const ClusterProfile& profile, const PlanOptions& options);
 

@@ -14,17 +14,16 @@ namespace {
 struct Timeline {
   std::vector<double> live;   // Elements after each operation.
   std::vector<Seconds> done;  // When each operation ends.
+  Seconds interval{};         // Between places for a checkpoint.
 };
 
 // Marks the operation in [begin, end) that leaves the least live data, among those that end between
-// one and three half intervals from now; and so on from there. A long operation stretches that
-// window, which then includes the few after it that take no time.
+// half an interval from now and an interval after the first such; and so on from there. The last
+// operation is always marked.
 void mark_checkpoints(Program& program, const Timeline& timeline, std::size_t begin,
                       std::size_t end) {
-  if (begin == end) return;
   const auto start_of = [&](std::size_t i) { return i == 0 ? Seconds() : timeline.done[i - 1]; };
-  const Seconds interval =
-      std::max(kMarkInterval, kMarkShareOfSlice * (start_of(end) - start_of(begin)));
+  const Seconds interval = timeline.interval;
   while (begin < end) {
     std::size_t best = begin;
     while (best + 1 < end && timeline.done[best] - start_of(begin) < interval / 2) ++best;
@@ -117,6 +116,8 @@ void pace(Plan& plan, const CostModel& model, const ModeTable& table,
   Program& program = plan.program;
   const GangRates rates(profile, plan.gang_size);
   Timeline timeline{.live = live_elements(program)};
+  const double most_held = std::ranges::max(timeline.live) / plan.gang_size;
+  timeline.interval = std::max(kMarkInterval, Seconds(rates.disk(most_held)));
   Seconds elapsed{};
   for (std::size_t i = 0; i < program.operations.size(); ++i) {
     timeline.done.push_back(elapsed += model.operation(i, rates).time);

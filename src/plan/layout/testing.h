@@ -2,7 +2,7 @@
 #pragma once
 
 #include <algorithm>
-#include <optional>
+#include <array>
 #include <random>
 
 #include "plan/layout/lay_out.h"

@@ -39,6 +39,8 @@ inline constexpr double kPiecesAlwaysAllowed = 16;
 inline constexpr double kOperandBlocks = 4;
 // Two rounds of a multiply's operand blocks may take at most, and at least, so many blocks.
 inline constexpr double kMostPanelBlocks = 8, kLeastPanelBlocks = 2;
+// Copies of a multiply's result, which save traffic, may take this share of the gang's memory.
+inline constexpr double kSpareShareOfMemory = 0.25;
 // Each round lists the operand blocks of its group, so a group has no more result blocks than this.
 inline constexpr double kMostGroupBlocks = 1024;
 // zgemm falls off below about this inner extent.
@@ -85,7 +87,7 @@ inline constexpr unsigned kThoroughWays = 8;
 // A member is worth adding to a gang if it gets this much work; forming a gang takes about as long.
 inline constexpr Seconds kWorkPerMember{0.1};
 // The gang chosen is the smallest whose time is within this factor of the best.
-inline constexpr double kGangSlack = 1.05;
+inline constexpr double kGangSlack = 1.02;
 // A layout that needs twice the nodes must be up to a fifth faster, since other jobs want them too.
 // That counts for less and less as it needs less than this share of the cluster.
 inline constexpr double kNodesExponent = 0.3, kNegligibleShare = 0.125;
@@ -94,9 +96,8 @@ inline constexpr double kNodesExponent = 0.3, kNegligibleShare = 0.125;
 inline constexpr std::uint32_t kSpareNodes = 2;
 inline constexpr double kMissingSparePenalty = 1.5;
 
-// Places for a checkpoint are about this far apart, or this share of a long slice.
+// Places for a checkpoint are about this far apart, unless writing one takes longer.
 inline constexpr Seconds kMarkInterval{0.2};
-inline constexpr double kMarkShareOfSlice = 1.0 / 512;
 
 // A range is what a failure can cost, and each is a commit in the ledger.
 inline constexpr Seconds kLongRange{2};

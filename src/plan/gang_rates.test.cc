@@ -1,0 +1,48 @@
+#include "plan/gang_rates.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "plan/geometry.h"
+
+namespace harrow {
+namespace {
+
+double count_share_sent(const Modes& from, const Modes& to, Rank gang_size) {
+  const Modes all = followed_by(from, without(to, from));
+  const Projection source(all, from), target(all, to);
+  double moved = 0;
+  for (std::uint64_t piece = 0; piece < volume(all); ++piece) {
+    moved += block_owner(source(piece), volume(from), gang_size) !=
+             block_owner(target(piece), volume(to), gang_size);
+  }
+  return moved / volume(all);
+}
+
+TEST(GangRates, TheShareSentIsCloseToTheCountedOne) {
+  std::mt19937 random(1);
+  auto new_mode = [&, id = 0u]() mutable { return Mode{id++, random() % 4 == 0 ? 3u : 2u}; };
+  constexpr int kTrials = 300;
+  double total_error = 0;
+  for (int trial = 0; trial < kTrials; ++trial) {
+    Modes from(8);
+    for (Mode& mode : from) mode = new_mode();
+    Modes to = from;
+    for (int changes = 1 + random() % 4; changes > 0; --changes)
+      to[random() % to.size()] = new_mode();
+    const Rank gang_size = 2 + random() % 40;
+    total_error +=
+        std::abs(share_sent(from, to, gang_size) - count_share_sent(from, to, gang_size));
+  }
+  EXPECT_LT(total_error / kTrials, 0.05);
+}
+
+TEST(GangRates, TheLastModesOfAnAlignedGangMoveNothing) {
+  const Modes from{{0, 2}, {1, 2}, {2, 2}}, to{{0, 2}, {1, 2}, {3, 5}};
+  EXPECT_EQ(share_sent(from, to, 4), 0);
+  EXPECT_GT(share_sent(from, to, 3), 0);
+}
+
+}  // namespace
+}  // namespace harrow
