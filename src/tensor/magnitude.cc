@@ -1,7 +1,6 @@
 #include "tensor/magnitude.h"
 
 #include <cmath>
-#include <tuple>
 #include <type_traits>
 
 #include "tensor/noise.h"
@@ -9,18 +8,8 @@
 #include "tensor/simd.h"
 
 namespace harrow {
-namespace {
 
 static_assert(std::is_trivially_copyable_v<Magnitude> && sizeof(Magnitude) == 48);
-
-// Orders levelled magnitudes by their claim to set a common exponent. Noise alone has the weaker
-// claim, so that an estimate can never cost a true value its digits.
-auto claim(const Magnitude& magnitude) {
-  return std::tuple(magnitude.largest > 0, magnitude.noise > 0 || magnitude.largest > 0,
-                    magnitude.exp2);
-}
-
-}  // namespace
 
 Magnitude normalize(std::span<Complex> values) {
   const double largest = simd().measure(values).largest;
@@ -79,6 +68,7 @@ void add_to(Part& sum, const Part& term, std::uint64_t elements) {
   set_extent(total, simd().measure({sum.data, elements}), elements);
   if (sum_scale != 0 && term_scale != 0) note_rounding(total, total.rms);
   sum.magnitude = total;
+  keep_in_range(sum, elements);
 }
 
 double relative_error(const Magnitude& magnitude) {

@@ -60,7 +60,8 @@ void add_product(const ProductShape& shape, const Part& left, const Part& right,
     return Tally{simd().measure({written, rows * shape.columns}), underflowed};
   });
 
-  set_extent(total, tally.sum, shape.batch * shape.rows * shape.columns);
+  const std::uint64_t elements = shape.batch * shape.rows * shape.columns;
+  set_extent(total, tally.sum, elements);
   note_rounding(total, total.rms);
   if (tally.underflowed) {
     note_underflow(total);
@@ -69,6 +70,7 @@ void add_product(const ProductShape& shape, const Part& left, const Part& right,
         std::max(total.lost_log2, static_cast<float>(stored_exp2 - total.exp2 - 1022));
   }
   sum.magnitude = total;
+  keep_in_range(sum, elements);
 }
 
 }  // namespace harrow

@@ -20,10 +20,10 @@ double exposed_noise(const Magnitude& magnitude) {
   return std::sqrt(amplified * std::sqrt(amplified * plain));
 }
 
-// What was lost may lie anywhere, so it grows as an average element does.
+// What was lost may lie anywhere, even where the other factor is largest.
 float lost_after(const Magnitude& loser, const Magnitude& other, double gain) {
   if (std::isinf(loser.lost_log2)) return loser.lost_log2;
-  return loser.lost_log2 + std::max<float>(std::log2(gain), other.lost_log2);
+  return loser.lost_log2 + std::max<float>(std::log2(std::max(gain, other.largest)), other.lost_log2);
 }
 
 }  // namespace

@@ -3,8 +3,8 @@
 //
 // A step amplifies noise, relative to the signal, by the factor by which its terms cancel. Doing
 // that to all the noise at every step would cry wolf, because old noise has been shaped by the same
-// tensors as the signal, and cancels as the signal does. So only *fresh* noise is amplified, and a
-// share of it settles at each step. Settled noise keeps its ratio to the signal.
+// tensors as the signal, and cancels as the signal does. So only *fresh* noise is amplified, and
+// some of it settles at each step. Settled noise keeps its ratio to the signal.
 #pragma once
 
 #include "tensor/magnitude.h"
@@ -12,8 +12,8 @@
 
 namespace harrow {
 
-// The relative error that one step adds to an element whose terms do not cancel.
-inline constexpr double kRounding = 0x1p-53;
+// The relative error that one step adds to an element whose terms do not cancel: a few roundings.
+inline constexpr double kRounding = 3 * 0x1p-53;
 
 // Of a levelled magnitude: far beyond hopeless, and its square is far from overflowing.
 inline constexpr double kLargestNoise = 0x1p200;

@@ -61,7 +61,7 @@ struct Run::Compiled {
   std::uint64_t buffer(std::size_t passes_done) const { return passes_done % 2 * second_buffer; }
 
   boost::container::small_vector<Stage, 1> stages;
-  std::uint64_t input_parts = 0, output_parts = 0, operands = 0;
+  std::uint64_t input_parts = 0, output_parts = 0, output_elements = 0, operands = 0;
   std::uint64_t second_buffer = 0, scratch = 0, workspace_elements = 0;
 };
 
@@ -75,6 +75,7 @@ Run::Run(const RunShape& shape, unsigned threads) : compiled_(std::make_unique<C
   Compiled& run = *compiled_;
   run.input_parts = count_parts(shape.input, shape.input_part_modes);
   run.output_parts = count_parts(shape.output, shape.output_part_modes);
+  run.output_elements = volume(shape.output);
   run.operands = shape.steps.size();
   run.second_buffer = plan.second_buffer();
   run.scratch = plan.scratch();
@@ -133,6 +134,7 @@ void Run::execute(std::span<const Part> input, std::span<const Part> operands,
     input = target;
     operands = operands.subspan(stage.operands);
   }
+  for (Part& part : output) keep_in_range(part, run.output_elements / output.size());
 }
 
 }  // namespace harrow

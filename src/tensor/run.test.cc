@@ -222,6 +222,21 @@ TEST(Run, ALongInnerProductIsSharedAmongThreads) {
   EXPECT_LT(difference({true_value(run.execute(), 0)}, {expected}), 1e-13);
 }
 
+TEST(Run, ABoostForAFaintTileDoesNotOverflowAnother) {
+  // The first step shrinks the early tiles by 1e-300 and keeps the late ones. The second drops
+  // those.
+  const Mode spectator{0, 4096}, half{1, 2};
+  std::vector<Complex> input(2 * spectator.size);
+  for (std::uint32_t i = 0; i < spectator.size; ++i) input[2 * i + (i >= spectator.size / 2)] = 1;
+  const RunStep scale = dense_step({half}, {});
+  const RunShape shape{
+      .input = {spectator, half}, .steps = {scale, scale, scale}, .output = {spectator, half}};
+  WholeRun run(shape, {input, {1e-300, 1}, {1, 0}, {1e-300, 1}});
+  const Part result = run.execute();
+  EXPECT_LT(difference({true_value(result, 0), true_value(result, input.size() - 1)}, {1e-600L, 0}),
+            1e-14);
+}
+
 TEST(Run, AShapeThatLosesAModeIsABug) {
   EXPECT_THROW(harrow::Run({.input = {{0, 2}, {1, 2}}, .output = {{0, 2}}}, 1), Bug);
 }

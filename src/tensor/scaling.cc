@@ -16,7 +16,10 @@ Magnitude with_exponent(const Magnitude& magnitude, std::int64_t exp2) {
   result.noise = std::min(magnitude.noise * scale, kLargestNoise);
   result.fresh_noise = std::min(magnitude.fresh_noise * scale, kLargestNoise);
   result.lost_log2 += magnitude.exp2 - exp2;
-  if (magnitude.largest > 0 && result.largest < 0x1p-960) note_underflow(result);
+  if (magnitude.largest > 0 && result.largest < 0x1p-560) {
+    // Elements that are stored large may need a scale below the doubles, and then all are lost.
+    result.lost_log2 = std::max<float>(result.lost_log2, exponent_of(result.largest) + 1);
+  }
   return result;
 }
 
@@ -25,10 +28,21 @@ Magnitude levelled(const Magnitude& magnitude) {
   return level > 0 ? with_exponent(magnitude, magnitude.exp2 + exponent_of(level)) : magnitude;
 }
 
+void keep_in_range(Part& part, std::uint64_t elements) {
+  if (part.magnitude.largest == 0 || part.magnitude.largest > 0x1p-450) return;
+  const Magnitude level = levelled(part.magnitude);
+  rescale(part, elements, level);
+  part.magnitude = level;
+}
+
 Magnitude whole_of(std::span<const Part> parts) {
-  Magnitude whole = levelled(parts.front().magnitude);
-  if (parts.size() == 1) return whole;
-  for (const Part& part : parts.subspan(1)) whole = joined(whole, part.magnitude);
+  if (parts.size() == 1) return levelled(parts.front().magnitude);
+  const Part& leader = *std::ranges::max_element(
+      parts, {}, [](const Part& part) { return claim(levelled(part.magnitude)); });
+  Magnitude whole = leader.magnitude;
+  for (const Part& part : parts) {
+    if (&part != &leader) whole = joined(whole, part.magnitude);
+  }
   const double mean = 1 / std::sqrt(static_cast<double>(parts.size()));
   whole.rms *= mean;
   whole.noise *= mean;

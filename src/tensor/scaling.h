@@ -6,6 +6,7 @@
 #include <cmath>
 #include <cstdint>
 #include <span>
+#include <tuple>
 
 #include "tensor/magnitude.h"
 
@@ -32,6 +33,17 @@ Magnitude with_exponent(const Magnitude& magnitude, std::int64_t exp2);
 
 // The same true values, with the exponent that puts `largest` in [1, 2); of zeros, their noise.
 Magnitude levelled(const Magnitude& magnitude);
+
+// Orders levelled magnitudes by their claim to set a common exponent. Noise alone has the weaker
+// claim, so that an estimate can never cost a true value its digits.
+inline auto claim(const Magnitude& magnitude) {
+  return std::tuple(magnitude.largest > 0, magnitude.largest > 0 || magnitude.noise > 0,
+                    magnitude.exp2);
+}
+
+// Stored elements stay within about 2^-450 to 2^450, so that a product of two is a normal double.
+// A step cannot exceed that. In the rare case that it falls short, this enlarges what it wrote.
+void keep_in_range(Part& part, std::uint64_t elements);
 
 // The levelled magnitude of the parts of one tensor taken together.
 Magnitude whole_of(std::span<const Part> parts);

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <boost/container/static_vector.hpp>
+#include <optional>
 
 #include "tensor/noise.h"
 
@@ -9,9 +10,9 @@ namespace harrow {
 namespace {
 
 // A step whose output has squares below this is close to underflow. The pass is then done again,
-// with the tiles enlarged after that step by 2^kBoostLog2 more.
+// with the tiles enlarged after that step.
 constexpr double kFaintSquares = 0x1p-500;
-constexpr std::int64_t kBoostLog2 = 250, kLargestBoostLog2 = 1000;
+constexpr std::int64_t kLargestBoostLog2 = 1000;
 
 // An operand as the kernel reads it.
 struct Matrix {
@@ -79,6 +80,8 @@ struct Tally {
   bool underflowed = false;
 };
 
+enum class Weigh { kHeavyTiles, kAllTiles };
+
 // One thread's work on one tile after another.
 //
 // Weighing a tile at each step is too dear to do for all. The first is weighed, and then each one
@@ -86,8 +89,8 @@ struct Tally {
 class TileWorker {
  public:
   TileWorker(const TileTables& tables, const PassData& data, const Matrices& matrices,
-             std::span<Row> scratch)
-      : tables_(tables), data_(data), matrices_(matrices), scratch_(scratch) {}
+             std::span<Row> scratch, Weigh weigh)
+      : tables_(tables), data_(data), matrices_(matrices), scratch_(scratch), weigh_(weigh) {}
 
   void process(std::uint64_t first_spectator, std::size_t lanes) {
     Odometer spectator(tables_.spectators, first_spectator);
@@ -97,7 +100,7 @@ class TileWorker {
       output_lanes_[lane] = spectator[1];
     }
     double& weighed_output = tally.before[matrices_.size()].squares;
-    weighing_ = gather() > kHeavierTile * tally.before[0].squares;
+    weighing_ = gather() > kHeavierTile * tally.before[0].squares || weigh_ == Weigh::kAllTiles;
     const Extent written = scatter(apply_steps());
     if (!weighing_ && written.squares > kHeavierTile * weighed_output) {
       weighing_ = true;
@@ -159,21 +162,20 @@ class TileWorker {
   const PassData& data_;
   const Matrices& matrices_;
   std::span<Row> scratch_;
+  Weigh weigh_;
   std::array<Location, kLanes> input_lanes_, output_lanes_;
   std::size_t lanes_ = 0;
   bool weighing_ = false;
 };
 
-// Boosts the first step that nearly underflowed, if that may help.
-bool boost_faint_step(const Tally& tally, Matrices& matrices) {
-  if (!tally.underflowed) return false;
-  for (std::size_t i = 0; i < matrices.size(); ++i) {
+// The first step that nearly underflowed, if a boost may still help it.
+std::optional<std::size_t> faint_step(const Tally& tally, const Matrices& matrices) {
+  for (std::size_t i = 0; tally.underflowed && i < matrices.size(); ++i) {
     if (tally.before[i + 1].squares >= kFaintSquares) continue;
-    if (matrices[i].boost_log2 == kLargestBoostLog2 || matrices[i].squares == 0) return false;
-    matrices[i].boost_log2 += kBoostLog2;
-    return true;
+    if (matrices[i].boost_log2 == kLargestBoostLog2) break;
+    return i;
   }
-  return false;
+  return std::nullopt;
 }
 
 Magnitude after_weighed_step(const Magnitude& input, const TileStep& step, const Matrix& matrix,
@@ -223,13 +225,15 @@ TilePass::TilePass(const PassPlan& plan, Layout& layout, const Layout* output)
 Magnitude TilePass::execute(const PassData& data, Workers& workers) const {
   const std::uint64_t thread_rows = 2 * tile_rows_;
   const std::uint64_t spectators = iterations(tables_.spectators);
+  // Threads take neighbouring tiles several at a time, lest they write the same cache lines.
+  const std::uint64_t stretch = kLanes * divide_up(spectators, 16 * kLanes * threads_);
   Matrices matrices = pack_all(tables_.steps, data.operands, data.scratch + threads_ * thread_rows);
-  while (true) {
-    // Threads take neighbouring tiles several at a time, lest they write the same cache lines.
-    const std::uint64_t stretch = kLanes * divide_up(spectators, 16 * kLanes * threads_);
+
+  const auto process_tiles = [&](Weigh weigh) {
     std::atomic<std::uint64_t> next = 0;
-    const Tally tally = tally_tasks<Tally>(workers, threads_, [&](std::uint64_t task) {
-      TileWorker worker(tables_, data, matrices, {data.scratch + task * thread_rows, thread_rows});
+    return tally_tasks<Tally>(workers, threads_, [&](std::uint64_t task) {
+      const std::span scratch(data.scratch + task * thread_rows, thread_rows);
+      TileWorker worker(tables_, data, matrices, scratch, weigh);
       take_underflow_flag();
       for (std::uint64_t first; (first = next.fetch_add(stretch)) < spectators;) {
         for (const auto end = std::min(first + stretch, spectators); first < end; first += kLanes) {
@@ -239,10 +243,18 @@ Magnitude TilePass::execute(const PassData& data, Workers& workers) const {
       worker.tally.underflowed = take_underflow_flag();
       return worker.tally;
     });
-    if (!boost_faint_step(tally, matrices)) {
-      return magnitude_after(data.magnitude, tables_.steps, matrices, tally, output_elements_);
-    }
+  };
+
+  Tally tally = process_tiles(Weigh::kHeavyTiles);
+  // A boost must rest on all the tiles, or one that was not weighed could overflow.
+  if (faint_step(tally, matrices)) tally = process_tiles(Weigh::kAllTiles);
+  while (const std::optional<std::size_t> faint = faint_step(tally, matrices)) {
+    std::int64_t& boost_log2 = matrices[*faint].boost_log2;
+    boost_log2 -= exponent_of(tally.before[*faint + 1].squares) / 2;
+    boost_log2 = std::min(boost_log2, kLargestBoostLog2);
+    tally = process_tiles(Weigh::kAllTiles);
   }
+  return magnitude_after(data.magnitude, tables_.steps, matrices, tally, output_elements_);
 }
 
 Bytes TilePass::table_bytes() const {

@@ -1,0 +1,89 @@
+#include "tensor/magnitude.h"
+
+#include <gtest/gtest.h>
+
+#include <cfloat>
+
+#include "tensor/testing.h"
+
+namespace harrow::testing {
+namespace {
+
+// Adds scalars, each given as a value and an exponent.
+class Sum {
+ public:
+  void add(Complex value, std::int64_t exp2 = 0) {
+    Part term{&value, normalize({&value, 1})};
+    term.magnitude.exp2 += exp2;
+    add_to(part_, term, 1);
+  }
+
+  Precise value() const { return true_value(part_, 0); }
+  double error() const { return relative_error(part_.magnitude); }
+
+ private:
+  Complex value_ = 0;
+  Part part_{&value_};
+};
+
+TEST(Magnitude, NormalizingIsExactAtBothEndsOfTheDoubles) {
+  for (const double value : {DBL_TRUE_MIN, 3 * DBL_TRUE_MIN, DBL_MIN, 1.0, 0.3, DBL_MAX}) {
+    std::vector<Complex> values{{0, -value}, 0};
+    const Part part{values.data(), normalize(values)};
+    EXPECT_EQ(true_value(part, 0), Precise(0, -value));
+    EXPECT_GE(part.magnitude.largest, 1);
+    EXPECT_LT(part.magnitude.largest, 2);
+    EXPECT_EQ(relative_error(part.magnitude), 0);
+  }
+}
+
+TEST(Magnitude, AZeroTermIsHarmlessWhateverItsExponent) {
+  Sum sum;
+  sum.add(0, 9000);
+  EXPECT_EQ(sum.error(), 0);
+  sum.add(3, -5000);
+  sum.add(0, 9000);
+  EXPECT_EQ(sum.value(), std::ldexp(3.0L, -5000));
+  EXPECT_LT(sum.error(), 1e-15);
+}
+
+TEST(Magnitude, UnifyingKeepsTheValuesOfParts) {
+  Random random(1);
+  std::vector<Complex> values = random_values(12, random);
+  std::fill_n(values.begin(), 4, 0);
+  std::vector<Part> parts;
+  for (const std::int64_t exp2 : {7000, -3000, -3040}) {
+    const std::span own(&values[4 * parts.size()], 4);
+    parts.push_back({own.data(), normalize(own)});
+    parts.back().magnitude.exp2 += exp2;
+  }
+  const std::vector<Precise> expected = true_values(parts, 12);
+  const Part whole{values.data(), unify(parts, 4)};
+  EXPECT_EQ(true_values({&whole, 1}, 12), expected);
+}
+
+TEST(Magnitude, SlicesThatCancelAreNoticed) {
+  for (const double large : {1e8, 1e20, 1e300}) {
+    Sum sum;
+    for (const double term : {large, 0.3, -large}) sum.add(term);
+    EXPECT_GE(sum.error(), std::min(difference({sum.value()}, {0.3}), 1.0)) << large;
+    EXPECT_GT(sum.error(), 1e-10) << large;
+  }
+}
+
+TEST(Magnitude, ManySlicesOfRandomSignRaiseNoAlarm) {
+  Random random(1);
+  Sum sum;
+  Precise expected = 0;
+  for (const Complex value : random_values(65536, random)) {
+    const int exp2 = 4000 + random() % 8;
+    const Complex term = random() % 4 == 0 ? 0 : value;
+    sum.add(term, exp2);
+    expected += Precise(term) * std::ldexp(1.0L, exp2);
+  }
+  EXPECT_LT(difference({sum.value()}, {expected}), sum.error());
+  EXPECT_LT(sum.error(), 1e-12);
+}
+
+}  // namespace
+}  // namespace harrow::testing
