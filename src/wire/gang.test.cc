@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "wire/gang/formation.h"
+#include "wire/http_client.h"
 #include "wire/testing/local_gang.h"
 
 namespace harrow {
