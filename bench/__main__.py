@@ -72,7 +72,8 @@ def main() -> int:
     workload = standard_workload(arguments.name, arguments.seed, arguments.small)
     entries = generate(workload, arguments.seed)
     limit = arguments.limit * 1e9 if arguments.limit else zgemm_limit()
-    with open_cluster(arguments, workload) as client:
+    # Closing the client ends the driver's threads, should the run be interrupted.
+    with open_cluster(arguments, workload) as client, client:
         nodes = [node for node in client.nodes() if node.alive]
         driver = Driver(client, entries, arguments.timeout)
         run = driver.run(kill_times(arguments, workload), arguments.seed)

@@ -46,10 +46,11 @@ def main() -> int:
         )
 
     say(f"Starting {workload.nodes} nodes of {workload.memory} each, and submitting them all.")
-    with harrow.LocalCluster(
+    cluster = harrow.LocalCluster(
         workload.nodes, workload.memory, checkpoint_seconds=workload.checkpoint_seconds
-    ) as cluster:
-        run = Driver(cluster.client(), entries, TIMEOUT_SECONDS).run(workload.kill_at, SEED)
+    )
+    with cluster, cluster.client() as client:
+        run = Driver(client, entries, TIMEOUT_SECONDS).run(workload.kill_at, SEED)
 
     figures = run_figures(run, limit)
     say(

@@ -1,20 +1,14 @@
 """Watches nodes' private memory from outside, as the memory cap defines it."""
 
-import multiprocessing
-import os
-import re
-import time
+import json
+import sys
 from collections.abc import Iterable
-from multiprocessing.connection import Connection
 from pathlib import Path
+from subprocess import PIPE, Popen
 
 import harrow
 
-SAMPLE_SECONDS = 0.01
-# Of one core. With hundreds of nodes, samples are spaced out to keep within it.
-LARGEST_SHARE_OF_TIME = 0.25
-
-_PRIVATE_KIB = re.compile(rb"Rss(?:Anon|Shmem):\s*(\d+)")
+SAMPLER = Path(__file__).with_name("sample_memory.py")
 
 
 def on_this_host(node: harrow.Node) -> bool:
@@ -26,17 +20,8 @@ def on_this_host(node: harrow.Node) -> bool:
     return b"\0node\0" in command and node.address.rpartition(":")[0].encode() in command
 
 
-def private_bytes(pid: int) -> int:
-    """RssAnon + RssShmem, or 0 for a process that has ended."""
-    try:
-        with open(f"/proc/{pid}/status", "rb", buffering=0) as file:
-            return 1024 * sum(map(int, _PRIVATE_KIB.findall(file.read(4096))))
-    except OSError:
-        return 0
-
-
 class MemoryWatch:
-    """Samples the nodes on this host while it is entered, from a process of its own."""
+    """Samples the nodes on this host while it is entered."""
 
     def __init__(self, nodes: Iterable[harrow.Node]):
         self.nodes = [node for node in nodes if node.alive and on_this_host(node)]
@@ -44,19 +29,14 @@ class MemoryWatch:
         self.samples = 0  # Of each node.
 
     def __enter__(self) -> "MemoryWatch":
-        context = multiprocessing.get_context("spawn")
-        self._pipe, other_end = context.Pipe()
-        pids = [node.pid for node in self.nodes]
-        self._process = context.Process(target=_sample, args=(pids, other_end), daemon=True)
-        self._process.start()
-        other_end.close()
-        self._pipe.recv()
+        command = [sys.executable, SAMPLER, *(str(node.pid) for node in self.nodes)]
+        # In a session of its own, so that Ctrl-C reaches only us.
+        self._sampler = Popen(command, stdin=PIPE, stdout=PIPE, start_new_session=True)
+        self._sampler.stdout.readline()
         return self
 
     def __exit__(self, *exception: object) -> None:
-        self._pipe.send("stop")
-        self.peaks, self.samples = self._pipe.recv()
-        self._process.join()
+        self.peaks, self.samples = json.loads(self._sampler.communicate()[0])
 
     def violations(self) -> list[str]:
         return [
@@ -64,16 +44,3 @@ class MemoryWatch:
             for node, peak in zip(self.nodes, self.peaks, strict=True)
             if peak > node.memory
         ]
-
-
-def _sample(pids: list[int], pipe: Connection) -> None:
-    os.setsid()  # Ctrl-C is for our parent, which then asks for the peaks.
-    peaks, samples, pause = [0] * len(pids), 0, 0.0
-    pipe.send("started")
-    while not pipe.poll(pause):
-        started = time.process_time()
-        peaks = [max(peak, private_bytes(pid)) for peak, pid in zip(peaks, pids, strict=True)]
-        samples += 1
-        spent = time.process_time() - started
-        pause = max(SAMPLE_SECONDS, spent / LARGEST_SHARE_OF_TIME - spent)
-    pipe.send((peaks, samples))
