@@ -78,7 +78,7 @@ struct Plan {
   Rank gang_size = 1;                  // The best gang when nodes are to spare; no more help.
   Prediction prediction;
 
-  // A second run is the only error estimate that sees everything (docs/accuracy.md). A job that
+  // A second run is the only estimate that sees thinly spread loss (docs/accuracy.md). A job that
   // takes under about half a second of one core gets it without asking.
   bool cheap_to_verify() const { return prediction.flops <= 2e10 && slices <= 64; }
 

@@ -4,7 +4,7 @@
 #include <atomic>
 #include <cstdlib>
 
-#include "tensor/testing.h"
+#include "tensor/testing/reference.h"
 
 namespace {
 std::atomic<std::uint64_t> allocations;

@@ -5,7 +5,7 @@
 
 #include "tensor/noise.h"
 #include "tensor/scaling.h"
-#include "tensor/simd.h"
+#include "tensor/simd/simd.h"
 
 namespace harrow {
 

@@ -4,7 +4,7 @@
 
 #include <cfloat>
 
-#include "tensor/testing.h"
+#include "tensor/testing/reference.h"
 
 namespace harrow::testing {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "tensor/blas.h"
 #include "tensor/noise.h"
-#include "tensor/pass.h"
+#include "tensor/simd/simd.h"
 
 namespace harrow {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "tensor/blas.h"
 #include "tensor/matrix_product.h"
-#include "tensor/testing.h"
+#include "tensor/testing/reference.h"
 
 namespace harrow::testing {
 namespace {

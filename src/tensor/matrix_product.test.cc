@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "tensor/blas.h"
-#include "tensor/testing.h"
+#include "tensor/testing/reference.h"
 
 namespace harrow::testing {
 namespace {

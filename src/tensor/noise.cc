@@ -23,7 +23,8 @@ double exposed_noise(const Magnitude& magnitude) {
 // What was lost may lie anywhere, even where the other factor is largest.
 float lost_after(const Magnitude& loser, const Magnitude& other, double gain) {
   if (std::isinf(loser.lost_log2)) return loser.lost_log2;
-  return loser.lost_log2 + std::max<float>(std::log2(std::max(gain, other.largest)), other.lost_log2);
+  return loser.lost_log2 +
+         std::max<float>(std::log2(std::max(gain, other.largest)), other.lost_log2);
 }
 
 }  // namespace

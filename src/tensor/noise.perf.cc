@@ -2,7 +2,7 @@
 // An error within a factor of ten of the tolerance counts for neither side.
 #include <fmt/format.h>
 
-#include "tensor/noise_cases.h"
+#include "tensor/testing/noise_cases.h"
 
 namespace harrow::testing {
 namespace {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "tensor/noise_cases.h"
+#include "tensor/testing/noise_cases.h"
 
 namespace harrow::testing {
 namespace {

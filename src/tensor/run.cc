@@ -1,10 +1,10 @@
 #include "tensor/run.h"
 
 #include "base/error.h"
-#include "tensor/direct_pass.h"
-#include "tensor/panel_pass.h"
-#include "tensor/pass_plan.h"
-#include "tensor/tile_pass.h"
+#include "tensor/passes/direct_pass.h"
+#include "tensor/passes/panel_pass.h"
+#include "tensor/passes/pass_plan.h"
+#include "tensor/passes/tile_pass.h"
 
 namespace harrow {
 namespace {

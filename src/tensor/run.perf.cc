@@ -6,7 +6,7 @@
 #include <functional>
 
 #include "tensor/blas.h"
-#include "tensor/testing.h"
+#include "tensor/testing/reference.h"
 
 namespace harrow::testing {
 namespace {

@@ -6,7 +6,7 @@
 #include <deque>
 
 #include "base/error.h"
-#include "tensor/testing.h"
+#include "tensor/testing/reference.h"
 
 namespace harrow::testing {
 namespace {

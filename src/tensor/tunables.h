@@ -36,11 +36,12 @@ inline constexpr double kDirectMultiplyAdds = 128;
 // Multiply-adds that are worth waking one more thread for: about 30 microseconds.
 inline constexpr double kMultiplyAddsPerThread = 1 << 18;
 
-// The sides of one call to zgemm, in elements. They bound what OpenBLAS touches of its buffer.
+// The rows of one call to zgemm. They bound what OpenBLAS touches of its buffer.
 inline constexpr std::uint64_t kBlasRows = 512;
 
-// The cost model, in multiply-adds at zgemm's speed.
-inline constexpr double kCostOfTileElement = 2;     // Reading or writing it in one step.
+// The cost model, in multiply-adds at zgemm's speed. Fitted to tensor_run_perf with AVX-512.
+inline constexpr double kCostOfRowTerm = 0.85;      // One multiply-add, in three multiplications.
+inline constexpr double kCostOfTileElement = 1.5;   // Reading or writing it in one step.
 inline constexpr double kCostOfPackedElement = 12;  // Copying it into or out of a panel.
 inline constexpr double kCostOfDirectTerm = 20;     // One multiply-add without SIMD.
 inline constexpr double kCostOfStep = 1000;         // Bookkeeping.

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <mutex>
 
 namespace harrow {
 
@@ -21,5 +22,20 @@ class Workers {
   struct State;
   std::unique_ptr<State> state_;
 };
+
+// Runs the tasks, and adds up the tallies that they return. Does not allocate.
+template <typename Tally, typename Task>
+Tally tally_tasks(Workers& workers, std::uint64_t tasks, const Task& task) {
+  if (tasks == 1) return task(0);
+  Tally total;
+  std::mutex mutex;
+  const auto run = [&](std::uint64_t index, unsigned) {
+    const Tally tally = task(index);
+    const std::lock_guard lock(mutex);
+    total.include(tally);
+  };
+  workers.for_each(tasks, std::cref(run));
+  return total;
+}
 
 }  // namespace harrow

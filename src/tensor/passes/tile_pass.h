@@ -2,9 +2,9 @@
 // through all the steps while it stays in cache, and scattered.
 #pragma once
 
-#include "tensor/pass.h"
-#include "tensor/pass_plan.h"
-#include "tensor/tile_tables.h"
+#include "tensor/passes/pass.h"
+#include "tensor/passes/pass_plan.h"
+#include "tensor/passes/tile_tables.h"
 
 namespace harrow {
 

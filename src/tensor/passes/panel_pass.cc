@@ -1,4 +1,4 @@
-#include "tensor/panel_pass.h"
+#include "tensor/passes/panel_pass.h"
 
 #include <atomic>
 

@@ -1,9 +1,9 @@
-#include "tensor/simd.h"
+#include "tensor/simd/simd.h"
 
 // Highway includes this file again for each instruction set. Rows need vectors of a known size.
 #define HWY_DISABLED_TARGETS (HWY_SSSE3 | HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128 | HWY_RVV)
 #undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "tensor/simd.cc"
+#define HWY_TARGET_INCLUDE "tensor/simd/simd.cc"
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
@@ -17,8 +17,8 @@ using Vector = hn::Vec<Tag>;
 constexpr Tag kTag;
 constexpr std::size_t kWidth = hn::MaxLanes(kTag);
 
-#include "tensor/simd_copy.inc"
-#include "tensor/simd_multiply.inc"
+#include "tensor/simd/copy.inc"
+#include "tensor/simd/multiply.inc"
 
 WeighedRows weigh(const Row* rows, std::size_t groups, std::span<const double> weights) {
   Vector squares = hn::Zero(kTag), weighted = hn::Zero(kTag);

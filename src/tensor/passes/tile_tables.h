@@ -6,8 +6,8 @@
 
 #include <vector>
 
-#include "tensor/pass.h"
-#include "tensor/pass_plan.h"
+#include "tensor/passes/pass.h"
+#include "tensor/passes/pass_plan.h"
 
 namespace harrow {
 

@@ -1,4 +1,4 @@
-#include "tensor/tile_pass.h"
+#include "tensor/passes/tile_pass.h"
 
 #include <atomic>
 #include <boost/container/static_vector.hpp>

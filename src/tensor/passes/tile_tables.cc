@@ -1,4 +1,4 @@
-#include "tensor/tile_tables.h"
+#include "tensor/passes/tile_tables.h"
 
 #include <ranges>
 

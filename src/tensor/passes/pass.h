@@ -1,11 +1,10 @@
 // A pass: one trip of a tensor through memory, which completes one or more steps of a run.
 #pragma once
 
-#include <mutex>
 #include <span>
 
 #include "tensor/loops.h"
-#include "tensor/simd.h"
+#include "tensor/simd/simd.h"
 #include "tensor/workers.h"
 
 namespace harrow {
@@ -44,21 +43,6 @@ struct StepModes {
   Modes summed;  // In the input's order.
   Modes fresh;   // On the operand alone.
 };
-
-// Runs the tasks, and adds up the tallies that they return. Does not allocate.
-template <typename Tally, typename Task>
-Tally tally_tasks(Workers& workers, std::uint64_t tasks, const Task& task) {
-  if (tasks == 1) return task(0);
-  Tally total;
-  std::mutex mutex;
-  const auto run = [&](std::uint64_t index, unsigned) {
-    const Tally tally = task(index);
-    const std::lock_guard lock(mutex);
-    total.include(tally);
-  };
-  workers.for_each(tasks, std::cref(run));
-  return total;
-}
 
 template <typename Container>
 Bytes heap_bytes(const Container& container) {

@@ -8,8 +8,8 @@
 #include <array>
 
 #include "tensor/matrix_product.h"
-#include "tensor/pass.h"
-#include "tensor/pass_plan.h"
+#include "tensor/passes/pass.h"
+#include "tensor/passes/pass_plan.h"
 
 namespace harrow {
 

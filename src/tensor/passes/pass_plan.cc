@@ -1,11 +1,11 @@
-#include "tensor/pass_plan.h"
+#include "tensor/passes/pass_plan.h"
 
 #include <cmath>
 
 #include "tensor/loops.h"
-#include "tensor/panel_pass.h"
+#include "tensor/passes/panel_pass.h"
+#include "tensor/passes/tile_pass.h"
 #include "tensor/tile_fit.h"
-#include "tensor/tile_pass.h"
 #include "tensor/tunables.h"
 
 namespace harrow {
@@ -61,10 +61,10 @@ double weighted_cost(PassKind kind, const ProductShape& shape, const TileFit& ti
   const double operand = work / shape.rows;
   switch (kind) {
     case PassKind::kTile:
-      return (work + kCostOfTileElement * tensors) / lane_use(tile.spectators()) +
+      return (kCostOfRowTerm * work + kCostOfTileElement * tensors) / lane_use(tile.spectators()) +
              kCostOfDirectTerm * operand;
     case PassKind::kPanel:
-      return work / lane_use(std::max(shape.rows, shape.columns)) +
+      return kCostOfRowTerm * work / lane_use(std::max(shape.rows, shape.columns)) +
              kCostOfPackedElement * (tensors + operand + work / kPanelRows + work / kPanelColumns);
     case PassKind::kDirect:
       return kCostOfDirectTerm * (work + work / shape.inner);

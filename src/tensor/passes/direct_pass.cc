@@ -1,4 +1,4 @@
-#include "tensor/direct_pass.h"
+#include "tensor/passes/direct_pass.h"
 
 #include <numeric>
 

@@ -5,7 +5,7 @@
 #include <functional>
 #include <numbers>
 
-#include "tensor/testing.h"
+#include "tensor/testing/reference.h"
 
 namespace harrow::testing {
 

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "tensor/noise.h"
-#include "tensor/pass.h"
-#include "tensor/pass_plan.h"
+#include "tensor/passes/pass.h"
+#include "tensor/passes/pass_plan.h"
 
 namespace harrow {
 
