@@ -20,8 +20,15 @@ bool only_explains(const Loan& loan) {
 }  // namespace
 
 LoanBook::LoanBook(Ledger& ledger, const Tenure& tenure) : fence_(fence(tenure)) {
-  // The version first: if a late transaction lands during the scan, our next one is rejected.
-  if (const auto version = ledger.get(kVersionKey)) version_ = version->modified;
+  // Merely reading the version would do for safety. But a transaction could then land after our
+  // scan, and we would not learn of it until we next had something to write.
+  const auto last = ledger.get(kVersionKey);
+  const Outcome outcome = ledger.commit_or_throw({
+      .conditions = {fence_, modified_at(kVersionKey, last ? last->modified : 0)},
+      .puts = {{kVersionKey, ""}},
+  });
+  if (!outcome.committed()) throw Unavailable("the loans changed hands in epoch {}", tenure.epoch);
+  version_ = outcome.revision;
   ledger.scan(job_keys::kLoans, [&](Entry entry) {
     loans_[job_keys::job_in(entry.key, job_keys::kLoans)] = decode<Loan>(entry.value);
   });

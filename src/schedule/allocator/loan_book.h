@@ -13,7 +13,7 @@ namespace harrow::schedule {
 
 class LoanBook {
  public:
-  // Reads the ledger. Throws Unavailable.
+  // Shuts out every transaction of an earlier book, and reads the ledger. Throws Unavailable.
   LoanBook(Ledger& ledger, const Tenure& tenure);
 
   const Loans& loans() const { return loans_; }

@@ -43,7 +43,11 @@ class GangWork {
  private:
   void form_and_work() {
     // Forming comes before fetching, whose time differs from member to member.
-    if (briefing_.members.size() > 1) link_.emplace(form(), mailbox_);
+    if (briefing_.members.size() > 1) {
+      link_.emplace(form(), mailbox_);
+      // Rank 0 must not start, and report progress, while two others are still unlinked.
+      link_->gather({});
+    }
     // Threads inherit this, so the transport's own keeps the node's usual priority.
     ::setpriority(PRIO_PROCESS, ::gettid(), kComputeNiceness);
     while (true) {
