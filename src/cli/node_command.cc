@@ -7,6 +7,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstring>
 #include <fstream>
 
@@ -23,6 +24,18 @@ std::vector<Address> parse_addresses(const std::vector<std::string>& texts) {
   std::vector<Address> addresses;
   for (const std::string& text : texts) addresses.push_back(parse_node_address(text));
   return addresses;
+}
+
+// Debian resolves a machine's own name to 127.0.1.1, which would strand the node without a word.
+void check_reachable(const NodeConfig& config) {
+  const auto is_loopback = [](const Address& address) {
+    return address.ip.starts_with("127.") || address.ip == "::1";
+  };
+  if (is_loopback(config.address) && !std::ranges::all_of(config.founders, is_loopback)) {
+    throw Refused(
+        "--address stands for {} here, which other hosts cannot reach; give an IP address",
+        config.address.ip);
+  }
 }
 
 NodeConfig make_config(const NodeCommand& command) {
@@ -44,6 +57,7 @@ NodeConfig make_config(const NodeCommand& command) {
       .secret = read_secret(command.secret_file),
       .admin_token = read_secret(command.admin_token_file)};
   if (command.checkpoint_seconds) config.checkpoint_interval = Seconds(*command.checkpoint_seconds);
+  check_reachable(config);
   return config;
 }
 
