@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable
-from dataclasses import replace
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.random import Generator
@@ -10,11 +10,25 @@ from numpy.random import Generator
 from bench.workloads.disguise import gaussian, shuffle
 from bench.workloads.problem import Cost, Problem, Scaled, SsaPath
 
-COMMON_SIZES = [1, 2, 2, 2, 2, 3, 3, 4, 5, 6, 7]
 RARE_SIZES = [8, 9, 11, 12, 13, 17, 30, 31, 64, 97, 101, 257, 1009]
-LARGEST_LEAF = 1 << 12
 MOST_LIVE_INDICES = 20
 TYPES = [np.complex128] * 4 + [np.float64, np.complex64, np.float32]
+
+
+@dataclass(frozen=True)
+class Family:
+    """Bounds on random networks."""
+
+    width: int = 1 << 12  # Elements of a sweep's largest intermediate.
+    tensors: int = 12  # Besides vectors that close the last indices.
+    leaf: int = 1 << 12  # Elements.
+    common_sizes: tuple[int, ...] = (1, 2, 2, 2, 2, 3, 3, 4, 5, 6, 7)
+
+
+SMALL = Family()
+WIDE = Family(width=1 << 18, tensors=30)
+# Leaves and intermediates that a node of 64 MiB feels, with long and awkward indices.
+BULKY = Family(1 << 23, 12, 1 << 19, (1, 2, 3, 5, 6, 7, 8, 10, 12, 13, 16, 17, 23, 30, 37))
 
 
 def sweep_path(tensors: int) -> SsaPath:
@@ -40,15 +54,12 @@ def contract_with_numpy(
     return np.asarray(result)
 
 
-def random_network(seed: int, width: int = 1 << 12, tensors: int = 12) -> Problem:
-    """At most `tensors`, which a sweep contracts with no intermediate above `width` elements.
-
-    Half of the networks come with that sweep as their path.
-    """
-    rng = np.random.default_rng([seed, width, tensors])
-    inputs, output, sizes = _random_structure(rng, width, rng.integers(tensors // 12, tensors + 1))
+def random_network(seed: int, family: Family = SMALL) -> Problem:
+    """Half of these come with the sweep that bounds their width as their path."""
+    rng = np.random.default_rng([seed, family.width, family.tensors])
+    inputs, output, sizes = _random_structure(rng, family)
     arrays = [_random_array(rng, [sizes[label] for label in labels]) for labels in inputs]
-    problem = Problem(arrays, inputs, output, Scaled(np.array(0)), Cost(0, width))
+    problem = Problem(arrays, inputs, output, Scaled(np.array(0)), Cost(0, family.width))
     problem.reference = Scaled(contract_with_numpy(problem))
     if rng.random() < 0.3:
         problem = _with_extreme_exponents(problem, rng)
@@ -57,8 +68,9 @@ def random_network(seed: int, width: int = 1 << 12, tensors: int = 12) -> Proble
     return shuffle(problem, rng)
 
 
-def _random_structure(rng: Generator, width: int, tensors: int):
+def _random_structure(rng: Generator, family: Family):
     """Each tensor takes some of the indices that are live, and brings new ones."""
+    tensors = rng.integers(family.tensors // SMALL.tensors, family.tensors + 1)
     inputs, sizes, live = [], [], []
 
     def elements(labels):
@@ -66,20 +78,20 @@ def _random_structure(rng: Generator, width: int, tensors: int):
 
     for number in range(tensors):
         labels = rng.permutation(live)[: rng.choice([0, 1, 1, 2, 2, 2, 3, 5])].tolist()
-        while elements(labels) > LARGEST_LEAF:
+        while elements(labels) > family.leaf:
             labels.pop()
         # One that stays live is on three tensors or more, or is open.
         live = [label for label in live if label not in labels or rng.random() < 0.15]
         for _ in range(rng.integers(6 if number < tensors * 0.7 else 2)):
-            size = int(rng.choice(RARE_SIZES if rng.random() < 0.08 else COMMON_SIZES))
-            fits = size * elements(live) <= width and size * elements(labels) <= LARGEST_LEAF
+            size = int(rng.choice(RARE_SIZES if rng.random() < 0.08 else family.common_sizes))
+            fits = size * elements(live) <= family.width and size * elements(labels) <= family.leaf
             if fits and len(live) < MOST_LIVE_INDICES:
                 labels.append(len(sizes))
                 live.append(len(sizes))
                 sizes.append(size)
         if labels and rng.random() < 0.15:  # A trace or a diagonal.
             repeated = [*labels, int(rng.choice(labels))]
-            labels = repeated if elements(repeated) <= LARGEST_LEAF else labels
+            labels = repeated if elements(repeated) <= family.leaf else labels
         inputs.append(tuple(labels))
 
     share_open = rng.choice([0, 0.3, 1])

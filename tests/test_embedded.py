@@ -7,7 +7,7 @@ import pytest
 
 import harrow
 
-from .networks import random_network
+from .networks import Family, random_network
 from .support import assert_right, contract, strip
 
 
@@ -46,7 +46,7 @@ def test_linear_and_ssa_paths_are_followed():
 
 
 def test_a_plan_can_be_given_back_as_the_order():
-    problem = random_network(5, width=1 << 16, tensors=30)
+    problem = random_network(5, Family(width=1 << 16, tensors=30))
     plan = harrow.plan(problem.inputs, problem.output, problem.size_dict, min_slices=8, seconds=0.1)
     assert plan.slices >= 8
     assert math.prod(problem.size_dict[label] for label in plan.sliced_indices) >= plan.slices

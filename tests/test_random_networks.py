@@ -4,7 +4,7 @@ import math
 
 import pytest
 
-from .networks import random_network
+from .networks import BULKY, WIDE, Family, random_network
 from .support import CORES, assert_right, contract, for_each_seed, solve
 
 # The order hardly matters at these sizes.
@@ -32,7 +32,7 @@ def test_small_networks_embedded():
 
 def test_wide_networks_embedded_on_several_threads():
     def check(seed):
-        problem = random_network(seed, width=1 << 18, tensors=30)
+        problem = random_network(seed, WIDE)
         assert_right(problem, contract(problem, threads=1 + seed % 3, **QUICKLY))
 
     for_each_seed(check, range(200), CORES)
@@ -55,10 +55,18 @@ def test_small_and_sliced_networks_on_a_cluster(client):
     for_each_seed(check, range(3000, 3200), threads=8)
 
 
+def test_bulky_networks_stay_within_the_cap(client):
+    def check(seed):
+        gang = {"gang_size": 6 + seed % 8} if seed % 2 else {}
+        solve(client, random_network(seed, BULKY), **gang, **QUICKLY)
+
+    for_each_seed(check, range(60), threads=4)
+
+
 @pytest.mark.parametrize("gang_size", [2, 3, 5, 7, 12])
 def test_networks_distributed_over_a_gang(client, gang_size):
     def check(seed):
-        problem = random_network(seed, width=1 << (10 + seed % 8), tensors=24)
+        problem = random_network(seed, Family(width=1 << (10 + seed % 8), tensors=24))
         slicing = {"sliced_indices": list(problem.size_dict)[:1]} if seed % 5 == 0 else {}
         return solve(client, problem, gang_size=gang_size, **slicing, **QUICKLY).stats.bytes_sent
 
