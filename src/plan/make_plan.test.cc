@@ -74,6 +74,16 @@ TEST(MakePlan, SlicesOpenIndicesOfAnOutputThatDoesNotFit) {
   EXPECT_GT(parts_of(plan, network.output[0]) * parts_of(plan, network.output[1]), 1);
 }
 
+TEST(MakePlan, SlicesAChainOfLargeMatricesAlongTheGivenPath) {
+  Network network;
+  network.output = {add_index(network, 1536, {0}), add_index(network, 1536, {6})};
+  for (std::size_t matrix = 0; matrix < 6; ++matrix) add_index(network, 1536, {matrix, matrix + 1});
+  const SsaPath path = path_in_given_order(network);
+  const Plan plan = make_plan(network, {.nodes = 3, .memory = 64 * MiB}, {.path = path});
+  EXPECT_EQ(plan.path, path);
+  EXPECT_LT(plan.prediction.flops, 2 * plan.prediction.unsliced_flops);
+}
+
 TEST(MakePlan, RefusesALongNetworkThatDoesNotFitAndSaysWhatWould) {
   const Network network = shuffled(peps_norm(Lattice::kSquare, 12, 60));
   EXPECT_THAT(refusal(network, {.nodes = 5, .memory = 64 * MiB}),

@@ -56,7 +56,7 @@ void Contest::enter(const Tree& tree, const Totals& totals, Start start, Seconds
     last_progress_ = best.score;
     spent_at_progress_ = std::max(spent_at_progress_, spent);
   }
-  if (best.score.excess == 0) budget_.set_default(default_budget(best, scoring));
+  budget_.set_default(default_budget(best, scoring));
 }
 
 std::vector<Candidate> Contest::leaders() const {
@@ -90,9 +90,7 @@ double Contest::best_seconds() const {
 bool Contest::converged(Seconds spent) const {
   const std::lock_guard lock(mutex_);
   if (candidates_.empty()) return true;  // Every start was hopeless.
-  const Candidate& best = candidates_.front();
-  if (best.start == Start::kUser) return spent >= kPatience * spent_at_progress_;
-  const bool is_long = best.totals.is_long();
+  const bool is_long = candidates_.front().totals.is_long();
   const double patience = budget_.given() ? kGivenBudgetPatience
                           : is_long       ? kLongPatience
                                           : kPatience;

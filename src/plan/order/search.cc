@@ -48,13 +48,14 @@ class Searcher {
 
   void slice_path(const SsaPath& path) {
     Tree tree(problem_.graph, problem_.scoring, path, problem_.required);
-    do {
+    for (std::size_t attempt = 0; attempt < kSlicingAttempts; ++attempt) {
       tree.reslice(problem_.required);
       enter_slicings(tree, Start::kUser, [&] {
         trade_slice(tree, problem_.required.size(), tree.totals().width, random_);
       });
       effort_.heed_budget();
-    } while (!done());
+      if (done()) return;
+    }
   }
 
   bool worth_more_threads() {

@@ -98,32 +98,45 @@ Tensors Tree::steps_bottom_up() const {
   return steps;
 }
 
-Totals Tree::totals() const {
-  Totals totals{.slices = slices_};
+double Tree::peak_elements(const Tensors& steps) const {
   std::vector<double> peaks;  // By node: the most elements live while it is made.
   peaks.reserve(nodes_.size());
-  for (const Node& node : nodes_) {
-    totals.work += node.figures.work;
-    totals.dearest_step = std::max(totals.dearest_step, node.figures.work);
-    totals.width = std::max(totals.width, node.figures.width);
-    peaks.push_back(node.figures.elements);
-  }
-  double kept = 0;  // Invariant operands stay for all slices.
-  for (TensorId step : steps_bottom_up()) {
+  for (const Node& node : nodes_) peaks.push_back(node.figures.elements);
+  for (TensorId step : steps) {
     const auto [left, right] = nodes_[step].children;
-    const Figures& made = nodes_[step].figures;
     const StepSizes sizes{nodes_[left].figures.elements, nodes_[right].figures.elements,
-                          made.elements};
+                          nodes_[step].figures.elements};
     const double operands = std::min(std::max(peaks[left], sizes.left + peaks[right]),
                                      std::max(peaks[right], sizes.right + peaks[left]));
     peaks[step] = std::max(operands, scoring_->step_elements(sizes));
-    for (TensorId child : {left, right}) {
+  }
+  return peaks.back();
+}
+
+Totals Tree::totals() const {
+  const Tensors steps = steps_bottom_up();
+  Totals totals{.slices = slices_};
+  for (const Node& node : nodes_) totals.width = std::max(totals.width, node.figures.width);
+  double invariant_work = 0;
+  double invariant_elements = 0;  // Of the results that the slices use.
+  for (TensorId step : steps) {
+    const Figures& made = nodes_[step].figures;
+    totals.work += made.work;
+    totals.dearest_step = std::max(totals.dearest_step, made.work);
+    if (!made.varies) invariant_work += made.work;
+    for (TensorId child : nodes_[step].children) {
       const Figures& operand = nodes_[child].figures;
-      if (made.varies && !operand.varies && !is_leaf(child)) kept += operand.elements;
+      if (made.varies && !operand.varies && !is_leaf(child)) invariant_elements += operand.elements;
     }
   }
-  totals.peak_width = std::log2(peaks.back() + kept);
-  return totals;
+
+  // Invariant results cost either memory or work.
+  const double peak = peak_elements(steps);
+  Totals keeping = totals;
+  keeping.peak_width = std::log2(peak + invariant_elements);
+  totals.peak_width = std::log2(peak);
+  totals.work += invariant_work * (slices_ / invariant_repeats_ - 1);
+  return scoring_->score(keeping) <= scoring_->score(totals) ? keeping : totals;
 }
 
 SsaPath Tree::path() const {

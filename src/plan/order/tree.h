@@ -65,6 +65,7 @@ class Tree {
 
  private:
   Tensors steps_bottom_up() const;
+  double peak_elements(const Tensors& steps) const;
   Figures step_figures(const Figures& left, const Figures& right, double width,
                        double summed) const;
 

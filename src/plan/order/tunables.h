@@ -116,6 +116,8 @@ inline constexpr double kProgress = 1.03;
 inline constexpr double kLongPatience = 3;
 inline constexpr double kPatience = 16;
 inline constexpr double kGivenBudgetPatience = 256;
+// The user's own path has few good slicings, and so many attempts find one.
+inline constexpr std::size_t kSlicingAttempts = 16;
 // A method that trails the best by this ratio gets only this fraction of a round's effort.
 inline constexpr double kTrailing = 3;
 inline constexpr std::size_t kTrailingDivisor = 8;
