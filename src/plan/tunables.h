@@ -9,8 +9,9 @@ namespace harrow {
 // cap, and at most a quarter.
 inline constexpr Bytes kPlanningReserve = 10 * MiB;
 
-// A node's threads, HTTP server, ledger client and store buffers.
-inline constexpr Bytes kProcessBytes = 7 * MiB;
+// A node's threads, HTTP server, ledger client and store buffers, even if it is also the allocator
+// of 1,000 nodes. See journal/layouts.md.
+inline constexpr Bytes kProcessBytes = 8 * MiB;
 // The cache of compiled runs, and the current one.
 inline constexpr Bytes kRunTableBytes = 1 * MiB + 256 * KiB;
 // Buffers for leaves, captures and sums.
