@@ -80,7 +80,7 @@ void anneal_with_slicing(Tree& tree, const Cooling& cooling, std::size_t fixed, 
   for (std::size_t pass = 0; pass < cooling.passes && effort.spend(tree.graph().size()); ++pass) {
     shake(tree, temperature_at(cooling, pass), cooling.width_limit, random);
     if (pass % kPassesPerTrade != 0 || tree.slicing().size() == fixed) continue;
-    trade_slice(tree, fixed, cooling.width_limit, random);
+    trade_slice(tree, {fixed, cooling.width_limit, tree.scoring().min_slices()}, random);
     effort.spend(kRotationsPerSlicingTensor * tree.graph().size());
   }
   settle(tree, cooling.width_limit, effort);

@@ -5,6 +5,7 @@
 #include <limits>
 #include <map>
 
+#include "base/error.h"
 #include "plan/order/anneal.h"
 #include "plan/order/bisect.h"
 #include "plan/order/greedy.h"
@@ -51,7 +52,7 @@ class Searcher {
     for (std::size_t attempt = 0; attempt < kSlicingAttempts; ++attempt) {
       tree.reslice(problem_.required);
       enter_slicings(tree, Start::kUser, [&] {
-        trade_slice(tree, problem_.required.size(), tree.totals().width, random_);
+        trade_slice(tree, {problem_.required.size(), tree.totals().width, tree.slices()}, random_);
       });
       effort_.heed_budget();
       if (done()) return;
@@ -124,7 +125,8 @@ class Searcher {
   }
 
   // Slices `tree` further and further, entering each stage, until no later one could win. `repair`
-  // adapts the tree after each slice. Returns the least time of a stage that fits.
+  // adapts the tree after each slice, and must not lower their number. Returns the least time of a
+  // stage that fits.
   double enter_slicings(Tree& tree, Start start, const std::function<void()>& repair) {
     const Scoring& scoring = problem_.scoring;
     double least = kNever;
@@ -139,7 +141,9 @@ class Searcher {
       const double to_beat = contest_.best_seconds() * (least == kNever ? kTrailing : 1);
       if (sliced_out || scoring.least_seconds(totals) * kProgress >= to_beat) return least;
       sliced_out = !slice_further(tree, random_);
-      if (!sliced_out && !budget_.stopped()) repair();
+      if (sliced_out || budget_.stopped()) continue;
+      repair();
+      HARROW_CHECK(tree.slices() > totals.slices);
     }
   }
 

@@ -116,20 +116,21 @@ void slice_to_count(Tree& tree, double count, Random& random) {
   }
 }
 
-void trade_slice(Tree& tree, std::size_t fixed, double width, Random& random) {
+void trade_slice(Tree& tree, const TradeTerms& terms, Random& random) {
   const Slicing before = tree.slicing();
-  if (before.size() == fixed) return;
+  if (before.size() == terms.fixed) return;
   const double seconds = tree.scoring().score(tree.totals()).seconds;
 
   Slicing fewer = before;
-  const auto dropped = fewer.begin() + fixed + random.below(fewer.size() - fixed);
+  const auto dropped = fewer.begin() + terms.fixed + random.below(fewer.size() - terms.fixed);
   dropped->factor /= least_factor(dropped->factor);
   if (dropped->factor == 1) fewer.erase(dropped);
   tree.reslice(std::move(fewer));
 
-  const bool narrow = slice_to_width(tree, width, random);
-  slice_to_count(tree, tree.scoring().min_slices(), random);
-  if (!narrow || tree.scoring().score(tree.totals()).seconds > seconds) tree.reslice(before);
+  const bool narrow = slice_to_width(tree, terms.width, random);
+  slice_to_count(tree, terms.least_slices, random);
+  const bool met = narrow && tree.slices() >= terms.least_slices;
+  if (!met || tree.scoring().score(tree.totals()).seconds > seconds) tree.reslice(before);
 }
 
 }  // namespace harrow::order

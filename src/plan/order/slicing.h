@@ -19,8 +19,14 @@ bool slice_to_width(Tree& tree, double width, Random& random);
 // indices that are on no tensor of the tree, because their leaf sums them.
 void slice_to_count(Tree& tree, double count, Random& random);
 
-// Gives up one sliced index, other than the first `fixed`, and slices whatever then keeps the width
-// and the least number of slices. Undoes that if it is more work.
-void trade_slice(Tree& tree, std::size_t fixed, double width, Random& random);
+// What a trade must leave as it is.
+struct TradeTerms {
+  std::size_t fixed = 0;  // Sliced indices at the start of the slicing.
+  double width = 0;
+  double least_slices = 1;
+};
+
+// Gives up one sliced index, and slices whatever then meets the terms. Undoes that if it is slower.
+void trade_slice(Tree& tree, const TradeTerms& terms, Random& random);
 
 }  // namespace harrow::order
