@@ -6,7 +6,6 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <csignal>
 #include <future>
 #include <sstream>
 
@@ -138,16 +137,15 @@ EtcdProcess::EtcdProcess(const EtcdLaunch& launch, const Credentials& credential
     : log_(open_log(launch.folder)) {
   std::promise<pid_t> promise;
   std::future<pid_t> spawned = promise.get_future();
-  parent_ = std::jthread(
-      [this, words = command_line(launch, credentials), promise = std::move(promise)]() mutable {
-        const pid_t child = spawn(std::move(words), log_.descriptor());
-        promise.set_value(child);
-        // It is reaped only by the destructor, so that its pid cannot pass to another process.
-        siginfo_t how;
-        while (child > 0 && waitid(P_PID, child, &how, WEXITED | WNOWAIT) != 0 && errno == EINTR) {
-        }
-        running_ = false;
-      });
+  parent_ = std::jthread([this, words = command_line(launch, credentials),
+                          promise = std::move(promise)]() mutable {
+    const pid_t child = spawn(std::move(words), log_.descriptor());
+    promise.set_value(child);
+    // It is reaped only by the destructor, so that its pid cannot pass to another process.
+    while (child > 0 && waitid(P_PID, child, &ending_, WEXITED | WNOWAIT) != 0 && errno == EINTR) {
+    }
+    running_ = false;
+  });
   pid_ = spawned.get();
   if (pid_ < 0) throw Unavailable("the system has no room to start etcd as another process");
 }
@@ -156,6 +154,11 @@ EtcdProcess::~EtcdProcess() {
   kill(pid_, SIGKILL);
   parent_.join();
   waitpid(pid_, nullptr, 0);
+}
+
+std::string EtcdProcess::ending() const {
+  return fmt::format("{} {}", ending_.si_code == CLD_EXITED ? "with status" : "by signal",
+                     ending_.si_status);
 }
 
 void EtcdProcess::trim_log() {

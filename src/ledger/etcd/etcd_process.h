@@ -5,6 +5,7 @@
 #include <sys/types.h>
 
 #include <atomic>
+#include <csignal>
 #include <thread>
 
 #include "base/file.h"
@@ -41,12 +42,16 @@ class EtcdProcess {
   pid_t pid() const { return pid_; }
   bool running() const { return running_; }
 
+  // Once it is no longer running: "with status 1", or "by signal 9".
+  std::string ending() const;
+
   // Call now and then, to keep etcd.log within its limit.
   void trim_log();
 
  private:
   File log_;
   pid_t pid_ = 0;
+  siginfo_t ending_{};  // Written before `running_` is cleared.
   std::atomic<bool> running_ = true;
   std::jthread parent_;  // The kernel ties a child's life to the thread that made it.
 };

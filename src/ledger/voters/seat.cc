@@ -133,7 +133,8 @@ void Seat::read_disk() {
 
 void Seat::notice_exit() {
   if (!process_ || process_->running()) return;
-  spdlog::warn("etcd has ended; see {}", (config_.folder / "etcd.log").string());
+  spdlog::warn("etcd has ended {}; see {}", process_->ending(),
+               (config_.folder / "etcd.log").string());
   if (on_trial_) failed_at_ = Clock::now();
   stop();
 }
