@@ -83,8 +83,8 @@ positive matrices spanning 40 orders of magnitude score 0/0.
 
 Weighing rows between steps would take about a tenth of the time (counted, not timed), so only the first tile is
 weighed, and each that is four times heavier, coming or going, than those weighed so far. That took
-under 1% of the samples in profiles of the phases of `strip` and `deep`. A distributed multiply
-does not weigh its terms, and takes them to be as large as the factors' norms suggest.
+under 1% of the samples in profiles of the phases of `strip` and `deep`, and 8% in a sliced circuit
+whose tensors are only a few tiles. A distributed multiply does not weigh its terms, and takes them to be as large as the factors' norms suggest.
 
 ## Underflow
 

@@ -36,6 +36,9 @@ inline constexpr double kDirectMultiplyAdds = 128;
 // Multiply-adds that are worth waking one more thread for: about 30 microseconds.
 inline constexpr double kMultiplyAddsPerThread = 1 << 18;
 
+// Elements in a tile or a panel, below which it is not cut smaller to occupy more threads.
+inline constexpr std::uint64_t kElementsPerThread = 8192;
+
 // The rows of one call to zgemm. They bound what OpenBLAS touches of its buffer.
 inline constexpr std::uint64_t kBlasRows = 512;
 

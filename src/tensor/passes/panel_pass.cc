@@ -14,10 +14,15 @@ std::uint64_t even_piece(std::uint64_t size, std::uint64_t most) {
   return divide_up(size, divide_up(size, most));
 }
 
-ProductShape panel_of(const ProductShape& shape) {
-  return {.rows = round_up(even_piece(std::max(shape.rows, shape.columns), kPanelRows), kLanes),
+// As large as the cache allows, unless that would leave threads without one.
+ProductShape panel_of(const ProductShape& shape, unsigned threads) {
+  const std::uint64_t share =
+      std::max(shape.batch * shape.rows * shape.columns / threads, kElementsPerThread);
+  const std::uint64_t columns = even_piece(std::min(shape.rows, shape.columns), kPanelColumns);
+  const std::uint64_t most_rows = std::min(kPanelRows, divide_up(share, columns));
+  return {.rows = round_up(even_piece(std::max(shape.rows, shape.columns), most_rows), kLanes),
           .inner = even_piece(shape.inner, kPanelInner),
-          .columns = even_piece(std::min(shape.rows, shape.columns), kPanelColumns)};
+          .columns = columns};
 }
 
 }  // namespace
@@ -144,8 +149,8 @@ class PanelPass::Panel {
   std::array<double, kPanelInner> weights_;
 };
 
-std::uint64_t PanelPass::scratch_rows(const ProductShape& shape) {
-  const ProductShape panel = panel_of(shape);
+std::uint64_t PanelPass::scratch_rows(const ProductShape& shape, unsigned threads) {
+  const ProductShape panel = panel_of(shape, threads);
   return panel.rows / kLanes * (panel.columns + panel.inner) +
          divide_up(panel.columns * panel.inner * sizeof(Factor), sizeof(Row));
 }
@@ -168,7 +173,7 @@ PanelPass::PanelPass(const PassPlan& plan, Layout& layout, const Layout* output)
   inner_ = loops(modes.summed);
   columns_ = loops(shared_with(result.modes, modes.fresh));
   whole_ = {volume(modes.batch), volume(modes.rest), volume(modes.summed), volume(modes.fresh)};
-  panel_ = panel_of(whole_);
+  panel_ = panel_of(whole_, threads_);
   layout = std::move(result);
 }
 

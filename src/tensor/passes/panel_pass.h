@@ -16,7 +16,7 @@ namespace harrow {
 class PanelPass : public Pass {
  public:
   // For each thread.
-  static std::uint64_t scratch_rows(const ProductShape& shape);
+  static std::uint64_t scratch_rows(const ProductShape& shape, unsigned threads);
 
   // The arguments are as DirectPass's.
   PanelPass(const PassPlan& plan, Layout& layout, const Layout* output);

@@ -42,13 +42,18 @@ PassKind kind_of(const ProductShape& shape, const TileFit& first_step) {
   return fills_lanes ? PassKind::kPanel : PassKind::kDirect;
 }
 
-// Extends a tile that holds the first step, and returns how many it holds.
-std::size_t extend(TileFit& tile, std::span<const RunStep> steps) {
+// Extends a tile that holds the first step, and returns how many it holds. It stops short of
+// leaving threads without a tile.
+std::size_t extend(TileFit& tile, std::span<const RunStep> steps, unsigned threads) {
   std::size_t count = 1;
   for (const RunStep& step : steps.subspan(1)) {
     TileFit longer = tile;
     longer.add(step.operand, step.summed);
     if (!longer.fits() || lane_use(longer.spectators()) < 0.7 * lane_use(tile.spectators())) break;
+    if (longer.spectators() < threads * kLanes && longer.rows() * kLanes > kElementsPerThread &&
+        longer.spectators() < tile.spectators()) {
+      break;
+    }
     tile = longer;
     ++count;
   }
@@ -101,7 +106,7 @@ void RunPlan::add_pass(std::span<const RunStep> steps) {
   TileFit tile(modes_);
   tile.add(steps.front().operand, steps.front().summed);
   PassPlan pass{.kind = kind_of(first, tile), .first_shape = first};
-  pass.steps = steps.first(pass.kind == PassKind::kTile ? extend(tile, steps) : 1);
+  pass.steps = steps.first(pass.kind == PassKind::kTile ? extend(tile, steps, threads_) : 1);
 
   double weighted = 0;
   cost_.elements_moved += volume(modes_);
@@ -122,7 +127,7 @@ void RunPlan::add_pass(std::span<const RunStep> steps) {
     pass.tile_rows = std::min(kTileRows, tile.rows() * (tiles / pass.threads));
     pass.scratch_rows = TilePass::scratch_rows(pass, tile.operand_elements());
   } else if (pass.kind == PassKind::kPanel) {
-    pass.scratch_rows = PanelPass::scratch_rows(first) * pass.threads;
+    pass.scratch_rows = PanelPass::scratch_rows(first, pass.threads) * pass.threads;
   }
   passes_.push_back(pass);
   std::uint64_t& buffer = buffer_elements_[passes_.size() % 2];

@@ -32,12 +32,13 @@ void pack(const TileStep& step, const Part& operand, Matrix& matrix) {
     const std::span weights(matrix.weights + batch * step.inner, step.inner);
     std::ranges::fill(weights, 0);
     for (std::size_t column = 0; column < step.column_rows.size(); ++column) {
-      for (double& weight : weights) {
-        const Complex value = operand.data[from[0]] * scale;
+      const Complex* column_start = operand.data + from[0];
+      for (std::size_t k = 0; k < step.inner; ++k) {
+        const Complex value = column_start[step.inner_offsets[k]] * scale;
         *to++ = Factor::of(value);
-        weight += square_of(value);
-        from.advance();
+        weights[k] += square_of(value);
       }
+      from.advance();
     }
     for (const double weight : weights) matrix.squares += weight;
   }

@@ -41,15 +41,19 @@ Modes outer_spectators(const PassPlan& plan, const Modes& input, const Layout* o
   return outer;
 }
 
-std::vector<std::uint16_t> rows_of(const Modes& modes, const Layout& tile) {
-  std::vector<std::uint16_t> rows(volume(modes));
+// The offset in the layout of each choice of the modes' digits.
+template <typename Offset>
+std::vector<Offset> offsets_of(const Modes& modes, const Layout& layout) {
+  std::vector<Offset> offsets(volume(modes));
   std::size_t filled = 1;
   for (Mode mode : modes | std::views::reverse) {
-    const Location stride = tile.stride(mode);
-    for (std::size_t i = filled; i < filled * mode.size; ++i) rows[i] = rows[i - filled] + stride;
+    const Location stride = layout.stride(mode);
+    for (std::size_t i = filled; i < filled * mode.size; ++i) {
+      offsets[i] = offsets[i - filled] + stride;
+    }
     filled *= mode.size;
   }
-  return rows;
+  return offsets;
 }
 
 RowPlaces places_of(const Layout& tile, const Layout& tensor) {
@@ -75,11 +79,11 @@ TileStep tables_of(const RunStep& step, const StepModes& modes, const Layout& ne
   const Layout operand{step.operand, step.strides};
   const Modes columns = shared_with(next.modes, modes.fresh);
   return {.inner = volume(modes.summed),
-          .batch_rows = rows_of(modes.batch, next),
-          .group_rows = rows_of(modes.rest, next),
-          .column_rows = rows_of(columns, next),
-          .operand =
-              loops_over(followed_by(followed_by(modes.batch, columns), modes.summed), {&operand})};
+          .batch_rows = offsets_of<std::uint16_t>(modes.batch, next),
+          .group_rows = offsets_of<std::uint16_t>(modes.rest, next),
+          .column_rows = offsets_of<std::uint16_t>(columns, next),
+          .operand = loops_over(followed_by(modes.batch, columns), {&operand}),
+          .inner_offsets = offsets_of<Location>(modes.summed, operand)};
 }
 
 }  // namespace
@@ -118,7 +122,8 @@ Bytes TileTables::table_bytes() const {
   }
   for (const TileStep& step : steps) {
     bytes += heap_bytes(step.batch_rows) + heap_bytes(step.group_rows) +
-             heap_bytes(step.column_rows) + heap_bytes(step.operand);
+             heap_bytes(step.column_rows) + heap_bytes(step.operand) +
+             heap_bytes(step.inner_offsets);
   }
   return bytes;
 }

@@ -21,7 +21,9 @@ struct TileStep {
   std::size_t inner = 0;
   // Where the output rows go: one at each sum of three entries.
   std::vector<std::uint16_t> batch_rows, group_rows, column_rows;
-  Loops operand;  // In the order [batch, columns, inner].
+  // Where the operand's elements are: the loops go over its batch and columns.
+  Loops operand;
+  std::vector<Location> inner_offsets;
 };
 
 struct TileTables {
