@@ -79,6 +79,20 @@ So it is now three times that. With this, and products in three multiplications,
 changed in two rows: mild gauges 0/1 (7 are now wrong and 27 right), and 4 steps 6/0. Chains of
 positive matrices spanning 40 orders of magnitude score 0/0.
 
+Then a 4,000-tensor PEPS norm (5 × 400) was run with a gauge on every bond, against the same
+network without:
+
+| gauge | error | estimate |
+|---|---|---|
+| diagonal, entries from 1e-3 to 1e3 | 9e-15 | 2.6e-13 |
+| the identity plus a quarter of a Gaussian matrix | 2e-14 | 3.7e-13 |
+| Gaussian matrices, ten seeds | 3e-12 to 1.8e-10; five above 1e-10 | 5e-9 to 8e-8 |
+
+Gaussian gauges really do use up the tolerance, but the estimate is 80 to 6,000 times too high, so
+the other five raise `Inexact` too. We blamed the count of old roundings, and now let it fade when
+terms line up. That won only a factor of two (3e-9 to 5e-8), and the false alarm among mild gauges.
+The rest is probably one bad gauge being counted in several steps. It is not solved.
+
 ## Cost
 
 Weighing rows between steps would take about a tenth of the time (counted, not timed), so only the first tile is

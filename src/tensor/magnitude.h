@@ -24,7 +24,7 @@ struct Magnitude {
   double rms = 0;          // The root mean square of the elements,
   double noise = 0;        // of their errors,
   double fresh_noise = 0;  // and of the share of those that cancellation can still amplify.
-  float roundings = 0;     // How many the elements have been through.
+  float roundings = 0;     // How many still count, of those that the elements have had.
   float lost_log2 = -std::numeric_limits<float>::infinity();  // What underflow may have taken.
 
   bool operator==(const Magnitude&) const = default;

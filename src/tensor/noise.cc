@@ -7,11 +7,14 @@
 namespace harrow {
 namespace {
 
+// Terms whose norm is below this share of their sum's are lined up, and not just lucky.
+constexpr double kTermsLineUp = 0.8;
+
 double in_quadrature(double first, double second) {
   return std::sqrt(first * first + second * second);
 }
 
-// The relative noise that the next cancellation amplifies: all the roundings so far, times the
+// The relative noise that the next cancellation amplifies: the roundings so far, times the
 // power 3/4 of what they have been amplified by. Steps that each cancel by c thus never suggest
 // more than c^4, however many there are.
 double exposed_noise(const Magnitude& magnitude) {
@@ -51,9 +54,15 @@ Magnitude after_step(const Magnitude& input, const Magnitude& operand, const Ste
   }
   result.rms = input.rms * gains.signal;
   const double exposed = std::max(exposed_noise(input), exposed_noise(operand));
-  const double settled = std::max(input.noise / input.rms, operand.noise / operand.rms);
+  const double settled =
+      in_quadrature(in_quadrature(input.noise / input.rms, operand.noise / operand.rms), kRounding);
   result.fresh_noise = std::min(exposed, 1.0) * input.rms * std::max(gains.terms, gains.signal);
   result.noise = std::max(result.fresh_noise, std::min(settled, 1.0) * result.rms);
+  if (gains.terms < kTermsLineUp * gains.signal) {
+    // The signal has outgrown the old roundings, except for their share that lies along it.
+    const double ratio = gains.terms / gains.signal;
+    result.roundings *= ratio * ratio;
+  }
   if (gains.underflowed) note_underflow(result);
   return result;
 }
