@@ -223,6 +223,9 @@ std::vector<LocalNode> reopen_cluster(const ClusterFolder& folder) {
 }  // namespace
 
 ExitCode UpCommand::run() const {
+  // One session for all nodes, apart from the terminal's. Linux shares the processors between
+  // sessions before it looks at niceness, so with a session each, computing would starve etcd.
+  continue_in_new_session();
   const ClusterFolder cluster(folder);
   const std::vector<LocalNode> members =
       nodes ? create_cluster(*this, cluster) : reopen_cluster(cluster);

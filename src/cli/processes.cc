@@ -3,11 +3,11 @@
 #include <fcntl.h>
 #include <signal.h>
 #include <spawn.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <cstring>
 #include <fstream>
-#include <set>
 #include <thread>
 
 #include "base/error.h"
@@ -63,6 +63,18 @@ Path own_program() {
   return std::filesystem::read_symlink("/proc/self/exe");
 }
 
+void continue_in_new_session() {
+  const pid_t child = ::fork();
+  if (child < 0) throw Unavailable("cannot start a process: {}", std::strerror(errno));
+  if (child == 0) {
+    ::setsid();
+    return;
+  }
+  int status = 0;
+  const bool exited = ::waitpid(child, &status, 0) == child && WIFEXITED(status);
+  std::_Exit(exited ? WEXITSTATUS(status) : EXIT_FAILURE);
+}
+
 pid_t start_detached(const CommandLine& command, const Path& log) {
   std::vector<char*> arguments;
   for (const std::string& word : command) arguments.push_back(const_cast<char*>(word.c_str()));
@@ -77,7 +89,7 @@ pid_t start_detached(const CommandLine& command, const Path& log) {
   posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP);
 
   pid_t process = 0;
   const int error =

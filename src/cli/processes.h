@@ -15,7 +15,11 @@ using CommandLine = std::vector<std::string>;
 
 Path own_program();
 
-// Starts a process in a session of its own, with none of our descriptors, and with its output
+// Returns in a child that leads a new session, while this process waits and exits as the child
+// does. Before any thread starts.
+void continue_in_new_session();
+
+// Starts a process in a process group of its own, with none of our descriptors, and with its output
 // appended to `log`. Throws Unavailable.
 pid_t start_detached(const CommandLine& command, const Path& log);
 

@@ -70,6 +70,10 @@ inline constexpr std::size_t kBlobsPerPage = 128;
 inline constexpr Seconds kFirstCollectionAge{2};
 inline constexpr Seconds kLongestCollectionGap{128};
 
+// Coordinators remove most checkpoints before they are this old, and a busy node holds shards of
+// many, so asking sooner would mostly load the ledger.
+inline constexpr Seconds kCheckpointCollectionAge{16};
+
 // A copy of a result that the ledger does not list may be a repair on its way there, or may be
 // being downloaded. After this long it is neither.
 inline constexpr Seconds kSurplusCopyAge{600};

@@ -42,11 +42,13 @@ bool Caretaker::hold_office() {
 
 void Caretaker::repair_doubtful(const LiveNodes::Snapshot& live, std::stop_token stop) {
   Seconds reading{};
+  std::set<std::string> forgotten = failed_;
   for (std::string after; !stop.stop_requested();) {
     const auto began = Clock::now();
     const std::vector<BlobEntry> page = read_blobs_after(parts_.ledger, after, kBlobsPerPage);
     reading += Clock::now() - began;
     for (const BlobEntry& entry : page) {
+      forgotten.erase(entry.key);
       if (failed_.contains(entry.key) || needs_repair(entry.blob, live, trusted_)) {
         repair(entry, live, stop);
       }
@@ -54,6 +56,7 @@ void Caretaker::repair_doubtful(const LiveNodes::Snapshot& live, std::stop_token
     if (page.size() < kBlobsPerPage) break;
     after = page.back().key;
   }
+  for (const std::string& key : forgotten) failed_.erase(key);
   for (const auto& [id, node] : live) trusted_ = std::max(trusted_, node.incarnation);
   next_scan_ = after_rest(reading);
 }

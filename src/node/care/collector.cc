@@ -17,7 +17,7 @@ void Collector::collect() {
 
   for (const JobId& job : parts_.blobs.jobs()) collect_blobs(job, elapsed);
   for (const LocalCheckpoint& checkpoint : parts_.captures.list()) {
-    if (collection_is_due(checkpoint.age, elapsed) &&
+    if (checkpoint.age >= kCheckpointCollectionAge && collection_is_due(checkpoint.age, elapsed) &&
         !checkpoint_is_needed(parts_.ledger, checkpoint.id)) {
       parts_.captures.remove(checkpoint.id);
     }

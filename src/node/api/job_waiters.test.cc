@@ -1,0 +1,72 @@
+#include "node/api/job_waiters.h"
+
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <future>
+
+#include "base/error.h"
+#include "ledger/jobs/lifecycle.h"
+#include "ledger/memory_ledger.h"
+
+namespace harrow {
+namespace {
+
+const Seconds kForEver = std::chrono::hours(1);
+
+class BreakableLedger : public MemoryLedger {
+ public:
+  Outcome commit(const Transaction& transaction) override {
+    if (broken) return {.verdict = Verdict::kNotSent, .reason = "no quorum"};
+    return MemoryLedger::commit(transaction);
+  }
+
+  std::atomic<bool> broken = false;
+};
+
+class JobWaitersTest : public testing::Test {
+ protected:
+  JobId create(const std::string& id) { return create_job(ledger_, {.record = {.id = {id}}}); }
+
+  std::future<std::optional<JobStatus>> wait(const JobId& job, Seconds patience) {
+    auto promise = std::make_shared<std::promise<std::optional<JobStatus>>>();
+    waiters_.wait(job, patience, [promise](const JobWaiters::Reading& read) {
+      try {
+        promise->set_value(read());
+      } catch (const Error&) {
+        promise->set_exception(std::current_exception());
+      }
+    });
+    return promise->get_future();
+  }
+
+  BreakableLedger ledger_;
+  JobWaiters waiters_{ledger_};
+};
+
+TEST_F(JobWaitersTest, AnEndAnswersAllWhoWaitForThatJobAndNoOthers) {
+  const JobId ending = create("ending"), staying = create("staying");
+  auto first = wait(ending, kForEver), second = wait(ending, kForEver);
+  auto other = wait(staying, kForEver);
+  cancel_job(ledger_, ending);
+  EXPECT_EQ(first.get()->state, JobState::kCancelled);
+  EXPECT_EQ(second.get()->state, JobState::kCancelled);
+  EXPECT_EQ(other.wait_for(Seconds(0.05)), std::future_status::timeout);
+}
+
+TEST_F(JobWaitersTest, AnImpatientWaiterGetsTheJobAsItIs) {
+  EXPECT_EQ(wait(create("slow"), Seconds(0.01)).get()->state, JobState::kQueued);
+}
+
+TEST_F(JobWaitersTest, AnUnknownJobIsNotWaitedFor) {
+  EXPECT_FALSE(wait(JobId{"deleted"}, kForEver).get());
+}
+
+TEST_F(JobWaitersTest, ALostLedgerIsReportedInsteadOfAnOldStatus) {
+  const JobId job = create("cut-off");
+  ledger_.broken = true;
+  EXPECT_THROW(wait(job, kForEver).get(), Unavailable);
+}
+
+}  // namespace
+}  // namespace harrow
