@@ -43,9 +43,9 @@ struct Summons {
   JobId job;
   Epoch gang;
   Rank rank = 0;
-  Revision loan = 0;            // When the node was last seen lent to this job.
-  std::string coordinator;      // Its address.
-  std::uint64_t placement = 0;  // The coordinator's: see Loan.
+  Revision loan = 0;  // When the node was last seen lent to this job.
+  NodeRef coordinator;
+  std::string address;  // The coordinator's.
 
   bool outranks(const Summons& other) const {
     return std::tie(loan, gang) > std::tie(other.loan, other.gang);

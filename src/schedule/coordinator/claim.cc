@@ -47,18 +47,6 @@ std::optional<Claim> claim_job(Ledger& ledger, const JobId& job, const Condition
   return claim;
 }
 
-void resign_for(Ledger& ledger, const JobId& job, std::uint64_t placement) {
-  const auto entries = ledger.get_all({job_keys::queue(job), job_keys::loan(job)});
-  auto entry = decode_entry<QueueEntry>(entries[0]);
-  const auto loan = decode_entry<Loan>(entries[1]);
-  if (!entry || !loan || !loan->coordinator || loan->placement != placement) return;
-  if (std::exchange(entry->demand.resigned_placement, placement) == placement) return;
-  std::erase(entry->demand.shunned, *loan->coordinator);
-  entry->demand.shunned.push_back(*loan->coordinator);
-  ledger.commit_or_throw({.conditions = {modified_at(entries[0]->key, entries[0]->modified)},
-                          .puts = {{entries[0]->key, encode(*entry)}}});
-}
-
 Manifests read_manifests(Ledger& ledger, const JobId& job) {
   const std::string prefix = job_keys::checkpoints(job);
   Manifests manifests;

@@ -30,10 +30,6 @@ struct Claim {
 // does not, or if the job has ended. Throws Unavailable.
 std::optional<Claim> claim_job(Ledger& ledger, const JobId& job, const Condition& duty);
 
-// Asks the allocator for another coordinator, in the name of one that seems to have died. That is
-// quicker than its lease, and a mistake costs only time. Throws Unavailable.
-void resign_for(Ledger& ledger, const JobId& job, std::uint64_t placement);
-
 Manifests read_manifests(Ledger& ledger, const JobId& job);
 
 }  // namespace harrow::schedule

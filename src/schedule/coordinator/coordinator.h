@@ -24,6 +24,7 @@ struct CoordinatorSettings {
 struct Letter {
   Borrowed to;
   Summons summons;
+  bool has_reported = false;  // In this gang: see schedule/eviction.h.
 };
 
 struct Actions {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "schedule/eviction.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -19,12 +20,11 @@ void Courier::post(std::vector<Letter> letters) {
 }
 
 void Courier::discard(std::vector<Discard> discards) {
-  if (discards.empty()) return;
-  std::lock_guard lock(mutex_);
-  std::ranges::move(discards, std::back_inserter(discards_));
-  discarded_.notify_one();
-  if (!remover_.joinable()) {
-    remover_ = std::jthread([this](auto stop) { remove_checkpoints(stop); });
+  for (Discard& discard : discards) {
+    add_chore([this, discard = std::move(discard)] {
+      const auto holders = peers_of(find_live_nodes(parts_.ledger, discard.holders));
+      parts_.captures.remove_from(holders, discard.checkpoint);
+    });
   }
 }
 
@@ -45,25 +45,44 @@ void Courier::deliver(std::stop_token stop) {
       const auto finished = batch_.next(std::chrono::minutes(1));
       if (!finished) continue;
       const auto letter = under_way.extract(finished->tag);
-      if (!finished->result.ok()) on_failure_(letter.mapped());
+      if (!finished->result.ok()) failed(letter.mapped(), finished->result);
     } catch (const Error& error) {
       spdlog::debug("delivering letters: {}", error.what());
     }
   }
 }
 
-void Courier::remove_checkpoints(std::stop_token stop) {
+void Courier::failed(const Letter& letter, const HttpResult& result) {
+  on_failure_(letter);
+  try {
+    result.check();
+  } catch (const ConnectionRefused&) {
+    if (letter.has_reported)
+      add_chore([this, node = letter.to.node] { evict_dead(parts_.ledger, node); });
+  }
+}
+
+void Courier::add_chore(std::function<void()> chore) {
+  std::lock_guard lock(mutex_);
+  chores_.push_back(std::move(chore));
+  chore_added_.notify_one();
+  if (!chore_thread_.joinable())
+    chore_thread_ = std::jthread([this](auto stop) { do_chores(stop); });
+}
+
+// A chore that fails is dropped: leases and the collection of old data do the same, more slowly.
+void Courier::do_chores(std::stop_token stop) {
   while (true) {
     std::unique_lock lock(mutex_);
-    if (!discarded_.wait(lock, stop, [&] { return !discards_.empty(); })) return;
-    const Discard discard = std::move(discards_.front());
-    discards_.pop_front();
+    chore_added_.wait(lock, stop, [&] { return !chores_.empty(); });
+    if (stop.stop_requested()) return;
+    const std::function<void()> chore = std::move(chores_.front());
+    chores_.pop_front();
     lock.unlock();
     try {
-      const auto holders = peers_of(find_live_nodes(parts_.ledger, discard.holders));
-      parts_.captures.remove_from(holders, discard.checkpoint);
+      chore();
     } catch (const Error& error) {
-      spdlog::debug("a checkpoint is left for collection: {}", error.what());
+      spdlog::debug("a coordinator's chore failed: {}", error.what());
     }
   }
 }

@@ -1,5 +1,5 @@
-// Carries out what coordinators need not wait for: letters, and the removal of old checkpoints.
-// A peer that does not answer holds up no letter to another.
+// Carries out what coordinators need not wait for: letters, evictions, and the removal of old
+// checkpoints. A peer that does not answer holds up no letter to another.
 #pragma once
 
 #include <condition_variable>
@@ -22,17 +22,19 @@ class Courier {
 
  private:
   void deliver(std::stop_token stop);
-  void remove_checkpoints(std::stop_token stop);
+  void failed(const Letter& letter, const HttpResult& result);
+  void add_chore(std::function<void()> chore);
+  void do_chores(std::stop_token stop);
 
   const NodeParts& parts_;
   const std::function<void(const Letter&)> on_failure_;
   std::mutex mutex_;
-  std::condition_variable_any discarded_;
+  std::condition_variable_any chore_added_;
   std::vector<Letter> letters_;
-  std::deque<Discard> discards_;
+  std::deque<std::function<void()>> chores_;
   HttpBatch batch_;  // The deliverer's; others only wake it.
+  std::jthread chore_thread_;
   std::jthread deliverer_;
-  std::jthread remover_;
 };
 
 }  // namespace harrow::schedule

@@ -90,9 +90,10 @@ void Coordinator::disband(Epoch epoch) {
 }
 
 void Coordinator::summon(const Gang& gang, Rank rank, Summons::Purpose purpose) {
-  actions_.letters.push_back(
-      {gang.seats[rank].member,
-       {purpose, job_, gang.epoch, rank, gang.loan, settings_.address, loan_.placement}});
+  const Seat& seat = gang.seats[rank];
+  const Summons summons{purpose,   job_,           gang.epoch,       rank,
+                        gang.loan, settings_.self, settings_.address};
+  actions_.letters.push_back({seat.member, summons, seat.nonce.has_value()});
 }
 
 void Coordinator::update_demand() {

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "ledger/rest.h"
-#include "schedule/coordinator/claim.h"
+#include "schedule/eviction.h"
 #include "schedule/member/gang_work.h"
 #include "schedule/tunables.h"
 
@@ -54,7 +54,7 @@ void Member::serve_gangs(std::stop_token stop) {
 void Member::report_until_dismissed(Enlistment& enlistment, std::jthread& worker) {
   Mailbox& mailbox = enlistment.mailbox;
   const std::stop_token stop = enlistment.end.get_token();
-  const Address coordinator = Address::parse(enlistment.summons.coordinator);
+  const Address coordinator = Address::parse(enlistment.summons.address);
   Clock::time_point answered_at = Clock::now();
   while (!stop.stop_requested()) {
     const Report report = mailbox.outgoing();
@@ -62,7 +62,7 @@ void Member::report_until_dismissed(Enlistment& enlistment, std::jthread& worker
     try {
       order = call(parts_.client, coordinator, report, {kCallTimeout, stop});
     } catch (const ConnectionRefused&) {
-      resign_for(parts_.ledger, report.job, enlistment.summons.placement);
+      if (report.briefed) evict_dead(parts_.ledger, enlistment.summons.coordinator);
       throw;
     } catch (const Error&) {
       if (Clock::now() - answered_at >= kAbandonAfter && !stop.stop_requested()) throw;

@@ -1,7 +1,7 @@
 // The model members' side of the protocol, after schedule/member/member.cc and mailbox.cc.
 #include "schedule/simulation/members.h"
 
-#include "schedule/coordinator/claim.h"
+#include "schedule/eviction.h"
 #include "schedule/tunables.h"
 
 namespace harrow::simulation {
@@ -31,7 +31,7 @@ void Members::report(MachineNumber machine) {
   Enlistment& enlistment = enlistments_.at(machine);
   if (world_.now() - enlistment.answered_at >= kAbandonAfter) return on_death(machine);
   report_after(machine, kCallTimeout);
-  const MachineNumber coordinator = world_.number_of(enlistment.summons.coordinator);
+  const MachineNumber coordinator = world_.number_of(enlistment.summons.address);
   if (world_.refuses(machine, coordinator)) return leave_dead_coordinator(machine);
   world_.send(machine, coordinator, [=, this, round = enlistment.round, sent = enlistment.report] {
     world_.send(coordinator, machine, [=, this, order = answer_(coordinator, sent)] {
@@ -42,13 +42,9 @@ void Members::report(MachineNumber machine) {
 }
 
 void Members::leave_dead_coordinator(MachineNumber machine) {
-  const Summons summons = enlistments_.extract(machine).mapped().summons;
-  try {
-    LedgerLink link(world_, ledger_, machine);
-    resign_for(link, summons.job, summons.placement);
-  } catch (const Unavailable&) {
-    // Its lease will tell.
-  }
+  const Enlistment left = enlistments_.extract(machine).mapped();
+  if (left.report.briefed && world_.reaches_ledger(machine))
+    evict_dead(ledger_, left.summons.coordinator);
 }
 
 // Takes the place of any report that was planned or awaited.

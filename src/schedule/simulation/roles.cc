@@ -2,6 +2,7 @@
 // its reaching the ledger there is always a gap, in which the machine may pause and be deposed.
 #include "ledger/jobs/keys.h"
 #include "schedule/allocator/allocator.h"
+#include "schedule/eviction.h"
 #include "schedule/simulation/cluster.h"
 #include "schedule/tunables.h"
 
@@ -146,6 +147,8 @@ void Cluster::deliver(MachineNumber from, const Letter& letter) {
   });
   world_.on(from, world_.refuses(from, to) ? Seconds{0.001} : kCallTimeout, [=, this] {
     if (*acknowledged) return;
+    if (letter.has_reported && world_.refuses(from, to) && world_.reaches_ledger(from))
+      evict_dead(ledger_, letter.to.node);
     handle(from, letter.summons.job,
            [&](Coordinator& it) { it.on_unreachable(letter, world_.now()); });
   });
