@@ -21,7 +21,7 @@ inline constexpr double kMostSlices = 0x1p48;
 // Nobody waits this long for an answer.
 inline constexpr Seconds kAbsurdTime{365 * 86400.0};
 // Slicing that multiplies the work by this much is absurd too, once it takes long enough to matter.
-inline constexpr double kAbsurdOverhead = 1000;
+inline constexpr double kAbsurdOverhead = 100;
 inline constexpr Seconds kAbsurdOverheadTime{3600};
 
 // ---- Starts
