@@ -147,8 +147,10 @@ class Planner {
 
   [[noreturn]] void refuse_hopeless(const SsaPath& path) const {
     const auto [step, width] = widest_step(graph_, path);
-    throw Refused("step {} of {} makes a tensor of 2^{:.0f} elements, which no cluster can hold",
-                  step, options_.path ? "the path" : "the best order found", width);
+    throw Refused(
+        "step {} of {} makes a tensor of 2^{:.0f} elements, which no cluster can hold{}", step,
+        options_.path ? "the path" : "a greedy order", width,
+        options_.path ? "" : fmt::format(", and no order was found below 2^{}", kHopelessWidth));
   }
 
   // Says what the job would need without slicing.

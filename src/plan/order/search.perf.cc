@@ -66,14 +66,17 @@ long process_figure(const std::string& name) {
 void report_plan(const Request& request) {
   std::ofstream("/proc/self/clear_refs") << "5";  // Forgets the peak that parsing reached.
   const long before = process_figure("VmRSS:");
-  const Plan plan = make_plan(request.network, request.profile, request.options);
-  const Prediction& prediction = plan.prediction;
-  fmt::print(
-      "cost {:.3f} width {:.1f} slices {} min_nodes {} gang {} exchanges {} predicted {:.2f} s "
-      "memory +{} KiB\n",
-      std::log10(prediction.flops / 8), prediction.width, plan.slices, plan.min_nodes,
-      plan.gang_size, prediction.exchanges, prediction.time.count(),
-      process_figure("VmHWM:") - before);
+  try {
+    const Plan plan = make_plan(request.network, request.profile, request.options);
+    const Prediction& prediction = plan.prediction;
+    fmt::print(
+        "cost {:.3f} width {:.1f} slices {} min_nodes {} gang {} exchanges {} predicted {:.2f} s\n",
+        std::log10(prediction.flops / 8), prediction.width, plan.slices, plan.min_nodes,
+        plan.gang_size, prediction.exchanges, prediction.time.count());
+  } catch (const Refused& refused) {
+    fmt::print("refused: {}\n", refused.what());
+  }
+  fmt::print("resident memory grew by {} KiB, ", process_figure("VmHWM:") - before);
 }
 
 void report_search(const Request& request) {
