@@ -27,7 +27,7 @@ def small_night(scale: int, cores: int) -> Workload:
         Recipe("deep circuit of 22 qubits", Grid(2, 11, 30 + 20 * scale)),
         Recipe("deep circuit of 20 qubits", Grid(4, 5, 40 + 20 * scale), opened=3),
         Recipe("42 qubits in 256 slices", Grid(6, 7, 10, slices=256)),
-        Recipe("chain of 1536^3 multiplies", Chain((8, 12, 16), min(1 + scale, 12))),
+        Recipe("chain of 1536^3 multiplies", Chain((8, 12, 16), min(3 + scale, 12))),
     ]
     return Workload(recipes, max(12, min(cores, 32)), "64MiB", checkpoint_seconds=2, kill_at=(0.3,))
 

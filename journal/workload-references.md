@@ -51,8 +51,13 @@ circuits. In 65,536 slices it was up to four times cheaper (7 × 8, 10 cycles: 5
 have flattered `slices`. So that workload uses circuits on which the two agree within 10%: 6 × 6 with 14 cycles
 (14.3 TFlop by cotengra, 13.0 by Harrow), and 6 × 7 with 11 (1.61 and 1.46).
 
+**One multiply makes a small `fat`.** It ran with 19 MiB a node and sent no bytes: since the operands are
+built from small tensors, the planner sliced it 256 ways for 0.5% more flops, and a chain of two 2,304 ways for
+3% more. From three multiplies on, the 2^25.1 tensors have to be distributed.
+
 ## What does not match the specification exactly
 
 - `slices` is 14.3 TFlop for "about 10". The other shape on which the planners agreed, 7 × 7 with 11 cycles, was 6.2.
 - `night --small` is 13.2 TFlop for "about a tenth". A lattice shorter than it is wide would be swept the other way.
+- `fat --small` is a quarter of the work, for the reason above.
 - A compact circuit cannot lose nine tenths of its work and keep its width.

@@ -58,7 +58,7 @@ def test_nodes_are_separate_processes_and_five_of_them_vote(client):
         Lattice("square", 6, 10, (3,)),
         Grid(2, 11, 40),
         Grid(7, 7, 9),
-        Chain((10, 12, 18), 2),
+        Chain((10, 12, 18), 4),
     ],
     ids=str,
 )

@@ -65,7 +65,7 @@ SINGLE_JOBS = {
     "strip": (Lattice("square", 12, 167), Lattice("square", 12, 23), 32, "128MiB"),
     "deep": (Grid(5, 5, 113), Grid(5, 5, 23), 32, "64MiB"),
     "compact": (Grid(7, 7, 10), Grid(7, 7, 9), 32, "64MiB"),
-    "fat": (Chain((10, 20, 30), 12), Chain((10, 20, 30), 1), 64, "64MiB"),
+    "fat": (Chain((10, 20, 30), 12), Chain((10, 20, 30), 3), 64, "64MiB"),
     "slices": (Grid(6, 6, 14, slices=65536), Grid(6, 7, 11, slices=65536), 1000, "64MiB"),
     # Beyond the standard six: `strip` with other bonds, at about its size and flops.
     "strip-3": (Lattice("square", 7, 214, (3,)), Lattice("square", 7, 25, (3,)), 32, "128MiB"),
