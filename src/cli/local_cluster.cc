@@ -163,8 +163,9 @@ bool has_word(const CommandLine& command, std::string_view word) {
 bool works_in(const CommandLine& command, const Path& folder) {
   const bool is_node = command.size() > 1 && command[1] == "node" && has_word(command, "--data");
   const bool is_etcd = Path(command[0]).filename() == "etcd";
+  const std::string inside = folder.string() + "/";
   return (is_node || is_etcd) && std::ranges::any_of(command, [&](const std::string& word) {
-           return word.find(folder.string() + "/") != std::string::npos;
+           return word.starts_with(inside) || word.starts_with("--data-dir=" + inside);
          });
 }
 
