@@ -5,7 +5,7 @@ JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { fit = int($$2 / 209715
           print (fit < 1 ? 1 : fit < cores ? fit : cores) }' /proc/meminfo)
 CXX_FILES = $(shell find src -name '*.cc' -o -name '*.h')
 
-.PHONY: build test demo lint format packages clean
+.PHONY: build test soak demo lint format packages clean
 
 build: build/build.ninja .venv/package.stamp
 	ninja -C build -j$(JOBS) harrow
@@ -15,6 +15,10 @@ test: build .venv/tools.stamp
 	ninja -C build -j$(JOBS)
 	ctest --test-dir build --output-on-failure --no-tests=error -j$$(( ($(JOBS) + 7) / 8 ))
 	.venv/bin/pytest
+
+# At least 500 faults under load; SOAK="--seed 7 --clusters 2" passes options.
+soak: build
+	.venv/bin/python -m tests.faults.soak $(SOAK)
 
 demo: build
 	.venv/bin/python -m bench.demo

@@ -1,0 +1,1 @@
+"""Checks the promises of docs/promises.md from outside, while nodes fail under load."""

@@ -1,0 +1,155 @@
+"""What must happen, and how soon, as long as the faults stay inside the failure model."""
+
+import itertools
+import math
+from collections.abc import Iterator
+
+from ..api import has_ended
+from .gangs import Gang, successions
+from .record import Job, Record, victims
+from .safety import Breaches
+
+RESUME_SECONDS = 60
+TOLERATED_FAILURES = 2
+FEWEST_NODES = 5
+# A checkpoint is written before it is reported, and a fault may have struck it then.
+CHECKPOINT_WRITE_SECONDS = 3
+
+
+def accepted_jobs_finish(record: Record) -> Breaches:
+    fetched = {request["job"] for request in record.events("result") if request["status"] == 200}
+    for job in record.accepted_jobs():
+        last = next((s for s in job.sights if has_ended(s.status)), job.sights[-1])
+        state = last.status["state"]
+        if state == "done" and job.id not in fetched:
+            yield last.returned, f"the result of job {job.id} could never be fetched"
+        elif state != "done" and not (state == "cancelled" and job.cancel_asked < last.returned):
+            yield last.returned, f"{_named(job)} was left {state}: {last.status['reason']!r}"
+
+
+def results_stay_until_deleted(record: Record) -> Breaches:
+    """The recorder fetches each result again, until it is served, and only then deletes it."""
+    last_fetches = {request["job"]: request for request in record.events("result")}
+    for id, request in last_fetches.items():
+        if request["status"] != 200:
+            yield request["time"], f"the result of job {id} is not served: {request['complaint']}"
+
+
+def jobs_resume_within_a_minute(record: Record) -> Breaches:
+    """A job may stand still for 60 s after the latest strike, unless it is rightly paused."""
+    for job in record.accepted_jobs():
+        for stopped, went_on in itertools.pairwise(_advances(job, record.end)):
+            if went_on - stopped <= RESUME_SECONDS:
+                continue
+            moments = [stopped, *_restarts_of_the_clock(record, job, stopped, went_on), went_on]
+            for begin, end in itertools.pairwise(moments):
+                if end - begin > RESUME_SECONDS and not _excused(record, job, begin):
+                    seen = _last_status(job, begin + RESUME_SECONDS)
+                    how = f"{seen['state']}, {seen['reason']!r}, gangs {seen.get('gangs')}"
+                    yield begin, f"{_named(job)} stood still for {end - begin:.0f} s: {how}"
+
+
+def _advances(job: Job, end_of_record: float) -> Iterator[float]:
+    """When it was accepted, and whenever it or one of its gangs was seen further on."""
+    highest: dict[object, int] = {}
+    yield job.acceptance["time"]
+    for sight in job.sights:
+        counts = {key: sight.status[key] for key in ("slices_done", "steps_done")}
+        for gang in sight.gangs:
+            name = gang["epoch"], gang.get("range")
+            counts[name] = gang["current_step"]
+            highest.setdefault(name, gang["resumed_at"] or 0)
+        risen = {key: count for key, count in counts.items() if count > highest.get(key, 0)}
+        highest |= risen
+        if risen or has_ended(sight.status):
+            yield max(sight.returned, job.acceptance["time"])
+        if has_ended(sight.status):
+            return
+    yield end_of_record
+
+
+def _restarts_of_the_clock(record: Record, job: Job, begin: float, end: float) -> list[float]:
+    """Each strike, and each healing of a cluster that could not have run the job."""
+    moments = [fault.struck for fault in record.faults]
+    for time in (fault.healed for fault in record.faults if fault.healed < math.inf):
+        if _beyond_the_model(record, time) or _short_of_nodes(record, job, time):
+            moments.append(time)
+    return sorted(time for time in moments if begin < time < end)
+
+
+def _excused(record: Record, job: Job, begin: float) -> bool:
+    due = begin + RESUME_SECONDS
+    if _short_of_nodes(record, job, due) and _last_status(job, due)["state"] == "paused":
+        return True
+    return _beyond_the_model(record, due)
+
+
+def _beyond_the_model(record: Record, time: float) -> bool:
+    """A full store harms neither the ledger nor what is stored, so the job can at least pause."""
+    faults = [f for f in record.faults_during(time, time) if f.kind != "fill_store"]
+    return len(victims([f for f in faults if f.absorbed >= time])) > TOLERATED_FAILURES
+
+
+def _short_of_nodes(record: Record, job: Job, time: float) -> bool:
+    well = len(record.nodes) - len(victims(record.faults_during(time, time)))
+    return well < job.acceptance["reply"]["plan"]["min_nodes"]
+
+
+def _last_status(job: Job, time: float) -> dict:
+    return next((s for s in reversed(job.sights) if s.returned <= time), job.sights[0]).status
+
+
+def only_work_since_the_checkpoint_is_redone(record: Record) -> Breaches:
+    """Unless more nodes have failed since it was written than a checkpoint survives."""
+    for job in record.jobs.values():
+        for old, new in successions(job):
+            if new.start_step >= old.checkpoint_step:
+                continue
+            written = _first_report_of_checkpoint(job, old) - CHECKPOINT_WRITE_SECONDS
+            if len(victims(record.faults_during(written, new.first_seen))) <= TOLERATED_FAILURES:
+                steps = f"step {new.start_step}, not checkpoint {old.checkpoint_step}"
+                yield new.first_seen, f"{_named(job)}, epoch {new.epoch}, resumed from {steps}"
+
+
+def _first_report_of_checkpoint(job: Job, gang: Gang) -> float:
+    return next(
+        sight.returned
+        for sight in job.sights
+        for shown in sight.gangs
+        if (shown.get("range", 0), shown["checkpoint_step"]) == (gang.range, gang.checkpoint_step)
+    )
+
+
+def pauses_give_their_figures(record: Record) -> Breaches:
+    for job in record.jobs.values():
+        for sight in job.sights:
+            reason = sight.status["reason"] or ""
+            if sight.status["state"] == "paused" and not any(map(str.isdigit, reason)):
+                yield sight.returned, f"job {job.id} is paused with the reason {reason!r}"
+
+
+def jobs_are_refused_only_when_nodes_are_short(record: Record) -> Breaches:
+    for request in record.events("submit", "library"):
+        if request.get("status") != 400 and "raised" not in request:
+            continue
+        begin, end = request["invoked"], request["time"]
+        away = victims([f for f in record.faults if f.struck <= end and f.recovered >= begin])
+        refused = request.get("raised", "Refused") == "Refused"
+        explained = any(map(str.isdigit, request["complaint"])) and refused
+        short = len(record.nodes) - len(away) < FEWEST_NODES
+        if not (short and (explained or request.get("raised") == "Unavailable")):
+            yield end, f"with {sorted(away)} away, a client was told: {request['complaint']}"
+
+
+def the_cluster_repairs_itself(record: Record) -> Breaches:
+    for event in record.events("unrepaired"):
+        yield event["time"], f"still not repaired: {event['trouble']}"
+
+
+def the_history_is_whole(record: Record) -> Breaches:
+    if not record.events("end") or not record.accepted_jobs():
+        yield record.end, "the recorder did not finish, or no job was accepted"
+
+
+def _named(job: Job) -> str:
+    return f"job {job.id} ({job.sights[0].status['name']})"

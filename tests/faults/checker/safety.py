@@ -1,0 +1,150 @@
+"""What must never happen, whatever has failed. A check yields (time, sentence) for each breach."""
+
+import bisect
+import itertools
+from collections import defaultdict
+from collections.abc import Iterator
+
+from ..api import has_ended
+from .record import Job, Record, Sight, victims
+
+Breaches = Iterator[tuple[float, str]]
+
+TOLERANCE = 1e-10
+COPIES = 3
+# docs/node.md: no file is collected before it is this old.
+COLLECTION_SECONDS = 2
+DISK_LOSSES = ("wipe", "roll_back", "corrupt", "rot", "destroy")
+
+
+def accepted_jobs_are_on_three_disks(record: Record) -> Breaches:
+    first_sent = {event["key"]: event["time"] for event in reversed(record.events("sending"))}
+    first_looks = {event["job"]: event for event in reversed(record.events("copies"))}
+    for id, look in first_looks.items():
+        sent, looked = first_sent[look["key"]], look["time"]
+        sights = record.jobs[id].sights
+        under_way = any(s.invoked > looked and not has_ended(s.status) for s in sights)
+        if not under_way and looked - sent >= COLLECTION_SECONDS:
+            continue
+        lost = victims([f for f in record.faults_during(sent, looked) if f.kind in DISK_LOSSES])
+        safe = [nodes for nodes in look["holders"].values() if len({*nodes, *lost}) >= COPIES]
+        if len(safe) < 2 and len(lost) < COPIES:
+            yield looked, f"job {id} was accepted with these copies: {look['holders']}"
+
+
+def accepted_jobs_are_never_lost(record: Record) -> Breaches:
+    def must_exist(job: Job, request: dict) -> bool:
+        return job.sights[0].returned < request["invoked"] and request["time"] < job.delete_asked
+
+    for request in record.events("status", "result", "cancel"):
+        job = record.jobs[request["job"]]
+        if request["status"] == 404 and must_exist(job, request):
+            yield request["time"], f"{request['node']} does not know job {job.id}"
+    for request in record.events("list"):
+        if request["status"] == 200:
+            for id in record.jobs.keys() - {status["id"] for status in request["jobs"]}:
+                if must_exist(record.jobs[id], request):
+                    yield request["time"], f"{request['node']} does not list job {id}"
+
+
+def one_key_makes_one_job(record: Record) -> Breaches:
+    """A job is named after its key. Deleting it frees the key."""
+    jobs_by_key = defaultdict(list)
+    for job in record.jobs.values():
+        jobs_by_key[job.sights[0].status["name"]].append(job)
+    jobs_by_key.pop("", None)
+    for key, jobs in jobs_by_key.items():
+        for first, second in itertools.pairwise(jobs):
+            if second.sights[0].returned < first.delete_asked:
+                yield second.sights[0].returned, f"key {key} made jobs {first.id} and {second.id}"
+    for request in record.events("submit"):
+        if request["status"] == 200 and request["reply"]["name"] != request["key"]:
+            yield request["time"], f"key {request['key']} was answered with job {request['job']}"
+
+
+def answers_are_right(record: Record) -> Breaches:
+    for request in record.events("result", "library"):
+        if "error" in request and not request["error"] <= TOLERANCE:
+            job = request.get("job", "of the library")
+            yield request["time"], f"job {job} has a relative error of {request['error']:.3g}"
+
+
+def results_are_whole_and_final(record: Record) -> Breaches:
+    results = defaultdict(set)
+    for job in record.jobs.values():
+        for sight in (sight for sight in job.sights if "result" in sight.status):
+            if flaw := _flaw_in(sight.status):
+                yield sight.returned, f"job {job.id} {flaw}, says {sight.node}"
+            if result := sight.status["result"]:
+                results[job.id].add((result["sha256"], result["exp2"]))
+        if len(results[job.id]) > 1:
+            yield job.sights[-1].returned, f"job {job.id} has several results: {results[job.id]}"
+    for request in record.events("result"):
+        id = request["job"]
+        if request["status"] == 200 and request["sha256"] not in dict(results[id]):
+            yield request["time"], f"{request['node']} gave other bytes than job {id} announced"
+
+
+def _flaw_in(status: dict) -> str | None:
+    counts = [(status[f"{unit}_done"], status[f"{unit}_total"]) for unit in ("slices", "steps")]
+    if any(done > total for done, total in counts):
+        return f"has done more than there is: {counts}"
+    if status["state"] != "done":
+        return f"has a result while {status['state']}" if status["result"] else None
+    if any(done < total for done, total in counts) or not status["result"]:
+        return f"is done with only {counts}"
+    return "is marked inexact" if status["result"]["inexact"] else None
+
+
+def progress_never_goes_back(record: Record) -> Breaches:
+    """Against every reply, to any client, that had returned before this request was made."""
+    for job, key in itertools.product(record.jobs.values(), ("slices_done", "steps_done")):
+        returns = [sight.returned for sight in job.sights]
+        highest = list(itertools.accumulate((s.status[key] for s in job.sights), max, initial=0))
+        for sight in job.sights:
+            before, now = highest[bisect.bisect_left(returns, sight.invoked)], sight.status[key]
+            if now < before:
+                yield (
+                    sight.returned,
+                    f"{key} of job {job.id} fell from {before} to {now} at {sight.node}",
+                )
+
+
+def no_answer_is_stale(record: Record) -> Breaches:
+    for job in record.jobs.values():
+        end = next((sight for sight in job.sights if has_ended(sight.status)), None)
+        for sight in job.sights:
+            if sight.invoked > job.deleted:
+                yield sight.returned, f"{sight.node} shows job {job.id} after its deletion"
+            elif end and _contradicts(sight, end):
+                was, now = end.status["state"], sight.status["state"]
+                yield sight.returned, f"job {job.id} was {was}, but {sight.node} says {now}"
+    for request in record.events("result"):
+        done = record.jobs[request["job"]].first_seen("done")
+        if request["status"] == 409 and done < request["invoked"]:
+            yield request["time"], f"{request['node']} has no result for job {request['job']}"
+
+
+def _contradicts(sight: Sight, end: Sight) -> bool:
+    must_agree = sight.invoked > end.returned or has_ended(sight.status)
+    return must_agree and sight.status["state"] != end.status["state"]
+
+
+def no_node_crashes(record: Record) -> Breaches:
+    for event in record.events("crash"):
+        yield event["time"], f"{event['node']} ended by itself, with code {event['code']}"
+
+
+def no_reply_is_a_bug(record: Record) -> Breaches:
+    """Every request of the recorder is valid, and nothing damages it on its way."""
+    for request in record.events("submit", "status", "list", "result", "cancel", "delete"):
+        allowed = {"submit": (400, 429), "result": (404, 409), "list": ()}
+        if request["status"] not in (None, 200, 503, *allowed.get(request["event"], (404,))):
+            what = f"{request['event']} with {request['status']}: {request['complaint']}"
+            yield request["time"], f"{request['node']} answered a {what}"
+
+
+def memory_stays_under_the_cap(record: Record) -> Breaches:
+    for event in record.events("memory"):
+        if event["peak"] > event["cap"]:
+            yield event["time"], f"{event['node']} reached {event['peak']} of {event['cap']} bytes"

@@ -1,0 +1,1 @@
+"""Injects faults from a seed, inside the failure model, and writes them down."""

@@ -1,0 +1,137 @@
+"""When and whom to strike. Each aim waits for its moment, and returns nodes, best first.
+
+It returns none if the moment does not come.
+"""
+
+import random
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from ..events import Event, Follower
+from ..folders import Folders, names_in
+from .view import View, wait_for
+
+MOMENT_SECONDS = 8
+GLANCE_SECONDS = 0.003
+
+
+@dataclass
+class Scene:
+    view: View
+    folders: Folders
+    history: Path
+    rng: random.Random
+
+    def shuffled(self, nodes: list[str]) -> list[str]:
+        return self.rng.sample(nodes, len(nodes))
+
+    def running(
+        self, wanted: Callable[[dict], object], seconds: float = MOMENT_SECONDS
+    ) -> dict | None:
+        def find() -> list[dict]:
+            return [job for job in self.view.jobs("running") or [] if wanted(job)]
+
+        jobs = wait_for(find, seconds, interval=0.05)
+        return self.rng.choice(jobs) if jobs else None
+
+    def next_event(self, wanted: Callable[[Event], bool]) -> Event | None:
+        follower = Follower(self.history)
+        return wait_for(
+            lambda: next(filter(wanted, follower.news()), None), MOMENT_SECONDS, GLANCE_SECONDS
+        )
+
+    def first_with_new(self, look: Callable[[Path], set[str]]) -> list[str]:
+        """The nodes on whose stores a name first appears that no store had."""
+        stores = {node: self.folders[node] / "store" for node in self.view.well}
+        known = set().union(*map(look, stores.values()))
+        return wait_for(
+            lambda: [node for node, store in stores.items() if look(store) - known],
+            MOMENT_SECONDS,
+            GLANCE_SECONDS,
+        )
+
+
+def anyone(scene: Scene) -> list[str]:
+    return scene.shuffled(scene.view.well)
+
+
+def voter(scene: Scene) -> list[str]:
+    return scene.shuffled(scene.view.voters())
+
+
+def coordinator(scene: Scene) -> list[str]:
+    job = scene.running(lambda job: job["coordinator"] and job["gangs"])
+    return [job["coordinator"], *scene.shuffled(job["gangs"][0]["nodes"])] if job else []
+
+
+def exchange(scene: Scene) -> list[str]:
+    """Members of a gang that is past a checkpoint. The jobs here exchange all the time."""
+
+    def gangs(job: dict) -> list[dict]:
+        return [gang for gang in job["gangs"] if gang["checkpoint_step"] and len(gang["nodes"]) > 1]
+
+    job = scene.running(gangs)
+    return scene.shuffled(gangs(job)[0]["nodes"]) if job else []
+
+
+def large_job(scene: Scene) -> list[str]:
+    """Members of a gang that cannot do without two nodes. One comes only now and then."""
+    most = len(scene.view.well) - 2
+    job = scene.running(lambda job: job["gangs"] and job["plan"]["min_nodes"] > most, seconds=90)
+    return scene.shuffled(job["gangs"][0]["nodes"]) if job else []
+
+
+def checkpoint(scene: Scene) -> list[str]:
+    """Nodes that are writing the first shards of a checkpoint."""
+    return scene.first_with_new(lambda store: set(names_in(store / "shards")))
+
+
+def upload(scene: Scene) -> list[str]:
+    """The node that a client is submitting to."""
+    event = scene.next_event(lambda event: event["event"] == "sending")
+    time.sleep(scene.rng.choice([0, 0.01, 0.03, 0.2]))
+    return [event["node"]] if event else []
+
+
+def acceptance(scene: Scene) -> list[str]:
+    """Nodes that have just stored the first copies for a job."""
+    return scene.first_with_new(lambda store: set(names_in(store / "blobs")))
+
+
+def holder(scene: Scene) -> list[str]:
+    """Holders of a job that was accepted a moment ago."""
+    event = scene.next_event(lambda event: event["event"] == "copies" and event["holders"])
+    return scene.shuffled(min(event["holders"].values(), key=len)) if event else []
+
+
+def commit(scene: Scene) -> list[str]:
+    """The coordinator and a worker of a job whose ranges are being committed."""
+    job = scene.running(lambda job: job["coordinator"] and job["gangs"] and job["slices_done"] > 1)
+    return scene.shuffled([job["coordinator"], job["gangs"][0]["nodes"][0]]) if job else []
+
+
+def large_commit(scene: Scene) -> list[str]:
+    """Nodes that have just stored a sum: a job's blob beyond its network and its plan."""
+
+    def jobs_with_sums(store: Path) -> set[str]:
+        jobs = names_in(store / "blobs")
+        return {job for job in jobs if len(names_in(store / "blobs" / job)) > 2}
+
+    return scene.first_with_new(jobs_with_sums)
+
+
+def recovery(scene: Scene) -> list[str]:
+    """Members of a gang that has just been formed after a failure."""
+
+    def gangs(job: dict) -> list[dict]:
+        return [gang for gang in job["gangs"] if gang["resumed_at"] == gang["current_step"]]
+
+    job = scene.running(gangs)
+    return scene.shuffled(gangs(job)[0]["nodes"]) if job else []
+
+
+Aim = Callable[[Scene], list[str]]
+
+AIMS = [voter, coordinator, exchange, checkpoint, upload, acceptance, holder, commit, large_commit]

@@ -1,0 +1,114 @@
+"""Strikes, heals, and waits for repair, writing each to the fault log.
+
+An episode begins only on a repaired cluster. That is what keeps the faults inside the model.
+"""
+
+import os
+import random
+import time
+from pathlib import Path
+
+from ..api import has_ended
+from ..events import EventLog
+from ..host.cluster import Cluster
+from .aims import Aim, Scene, anyone
+from .faults import Blow, Fault, Heal
+from .view import View, wait_for
+
+REPAIR_SECONDS = 120
+STEADY_SECONDS = 1
+# Longer than the promised 60 s, so that healing cannot hide a job that never resumed.
+LONGEST_HOLD_SECONDS = 70
+# Progress reported this soon after a strike may have been made before it.
+SETTLE_SECONDS = 2
+
+
+class Unrepaired(Exception):
+    """No further fault would be inside the failure model."""
+
+
+class Driver:
+    def __init__(self, cluster: Cluster, log: EventLog, history: Path):
+        self.cluster = cluster
+        self.view = View(cluster)
+        self.rng = random.Random()
+        self.faults = 0
+        self._log = log
+        self._history = history
+        self._open: dict[int, tuple[list[str], Heal]] = {}
+
+    def begin(self, episode: str, seed: str) -> None:
+        self.rng.seed(seed)
+        self._log.write("episode", name=episode, seed=seed, load=os.getloadavg()[0])
+
+    def choose(self, aim: Aim) -> tuple[list[str], str]:
+        """Every node that is well, best first; and the aim, if its moment came."""
+        scene = Scene(self.view, self.cluster.folders, self._history, self._own_rng())
+        aimed = [node for node in aim(scene) if node in self.view.well]
+        return list(dict.fromkeys(aimed + anyone(scene))), (aim if aimed else anyone).__name__
+
+    def strike(self, fault: Fault, victims: list[str], aim: str, partner: str = "") -> int:
+        """One fault of the log, however many victims it has. Returns its number."""
+        self.faults += 1
+        number = self.faults
+
+        def note(**details: object) -> None:
+            self._log.write("detail", fault=number, **details)
+
+        self._log.write("strike", fault=number, kind=fault.__name__, nodes=victims, aim=aim)
+        blows = [Blow(self.cluster, node, partner, self._own_rng(), note) for node in victims]
+        heals = [fault(blow) for blow in blows]
+        self._open[number] = victims, lambda: [heal() for heal in heals]
+        self.view.struck.update(victims)
+        return number
+
+    def heal(self, number: int) -> None:
+        self._open.pop(number)[1]()
+        self._log.write("heal", fault=number)
+        self.view.struck = {node for victims, _ in self._open.values() for node in victims}
+
+    def heal_all(self) -> None:
+        for number in self._own_rng().sample(list(self._open), len(self._open)):
+            self.heal(number)
+
+    def hold_until_jobs_go_on(self) -> None:
+        """Until every job has advanced, ended, or been paused for want of nodes."""
+        deadline = time.monotonic() + LONGEST_HOLD_SECONDS
+        time.sleep(SETTLE_SECONDS)
+        jobs = wait_for(self.view.jobs, deadline - time.monotonic()) or []
+        steps = {job["id"]: job["steps_done"] for job in jobs}
+
+        def goes_on(job: dict) -> bool:
+            short = job["plan"]["min_nodes"] > len(self.view.well)
+            excused = has_ended(job) or (short and job["state"] == "paused")
+            return excused or job["steps_done"] > steps.get(job["id"], -1)
+
+        def all_go_on() -> bool:
+            jobs = self.view.jobs()
+            return jobs is not None and all(map(goes_on, jobs))
+
+        wait_for(all_go_on, deadline - time.monotonic(), interval=0.4)
+
+    def wait_for_repair(self) -> None:
+        """Until the nodes that are well all serve, five vote, and every blob has three copies."""
+        deadline = time.monotonic() + REPAIR_SECONDS
+        steady_since = time.monotonic()
+        lacking: set[str] | None = None  # Jobs accepted later have their copies from the start.
+        while time.monotonic() < deadline:
+            trouble = self.view.trouble_with_nodes()
+            if trouble:
+                steady_since = time.monotonic()
+            elif (jobs := self.view.jobs()) is not None:
+                jobs = [job for job in jobs if lacking is None or job["id"] in lacking]
+                lacking = {job["id"] for job in jobs if self.view.lacks_copies(job)}
+                if not lacking and time.monotonic() > steady_since + STEADY_SECONDS:
+                    self._log.write("repaired")
+                    return
+            time.sleep(0.3)
+        copies = {job: self.view.holders(job) for job in lacking or []}
+        self._log.write("unrepaired", trouble=trouble or f"too few copies: {copies}")
+        raise Unrepaired
+
+    def _own_rng(self) -> random.Random:
+        """How much it draws depends on the cluster, and must not shift the episode's draws."""
+        return random.Random(self.rng.getrandbits(64))

@@ -1,0 +1,169 @@
+"""The stories that faults come in. Each begins on a repaired cluster, and may leave faults open.
+
+The seed fixes the episodes, their faults, aims and durations. Which node an aim finds depends on
+the cluster, so a seed repeats a schedule, not an execution.
+"""
+
+import itertools
+import random
+import signal
+import time
+from collections.abc import Callable, Iterator
+from functools import partial
+
+from . import aims, faults
+from .aims import AIMS, Aim
+from .driver import Driver
+from .faults import Blow, Fault, Heal
+
+FAULTS = 2 * faults.OF_PROCESSES + faults.OF_LINKS + faults.OF_DISKS
+LOSSES = [faults.wipe, faults.roll_back, faults.corrupt]
+
+
+def single(driver: Driver, first: Fault) -> None:
+    _strike_one(driver, first, driver.rng.choice(AIMS))
+    _hold(driver, [first])
+
+
+def in_a_gang(driver: Driver, first: Fault) -> None:
+    """The case of promise 4: one member fails, and stays so."""
+    _strike_one(driver, first, aims.exchange)
+    if first is faults.damage_wire:
+        _hold(driver, [first])
+    else:
+        driver.hold_until_jobs_go_on()
+
+
+def pair(driver: Driver, first: Fault) -> None:
+    """Two nodes at the same moment."""
+    second = driver.rng.choice([first, driver.rng.choice(FAULTS)])
+    nodes, aim = driver.choose(driver.rng.choice(AIMS))
+    driver.strike(first, nodes[:1], aim, partner=nodes[2])
+    driver.strike(second, nodes[1:2], aim, partner=nodes[2])
+    _hold(driver, [first, second])
+
+
+def during_recovery(driver: Driver, first: Fault) -> None:
+    """The second strikes the new gang, or the voters while they replace one of their own."""
+    second = driver.rng.choice(FAULTS)
+    if driver.rng.random() < 0.6:
+        _strike_one(driver, first, aims.exchange)
+        _strike_one(driver, second, aims.recovery)
+    else:
+        number = _strike_one(driver, first, aims.voter)
+        time.sleep(driver.rng.uniform(0, 12))
+        nodes, aim = driver.choose(aims.voter)
+        driver.heal(number)
+        time.sleep(driver.rng.uniform(0, 2))
+        driver.strike(second, nodes[:1], aim, partner=nodes[1])
+    _hold(driver, [first, second])
+
+
+def lose_two_holders(driver: Driver) -> None:
+    nodes, aim = driver.choose(aims.holder)
+    for node in nodes[:2]:
+        driver.strike(faults.wipe, [node], aim)
+    driver.hold_until_jobs_go_on()
+
+
+def starve_a_job(driver: Driver) -> None:
+    nodes, aim = driver.choose(aims.large_job)
+    for node in nodes[:2]:
+        driver.strike(driver.rng.choice(faults.OF_PROCESSES), [node], aim)
+    driver.hold_until_jobs_go_on()
+
+
+def lose_two_then_two_more(driver: Driver) -> None:
+    """Four of seven nodes end up gone: jobs are refused, and the larger ones must pause."""
+    nodes, aim = driver.choose(aims.voter)
+    for node in nodes[:2]:
+        driver.strike(faults.wipe, [node], aim)
+    driver.wait_for_repair()
+    nodes, aim = driver.choose(aims.voter)
+    for node in nodes[:2]:
+        driver.strike(faults.kill, [node], aim)
+    driver.hold_until_jobs_go_on()
+
+
+def blackout(driver: Driver, lost_disks: int = 0) -> None:
+    """All nodes die at once, and return one by one."""
+    nodes, aim = driver.choose(driver.rng.choice(AIMS))
+    for node in driver.cluster.nodes.values():
+        node.signal(signal.SIGSTOP)
+    driver.strike(power_off, driver.rng.sample(nodes, len(nodes)), aim)
+    for node in nodes[:lost_disks]:
+        driver.strike(driver.rng.choice(LOSSES), [node], aim)
+
+
+def power_off(blow: Blow) -> Heal:
+    blow.node.kill()
+
+    def heal() -> None:
+        time.sleep(blow.rng.choice([0, 0, 0.3, 2]))
+        blow.node.restart()
+
+    return heal
+
+
+def tempt_a_forgetful_voter(driver: Driver) -> None:
+    """Three voters acknowledge writes. One forgets them, and meets the two that never had them.
+
+    Those three are a majority. If they elect a leader, progress goes back and accepted jobs vanish.
+    """
+    voters, aim = driver.choose(aims.voter)
+    behind, forgetful, witnesses = voters[:2], voters[2], voters[3:5]
+    numbers = [driver.strike(faults.isolate, [node], aim) for node in behind]
+    time.sleep(driver.rng.uniform(2.5, 4))
+    driver.strike(faults.isolate, witnesses, aim)
+    numbers.append(driver.strike(driver.rng.choice(LOSSES[:2]), [forgetful], aim))
+    for number in numbers:
+        driver.heal(number)
+    time.sleep(15)
+
+
+def fill_every_store(driver: Driver) -> None:
+    nodes, aim = driver.choose(driver.rng.choice([aims.large_commit, aims.checkpoint]))
+    driver.strike(faults.fill_store, nodes, aim)
+    driver.hold_until_jobs_go_on()
+
+
+def _strike_one(driver: Driver, fault: Fault, aim: Aim) -> int:
+    nodes, name = driver.choose(aim)
+    return driver.strike(fault, nodes[:1], name, partner=nodes[1])
+
+
+def _hold(driver: Driver, struck: list[Fault]) -> None:
+    """For a blink, for about a lease, or until the cluster has got by without the victims."""
+    draw, seconds = driver.rng.random(), driver.rng.uniform(1, 10)
+    if draw < 0.2:
+        time.sleep(seconds / 10)
+    elif draw < 0.5 or faults.damage_wire in struck:  # Damage need only be detected.
+        time.sleep(seconds)
+    else:
+        driver.hold_until_jobs_go_on()
+
+
+Episode = Callable[[Driver], None]
+
+SPECIAL: dict[str, Episode] = {
+    "lose_two_holders": lose_two_holders,
+    "starve_a_job": starve_a_job,
+    "lose_two_then_two_more": lose_two_then_two_more,
+    "blackout": blackout,
+    "blackout_and_lost_disks": partial(blackout, lost_disks=2),
+    "tempt_a_forgetful_voter": tempt_a_forgetful_voter,
+    "fill_every_store": fill_every_store,
+}
+EPISODES: dict[str, Episode] = SPECIAL | {
+    f"{story.__name__}:{fault.__name__}": partial(story, first=fault)
+    for story in (single, in_a_gang, pair, during_recovery)
+    for fault in FAULTS
+}
+
+
+def draw_episodes(seed: int) -> Iterator[str]:
+    """Without end, each once before any comes again."""
+    rng = random.Random(seed)
+    return itertools.chain.from_iterable(
+        rng.sample(list(EPISODES), len(EPISODES)) for _ in itertools.count()
+    )

@@ -1,0 +1,163 @@
+"""The kinds of fault. Each harms one node, and returns what heals it."""
+
+import random
+import signal
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from ..host.cluster import Cluster, Node
+from ..host.network import ALL_PORTS, ETCD_PORTS, NODE_PORT
+
+Heal = Callable[[], None]
+
+
+@dataclass
+class Blow:
+    cluster: Cluster
+    victim: str
+    partner: str  # The other end, where only one link fails.
+    rng: random.Random
+    note: Callable[..., None]  # Adds details to the fault log.
+
+    @property
+    def node(self) -> Node:
+        return self.cluster.nodes[self.victim]
+
+    @property
+    def others(self) -> list[str]:
+        return [name for name in self.cluster.nodes if name != self.victim]
+
+    @property
+    def inward(self) -> str:
+        return self.cluster.network.between(self.others, [self.victim])
+
+    @property
+    def outward(self) -> str:
+        return self.cluster.network.between([self.victim], self.others)
+
+    def rules(self, *rules: str) -> Heal:
+        self.cluster.network.add(list(rules))
+        return lambda: self.cluster.network.remove(list(rules))
+
+
+def kill(blow: Blow) -> Heal:
+    blow.node.kill()
+    blow.node.disk.remember()
+    return blow.node.restart
+
+
+def pause(blow: Blow) -> Heal:
+    blow.node.signal(signal.SIGSTOP)
+    return lambda: blow.node.signal(signal.SIGCONT)
+
+
+def vanish(blow: Blow) -> Heal:
+    """Dies without closing its connections, as a machine does."""
+    reconnect, restart = isolate(blow), kill(blow)
+
+    def heal() -> None:
+        reconnect()
+        restart()
+
+    return heal
+
+
+def isolate(blow: Blow) -> Heal:
+    return blow.rules(f"{blow.inward} drop", f"{blow.outward} drop")
+
+
+def one_way(blow: Blow) -> Heal:
+    """Its packets are lost in one direction."""
+    return blow.rules(f"{blow.rng.choice([blow.inward, blow.outward])} drop")
+
+
+def one_way_calls(blow: Blow) -> Heal:
+    """It can call others but not be called, or the reverse."""
+    direction = blow.rng.choice([blow.inward, blow.outward])
+    blow.note(direction=direction)
+    return blow.rules(f"{direction} tcp dport {ALL_PORTS} drop")
+
+
+def cut_link(blow: Blow) -> Heal:
+    blow.note(partner=blow.partner)
+    ends = [blow.victim], [blow.partner]
+    directions = [ends, ends[::-1]][: blow.rng.choice([1, 2])]
+    return blow.rules(*(f"{blow.cluster.network.between(*pair)} drop" for pair in directions))
+
+
+def cut_ledger(blow: Blow) -> Heal:
+    """It goes on computing and storing, but loses its lease."""
+    return blow.rules(
+        *(f"{way} tcp dport {ETCD_PORTS} drop" for way in (blow.inward, blow.outward))
+    )
+
+
+def cut_all_but_ledger(blow: Blow) -> Heal:
+    """It keeps its lease, and so looks alive."""
+    return blow.rules(*(f"{way} tcp dport {NODE_PORT} drop" for way in (blow.inward, blow.outward)))
+
+
+def damage_wire(blow: Blow) -> Heal:
+    """Overwrites a byte in some packets. A virtual link does not verify TCP's checksum."""
+    per_thousand = blow.rng.choice([2, 20, 100])
+    blow.note(per_thousand=per_thousand)
+    return blow.rules(
+        *(
+            f"{way} meta l4proto tcp meta length > {offset + 20} "
+            f"numgen random mod 1000 < {per_thousand} @th,{8 * offset},8 set 0x55"
+            for way in (blow.inward, blow.outward)
+            for offset in (blow.rng.randrange(60, 120), blow.rng.randrange(120, 250))
+        )
+    )
+
+
+def wipe(blow: Blow) -> Heal:
+    blow.node.kill()
+    blow.node.disk.wipe()
+    return blow.node.restart
+
+
+def roll_back(blow: Blow) -> Heal:
+    """It returns with its disk as it was when it was last killed, or when the cluster began."""
+    blow.node.kill()
+    blow.node.disk.roll_back()
+    return blow.node.restart
+
+
+def corrupt(blow: Blow) -> Heal:
+    """It returns with damage anywhere on its disk."""
+    blow.node.kill()
+    disk = blow.node.disk
+    files = disk.corrupt(disk.data, blow.rng.choice([0.3, 1]), blow.rng)
+    blow.note(files=[file for file in files if not file.startswith("store")])
+    return blow.node.restart
+
+
+def rot(blow: Blow) -> Heal:
+    """Every file of its store is damaged while it runs."""
+    blow.node.disk.corrupt(blow.node.disk.store, 1, blow.rng)
+    return lambda: None
+
+
+def fill(blow: Blow) -> Heal:
+    disk = blow.node.disk
+    disk.fill(disk.data)
+    disk.fill(disk.store)
+
+    def heal() -> None:
+        disk.make_room(disk.data)
+        disk.make_room(disk.store)
+
+    return heal
+
+
+def fill_store(blow: Blow) -> Heal:
+    blow.node.disk.fill(blow.node.disk.store)
+    return lambda: blow.node.disk.make_room(blow.node.disk.store)
+
+
+Fault = Callable[[Blow], Heal]
+
+OF_PROCESSES = [kill, pause, vanish]
+OF_LINKS = [isolate, one_way, one_way_calls, cut_link, cut_ledger, cut_all_but_ledger, damage_wire]
+OF_DISKS = [wipe, roll_back, corrupt, rot, fill]

@@ -1,0 +1,72 @@
+"""What the driver knows of the cluster: only what the API and the nodes' folders show."""
+
+import random
+import time
+from collections.abc import Callable
+from typing import Any
+
+from ..api import has_ended
+from ..folders import holders_by_blob
+from ..host.cluster import VOTERS, Cluster
+
+ASK_SECONDS = 2
+COPIES = 3
+# A result this large is bulk data, which the ledger does not hold.
+BULK_BYTES = 1 << 20
+
+
+def wait_for(condition: Callable[[], Any], seconds: float, interval: float = 0.1) -> Any:
+    """What `condition` gave, as soon as that is true, or else when time is up."""
+    deadline = time.monotonic() + seconds
+    while not (found := condition()) and time.monotonic() < deadline:
+        time.sleep(interval)
+    return found
+
+
+class View:
+    def __init__(self, cluster: Cluster):
+        self._cluster = cluster
+        self.struck: set[str] = set()  # And not yet healed.
+
+    @property
+    def well(self) -> list[str]:
+        return [name for name in self._cluster.nodes if name not in self.struck]
+
+    def jobs(self, state: str | None = None) -> list[dict] | None:
+        return self._ask("/v1/jobs" + (f"?state={state}" if state else ""), "jobs")
+
+    def voters(self) -> list[str]:
+        nodes = wait_for(lambda: self._ask("/v1/nodes", "nodes"), 10) or []
+        return [node["id"] for node in nodes if node["voter"] and node["id"] in self.well]
+
+    def holders(self, job: str) -> dict[str, list[str]]:
+        return holders_by_blob({name: self._cluster.folders[name] for name in self.well}, job)
+
+    def trouble_with_nodes(self) -> str | None:
+        """None if every node that is well serves, and five of them vote."""
+        for name in self.well:
+            reply = self._cluster.api.send(name, "GET", "/v1/health", timeout=ASK_SECONDS)
+            if not reply.ok:
+                return f"{name} does not serve: {reply.body.decode(errors='replace')}"
+        listed = {node["id"]: node for node in self._ask("/v1/nodes", "nodes") or []}
+        for name in self.well:
+            node = listed.get(name)
+            if not (node and node["alive"] and node["pid"] == self._cluster.nodes[name].pid):
+                return f"{name} is not listed as alive: {node}"
+        voters = [name for name in self.well if listed[name]["voter"]]
+        return None if len(voters) >= VOTERS else f"only {voters} vote"
+
+    def lacks_copies(self, job: dict) -> bool:
+        if job["state"] == "done":
+            copies = len(self.holders(job["id"]).get(job["result"]["sha256"], []))
+            in_ledger = copies == 0 and job["result"]["bytes"] < BULK_BYTES
+            return copies < COPIES and not in_ledger
+        if has_ended(job):
+            return False
+        holders = self.holders(job["id"]).values()
+        return len(holders) < 2 or any(len(nodes) < COPIES for nodes in holders)
+
+    def _ask(self, path: str, key: str) -> Any:
+        node = random.choice(self.well or list(self._cluster.nodes))
+        reply = self._cluster.api.send(node, "GET", path, timeout=ASK_SECONDS)
+        return reply.json()[key] if reply.ok else None

@@ -1,0 +1,86 @@
+"""A node's disk: small mounts of its own, and what can go wrong with them.
+
+They are in memory, so nothing is lost for want of an fsync. That needs machines that lose power.
+"""
+
+import contextlib
+import os
+import random
+import shutil
+import subprocess
+from pathlib import Path
+
+from .namespaces import run
+
+SIZE = "2g"
+BALLAST = ".ballast"
+# A write-ahead log is mostly room set aside. Damage beyond this would seldom touch a record.
+DAMAGED_PREFIX_BYTES = 1 << 20
+
+
+class Disk:
+    def __init__(self, data: Path, old_copy: Path):
+        self.data = data
+        # Mounted apart, so that every store can be full while the ledger goes on.
+        self.store = data / "store"
+        self._old_copy = old_copy
+        for mount in (self.data, self.store):
+            mount.mkdir(parents=True)
+            run("mount", "-t", "tmpfs", "-o", f"size={SIZE}", "tmpfs", mount)
+
+    def remember(self) -> None:
+        """Keeps what `roll_back` will bring back."""
+        shutil.rmtree(self._old_copy, ignore_errors=True)
+        run("cp", "-a", "--sparse=always", self.data, self._old_copy)
+
+    def roll_back(self) -> None:
+        self.wipe()
+        run("cp", "-a", "--sparse=always", f"{self._old_copy}/.", self.data)
+
+    def wipe(self) -> None:
+        for entry in [*self.data.iterdir(), *self.store.iterdir()]:
+            if entry.is_file():
+                entry.unlink()
+            elif entry != self.store:
+                shutil.rmtree(entry)
+
+    def corrupt(self, folder: Path, share: float, rng: random.Random) -> list[str]:
+        """Flips bits in, or truncates, this share of the files. Returns their names."""
+        files = sorted(Path(root, name) for root, _, names in os.walk(folder) for name in names)
+        files = [file for file in files if rng.random() < share]
+        for file in files:
+            with contextlib.suppress(FileNotFoundError):
+                _damage(file, rng)
+        return [str(file.relative_to(self.data)) for file in files]
+
+    def fill(self, mount: Path) -> None:
+        """Shrinks the mount to about what it holds, and takes the rest."""
+        while not _resize(mount, shutil.disk_usage(mount).used + (1 << 20)):
+            continue
+        with (mount / BALLAST).open("wb", buffering=0) as ballast, contextlib.suppress(OSError):
+            while True:
+                ballast.write(bytes(4096))
+
+    def make_room(self, mount: Path) -> None:
+        (mount / BALLAST).unlink(missing_ok=True)
+        run("mount", "-o", f"remount,size={SIZE}", mount)
+
+
+def _resize(mount: Path, size: int) -> bool:
+    """Fails if the node has meanwhile written more than that."""
+    command = ["mount", "-o", f"remount,size={size}", mount]
+    return subprocess.run(command, capture_output=True).returncode == 0
+
+
+def _damage(path: Path, rng: random.Random) -> None:
+    with path.open("r+b") as file:
+        size = os.fstat(file.fileno()).st_size
+        if path.suffix == ".wal":
+            size = len(file.read(DAMAGED_PREFIX_BYTES).rstrip(b"\0"))
+        if size and rng.random() < 0.15:
+            file.truncate(rng.randrange(size))
+            return
+        for _ in range(rng.choice([1, 1, 8]) if size else 0):
+            offset = rng.randrange(size)
+            for byte in os.pread(file.fileno(), 1, offset):
+                os.pwrite(file.fileno(), bytes([byte ^ 1 << rng.randrange(8)]), offset)

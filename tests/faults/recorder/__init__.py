@@ -1,0 +1,1 @@
+"""Loads a running cluster, and writes down every request and reply: the history."""

@@ -1,0 +1,94 @@
+"""Records a history of any running cluster, until --seconds have passed or SIGTERM arrives.
+
+It then waits for its jobs, and fetches every result once more. Stop injecting faults before that.
+"""
+
+import argparse
+import json
+import os
+import signal
+import threading
+import time
+import traceback
+from collections.abc import Callable
+from pathlib import Path
+
+from ..api import Api
+from ..events import EventLog
+from .clients import Shared, audit_old_jobs, poll_one_node, submit_jobs, use_the_library
+from .workloads import KINDS, prepared
+
+DRAIN_SECONDS = 300
+AUDITORS = 3
+# By client: the kinds of job that it takes in turn, and its rest between two of them.
+SUBMITTERS = {
+    "long": (["long", "long-odd", "long", "long-large"], 0),
+    "mixed": (["65536-slices", "open", "fat", "sliced", "needs-most-nodes", "sliced-gangs"], 0.5),
+    "small": (["tiny", "tiny", "tiny", "open"], 0.7),
+}
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python -m tests.faults.recorder", description=__doc__)
+    parser.add_argument("history", type=Path, help="the file to write")
+    parser.add_argument("--address", required=True, help="HOST:PORT of any node")
+    parser.add_argument("--token-file", type=Path, required=True)
+    parser.add_argument("--seconds", type=float)
+    parser.add_argument("--seed", type=int, default=0, help="also keeps two runs' keys apart")
+    parser.add_argument("--load", type=int, default=1, help="multiplies the clients that submit")
+    parser.add_argument("--folders", type=json.loads, default={}, help='{"NODE": "DATA", ...}')
+    return parser.parse_args()
+
+
+def start(work: Callable, *arguments: object) -> threading.Thread:
+    def run() -> None:
+        try:
+            work(*arguments)
+        except Exception:
+            # A history with a silent client must not pass for a whole one.
+            traceback.print_exc()
+            os._exit(1)
+
+    thread = threading.Thread(target=run, daemon=True)
+    thread.start()
+    return thread
+
+
+def record(shared: Shared, load: int, seconds: float | None) -> None:
+    for node in shared.api.addresses:
+        start(poll_one_node, shared, node)
+    auditors = [start(audit_old_jobs, shared, f"auditor{n}") for n in range(AUDITORS * load)]
+    submitters = [start(use_the_library, shared)] + [
+        start(submit_jobs, shared, f"{name}{number}", kinds, rest_seconds)
+        for name, (kinds, rest_seconds) in SUBMITTERS.items()
+        for number in range(load)
+    ]
+    shared.stopping.wait(seconds)
+    shared.stopping.set()
+
+    deadline = time.monotonic() + DRAIN_SECONDS
+    for thread in submitters:
+        thread.join(deadline - time.monotonic())
+    for _ in auditors:
+        shared.ended.put(None)
+    for thread in auditors:
+        thread.join(deadline - time.monotonic())
+    shared.over.set()
+    shared.history.write("end")
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    api = Api.discover(arguments.address, arguments.token_file.read_text().strip())
+    for kind in KINDS:
+        prepared(kind)
+    history = EventLog(arguments.history, nodes=list(api.addresses), seed=arguments.seed)
+    folders = {node: Path(folder) for node, folder in arguments.folders.items()}
+    shared = Shared(api, history, arguments.seed, folders)
+    for number in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(number, lambda *_: shared.stopping.set())
+    record(shared, arguments.load, arguments.seconds)
+
+
+if __name__ == "__main__":
+    main()

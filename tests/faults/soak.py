@@ -1,0 +1,73 @@
+"""Runs trials side by side, each on its own cores, and checks them. `make soak` runs this."""
+
+import argparse
+import math
+import os
+import random
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from .checker import Record, report
+from .driver.episodes import EPISODES
+from .host.namespaces import isolated, why_unavailable
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+CORES = sorted(os.sched_getaffinity(0))
+# Fewer than its nodes, so that every trial runs on busy processors.
+CORES_PER_TRIAL = 3
+
+
+def run_trial(folder: Path, seed: int, slot: int, *arguments: str) -> Record:
+    """Leaves the history, the fault log and the nodes' logs in `folder`."""
+    folder.mkdir(parents=True)
+    first = slot * CORES_PER_TRIAL
+    cores = {CORES[(first + offset) % len(CORES)] for offset in range(CORES_PER_TRIAL)}
+    pinned = ["taskset", "--cpu-list", ",".join(map(str, cores))]
+    trial = [sys.executable, "-m", "tests.faults.trial", str(folder), "--seed", str(seed)]
+    environment = {**os.environ, "OPENBLAS_NUM_THREADS": "1"}
+    subprocess.run(
+        isolated([*pinned, *trial, *arguments]), cwd=REPOSITORY, env=environment, check=True
+    )
+    return Record.read(folder / "history.jsonl", folder / "faults.jsonl")
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python -m tests.faults.soak", description=__doc__)
+    parser.add_argument("--faults", type=int, default=500, help="at least this many, in all")
+    parser.add_argument("--clusters", type=int, default=max(1, len(CORES) // 4))
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="of the first")
+    parser.add_argument("--out", type=Path, help="for the records; by default a temporary folder")
+    parser.add_argument(
+        "--episodes",
+        nargs="+",
+        choices=EPISODES,
+        metavar="NAME",
+        help="just these, in each cluster; a fault log has their names",
+    )
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    if reason := why_unavailable():
+        sys.exit(reason)
+    out = (arguments.out or Path(tempfile.mkdtemp(prefix="harrow-soak-"))).absolute()
+    seeds = range(arguments.seed, arguments.seed + arguments.clusters)
+    print(f"seeds {seeds[0]} to {seeds[-1]}; the records are in {out}", flush=True)
+    options = ["--faults", str(math.ceil(arguments.faults / arguments.clusters))]
+    if arguments.episodes:
+        options = ["--episodes", *arguments.episodes]
+
+    with ThreadPoolExecutor(arguments.clusters) as pool:
+        trials = {
+            f"seed {seed}": pool.submit(run_trial, out / str(seed), seed, slot, *options)
+            for slot, seed in enumerate(seeds)
+        }
+    sys.exit(report({name: trial.result() for name, trial in trials.items()}))
+
+
+if __name__ == "__main__":
+    main()

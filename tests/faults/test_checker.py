@@ -1,0 +1,188 @@
+"""The checker can fail: each history here is made by hand, and breaks one promise."""
+
+import itertools
+import math
+
+import numpy as np
+import pytest
+
+from .checker import Record, check
+from .checker.figures import recoveries
+from .checker.verdict import CHECKS
+from .recorder.workloads import ring_of_slices
+
+NODES = [f"n{number}" for number in range(7)]
+RESULT = {"sha256": "abc", "exp2": 0, "inexact": False}
+THREE_COPIES = {"network": NODES[:3], "plan": NODES[:3]}
+
+
+def gang(epoch: int, step: int, checkpoint: int, resumed_at: int | None = None) -> dict:
+    nodes = NODES[epoch : epoch + 2]
+    steps = {"current_step": step, "checkpoint_step": checkpoint, "resumed_at": resumed_at}
+    return {"epoch": epoch, "nodes": nodes, **steps}
+
+
+def job(steps: int, *gangs: dict, **changes: object) -> dict:
+    status = {"id": "j", "name": "key", "state": "running", "reason": "", "result": None}
+    status |= {"steps_done": steps, "steps_total": 100, "slices_done": 0, "slices_total": 1}
+    return status | {"gangs": list(gangs), "plan": {"min_nodes": 6}} | changes
+
+
+def done(**changes: object) -> dict:
+    return job(100, **{"state": "done", "slices_done": 1, "result": RESULT, **changes})
+
+
+def request(event: str, time: float, status: int = 200, **fields: object) -> dict:
+    line = {"event": event, "invoked": time - 0.1, "time": time, "node": "n0", "status": status}
+    return line | {"job": "j", "key": "key", "complaint": "only 4 nodes"} | fields
+
+
+def sight(time: float, status: dict, **fields: object) -> dict:
+    return request("status", time, reply=status, **fields)
+
+
+def event(name: str, time: float, **fields: object) -> dict:
+    return {"event": name, "time": time, **fields}
+
+
+def strike(number: int, time: float, *nodes: str, kind: str = "kill") -> dict:
+    return event("strike", time, fault=number, kind=kind, nodes=list(nodes))
+
+
+def story(resumed: float = 20, **changes: dict | None) -> Record:
+    """One job that survives one kill. Each change replaces, removes or adds a line."""
+    lines = {
+        "start": event("start", 0, unix=1e9, nodes=NODES),
+        "sending": event("sending", 0.5, key="key"),
+        "submit": request("submit", 1, reply=job(0, state="queued")),
+        "copies": event("copies", 1.1, job="j", key="key", holders=THREE_COPIES),
+        "before": sight(9, job(50, gang(1, 50, 40))),
+        "strike": strike(1, 10, "n1"),
+        "formed": sight(resumed - 1, job(50, gang(2, 40, 40, resumed_at=40))),
+        "resumed": sight(resumed, job(50, gang(2, 41, 40, resumed_at=40))),
+        "regained": sight(resumed + 2, job(60, gang(2, 60, 40, resumed_at=40))),
+        "done": sight(resumed + 5, done()),
+        "result": request("result", resumed + 6, sha256="abc", error=1e-14),
+        "end": event("end", resumed + 50),
+    }
+    return Record([line for line in (lines | changes).values() if line], [])
+
+
+PAUSED = job(50, state="paused", reason="needs 6 nodes, but 5 are alive")
+BREACHES = {
+    "accepted_jobs_are_on_three_disks": [
+        story(copies=event("copies", 1.1, job="j", key="key", holders=holders))
+        for holders in (THREE_COPIES | {"plan": NODES[:2]}, {"network": NODES[:3]})
+    ],
+    "accepted_jobs_are_never_lost": [
+        story(lost=request("status", 12, 404)),
+        story(lost=request("list", 12, jobs=[])),
+    ],
+    "one_key_makes_one_job": [story(twin=request("list", 9.5, jobs=[job(50), job(0, id="k")]))],
+    "answers_are_right": [
+        story(result=request("result", 26, sha256="abc", error=error))
+        for error in (2e-10, math.inf, math.nan)
+    ],
+    "results_are_whole_and_final": [
+        story(done=sight(25, done(slices_done=0))),
+        story(done=sight(25, done(slices_done=2))),
+        story(early=sight(23, job(60, result=RESULT))),
+        story(again=sight(30, done(result=RESULT | {"exp2": 1}))),
+        story(result=request("result", 26, sha256="other", error=0)),
+    ],
+    "progress_never_goes_back": [
+        story(back=sight(12, job(49))),
+        story(before=sight(9, job(50, slices_done=1))),
+    ],
+    "no_answer_is_stale": [
+        story(stale=sight(30, job(100, slices_done=1))),
+        story(stale=request("result", 25.5, 409)),
+        story(delete=request("delete", 30), stale=sight(31, done())),
+    ],
+    "no_node_crashes": [story(crash=event("crash", 5, node="n3", code=-11))],
+    "no_reply_is_a_bug": [story(bug=request("status", 5, 500))],
+    "memory_stays_under_the_cap": [story(memory=event("memory", 5, node="n3", peak=65, cap=64))],
+    "accepted_jobs_finish": [
+        story(done=None, result=None),
+        story(result=None),
+        story(done=sight(25, job(60, state="failed", reason="lost")), result=None),
+        story(done=sight(25, job(60, state="cancelled")), result=None),
+    ],
+    "results_stay_until_deleted": [story(again=request("result", 60, 503))],
+    "jobs_resume_within_a_minute": [
+        story(resumed=70.5),
+        story(resumed=90, paused=sight(15, PAUSED)),  # Though six nodes are well.
+        story(resumed=90, second=strike(2, 10, "n2")),  # Rightly stopped, but not saying so.
+        story(
+            resumed=200,
+            second=strike(2, 10, "n2"),
+            paused=sight(15, PAUSED),
+            heal=event("heal", 100, fault=2),
+        ),
+    ],
+    "only_work_since_the_checkpoint_is_redone": [
+        story(before=sight(9, job(50, gang(1, 50, 45)))),
+        story(formed=sight(19, job(50, gang(2, 0, 0)))),
+    ],
+    "pauses_give_their_figures": [story(paused=sight(15, PAUSED | {"reason": ""}))],
+    "jobs_are_refused_only_when_nodes_are_short": [
+        story(refused=request("submit", 12, 400, job=None)),
+        story(gave_up=event("library", 12, invoked=11, raised="Unavailable", complaint="")),
+    ],
+    "the_cluster_repairs_itself": [story(stuck=event("unrepaired", 50, trouble="4 vote"))],
+    "the_history_is_whole": [story(end=None)],
+}
+INNOCENT = {
+    "nothing amiss": story(),
+    "resumed just in time": story(resumed=69.5),
+    "a slow reply overlaps a newer one": story(slow=sight(12, job(30), invoked=8)),
+    "a deleted job is gone": story(delete=request("delete", 30), gone=request("status", 31, 404)),
+    "paused until the nodes returned": story(
+        resumed=150,
+        second=strike(2, 10, "n2"),
+        paused=sight(15, PAUSED),
+        heal=event("heal", 100, fault=2),
+    ),
+    "three failures lose a checkpoint, and get a job refused": story(
+        before=sight(9, job(50, gang(1, 50, 45))),
+        more=strike(2, 10, "n2", "n3"),
+        refused=request("submit", 12, 400, job=None),
+    ),
+}
+
+
+@pytest.mark.parametrize("name", [each.__name__ for each in CHECKS])
+def test_each_check_reports_its_breaches_and_no_other_does(name):
+    for record in BREACHES[name]:
+        assert {violation.check for violation in check(record)} == {name}
+
+
+@pytest.mark.parametrize("name", INNOCENT)
+def test_what_the_promises_allow_is_not_reported(name):
+    assert check(INNOCENT[name]) == []
+
+
+def test_recovery_is_timed_from_the_strike():
+    [recovery] = recoveries(story())
+    assert (recovery.resumed_seconds, recovery.regained_seconds) == (10, 12)
+    assert recovery.steps_redone == 10
+
+
+def test_a_fault_log_from_another_machine_is_placed_by_its_unix_times():
+    history = [event("start", 500, unix=1e9, nodes=NODES)]
+    fault = {"event": "strike", "unix": 1e9 + 7, "fault": 1, "kind": "kill", "nodes": ["n1"]}
+    assert Record(history, [fault]).faults[0].struck == 507
+
+
+def test_any_one_of_the_65536_slices_would_show():
+    problem = ring_of_slices(np.random.default_rng(0))
+    pairs, weights = problem.arrays[::2], problem.arrays[1::2]
+    factors = [pair * weight[:, None, None] for pair, weight in zip(pairs, weights, strict=True)]
+    left, right = (
+        np.array([np.linalg.multi_dot(choice) for choice in itertools.product(*half)])
+        for half in (factors[:8], factors[8:])
+    )
+    slices = np.einsum("aij,bji->ab", left, right)
+    assert slices.size == 65536
+    assert problem.reference.error_of(slices.sum(), 0) < 1e-13
+    assert slices.min() / slices.sum() > 1e-6

@@ -1,0 +1,72 @@
+"""One cluster, one recorder and one driver, inside namespaces that `soak` has made for them."""
+
+import argparse
+import contextlib
+import json
+import os
+import subprocess
+import sys
+import time
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+from .driver.driver import Driver, Unrepaired
+from .driver.episodes import EPISODES, draw_episodes
+from .driver.view import wait_for
+from .events import EventLog
+from .host.cluster import Cluster
+from .host.namespaces import require_isolation
+
+NODES = 7
+
+
+@contextlib.contextmanager
+def recording(cluster: Cluster, history: Path, seed: int) -> Iterator[None]:
+    folders = json.dumps({name: str(folder) for name, folder in cluster.folders.items()})
+    command = [sys.executable, "-m", "tests.faults.recorder", history, "--seed", str(seed)]
+    command += ["--address", cluster.api.addresses["n0"], "--token-file", cluster.token_file]
+    with subprocess.Popen([*command, "--folders", folders]) as recorder:
+        wait_for(lambda: history.exists() or recorder.poll() is not None, 300)
+        try:
+            time.sleep(1)
+            yield
+        finally:
+            recorder.terminate()
+
+
+def inject(driver: Driver, episodes: Iterable[str], seed: int, faults: int) -> None:
+    for number, name in enumerate(episodes):
+        driver.begin(name, f"{seed}.{number}")
+        time.sleep(driver.rng.uniform(0, 1))
+        try:
+            EPISODES[name](driver)
+        finally:
+            driver.heal_all()
+        driver.wait_for_repair()
+        if faults and driver.faults >= faults:
+            return
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("--seed", type=int, required=True)
+    parser.add_argument("--faults", type=int, default=0)
+    parser.add_argument("--episodes", nargs="*")
+    arguments = parser.parse_args()
+    require_isolation()
+
+    folder, seed = arguments.folder, arguments.seed
+    history = folder / "history.jsonl"
+    log = EventLog(folder / "faults.jsonl", seed=seed, cores=len(os.sched_getaffinity(0)))
+    with Cluster(folder, NODES, log) as cluster, contextlib.suppress(Unrepaired):
+        driver = Driver(cluster, log, history)
+        driver.wait_for_repair()
+        for node in cluster.nodes.values():
+            node.disk.remember()
+        with recording(cluster, history, seed):
+            inject(driver, arguments.episodes or draw_episodes(seed), seed, arguments.faults)
+
+
+if __name__ == "__main__":
+    main()
