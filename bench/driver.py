@@ -48,7 +48,7 @@ class Run:
 
 
 def say(text: str) -> None:
-    print(text, file=sys.stderr, flush=True)
+    sys.stderr.write(text + "\n")  # In one write, or threads' lines would mix.
 
 
 def generate(workload: Workload, seed: int) -> list[Entry]:
