@@ -42,6 +42,7 @@ LedgerConfig completed(LedgerConfig config) {
   const Address address = Address::parse(config.self.address);
   peer_url(address);  // Refuses now a port that could never be a voter's.
   std::filesystem::create_directories(config.folder);
+  sync_folder(config.folder / "..");
   config.self.address = address.text();
   config.self.disk = disk_identity(config.folder);
   config.self.pid = getpid();

@@ -13,6 +13,15 @@ Path era_file(const Path& folder) {
   return folder / "era";
 }
 
+// etcd syncs its files, but not the names of the folders above them.
+void create_folder_durably(const Path& folder) {
+  const Path parent = std::filesystem::absolute(folder).parent_path();
+  if (!std::filesystem::exists(parent)) create_folder_durably(parent);
+  std::filesystem::create_directory(folder);
+  std::filesystem::permissions(folder, std::filesystem::perms::owner_all);
+  sync_folder(parent);
+}
+
 }  // namespace
 
 Seat::Seat(SeatConfig config, Gateway& gateway, RosterKeeper& rosters)
@@ -46,8 +55,7 @@ void Seat::start(const StartMember& order) {
   if (order.mode == Mode::kFound || order.mode == Mode::kJoin) discard();
   if (order.mode == Mode::kAlone) commit_whole_log(etcd_data_in(config_.folder));
   if (order.mode != Mode::kResume) {
-    std::filesystem::create_directories(config_.folder);
-    sync_folder(config_.folder.parent_path());
+    create_folder_durably(etcd_data_in(config_.folder) / "member");
     write_file_durably(era_file(config_.folder), encode(order.era));
   }
   failed_at_ = Clock::now();  // Stands if the disk is full, so that another is chosen next time.

@@ -1,0 +1,120 @@
+# The ledger and its voters
+
+The protocol and the argument for its safety are in [docs/ledger.md](../docs/ledger.md). This is how we
+came to it. All figures are from one 32-core host that was busy with other work (load 35 to 150), so
+times are pessimistic.
+
+## The problem
+
+etcd believes its disk. `etcd/plain_etcd.test.cc` shows what follows: a write is acknowledged by three of
+five members, one of them comes back on an old or an empty disk and votes with the two that never saw the
+write, and a linearizable read no longer finds it. `voters/voter.test.cc` does the same to our voters,
+with one disk old *and* one empty. They wait, name the voter that is missing, and lose nothing. With the
+rule "hear every voter" taken out, that test fails.
+
+## Restarting after a power loss: how to let only the newest log win
+
+Only the last option was built; the others were reasoned about.
+
+| option | why not |
+|---|---|
+| Start the newest with `--force-new-cluster` | It drops entries beyond its commit mark, and that mark is not synced, so they can be acknowledged writes. The ledger also passes through a single copy. |
+| Start all five, four of them with a very long election timeout | Safety would rest on a clock. The timeout also sets the shortest lease, so all four need a second restart. |
+| Copy the newest log over the other four | Sound, but we would be writing etcd's log and database ourselves, on the path that runs unattended. |
+| **Start only a quorum that includes the newest** | Chosen. Each election needs the newest's vote, and Raft does the rest. |
+
+Empty disks, forgotten votes and damaged databases need no cases of their own: such members are not
+started, and join later as learners. The price is a few seconds with no failure to spare.
+
+The argument needs the quorum to be three under *any* membership that a stale disk believes in. That is
+why the steward never goes below four voters, and why it does not promote a successor before removing a
+voter: six would make the quorum four.
+
+Three holes were found on paper, before they could bite:
+
+- An order to start from an abandoned attempt may arrive late, and make a fourth member run. Three of four
+  can elect without the newest. Hence the ballots, and the second round that checks them.
+- A joining etcd learns its id by looking up its own URL at any peer. A stale peer would give it the id of
+  its predecessor on that node, vote included. So every member's URL has a random tag as its user name.
+- etcd does not check whom a Raft message is for. Two members at one address, one dead and one new, would
+  get each other's, so a node's old member is removed before its new one is added.
+
+Comparing logs without starting etcd means reading its files. That takes about 300 lines, and ties us to the
+3.4 format; the tests would show a change.
+
+## What running it taught us
+
+`ledger_soak_perf SEED ROUNDS` kills, pauses and restarts voters under a load of writes, with disks wiped or
+rolled back across several memberships, and checks every write's verdict at the end.
+
+Seeds 1 to 4, 80 rounds, with no write breaking its verdict. Seconds from the fault, or from the restart,
+as median / worst:
+
+| fault | rounds | until writes go on | until five vote |
+|---|---|---|---|
+| two killed | 16 | 1.3 / 2.6 | 7.3 / 17.4 |
+| two restarted | 8 | 0.1 / 2.3 | 7.7 / 15.4 |
+| two paused | 14 | 1.8 / 2.6 | 40.1 / 48.8 |
+| three restarted | 13 | 4.3 / 7.0 | 9.2 / 17.5 |
+| power lost | 11 | 1.2 / 3.6 | 6.2 / 12.2 |
+| power lost while replacing | 11 | 1.4 / 3.2 | 9.7 / 23.4 |
+| power lost twice | 7 | 1.2 / 1.7 | 10.1 / 20.5 |
+
+"Power lost" here is SIGKILL on every node, so unsynced writes survive it.
+
+- **A paused peer stalls a join.** We first added the successor and removed the lost voter afterwards. With two
+  voters paused, five were never restored: a new etcd asks every member for its version, waits about 10 s
+  each time for one that accepts connections and says nothing, and ran past our 30 s allowance. Now the lost
+  voter goes first and the allowance is 60 s. With two paused, the first join still waits for the second one.
+  Pointing that member's URL at a closed port would avoid it; we have not built that. Cut-off voters cost
+  less: two were replaced in 23.5 s, and one in 13 to 14 s.
+- **Some joins take 7 s longer**, because etcd loses the new member's first proposal and retries after 7 s. We
+  could promote earlier, when etcd deems a learner 90% caught up, but prefer to wait until it serves.
+- **The audit did nothing at first.** We had guessed the path of etcd's hash call wrongly, and logged the failure
+  too quietly. The test that changes a byte in a member's database found it.
+- **Founding took 4.3 to 4.7 s**, since five new members each wait a second for each other. Starting one of them
+  0.2 s early made it 0.5 to 1.1 s (five alternating runs).
+- **One run of seed 3 stopped**, and is not in the table: an unrelated package script killed every etcd on the
+  host while a voter was paused, and the ledger then waited for that voter, as designed. Nodes now log how
+  their etcd ended.
+
+## The client
+
+We speak to etcd's JSON gateway through libcurl; MEASUREMENTS.md ruled out gRPC for its threads and memory.
+Watches work through the gateway, as one line of JSON per batch, so nothing polls.
+
+libcurl sends a request again, silently, when a reused connection dies, and then reports only the second
+failure. A write that may have committed would look as if it had never been sent. We count the sends and forbid
+the second; the test fails if libcurl's last error is believed. This, the client certificate and streamed
+replies are why the ledger does not use `wire/http_client.h`.
+
+**Keeping strangers out.** We could have put etcd on a Unix socket behind its node, but then a voter with a cap
+of 64 MiB carries a thousand nodes' connections, and the peer port stays open. Passwords do not cover the peer
+port either. Mutual TLS covers both, and with an Ed25519 authority derived from the cluster secret it needs no
+setting up. It is always on. We did not measure without it, since the total is within the target.
+
+## The cost of membership
+
+`ledger_membership_perf 1000`, two runs: 1,000 nodes that run only their ledger register in 6.5 and 7.2 s. At rest
+they take 0.17 cores in all and 6 MiB each, and etcd takes 0.43 to 0.44 cores and at most 139 MiB a member. No lease
+was lost. Under whole nodes, measured separately, the figures were 0.93 and 0.97 cores: close to the target of
+two, and we have not found why etcd's share doubles. Only the steward and the scheduler watch the list of nodes; the others renew and nothing more.
+
+**Niceness was not enough.** We ran etcd at -10 and computing at +10, and expected that to settle it. But Linux
+shares processors between *sessions* first, and each node had its own. With 512 nodes and 16 spinning processes a
+core, on four cores, for 40 s:
+
+| | median write | worst write | leases lost |
+|---|---|---|---|
+| a session for each node and spinner | 470 ms | over 10 s | 0 |
+| one session | 20 ms | 0.3 s | 0 |
+
+So `harrow up` puts all its nodes in one session.
+
+A node that can send but not receive kept its lease for 29 s, not 10, presumably because renewals still
+arrived over connections that it had open. Whoever needs such a node has to notice its silence for themselves.
+
+## Night after night
+
+etcd compacts its history every minute. Under about 40 writes of 15 kB a second to 50 keys, the database grew
+for three minutes and then stayed at 71 MiB to the end of the run, a minute later. Longer runs have not been made.
