@@ -86,8 +86,9 @@ def test_a_job_for_absent_nodes_waits_and_too_few_nodes_refuse(cluster, client):
     absent = cluster.layout["nodes"][4:]
     kill(absent[-1])
     eventually(lambda: count_alive(client) == 6)
-    problem = strip(6, 10)
+    problem = strip(11, 12)  # Unsliced, it needs the memory of seven nodes.
     job = submit(client, problem, gang_size=7)
+    eventually(lambda: job.status().state == "paused" and "7" in job.status().reason)
 
     for node in absent[:-1]:
         kill(node)
