@@ -97,7 +97,7 @@ setting up. It is always on. We did not measure without it, since the total is w
 
 `ledger_membership_perf 1000`, two runs: 1,000 nodes that run only their ledger register in 6.5 and 7.2 s. At rest
 they take 0.17 cores in all and 6 MiB each, and etcd takes 0.43 to 0.44 cores and at most 139 MiB a member. No lease
-was lost. Under whole nodes, measured separately, the figures were 0.93 and 0.97 cores: close to the target of
+was lost. Under whole nodes, measured separately, the figures were 0.7 to 0.9 and 0.8 to 1.0 cores: close to the target of
 two, and we have not found why etcd's share doubles. Only the steward and the scheduler watch the list of nodes; the others renew and nothing more.
 
 **Niceness was not enough.** We ran etcd at -10 and computing at +10, and expected that to settle it. But Linux
