@@ -56,11 +56,15 @@ class Admission {
   std::string shortage(const Applicant& job) const {
     const std::size_t large_enough = capacity_.with_memory_for(job);
     const std::size_t failing = large_enough - capacity_.usable_by(job);
+    std::string present =
+        large_enough == capacity_.live()
+            ? fmt::format("{} nodes are alive", large_enough)
+            : fmt::format("{} of the {} live nodes have that", large_enough, capacity_.live());
+    if (failing > 0) present += fmt::format(", and {} of those have just failed it", failing);
     return fmt::format(
-        "it needs {} nodes with {} of memory each for computing, but only {} of the {} live nodes "
-        "have that{}; it will go on when there are enough",
-        job.need(), format_bytes(job.entry->shape.member_bytes), large_enough, capacity_.live(),
-        failing == 0 ? "" : fmt::format(", and {} of those have just failed it", failing));
+        "it needs {} nodes with {} of memory each for computing, but only {}; it will go on when "
+        "there are enough",
+        job.need(), format_bytes(job.entry->shape.member_bytes), present);
   }
 
   // Empty if there is none.
