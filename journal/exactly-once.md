@@ -49,7 +49,7 @@ protocol was done. Of the next 200,000, 21 failed (12876 is the first). An alloc
 had an unknown outcome read the loans afresh, and the transaction landed *after* that reading. The
 version check kept this safe, but only rejects the *next* write. With nothing to write, the allocator
 never learned that the ledger differed from its copy, and a loan outlived its job. Now a new reading
-begins with a write, which shuts out whatever is still on its way. LONGRUN
+begins with a write, which shuts out whatever is still on its way. Seeds 0 to 209,999 now pass.
 
 **What it cannot see.** Members are a model, the shells around the pure logic are simpler twins of the
 real ones, and the allocator's view of the queue is late but never partial. Those parts are covered only

@@ -1,7 +1,7 @@
 # Scheduling
 
 docs/scheduling.md says what it does. This says why. Every timing here was taken on a 32-core machine
-that other work kept at a load of 40 to 220.
+that other work kept at a load of 40 to 350.
 
 ## Through the ledger, or by messages?
 
@@ -61,9 +61,11 @@ every rank struck in turn, and restoring taken as free.
 | the coordinator's node paused | 10.2 | (among those) |
 | a member cut from the nodes, not the ledger | 5.1 | 4.8 / 17.1; cut one way, 4.8 / 23.1 |
 | the coordinator, likewise | 21.1 | (among those) |
-| one link cut, one way | LINK | 15.8 / 16.4 |
+| one link cut, one way | 16.1; 24.2 at a load near 350 | 15.8 / 16.4 |
 
 The aim of 10 s is missed for a paused coordinator, which waits for its lease, and for the last two rows.
+The run at a load near 350 resumed, but had not finished a minute later, when we ended it and kept no logs.
+Computing runs at niceness 10, so starvation by the other load is the likely cause, but it is not shown.
 
 ## What we got wrong
 
