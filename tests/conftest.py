@@ -5,6 +5,8 @@ from bench.memory import MemoryWatch
 
 pytest.register_assert_rewrite("tests.support")
 
+from .support import assert_within_caps  # noqa: E402
+
 
 @pytest.fixture(scope="session")
 def cluster():
@@ -15,7 +17,7 @@ def cluster():
         with MemoryWatch(before) as watch:
             yield cluster
         assert len(watch.nodes) == 13
-        assert not watch.violations()
+        assert_within_caps(watch)
         assert {node.pid for node in client.nodes() if node.alive} == {node.pid for node in before}
 
 

@@ -11,6 +11,7 @@ from typing import Any
 import httpx
 
 import harrow
+from bench.memory import MemoryWatch
 from bench.workloads.lattice import Lattice
 from bench.workloads.problem import Problem
 from bench.workloads.standard import Recipe
@@ -19,6 +20,12 @@ from harrow.command import find_program
 CORES = len(os.sched_getaffinity(0))
 # Only ends a test that hangs. No test asserts speed.
 PATIENCE_SECONDS = 180
+# Set by tools/sanitize. A sanitizer's own memory is several caps, so no cap is asserted under one.
+SANITIZED = "HARROW_SANITIZED" in os.environ
+
+
+def assert_within_caps(watch: MemoryWatch) -> None:
+    assert SANITIZED or not watch.violations()
 
 
 def assert_right(problem: Problem, result: harrow.Result) -> None:

@@ -11,7 +11,15 @@ from bench.workloads.circuit import Grid
 from bench.workloads.standard import Recipe
 
 from .networks import random_network
-from .support import PATIENCE_SECONDS, assert_right, eventually, solve, strip, submit
+from .support import (
+    PATIENCE_SECONDS,
+    assert_right,
+    assert_within_caps,
+    eventually,
+    solve,
+    strip,
+    submit,
+)
 
 
 @pytest.fixture
@@ -19,7 +27,7 @@ def cluster():
     with harrow.LocalCluster(nodes=7, memory="64MiB", checkpoint_seconds=0.5) as cluster:
         with MemoryWatch(cluster.client().nodes()) as watch:
             yield cluster
-        assert not watch.violations()
+        assert_within_caps(watch)
 
 
 def busy_node(client: harrow.Client, job: harrow.Job) -> harrow.Node:

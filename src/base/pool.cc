@@ -1,5 +1,6 @@
 #include "base/pool.h"
 
+#include <sanitizer/asan_interface.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -47,9 +48,12 @@ Pool::Pool(std::uint64_t planned_elements, std::uint64_t allocated_elements)
   ::madvise(mapping, mapped_bytes_, MADV_HUGEPAGE);
   mapping_ = static_cast<Complex*>(mapping);
   if (free_elements_ > 0) free_.emplace(mapping_ + planned_elements_, free_elements_);
+  // To the address sanitizer the mapping would be one object. Other builds compile these away.
+  ASAN_POISON_MEMORY_REGION(mapping_ + planned_elements_, free_elements_ * sizeof(Complex));
 }
 
 Pool::~Pool() {
+  ASAN_UNPOISON_MEMORY_REGION(mapping_, mapped_bytes_);
   ::munmap(mapping_, mapped_bytes_);
 }
 
@@ -79,10 +83,12 @@ std::span<Complex> Pool::take(FreeList::iterator stretch, std::uint64_t elements
   entry.mapped() -= rounded;
   if (entry.mapped() > 0) free_.insert(std::move(entry));
   free_elements_ -= rounded;
+  ASAN_UNPOISON_MEMORY_REGION(taken.data(), taken.size_bytes());
   return taken;
 }
 
 void Pool::give_back(std::span<Complex> stretch) {
+  ASAN_POISON_MEMORY_REGION(stretch.data(), stretch.size_bytes());
   Complex* start = stretch.data();
   std::uint64_t length = round_up(stretch.size(), kGrain);
   free_elements_ += length;

@@ -5,122 +5,14 @@
 
 #include <algorithm>
 #include <future>
-#include <map>
-#include <random>
 
 #include "execute/sum_file.h"
-#include "network/leaf_file.h"
+#include "execute/testing/file_checkpoint.h"
+#include "execute/testing/problem.h"
 #include "wire/gang.h"
 
 namespace harrow {
 namespace {
-
-// A random network small enough to sum over every choice of its indices.
-struct Problem {
-  explicit Problem(std::uint64_t seed) : random(seed) {
-    double terms = 1;
-    while (terms < 4000) {
-      constexpr std::uint64_t kSizes[] = {1, 2, 2, 2, 3, 3, 4, 4, 5, 6, 7};
-      network.sizes.push_back(below(40) == 0 ? 67 : kSizes[below(std::size(kSizes))]);
-      network.labels.push_back(std::to_string(network.labels.size()));
-      terms *= network.sizes.back();
-    }
-    network.inputs.resize(1 + below(7));
-    for (IndexId index = 0; index < network.sizes.size(); ++index) {
-      const std::uint64_t uses = below(4) == 0 ? 1 + below(3) : 2;
-      for (std::uint64_t use = 0; use < uses; ++use) place(index);
-      if (below(4) == 0) network.output.push_back(index);
-    }
-    std::ranges::shuffle(network.output, random);
-    write_leaves();
-  }
-
-  std::uint64_t below(std::uint64_t limit) { return random() % limit; }
-
-  std::uint64_t elements(const Indices& axes) const {
-    std::uint64_t count = 1;
-    for (IndexId index : axes) count *= network.sizes[index];
-    return count;
-  }
-
-  void place(IndexId index) {
-    Indices& axes = network.inputs[below(network.inputs.size())];
-    const bool repeated = std::ranges::count(axes, index) > 0;
-    if (repeated && elements(axes) > 500) return;
-    axes.insert(axes.begin() + below(axes.size() + 1), index);
-  }
-
-  void write_leaves() {
-    std::normal_distribution<double> normal;
-    LeafWriter writer(leaf_file);
-    for (const Indices& axes : network.inputs) {
-      std::vector<Complex>& leaf = leaves.emplace_back(elements(axes));
-      for (Complex& value : leaf) value = {normal(random), normal(random)};
-      writer.append(leaf);
-      writer.end_tensor();
-    }
-    writer.finish();
-  }
-
-  std::vector<Complex> reference() const {
-    std::vector<Complex> result(elements(network.output));
-    std::vector<std::uint64_t> digits(network.sizes.size());
-    const auto offset = [&](const Indices& axes) {
-      std::uint64_t offset = 0;
-      for (IndexId index : axes) offset = offset * network.sizes[index] + digits[index];
-      return offset;
-    };
-    for (std::size_t carried = 0; carried < digits.size();) {
-      Complex term = 1;
-      for (std::size_t i = 0; i < leaves.size(); ++i) term *= leaves[i][offset(network.inputs[i])];
-      result[offset(network.output)] += term;
-      for (carried = 0; carried < digits.size(); digits[carried++] = 0) {
-        if (++digits[carried] < network.sizes[carried]) break;
-      }
-    }
-    return result;
-  }
-
-  Plan plan(Rank gang_size) {
-    PlanOptions options{.seed = random(), .min_slices = below(2) == 0 ? 1 + below(12) : 1};
-    if (gang_size > 1 || below(2) == 0) options.gang_size = std::max<Rank>(gang_size, 2);
-    const ClusterProfile profile{.nodes = std::max<Rank>(gang_size, 2), .memory = 256 * MiB};
-    return decode_plan(encode_plan(make_plan(network, profile, options)));
-  }
-
-  std::mt19937_64 random;
-  Network network;
-  std::vector<std::vector<Complex>> leaves;
-  TemporaryFolder folder;
-  Path leaf_file = folder.path() / "leaves";
-};
-
-// A checkpoint whose captures are local files.
-struct FileCheckpoint : Checkpoint {
-  Position position() const override { return at; }
-  Rank gang_size() const override { return captures.size(); }
-  void read(Rank rank, Bytes offset, std::span<std::byte> into) override {
-    File::open(captures[rank]).read(offset, into);
-  }
-
-  Position at;
-  std::vector<Path> captures;
-};
-
-// Takes a checkpoint at every chance, though only one member asks for it.
-struct EagerSupervisor : Supervisor {
-  Wish checkpoint_wish(const Position&) override { return asks ? Wish::kDue : Wish::kNone; }
-  Path capture_path(const Position&) override {
-    return folder.path() / std::to_string(captures.size());
-  }
-  void captured(const Position& position, const std::optional<Path>& file) override {
-    captures[position] = file.value();
-  }
-
-  bool asks = false;
-  TemporaryFolder folder;
-  std::map<Position, Path> captures;
-};
 
 class ExecutorTest : public testing::Test {
  protected:
@@ -194,15 +86,7 @@ class ExecutorTest : public testing::Test {
     const Path file = problem.folder.path() / "result";
     const ResultSummary summary = assemble_result(
         plan, [&](std::uint64_t range) { return tasks[range].sum_file; }, file);
-    const std::vector<Complex> reference = problem.reference();
-    std::vector<Complex> mantissa(reference.size());
-    File::open(file).read(0, std::as_writable_bytes(std::span(mantissa)));
-    double largest = 0, error = 0;
-    for (std::size_t i = 0; i < reference.size(); ++i) {
-      largest = std::max(largest, std::abs(reference[i]));
-      error += std::abs(mantissa[i] * std::ldexp(1.0, summary.exp2) - reference[i]);
-    }
-    EXPECT_LT(error, 1e-10 * largest);
+    EXPECT_LT(problem.error_of(summary, file), 1e-10);
   }
 
   Host hosts_[kLargestGang];

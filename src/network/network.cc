@@ -1,11 +1,12 @@
 #include "network/network.h"
 
-#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <unordered_map>
+#include <utility>
 
 #include "base/error.h"
+#include "network/tunables.h"
 
 namespace harrow {
 namespace {
@@ -14,11 +15,14 @@ using Json = nlohmann::json;
 
 constexpr std::uint64_t kLargestSize = std::uint64_t{1} << 40;
 constexpr int kDeepestNesting = 64;
+constexpr std::string_view kSubject = "the network's structure";
 
 // Builds the network from parser events. A document tree of 4,000 tensors would take several times
 // the network's own memory, on a node that has little to spare.
 class NetworkBuilder {
  public:
+  explicit NetworkBuilder(Allowance allowance) : allowance_(allowance) {}
+
   // Called for each event. Containers are entered, and nothing is kept in a tree.
   bool operator()(int depth, Json::parse_event_t event, const Json& token) {
     using enum Json::parse_event_t;
@@ -48,12 +52,12 @@ class NetworkBuilder {
       network_.sizes.push_back(size);
     }
     for (const std::string& label : output_labels_) {
-      const std::optional<IndexId> index = known_[label].index;
-      if (!index) throw Refused("output index '{:.80}' is on no tensor", label);
-      if (std::ranges::count(network_.output, *index) > 0) {
+      Known& known = known_[label];
+      if (!known.index) throw Refused("output index '{:.80}' is on no tensor", label);
+      if (std::exchange(known.open, true)) {
         throw Refused("output index '{:.80}' is given twice", label);
       }
-      network_.output.push_back(*index);
+      network_.output.push_back(*known.index);
     }
     return std::move(network_);
   }
@@ -62,7 +66,17 @@ class NetworkBuilder {
   struct Known {
     std::optional<IndexId> index;
     std::uint64_t size = 0;
+    bool open = false;
   };
+
+  void spend_on(const std::string& label) {
+    allowance_.spend(1, kBytesPerLabel + 2 * label.size(), kSubject);
+  }
+
+  Known& entry_of(const std::string& label) {
+    if (!known_.contains(label)) spend_on(label);
+    return known_[label];
+  }
 
   static bool is_array(Json::parse_event_t event) {
     return event == Json::parse_event_t::array_start || event == Json::parse_event_t::array_end;
@@ -77,7 +91,10 @@ class NetworkBuilder {
   void on_inputs(int depth, Json::parse_event_t event, const Json& token) {
     if (depth <= 2) {
       if (!is_array(event)) throw Refused("`inputs` must be a list of lists of index labels");
-      if (depth == 2 && event == Json::parse_event_t::array_start) network_.inputs.emplace_back();
+      if (depth == 2 && event == Json::parse_event_t::array_start) {
+        allowance_.spend(1, kBytesPerTensor, kSubject);
+        network_.inputs.emplace_back();
+      }
       return;
     }
     const std::optional<std::string> label = label_of(token);
@@ -85,7 +102,8 @@ class NetworkBuilder {
       throw Refused("tensor t{} has a label that is neither a string nor an integer",
                     network_.inputs.size() - 1);
     }
-    Known& known = known_[*label];
+    allowance_.spend(1, kBytesPerAxis, kSubject);
+    Known& known = entry_of(*label);
     if (!known.index) {
       known.index = network_.labels.size();
       network_.labels.push_back(*label);
@@ -98,6 +116,7 @@ class NetworkBuilder {
     if (depth == 1 && is_array(event)) return;
     const std::optional<std::string> label = label_of(token);
     if (depth != 2 || !label) throw Refused("`output` must be a list of index labels");
+    spend_on(*label);
     output_labels_.push_back(*label);
   }
 
@@ -115,9 +134,10 @@ class NetworkBuilder {
       throw Refused("the size of index '{:.80}' must be a whole number from 1 to 2^40",
                     sized_label_);
     }
-    known_[sized_label_].size = token.get<std::uint64_t>();
+    entry_of(sized_label_).size = token.get<std::uint64_t>();
   }
 
+  Allowance allowance_;
   Network network_;
   std::unordered_map<std::string, Known> known_;
   std::vector<std::string> output_labels_;
@@ -128,8 +148,9 @@ class NetworkBuilder {
 
 }  // namespace
 
-Network parse_network(std::string_view json) {
-  NetworkBuilder builder;
+Network parse_network(std::string_view json, Allowance allowance) {
+  allowance.spend_on_tokens(json, kSubject);
+  NetworkBuilder builder(allowance);
   try {
     const Json discarded = Json::parse(json, std::ref(builder));
   } catch (const Json::exception& error) {

@@ -6,6 +6,8 @@
 #include <string_view>
 #include <vector>
 
+#include "network/allowance.h"
+
 namespace harrow {
 
 // Indices are numbered from 0, and each is on some tensor.
@@ -23,6 +25,6 @@ struct Network {
 
 // Reads {"inputs", "output", "size_dict"}. Labels are strings or integers; other keys are ignored.
 // Throws Refused, naming the tensor or the index at fault.
-Network parse_network(std::string_view json);
+Network parse_network(std::string_view json, Allowance allowance = Allowance());
 
 }  // namespace harrow

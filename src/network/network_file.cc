@@ -4,28 +4,39 @@
 
 #include <algorithm>
 #include <cmath>
-#include <cstring>
 #include <memory>
 
 #include "base/error.h"
 #include "network/npy.h"
+#include "network/zip_directory.h"
 
 namespace harrow {
 namespace {
 
 constexpr std::uint64_t kBatchElements = 4096;
+constexpr std::size_t kMostAxes =
+    64;  // As in numpy, which writes the tensors and reads the result.
 
 class Archive {
  public:
-  explicit Archive(const Path& path) : zip_(zip_open(path.c_str(), ZIP_RDONLY, nullptr)) {
+  Archive(const Path& path, Allowance& allowance) {
+    spend_on_directories(File::open(path), allowance);
+    zip_.reset(zip_open(path.c_str(), ZIP_RDONLY, nullptr));
     if (!zip_) throw Refused("the network file is truncated, or is not an .npz archive");
   }
 
   // Passes the entry's bytes to `read`, which must take them all. `subject` opens any refusal.
   template <typename Read>
   void read_entry(const std::string& name, std::string_view subject, Read read) {
-    const std::unique_ptr<zip_file_t, Close> entry(
-        zip_fopen(zip_.get(), (name + ".npy").c_str(), 0));
+    const std::string file_name = name + ".npy";
+    // With other methods, the input decides how much memory inflating takes.
+    if (zip_stat_t facts; zip_stat(zip_.get(), file_name.c_str(), 0, &facts) == 0 &&
+                          facts.comp_method != ZIP_CM_STORE &&
+                          facts.comp_method != ZIP_CM_DEFLATE) {
+      throw Refused("{} is compressed by method {}; use deflate, as numpy does", subject,
+                    facts.comp_method);
+    }
+    const std::unique_ptr<zip_file_t, Close> entry(zip_fopen(zip_.get(), file_name.c_str(), 0));
     if (!entry) throw Refused("{} is missing from the .npz file, or cannot be read", subject);
     const ByteSource source = [&](std::span<std::byte> into) {
       const auto wanted = static_cast<zip_int64_t>(into.size());
@@ -54,12 +65,12 @@ class Archive {
   std::unique_ptr<zip_t, Close> zip_;
 };
 
-Network structure_in(Archive& archive, const NetworkLimits& limits) {
+Network structure_in(Archive& archive, Allowance allowance) {
   std::string json;
   archive.read_entry("network", "the entry `network`", [&](const ByteSource& source) {
-    json = read_npy_text(read_npy_header(source), source, limits.structure_bytes);
+    json = read_npy_text(read_npy_header(source), source, allowance);
   });
-  return parse_network(json);
+  return parse_network(json, allowance);
 }
 
 void check_shape(const Network& network, const Indices& axes, const NpyHeader& header) {
@@ -114,21 +125,15 @@ void check_total_size(const Network& network, const NetworkLimits& limits) {
   }
 }
 
-// libzip holds a record for every entry, so their number must be known to be sane before opening.
-void check_entry_count(const Path& npz, const NetworkLimits& limits) {
-  constexpr Bytes kEndRecord = 22;
-  constexpr Bytes kDirectorySizeField = 12;
-  const File file = File::open(npz);
-  std::string tail(std::min(file.size(), 64 * KiB + kEndRecord), '\0');
-  file.read(file.size() - tail.size(), std::as_writable_bytes(std::span(tail)));
-  const std::size_t end = tail.rfind("PK\x05\x06");
-  if (end == tail.npos || tail.size() - end < kEndRecord) return;  // libzip will refuse it.
-  std::uint32_t directory_bytes = 0;
-  std::memcpy(&directory_bytes, tail.data() + end + kDirectorySizeField, sizeof directory_bytes);
-  if (directory_bytes > limits.structure_bytes) {
-    throw TooLarge("the .npz file's list of arrays is {} long, and the limit is {}",
-                   format_bytes(directory_bytes), format_bytes(limits.structure_bytes));
+void check_axis_counts(const Network& network) {
+  const auto check = [](const Indices& axes, std::string_view subject) {
+    if (axes.size() <= kMostAxes) return;
+    throw Refused("{} has {} axes, and an array can have {}", subject, axes.size(), kMostAxes);
+  };
+  for (std::size_t tensor = 0; tensor < network.inputs.size(); ++tensor) {
+    check(network.inputs[tensor], fmt::format("tensor t{}", tensor));
   }
+  check(network.output, "the output");
 }
 
 }  // namespace
@@ -139,15 +144,17 @@ Network read_structure(const Path& file) {
   std::string magic(std::min<Bytes>(2, opened.size()), '\0');
   opened.read(0, std::as_writable_bytes(std::span(magic)));
   if (magic != "PK") return parse_network(read_file(file));
-  Archive archive(file);
-  return structure_in(archive, {});
+  Allowance allowance(NetworkLimits().memory);
+  Archive archive(file, allowance);
+  return structure_in(archive, allowance);
 }
 
 Network unpack_network(const Path& npz, const Path& leaf_file, const NetworkLimits& limits) {
   if (!std::filesystem::is_regular_file(npz)) throw Refused("there is no file {}", npz.string());
-  check_entry_count(npz, limits);
-  Archive archive(npz);
-  Network network = structure_in(archive, limits);
+  Allowance allowance(limits.memory);
+  Archive archive(npz, allowance);
+  Network network = structure_in(archive, allowance);
+  check_axis_counts(network);
   check_total_size(network, limits);
 
   LeafWriter writer(leaf_file);

@@ -12,7 +12,7 @@ namespace harrow {
 
 // What a node can afford to unpack. Anything beyond is refused before it is inflated.
 struct NetworkLimits {
-  Bytes structure_bytes = 1 * GiB;  // Of JSON. Parsing takes up to about ten times this in memory.
+  Bytes memory = 16 * GiB;             // More throws TooLarge.
   Bytes value_bytes = Bytes{1} << 50;  // Of the leaf file.
   Bytes free_bytes = Bytes{1} << 50;   // Likewise, but only for now: more throws Unavailable.
 };

@@ -1,12 +1,11 @@
 #include "network/network_file.h"
 
 #include <gmock/gmock.h>
-#include <zip.h>
 
 #include <cmath>
-#include <map>
 
 #include "base/error.h"
+#include "network/testing/archives.h"
 
 namespace harrow {
 namespace {
@@ -15,36 +14,10 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-constexpr std::string_view kMatrixTimesVector =
-    R"({"note": {"x": [1]}, "inputs": [["a", 7], [7]], "output": ["a"],
-        "size_dict": {"a": 2, "7": 3, "unused": 9}})";
-
-std::string npy(std::string_view type, std::string_view shape, std::string_view data,
-                std::string_view fortran = "False") {
-  const std::string header =
-      fmt::format("{{'descr': '{}', 'fortran_order': {}, 'shape': {}, }}\n", type, fortran, shape);
-  return std::string("\x93NUMPY\x01\x00", 8) + static_cast<char>(header.size()) + '\0' + header +
-         std::string(data);
-}
-
-template <typename T>
-std::string raw(std::vector<T> values) {
-  return {reinterpret_cast<const char*>(values.data()), values.size() * sizeof(T)};
-}
-
 class NetworkFile : public testing::Test {
  protected:
-  void write_archive() {
-    zip_t* zip = zip_open(npz_.c_str(), ZIP_CREATE | ZIP_TRUNCATE, nullptr);
-    for (const auto& [name, bytes] : entries_) {
-      zip_file_add(zip, (name + ".npy").c_str(),
-                   zip_source_buffer(zip, bytes.data(), bytes.size(), 0), 0);
-    }
-    zip_close(zip);
-  }
-
   Network unpack() {
-    write_archive();
+    write_archive(npz_, entries_);
     return unpack_network(npz_, leaves_, limits_);
   }
 
@@ -56,10 +29,7 @@ class NetworkFile : public testing::Test {
   Path npz_ = folder_.path() / "network.npz";
   Path leaves_ = folder_.path() / "leaves";
   NetworkLimits limits_;
-  std::map<std::string, std::string> entries_ = {
-      {"network", npy(fmt::format("|S{}", kMatrixTimesVector.size()), "()", kMatrixTimesVector)},
-      {"t0", npy("<f4", "(2, 3)", raw<float>({1, 2, 3, 4, 5, 6}))},
-      {"t1", npy("<c16", "(3,)", raw<double>({1, -1, 2, -2, 3, -3}))}};
+  Entries entries_ = matrix_times_vector();
 };
 
 TEST_F(NetworkFile, PromotesValuesToComplexDoubles) {
@@ -96,12 +66,12 @@ TEST_F(NetworkFile, NamesTheTensorThatIsShortOrMissing) {
 TEST_F(NetworkFile, RefusesMoreThanItsLimits) {
   limits_.value_bytes = 100;
   expect_refusal("take 144 B");
-  limits_.structure_bytes = 50;
+  limits_.memory = 50;
   expect_refusal("the limit is 50 B");
 }
 
 TEST_F(NetworkFile, RefusesATruncatedArchive) {
-  write_archive();
+  write_archive(npz_, entries_);
   std::filesystem::resize_file(npz_, std::filesystem::file_size(npz_) / 2);
   EXPECT_THROW(unpack_network(npz_, leaves_), Refused);
 }

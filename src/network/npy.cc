@@ -115,22 +115,25 @@ void read_npy_numbers(const NpyHeader& header, const ByteSource& source, std::sp
   throw Refused("has the unsupported type {}{}; save it as complex128", header.kind, header.width);
 }
 
-std::string read_npy_text(const NpyHeader& header, const ByteSource& source, Bytes limit) {
+std::string read_npy_text(const NpyHeader& header, const ByteSource& source, Allowance& allowance) {
   const bool one_string = header.shape.empty() && (header.kind == 'S' || header.kind == 'U');
   const bool byte_array = header.shape.size() == 1 && header.kind == 'u' && header.width == 1;
   if (!one_string && !byte_array) throw Refused("must be one string of JSON");
   const std::uint64_t length = one_string ? header.width : header.shape[0];
-  if (length > limit) {
-    throw TooLarge("is {} long, and the limit is {}", format_bytes(length), format_bytes(limit));
-  }
+  allowance.spend(length, 1, "has text that");
   if (header.kind != 'U') return read_string(source, length);
 
   std::string text;
-  text.reserve(length);
   std::array<std::uint32_t, 1024> codes;
+  text.reserve(length + sizeof codes);
   for (std::uint64_t done = 0; done < length; done += codes.size()) {
     const auto batch = std::span(codes).first(std::min<std::uint64_t>(codes.size(), length - done));
     source(std::as_writable_bytes(batch));
+    // A character beyond ASCII takes up to four bytes.
+    if (text.size() + sizeof codes > text.capacity()) {
+      allowance.spend(2, text.capacity() + sizeof codes, "has text that");
+      text.reserve(2 * (text.capacity() + sizeof codes));
+    }
     for (std::uint32_t code : batch) {
       append_utf8(text, header.big_endian ? __builtin_bswap32(code) : code);
     }

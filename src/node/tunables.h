@@ -26,10 +26,12 @@ inline constexpr std::size_t kMaxNameLength = 200;
 // A node plans one job at a time, so nobody may hold it for ever.
 inline constexpr Seconds kMaxPlanningTime{3600};
 
-// Memory for each byte of JSON while it is parsed: a network's structure, and a line of options,
-// which becomes a tree.
-inline constexpr Bytes kStructureExpansion = 10;
-inline constexpr Bytes kOptionsExpansion = 24;
+// Memory for each byte of a line of options, which becomes a tree.
+inline constexpr Bytes kOptionsExpansion = 32;
+// That holds only if no list has more plain values than this, and if the parser's own buffers,
+// which grow with the longest string or gap, stay within the second.
+inline constexpr std::size_t kMaxListedValues = 4096;
+inline constexpr Bytes kOptionsTokenMemory = 1 * MiB;
 
 // What planning holds. On lattices it was measured at 1.4 KiB for a tensor of four axes.
 inline constexpr Bytes kPlanningBytesPerTensor = 1 * KiB;

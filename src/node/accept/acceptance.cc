@@ -122,7 +122,7 @@ JobRecord Acceptance::prepare(const Upload& upload, const Submission& submission
 Network Acceptance::unpack(const Path& npz, const Path& leaf_file, PlanningMemory& memory) const {
   const auto unpack_in_memory = [&] {
     return unpack_network(npz, leaf_file,
-                          {.structure_bytes = memory.size() / kStructureExpansion,
+                          {.memory = memory.size(),
                            .value_bytes = disk_size(config_),
                            .free_bytes = parts_.disk.available()});
   };

@@ -16,11 +16,20 @@ using nlohmann::json;
 constexpr int kMaxDepth = 4;
 
 json parse_json(std::string_view text, std::string_view what) {
-  const auto check_depth = [what](int depth, json::parse_event_t, json&) {
-    if (depth > kMaxDepth) throw Refused("cannot read {}: the JSON nests too deeply", what);
+  Allowance(kOptionsTokenMemory).spend_on_tokens(text, fmt::format("a string or gap in {}", what));
+  std::size_t listed = 0;
+  const auto check = [&](int depth, json::parse_event_t event, json&) {
+    // No option is an object, and for each one in a list the parser would search the whole list.
+    if (depth > (event == json::parse_event_t::object_start ? 0 : kMaxDepth)) {
+      throw Refused("cannot read {}: the JSON nests too deeply", what);
+    }
+    listed = event == json::parse_event_t::value ? listed + 1 : 0;
+    if (listed > kMaxListedValues) {
+      throw Refused("cannot read {}: a list has over {} values", what, kMaxListedValues);
+    }
     return true;
   };
-  json value = json::parse(text, check_depth, /*allow_exceptions=*/false);
+  json value = json::parse(text, check, /*allow_exceptions=*/false);
   if (value.is_discarded()) throw Refused("cannot read {}: that is not valid JSON", what);
   return value;
 }

@@ -46,8 +46,9 @@ TEST(Submission, ABadOptionIsRefusedByName) {
   expect_refused(R"({"tolerance": "small"})", "tolerance");
   expect_refused(R"({"planning_seconds": 1e9})", "at most 3600");
   expect_refused(R"({"path": [[0, 1, 2]]})", "[0,1,2]");
+  expect_refused(R"({"name": )" + std::string(100'000, '['), "a string or gap in the options");
   expect_refused(R"({"name": )", "not valid JSON");
-  expect_refused(R"({"name": )" + std::string(100'000, '['), "nests too deeply");
+  expect_refused(R"({"name": )" + std::string(10'000, '['), "nests too deeply");
 }
 
 TEST(Submission, SlicedIndicesAreFoundByLabel) {

@@ -1,0 +1,37 @@
+// For tests: checkpoints that stay on the local disk.
+#pragma once
+
+#include <map>
+
+#include "execute/executor.h"
+
+namespace harrow {
+
+// A checkpoint whose captures are local files.
+struct FileCheckpoint : Checkpoint {
+  Position position() const override { return at; }
+  Rank gang_size() const override { return captures.size(); }
+  void read(Rank rank, Bytes offset, std::span<std::byte> into) override {
+    File::open(captures[rank]).read(offset, into);
+  }
+
+  Position at;
+  std::vector<Path> captures;
+};
+
+// Takes a checkpoint at every chance, though only one member asks for it.
+struct EagerSupervisor : Supervisor {
+  Wish checkpoint_wish(const Position&) override { return asks ? Wish::kDue : Wish::kNone; }
+  Path capture_path(const Position&) override {
+    return folder.path() / std::to_string(captures.size());
+  }
+  void captured(const Position& position, const std::optional<Path>& file) override {
+    captures[position] = file.value();
+  }
+
+  bool asks = false;
+  TemporaryFolder folder;
+  std::map<Position, Path> captures;
+};
+
+}  // namespace harrow

@@ -1,0 +1,12 @@
+// libzip reads an archive's whole directory into memory, and has no limit of its own.
+#pragma once
+
+#include "base/file.h"
+#include "network/allowance.h"
+
+namespace harrow {
+
+// Pays for every directory that libzip would read on opening `archive`. Throws TooLarge.
+void spend_on_directories(const File& archive, Allowance& allowance);
+
+}  // namespace harrow
