@@ -5,7 +5,14 @@ JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { fit = int($$2 / 209715
           print (fit < 1 ? 1 : fit < cores ? fit : cores) }' /proc/meminfo)
 CXX_FILES = $(shell find src -name '*.cc' -o -name '*.h')
 
-.PHONY: build test soak demo lint format packages clean
+FUZZ_SECONDS ?= 60
+SANITIZERS_address = address,undefined
+SANITIZERS_thread = thread
+# What runs on real clusters under the sanitizers, which slow the kernels too much for the rest.
+SANITIZED_TESTS = $(patsubst %,tests/test_%.py,restarting_nodes jobs care bad_input hostile_input \
+                    command_line) -k 'not intermediates_larger_than_a_node'
+
+.PHONY: build test soak sanitize fuzz demo lint format packages clean
 
 build: build/build.ninja .venv/package.stamp
 	ninja -C build -j$(JOBS) harrow
@@ -19,6 +26,22 @@ test: build .venv/tools.stamp
 # At least 500 faults under load; SOAK="--seed 7 --clusters 2" passes options.
 soak: build
 	.venv/bin/python -m tests.faults.soak $(SOAK)
+
+sanitize: sanitize-address sanitize-thread
+
+sanitize-%: .venv/tools.stamp
+	cmake -S . -B build-$* -G Ninja -DHARROW_SANITIZE=$(SANITIZERS_$*)
+	ninja -C build-$* -j$(JOBS) harrow test_programs fuzz_programs
+	tools/sanitize build-$* ctest --test-dir build-$* --output-on-failure -j$$(( ($(JOBS) + 7) / 8 ))
+	tools/sanitize build-$* .venv/bin/pytest $(SANITIZED_TESTS)
+
+# Debian's default clang, 14, cannot compile libstdc++'s ranges.
+fuzz:
+	@tools/install-packages clang-19 libclang-rt-19-dev llvm-19
+	CC=clang-19 CXX=clang++-19 cmake -S . -B build-fuzz -G Ninja \
+	  -DHARROW_SANITIZE=address,undefined,fuzzer-no-link
+	ninja -C build-fuzz -j$(JOBS) fuzz_programs
+	tools/fuzz build-fuzz $(FUZZ_SECONDS) $(JOBS)
 
 demo: build
 	.venv/bin/python -m bench.demo
@@ -35,7 +58,7 @@ format: .venv/tools.stamp
 	.venv/bin/ruff format
 
 clean:
-	rm -rf build .venv
+	rm -rf build build-address build-thread build-fuzz .venv
 
 packages:
 	@tools/install-packages

@@ -18,7 +18,7 @@ EMPTY_FIELDS = b"\x99\x99\0\0" * 1000
 
 # By name: what makes the body, and what the refusal must say.
 UPLOADS = {
-    "structure bomb": (lambda: archive({"network": text(" " * 100 * MIB)}), "`network`.* 100 MiB"),
+    "structure bomb": (lambda: archive({"network": text(" " * 100 * MIB)}), "`network`.*100 MiB"),
     "wide text bomb": (
         lambda: archive(
             {"network": npy("<U20000000", (), "\U0001f600".encode("utf-32-le") * 20_000_000)}
@@ -54,15 +54,19 @@ UPLOADS = {
         lambda: network([[i] for i in range(3000)], [*range(3000)], 1),
         "output has 3000",
     ),
-    "too many tensors to plan": (lambda: ring(45_000), r"planning 45000 tensors|the limit is"),
+    "too many tensors to plan": (lambda: ring(45_000), "planning 45000 tensors"),
+    "too many modes to plan": (
+        lambda: network([[i] for i in range(40_000)], [], 4096),
+        "planning 40000 tensors",
+    ),
     "enormous min_slices": (lambda: with_options({"min_slices": 2**64 - 1}), "slices"),
     "min_slices beyond 64 bits": (lambda: with_options({"min_slices": 2**64}), "min_slices"),
     "enormous gang": (lambda: with_options({"gang_size": 2**32 - 1}), "gang"),
     "a long path": (lambda: with_options({"path": [[0, 1]] * 50_000}), "path"),
     "an enormous path": (lambda: with_options({"path": [[0, 1]] * 3_000_000}), "options"),
-    "a path of empty steps": (lambda: with_options({"path": [[]] * 100_000}), "path"),
+    "a path of half steps": (lambda: with_options({"path": [[0]] * 75_000}), "path"),
     "a flat path": (lambda: with_options({"path": [0] * 150_000}), "options"),
-    "a path of objects": (lambda: with_options({"path": [{}] * 100_000}), "options"),
+    "a path of objects": (lambda: with_options({"path": [{}, 0] * 60_000}), "options"),
     "options of tabs": (lambda: with_options(filled("{", repeat("\t"), "x", 300_000)), "options"),
 }
 
@@ -87,7 +91,6 @@ def cluster():
 def refusal(cluster: harrow.LocalCluster, body: bytes) -> str:
     with MemoryWatch(cluster.client().nodes()) as watch:
         reply = request(cluster, "POST", "/v1/jobs", content=body)
-    print("PEAK", max(watch.peaks) >> 20, reply.elapsed, reply.text[:170])
     assert_within_caps(watch)
     assert reply.status_code == 400, reply.text
     return reply.json()["error"]

@@ -24,7 +24,7 @@ def cluster():
 
 @contextmanager
 def load(cluster: harrow.LocalCluster):
-    """Gangs, slices and tiny jobs, all of which must be right. Yields a list that grows with them."""
+    """Gangs, slices and tiny jobs, all of which must be right. Yields their results so far."""
     finished, solved = threading.Event(), []
 
     def keep_solving(problem, **options):

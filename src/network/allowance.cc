@@ -29,7 +29,7 @@ Bytes longest_token(std::string_view json) {
 
 void Allowance::spend(std::uint64_t count, Bytes each, std::string_view subject) {
   if (count > left_ / each) {
-    throw TooLarge("{} would take at least {} of memory to read, and the limit is {}", subject,
+    throw TooLarge("{} takes too much memory to read ({} so far); the limit is {}", subject,
                    format_bytes(static_cast<double>(count) * each + (limit_ - left_)),
                    format_bytes(limit_));
   }

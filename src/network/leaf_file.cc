@@ -76,6 +76,11 @@ LeafReader::LeafReader(const Path& leaf_file) : file_(File::open(leaf_file)) {
   if (index.format != kLeafFormat || !std::ranges::is_sorted(index.tensor_ends)) {
     throw Corrupt("{} is not a leaf file of format {}", leaf_file.string(), kLeafFormat);
   }
+  const std::uint64_t room = index_offset / page_offset(1) * kPageElements;
+  if (!index.tensor_ends.empty() && index.tensor_ends.back() > room) {
+    throw Corrupt("{} lists {} elements, but has pages for {}", leaf_file.string(),
+                  index.tensor_ends.back(), room);
+  }
   tensor_ends_ = std::move(index.tensor_ends);
   page_.resize(kPageElements + 1);  // The last element receives the checksum.
 }

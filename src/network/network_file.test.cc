@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "base/codec.h"
 #include "base/error.h"
 #include "network/testing/archives.h"
 
@@ -82,6 +83,15 @@ TEST_F(NetworkFile, NeverHandsOutADamagedLeaf) {
   bytes[3] ^= 1;
   write_file_durably(leaves_, bytes);
   EXPECT_THROW(LeafReader(leaves_).read(0, 0), Corrupt);
+}
+
+TEST_F(NetworkFile, NeverBelievesAnIndexThatListsMoreThanItsPages) {
+  unpack();
+  const std::string bytes = read_file(leaves_);
+  const Bytes page = 512 * sizeof(Complex) + sizeof(Checksum);
+  const std::string index = encode(std::pair(1, std::vector<std::uint64_t>{6, 1ULL << 60}));
+  write_file_durably(leaves_, bytes.substr(0, page) + index + raw<Bytes>({page}));
+  EXPECT_THAT([&] { LeafReader{leaves_}; }, ThrowsMessage<Corrupt>(HasSubstr("pages for 512")));
 }
 
 TEST(Network, RefusesABadStructureByName) {

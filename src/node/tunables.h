@@ -36,6 +36,8 @@ inline constexpr Bytes kOptionsTokenMemory = 1 * MiB;
 // What planning holds. On lattices it was measured at 1.4 KiB for a tensor of four axes.
 inline constexpr Bytes kPlanningBytesPerTensor = 1 * KiB;
 inline constexpr Bytes kPlanningBytesPerAxis = 192;
+// For each of an axis's modes beyond the second. Measured at about 65 on axes of 4,096.
+inline constexpr Bytes kPlanningBytesPerFurtherMode = 96;
 
 // A smaller upload that finds the node planning is sent elsewhere; a larger one waits its turn,
 // since sending it again would cost more.

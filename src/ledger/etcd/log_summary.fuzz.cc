@@ -18,10 +18,16 @@ struct DiskContent {
   std::string tail;
 };
 
+constexpr std::size_t kMostRecords = 32;
+
 void write_disk(const DiskContent& disk) {
+  if (disk.records.size() > kMostRecords) throw Corrupt("too many records to write quickly");
   const Path log = write_scratch("member/wal/0.wal", "");
-  Wal wal(log.parent_path());
-  for (const auto& [kind, data] : disk.records) wal.append({kind, data});
+  for (const auto& [kind, data] : disk.records) {
+    Wal wal(log.parent_path());
+    while (wal.next()) continue;
+    wal.append({kind, data});
+  }
   write_scratch("member/wal/0.wal", read_file(log) + disk.tail);
   write_scratch("member/snap/0.snap",
                 number_field(1, etcd_checksum(disk.snapshot)) + bytes_field(2, disk.snapshot));

@@ -1,5 +1,7 @@
 #include "node/accept/planning_memory.h"
 
+#include <bit>
+
 #include "node/machine.h"
 #include "node/tunables.h"
 #include "plan/memory_bound.h"
@@ -9,7 +11,12 @@ namespace harrow {
 
 Bytes planning_need(const Network& network) {
   Bytes need = network.inputs.size() * kPlanningBytesPerTensor;
-  for (const Indices& axes : network.inputs) need += axes.size() * kPlanningBytesPerAxis;
+  for (const Indices& axes : network.inputs) {
+    for (IndexId index : axes) {
+      const int most_modes = std::bit_width(network.sizes[index]) - 1;
+      need += kPlanningBytesPerAxis + std::max(most_modes - 2, 0) * kPlanningBytesPerFurtherMode;
+    }
+  }
   return need;
 }
 
