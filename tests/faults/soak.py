@@ -23,7 +23,7 @@ CORES_PER_TRIAL = 3
 def run_trial(folder: Path, seed: int, slot: int, *arguments: str) -> Record:
     """Leaves the history, the fault log and the nodes' logs in `folder`."""
     folder.mkdir(parents=True)
-    first = slot * CORES_PER_TRIAL
+    first = os.getpid() + slot * CORES_PER_TRIAL  # Two runs at once should not share all cores.
     cores = {CORES[(first + offset) % len(CORES)] for offset in range(CORES_PER_TRIAL)}
     pinned = ["taskset", "--cpu-list", ",".join(map(str, cores))]
     trial = [sys.executable, "-m", "tests.faults.trial", str(folder), "--seed", str(seed)]

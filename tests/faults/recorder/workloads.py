@@ -17,7 +17,6 @@ from bench.workloads.lattice import Lattice
 from bench.workloads.problem import Cost, Problem, Scaled
 from bench.workloads.standard import Recipe, Shape
 
-PLANNING_SECONDS = 0.5
 RING_TENSORS = 16
 RING_BOND = 16
 UNKNOWN_COST = Cost(flops=0, largest=0)
@@ -52,7 +51,8 @@ def _standard(shape: Shape, opened: int = 0) -> Callable[[Generator], Problem]:
     return lambda rng: Recipe("faults", shape, opened).make(seed=int(rng.integers(1 << 30)))
 
 
-# By kind: how to make the network, and the options that it is submitted with.
+# By kind: how to make the network, and the options that it is submitted with. None limits the
+# planner by the clock, which on a busy machine can make a job a thousand times dearer.
 KINDS: dict[str, tuple[Callable[[Generator], Problem], dict]] = {
     "long": (_standard(Lattice("square", 9, 130)), {"gang_size": 3}),
     "long-odd": (_standard(Lattice("square", 5, 300, (3,)), opened=2), {"gang_size": 4}),
@@ -83,8 +83,6 @@ def make_submission(kind: str, key: str, rng: Generator) -> Submission:
     with zipfile.ZipFile(npz, "a") as archive, archive.open("t0.npy", "w") as entry:
         np.save(entry, problem.arrays[0] * phase)
     options = {"name": key, "path": problem.ssa_path, **KINDS[kind][1]}
-    if kind != "tiny":
-        options["planning_seconds"] = PLANNING_SECONDS
     body = json.dumps(options).encode() + b"\n" + npz.getvalue()
     return Submission(key, kind, body, problem.reference.times(phase))
 
