@@ -99,7 +99,7 @@ JobStatus run_plan(const RunCommand& command, const Plan& plan, const Path& leav
 
   const ResultSummary summary = run_pass(mantissa, Rounding::kPlain);
   job.result = {summary.shape, summary.exp2, summary.error_estimate};
-  if (command.submission.verifies(plan)) {
+  if (plan.checks.second_run) {
     const Path other = mantissa.string() + "-perturbed";
     const double difference =
         relative_difference(summary, mantissa, run_pass(other, Rounding::kPerturbed), other);
@@ -122,8 +122,9 @@ ExitCode RunCommand::run() const {
   const TemporaryFolder scratch = scratch_beside(output.npy_file);
   const Path leaves = scratch.path() / "leaves";
   const Path mantissa = scratch.path() / "mantissa";
-  const auto [plan, planning_time] =
+  auto [plan, planning_time] =
       plan_network(unpack_network(network, leaves), profile, submission.plan, resources);
+  plan.checks = submission.checks_for(plan, leaves);
   release_free_memory();
 
   JobStatus job = run_plan(*this, plan, leaves, mantissa);

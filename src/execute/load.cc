@@ -2,9 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
-#include <random>
 
+#include "execute/checks/perturbation.h"
 #include "execute/tunables.h"
 
 namespace harrow {
@@ -136,18 +135,6 @@ class LeafScan {
   std::uint64_t at_hand_from_ = 0;
 };
 
-// Moves each number by a few units in its last place. That changes every later rounding, and shows
-// how much the network amplifies errors of that size.
-void perturb(std::span<Complex> values, std::uint32_t leaf, std::uint64_t start) {
-  constexpr double kLargestChange = 2 * std::numeric_limits<double>::epsilon();
-  const std::uint64_t key[] = {leaf, start};
-  std::minstd_rand random(checksum(std::as_bytes(std::span(key))));
-  std::uniform_real_distribution change(-kLargestChange, kLargestChange);
-  for (Complex& value : values) {
-    value += Complex(value.real() * change(random), value.imag() * change(random));
-  }
-}
-
 }  // namespace
 
 Loader::Loader(Context& context, const Path& leaf_file)
@@ -191,9 +178,10 @@ void Loader::load(const Load& load, std::uint64_t slice, Rounding rounding) {
   const auto finish = [&](Part& part, std::uint64_t block) {
     part.magnitude = normalize({part.data, elements});
     part.magnitude.exp2 += shift;
-    if (rounding == Rounding::kPerturbed) {
-      perturb({part.data, elements}, load.leaf, slice_start.offset + (block << 32));
-    }
+    const std::uint64_t place[] = {load.leaf, slice_start.offset, block};
+    const std::uint64_t seed = checksum(std::as_bytes(std::span(place)));
+    if (rounding == Rounding::kPerturbed) perturb({part.data, elements}, seed);
+    if (context_.plan.checks.complex_step) take_complex_step({part.data, elements}, seed);
   };
   if (!value.blocked()) return finish(values.replicated(load.result), 0);
   Share& share = values.share(load.result);

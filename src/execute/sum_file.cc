@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <optional>
 
 #include "base/error.h"
 #include "execute/array_map.h"
+#include "execute/checks/perturbation.h"
 #include "execute/range_sum.h"
 #include "execute/tunables.h"
 
@@ -33,7 +35,7 @@ Modes row_modes(const ArrayMap& map) {
 
 // A transpose on disk: reads whole chunks and writes whole rows, through a tile that has both.
 void write_result(const SumLayout& layout, RangeSum& total, const Magnitude& whole,
-                  const ArrayMap& map, File& result) {
+                  const ArrayMap& map, std::optional<ComplexStepReader>& step, File& result) {
   const Modes row = row_modes(map);
   const Modes tile_chunks = without(row, layout.chunk);
   const Modes tile_rows = without(layout.chunk, row);
@@ -61,6 +63,7 @@ void write_result(const SumLayout& layout, RangeSum& total, const Magnitude& who
       elements.resize(length);
       const Complex* source = &tile[row_in_tile(i)];
       for (std::uint64_t j = 0; j < length; ++j) elements[j] = source[element_in_tile(j)];
+      if (step) step->take(elements);
       result.write(start.offset * sizeof(Complex), std::as_bytes(std::span(elements)));
     }
   }
@@ -81,11 +84,14 @@ ResultSummary assemble_result(const Plan& plan, const SumFiles& sums, const Path
 
   File result = File::create(result_file);
   const ArrayMap map(plan, ModesByIndex(plan.program), plan.network.output);
-  write_result(layout, total, whole, map, result);
+  std::optional<ComplexStepReader> step;
+  if (plan.checks.complex_step) step.emplace();
+  write_result(layout, total, whole, map, step, result);
   HARROW_CHECK(result.size() == map.elements() * sizeof(Complex));
 
   ResultSummary summary{.exp2 = whole.largest == 0 ? 0 : whole.exp2,
                         .error_estimate = relative_error(whole)};
+  if (step) summary.error_estimate = std::max(summary.error_estimate, step->relative_error());
   for (IndexId index : plan.network.output) summary.shape.push_back(plan.network.sizes[index]);
   return summary;
 }

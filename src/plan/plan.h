@@ -68,6 +68,13 @@ struct Prediction {
   Seconds restore_time{};
 };
 
+// How rounding errors are measured, besides the running estimate. This alone depends on the leaves'
+// values, so it is set for each job after planning: see execute/checks/checks.h.
+struct Checks {
+  bool complex_step = false;  // The leaves are real, and imaginary parts carry the error.
+  bool second_run = false;    // Every range is run again, with perturbed rounding.
+};
+
 struct Plan {
   Network network;  // Without its labels, which only cost memory on a node.
   SsaPath path;
@@ -77,10 +84,7 @@ struct Plan {
   Rank min_nodes = 1;                  // The smallest gang that fits the profile's nodes.
   Rank gang_size = 1;                  // The best gang when nodes are to spare; no more help.
   Prediction prediction;
-
-  // A second run is the only estimate that sees thinly spread loss (docs/accuracy.md). A job that
-  // takes under about half a second of one core gets it without asking.
-  bool cheap_to_verify() const { return prediction.flops <= 2e10 && slices <= 64; }
+  Checks checks;
 
   std::uint64_t ranges() const { return divide_up(slices, slices_per_range); }
   SliceRange range(std::uint64_t number) const {

@@ -4,9 +4,9 @@
 
 namespace harrow {
 
-JobShape shape_of(const Plan& plan, Verify verify) {
+JobShape shape_of(const Plan& plan) {
   const Program& program = plan.program;
-  const std::uint32_t passes = verify == Verify::kYes ? 2 : 1;
+  const std::uint32_t passes = plan.checks.second_run ? 2 : 1;
   const Rank gang_size = std::max(plan.gang_size, plan.min_nodes);
   return {
       .slices = plan.slices,

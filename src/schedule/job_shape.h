@@ -6,8 +6,6 @@
 
 namespace harrow {
 
-enum class Verify { kNo, kYes };
-
-JobShape shape_of(const Plan& plan, Verify verify);
+JobShape shape_of(const Plan& plan);
 
 }  // namespace harrow

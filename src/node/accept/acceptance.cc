@@ -106,14 +106,15 @@ JobRecord Acceptance::prepare(const Upload& upload, const Submission& submission
   const Network network = unpack(upload.body->path(), folder / kLeafFile, memory);
 
   const auto began = Clock::now();
-  const Plan plan = plan_job(network, submission, census, memory);
+  Plan plan = plan_job(network, submission, census, memory);
+  plan.checks = submission.checks_for(plan, folder / kLeafFile);
   File::create(folder / kPlanFile).write(0, bytes_of(encode_plan(plan)));
   return {.id = new_job_id(upload.arrived_at),
           .owner = submission.owner,
           .name = submission.name,
           .priority = submission.priority,
           .tolerance = submission.tolerance,
-          .shape = shape_of(plan, submission.verifies(plan) ? Verify::kYes : Verify::kNo),
+          .shape = shape_of(plan),
           .submitted_at = upload.arrived_at,
           .planning_time = Clock::now() - began};
 }

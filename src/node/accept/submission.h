@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "execute/checks/checks.h"
 #include "plan/plan.h"
 
 namespace harrow {
@@ -31,7 +32,9 @@ struct Submission {
   bool reuse_plan = true;
   PlanRequest plan;
 
-  bool verifies(const Plan& made) const { return verify || made.cheap_to_verify(); }
+  Checks checks_for(const Plan& made, const Path& leaf_file) const {
+    return choose_checks(made, leaf_file, verify ? Verify::kAlways : Verify::kIfAdvisable);
+  }
 };
 
 // These throw Refused, naming the option at fault.

@@ -1,0 +1,51 @@
+#include "execute/checks/checks.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "execute/checks/probe.h"
+#include "execute/checks/tunables.h"
+#include "network/leaf_file.h"
+
+namespace harrow {
+namespace {
+
+bool all_real(LeafReader& leaves) {
+  for (std::size_t tensor = 0; tensor < leaves.tensors(); ++tensor) {
+    for (std::uint64_t done = 0; done < leaves.elements(tensor);) {
+      const std::span<const Complex> values = leaves.read(tensor, done);
+      if (std::ranges::any_of(values, [](Complex value) { return value.imag() != 0; })) {
+        return false;
+      }
+      done += values.size();
+    }
+  }
+  return true;
+}
+
+bool cheap_to_verify(const Plan& plan) {
+  return plan.prediction.flops <= kCheapFlops && plan.slices <= kCheapSlices;
+}
+
+bool looks_ill_conditioned(const Plan& plan, LeafReader& leaves) {
+  const auto began = Clock::now();
+  const double budget =
+      std::max(kLeastProbeWork, kProbeWorkPerSecond * plan.prediction.time.count());
+  const double amplification = probe_amplification(plan.network, leaves, budget);
+  spdlog::debug("the probe took {:.3f} s, and saw errors grow {:.3g} times",
+                Seconds(Clock::now() - began).count(), amplification);
+  return amplification > kSuspectAmplification;
+}
+
+}  // namespace
+
+Checks choose_checks(const Plan& plan, const Path& leaf_file, Verify verify) {
+  LeafReader leaves(leaf_file);
+  const bool real = all_real(leaves);
+  return {.complex_step = real,
+          .second_run = verify == Verify::kAlways || cheap_to_verify(plan) ||
+                        (!real && looks_ill_conditioned(plan, leaves))};
+}
+
+}  // namespace harrow
