@@ -43,7 +43,7 @@ bool run(std::string_view input) {
   try {
     const Plan plan =
         decode_plan(encode_plan(plan_briefly(input.substr(0, end), input.substr(end))));
-    HARROW_CHECK(shape_of(plan, Verify::kYes).member_bytes <= *kCluster.memory);
+    HARROW_CHECK(shape_of(plan).member_bytes <= *kCluster.memory);
     return true;
   } catch (const Refused&) {
     return false;
