@@ -56,7 +56,9 @@ class Driver:
             self._log.write("detail", fault=number, **details)
 
         self._log.write("strike", fault=number, kind=fault.__name__, nodes=victims, aim=aim)
-        blows = [Blow(self.cluster, node, partner, self._own_rng(), note) for node in victims]
+        blows = [
+            Blow(self.cluster, node, victims, partner, self._own_rng(), note) for node in victims
+        ]
         heals = [fault(blow) for blow in blows]
         self._open[number] = victims, lambda: [heal() for heal in heals]
         self.view.struck.update(victims)

@@ -95,6 +95,45 @@ def blackout(driver: Driver, lost_disks: int = 0) -> None:
         driver.strike(driver.rng.choice(LOSSES), [node], aim)
 
 
+def blackout_twice(driver: Driver) -> None:
+    """The second comes while the voters are comparing their logs, or have just begun."""
+    blackout(driver)
+    driver.heal_all()
+    time.sleep(driver.rng.uniform(0, 4))
+    driver.strike(power_off, driver.view.well, "recovery")
+
+
+def restart_three_voters(driver: Driver) -> None:
+    nodes, aim = driver.choose(aims.voter)
+    driver.strike(power_off, nodes[:3], aim)
+    time.sleep(driver.rng.uniform(0, 5))
+
+
+def split_in_two(driver: Driver) -> None:
+    """Each side keeps its own links. The smaller may have the quorum."""
+    nodes, aim = driver.choose(driver.rng.choice([aims.voter, aims.coordinator]))
+    driver.strike(faults.split, nodes[: driver.rng.choice([2, 3])], aim)
+    time.sleep(driver.rng.uniform(5, 25))
+
+
+def flap(driver: Driver) -> None:
+    """One node fails again and again, while it catches up from the time before."""
+    nodes, aim = driver.choose(driver.rng.choice([aims.voter, aims.coordinator]))
+    for _ in range(4):
+        fault = driver.rng.choice([*faults.OF_PROCESSES, faults.isolate, *LOSSES])
+        number = driver.strike(fault, nodes[:1], aim)
+        time.sleep(driver.rng.uniform(0, 3))
+        driver.heal(number)
+        time.sleep(driver.rng.uniform(0, 1.5))
+
+
+def rot_two_ledgers(driver: Driver) -> None:
+    """Nothing public shows when this is repaired, so it waits out the documented 30 s."""
+    nodes, aim = driver.choose(aims.voter)
+    driver.strike(faults.rot_ledger, nodes[:2], aim)
+    time.sleep(40)
+
+
 def power_off(blow: Blow) -> Heal:
     blow.node.kill()
 
@@ -151,6 +190,11 @@ SPECIAL: dict[str, Episode] = {
     "lose_two_then_two_more": lose_two_then_two_more,
     "blackout": blackout,
     "blackout_and_lost_disks": partial(blackout, lost_disks=2),
+    "blackout_twice": blackout_twice,
+    "restart_three_voters": restart_three_voters,
+    "split_in_two": split_in_two,
+    "flap": flap,
+    "rot_two_ledgers": rot_two_ledgers,
     "tempt_a_forgetful_voter": tempt_a_forgetful_voter,
     "fill_every_store": fill_every_store,
 }

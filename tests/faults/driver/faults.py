@@ -15,6 +15,7 @@ Heal = Callable[[], None]
 class Blow:
     cluster: Cluster
     victim: str
+    victims: list[str]  # Of the same fault.
     partner: str  # The other end, where only one link fails.
     rng: random.Random
     note: Callable[..., None]  # Adds details to the fault log.
@@ -137,6 +138,21 @@ def rot(blow: Blow) -> Heal:
     """Every file of its store is damaged while it runs."""
     blow.node.disk.corrupt(blow.node.disk.store, 1, blow.rng)
     return lambda: None
+
+
+def rot_ledger(blow: Blow) -> Heal:
+    """Its etcd member's database is damaged while it runs."""
+    blow.node.disk.scramble_ledger(blow.rng)
+    return lambda: None
+
+
+def split(blow: Blow) -> Heal:
+    """It is cut from all but the other victims of this fault."""
+    rest = [name for name in blow.others if name not in blow.victims]
+    between = blow.cluster.network.between
+    return blow.rules(
+        f"{between([blow.victim], rest)} drop", f"{between(rest, [blow.victim])} drop"
+    )
 
 
 def fill(blow: Blow) -> Heal:

@@ -9,10 +9,12 @@ import random
 import shutil
 import subprocess
 from pathlib import Path
+from typing import BinaryIO
 
 from .namespaces import run
 
 SIZE = "2g"
+PAGE_BYTES = 4096
 BALLAST = ".ballast"
 # A write-ahead log is mostly room set aside. Damage beyond this would seldom touch a record.
 DAMAGED_PREFIX_BYTES = 1 << 20
@@ -53,13 +55,20 @@ class Disk:
                 _damage(file, rng)
         return [str(file.relative_to(self.data)) for file in files]
 
+    def scramble_ledger(self, rng: random.Random) -> None:
+        """Flips a bit in about every fourth page of etcd's database, which has no checksums."""
+        for path in self.data.glob("ledger/**/snap/db"):
+            with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+                size = len(file.read().rstrip(b"\0"))
+                _flip_bits(file, size, size // (4 * PAGE_BYTES) + 1, rng)
+
     def fill(self, mount: Path) -> None:
         """Shrinks the mount to about what it holds, and takes the rest."""
         while not _resize(mount, shutil.disk_usage(mount).used + (1 << 20)):
             continue
         with (mount / BALLAST).open("wb", buffering=0) as ballast, contextlib.suppress(OSError):
             while True:
-                ballast.write(bytes(4096))
+                ballast.write(bytes(PAGE_BYTES))
 
     def make_room(self, mount: Path) -> None:
         (mount / BALLAST).unlink(missing_ok=True)
@@ -79,8 +88,12 @@ def _damage(path: Path, rng: random.Random) -> None:
             size = len(file.read(DAMAGED_PREFIX_BYTES).rstrip(b"\0"))
         if size and rng.random() < 0.15:
             file.truncate(rng.randrange(size))
-            return
-        for _ in range(rng.choice([1, 1, 8]) if size else 0):
-            offset = rng.randrange(size)
-            for byte in os.pread(file.fileno(), 1, offset):
-                os.pwrite(file.fileno(), bytes([byte ^ 1 << rng.randrange(8)]), offset)
+        else:
+            _flip_bits(file, size, rng.choice([1, 1, 8]), rng)
+
+
+def _flip_bits(file: BinaryIO, size: int, count: int, rng: random.Random) -> None:
+    for _ in range(count if size else 0):
+        offset = rng.randrange(size)
+        for byte in os.pread(file.fileno(), 1, offset):
+            os.pwrite(file.fileno(), bytes([byte ^ 1 << rng.randrange(8)]), offset)
