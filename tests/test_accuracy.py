@@ -9,7 +9,8 @@ from bench.workloads.lattice import Lattice
 from bench.workloads.problem import Cost, Problem, Scaled
 from bench.workloads.standard import SINGLE_JOBS, Recipe
 
-from .support import PATIENCE_SECONDS, assert_right, contract, solve, submit
+from .networks import random_network
+from .support import CORES, PATIENCE_SECONDS, assert_right, contract, for_each_seed, solve, submit
 
 CHEAP_FLOPS = 2e10  # docs/accuracy.md
 FIELDS = ["real", "complex"]
@@ -112,6 +113,20 @@ def test_standard_networks_run_once(shape):
     result = contract(problem)
     assert_right(problem, result)
     assert CHEAP_FLOPS < result.stats.flops < 1.8 * problem.cost.flops
+
+
+def test_a_complex_sector_that_no_single_bond_shows_raises_inexact_if_it_is_narrow(client):
+    problem = lossy.odd_parity(field_of("complex"), 10)
+    problem = lossy.with_slices(lossy.widen(problem, 2), 65536)
+    assert_wrong_and_says_so(problem, submit(client, problem, sliced_indices=["sliced"]))
+
+
+def test_the_checks_take_any_network():
+    def check(seed):
+        problem = lossy.with_slices(random_network(seed), 128)
+        assert_right(problem, contract(problem, sliced_indices=["sliced"], planning_seconds=0.01))
+
+    for_each_seed(check, range(200), CORES)
 
 
 def test_small_integers_come_out_exactly_with_their_zeros():

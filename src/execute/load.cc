@@ -178,8 +178,7 @@ void Loader::load(const Load& load, std::uint64_t slice, Rounding rounding) {
   const auto finish = [&](Part& part, std::uint64_t block) {
     part.magnitude = normalize({part.data, elements});
     part.magnitude.exp2 += shift;
-    const std::uint64_t place[] = {load.leaf, slice_start.offset, block};
-    const std::uint64_t seed = checksum(std::as_bytes(std::span(place)));
+    const std::uint64_t seed = seed_of(load.leaf, slice_start.offset, block);
     if (rounding == Rounding::kPerturbed) perturb({part.data, elements}, seed);
     if (context_.plan.checks.complex_step) take_complex_step({part.data, elements}, seed);
   };

@@ -1,10 +1,9 @@
 #include "execute/checks/checks.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "execute/checks/probe.h"
+#include "execute/checks/rehearsal.h"
 #include "execute/checks/tunables.h"
 #include "network/leaf_file.h"
 
@@ -29,13 +28,10 @@ bool cheap_to_verify(const Plan& plan) {
 }
 
 bool looks_ill_conditioned(const Plan& plan, LeafReader& leaves) {
-  const auto began = Clock::now();
   const double budget =
       std::max(kLeastProbeWork, kProbeWorkPerSecond * plan.prediction.time.count());
-  const double amplification = probe_amplification(plan.network, leaves, budget);
-  spdlog::debug("the probe took {:.3f} s, and saw errors grow {:.3g} times",
-                Seconds(Clock::now() - began).count(), amplification);
-  return amplification > kSuspectAmplification;
+  return probe_amplification(plan.network, leaves, budget) > kSuspectAmplification ||
+         rehearse(plan.network, plan.path, leaves, budget) > kSuspectAmplification;
 }
 
 }  // namespace

@@ -7,11 +7,6 @@
 namespace harrow {
 namespace {
 
-// The standard product also looks for infinities, at several times the cost.
-Complex times(Complex a, Complex b) {
-  return {a.real() * b.real() - a.imag() * b.imag(), a.real() * b.imag() + a.imag() * b.real()};
-}
-
 // One axis of a leaf. A *fibre* is the elements that differ along it alone.
 struct Axis {
   std::uint64_t size = 0;
@@ -83,17 +78,10 @@ void update_state(std::span<Complex> state, std::span<const Complex> sums, std::
 MeanField::MeanField(const Network& network, double variance)
     : network_(network),
       variance_(variance),
-      ends_left_(network.sizes.size()),
-      opened_(network.sizes.size()) {
-  for (Indices axes : network.inputs) {
-    std::ranges::sort(axes);
-    axes.erase(std::ranges::unique(axes).begin(), axes.end());
-    for (IndexId index : axes) ++ends_left_[index];
-  }
-  for (IndexId index : network.output) ++ends_left_[index];
-}
+      ends_left_(count_ends(network)),
+      opened_(network.sizes.size()) {}
 
-double MeanField::absorb(const ProbedLeaf& leaf) {
+double MeanField::absorb(const SmallTensor& leaf) {
   for (IndexId index : leaf.axes) {
     open(index);
     --ends_left_[index];
@@ -121,7 +109,7 @@ void MeanField::open(IndexId index) {
   if (opened_[index]) return;
   opened_[index] = true;
   const std::uint64_t size = network_.sizes[index];
-  if (size > kLargestProbedIndex || state_elements_ + size * size > kProbeStateElements) return;
+  if (size > kLargestProbedIndex || state_elements_ + size * size > kHeldElements) return;
   states_.emplace(index, State(size * size, 1));
   state_elements_ += size * size;
 }
@@ -132,7 +120,7 @@ void MeanField::forget(IndexId index) {
 }
 
 // The leaf times the states of its indices. Of those that go on only the diagonals count.
-std::vector<Complex> MeanField::weighted(const ProbedLeaf& leaf) const {
+std::vector<Complex> MeanField::weighted(const SmallTensor& leaf) const {
   std::vector<Complex> values = leaf.values;
   Axis axis{.stride = values.size()};
   for (IndexId index : leaf.axes) {
@@ -143,7 +131,7 @@ std::vector<Complex> MeanField::weighted(const ProbedLeaf& leaf) const {
   return values;
 }
 
-void MeanField::pass_on(const ProbedLeaf& leaf, std::span<const Complex> weighted, double growth) {
+void MeanField::pass_on(const SmallTensor& leaf, std::span<const Complex> weighted, double growth) {
   Axis axis{.stride = weighted.size()};
   for (IndexId index : leaf.axes) {
     axis = {network_.sizes[index], axis.stride / network_.sizes[index]};

@@ -6,24 +6,18 @@
 #include <unordered_map>
 #include <vector>
 
-#include "base/units.h"
-#include "network/network.h"
+#include "execute/checks/small_tensor.h"
 
 namespace harrow {
-
-// A leaf's elements, row-major over distinct indices. It has none if it is passed over.
-struct ProbedLeaf {
-  Indices axes;
-  std::vector<Complex> values;
-};
 
 class MeanField {
  public:
   // Each element of each new state gets noise with this variance, relative to its own square.
   MeanField(const Network& network, double variance);
 
-  // Returns the factor by which the boundary's squared norm grows, or 1 for a leaf passed over.
-  double absorb(const ProbedLeaf& leaf);
+  // Returns the factor by which the boundary's squared norm grows. A leaf without values is passed
+  // over: the factor is 1, and nothing is known of its indices afterwards.
+  double absorb(const SmallTensor& leaf);
 
   // Row-major, with a trace of about 1. Empty if nothing is known, which counts as white noise.
   std::span<const Complex> state(IndexId index) const;
@@ -33,8 +27,8 @@ class MeanField {
 
   void open(IndexId index);
   void forget(IndexId index);
-  std::vector<Complex> weighted(const ProbedLeaf& leaf) const;
-  void pass_on(const ProbedLeaf& leaf, std::span<const Complex> weighted, double growth);
+  std::vector<Complex> weighted(const SmallTensor& leaf) const;
+  void pass_on(const SmallTensor& leaf, std::span<const Complex> weighted, double growth);
 
   const Network& network_;
   const double variance_;

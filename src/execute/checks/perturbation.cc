@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/checksum.h"
 #include "execute/checks/tunables.h"
 
 namespace harrow {
@@ -23,6 +24,11 @@ class Shares {
 };
 
 }  // namespace
+
+std::uint64_t seed_of(std::uint32_t leaf, std::uint64_t offset, std::uint64_t block) {
+  const std::uint64_t place[] = {leaf, offset, block};
+  return checksum(std::as_bytes(std::span(place)));
+}
 
 void perturb(std::span<Complex> values, std::uint64_t seed) {
   Shares shares(seed);

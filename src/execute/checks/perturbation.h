@@ -13,6 +13,9 @@
 
 namespace harrow {
 
+// The same for the same place, whichever node loads it.
+std::uint64_t seed_of(std::uint32_t leaf, std::uint64_t offset = 0, std::uint64_t block = 0);
+
 // For a second run. It changes every later rounding too.
 void perturb(std::span<Complex> values, std::uint64_t seed);
 

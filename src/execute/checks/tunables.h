@@ -20,21 +20,26 @@ inline constexpr double kComplexStep = 0x1p-80;
 // A real part within this factor of its complex step is the step's own trace, and stands for zero.
 inline constexpr double kTraceOfStep = 0x1p20;
 
-// The probe asks for a second run if errors grow by more than this. That is 300 times less than
-// breaks a tolerance of 1e-10, since the probe is approximate.
+// The probe and the rehearsal ask for a second run if errors grow by more than this. That is about
+// 100 times less than breaks a tolerance of 1e-10, since each sees only part of the job.
 inline constexpr double kSuspectAmplification = 3e3;
 
 // The variance that the probe adds at each bond: far above its own roundings, and far below 1 even
 // when multiplied by the square of kSuspectAmplification.
 inline constexpr double kProbeVariance = 1e-13;
 
-// Multiply-adds for the probe: about a tenth of a second, or 1% of the job's predicted time.
+// The most multiply-adds for each of the two: about a tenth of a second, or 1% of the job's
+// predicted time.
 inline constexpr double kLeastProbeWork = 1e8;
 inline constexpr double kProbeWorkPerSecond = 1e7;
 
-// The probe's memory, in elements: three copies of a leaf, and two of all live bonds' states.
-inline constexpr std::uint64_t kLargestProbedLeaf = 1 << 15;
-inline constexpr std::uint64_t kProbeStateElements = 1 << 16;
+// Memory, in elements. A few copies of one tensor exist at a time, and two of all that is held
+// between steps: 4 MiB in all.
+inline constexpr std::uint64_t kLargestSmallTensor = 1 << 15;
+inline constexpr std::uint64_t kHeldElements = 1 << 15;
 inline constexpr std::uint64_t kLargestProbedIndex = 64;
+
+// Wide networks have many steps just above this, which would only use up time.
+inline constexpr std::uint64_t kLargestRehearsedTensor = 1 << 12;
 
 }  // namespace harrow
