@@ -1,6 +1,6 @@
 // The two ways in which leaves are moved, to measure how much a network amplifies errors.
 //
-// A second run moves them by a few units in the last place. But a real network has no use for its
+// A second run moves them by some units in the last place. But a real network has no use for its
 // imaginary parts, so they can carry the change in the first run, at no cost. That is the *complex
 // step*: each x becomes x + i h x, with a tiny random h. Products of two steps are too small to
 // matter, so real parts are computed as before, and imaginary parts are their derivatives.

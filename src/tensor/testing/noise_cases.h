@@ -101,7 +101,7 @@ class Wires {
 
   struct Errors {
     double actual = 0, estimated = 0;
-    double between_runs = 0;  // As `verify` finds it: with each leaf moved by up to two units.
+    double between_runs = 0;  // With each leaf moved by up to two units in its last place.
   };
 
   Errors errors() {
