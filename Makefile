@@ -12,7 +12,7 @@ SANITIZERS_thread = thread
 SANITIZED_TESTS = $(patsubst %,tests/test_%.py,restarting_nodes jobs care bad_input hostile_input \
                     command_line) -k 'not intermediates_larger_than_a_node'
 
-.PHONY: build test soak sanitize fuzz demo lint format packages clean
+.PHONY: build test soak mutants sanitize fuzz demo lint format packages clean
 
 build: build/build.ninja .venv/package.stamp
 	ninja -C build -j$(JOBS) harrow
@@ -26,6 +26,10 @@ test: build .venv/tools.stamp
 # At least 500 faults under load; SOAK="--seed 7 --clusters 2" passes options.
 soak: build
 	.venv/bin/python -m tests.faults.soak $(SOAK)
+
+# Shows that the checker catches builds that each lack a safeguard; MUTANTS="--only NAME" picks one.
+mutants: build
+	.venv/bin/python -m tests.faults.mutants --jobs $(JOBS) $(MUTANTS)
 
 sanitize: sanitize-address sanitize-thread
 

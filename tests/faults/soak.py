@@ -20,17 +20,22 @@ CORES = sorted(os.sched_getaffinity(0))
 CORES_PER_TRIAL = 3
 
 
-def run_trial(folder: Path, seed: int, slot: int, *arguments: str) -> Record:
-    """Leaves the history, the fault log and the nodes' logs in `folder`."""
+def start_trial(folder: Path, seed: int, slot: int, *arguments: str) -> subprocess.Popen:
+    """It leaves the history, the fault log and the nodes' logs in `folder`."""
     folder.mkdir(parents=True)
     first = os.getpid() + slot * CORES_PER_TRIAL  # Two runs at once should not share all cores.
     cores = {CORES[(first + offset) % len(CORES)] for offset in range(CORES_PER_TRIAL)}
     pinned = ["taskset", "--cpu-list", ",".join(map(str, cores))]
     trial = [sys.executable, "-m", "tests.faults.trial", str(folder), "--seed", str(seed)]
     environment = {**os.environ, "OPENBLAS_NUM_THREADS": "1"}
-    subprocess.run(
-        isolated([*pinned, *trial, *arguments]), cwd=REPOSITORY, env=environment, check=True
-    )
+    command = isolated([*pinned, *trial, *arguments])
+    return subprocess.Popen(command, cwd=REPOSITORY, env=environment)
+
+
+def run_trial(folder: Path, seed: int, slot: int, *arguments: str) -> Record:
+    trial = start_trial(folder, seed, slot, *arguments)
+    if code := trial.wait():
+        raise subprocess.CalledProcessError(code, trial.args)
     return Record.read(folder / "history.jsonl", folder / "faults.jsonl")
 
 

@@ -66,6 +66,16 @@ def coordinator(scene: Scene) -> list[str]:
     return [job["coordinator"], *scene.shuffled(job["gangs"][0]["nodes"])] if job else []
 
 
+def coordinator_of_a_long_job(scene: Scene) -> list[str]:
+    """The job has most of its steps before it. One comes only now and then."""
+
+    def suits(job: dict) -> bool:
+        return job["name"].endswith("-longest") and 0 < job["steps_done"] < job["steps_total"] / 3
+
+    job = scene.running(lambda job: job["coordinator"] and suits(job), seconds=90)
+    return [job["coordinator"]] if job else []
+
+
 def exchange(scene: Scene) -> list[str]:
     """Members of a gang that is past a checkpoint. The jobs here exchange all the time."""
 

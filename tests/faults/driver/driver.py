@@ -91,6 +91,23 @@ class Driver:
 
         wait_for(all_go_on, deadline - time.monotonic(), interval=0.4)
 
+    def hold_until_taken_further(self, ids: set[str], deposed: str) -> None:
+        """Until one of these jobs has advanced under another coordinator, or all have ended."""
+        inherited: dict[str, int] = {}
+
+        def taken_further(job: dict) -> bool:
+            if job["coordinator"] in (None, deposed):
+                return False
+            return job["steps_done"] > inherited.setdefault(job["id"], job["steps_done"])
+
+        def is_time() -> bool:
+            if (jobs := self.view.jobs()) is None:
+                return False
+            unfinished = [job for job in jobs if job["id"] in ids and not has_ended(job)]
+            return not unfinished or any(map(taken_further, unfinished))
+
+        wait_for(is_time, LONGEST_HOLD_SECONDS)
+
     def wait_for_repair(self) -> None:
         """Until the nodes that are well all serve, five vote, and every blob has three copies."""
         deadline = time.monotonic() + REPAIR_SECONDS

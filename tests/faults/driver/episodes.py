@@ -160,6 +160,19 @@ def tempt_a_forgetful_voter(driver: Driver) -> None:
     time.sleep(15)
 
 
+def wake_a_deposed_coordinator(driver: Driver) -> None:
+    """It returns with a write in hand, just when its successor has taken the job further.
+
+    Any later and the job has ended, which shuts it out whether or not its epoch is checked.
+    """
+    nodes, aim = driver.choose(aims.coordinator_of_a_long_job)
+    held = {
+        job["id"] for job in driver.view.jobs("running") or [] if job["coordinator"] == nodes[0]
+    }
+    driver.strike(driver.rng.choice([faults.cut_ledger, faults.isolate]), nodes[:1], aim)
+    driver.hold_until_taken_further(held, nodes[0])
+
+
 def fill_every_store(driver: Driver) -> None:
     nodes, aim = driver.choose(driver.rng.choice([aims.large_commit, aims.checkpoint]))
     driver.strike(faults.fill_store, nodes, aim)
@@ -196,6 +209,7 @@ SPECIAL: dict[str, Episode] = {
     "flap": flap,
     "rot_two_ledgers": rot_two_ledgers,
     "tempt_a_forgetful_voter": tempt_a_forgetful_voter,
+    "wake_a_deposed_coordinator": wake_a_deposed_coordinator,
     "fill_every_store": fill_every_store,
 }
 EPISODES: dict[str, Episode] = SPECIAL | {

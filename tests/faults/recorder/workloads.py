@@ -56,6 +56,8 @@ def _standard(shape: Shape, opened: int = 0) -> Callable[[Generator], Problem]:
 KINDS: dict[str, tuple[Callable[[Generator], Problem], dict]] = {
     "long": (_standard(Lattice("square", 9, 130)), {"gang_size": 3}),
     "long-odd": (_standard(Lattice("square", 5, 300, (3,)), opened=2), {"gang_size": 4}),
+    # On an idle machine the others end in a second or two: before a deposed node can return.
+    "longest": (_standard(Lattice("square", 10, 160)), {"gang_size": 3}),
     "long-large": (_standard(Lattice("square", 10, 36)), {}),
     "needs-most-nodes": (_standard(Lattice("square", 11, 13)), {}),
     "fat": (_standard(Chain((8, 10, 12), 8)), {"gang_size": 4}),
