@@ -124,7 +124,14 @@ BREACHES = {
         story(before=sight(9, job(50, gang(1, 50, 45)))),
         story(formed=sight(19, job(50, gang(2, 0, 0)))),
     ],
-    "pauses_give_their_figures": [story(paused=sight(15, PAUSED | {"reason": ""}))],
+    "pauses_give_their_figures": [
+        story(paused=sight(15, PAUSED | {"reason": ""})),
+        story(
+            resumed=50,
+            second=strike(2, 10, "n2"),
+            paused=sight(40, PAUSED | {"reason": "n2 broke"}),
+        ),
+    ],
     "jobs_are_refused_only_when_nodes_are_short": [
         story(refused=request("submit", 12, 400, job=None)),
         story(gave_up=event("library", 12, invoked=11, raised="Unavailable", complaint="")),

@@ -2,11 +2,12 @@
 
 import itertools
 import math
+import re
 from collections.abc import Iterator
 
 from ..api import has_ended
 from .gangs import Gang, successions
-from .record import Job, Record, victims
+from .record import Job, Record, Sight, victims
 from .safety import Breaches
 
 RESUME_SECONDS = 60
@@ -14,6 +15,9 @@ TOLERATED_FAILURES = 2
 FEWEST_NODES = 5
 # A checkpoint is written before it is reported, and a fault may have struck it then.
 CHECKPOINT_WRITE_SECONDS = 3
+# Two leases: time enough to notice that a node has stopped.
+NOTICE_SECONDS = 20
+STOPS = ("kill", "pause", "vanish", "power_off", "wipe", "roll_back", "corrupt", "destroy")
 
 
 def accepted_jobs_finish(record: Record) -> Breaches:
@@ -121,11 +125,19 @@ def _first_report_of_checkpoint(job: Job, gang: Gang) -> float:
 
 
 def pauses_give_their_figures(record: Record) -> Breaches:
-    for job in record.jobs.values():
-        for sight in job.sights:
+    """Once it has been short of running nodes for a while, it must say how many it needs."""
+    for job in record.accepted_jobs():
+        needed = job.acceptance["reply"]["plan"]["min_nodes"]
+        for sight in (sight for sight in job.sights if sight.status["state"] == "paused"):
             reason = sight.status["reason"] or ""
-            if sight.status["state"] == "paused" and not any(map(str.isdigit, reason)):
+            short = len(record.nodes) - len(_long_stopped(record, sight)) < needed
+            if not re.search(rf"\b{needed}\b" if short else r"\d", reason):
                 yield sight.returned, f"job {job.id} is paused with the reason {reason!r}"
+
+
+def _long_stopped(record: Record, sight: Sight) -> set[str]:
+    faults = record.faults_during(sight.returned, sight.invoked - NOTICE_SECONDS)
+    return victims([fault for fault in faults if fault.kind in STOPS])
 
 
 def jobs_are_refused_only_when_nodes_are_short(record: Record) -> Breaches:

@@ -74,9 +74,14 @@ class Driver:
             self.heal(number)
 
     def hold_until_jobs_go_on(self) -> None:
-        """Until every job has advanced, ended, or been paused for want of nodes."""
-        deadline = time.monotonic() + LONGEST_HOLD_SECONDS
+        """First the jobs that the strike met, and then those that have arrived since."""
         time.sleep(SETTLE_SECONDS)
+        if self._wait_for_present_jobs():
+            self._wait_for_present_jobs()
+
+    def _wait_for_present_jobs(self) -> bool:
+        """Whether each has advanced, ended, or been paused for want of nodes, in time."""
+        deadline = time.monotonic() + LONGEST_HOLD_SECONDS
         jobs = wait_for(self.view.jobs, deadline - time.monotonic()) or []
         steps = {job["id"]: job["steps_done"] for job in jobs}
 
@@ -89,7 +94,7 @@ class Driver:
             jobs = self.view.jobs()
             return jobs is not None and all(map(goes_on, jobs))
 
-        wait_for(all_go_on, deadline - time.monotonic(), interval=0.4)
+        return wait_for(all_go_on, deadline - time.monotonic(), interval=0.4)
 
     def hold_until_taken_further(self, ids: set[str], deposed: str) -> None:
         """Until one of these jobs has advanced under another coordinator, or all have ended."""

@@ -28,10 +28,13 @@ def single(driver: Driver, first: Fault) -> None:
 def in_a_gang(driver: Driver, first: Fault) -> None:
     """The case of promise 4: one member fails, and stays so."""
     _strike_one(driver, first, aims.exchange)
-    if first is faults.damage_wire:
-        _hold(driver, [first])
-    else:
-        driver.hold_until_jobs_go_on()
+    driver.hold_until_jobs_go_on()
+
+
+def as_coordinator(driver: Driver, first: Fault) -> None:
+    """The same, for the node that must itself be replaced before anything can be."""
+    _strike_one(driver, first, aims.coordinator)
+    driver.hold_until_jobs_go_on()
 
 
 def pair(driver: Driver, first: Fault) -> None:
@@ -70,6 +73,7 @@ def starve_a_job(driver: Driver) -> None:
     nodes, aim = driver.choose(aims.large_job)
     for node in nodes[:2]:
         driver.strike(driver.rng.choice(faults.OF_PROCESSES), [node], aim)
+    time.sleep(25)
     driver.hold_until_jobs_go_on()
 
 
@@ -176,6 +180,7 @@ def wake_a_deposed_coordinator(driver: Driver) -> None:
 def fill_every_store(driver: Driver) -> None:
     nodes, aim = driver.choose(driver.rng.choice([aims.large_commit, aims.checkpoint]))
     driver.strike(faults.fill_store, nodes, aim)
+    time.sleep(12)
     driver.hold_until_jobs_go_on()
 
 
@@ -214,7 +219,7 @@ SPECIAL: dict[str, Episode] = {
 }
 EPISODES: dict[str, Episode] = SPECIAL | {
     f"{story.__name__}:{fault.__name__}": partial(story, first=fault)
-    for story in (single, in_a_gang, pair, during_recovery)
+    for story in (single, in_a_gang, as_coordinator, pair, during_recovery)
     for fault in FAULTS
 }
 
