@@ -5,6 +5,7 @@ import pytest
 
 import harrow
 from bench.workloads import lossy
+from bench.workloads.disguise import shuffle
 from bench.workloads.lattice import Lattice
 from bench.workloads.problem import Cost, Problem, Scaled
 from bench.workloads.standard import SINGLE_JOBS, Recipe
@@ -62,6 +63,15 @@ def assert_wrong_and_says_so(problem: Problem, job: harrow.Job) -> None:
 @pytest.mark.parametrize("family", SPREAD_LOSSES)
 def test_loss_spread_over_a_large_job_on_a_gang_raises_inexact(client, family, field):
     problem = beyond_cheap(family(field_of(field), 10))
+    assert_wrong_and_says_so(problem, submit(client, problem, gang_size=5))
+
+
+@pytest.mark.parametrize("kind", ["square", "cylinder"])
+def test_a_lossy_chain_woven_into_a_shuffled_peps_raises_inexact(client, kind):
+    field = field_of("complex")
+    problem = lossy.woven_into_peps(field, 10, Lattice(kind, 8, 60), column=3)
+    problem = shuffle(problem, field.rng)
+    assert planned_flops(problem) > CHEAP_FLOPS
     assert_wrong_and_says_so(problem, submit(client, problem, gang_size=5))
 
 

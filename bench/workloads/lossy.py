@@ -14,6 +14,8 @@ import numpy as np
 from numpy.random import Generator
 
 from .disguise import apply_to_axis, gaussian
+from .lattice import Lattice
+from .peps import peps_norm
 from .problem import Cost, Problem, Scaled
 
 WIDTH = 5
@@ -165,6 +167,23 @@ def odd_parity(field: Field, digits: float) -> Problem:
     for _ in range(round(4.5 * digits)):
         wires.row(lambda: gate)
     return wires.close([field.gaussian(2) for _ in range(WIDTH)])
+
+
+def woven_into_peps(field: Field, digits: float, lattice: Lattice, column: int) -> Problem:
+    """A PEPS norm whose kets in one column are multiplied by a chain in its second eigenvector.
+
+    The reference is from before those products are rounded.
+    """
+    wires = Wires([np.eye(3)[1]], field.unitary)
+    for _ in range(lattice.length - 2):
+        wires.apply(_weights(digits, lattice.length - 2), 0)
+    chain, peps = wires.close([field.gaussian(3)]), peps_norm(lattice, field.rng)
+    for row, (array, labels) in enumerate(zip(chain.arrays, chain.inputs, strict=True)):
+        ket = lattice.sites.index((row, column))
+        peps.arrays[ket] = np.multiply.outer(peps.arrays[ket], array)
+        peps.inputs[ket] += labels
+    factor = chain.reference.mantissa * 2.0**chain.reference.exp2
+    return replace(peps, reference=peps.reference.times(factor))
 
 
 def _plain_strip(field: Field, rows: int, gate: Callable, gauge: Callable) -> Problem:
