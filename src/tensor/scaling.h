@@ -48,9 +48,11 @@ void keep_in_range(Part& part, std::uint64_t elements);
 // The levelled magnitude of the parts of one tensor taken together.
 Magnitude whole_of(std::span<const Part> parts);
 
-// std::norm takes a square root on the way.
+// std::norm takes a square root on the way. A negligible imaginary part, as every real network has,
+// must not raise the underflow flag.
 inline double square_of(Complex value) {
-  return value.real() * value.real() + value.imag() * value.imag();
+  const double imag = std::abs(value.imag()) * 0x1p60 < std::abs(value.real()) ? 0 : value.imag();
+  return value.real() * value.real() + imag * imag;
 }
 
 // What was seen of some elements while they were written.

@@ -1,7 +1,8 @@
 // Part of simd.cc: moving rows between a tensor and a tile.
 
+// The second square is the fused one, so a negligible imaginary part raises no underflow flag.
 HWY_INLINE Vector squared(Vector first, Vector second) {
-  return hn::MulAdd(first, first, second * second);
+  return hn::MulAdd(second, second, first * first);
 }
 
 HWY_INLINE double total(Vector vector) {
