@@ -56,13 +56,12 @@ diverge: steps that each cancel by c suggest at most c^4, which is about what ga
 ## The choice
 
 The power 3/4 always, as it is the longest memory with no false alarm; and a second run whenever it
-is cheap (`Plan::cheap_to_verify`) or asked for. **A large job without `verify` can still be silently
-wrong from thinly spread loss.** docs/accuracy.md says so, and says which jobs are at risk.
+is cheap or asked for. That left large jobs blind to thinly spread loss:
+[thinly-spread-loss.md](thinly-spread-loss.md) closes most of that hole.
 
 Only reasoned about: a single-precision shadow of every tensor would see what the second run sees,
 for half as much again in memory, traffic and time. A shadow on sampled tiles must start afresh in
-each pass, so it forgets the direction too. A middle way is still open: carry "full" as well, and
-let its alarm start a second run and not fail the job. That would catch alternating signs.
+each pass, so it forgets the direction too.
 
 ## Calibration
 

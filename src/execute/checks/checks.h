@@ -8,7 +8,7 @@ namespace harrow {
 
 enum class Verify { kIfAdvisable, kAlways };
 
-// Reads the leaves, holding about 4 MiB at most. The same job always gets the same checks.
+// Reads the leaves, holding about 5 MiB at most. The same job always gets the same checks.
 Checks choose_checks(const Plan& plan, const Path& leaf_file, Verify verify);
 
 }  // namespace harrow

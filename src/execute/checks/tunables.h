@@ -1,4 +1,4 @@
-// The tunables of the checks on rounding. journal/error-estimates.md has the measurements.
+// The tunables of the checks on rounding. journal/thinly-spread-loss.md has the measurements.
 #pragma once
 
 #include <cstdint>
@@ -34,7 +34,7 @@ inline constexpr double kLeastProbeWork = 1e8;
 inline constexpr double kProbeWorkPerSecond = 1e7;
 
 // Memory, in elements. A few copies of one tensor exist at a time, and two of all that is held
-// between steps: 4 MiB in all.
+// between steps: 5 MiB in all.
 inline constexpr std::uint64_t kLargestSmallTensor = 1 << 15;
 inline constexpr std::uint64_t kHeldElements = 1 << 15;
 inline constexpr std::uint64_t kLargestProbedIndex = 64;

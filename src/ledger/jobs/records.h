@@ -40,7 +40,7 @@ struct JobShape {
   std::uint64_t slices_per_range = 1;
   std::uint64_t invariant_steps = 0;
   std::uint64_t slice_steps = 0;
-  std::uint32_t passes = 1;  // 2 with `verify`: every range is run again with perturbed rounding.
+  std::uint32_t passes = 1;  // 2 with a second run: every range again, with perturbed rounding.
   Rank min_nodes = 1;
   Rank gang_size = 1;
   Bytes member_bytes = 0;  // What each member of a gang of `min_nodes` needs.
