@@ -6,6 +6,7 @@ import os
 import tempfile
 import time
 import uuid
+import warnings
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import IO, Any
@@ -148,7 +149,10 @@ class Client:
 
             return self._connection.while_healthy(address, timeout, post)
 
-        return Job(self._connection, self._connection.on_any_node(attempt).json()["id"])
+        job = self._connection.on_any_node(attempt).json()
+        if warning := job.get("plan", {}).get("warning"):
+            warnings.warn(f"job {job['id']}: {warning}", stacklevel=3)
+        return Job(self._connection, job["id"])
 
 
 def connect(

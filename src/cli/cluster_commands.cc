@@ -110,6 +110,9 @@ ExitCode SubmitCommand::run() const {
   ClusterClient client(access);
   client.discover_nodes();
   const json job = json::parse(client.send([&] { return call; }).body);
+  if (const json& warning = job.at("plan").at("warning"); !warning.is_null()) {
+    fmt::print(stderr, "warning: {}\n", warning.get<std::string>());
+  }
   if (wait) return await_result(client, job.at("id"), output);
   fmt::print("{}\n", output.format == Format::kJson ? job.dump() : text(job, "id"));
   return ExitCode::kSuccess;

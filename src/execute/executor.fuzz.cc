@@ -57,7 +57,7 @@ std::vector<std::string> seeds() {
 bool run(std::string_view input) {
   const std::optional<Plan> plan = try_to_decode(input);
   if (!plan) return false;
-  const Bytes pool = bound_memory(plan->program, 1).pool;
+  const Bytes pool = bound_memory(plan->program, 1).pool();
   if (!is_small(plan->network) || pool > kLargestPool || plan->ranges() > kMostRanges) return true;
 
   const Problem problem(plan->network);

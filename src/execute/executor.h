@@ -68,7 +68,7 @@ struct RangeTask {
 
 class Executor {
  public:
-  // Maps the pool: bound_memory(program, gang size).pool bytes, until it is destroyed.
+  // Maps the pool: bound_memory(program, gang size).pool() bytes, until it is destroyed.
   explicit Executor(const ExecutorSetup& setup);
   ~Executor();
 

@@ -30,7 +30,7 @@ Values::Values(const Program& program, Rank rank, Rank gang_size)
       rank_(rank),
       gang_size_(gang_size),
       pool_(round_up(program.replicated_elements, Pool::kGrain) + program.workspace_elements,
-            bound_memory(program, gang_size).allocated_elements),
+            bound_memory(program, gang_size).allocated_elements()),
       replicated_(program.values.size()),
       kept_(program.values.size()) {
   for (ValueId value = 0; value < program.values.size(); ++value) {

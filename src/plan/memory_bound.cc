@@ -28,20 +28,38 @@ Holding larger(Holding first, Holding second) {
   return {std::max(first.elements, second.elements), std::max(first.pieces, second.pieces)};
 }
 
+// The causes of BlockedBytes.
+struct Holdings {
+  Holding worked;
+  Holding in_transit;
+  Holding waiting;
+
+  std::uint64_t pieces() const { return (worked + in_transit + waiting).pieces; }
+  BlockedBytes bytes() const {
+    return {.worked = worked.elements * sizeof(Complex),
+            .waiting = waiting.elements * sizeof(Complex),
+            .in_transit = in_transit.elements * sizeof(Complex)};
+  }
+};
+
 class BlockedMemory {
  public:
   BlockedMemory(const Program& program, Rank gang_size)
       : program_(program), gang_size_(gang_size), kept_(kept_values(program)) {}
 
-  Holding peak() const {
-    Holding live, peak;
-    for (const Operation& operation : program_.operations) {
+  // Calls `visit(number, holdings)` for each operation in turn.
+  template <typename Visit>
+  void walk(Visit visit) const {
+    Holding live;
+    for (std::size_t number = 0; number < program_.operations.size(); ++number) {
+      const Operation& operation = program_.operations[number];
       for (ValueId input : inputs_of(operation)) live = live - consumed(input);
-      const auto needs = [this](const auto& action) { return during(action); };
-      peak = larger(peak, live + std::visit(needs, operation.action));
+      Holdings holdings =
+          std::visit([this](const auto& action) { return during(action); }, operation.action);
+      holdings.waiting = live;
+      visit(number, holdings);
       live = live + share(result_of(operation));
     }
-    return peak;
   }
 
  private:
@@ -60,9 +78,9 @@ class BlockedMemory {
   }
   Holding consumed(ValueId id) const { return kept_[id] ? Holding{} : share(id); }
 
-  Holding during(const Load& load) const { return share(load.result); }
+  Holdings during(const Load& load) const { return {.worked = share(load.result)}; }
 
-  Holding during(const Phase& phase) const {
+  Holdings during(const Phase& phase) const {
     if (phase.block_modes.empty()) return {};
     const ExchangeShape exchange = exchange_shape(program_, phase);
     const Holding in = kept_[phase.input] ? Holding{} : block(phase.input);
@@ -72,26 +90,25 @@ class BlockedMemory {
     const bool has_window = result.blocked() && result.block_modes != phase.block_modes;
 
     Holding needed = larger(larger(in, out) * most_blocks(phase.block_modes), share(phase.result));
-    if (has_window) needed = needed + out;
     // The result's records exist from the start, beside the input's and those of unsent pieces.
     needed.pieces += result.blocked() ? share(phase.result).pieces : volume(phase.block_modes);
-    return needed;
+    return {.worked = needed, .in_transit = has_window ? out : Holding{}};
   }
 
-  Holding during(const Multiply& multiply) const {
+  Holdings during(const Multiply& multiply) const {
     const Modes& grid = program_.values[multiply.result].block_modes;
     const std::uint64_t group =
         std::min<std::uint64_t>(multiply.blocks_per_group, most_blocks(grid));
-    Holding needed = share(multiply.result);
+    Holding worked = share(multiply.result), rounds;
     for (ValueId operand : {multiply.left, multiply.right}) {
       const Modes& block_modes = program_.values[operand].block_modes;
-      needed = needed + consumed(operand) +
-               block(operand) * (2 * most_operand_blocks(grid, block_modes, group));
+      worked = worked + consumed(operand);
+      rounds = rounds + block(operand) * (2 * most_operand_blocks(grid, block_modes, group));
       // All sends are posted at once: each block, to at most every result block that needs it.
       const std::uint64_t users = volume(without(grid, block_modes));
-      needed.pieces += kRecordsPerSend * most_blocks(block_modes) * users;
+      rounds.pieces += kRecordsPerSend * most_blocks(block_modes) * users;
     }
-    return needed;
+    return {.worked = worked, .in_transit = rounds};
   }
 
   const Program& program_;
@@ -128,13 +145,26 @@ Bytes plan_bytes(const Program& program) {
 }  // namespace
 
 MemoryBound bound_memory(const Program& program, Rank gang_size) {
-  const Holding peak = BlockedMemory(program, gang_size).peak();
-  const std::uint64_t planned = program.replicated_elements + program.workspace_elements;
-  const Bytes blas = has_multiply(program) ? program.threads * kBlasBytesPerThread : 0;
-  return {.allocated_elements = peak.elements,
-          .pool = (peak.elements + planned) * sizeof(Complex),
-          .overhead = fixed_overhead(program.threads) + plan_bytes(program) +
-                      peak.pieces * kPieceRecordBytes + blas};
+  MemoryBound bound{.replicated = program.replicated_elements * sizeof(Complex),
+                    .workspace = program.workspace_elements * sizeof(Complex),
+                    .plan = plan_bytes(program),
+                    .blas = has_multiply(program) ? program.threads * kBlasBytesPerThread : 0,
+                    .process = fixed_overhead(program.threads)};
+  BlockedMemory(program, gang_size).walk([&](std::size_t number, const Holdings& holdings) {
+    bound.piece_records = std::max(bound.piece_records, holdings.pieces() * kPieceRecordBytes);
+    if (holdings.bytes().total() <= bound.blocked.total()) return;
+    bound.blocked = holdings.bytes();
+    bound.worst_operation = number;
+  });
+  return bound;
+}
+
+std::vector<BlockedBytes> blocked_memory_over_time(const Program& program, Rank gang_size) {
+  std::vector<BlockedBytes> by_operation;
+  BlockedMemory(program, gang_size).walk([&](std::size_t, const Holdings& holdings) {
+    by_operation.push_back(holdings.bytes());
+  });
+  return by_operation;
 }
 
 Bytes fixed_overhead(unsigned threads) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/units.h"
@@ -18,18 +19,39 @@ namespace harrow {
 //             where `in` and `out` are a block before and after the run. The window is `out` when
 //             there is an exchange, else 0. Gathering needs n(phase) * max(in, out).
 //   Multiply  all three values, and the operand blocks of two rounds
-struct MemoryBound {
-  std::uint64_t allocated_elements = 0;  // The pool's allocated part.
-  Bytes pool = 0;                        // That, the replicated values and the workspace.
-  Bytes overhead = 0;  // The process, the plan, piece records, tables, BLAS, checkpoint buffers.
+struct BlockedBytes {
+  Bytes worked = 0;      // The operation's own input and result.
+  Bytes waiting = 0;     // Values that later operations use.
+  Bytes in_transit = 0;  // An exchange's window, or a multiply's rounds.
 
-  Bytes total() const { return pool + overhead; }
+  Bytes total() const { return worked + waiting + in_transit; }
 };
 
-// Never grows with the gang's size.
+struct MemoryBound {
+  // The pool. Its allocated part is as large as the worst operation needs.
+  std::size_t worst_operation = 0;
+  BlockedBytes blocked;
+  Bytes replicated = 0;
+  Bytes workspace = 0;
+
+  // Outside the pool.
+  Bytes plan = 0;
+  Bytes piece_records = 0;
+  Bytes blas = 0;
+  Bytes process = 0;  // Threads, the node's other duties, tables and checkpoint buffers.
+
+  std::uint64_t allocated_elements() const { return blocked.total() / sizeof(Complex); }
+  Bytes pool() const { return blocked.total() + replicated + workspace; }
+  Bytes total() const { return pool() + plan + piece_records + blas + process; }
+};
+
+// Its total never grows with the gang's size.
 MemoryBound bound_memory(const Program& program, Rank gang_size);
 
-// The part of the overhead that every program has.
+// By operation. The rest of the bound is the same throughout.
+std::vector<BlockedBytes> blocked_memory_over_time(const Program& program, Rank gang_size);
+
+// MemoryBound::process, which every program has.
 Bytes fixed_overhead(unsigned threads);
 
 // The least workspace that serves a program on its `threads`.

@@ -65,7 +65,8 @@ struct Prediction {
   Bytes checkpoint_bytes = 0;   // The largest checkpoint, before redundancy.
   Seconds slice_time{};         // On a gang of `gang_size`.
   Seconds time{};               // Of the whole job, alone on the cluster.
-  Seconds restore_time{};
+  Seconds restore_time{};       // To form a gang of `gang_size` and read that checkpoint.
+  Seconds resume_time{};        // From a failure to the next step done, on a gang of `min_nodes`.
 };
 
 // How rounding errors are measured, besides the running estimate. This alone depends on the leaves'
@@ -81,8 +82,8 @@ struct Plan {
   Program program;
   std::uint64_t slices = 1;
   std::uint64_t slices_per_range = 1;  // Ranges are the units of commit.
-  Rank min_nodes = 1;                  // The smallest gang that fits the profile's nodes.
-  Rank gang_size = 1;                  // The best gang when nodes are to spare; no more help.
+  Rank min_nodes = 1;  // The smallest gang that fits, and that resumes in time if any can.
+  Rank gang_size = 1;  // The best gang when nodes are to spare; no more help.
   Prediction prediction;
   Checks checks;
 

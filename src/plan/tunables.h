@@ -23,6 +23,11 @@ inline constexpr Bytes kPieceRecordBytes = 128;
 // A send that waits for its receive takes as much as so many of those.
 inline constexpr std::uint64_t kRecordsPerSend = 2;
 
+// After a failure, a job has this long to complete a step from its checkpoint (promise 4).
+inline constexpr Seconds kPromisedResumeTime{60};
+// Of that, what passes before a new gang forms: a paused coordinator's lease, and a new loan.
+inline constexpr Seconds kFailureNoticeTime{15};
+
 // Calls into the kernel and wake-ups at both ends.
 inline constexpr Seconds kMessageTime{20e-6};
 // Allocating a piece, and its exponent.

@@ -1,8 +1,14 @@
 #include "wire/gang.h"
 
 #include "wire/gang/tcp_transport.h"
+#include "wire/tunables.h"
 
 namespace harrow {
+
+Bytes gang_socket_bytes(Rank gang_size) {
+  if (gang_size <= 1) return 0;
+  return std::max(wire::kGangSocketMemory, 2 * (gang_size - 1) * wire::kLeastLinkBuffer);
+}
 
 GangPort::GangPort(HttpServer& server)
     : own_ip_(server.address().ip), lobby_(std::make_unique<wire::Lobby>(server.cluster_secret())) {

@@ -30,6 +30,9 @@ class GangNotFormed : public GangBroken {
   std::vector<Rank> missing;  // The members with which this one has no link.
 };
 
+// The most that the kernel buffers for one member's links. It lies outside the memory cap.
+Bytes gang_socket_bytes(Rank gang_size);
+
 // One for each node. Gangs share the server's port.
 class GangPort {
  public:

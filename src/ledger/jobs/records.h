@@ -46,6 +46,7 @@ struct JobShape {
   Bytes member_bytes = 0;  // What each member of a gang of `min_nodes` needs.
   Seconds work{};          // Predicted, if one node did all passes.
   Bytes checkpoint_bytes = 0;
+  Seconds resume_time{};  // Predicted, for a gang of `min_nodes`.
 
   std::uint64_t ranges() const { return divide_up(slices, slices_per_range); }
   // A task is one range in one pass: pass * ranges() + range.

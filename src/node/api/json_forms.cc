@@ -1,5 +1,7 @@
 #include "node/api/json_forms.h"
 
+#include "plan/resuming.h"
+
 namespace harrow {
 namespace {
 
@@ -41,6 +43,16 @@ json stats_json(const JobStatus& job) {
           {"checkpointing_node_seconds", costs.checkpointing.count()}};
 }
 
+json plan_json(const JobShape& shape) {
+  const std::optional<std::string> warning = resume_warning(shape.resume_time, shape.min_nodes);
+  return {{"min_nodes", shape.min_nodes},
+          {"gang_size", shape.gang_size},
+          {"node_seconds", shape.work.count()},
+          {"min_nodes_peak_bytes", shape.member_bytes},
+          {"resume_seconds", shape.resume_time.count()},
+          {"warning", warning ? json(*warning) : json()}};
+}
+
 json stored_result_json(const JobStatus& job) {
   const auto& [bytes, blob] = job.result->mantissa;
   json result = result_json(job);
@@ -68,10 +80,7 @@ json job_json(const JobStatus& job) {
           {"steps_total", record.shape.steps()},
           {"coordinator", job.coordinator ? json(job.coordinator->value) : json()},
           {"gangs", gangs_json(job.gangs)},
-          {"plan",
-           {{"min_nodes", record.shape.min_nodes},
-            {"gang_size", record.shape.gang_size},
-            {"node_seconds", record.shape.work.count()}}},
+          {"plan", plan_json(record.shape)},
           {"stats", stats_json(job)},
           {"result", job.result ? stored_result_json(job) : json()}};
 }

@@ -216,8 +216,14 @@ class Search {
     plan.network = {network_.inputs, network_.output, network_.sizes};
     plan.path = path_;
     const CostModel model(plan.program, profile_);
-    plan.gang_size = fixed_gang_ ? *fixed_gang_
-                                 : best_gang_size(model, profile_, plan.min_nodes, table_.slices());
+    const auto choose_gang = [&] {
+      return fixed_gang_ ? *fixed_gang_
+                         : best_gang_size(model, profile_, plan.min_nodes, table_.slices());
+    };
+    mark_checkpoints(plan.program, model, GangRates(profile_, choose_gang()));
+    const Rank with_spares = profile_.nodes - std::min(profile_.nodes, kSpareNodes);
+    leave_time_to_resume(plan, model, profile_, std::min(most_nodes_, with_spares));
+    plan.gang_size = choose_gang();
     pace(plan, model, table_, profile_);
     plan.prediction.width = std::log2(widest_);
     plan.prediction.flops = 8 * multiply_adds(tree_, table_.slices());

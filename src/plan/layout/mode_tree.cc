@@ -68,6 +68,12 @@ ModeTree::ModeTree(const Network& network, const SsaPath& path, const ModeTable&
   HARROW_CHECK(nodes_.back().leaves == network.inputs.size());
 }
 
+double ModeTree::step_multiply_adds(TreeId id) const {
+  const TreeNode& node = nodes_[id];
+  if (node.is_leaf()) return 0;
+  return node.multiply_adds - nodes_[node.main].multiply_adds - nodes_[node.operand].multiply_adds;
+}
+
 bool ModeTree::hopeless() const {
   return nodes_[widest_].elements > kMostElements;
 }
@@ -101,11 +107,7 @@ TreeNode ModeTree::join(TreeId first, TreeId second, const Uses& uses, double mu
 double multiply_adds(const ModeTree& tree, double slices) {
   double total = 0;
   for (TreeId id = 0; id < tree.size(); ++id) {
-    const TreeNode& node = tree[id];
-    if (node.is_leaf()) continue;
-    const double own =
-        node.multiply_adds - tree[node.main].multiply_adds - tree[node.operand].multiply_adds;
-    total += node.varies ? own * slices : own;
+    total += tree.step_multiply_adds(id) * (tree[id].varies ? slices : 1);
   }
   return total;
 }

@@ -36,6 +36,9 @@ class ModeTree {
   TreeId root() const { return static_cast<TreeId>(nodes_.size() - 1); }
   TreeId widest() const { return widest_; }
 
+  // Of the one step that makes this node; 0 for a leaf.
+  double step_multiply_adds(TreeId id) const;
+
   // Too wide to count in 64 bits. Its nodes then have sizes, but no modes.
   bool hopeless() const;
 

@@ -7,6 +7,7 @@
 #include "plan/layout/tunables.h"
 #include "plan/liveness.h"
 #include "plan/memory_bound.h"
+#include "plan/resuming.h"
 
 namespace harrow::layout {
 namespace {
@@ -20,8 +21,7 @@ struct Timeline {
 // Marks the operation in [begin, end) that leaves the least live data, among those that end between
 // half an interval from now and an interval after the first such; and so on from there. The last
 // operation is always marked.
-void mark_checkpoints(Program& program, const Timeline& timeline, std::size_t begin,
-                      std::size_t end) {
+void mark_stretch(Program& program, const Timeline& timeline, std::size_t begin, std::size_t end) {
   const auto start_of = [&](std::size_t i) { return i == 0 ? Seconds() : timeline.done[i - 1]; };
   const Seconds interval = timeline.interval;
   while (begin < end) {
@@ -31,8 +31,7 @@ void mark_checkpoints(Program& program, const Timeline& timeline, std::size_t be
     for (std::size_t i = best + 1; i < end && timeline.done[i] <= latest; ++i) {
       if (timeline.live[i] < timeline.live[best]) best = i;
     }
-    program.operations[best].checkpoint_after = true;
-    begin = best + 1;
+    for (; begin <= best; ++begin) program.operations[begin].checkpoint_after = begin == best;
   }
 }
 
@@ -111,38 +110,41 @@ Rank best_gang_size(const CostModel& model, const ClusterProfile& profile, Rank 
   return least;
 }
 
-void pace(Plan& plan, const CostModel& model, const ModeTable& table,
-          const ClusterProfile& profile) {
-  Program& program = plan.program;
-  const GangRates rates(profile, plan.gang_size);
+void mark_checkpoints(Program& program, const CostModel& model, const GangRates& rates) {
   Timeline timeline{.live = live_elements(program)};
-  const double most_held = std::ranges::max(timeline.live) / plan.gang_size;
+  const double most_held = std::ranges::max(timeline.live) / rates.gang_size();
   timeline.interval = std::max(kMarkInterval, Seconds(rates.disk(most_held)));
   Seconds elapsed{};
   for (std::size_t i = 0; i < program.operations.size(); ++i) {
     timeline.done.push_back(elapsed += model.operation(i, rates).time);
   }
-  mark_checkpoints(program, timeline, 0, program.invariant_operations);
-  mark_checkpoints(program, timeline, program.invariant_operations, program.operations.size());
+  mark_stretch(program, timeline, 0, program.invariant_operations);
+  mark_stretch(program, timeline, program.invariant_operations, program.operations.size());
+}
 
-  double largest_checkpoint = 0;
-  for (std::size_t i = 0; i < program.operations.size(); ++i) {
-    if (!program.operations[i].checkpoint_after) continue;
-    largest_checkpoint = std::max(largest_checkpoint, timeline.live[i]);
-  }
-  const double restored = largest_checkpoint / plan.gang_size;
+void leave_time_to_resume(Plan& plan, const CostModel& model, const ClusterProfile& profile,
+                          Rank most) {
+  if (profile.embedded) return;
+  const ResumeModel resuming(plan.program, model, profile);
+  plan.min_nodes = resuming.fewest_nodes(plan.min_nodes, most).value_or(plan.min_nodes);
+}
 
+void pace(Plan& plan, const CostModel& model, const ModeTable& table,
+          const ClusterProfile& profile) {
+  const Program& program = plan.program;
+  const GangRates rates(profile, plan.gang_size);
+  const ResumeModel resuming(program, model, profile);
   const ProgramCost cost = model.program(rates);
   const double gangs = count_gangs(profile, plan.gang_size, table.slices());
   Prediction& prediction = plan.prediction;
   prediction.exchanges = cost.slice.exchanges;
   prediction.bytes_sent = gangs * cost.invariant.bytes_sent + plan.slices * cost.slice.bytes_sent;
   prediction.peak_node_bytes = bound_memory(program, plan.gang_size).total();
-  prediction.checkpoint_bytes = static_cast<Bytes>(largest_checkpoint) * sizeof(Complex);
+  prediction.checkpoint_bytes = resuming.largest_checkpoint();
   prediction.slice_time = cost.slice.time;
   prediction.time = job_time(model, profile, plan.gang_size, table.slices());
-  prediction.restore_time =
-      Seconds(rates.forming() + rates.disk(restored) + rates.network(restored, 0));
+  prediction.restore_time = resuming.restore_time(plan.gang_size);
+  prediction.resume_time = resuming.resume_time(plan.min_nodes);
   plan.slices_per_range =
       slices_per_range(plan, table, std::max(1u, profile.nodes / plan.gang_size));
 }

@@ -26,8 +26,16 @@ Seconds job_time(const CostModel& model, const ClusterProfile& profile, Rank gan
 Rank best_gang_size(const CostModel& model, const ClusterProfile& profile, Rank least,
                     double slices);
 
-// For a plan that has its program, slices and gang size: sets the checkpoint marks, the ranges, and
-// all of the prediction that does not follow from the tree alone.
+// Marks places where live data is small, about as far apart as writing a checkpoint takes.
+void mark_checkpoints(Program& program, const CostModel& model, const GangRates& rates);
+
+// Raises `min_nodes` until a gang of that size resumes in the promised time, if `most` are enough.
+// If they are not, holding more nodes would buy no promise, and the prediction tells the user.
+void leave_time_to_resume(Plan& plan, const CostModel& model, const ClusterProfile& profile,
+                          Rank most);
+
+// For a plan that has its marked program, slices and gang sizes: sets the ranges, and all of the
+// prediction that does not follow from the tree alone.
 void pace(Plan& plan, const CostModel& model, const ModeTable& table,
           const ClusterProfile& profile);
 

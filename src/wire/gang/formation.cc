@@ -118,7 +118,7 @@ class Formation {
   }
 
   Attempt& begin(Rank peer, Socket socket, const Hello& hello) {
-    socket.limit_buffers(std::max(kGangSocketMemory / (2 * (links_.size() - 1)), kLeastLinkBuffer));
+    socket.limit_buffers(gang_socket_bytes(links_.size()) / (2 * (links_.size() - 1)));
     return attempts_.emplace_back(loop_, peer, std::move(socket), hello);
   }
 

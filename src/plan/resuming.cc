@@ -1,0 +1,79 @@
+#include "plan/resuming.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "plan/geometry.h"
+#include "plan/liveness.h"
+#include "plan/tunables.h"
+
+namespace harrow {
+namespace {
+
+// Shards lie on other nodes, and are read and sent one after the other.
+Seconds time_to_restore(double elements, const GangRates& rates) {
+  const double share = elements / rates.gang_size();
+  return Seconds(rates.forming() + rates.disk(share) + rates.network(share, 0));
+}
+
+}  // namespace
+
+ResumeModel::ResumeModel(const Program& program, const CostModel& model,
+                         const ClusterProfile& profile)
+    : program_(program), model_(model), profile_(profile), live_(live_elements(program)) {}
+
+Bytes ResumeModel::largest_checkpoint() const {
+  double elements = 0;
+  for (std::size_t i = 0; i < live_.size(); ++i) {
+    if (program_.operations[i].checkpoint_after) elements = std::max(elements, live_[i]);
+  }
+  return static_cast<Bytes>(elements) * sizeof(Complex);
+}
+
+Seconds ResumeModel::restore_time(Rank gang_size) const {
+  return time_to_restore(largest_checkpoint() / sizeof(Complex), GangRates(profile_, gang_size));
+}
+
+// A phase makes its operands first, whose steps say nothing of the checkpoint. So the step that
+// counts is in the first operation that is shared out, if there is one before the next mark.
+Seconds ResumeModel::resume_time(Rank gang_size) const {
+  const GangRates rates(profile_, gang_size);
+  Seconds worst{}, elapsed = time_to_restore(0, rates);
+  bool resumed = false;
+  for (std::size_t i = 0; i < live_.size(); ++i) {
+    const Operation& operation = program_.operations[i];
+    if (!resumed) {
+      elapsed += model_.operation(i, rates).time;
+      worst = std::max(worst, elapsed);
+      resumed = operation.steps > 0 && program_.values[result_of(operation)].blocked();
+    }
+    if (operation.checkpoint_after) {
+      elapsed = time_to_restore(live_[i], rates);
+      resumed = false;
+    }
+  }
+  return kFailureNoticeTime + worst;
+}
+
+std::optional<Rank> ResumeModel::fewest_nodes(Rank least, Rank most) const {
+  const auto in_time = [&](Rank size) { return resume_time(size) <= kPromisedResumeTime; };
+  if (in_time(least)) return least;
+  if (most <= least || !in_time(most)) return std::nullopt;
+  while (least + 1 < most) {
+    const Rank middle = least + (most - least) / 2;
+    (in_time(middle) ? most : least) = middle;
+  }
+  return most;
+}
+
+std::optional<std::string> resume_warning(Seconds resume_time, Rank gang_size) {
+  if (resume_time <= kPromisedResumeTime) return std::nullopt;
+  return fmt::format(
+      "after a failure, a gang of {} is predicted to take {:.0f} s to read its checkpoint and "
+      "complete a step, not the promised {:.0f} s; that takes more nodes, or faster disks and "
+      "links",
+      gang_size, resume_time.count(), kPromisedResumeTime.count());
+}
+
+}  // namespace harrow

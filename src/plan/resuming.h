@@ -1,0 +1,39 @@
+// How long a job takes to resume after a failure. At production scale, reading a checkpoint back
+// takes as long as the promise allows, so this can ask for more nodes than memory does.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "plan/cost_model.h"
+
+namespace harrow {
+
+class ResumeModel {
+ public:
+  // The program has its checkpoint marks. All three must outlive this.
+  ResumeModel(const Program& program, const CostModel& model, const ClusterProfile& profile);
+
+  Bytes largest_checkpoint() const;
+
+  // To form a gang and read the largest checkpoint.
+  Seconds restore_time(Rank gang_size) const;
+
+  // From a failure until a new gang has completed a step, from the worst checkpoint.
+  Seconds resume_time(Rank gang_size) const;
+
+  // The smallest gang from `least` to `most` that resumes within the promised time.
+  std::optional<Rank> fewest_nodes(Rank least, Rank most) const;
+
+ private:
+  const Program& program_;
+  const CostModel& model_;
+  const ClusterProfile& profile_;
+  std::vector<double> live_;  // Elements after each operation.
+};
+
+// A sentence for the user if `resume_time` breaks the promise, and otherwise nothing.
+std::optional<std::string> resume_warning(Seconds resume_time, Rank gang_size);
+
+}  // namespace harrow
