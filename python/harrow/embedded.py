@@ -19,18 +19,37 @@ from .result import Result, checked_result
 
 @dataclass(frozen=True)
 class Plan:
-    """How a network would be contracted, and at what predicted cost."""
+    """How a network would be contracted, and at what predicted cost. Print it for the story.
+
+    docs/planner.md describes each field.
+    """
 
     ssa_path: list[tuple[int, int]] = field(repr=False)  # Over the given tensors.
     sliced_indices: list[Hashable]
     slices: int
     flops: float  # A complex multiply-add is 8.
+    unsliced_flops: float
     width: float  # log2 of the elements of a slice's largest tensor.
+    exchanges: int  # In one slice.
+    bytes_sent: float
     min_nodes: int
     gang_size: int
-    peak_node_bytes: int
-    bytes_sent: float
+    peak_node_bytes: int  # No member of a gang of `gang_size` holds more.
+    min_nodes_peak_bytes: int
+    worst_step: int
+    memory_by_cause: dict[str, int] = field(repr=False)  # Adds up to `peak_node_bytes`.
+    memory_besides: dict[str, int] = field(repr=False)
+    checkpoint_bytes: int
+    node_disk_bytes: int
+    restore_seconds: float
+    resume_seconds: float
     seconds: float
+    planning_seconds: float
+    warning: str | None  # Says so if the job cannot resume within 60 s of a failure.
+    explanation: str = field(repr=False)
+
+    def __str__(self) -> str:
+        return self.explanation
 
 
 def contract(
@@ -75,8 +94,9 @@ def plan(
     """Plans for a cluster of `nodes` with `memory` each, which need not exist.
 
     `memory=None` sets no bound. `seconds` is the planner's budget; by default it follows the job.
-    `objective="flops"` ranks orders by flops alone. The other options are `Client.submit`'s, and
-    `threads` for each node. Raises Refused if the network cannot fit.
+    `objective="flops"` ranks orders by flops alone. `picture` names an SVG file to draw the plan
+    in. The other options are `Client.submit`'s, and those of `harrow plan`, such as `threads` for
+    each node, `disk_rate` and `search_threads`. Raises Refused if the network cannot fit.
     """
     structure = Structure(inputs, output, size_dict)
     options |= {"nodes": nodes, "memory": memory, "objective": objective}

@@ -1,11 +1,11 @@
 #include "cli/embedded_commands.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
 #include <numeric>
 #include <thread>
 
+#include "cli/plan_picture.h"
+#include "cli/plan_report.h"
 #include "cli/result_output.h"
 #include "cli/tunables.h"
 #include "execute/embedded.h"
@@ -32,56 +32,6 @@ TimedPlan plan_network(const Network& network, const ClusterProfile& profile,
   const auto began = Clock::now();
   Plan plan = make_plan(network, profile, options);
   return {std::move(plan), Clock::now() - began};
-}
-
-std::vector<std::string> sliced_labels(const Plan& plan, const Network& network) {
-  std::vector<std::string> labels;
-  for (const Mode& mode : plan.program.sliced) {
-    const std::string& label = network.labels[plan.program.origins[mode.id].index];
-    if (std::ranges::count(labels, label) == 0) labels.push_back(label);
-  }
-  return labels;
-}
-
-json plan_json(const TimedPlan& timed, const Network& network) {
-  const Plan& plan = timed.plan;
-  const Prediction& predicted = plan.prediction;
-  return {{"ssa_path", plan.path},
-          {"sliced_indices", sliced_labels(plan, network)},
-          {"slices", plan.slices},
-          {"flops", predicted.flops},
-          {"unsliced_flops", predicted.unsliced_flops},
-          {"width", predicted.width},
-          {"exchanges", predicted.exchanges},
-          {"min_nodes", plan.min_nodes},
-          {"gang_size", plan.gang_size},
-          {"peak_node_bytes", predicted.peak_node_bytes},
-          {"bytes_sent", predicted.bytes_sent},
-          {"checkpoint_bytes", predicted.checkpoint_bytes},
-          {"seconds", predicted.time.count()},
-          {"restore_seconds", predicted.restore_time.count()},
-          {"planning_seconds", timed.planning_time.count()}};
-}
-
-void print_plan(const TimedPlan& timed, const Network& network) {
-  const Plan& plan = timed.plan;
-  const Prediction& predicted = plan.prediction;
-  fmt::print("tensors:     {}, the largest intermediate of 2^{:.1f} elements\n",
-             network.inputs.size(), predicted.width);
-  fmt::print("flops:       {:.3g}\n", predicted.flops);
-  if (plan.slices > 1) {
-    fmt::print("slices:      {}, for {:.2f} times the flops, over {}\n", plan.slices,
-               predicted.flops / predicted.unsliced_flops,
-               fmt::join(sliced_labels(plan, network), " "));
-  }
-  fmt::print("gang:        {} nodes, and at least {}\n", plan.gang_size, plan.min_nodes);
-  fmt::print("memory:      {} on a node\n", format_bytes(predicted.peak_node_bytes));
-  fmt::print("traffic:     {} in all, with {} exchanges in a slice\n",
-             format_bytes(predicted.bytes_sent), predicted.exchanges);
-  fmt::print("checkpoint:  {}, restored in {:.1f} s\n", format_bytes(predicted.checkpoint_bytes),
-             predicted.restore_time.count());
-  fmt::print("time:        {:.3g} s predicted, after {:.3g} s of planning\n",
-             predicted.time.count(), timed.planning_time.count());
 }
 
 // Runs the plan into `mantissa`, and describes that as a cluster would describe a job.
@@ -134,12 +84,10 @@ ExitCode RunCommand::run() const {
 
 ExitCode PlanCommand::run() const {
   const Network structure = read_structure(network);
-  const TimedPlan plan = plan_network(structure, profile, request, search);
-  if (format == Format::kJson) {
-    fmt::print("{}\n", to_text(plan_json(plan, structure)));
-  } else {
-    print_plan(plan, structure);
-  }
+  const auto [plan, planning_time] = plan_network(structure, profile, request, search);
+  if (!picture.empty()) File::create(picture).write(0, bytes_of(draw_plan(plan, profile)));
+  const PlanReport report{plan, structure, profile, planning_time};
+  fmt::print("{}", format == Format::kJson ? report.json() + "\n" : report.text());
   return ExitCode::kSuccess;
 }
 

@@ -30,6 +30,7 @@ struct PlanCommand {
   PlanRequest request;
   SearchResources search;
   ClusterProfile profile;
+  Path picture;  // Empty for none.
   Format format = Format::kText;
 
   ExitCode run() const;

@@ -140,6 +140,12 @@ Path CaptureStore::folder_of(const CheckpointId& checkpoint) const {
   return disk_.folder() / "shards" / store::checkpoint_name(checkpoint);
 }
 
+Bytes checkpoint_disk_need(Bytes capture_size) {
+  const Bytes data =
+      std::clamp<Bytes>(capture_size / store::kLeastShardSize, 1, store::kMostDataShards);
+  return capture_size + 2 * divide_up(capture_size, data) * (data + kParityShards);
+}
+
 bool restorable(const std::vector<CapturePlacement>& placements, const std::vector<Peer>& live) {
   std::set<NodeId> ids;
   for (const Peer& peer : live) ids.insert(peer.id);

@@ -79,6 +79,10 @@ class CaptureStore {
   HttpClient& client_;
 };
 
+// A member's share of the disk for captures of this size, with enough nodes to spread them on: the
+// capture being protected, its shards, and those of the checkpoint before.
+Bytes checkpoint_disk_need(Bytes capture_size);
+
 // Whether enough holders of every capture are in `live` for a restore to be worth trying.
 bool restorable(const std::vector<CapturePlacement>& placements, const std::vector<Peer>& live);
 
