@@ -1,0 +1,1 @@
+"""Harrow's planner beside the public ones: `bench/run planner`. See docs/planner.md."""
