@@ -31,6 +31,7 @@ class Entry:
     job: harrow.Job | None = None
     submitted: float = 0
     answered: float = 0
+    plan: harrow.JobPlan | None = None
     result: harrow.Result | None = None
     error: float | None = None
     failure: str = ""
@@ -97,6 +98,8 @@ class Driver:
         entry.answered = self._now()
 
         if entry.result:
+            with contextlib.suppress(harrow.HarrowError):
+                entry.plan = entry.job.status().plan
             entry.error = entry.problem.reference.error_of(entry.result.mantissa, entry.result.exp2)
             if entry.error > TOLERANCE:
                 entry.failure = f"WRONG ANSWER, with a relative error of {entry.error:.1e}"

@@ -53,6 +53,9 @@ def run_figures(run: Run, limit: float) -> dict[str, Any]:
         "kills": len(run.killed),
         "largest_error": _finite(max((e.error for e in entries if e.result), default=None)),
         "peak_node_bytes": max(run.memory.peaks, default=None),
+        "planned_node_bytes": max(
+            (e.plan.peak_node_bytes for e in entries if e.plan), default=None
+        ),
         "nodes_sampled": len(run.memory.nodes),
         "samples_per_node": run.memory.samples,
     }

@@ -11,7 +11,7 @@ from .embedded import Plan, contract, plan
 from .equation import einsum
 from .errors import HarrowError, Inexact, JobFailed, NotFound, Refused, Unauthorized, Unavailable
 from .job import Job
-from .records import GangStatus, JobStatus, Node
+from .records import GangStatus, JobPlan, JobStatus, Node
 from .result import Result, Stats
 
 __all__ = [
@@ -21,6 +21,7 @@ __all__ = [
     "Inexact",
     "Job",
     "JobFailed",
+    "JobPlan",
     "JobStatus",
     "LocalCluster",
     "Node",

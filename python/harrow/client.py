@@ -150,7 +150,7 @@ class Client:
             return self._connection.while_healthy(address, timeout, post)
 
         job = self._connection.on_any_node(attempt).json()
-        if warning := job.get("plan", {}).get("warning"):
+        if warning := job["plan"]["warning"]:
             warnings.warn(f"job {job['id']}: {warning}", stacklevel=3)
         return Job(self._connection, job["id"])
 

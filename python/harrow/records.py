@@ -24,6 +24,18 @@ class GangStatus:
 
 
 @dataclass(frozen=True)
+class JobPlan:
+    """What the planner promised of a job. The fields are those of `Plan`."""
+
+    min_nodes: int
+    gang_size: int
+    peak_node_bytes: int
+    min_nodes_peak_bytes: int
+    resume_seconds: float
+    warning: str | None
+
+
+@dataclass(frozen=True)
 class JobStatus:
     """A job at one moment. `slices_done` and `steps_done` never go back."""
 
@@ -37,6 +49,7 @@ class JobStatus:
     steps_done: int
     steps_total: int
     gangs: list[GangStatus]
+    plan: JobPlan
     submitted_at: float
     ended_at: float | None
 
@@ -47,7 +60,7 @@ class JobStatus:
     @classmethod
     def from_json(cls, json: dict[str, Any]) -> "JobStatus":
         gangs = [from_json(GangStatus, gang) for gang in json["gangs"]]
-        return from_json(cls, json | {"gangs": gangs})
+        return from_json(cls, json | {"gangs": gangs, "plan": from_json(JobPlan, json["plan"])})
 
 
 @dataclass(frozen=True)

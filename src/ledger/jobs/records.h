@@ -46,7 +46,8 @@ struct JobShape {
   Bytes member_bytes = 0;  // What each member of a gang of `min_nodes` needs.
   Seconds work{};          // Predicted, if one node did all passes.
   Bytes checkpoint_bytes = 0;
-  Seconds resume_time{};  // Predicted, for a gang of `min_nodes`.
+  Bytes peak_node_bytes = 0;  // The memory bound for a gang of `gang_size`.
+  Seconds resume_time{};      // Predicted, for a gang of `min_nodes`.
 
   std::uint64_t ranges() const { return divide_up(slices, slices_per_range); }
   // A task is one range in one pass: pass * ranges() + range.

@@ -48,6 +48,7 @@ json plan_json(const JobShape& shape) {
   return {{"min_nodes", shape.min_nodes},
           {"gang_size", shape.gang_size},
           {"node_seconds", shape.work.count()},
+          {"peak_node_bytes", shape.peak_node_bytes},
           {"min_nodes_peak_bytes", shape.member_bytes},
           {"resume_seconds", shape.resume_time.count()},
           {"warning", warning ? json(*warning) : json()}};

@@ -1,0 +1,111 @@
+"""No node holds more than its job's plan said it would, as read from outside.
+
+The cluster is so small that a gang's members are also the voters, the allocator, the coordinator
+and the holders of each other's checkpoints. HARROW_BOUND_PLANS asks for more random plans.
+"""
+
+import os
+import random
+import re
+import signal
+from pathlib import Path
+
+import pytest
+
+import harrow
+from bench.memory import MemoryWatch
+from bench.workloads.chain import Chain
+from bench.workloads.circuit import Grid
+from bench.workloads.lattice import Lattice
+from bench.workloads.problem import Problem
+from bench.workloads.standard import Recipe
+
+from .networks import BULKY, random_network
+from .support import PATIENCE_SECONDS, assert_right, eventually, strip, submit
+
+NODES = 7
+PLANS = int(os.environ.get("HARROW_BOUND_PLANS", 20))
+
+
+class PeakWatch(MemoryWatch):
+    """Also asks the kernel for its high-water mark, which sees a spike between two samples."""
+
+    def __enter__(self) -> "PeakWatch":
+        for node in self.nodes:
+            Path(f"/proc/{node.pid}/clear_refs").write_text("5")
+        return super().__enter__()
+
+    def __exit__(self, *exception: object) -> None:
+        super().__exit__(*exception)
+        self.peaks = list(map(max, self.peaks, map(private_high_water_mark, self.nodes)))
+
+
+def private_high_water_mark(node: harrow.Node) -> int:
+    try:
+        status = Path(f"/proc/{node.pid}/status").read_text()
+    except OSError:
+        return 0
+    kib = dict(re.findall(r"(VmHWM|RssFile):\s*(\d+)", status))
+    return 1024 * (int(kib.get("VmHWM", 0)) - int(kib.get("RssFile", 0)))
+
+
+def random_problem(seed: int) -> Problem:
+    rng = random.Random(seed)
+    shapes = [
+        Lattice("square", rng.choice([8, 9]), 20),
+        Lattice("square", 5, 20, rng.choice([(3,), (2, 3, 5)])),
+        Lattice("honeycomb", 16, 30),
+        Grid(4, 5, rng.randrange(20, 40)),
+        Grid(6, 6, rng.choice([9, 10])),
+        Chain(tuple(rng.randrange(6, 11) for _ in range(3)), 3),
+    ]
+    if seed % 3 == 2:
+        return random_network(seed, BULKY)
+    return Recipe("random", shapes[(seed - seed // 3) % len(shapes)]).make(seed)
+
+
+def nodes_above(watch: PeakWatch, bound: int) -> dict[str, int]:
+    assert len(watch.nodes) >= 5
+    print(f"bound {bound / 2**20:.1f} MiB, peak {max(watch.peaks) / 2**20:.1f} MiB")
+    peaks = zip(watch.nodes, watch.peaks, strict=True)
+    return {node.id: peak for node, peak in peaks if peak > bound}
+
+
+@pytest.fixture(scope="module", params=[1, 3], ids="{} threads".format)
+def small_cluster(request):
+    with harrow.LocalCluster(NODES, "96MiB", threads=request.param, checkpoint_seconds=0.1) as one:
+        yield one
+
+
+@pytest.mark.parametrize("number", range(PLANS // 2))
+def test_no_node_exceeds_the_bound_of_a_random_plan(small_cluster, number):
+    with small_cluster.client() as client:
+        eventually(lambda: not any(node.jobs for node in client.nodes()))
+        nodes = client.nodes()
+        seed = number + PLANS // 2 * (nodes[0].threads > 1)
+        problem, rng = random_problem(seed), random.Random(f"options {seed}")
+        gang_size = rng.randint(1, NODES)
+        slices = rng.choice([1, 1, 2]) if max(problem.size_dict.values(), default=1) > 1 else 1
+        with PeakWatch(nodes) as watch:
+            job = submit(client, problem, gang_size=gang_size, min_slices=slices, seed=seed)
+            assert_right(problem, job.result(PATIENCE_SECONDS))
+        plan = job.status().plan
+    # Nodes that are left over make a smaller gang, if they are enough. Each of them holds more.
+    left_over = NODES % gang_size if NODES % gang_size >= plan.min_nodes else 0
+    assert len(nodes_above(watch, plan.peak_node_bytes)) <= left_over
+    assert not nodes_above(watch, plan.min_nodes_peak_bytes)
+
+
+def test_a_smaller_gang_that_restores_a_checkpoint_stays_within_its_bound():
+    """Six nodes lose one. The cap is so tight that the other five are about the fewest."""
+    problem = strip(10, 40)
+    with harrow.LocalCluster(6, "37MiB", checkpoint_seconds=0.1) as cluster:
+        client = cluster.client()
+        with PeakWatch(client.nodes()) as watch:
+            job = submit(client, problem, gang_size=6)
+            eventually(lambda: any(gang.checkpoint_step for gang in job.status().gangs))
+            os.killpg(watch.nodes[-1].pid, signal.SIGKILL)
+            result = job.result(PATIENCE_SECONDS)
+        assert_right(problem, result)
+        assert result.stats.recoveries > 0
+        assert not nodes_above(watch, job.status().plan.min_nodes_peak_bytes)
