@@ -35,6 +35,18 @@ bool is_final(const GatewayReply& reply) {
   return reply.status == 400 || lease_has_ended(reply) || says(reply, "larger than max");
 }
 
+// Why another member should be asked, if one should.
+std::optional<std::string> fault_of(const GatewayReply& reply,
+                                    const std::function<void(std::string_view)>& read) {
+  if (!is_final(reply)) return etcd::read_error(reply.body);
+  try {
+    if (reply.ok() && read) read(reply.body);
+    return std::nullopt;
+  } catch (const Unavailable& error) {
+    return error.what();
+  }
+}
+
 // Only errors that etcd raises before it proposes anything belong here.
 bool had_no_effect(const GatewayReply& reply) {
   return reply.fate == Fate::kRefused || reply.fate == Fate::kNotSent ||
@@ -73,8 +85,11 @@ Outcome EtcdLedger::commit(const Transaction& transaction) {
   GatewayRequest request{.body = etcd::transaction_request(transaction),
                          .repeat = only_reads(transaction) ? Repeat::kHarmless : Repeat::kNever};
   GatewayReply reply;
+  Outcome outcome;
   try {
-    reply = send("/v3/kv/txn", std::move(request));
+    reply = send("/v3/kv/txn", std::move(request), [&](std::string_view body) {
+      outcome = etcd::read_outcome(body, transaction.reads.size());
+    });
   } catch (const OutcomeUnknown& error) {
     return {.verdict = Verdict::kUnknown, .reason = error.what()};
   } catch (const Unavailable& error) {
@@ -82,15 +97,11 @@ Outcome EtcdLedger::commit(const Transaction& transaction) {
   }
   if (lease_has_ended(reply)) return {.verdict = Verdict::kRejected};
   if (!reply.ok()) throw Bug("etcd cannot take a transaction: {}", etcd::read_error(reply.body));
-  try {
-    return etcd::read_outcome(reply.body, transaction.reads.size());
-  } catch (const Unavailable& error) {
-    return {.verdict = Verdict::kUnknown, .reason = error.what()};
-  }
+  return outcome;
 }
 
 Page EtcdLedger::read_page(const PageRequest& request) {
-  Page page = etcd::read_page(ask("/v3/kv/range", etcd::page_request(request)));
+  Page page = ask("/v3/kv/range", etcd::page_request(request), etcd::read_page);
   if (request.revision != 0) page.revision = request.revision;
   return page;
 }
@@ -117,11 +128,11 @@ void EtcdLedger::watch(const std::string& prefix, Revision after, const ChangeVi
 
 LeaseId EtcdLedger::grant_lease(std::chrono::seconds lifetime) {
   // Asking twice is harmless: the lease that nobody heard of expires.
-  return etcd::read_grant(ask("/v3/lease/grant", etcd::grant_request(lifetime)));
+  return ask("/v3/lease/grant", etcd::grant_request(lifetime), etcd::read_grant);
 }
 
 bool EtcdLedger::renew_lease(LeaseId lease) {
-  return etcd::read_renewal(ask("/v3/lease/keepalive", etcd::id_request(lease)));
+  return ask("/v3/lease/keepalive", etcd::id_request(lease), etcd::read_renewal);
 }
 
 void EtcdLedger::revoke_lease(LeaseId lease) {
@@ -129,13 +140,16 @@ void EtcdLedger::revoke_lease(LeaseId lease) {
   HARROW_CHECK(reply.ok() || lease_has_ended(reply));
 }
 
-std::string EtcdLedger::ask(std::string_view path, std::string body) {
-  GatewayReply reply = send(path, {.body = std::move(body)});
+template <typename Answer>
+Answer EtcdLedger::ask(std::string_view path, std::string body, Answer (*read)(std::string_view)) {
+  Answer answer{};
+  const GatewayReply reply =
+      send(path, {.body = std::move(body)}, [&](std::string_view text) { answer = read(text); });
   if (!reply.ok()) throw Unavailable("the ledger declined: {}", etcd::read_error(reply.body));
-  return std::move(reply.body);
+  return answer;
 }
 
-GatewayReply EtcdLedger::send(std::string_view path, GatewayRequest request) {
+GatewayReply EtcdLedger::send(std::string_view path, GatewayRequest request, const Reader& read) {
   const auto deadline = Clock::now() + kLedgerPatience;
   request.timeout = request.repeat == Repeat::kNever ? kWriteTimeout : kReadTimeout;
   request.stop = shutdown_.get_token();
@@ -143,9 +157,10 @@ GatewayReply EtcdLedger::send(std::string_view path, GatewayRequest request) {
     const Choice choice = choose();
     request.url = client_url(choice.voter).append(path);
     GatewayReply reply = gateway_.send(request);
-    if (is_final(reply)) return reply;
+    const std::optional<std::string> fault = fault_of(reply, read);
+    if (!fault) return reply;
     leave(choice);
-    const std::string why = etcd::read_error(reply.body);
+    const std::string& why = *fault;
     if (request.repeat == Repeat::kNever && !had_no_effect(reply)) {
       throw OutcomeUnknown("the voter at {} did not confirm a write to the ledger: {}",
                            choice.voter.text(), why);

@@ -40,9 +40,12 @@ class EtcdLedger : public Ledger {
     std::size_t among = 0;
   };
 
-  // Returns the first answer that settles the matter. Throws Unavailable if there is none.
-  GatewayReply send(std::string_view path, GatewayRequest request);
-  std::string ask(std::string_view path, std::string body);
+  // Returns the first answer that settles the matter. Throws Unavailable if there is none. A
+  // successful one goes through `read`; if that throws Unavailable, the member has failed the call.
+  using Reader = std::function<void(std::string_view body)>;
+  GatewayReply send(std::string_view path, GatewayRequest request, const Reader& read = {});
+  template <typename Answer>
+  Answer ask(std::string_view path, std::string body, Answer (*read)(std::string_view));
   Choice choose() const;
   void leave(const Choice& choice);
 

@@ -58,6 +58,31 @@ TEST_F(EtcdTest, AWriteThatAMemberMayHaveTakenIsUnknownAndOneThatNoneTookIsNot) 
   EXPECT_EQ(ledger_.commit({.puts = {{"never"}}}).verdict, Verdict::kNotSent);
 }
 
+TEST_F(EtcdTest, AnEntryThatRotsInARunningMemberIsNeverHandedOut) {
+  ledger_.commit({.puts = {{"first", "a rotting value"}, {"a rotting key", "second"}}});
+  const Path database = data_ / "member" / "snap" / "db";
+  ASSERT_TRUE(
+      eventually([&] { return read_file(database).find("a rotting key") != std::string::npos; }));
+  const std::string content = read_file(database);
+  std::fstream file(database, std::ios::in | std::ios::out | std::ios::binary);
+  for (auto at = content.find("rotting"); at != std::string::npos;
+       at = content.find("rotting", at + 1)) {
+    file.seekp(at).put('R').flush();
+  }
+
+  // Until its own sync has ended, etcd still serves them from memory.
+  ASSERT_TRUE(eventually([&] {
+    const Outcome outcome = ledger_.commit({.puts = {{"other"}}, .reads = {"first"}});
+    if (outcome.decided()) {
+      EXPECT_EQ(outcome.reads[0]->value, "a rotting value");
+    }
+    return !outcome.decided() || HasFailure();
+  }));
+  auto scan = std::async([&] { ledger_.scan("a", [](Entry) {}); });
+  EXPECT_THROW(ledger_.get("first"), Unavailable);
+  EXPECT_THROW(scan.get(), Unavailable);
+}
+
 TEST_F(EtcdTest, AStrangerGetsNothingAtEitherPort) {
   // The stranger trusts our authority, so it is etcd that ends the talk.
   Credentials forged = derive_credentials("a guess", node_.ip);

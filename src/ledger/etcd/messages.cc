@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/checksum.h"
 #include "base/error.h"
 
 namespace harrow::etcd {
@@ -66,6 +67,18 @@ Json one_key(const std::string& key) {
   return {{"key", to_base64(key)}};
 }
 
+// etcd's database has no checksums, and a running member serves whatever it finds there.
+std::string sealed(const std::string& key, const std::string& value) {
+  const Checksum seal = checksum(bytes_of(value), checksum(bytes_of(key)));
+  return value + std::string(reinterpret_cast<const char*>(&seal), sizeof seal);
+}
+
+std::string unsealed(const std::string& key, const std::string& stored) {
+  std::string value = stored.substr(0, stored.size() - sizeof(Checksum));
+  if (sealed(key, value) != stored) throw Corrupt("an entry is damaged");
+  return value;
+}
+
 Json comparison(const Condition& condition) {
   Json json = one_key(condition.key);
   switch (condition.kind) {
@@ -76,15 +89,21 @@ Json comparison(const Condition& condition) {
       json.update({{"target", "MOD"}, {"mod_revision", condition.revision}});
       break;
     case Condition::Kind::kValueIs:
-      json.update({{"target", "VALUE"}, {"value", to_base64(condition.value)}});
+      json.update(
+          {{"target", "VALUE"}, {"value", to_base64(sealed(condition.key, condition.value))}});
       break;
   }
   return json;
 }
 
+Entry deletion_of(const Json& pair) {
+  return {.key = from_base64(pair.at("key")), .modified = number(pair, "mod_revision")};
+}
+
 Entry entry_of(const Json& pair) {
-  return {.key = from_base64(pair.at("key")),
-          .value = from_base64(pair.value("value", "")),
+  const std::string key = from_base64(pair.at("key"));
+  return {.key = key,
+          .value = unsealed(key, from_base64(pair.value("value", ""))),
           .created = number(pair, "create_revision"),
           .modified = number(pair, "mod_revision"),
           .lease = LeaseId{static_cast<std::int64_t>(number(pair, "lease"))}};
@@ -119,7 +138,8 @@ std::string transaction_request(const Transaction& transaction) {
   }
   for (const Put& put : transaction.puts) {
     Json request = one_key(put.key);
-    request.update({{"value", to_base64(put.value)}, {"lease", std::to_string(put.lease.value)}});
+    request.update({{"value", to_base64(sealed(put.key, put.value))},
+                    {"lease", std::to_string(put.lease.value)}});
     changes.push_back(operation("request_put", request));
   }
   for (const std::string& key : transaction.reads) {
@@ -172,8 +192,8 @@ std::optional<std::vector<Change>> read_changes(std::string_view line) {
     std::vector<Change> changes;
     for (const Json& event : list(json["result"], "events")) {
       const bool deleted = event.value("type", "PUT") == "DELETE";
-      changes.push_back(
-          {deleted ? Change::Kind::kDelete : Change::Kind::kPut, entry_of(event.at("kv"))});
+      changes.push_back(deleted ? Change{Change::Kind::kDelete, deletion_of(event.at("kv"))}
+                                : Change{Change::Kind::kPut, entry_of(event.at("kv"))});
     }
     return changes;
   });
