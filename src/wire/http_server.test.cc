@@ -206,6 +206,22 @@ TEST_F(Http, JunkHarmsNobody) {
   EXPECT_EQ(call(client, address, Double{1}), 2);
 }
 
+TEST_F(Http, StalledCallsFromOtherNodesLeaveRoomForUsers) {
+  std::vector<Socket> stalled;
+  for (Bytes size = MiB; size > 0; size /= 2) {
+    for (int i = 0; i < 4; ++i) {
+      stalled.push_back(connect());
+      stalled.back().write(bytes_of(
+          fmt::format("POST {} HTTP/1.1\r\nAuthorization: Bearer secret\r\nExpect: 100-continue\r\n"
+                      "Content-Length: {}\r\n\r\n",
+                      call_route(Double::kName, Lane::kQuick).path, size)));
+      ASSERT_TRUE(stalled.back().wait(Direction::kIn, 30s));
+    }
+  }
+  EXPECT_THAT(exchange("POST /echo/x HTTP/1.1\r\nAuthorization: Bearer ada's\r\n\r\n"),
+              StartsWith("HTTP/1.1 200"));
+}
+
 TEST_F(Http, UnfinishedHeadsAreDroppedToServeOthers) {
   std::vector<Socket> idlers;
   for (int i = 0; i < 300; ++i) {

@@ -23,9 +23,11 @@ inline constexpr std::size_t kMaxHeaders = 48;
 // Memory for unfinished heads. Beyond it, the connections that have waited longest are closed.
 inline constexpr Bytes kHeadBudget = 512 * KiB;
 
-// Memory for requests being served and replies being sent. Users get half, so that they cannot
-// crowd out the cluster's own calls.
+// Memory for requests being served and replies being sent. Neither users nor the cluster's own
+// calls may take all of it, so that neither can crowd out the other.
 inline constexpr Bytes kMessageBudget = 4 * MiB;
+inline constexpr Bytes kUsersBudget = 2 * MiB;
+inline constexpr Bytes kCallsBudget = 3 * MiB;
 inline constexpr Bytes kRequestOverhead = 1 * KiB;  // Its structures, roughly.
 
 // The server closes a connection that is silent for this long. Clients drop theirs sooner, so that

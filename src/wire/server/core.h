@@ -46,6 +46,9 @@ struct ServerCore {
 
   BudgetShare::Total head_bytes = std::make_shared<std::atomic<Bytes>>();
   BudgetShare::Total message_bytes = std::make_shared<std::atomic<Bytes>>();
+  // Parts of the last.
+  BudgetShare::Total users_bytes = std::make_shared<std::atomic<Bytes>>();
+  BudgetShare::Total calls_bytes = std::make_shared<std::atomic<Bytes>>();
 
   boost::asio::io_context loop{1};
   std::shared_ptr<Mailbox> mailbox = std::make_shared<Mailbox>(loop);

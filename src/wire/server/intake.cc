@@ -52,7 +52,8 @@ Intake::Intake(ServerCore& core, HttpRequest head)
     : core_(core),
       request_(std::move(head)),
       endpoint_(&core.router.find(request_)),
-      share_(core.message_bytes) {
+      share_(core.message_bytes),
+      share_of_its_kind_(route().access == Access::kCluster ? core.calls_bytes : core.users_bytes) {
   if (route().access == Access::kPublic) {
     authenticated_ = true;
   } else if (token().empty()) {
@@ -117,8 +118,8 @@ std::string_view Intake::token() const {
 }
 
 void Intake::charge(Bytes amount) {
-  const Bytes limit = route().access == Access::kCluster ? kMessageBudget : kMessageBudget / 2;
-  if (!share_.try_add(amount, limit)) {
+  const Bytes limit = route().access == Access::kCluster ? kCallsBudget : kUsersBudget;
+  if (!share_of_its_kind_.try_add(amount, limit) || !share_.try_add(amount, kMessageBudget)) {
     throw Unavailable("this node already holds {} of requests; try again, or try another node",
                       format_bytes(*core_.message_bytes));
   }

@@ -32,6 +32,7 @@ class Intake {
   HttpRequest request_;
   const Endpoint* endpoint_;
   BudgetShare share_;
+  BudgetShare share_of_its_kind_;  // Among users' requests, or the cluster's calls.
   bool authenticated_ = false;
   Bytes body_size_ = 0;
 };
