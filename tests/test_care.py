@@ -1,10 +1,13 @@
 """What a cluster does about its disks and its missing nodes, without being asked."""
 
+import contextlib
 import hashlib
 import os
+import re
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import numpy as np
@@ -14,10 +17,12 @@ import harrow
 
 from .support import PATIENCE_SECONDS, assert_right, eventually, request, strip, submit
 
+DISK = 4 << 30
+
 
 @pytest.fixture
 def cluster():
-    with harrow.LocalCluster(nodes=7, memory="64MiB") as cluster:
+    with harrow.LocalCluster(nodes=7, memory="64MiB", disk=DISK, checkpoint_seconds=0.5) as cluster:
         yield cluster
 
 
@@ -47,6 +52,22 @@ def restart(node: dict) -> None:
 
 def count_alive(client: harrow.Client) -> int:
     return sum(node.alive for node in client.nodes())
+
+
+def fill(node: dict, leaving: int = 0) -> Path:
+    """Takes up the node's disk budget, with a file that is all hole."""
+    ballast = Path(node["data"], "store", "ballast")
+    ballast.touch()
+    os.truncate(ballast, DISK - leaving)
+    return ballast
+
+
+def logging(cluster: harrow.LocalCluster, phrase: str) -> list[dict]:
+    return [node for node in cluster.layout["nodes"] if phrase in Path(node["log"]).read_text()]
+
+
+def checkpoints_of(node: dict) -> list[Path]:
+    return list(Path(node["data"], "store", "shards").glob("*"))
 
 
 def test_a_result_outlives_all_its_first_copies_and_goes_when_deleted(cluster, client):
@@ -99,3 +120,57 @@ def test_a_job_for_absent_nodes_waits_and_too_few_nodes_refuse(cluster, client):
     for node in absent:
         restart(node)
     assert_right(problem, job.result(PATIENCE_SECONDS))
+
+
+def test_a_caretaker_whose_disk_is_full_leaves_the_repairs_to_another(cluster):
+    (caretaker,) = eventually(lambda: logging(cluster, "taking care of repairs"))
+    fill(caretaker)
+    vector = np.arange(1.0, 301.0)
+    other = next(node for node in cluster.layout["nodes"] if node != caretaker)
+    job = cluster.client(other["id"]).submit([vector, vector], ["a", "b"], "ab")
+    status = f"/v1/jobs/{job.id}"
+    sha256 = eventually(lambda: request(cluster, "GET", status).json()["result"])["sha256"]
+    holder, copy = good_copies(cluster, sha256)[0]
+
+    kill(holder)
+    copy.unlink()
+    eventually(lambda: len(good_copies(cluster, sha256)) >= 3)
+
+
+def test_a_job_with_no_room_for_its_result_pauses_with_the_figures_and_continues(cluster, client):
+    ballasts = [fill(node, leaving=1 << 20) for node in cluster.layout["nodes"]]
+    vector = np.arange(1.0, 513.0)
+    job = client.submit([vector, vector], ["a", "b"], "ab")
+    status = eventually(lambda: (seen := job.status()).state == "paused" and seen)
+    assert re.search(r"no room for [\d.]+ MiB: [\d.]+ .iB is free", status.reason)
+
+    for ballast in ballasts:
+        ballast.unlink()
+    np.testing.assert_array_equal(job.result(PATIENCE_SECONDS).value, np.outer(vector, vector))
+
+
+def test_a_paused_job_keeps_its_checkpoint_through_two_more_losses_and_no_other(cluster, client):
+    problem = strip(11, 20)  # Unsliced, it needs the memory of seven nodes.
+    job = submit(client, problem, gang_size=7)
+    saved = eventually(lambda: sum(gang.checkpoint_step for gang in job.status().gangs))
+    *others, absent = cluster.layout["nodes"]
+    kill(absent)
+    shutil.rmtree(Path(absent["data"], "store"))
+    eventually(lambda: logging(cluster, "is protected again"))
+    for checkpoint in checkpoints_of(others[0]) + checkpoints_of(others[1]):
+        shutil.rmtree(checkpoint, ignore_errors=True)
+
+    # One of an earlier coordinator, and one of a job that nobody knows. All are due for collection.
+    orphans = [Path(others[2]["data"], "store", "shards", f"{id}.1.1") for id in (job.id, "gone")]
+    for orphan in orphans:
+        orphan.mkdir()
+    for checkpoint in checkpoints_of(others[2]):
+        with contextlib.suppress(FileNotFoundError):
+            os.utime(checkpoint, (time.time() - 14,) * 2)
+    eventually(lambda: not any(orphan.exists() for orphan in orphans))
+
+    restart(absent)
+    (gang,) = eventually(lambda: [g for g in job.status().gangs if g.current_step > g.resumed_at])
+    assert gang.resumed_at >= saved
+    assert_right(problem, job.result(PATIENCE_SECONDS))
+    eventually(lambda: not any(map(checkpoints_of, cluster.layout["nodes"])))

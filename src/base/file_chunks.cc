@@ -15,6 +15,12 @@ void for_each_chunk(const File& file, const ChunkVisitor& visit) {
   }
 }
 
+Checksum checksum_of(const File& file) {
+  ChecksumStream stream;
+  for_each_chunk(file, [&stream](Bytes, std::span<const std::byte> chunk) { stream.add(chunk); });
+  return stream.finish();
+}
+
 Digest digest_of(const File& file, std::string_view prefix) {
   DigestStream stream;
   stream.add(bytes_of(prefix));

@@ -94,9 +94,9 @@ class RecordWriter {
     append(bytes_at(sum));
   }
 
-  Bytes finish() {
+  Checksum finish() {
     write_through(buffer_);
-    return size_;
+    return written_.finish();
   }
 
  private:
@@ -112,12 +112,14 @@ class RecordWriter {
 
   void write_through(std::span<const std::byte> bytes) {
     file_.write(size_, bytes);
+    written_.add(bytes);
     size_ += bytes.size();
   }
 
   const Contents& contents_;
   File file_;
   Bytes size_ = 0;
+  ChecksumStream written_;
   std::vector<std::byte> buffer_;
 };
 
@@ -200,7 +202,19 @@ void restore_share(Context& context, const Contents& contents, Checkpoint& check
 
 }  // namespace
 
-Bytes write_capture(const CaptureScope& scope, const Position& position, const Path& path) {
+Bytes capture_size(const CaptureScope& scope, const Position& position) {
+  const Context& context = scope.context;
+  const Contents contents(scope, position);
+  Bytes size = contents.share_offset(contents.blocked.size(), context.rank, context.gang_size);
+  if (context.rank != 0) return size;
+
+  for (ValueId value : contents.replicated) {
+    size += record_bytes(volume(context.program.values[value].modes));
+  }
+  return size + contents.sum_chunks.size() * record_bytes(scope.sum_layout.chunk_elements);
+}
+
+Checksum write_capture(const CaptureScope& scope, const Position& position, const Path& path) {
   Context& context = scope.context;
   const Contents contents(scope, position);
   RecordWriter writer(contents, path);

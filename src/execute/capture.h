@@ -16,8 +16,10 @@ struct CaptureScope {
   RangeSum* sum;  // Of rank 0 alone.
 };
 
-// Returns the file's size.
-Bytes write_capture(const CaptureScope& scope, const Position& position, const Path& path);
+Bytes capture_size(const CaptureScope& scope, const Position& position);
+
+// Returns the checksum of all that it wrote.
+Checksum write_capture(const CaptureScope& scope, const Position& position, const Path& path);
 
 // Fills the member's values, and its sum, which must both be empty. Throws Corrupt or Unavailable.
 void restore_capture(const CaptureScope& scope, Checkpoint& checkpoint);

@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <span>
 
+#include "base/checksum.h"
+#include "base/file.h"
 #include "base/ids.h"
 #include "plan/plan.h"
 
@@ -25,6 +27,12 @@ struct Position {
 
 // Steps of `range` that lie before `position`, not counting the invariant ones.
 std::uint64_t steps_before(const Program& program, SliceRange range, const Position& position);
+
+// Written, but not synced.
+struct CaptureFile {
+  Path path;
+  Checksum checksum = 0;  // Of the bytes as they left memory.
+};
 
 class Checkpoint {
  public:

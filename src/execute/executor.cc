@@ -135,17 +135,25 @@ class Executor::Member {
     if (or_across_gang(context_, flags) != kDue) return;
 
     const Clock::time_point start = Clock::now();
-    std::optional<Path> file = supervisor.capture_path(position);
+    const std::optional<CaptureFile> file = try_capture(capture_scope(task), position);
+    context_.stats.checkpointing += Clock::now() - start;
+    supervisor.captured(position, file);
+  }
+
+  std::optional<CaptureFile> try_capture(const CaptureScope& scope, const Position& position) {
+    CaptureFile file;
     try {
-      context_.stats.checkpoint_bytes += write_capture(capture_scope(task), position, *file);
+      const Bytes size = capture_size(scope, position);
+      file.path = context_.supervisor.capture_path(size);
+      file.checksum = write_capture(scope, position, file.path);
+      context_.stats.checkpoint_bytes += size;
+      return file;
     } catch (const Unavailable& failure) {
       spdlog::warn("skipping a checkpoint: {}", failure.what());
       std::error_code ignored;
-      std::filesystem::remove(*file, ignored);
-      file.reset();
+      std::filesystem::remove(file.path, ignored);
+      return std::nullopt;
     }
-    context_.stats.checkpointing += Clock::now() - start;
-    supervisor.captured(position, file);
   }
 
   CaptureScope capture_scope(const RangeTask& task) { return {context_, task, sum_layout_, sum()}; }

@@ -41,10 +41,10 @@ class Supervisor {
   enum class Wish { kNone, kDue, kBusy };
   virtual Wish checkpoint_wish(const Position& /*position*/) { return Wish::kNone; }
 
-  // Where to write this member's capture, and then that it is written (but not synced). A capture
-  // that fails, on a full disk say, is reported with no file, and the work goes on.
-  virtual Path capture_path(const Position& /*position*/) { return {}; }
-  virtual void captured(const Position& /*position*/, const std::optional<Path>& /*file*/) {}
+  // Where to write this member's capture, and then that it is written. A capture that fails, or for
+  // which `capture_path` throws Unavailable, is reported with no file, and the work goes on.
+  virtual Path capture_path(Bytes /*size*/) { return {}; }
+  virtual void captured(const Position& /*position*/, const std::optional<CaptureFile>& /*file*/) {}
 };
 
 struct ExecutorSetup {

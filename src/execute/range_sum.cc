@@ -43,12 +43,16 @@ SumLayout::SumLayout(const Plan& plan) {
   outer = followed_by(outer, leading);
 }
 
+Bytes SumLayout::record_bytes() const {
+  return chunk_elements * sizeof(Complex) + sizeof(Trailer);
+}
+
 RangeSum::RangeSum(const SumLayout& layout, SliceRange range, File file)
     : layout_(layout),
       range_(range),
       file_(std::move(file)),
       first_chunk_(layout.first_chunk(range.begin)),
-      end_chunk_(first_chunk_ + file_.size() / record_bytes()),
+      end_chunk_(first_chunk_ + file_.size() / layout_.record_bytes()),
       elements_(layout.chunk_elements),
       part_{elements_.data()} {}
 
@@ -65,7 +69,7 @@ const Part& RangeSum::read(std::uint64_t chunk) {
   if (held_ == chunk) return part_;
   flush();
   held_.reset();
-  const Bytes offset = (chunk - first_chunk_) * record_bytes();
+  const Bytes offset = (chunk - first_chunk_) * layout_.record_bytes();
   const auto bytes = std::as_writable_bytes(std::span(elements_));
   Trailer trailer;
   file_.read(offset, bytes);
@@ -87,7 +91,7 @@ void RangeSum::restore(std::uint64_t chunk, const Part& sum) {
 
 void RangeSum::flush() {
   if (!changed_) return;
-  const Bytes offset = (*held_ - first_chunk_) * record_bytes();
+  const Bytes offset = (*held_ - first_chunk_) * layout_.record_bytes();
   const auto bytes = std::as_bytes(std::span(elements_));
   const Trailer trailer{part_.magnitude, record_checksum(*held_)};
   file_.write(offset, bytes);
@@ -102,10 +106,6 @@ void RangeSum::start(std::uint64_t chunk) {
   part_.magnitude = {};
   held_ = end_chunk_++;
   changed_ = true;
-}
-
-Bytes RangeSum::record_bytes() const {
-  return layout_.chunk_elements * sizeof(Complex) + sizeof(Trailer);
 }
 
 // Covers what the record is a sum of, so that it cannot pass for another range's or chunk's.

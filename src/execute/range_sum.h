@@ -25,6 +25,8 @@ struct SumLayout {
     return divide_up(slice, slices_per_section) * chunks_per_section;
   }
 
+  Bytes record_bytes() const;  // Of one chunk, in a sum file.
+
   Modes outer;
   Modes chunk;
   std::uint64_t chunk_elements = 1;
@@ -54,7 +56,6 @@ class RangeSum {
 
  private:
   void start(std::uint64_t chunk);
-  Bytes record_bytes() const;
   Checksum record_checksum(std::uint64_t chunk) const;
 
   const SumLayout& layout_;

@@ -33,9 +33,20 @@ Modes row_modes(const ArrayMap& map) {
   return row;
 }
 
+// A sum over elements, since a result is not written in order.
+std::uint64_t fingerprint_of(std::span<const Complex> elements, std::uint64_t first) {
+  std::uint64_t sum = 0;
+  for (const Complex& element : elements) {
+    sum += checksum(std::as_bytes(std::span(&element, 1)), first++);
+  }
+  return sum;
+}
+
 // A transpose on disk: reads whole chunks and writes whole rows, through a tile that has both.
-void write_result(const SumLayout& layout, RangeSum& total, const Magnitude& whole,
-                  const ArrayMap& map, std::optional<ComplexStepReader>& step, File& result) {
+// Returns the fingerprint.
+std::uint64_t write_result(const SumLayout& layout, RangeSum& total, const Magnitude& whole,
+                           const ArrayMap& map, std::optional<ComplexStepReader>& step,
+                           File& result) {
   const Modes row = row_modes(map);
   const Modes tile_chunks = without(row, layout.chunk);
   const Modes tile_rows = without(layout.chunk, row);
@@ -49,6 +60,7 @@ void write_result(const SumLayout& layout, RangeSum& total, const Magnitude& who
 
   std::vector<Complex> tile(volume(tile_layout));
   std::vector<Complex> elements;
+  std::uint64_t fingerprint = 0;
   for (std::uint64_t number = 0; number < volume(tiles); ++number) {
     for (std::uint64_t i = 0; i < volume(tile_chunks); ++i) {
       const Part& chunk = total.read(first_chunk(number) + next_chunk(i));
@@ -65,11 +77,42 @@ void write_result(const SumLayout& layout, RangeSum& total, const Magnitude& who
       for (std::uint64_t j = 0; j < length; ++j) elements[j] = source[element_in_tile(j)];
       if (step) step->take(elements);
       result.write(start.offset * sizeof(Complex), std::as_bytes(std::span(elements)));
+      fingerprint += fingerprint_of(elements, start.offset);
     }
   }
+  return fingerprint;
 }
 
 }  // namespace
+
+Bytes sum_file_size(const Plan& plan, SliceRange range) {
+  const SumLayout layout(plan);
+  return (layout.chunks_before(range.end) - layout.first_chunk(range.begin)) *
+         layout.record_bytes();
+}
+
+void check_sum_file(const Plan& plan, SliceRange range, const Path& sum_file) {
+  const SumLayout layout(plan);
+  RangeSum sum(layout, range, File::open(sum_file));
+  for (auto chunk = sum.first_chunk(); chunk < layout.chunks_before(range.end); ++chunk) {
+    sum.read(chunk);
+  }
+}
+
+void check_result_file(const ResultSummary& summary, const Path& result_file) {
+  const File file = File::open(result_file);
+  std::uint64_t count = 1, fingerprint = 0;
+  for (const std::uint64_t size : summary.shape) count *= size;
+  std::vector<Complex> elements;
+  for (std::uint64_t done = 0; done < count; done += elements.size()) {
+    elements.resize(std::min(kSumChunkElements, count - done));
+    file.read(done * sizeof(Complex), std::as_writable_bytes(std::span(elements)));
+    fingerprint += fingerprint_of(elements, done);
+  }
+  if (fingerprint != summary.fingerprint) {
+    throw Corrupt("the disk has damaged a result of {} elements", count);
+  }
+}
 
 ResultSummary assemble_result(const Plan& plan, const SumFiles& sums, const Path& result_file) {
   const SumLayout layout(plan);
@@ -86,11 +129,11 @@ ResultSummary assemble_result(const Plan& plan, const SumFiles& sums, const Path
   const ArrayMap map(plan, ModesByIndex(plan.program), plan.network.output);
   std::optional<ComplexStepReader> step;
   if (plan.checks.complex_step) step.emplace();
-  write_result(layout, total, whole, map, step, result);
-  HARROW_CHECK(result.size() == map.elements() * sizeof(Complex));
+  const std::uint64_t fingerprint = write_result(layout, total, whole, map, step, result);
 
   ResultSummary summary{.exp2 = whole.largest == 0 ? 0 : whole.exp2,
-                        .error_estimate = relative_error(whole)};
+                        .error_estimate = relative_error(whole),
+                        .fingerprint = fingerprint};
   if (step) summary.error_estimate = std::max(summary.error_estimate, step->relative_error());
   for (IndexId index : plan.network.output) summary.shape.push_back(plan.network.sizes[index]);
   return summary;

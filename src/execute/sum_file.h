@@ -15,8 +15,15 @@ namespace harrow {
 struct ResultSummary {
   std::vector<std::uint64_t> shape;
   std::int64_t exp2 = 0;
-  double error_estimate = 0;  // Relative to the largest element; may be infinite.
+  double error_estimate = 0;      // Relative to the largest element; may be infinite.
+  std::uint64_t fingerprint = 0;  // Of the elements, as they left memory.
 };
+
+Bytes sum_file_size(const Plan& plan, SliceRange range);
+
+// These read a file through, and throw Corrupt unless it is as it was written.
+void check_sum_file(const Plan& plan, SliceRange range, const Path& sum_file);
+void check_result_file(const ResultSummary& summary, const Path& result_file);
 
 // The content of each range's sum file, by range number. Each is asked for once, in order, and
 // need last only until the next call.

@@ -99,6 +99,11 @@ std::span<const Complex> LeafReader::read(std::size_t tensor, std::uint64_t firs
   return std::span(page_).subspan(inside, std::min(remaining, kPageElements - inside));
 }
 
+void LeafReader::read_through() {
+  const std::uint64_t elements = tensor_ends_.empty() ? 0 : tensor_ends_.back();
+  for (std::uint64_t page = 0; page < divide_up(elements, kPageElements); ++page) load_page(page);
+}
+
 void LeafReader::load_page(std::uint64_t page) {
   page_number_ = UINT64_MAX;
   const auto bytes = std::as_writable_bytes(std::span(page_)).first(page_offset(1));

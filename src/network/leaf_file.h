@@ -41,6 +41,9 @@ class LeafReader {
   // until the next call.
   std::span<const Complex> read(std::size_t tensor, std::uint64_t first);
 
+  // Checks the whole file.
+  void read_through();
+
  private:
   void load_page(std::uint64_t page);
 

@@ -69,6 +69,21 @@ inline constexpr Seconds kScrubPeriod{10};
 inline constexpr double kCareTimeShare = 0.1;
 inline constexpr std::size_t kBlobsPerPage = 128;
 
+// Nodes asked at once whether they are there. The caretaker asks this many holders in each round,
+// so that a small cluster need not wait for a dead holder's lease to end.
+inline constexpr std::size_t kRollCallSize = 32;
+
+// A caretaker whose repair fails leaves the role to the others for the first time, and does so at
+// most once in the second.
+inline constexpr Seconds kAbstentionTime{10};
+inline constexpr Seconds kResignationGap{30};
+
+// How often checkpoints are looked at for lost holders, and how often one that lasts is read
+// through.
+inline constexpr Seconds kCheckpointCarePeriod{2};
+inline constexpr Seconds kCheckpointScrubPeriod{300};
+inline constexpr std::size_t kManifestsPerPage = 8;
+
 // A node asks whether a file is still needed when it is this old, and again at each doubling of
 // its age, but at least once in the longer time. So 1,000 idle nodes hardly load the ledger.
 inline constexpr Seconds kFirstCollectionAge{2};

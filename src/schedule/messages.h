@@ -29,7 +29,8 @@ struct Manifest {
   CheckpointId id;
   Position position;
   std::uint64_t step = 0;
-  std::vector<CapturePlacement> captures;  // By rank.
+  std::vector<CapturePlacement> captures;  // By rank. Repair changes them, in the ledger alone.
+  std::uint64_t slot = 0;                  // See coordinator/claim.h.
 };
 
 struct Summons {
@@ -99,13 +100,15 @@ struct Failure {
   enum class Kind {
     kGangBroken,     // Another member's doing, or a link's.
     kOwn,            // This node's disk, or what it could not reach. Another node may do better.
-    kCheckpoint,     // The checkpoint to resume from could not be read.
+    kCheckpoint,     // The checkpoint to resume from is gone, on its holders' word.
+    kRestore,        // This member could not read it, but another may.
     kDeterministic,  // Any node would fail in the same way.
   };
 
   Kind kind = Kind::kGangBroken;
   std::string message;
-  std::vector<Rank> unlinked;  // If the gang did not form: those that this member could not reach.
+  // Those that this member could not reach to form the gang, or whose bytes reached it damaged.
+  std::vector<Rank> unlinked;
 };
 
 struct Report {

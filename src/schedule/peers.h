@@ -19,6 +19,12 @@ inline std::vector<Peer> peers_of(const std::vector<LiveNode>& nodes) {
   return peers;
 }
 
+inline std::vector<Peer> peers_of(const std::map<NodeId, LiveNode>& nodes) {
+  std::vector<Peer> peers;
+  for (const auto& [id, node] : nodes) peers.push_back(peer_of(node.profile));
+  return peers;
+}
+
 inline BlobRecord record_of(const StoredBlob& stored) {
   return {stored.blob.digest, stored.blob.size, stored.holders};
 }

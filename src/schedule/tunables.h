@@ -56,6 +56,11 @@ inline constexpr Seconds kResignAfter{10};
 // A checkpoint is given up, or a job failed, at this many attempts: one might have been bad luck.
 inline constexpr unsigned kAttempts = 2;
 
+// The nodes that may be faulty at once. A trouble that more of them meet is not theirs.
+inline constexpr std::size_t kFaultyNodes = 2;
+// The job then pauses this long before it tries again; doubled, up to twice.
+inline constexpr Seconds kRestTime{5};
+
 // --- Commits
 
 // Finished ranges and progress wait this long to share a transaction. The job's last does not.

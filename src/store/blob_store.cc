@@ -6,6 +6,7 @@
 #include "base/file_chunks.h"
 #include "store/blob_download.h"
 #include "store/folders.h"
+#include "store/roll_call.h"
 #include "store/routes.h"
 #include "store/spread.h"
 #include "store/tunables.h"
@@ -13,6 +14,9 @@
 
 namespace harrow {
 namespace {
+
+// Repeats the job's id, which the digest does not cover: a copy filed under another is of no use.
+constexpr char kJobHeader[] = "harrow-job";
 
 Blob blob_named_by(const HttpRequest& request) {
   return {JobId{request.parameter("job")}, Digest::from_hex(request.parameter("digest")),
@@ -33,6 +37,7 @@ std::vector<NodeId> make_copies(HttpClient& client, const Blob& blob,
     return HttpCall{.to = peer.address,
                     .method = "PUT",
                     .target = store::blob_target(peer.id, blob),
+                    .headers = {{kJobHeader, blob.job.value}},
                     .source = content()};
   };
   const store::SpreadTask task{kBlobCopies, store::in_random_order(live, confirmed), request,
@@ -54,10 +59,13 @@ BlobStore::BlobStore(Peer self, Disk& disk, HttpServer& server, HttpClient& clie
 }
 
 void BlobStore::add_routes(HttpServer& server) {
+  answer_roll_calls(server, self_.id);
   server.route(store::upload_route(store::kBlobRoute, self_.id, disk_, Disk::Need::kEssential),
                [this](const HttpRequest& request) {
                  const Blob blob = blob_named_by(request);
-                 if (digest_of(*request.upload) != blob.digest) {
+                 const auto job = request.headers.find(kJobHeader);
+                 if (job == request.headers.end() || job->second != blob.job.value ||
+                     digest_of(*request.upload) != blob.digest) {
                    throw Corrupt("a copy of {} bytes arrived damaged", blob.size);
                  }
                  keep(blob, *request.upload);
@@ -74,11 +82,12 @@ void BlobStore::add_routes(HttpServer& server) {
 }
 
 StoredBlob BlobStore::put(const JobId& job, const Path& path, const std::vector<Peer>& live,
-                          std::stop_token stop) {
+                          std::stop_token stop, const WritersCheck& check) {
   const store::Discarder discarder(path);
   const BodySource content = BodySource::from_file(path);
   File file = File::open(path);
   const Blob blob{job, digest_of(file), file.size()};
+  if (check) check(file);
   std::vector<Peer> confirmed;
   try {
     keep(blob, file);
@@ -182,6 +191,11 @@ void BlobStore::remove(const Blob& blob) {
   store::discard(path_of(blob));
 }
 
+void BlobStore::remove_if_older(const Blob& blob, Seconds age) {
+  const std::lock_guard lock(renaming_);
+  if (store::age_of(path_of(blob)) > age) remove(blob);
+}
+
 void BlobStore::remove_job(const JobId& job) {
   store::discard(folder_of(job));
 }
@@ -206,8 +220,10 @@ void BlobStore::keep(const Blob& blob, File& file) {
 
 bool BlobStore::confirm(const Blob& blob) {
   if (!verify(blob)) return false;
+  std::unique_lock lock(renaming_);
   File file = File::open(path_of(blob));
   ::futimens(file.descriptor(), nullptr);
+  lock.unlock();
   file.sync();  // It may be a fetched copy.
   store::sync_way_to(file.path(), disk_.folder());
   return true;

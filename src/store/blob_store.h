@@ -44,7 +44,7 @@ class BlobStore {
   // Takes over `file`, which is on the store's disk (Disk::scratch_path). Returns once three nodes
   // have synced it, on three hosts if so many answer. Otherwise throws Unavailable.
   StoredBlob put(const JobId& job, const Path& file, const std::vector<Peer>& live,
-                 std::stop_token stop = {});
+                 std::stop_token stop = {}, const WritersCheck& check = {});
   StoredBlob put_bytes(const JobId& job, std::string_view content, const std::vector<Peer>& live,
                        std::stop_token stop = {});
 
@@ -67,6 +67,8 @@ class BlobStore {
   std::vector<LocalBlob> list(const JobId& job) const;
 
   void remove(const Blob& blob);
+  // Unless a repair has sent it, or counted on it, within `age`.
+  void remove_if_older(const Blob& blob, Seconds age);
   void remove_job(const JobId& job);
 
  private:
@@ -81,8 +83,8 @@ class BlobStore {
   const Peer self_;
   Disk& disk_;
   HttpClient& client_;
-  std::mutex
-      renaming_;  // So that removing a damaged copy cannot hit the good one that replaces it.
+  // So that removing a damaged or surplus copy cannot hit one that a repair has just counted on.
+  std::mutex renaming_;
 };
 
 }  // namespace harrow

@@ -25,6 +25,22 @@ void expect_three_good_copies(LocalStores& nodes, const StoredBlob& stored) {
   for (const NodeId& id : stored.holders) EXPECT_TRUE(nodes[id].blobs.verify(stored.blob));
 }
 
+TEST(Blobs, ACopyWhoseNameIsDamagedOnItsWayDoesNotCount) {
+  LocalStores nodes(3);
+  HttpServer wire({{"127.0.0.1", 0}, "secret"});
+  wire.route({"PUT", store::kBlobRoute}, [&](const HttpRequest& request) {
+    HttpCall call{nodes[2].peer.address, "PUT", request.path, request.headers, request.body};
+    call.target.replace(call.target.find("/job/"), 5, "/jUb/");
+    nodes[2].client.send(std::move(call)).check();
+    return HttpResponse{};
+  });
+  wire.start();
+  std::vector<Peer> peers = nodes.peers();
+  peers[2].address = wire.address();
+  EXPECT_THAT([&] { nodes[0].blobs.put_bytes(kJob, "content", peers); },
+              testing::ThrowsMessage<Unavailable>(HasSubstr("arrived damaged")));
+}
+
 TEST(Blobs, APutBlobIsOnThreeNodesAndCanBeFetchedAnywhere) {
   for (const std::string& content : {std::string(), kContent}) {
     LocalStores nodes(5);

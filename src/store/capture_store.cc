@@ -1,6 +1,7 @@
 #include "store/capture_store.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "store/folders.h"
 #include "store/routes.h"
@@ -22,6 +23,15 @@ struct RemoveCheckpoint {
   CheckpointId checkpoint;
 };
 
+struct ConfirmShard {
+  static constexpr char kName[] = "confirm-shard";
+  using Reply = bool;  // Whether the node holds it, intact.
+
+  NodeId node;
+  store::ShardName shard;
+  Bytes capture_size = 0;
+};
+
 // Where there are several hosts, none gets more shards than may be lost, if that leaves three.
 std::size_t choose_shard_count(Bytes size, const std::vector<Peer>& candidates) {
   std::map<std::string_view, std::size_t> nodes_by_host;
@@ -39,16 +49,55 @@ store::SpreadResult send_shards(HttpClient& client, const File& capture,
                                 std::stop_token stop) {
   store::ShardMaker maker(capture, code);
   const auto request = [&](std::size_t shard, const Peer& peer) {
-    return HttpCall{.to = peer.address,
-                    .method = "PUT",
-                    .target = store::shard_target(peer.id, code.name(shard)),
-                    .source = maker.source(shard)};
+    return HttpCall{
+        .to = peer.address,
+        .method = "PUT",
+        .target = fmt::format("{}?size={}", store::shard_target(peer.id, code.name(shard)),
+                              code.capture_size()),
+        .source = maker.source(shard)};
   };
   const Seconds syncing = store::disk_time(code.shard_size());
   return store::spread(client,
                        {code.shards(), candidates, request, store::kShardPatience + syncing,
                         store::kGiveUpAfter + syncing},
                        std::move(stop));
+}
+
+bool is_intact(const File& file, const store::ShardName& name, Bytes capture_size) {
+  const store::ShardCode code(name.checkpoint, name.rank, capture_size, name.shards);
+  if (file.size() != code.shard_size()) return false;
+  std::vector<std::byte> record(code.record_size());
+  for (std::uint64_t stripe = 0; stripe < code.stripes(); ++stripe) {
+    file.read(stripe * record.size(), record);
+    const Checksum due =
+        code.checksum_of(name.shard, stripe, std::span(record).first(code.cell_size()));
+    if (std::memcmp(&record[code.cell_size()], &due, sizeof due) != 0) return false;
+  }
+  return true;
+}
+
+// Renaming first lets one commit of the file system's journal serve all the syncs. A torn shard
+// under its final name is harmless, since readers check every cell, unless it replaces a good one.
+void keep(File& shard, const Path& path, const Disk& disk) {
+  store::make_folder(path.parent_path());
+  if (std::filesystem::exists(path)) shard.sync();
+  store::move_file(shard.path(), path);
+  shard.sync();
+  store::sync_way_to(path, disk.folder());
+}
+
+// Fills `file`, and returns the checksum of what it wrote.
+Checksum copy_capture(CaptureReader& reader, Rank rank, File& file) {
+  const Bytes size = file.size();
+  std::vector<std::byte> buffer(store::kCopyBuffer);
+  ChecksumStream written;
+  for (Bytes offset = 0; offset < size; offset += buffer.size()) {
+    const auto chunk = std::span(buffer).first(std::min(buffer.size(), size - offset));
+    reader.read(rank, offset, chunk);
+    written.add(chunk);
+    file.write(offset, chunk);
+  }
+  return written.finish();
 }
 
 }  // namespace
@@ -67,17 +116,23 @@ void CaptureStore::add_routes(HttpServer& server) {
   };
   server.route(store::upload_route(store::kShardRoute, self_.id, disk_, Disk::Need::kRecomputable),
                [=, this](const HttpRequest& request) {
-                 // Renaming first lets one commit of the file system's journal serve all the syncs.
-                 // A torn shard under its final name is harmless, since readers check every cell.
                  const Path path = path_named_by(request);
-                 store::make_folder(path.parent_path());
-                 store::move_file(request.upload->path(), path);
-                 request.upload->sync();
-                 store::sync_way_to(path, disk_.folder());
+                 const Bytes size = std::stoull(request.parameter("size"));
+                 const auto name = store::parse_shard_name(path);
+                 if (!name || !is_intact(*request.upload, *name, size)) {
+                   throw Corrupt("a shard of {} bytes arrived damaged", request.upload->size());
+                 }
+                 keep(*request.upload, path, disk_);
                  return HttpResponse{};
                });
   server.route({"GET", store::kShardRoute}, [=](const HttpRequest& request) {
     return HttpResponse::from_file(path_named_by(request));
+  });
+  serve<ConfirmShard>(server, Lane::kDisk, [this](const ConfirmShard& request) {
+    store::check_addressee(request.node, self_.id);
+    const Path path = folder_of(request.shard.checkpoint) / store::shard_file_name(request.shard);
+    return std::filesystem::exists(path) &&
+           is_intact(File::open(path), request.shard, request.capture_size);
   });
   serve<RemoveCheckpoint>(server, Lane::kDisk, [this](const RemoveCheckpoint& request) {
     remove(request.checkpoint);
@@ -86,7 +141,8 @@ void CaptureStore::add_routes(HttpServer& server) {
 }
 
 CapturePlacement CaptureStore::protect(const CheckpointId& checkpoint, Rank rank, const Path& file,
-                                       const std::vector<Peer>& live, std::stop_token stop) {
+                                       const std::vector<Peer>& live, std::stop_token stop,
+                                       const WritersCheck& check) {
   const store::Discarder discarder(file);
   const File capture = File::open(file);
   std::vector<Peer> candidates = store::in_random_order(live, {self_});
@@ -96,13 +152,50 @@ CapturePlacement CaptureStore::protect(const CheckpointId& checkpoint, Rank rank
     const store::ShardCode code(checkpoint, rank, capture.size(),
                                 choose_shard_count(capture.size(), candidates));
     store::SpreadResult result = send_shards(client_, capture, code, candidates, stop);
-    if (!result.holders.empty()) return {code.capture_size(), std::move(result.holders)};
+    if (!result.holders.empty()) {
+      if (check) check(capture);
+      return {code.capture_size(), std::move(result.holders)};
+    }
     std::erase_if(candidates, [&](const Peer& peer) { return result.failed.contains(peer.id); });
     if (candidates.size() <= kParityShards || round == kRounds) {
       throw Unavailable("cannot spread a capture of {} over {} nodes ({})",
                         format_bytes(code.capture_size()), code.shards(), result.last_error);
     }
   }
+}
+
+CaptureHealth CaptureStore::examine(const CheckpointId& checkpoint, Rank rank,
+                                    const CapturePlacement& placement,
+                                    const std::vector<Peer>& live, std::stop_token stop) {
+  const store::ShardCode code(checkpoint, rank, placement.size, placement.holders.size());
+  std::vector<Address> addresses;
+  std::vector<ConfirmShard> questions;
+  for (std::size_t shard = 0; shard < code.shards(); ++shard) {
+    const auto holder = std::ranges::find(live, placement.holders[shard], &Peer::id);
+    if (holder == live.end()) continue;
+    addresses.push_back(holder->address);
+    questions.push_back({holder->id, code.name(shard), placement.size});
+  }
+  const Seconds timeout = store::kShardPatience + store::disk_time(code.shard_size());
+  const auto question = [&](std::size_t i) { return questions[i]; };
+  std::size_t good = 0, silent = 0;
+  for (const auto& answer : call_each(client_, addresses, question, {timeout, std::move(stop)})) {
+    good += answer.reply.value_or(false);
+    silent += !answer.reply;
+  }
+  if (good == code.shards()) return CaptureHealth::kWhole;
+  return good + silent >= code.data_shards() ? CaptureHealth::kWorn : CaptureHealth::kLost;
+}
+
+CapturePlacement CaptureStore::protect_again(const CheckpointId& checkpoint, Rank rank,
+                                             const CapturePlacement& placement,
+                                             const std::vector<Peer>& live, std::stop_token stop) {
+  File file = disk_.create_scratch(placement.size, Disk::Need::kRecomputable);
+  const store::Discarder discarder(file.path());
+  std::vector<CapturePlacement> placements(rank + 1);
+  placements[rank] = placement;
+  const Checksum written = copy_capture(*open(checkpoint, placements, live, stop), rank, file);
+  return protect(checkpoint, rank, file.path(), live, stop, has_checksum(written));
 }
 
 std::unique_ptr<CaptureReader> CaptureStore::open(const CheckpointId& checkpoint,

@@ -37,6 +37,12 @@ struct LocalCheckpoint {
   Seconds age;      // Since the newest of them came.
 };
 
+enum class CaptureHealth {
+  kWhole,
+  kWorn,  // Some shards are lost, or their holders do not answer.
+  kLost,  // Too many are known to be.
+};
+
 // Reads the captures of one checkpoint, with about 1 MiB of buffers. For one thread.
 class CaptureReader {
  public:
@@ -56,7 +62,19 @@ class CaptureStore {
   // Returns once every shard is synced; call it on a background thread. Removes `file` whatever
   // happens. Throws Unavailable unless at least three nodes take a shard.
   CapturePlacement protect(const CheckpointId& checkpoint, Rank rank, const Path& file,
-                           const std::vector<Peer>& live, std::stop_token stop = {});
+                           const std::vector<Peer>& live, std::stop_token stop = {},
+                           const WritersCheck& check = {});
+
+  // Has the holders read their own shards through, so that damage on a wire is not taken for damage
+  // on a disk. Holders that are not in `live` count as lost.
+  CaptureHealth examine(const CheckpointId& checkpoint, Rank rank,
+                        const CapturePlacement& placement, const std::vector<Peer>& live,
+                        std::stop_token stop = {});
+
+  // Rebuilds a worn capture on this disk, and protects it anew. The old placement stays readable.
+  CapturePlacement protect_again(const CheckpointId& checkpoint, Rank rank,
+                                 const CapturePlacement& placement, const std::vector<Peer>& live,
+                                 std::stop_token stop = {});
 
   // `placements` is by rank. Holders that are not in `live` count as lost.
   std::unique_ptr<CaptureReader> open(const CheckpointId& checkpoint,

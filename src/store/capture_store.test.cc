@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "store/shard_names.h"
 #include "store/testing/local_stores.h"
 
 namespace harrow {
@@ -46,6 +47,52 @@ TEST(Captures, AnySizeSurvivesTheLossOfAnyTwoHolders) {
       }
     }
   }
+}
+
+TEST(Captures, OneThatIsProtectedAgainSurvivesTwoMoreLosses) {
+  LocalStores nodes(7);
+  const CapturePlacement first = protect(nodes);
+  CaptureStore& carer = nodes[6].captures;
+  EXPECT_EQ(carer.examine(kCheckpoint, 0, first, nodes.peers()), CaptureHealth::kWhole);
+  nodes[0].kill();
+  nodes[1].corrupt();
+  EXPECT_EQ(carer.examine(kCheckpoint, 0, first, nodes.peers()), CaptureHealth::kWorn);
+
+  const CapturePlacement second = carer.protect_again(kCheckpoint, 0, first, nodes.peers());
+  EXPECT_EQ(carer.examine(kCheckpoint, 0, second, nodes.peers()), CaptureHealth::kWhole);
+  nodes[2].wipe();
+  nodes[3].wipe();
+  EXPECT_TRUE(read_all(nodes, second) == kContent);
+}
+
+TEST(Captures, OneThatTheDiskDamagedBeforeItWasSentDoesNotCount) {
+  LocalStores nodes(3);
+  const Path file = nodes[0].write_scratch(kContent);
+  nodes[0].corrupt();
+  const WritersCheck check = has_checksum(checksum(bytes_of(kContent)));
+  EXPECT_THROW(nodes[0].captures.protect(kCheckpoint, 0, file, nodes.peers(), {}, check), Corrupt);
+}
+
+TEST(Captures, AShardThatIsDamagedOnItsWayDoesNotCount) {
+  LocalStores nodes(3);
+  HttpServer wire({{"127.0.0.1", 0}, "secret"});
+  wire.route({"PUT", store::kShardRoute}, [&](const HttpRequest& request) {
+    std::string target = request.path + "?";
+    for (const auto& [name, value] : request.parameters) {
+      if (request.path.find(value) == std::string::npos) target += name + "=" + value;
+    }
+    HttpCall call{
+        .to = nodes[2].peer.address, .method = "PUT", .target = target, .body = request.body};
+    call.body[100] ^= 1;
+    nodes[2].client.send(std::move(call)).check();
+    return HttpResponse{};
+  });
+  wire.start();
+  std::vector<Peer> peers = nodes.peers();
+  peers[2].address = wire.address();
+  const Path file = nodes[0].write_scratch(random_content(4321));
+  EXPECT_THAT([&] { nodes[0].captures.protect(kCheckpoint, 0, file, peers); },
+              testing::ThrowsMessage<Unavailable>(testing::HasSubstr("arrived damaged")));
 }
 
 TEST(Captures, ReadsGoAroundHoldersThatFailUnannounced) {

@@ -1,6 +1,7 @@
 #include "store/disk.h"
 
 #include "base/error.h"
+#include "base/file_chunks.h"
 #include "store/folders.h"
 #include "store/tunables.h"
 
@@ -12,6 +13,13 @@ Bytes what_is_left(Bytes amount, Bytes taken) {
 }
 
 }  // namespace
+
+WritersCheck has_checksum(Checksum expected) {
+  return [expected](const File& file) {
+    if (checksum_of(file) != expected)
+      throw Corrupt("the disk has damaged {}", file.path().string());
+  };
+}
 
 Disk::Disk(Path folder, Bytes budget)
     : folder_(std::filesystem::absolute(folder)), budget_(budget) {
@@ -25,11 +33,25 @@ Path Disk::scratch_path() {
   return folder_ / "scratch" / std::to_string(next_name_++);
 }
 
+Path Disk::reserve_scratch(Bytes size, Need need) {
+  Path path = scratch_path();
+  const std::lock_guard lock(mutex_);
+  take_room(size, need);
+  return path;
+}
+
 File Disk::create_scratch(Bytes size, Need need) {
   const Path path = scratch_path();
+  const std::lock_guard lock(mutex_);
+  take_room(size, need);
+  File file = File::create(path);
+  file.resize(size);  // So that the next measurement counts all of it.
+  return file;
+}
+
+void Disk::take_room(Bytes size, Need need) {
   const Bytes reserve =
       need == Need::kEssential ? 0 : std::min(store::kEssentialReserve, budget_ / 8);
-  const std::lock_guard lock(mutex_);
   // Removals are not counted, only found by measuring again.
   if (size > what_is_left(room_, reserve) ||
       Clock::now() - measured_at_ > store::kMeasurementLife) {
@@ -37,14 +59,12 @@ File Disk::create_scratch(Bytes size, Need need) {
     measured_at_ = Clock::now();
   }
   if (size > what_is_left(room_, reserve)) {
-    throw Unavailable("the disk has no room for {}: {} is free within its budget of {}",
-                      format_bytes(size), format_bytes(what_is_left(room_, reserve)),
-                      format_bytes(budget_));
+    const bool unlimited = budget_ == std::numeric_limits<Bytes>::max();
+    throw Unavailable("the disk has no room for {}: {} is free{}", format_bytes(size),
+                      format_bytes(what_is_left(room_, reserve)),
+                      unlimited ? "" : " within its budget of " + format_bytes(budget_));
   }
   room_ -= size;
-  File file = File::create(path);
-  file.resize(size);  // So that the next measurement counts all of it.
-  return file;
 }
 
 Bytes Disk::available() const {

@@ -2,11 +2,20 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <mutex>
 
+#include "base/checksum.h"
 #include "base/file.h"
 
 namespace harrow {
+
+// A store vouches for bytes only from the moment that it reads them, and they may have lain on the
+// disk for long before. So their writer checks them once more after that moment, and throws
+// Corrupt.
+using WritersCheck = std::function<void(const File&)>;
+
+WritersCheck has_checksum(Checksum expected);
 
 // For any number of threads.
 class Disk {
@@ -23,13 +32,17 @@ class Disk {
   // What can be recomputed may not take the last of the budget.
   enum class Need { kEssential, kRecomputable };
 
-  // A scratch file of `size` bytes. Throws Unavailable, with the figures, if there is no room.
+  // A name for a file of `size` bytes, or the file itself. Both throw Unavailable, with the
+  // figures, if there is no room.
+  Path reserve_scratch(Bytes size, Need need = Need::kEssential);
   File create_scratch(Bytes size, Need need = Need::kEssential);
 
   // What is left of the budget, or of the file system if that is less. Walks the folder.
   Bytes available() const;
 
  private:
+  void take_room(Bytes size, Need need);  // Under the lock.
+
   const Path folder_;
   const Bytes budget_;
   std::atomic<std::uint64_t> next_name_ = 0;

@@ -34,6 +34,7 @@ inline Seconds disk_time(Bytes size) {
 inline constexpr Seconds kLongestTransfer{24 * 3600};
 inline constexpr Seconds kSilenceCheckInterval{0.1};
 
+inline constexpr Seconds kRollCallTimeout{1};
 // For requests whose answer is not needed.
 inline constexpr Seconds kCourtesyTimeout{1};
 
@@ -48,6 +49,8 @@ inline constexpr Bytes kLeastShardSize = 256 * KiB;
 
 // A reader's buffer, filled ahead when reads are consecutive. Larger reads bypass it.
 inline constexpr Bytes kReadWindow = 768 * KiB;
+// For copying a capture out of that buffer.
+inline constexpr Bytes kCopyBuffer = 64 * KiB;
 // The most that is read again when a holder fails in the middle.
 inline constexpr Bytes kLargestFetch = 32 * MiB;
 

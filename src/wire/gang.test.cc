@@ -225,7 +225,9 @@ TEST(Gang, DamageToAnyByteOnTheWireBreaksTheGang) {
     if (damaged == kFrame) {
       EXPECT_THAT(member->wait(), testing::ElementsAre(7));
     } else {
-      EXPECT_EQ(failure_of([&] { member->wait(); }).peer, 0);
+      const GangBroken failure = failure_of([&] { member->wait(); });
+      EXPECT_EQ(failure.peer, 0);
+      EXPECT_TRUE(failure.damaged);
     }
   }
 }

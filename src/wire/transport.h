@@ -24,6 +24,8 @@ class GangBroken : public Unavailable {
   // The member whose link failed first, if known. It is a hint: that member may be healthy, and
   // have left because of another.
   std::optional<Rank> peer;
+  // That link delivered damaged bytes, so the fault is certainly at one of its ends.
+  bool damaged = false;
 };
 
 class Transport {

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/file_chunks.h"
 #include "execute/executor.h"
 
 namespace harrow {
@@ -22,14 +23,18 @@ struct FileCheckpoint : Checkpoint {
 // Takes a checkpoint at every chance, though only one member asks for it.
 struct EagerSupervisor : Supervisor {
   Wish checkpoint_wish(const Position&) override { return asks ? Wish::kDue : Wish::kNone; }
-  Path capture_path(const Position&) override {
+  Path capture_path(Bytes size) override {
+    announced = size;
     return folder.path() / std::to_string(captures.size());
   }
-  void captured(const Position& position, const std::optional<Path>& file) override {
-    captures[position] = file.value();
+  void captured(const Position& position, const std::optional<CaptureFile>& file) override {
+    captures[position] = file.value().path;
+    const File written = File::open(file->path);
+    HARROW_CHECK(written.size() == announced && checksum_of(written) == file->checksum);
   }
 
   bool asks = false;
+  Bytes announced = 0;
   TemporaryFolder folder;
   std::map<Position, Path> captures;
 };

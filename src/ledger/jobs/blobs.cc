@@ -22,10 +22,11 @@ BlobNeed read_blob_need(Ledger& ledger, const JobId& job) {
   return {.all = entries[0] || entries[1], .result = decode_entry<BlobRecord>(entries[2])};
 }
 
-bool replace_holders(Ledger& ledger, const BlobEntry& entry, std::vector<NodeId> holders) {
+bool replace_holders(Ledger& ledger, const BlobEntry& entry, std::vector<NodeId> holders,
+                     const Condition& fence) {
   const BlobRecord record{entry.blob.digest, entry.blob.size, std::move(holders)};
   return ledger
-      .commit_or_throw({.conditions = {modified_at(entry.key, entry.modified)},
+      .commit_or_throw({.conditions = {modified_at(entry.key, entry.modified), fence},
                         .puts = {{entry.key, encode(record)}}})
       .committed();
 }

@@ -26,7 +26,9 @@ struct BlobNeed {
 // For a job of which some blob has been seen.
 BlobNeed read_blob_need(Ledger& ledger, const JobId& job);
 
-// False, with nothing changed, if the entry has changed or gone since it was read.
-bool replace_holders(Ledger& ledger, const BlobEntry& entry, std::vector<NodeId> holders);
+// False, with nothing changed, if the entry has changed or gone since it was read, or if the
+// `fence` does not hold: copies that a repair made before a long pause may have been collected.
+bool replace_holders(Ledger& ledger, const BlobEntry& entry, std::vector<NodeId> holders,
+                     const Condition& fence);
 
 }  // namespace harrow

@@ -93,6 +93,10 @@ inline std::string checkpoints(const JobId& job) {
   return work(job) + "checkpoint/";
 }
 
+inline std::string checkpoint(const JobId& job, std::uint64_t slot) {
+  return checkpoints(job) + std::to_string(slot);
+}
+
 // So does all that is under this one.
 inline std::string work_blobs(const JobId& job) {
   return fmt::format("{}{}/work/", kBlobs, job);

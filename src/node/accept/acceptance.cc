@@ -5,6 +5,7 @@
 #include "base/file_chunks.h"
 #include "base/random.h"
 #include "ledger/jobs/keys.h"
+#include "network/leaf_file.h"
 #include "network/network_file.h"
 #include "node/accept/profile.h"
 #include "node/accept/upload.h"
@@ -24,12 +25,15 @@ JobId new_job_id(WallTime now) {
   return {fmt::format("j{:011x}{}", static_cast<std::uint64_t>(now.count() * 1000), random_hex(4))};
 }
 
-Submission read_submission(const Upload& upload, Bytes cap) {
-  if (!upload.sha256.empty() && digest_of(*upload.body).hex() != upload.sha256) {
+// `taken` is what has been cut from the front of its body.
+void check_intact(const Upload& upload, std::string_view taken) {
+  if (!upload.sha256.empty() && digest_of(*upload.body, taken).hex() != upload.sha256) {
     throw Corrupt("the upload does not match its Harrow-SHA256 header; send it again");
   }
-  const Bytes longest_line = (cap - gang_allowance(cap)) / kOptionsExpansion;
-  Submission submission = parse_submission(take_options(*upload.body, longest_line));
+}
+
+Submission read_submission(const Upload& upload, const std::string& options) {
+  Submission submission = parse_submission(options);
   if (submission.owner.empty()) submission.owner = upload.caller.owner;
   if (submission.owner != upload.caller.owner && !upload.caller.administrator) {
     throw HttpError(403, "only an administrator may submit for '{}'", submission.owner);
@@ -87,20 +91,31 @@ Acceptance::Acceptance(const NodeConfig& config, const NodeParts& parts)
     : config_(config), parts_(parts), plans_(parts.disk, parts.server, parts.client) {}
 
 JobId Acceptance::accept(const Upload& upload, std::stop_token stop) {
-  const Submission submission = read_submission(upload, config_.memory_cap);
+  check_intact(upload, "");
+  const Bytes cap = config_.memory_cap, whole = upload.body->size();
+  const std::string options =
+      take_options(*upload.body, (cap - gang_allowance(cap)) / kOptionsExpansion);
+  try {
+    return accept(upload, read_submission(upload, options), stop);
+  } catch (const Refused&) {
+    // A refusal is final, so it must not come from damage on our own disk.
+    check_intact(upload, upload.body->size() < whole ? options + '\n' : "");
+    throw;
+  }
+}
+
+JobId Acceptance::accept(const Upload& upload, const Submission& submission, std::stop_token stop) {
   if (!upload.idempotency_key.empty()) {
     const auto earlier = find_job_by_key(parts_.ledger, submission.owner, upload.idempotency_key);
     if (earlier) return *earlier;
   }
   const TemporaryFolder folder(parts_.disk.scratch_path().parent_path());
-  NewJob job{.record = prepare(upload, submission, folder.path(), stop),
-             .idempotency_key = upload.idempotency_key};
-  return store_and_commit(std::move(job), folder.path(), stop);
+  return store_and_commit(prepare(upload, submission, folder.path(), stop), folder.path(), stop);
 }
 
 // Leaves the leaf file and the plan in `folder`.
-JobRecord Acceptance::prepare(const Upload& upload, const Submission& submission,
-                              const Path& folder, std::stop_token stop) {
+NewJob Acceptance::prepare(const Upload& upload, const Submission& submission, const Path& folder,
+                           std::stop_token stop) {
   const Census census = take_census();
   PlanningMemory memory(config_.memory_cap, parts_.gang_memory, stop);
   const Network network = unpack(upload.body->path(), folder / kLeafFile, memory);
@@ -108,15 +123,19 @@ JobRecord Acceptance::prepare(const Upload& upload, const Submission& submission
   const auto began = Clock::now();
   Plan plan = plan_job(network, submission, census, memory);
   plan.checks = submission.checks_for(plan, folder / kLeafFile);
-  File::create(folder / kPlanFile).write(0, bytes_of(encode_plan(plan)));
-  return {.id = new_job_id(upload.arrived_at),
-          .owner = submission.owner,
-          .name = submission.name,
-          .priority = submission.priority,
-          .tolerance = submission.tolerance,
-          .shape = shape_of(plan),
-          .submitted_at = upload.arrived_at,
-          .planning_time = Clock::now() - began};
+  const std::string encoded = encode_plan(plan);
+  File::create(folder / kPlanFile).write(0, bytes_of(encoded));
+  JobRecord record{.id = new_job_id(upload.arrived_at),
+                   .owner = submission.owner,
+                   .name = submission.name,
+                   .priority = submission.priority,
+                   .tolerance = submission.tolerance,
+                   .shape = shape_of(plan),
+                   .submitted_at = upload.arrived_at,
+                   .planning_time = Clock::now() - began};
+  return {.record = std::move(record),
+          .plan = {digest(bytes_of(encoded))},
+          .idempotency_key = upload.idempotency_key};
 }
 
 // Also makes sure of the memory to plan the network in.
@@ -147,14 +166,13 @@ Network Acceptance::unpack(const Path& npz, const Path& leaf_file, PlanningMemor
 
 Acceptance::Census Acceptance::take_census() const {
   std::vector<NodeProfile> known, live;
-  std::vector<Peer> peers;
+  std::vector<Peer> peers, unlisted;
   for (NodeStatus& node : read_all_nodes(parts_.ledger)) {
-    if (node.alive) {
-      peers.push_back(peer_of(node.profile));
-      live.push_back(node.profile);
-    }
+    (node.alive ? peers : unlisted).push_back(peer_of(node.profile));
+    if (node.alive) live.push_back(node.profile);
     known.push_back(std::move(node.profile));
   }
+  require_settled(parts_.client, live.size(), unlisted);
   if (live.size() < kLeastNodes) {
     throw Refused("a job must survive two failures, which takes {} live nodes, but there are {}",
                   kLeastNodes, live.size());
@@ -188,8 +206,12 @@ JobId Acceptance::store_and_commit(NewJob job, const Path& folder, std::stop_tok
   const std::vector<Peer> live = peers_of(read_live_nodes(parts_.ledger));
 
   const AcceptanceMark mark(parts_.ledger, id, parts_.self());
-  job.leaves = record_of(parts_.blobs.put(id, folder / kLeafFile, live, stop));
-  job.plan = record_of(parts_.blobs.put(id, folder / kPlanFile, live, stop));
+  const auto check_leaves = [](const File& file) { LeafReader(file.path()).read_through(); };
+  const auto check_plan = [&](const File& file) {
+    if (digest_of(file) != job.plan.digest) throw Corrupt("this node's disk has damaged the plan");
+  };
+  job.leaves = record_of(parts_.blobs.put(id, folder / kLeafFile, live, stop, check_leaves));
+  job.plan = record_of(parts_.blobs.put(id, folder / kPlanFile, live, stop, check_plan));
   job.record.accepted_at = wall_now();
   const JobId accepted = create_job(parts_.ledger, job, {.conditions = {mark.stands()}});
   if (accepted == id) {

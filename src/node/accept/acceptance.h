@@ -38,8 +38,9 @@ class Acceptance {
   struct Census;
 
   Census take_census() const;
-  JobRecord prepare(const Upload& upload, const Submission& submission, const Path& folder,
-                    std::stop_token stop);
+  JobId accept(const Upload& upload, const Submission& submission, std::stop_token stop);
+  NewJob prepare(const Upload& upload, const Submission& submission, const Path& folder,
+                 std::stop_token stop);
   Network unpack(const Path& npz, const Path& leaf_file, PlanningMemory& memory) const;
   Plan plan_job(const Network& network, const Submission& submission, const Census& census,
                 const PlanningMemory& memory);

@@ -3,6 +3,10 @@
 #include <algorithm>
 #include <map>
 
+#include "node/config.h"
+#include "node/tunables.h"
+#include "store/roll_call.h"
+
 namespace harrow {
 namespace {
 
@@ -37,6 +41,20 @@ ClusterProfile profile_of(std::vector<NodeProfile> nodes) {
           .memory = memory,
           .threads = nodes[nodes.size() / 2].threads,
           .cores = count_cores(nodes)};
+}
+
+void require_settled(HttpClient& client, std::size_t live, const std::vector<Peer>& unlisted) {
+  const auto matter = [&](std::size_t more) {
+    return live < kLeastNodes ? live + more >= kLeastNodes : more > live;
+  };
+  if (!matter(unlisted.size())) return;
+  const std::size_t asked = std::min(unlisted.size(), kRollCallSize);
+  const auto present = call_roll(client, {unlisted.begin(), unlisted.begin() + asked}).present;
+  const std::size_t returning = unlisted.size() * present.size() / asked;
+  if (matter(returning)) {
+    throw Unavailable("{} nodes are live, and {} are joining again; try again shortly", live,
+                      returning);
+  }
 }
 
 }  // namespace harrow

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "store/testing/local_stores.h"
+
 namespace harrow {
 namespace {
 
@@ -30,6 +32,17 @@ TEST(Profile, OneLargeNodeDoesNotHideTheOthers) {
   nodes.push_back(node("a", 256 * MiB));
   EXPECT_EQ(profile_of(nodes).nodes, 7u);
   EXPECT_EQ(profile_of(nodes).memory, 64 * MiB);
+}
+
+TEST(Profile, NodesThatHaveOnlyLostTheirLeasesAreAwaitedButDeadOnesAreNot) {
+  LocalStores unlisted(6);
+  HttpClient& client = unlisted[0].client;
+  EXPECT_THROW(require_settled(client, 1, unlisted.peers()), Unavailable);
+  EXPECT_THROW(require_settled(client, 5, unlisted.peers()), Unavailable);
+  EXPECT_NO_THROW(require_settled(client, 20, unlisted.peers()));
+  for (const int dead : {1, 2, 3}) unlisted[dead].kill();
+  EXPECT_NO_THROW(require_settled(client, 1, unlisted.peers()));
+  EXPECT_NO_THROW(require_settled(client, 5, unlisted.peers()));
 }
 
 }  // namespace

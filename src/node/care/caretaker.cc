@@ -5,15 +5,13 @@
 
 #include <algorithm>
 
-#include "ledger/election.h"
 #include "node/care/policy.h"
 #include "node/tunables.h"
 #include "schedule/peers.h"
+#include "store/roll_call.h"
 
 namespace harrow {
 namespace {
-
-constexpr char kRole[] = "caretaker";
 
 // When work that took `spent` may be done again, to stay within its share of the time.
 Clock::time_point after_rest(Seconds spent, Seconds least = {}) {
@@ -23,41 +21,64 @@ Clock::time_point after_rest(Seconds spent, Seconds least = {}) {
 
 }  // namespace
 
-Caretaker::Caretaker(const NodeParts& parts) : parts_(parts) {}
+Caretaker::Caretaker(const NodeParts& parts) : parts_(parts), office_(parts) {}
 
 void Caretaker::tend(std::stop_token stop) {
-  if (!hold_office()) return live_.reset();
-  if (!live_) live_ = std::make_unique<LiveNodes>(parts_.ledger);
+  if (!office_.hold()) return leave_office();
+  if (!live_) {
+    spdlog::info("taking care of repairs");
+    checkpoints_.emplace(parts_, live_.emplace(parts_.ledger));
+  }
+  if (checkpoints_->take_failure() && step_aside()) return;
   const auto live = live_->snapshot();
   if (!live) return;
-  if (Clock::now() >= next_scan_) repair_doubtful(*live, stop);
-  if (Clock::now() >= next_scrub_) scrub_some(*live, stop);
+  if (Clock::now() >= next_scan_) repair_doubtful(without_dead_holders(*live, stop), stop);
+  if (live_ && Clock::now() >= next_scrub_) scrub_some(*live, stop);
 }
 
-bool Caretaker::hold_office() {
-  const std::optional<LiveNode> self = parts_.self();
-  if (!self || !(live_ || parts_.may_allocate())) return false;
-  return campaign(parts_.ledger, kRole, *self).incarnation == self->incarnation;
+bool Caretaker::step_aside() {
+  if (!office_.step_aside()) return false;
+  spdlog::info("leaving repairs to another voter");
+  leave_office();
+  return true;
+}
+
+void Caretaker::leave_office() {
+  checkpoints_.reset();
+  live_.reset();
+}
+
+LiveNodes::Snapshot Caretaker::without_dead_holders(LiveNodes::Snapshot live,
+                                                    std::stop_token stop) {
+  std::vector<Peer> asked;
+  while (!unasked_holders_.empty() && asked.size() < kRollCallSize) {
+    const auto node = live.find(unasked_holders_.extract(unasked_holders_.begin()).value());
+    if (node != live.end()) asked.push_back(peer_of(node->second.profile));
+  }
+  for (const Peer& dead : call_roll(parts_.client, asked, stop).dead) live.erase(dead.id);
+  return live;
 }
 
 void Caretaker::repair_doubtful(const LiveNodes::Snapshot& live, std::stop_token stop) {
   Seconds reading{};
   std::set<std::string> forgotten = failed_;
+  std::set<NodeId> holders;
   for (std::string after; !stop.stop_requested();) {
     const auto began = Clock::now();
     const std::vector<BlobEntry> page = read_blobs_after(parts_.ledger, after, kBlobsPerPage);
     reading += Clock::now() - began;
     for (const BlobEntry& entry : page) {
       forgotten.erase(entry.key);
-      if (failed_.contains(entry.key) || needs_repair(entry.blob, live, trusted_)) {
-        repair(entry, live, stop);
-      }
+      holders.insert(entry.blob.holders.begin(), entry.blob.holders.end());
+      const bool doubtful = failed_.contains(entry.key) || needs_repair(entry.blob, live, trusted_);
+      if (doubtful && !repair(entry, live, stop) && step_aside()) return;
     }
     if (page.size() < kBlobsPerPage) break;
     after = page.back().key;
   }
   for (const std::string& key : forgotten) failed_.erase(key);
-  for (const auto& [id, node] : live) trusted_ = std::max(trusted_, node.incarnation);
+  if (unasked_holders_.empty()) unasked_holders_ = std::move(holders);
+  trusted_ = std::max(trusted_, newest_incarnation(live));
   next_scan_ = after_rest(reading);
 }
 
@@ -74,22 +95,23 @@ void Caretaker::scrub_some(const LiveNodes::Snapshot& live, std::stop_token stop
   next_scrub_ = after_rest(Clock::now() - began, page.empty() ? kScrubPeriod : Seconds::zero());
 }
 
-void Caretaker::repair(const BlobEntry& entry, const LiveNodes::Snapshot& live,
+bool Caretaker::repair(const BlobEntry& entry, const LiveNodes::Snapshot& live,
                        std::stop_token stop) {
-  std::vector<Peer> peers;
-  for (const auto& [id, node] : live) peers.push_back(peer_of(node.profile));
   try {
-    const auto holders = parts_.blobs.repair(stored_blob(entry.job, entry.blob), peers, stop);
+    const auto holders =
+        parts_.blobs.repair(stored_blob(entry.job, entry.blob), peers_of(live), stop);
     if (!std::ranges::is_permutation(holders, entry.blob.holders)) {
-      if (!replace_holders(parts_.ledger, entry, holders)) return;
+      if (!replace_holders(parts_.ledger, entry, holders, office_.fence())) return true;
       spdlog::info("job {}: {} is now held by {}", entry.job, entry.key, fmt::join(holders, ", "));
     }
     failed_.erase(entry.key);
+    return true;
   } catch (const Unavailable& error) {
     if (stop.stop_requested()) throw;
     if (failed_.insert(entry.key).second) {
       spdlog::warn("job {}: cannot yet repair {}: {}", entry.job, entry.key, error.what());
     }
+    return false;
   }
 }
 

@@ -1,4 +1,5 @@
-// Keeps three good copies of every blob in the ledger, so that two more failures can be survived.
+// Keeps three good copies of every blob in the ledger, and every checkpoint whole, so that two more
+// failures can be survived.
 //
 // One voter is elected for this. Two caretakers at once would only waste work: holders change by
 // compare-and-swap, and only to nodes that have just checked and synced their copy.
@@ -9,7 +10,8 @@
 
 #include "ledger/jobs/blobs.h"
 #include "ledger/live_nodes.h"
-#include "schedule/node_parts.h"
+#include "node/care/checkpoint_care.h"
+#include "node/care/office.h"
 
 namespace harrow {
 
@@ -22,15 +24,22 @@ class Caretaker {
   void tend(std::stop_token stop);
 
  private:
-  bool hold_office();
+  bool step_aside();
+  void leave_office();
+  LiveNodes::Snapshot without_dead_holders(LiveNodes::Snapshot live, std::stop_token stop);
   void repair_doubtful(const LiveNodes::Snapshot& live, std::stop_token stop);
   void scrub_some(const LiveNodes::Snapshot& live, std::stop_token stop);
-  void repair(const BlobEntry& entry, const LiveNodes::Snapshot& live, std::stop_token stop);
+  // False if it failed.
+  bool repair(const BlobEntry& entry, const LiveNodes::Snapshot& live, std::stop_token stop);
 
   const NodeParts& parts_;
-  std::unique_ptr<LiveNodes> live_;  // While in office.
-  Incarnation trusted_;              // The copies of nodes up to this one have been checked,
-  std::set<std::string> failed_;     // but for these entries.
+  Office office_;
+  std::optional<LiveNodes> live_;  // These two exist while in office.
+  std::optional<CheckpointCare> checkpoints_;
+
+  std::set<NodeId> unasked_holders_;
+  Incarnation trusted_;           // The copies of nodes up to this one have been checked,
+  std::set<std::string> failed_;  // but for these entries.
   std::string scrubbed_up_to_;
   Clock::time_point next_scan_;
   Clock::time_point next_scrub_;

@@ -36,7 +36,11 @@ void Collector::collect_blobs(const JobId& job, Seconds elapsed) {
   const BlobNeed need = read_blob_need(parts_.ledger, job);
   if (!need.all && !need.result) return parts_.blobs.remove_job(job);
   for (const LocalBlob& copy : copies) {
-    if (is_garbage(copy, need, self_)) parts_.blobs.remove(copy.blob);
+    if (!is_garbage(copy, need, self_)) continue;
+    // A repair may have made this node a holder of the result since the ledger was read.
+    const bool is_result = copy.blob.digest == need.result->digest;
+    is_result ? parts_.blobs.remove_if_older(copy.blob, kSurplusCopyAge)
+              : parts_.blobs.remove(copy.blob);
   }
 }
 

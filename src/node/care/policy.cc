@@ -7,12 +7,22 @@
 
 namespace harrow {
 
-bool needs_repair(const BlobRecord& blob, const LiveNodes::Snapshot& live, Incarnation trusted) {
-  const auto is_trusted = [&](const NodeId& holder) {
+bool all_trusted(const std::vector<NodeId>& holders, const LiveNodes::Snapshot& live,
+                 Incarnation trusted) {
+  return std::ranges::all_of(holders, [&](const NodeId& holder) {
     const auto node = live.find(holder);
     return node != live.end() && node->second.incarnation <= trusted;
-  };
-  return blob.holders.size() < kBlobCopies || !std::ranges::all_of(blob.holders, is_trusted);
+  });
+}
+
+Incarnation newest_incarnation(const LiveNodes::Snapshot& live) {
+  Incarnation newest;
+  for (const auto& [id, node] : live) newest = std::max(newest, node.incarnation);
+  return newest;
+}
+
+bool needs_repair(const BlobRecord& blob, const LiveNodes::Snapshot& live, Incarnation trusted) {
+  return blob.holders.size() < kBlobCopies || !all_trusted(blob.holders, live, trusted);
 }
 
 bool collection_is_due(Seconds age, Seconds elapsed) {

@@ -7,6 +7,12 @@
 
 namespace harrow {
 
+// Whether all are live, and none has started anew since `trusted`.
+bool all_trusted(const std::vector<NodeId>& holders, const LiveNodes::Snapshot& live,
+                 Incarnation trusted);
+
+Incarnation newest_incarnation(const LiveNodes::Snapshot& live);
+
 // Whether a blob's copies should be checked at once: one is missing, or its holder has started
 // anew, perhaps on a wiped or old disk, since all holders up to `trusted` were checked.
 bool needs_repair(const BlobRecord& blob, const LiveNodes::Snapshot& live, Incarnation trusted);

@@ -35,7 +35,7 @@ Finding lost_members(const Gang& gang) {
 }
 
 // Few members that between them are on every cut link: each time, the one that is on the most.
-Finding cut_links(const Gang& gang, const NodeId& coordinator) {
+Finding cut_links(const Gang& gang, const NodeId& coordinator, LinkRecord& record) {
   std::set<std::pair<Rank, Rank>> links;
   for (Rank rank = 0; rank < gang.size(); ++rank) {
     if (!gang.seats[rank].failure) continue;
@@ -49,6 +49,10 @@ Finding cut_links(const Gang& gang, const NodeId& coordinator) {
   finding = {Cause::kCutLinks,
              fmt::format("nodes {} and {} cannot reach each other", node(links.begin()->first).id,
                          node(links.begin()->second).id)};
+  for (const auto& [one, other] : links) {
+    ++record[node(one)];
+    ++record[node(other)];
+  }
   while (!links.empty()) {
     std::map<Rank, std::size_t> counts;
     for (const auto& [one, other] : links) {
@@ -56,7 +60,8 @@ Finding cut_links(const Gang& gang, const NodeId& coordinator) {
       ++counts[other];
     }
     const Rank worst = std::ranges::max_element(counts, {}, [&](const auto& count) {
-                         return std::pair(count.second, node(count.first).id != coordinator);
+                         const NodeRef& end = node(count.first);
+                         return std::tuple(count.second, record[end], end.id != coordinator);
                        })->first;
     finding.culprits.push_back(node(worst));
     std::erase_if(links, [&](auto link) { return link.first == worst || link.second == worst; });
@@ -66,13 +71,13 @@ Finding cut_links(const Gang& gang, const NodeId& coordinator) {
 
 }  // namespace
 
-Finding examine(const Gang& gang, const NodeId& coordinator) {
+Finding examine(const Gang& gang, const NodeId& coordinator, LinkRecord& record) {
   for (Finding finding : {
            failures_of(gang, Failure::Kind::kDeterministic, Cause::kDeterministic),
            lost_members(gang),
            failures_of(gang, Failure::Kind::kOwn, Cause::kOwnTrouble),
            failures_of(gang, Failure::Kind::kCheckpoint, Cause::kCheckpoint),
-           cut_links(gang, coordinator),
+           failures_of(gang, Failure::Kind::kRestore, Cause::kRestore),
        }) {
     if (finding.cause == Cause::kUnknown) continue;
     const bool innocent =
@@ -80,6 +85,8 @@ Finding examine(const Gang& gang, const NodeId& coordinator) {
     if (innocent) finding.culprits.clear();
     return finding;
   }
+  const Finding links = cut_links(gang, coordinator, record);
+  if (links.cause != Cause::kUnknown) return links;
   const Finding broken = failures_of(gang, Failure::Kind::kGangBroken, Cause::kUnknown);
   return {.message = broken.culprits.empty() ? "its gang stalled" : broken.message};
 }

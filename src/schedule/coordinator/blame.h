@@ -14,6 +14,7 @@ struct Finding {
     kLostMembers,
     kOwnTrouble,
     kCheckpoint,
+    kRestore,
     kCutLinks,
     kUnknown,
   };
@@ -23,9 +24,12 @@ struct Finding {
   std::vector<NodeRef> culprits;
 };
 
-// The first cause that applies, in the order above. Of the two ends of a cut link it spares
-// `coordinator`.
-Finding examine(const Gang& gang, const NodeId& coordinator);
+// How many bad links each node has been an end of.
+using LinkRecord = std::map<NodeRef, unsigned>;
+
+// The first cause that applies, in the order above. Of the two ends of a bad link it blames the one
+// with the worse record, which it keeps up, and otherwise spares `coordinator`.
+Finding examine(const Gang& gang, const NodeId& coordinator, LinkRecord& record);
 
 // Nodes that failed the job lately. It is forgiving, because it may be wrong about who was at
 // fault.

@@ -20,10 +20,15 @@ Gang broken_gang(int size) {
   return gang;
 }
 
+Finding examine_afresh(const Gang& gang, int coordinator) {
+  LinkRecord record;
+  return examine(gang, node(coordinator).id, record);
+}
+
 TEST(Blame, TheMemberWithAnErrorOfItsOwnIsBlamedAndNotItsBystanders) {
   Gang gang = broken_gang(4);
   gang.seats[2].failure = Failure{Failure::Kind::kOwn, "the disk is full"};
-  const Finding finding = examine(gang, node(0).id);
+  const Finding finding = examine_afresh(gang, 0);
   EXPECT_THAT(finding.culprits, ElementsAre(node(2)));
   EXPECT_EQ(finding.message, "node 2: the disk is full");
 }
@@ -31,14 +36,22 @@ TEST(Blame, TheMemberWithAnErrorOfItsOwnIsBlamedAndNotItsBystanders) {
 TEST(Blame, TheNodeOnTheMostCutLinksIsLeftOut) {
   Gang gang = broken_gang(5);
   for (const int rank : {0, 1, 4}) gang.seats[rank].failure->unlinked = {3};
-  EXPECT_THAT(examine(gang, node(0).id).culprits, ElementsAre(node(3)));
+  EXPECT_THAT(examine_afresh(gang, 0).culprits, ElementsAre(node(3)));
 }
 
 TEST(Blame, OfOneCutLinkTheCoordinatorsEndIsSpared) {
   Gang gang = broken_gang(3);
   gang.seats[2].failure->unlinked = {0};
-  EXPECT_THAT(examine(gang, node(0).id).culprits, ElementsAre(node(2)));
-  EXPECT_THAT(examine(gang, node(2).id).culprits, ElementsAre(node(0)));
+  EXPECT_THAT(examine_afresh(gang, 0).culprits, ElementsAre(node(2)));
+  EXPECT_THAT(examine_afresh(gang, 2).culprits, ElementsAre(node(0)));
+}
+
+TEST(Blame, ANodeAtTheEndOfOneBadLinkAfterAnotherIsLeftOutThoughItCoordinates) {
+  LinkRecord record;
+  Gang first = broken_gang(3), second = first;
+  first.seats[1].failure->unlinked = second.seats[2].failure->unlinked = {0};
+  EXPECT_THAT(examine(first, node(0).id, record).culprits, ElementsAre(node(1)));
+  EXPECT_THAT(examine(second, node(0).id, record).culprits, ElementsAre(node(0)));
 }
 
 TEST(ShunList, ANodeThatFailsAgainIsShunnedForLonger) {

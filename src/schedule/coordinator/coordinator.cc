@@ -137,7 +137,7 @@ void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
 
   book_.set_checkpoint(slot, std::move(manifest));
   checkpoints_.measured(std::ranges::max(captures, {}, &Capture::cost).cost);
-  unexplained_failures_ = 0;
+  note_work_saved();
   write_within({});
   if (gang.retiring && !gang.broken_at) {
     disband(gang.epoch);
@@ -157,7 +157,7 @@ void Coordinator::note_finished(Gang& gang, const Finished& finished) {
   interrupted_.erase(task);
   book_.add_sum(task, finished.sum);
   slices_finished_ += slices_in(shape_, task);
-  unexplained_failures_ = 0;
+  note_work_saved();
   if (has_work_to_give() && !gang.retiring && !gang.broken_at) return assign(gang);
 
   gang.assignment.kind = Assignment::Kind::kNone;
@@ -209,7 +209,10 @@ void Coordinator::write_if_due() {
 
 Snapshot Coordinator::snapshot() {
   progress_.steps_done = std::max(progress_.steps_done, steps_done());
-  const bool held_up = !end_ && gangs_.empty() && !demand_.shunned.empty();
+  // A job that may at once get a node in place of a shunned one is not held up yet.
+  const bool short_of_nodes =
+      !demand_.shunned.empty() && (now_ >= form_not_before_ || loan_.paused);
+  const bool held_up = !end_ && gangs_.empty() && (short_of_nodes || resting());
   progress_.trouble = held_up ? last_trouble_ : "";
   Snapshot snapshot{.progress = progress_, .demand = demand_, .end = end_};
   for (const auto& [epoch, gang] : gangs_) {

@@ -85,7 +85,10 @@ class Coordinator {
   void open_inquiry(Gang& gang);
   void close_inquiry(Epoch epoch);
   void act_on(const Finding& finding, const Gang& gang);
-  void give_up_checkpoint(const Assignment& assignment);
+  void give_up_checkpoint(const Manifest& manifest);
+  void rest_if_all_fail(const NodeRef& troubled);
+  void note_work_saved();
+  bool resting() const { return now_ < rest_until_; }
   void shun(const NodeRef& node);
   void resign_if_cut_off();
 
@@ -119,10 +122,15 @@ class Coordinator {
   Seconds form_not_before_{};
   std::string last_trouble_;             // Why nodes that are alive were shunned.
   std::set<std::uint64_t> interrupted_;  // Tasks that have not advanced since a failure.
+  LinkRecord bad_links_;
   std::map<CheckpointId, unsigned> failed_restores_;
+  std::map<CheckpointId, std::set<NodeId>> failed_readers_;
   std::map<std::uint64_t, unsigned> deterministic_failures_;  // By task.
   unsigned unexplained_failures_ = 0;                         // Since work was last saved.
-  std::optional<Seconds> losing_members_since_;               // Unless a gang has advanced since.
+  std::set<NodeId> troubled_;  // Likewise: nodes that failed with troubles of their own,
+  unsigned rests_ = 0;         // and how often the job has paused for that.
+  Seconds rest_until_{};
+  std::optional<Seconds> losing_members_since_;  // Unless a gang has advanced since.
 };
 
 }  // namespace harrow::schedule

@@ -59,6 +59,7 @@ const Manifest* JobBook::checkpoint(std::uint64_t slot) const {
 
 void JobBook::set_checkpoint(std::uint64_t slot, Manifest manifest) {
   drop_checkpoint(slot);
+  manifest.slot = slot;
   manifests_[slot] = std::move(manifest);
   changed_slots_.insert(slot);
 }
@@ -131,7 +132,7 @@ void JobBook::write_sums(Transaction& transaction) {
 
 void JobBook::write_checkpoints(Transaction& transaction) {
   for (const std::uint64_t slot : std::exchange(changed_slots_, {})) {
-    std::string key = job_keys::checkpoints(job_) + std::to_string(slot);
+    std::string key = job_keys::checkpoint(job_, slot);
     if (const Manifest* manifest = checkpoint(slot)) {
       transaction.puts.push_back({std::move(key), encode(*manifest)});
     } else {

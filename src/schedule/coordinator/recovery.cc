@@ -9,6 +9,15 @@
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
+namespace {
+
+// Adds a node, and returns whether there are now too many for the fault to be theirs.
+bool tally(std::set<NodeId>& nodes, const NodeRef& node) {
+  nodes.insert(node.id);
+  return nodes.size() > kFaultyNodes;
+}
+
+}  // namespace
 
 void Coordinator::on_unreachable(const Letter& letter, Seconds now) {
   const auto found = gangs_.find(letter.summons.gang);
@@ -76,7 +85,7 @@ void Coordinator::open_inquiry(Gang& gang) {
 void Coordinator::close_inquiry(Epoch epoch) {
   if (!gangs_.contains(epoch)) return;
   const Gang gang = gangs_.at(epoch);
-  const Finding finding = examine(gang, settings_.self.id);
+  const Finding finding = examine(gang, settings_.self.id, bad_links_);
   spdlog::warn("job {}: gang {} of {} nodes broke at step {}: {}", job_, epoch, gang.size(),
                gang.step, finding.message);
   progress_.steps_done = std::max(progress_.steps_done, steps_done());
@@ -90,6 +99,7 @@ void Coordinator::close_inquiry(Epoch epoch) {
 
 void Coordinator::act_on(const Finding& finding, const Gang& gang) {
   const Assignment& assignment = gang.assignment;
+  const std::optional<Manifest>& checkpoint = assignment.resume_from;
   switch (finding.cause) {
     case Finding::Cause::kDeterministic:
       if (++deterministic_failures_[assignment.task] < kAttempts) return;
@@ -97,12 +107,23 @@ void Coordinator::act_on(const Finding& finding, const Gang& gang) {
     case Finding::Cause::kLostMembers:
       return resign_if_cut_off();
     case Finding::Cause::kOwnTrouble:
+      rest_if_all_fail(finding.culprits.front());
+      [[fallthrough]];
     case Finding::Cause::kCutLinks:
       unexplained_failures_ = 0;
       last_trouble_ = finding.message;
       return;
     case Finding::Cause::kCheckpoint:
-      return give_up_checkpoint(assignment);
+      if (checkpoint && ++failed_restores_[checkpoint->id] >= kAttempts)
+        give_up_checkpoint(*checkpoint);
+      return;
+    case Finding::Cause::kRestore:
+      // Readers are left out one by one, until more have failed than could be at fault themselves.
+      last_trouble_ = finding.message;
+      if (checkpoint && tally(failed_readers_[checkpoint->id], finding.culprits.front())) {
+        give_up_checkpoint(*checkpoint);
+      }
+      return;
     case Finding::Cause::kUnknown:
       // Forming the next gang shows a link that is cut outright. Any other fault is found by
       // leaving out each member in turn.
@@ -112,13 +133,23 @@ void Coordinator::act_on(const Finding& finding, const Gang& gang) {
   }
 }
 
-void Coordinator::give_up_checkpoint(const Assignment& assignment) {
-  const std::optional<Manifest>& tried = assignment.resume_from;
-  if (!tried || ++failed_restores_[tried->id] < kAttempts) return;
-  const std::uint64_t slot =
-      tried->position.invariant() ? invariant_slot(assignment.task) : assignment.task;
-  const Manifest* kept = book_.checkpoint(slot);
-  if (kept && kept->id == tried->id) book_.drop_checkpoint(slot);
+void Coordinator::give_up_checkpoint(const Manifest& manifest) {
+  const Manifest* kept = book_.checkpoint(manifest.slot);
+  if (kept && kept->id == manifest.id) book_.drop_checkpoint(manifest.slot);
+}
+
+// When node after node fails, the want is the cluster's: of disk, usually. Trying all the others
+// would only keep them from the jobs whose end will make room.
+void Coordinator::rest_if_all_fail(const NodeRef& troubled) {
+  if (!tally(troubled_, troubled) || resting()) return;
+  rest_until_ = now_ + backed_off(kRestTime, rests_++);
+}
+
+void Coordinator::note_work_saved() {
+  unexplained_failures_ = 0;
+  troubled_.clear();
+  rests_ = 0;
+  rest_until_ = {};
 }
 
 void Coordinator::shun(const NodeRef& node) {

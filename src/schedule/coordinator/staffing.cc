@@ -20,7 +20,9 @@ void Coordinator::staff() {
     form_gang(left.first(size));
     left = left.subspan(size);
   }
-  if (book_.all_committed() && gangs_.empty() && !left.empty()) form_gang(left.first(1));
+  if (!resting() && book_.all_committed() && gangs_.empty() && !left.empty()) {
+    form_gang(left.first(1));
+  }
   mark_retiring(std::ranges::count_if(
       left, [&](const Borrowed& one) { return !shunned_.suspects(one.node); }));
   update_demand();
@@ -59,6 +61,7 @@ void Coordinator::assign(Gang& gang) {
   gang.assigned_at = now_;
   gang.step = gang.first_step;
   gang.last_step = shape_.invariant_steps + slices_in(shape_, next.task) * shape_.slice_steps;
+  if (gang.resumed_at) gang.resumed_at = gang.first_step;  // Steps count within the range.
   if (interrupted_.contains(next.task)) {
     gang.resumed_at = next.resumed_at = gang.first_step;
     gang.resumed_time.reset();
@@ -98,7 +101,7 @@ void Coordinator::summon(const Gang& gang, Rank rank, Summons::Purpose purpose) 
 
 void Coordinator::update_demand() {
   Demand next = demand_;
-  std::uint64_t wanted = pending_.size() * shape_.gang_size;
+  std::uint64_t wanted = resting() ? 0 : pending_.size() * shape_.gang_size;
   next.in_use.clear();
   for (const auto& [epoch, gang] : gangs_) {
     // Until its pace is known a gang keeps its claim, so that its nodes are not lent to and fro.
@@ -140,7 +143,7 @@ std::vector<Borrowed> Coordinator::idle_nodes() const {
 }
 
 bool Coordinator::has_work_to_give() const {
-  return !pending_.empty() && book_.waiting_sums() < kMostWaitingSums;
+  return !resting() && !pending_.empty() && book_.waiting_sums() < kMostWaitingSums;
 }
 
 bool Coordinator::worth_growing(const Gang& gang, std::size_t size) const {

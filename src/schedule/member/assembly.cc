@@ -11,7 +11,7 @@ namespace {
 class CommittedSums {
  public:
   CommittedSums(const NodeParts& parts, JobFiles& files, const JobId& job)
-      : ledger_(parts.ledger), files_(files), job_(job), scratch_(parts.disk) {}
+      : ledger_(parts.ledger), files_(files), job_(job), scratch_(parts.disk, kInlineBytes) {}
 
   Path file_of(std::uint64_t task) {
     const std::string key = job_keys::sum(job_, task);
@@ -53,15 +53,19 @@ JobResult assemble(const NodeParts& parts, JobFiles& files, const JobId& job, co
     return assemble_result(plan, file_of, into.path());
   };
 
-  const ScratchFile mantissa(parts.disk);
+  const Bytes size = sum_file_size(plan, {0, plan.slices});
+  const ScratchFile mantissa(parts.disk, 2 * size);  // With the total that it is made from.
   ResultSummary summary = add_pass(0, mantissa);
   if (passes > 1) {
-    const ScratchFile perturbed(parts.disk);
+    const ScratchFile perturbed(parts.disk, 2 * size);
+    const ResultSummary second = add_pass(1, perturbed);
     const double difference =
-        relative_difference(summary, mantissa.path(), add_pass(1, perturbed), perturbed.path());
+        relative_difference(summary, mantissa.path(), second, perturbed.path());
+    check_result_file(second, perturbed.path());
     summary.error_estimate = std::max(summary.error_estimate, difference);
   }
-  return {std::move(summary.shape), summary.exp2, summary.error_estimate, files.keep(mantissa)};
+  const auto check = [&](const File& file) { check_result_file(summary, file.path()); };
+  return {summary.shape, summary.exp2, summary.error_estimate, files.keep(mantissa, check)};
 }
 
 }  // namespace harrow::schedule

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include "execute/sum_file.h"
 #include "plan/memory_bound.h"
 #include "schedule/member/assembly.h"
 #include "schedule/member/gang_link.h"
@@ -31,7 +32,7 @@ class GangWork {
     } catch (const Corrupt& error) {
       // A damaged copy is fetched anew by the next gang, and a damaged checkpoint is given up.
       if (!files_.verify_copies()) throw GangBroken("{}", error.what());
-      if (restoring_ && !overseer_->has_advanced()) throw CheckpointUnreadable("{}", error.what());
+      if (restoring_ && !overseer_->has_advanced()) throw CheckpointLost("{}", error.what());
       throw;
     }
   }
@@ -82,12 +83,16 @@ class GangWork {
 
   Finished run_task(const Assignment& assignment) {
     if (!executor_) start_executor();
-    const ScratchFile sum(parts_.disk);
-    execute(assignment, sum.path());
+    const Plan& plan = inputs_->plan;
+    const SliceRange slices = plan.range(assignment.task % plan.ranges());
+    // A want of room shows now, and not after the work. Only rank 0 writes the sum.
+    const ScratchFile sum(parts_.disk, summons_.rank == 0 ? sum_file_size(plan, slices) : 0);
+    execute(assignment, slices, sum.path());
     const JobCosts costs = costs_of(executor_->stats());
     Finished finished{.serial = assignment.serial,
                       .costs = link_ ? link_->gather(costs) : std::vector{costs}};
-    if (summons_.rank == 0) finished.sum = files_.keep(sum);
+    const auto check = [&](const File& file) { check_sum_file(plan, slices, file.path()); };
+    if (summons_.rank == 0) finished.sum = files_.keep(sum, check);
     return finished;
   }
 
@@ -106,13 +111,13 @@ class GangWork {
                                     std::min(self->profile.threads, plan.program.threads)});
   }
 
-  void execute(const Assignment& assignment, const Path& sum_file) {
+  void execute(const Assignment& assignment, SliceRange slices, const Path& sum_file) {
     const Plan& plan = inputs_->plan;
     const auto checkpoint = assignment.resume_from ? files_.open(*assignment.resume_from) : nullptr;
     overseer_->begin(assignment);
     restoring_ = checkpoint != nullptr;
     executor_->run({
-        .slices = plan.range(assignment.task % plan.ranges()),
+        .slices = slices,
         .sum_file = sum_file,
         .resume_from = checkpoint.get(),
         .rounding = assignment.task < plan.ranges() ? Rounding::kPlain : Rounding::kPerturbed,
@@ -140,9 +145,12 @@ Failure current_failure() {
   } catch (const GangNotFormed& error) {
     return {Kind::kGangBroken, error.what(), error.missing};
   } catch (const GangBroken& error) {
+    if (error.damaged) return {Kind::kGangBroken, error.what(), {error.peer.value()}};
     return {Kind::kGangBroken, error.what()};
-  } catch (const CheckpointUnreadable& error) {
+  } catch (const CheckpointLost& error) {
     return {Kind::kCheckpoint, error.what()};
+  } catch (const CheckpointOutOfReach& error) {
+    return {Kind::kRestore, error.what()};
   } catch (const Unavailable& error) {
     return {Kind::kOwn, error.what()};
   } catch (const Corrupt& error) {

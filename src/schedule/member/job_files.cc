@@ -4,33 +4,49 @@
 
 #include "ledger/jobs/keys.h"
 #include "schedule/tunables.h"
+#include "store/roll_call.h"
 
 namespace harrow::schedule {
 namespace {
 
 class StoredCheckpoint : public Checkpoint {
  public:
-  StoredCheckpoint(const Manifest& manifest, std::unique_ptr<CaptureReader> reader)
-      : position_(manifest.position),
-        gang_size_(manifest.captures.size()),
-        reader_(std::move(reader)) {}
+  StoredCheckpoint(CaptureStore& store, Manifest manifest, std::vector<Peer> holders,
+                   std::stop_token stop)
+      : store_(store),
+        manifest_(std::move(manifest)),
+        holders_(std::move(holders)),
+        stop_(std::move(stop)),
+        reader_(store.open(manifest_.id, manifest_.captures, holders_, stop_)) {}
 
-  Position position() const override { return position_; }
-  Rank gang_size() const override { return gang_size_; }
+  Position position() const override { return manifest_.position; }
+  Rank gang_size() const override { return manifest_.captures.size(); }
 
   void read(Rank rank, Bytes offset, std::span<std::byte> into) override {
     try {
       reader_->read(rank, offset, into);
     } catch (const Unavailable& error) {
-      throw CheckpointUnreadable("{}", error.what());
+      const CaptureHealth health =
+          store_.examine(manifest_.id, rank, manifest_.captures[rank], holders_, stop_);
+      if (health == CaptureHealth::kLost) throw CheckpointLost("{}", error.what());
+      throw CheckpointOutOfReach("{}", error.what());
     }
   }
 
  private:
-  const Position position_;
-  const Rank gang_size_;
+  CaptureStore& store_;
+  const Manifest manifest_;
+  const std::vector<Peer> holders_;
+  const std::stop_token stop_;
   const std::unique_ptr<CaptureReader> reader_;
 };
+
+// With its holders as repair has left them. The coordinator knows only the first ones.
+Manifest as_repaired(Ledger& ledger, const Manifest& manifest) {
+  const auto kept =
+      decode_entry<Manifest>(ledger.get(job_keys::checkpoint(manifest.id.job, manifest.slot)));
+  return kept && kept->id == manifest.id ? *kept : manifest;
+}
 
 Plan read_plan(const Path& file, const Digest& expected) {
   const std::string bytes = read_file(file);
@@ -70,7 +86,8 @@ std::vector<Path> JobFiles::fetch_all(std::vector<std::string> keys) {
     const BlobRecord& record = records.emplace_back(decode<BlobRecord>(entry->value));
     ids.insert(record.holders.begin(), record.holders.end());
   }
-  const std::vector<Peer> live = peers_of(find_live_nodes(parts_.ledger, ids));
+  std::vector<Peer> live = peers_of(find_live_nodes(parts_.ledger, ids));
+  if (ids.size() - live.size() > kFaultyNodes) add_unlisted(ids, live);
   std::vector<Path> files;
   for (const BlobRecord& record : records) {
     std::vector<Peer> holders;
@@ -88,24 +105,42 @@ bool JobFiles::verify_copies() {
   return intact;
 }
 
-Content JobFiles::keep(const ScratchFile& file) {
-  if (File::open(file.path()).size() <= kInlineBytes) return {.bytes = read_file(file.path())};
+Content JobFiles::keep(const ScratchFile& file, const WritersCheck& check) {
+  if (const File small = File::open(file.path()); small.size() <= kInlineBytes) {
+    Content content{.bytes = read_file(file.path())};
+    check(small);
+    return content;
+  }
   const std::vector<Peer> live = peers_of(read_live_nodes(parts_.ledger));
-  return {.blob = record_of(parts_.blobs.put(job_, file.path(), live, stop_))};
+  return {.blob = record_of(parts_.blobs.put(job_, file.path(), live, stop_, check))};
 }
 
-std::unique_ptr<Checkpoint> JobFiles::open(const Manifest& manifest) {
+std::unique_ptr<Checkpoint> JobFiles::open(const Manifest& first_placed) {
+  Manifest manifest = as_repaired(parts_.ledger, first_placed);
   std::set<NodeId> holders;
   for (const CapturePlacement& capture : manifest.captures) {
     holders.insert(capture.holders.begin(), capture.holders.end());
   }
-  const std::vector<Peer> live = peers_of(find_live_nodes(parts_.ledger, holders));
+  std::vector<Peer> live = peers_of(find_live_nodes(parts_.ledger, holders));
+  if (!restorable(manifest.captures, live)) add_unlisted(holders, live);
   if (!restorable(manifest.captures, live)) {
-    throw CheckpointUnreadable("only {} of the {} nodes that hold the checkpoint at step {} live",
-                               live.size(), holders.size(), manifest.step);
+    throw CheckpointLost("only {} of the {} nodes that hold the checkpoint at step {} live",
+                         live.size(), holders.size(), manifest.step);
   }
-  return std::make_unique<StoredCheckpoint>(
-      manifest, parts_.captures.open(manifest.id, manifest.captures, live, stop_));
+  return std::make_unique<StoredCheckpoint>(parts_.captures, std::move(manifest), std::move(live),
+                                            stop_);
+}
+
+// Healthy nodes can lose their leases all at once, and they serve their files without one.
+void JobFiles::add_unlisted(const std::set<NodeId>& holders, std::vector<Peer>& live) {
+  std::vector<Peer> unlisted;
+  for (const NodeStatus& node : read_all_nodes(parts_.ledger)) {
+    const NodeId& id = node.profile.id;
+    if (holders.contains(id) && std::ranges::find(live, id, &Peer::id) == live.end()) {
+      unlisted.push_back(peer_of(node.profile));
+    }
+  }
+  std::ranges::move(call_roll(parts_.client, unlisted, stop_).present, std::back_inserter(live));
 }
 
 }  // namespace harrow::schedule

@@ -12,7 +12,8 @@ namespace harrow::schedule {
 // A name on the store's disk. Whatever is there goes when this ends.
 class ScratchFile {
  public:
-  explicit ScratchFile(Disk& disk) : path_(disk.scratch_path()) {}
+  // Throws Unavailable, with the figures, if there is no room for `size` bytes.
+  ScratchFile(Disk& disk, Bytes size) : path_(disk.reserve_scratch(size)) {}
   ScratchFile(const ScratchFile&) = delete;
   ScratchFile& operator=(const ScratchFile&) = delete;
   ~ScratchFile();
@@ -24,7 +25,13 @@ class ScratchFile {
 };
 
 // Neither the node nor its gang is at fault: the job must go back to an earlier point.
-class CheckpointUnreadable : public Unavailable {
+class CheckpointLost : public Unavailable {
+ public:
+  using Unavailable::Unavailable;
+};
+
+// The checkpoint may well be whole, and this node's links be at fault.
+class CheckpointOutOfReach : public Unavailable {
  public:
   using Unavailable::Unavailable;
 };
@@ -47,13 +54,14 @@ class JobFiles {
   bool verify_copies();
 
   // Makes a sum or a result safe to commit: three nodes have synced it, unless it is small.
-  Content keep(const ScratchFile& file);
+  Content keep(const ScratchFile& file, const WritersCheck& check);
 
-  // It, and its reads, throw CheckpointUnreadable.
+  // It, and its reads, throw CheckpointLost or CheckpointOutOfReach.
   std::unique_ptr<Checkpoint> open(const Manifest& manifest);
 
  private:
   std::vector<Path> fetch_all(std::vector<std::string> keys);
+  void add_unlisted(const std::set<NodeId>& holders, std::vector<Peer>& live);
 
   const NodeParts& parts_;
   const JobId job_;

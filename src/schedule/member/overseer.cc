@@ -78,14 +78,14 @@ Supervisor::Wish Overseer::checkpoint_wish(const Position& position) {
   return ours_to_save && since >= interval ? Wish::kDue : Wish::kNone;
 }
 
-Path Overseer::capture_path(const Position&) {
+Path Overseer::capture_path(Bytes size) {
   mailbox_.begin_capture();
   saved_at_ = Clock::now();
   has_captured_ = true;
-  return parts_.disk.scratch_path();
+  return parts_.disk.reserve_scratch(size, Disk::Need::kRecomputable);
 }
 
-void Overseer::captured(const Position& position, const std::optional<Path>& file) {
+void Overseer::captured(const Position& position, const std::optional<CaptureFile>& file) {
   const Capture capture{++captures_, task_, position, step_at(position)};
   // The coordinator must never see a checkpoint ahead of the gang that took it.
   mailbox_.update(Mailbox::Urgency::kRoutine, [&](Report& report) { report.step = capture.step; });
@@ -98,18 +98,20 @@ std::uint64_t Overseer::step_at(const Position& position) const {
   return invariant_steps_ + steps_before(plan_.program, slices, position);
 }
 
-void Overseer::protect(Capture capture, const std::optional<Path>& file, Clock::time_point began) {
+void Overseer::protect(Capture capture, const std::optional<CaptureFile>& file,
+                       Clock::time_point began) {
   try {
     if (file) {
-      capture.placement = parts_.captures.protect({summons_.job, summons_.gang, capture.number},
-                                                  summons_.rank, *file, shard_holders(), stop_);
+      capture.placement =
+          parts_.captures.protect({summons_.job, summons_.gang, capture.number}, summons_.rank,
+                                  file->path, shard_holders(), stop_, has_checksum(file->checksum));
     }
   } catch (const std::exception& error) {
     if (!stop_.stop_requested()) {
       spdlog::warn("job {}: going on without a checkpoint: {}", summons_.job, error.what());
     }
     std::error_code ignored;
-    std::filesystem::remove(*file, ignored);
+    std::filesystem::remove(file->path, ignored);
   }
   capture.cost = Clock::now() - began;
   mailbox_.update(Mailbox::Urgency::kUrgent, [&](Report& report) { report.capture = capture; });

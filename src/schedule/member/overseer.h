@@ -22,12 +22,12 @@ class Overseer : public Supervisor {
   void reached(const Position& position, const ExecutionStats& so_far) override;
   void check_alive() override;
   Wish checkpoint_wish(const Position& position) override;
-  Path capture_path(const Position& position) override;
-  void captured(const Position& position, const std::optional<Path>& file) override;
+  Path capture_path(Bytes size) override;
+  void captured(const Position& position, const std::optional<CaptureFile>& file) override;
 
  private:
   std::uint64_t step_at(const Position& position) const;
-  void protect(Capture capture, const std::optional<Path>& file, Clock::time_point began);
+  void protect(Capture capture, const std::optional<CaptureFile>& file, Clock::time_point began);
   std::vector<Peer> shard_holders() const;
 
   const NodeParts& parts_;

@@ -109,6 +109,9 @@ void Members::begin(Gang& gang, Enlistment& leader) {
   if (const auto& manifest = assignment.resume_from) {
     const auto stored = stored_.find(manifest->id);
     if (stored == stored_.end()) return fail(gang, 0, Failure::Kind::kCheckpoint);
+    if (const auto reader = damaging_member(gang)) {
+      return fail(gang, *reader, Failure::Kind::kRestore);
+    }
     require(manifest->position.invariant() || stored->second == assignment.task,
             "task {} resumes from a checkpoint of task {}", assignment.task, stored->second);
     gang.step = manifest->step;
@@ -122,6 +125,12 @@ void Members::compute(Gang& gang, Enlistment& leader) {
   const JobShape& shape = checker_.jobs().at(job).shape;
   const Nature& nature = natures_.at(job);
   const std::uint64_t task = leader.assignment->task;
+  if (const auto damaging = damaging_member(gang); damaging && gang.members.size() > 1) {
+    const Rank receiver = (*damaging + 1) % gang.members.size();
+    fail(gang, receiver, Failure::Kind::kGangBroken);
+    member(gang, receiver)->report.failure->unlinked = {*damaging};
+    return;
+  }
   gang.step += nature.steps_per_node_second * gang.members.size() * kStride.count();
   leader.report.step = std::min<double>(gang.step, last_step_of(shape, task) - 1);
   if (gang.step < last_step_of(shape, task)) {
@@ -163,6 +172,13 @@ void Members::take_checkpoint(Gang& gang, const Enlistment& leader) {
 void Members::fail(Gang& gang, Rank culprit, Failure::Kind kind) {
   member(gang, culprit)->report.failure = Failure{kind, "simulated"};
   report_after(gang.members[culprit], Seconds{world_.uniform(0, 2 * kStride.count())});
+}
+
+std::optional<Rank> Members::damaging_member(const Gang& gang) const {
+  for (Rank rank = 0; rank < gang.members.size(); ++rank) {
+    if (world_.machines[gang.members[rank]].damaging_until > world_.now()) return rank;
+  }
+  return std::nullopt;
 }
 
 Members::Enlistment* Members::member(const Gang& gang, Rank rank) {

@@ -70,6 +70,7 @@ class Members {
   void compute(Gang& gang, Enlistment& leader);
   void take_checkpoint(Gang& gang, const Enlistment& leader);
   void fail(Gang& gang, Rank culprit, schedule::Failure::Kind kind);
+  std::optional<Rank> damaging_member(const Gang& gang) const;
   Enlistment* member(const Gang& gang, Rank rank);
 
   World& world_;

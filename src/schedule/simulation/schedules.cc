@@ -86,6 +86,9 @@ void strike(Cluster& cluster, Fault fault, MachineNumber victim, MachineNumber o
       return;
     case Fault::kLoseCheckpoints:
       return cluster.members().lose_checkpoints();
+    case Fault::kDamageWire:
+      machine.damaging_until = until;
+      return;
   }
 }
 

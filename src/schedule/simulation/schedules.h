@@ -15,7 +15,9 @@ enum class Fault {
   kCutLink,
   kFillDisk,
   kLoseCheckpoints,
+  kDamageWire,  // Its short calls get through, but no bulk data does.
 };
+// Those that schedules draw from.
 inline constexpr int kFaults = static_cast<int>(Fault::kLoseCheckpoints) + 1;
 
 // `other` is the far end of a cut link. A killed node restarts after `time`.

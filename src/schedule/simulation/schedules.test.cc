@@ -103,7 +103,7 @@ TEST_F(Simulation, AJobResumesFromItsCheckpointWithinAMinuteOfAnyOneFault) {
       {"killed", Fault::kKill},      {"paused", Fault::kPause},
       {"isolated", Fault::kIsolate}, {"cut from nodes", Fault::kCutFromNodes},
       {"muted", Fault::kMute},       {"cut from the ledger", Fault::kCutFromLedger},
-      {"one link", Fault::kCutLink},
+      {"one link", Fault::kCutLink}, {"damaging", Fault::kDamageWire},
   };
   for (const auto& [name, fault] : faults) {
     std::vector<double> times;

@@ -22,6 +22,7 @@ struct Machine {
   Seconds paused_until{};
   Seconds off_ledger_until{};
   Seconds disk_full_until{};
+  Seconds damaging_until{};  // Its network damages bulk data.
 };
 
 // The chance of each, for each message or transaction.

@@ -98,7 +98,9 @@ class TcpTransport : public Transport {
       if (channel.idle()) return;
       link.watcher.when_ready(direction, [=, this] { advance(peer, direction, std::nullopt); });
     } catch (const std::exception& error) {
-      break_up(lost_link(peer, spec_.members[peer], error.what()));
+      GangBroken reason = lost_link(peer, spec_.members[peer], error.what());
+      reason.damaged = dynamic_cast<const Corrupt*>(&error) != nullptr;
+      break_up(reason);
     }
   }
 

@@ -1,0 +1,74 @@
+#include "schedule/member/job_files.h"
+
+#include <gtest/gtest.h>
+
+#include "ledger/jobs/keys.h"
+#include "ledger/memory_ledger.h"
+#include "store/testing/local_stores.h"
+
+namespace harrow::schedule {
+namespace {
+
+const std::string kContent = random_content(2 * MiB);
+
+// Five nodes hold a checkpoint, and a sixth reads it.
+class Restoring : public testing::Test {
+ protected:
+  Restoring() {
+    const Path file = nodes_[0].write_scratch(kContent);
+    manifest_.captures = {nodes_[0].captures.protect(manifest_.id, 0, file, holders_)};
+    for (const Peer& peer : nodes_.peers()) {
+      const NodeProfile profile{.id = peer.id, .host = peer.host, .address = peer.address.text()};
+      register_node(ledger_, profile, ledger_.grant_lease(std::chrono::seconds{10}));
+    }
+  }
+
+  std::string read() {
+    std::string bytes(kContent.size(), '\0');
+    files_.open(manifest_)->read(0, 0, std::as_writable_bytes(std::span(bytes)));
+    return bytes;
+  }
+
+  LocalStores nodes_{5};
+  const std::vector<Peer> holders_ = nodes_.peers();
+  StoreNode& reader_ = nodes_.add();
+  MemoryLedger ledger_;
+  HttpServer unstarted_{{{"127.0.0.1", 0}, "secret"}};
+  GangPort port_{unstarted_};
+  GangMemory memory_;
+  const NodeParts parts_{ledger_, reader_.server, reader_.client, port_,
+                         memory_, reader_.disk,   reader_.blobs,  reader_.captures};
+  Manifest manifest_{.id = {JobId{"job"}, Epoch{1}, 1}};
+  JobFiles files_{parts_, manifest_.id.job, {}};
+};
+
+TEST_F(Restoring, HoldersThatHaveAllLostTheirLeasesStillServe) {
+  for (const LiveNode& node : read_live_nodes(ledger_)) evict(ledger_, node);
+  EXPECT_TRUE(read() == kContent);
+  for (const int dead : {0, 1, 2}) nodes_[dead].kill();
+  EXPECT_THROW(read(), CheckpointLost);
+}
+
+TEST_F(Restoring, ACheckpointIsLostOnlyIfItsHoldersSaySo) {
+  nodes_[0].wipe();
+  nodes_[1].corrupt();
+  nodes_[2].wipe();
+  EXPECT_THROW(read(), CheckpointLost);
+  nodes_[2].kill();
+  EXPECT_THROW(read(), CheckpointOutOfReach);
+}
+
+TEST_F(Restoring, ItFindsShardsWhereRepairHasPutThem) {
+  nodes_[0].kill();
+  nodes_[1].kill();
+  Manifest repaired = manifest_;
+  repaired.captures[0] =
+      reader_.captures.protect_again(manifest_.id, 0, manifest_.captures[0], nodes_.peers());
+  ledger_.commit({.puts = {{job_keys::checkpoint(manifest_.id.job, 0), encode(repaired)}}});
+  nodes_[2].kill();
+  nodes_[3].kill();
+  EXPECT_TRUE(read() == kContent);
+}
+
+}  // namespace
+}  // namespace harrow::schedule

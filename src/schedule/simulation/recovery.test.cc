@@ -1,0 +1,93 @@
+// What a client sees of a job while its coordinator works round one particular fault.
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "ledger/jobs/status.h"
+#include "schedule/simulation/schedules.h"
+
+namespace harrow::simulation {
+namespace {
+
+constexpr Seconds kForEver{1e4};
+
+class Recovery : public testing::Test {
+ protected:
+  void SetUp() override { spdlog::set_level(spdlog::level::off); }
+  void TearDown() override { spdlog::set_level(spdlog::level::info); }
+
+  void start(std::size_t nodes, const JobShape& shape) {
+    cluster_.emplace(ClusterSettings{.nodes = nodes, .checkpoint_interval = Seconds{2}});
+    job_ = cluster_->submit("ann", shape, {.steps_per_node_second = 10});
+    watch(Seconds{10});
+  }
+
+  JobStatus status() { return *read_job_status(cluster_->ledger(), job_); }
+
+  MachineNumber member(Rank rank) {
+    return cluster_->world().number_of(status().gangs.at(0).members.at(rank).value);
+  }
+
+  // The job's status after each change to the ledger.
+  std::vector<JobStatus> watch(Seconds time) {
+    std::vector<JobStatus> seen;
+    const auto look = [&] {
+      seen.push_back(status());
+      return false;
+    };
+    cluster_->run_until(look, time);
+    return seen;
+  }
+
+  std::optional<Cluster> cluster_;
+  JobId job_;
+};
+
+TEST_F(Recovery, OneMemberThatCannotReadACheckpointDoesNotCostTheJobThatCheckpoint) {
+  for (const std::size_t nodes : {4, 8}) {
+    start(nodes, {.slice_steps = 100'000, .min_nodes = 4, .gang_size = 4});
+    const std::uint64_t saved = status().gangs.at(0).checkpoint_step;
+    strike(*cluster_, Fault::kDamageWire, member(2), 0, Seconds{100});
+    for (const JobStatus& seen : watch(Seconds{160})) {
+      for (const GangStatus& gang : seen.gangs) ASSERT_GE(gang.current_step, saved) << nodes;
+    }
+    EXPECT_GT(status().gangs.at(0).checkpoint_step, saved);
+  }
+}
+
+TEST_F(Recovery, ALostCheckpointIsGivenUpAtOnceEvenWithNoNodeToSpare) {
+  start(4, {.slice_steps = 100'000, .min_nodes = 4, .gang_size = 4});
+  const MachineNumber victim = member(1);
+  strike(*cluster_, Fault::kKill, victim, 0, Seconds{1});
+  strike(*cluster_, Fault::kLoseCheckpoints, victim, 0, {});
+  watch(Seconds{8});
+  EXPECT_EQ(status().gangs.at(0).resumed_at, 0u);
+  EXPECT_TRUE(status().gangs.at(0).resumed_time);
+}
+
+TEST_F(Recovery, AJobThatHasSpareNodesIsNeverShownAsPaused) {
+  start(8, {.slice_steps = 100'000, .min_nodes = 3, .gang_size = 3});
+  strike(*cluster_, Fault::kCutLink, member(1), member(2), kForEver);
+  for (const JobStatus& seen : watch(Seconds{40})) {
+    ASSERT_EQ(seen.state, JobState::kRunning) << seen.reason;
+  }
+  EXPECT_TRUE(status().gangs.at(0).resumed_time);
+}
+
+TEST_F(Recovery, AJobThatNoDiskHasRoomForPausesLetsItsNodesGoAndContinuesByItself) {
+  start(64, {.slice_steps = 1000, .min_nodes = 4, .gang_size = 4});
+  for (MachineNumber machine = 0; machine < 64; ++machine) {
+    strike(*cluster_, Fault::kFillDisk, machine, 0, Seconds{300});
+  }
+  watch(Seconds{100});
+  int paused = 0;
+  for (int second = 0; second < 180; ++second) {
+    const JobStatus seen = watch(Seconds{1}).back();
+    paused += seen.state == JobState::kPaused && seen.gangs.empty();
+  }
+  EXPECT_GT(paused, 90);
+  watch(Seconds{100});
+  EXPECT_EQ(status().state, JobState::kDone);
+}
+
+}  // namespace
+}  // namespace harrow::simulation

@@ -1,0 +1,75 @@
+"""Disks that damage what was just written, or have no room, under a running cluster."""
+
+import contextlib
+import os
+import threading
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import harrow
+
+from .support import PATIENCE_SECONDS, assert_right, strip, submit
+
+LARGE_FILE_BYTES = 1 << 20
+SIDE = 1500  # Of a result large enough to be caught while it is written.
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with harrow.LocalCluster(nodes=5, memory="64MiB") as cluster:
+        yield cluster
+
+
+def leaf_files(scratch: Path) -> list[Path]:
+    return [file for file in scratch.glob("harrow-*/leaves") if file.stat().st_size]
+
+
+def sums(scratch: Path) -> list[Path]:
+    return [file for file in scratch.glob("[0-9]*") if file.stat().st_size > LARGE_FILE_BYTES]
+
+
+def results(scratch: Path) -> list[Path]:
+    """One that is still being written, beside the total that it is made from."""
+    files = sums(scratch) if any(scratch.glob("harrow-*/total")) else []
+    return [file for file in files if file.stat().st_size < 16 * SIDE**2]
+
+
+@contextlib.contextmanager
+def damage_once(cluster: harrow.LocalCluster, find: Callable[[Path], list[Path]]) -> Iterator[None]:
+    """Flips a bit in the first such file to appear in any node's scratch folder."""
+    folders = [Path(node["data"], "store", "scratch") for node in cluster.layout["nodes"]]
+    over, damaged = threading.Event(), threading.Event()
+
+    def watch() -> None:
+        while not over.wait(0.001):
+            with contextlib.suppress(FileNotFoundError):
+                for path in (path for folder in folders for path in find(folder)):
+                    with path.open("r+b") as file:
+                        (byte,) = os.pread(file.fileno(), 1, 6)
+                        os.pwrite(file.fileno(), bytes([byte ^ 8]), 6)
+                    return damaged.set()
+
+    threading.Thread(target=watch).start()
+    try:
+        yield
+    finally:
+        over.set()
+    assert damaged.is_set(), "no such file was seen"
+
+
+def test_leaves_damaged_during_planning_are_not_accepted(cluster, client):
+    problem = strip(6, 20)
+    with damage_once(cluster, leaf_files):
+        job = submit(client, problem, planning_seconds=1)
+    assert_right(problem, job.result(PATIENCE_SECONDS))
+
+
+@pytest.mark.parametrize("find", [sums, results])
+def test_a_file_damaged_before_it_is_stored_is_made_again(cluster, client, find):
+    vector = np.arange(1.0, SIDE + 1)
+    with damage_once(cluster, find):
+        result = client.submit([vector, vector], ["a", "b"], "ab").result(PATIENCE_SECONDS)
+    np.testing.assert_array_equal(result.value, np.outer(vector, vector))
