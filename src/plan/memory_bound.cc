@@ -150,6 +150,7 @@ MemoryBound bound_memory(const Program& program, Rank gang_size) {
                     .plan = plan_bytes(program),
                     .blas = has_multiply(program) ? program.threads * kBlasBytesPerThread : 0,
                     .process = fixed_overhead(program.threads)};
+  if (!program.sliced.empty()) bound.process += kKeptRunTableBytes;
   BlockedMemory(program, gang_size).walk([&](std::size_t number, const Holdings& holdings) {
     bound.piece_records = std::max(bound.piece_records, holdings.pieces() * kPieceRecordBytes);
     if (holdings.bytes().total() <= bound.blocked.total()) return;

@@ -51,7 +51,7 @@ MemoryBound bound_memory(const Program& program, Rank gang_size);
 // By operation. The rest of the bound is the same throughout.
 std::vector<BlockedBytes> blocked_memory_over_time(const Program& program, Rank gang_size);
 
-// MemoryBound::process, which every program has.
+// The part of MemoryBound::process that every program has.
 Bytes fixed_overhead(unsigned threads);
 
 // The least workspace that serves a program on its `threads`.

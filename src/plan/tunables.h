@@ -12,8 +12,9 @@ inline constexpr Bytes kPlanningReserve = 10 * MiB;
 // A node's threads, HTTP server, ledger client and store buffers, even if it is also the allocator
 // of 1,000 nodes. See journal/layouts.md.
 inline constexpr Bytes kProcessBytes = 8 * MiB;
-// The cache of compiled runs, and the current one.
-inline constexpr Bytes kRunTableBytes = 1 * MiB + 256 * KiB;
+// The tables of the current run, and of those that are kept from one slice to the next.
+inline constexpr Bytes kRunTableBytes = 256 * KiB;
+inline constexpr Bytes kKeptRunTableBytes = 1 * MiB;
 // Buffers for leaves, captures and sums.
 inline constexpr Bytes kFileBufferBytes = 512 * KiB;
 // A compute thread's stack, as far as it is touched.
