@@ -19,8 +19,8 @@ namespace {
 constexpr char kJobHeader[] = "harrow-job";
 
 Blob blob_named_by(const HttpRequest& request) {
-  return {JobId{request.parameter("job")}, Digest::from_hex(request.parameter("digest")),
-          request.content_length.value_or(0)};
+  return {JobId{store::checked_name({request.parameter("job")})},
+          Digest::from_hex(request.parameter("digest")), request.content_length.value_or(0)};
 }
 
 bool has_node(const std::vector<Peer>& peers, const NodeId& id) {
