@@ -20,7 +20,8 @@ Coordinator::Coordinator(const Claim& claim, CoordinatorSettings settings, Secon
       book_(claim),
       progress_(claim.progress),
       demand_(claim.entry.demand),
-      write_due_(now + kCommitInterval) {
+      write_due_(now + kCommitInterval),
+      heard_another_at_(now) {
   for (const NodeRef& node : demand_.shunned) shunned_.add(node, now);
   if (claim.gangs_cut_short > 0) ++progress_.recoveries;
   // Tasks are handed out in order, so those that were running are the first pending ones. One was
@@ -56,6 +57,10 @@ Order Coordinator::on_report(const Report& report, Seconds now) {
   seat.nonce = report.nonce;
   seat.heard_at = now;
   seat.lost = false;
+  if (seat.member.node != settings_.self) {
+    heard_another_at_ = now;
+    unheard_.clear();
+  }
   seat.waiting = report.waiting;
   progress_.costs.add(seat.account(report.costs));
   if (report.rank == 0 && report.serial == gang.assignment.serial) note_step(gang, report.step);

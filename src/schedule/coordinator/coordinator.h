@@ -90,7 +90,7 @@ class Coordinator {
   void note_work_saved();
   bool resting() const { return now_ < rest_until_; }
   void shun(const NodeRef& node);
-  void resign_if_cut_off();
+  void resign_if_cut_off(const std::vector<NodeRef>& lost);
 
   const JobId job_;
   const Epoch epoch_;
@@ -130,6 +130,8 @@ class Coordinator {
   std::set<NodeId> troubled_;  // Likewise: nodes that failed with troubles of their own,
   unsigned rests_ = 0;         // and how often the job has paused for that.
   Seconds rest_until_{};
+  Seconds heard_another_at_;                     // Of the last report from another node,
+  std::set<NodeId> unheard_;                     // and the members lost since.
   std::optional<Seconds> losing_members_since_;  // Unless a gang has advanced since.
 };
 

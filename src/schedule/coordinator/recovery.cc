@@ -105,7 +105,7 @@ void Coordinator::act_on(const Finding& finding, const Gang& gang) {
       if (++deterministic_failures_[assignment.task] < kAttempts) return;
       return end_job(JobState::kFailed, finding.message, std::nullopt);
     case Finding::Cause::kLostMembers:
-      return resign_if_cut_off();
+      return resign_if_cut_off(finding.culprits);
     case Finding::Cause::kOwnTrouble:
       rest_if_all_fail(finding.culprits.front());
       [[fallthrough]];
@@ -158,9 +158,15 @@ void Coordinator::shun(const NodeRef& node) {
 }
 
 // From here, being cut off from the other nodes looks like their failing one after another.
-void Coordinator::resign_if_cut_off() {
+// It is plain once too many are lost and no other node is heard. If they are heard but cannot hear
+// us, only time tells.
+void Coordinator::resign_if_cut_off(const std::vector<NodeRef>& lost) {
+  bool too_many = false;
+  for (const NodeRef& node : lost) too_many = tally(unheard_, node);
+  const bool hears_nobody = too_many && now_ - heard_another_at_ >= kCallTimeout;
   if (!losing_members_since_) losing_members_since_ = now_;
-  if (now_ - *losing_members_since_ < kResignAfter || !gangs_.empty()) return;
+  const bool gets_nowhere = now_ - *losing_members_since_ >= kResignAfter && gangs_.empty();
+  if (!hears_nobody && !gets_nowhere) return;
   spdlog::warn("job {}: its coordinator keeps losing members, and asks to be moved", job_);
   demand_.resigned_placement = loan_.placement;
   demand_.shunned = {settings_.self};

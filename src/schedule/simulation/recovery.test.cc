@@ -73,6 +73,40 @@ TEST_F(Recovery, AJobThatHasSpareNodesIsNeverShownAsPaused) {
   EXPECT_TRUE(status().gangs.at(0).resumed_time);
 }
 
+TEST_F(Recovery, ACoordinatorThatReachesNobodyIsSoonReplacedThoughItsOwnGangLingers) {
+  cluster_.emplace(ClusterSettings{.nodes = 7});
+  job_ = cluster_->submit("ann", {.slices = 4, .slice_steps = 1}, {.steps_per_node_second = 0.01});
+  cluster_->run_until([&] { return status().coordinator.has_value(); }, Seconds{5});
+  const NodeId first = status().coordinator.value();
+  strike(*cluster_, Fault::kCutFromNodes, cluster_->world().number_of(first.value), 0, kForEver);
+  watch(Seconds{8});
+  EXPECT_NE(status().coordinator, first);
+}
+
+TEST_F(Recovery, AJobResumesWithinAMinuteOfAnyTwoFaultsAtOnce) {
+  const Fault faults[] = {Fault::kKill,          Fault::kPause, Fault::kCutFromNodes,
+                          Fault::kCutFromLedger, Fault::kMute,  Fault::kCutLink,
+                          Fault::kDamageWire};
+  for (const Fault first : faults) {
+    for (const Fault second : faults) {
+      for (Rank victim = 0; victim < 6; ++victim) {
+        start(7, {.slice_steps = 100'000, .min_nodes = 4, .gang_size = 6});
+        const std::uint64_t reached = status().gangs.at(0).checkpoint_step;
+        const auto other = [&](Rank offset) { return member((victim + offset) % 6); };
+        strike(*cluster_, first, other(0), other(2), kForEver);
+        strike(*cluster_, second, other(1), other(3), kForEver);
+        const auto resumed = [&] {
+          return std::ranges::any_of(status().gangs, [&](const GangStatus& gang) {
+            return gang.resumed_time && gang.resumed_at >= reached;
+          });
+        };
+        EXPECT_TRUE(cluster_->run_until(resumed, Seconds{50}))
+            << int(first) << " and " << int(second) << " from rank " << victim;
+      }
+    }
+  }
+}
+
 TEST_F(Recovery, AJobThatNoDiskHasRoomForPausesLetsItsNodesGoAndContinuesByItself) {
   start(64, {.slice_steps = 1000, .min_nodes = 4, .gang_size = 4});
   for (MachineNumber machine = 0; machine < 64; ++machine) {
