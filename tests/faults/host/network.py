@@ -9,7 +9,7 @@ from pathlib import Path
 
 from .namespaces import run
 
-ROUTER = "10.77.255.1"
+ROUTER = "10.91.255.1"
 PORT = 7411
 NODE_PORT = f"{{ {PORT} }}"
 ETCD_PORTS = f"{{ {PORT + 1000}, {PORT + 2000} }}"
@@ -18,7 +18,7 @@ ALL_PORTS = f"{{ {PORT}, {PORT + 1000}, {PORT + 2000} }}"
 
 class Network:
     def __init__(self, nodes: list[str]):
-        self.ips = {node: f"10.77.0.{number + 1}" for number, node in enumerate(nodes)}
+        self.ips = {node: f"10.91.0.{number + 1}" for number, node in enumerate(nodes)}
         self._rules: list[str] = []
         run("mount", "-t", "tmpfs", "tmpfs", "/run")
         run("ip", "link", "set", "lo", "up")
