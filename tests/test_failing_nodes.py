@@ -2,7 +2,11 @@
 
 import os
 import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
+import httpx
 import pytest
 
 import harrow
@@ -68,3 +72,32 @@ def test_the_client_moves_on_from_a_dead_node_and_a_paused_one(cluster):
     assert len(clients[0].jobs(name="moved")) == 12
     with pytest.raises(harrow.Unavailable, match=dead.address):
         stuck.nodes()
+
+
+def test_a_submission_moves_on_though_its_node_planned_for_longer_than_the_patience(cluster):
+    def planners() -> list[dict]:
+        nodes = cluster.layout["nodes"]
+        return [node for node in nodes if any(Path(node["data"]).glob("store/scratch/*/leaves"))]
+
+    problem = strip(6, 20)
+    with ThreadPoolExecutor() as pool:
+        submission = pool.submit(submit, cluster.client(patience=1), problem, planning_seconds=3)
+        (planner,) = eventually(planners)
+        time.sleep(1.5)
+        os.killpg(int(Path(planner["pid_file"]).read_text()), signal.SIGKILL)
+    assert_right(problem, submission.result().result(PATIENCE_SECONDS))
+
+
+def test_a_deletion_whose_answer_is_lost_has_still_succeeded(client, monkeypatch):
+    job = submit(client, random_network(0))
+    request = httpx.Client.request
+
+    def lose_the_answer(*arguments, **options):
+        monkeypatch.undo()
+        request(*arguments, **options)
+        raise httpx.ReadError("the node died")
+
+    monkeypatch.setattr(httpx.Client, "request", lose_the_answer)
+    job.delete()
+    with pytest.raises(harrow.NotFound):
+        job.delete()

@@ -5,6 +5,7 @@ Every request is safe to repeat, so any doubt about a node is settled by asking 
 
 import concurrent.futures
 import itertools
+import math
 import random
 import threading
 import time
@@ -82,16 +83,22 @@ class Connection:
     def on_any_node(
         self, attempt: Callable[[str, float], Answer], patience: float | None = None
     ) -> Answer:
-        """Calls `attempt(address, timeout)` until it does not raise Unavailable."""
+        """Calls `attempt(address, timeout)` until it does not raise Unavailable.
+
+        Patience runs from the first failure, since a submission may rightly have taken long before
+        its node failed. Only the caller's own `patience` runs from now.
+        """
+        latest = math.inf if patience is None else time.monotonic() + patience
+        deadline, timeout = math.inf, FIRST_TIMEOUT_SECONDS
         patience = self._patience if patience is None else min(patience, self._patience)
-        deadline, timeout = time.monotonic() + patience, FIRST_TIMEOUT_SECONDS
         for attempts in itertools.count(1):
             address = self._choose()
             try:
                 return attempt(address, timeout)
             except _Busy:
-                deadline = time.monotonic() + patience
+                deadline = math.inf
             except Unavailable as error:
+                deadline = min(deadline, time.monotonic() + patience, latest)
                 self.learn({address: False})
                 timeout = min(timeout + 1, LONGEST_TIMEOUT_SECONDS)
                 if time.monotonic() >= deadline:

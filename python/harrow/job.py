@@ -1,6 +1,8 @@
 """A handle on one accepted job."""
 
+import contextlib
 import hashlib
+import itertools
 import math
 import time
 from typing import Any
@@ -9,7 +11,7 @@ import httpx
 import numpy as np
 
 from .connection import Connection
-from .errors import JobFailed, Unavailable
+from .errors import JobFailed, NotFound, Unavailable
 from .records import JobStatus
 from .result import Result, checked_result
 
@@ -55,7 +57,15 @@ class Job:
 
     def delete(self) -> None:
         """Cancels the job, and makes the cluster forget it and its result."""
-        self._connection.call("DELETE", self._path)
+        attempts = itertools.count()
+
+        def attempt(address: str, timeout: float) -> None:
+            # An earlier attempt may have deleted it, and lost only the answer.
+            excused = [NotFound] if next(attempts) else []
+            with contextlib.suppress(*excused):
+                self._connection.send("DELETE", address, self._path, timeout=timeout)
+
+        self._connection.on_any_node(attempt)
 
     def _wait(self, timeout: float | None) -> dict[str, Any]:
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
