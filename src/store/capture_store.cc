@@ -176,6 +176,7 @@ CaptureHealth CaptureStore::examine(const CheckpointId& checkpoint, Rank rank,
     addresses.push_back(holder->address);
     questions.push_back({holder->id, code.name(shard), placement.size});
   }
+  if (questions.size() < code.data_shards()) return CaptureHealth::kLost;
   const Seconds timeout = store::kShardPatience + store::disk_time(code.shard_size());
   const auto question = [&](std::size_t i) { return questions[i]; };
   std::size_t good = 0, silent = 0;

@@ -1,0 +1,88 @@
+# Faults found, by the independent check and by review
+
+Each has a test that was seen to fail without its fix, unless it says otherwise. "Check" is the history
+checker of `tests/faults`, written independently of the code; "review" is a reading of the control plane
+against the promises. Times are from a busy machine.
+
+## Damage that was stored as good
+
+The design said "everything is checksummed", and everything was: by whoever read it next. These five
+were only found damaged after they had counted.
+
+| found by | what happened | fix | test |
+|---|---|---|---|
+| review, then check | A sum rotted in `scratch/` before the store took its digest. Three perfect copies of bad bytes were committed, and the job stayed paused for ever. | The writer checks its file *after* the store has read it (`WritersCheck`). | `test_disks.py` |
+| review | The same for the leaves, which wait there all through planning: an accepted job that could never run. | The same, and for the plan. | `test_disks.py` |
+| review | The same for the result, which had no checksum of its own: **a wrong number**. The test's small job has a second pass, and raised `Inexact`; a large job has none. | A fingerprint of the elements as they leave memory. | `test_disks.py` |
+| review | The same for a capture, which then superseded a good checkpoint. | A checksum as it is written. | `OneThatTheDiskDamaged…` (came with its fix) |
+| review | Holders took shards unchecked, so one member with a damaging link spoiled a checkpoint. A blob's digest did not cover its job, so a copy could be filed under another. | Holders check both before they answer. | `…DamagedOnItsWayDoesNotCount` |
+
+Checking the file *before* storing it only moves the gap. The cost is one more pass over a cached file,
+and one more XXH3 over a capture; it was not measured apart.
+
+## Checkpoints that were given up, or lost, too easily
+
+**One reader's word** (check). A member with a damaging link failed twice to restore; the checkpoint was
+dropped, and the job began again at step 0 with the same member. Now the member asks the holders to
+read their own shards. Only if they say that too many are gone is the checkpoint lost; otherwise the
+member is left out, until three have failed. *Rejected, by reasoning:* simply counting readers, which
+makes a job with no spare node wait out bans for a checkpoint that really is gone.
+*Wrong guess:* that the reader was the whole story. The capture that it could not read was its own,
+so it may well have been stored damaged (above); the logs cannot tell.
+
+**The lease's word** (check). A paused etcd leader woke, and every healthy node lost its lease. "0 of the
+6 holders live" dropped a checkpoint, and valid jobs were refused with "there are 1". The list of live
+nodes is a hint, and was used for two final decisions. Both now call the roll of the unlisted nodes
+first. Tests: `Restoring.*`, and `NodesThatHaveOnlyLost…`, which came with its fix.
+
+**No repair** (review). "The next checkpoint replaces it" is false for a paused job and for the invariant
+values. The caretaker now rebuilds a worn capture and spreads it again, with a narrower code if nodes are
+few, and changes the manifest by compare-and-swap. Rebuilding only the lost shards would write less, but
+has nowhere to put them when seven shards lay on seven nodes. The coordinator's copy of a manifest goes
+stale, so members read the ledger's. Test: `test_a_paused_job_keeps_its_checkpoint…`, which also covers
+the collection of orphans.
+
+## Blaming the wrong node
+
+| found by | what happened | fix |
+|---|---|---|
+| check | A damaged message named no culprit, so members were left out in turn. With the coordinator as the damaging node, the simulated job never resumed. | A checksum failure names its link, and of the two ends the one with more bad links behind it goes. Simulated: 0.7 s to resume, worst 1.0 s. |
+| check | A coordinator cut from all nodes banned them all, had no gang left to lose, and asked to be moved after 37 s. Two such nodes in turn took over 50 s in the simulator. | It resigns once it has lost three members and hears no other. All pairs of seven kinds of fault now resume within 50 s there. |
+| check | A job with spare nodes showed `paused` while a member was being replaced. | Not until the replacement is overdue. |
+| review | With every disk full, a job on 64 simulated nodes tried them one by one, and was `paused` for 1 s of 180. | Three nodes failing with no work saved between pause the job, and it lends its nodes back. Room for the sum is reserved before the work, so the reason has figures and a retry is cheap. Captures now respect the budget too. |
+
+Tests: `src/schedule/simulation/recovery.test.cc`, `test_care.py`.
+
+## Care
+
+- **An unfit caretaker** (review) kept its lease, and so its role, with a full disk: nothing was repaired.
+  One whose repair fails now steps aside.
+- **A killed holder** was replaced only when its lease had ended, after up to 14.5 s. The caretaker now
+  calls 32 holders a second; the test that kills one takes 2.6 s in all. It does not evict on a refusal,
+  since a firewall on its own side would then evict everybody.
+- **A surplus copy** (review; no test of the race itself) could be collected just as a repair made its
+  node a holder. Its age is now read again under the store's lock, and a repair carries its caretaker's fence.
+
+## Others
+
+- **A rotting etcd member** (check) served damaged values for up to 30 s, which clients saw as 422.
+  Each value is now sealed with its key, and a bad seal counts as that member's failure.
+- **Stalled calls between nodes** (review) could take all of a server's 4 MiB, and users got 503. Calls
+  now get at most 3 MiB.
+- **The client** (review) counted its patience from the start of a submission, so if planning had outlasted
+  it, one failure ended the submission. And a deletion whose answer was lost raised `NotFound`.
+- An upload that rots on the node's disk is no longer refused as malformed, and `resumed_at` follows a gang
+  to its next range. Neither has a test of its own.
+
+## Looked for, and not found
+
+By reading only: a missing sync of a file or folder in the store; collection racing with acceptance or
+with a job's end; a late transaction of unknown outcome; any use of the wall clock that bears on safety.
+
+## Left as it is
+
+- After a general power loss, a job whose checkpoint has more than two holders still down goes back to the
+  leaves rather than wait for them.
+- A gang with one full disk takes no checkpoints, and goes on computing.
+- A node that hangs in one thread, on a disk say, while it still reports, holds its gang up without limit.
+- A holder that is cut from the other nodes but keeps its lease is replaced only as the scrub meets its blobs.
