@@ -50,13 +50,26 @@ void check_request(const Network& network, const ClusterProfile& profile,
   if (options.max_width && !(*options.max_width >= 0)) {
     throw Refused("max_width is {}, but no tensor has less than 2^0 elements", *options.max_width);
   }
+  double most_slices = 1;
+  for (std::uint64_t size : network.sizes) most_slices *= padded_size(size);
+  if (options.min_slices > most_slices) {
+    throw Refused("min_slices is {}, but slicing all the network's indices gives only {} slices",
+                  options.min_slices, most_slices);
+  }
   if (options.path) check_path(*options.path, network.inputs.size());
+}
+
+Seconds longest_search(const PlanOptions& options) {
+  return std::max(kLongestSearch, options.budget.value_or(Seconds()));
 }
 
 class Planner {
  public:
-  Planner(const Network& network, const ClusterProfile& profile, const PlanOptions& options)
-      : network_(network),
+  Planner(const Network& network, const ClusterProfile& profile, const PlanOptions& options,
+          const std::stop_token& stop)
+      : search_deadline_(longest_search(options), stop),
+        layout_deadline_(longest_search(options) + kLongestLayout, stop),
+        network_(network),
         profile_(profile),
         options_(options),
         graph_(network),
@@ -64,27 +77,33 @@ class Planner {
         required_(required_slicing(network, options)),
         random_(options.seed) {}
 
-  Plan plan(std::stop_token stop) {
-    std::vector<Candidate> finalists = options_.path ? follow_path(stop) : search(stop);
+  Plan plan() {
+    std::vector<Candidate> finalists = options_.path ? follow_path() : search();
     if (finalists.empty()) refuse_hopeless(greedy_path(graph_, random_));
-    std::optional<Plan> plan = lay_out_best(finalists, stop);
+    std::optional<Plan> plan = lay_out_best(finalists);
     if (!plan) refuse_too_large(finalists.front().path);
+    if (plan->slices < options_.min_slices) {
+      throw Refused("min_slices is {}, but the next number that the indices allow is over {:.3g}",
+                    options_.min_slices, kMostSlices);
+    }
     check_not_absurd(*plan, finalists.front().path);
     return std::move(*plan);
   }
 
  private:
-  std::vector<Candidate> follow_path(std::stop_token stop) const {
+  std::vector<Candidate> follow_path() const {
     const SsaPath& path = *options_.path;
     if (widest_step(graph_, path).width > kHopelessWidth) refuse_hopeless(path);
-    auto finalists = search_slicings({graph_, scoring_, required_, options_}, path, stop);
+    auto finalists =
+        search_slicings({graph_, scoring_, required_, options_}, path, search_deadline_);
     for (Candidate& finalist : finalists) finalist.path = path;
     return finalists;
   }
 
-  std::vector<Candidate> search(std::stop_token stop) const {
+  std::vector<Candidate> search() const {
     const Simplified simplified = simplify(graph_);
-    auto finalists = search_orders({simplified.core(), scoring_, required_, options_}, stop);
+    auto finalists =
+        search_orders({simplified.core(), scoring_, required_, options_}, search_deadline_);
     for (Candidate& finalist : finalists) {
       finalist.path = linearize(simplified.expand(finalist.path));
     }
@@ -92,12 +111,12 @@ class Planner {
   }
 
   // Two plans are much memory, so only one exists at a time and the winner may be laid out twice.
-  std::optional<Plan> lay_out_best(std::vector<Candidate>& finalists, std::stop_token stop) {
+  std::optional<Plan> lay_out_best(std::vector<Candidate>& finalists) {
     std::optional<Plan> plan;
     const Candidate* best = nullptr;
     double least_cost = 0;
     for (Candidate& finalist : finalists) {
-      if (best && (stop.stop_requested() || !worth_trying(finalist, *best))) break;
+      if (best && (layout_deadline_.passed() || !worth_trying(finalist, *best))) break;
       plan.reset();
       // Slicing further than the search meant to is a last resort.
       plan = best || finalist.gamble ? lay_out_as_it_is(finalist) : slice_until_it_fits(finalist);
@@ -111,7 +130,7 @@ class Planner {
       least_cost = cost;
     }
     if (plan || !best) return plan;
-    return lay_out(network_, best->path, best->slicing, profile_, options_).plan;
+    return lay_out(network_, best->path, best->slicing, profile_, options_, layout_deadline_).plan;
   }
 
   bool worth_trying(const Candidate& finalist, const Candidate& best) const {
@@ -123,14 +142,16 @@ class Planner {
 
   std::optional<Plan> lay_out_as_it_is(Candidate& finalist) {
     if (!slice_as_asked(finalist, 0)) return std::nullopt;
-    return lay_out(network_, finalist.path, finalist.slicing, profile_, options_).plan;
+    return lay_out(network_, finalist.path, finalist.slicing, profile_, options_, layout_deadline_)
+        .plan;
   }
 
+  // Each attempt takes a layout, so when time is short the strides double.
   std::optional<Plan> slice_until_it_fits(Candidate& finalist) {
-    do {
+    for (double bits = 1;; bits *= layout_deadline_.passed() ? 2 : 1) {
       if (std::optional<Plan> plan = lay_out_as_it_is(finalist)) return plan;
-    } while (slice_as_asked(finalist, 1));
-    return std::nullopt;
+      if (!slice_as_asked(finalist, bits)) return std::nullopt;
+    }
   }
 
   // The search did not see the tensors and indices that simplifying hid.
@@ -155,7 +176,8 @@ class Planner {
 
   // Says what the job would need without slicing.
   [[noreturn]] void refuse_too_large(const SsaPath& path) const {
-    const LayoutOutcome whole = lay_out(network_, path, required_, profile_, options_);
+    const LayoutOutcome whole =
+        lay_out(network_, path, required_, profile_, options_, layout_deadline_);
     if (!whole.plan) throw Refused("{}", describe(whole.shortfall, profile_));
     throw Refused("slicing this network from a width of {:.1f} to {:.1f} takes over {:.3g} slices",
                   whole.plan->prediction.width, options_.max_width.value_or(0), kMostSlices);
@@ -172,12 +194,15 @@ class Planner {
         "{:.3g} flops in {} slices would take {:.3g} hours on {} nodes", prediction.flops,
         plan.slices, prediction.time / std::chrono::hours(1), profile_.nodes);
     if (!oversliced) throw Refused("the job is too much work: {}", cost);
-    const LayoutOutcome whole = lay_out(network_, cheapest, required_, profile_, options_);
+    const LayoutOutcome whole =
+        lay_out(network_, cheapest, required_, profile_, options_, layout_deadline_);
     if (!whole.plan) {
       throw Refused("{} (slicing is no help: {})", describe(whole.shortfall, profile_), cost);
     }
   }
 
+  const Deadline search_deadline_;
+  const Deadline layout_deadline_;
   const Network& network_;
   const ClusterProfile& profile_;
   const PlanOptions& options_;
@@ -192,7 +217,7 @@ class Planner {
 Plan make_plan(const Network& network, const ClusterProfile& profile, const PlanOptions& options,
                std::stop_token stop) {
   check_request(network, profile, options);
-  return Planner(network, profile, options).plan(std::move(stop));
+  return Planner(network, profile, options, stop).plan();
 }
 
 }  // namespace harrow

@@ -36,21 +36,45 @@ TEST(MakePlan, HonoursWhatIsAskedOfAnyNetwork) {
   for (unsigned seed = 0; seed < 1000; ++seed) {
     SCOPED_TRACE(seed);
     const Network network = perverse_network(seed);
-    PlanOptions options{.seed = seed, .min_slices = 1 + seed % 7};
+    const std::uint64_t most_slices =
+        std::accumulate(network.sizes.begin(), network.sizes.end(), 1ull, std::multiplies<>());
+    PlanOptions options{.seed = seed,
+                        .min_slices = std::min<std::uint64_t>(1 + seed % 7, most_slices)};
     if (seed % 2 == 0) options.max_width = seed % 5;
     if (seed % 3 == 0) options.gang_size = 1 + seed % 5;
     if (seed % 4 == 1) options.path = path_in_given_order(network);
     if (seed % 5 == 1 && !network.sizes.empty()) options.sliced = {0, 0};
     const Plan plan = decode_plan(encode_plan(make_plan(network, kCluster, options)));
 
-    const std::uint64_t most_slices =
-        std::accumulate(network.sizes.begin(), network.sizes.end(), 1ull, std::multiplies<>());
-    EXPECT_GE(plan.slices, std::min(options.min_slices, most_slices));
+    EXPECT_GE(plan.slices, options.min_slices);
     EXPECT_LE(plan.prediction.width, options.max_width.value_or(64) + 1e-6);
     EXPECT_EQ(plan.gang_size, options.gang_size.value_or(plan.gang_size));
     EXPECT_EQ(plan.path, options.path.value_or(plan.path));
     for (IndexId index : options.sliced) EXPECT_EQ(parts_of(plan, index), network.sizes[index]);
   }
+}
+
+TEST(MakePlan, RefusesMoreSlicesThanTheIndicesAllow) {
+  Network network;
+  add_index(network, 6, {0, 1});
+  add_index(network, 2, {1, 2});
+  EXPECT_EQ(make_plan(network, kCluster, {.min_slices = 12}).slices, 12);
+  EXPECT_THAT(refusal(network, kCluster, {.min_slices = 13}),
+              AllOf(HasSubstr("min_slices is 13"), HasSubstr("only 12")));
+}
+
+TEST(MakePlan, SlicesAndDistributesAJobTooLargeForTheWholeCluster) {
+  const ClusterProfile cluster{.nodes = 8, .memory = 64 * MiB};
+  const Plan plan = make_plan(shuffled(peps_norm(Lattice::kSquare, 13, 13)), cluster, {});
+  EXPECT_GT(plan.slices, 1);
+  EXPECT_GT(plan.min_nodes, 1);
+}
+
+TEST(MakePlan, ABudgetTooShortToSearchInStillGivesASweep) {
+  const Network network = peps_norm(Lattice::kHoneycomb, 16, 60);
+  const Plan plan = make_plan(shuffled(network), kCluster, {.budget = Seconds(1e-6)});
+  EXPECT_LT(plan.prediction.flops / 8,
+            2 * cost_of(network, path_in_given_order(network)).multiply_adds);
 }
 
 TEST(MakePlan, DistributesALongNetworkAndDoesNotSliceIt) {

@@ -39,6 +39,7 @@ struct PlanOptions {
   std::optional<Seconds> budget;  // By default a tenth of the predicted run time, within limits.
   unsigned search_threads = 1;
   std::optional<Bytes> search_memory;  // What planning itself may hold.
+  bool cluster_is_busy = false;  // Other jobs are running, so a longer search delays this one less.
   std::uint64_t seed = 0;
 
   std::optional<SsaPath> path;  // The user's own order, which is then followed.
@@ -94,7 +95,7 @@ struct Plan {
 };
 
 // Does no I/O. Throws Refused, with the figures, for an invalid path or a job that can never fit.
-// Once stopped it returns the best plan so far.
+// Once stopped it returns the best plan so far, as it does within 60 s unless the budget is longer.
 Plan make_plan(const Network& network, const ClusterProfile& profile, const PlanOptions& options,
                std::stop_token stop = {});
 

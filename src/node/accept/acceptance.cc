@@ -45,6 +45,10 @@ Bytes disk_size(const NodeConfig& config) {
   return std::min<Bytes>(config.disk_budget, std::filesystem::space(config.data).capacity);
 }
 
+bool has_several_jobs(Ledger& ledger) {
+  return ledger.read_page({.prefix = job_keys::kQueue, .limit = 1}).more;
+}
+
 // A search that was cut short may be off by orders of magnitude, so neither its plan nor its
 // refusal is final.
 Plan plan_in_full(const Network& network, const ClusterProfile& profile, const PlanOptions& options,
@@ -190,6 +194,7 @@ Plan Acceptance::plan_job(const Network& network, const Submission& submission,
   }
   options.search_threads = config_.threads;
   options.search_memory = memory.size();
+  options.cluster_is_busy = has_several_jobs(parts_.ledger);
   try {
     Plan plan = plan_in_full(network, census.live, options, memory.stop());
     plans_.keep(key, plan, census.peers);

@@ -38,8 +38,9 @@ struct Candidate {
 class Search {
  public:
   Search(const Network& network, const SsaPath& path, const Slicing& slicing,
-         const ClusterProfile& profile, const PlanOptions& options)
-      : network_(network),
+         const ClusterProfile& profile, const PlanOptions& options, const Deadline& deadline)
+      : deadline_(deadline),
+        network_(network),
         path_(path),
         profile_(profile),
         fixed_gang_(options.gang_size),
@@ -63,7 +64,7 @@ class Search {
     }
     try_gangs();
     if (!best_) return {.shortfall = shortfall_};
-    if (gang_size_ > 1) {
+    if (gang_size_ > 1 && !hurried()) {
       Limits thorough = best_->limits;
       thorough.ways = kThoroughWays;
       Program program = build(thorough);
@@ -102,6 +103,8 @@ class Search {
       if (table_.slices() == 1 || (best_ && best_->min_nodes <= size)) break;
     }
   }
+
+  bool hurried() const { return best_ && deadline_.passed(); }
 
   // Whether even tiny tensors are to be distributed.
   bool forced() const { return fixed_gang_ > 1u; }
@@ -146,9 +149,10 @@ class Search {
 
   // A multiply can trade memory for traffic: by smaller panels, or by copies of its result.
   bool try_multiplies(const Limits& limits) {
+    if (hurried()) return false;
     Program program = build(limits);
     bool improved = try_program(program, limits);
-    if (!has_multiply(program) || gang_size_ == 1) return improved;
+    if (!has_multiply(program) || gang_size_ == 1 || hurried()) return improved;
     program = {};
     for (Limits thin = limits; (thin.panels /= 2) >= kLeastPanelBlocks * limits.block;) {
       improved |= try_program(build(thin), thin);
@@ -230,6 +234,7 @@ class Search {
     return plan;
   }
 
+  const Deadline& deadline_;
   const Network& network_;
   const SsaPath& path_;
   ClusterProfile profile_;
@@ -249,8 +254,9 @@ class Search {
 }  // namespace layout
 
 LayoutOutcome lay_out(const Network& network, const SsaPath& path, const Slicing& slicing,
-                      const ClusterProfile& profile, const PlanOptions& options) {
-  LayoutOutcome result = layout::Search(network, path, slicing, profile, options).run();
+                      const ClusterProfile& profile, const PlanOptions& options,
+                      const Deadline& deadline) {
+  LayoutOutcome result = layout::Search(network, path, slicing, profile, options, deadline).run();
   if (!result.plan) return result;
   Prediction& prediction = result.plan->prediction;
   prediction.unsliced_flops = prediction.flops;

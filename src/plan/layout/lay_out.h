@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "plan/deadline.h"
 #include "plan/plan.h"
 
 namespace harrow {
@@ -35,9 +36,11 @@ struct LayoutOutcome {
 };
 
 // `path` must be valid and join all the tensors. Of the options only `gang_size` matters here.
-// Takes about 0.2 s for 4,000 tensors. Candidates are compared by `plan->prediction.time`.
+// Takes about 0.2 s for 4,000 tensors. Candidates are compared by `plan->prediction.time`. After
+// the deadline it takes the first program that fits.
 LayoutOutcome lay_out(const Network& network, const SsaPath& path, const Slicing& slicing,
-                      const ClusterProfile& profile, const PlanOptions& options);
+                      const ClusterProfile& profile, const PlanOptions& options,
+                      const Deadline& deadline = {});
 
 // The shortfall as a sentence for the user.
 std::string describe(const Shortfall& shortfall, const ClusterProfile& profile);

@@ -17,7 +17,7 @@ double rise(const Tree& tree, const Tree::Rotation& rotation, double width_limit
   const Tree::Figures& parent = tree.nodes()[rotation.parent].figures;
   const Tree::Figures& middle = tree.nodes()[rotation.middle].figures;
   const double ratio =
-      (rotation.new_parent.work + rotation.new_middle.work) / (parent.work + middle.work);
+      (rotation.new_parent.cost + rotation.new_middle.cost) / (parent.cost + middle.cost);
   const double excess =
       std::max(rotation.new_middle.width, width_limit) - std::max(middle.width, width_limit);
   return std::log2(ratio) + kExcessPenalty * excess;

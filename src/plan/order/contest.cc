@@ -32,11 +32,11 @@ void rank(std::vector<Candidate>& ranking, Candidate entrant, const Tree& tree) 
   if (ranking.size() > kFinalists) ranking.pop_back();
 }
 
-Seconds default_budget(const Candidate& best, const Scoring& scoring) {
-  const Seconds run_time(best.score.seconds);
+Seconds default_budget(const Candidate& best, const Scoring& scoring, Seconds compact_allowance) {
+  const Seconds run_time(scoring.run_seconds(best.totals));
   if (best.totals.is_long()) return kBudgetShare * run_time;
   return std::max(kBudgetShare * run_time,
-                  std::min(kCompactCoreShare * scoring.cores() * run_time, kCompactBudget));
+                  std::min(kCompactCoreShare * scoring.cores() * run_time, compact_allowance));
 }
 
 }  // namespace
@@ -56,7 +56,7 @@ void Contest::enter(const Tree& tree, const Totals& totals, Start start, Seconds
     last_progress_ = best.score;
     spent_at_progress_ = std::max(spent_at_progress_, spent);
   }
-  budget_.set_default(default_budget(best, scoring));
+  budget_.set_default(default_budget(best, scoring, budget_.compact_allowance()));
 }
 
 std::vector<Candidate> Contest::leaders() const {

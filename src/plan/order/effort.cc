@@ -6,27 +6,29 @@
 
 namespace harrow::order {
 
-Budget::Budget(const PlanOptions& options, std::stop_token stop)
-    : stop_(std::move(stop)),
+Budget::Budget(const PlanOptions& options, const Deadline& deadline)
+    : deadline_(deadline),
       given_(options.budget.has_value()),
-      longest_(options.budget.value_or(kLongestBudget)),
-      amount_(longest_) {}
+      compact_allowance_(options.cluster_is_busy ? kCompactBudgetWhenBusy : kCompactBudget),
+      amount_(options.budget.value_or(kLongestSearch)) {}
 
 void Budget::set_default(Seconds amount) {
-  if (!given_) amount_ = std::min(amount, longest_);
+  if (!given_) amount_ = std::min(amount, kLongestSearch);
 }
 
-bool Budget::stopped() const {
-  return stop_.stop_requested() || Clock::now() - began_ >= longest_;
+bool Budget::used_up(Seconds spent) const {
+  if (!given_) return spent >= amount();
+  return deadline_.elapsed() >= amount() && Seconds(counted_) >= kLeastBoughtShare * amount();
 }
 
 bool Effort::spend(double rotations) {
   spent_ += rotations * kRotationTime;
+  budget_.count(rotations * kRotationTime);
   return !exhausted();
 }
 
 bool Effort::exhausted() const {
-  return (heeding_ && !budget_.given() && spent_ >= budget_.amount()) || budget_.stopped();
+  return (heeding_ && budget_.used_up(spent_)) || budget_.stopped();
 }
 
 }  // namespace harrow::order

@@ -17,14 +17,18 @@ Scoring::Scoring(const ClusterProfile& profile, const PlanOptions& options)
       threads_(profile.threads),
       cores_(profile.cores > 0 ? profile.cores : nodes_ * threads_),
       multiply_adds_per_core_(profile.flops_per_core / kFlopsPerMultiplyAdd),
-      exchange_overhead_(kSentPerMultiplyAdd * multiply_adds_per_core_ * threads_ /
-                         profile.network_bytes_per_node),
+      sent_element_(objective_ == Objective::kFlops
+                        ? 0
+                        : sizeof(Complex) * multiply_adds_per_core_ * threads_ /
+                              profile.network_bytes_per_node),
       least_gang_(options.gang_size.value_or(1)),
       min_slices_(options.min_slices),
       max_width_(options.max_width.value_or(kHopelessWidth)),
       node_width_(widest_fitting(profile, 1)),
       cluster_width_(widest_fitting(profile, options.gang_size.value_or(profile.nodes))),
-      replicated_(std::exp2(node_width_ - kReplicatedMargin)) {}
+      node_elements_(std::exp2(node_width_)),
+      replicated_(std::exp2(node_width_ - kReplicatedMargin)),
+      panel_traffic_(2 / std::sqrt(replicated_)) {}
 
 double Scoring::step_elements(const StepSizes& sizes) const {
   const auto [operand, running] = std::minmax(sizes.left, sizes.right);
@@ -46,22 +50,25 @@ double Scoring::least_seconds(const Totals& totals) const {
   return seconds_on(nodes_, totals.work + overhead);
 }
 
+double Scoring::least_gang(const Totals& totals) const {
+  const double fitting = std::ceil(std::exp2(totals.peak_width - node_width_));
+  return std::min(std::max(fitting, least_gang_), nodes_);
+}
+
 // The better of the smallest gangs that fit and of gangs large enough to use idle nodes.
-double Scoring::seconds_on_cluster(const Totals& totals) const {
+double Scoring::run_seconds(const Totals& totals) const {
+  if (objective_ == Objective::kFlops) return least_seconds(totals);
   const auto with_gangs_of = [&](double gang) {
     const double gangs = std::min(totals.slices, std::floor(nodes_ / gang));
     const double rounding = std::ceil(totals.slices / gangs) * gangs / totals.slices;
-    const double exchanging = exchange_overhead_ * (1 - 1 / gang);
-    const double work = totals.work + kSliceOverhead * totals.slices * gang;
-    return seconds_on(gangs * gang, work * rounding * (1 + exchanging));
+    const double exchanging = kExchangeOverhead * totals.exchanging * (1 - 1 / gang);
+    const double work = totals.work + exchanging + kSliceOverhead * totals.slices * gang;
+    return seconds_on(gangs * gang, work * rounding);
   };
-  const double fitting = std::ceil(std::exp2(totals.peak_width - node_width_));
-  const double least = std::min(std::max(fitting, least_gang_), nodes_);
+  const double least = least_gang(totals);
   const double useful = std::min(nodes_ / std::min(totals.slices, std::floor(nodes_ / least)),
                                  std::exp2(totals.width) / kLeastShare);
-  const double seconds =
-      std::min(with_gangs_of(least), with_gangs_of(std::max(least, std::floor(useful))));
-  return seconds * holding_penalty(least);
+  return std::min(with_gangs_of(least), with_gangs_of(std::max(least, std::floor(useful))));
 }
 
 double Scoring::holding_penalty(double least_gang) const {
@@ -76,9 +83,9 @@ bool Scoring::might_fit(const Totals& totals) const {
 
 Score Scoring::score(const Totals& totals) const {
   const double excess = std::max(totals.width - max_width_, totals.peak_width - cluster_width_);
+  const double penalty = objective_ == Objective::kTime ? holding_penalty(least_gang(totals)) : 1;
   return {.excess = excess > kWidthTolerance ? excess : 0,
-          .seconds =
-              objective_ == Objective::kFlops ? least_seconds(totals) : seconds_on_cluster(totals)};
+          .seconds = penalty * run_seconds(totals)};
 }
 
 }  // namespace harrow::order

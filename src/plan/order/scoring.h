@@ -15,12 +15,18 @@ struct StepSizes {
   double left = 0;
   double right = 0;
   double result = 0;
+  double summed = 0;  // Width of the indices that it sums.
+
+  double elements() const { return left + right + result; }
+  double operand() const { return std::min(left, right); }
+  double running() const { return std::max({left, right, result}); }
 };
 
 // A sliced tree, summed up.
 struct Totals {
   double work = 0;          // Of all slices, by Scoring::step_work().
   double dearest_step = 0;  // Its part of that work.
+  double exchanging = 0;    // Work besides, if a large gang runs it: by Scoring::step_exchanging().
   double slices = 1;
   double width = 0;       // Of a slice's largest tensor.
   double peak_width = 0;  // log2 of the most elements that are live at once.
@@ -43,21 +49,37 @@ class Scoring {
 
   // In multiply-adds: the step's own, and as many as moving its elements takes.
   double step_work(double multiply_adds, const StepSizes& sizes) const {
-    const double elements = sizes.left + sizes.right + sizes.result;
+    const double elements = sizes.elements();
     if (objective_ == Objective::kFlops) return multiply_adds + kTieBreakElement * elements;
-    const double operand = std::min(sizes.left, sizes.right);
-    const bool fused = operand <= kFusedOperand || elements <= kCachedTensor;
-    const double moving = fused                    ? kFusedElement
-                          : operand <= replicated_ ? kStreamedElement
-                                                   : kFatElement;
+    const double passes = std::min(1.0, sizes.summed / kSummedPerPass);
+    const double moving = elements <= kCachedTensor          ? kFusedElement
+                          : sizes.operand() <= kFusedOperand ? kFusedElement + passes * kPassElement
+                                                             : kPanelElement;
     return multiply_adds + moving * elements + kStepOverhead;
   }
+
+  // In multiply-adds too: what sending takes when the step's tensors are spread over a large gang.
+  // A distributed index must become local before it is summed, so a stem exchanges its tensor once
+  // for every so many summed. A multiply lays out all three tensors anew, and then sends panels.
+  double step_exchanging(double multiply_adds, const StepSizes& sizes) const {
+    if (sizes.running() <= kLeastShare) return 0;
+    const double sent = sizes.operand() <= replicated_
+                            ? sizes.running() * std::min(1.0, sizes.summed / kSummedPerExchange)
+                            : sizes.elements() + multiply_adds * panel_traffic_;
+    return sent * sent_element_;
+  }
+
+  // Whether the step needs a gang, and so is sure to pay for that.
+  bool must_exchange(const StepSizes& sizes) const { return sizes.running() > node_elements_; }
 
   // Elements held during the step. A tensor absorbs a replicated operand in place.
   double step_elements(const StepSizes& sizes) const;
 
   // How often a step that touches no sliced index runs: once on each gang.
   double invariant_repeats(double slices) const;
+
+  // Alone on the cluster. The score also charges for the nodes that it holds.
+  double run_seconds(const Totals& totals) const;
 
   Score score(const Totals& totals) const;
 
@@ -76,7 +98,7 @@ class Scoring {
   double min_slices() const { return min_slices_; }
 
  private:
-  double seconds_on_cluster(const Totals& totals) const;
+  double least_gang(const Totals& totals) const;
   double seconds_on(double nodes, double work) const;
 
   Objective objective_;
@@ -84,13 +106,15 @@ class Scoring {
   double threads_;
   double cores_;
   double multiply_adds_per_core_;  // Per second.
-  double exchange_overhead_;       // Time that a gang spends exchanging, over that computing.
+  double sent_element_;            // Multiply-adds that sending one costs.
   double least_gang_;
   double min_slices_;
   double max_width_;
   double node_width_;
   double cluster_width_;
-  double replicated_;  // Elements of the largest replicated operand.
+  double node_elements_;
+  double replicated_;     // Elements of the largest replicated operand.
+  double panel_traffic_;  // Elements sent for each multiply-add, in square panels that large.
 };
 
 }  // namespace harrow::order

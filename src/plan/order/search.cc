@@ -23,10 +23,10 @@ constexpr double kNever = std::numeric_limits<double>::infinity();
 // One thread's part of the search.
 class Searcher {
  public:
-  Searcher(const Problem& problem, const Budget& budget, Contest& contest, std::uint64_t seed)
+  Searcher(const Problem& problem, Budget& budget, Contest& contest, std::uint64_t seed)
       : problem_(problem), budget_(budget), contest_(contest), effort_(budget), random_(seed) {}
 
-  // Needs little time, and a poor order costs much, so the default budget does not cut it short.
+  // Needs little time, and a poor order costs much, so no budget cuts it short.
   void run_first_round() {
     try_start(Start::kSweep, kFirstPasses);
     try_start(Start::kGreedy, kFirstPasses);
@@ -166,8 +166,8 @@ unsigned thread_count(const Problem& problem) {
 
 }  // namespace
 
-std::vector<Candidate> search_orders(const Problem& problem, std::stop_token stop) {
-  Budget budget(problem.options, std::move(stop));
+std::vector<Candidate> search_orders(const Problem& problem, const Deadline& deadline) {
+  Budget budget(problem.options, deadline);
   Contest contest(budget);
   Random seeds(problem.options.seed);
   Searcher searcher(problem, budget, contest, seeds.bits());
@@ -185,8 +185,8 @@ std::vector<Candidate> search_orders(const Problem& problem, std::stop_token sto
 }
 
 std::vector<Candidate> search_slicings(const Problem& problem, const SsaPath& path,
-                                       std::stop_token stop) {
-  Budget budget(problem.options, std::move(stop));
+                                       const Deadline& deadline) {
+  Budget budget(problem.options, deadline);
   Contest contest(budget);
   Searcher(problem, budget, contest, problem.options.seed).slice_path(path);
   return contest.finalists();

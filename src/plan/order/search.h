@@ -6,7 +6,6 @@
 // result.
 #pragma once
 
-#include <stop_token>
 #include <vector>
 
 #include "plan/order/contest.h"
@@ -21,10 +20,10 @@ struct Problem {
 };
 
 // Best first. They may be too wide, and none is returned if every tree was hopeless.
-std::vector<Candidate> search_orders(const Problem& problem, std::stop_token stop);
+std::vector<Candidate> search_orders(const Problem& problem, const Deadline& deadline);
 
 // The same for a path that must stay as it is.
 std::vector<Candidate> search_slicings(const Problem& problem, const SsaPath& path,
-                                       std::stop_token stop);
+                                       const Deadline& deadline);
 
 }  // namespace harrow::order

@@ -1,18 +1,20 @@
 // Searches for an order for one structure, and prints the finalists.
 //
 //   plan_search_perf STRUCTURE.json [objective=flops] [seconds=3] [threads=1] [seed=0]
-//                    [nodes=32] [cores=32] [memory=64MiB] [max_width=30] [min_slices=1]
+//                    [nodes=32] [cores=32] [memory=64MiB] [max_width=30] [min_slices=1] [busy=1]
 //
 // With whole=1 it runs make_plan() instead, and also prints how much memory that took. Only
 // then does path=SSA_PATH.json count.
 #include <fmt/format.h>
 
 #include <cmath>
+#include <ctime>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
 #include "base/file.h"
+#include "plan/cost_model.h"
 #include "plan/order/search.h"
 #include "plan/order/simplify.h"
 
@@ -47,6 +49,8 @@ void set(Request& request, const std::string& key, const std::string& value) {
     request.options.min_slices = std::stoull(value);
   } else if (key == "path") {
     request.options.path = nlohmann::json::parse(read_file(value));
+  } else if (key == "busy") {
+    request.options.cluster_is_busy = value == "1";
   } else if (key == "whole") {
     request.whole = value == "1";
   } else {
@@ -69,10 +73,14 @@ void report_plan(const Request& request) {
   try {
     const Plan plan = make_plan(request.network, request.profile, request.options);
     const Prediction& prediction = plan.prediction;
-    fmt::print(
-        "cost {:.3f} width {:.1f} slices {} min_nodes {} gang {} exchanges {} predicted {:.2f} s\n",
-        std::log10(prediction.flops / 8), prediction.width, plan.slices, plan.min_nodes,
-        plan.gang_size, prediction.exchanges, prediction.time.count());
+    fmt::print("cost {:.3f} width {:.1f} slices {} min_nodes {} gang {} exchanges {} ",
+               std::log10(prediction.flops / 8), prediction.width, plan.slices, plan.min_nodes,
+               plan.gang_size, prediction.exchanges);
+    ClusterProfile one_core = request.profile;
+    one_core.cores = 1;
+    fmt::print("sent {:.1f} GiB predicted {:.3f} s core_seconds {:.2f}\n",
+               prediction.bytes_sent / GiB, prediction.time.count(),
+               predict(plan, one_core, plan.gang_size).count());
   } catch (const Refused& refused) {
     fmt::print("refused: {}\n", refused.what());
   }
@@ -99,8 +107,10 @@ void run(const std::vector<std::string>& arguments) {
     set(request, setting.substr(0, equals), setting.substr(equals + 1));
   }
   const Clock::time_point began = Clock::now();
+  const std::clock_t cpu_before = std::clock();
   request.whole ? report_plan(request) : report_search(request);
-  fmt::print("took {:.2f} s\n", Seconds(Clock::now() - began).count());
+  fmt::print("took {:.2f} s cpu {:.2f} s\n", Seconds(Clock::now() - began).count(),
+             static_cast<double>(std::clock() - cpu_before) / CLOCKS_PER_SEC);
 }
 
 }  // namespace

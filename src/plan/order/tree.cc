@@ -21,10 +21,14 @@ Tree::Tree(const Graph& graph, const Scoring& scoring, const SsaPath& path, Slic
 Tree::Figures Tree::step_figures(const Figures& left, const Figures& right, double width,
                                  double summed) const {
   const double elements = std::exp2(width);
-  const double work =
-      scoring_->step_work(std::exp2(width + summed), {left.elements, right.elements, elements});
+  const double multiply_adds = std::exp2(width + summed);
+  const StepSizes sizes{left.elements, right.elements, elements, summed};
   const bool varies = left.varies || right.varies;
-  return {width, elements, summed, work * (varies ? slices_ : invariant_repeats_), varies};
+  const double repeats = varies ? slices_ : invariant_repeats_;
+  const double work = repeats * scoring_->step_work(multiply_adds, sizes);
+  const double exchanging = repeats * scoring_->step_exchanging(multiply_adds, sizes);
+  const double cost = work + (scoring_->must_exchange(sizes) ? kExchangeCharge * exchanging : 0);
+  return {width, elements, summed, work, exchanging, cost, varies};
 }
 
 void Tree::reslice(Slicing slicing) {
@@ -122,6 +126,7 @@ Totals Tree::totals() const {
   for (TensorId step : steps) {
     const Figures& made = nodes_[step].figures;
     totals.work += made.work;
+    totals.exchanging += made.exchanging;
     totals.dearest_step = std::max(totals.dearest_step, made.work);
     if (!made.varies) invariant_work += made.work;
     for (TensorId child : nodes_[step].children) {

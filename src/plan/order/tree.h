@@ -20,9 +20,11 @@ class Tree {
   struct Figures {
     double width = 0;
     double elements = 1;
-    double summed = 0;    // Width of the indices that the step sums.
-    double work = 0;      // Over all slices.
-    bool varies = false;  // From slice to slice.
+    double summed = 0;      // Width of the indices that the step sums.
+    double work = 0;        // Over all slices.
+    double exchanging = 0;  // Likewise, if a gang runs it.
+    double cost = 0;        // What annealing lowers: the work, and exchanging that is certain.
+    bool varies = false;    // From slice to slice.
   };
 
   struct Node {

@@ -45,13 +45,17 @@ inline constexpr double kLeastSideShare = 0.05;
 
 // ---- Scoring
 
-// Multiply-adds that moving one element of a step costs: inside a tile, through memory, and
-// through the blocks of a fat step.
+// Multiply-adds that moving one element of a step costs: inside a tile, in a pass over memory, and
+// in a pass that also packs it into panels. As in the cost model (tensor/tunables.h).
 inline constexpr double kFusedElement = 1.5;
-inline constexpr double kStreamedElement = 8;
-inline constexpr double kFatElement = 30;
+inline constexpr double kPassElement = 15;
+inline constexpr double kPanelElement = 27;
+// Bits that a stem sums in one pass over memory, and for each time that it sends all of its tensor.
+// Far more than a tile or a block holds, since steps often sum what the ones before them added.
+inline constexpr double kSummedPerPass = 60;
+inline constexpr double kSummedPerExchange = 100;
 // Elements of the largest operand that still fuses, and of the largest tensor that stays in cache.
-inline constexpr double kFusedOperand = 1 << 12;
+inline constexpr double kFusedOperand = 1 << 14;
 inline constexpr double kCachedTensor = 1 << 14;
 // An operand is replicated if it is narrower by this much than what one node holds.
 inline constexpr double kReplicatedMargin = 3;
@@ -60,8 +64,8 @@ inline constexpr double kStepOverhead = 8e3;
 inline constexpr double kSliceOverhead = 1.5e5;
 // When ranking by flops, elements only break ties, in favour of narrow trees.
 inline constexpr double kTieBreakElement = 0.002;
-// Bytes that a gang's exchanges send for each multiply-add of a typical stem.
-inline constexpr double kSentPerMultiplyAdd = 0.1;
+// A gang loses this many times what its bytes alone take: to messages, small blocks and forming.
+inline constexpr double kExchangeOverhead = 3;
 // Bits by which the tensors between phases may be narrower than the widest inside one.
 inline constexpr double kTransientWidth = 4.5;
 // Elements for each member, below which a larger gang is no faster.
@@ -75,14 +79,18 @@ inline constexpr double kTightPenalty = 1.5;
 // ---- Annealing. At temperature T, a rotation that doubles its steps' work has odds 2^(-1/T).
 
 inline constexpr double kHot = 0.6;
-inline constexpr double kWarm = 0.2;
+inline constexpr double kWarm = 0.4;
 inline constexpr double kCold = 0.02;
 // Each bit beyond the width limit counts as this many doublings of a rotation's work.
 inline constexpr double kExcessPenalty = 2;
+// The share of a step's exchanging that a rotation is charged. All of it buys too many flops.
+inline constexpr double kExchangeCharge = 0.5;
 // After each new slice the tree is annealed for this fraction of the round.
-inline constexpr std::size_t kRepairDivisor = 8;
+inline constexpr std::size_t kRepairDivisor = 2;
 // Bits by which annealing may widen a sweep: room for a physical index.
 inline constexpr double kWidening = 2;
+// The root is not moved into tensors of fewer elements.
+inline constexpr double kSmallestRerooted = 1 << 12;
 // Passes over the tree between two attempts to trade one sliced index for another.
 inline constexpr std::size_t kPassesPerTrade = 16;
 
@@ -97,7 +105,13 @@ inline constexpr double kRotationsPerStartTensor = 25;
 inline constexpr double kRotationsPerSlicingTensor = 6;
 
 inline constexpr double kBudgetShare = 0.1;  // Of the predicted run time.
-inline constexpr Seconds kLongestBudget{60};
+// By the clock, unless the user asks for a longer search. A submission is promised its plan in 60
+// s, so these leave time to finish one on a busy machine.
+inline constexpr Seconds kLongestSearch{45};
+inline constexpr Seconds kLongestLayout{8};
+// However busy the machine, a budget that the user gave buys this share of itself in counted
+// effort.
+inline constexpr double kLeastBoughtShare = 0.25;
 // A shorter search is over before more threads would help.
 inline constexpr Seconds kLeastThreadedBudget{0.02};
 // Annealing passes of the first round. Later ones double, until one takes this share of the budget.
@@ -109,6 +123,8 @@ inline constexpr double kLongSteps = 64;
 // takes them all. So it may also have this share of the run's core-seconds, up to this long.
 inline constexpr double kCompactCoreShare = 0.02;
 inline constexpr Seconds kCompactBudget{0.5};
+// Or this long, if the job would only wait for other jobs meanwhile.
+inline constexpr Seconds kCompactBudgetWhenBusy{2};
 // A smaller gain than this ratio is not progress.
 inline constexpr double kProgress = 1.03;
 // The search has converged when it has spent this many times the effort that its last progress
