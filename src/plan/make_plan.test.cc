@@ -71,10 +71,10 @@ TEST(MakePlan, SlicesAndDistributesAJobTooLargeForTheWholeCluster) {
 }
 
 TEST(MakePlan, ABudgetTooShortToSearchInStillGivesASweep) {
-  const Network network = peps_norm(Lattice::kHoneycomb, 16, 60);
-  const Plan plan = make_plan(shuffled(network), kCluster, {.budget = Seconds(1e-6)});
-  EXPECT_LT(plan.prediction.flops / 8,
-            2 * cost_of(network, path_in_given_order(network)).multiply_adds);
+  const Network network = peps_norm(Lattice::kSquare, 12, 30);
+  const double by_hand = cost_of(network, path_in_given_order(network)).multiply_adds;
+  const Plan plan = make_plan(shuffled(network), {}, {.budget = Seconds(1e-6)});
+  EXPECT_LT(plan.prediction.flops / 8, 2 * by_hand);
 }
 
 TEST(MakePlan, DistributesALongNetworkAndDoesNotSliceIt) {

@@ -34,7 +34,7 @@ class Budget {
   bool stopped() const { return deadline_.passed(); }
 
  private:
-  const Deadline& deadline_;
+  const Deadline deadline_;
   const bool given_;
   const Seconds compact_allowance_;
   std::atomic<Seconds> amount_;

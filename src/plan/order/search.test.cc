@@ -29,7 +29,7 @@ void expect_as_good_as_by_hand(const Network& network) {
 }
 
 TEST(Search, EveryStartJoinsAllTheTensorsOfAnyNetwork) {
-  const Budget budget({}, {});
+  Budget budget({}, {});
   for (unsigned seed = 0; seed < 500; ++seed) {
     const Graph graph(perverse_network(seed));
     Random random(seed);

@@ -30,7 +30,7 @@ TEST(Tree, CountsHyperIndicesTracesAndOpenIndicesAsAPlainWalkDoes) {
 
 TEST(Tree, AfterRotationsAndSlicesHasTheFiguresOfOneBuiltAfresh) {
   const Scoring scoring({.nodes = 4}, {});
-  const Budget budget({}, {});
+  Budget budget({}, {});
   for (unsigned seed = 0; seed < 500; ++seed) {
     const Network network = perverse_network(seed);
     const Graph graph(network);
