@@ -60,7 +60,7 @@ void check_request(const Network& network, const ClusterProfile& profile,
 }
 
 Seconds longest_search(const PlanOptions& options) {
-  return std::max(kLongestSearch, options.budget.value_or(Seconds()));
+  return std::max(kSearchShare * options.ceiling, options.budget.value_or(Seconds()));
 }
 
 class Planner {
@@ -68,7 +68,7 @@ class Planner {
   Planner(const Network& network, const ClusterProfile& profile, const PlanOptions& options,
           const std::stop_token& stop)
       : search_deadline_(longest_search(options), stop),
-        layout_deadline_(longest_search(options) + kLongestLayout, stop),
+        layout_deadline_(longest_search(options) + kLayoutShare * options.ceiling, stop),
         network_(network),
         profile_(profile),
         options_(options),

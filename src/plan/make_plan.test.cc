@@ -63,11 +63,14 @@ TEST(MakePlan, RefusesMoreSlicesThanTheIndicesAllow) {
               AllOf(HasSubstr("min_slices is 13"), HasSubstr("only 12")));
 }
 
+// Slicing the index that joins the strip's ends is free. Slicing any other doubles the work.
 TEST(MakePlan, SlicesAndDistributesAJobTooLargeForTheWholeCluster) {
-  const ClusterProfile cluster{.nodes = 8, .memory = 64 * MiB};
-  const Plan plan = make_plan(shuffled(peps_norm(Lattice::kSquare, 13, 13)), cluster, {});
+  Network ring = peps_norm(Lattice::kSquare, 11, 60);
+  add_index(ring, 16, {0, ring.inputs.size() - 1});
+  const Plan plan = make_plan(shuffled(ring), {.nodes = 12, .memory = 64 * MiB}, {});
   EXPECT_GT(plan.slices, 1);
   EXPECT_GT(plan.min_nodes, 1);
+  EXPECT_LT(plan.prediction.flops, 2 * plan.prediction.unsliced_flops);
 }
 
 TEST(MakePlan, ABudgetTooShortToSearchInStillGivesASweep) {
@@ -133,6 +136,13 @@ TEST(MakePlan, NamesTheBadPairOfAPath) {
   EXPECT_THAT(with({{2, 2}, {0, 1}}), AllOf(HasSubstr("(2, 2)"), HasSubstr("itself")));
   EXPECT_THAT(with({{0, 1}}), HasSubstr("joining 3 tensors takes 2"));
   EXPECT_EQ(with({{2, 0}, {3, 1}}), "accepted");
+}
+
+TEST(MakePlan, EndsAtTheCeilingASearchThatDeservesHours) {
+  const Network network = shuffled(circuit(7, 20));
+  const Plan plan =
+      make_plan(network, {}, {.objective = Objective::kFlops, .ceiling = Seconds(0.2)});
+  EXPECT_EQ(plan.path.size(), network.inputs.size() - 1);
 }
 
 TEST(MakePlan, GivesAPlanEvenIfStoppedAtOnce) {

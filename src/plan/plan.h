@@ -37,6 +37,7 @@ enum class Objective { kTime, kFlops };
 struct PlanOptions {
   Objective objective = Objective::kTime;
   std::optional<Seconds> budget;  // By default a tenth of the predicted run time, within limits.
+  Seconds ceiling{60};            // By the clock, on all of planning. A longer budget raises it.
   unsigned search_threads = 1;
   std::optional<Bytes> search_memory;  // What planning itself may hold.
   bool cluster_is_busy = false;  // Other jobs are running, so a longer search delays this one less.
@@ -95,7 +96,7 @@ struct Plan {
 };
 
 // Does no I/O. Throws Refused, with the figures, for an invalid path or a job that can never fit.
-// Once stopped it returns the best plan so far, as it does within 60 s unless the budget is longer.
+// Once stopped, or near the ceiling, it returns the best plan so far.
 Plan make_plan(const Network& network, const ClusterProfile& profile, const PlanOptions& options,
                std::stop_token stop = {});
 

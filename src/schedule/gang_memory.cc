@@ -17,14 +17,19 @@ GangMemory::Hold GangMemory::take(std::stop_token stop) {
 GangMemory::Hold GangMemory::borrow(std::stop_source recall) {
   const std::lock_guard lock(mutex_);
   if (held_ || wanted_) return {nullptr, give_back};
-  held_ = true;
+  held_ = lent_ = true;
   recall_ = std::move(recall);
   return {this, give_back};
 }
 
+bool GangMemory::has_gang() {
+  const std::lock_guard lock(mutex_);
+  return wanted_ || (held_ && !lent_);
+}
+
 void GangMemory::give_back(GangMemory* memory) {
   const std::lock_guard lock(memory->mutex_);
-  memory->held_ = false;
+  memory->held_ = memory->lent_ = false;
   memory->freed_.notify_all();
 }
 

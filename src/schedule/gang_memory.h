@@ -20,12 +20,16 @@ class GangMemory {
   // Null if the memory is held or wanted. `recall` is stopped when a gang wants it back.
   Hold borrow(std::stop_source recall);
 
+  // Whether a gang has the memory, or waits for it.
+  bool has_gang();
+
  private:
   static void give_back(GangMemory* memory);
 
   std::mutex mutex_;
   std::condition_variable_any freed_;
   bool held_ = false;
+  bool lent_ = false;  // Held, but not by a gang.
   bool wanted_ = false;
   std::stop_source recall_{std::nostopstate};
 };

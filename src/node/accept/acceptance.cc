@@ -192,15 +192,18 @@ Plan Acceptance::plan_job(const Network& network, const Submission& submission,
   if (submission.reuse_plan) {
     if (std::optional<Plan> plan = plans_.find(key, census.peers)) return std::move(*plan);
   }
-  options.search_threads = config_.threads;
+  // A whole gang waits for its slowest member, so planning takes only one core from it.
+  options.search_threads = parts_.gang_memory.has_gang() ? 1 : config_.threads;
   options.search_memory = memory.size();
   options.cluster_is_busy = has_several_jobs(parts_.ledger);
+  const bool some_absent = encode(census.known) != encode(census.live);
+  if (some_absent) options.ceiling /= 2;  // It may be planned twice.
   try {
     Plan plan = plan_in_full(network, census.live, options, memory.stop());
     plans_.keep(key, plan, census.peers);
     return plan;
   } catch (const Refused&) {
-    if (encode(census.known) == encode(census.live)) throw;
+    if (!some_absent) throw;
     return plan_in_full(network, census.known, options, memory.stop());
   }
 }

@@ -32,11 +32,16 @@ void rank(std::vector<Candidate>& ranking, Candidate entrant, const Tree& tree) 
   if (ranking.size() > kFinalists) ranking.pop_back();
 }
 
-Seconds default_budget(const Candidate& best, const Scoring& scoring, Seconds compact_allowance) {
-  const Seconds run_time(scoring.run_seconds(best.totals));
-  if (best.totals.is_long()) return kBudgetShare * run_time;
-  return std::max(kBudgetShare * run_time,
-                  std::min(kCompactCoreShare * scoring.cores() * run_time, compact_allowance));
+// The most that a search may take by its share of the run's core-seconds.
+Seconds allowance(const Totals& best, const Budget& budget) {
+  if (budget.cluster_is_busy()) return kBusyClusterBudget;
+  return best.is_long() ? Seconds() : kCompactBudget;
+}
+
+Seconds default_budget(const Totals& best, const Scoring& scoring, const Budget& budget) {
+  const Seconds run_time(scoring.run_seconds(best));
+  return std::max(kBudgetShare * run_time, std::min(kCompactCoreShare * scoring.cores() * run_time,
+                                                    allowance(best, budget)));
 }
 
 }  // namespace
@@ -56,7 +61,7 @@ void Contest::enter(const Tree& tree, const Totals& totals, Start start, Seconds
     last_progress_ = best.score;
     spent_at_progress_ = std::max(spent_at_progress_, spent);
   }
-  budget_.set_default(default_budget(best, scoring, budget_.compact_allowance()));
+  budget_.set_default(default_budget(best.totals, scoring, budget_));
 }
 
 std::vector<Candidate> Contest::leaders() const {

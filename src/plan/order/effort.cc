@@ -9,11 +9,12 @@ namespace harrow::order {
 Budget::Budget(const PlanOptions& options, const Deadline& deadline)
     : deadline_(deadline),
       given_(options.budget.has_value()),
-      compact_allowance_(options.cluster_is_busy ? kCompactBudgetWhenBusy : kCompactBudget),
-      amount_(options.budget.value_or(kLongestSearch)) {}
+      cluster_is_busy_(options.cluster_is_busy),
+      longest_(kSearchShare * options.ceiling),
+      amount_(options.budget.value_or(longest_)) {}
 
 void Budget::set_default(Seconds amount) {
-  if (!given_) amount_ = std::min(amount, kLongestSearch);
+  if (!given_) amount_ = std::min(amount, longest_);
 }
 
 bool Budget::used_up(Seconds spent) const {

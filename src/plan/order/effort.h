@@ -19,9 +19,7 @@ class Budget {
   // Has no effect on a budget that the user gave.
   void set_default(Seconds amount);
 
-  // What a compact network may have at most beyond its tenth.
-  Seconds compact_allowance() const { return compact_allowance_; }
-
+  bool cluster_is_busy() const { return cluster_is_busy_; }
   bool given() const { return given_; }
   Seconds amount() const { return amount_.load(); }
 
@@ -36,7 +34,8 @@ class Budget {
  private:
   const Deadline deadline_;
   const bool given_;
-  const Seconds compact_allowance_;
+  const bool cluster_is_busy_;
+  const Seconds longest_;
   std::atomic<Seconds> amount_;
   std::atomic<double> counted_ = 0;  // Seconds, by all threads.
 };

@@ -105,10 +105,9 @@ inline constexpr double kRotationsPerStartTensor = 25;
 inline constexpr double kRotationsPerSlicingTensor = 6;
 
 inline constexpr double kBudgetShare = 0.1;  // Of the predicted run time.
-// By the clock, unless the user asks for a longer search. A submission is promised its plan in 60
-// s, so these leave time to finish one on a busy machine.
-inline constexpr Seconds kLongestSearch{45};
-inline constexpr Seconds kLongestLayout{8};
+// Shares of the ceiling for searching and for laying out. The rest finishes the plan.
+inline constexpr double kSearchShare = 0.75;
+inline constexpr double kLayoutShare = 0.125;
 // However busy the machine, a budget that the user gave buys this share of itself in counted
 // effort.
 inline constexpr double kLeastBoughtShare = 0.25;
@@ -123,8 +122,8 @@ inline constexpr double kLongSteps = 64;
 // takes them all. So it may also have this share of the run's core-seconds, up to this long.
 inline constexpr double kCompactCoreShare = 0.02;
 inline constexpr Seconds kCompactBudget{0.5};
-// Or this long, if the job would only wait for other jobs meanwhile.
-inline constexpr Seconds kCompactBudgetWhenBusy{2};
+// Any network may have that share, up to this long, if it would wait for other jobs meanwhile.
+inline constexpr Seconds kBusyClusterBudget{2};
 // A smaller gain than this ratio is not progress.
 inline constexpr double kProgress = 1.03;
 // The search has converged when it has spent this many times the effort that its last progress
