@@ -117,7 +117,7 @@ void CaptureStore::add_routes(HttpServer& server) {
   server.route(store::upload_route(store::kShardRoute, self_.id, disk_, Disk::Need::kRecomputable),
                [=, this](const HttpRequest& request) {
                  const Path path = path_named_by(request);
-                 const Bytes size = std::stoull(request.parameter("size"));
+                 const Bytes size = std::strtoull(request.parameter("size").c_str(), nullptr, 10);
                  const auto name = store::parse_shard_name(path);
                  if (!name || !is_intact(*request.upload, *name, size)) {
                    throw Corrupt("a shard of {} bytes arrived damaged", request.upload->size());
