@@ -19,7 +19,7 @@ void try_walk(Tree& tree, TensorId ahead) {
   const TensorId root = tree.nodes().size() - 1;
   const Score before = tree.scoring().score(tree.totals());
   Tensors passed;  // The subtree that was behind the root before each rotation.
-  while (!tree.is_leaf(ahead) && tree.nodes()[ahead].figures.elements > kSmallestRerooted) {
+  while (!tree.is_leaf(ahead) && tree.nodes()[ahead].figures.elements > kFusedOperand) {
     const Tree::Rotation rotation =
         tree.consider(root, side_of(tree, root, ahead), 1 - wider_side(tree, ahead));
     tree.rotate(rotation);

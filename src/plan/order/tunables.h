@@ -55,7 +55,7 @@ inline constexpr double kPanelElement = 27;
 inline constexpr double kSummedPerPass = 60;
 inline constexpr double kSummedPerExchange = 100;
 // Elements of the largest operand that still fuses, and of the largest tensor that stays in cache.
-inline constexpr double kFusedOperand = 1 << 14;
+inline constexpr double kFusedOperand = 1 << 12;
 inline constexpr double kCachedTensor = 1 << 14;
 // An operand is replicated if it is narrower by this much than what one node holds.
 inline constexpr double kReplicatedMargin = 3;
@@ -89,8 +89,6 @@ inline constexpr double kExchangeCharge = 0.5;
 inline constexpr std::size_t kRepairDivisor = 2;
 // Bits by which annealing may widen a sweep: room for a physical index.
 inline constexpr double kWidening = 2;
-// The root is not moved into tensors of fewer elements.
-inline constexpr double kSmallestRerooted = 1 << 12;
 // Passes over the tree between two attempts to trade one sliced index for another.
 inline constexpr std::size_t kPassesPerTrade = 16;
 
