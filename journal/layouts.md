@@ -74,7 +74,18 @@ job needs, times 1.5 for each of two failures that would pause it.
 
 On `strip` this gives 256 blocks, so a member of 31 has nine where one of 32 has eight, and 31 nodes are
 predicted 12% slower: short of the 10% aimed at. Twice the blocks would narrow that gap, but the search
-finds them slower on the two sizes taken together.
+finds them slower on the two sizes taken together. Predicted seconds:
+
+| block | on 32 | on 31 | slower by |
+|---|---|---|---|
+| 16 MiB | 14.9 | 22.2 | 49% |
+| 8 MiB | 15.2 | 18.9 | 25% |
+| **4 MiB** | 16.0 | 17.9 | 12% |
+| 2 MiB | 18.4 | 20.5 | 12% |
+| 1 MiB | 21.2 | 23.8 | 12% |
+
+So 4 MiB is already the fastest on 31 nodes, and smaller blocks do not even narrow the gap. Closing it
+probably needs members that share a block, which is the executor's business.
 
 A gang of one has no exchanges to save. With ample memory it first took blocks as large as the tensor,
 and held 1.5 GiB for one of 512 MiB. Its blocks now stop at 4 MiB a thread; the bound is then 542 MiB.
@@ -125,4 +136,7 @@ of the 637 is false now.
 - Restore time is predicted but is no constraint. A 4 TiB tensor on its fewest 18 nodes would take 81 s
   to read at 3 GB/s, or 20 s from the narrow places that get the marks.
 - The block modes that a multiply wants are chosen without a look at those that its operand already has.
-- Only a step's sizes, not its predicted time, decide between replicating an operand and a multiply.
+- Only a step's sizes decide between replicating an operand and a multiply. We tried moving that line by
+  factors of 2 and 4 either way, keeping what was predicted faster. It changed no family's predicted time
+  (the night's circuits on nodes of 64 MiB, its compact ones on 512 MiB too), so it was not kept.
+- Laying out still takes 0.15–0.25 s, under 0.3% of the night. Its profile is flat: no function has over 5%.

@@ -76,7 +76,7 @@ started the winners of `compact` and of both Sycamore circuits above.
 
 **Effort is counted, not timed,** unless the user gives a budget. Forty plannings on an overloaded
 host would otherwise get only their first round. A seed also gives the same plan every time. The
-price is that planning takes longer there, up to the 60 s limit.
+price is that planning takes longer there, up to the 60 s limit. (Both were refined later; see below.)
 
 **Compact networks get more than a tenth** of their run time when that is short: 2% of the run's
 core-seconds, up to 0.5 s. Planning takes one core and the run takes all. With this and more patience,
@@ -101,10 +101,84 @@ With a given path, each new slice was followed by a trade that could drop it aga
 matrices looped until the 60 s limit. We first blamed the budget, and changed the wrong thing. The loop
 now checks that the number of slices grows.
 
+## Second round: what the engine pays, and how long to search
+
+Figures here are *predicted* core-seconds after layout (`plan_search_perf whole=1`) on 512 nodes of
+64 MiB with 32 cores, summed over a family of the night. Planning is measured CPU time. Compact jobs are
+means of four seeds and differ by about 3% between sets of seeds; the others are one seed. "Diluted" is
+three 14 × 140 strips with 15% of their bonds missing, three seeds each; one bad seed moves it by a third.
+
+| | compact | deep | lattices | planning | in all | diluted (planning) |
+|---|---|---|---|---|---|---|
+| before | 755 | 780 | 1,815 | 17 | 3,366 | 360 (5.6) |
+| steps charged for passes and exchanges | 758 | 774 | 1,801 | 19 | 3,351 | 358 (5.6) |
+| **and a longer search when the cluster is busy** | 654 | 761 | 1,802 | 36 | **3,253** | 268 (10.7) |
+
+**Exchanges in the score.** A step of a stem is charged for sending its tensor in proportion to the bits
+that it sums, and a multiply for its three tensors and its panels. The night's traffic fell from 860 to
+800 GiB, and to 763 with the longer search, but its time hardly moved. We had hoped for much more. On a
+lattice the sweep fixes the traffic, and on a deep circuit the layout's reordering does.
+
+| a rotation is charged for exchanging | compact (6 seeds) | deep (2 seeds) |
+|---|---|---|
+| not at all | 755 | 773 |
+| **one send for 200 bits summed** | 736 | 771 |
+| one for 64 bits | 744 | 792, with 14% more flops |
+
+The finalists' estimates showed that gangs lose about three times what their bytes alone take. Without
+that factor, compact jobs went to gangs of 50 to 80 where slices on single nodes were faster.
+
+**Fewer, fatter steps do not pay.** Charging 0.3, 1.5 and 8 multiply-adds for each element of a step gave
+trees of 81, 69 and 101 GFlop for a small deep circuit. They were predicted at 2.35, 2.15 and 2.51 s, and
+took 2.6, 3.1 and 2.9 s of CPU, planning included (0.06, 0.45 and 0.70 s by the clock; single runs at a
+load over 100). A lattice did not gain either. The optimum is flat, so the weight stayed.
+
+**A mistake:** operands up to 2^14 elements were scored as fused, which seemed to gain 9% on compact jobs
+over three seeds. That did not hold with more, and three lattices became 18% slower. It is 2^12 again.
+
+**Effort.** Two more seconds of search cost a lone job more than they save, but cost a job in a queue
+almost nothing. So a node that sees several unfinished jobs allows 2% of the run's core-seconds, up to
+2 s, for any network. Regular lattices converge early and do not use it. The price is that a seed alone
+no longer fixes the plan of a large job on a cluster. At up to 1.5 s, compact jobs gave 689 to 722 with
+more trades, more reheating, shorter rounds or longer repairs: noise again. The best of them (warmer and
+longer repairs) was kept because it also sent least.
+
+**Diluted strips** (327 to 339 at the time): many narrow beams instead of one wide gave 508 to 610;
+horizons of 4,000 and 64,000, and four times the memory for the beam, 326; a first beam of 32, 486; more
+reheating, 359 to 401. Only effort helped.
+
+**Against sweeps by hand,** row by row, in cost / width, at default effort (with the stronger charge above):
+
+| | by hand | found |
+|---|---|---|
+| cylinder | 11.54 / 25 | 11.50 / 24 |
+| triangular, and its cylinder | 12.26 / 27, 11.59 / 25 | 11.12 / 23, 11.59 / 25 |
+| kagome, and its cylinder | 11.52 / 25, 11.38 / 25 | 10.97 / 22, 11.34 / 24 |
+| honeycomb, and its cylinder | 11.06 / 24, 11.66 / 26 | 10.48 / 24, 10.77 / 22 |
+| hyper-indices: kagome, Ising, triangular Ising | 11.25 / 24, 10.97 / 24, 10.62 / 23 | 11.05 / 24, 10.78 / 24, 10.40 / 23 |
+| bonds of 2, 3 and 4 at random | 12.45 / 31.8 | 12.10 / 29.3 |
+
+The first table's targets still hold: 12.240, 11.135, 10.160, 10.256, 11.166, 15.888, 7.973 and 9.809, and
+for Sycamore m20 in 10 s, 18.03 on two threads and 18.74 sliced on five.
+
+## Clocks
+
+A budget from the user was pure clock time, and under heavy load half a second once gave a plan 1,000
+times dearer. With a microsecond, `strip --small` was refused as needing 1 TiB. Now the first round always
+finishes (11.284 against 11.280), and a budget lasts until it has bought a quarter of itself in counted
+effort: at a load near 200, 6 s took 9.2.
+
+The 60 s limit used to bind only the search. Now that ends at 45 s, and from 52.5 s a layout takes the
+first program that fits and slices in doubling strides. A hopeless 60 × 66 lattice is refused after 46 s.
+A node that may have to plan twice, for absent nodes too, gives each attempt half.
+
+`min_slices` beyond what the indices allow is refused. It used to give fewer slices without a word.
+
+A lattice of 1.3 GiB on a real cluster of 6 nodes of 64 MiB ran as 24 slices on gangs of 3, and matched
+its reference.
+
 ## Open
 
-- The night's compact jobs would run about 30% faster after 2 s more of search each. A cache of plans,
-  or searching on while a job is queued, would get that for nothing.
-- Irregular long networks: a diluted strip ends 2 to 3 times dearer than a 6 s search finds.
-- The estimate knows exchanges only as a share of the work, so the search does not prefer a tree
-  for needing fewer.
+- Irregular long networks depend on the seed, by 2 times and more, unless the search is long.
+- A hopeless network that is not long is searched for the full 45 s before it is refused.
+- The last layouts cannot be interrupted, so the ceiling holds only while those take under 7 s.

@@ -38,10 +38,10 @@ Seconds allowance(const Totals& best, const Budget& budget) {
   return best.is_long() ? Seconds() : kCompactBudget;
 }
 
-Seconds default_budget(const Totals& best, const Scoring& scoring, const Budget& budget) {
-  const Seconds run_time(scoring.run_seconds(best));
+Seconds default_budget(const Candidate& best, const Scoring& scoring, const Budget& budget) {
+  const Seconds run_time(best.score.seconds);
   return std::max(kBudgetShare * run_time, std::min(kCompactCoreShare * scoring.cores() * run_time,
-                                                    allowance(best, budget)));
+                                                    allowance(best.totals, budget)));
 }
 
 }  // namespace
@@ -61,7 +61,7 @@ void Contest::enter(const Tree& tree, const Totals& totals, Start start, Seconds
     last_progress_ = best.score;
     spent_at_progress_ = std::max(spent_at_progress_, spent);
   }
-  budget_.set_default(default_budget(best.totals, scoring, budget_));
+  budget_.set_default(default_budget(best, scoring, budget_));
 }
 
 std::vector<Candidate> Contest::leaders() const {

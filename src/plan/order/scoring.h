@@ -78,9 +78,6 @@ class Scoring {
   // How often a step that touches no sliced index runs: once on each gang.
   double invariant_repeats(double slices) const;
 
-  // Alone on the cluster. The score also charges for the nodes that it holds.
-  double run_seconds(const Totals& totals) const;
-
   Score score(const Totals& totals) const;
 
   // What a plan's time is multiplied by, for the fewest nodes that it can run on.
@@ -99,6 +96,7 @@ class Scoring {
 
  private:
   double least_gang(const Totals& totals) const;
+  double run_seconds(const Totals& totals) const;
   double seconds_on(double nodes, double work) const;
 
   Objective objective_;
