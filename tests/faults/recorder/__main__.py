@@ -5,6 +5,7 @@ It then waits for its jobs, and fetches every result once more. Stop injecting f
 
 import argparse
 import json
+import math
 import os
 import signal
 import threading
@@ -33,7 +34,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("history", type=Path, help="the file to write")
     parser.add_argument("--address", required=True, help="HOST:PORT of any node")
     parser.add_argument("--token-file", type=Path, required=True)
-    parser.add_argument("--seconds", type=float)
+    parser.add_argument("--seconds", type=float, default=math.inf)
     parser.add_argument("--seed", type=int, default=0, help="also keeps two runs' keys apart")
     parser.add_argument("--load", type=int, default=1, help="multiplies the clients that submit")
     parser.add_argument("--folders", type=json.loads, default={}, help='{"NODE": "DATA", ...}')
@@ -54,7 +55,7 @@ def start(work: Callable, *arguments: object) -> threading.Thread:
     return thread
 
 
-def record(shared: Shared, load: int, seconds: float | None) -> None:
+def record(shared: Shared, load: int, seconds: float) -> None:
     for node in shared.api.addresses:
         start(poll_one_node, shared, node)
     auditors = [start(audit_old_jobs, shared, f"auditor{n}") for n in range(AUDITORS * load)]
@@ -63,7 +64,10 @@ def record(shared: Shared, load: int, seconds: float | None) -> None:
         for name, (kinds, rest_seconds) in SUBMITTERS.items()
         for number in range(load)
     ]
-    shared.stopping.wait(seconds)
+    # In short naps: a signal that lands on another thread does not wake this one.
+    stop_at = time.monotonic() + seconds
+    while time.monotonic() < stop_at and not shared.stopping.is_set():
+        time.sleep(0.1)
     shared.stopping.set()
 
     deadline = time.monotonic() + DRAIN_SECONDS
