@@ -1,7 +1,7 @@
 // What a node's ledger threads share. LedgerService owns all of it.
 #pragma once
 
-#include "ledger/etcd/etcd_ledger.h"
+#include "ledger/etcd/witnessed_ledger.h"
 #include "ledger/roster.h"
 #include "wire/http_client.h"
 
@@ -12,7 +12,8 @@ struct LedgerContext {
   std::vector<Address> founders;  // As many as there should be voters.
   HttpClient& peers;
   Gateway& gateway;
-  EtcdLedger& ledger;
+  EtcdLedger& ledger;  // One member's word, which must do while there may be no second.
+  WitnessedLedger& witnessed;
   RosterKeeper& rosters;
 };
 

@@ -2,7 +2,7 @@
 // MemoryLedger serves simulations; one test holds both to the same behaviour.
 //
 // Every read is linearizable: it sees all that committed before it began, or throws Unavailable.
-// All of it may be called from any thread, and returns within about kLedgerPatience.
+// All of it may be called from any thread, and returns within a small multiple of kLedgerPatience.
 #pragma once
 
 #include <functional>

@@ -58,8 +58,9 @@ struct LedgerService::Parts {
   HttpClient peers{{.source_ip = node.ip, .token = config.secret}};
   Gateway gateway{derive_credentials(config.secret, node.ip)};
   EtcdLedger ledger{gateway, founders};
+  WitnessedLedger witnessed{ledger};
   RosterKeeper rosters{config.folder / "roster"};
-  const LedgerContext context{node, founders, peers, gateway, ledger, rosters};
+  const LedgerContext context{node, founders, peers, gateway, ledger, witnessed, rosters};
   Seat seat{{config.folder / "member", node, config.may_found}, gateway, rosters};
   Presence presence{context, config.self, parse_all(config.contacts)};
   Voter voter{context, seat, presence};
@@ -70,6 +71,10 @@ LedgerService::LedgerService(LedgerConfig config, HttpServer& server)
   Parts* parts = parts_.get();
   serve<AskWay>(server, Lane::kQuick, [parts](const AskWay&) {
     return Way{parts->rosters.get(), parts->voter.diagnosis()};
+  });
+  serve<AskAudit>(server, Lane::kQuick, [parts](const AskAudit&) {
+    parts->voter.want_audit();
+    return Done{};
   });
   serve<TellRoster>(server, Lane::kDisk, [parts](const TellRoster& news) {
     parts->rosters.hear(news.roster);
@@ -95,7 +100,7 @@ void LedgerService::leave() {
 }
 
 Ledger& LedgerService::ledger() {
-  return parts_->ledger;
+  return parts_->witnessed;
 }
 
 const NodeProfile& LedgerService::profile() const {

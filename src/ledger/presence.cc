@@ -43,7 +43,10 @@ void Presence::run(std::stop_token stop) {
   do {
     try {
       follow_roster();
+      // A node that reaches one member alone can do no work, so it lets its lease end.
+      if (context_.witnessed.lacks_witness()) context_.witnessed.commit_or_throw({});
       stay_registered(stop);
+      if (context_.ledger.take_doubt()) ask_for_audit(stop);
       set_trouble("");
       if (!roster_read_at_ || Clock::now() > *roster_read_at_ + kRosterInterval ||
           failovers_seen_ != context_.ledger.failovers()) {
@@ -76,6 +79,13 @@ void Presence::follow_roster() {
     if (member.node != roster->leader) voters.push_back(member.node);
   }
   if (voters != followed_) context_.ledger.set_voters(followed_ = voters);
+}
+
+// If the steward does not hear, the doubt will arise again, or its regular audit will come.
+void Presence::ask_for_audit(std::stop_token stop) {
+  const auto roster = context_.rosters.get();
+  if (roster)
+    call_all(context_.peers, std::vector{roster->leader}, AskAudit{}, {kProbeTimeout, stop});
 }
 
 void Presence::ask_the_way(const std::string& failure, std::stop_token stop) {

@@ -26,6 +26,7 @@ class Presence {
   void run(std::stop_token stop);
   void stay_registered(std::stop_token stop);
   void follow_roster();
+  void ask_for_audit(std::stop_token stop);
   void ask_the_way(const std::string& failure, std::stop_token stop);
   void set_self(std::optional<LiveNode> self);
   void set_trouble(std::string trouble);

@@ -67,6 +67,8 @@ struct Transaction {
   std::vector<std::string> prefix_deletes;
   // Read at the same revision, after the changes, and also when a condition fails.
   std::vector<std::string> reads;
+
+  bool only_reads() const { return puts.empty() && deletes.empty() && prefix_deletes.empty(); }
 };
 
 enum class Verdict {
@@ -76,11 +78,13 @@ enum class Verdict {
   kUnknown,   // It may have committed, and it may yet, at any later time while its conditions hold.
 };
 
+using Reads = std::vector<std::optional<Entry>>;
+
 struct Outcome {
   Verdict verdict = Verdict::kUnknown;
-  Revision revision = 0;                    // Only when committed, or rejected by a condition.
-  std::vector<std::optional<Entry>> reads;  // Likewise; one for each of Transaction::reads.
-  std::string reason;                       // Why it was not sent, or is unknown.
+  Revision revision = 0;  // Only when committed, or rejected by a condition.
+  Reads reads;            // Likewise; one for each of Transaction::reads.
+  std::string reason;     // Why it was not sent, or is unknown.
 
   bool committed() const { return verdict == Verdict::kCommitted; }
   bool decided() const { return committed() || verdict == Verdict::kRejected; }

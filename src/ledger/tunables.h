@@ -86,6 +86,9 @@ inline constexpr Seconds kShunTime{20};
 inline constexpr Seconds kAuditInterval{30};
 inline constexpr Seconds kFounderCallInterval{2};
 
+// However many nodes ask for an audit, it is not repeated sooner than this.
+inline constexpr Seconds kLeastAuditInterval{1};
+
 // etcd's own log is emptied at this size.
 inline constexpr Bytes kEtcdLogLimit = 16 * MiB;
 

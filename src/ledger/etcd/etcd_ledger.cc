@@ -28,10 +28,16 @@ bool lease_has_ended(const GatewayReply& reply) {
   return says(reply, "lease not found");
 }
 
+// Reads wait for all that has committed, so this member or the one that gave the revision is wrong.
+bool lacks_revision(const GatewayReply& reply) {
+  return says(reply, "is a future revision");
+}
+
 // Every member would give the same answer.
 bool is_final(const GatewayReply& reply) {
   // A renewal is a stream, so its errors come with the status 200.
   if (reply.ok()) return !reply.body.starts_with(R"({"error")");
+  if (lacks_revision(reply)) return false;
   return reply.status == 400 || lease_has_ended(reply) || says(reply, "larger than max");
 }
 
@@ -54,11 +60,6 @@ bool had_no_effect(const GatewayReply& reply) {
          says(reply, "etcdserver: too many requests") || says(reply, "raft proposal dropped");
 }
 
-bool only_reads(const Transaction& transaction) {
-  return transaction.puts.empty() && transaction.deletes.empty() &&
-         transaction.prefix_deletes.empty();
-}
-
 }  // namespace
 
 EtcdLedger::EtcdLedger(Gateway& gateway, std::vector<Address> voters) : gateway_(gateway) {
@@ -72,6 +73,16 @@ void EtcdLedger::set_voters(std::vector<Address> voters) {
   voters_ = std::move(voters);
 }
 
+std::size_t EtcdLedger::voters() const {
+  std::lock_guard lock(mutex_);
+  return voters_.size();
+}
+
+void EtcdLedger::doubt(const Address& voter) {
+  doubted_ = true;
+  leave(voter);
+}
+
 std::uint64_t EtcdLedger::failovers() const {
   std::lock_guard lock(mutex_);
   return failovers_;
@@ -81,15 +92,35 @@ void EtcdLedger::shut_down() {
   shutdown_.request_stop();
 }
 
+template <typename Read>
+auto EtcdLedger::ask(std::string_view path, std::string body, Read read, Route* route) {
+  decltype(read(std::string_view{})) answer{};
+  const auto take = [&](std::string_view text) { answer = read(text); };
+  const GatewayReply reply = send(path, {.body = std::move(body)}, take, route);
+  if (!reply.ok()) throw Unavailable("the ledger declined: {}", etcd::read_error(reply.body));
+  return answer;
+}
+
 Outcome EtcdLedger::commit(const Transaction& transaction) {
+  Route any;
+  return commit(transaction, any);
+}
+
+Page EtcdLedger::read_page(const PageRequest& request) {
+  Route any;
+  return read_page(request, any);
+}
+
+Outcome EtcdLedger::commit(const Transaction& transaction, Route& route) {
   GatewayRequest request{.body = etcd::transaction_request(transaction),
-                         .repeat = only_reads(transaction) ? Repeat::kHarmless : Repeat::kNever};
+                         .repeat = transaction.only_reads() ? Repeat::kHarmless : Repeat::kNever};
   GatewayReply reply;
   Outcome outcome;
+  const auto take = [&](std::string_view body) {
+    outcome = etcd::read_outcome(body, transaction.reads.size());
+  };
   try {
-    reply = send("/v3/kv/txn", std::move(request), [&](std::string_view body) {
-      outcome = etcd::read_outcome(body, transaction.reads.size());
-    });
+    reply = send("/v3/kv/txn", std::move(request), take, &route);
   } catch (const OutcomeUnknown& error) {
     return {.verdict = Verdict::kUnknown, .reason = error.what()};
   } catch (const Unavailable& error) {
@@ -100,10 +131,17 @@ Outcome EtcdLedger::commit(const Transaction& transaction) {
   return outcome;
 }
 
-Page EtcdLedger::read_page(const PageRequest& request) {
-  Page page = ask("/v3/kv/range", etcd::page_request(request), etcd::read_page);
+Page EtcdLedger::read_page(const PageRequest& request, Route& route) {
+  Page page = ask("/v3/kv/range", etcd::page_request(request), etcd::read_page, &route);
   if (request.revision != 0) page.revision = request.revision;
   return page;
+}
+
+Reads EtcdLedger::read_at(const std::vector<std::string>& keys, Revision revision, Route& route) {
+  const auto read = [&](std::string_view body) {
+    return etcd::read_outcome(body, keys.size()).reads;
+  };
+  return ask("/v3/kv/txn", etcd::transaction_request({.reads = keys}, revision), read, &route);
 }
 
 void EtcdLedger::watch(const std::string& prefix, Revision after, const ChangeVisitor& visit,
@@ -140,26 +178,20 @@ void EtcdLedger::revoke_lease(LeaseId lease) {
   HARROW_CHECK(reply.ok() || lease_has_ended(reply));
 }
 
-template <typename Answer>
-Answer EtcdLedger::ask(std::string_view path, std::string body, Answer (*read)(std::string_view)) {
-  Answer answer{};
-  const GatewayReply reply =
-      send(path, {.body = std::move(body)}, [&](std::string_view text) { answer = read(text); });
-  if (!reply.ok()) throw Unavailable("the ledger declined: {}", etcd::read_error(reply.body));
-  return answer;
-}
-
-GatewayReply EtcdLedger::send(std::string_view path, GatewayRequest request, const Reader& read) {
+GatewayReply EtcdLedger::send(std::string_view path, GatewayRequest request, const Reader& read,
+                              Route* route) {
   const auto deadline = Clock::now() + kLedgerPatience;
   request.timeout = request.repeat == Repeat::kNever ? kWriteTimeout : kReadTimeout;
   request.stop = shutdown_.get_token();
   for (std::size_t attempts = 1;; ++attempts) {
-    const Choice choice = choose();
+    const Choice choice = choose(route ? route->except : std::nullopt);
+    if (route) route->answered = choice.voter;
     request.url = client_url(choice.voter).append(path);
     GatewayReply reply = gateway_.send(request);
     const std::optional<std::string> fault = fault_of(reply, read);
     if (!fault) return reply;
-    leave(choice);
+    const bool unreadable = reply.ok() && is_final(reply);
+    unreadable || lacks_revision(reply) ? doubt(choice.voter) : leave(choice.voter);
     const std::string& why = *fault;
     if (request.repeat == Repeat::kNever && !had_no_effect(reply)) {
       throw OutcomeUnknown("the voter at {} did not confirm a write to the ledger: {}",
@@ -173,16 +205,18 @@ GatewayReply EtcdLedger::send(std::string_view path, GatewayRequest request, con
   }
 }
 
-EtcdLedger::Choice EtcdLedger::choose() const {
+EtcdLedger::Choice EtcdLedger::choose(const std::optional<Address>& except) const {
   std::lock_guard lock(mutex_);
-  return {voters_[0], chosen_.get_token(), voters_.size()};
+  const bool skip_first = voters_[0] == except && voters_.size() > 1;
+  return {voters_[skip_first], chosen_.get_token(), voters_.size()};
 }
 
-void EtcdLedger::leave(const Choice& choice) {
+void EtcdLedger::leave(const Address& voter) {
   std::lock_guard lock(mutex_);
-  if (choice.left.stop_requested()) return;  // Another call has moved on already.
-  std::ranges::rotate(voters_, voters_.begin() + 1);
-  std::exchange(chosen_, {}).request_stop();
+  const auto place = std::ranges::find(voters_, voter);
+  if (place == voters_.end()) return;
+  if (place == voters_.begin()) std::exchange(chosen_, {}).request_stop();
+  std::rotate(place, place + 1, voters_.end());
   ++failovers_;
 }
 

@@ -1,8 +1,9 @@
 // The ledger as etcd serves it. Calls stay with one member until it fails them, then move to the
-// next. Any member will do: one that is stale, removed or cut off cannot complete a read or a
-// write.
+// next. One that is stale, removed or cut off cannot complete a read or a write. One whose database
+// is damaged can, wrongly: see witnessed_ledger.h.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "ledger/etcd/gateway.h"
@@ -13,17 +14,35 @@ namespace harrow {
 
 class EtcdLedger : public Ledger {
  public:
+  // Lets a caller hear two different members.
+  struct Route {
+    std::optional<Address> except;  // In: not this one.
+    Address answered;               // Out.
+  };
+
   // `voters` are the addresses of nodes, never none.
   EtcdLedger(Gateway& gateway, std::vector<Address> voters);
 
   // The next call goes to the first of them.
   void set_voters(std::vector<Address> voters);
 
+  std::size_t voters() const;
+
   // Counts the times that a member has failed a call.
   std::uint64_t failovers() const;
 
+  // This member's answer was damaged, or was one of two that differ. Calls move on from it.
+  void doubt(const Address& voter);
+  // Whether that has happened since this was last asked.
+  bool take_doubt() { return doubted_.exchange(false); }
+
   // Ends the calls in flight, and fails all later ones at once.
   void shut_down();
+
+  Outcome commit(const Transaction& transaction, Route& route);
+  Page read_page(const PageRequest& request, Route& route);
+  // The keys as they were at `revision`.
+  Reads read_at(const std::vector<std::string>& keys, Revision revision, Route& route);
 
   Outcome commit(const Transaction& transaction) override;
   Page read_page(const PageRequest& request) override;
@@ -36,18 +55,19 @@ class EtcdLedger : public Ledger {
  private:
   struct Choice {
     Address voter;
-    std::stop_token left;  // Stops when calls move on from it.
+    std::stop_token left;  // Stops when calls move on from the first voter.
     std::size_t among = 0;
   };
 
   // Returns the first answer that settles the matter. Throws Unavailable if there is none. A
   // successful one goes through `read`; if that throws Unavailable, the member has failed the call.
   using Reader = std::function<void(std::string_view body)>;
-  GatewayReply send(std::string_view path, GatewayRequest request, const Reader& read = {});
-  template <typename Answer>
-  Answer ask(std::string_view path, std::string body, Answer (*read)(std::string_view));
-  Choice choose() const;
-  void leave(const Choice& choice);
+  GatewayReply send(std::string_view path, GatewayRequest request, const Reader& read = {},
+                    Route* route = nullptr);
+  template <typename Read>
+  auto ask(std::string_view path, std::string body, Read read, Route* route = nullptr);
+  Choice choose(const std::optional<Address>& except = {}) const;
+  void leave(const Address& voter);
 
   Gateway& gateway_;
   std::stop_source shutdown_;
@@ -55,6 +75,7 @@ class EtcdLedger : public Ledger {
   std::vector<Address> voters_;  // The chosen one first.
   std::stop_source chosen_;
   std::uint64_t failovers_ = 0;
+  std::atomic<bool> doubted_ = false;
 };
 
 }  // namespace harrow

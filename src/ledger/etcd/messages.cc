@@ -122,7 +122,7 @@ Members by_id(Members members) {
 
 }  // namespace
 
-std::string transaction_request(const Transaction& transaction) {
+std::string transaction_request(const Transaction& transaction, Revision read_at) {
   // Written piece by piece: a tree of thousands of operations would take megabytes.
   std::vector<std::string> conditions, changes, reads;
   const auto operation = [](const char* kind, const Json& request) {
@@ -143,7 +143,9 @@ std::string transaction_request(const Transaction& transaction) {
     changes.push_back(operation("request_put", request));
   }
   for (const std::string& key : transaction.reads) {
-    reads.push_back(operation("request_range", one_key(key)));
+    Json request = one_key(key);
+    if (read_at != 0) request["revision"] = read_at;
+    reads.push_back(operation("request_range", request));
   }
   // A member would judge conditions alone from its own copy, however stale.
   if (changes.empty() && reads.empty()) reads.push_back(operation("request_range", one_key("-")));

@@ -25,7 +25,8 @@ struct MemberStatus {
 
 namespace etcd {
 
-std::string transaction_request(const Transaction& transaction);
+// Its reads are of the past if `read_at` is given.
+std::string transaction_request(const Transaction& transaction, Revision read_at = 0);
 Outcome read_outcome(std::string_view reply, std::size_t reads);
 
 std::string page_request(const PageRequest& request);

@@ -70,6 +70,12 @@ struct TellRoster {
   Roster roster;
 };
 
+// To the steward, from a node that has had a doubtful answer from a member.
+struct AskAudit {
+  static constexpr char kName[] = "ledger-audit";
+  using Reply = Done;
+};
+
 struct Way {
   std::optional<Roster> roster;
   std::string diagnosis;  // From a voter: why the ledger does not serve.

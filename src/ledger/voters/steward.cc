@@ -50,7 +50,8 @@ Seconds Steward::tend(std::stop_token stop) {
   if (!published_ || published_->members != members) publish_roster(*nodes);
 
   std::vector<MemberView> views = checkup_.examine(members);
-  if (is_due(last_audit_, kAuditInterval)) {
+  if (is_due(last_audit_, audit_interval_)) {
+    audit_interval_ = kAuditInterval;
     // Before any move, because a new member copies the leader.
     checkup_.audit(members);
     publish_roster(*nodes);
@@ -108,6 +109,7 @@ void Steward::make(const Move& move, const Members& members, const Nodes& nodes,
   }
   if (move.promote) {
     own_.promote(*move.promote);
+    last_audit_ = {};  // It may have copied our damage, and a third such copy would be a majority.
     spdlog::info("the node at {} now votes", find_member(members, *move.promote)->node.text());
   }
 }

@@ -5,6 +5,7 @@
 
 #include "ledger/context.h"
 #include "ledger/live_nodes.h"
+#include "ledger/tunables.h"
 #include "ledger/voters/checkup.h"
 #include "ledger/voters/seat.h"
 
@@ -16,6 +17,8 @@ class Steward {
 
   // One round. Returns how soon the next is due. Throws Unavailable.
   Seconds tend(std::stop_token stop);
+
+  void audit_soon() { audit_interval_ = kLeastAuditInterval; }
 
  private:
   using Nodes = LiveNodes::Snapshot;
@@ -35,6 +38,7 @@ class Steward {
   std::optional<Roster> published_;
   std::map<Incarnation, Clock::time_point> shunned_;  // Since when.
   Clock::time_point last_audit_;
+  Seconds audit_interval_ = kAuditInterval;
   Clock::time_point last_founder_call_;
 };
 

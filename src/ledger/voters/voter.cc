@@ -43,6 +43,7 @@ Seconds Voter::attend(std::stop_token stop) {
     set_mark(serving);
     if (!serving->status.leads()) return mark_ ? kVoterInterval : kBusyVoterInterval;
     if (!steward_) steward_.emplace(context_, seat_, serving->era);
+    if (audit_wanted_.exchange(false)) steward_->audit_soon();
     return steward_->tend(stop);
   }
   if (is_concerned()) {

@@ -17,6 +17,8 @@ class Voter {
 
   bool votes() const { return votes_; }
 
+  void want_audit() { audit_wanted_ = true; }
+
   // Why this node's member does not serve. Empty if it does, or if there is none.
   std::string diagnosis() const;
 
@@ -43,6 +45,7 @@ class Voter {
   std::optional<Steward> steward_;
   std::optional<Mark> mark_;
   std::atomic<bool> votes_ = false;
+  std::atomic<bool> audit_wanted_ = false;
   mutable std::mutex mutex_;
   std::string diagnosis_;
   std::jthread thread_;
