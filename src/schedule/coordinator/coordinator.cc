@@ -141,10 +141,14 @@ void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
   if (!useful) return actions_.discards.push_back(discard_of(manifest.id, manifest.captures));
 
   book_.set_checkpoint(slot, std::move(manifest));
-  checkpoints_.measured(std::ranges::max(captures, {}, &Capture::cost).cost);
+  // The gang has computed for this long since. If a silent holder made that far longer than usual,
+  // a gang that is to retire waits for the next checkpoint instead of throwing the work away.
+  const Seconds cost = std::ranges::max(captures, {}, &Capture::cost).cost;
+  const bool fresh = cost <= 2 * checkpoints_.regroup_time();
+  checkpoints_.measured(cost);
   note_work_saved();
   write_within({});
-  if (gang.retiring && !gang.broken_at) {
+  if (gang.retiring && fresh && !gang.broken_at) {
     disband(gang.epoch);
     staff();
   }

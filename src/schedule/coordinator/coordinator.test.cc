@@ -1,0 +1,28 @@
+// Orders of events that the simulator's members do not produce.
+#include "schedule/coordinator/coordinator.h"
+
+#include <gtest/gtest.h>
+
+namespace harrow::schedule {
+namespace {
+
+TEST(Coordinator, AGangIsNotRetiredOntoACheckpointThatWasLongDelayed) {
+  const NodeRef node{{"n0"}};
+  Coordinator coordinator({.epoch = {1}, .entry = {.shape = {.slice_steps = 10'000}}}, {node}, {});
+  coordinator.on_loan({.nodes = {{node}}}, 1, {});
+  Report report{.gang = coordinator.take_actions().letters.at(0).summons.gang, .serial = 1};
+  coordinator.on_loan({.recalled = {node}}, 2, Seconds{7});
+
+  const auto dismissed_by = [&](std::uint64_t number, std::uint64_t step, Seconds cost) {
+    report.step = step + 100 * cost.count();
+    report.capture =
+        Capture{.number = number, .step = step, .placement = CapturePlacement{}, .cost = cost};
+    report.capture->position.operation = step;
+    return coordinator.on_report(report, Seconds{report.step / 100.0}).dismissed;
+  };
+  EXPECT_FALSE(dismissed_by(1, 100, Seconds{7}));
+  EXPECT_TRUE(dismissed_by(2, 900, Seconds{7})) << "that is what checkpoints cost here";
+}
+
+}  // namespace
+}  // namespace harrow::schedule
