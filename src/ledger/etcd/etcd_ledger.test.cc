@@ -13,6 +13,7 @@
 #include "ledger/etcd/wal.h"
 #include "ledger/testing/eventually.h"
 #include "ledger/testing/loopback.h"
+#include "ledger/voters/checkup.h"
 #include "wire/http_client.h"
 
 namespace harrow {
@@ -81,6 +82,16 @@ TEST_F(EtcdTest, AnEntryThatRotsInARunningMemberIsNeverHandedOut) {
   auto scan = std::async([&] { ledger_.scan("a", [](Entry) {}); });
   EXPECT_THROW(ledger_.get("first"), Unavailable);
   EXPECT_THROW(scan.get(), Unavailable);
+}
+
+TEST_F(EtcdTest, ASilentMemberIsGivenTimeUnlessItWasTheLeader) {
+  const Members members = MemberClient(gateway_, node_).members();
+  Checkup after_another(gateway_, nobody_), after_it(gateway_, node_), heard(gateway_, node_);
+  ASSERT_TRUE(eventually([&] { return heard.examine(members)[0].health == Health::kSound; }));
+  pause();
+  EXPECT_EQ(heard.examine(members)[0].health, Health::kDoubtful);
+  EXPECT_EQ(after_another.examine(members)[0].health, Health::kDoubtful);
+  EXPECT_EQ(after_it.examine(members)[0].health, Health::kLost);
 }
 
 TEST_F(EtcdTest, AStrangerGetsNothingAtEitherPort) {

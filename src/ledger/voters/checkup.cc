@@ -25,6 +25,7 @@ std::vector<MemberView> Checkup::examine(const Members& members) {
 
 Health Checkup::judge(const Member& member, const Probe& probe, History& history) {
   history.revision.reset();
+  if (probe.status && member.node == deposed_) deposed_.reset();
   if (probe.status && probe.status->id == member.id && probe.status->has_leader()) {
     history.last_sound = Clock::now();
     history.revision = probe.status->revision;
@@ -32,6 +33,9 @@ Health Checkup::judge(const Member& member, const Probe& probe, History& history
   }
   // A member that has ended is never started again while there is a quorum.
   Seconds allowance = probe.refused ? Seconds::zero() : kVoterSilence;
+  // A paused leader's leases run out in its own eyes, and on waking it may have them all revoked
+  // (etcd's issue 15247). It must be no member by then.
+  if (member.node == deposed_) allowance = Seconds::zero();
   if (member.learner) allowance = probe.refused ? kStartAllowance : kCatchUpAllowance;
   return Clock::now() >= history.last_sound + allowance ? Health::kLost : Health::kDoubtful;
 }

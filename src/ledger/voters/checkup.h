@@ -7,7 +7,9 @@ namespace harrow {
 
 class Checkup {
  public:
-  explicit Checkup(Gateway& gateway) : gateway_(gateway) {}
+  // `deposed` is the node whose member led before this one.
+  Checkup(Gateway& gateway, std::optional<Address> deposed)
+      : gateway_(gateway), deposed_(std::move(deposed)) {}
 
   // Asks each member. The views lack their hosts.
   std::vector<MemberView> examine(const Members& members);
@@ -26,6 +28,7 @@ class Checkup {
   Health judge(const Member& member, const Probe& probe, History& history);
 
   Gateway& gateway_;
+  std::optional<Address> deposed_;  // Until it has answered.
   std::map<MemberId, History> histories_;
 };
 

@@ -27,6 +27,11 @@ std::vector<Address> choose_contacts(const LiveNodes::Snapshot& nodes) {
   return contacts;
 }
 
+std::optional<Address> last_leader(const LedgerContext& context) {
+  const auto roster = context.rosters.get();
+  return roster && roster->leader != context.node ? std::optional(roster->leader) : std::nullopt;
+}
+
 bool is_due(Clock::time_point& last, Seconds interval) {
   if (last != Clock::time_point{} && Clock::now() < last + interval) return false;
   last = Clock::now();
@@ -40,7 +45,7 @@ Steward::Steward(const LedgerContext& context, Seat& seat, Era era)
       seat_(seat),
       era_(era),
       own_(context.gateway, context.node),
-      checkup_(context.gateway),
+      checkup_(context.gateway, last_leader(context)),
       live_(context.ledger) {}
 
 Seconds Steward::tend(std::stop_token stop) {
