@@ -98,7 +98,7 @@ TEST(Gang, MessagesArriveInOrderHoweverTheyAreCut) {
 }
 
 TEST(Gang, AGangOfOneOrOfManyForms) {
-  for (const Rank size : {1, 16}) {
+  for (const Rank size : {1, 24}) {
     LocalGang gang(size);
     exchange_everywhere(gang, {100});
   }
