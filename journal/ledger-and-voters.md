@@ -65,9 +65,16 @@ as median / worst:
 - **A paused peer stalls a join.** We first added the successor and removed the lost voter afterwards. With two
   voters paused, five were never restored: a new etcd asks every member for its version, waits about 10 s
   each time for one that accepts connections and says nothing, and ran past our 30 s allowance. Now the lost
-  voter goes first and the allowance is 60 s. With two paused, the first join still waits for the second one.
-  Pointing that member's URL at a closed port would avoid it; we have not built that. Cut-off voters cost
-  less: two were replaced in 23.5 s, and one in 13 to 14 s.
+  voter goes first and the allowance is 60 s. Cut-off voters cost less: two were replaced in 23.5 s, and one
+  in 13 to 14 s.
+- **The longer allowance only outlasted the stall.** With two paused, the first join still waited for the second,
+  and meanwhile the ledger had no failure to spare. Removing both first would make the quorum two. So the
+  steward now *bypasses* a silent voter for the length of a join: its URL becomes `unixs://`, which fails at once
+  and still names the node. After that change, seed 1 had five voters back in 18.2 and 18.2 s, and in 31.2, 33.4
+  and 36.5 s when the leader was one of the two; the table is from before it, under a different load. The test of
+  two paused voters took 30.7 s without (one run) and 24.1 and 24.4 s with. The price, reasoned about only: if a
+  third voter is lost for good during that join, and the bypassed one wakes so far behind that it needs a snapshot,
+  the ledger has no quorum until an operator recovers it.
 - **Some joins take 7 s longer**, because etcd loses the new member's first proposal and retries after 7 s. We
   could promote earlier, when etcd deems a learner 90% caught up, but prefer to wait until it serves.
 - **The audit did nothing at first.** We had guessed the path of etcd's hash call wrongly, and logged the failure
@@ -113,6 +120,8 @@ So `harrow up` puts all its nodes in one session.
 
 A node that can send but not receive kept its lease for 29 s, not 10, presumably because renewals still
 arrived over connections that it had open. Whoever needs such a node has to notice its silence for themselves.
+We could not repeat this with whole nodes in network namespaces: 9.0 and 8.9 s for a voter, 10.5 s for another
+node. Making a node read before it repeats a failed renewal gave 9.2 to 11.3 s, so that was not kept.
 
 ## Night after night
 

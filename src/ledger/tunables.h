@@ -75,7 +75,7 @@ inline constexpr Seconds kFounderHeadStart{0.2};
 inline constexpr Seconds kVoterSilence{8};
 
 // A new member has this long to open its port, and then to catch up. A joining etcd waits 10 to
-// 20 s for each member that is paused.
+// 20 s for a member that pauses too late to be bypassed.
 inline constexpr Seconds kStartAllowance{5};
 inline constexpr Seconds kCatchUpAllowance{60};
 

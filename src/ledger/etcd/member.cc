@@ -10,6 +10,9 @@ namespace harrow {
 namespace {
 
 constexpr std::string_view kScheme = "https://";
+// To etcd, the address is then the name of a socket file, and there is none.
+constexpr std::string_view kDeadEndScheme = "unixs://";
+static_assert(kScheme.size() == kDeadEndScheme.size());
 
 Address shifted(Address address, int offset) {
   const int port = address.port + offset;
@@ -32,16 +35,19 @@ std::string peer_url(const Address& node) {
 }
 
 std::string tagged_peer_url(const Member& member) {
-  return peer_url(member.node).insert(kScheme.size(), fmt::format("{:x}@", member.tag));
+  return fmt::format("{}{:x}@{}", member.bypassed ? kDeadEndScheme : kScheme, member.tag,
+                     shifted(member.node, kPeerPortOffset).text());
 }
 
 Member member_at(MemberId id, const std::string& tagged_url) {
   const std::size_t at = tagged_url.find('@');
-  if (!tagged_url.starts_with(kScheme) || at == std::string::npos) {
+  const bool bypassed = tagged_url.starts_with(kDeadEndScheme);
+  if (!(bypassed || tagged_url.starts_with(kScheme)) || at == std::string::npos) {
     throw Corrupt("the etcd member at '{}' was not added by Harrow", tagged_url);
   }
   Member member{id, shifted(Address::parse(tagged_url.substr(at + 1)), -kPeerPortOffset)};
   std::from_chars(&tagged_url[kScheme.size()], &tagged_url[at], member.tag, 16);
+  member.bypassed = bypassed;
   return member;
 }
 

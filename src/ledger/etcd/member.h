@@ -23,6 +23,9 @@ struct Member {
   // peer, and without this a stale peer would hand it the id of its predecessor on the same node.
   std::uint64_t tag = 0;
   bool learner = false;
+  // Its peer URL leads nowhere, and fails at once. It is a member like any other, and can still
+  // exchange messages over the connections that it opens itself.
+  bool bypassed = false;
 
   bool operator==(const Member&) const = default;
 };

@@ -40,6 +40,10 @@ void MemberClient::remove(MemberId id) {
   order("remove", etcd::id_request(id));
 }
 
+void MemberClient::update(const Member& member) {
+  order("update", etcd::update_request(member));
+}
+
 std::string MemberClient::order(std::string_view path, std::string body) {
   return body_of(
       gateway_.send({.url = fmt::format("{}/v3/cluster/member/{}", client_url(node_), path),

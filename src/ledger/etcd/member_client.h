@@ -32,6 +32,8 @@ class MemberClient {
   // Fails until it has caught up.
   void promote(MemberId id);
   void remove(MemberId id);
+  // Changes only its peer URL.
+  void update(const Member& member);
 
  private:
   std::string order(std::string_view path, std::string body);

@@ -221,6 +221,12 @@ std::string learner_request(const Member& member) {
   return Json{{"peerURLs", Json::array({tagged_peer_url(member)})}, {"isLearner", true}}.dump();
 }
 
+std::string update_request(const Member& member) {
+  return Json{{"ID", std::to_string(member.id.value)},
+              {"peerURLs", Json::array({tagged_peer_url(member)})}}
+      .dump();
+}
+
 Members read_members(std::string_view reply) {
   return parse(reply, [](const Json& json) {
     Members members;

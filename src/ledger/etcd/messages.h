@@ -47,6 +47,7 @@ std::string id_request(Id<Tag, Number> id) {
 }
 
 std::string learner_request(const Member& member);
+std::string update_request(const Member& member);
 Members read_members(std::string_view reply);
 MemberStatus read_status(std::string_view reply);
 

@@ -73,6 +73,10 @@ void TestCluster::signal(std::size_t node, int number) {
   ::kill(-running_.at(node), number);
 }
 
+void TestCluster::signal_node_alone(std::size_t node, int number) {
+  ::kill(running_.at(node), number);
+}
+
 void TestCluster::wipe(std::size_t node) {
   fs::remove_all(folder(node));
 }

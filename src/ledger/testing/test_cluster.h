@@ -24,6 +24,7 @@ class TestCluster {
   void kill(const Nodes& nodes);
   // To a node and its member.
   void signal(std::size_t node, int number);
+  void signal_node_alone(std::size_t node, int number);
 
   // Only while the node is down.
   void wipe(std::size_t node);
@@ -40,7 +41,6 @@ class TestCluster {
   // first. Throws, with the nodes' logs, if that never happens.
   Nodes settle();
 
-  // The first that it gives: a node that has just been started may not listen yet.
   Report report(std::size_t node);
   std::string diagnosis(std::size_t node);
   std::string logs() const;

@@ -18,7 +18,8 @@ std::vector<MemberView> Checkup::examine(const Members& members) {
     views.push_back(
         {.member = member,
          .health = judge(member, probe, history),
-         .leads = probe.status && probe.status->leads() && probe.status->id == member.id});
+         .leads = probe.status && probe.status->leads() && probe.status->id == member.id,
+         .silent = !probe.status && !probe.refused});
   }
   return views;
 }

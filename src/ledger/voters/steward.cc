@@ -117,6 +117,11 @@ void Steward::make(const Move& move, const Members& members, const Nodes& nodes,
     last_audit_ = {};  // It may have copied our damage, and a third such copy would be a majority.
     spdlog::info("the node at {} now votes", find_member(members, *move.promote)->node.text());
   }
+  if (move.update) {
+    spdlog::info("{} the voter at {}", move.update->bypassed ? "bypassing" : "no longer bypassing",
+                 move.update->node.text());
+    own_.update(*move.update);
+  }
 }
 
 void Steward::shun(const Address& node, const Nodes& nodes) {

@@ -75,9 +75,8 @@ Move settle_learner(const MemberView& learner, const Views& voters, std::size_t 
   return leaving ? Move{.remove = leaving->member.id, .promote = id} : Move{.remove = id};
 }
 
-}  // namespace
-
-Move next_move(const Views& members, const std::vector<Candidate>& candidates, std::size_t wanted) {
+Move change_of_members(const Views& members, const std::vector<Candidate>& candidates,
+                       std::size_t wanted) {
   Views voters = members;
   std::erase_if(voters, [](auto& view) { return view.member.learner; });
   for (const MemberView& view : members) {
@@ -92,6 +91,23 @@ Move next_move(const Views& members, const std::vector<Candidate>& candidates, s
   // A sound voter stays until its successor has caught up. A paused one would hold that up.
   if (!must_go(*leaving)) return {.add = candidate->node};
   return {.remove = leaving->member.id, .add = candidate->node};
+}
+
+}  // namespace
+
+// A joining etcd calls every member, and waits 10 s or more for a silent one. So those are bypassed
+// for the length of the join, and no longer: nobody can send a snapshot to a bypassed member.
+Move next_move(const Views& members, const std::vector<Candidate>& candidates, std::size_t wanted) {
+  const Move change = change_of_members(members, candidates, wanted);
+  const bool has_learner =
+      std::ranges::any_of(members, [](auto& view) { return view.member.learner; });
+  for (const MemberView& view : members) {
+    if (view.member.learner || view.member.id == change.remove) continue;
+    Member member = view.member;
+    member.bypassed = view.silent && (change.add || (has_learner && member.bypassed));
+    if (member != view.member) return {.update = member};
+  }
+  return change;
 }
 
 std::vector<MemberId> dissenters(const std::map<MemberId, ContentHash>& hashes) {

@@ -24,6 +24,7 @@ struct MemberView {
   Health health = Health::kSound;
   std::string host;  // Empty if its node is not live.
   bool leads = false;
+  bool silent = false;  // Its port neither answered nor refused.
 };
 
 // A live node that might become a voter. It may be running a member now.
@@ -38,6 +39,7 @@ struct Move {
   std::optional<MemberId> remove;
   std::optional<Address> add;
   std::optional<MemberId> promote;
+  std::optional<Member> update;  // To bypass it, or to do so no longer.
 
   bool operator==(const Move&) const = default;
 };

@@ -32,7 +32,10 @@ class StewardRulesTest : public testing::Test {
       const std::string host = std::ranges::find(candidates_, *move.add, &Candidate::node)->host;
       views_.push_back({{{next_id_++}, *move.add, 0, true}, Health::kSound, host});
     }
-    for (MemberView& view : views_) view.member.learner &= view.member.id != move.promote;
+    for (MemberView& view : views_) {
+      view.member.learner &= view.member.id != move.promote;
+      if (move.update && move.update->id == view.member.id) view.member = *move.update;
+    }
   }
 
   std::vector<MemberView> views_;
@@ -51,6 +54,44 @@ TEST_F(StewardRulesTest, ALostVoterGivesWayToALearnerOnAFreshHostOnceThereIsOne)
   EXPECT_EQ(next(), Move{});
   views_.back().host.clear();
   EXPECT_EQ(next(), Move{.remove = MemberId{100}});
+}
+
+TEST_F(StewardRulesTest, AVoterThatWasOnlySilentKeepsItsPlace) {
+  candidates_ = {{node(5), "fresh"}};
+  views_[1].health = Health::kDoubtful;
+  EXPECT_EQ(next(), Move{});
+  // As when a learner was added for a reason that has passed.
+  make({.add = node(5)});
+  views_[1].health = Health::kSound;
+  EXPECT_EQ(next(), Move{.remove = MemberId{100}});
+  views_[1].health = Health::kLost;
+  EXPECT_EQ(next(), (Move{.remove = MemberId{1}, .promote = MemberId{100}}));
+}
+
+TEST_F(StewardRulesTest, ASilentVoterIsBypassedOnlyWhileAnotherJoins) {
+  for (const int place : {1, 2}) {
+    views_[place].health = Health::kLost;
+    views_[place].silent = true;
+  }
+  EXPECT_EQ(next(), Move{});
+  candidates_ = {{node(5), "fresh"}};
+  const Move restoring{.update = views_[2].member};
+  Move bypassing = restoring;
+  bypassing.update->bypassed = true;
+  ASSERT_EQ(next(), bypassing);
+  make(bypassing);
+  ASSERT_EQ(next(), (Move{.remove = MemberId{1}, .add = node(5)}));
+  make(next());
+
+  views_.back().health = Health::kDoubtful;
+  EXPECT_EQ(next(), Move{});
+  views_[1].silent = false;
+  EXPECT_EQ(next(), restoring);
+  views_[1].silent = true;
+  views_.back().health = Health::kSound;
+  ASSERT_EQ(next(), Move{.promote = MemberId{100}});
+  make(next());
+  EXPECT_EQ(next(), restoring);
 }
 
 TEST_F(StewardRulesTest, ASoundVoterLeavesACrowdedHostOnlyWhenNothingElseIsWrong) {

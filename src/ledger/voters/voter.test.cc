@@ -4,6 +4,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "ledger/etcd/member_client.h"
 #include "ledger/etcd/wal.h"
 #include "ledger/membership.h"
 #include "ledger/testing/eventually.h"
@@ -15,6 +16,7 @@ namespace harrow {
 namespace {
 
 using testing::Contains;
+using testing::ContainsRegex;
 using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Not;
@@ -77,9 +79,13 @@ TEST_F(VoterTest, AWriteOnThreeDisksSurvivesOneRolledBackAndOneWiped) {
   cluster_->roll_back(knowing[1]);
   cluster_->wipe(knowing[2]);
 
-  cluster_->start({knowing[1], knowing[2], ignorant[0], ignorant[1]});
-  ASSERT_TRUE(comes_to_say(ignorant[0], "missing: " + cluster_->address(knowing[0]).text()));
-  for (const std::size_t node : {knowing[1], knowing[2], ignorant[0], ignorant[1]}) {
+  const Nodes present = {knowing[1], knowing[2], ignorant[0], ignorant[1]};
+  cluster_->start(present);
+  // Each must have heard the other three: until then, even a careless voter would wait.
+  for (const std::size_t node : present) {
+    ASSERT_TRUE(comes_to_say(node, "missing: " + cluster_->address(knowing[0]).text() + ";"));
+  }
+  for (const std::size_t node : present) {
     EXPECT_EQ(cluster_->report(node).state, Report::State::kStopped);
   }
   cluster_->start({knowing[0]});
@@ -174,6 +180,43 @@ TEST_F(VoterTest, APausedLeaderIsReplacedAndItsNodeRegistersAgain) {
   ASSERT_TRUE(eventually([&] { return status_of(paused).alive; }));
   EXPECT_GT(find_live_node(cluster_->ledger(), id)->incarnation, before);
   EXPECT_TRUE(eventually([&] { return !std::filesystem::exists(cluster_->etcd_data(paused)); }));
+}
+
+TEST_F(VoterTest, TwoPausedVotersAreBothReplacedAndNoJoinWaitsForThem) {
+  found(7);
+  const Nodes paused = {voters_[0], voters_[1]};
+  for (const std::size_t node : paused) cluster_->signal(node, SIGSTOP);
+  for (const std::size_t node : cluster_->settle()) {
+    EXPECT_THAT(paused, Not(Contains(node)));
+    if (std::ranges::count(voters_, node) > 0) continue;
+    const std::string log = read_file(cluster_->folder(node) / "member" / "etcd.log");
+    for (const std::size_t silent : paused) {
+      const std::string peer = peer_url(cluster_->address(silent)).substr(sizeof "https:/");
+      EXPECT_THAT(log, Not(ContainsRegex(peer + "[^\n]*TLS handshake timeout")));
+    }
+  }
+}
+
+// A power loss in the middle of a join can leave it so.
+TEST_F(VoterTest, ABypassedVoterCanBeOneOfTheThreeThatRestart) {
+  found(5);
+  const auto members = [&] {
+    return decode<Roster>(cluster_->ledger().get(kRosterKey)->value).members;
+  };
+  Member member = *find_member(members(), cluster_->address(voters_[1]));
+  member.bypassed = true;
+  cluster_->kill({voters_[3], voters_[4]});
+  ASSERT_TRUE(writers_->progress());
+  Gateway gateway(derive_credentials(kTestSecret, "127.0.0.1"));
+  // With only its node stopped, the steward cannot undo this, and its member still leads.
+  cluster_->signal_node_alone(voters_[0], SIGSTOP);
+  MemberClient(gateway, cluster_->address(voters_[0])).update(member);
+  cluster_->kill(cluster_->all());
+  cluster_->wipe(voters_[3]);
+  cluster_->wipe(voters_[4]);
+  cluster_->start(cluster_->all());
+  cluster_->settle();
+  EXPECT_TRUE(eventually([&] { return std::ranges::none_of(members(), &Member::bypassed); }));
 }
 
 TEST_F(VoterTest, VotersSpreadOverHostsAndACrashedMemberIsReplaced) {
