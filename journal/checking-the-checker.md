@@ -1,0 +1,59 @@
+# Checking the checker
+
+**The problem.** A checker that reports nothing may only be blind. `make mutants` takes one safeguard
+at a time out of a copy of the sources, and runs the result under the real checker. It passes only if
+the expected violations are reported, and if the real program goes through the same episodes with none.
+The edits are in `tests/faults/mutants/mutations.py`; `make test` fails if one no longer applies. We chose
+text substitution over compile-time switches so that no way to turn a safeguard off is in the product.
+
+## Results
+
+One full run: seed 1, seven nodes on three cores of a busy host, 7 minutes. A mutant's trial ends as soon
+as it is caught.
+
+| taken out | episodes | what the checker said | the real program |
+|---|---|---|---|
+| the epoch check | a deposed coordinator wakes | `slices_done` fell from 1 to 0 (160 replies went back) | 3 faults, 83 jobs, no violation |
+| the third copy | two holders are wiped | 4 jobs were accepted with two copies; one lost its file, and stood still for 64 s | 8 faults, 31 jobs, no violation |
+| the progress mark | a gang member is killed | `steps_done` fell from 531 to 419 (33 replies went back) | 3 faults, 29 jobs, no violation |
+
+## Two are masked by a second defence, so both are removed
+
+- **The epoch.** A write must also find the progress record at the revision last seen, which shuts out a
+  predecessor from its successor's first write on. With only the epoch gone, three deposed coordinators
+  took no progress back. The gap between the claim and that first write is left to the simulator.
+  Even with both gone we saw no wrong number: a range's key must still be absent, and a second run of a
+  range gives the same sum.
+- **The progress mark.** An internal check refuses to write a lower count. With only the mark gone, that
+  check restarted a coordinator 218 times in a minute, and clients saw nothing go back before we ended
+  the trial.
+
+## The checker was blind at first
+
+A build with neither fence *passed* (3 faults, 33 jobs). On a fairly quiet host the "long" jobs computed
+for a second or two, so each had ended before its old coordinator was back, and an ended job refuses
+every write for another reason. Now one kind of job, `longest`, has about five times the work, and the
+episode `wake_a_deposed_coordinator` heals at the moment when the successor has advanced.
+
+That job has a cost. In the trial with only the epoch gone, a job for all seven nodes waited 67 s for its
+first turn behind it, and the checker counted that against promise 4.
+
+**Not shown on a real cluster:** that the checks of answers, lost jobs and stale replies can fail. They have
+been seen to fail only on made-up histories (`tests/faults/test_checker.py`).
+
+## Were any fault tests loosened?
+
+Their history was read independently of the code's writing. Only what was committed can be seen.
+
+| change | finding |
+|---|---|
+| `TestCluster::report` waits for a node to listen (3883f54) | Only the comment was committed, so the race remained. The test was also weak: "missing: A" matches "missing: A, B", when any voter would wait. Now each of the four must name that one voter alone. No fault of the system. |
+| The steward's test, when lost voters began to go first (d4343c0) | It follows the new rule, but lost two cases that can still arise: a learner that is no longer needed, and a voter lost while one is ready. Both are back. The rule has a cost: from the removal to the promotion, a power loss with two bad disks needs the operator. |
+| The catch-up allowance, 30 to 60 s (d4343c0) | No test's limit changed, but it outlasted a stall of the system instead of curing it, and no test paused two voters. The stall is [cured](ledger-and-voters.md), and a new test fails without the cure. The allowance stays, for a voter that pauses during a join. |
+| The simulator's test of resuming (176c773) | Right, and stricter: it struck machines by number, which need not be in the gang. Seeds and the limit of 45 s are unchanged. |
+| The simulator's lease, 8 to 10 s (9b56e35) | It is now the real one, which makes that limit harder to meet. |
+| The largest gang that is formed, 24 to 16 (54bc663) | Shrunk with no reason given. It is 24 again, and passes. |
+| A job for absent nodes (8db6655) | Stricter: it now has to pause, with its figure. |
+| Trials no longer limit planning to 0.5 s (33db2e0) | No check changed. It does step round a weakness: a timed budget on a busy host gave a far dearer plan. |
+
+`tests/test_failing_nodes.py` and the store's tests had not been changed since they were added.
