@@ -42,6 +42,10 @@ has nowhere to put them when seven shards lay on seven nodes. The coordinator's 
 stale, so members read the ledger's. Test: `test_a_paused_job_keeps_its_checkpoint…`, which also covers
 the collection of orphans.
 
+**A silent holder** (check). Seven shards on seven nodes leave no rival for one that is silent, so each
+capture waited out the 15 s: a job ran 19 s and 900 steps without a checkpoint, and then lost them. With
+fewer than two nodes to spare, the roll is now called first. Test: `WithNoNodeToSpare…`.
+
 ## Blaming the wrong node
 
 | found by | what happened | fix |

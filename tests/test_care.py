@@ -152,6 +152,7 @@ def test_a_job_with_no_room_for_its_result_pauses_with_the_figures_and_continues
 def test_a_paused_job_keeps_its_checkpoint_through_two_more_losses_and_no_other(cluster, client):
     problem = strip(11, 20)  # Unsliced, it needs the memory of seven nodes.
     job = submit(client, problem, gang_size=7)
+    assert job.status().plan.min_nodes == 7, "one loss would not pause it"
     saved = eventually(lambda: sum(gang.checkpoint_step for gang in job.status().gangs))
     *others, absent = cluster.layout["nodes"]
     kill(absent)

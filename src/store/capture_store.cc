@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "store/folders.h"
+#include "store/roll_call.h"
 #include "store/routes.h"
 #include "store/shard_names.h"
 #include "store/shard_reader.h"
@@ -42,6 +43,15 @@ std::size_t choose_shard_count(Bytes size, const std::vector<Peer>& candidates) 
   }
   const std::size_t worthwhile = std::min(size / store::kLeastShardSize, store::kMostDataShards);
   return std::max(std::min(worthwhile + kParityShards, places), 1 + kParityShards);
+}
+
+// A silent node gets a rival only if there is one to spare. Otherwise it would hold up every
+// checkpoint until it was given up, so it is better found beforehand.
+void leave_out_silent(HttpClient& client, Bytes size, std::vector<Peer>& candidates,
+                      std::stop_token stop) {
+  if (candidates.size() >= choose_shard_count(size, candidates) + kParityShards) return;
+  std::vector<Peer> present = call_roll(client, candidates, std::move(stop)).present;
+  if (present.size() > kParityShards) candidates = std::move(present);
 }
 
 store::SpreadResult send_shards(HttpClient& client, const File& capture,
@@ -146,6 +156,7 @@ CapturePlacement CaptureStore::protect(const CheckpointId& checkpoint, Rank rank
   const store::Discarder discarder(file);
   const File capture = File::open(file);
   std::vector<Peer> candidates = store::in_random_order(live, {self_});
+  leave_out_silent(client_, capture.size(), candidates, stop);
   // When too few of the nodes take a shard, those that do may still hold a narrower code.
   constexpr int kRounds = 3;
   for (int round = 1;; ++round) {

@@ -95,6 +95,19 @@ TEST(Captures, AShardThatIsDamagedOnItsWayDoesNotCount) {
               testing::ThrowsMessage<Unavailable>(testing::HasSubstr("arrived damaged")));
 }
 
+TEST(Captures, WithNoNodeToSpareNothingIsSentToOneThatIsPaused) {
+  LocalStores nodes(7);
+  nodes[3].pause();
+  EXPECT_EQ(protect(nodes).holders.size(), 6);
+
+  std::optional<Socket> caller = nodes[3].silent_port.accept();
+  for (; caller; caller = nodes[3].silent_port.accept()) {
+    std::string method(3, '\0');
+    caller->read(std::as_writable_bytes(std::span(method)));
+    EXPECT_NE(method, "PUT") << "the checkpoint would have waited until it was given up";
+  }
+}
+
 TEST(Captures, ReadsGoAroundHoldersThatFailUnannounced) {
   using Fault = void (StoreNode::*)();
   const Fault faults[] = {&StoreNode::kill, &StoreNode::wipe, &StoreNode::corrupt,
