@@ -56,4 +56,5 @@ Their history was read independently of the code's writing. Only what was commit
 | A job for absent nodes (8db6655) | Stricter: it now has to pause, with its figure. |
 | Trials no longer limit planning to 0.5 s (33db2e0) | No check changed. It does step round a weakness: a timed budget on a busy host gave a far dearer plan. |
 
-`tests/test_failing_nodes.py` and the store's tests had not been changed since they were added.
+Up to 983cf0f, the store's tests only gained cases. So did `tests/test_failing_nodes.py`, except that its
+check of memory became `assert_within_caps` (c636f55).
