@@ -68,6 +68,15 @@ def story(resumed: float = 20, **changes: dict | None) -> Record:
     return Record([line for line in (lines | changes).values() if line], [])
 
 
+def queued_until_100(others_until: int) -> Record:
+    """The job needs six of the seven nodes, and another has two of them for a time."""
+    others = {
+        f"other at {time}": sight(time, job(time, gang(1, time, 0), id="k", name="other"), job="k")
+        for time in range(2, others_until, 10)
+    }
+    return story(resumed=100, before=None, strike=None, **others)
+
+
 PAUSED = job(50, state="paused", reason="needs 6 nodes, but 5 are alive")
 BREACHES = {
     "accepted_jobs_are_on_three_disks": [
@@ -111,6 +120,7 @@ BREACHES = {
     "results_stay_until_deleted": [story(again=request("result", 60, 503))],
     "jobs_resume_within_a_minute": [
         story(resumed=70.5),
+        queued_until_100(others_until=30),
         story(resumed=90, paused=sight(15, PAUSED)),  # Though six nodes are well.
         story(resumed=90, second=strike(2, 10, "n2")),  # Rightly stopped, but not saying so.
         story(
@@ -142,6 +152,7 @@ BREACHES = {
 INNOCENT = {
     "nothing amiss": story(),
     "resumed just in time": story(resumed=69.5),
+    "a first turn behind another job": queued_until_100(others_until=90),
     "a slow reply overlaps a newer one": story(slow=sight(12, job(30), invoked=8)),
     "a deleted job is gone": story(delete=request("delete", 30), gone=request("status", 31, 404)),
     "paused until the nodes returned": story(

@@ -75,10 +75,30 @@ def _advances(job: Job, end_of_record: float) -> Iterator[float]:
 def _restarts_of_the_clock(record: Record, job: Job, begin: float, end: float) -> list[float]:
     """Each strike, and each healing of a cluster that could not have run the job."""
     moments = [fault.struck for fault in record.faults]
+    moments += _rightly_queued(record, job, begin, end)
     for time in (fault.healed for fault in record.faults if fault.healed < math.inf):
         if _beyond_the_model(record, time) or _short_of_nodes(record, job, time):
             moments.append(time)
     return sorted(time for time in moments if begin < time < end)
+
+
+def _rightly_queued(record: Record, job: Job, begin: float, end: float) -> Iterator[float]:
+    """No time is promised for a first turn: these are the moments when others filled the nodes."""
+    started = next((s.returned for s in job.sights if s.status["state"] != "queued"), end)
+    sights = [
+        sight
+        for other in record.jobs.values()
+        for sight in other.sights
+        if begin < sight.returned < min(started, end) and "gangs" in sight.status
+    ]
+    busy: dict[str, list[str]] = {}
+    for sight in sorted(sights, key=lambda sight: sight.returned):
+        busy[sight.status["id"]] = [node for gang in sight.gangs for node in gang["nodes"]]
+        away = victims(record.faults_during(sight.returned, sight.returned))
+        free = set(record.nodes).difference(away, *busy.values())
+        needed = job.acceptance["reply"]["plan"]["min_nodes"]
+        if len(free) < needed <= len(record.nodes) - len(away):
+            yield sight.returned
 
 
 def _excused(record: Record, job: Job, begin: float) -> bool:
