@@ -18,6 +18,8 @@ CHECKPOINT_WRITE_SECONDS = 3
 # Two leases: time enough to notice that a node has stopped.
 NOTICE_SECONDS = 20
 STOPS = ("kill", "pause", "vanish", "power_off", "wipe", "roll_back", "corrupt", "destroy")
+# These end a lease. A job that needs the node must then say that it is paused, not queued.
+ABSENCES = (*STOPS, "isolate", "one_way", "cut_ledger", "split")
 
 
 def accepted_jobs_finish(record: Record) -> Breaches:
@@ -84,20 +86,21 @@ def _restarts_of_the_clock(record: Record, job: Job, begin: float, end: float) -
 
 def _rightly_queued(record: Record, job: Job, begin: float, end: float) -> Iterator[float]:
     """No time is promised for a first turn: these are the moments when others filled the nodes."""
-    started = next((s.returned for s in job.sights if s.status["state"] != "queued"), end)
+    started = next((s.returned for s in job.sights if s.status["state"] == "running"), end)
     sights = [
         sight
         for other in record.jobs.values()
         for sight in other.sights
         if begin < sight.returned < min(started, end) and "gangs" in sight.status
     ]
+    needed = job.acceptance["reply"]["plan"]["min_nodes"]
     busy: dict[str, list[str]] = {}
     for sight in sorted(sights, key=lambda sight: sight.returned):
         busy[sight.status["id"]] = [node for gang in sight.gangs for node in gang["nodes"]]
-        away = victims(record.faults_during(sight.returned, sight.returned))
-        free = set(record.nodes).difference(away, *busy.values())
-        needed = job.acceptance["reply"]["plan"]["min_nodes"]
-        if len(free) < needed <= len(record.nodes) - len(away):
+        faults = record.faults_during(sight.returned, sight.returned)
+        free = set(record.nodes).difference(victims(faults), *busy.values())
+        present = len(record.nodes) - len(victims([f for f in faults if f.kind in ABSENCES]))
+        if any(busy.values()) and len(free) < needed <= present:
             yield sight.returned
 
 
