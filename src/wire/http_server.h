@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/checksum.h"
 #include "base/file.h"
 #include "wire/address.h"
 #include "wire/http.h"
@@ -44,6 +45,9 @@ struct HttpResponse {
   HttpHeaders headers;
   // Sent instead of `body`, honouring a Range header. It may be unlinked meanwhile.
   std::shared_ptr<File> file;
+  // If given, the file is sent whole, and the connection is broken before its last byte unless the
+  // bytes sent have this digest.
+  std::optional<Digest> file_digest;
 
   static HttpResponse error(int status, std::string_view message);
   static HttpResponse error(const std::exception& failure);

@@ -57,6 +57,11 @@ class Http : public testing::Test {
     server.route({"GET", "/file"}, [this](const HttpRequest&) {
       return HttpResponse::from_file(folder.path() / "file");
     });
+    server.route({"GET", "/checked/{digest}"}, [this](const HttpRequest& request) {
+      HttpResponse response = HttpResponse::from_file(folder.path() / "file");
+      response.file_digest = Digest::from_hex(request.parameter("digest"));
+      return response;
+    });
     server.start();
   }
 
@@ -129,6 +134,22 @@ TEST_F(Http, FilesStreamBothWaysWithRanges) {
   EXPECT_EQ(client.send({.to = address, .target = "/file", .range = {{5, 9}}}).body,
             content.substr(5, 9));
   EXPECT_EQ(client.send({.to = address, .target = "/file", .range = {{GiB, 9}}}).status, 416);
+}
+
+TEST_F(Http, AFileThatDoesNotMatchItsDigestNeverArrivesWhole) {
+  for (const Bytes size : {Bytes{1}, Bytes{2}, 20 * MiB + 3}) {
+    std::string content(size, '\0');
+    std::ranges::generate(content, std::minstd_rand());
+    const HttpCall get{.to = address,
+                       .target = "/checked/" + digest(bytes_of(content)).hex(),
+                       .sink = sink_to_file(folder.path() / "copy")};
+    write_file_durably(folder.path() / "file", content);
+    EXPECT_TRUE(client.send(get).ok());
+    EXPECT_TRUE(read_file(folder.path() / "copy") == content);
+    content[size / 2] ^= 1;
+    write_file_durably(folder.path() / "file", content);
+    EXPECT_THROW(client.send(get), Unavailable);
+  }
 }
 
 TEST_F(Http, AnOversizedBodyGetsItsReason) {

@@ -182,7 +182,10 @@ HttpResponse ClientApi::fetch_result(const StoredBlob& result) const {
       holders.push_back(peer_of(node->profile));
     }
   }
-  return HttpResponse::from_file(parts_.blobs.fetch(result.blob, holders, {}, stop_.get_token()));
+  HttpResponse response =
+      HttpResponse::from_file(parts_.blobs.fetch(result.blob, holders, {}, stop_.get_token()));
+  response.file_digest = result.blob.digest;
+  return response;
 }
 
 void ClientApi::cancel(const HttpRequest& request, const HttpReply& reply) {

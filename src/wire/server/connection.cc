@@ -255,11 +255,28 @@ void Connection::refuse(HttpResponse response) {
 
 bool Connection::write_some() {
   const std::string_view text = std::string_view(reply_.text).substr(text_sent_);
+  if (text.empty() && reply_.expected) return write_some_checked();
   const std::size_t count =
       text.empty() ? socket_.write(*reply_.file, reply_.offset, reply_.end - reply_.offset)
                    : socket_.write(bytes_of(text));
   (text.empty() ? reply_.offset : text_sent_) += count;
   return count > 0;
+}
+
+// The last byte waits for the verdict, and then goes as text so that it is not read again.
+bool Connection::write_some_checked() {
+  std::array<std::byte, kTransferBuffer> buffer;
+  const Bytes left = reply_.end - reply_.offset;
+  const auto part = std::span(buffer).first(std::clamp<Bytes>(left - 1, 1, buffer.size()));
+  reply_.file->read(reply_.offset, part);
+  const std::size_t count = left > 1 ? socket_.write(part) : 1;
+  reply_.sent->add(part.first(count));
+  reply_.offset += count;
+  if (left > 1) return count > 0;
+  if (reply_.sent->finish() != reply_.expected)
+    throw Corrupt("a file was damaged while being sent");
+  reply_.text += static_cast<char>(part[0]);
+  return true;
 }
 
 bool Connection::linger(Direction direction, ThreadLane* lane) {

@@ -51,6 +51,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void begin_reply(HttpResponse response);
   void refuse(HttpResponse response);
   bool write_some();
+  bool write_some_checked();
   bool linger(Direction direction, ThreadLane* lane);
   ThreadLane* body_lane() const;
   void become_expendable(Seconds time_allowed);

@@ -156,7 +156,9 @@ OutgoingReply format_reply(HttpResponse response, const ReplyTerms& terms) {
   OutgoingReply reply{.file = response.file};
   if (reply.file) {
     reply.end = reply.file->size();
-    apply_range(terms.range, response, reply);
+    reply.expected = response.file_digest;
+    if (reply.expected) reply.sent.emplace();
+    if (!reply.expected) apply_range(terms.range, response, reply);
   }
   const std::string_view reason = http::obsolete_reason(http::int_to_status(response.status));
   const Bytes length = reply.file ? reply.end - reply.offset : response.body.size();

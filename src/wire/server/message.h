@@ -40,6 +40,8 @@ struct OutgoingReply {
   std::shared_ptr<File> file;
   Bytes offset = 0;
   Bytes end = 0;
+  std::optional<Digest> expected;    // Of the file, if it is checked on its way,
+  std::optional<DigestStream> sent;  // and of as much as has gone.
 };
 
 // What a reply's form depends on, kept after the request has gone to its handler.
