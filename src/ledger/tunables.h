@@ -48,6 +48,11 @@ inline constexpr std::size_t kAskedAtOnce = 8;
 // How long a node that stops tries to say so. Its lease would expire anyway.
 inline constexpr Seconds kFarewellTimeout{0.5};
 
+// A role's holder whose work fails leaves the role to the others for the first time, and does so
+// at most once in the second.
+inline constexpr Seconds kAbstentionTime{10};
+inline constexpr Seconds kResignationGap{30};
+
 // ---- Voters ----
 
 // etcd listens at its node's port plus these, so that a node's address says where its member is.

@@ -73,11 +73,6 @@ inline constexpr std::size_t kBlobsPerPage = 128;
 // so that a small cluster need not wait for a dead holder's lease to end.
 inline constexpr std::size_t kRollCallSize = 32;
 
-// A caretaker whose repair fails leaves the role to the others for the first time, and does so at
-// most once in the second.
-inline constexpr Seconds kAbstentionTime{10};
-inline constexpr Seconds kResignationGap{30};
-
 // How often checkpoints are looked at for lost holders, and how often one that lasts is read
 // through.
 inline constexpr Seconds kCheckpointCarePeriod{2};

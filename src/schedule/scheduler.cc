@@ -14,7 +14,8 @@ struct Scheduler::Roles {
   const NodeParts parts;
   schedule::Member member{parts};
   schedule::Coordinators coordinators{parts};
-  schedule::Allocator allocator{parts};
+  schedule::Allocator allocator{
+      parts.ledger, {parts.ledger, schedule::kAllocatorRole, parts.self, parts.may_allocate}};
 };
 
 Scheduler::Scheduler(NodeParts parts) : roles_(std::make_unique<Roles>(std::move(parts))) {}

@@ -21,7 +21,8 @@ Clock::time_point after_rest(Seconds spent, Seconds least = {}) {
 
 }  // namespace
 
-Caretaker::Caretaker(const NodeParts& parts) : parts_(parts), office_(parts) {}
+Caretaker::Caretaker(const NodeParts& parts)
+    : parts_(parts), office_(parts.ledger, "caretaker", parts.self, parts.may_allocate) {}
 
 void Caretaker::tend(std::stop_token stop) {
   if (!office_.hold()) return leave_office();

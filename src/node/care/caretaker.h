@@ -10,8 +10,8 @@
 
 #include "ledger/jobs/blobs.h"
 #include "ledger/live_nodes.h"
+#include "ledger/office.h"
 #include "node/care/checkpoint_care.h"
-#include "node/care/office.h"
 
 namespace harrow {
 

@@ -45,43 +45,48 @@ class Inputs {
 
 }  // namespace
 
-Allocator::Allocator(const NodeParts& parts)
-    : parts_(parts), thread_([this](std::stop_token stop) { stand(stop); }) {}
+Allocator::Allocator(Ledger& ledger, Office office)
+    : ledger_(ledger),
+      office_(std::move(office)),
+      thread_([this](std::stop_token stop) { stand(stop); }) {}
 
 void Allocator::stand(std::stop_token stop) {
+  bool failed = false;  // In office, and has not yet managed to step aside.
   do {
     try {
-      const auto self = parts_.self();
-      if (!self || !parts_.may_allocate()) continue;
-      const Tenure tenure = campaign(parts_.ledger, kAllocatorRole, *self);
-      if (holds(tenure)) serve(tenure, stop);
+      if (failed && office_.step_aside()) spdlog::info("leaving allocation to another voter");
+      failed = false;
+      if (!office_.hold()) continue;
+      failed = true;
+      serve(stop);
+      failed = false;
     } catch (const Error& error) {
       spdlog::debug("allocator: {}", error.what());
     }
   } while (rest(kCampaignInterval, stop));
 }
 
-// Returns at any doubt. Standing again then finds out who holds the role, and reads all afresh.
-void Allocator::serve(const Tenure& tenure, std::stop_token stop) {
+// Returns if it may have lost the role. Standing again then finds out, and reads all afresh.
+void Allocator::serve(std::stop_token stop) {
+  const Tenure& tenure = office_.tenure();
   // The book before the queue, so that a loan whose job is missing is that of an ended job.
-  LoanBook book(parts_.ledger, tenure);
-  Inputs inputs(parts_.ledger);
+  LoanBook book(ledger_, tenure);
+  Inputs inputs(ledger_);
+  const auto read_by = Clock::now() + kLedgerPatience;
   spdlog::info("allocating, in epoch {}", tenure.epoch);
-  while (!stop.stop_requested() && holds(tenure)) {
+  while (!stop.stop_requested() && office_.held()) {
     const auto [queue, nodes] = inputs.next(stop);
-    if (!queue || !nodes) continue;
+    if (!queue || !nodes) {
+      if (Clock::now() > read_by) throw Unavailable("the queue or the nodes cannot be read");
+      continue;
+    }
     const auto change =
         book.change_to(allocate(*queue, book.loans(), *nodes, tenure.holder, wall_now()));
     if (!change) continue;
-    const Outcome outcome = parts_.ledger.commit(*change);
+    const Outcome outcome = ledger_.commit_or_throw(*change);
     if (!outcome.committed()) return;
     book.committed(outcome.revision);
   }
-}
-
-bool Allocator::holds(const Tenure& tenure) const {
-  const auto self = parts_.self();
-  return self && ref_of(*self) == NodeRef{tenure.holder, tenure.incarnation};
 }
 
 }  // namespace harrow::schedule

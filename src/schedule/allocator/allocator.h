@@ -1,12 +1,11 @@
 // The shell around allocate(): stands for the role, and while it holds it follows the queue and
 // the live nodes, and writes the loans. It speaks to the ledger alone, so no cut between nodes can
-// confuse it.
+// confuse it. A bad link to the ledger can hold up every job, so at a failure it steps aside.
 #pragma once
 
 #include <thread>
 
-#include "ledger/election.h"
-#include "schedule/node_parts.h"
+#include "ledger/office.h"
 
 namespace harrow::schedule {
 
@@ -14,14 +13,15 @@ inline constexpr char kAllocatorRole[] = "allocator";
 
 class Allocator {
  public:
-  explicit Allocator(const NodeParts& parts);
+  // `office` is that of kAllocatorRole.
+  Allocator(Ledger& ledger, Office office);
 
  private:
   void stand(std::stop_token stop);
-  void serve(const Tenure& tenure, std::stop_token stop);
-  bool holds(const Tenure& tenure) const;
+  void serve(std::stop_token stop);
 
-  const NodeParts& parts_;
+  Ledger& ledger_;
+  Office office_;
   std::jthread thread_;
 };
 
