@@ -133,8 +133,6 @@ of the 637 is false now.
 
 ## Not done
 
-- Restore time is predicted but is no constraint. A 4 TiB tensor on its fewest 18 nodes would take 81 s
-  to read at 3 GB/s, or 20 s from the narrow places that get the marks.
 - The block modes that a multiply wants are chosen without a look at those that its operand already has.
 - Only a step's sizes decide between replicating an operand and a multiply. We tried moving that line by
   factors of 2 and 4 either way, keeping what was predicted faster. It changed no family's predicted time
