@@ -95,6 +95,13 @@ whole, so `strip` with bonds of 3 (width 26.4, 1.3 GiB) fits 8 nodes of 128 MiB.
   2.6 to 3.3, which is within the noise. Judging a rotation against the whole tree's work gave 3.1 to
   3.3. Slicing further before reheating gave 2.7 to 2.9. Only effort helped: 2.10 s with five times as much.
 
+## The budget of a job that only just fits
+
+A strip of 11 × 20 on seven nodes of 64 MiB runs in 1.5 s, but was planned for 18 s. Its whole tree seemed a
+little too wide, so the budget was a tenth of the time of the best tree that surely fitted, which was sliced
+to hundreds of times the work. The budget now follows the faster of the two: 0.2 to 0.5 s on four seeds, for
+plans of 1.6 to 1.8 s. Five other jobs got the same plans as before.
+
 ## A bug to remember
 
 With a given path, each new slice was followed by a trade that could drop it again, so a chain of

@@ -61,7 +61,9 @@ void Contest::enter(const Tree& tree, const Totals& totals, Start start, Seconds
     last_progress_ = best.score;
     spent_at_progress_ = std::max(spent_at_progress_, spent);
   }
-  budget_.set_default(default_budget(best, scoring, budget_));
+  // Where the whole tree only just fits, the best that surely fits may be sliced into hours.
+  const bool gamble_leads = !gambles_.empty() && gambles_.front().score < best.score;
+  budget_.set_default(default_budget(gamble_leads ? gambles_.front() : best, scoring, budget_));
 }
 
 std::vector<Candidate> Contest::leaders() const {
