@@ -78,7 +78,7 @@ Medians are in bold.
 
 - The night's three runs span 13% of their median, so compare on the same seeds, and distrust a smaller gain.
 - Three kills caused 9 to 13 recoveries in a full night. A dead node that is lent again would explain
-  that (`3dfd1aa`), but the cause was not examined.
+  that (`3dfd1aa`), and [a later run](faults-found.md) showed both that and a slow ledger.
 - The plan for `compact` depends on the shuffle: it did 1.6 to 4.7 times the best known unsliced work.
 - The small night did 23 to 33% more than its best known 13.2 TFlop, and wrote next to no checkpoints. It
   says little about their cost.

@@ -67,10 +67,67 @@ Tests: `src/schedule/simulation/recovery.test.cc`, `test_care.py`.
 - **A surplus copy** (review; no test of the race itself) could be collected just as a repair made its
   node a holder. Its age is now read again under the store's lock, and a repair carries its caretaker's fence.
 
+## A member of the ledger with a history of its own
+
+The check saw a rotting etcd member serve damaged values, and sealing each value (below) ended that. The
+next question was whether a key could go *missing*. Not directly: etcd's index is in memory. But a member
+that judges a condition on a damaged record takes the other branch, alone. The test flips one bit, writes
+a job's key under a condition, and that member then says that the key is absent, with every checksum
+in order. Nearly all nodes ask the leader, so a rotting leader could give a false 404, acknowledge a job
+that the others rejected, or have all three holders collect a live job's blobs. This was found by review
+and shown on real members; the check never hit it.
+
+| option | verdict |
+|---|---|
+| Audit more often | Narrows the 30 s, and closes nothing. Reasoned. |
+| Confirm only collection and 404 | Leaves a false acceptance, and a status that goes back. Reasoned. |
+| Ask a second member about the first one's revision | The damaged member counts one revision behind, so the others' past agrees with it. Reasoned. |
+| **Ask a second member about the present; confirm each write at its revision** | Kept: `WitnessedLedger`. |
+
+It doubles the ledger's reads. Medians of 400 alternating calls on three members: a read went from 1.7 to
+3.4 ms, a write from 2.2 to 3.9 ms. Renewals and watches, which are all that an idle node does, are not
+doubled. Its effect on a whole night was not measured.
+
+A node that has had a doubtful answer now asks for an audit: a damaged leader was found out after 2.3 to
+2.4 s in four runs by hand, not at the next 30 s mark. An audit also follows each promotion, since a new member may
+have copied the leader's damage. Test: `WitnessTest`, which first shows that one member's word is wrong.
+
+## Gangs that broke for no good reason
+
+**Three kills, 9 to 13 recoveries.** The baseline's nights left no logs, so its `night --small` was run
+again on 256 nodes, at a load of up to 300. It counted 12 recoveries, and 22 gangs broke:
+
+| gangs | why |
+|---|---|
+| 3 | The kills. |
+| 1 | A killed node still had its lease, and was lent to another job. `3dfd1aa` has since ended that. |
+| 18 | The ledger answered too slowly for about 15 s, and members gave up on it as they started. All were at step 0, so no work was lost. |
+
+*Wrong guess:* the limits on silence and stalls. Neither broke a healthy gang. A run of the present code, on
+another seed and at a load of 200, had 3 kills and 3 recoveries. Which cause dominated the baseline's quiet
+nights is not known.
+
+**A woken leader revokes every lease** (check). Its log confirms etcd's issue 15247: leases run out during
+the pause, and it proposes their end just as it steps down. It is a race. Pausing the leader for 9.8 to
+12 s showed it in none of 16 runs, and in 1 of 12 with the whole cluster on one core. A removed member is not
+heard, so a deposed leader that is silent is now removed at once: 5.8 to 7.7 s into the pause in 12 runs,
+where none had been by 12 s, and before the first lease can run out at 8 s. No lease was lost in those, which
+at that rate proves little; the time of removal is the evidence. *Rejected, by reasoning:* a node killing its own member
+on waking, which may cost the quorum. With only four voters nobody is removed, and the race remains.
+
+**Regrouping onto an old checkpoint** (check). A checkpoint was held up for 6 s, and when it counted, a gang
+that was due to retire threw away the 2,000 steps since. Such a gang now waits for the next checkpoint.
+
+**An allocator with a bad link** (check). With a tenth of its packets damaged it kept its lease but
+lost most of its writes, and a job stood still for 58 s. *Wrong guess:* the job's coordinator, which was on
+the same node. The allocator now steps aside at its first failure, as the caretaker does.
+
 ## Others
 
 - **A rotting etcd member** (check) served damaged values for up to 30 s, which clients saw as 422.
   Each value is now sealed with its key, and a bad seal counts as that member's failure.
+- **A result that rotted between its check and its sending** (check) went out with status 200. The server
+  now hashes the bytes that it sends, and withholds the last one unless they match.
 - **Stalled calls between nodes** (review) could take all of a server's 4 MiB, and users got 503. Calls
   now get at most 3 MiB.
 - **The client** (review) counted its patience from the start of a submission, so if planning had outlasted
@@ -90,3 +147,5 @@ with a job's end; a late transaction of unknown outcome; any use of the wall clo
 - A gang with one full disk takes no checkpoints, and goes on computing.
 - A node that hangs in one thread, on a disk say, while it still reports, holds its gang up without limit.
 - A holder that is cut from the other nodes but keeps its lease is replaced only as the scrub meets its blobs.
+- A member that cannot reach the ledger for 5 s while its gang starts breaks that gang. Waiting longer would
+  only slow the case where it alone is cut off.
