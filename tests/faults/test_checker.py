@@ -68,15 +68,18 @@ def story(resumed: float = 20, **changes: dict | None) -> Record:
     return Record([line for line in (lines | changes).values() if line], [])
 
 
-def queued_until_100(others_until: int) -> Record:
-    """The job needs six of the seven nodes, and another has two of them for a time."""
-    others = {
-        f"other at {time}": sight(time, job(time, gang(1, time, 0), id="k", name="other"), job="k")
-        for time in range(2, others_until, 10)
-    }
-    return story(resumed=100, before=None, strike=None, **others)
+def other_job(time: float, id: str = "k", min_nodes: int = 2) -> dict:
+    status = job(int(time) // 10, gang(1, int(time), 0), id=id, name=id)
+    return sight(time, status | {"plan": {"min_nodes": min_nodes}}, job=id)
 
 
+def queued(until: float, others: list[dict], before: dict | None = None) -> Record:
+    """The job needs six of the seven nodes, and others have two of them for a time."""
+    lines = {f"other {number}": line for number, line in enumerate(others)}
+    return story(resumed=until, before=before, strike=None, **lines)
+
+
+OTHER_UNTIL_90 = [other_job(time) for time in range(2, 90, 10)]
 PAUSED = job(50, state="paused", reason="needs 6 nodes, but 5 are alive")
 BREACHES = {
     "accepted_jobs_are_on_three_disks": [
@@ -120,7 +123,22 @@ BREACHES = {
     "results_stay_until_deleted": [story(again=request("result", 60, 503))],
     "jobs_resume_within_a_minute": [
         story(resumed=70.5),
-        queued_until_100(others_until=30),
+        queued(100, [other_job(time) for time in range(2, 30, 10)]),
+        # The other job could give a node back.
+        queued(100, [other_job(time, min_nodes=1) for time in range(2, 90, 10)]),
+        # It has run before, though nobody saw it running.
+        queued(100, OTHER_UNTIL_90, before=sight(9, job(50, state="queued"))),
+        # Later jobs pass it without end.
+        queued(300, [other_job(time, id=f"k{time}") for time in range(2, 290, 10)]),
+        # The other job has ended, and then a slow reply still shows its gang.
+        queued(
+            100,
+            [
+                sight(4, done(id="k", name="k"), job="k"),
+                other_job(5) | {"invoked": 3},
+                sight(50, job(0, state="queued")),
+            ],
+        ),
         story(resumed=90, paused=sight(15, PAUSED)),  # Though six nodes are well.
         story(resumed=90, second=strike(2, 10, "n2")),  # Rightly stopped, but not saying so.
         story(
@@ -152,7 +170,7 @@ BREACHES = {
 INNOCENT = {
     "nothing amiss": story(),
     "resumed just in time": story(resumed=69.5),
-    "a first turn behind another job": queued_until_100(others_until=90),
+    "a first turn behind another job": queued(100, OTHER_UNTIL_90),
     "a slow reply overlaps a newer one": story(slow=sight(12, job(30), invoked=8)),
     "a deleted job is gone": story(delete=request("delete", 30), gone=request("status", 31, 404)),
     "paused until the nodes returned": story(

@@ -17,6 +17,8 @@ FEWEST_NODES = 5
 CHECKPOINT_WRITE_SECONDS = 3
 # Two leases: time enough to notice that a node has stopped.
 NOTICE_SECONDS = 20
+# docs/scheduling.md: a job that has waited this long goes by age.
+OVERTAKING_SECONDS = 120
 STOPS = ("kill", "pause", "vanish", "power_off", "wipe", "roll_back", "corrupt", "destroy")
 # These end a lease. A job that needs the node must then say that it is paused, not queued.
 ABSENCES = (*STOPS, "isolate", "one_way", "cut_ledger", "split")
@@ -85,23 +87,35 @@ def _restarts_of_the_clock(record: Record, job: Job, begin: float, end: float) -
 
 
 def _rightly_queued(record: Record, job: Job, begin: float, end: float) -> Iterator[float]:
-    """No time is promised for a first turn: these are the moments when others filled the nodes."""
-    started = next((s.returned for s in job.sights if s.status["state"] == "running"), end)
-    sights = [
-        sight
-        for other in record.jobs.values()
-        for sight in other.sights
-        if begin < sight.returned < min(started, end) and "gangs" in sight.status
-    ]
+    """No time is promised for a first turn: these are the moments when others filled the nodes.
+
+    Another job is due only its fewest nodes, since it must give back the rest.
+    """
+    started = next((s.returned for s in job.sights if _has_started(s.status)), end)
     needed = job.acceptance["reply"]["plan"]["min_nodes"]
-    busy: dict[str, list[str]] = {}
-    for sight in sorted(sights, key=lambda sight: sight.returned):
-        busy[sight.status["id"]] = [node for gang in sight.gangs for node in gang["nodes"]]
+    held: dict[str, int] = {}
+    for sight in _sights_of_jobs_ahead(record, job, begin, min(started, end)):
+        nodes = sum(len(gang["nodes"]) for gang in sight.gangs)
+        held[sight.status["id"]] = min(nodes, sight.status["plan"]["min_nodes"])
         faults = record.faults_during(sight.returned, sight.returned)
-        free = set(record.nodes).difference(victims(faults), *busy.values())
+        free = len(record.nodes) - len(victims(faults)) - sum(held.values())
         present = len(record.nodes) - len(victims([f for f in faults if f.kind in ABSENCES]))
-        if any(busy.values()) and len(free) < needed <= present:
+        if nodes and free < needed <= present:
             yield sight.returned
+
+
+def _has_started(status: dict) -> bool:
+    return status["state"] == "running" or status["steps_done"] > 0
+
+
+def _sights_of_jobs_ahead(record: Record, job: Job, begin: float, end: float) -> list[Sight]:
+    """Each only up to its job's end: a slow reply must not bring a gang back."""
+    sights = []
+    for other in record.jobs.values():
+        if other.sights[0].returned < job.acceptance["time"] + OVERTAKING_SECONDS:
+            ended = next((s.returned for s in other.sights if has_ended(s.status)), math.inf)
+            sights += [s for s in other.sights if "gangs" in s.status and s.returned <= ended]
+    return sorted((s for s in sights if begin < s.returned < end), key=lambda s: s.returned)
 
 
 def _excused(record: Record, job: Job, begin: float) -> bool:
