@@ -20,6 +20,8 @@ Its bound was right; the job's status just gave no such figure.
 | **report both** | `peak_node_bytes` for the plan's gang, and `min_nodes_peak_bytes` for any gang. |
 
 The test now allows only the nodes that are left over to pass the first figure, and none the second.
+At first it only counted them, which would have hidden one member of the full gang in 13 plans of 20. It
+now also watches which nodes the full gangs have.
 
 ## How tight
 

@@ -71,6 +71,20 @@ def nodes_above(watch: PeakWatch, bound: int) -> dict[str, int]:
     return {node.id: peak for node, peak in peaks if peak > bound}
 
 
+def nodes_seen_only_in_full_gangs(job: harrow.Job, gang_size: int) -> set[str]:
+    """Watches the job to its end."""
+    full, smaller = set(), set()
+
+    def has_ended() -> bool:
+        status = job.status()
+        for gang in status.gangs:
+            (full if len(gang.nodes) >= gang_size else smaller).update(gang.nodes)
+        return status.ended
+
+    eventually(has_ended)
+    return full - smaller
+
+
 @pytest.fixture(scope="module", params=[1, 3], ids="{} threads".format)
 def small_cluster(request):
     with harrow.LocalCluster(NODES, "96MiB", threads=request.param, checkpoint_seconds=0.1) as one:
@@ -88,11 +102,14 @@ def test_no_node_exceeds_the_bound_of_a_random_plan(small_cluster, number):
         slices = rng.choice([1, 1, 2]) if max(problem.size_dict.values(), default=1) > 1 else 1
         with PeakWatch(nodes) as watch:
             job = submit(client, problem, gang_size=gang_size, min_slices=slices, seed=seed)
+            members = nodes_seen_only_in_full_gangs(job, gang_size)
             assert_right(problem, job.result(PATIENCE_SECONDS))
         plan = job.status().plan
     # Nodes that are left over make a smaller gang, if they are enough. Each of them holds more.
     left_over = NODES % gang_size if NODES % gang_size >= plan.min_nodes else 0
-    assert len(nodes_above(watch, plan.peak_node_bytes)) <= left_over
+    above = nodes_above(watch, plan.peak_node_bytes)
+    assert len(above) <= left_over
+    assert not members & above.keys()
     assert not nodes_above(watch, plan.min_nodes_peak_bytes)
 
 
