@@ -15,6 +15,13 @@ inline constexpr std::uint64_t kTileRows = 4096;
 // A smaller tile takes in spectators up to this many rows, to spread the cost of starting one.
 inline constexpr std::uint64_t kFilledTileRows = 256;
 
+// A chunk has at least this many rows, which stay in the L1 cache, and this many groups of them,
+// so that it is worth reading the step's operand for.
+inline constexpr std::uint64_t kChunkRows = 128, kChunkGroups = 8;
+
+// Elements in a cache line, and the most lines that are requested ahead of one chunk's copy.
+inline constexpr std::uint64_t kLineElements = 4, kMostLinesAhead = 1024;
+
 // Neighbouring elements that a tile should write together, so that cache lines are written whole.
 inline constexpr std::uint64_t kStretchElements = 8;
 

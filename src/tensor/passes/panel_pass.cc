@@ -78,10 +78,9 @@ class PanelPass::Panel {
 
   void write(std::span<const Part> output) {
     for (std::uint64_t group = 0; group < groups_; ++group) {
-      const RowPlace start{.row = group_rows_[group]};
-      const TilePlaces places{
-          lanes(output_lanes_, group), {&start, 1}, std::span(output_columns_).first(columns_)};
-      tally_.output.include(simd().scatter(sums_, places, output));
+      const TilePlaces places{lanes(output_lanes_, group), 0,
+                              std::span(output_columns_).first(columns_)};
+      tally_.output.include(simd().scatter(sums_ + group_rows_[group], places, output));
     }
   }
 
@@ -123,10 +122,8 @@ class PanelPass::Panel {
 
   void pack_rows(const Source& factor) {
     for (std::uint64_t group = 0; group < groups_; ++group) {
-      const RowPlace start;
       Row* packed = packed_rows_ + group * inner_;
-      simd().gather(factor,
-                    {lanes(factor_lanes_, group), {&start, 1}, std::span(row_terms_).first(inner_)},
+      simd().gather(factor, {lanes(factor_lanes_, group), 0, std::span(row_terms_).first(inner_)},
                     packed);
       const WeighedRows weighed = simd().weigh(packed, 1, std::span(weights_).first(inner_));
       tally_.terms += weighed.weighted_squares;

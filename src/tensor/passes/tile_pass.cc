@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "tensor/noise.h"
+#include "tensor/passes/tile_lanes.h"
 
 namespace harrow {
 namespace {
@@ -59,6 +60,7 @@ Matrices pack_all(const std::vector<TileStep>& steps, std::span<const Part> oper
 }
 
 void boost(std::span<Row> rows, std::int64_t log2) {
+  if (log2 == 0) return;
   for (Row& row : rows) {
     for (double& number : row.real) number *= power_of_two(log2);
     for (double& number : row.imaginary) number *= power_of_two(log2);
@@ -81,9 +83,16 @@ struct Tally {
   bool underflowed = false;
 };
 
+TilePlaces places_of(const LaneLocations& lanes, const Chunks& chunks, std::size_t chunk) {
+  return {{lanes.data(), lanes.size()}, chunks.starts[chunk], chunks.rows};
+}
+
 enum class Weigh { kHeavyTiles, kAllTiles };
 
 // One thread's work on one tile after another.
+//
+// The first step gathers its input, and the last scatters its output, a chunk at a time. So neither
+// goes through the L2 cache, and each chunk's lines can arrive during the arithmetic before it.
 //
 // Weighing a tile at each step is too dear to do for all. The first is weighed, and then each one
 // that is much heavier, coming or going, than those weighed so far.
@@ -93,69 +102,94 @@ class TileWorker {
              std::span<Row> scratch, Weigh weigh)
       : tables_(tables), data_(data), matrices_(matrices), scratch_(scratch), weigh_(weigh) {}
 
-  void process(std::uint64_t first_spectator, std::size_t lanes) {
+  void process(std::uint64_t first_spectator, std::uint64_t end) {
     Odometer spectator(tables_.spectators, first_spectator);
-    lanes_ = lanes;
-    for (std::size_t lane = 0; lane < lanes; ++lane, spectator.advance()) {
-      input_lanes_[lane] = spectator[0];
-      output_lanes_[lane] = spectator[1];
+    const auto tile_from = [&](std::uint64_t first) {
+      return TileLanes(spectator, std::min(first + kLanes, end) - std::min(first, end));
+    };
+    TileLanes tile = tile_from(first_spectator);
+    reading_.move_to(tile.input);
+    for (std::uint64_t first = first_spectator; first < end; first += kLanes) {
+      const TileLanes next = tile_from(first + kLanes);
+      process(tile, next);
+      tile = next;
     }
-    double& weighed_output = tally.before[matrices_.size()].squares;
-    weighing_ = gather() > kHeavierTile * tally.before[0].squares || weigh_ == Weigh::kAllTiles;
-    const Extent written = scatter(apply_steps());
-    if (!weighing_ && written.squares > kHeavierTile * weighed_output) {
-      weighing_ = true;
-      gather();
-      apply_steps();
-    }
-    if (weighing_) weighed_output += written.squares;
-    tally.output.include(written);
   }
 
   Tally tally;
 
  private:
-  double gather() {
-    const RowPlaces& rows = tables_.input_rows;
-    return simd_.gather(data_.input, {{input_lanes_.data(), lanes_}, rows.outer, rows.inner},
-                        scratch_.data());
+  void process(const TileLanes& tile, const TileLanes& next) {
+    double& weighed_output = tally.before[matrices_.size()].squares;
+    apply_steps(tile, next);
+    if (!weighing_ && (read_squares_ > kHeavierTile * tally.before[0].squares ||
+                       written_.squares > kHeavierTile * weighed_output)) {
+      weighing_ = true;
+      apply_steps(tile, next);
+    }
+    if (weighing_) weighed_output += written_.squares;
+    tally.output.include(written_);
+    weighing_ = weigh_ == Weigh::kAllTiles;
   }
 
-  Extent scatter(const Row* tile) {
-    const RowPlaces& rows = tables_.output_rows;
-    return simd_.scatter(tile, {{output_lanes_.data(), lanes_}, rows.outer, rows.inner},
-                         data_.output);
-  }
-
-  const Row* apply_steps() {
+  void apply_steps(const TileLanes& tile, const TileLanes& next) {
+    read_squares_ = 0;
+    written_ = {};
+    writing_.move_to(tile.output);
     Row *from = scratch_.data(), *to = from + scratch_.size() / 2;
     for (std::size_t i = 0; i < matrices_.size(); ++i) {
-      apply_step(i, from, to);
+      apply_step(i, tile, next, from, to);
       std::swap(from, to);
     }
-    return from;
   }
 
-  void apply_step(std::size_t index, const Row* from, Row* to) {
+  void apply_step(std::size_t index, const TileLanes& tile, const TileLanes& next, Row* from,
+                  Row* to) {
     const TileStep& step = tables_.steps[index];
-    const Factor* matrix = matrices_[index].elements;
-    const double* weights = matrices_[index].weights;
-    for (const std::uint16_t batch_row : step.batch_rows) {
-      if (weighing_) {
-        const WeighedRows weighed =
-            simd_.weigh(from, step.group_rows.size(), {weights, step.inner});
-        tally.before[index].squares += weighed.squares;
-        tally.before[index].weighted_squares += weighed.weighted_squares;
+    const Matrix& matrix = matrices_[index];
+    const bool first = index == 0, last = index + 1 == matrices_.size();
+    const std::size_t groups = step.group_rows.size(), columns = step.column_rows.size();
+    RowProduct product{.input = from, .inner = step.inner, .column_rows = step.column_rows};
+    for (std::size_t batch = 0, chunk = 0; batch < step.batch_rows.size(); ++batch) {
+      product.matrix = matrix.elements + batch * columns * step.inner;
+      product.output = to + step.batch_rows[batch];
+      for (std::size_t group = 0; group < groups; group += step.chunk_groups, ++chunk) {
+        product.group_rows = std::span(step.group_rows).subspan(group, step.chunk_groups);
+        if (first) gather(tile, chunk, from);
+        if (first) product.to_read = lines_after(chunk, next);
+        if (last) product.to_write = writing_.lines_of(chunk);
+        if (weighing_) weigh(index, batch, product.input);
+        simd_.multiply(product);
+        if (last) scatter(tile, chunk, to);
+        if (!first) product.input += step.chunk_groups * step.inner;
       }
-      simd_.multiply({from, matrix, to + batch_row, step.inner, step.group_rows, step.column_rows});
-      from += step.group_rows.size() * step.inner;
-      matrix += step.column_rows.size() * step.inner;
-      weights += step.inner;
     }
-    if (matrices_[index].boost_log2 != 0) {
-      const auto rows = step.batch_rows.size() * step.group_rows.size() * step.column_rows.size();
-      boost({to, rows}, matrices_[index].boost_log2);
-    }
+    if (!last) boost({to, step.batch_rows.size() * groups * columns}, matrix.boost_log2);
+  }
+
+  LinesAhead lines_after(std::size_t chunk, const TileLanes& next) {
+    if (chunk + 1 < tables_.input_chunks.starts.size()) return reading_.lines_of(chunk + 1);
+    reading_.move_to(next.input);
+    return reading_.lines_of(0);
+  }
+
+  void gather(const TileLanes& tile, std::size_t chunk, Row* rows) {
+    const TilePlaces places = places_of(tile.input, tables_.input_chunks, chunk);
+    read_squares_ += simd_.gather(data_.input, places, rows);
+  }
+
+  void scatter(const TileLanes& tile, std::size_t chunk, Row* rows) {
+    const TilePlaces places = places_of(tile.output, tables_.output_chunks, chunk);
+    boost({rows, places.rows.size()}, matrices_.back().boost_log2);
+    written_.include(simd_.scatter(rows, places, data_.output));
+  }
+
+  void weigh(std::size_t index, std::size_t batch, const Row* input) {
+    const TileStep& step = tables_.steps[index];
+    const std::span weights(matrices_[index].weights + batch * step.inner, step.inner);
+    const WeighedRows weighed = simd_.weigh(input, step.chunk_groups, weights);
+    tally.before[index].squares += weighed.squares;
+    tally.before[index].weighted_squares += weighed.weighted_squares;
   }
 
   const SimdKernels& simd_ = simd();
@@ -164,9 +198,11 @@ class TileWorker {
   const Matrices& matrices_;
   std::span<Row> scratch_;
   Weigh weigh_;
-  std::array<Location, kLanes> input_lanes_, output_lanes_;
-  std::size_t lanes_ = 0;
-  bool weighing_ = false;
+  Lookahead reading_{data_.input.parts, tables_.input_chunks};
+  Lookahead writing_{data_.output, tables_.output_chunks};
+  bool weighing_ = true;
+  double read_squares_ = 0;  // Of the current tile, as is the next.
+  Extent written_;
 };
 
 // The first step that nearly underflowed, if a boost may still help it.
@@ -227,7 +263,8 @@ Magnitude TilePass::execute(const PassData& data, Workers& workers) const {
   const std::uint64_t thread_rows = 2 * tile_rows_;
   const std::uint64_t spectators = iterations(tables_.spectators);
   // Threads take neighbouring tiles several at a time, lest they write the same cache lines.
-  const std::uint64_t stretch = kLanes * divide_up(spectators, 16 * kLanes * threads_);
+  const std::uint64_t stretch =
+      threads_ == 1 ? spectators : kLanes * divide_up(spectators, 16 * kLanes * threads_);
   Matrices matrices = pack_all(tables_.steps, data.operands, data.scratch + threads_ * thread_rows);
 
   const auto process_tiles = [&](Weigh weigh) {
@@ -237,9 +274,7 @@ Magnitude TilePass::execute(const PassData& data, Workers& workers) const {
       TileWorker worker(tables_, data, matrices, scratch, weigh);
       take_underflow_flag();
       for (std::uint64_t first; (first = next.fetch_add(stretch)) < spectators;) {
-        for (const auto end = std::min(first + stretch, spectators); first < end; first += kLanes) {
-          worker.process(first, std::min<std::uint64_t>(kLanes, end - first));
-        }
+        worker.process(first, std::min(first + stretch, spectators));
       }
       worker.tally.underflowed = take_underflow_flag();
       return worker.tally;

@@ -56,19 +56,39 @@ std::vector<Offset> offsets_of(const Modes& modes, const Layout& layout) {
   return offsets;
 }
 
-RowPlaces places_of(const Layout& tile, const Layout& tensor) {
-  const auto table = [&](const Modes& modes) {
-    const Loops loops = loops_over(modes, {&tensor, &tile});
-    std::vector<RowPlace> places(volume(modes));
-    for (Odometer at(loops); RowPlace & place : places) {
-      place = {at[0], at[1]};
-      at.advance();
-    }
-    return places;
-  };
-  const Modes modes = shared_with(tensor.modes, tile.modes);
-  const Modes inner = innermost(modes, 64);
-  return {table(without(modes, inner)), table(inner)};
+// The modes of `rest` that vary within a chunk, where each group has a row for each of `copied`.
+Modes chunk_modes(const Modes& rest, const Modes& copied) {
+  return innermost(rest, std::max(kChunkGroups, divide_up(kChunkRows, volume(copied))));
+}
+
+// The chunk modes of the first step and of the last: those innermost in the input and the output,
+// so that a chunk is a few stretches of memory. Orders the last step's groups to suit.
+std::pair<Modes, Modes> choose_chunks(std::span<StepModes> steps, const Layout& output) {
+  StepModes &first = steps.front(), &last = steps.back();
+  const Modes written = shared_with(output.modes, last.rest);
+  Modes first_groups = chunk_modes(first.rest, first.summed);
+  Modes last_groups = chunk_modes(written, last.fresh);
+  if (steps.size() == 1) {
+    const Modes in_lines = shared_with(innermost(output.modes, kStretchElements), written);
+    first_groups = last_groups = followed_by(without(in_lines, first_groups), first_groups);
+  }
+  last.rest = followed_by(without(written, last_groups), last_groups);
+  return {first_groups, last_groups};
+}
+
+Chunks chunks_of(const StepModes& step, const Layout& chunk, const Layout& tensor) {
+  const Modes across = followed_by(step.batch, without(step.rest, chunk.modes));
+  Chunks chunks{.starts = offsets_of<Location>(across, tensor)};
+  chunks.rows.resize(volume(chunk.modes));
+  const Loops loops = loops_over(shared_with(tensor.modes, chunk.modes), {&tensor, &chunk});
+  for (Odometer at(loops); RowPlace & place : chunks.rows) {
+    place = {at[0], at[1]};
+    at.advance();
+    const bool new_line =
+        chunks.lines.empty() || place.location >= chunks.lines.back() + kLineElements;
+    if (new_line && chunks.lines.size() < kMostLinesAhead) chunks.lines.push_back(place.location);
+  }
+  return chunks;
 }
 
 Layout layout_before(const StepModes& step) {
@@ -79,6 +99,7 @@ TileStep tables_of(const RunStep& step, const StepModes& modes, const Layout& ne
   const Layout operand{step.operand, step.strides};
   const Modes columns = shared_with(next.modes, modes.fresh);
   return {.inner = volume(modes.summed),
+          .chunk_groups = volume(modes.rest),
           .batch_rows = offsets_of<std::uint16_t>(modes.batch, next),
           .group_rows = offsets_of<std::uint16_t>(modes.rest, next),
           .column_rows = offsets_of<std::uint16_t>(columns, next),
@@ -103,22 +124,27 @@ TileTables::TileTables(const PassPlan& plan, Layout& layout, const Layout* outpu
   Layout result =
       output ? *output
              : Layout::dense(followed_by(followed_by(without(outer, lanes), in_tile), lanes));
-  Layout tile = Layout::dense(in_tile);
-  output_rows = places_of(tile, result);
+  const auto [first_groups, last_groups] = choose_chunks(modes, result);
+  const StepModes &first = modes.front(), &last = modes.back();
+  input_chunks = chunks_of(first, Layout::dense(followed_by(first_groups, first.summed)), layout);
+  Layout tile = Layout::dense(shared_with(result.modes, followed_by(last_groups, last.fresh)));
+  output_chunks = chunks_of(last, tile, result);
+
   steps.resize(plan.steps.size());
   for (std::size_t i = steps.size(); i-- > 0;) {
     steps[i] = tables_of(plan.steps[i], modes[i], tile);
     tile = layout_before(modes[i]);
   }
-  input_rows = places_of(tile, layout);
+  steps.front().chunk_groups = volume(first_groups);
+  steps.back().chunk_groups = volume(last_groups);
   spectators = loops_over(outer, {&layout, &result});
   layout = std::move(result);
 }
 
 Bytes TileTables::table_bytes() const {
   Bytes bytes = heap_bytes(spectators) + heap_bytes(steps);
-  for (const RowPlaces* places : {&input_rows, &output_rows}) {
-    bytes += heap_bytes(places->outer) + heap_bytes(places->inner);
+  for (const Chunks* chunks : {&input_chunks, &output_chunks}) {
+    bytes += heap_bytes(chunks->starts) + heap_bytes(chunks->rows) + heap_bytes(chunks->lines);
   }
   for (const TileStep& step : steps) {
     bytes += heap_bytes(step.batch_rows) + heap_bytes(step.group_rows) +

@@ -2,6 +2,8 @@
 //
 // Before each step a tile's rows lie in the order [batch, rest, summed], so that the step reads
 // them in sequence. It writes each row where the next step wants it.
+//
+// The first step reads, and the last writes, a *chunk* at a time: some consecutive groups of rows.
 #pragma once
 
 #include <vector>
@@ -11,14 +13,16 @@
 
 namespace harrow {
 
-// The places of a tile's rows in a tensor, in the order of its memory. Two short tables stand for
-// one as long as their product.
-struct RowPlaces {
-  std::vector<RowPlace> outer, inner;
+// Where a tile lies in a tensor, chunk by chunk.
+struct Chunks {
+  std::vector<Location> starts;  // In the order in which the step works.
+  std::vector<RowPlace> rows;    // From a chunk's start, in the order of memory.
+  std::vector<Location> lines;   // One of those rows for each cache line.
 };
 
 struct TileStep {
   std::size_t inner = 0;
+  std::size_t chunk_groups = 0;  // All the groups, except in the first step and the last.
   // Where the output rows go: one at each sum of three entries.
   std::vector<std::uint16_t> batch_rows, group_rows, column_rows;
   // Where the operand's elements are: the loops go over its batch and columns.
@@ -34,7 +38,7 @@ struct TileTables {
 
   // Over the input and the output. Each kLanes consecutive iterations are the lanes of one tile.
   Loops spectators;
-  RowPlaces input_rows, output_rows;
+  Chunks input_chunks, output_chunks;
   std::vector<TileStep> steps;
 };
 

@@ -129,19 +129,18 @@ double gather(const Source& source, const TilePlaces& places, Row* tile) {
   Lanes lanes(source.parts, places.lanes);
   alignas(64) double scales[2 * kLanes];
   Vector squares = hn::Zero(kTag);
-  for (const RowPlace outer : places.outer) {
-    for (const RowPlace inner : places.inner) {
-      if (lanes.move_to(outer.location + inner.location)) lanes.find_scales(source.exp2, scales);
-      Row& row = tile[outer.row + inner.row];
+  const Location start = places.start;
+  for (const RowPlace place : places.rows) {
+    if (lanes.move_to(start + place.location)) lanes.find_scales(source.exp2, scales);
+    Row& row = tile[place.row];
 #pragma GCC unroll 8
-      for (std::size_t lane = 0; lane < kLanes; lane += kWidth) {
-        Vector first = lanes.load(2 * lane) * hn::Load(kTag, scales + 2 * lane);
-        Vector second = lanes.load(2 * lane + kWidth) * hn::Load(kTag, scales + 2 * lane + kWidth);
-        transpose(first, second);
-        squares += squared(first, second);
-        hn::Store(first, kTag, row.real + lane);
-        hn::Store(second, kTag, row.imaginary + lane);
-      }
+    for (std::size_t lane = 0; lane < kLanes; lane += kWidth) {
+      Vector first = lanes.load(2 * lane) * hn::Load(kTag, scales + 2 * lane);
+      Vector second = lanes.load(2 * lane + kWidth) * hn::Load(kTag, scales + 2 * lane + kWidth);
+      transpose(first, second);
+      squares += squared(first, second);
+      hn::Store(first, kTag, row.real + lane);
+      hn::Store(second, kTag, row.imaginary + lane);
     }
   }
   return total(squares);
@@ -150,20 +149,19 @@ double gather(const Source& source, const TilePlaces& places, Row* tile) {
 Extent scatter(const Row* tile, const TilePlaces& places, std::span<const Part> target) {
   Lanes lanes(target, places.lanes);
   VectorExtent seen;
-  for (const RowPlace outer : places.outer) {
-    for (const RowPlace inner : places.inner) {
-      lanes.move_to(outer.location + inner.location);
-      const Row& row = tile[outer.row + inner.row];
+  const Location start = places.start;
+  for (const RowPlace place : places.rows) {
+    lanes.move_to(start + place.location);
+    const Row& row = tile[place.row];
 #pragma GCC unroll 8
-      for (std::size_t done = kWidth; done <= kLanes; done += kWidth) {
-        const std::size_t lane = kLanes - done;
-        Vector first = hn::Load(kTag, row.real + lane);
-        Vector second = hn::Load(kTag, row.imaginary + lane);
-        seen.include(first, second);
-        transpose(first, second);
-        lanes.store(second, 2 * lane + kWidth);
-        lanes.store(first, 2 * lane);
-      }
+    for (std::size_t done = kWidth; done <= kLanes; done += kWidth) {
+      const std::size_t lane = kLanes - done;
+      Vector first = hn::Load(kTag, row.real + lane);
+      Vector second = hn::Load(kTag, row.imaginary + lane);
+      seen.include(first, second);
+      transpose(first, second);
+      lanes.store(second, 2 * lane + kWidth);
+      lanes.store(first, 2 * lane);
     }
   }
   return seen.extent();

@@ -1,5 +1,7 @@
 #include "tensor/simd/simd.h"
 
+#include "base/units.h"
+
 // Highway includes this file again for each instruction set. Rows need vectors of a known size.
 #define HWY_DISABLED_TARGETS (HWY_SSSE3 | HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128 | HWY_RVV)
 #undef HWY_TARGET_INCLUDE

@@ -45,11 +45,17 @@ struct RowPlace {
   std::uint64_t row = 0;
 };
 
-// Where the rows of a tile lie in a tensor: one at the sum of each outer and each inner place.
+// Where some rows lie in a tensor: each element at the sum of `start`, its row's and its lane's.
 struct TilePlaces {
   std::span<const Location> lanes;  // From 1 to kLanes. Missing lanes are zeros.
-  std::span<const RowPlace> outer;
-  std::span<const RowPlace> inner;
+  Location start = 0;
+  std::span<const RowPlace> rows;
+};
+
+// Cache lines that will soon be needed: the one at `offset` elements from each address.
+struct LinesAhead {
+  std::span<const Complex* const> addresses;
+  std::uint64_t offset = 0;
 };
 
 // output[group_rows[g] + column_rows[c]] = sum over k of input[g * inner + k] * matrix[c * inner +
@@ -61,6 +67,8 @@ struct RowProduct {
   std::size_t inner = 0;
   std::span<const std::uint16_t> group_rows;
   std::span<const std::uint16_t> column_rows;
+  // Cache lines to request, a few at a time, so that they arrive while the arithmetic goes on.
+  LinesAhead to_read = {}, to_write = {};
 };
 
 struct WeighedRows {
