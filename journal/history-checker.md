@@ -30,6 +30,10 @@ the highest that had returned before its request was made.
   one, and that job outlasted the trial. The workloads now use the planner's counted default.
 - **Light jobs never queue for a minute.** Behind a long job, on an overloaded host, one waited 72 s.
   No time is promised for a first turn, so the clock now runs only while there are nodes for the job.
+- **That correction excuses nothing else.** Read independently, it passed four made-up histories
+  that it should not: a job overtaken without end, nodes that another job failed to give back, a slow reply
+  that showed an ended job's gang, and a job that had run unseen. All four are now reported, and the real
+  waits are still excused.
 
 The faults that it found are in [faults-found.md](faults-found.md), and the proof that it can fail is in
 [checking-the-checker.md](checking-the-checker.md).
