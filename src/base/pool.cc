@@ -61,8 +61,7 @@ Allocation Pool::allocate(std::uint64_t elements) {
   HARROW_CHECK(elements > 0 && round_up(elements, kGrain) <= free_elements_);
   Allocation allocation;
   allocation.pool_ = this;
-  const auto whole =
-      std::ranges::find_if(free_, [&](const auto& stretch) { return stretch.second >= elements; });
+  const auto whole = first_fit(elements);
   if (whole != free_.end()) {
     allocation.stretches_.push_back(take(whole, elements));
     return allocation;
@@ -73,6 +72,16 @@ Allocation Pool::allocate(std::uint64_t elements) {
     elements -= count;
   }
   return allocation;
+}
+
+// An exchange asks for one size thousands of times, while its input leaves holes of another.
+Pool::FreeList::iterator Pool::first_fit(std::uint64_t elements) {
+  const auto start = elements >= sought_ ? free_.lower_bound(none_before_) : free_.begin();
+  const auto found = std::find_if(start, free_.end(),
+                                  [&](const auto& stretch) { return stretch.second >= elements; });
+  sought_ = elements;
+  none_before_ = found == free_.end() ? mapping_ + mapped_bytes_ / sizeof(Complex) : found->first;
+  return found;
 }
 
 std::span<Complex> Pool::take(FreeList::iterator stretch, std::uint64_t elements) {
@@ -99,13 +108,14 @@ void Pool::give_back(std::span<Complex> stretch) {
     next = free_.erase(next);
   }
   if (next != free_.begin()) {
-    auto& [previous_start, previous_length] = *std::prev(next);
+    const auto [previous_start, previous_length] = *std::prev(next);
     if (previous_start + previous_length == start) {
-      previous_length += length;
-      return;
+      start = previous_start;
+      length += previous_length;
     }
   }
-  free_.emplace_hint(next, start, length);
+  free_.insert_or_assign(next, start, length);
+  if (length >= sought_) none_before_ = std::min(none_before_, start);
 }
 
 }  // namespace harrow

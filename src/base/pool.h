@@ -60,6 +60,7 @@ class Pool {
   friend class Allocation;
   using FreeList = std::map<Complex*, std::uint64_t>;
 
+  FreeList::iterator first_fit(std::uint64_t elements);
   std::span<Complex> take(FreeList::iterator stretch, std::uint64_t elements);
   void give_back(std::span<Complex> stretch);
 
@@ -68,6 +69,10 @@ class Pool {
   std::uint64_t planned_elements_ = 0;
   std::uint64_t free_elements_ = 0;
   FreeList free_;  // By address; neighbours are merged.
+
+  // No free stretch that starts before `none_before_` has `sought_` elements.
+  std::uint64_t sought_ = 0;
+  Complex* none_before_ = nullptr;
 };
 
 }  // namespace harrow
