@@ -35,6 +35,12 @@ Endpoint endpoint_of(const Address& address) {
 int open_for(const Endpoint& endpoint) {
   const int descriptor = ::socket(endpoint.protocol().family(), SOCK_STREAM | kSocketFlags, 0);
   if (descriptor < 0) fail("open a socket");
+  // BBR, the default on some systems, paces packets with a timer, though on loopback nothing can
+  // congest. Reno is the one that every user may choose. Accepted sockets inherit it.
+  constexpr std::string_view kUnpaced = "reno";
+  if (endpoint.address().is_loopback()) {
+    ::setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kUnpaced.data(), kUnpaced.size());
+  }
   return descriptor;
 }
 

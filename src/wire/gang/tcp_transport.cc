@@ -1,6 +1,7 @@
 #include "wire/gang/tcp_transport.h"
 
 #include <pthread.h>
+#include <sched.h>
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <condition_variable>
@@ -11,6 +12,14 @@
 
 namespace harrow::wire {
 namespace {
+
+// The calling thread keeps its share of the processor, and still takes a free core at once. But on
+// a busy host it no longer interrupts the computing for each packet: it waits for the end of a time
+// slice, and then serves every link that has become ready. This only tunes, so it may fail.
+void wake_without_interrupting() {
+  const sched_param no_priority{};
+  pthread_setschedparam(pthread_self(), SCHED_BATCH, &no_priority);
+}
 
 struct Link {
   Link(boost::asio::io_context& loop, ProvenLink proven)
@@ -39,6 +48,7 @@ class TcpTransport : public Transport {
     }
     thread_ = std::thread([this] {
       pthread_setname_np(pthread_self(), "gang");
+      wake_without_interrupting();
       const auto keep_running = boost::asio::make_work_guard(loop_);
       loop_.run();
     });
