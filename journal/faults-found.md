@@ -132,6 +132,10 @@ the same node. The allocator now steps aside at its first failure, as the careta
   now get at most 3 MiB.
 - **The client** (review) counted its patience from the start of a submission, so if planning had outlasted
   it, one failure ended the submission. And a deletion whose answer was lost raised `NotFound`.
+- **One small or shrunken disk refused a valid job for good** (independent check, seed 9101). The node
+  compared the network with its own disk and answered 400, which a client does not retry. Nodes now
+  publish their disks' sizes, and only a network that exceeds the largest is refused; otherwise the answer
+  is 503. The regression test then showed the same mistake in the limit on an upload's length.
 - An upload that rots on the node's disk is no longer refused as malformed, and `resumed_at` follows a gang
   to its next range. Neither has a test of its own.
 

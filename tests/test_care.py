@@ -2,6 +2,8 @@
 
 import contextlib
 import hashlib
+import io
+import json
 import os
 import re
 import shutil
@@ -10,6 +12,7 @@ import subprocess
 import time
 from pathlib import Path
 
+import httpx
 import numpy as np
 import pytest
 
@@ -175,3 +178,27 @@ def test_a_paused_job_keeps_its_checkpoint_through_two_more_losses_and_no_other(
     assert gang.resumed_at >= saved
     assert_right(problem, job.result(PATIENCE_SECONDS))
     eventually(lambda: not any(map(checkpoints_of, cluster.layout["nodes"])))
+
+
+def test_one_small_disk_does_not_refuse_a_job_that_the_others_can_hold(cluster, client):
+    small = cluster.layout["nodes"][-1]
+    kill(small)
+    eventually(lambda: count_alive(client) < len(cluster.layout["nodes"]))
+    command = list(small["command"])
+    command[command.index("--disk") + 1] = "1MiB"
+    restart({**small, "command": command})
+    eventually(lambda: count_alive(client) == len(cluster.layout["nodes"]))
+
+    ones = np.ones(1 << 17, dtype=bool)  # 128 KiB as it is, and 2 MiB as complex doubles.
+    structure = json.dumps({"inputs": [["a"]], "output": [], "size_dict": {"a": ones.size}})
+    for array in (ones, ones.astype(complex)):
+        np.savez(body := io.BytesIO(), network=structure, t0=array)
+        reply = httpx.post(
+            f"http://{small['address']}/v1/jobs",
+            content=body.getvalue(),
+            headers={"Authorization": f"Bearer {cluster.token}"},
+            trust_env=False,
+        )
+        assert reply.status_code == 503, reply.text
+        assert re.search("this disk has|the limit is", reply.text)
+    assert client.submit([ones], ["a"], "").result(PATIENCE_SECONDS).value == ones.size

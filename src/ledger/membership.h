@@ -23,6 +23,7 @@ struct NodeProfile {
   Bytes memory_cap = 0;
   std::uint32_t threads = 0;
   std::uint32_t host_cores = 0;
+  Bytes disk_size = 0;  // What it could hold if it were empty.
 
   bool operator==(const NodeProfile&) const = default;
 };

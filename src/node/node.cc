@@ -35,13 +35,18 @@ HttpClientOptions client_options(const NodeConfig& config) {
           .token = config.secret};
 }
 
+Bytes disk_size(const NodeConfig& config) {
+  return std::min<Bytes>(config.disk_budget, std::filesystem::space(config.data).capacity);
+}
+
 LedgerConfig ledger_config(const NodeConfig& config) {
   return {.self = {.id = config.id,
                    .host = config.host,
                    .address = config.address.text(),
                    .memory_cap = config.memory_cap,
                    .threads = config.threads,
-                   .host_cores = config.host_cores},
+                   .host_cores = config.host_cores,
+                   .disk_size = disk_size(config)},
           .folder = config.data / "ledger",
           .secret = config.secret,
           .founders = texts_of(config.founders),

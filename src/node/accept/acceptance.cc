@@ -41,10 +41,6 @@ Submission read_submission(const Upload& upload, const std::string& options) {
   return submission;
 }
 
-Bytes disk_size(const NodeConfig& config) {
-  return std::min<Bytes>(config.disk_budget, std::filesystem::space(config.data).capacity);
-}
-
 bool has_several_jobs(Ledger& ledger) {
   return ledger.read_page({.prefix = job_keys::kQueue, .limit = 1}).more;
 }
@@ -89,6 +85,7 @@ struct Acceptance::Census {
   ClusterProfile live;
   ClusterProfile known;  // With the nodes that have gone, and may return.
   std::vector<Peer> peers;
+  Bytes largest_disk = 0;  // A refusal is final, so it must hold for every node.
 };
 
 Acceptance::Acceptance(const NodeConfig& config, const NodeParts& parts)
@@ -122,7 +119,7 @@ NewJob Acceptance::prepare(const Upload& upload, const Submission& submission, c
                            std::stop_token stop) {
   const Census census = take_census();
   PlanningMemory memory(config_.memory_cap, parts_.gang_memory, stop);
-  const Network network = unpack(upload.body->path(), folder / kLeafFile, memory);
+  const Network network = unpack(upload.body->path(), folder / kLeafFile, census, memory);
 
   const auto began = Clock::now();
   Plan plan = plan_job(network, submission, census, memory);
@@ -143,11 +140,12 @@ NewJob Acceptance::prepare(const Upload& upload, const Submission& submission, c
 }
 
 // Also makes sure of the memory to plan the network in.
-Network Acceptance::unpack(const Path& npz, const Path& leaf_file, PlanningMemory& memory) const {
+Network Acceptance::unpack(const Path& npz, const Path& leaf_file, const Census& census,
+                           PlanningMemory& memory) const {
   const auto unpack_in_memory = [&] {
     return unpack_network(npz, leaf_file,
                           {.memory = memory.size(),
-                           .value_bytes = disk_size(config_),
+                           .value_bytes = census.largest_disk,
                            .free_bytes = parts_.disk.available()});
   };
   Network network;
@@ -171,9 +169,11 @@ Network Acceptance::unpack(const Path& npz, const Path& leaf_file, PlanningMemor
 Acceptance::Census Acceptance::take_census() const {
   std::vector<NodeProfile> known, live;
   std::vector<Peer> peers, unlisted;
+  Bytes largest_disk = 0;
   for (NodeStatus& node : read_all_nodes(parts_.ledger)) {
     (node.alive ? peers : unlisted).push_back(peer_of(node.profile));
     if (node.alive) live.push_back(node.profile);
+    largest_disk = std::max(largest_disk, node.profile.disk_size);
     known.push_back(std::move(node.profile));
   }
   require_settled(parts_.client, live.size(), unlisted);
@@ -181,7 +181,8 @@ Acceptance::Census Acceptance::take_census() const {
     throw Refused("a job must survive two failures, which takes {} live nodes, but there are {}",
                   kLeastNodes, live.size());
   }
-  return {profile_of(std::move(live)), profile_of(std::move(known)), std::move(peers)};
+  return {profile_of(std::move(live)), profile_of(std::move(known)), std::move(peers),
+          largest_disk};
 }
 
 // A plan for the live nodes runs now. Failing that, one for all known nodes waits for the others.

@@ -128,9 +128,10 @@ void Intake::charge(Bytes amount) {
 void Intake::check_body_size(Bytes size) const {
   // Else a stranger could hold the budget by promising a body to a public page.
   const Bytes limit = route().method == "GET" ? 0 : route().body_limit;
-  if (size > limit) {
-    throw HttpError(413, "the body has {} bytes or more, but the limit is {}", size, limit);
-  }
+  if (size <= limit) return;
+  // An upload's limit is this node's disk, and another node's may be larger.
+  const int status = route().open_upload ? 503 : 413;
+  throw HttpError(status, "the body has {} bytes or more, but the limit is {}", size, limit);
 }
 
 }  // namespace harrow::wire
