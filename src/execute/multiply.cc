@@ -49,12 +49,12 @@ class Summa {
   }
 
  private:
-  // Members start at different terms, so that they do not all ask the same owners at once.
   std::vector<Round> rounds_of(Rank member) const {
     std::vector<Round> rounds;
+    const std::uint64_t first = geometry_.first_term(member, context_.gang_size);
     for (BlockRange group : geometry_.groups(member, context_.gang_size)) {
       for (std::uint64_t i = 0; i < geometry_.terms(); ++i) {
-        rounds.push_back({group, (i + member) % geometry_.terms()});
+        rounds.push_back({group, (first + i) % geometry_.terms()});
       }
     }
     return rounds;

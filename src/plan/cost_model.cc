@@ -10,6 +10,23 @@ namespace {
 
 // Members differ only in where their ranges begin, so a few stand for all.
 constexpr Rank kSampledMembers = 4;
+// Evenly spaced terms of a multiply that stand for all.
+constexpr std::uint64_t kSampledTerms = 32;
+
+// How many blocks come from other members over all terms. A term needs those of the first term,
+// `needed`, moved along by `shift(term)`.
+template <typename Shift>
+double count_received(const std::vector<std::uint64_t>& needed, BlockRange own, std::uint64_t terms,
+                      Shift shift) {
+  const std::uint64_t samples = std::min(terms, kSampledTerms);
+  double received = 0;
+  for (std::uint64_t sample = 0; sample < samples; ++sample) {
+    const std::uint64_t by = shift(sample * terms / samples);
+    received +=
+        std::ranges::count_if(needed, [&](auto block) { return !own.contains(block + by); });
+  }
+  return received * terms / samples;
+}
 
 double block_seconds(const Program& program, const Load& load, const GangRates& rates) {
   return rates.disk(volume(program.values[load.result].modes));
@@ -90,25 +107,30 @@ Cost CostModel::cost_of(const Multiply& multiply, const GangRates& rates) const 
   const Rank samples = std::min(gang_size, kSampledMembers);
   const std::uint64_t blocks = volume(program_.values[multiply.result].block_modes);
   double elements = 0, messages = 0;
-  const auto add_groups = [&](BlockRange group, std::uint64_t count) {
+  const auto add_groups = [&](Rank member, BlockRange group, std::uint64_t count) {
     if (count == 0) return;
-    const double left = count * geometry.left_blocks(group, 0).size();
-    const double right = count * geometry.right_blocks(group, 0).size();
-    elements += left * volume(program_.values[multiply.left].modes) +
-                right * volume(program_.values[multiply.right].modes);
-    messages += left + right;
+    const auto add_operand = [&](ValueId id, const std::vector<std::uint64_t>& needed, auto shift) {
+      const Value& operand = program_.values[id];
+      const BlockRange own = owned_blocks(member, volume(operand.block_modes), gang_size);
+      const double received = count * count_received(needed, own, geometry.terms(), shift);
+      elements += received * volume(operand.modes) / samples;
+      messages += received / samples;
+    };
+    add_operand(multiply.left, geometry.left_blocks(group, 0),
+                [&](std::uint64_t term) { return geometry.left_block(0, term); });
+    add_operand(multiply.right, geometry.right_blocks(group, 0),
+                [&](std::uint64_t term) { return geometry.right_block(0, term); });
   };
   for (Rank sample = 0; sample < samples; ++sample) {
-    const BlockRange owned = owned_blocks(sample * gang_size / samples, blocks, gang_size);
+    const Rank member = (2 * sample + 1) * gang_size / (2 * samples);
+    const BlockRange owned = owned_blocks(member, blocks, gang_size);
     // Its first group stands for all the full ones.
     const std::uint64_t full = multiply.blocks_per_group;
-    add_groups({owned.begin, owned.begin + full}, owned.size() / full);
-    add_groups({owned.end - owned.size() % full, owned.end}, 1);
+    add_groups(member, {owned.begin, owned.begin + full}, owned.size() / full);
+    add_groups(member, {owned.end - owned.size() % full, owned.end}, 1);
   }
-  const double remote_terms = geometry.terms() * (1 - 1.0 / gang_size) / samples;
-  return {
-      .time = Seconds(rates.replicated_turns() * remote_terms * rates.network(elements, messages)),
-      .bytes_sent = gang_size * remote_terms * elements * sizeof(Complex)};
+  return {.time = Seconds(rates.replicated_turns() * rates.network(elements, messages)),
+          .bytes_sent = gang_size * elements * sizeof(Complex)};
 }
 
 Seconds predict(const Plan& plan, const ClusterProfile& profile, Rank gang_size) {

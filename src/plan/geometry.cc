@@ -97,8 +97,21 @@ MultiplyGeometry::MultiplyGeometry(const Program& program, const Multiply& multi
   const Modes summed = without(left.block_modes, result.block_modes);
   terms_ = volume(summed);
   result_blocks_ = volume(result.block_modes);
-  left_ = {{result.block_modes, left.block_modes}, {summed, left.block_modes}};
-  right_ = {{result.block_modes, right.block_modes}, {summed, right.block_modes}};
+  const auto operand = [&](const Modes& block_modes) {
+    return Operand{.from_result = {result.block_modes, block_modes},
+                   .from_term = {summed, block_modes},
+                   .to_term = {block_modes, summed},
+                   .block_count = volume(block_modes)};
+  };
+  left_ = operand(left.block_modes);
+  right_ = operand(right.block_modes);
+}
+
+std::uint64_t MultiplyGeometry::first_term(Rank rank, Rank gang_size) const {
+  const auto own_term = [&](const Operand& operand) {
+    return operand.to_term(rank * operand.block_count / gang_size);
+  };
+  return (own_term(left_) + own_term(right_)) % terms_;
 }
 
 std::uint64_t MultiplyGeometry::left_block(std::uint64_t result_block, std::uint64_t term) const {

@@ -67,6 +67,10 @@ class MultiplyGeometry {
   std::uint64_t left_block(std::uint64_t result_block, std::uint64_t term) const;
   std::uint64_t right_block(std::uint64_t result_block, std::uint64_t term) const;
 
+  // Where a member starts going round the terms. As in Cannon's algorithm, the members of a row or
+  // a column of the grid start at different owners.
+  std::uint64_t first_term(Rank rank, Rank gang_size) const;
+
   // A member's result blocks, cut into the groups that it works on at once.
   std::vector<BlockRange> groups(Rank rank, Rank gang_size) const;
 
@@ -78,6 +82,8 @@ class MultiplyGeometry {
   struct Operand {
     Projection from_result;
     Projection from_term;
+    Projection to_term;
+    std::uint64_t block_count = 1;
 
     std::vector<std::uint64_t> blocks(BlockRange group, std::uint64_t term) const;
   };

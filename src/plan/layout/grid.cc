@@ -47,9 +47,20 @@ class GridSearch {
     return std::max(block_elements(rows_, inner_), block_elements(inner_, columns_));
   }
 
-  // The summed modes come last, so that a round's blocks have many different owners.
+  // The grid's modes, with a summed mode standing in for each that the operand lacks, for as long
+  // as one has the same size. A member's own blocks are then among those that it needs.
   Modes block_modes_of(const Modes& operand) const {
-    return followed_by(shared_with(grid_, operand), summed_);
+    Modes leading, unused = summed_;
+    for (Mode mode : grid_) {
+      if (!contains(operand, mode)) {
+        const auto stand_in = std::ranges::find(unused, mode.size, &Mode::size);
+        if (stand_in == unused.end()) break;
+        mode = *stand_in;
+        unused.erase(stand_in);
+      }
+      leading.push_back(mode);
+    }
+    return followed_by(followed_by(leading, without(shared_with(grid_, operand), leading)), unused);
   }
 
   // Small factors first: they keep the patches closest to square.

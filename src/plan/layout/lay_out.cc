@@ -186,7 +186,8 @@ class Search {
     return true;
   }
 
-  // Judges by two neighbouring gangs, since one size may divide the blocks evenly by luck.
+  // Judges by two neighbouring gangs, since one size may divide the blocks evenly by luck. A
+  // multiply sends far less on a gang that matches its grid, so there the best gang counts as much.
   double score(const Program& program, Rank min_nodes) const {
     const CostModel model(program, profile_);
     const Rank expected = std::clamp(gang_size_, min_nodes, most_nodes_);
@@ -195,11 +196,14 @@ class Search {
     const auto seconds = [&](Rank size) {
       return job_time(model, profile_, size, table_.slices()).count();
     };
+    double time = (seconds(expected) + seconds(neighbour)) / 2;
+    if (has_multiply(program) && !fixed_gang_ && expected > 1) {
+      time = (time + seconds(best_gang_size(model, profile_, min_nodes, table_.slices()))) / 2;
+    }
     const double share = static_cast<double>(min_nodes) / profile_.nodes;
     const Rank spares =
         min_nodes == 1 ? kSpareNodes : std::min(kSpareNodes, profile_.nodes - min_nodes);
-    return (seconds(expected) + seconds(neighbour)) *
-           std::pow(share + kNegligibleShare, kNodesExponent) *
+    return time * std::pow(share + kNegligibleShare, kNodesExponent) *
            std::pow(kMissingSparePenalty, kSpareNodes - spares);
   }
 
