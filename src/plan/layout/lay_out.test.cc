@@ -121,8 +121,8 @@ TEST(LayOut, MatricesLargerThanANodeAreMultipliedOnAGrid) {
   count_kinds(plan.program, counts);
   EXPECT_EQ(counts["multiply"], 3);
   EXPECT_LE(plan.min_nodes, 62);
-  // SUMMA on 8 x 8 sends each operand 8 times; two more are for changes of layout.
-  EXPECT_LE(plan.prediction.bytes_sent, 3 * 19.0 * 6000 * 6000 * sizeof(Complex));
+  // SUMMA on 8 x 8 sends each operand 7 times; two more are for changes of layout.
+  EXPECT_LE(plan.prediction.bytes_sent, 3 * 17.0 * 6000 * 6000 * sizeof(Complex));
 }
 
 TEST(LayOut, AShortfallSaysHowManyNodesWouldFit) {
