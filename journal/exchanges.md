@@ -46,3 +46,56 @@ gather applies the differences as it copies, and nobody has to agree on anything
 The first run of `strip` on 32 processes, through `execute_executor_perf`, had a bound of 57.5 MiB a
 member for a share of 32 MiB, and the planner's fewest nodes of 128 MiB were 12. Figures from a
 whole cluster are in baseline.md.
+
+## What moving the data costs
+
+We sampled gangs with `perf`, kernel included, on 8 cores of a machine that was very busy. On the night's
+small lattices and circuits, moving took a fifth to a third of the CPU: sending 6–10%, receiving 5–11%,
+checksums 3–4%, staging copies 3–5%, and wake-ups 2–3%. Most of it is the two copies that TCP makes, and
+this kernel's zeroing of each page that it buffers. Two costs were avoidable:
+
+- **The gang's thread was woken for every packet**, and interrupted the computing each time.
+- **BBR**, the default here, set a timer to pace packets that never leave the host.
+
+Medians of three alternating runs of `execute_executor_perf`. User time varied by 20% with the load, so
+compare the ratio; its ranges overlap too. The switches are steady.
+
+| | `lattice-08` small: system / user | switches | `lattice-01` small: system / user | switches |
+|---|---|---|---|---|
+| before | 0.30 | 71,000 | 0.29 | 152,000 |
+| Reno on loopback | 0.28 | 71,000 | 0.25 | 156,000 |
+| the gang's thread in `SCHED_BATCH` | | | 0.26 | 85,000 |
+| **both** | 0.20 | 34,000 | 0.22 | 68,000 |
+| Reno, and no thread: the caller moves the bytes between blocks | 0.22 | 24,000 | | |
+| both, and time slices of 20 ms for computing | 0.23 | 24,000 | | |
+| both, and socket buffers of 1 MiB | | | 0.24 | 70,000 |
+
+Doing without the thread was the design that we expected to win. It gains no more than one call to the
+scheduler does, and would lose the overlap on a real network, and on nodes of many threads. Links
+between machines keep the administrator's congestion control.
+
+**The pool's first fit** walked the same small holes again for each piece: 1–2% of the CPU on two
+lattices. It now resumes where it stopped, and has left the profile.
+
+### Tried, and not kept
+
+- **Writing a block's output over its input**, which a run of several passes has read by then. We blamed
+  the staging copies on a lack of room for the output. It changed nothing: copies took 3.9% before and
+  after on one lattice, 3.8% and 3.6% on a circuit. Counting then showed that no block in three jobs had
+  lacked room. **The copies come from scattered pieces**, 17–36% of all that is written and read:
+  nearly all of them when an exchange makes larger pieces than the last one did, so that they fit none
+  of the holes. The cure would be pieces of one size throughout a program. It is not built.
+- **A dearer network in the cost model** (0.7 GB/s, not 1.5). Of eight night jobs one sent 23% less, the
+  rest the same within 4%, and four did 5–38% more flops (single searches).
+- **No charge for the nodes that a layout needs.** Three of four night jobs kept their plan, and the other
+  took 64 nodes, not 37, to be predicted 1% faster.
+
+### Only reasoned about
+
+- **Shaping a job for a smaller gang when the cluster is busy.** Six narrow night jobs, shaped for 8 cores
+  and not 32, are predicted to send 6–48% less. A job left alone at the end of the night would pay for it.
+- **Sending without a copy** (`vmsplice`) would save the zeroing and the first copy, about 4–5% of the
+  CPU. But the sender must then be told when its pages have been read, and that word would queue behind
+  unread data on the same link.
+- **Checkpoints** took about 3.5 CPU s/GiB in a real cluster, capture included. `strip` writes 2 GiB and
+  the night 9, so they are under 1% of either, and we left them alone.
