@@ -2,14 +2,25 @@
 
 enum class Output { kReplace, kAdd };
 
-// A block has three sums for each group and column. They fill the registers: 32 with AVX-512, and
-// otherwise 16.
+// A block has three sums for each of two vectors and some columns. They fill the registers: 32 with
+// AVX-512, and otherwise 16. The two vectors come from one row if it is that long, and otherwise
+// from two groups. With only one, each multiply-add would need a load of its own.
 constexpr std::size_t kBlockGroups = kWidth == kLanes ? 2 : 1;
-constexpr std::size_t kBlockColumns = 4;
+constexpr std::size_t kBlockColumns = kWidth == kLanes ? 4 : 2;
+constexpr std::size_t kBlockLanes = kWidth == kLanes ? kLanes : 2 * kWidth;
 
 HWY_INLINE void prefetch(const Row* row) {
   __builtin_prefetch(row->real);
   __builtin_prefetch(row->imaginary);
+}
+
+// Left to itself, the compiler would load the vector again for each use.
+HWY_INLINE Vector load_once(const double* numbers) {
+  Vector vector = hn::Load(kTag, numbers);
+#if HWY_TARGET == HWY_AVX2
+  asm("" : "+x"(vector.raw));
+#endif
+  return vector;
 }
 
 // Spreads the requests for a product's lines over its blocks. All at once they would stall the
@@ -44,73 +55,124 @@ HWY_INLINE void write(Vector sum, double* target) {
   hn::Store(sum, kTag, target);
 }
 
-template <Output kOutput, std::size_t kGroups, std::size_t kColumns>
-HWY_INLINE void multiply_block(const RowProduct& product, std::size_t group, std::size_t column,
-                               std::size_t lane) {
-  const std::size_t inner = product.inner;
-  const Row* input = product.input + group * inner;
-  const Factor* matrix = product.matrix + column * inner;
-  constexpr std::size_t kSums = kGroups * kColumns;
-  Vector shared[kSums], real[kSums], imaginary[kSums];
-#pragma GCC unroll 16
-  for (std::size_t i = 0; i < kSums; ++i) shared[i] = real[i] = imaginary[i] = hn::Zero(kTag);
+// Only a group's first block has to wait for its rows, so only that one asks for the next group's.
+enum class Fetch { kNothing, kNextRows };
 
-  std::size_t k = 0;
-  do {
-#pragma GCC unroll 16
-    for (std::size_t i = 0; i < kSums; ++i) {
-      const Row& row = input[i % kGroups * inner + k];
-      const Factor& factor = matrix[i / kGroups * inner + k];
-      if (i < kGroups) prefetch(&row + kGroups * inner);  // The next block's, from L2.
-      const Vector a = hn::Load(kTag, row.real + lane), b = hn::Load(kTag, row.imaginary + lane);
-      shared[i] = hn::MulAdd(a - b, hn::Set(kTag, factor.shared), shared[i]);
-      real[i] = hn::MulAdd(a, hn::Set(kTag, factor.for_real), real[i]);
-      imaginary[i] = hn::MulAdd(b, hn::Set(kTag, factor.for_imaginary), imaginary[i]);
-    }
-  } while (++k < inner);
-
-#pragma GCC unroll 16
-  for (std::size_t i = 0; i < kSums; ++i) {
-    Row& row = product.output[product.group_rows[group + i % kGroups] +
-                              product.column_rows[column + i / kGroups]];
-    write<kOutput>(shared[i] + real[i], row.real + lane);
-    write<kOutput>(shared[i] + imaginary[i], row.imaginary + lane);
+template <std::size_t kVectors, std::size_t kColumns>
+HWY_INLINE void accumulate(const Vector (&values)[kVectors], const Factor* factors,
+                           std::size_t inner, double Factor::*part,
+                           Vector (&sums)[kColumns][kVectors]) {
+#pragma GCC unroll 4
+  for (std::size_t c = 0; c < kColumns; ++c) {
+    const Vector factor = hn::Set(kTag, factors[c * inner].*part);
+#pragma GCC unroll 2
+    for (std::size_t v = 0; v < kVectors; ++v)
+      sums[c][v] = hn::MulAdd(values[v], factor, sums[c][v]);
   }
 }
 
-// Takes the product by value, so that the compiler knows that no store changes it.
-template <Output kOutput, std::size_t kColumns = kBlockColumns>
-void multiply_columns(const RowProduct product, std::size_t column, std::size_t columns,
-                      std::span<Requests> requests) {
-  if constexpr (kColumns > 1) {
-    if (columns < kColumns)
-      return multiply_columns<kOutput, kColumns - 1>(product, column, columns, requests);
+template <Output kOutput, Fetch kFetch, std::size_t kGroups, std::size_t kColumns>
+HWY_INLINE void multiply_block(const RowProduct& product, std::size_t group, std::size_t column,
+                               std::size_t lane) {
+  constexpr std::size_t kVectors = kGroups * kBlockLanes / kWidth;
+  const auto lane_of = [lane](std::size_t v) { return lane + v / kGroups * kWidth; };
+  const std::size_t inner = product.inner;
+  const Row* rows = product.input + group * inner;
+  const Factor* factors = product.matrix + column * inner;
+  Vector shared[kColumns][kVectors], real[kColumns][kVectors], imaginary[kColumns][kVectors];
+#pragma GCC unroll 8
+  for (std::size_t i = 0; i < kColumns * kVectors; ++i) {
+    const std::size_t c = i / kVectors, v = i % kVectors;
+    shared[c][v] = real[c][v] = imaginary[c][v] = hn::Zero(kTag);
   }
-  std::size_t group = 0;
-  for (; group + kBlockGroups <= product.group_rows.size(); group += kBlockGroups) {
-    for (std::size_t lane = 0; lane < kLanes; lane += kWidth) {
-      for (Requests& some : requests) some.take_turn();
-      multiply_block<kOutput, kBlockGroups, kColumns>(product, group, column, lane);
+
+  const Row* const end = rows + inner;
+  do {
+    Vector values[kVectors];
+#pragma GCC unroll 2
+    for (std::size_t v = 0; v < kVectors; ++v) {
+      if (kFetch == Fetch::kNextRows && v < kGroups) prefetch(rows + (kGroups + v) * inner);
+      values[v] = hn::Load(kTag, rows[v % kGroups * inner].real + lane_of(v));
+    }
+    accumulate(values, factors, inner, &Factor::for_real, real);
+#pragma GCC unroll 2
+    for (std::size_t v = 0; v < kVectors; ++v) {
+      values[v] -= hn::Load(kTag, rows[v % kGroups * inner].imaginary + lane_of(v));
+    }
+    accumulate(values, factors, inner, &Factor::shared, shared);
+    // Sixteen registers cannot hold the imaginary parts meanwhile: loading them again beats a
+    // spill.
+    if constexpr (kWidth < kLanes) HWY_FENCE;
+#pragma GCC unroll 2
+    for (std::size_t v = 0; v < kVectors; ++v) {
+      values[v] = load_once(rows[v % kGroups * inner].imaginary + lane_of(v));
+    }
+    accumulate(values, factors, inner, &Factor::for_imaginary, imaginary);
+    ++factors;
+  } while (++rows != end);
+
+  const std::size_t group_rows[] = {product.group_rows[group],
+                                    product.group_rows[group + kGroups - 1]};
+#pragma GCC unroll 4
+  for (std::size_t c = 0; c < kColumns; ++c) {
+    Row* const output = product.output + product.column_rows[column + c];
+#pragma GCC unroll 2
+    for (std::size_t v = 0; v < kVectors; ++v) {
+      Row& row = output[group_rows[v]];
+      write<kOutput>(shared[c][v] + real[c][v], row.real + lane_of(v));
+      write<kOutput>(shared[c][v] + imaginary[c][v], row.imaginary + lane_of(v));
     }
   }
-  if (kBlockGroups > 1 && group < product.group_rows.size()) {
-    multiply_block<kOutput, 1, kColumns>(product, group, column, 0);
+}
+
+// The next `width` columns, from 1 to kColumns.
+template <Output kOutput, Fetch kFetch, std::size_t kGroups, std::size_t kColumns = kBlockColumns>
+HWY_INLINE void multiply_columns(const RowProduct& product, std::size_t group, std::size_t column,
+                                 std::size_t width) {
+  if constexpr (kColumns > 1) {
+    if (HWY_UNLIKELY(width < kColumns)) {
+      return multiply_columns<kOutput, kFetch, kGroups, kColumns - 1>(product, group, column,
+                                                                      width);
+    }
+  }
+  for (std::size_t lane = 0; lane < kLanes; lane += kBlockLanes) {
+    multiply_block<kOutput, kFetch, kGroups, kColumns>(product, group, column, lane);
+  }
+}
+
+// Five columns go as three and two, since one alone would leave the registers idle.
+HWY_INLINE std::size_t next_width(std::size_t left) {
+  return kBlockColumns == 4 && left == 5 ? 3 : std::min(left, kBlockColumns);
+}
+
+// All the columns of a block's groups, whose rows stay in the L1 cache meanwhile.
+template <Output kOutput, std::size_t kGroups>
+HWY_INLINE void multiply_groups(const RowProduct& product, std::size_t group,
+                                std::span<Requests> requests) {
+  const std::size_t columns = product.column_rows.size();
+  for (std::size_t column = 0, width; column < columns; column += width) {
+    width = next_width(columns - column);
+    for (Requests& some : requests) some.take_turn();
+    if (column == 0) {
+      multiply_columns<kOutput, Fetch::kNextRows, kGroups>(product, group, column, width);
+    } else {
+      multiply_columns<kOutput, Fetch::kNothing, kGroups>(product, group, column, width);
+    }
   }
 }
 
 template <Output kOutput>
-void multiply(const RowProduct& product) {
-  const std::size_t columns = product.column_rows.size();
-  const std::size_t blocks = std::max<std::size_t>(product.group_rows.size() / kBlockGroups, 1) *
-                             divide_up(columns, kBlockColumns) * (kLanes / kWidth);
+void multiply(const RowProduct& given) {
+  const RowProduct product = given;  // So that the compiler knows that no store changes it.
+  const std::size_t groups = product.group_rows.size();
+  const std::size_t blocks =
+      divide_up(groups, kBlockGroups) * divide_up(product.column_rows.size(), kBlockColumns);
   Requests both[] = {{product.to_read, blocks}, {product.to_write, blocks}};
   const std::span<Requests> requests(both + (product.to_read.addresses.empty() ? 1 : 0),
                                      both + (product.to_write.addresses.empty() ? 1 : 2));
-  for (std::size_t column = 0; column < columns;) {
-    // Five columns go as three and two, since one alone would leave the registers idle.
-    const std::size_t left = columns - column;
-    const std::size_t width = left == kBlockColumns + 1 ? left - 2 : std::min(left, kBlockColumns);
-    multiply_columns<kOutput>(product, column, width, requests);
-    column += width;
+  std::size_t group = 0;
+  for (; group + kBlockGroups <= groups; group += kBlockGroups) {
+    multiply_groups<kOutput, kBlockGroups>(product, group, requests);
   }
+  if (kBlockGroups > 1 && group < groups) multiply_groups<kOutput, 1>(product, group, requests);
 }
