@@ -105,22 +105,27 @@ void CompiledPhase::execute_and_exchange() {
   exchange.finish();
 }
 
-// The run writes straight into the pieces if there is room for them beside the input. Otherwise,
-// and for any piece that is scattered, it writes to its staging area.
+// The run writes straight into the pieces if there is room for them, which there is once it has
+// finished with its input. Otherwise, and for any piece that is scattered, it writes to its staging
+// area.
 std::vector<Piece> CompiledPhase::compute_pieces(std::uint64_t block, const Exchange& exchange) {
   Pool& pool = context_.values.pool();
   const std::uint64_t elements = exchange.piece_elements();
   Complex* staging = context_.values.workspace().data() + run_.output_staging();
-  const bool allocate_first = exchange.has_room_for_block();
 
   std::vector<Piece> pieces(exchange.pieces_per_block());
   std::vector<Part> output(pieces.size());
-  for (std::size_t i = 0; i < pieces.size(); ++i) {
-    Allocation& allocation = pieces[i].elements;
-    if (allocate_first) allocation = pool.allocate(elements);
-    output[i].data = allocation.contiguous() ? allocation.data() : staging + i * elements;
-  }
-  run_block(block, output);
+  bool allocate_first = false;
+  const auto place_output = [&] {
+    if (run_.frees_input_early()) release_input(block);
+    allocate_first = exchange.has_room_for_block();
+    for (std::size_t i = 0; i < pieces.size(); ++i) {
+      Allocation& allocation = pieces[i].elements;
+      if (allocate_first) allocation = pool.allocate(elements);
+      output[i].data = allocation.contiguous() ? allocation.data() : staging + i * elements;
+    }
+  };
+  run_block(block, output, std::cref(place_output));
   for (std::size_t i = 0; i < pieces.size(); ++i) {
     if (!allocate_first) pieces[i].elements = pool.allocate(elements);
     pieces[i].update(output[i]);
@@ -128,17 +133,16 @@ std::vector<Piece> CompiledPhase::compute_pieces(std::uint64_t block, const Exch
   return pieces;
 }
 
-void CompiledPhase::run_block(std::uint64_t block, std::span<Part> output) {
+void CompiledPhase::run_block(std::uint64_t block, std::span<Part> output,
+                              const std::function<void()>& before_writing) {
   Values& values = context_.values;
   find_input(block);
   for (std::size_t i = 0; i < operands_.size(); ++i) {
     operands_[i] = values.replicated(phase_.steps[i].operand);
     operands_[i].data += operand_starts_[i](block);
   }
-  run_.execute(input_, operands_, output, values.workspace(), context_.workers);
-  if (consumes_input()) {
-    for (Piece& piece : values.share(phase_.input).block(block)) piece = {};
-  }
+  run_.execute(input_, operands_, output, values.workspace(), context_.workers, before_writing);
+  release_input(block);
   context_.stats.flops += flops_per_block_;
   context_.supervisor.check_alive();
 }
@@ -161,6 +165,11 @@ void CompiledPhase::find_input(std::uint64_t block) {
     std::copy_n(start + input_elements_at_(element), row, staging + element);
   }
   input_.push_back({staging, whole.magnitude});
+}
+
+void CompiledPhase::release_input(std::uint64_t block) {
+  if (!consumes_input()) return;
+  for (Piece& piece : context_.values.share(phase_.input).block(block)) piece = {};
 }
 
 bool CompiledPhase::consumes_input() const {

@@ -29,8 +29,10 @@ class CompiledPhase {
   std::vector<Piece> compute_pieces(std::uint64_t block, const Exchange& exchange);
 
   // Runs one block into `output`, and lets its input go.
-  void run_block(std::uint64_t block, std::span<Part> output);
+  void run_block(std::uint64_t block, std::span<Part> output,
+                 const std::function<void()>& before_writing = {});
   void find_input(std::uint64_t block);
+  void release_input(std::uint64_t block);
   bool consumes_input() const;
 
   Context& context_;

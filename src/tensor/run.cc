@@ -102,6 +102,10 @@ std::uint64_t Run::output_staging() const {
   return compiled_->buffer(compiled_->stages.size());
 }
 
+bool Run::frees_input_early() const {
+  return compiled_->stages.size() > 1;
+}
+
 Bytes Run::table_bytes() const {
   Bytes bytes = sizeof(Compiled) + heap_bytes(compiled_->stages);
   for (const Compiled::Stage& stage : compiled_->stages) bytes += stage.pass->table_bytes();
@@ -109,7 +113,8 @@ Bytes Run::table_bytes() const {
 }
 
 void Run::execute(std::span<const Part> input, std::span<const Part> operands,
-                  std::span<Part> output, std::span<Complex> workspace, Workers& workers) const {
+                  std::span<Part> output, std::span<Complex> workspace, Workers& workers,
+                  const std::function<void()>& before_writing) const {
   const Compiled& run = *compiled_;
   HARROW_CHECK(input.size() == run.input_parts && output.size() == run.output_parts);
   HARROW_CHECK(operands.size() == run.operands && workspace.size() >= run.workspace_elements);
@@ -120,8 +125,9 @@ void Run::execute(std::span<const Part> input, std::span<const Part> operands,
 
   for (std::size_t done = 0; done < run.stages.size(); ++done) {
     const Compiled::Stage& stage = run.stages[done];
-    const std::span target =
-        done + 1 == run.stages.size() ? output : std::span(&buffers[(done + 1) % 2], 1);
+    const bool last = done + 1 == run.stages.size();
+    if (last && before_writing) before_writing();
+    const std::span target = last ? output : std::span(&buffers[(done + 1) % 2], 1);
     const Magnitude whole = whole_of(input);
     const PassData data{
         .input = {input, whole.exp2},

@@ -4,6 +4,7 @@
 // A Run is compiled from shapes once, and then executed on each block or slice without allocating.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -59,10 +60,15 @@ class Run {
   // Heap memory that this object holds. Under 256 KiB, plus a little for each step and part.
   Bytes table_bytes() const;
 
+  // Whether the input is no longer needed when the writing of the output begins.
+  bool frees_input_early() const;
+
   // Input parts may have different exponents. Sets the output parts' magnitudes. Leaves the
   // operands unchanged, and the input too unless it is staged. Input and output do not overlap.
+  // The output parts need no memory until `before_writing`, if it is given, has returned.
   void execute(std::span<const Part> input, std::span<const Part> operands, std::span<Part> output,
-               std::span<Complex> workspace, Workers& workers) const;
+               std::span<Complex> workspace, Workers& workers,
+               const std::function<void()>& before_writing = {}) const;
 
  private:
   struct Compiled;
