@@ -52,7 +52,8 @@ Two loops need fewer additions, but the first of them waits for loads. Of the wa
 multiplication we took the one that is exact for a real operand, so a permutation changes no digit.
 The price is somewhat more rounding: of 60 strips with mild gauges, 7 were off by over 1e-9, and 2
 before. Prefetching the next block's rows gave about 3% more. With that, blocking the rows for the
-L1 cache lost 3 to 5%, and went.
+L1 cache lost 3 to 5%, and went. It came back later, on a core shared by two threads: see
+[tiles.md](tiles.md).
 
 ## What did not help
 
@@ -71,7 +72,8 @@ not. GFlop/s on a sample of each plan's phases, variants alternating in one proc
 
 With the next tile fetched early, the gather still missed the cache. Our guess, not confirmed, is
 that power-of-two strides put a tile's lines into too few sets. What is left to try is to write a
-pass's last step straight to memory, and to make passes fewer in the planner.
+pass's last step straight to memory, and to make passes fewer in the planner. [tiles.md](tiles.md)
+takes it from here.
 
 ## Exponents
 
