@@ -99,3 +99,23 @@ lattices. It now resumes where it stopped, and has left the profile.
   unread data on the same link.
 - **Checkpoints** took about 3.5 CPU s/GiB in a real cluster, capture included. `strip` writes 2 GiB and
   the night 9, so they are under 1% of either, and we left them alone.
+
+### On a quiet machine
+
+`1b42f08` against `742ea1e`, which also has the multiply's new layout (distributed-multiply.md), on 32
+virtual cores of an AMD EPYC. **One pair of runs each**, with seeds 521 to 523; every answer was right.
+The kernel's time is system and soft interrupts from `/proc/stat`.
+
+| | seconds | share of limit | kernel, CPU s | all, CPU s | waiting, of members' time | GiB sent |
+|---|---|---|---|---|---|---|
+| `strip` | 48.5 → 47.0 | 28.5 → 31.3% | 306 → 209 | 1,331 → 1,302 | 24 → 23% | 176 → 176 |
+| `fat` | 35.6 → 35.2 | 56.7 → 59.4% | 186 → 93 | 1,136 → 1,091 | 25 → 26% | 114 → 103 |
+| `night --small` | 50.9 → 48.7 | 26.5 → 26.3% | 340 → 270 | 1,643 → 1,608 | 40 → 39% | 130 → 138 |
+
+The kernel's time fell by a fifth to a half, but most of that came back as user time, for a reason that
+we did not find. The whole gain is 2–4% of the CPU, and 1–4% of the time, which is within the spread of
+single runs. The limit itself moved by 5% between runs, so the shares overstate it on `strip` and `fat`.
+
+Members of `strip` wait for 23% of their time, with a core each: every exchange ends with its slowest
+member. Starting the next phase on the blocks that are already whole, or a wider window where memory is
+spare, might recover some of it. Neither was tried. Writing captures took 0.2% of their time.
