@@ -35,6 +35,9 @@ gives them, and no owner serves its whole row at once. (That hot spot was only r
 | `fat-01` | 32 | 18.5 | 16.1 (16.06 when run) |
 | `fat-02`, where the modes' sizes do not match | 32 | 20.9 | 21.0 |
 
+On a quiet machine `fat` then sent 102.7 GiB, against 113.7, and reached 59.4% of the limit in one run.
+Its time fell by only 1% (exchanges.md).
+
 **At first this made `fat` worse: 166 GiB.** The cost model now counts the blocks that a member owns,
 and that tipped a near tie. Programs were scored on their smallest gang and its neighbour, where no
 grid fits: the good one sends 153 GiB on 60 nodes and 103 on 64, and lost to one with thin panels that

@@ -85,6 +85,7 @@ lattices. It now resumes where it stopped, and has left the profile.
   lacked room. **The copies come from scattered pieces**, 17–36% of all that is written and read:
   nearly all of them when an exchange makes larger pieces than the last one did, so that they fit none
   of the holes. The cure would be pieces of one size throughout a program. It is not built.
+  (Our three jobs were too few: `deep --small` does lack room, so the idea came back. See kernels.md.)
 - **A dearer network in the cost model** (0.7 GB/s, not 1.5). Of eight night jobs one sent 23% less, the
   rest the same within 4%, and four did 5–38% more flops (single searches).
 - **No charge for the nodes that a layout needs.** Three of four night jobs kept their plan, and the other
