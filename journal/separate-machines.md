@@ -1,0 +1,102 @@
+# `strip` and `fat` on separate machines
+
+Loopback hides what it costs to move bytes. So commit 0165921 ran on 8, 16 and 32 two-core virtual
+machines, one node each, with the client on another:
+
+    harrow node ... --memory 512MiB --threads 2 --checkpoint-seconds 5
+    bench/run NAME --address HOST:PORT --token-file FILE --limit GFLOPS
+
+**Both workloads scale, and both are bound by the network. The planner's own prediction is about 3.5 times
+too short there, because nodes do not measure their rates.** Nothing was changed as a result yet.
+
+## The machines
+
+Their links are tunnels that run on the same two cores, so they are slower and dearer than real ones. The
+machines differ, and the same machine varies. Each figure was taken once, on all 32 at the same time.
+
+| a machine's | least | median | most | cores busy, median |
+|---|---|---|---|---|
+| zgemm (`harrow limit`, AVX2), GFlop/s | 76 | 106 | 123 | |
+| plain TCP received in a ring, one connection, MB/s | 48 | 192 | 293 | 49% |
+| the same, all to all among 8 | 252 | 402 | 515 | 89% |
+| the same, all to all among 32 | 203 | 455 | 620 | 90% |
+| disk, 256 MiB written and synced, MB/s | 320 | 465 | 757 | |
+
+So a gigabyte sent and one received cost a machine about 4 core-seconds. The limits of the 8, 16 and 32 were
+843, 1,646 and 3,373 GFlop/s. The 8 and the 16 were different machines, and ran at the same time.
+
+## Every run
+
+All answers were right to about 1e-14, and no gang was replaced. Most settings ran once; the four runs of one
+setting span 6%. The full `strip` was not run on 8, where it would take two minutes. *Waiting* is the compute
+thread blocked on the transport. *Computing* is the rest, and includes the time that the tunnel took its core.
+
+| workload | machines | s | of limit | sent, GB | MB/s a machine | computing | waiting | checkpointing | captured, GB |
+|---|---|---|---|---|---|---|---|---|---|
+| `strip --small` | 8 | 13.9 | 12% | 17.6 | 162 | 51% | 47% | 1.8% | 1.3 |
+| seed 1 | 8 | 13.8 | 12% | 17.6 | 164 | 50% | 50% | 0.2% | 0.5 |
+| seed 2 | 8 | 13.5 | 12% | 17.6 | 167 | 52% | 47% | 0.2% | 0.5 |
+| seed 3 | 8 | 14.4 | 12% | 16.7 | 148 | 42% | 58% | 0.5% | 1.3 |
+| `strip --small` | 16 | 7.7 | 11% | 18.6 | 158 | 43% | 57% | 0.2% | 0.3 |
+| `strip --small` | 32 | 4.1 | 10% | 19.5 | 160 | 46% | 54% | 0 | 0 |
+| `strip` | 16 | 65.0 | 13% | 182 | 177 | 47% | 52% | 0.1% | 3.0 |
+| `strip` | 32 | 36.2 | 12% | 188 | 166 | 44% | 56% | 0.1% | 1.6 |
+| no checkpoints | 32 | 35.8 | 12% | 188 | 169 | 43% | 57% | 0 | 0 |
+| one thread | 32 | 36.4 | 12% | 189 | 166 | 51% | 49% | 0.1% | 2.4 |
+| `fat` | 8 | 85.9 | 29% | 46.8 | 68 | 60% | 39% | 1.4% | 6.3 |
+| `fat` | 16 | 45.3 | 28% | 63.4 | 88 | 64% | 36% | 0.6% | 2.9 |
+| `fat` | 32 | 28.5 | 22% | 78.1 | 86 | 54% | 46% | 0.1% | 1.7 |
+| no checkpoints | 32 | 26.6 | 23% | 78.1 | 92 | 57% | 43% | 0 | 0 |
+| one thread | 32 | 31.2 | 20% | 78.1 | 79 | 56% | 44% | 0.1% | 2.3 |
+| `fat --small` | 8 | 9.3 | 66% | 0 | 0 | 100% | 0 | 0 | 0 |
+| `fat --small` | 16 | 5.8 | 54% | 0 | 0 | 100% | 0 | 0 | 0 |
+
+With 512 MiB the planner cuts `fat --small` into 16 slices that each fit one node. That was not intended, but
+it makes a control: with nothing to send, a node multiplies at 91 to 98 GFlop/s. In the full `fat` it does 43 to
+51 while it is "computing".
+
+## What they show
+
+- **`strip` is bound by the network.** Whatever the size, a machine sends 150 to 180 MB/s, and halving the compute
+  threads changes nothing. On 32, a machine spends 35% of its cores in the kernel and 16% in user code. Four
+  times the machines are 3.4 times as fast.
+- **That is only 40% of the median machine's all-to-all rate.** Two causes fit, and these runs cannot tell them apart.
+  A gang keeps the pace of its slowest member: on 32 the busiest machine's cores were 81% busy and the median's 55%,
+  and the host withheld up to 13% of a machine's time. Or few connections are busy at once: one alone carries 192 MB/s.
+- **`fat` is bound by the network too, but less.** Its arithmetic alone would take 6.1 of the 28.5 s on 32, and a
+  second thread gains only 9%. Its bytes grow with the gang, so four times the machines are 3.0 times as fast.
+- **Checkpoints every 5 s cost 1% on `strip` and 7% on `fat`**, from one pair of runs each on 32, so within a few
+  points. The share in the table counts only the capture; spreading it uses the links in the background.
+
+## Predicted against measured
+
+A node plans with fixed rates: 60 GFlop/s a core, and a link of 1.5 GB/s. The first prediction is that plan's
+`node_seconds` over the gang. The others are from `harrow plan --core-flops 53e9 --disk-rate 460e6 --network-rate R`,
+which plans again, and may choose a slightly different order.
+
+| workload | machines | measured, s | by the node | at 400 MB/s | at 190 MB/s |
+|---|---|---|---|---|---|
+| `strip --small` | 8 | 13.9 | 3.8 | 7.8 | 14.1 (+2%) |
+| `strip --small` | 16 | 7.7 | 2.0 | 4.2 | 6.9 (−10%) |
+| `strip --small` | 32 | 4.1 | 1.1 | 2.2 | 3.9 (−5%) |
+| `strip` | 16 | 65.0 | 18.8 | 39.9 | 70.5 (+8%) |
+| `strip` | 32 | 36.2 | 9.9 | 22.3 | 38.7 (+7%) |
+| `fat` | 8 | 85.9 | 28.3 | 42.6 | 59.4 (−31%) |
+| `fat` | 16 | 45.3 | 14.4 | 23.4 | 34.6 (−24%) |
+| `fat` | 32 | 28.5 | 8.0 | 13.5 | 20.4 (−28%) |
+| `fat --small` | 8 | 9.3 | 6.5 | | |
+| `fat --small` | 16 | 5.8 | 3.2 | | |
+
+The aim of 25% is missed. Given the rate of one connection, the model has `strip` within 10% and `fat` about 28%
+short; but that rate was chosen from two after seeing the results. The model charges no processor time for bytes,
+and knows no slow member.
+
+## Next
+
+1. Let nodes measure their rates, and plan with them. A finished gang already reports its bytes and seconds.
+   At 190 MB/s the planner takes up to 26% more flops to send slightly fewer bytes, so this would mend the
+   prediction more than the time.
+2. Record waiting by member and by peer. If all wait for one, deal it fewer blocks; if not, keep more
+   connections busy.
+3. `strip` sends 13 bytes for each 1,000 flops. On links like these, only a layout that sends less can bring it near
+   the limit: even at 455 MB/s, its 188 GB would take 13 s on 32 machines, against 4 s of arithmetic.
