@@ -120,3 +120,11 @@ single runs. The limit itself moved by 5% between runs, so the shares overstate 
 Members of `strip` wait for 23% of their time, with a core each: every exchange ends with its slowest
 member. Starting the next phase on the blocks that are already whole, or a wider window where memory is
 spare, might recover some of it. Neither was tried. Writing captures took 0.2% of their time.
+
+### Fewer nodes
+
+`strip` on 12 nodes of 128 MiB finishes: right to 5e-14, with a peak of 112.8 MiB and 177 GiB sent
+(seed 531; 130 s on 8 busy cores). Its checkpoints were far larger than on 32 nodes, 15 GiB in all, or about
+0.6 GiB each against 0.2. So their cost depends on the plan, and the 1% above is for 32 nodes.
+
+`strip` on 31 nodes has not been timed. It is predicted to be 12% slower than on 32 (layouts.md).
