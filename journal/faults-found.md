@@ -136,6 +136,10 @@ the same node. The allocator now steps aside at its first failure, as the careta
   compared the network with its own disk and answered 400, which a client does not retry. Nodes now
   publish their disks' sizes, and only a network that exceeds the largest is refused; otherwise the answer
   is 503. The regression test then showed the same mistake in the limit on an upload's length.
+- **A node blamed the client for its own disk** (independent check, seed 9201, twice in 500 faults). Damage to
+  the plan or the leaves was caught, but answered with 422, which says that the upload was bad. The API now
+  turns all damage that a node finds in its own data into 503. Uploads are checksummed as they arrive, so
+  that one which rots afterwards can be told from one that came damaged.
 - An upload that rots on the node's disk is no longer refused as malformed, and `resumed_at` follows a gang
   to its next range. Neither has a test of its own.
 

@@ -12,7 +12,6 @@ import subprocess
 import time
 from pathlib import Path
 
-import httpx
 import numpy as np
 import pytest
 
@@ -193,12 +192,7 @@ def test_one_small_disk_does_not_refuse_a_job_that_the_others_can_hold(cluster, 
     structure = json.dumps({"inputs": [["a"]], "output": [], "size_dict": {"a": ones.size}})
     for array in (ones, ones.astype(complex)):
         np.savez(body := io.BytesIO(), network=structure, t0=array)
-        reply = httpx.post(
-            f"http://{small['address']}/v1/jobs",
-            content=body.getvalue(),
-            headers={"Authorization": f"Bearer {cluster.token}"},
-            trust_env=False,
-        )
+        reply = request(cluster, "POST", "/v1/jobs", node=-1, content=body.getvalue())
         assert reply.status_code == 503, reply.text
         assert re.search("this disk has|the limit is", reply.text)
     assert client.submit([ones], ["a"], "").result(PATIENCE_SECONDS).value == ones.size

@@ -1,6 +1,9 @@
 """Disks that damage what was just written, or have no room, under a running cluster."""
 
 import contextlib
+import hashlib
+import io
+import json
 import os
 import threading
 from collections.abc import Callable, Iterator
@@ -11,7 +14,7 @@ import pytest
 
 import harrow
 
-from .support import PATIENCE_SECONDS, assert_right, strip, submit
+from .support import PATIENCE_SECONDS, assert_right, request, strip, submit
 
 LARGE_FILE_BYTES = 1 << 20
 SIDE = 1500  # Of a result large enough to be caught while it is written.
@@ -29,6 +32,16 @@ def leaf_files(scratch: Path) -> list[Path]:
 
 def sums(scratch: Path) -> list[Path]:
     return [file for file in scratch.glob("[0-9]*") if file.stat().st_size > LARGE_FILE_BYTES]
+
+
+def uploads(scratch: Path) -> list[Path]:
+    """One that has begun to arrive."""
+
+    def is_archive(file: Path) -> bool:
+        with file.open("rb") as opened:
+            return opened.read(2) == b"PK"
+
+    return [file for file in sums(scratch) if is_archive(file)]
 
 
 def results(scratch: Path) -> list[Path]:
@@ -65,6 +78,19 @@ def test_leaves_damaged_during_planning_are_not_accepted(cluster, client):
     with damage_once(cluster, leaf_files):
         job = submit(client, problem, planning_seconds=1)
     assert_right(problem, job.result(PATIENCE_SECONDS))
+
+
+@pytest.mark.parametrize("find", [uploads, leaf_files])
+def test_a_node_whose_disk_damages_a_submission_sends_the_client_elsewhere(cluster, find):
+    structure = {"inputs": [["a"]], "output": [], "size_dict": {"a": SIDE**2}}
+    np.savez(npz := io.BytesIO(), network=json.dumps(structure), t0=np.ones(SIDE**2, complex))
+    headers = {
+        "Authorization": f"Bearer {cluster.token}",
+        "Harrow-SHA256": hashlib.sha256(npz.getvalue()).hexdigest(),
+    }
+    with damage_once(cluster, find):
+        reply = request(cluster, "POST", "/v1/jobs", headers=headers, content=npz.getvalue())
+    assert reply.status_code == 503, reply.text
 
 
 @pytest.mark.parametrize("find", [sums, results])

@@ -15,8 +15,9 @@ void for_each_chunk(const File& file, const ChunkVisitor& visit) {
   }
 }
 
-Checksum checksum_of(const File& file) {
+Checksum checksum_of(const File& file, std::string_view prefix) {
   ChecksumStream stream;
+  stream.add(bytes_of(prefix));
   for_each_chunk(file, [&stream](Bytes, std::span<const std::byte> chunk) { stream.add(chunk); });
   return stream.finish();
 }

@@ -12,9 +12,8 @@ using ChunkVisitor = std::function<void(Bytes offset, std::span<const std::byte>
 
 void for_each_chunk(const File& file, const ChunkVisitor& visit);
 
-Checksum checksum_of(const File& file);
-
 // Of `prefix` followed by the file's content.
+Checksum checksum_of(const File& file, std::string_view prefix = {});
 Digest digest_of(const File& file, std::string_view prefix = {});
 
 }  // namespace harrow

@@ -33,6 +33,7 @@ struct HttpRequest {
   // Holds the body instead, on a route with `open_upload`. Not synced. Its path is removed with
   // the last copy of this pointer, so rename it to keep it.
   std::shared_ptr<File> upload;
+  Checksum upload_checksum = 0;  // Of the bytes as they arrived, before the disk had them.
 
   // Throws Refused if there is none.
   const std::string& parameter(std::string_view name) const;

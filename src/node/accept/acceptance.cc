@@ -26,9 +26,17 @@ JobId new_job_id(WallTime now) {
 }
 
 // `taken` is what has been cut from the front of its body.
-void check_intact(const Upload& upload, std::string_view taken) {
-  if (!upload.sha256.empty() && digest_of(*upload.body, taken).hex() != upload.sha256) {
-    throw Corrupt("the upload does not match its Harrow-SHA256 header; send it again");
+void check_as_it_arrived(const Upload& upload, std::string_view taken) {
+  if (checksum_of(*upload.body, taken) != upload.checksum) {
+    throw Corrupt("this node's disk has damaged the upload");
+  }
+}
+
+void check_as_it_was_sent(const Upload& upload) {
+  const bool matches = upload.sha256.empty() || digest_of(*upload.body).hex() == upload.sha256;
+  check_as_it_arrived(upload, "");  // So that the client is not blamed for our disk.
+  if (!matches) {
+    throw HttpError(422, "the upload does not match its Harrow-SHA256 header; send it again");
   }
 }
 
@@ -92,7 +100,7 @@ Acceptance::Acceptance(const NodeConfig& config, const NodeParts& parts)
     : config_(config), parts_(parts), plans_(parts.disk, parts.server, parts.client) {}
 
 JobId Acceptance::accept(const Upload& upload, std::stop_token stop) {
-  check_intact(upload, "");
+  check_as_it_was_sent(upload);
   const Bytes cap = config_.memory_cap, whole = upload.body->size();
   const std::string options =
       take_options(*upload.body, (cap - gang_allowance(cap)) / kOptionsExpansion);
@@ -100,7 +108,7 @@ JobId Acceptance::accept(const Upload& upload, std::stop_token stop) {
     return accept(upload, read_submission(upload, options), stop);
   } catch (const Refused&) {
     // A refusal is final, so it must not come from damage on our own disk.
-    check_intact(upload, upload.body->size() < whole ? options + '\n' : "");
+    check_as_it_arrived(upload, upload.body->size() < whole ? options + '\n' : "");
     throw;
   }
 }

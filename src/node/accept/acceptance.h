@@ -20,6 +20,7 @@ namespace harrow {
 
 struct Upload {
   std::shared_ptr<File> body;
+  Checksum checksum = 0;  // Of the body as it arrived.
   Caller caller;
   std::string idempotency_key;  // Empty for none.
   std::string sha256;           // Likewise.

@@ -95,6 +95,8 @@ ClientApi::~ClientApi() {
 
 HttpResponse ClientApi::failure(const std::exception& error) const {
   HttpResponse response = HttpResponse::error(error);
+  // Damage that we find in our own data is not the client's, and another node can serve it.
+  if (dynamic_cast<const Corrupt*>(&error)) response.status = 503;
   if (response.status == 500) spdlog::error("a client's request failed: {}", error.what());
   const std::string trouble = response.status == 503 ? ledger_service_.trouble() : "";
   return trouble.empty() ? response : HttpResponse::error(503, trouble);
@@ -133,6 +135,7 @@ File ClientApi::open_upload(const HttpRequest& request) const {
 
 void ClientApi::submit(const HttpRequest& request, const HttpReply& reply) {
   const Upload upload{.body = request.upload,
+                      .checksum = request.upload_checksum,
                       .caller = request.caller,
                       .idempotency_key = value_of(request.headers, "idempotency-key"),
                       .sha256 = value_of(request.headers, "harrow-sha256"),

@@ -79,6 +79,7 @@ void Intake::open_body() {
   check_body_size(announced);
   if (route().open_upload) {
     request_.upload.reset(new File(route().open_upload(request_)), discard_upload);
+    request_.upload_checksum = upload_checksum_.emplace().finish();
   } else {
     charge(announced);
     request_.body.reserve(announced);
@@ -89,6 +90,8 @@ void Intake::add_body(std::string_view bytes) {
   check_body_size(body_size_ + bytes.size());
   if (request_.upload) {
     request_.upload->write(body_size_, bytes_of(bytes));
+    upload_checksum_->add(bytes_of(bytes));
+    request_.upload_checksum = upload_checksum_->finish();
   } else {
     if (!request_.content_length) charge(2 * bytes.size());  // A string grows by doubling.
     request_.body += bytes;

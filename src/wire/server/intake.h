@@ -35,6 +35,7 @@ class Intake {
   BudgetShare share_of_its_kind_;  // Among users' requests, or the cluster's calls.
   bool authenticated_ = false;
   Bytes body_size_ = 0;
+  std::optional<ChecksumStream> upload_checksum_;
 };
 
 }  // namespace harrow::wire
