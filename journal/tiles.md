@@ -74,3 +74,30 @@ with its input before its last pass, so the pieces are now allocated then, after
 On `deep --small`, in two alternating runs, `memmove` fell from 262 and 275 samples to 141 and 132, of about
 5,500. The pool and its bound are unchanged.
 
+## Both together, on the EPYC
+
+`15a0a1c`, which has the chunks already, against `87d1da7`. Every run is listed, and all were right.
+
+| | seconds before | seconds after | share of the limit after | multiply, CPU s | `memmove`, CPU s |
+|---|---|---|---|---|---|
+| `strip --small` | 5.40, 5.23, 5.05 | **4.64, 4.55, 4.53** | 28% | 60.3 to 50.3 | 3.0 to 0.5 |
+| `deep` | 5.44, 5.40, 5.55 | **5.03, 5.11, 4.91** | 20 to 21% | 54.0 to 46.8 | 7.8 to 6.1 |
+| `strip-3 --small` | 4.96 | 4.54 | 30% | 58.3 to 46.9 | 0.4 to 0.2 |
+| `strip --small`, 8 nodes of 4 threads | 4.76 | 4.25 | 34% | 58.1 to 50.3 | 4.1 to 0.2 |
+
+The measured limit rose from 980 to 1,120 GFlop/s during these runs, so compare the seconds. With the chunks
+alone, one run of `strip-mixed --small` reached 40%. Neither the full `strip` nor the night was timed.
+
+**Threads scale.** 8 nodes of 4 threads beat 32 of one in all four pairs of runs, by 8 to 14%.
+
+## Left to do
+
+- The multiply now reaches 28 GFlop/s a thread on the EPYC, which is still only zgemm's rate. Two threads'
+  tiles are four times its L2 cache. Tiles of 1,024 rows were not tried there.
+- `deep` still spends 6 CPU seconds in `memmove`. Our guess is pieces that the pool had to scatter.
+- **Small slices cost more than their arithmetic.** `slices --small` on 7 nodes, on the busy Xeon, was right
+  and reached 34% of the limit of 8 cores. The multiply is about 40% of its samples. Packing the operands,
+  which is scalar and done again for each slice, is 9%; gathering and scattering 10%; weighing 4%; direct
+  passes 4%; naming cache lines, which its tensors are probably too small to need, 2%.
+- The panel pass packs its columns in scalar code too: 8 to 13% of two small lattices that were sliced for
+  lack of memory.
