@@ -153,7 +153,8 @@ with a job's end; a late transaction of unknown outcome; any use of the wall clo
 - **A rotted etcd that hangs blocks every join** (check; 4bdef0a, seed 9407, *rot_two_ledgers*). One rotted member
   crashed and was removed. The other timed out in every audit, but was never judged lost. Three nodes then
   took turns as learner for over two minutes, and each etcd ended with "discovery failed": it had been given a list
-  that still had the removed member, probably by the one that hung. Jobs went on. Read from the logs; no test yet.
+  that still had the removed member, probably by the one that hung. Jobs went on. This is read from the logs.
+  That episode alone, `make soak SOAK="--episodes rot_two_ledgers"`, is the way to see it: it showed in 2 of 16 more.
 - After a general power loss, a job whose checkpoint has more than two holders still down goes back to the
   leaves rather than wait for them.
 - A gang with one full disk takes no checkpoints, and goes on computing.
