@@ -15,11 +15,17 @@ std::vector<MemberView> Checkup::examine(const Members& members) {
   for (const Member& member : members) {
     History& history = histories_[member.id];
     const Probe probe = MemberClient(gateway_, member.node).probe();
+    const Health health = judge(member, probe, history);
     views.push_back(
         {.member = member,
-         .health = judge(member, probe, history),
+         .health = health,
          .leads = probe.status && probe.status->leads() && probe.status->id == member.id,
-         .silent = !probe.status && !probe.refused});
+         .silent =
+             (!probe.status && !probe.refused) || (history.stuck && health == Health::kLost)});
+  }
+  most_applied_ = 0;
+  for (const auto& [id, history] : histories_) {
+    most_applied_ = std::max(most_applied_, history.applied);
   }
   return views;
 }
@@ -27,7 +33,13 @@ std::vector<MemberView> Checkup::examine(const Members& members) {
 Health Checkup::judge(const Member& member, const Probe& probe, History& history) {
   history.revision.reset();
   if (probe.status && member.node == deposed_) deposed_.reset();
-  if (probe.status && probe.status->id == member.id && probe.status->has_leader()) {
+  const bool follows = probe.status && probe.status->id == member.id && probe.status->has_leader();
+  // A damaged database can hang etcd's applying while it still answers and votes. It then hands
+  // every joining member an old list of members, so it is no better than a silent one.
+  history.stuck =
+      follows && probe.status->applied == history.applied && history.applied < most_applied_;
+  if (follows) history.applied = probe.status->applied;
+  if (follows && !history.stuck) {
     history.last_sound = Clock::now();
     history.revision = probe.status->revision;
     return history.diverged ? Health::kDiverged : Health::kSound;

@@ -23,6 +23,8 @@ class Checkup {
     Clock::time_point last_sound = Clock::now();  // Or first seen.
     std::optional<Revision> revision;             // If it answered last time.
     bool diverged = false;
+    LogIndex applied = 0;  // When it last answered.
+    bool stuck = false;    // It answers, but applies nothing that others have long applied.
   };
 
   Health judge(const Member& member, const Probe& probe, History& history);
@@ -30,6 +32,7 @@ class Checkup {
   Gateway& gateway_;
   std::optional<Address> deposed_;  // Until it has answered.
   std::map<MemberId, History> histories_;
+  LogIndex most_applied_ = 0;  // By any member, at the last examination.
 };
 
 }  // namespace harrow

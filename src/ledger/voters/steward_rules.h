@@ -24,7 +24,7 @@ struct MemberView {
   Health health = Health::kSound;
   std::string host;  // Empty if its node is not live.
   bool leads = false;
-  bool silent = false;  // Its port neither answered nor refused.
+  bool silent = false;  // Its port neither answered nor refused, or it has stopped applying.
 };
 
 // A live node that might become a voter. It may be running a member now.
