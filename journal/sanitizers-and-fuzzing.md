@@ -78,6 +78,9 @@ They reported nothing in our code, with no suppressions.
 | tests on real clusters, with kills, pauses, restarts and clean stops | 104 | 104 |
 | once: the history checker, with damaged links, bad disks and a power cut | 10 faults, 32 jobs | 10 faults, 30 jobs |
 
+`make sanitize` was run whole at 0165921, after most fixes: no report, in 33 minutes on a busy host. The
+suites of `tensor`, `execute`, `wire` and `node`, which changed after that, were clean under both at 4bdef0a.
+
 Memory caps are not asserted there: nodes held up to 750 MB. The checker's only complaints were of that.
 Five large contractions in `test_jobs.py` are left out for their time, as are the other test files.
 
