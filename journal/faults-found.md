@@ -175,7 +175,8 @@ with a job's end; a late transaction of unknown outcome; any use of the wall clo
   commit was not tested. *Not tried:* a node ending its own member when that leads but applies nothing.
   `make soak SOAK="--episodes rot_two_ledgers"` is the way to see it, though a seed does not repeat a hang.
 - **A job that needs all seven nodes stayed queued for 67 s** (check; 4d863a7, seed 9607), "waiting for its turn",
-  around a fault that filled every store. It is the one violation of that soak's 507 faults. The cause is not known.
+  while every store was full (84 s). It got its turn 18 s after they were emptied. It is the one violation of that soak's
+  507 faults. Why it waited, rather than being paused with the figures, is not known.
 - After a general power loss, a job whose checkpoint has more than two holders still down goes back to the
   leaves rather than wait for them.
 - A gang with one full disk takes no checkpoints, and goes on computing.
