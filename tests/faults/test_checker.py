@@ -79,6 +79,11 @@ def queued(until: float, others: list[dict], before: dict | None = None) -> Reco
     return story(resumed=until, before=before, strike=None, **lines)
 
 
+def turned_away(at: str) -> Record:
+    lines = {str(time): request("submit", time, 503, job=None, node=at) for time in (11, 40, 72)}
+    return story(resumed=30, **lines)
+
+
 OTHER_UNTIL_90 = [other_job(time) for time in range(2, 90, 10)]
 PAUSED = job(50, state="paused", reason="needs 6 nodes, but 5 are alive")
 BREACHES = {
@@ -164,6 +169,7 @@ BREACHES = {
         story(refused=request("submit", 12, 400, job=None)),
         story(gave_up=event("library", 12, invoked=11, raised="Unavailable", complaint="")),
     ],
+    "submissions_get_through": [turned_away(at="n0")],
     "the_cluster_repairs_itself": [story(stuck=event("unrepaired", 50, trouble="4 vote"))],
     "the_history_is_whole": [story(end=None)],
 }
@@ -171,6 +177,7 @@ INNOCENT = {
     "nothing amiss": story(),
     "resumed just in time": story(resumed=69.5),
     "a first turn behind another job": queued(100, OTHER_UNTIL_90),
+    "only the failed node takes no job": turned_away(at="n1"),
     "a slow reply overlaps a newer one": story(slow=sight(12, job(30), invoked=8)),
     "a deleted job is gone": story(delete=request("delete", 30), gone=request("status", 31, 404)),
     "paused until the nodes returned": story(

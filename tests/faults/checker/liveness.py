@@ -190,6 +190,24 @@ def jobs_are_refused_only_when_nodes_are_short(record: Record) -> Breaches:
             yield end, f"with {sorted(away)} away, a client was told: {request['complaint']}"
 
 
+def submissions_get_through(record: Record) -> Breaches:
+    """Nodes that are well may turn clients away for 60 s after a strike, if they take no job."""
+    strikes = [fault.struck for fault in record.faults]
+    acceptances = {job.acceptance["time"] for job in record.accepted_jobs()}
+    since = None
+    for request in record.events("submit"):
+        now = request["time"]
+        faults = record.faults_during(request["invoked"], now)
+        if now in acceptances or len(victims(faults)) > TOLERATED_FAILURES:
+            since = None
+        elif request["status"] != 200 and request["node"] not in victims(faults):
+            if since is None or any(since < strike < now for strike in strikes):
+                since = now
+            elif now - since > RESUME_SECONDS:
+                yield since, f"no job was accepted for {now - since:.0f} s: {request['complaint']}"
+                since = None
+
+
 def the_cluster_repairs_itself(record: Record) -> Breaches:
     for event in record.events("unrepaired"):
         yield event["time"], f"still not repaired: {event['trouble']}"

@@ -24,6 +24,7 @@ CHECKS = [
     liveness.only_work_since_the_checkpoint_is_redone,
     liveness.pauses_give_their_figures,
     liveness.jobs_are_refused_only_when_nodes_are_short,
+    liveness.submissions_get_through,
     liveness.the_cluster_repairs_itself,
     liveness.the_history_is_whole,
 ]

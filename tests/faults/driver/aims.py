@@ -4,13 +4,16 @@ It returns none if the moment does not come.
 """
 
 import random
+import re
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import wraps
 from pathlib import Path
 
 from ..events import Event, Follower
 from ..folders import Folders, names_in
+from ..host.processes import busiest_first, writes_made
 from .view import View, wait_for
 
 MOMENT_SECONDS = 8
@@ -59,6 +62,24 @@ def anyone(scene: Scene) -> list[str]:
 
 def voter(scene: Scene) -> list[str]:
     return scene.shuffled(scene.view.voters())
+
+
+def leader(scene: Scene) -> list[str]:
+    """Nothing public names it, but its etcd member writes to all the others and so the most."""
+    members = scene.view.etcd_members()
+    return [members[pid] for pid in busiest_first(members, writes_made)]
+
+
+def allocator(scene: Scene) -> list[str]:
+    """The node whose log claims the latest epoch."""
+    claims = [
+        (int(epoch), node)
+        for node in scene.view.well
+        for epoch in re.findall(
+            rb"allocating, in epoch (\d+)", scene.history.with_name(f"{node}.log").read_bytes()
+        )
+    ]
+    return [max(claims)[1]] if claims else []
 
 
 def coordinator(scene: Scene) -> list[str]:
@@ -143,5 +164,11 @@ def recovery(scene: Scene) -> list[str]:
 
 
 Aim = Callable[[Scene], list[str]]
+
+
+def patient(aim: Aim) -> Aim:
+    """It waits through several moments."""
+    return wraps(aim)(lambda scene: wait_for(lambda: aim(scene), 4 * MOMENT_SECONDS))
+
 
 AIMS = [voter, coordinator, exchange, checkpoint, upload, acceptance, holder, commit, large_commit]

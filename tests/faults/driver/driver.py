@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 from ..api import has_ended
-from ..events import EventLog
+from ..events import EventLog, Follower
 from ..host.cluster import Cluster
 from .aims import Aim, Scene, anyone
 from .faults import Blow, Fault, Heal
@@ -21,6 +21,8 @@ STEADY_SECONDS = 1
 LONGEST_HOLD_SECONDS = 70
 # Progress reported this soon after a strike may have been made before it.
 SETTLE_SECONDS = 2
+# By now a client that was submitting has had its reply, or given up on it.
+SILENT_CLIENTS_SECONDS = 20
 
 
 class Unrepaired(Exception):
@@ -95,6 +97,21 @@ class Driver:
             return jobs is not None and all(map(goes_on, jobs))
 
         return wait_for(all_go_on, deadline - time.monotonic(), interval=0.4)
+
+    def hold_until_a_job_is_accepted(self) -> None:
+        """Unless every client is still waiting for an older one."""
+        follower = Follower(self._history)
+        known = {job["id"] for job in wait_for(self.view.jobs, SETTLE_SECONDS) or []}
+        tried = False
+
+        def is_accepted() -> bool:
+            nonlocal tried
+            replies = [event for event in follower.news() if event["event"] == "submit"]
+            tried |= any(reply["status"] != 200 for reply in replies)
+            return any(reply["status"] == 200 and reply["job"] not in known for reply in replies)
+
+        if not wait_for(is_accepted, SILENT_CLIENTS_SECONDS) and tried:
+            wait_for(is_accepted, LONGEST_HOLD_SECONDS)
 
     def hold_until_taken_further(self, ids: set[str], deposed: str) -> None:
         """Until one of these jobs has advanced under another coordinator, or all have ended."""

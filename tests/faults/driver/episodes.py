@@ -11,13 +11,17 @@ import time
 from collections.abc import Callable, Iterator
 from functools import partial
 
-from . import aims, faults
+from . import aims, faults, hangs
 from .aims import AIMS, Aim
 from .driver import Driver
 from .faults import Blow, Fault, Heal
 
 FAULTS = 2 * faults.OF_PROCESSES + faults.OF_LINKS + faults.OF_DISKS
 LOSSES = [faults.wipe, faults.roll_back, faults.corrupt]
+# Longer than a lease, so that an idle thread has been missed.
+SHORTEST_HANG_SECONDS = 12
+# The oldest threads last as long as the node, and the newest come with its roles.
+THREAD_PLACES = [-1, -2, -3, -4, -5, -6, *range(10)]
 
 
 def single(driver: Driver, first: Fault) -> None:
@@ -184,6 +188,22 @@ def fill_every_store(driver: Driver) -> None:
     driver.hold_until_jobs_go_on()
 
 
+def hung(driver: Driver, fault: Fault, aim: Aim) -> None:
+    """The case of promise 4 again, for a node that still looks alive."""
+    _strike_one(driver, fault, aims.patient(aim))
+    time.sleep(SHORTEST_HANG_SECONDS)
+    driver.hold_until_jobs_go_on()
+    driver.hold_until_a_job_is_accepted()
+
+
+def each_thread(driver: Driver, aim: Aim) -> None:
+    """From outside there is no telling which thread has a role, so each has its turn."""
+    for place in THREAD_PLACES:
+        hung(driver, hangs.hang_thread_at(place), aim)
+        driver.heal_all()
+        driver.wait_for_repair()
+
+
 def _strike_one(driver: Driver, fault: Fault, aim: Aim) -> int:
     nodes, name = driver.choose(aim)
     return driver.strike(fault, nodes[:1], name, partner=nodes[1])
@@ -217,16 +237,35 @@ SPECIAL: dict[str, Episode] = {
     "wake_a_deposed_coordinator": wake_a_deposed_coordinator,
     "fill_every_store": fill_every_store,
 }
-EPISODES: dict[str, Episode] = SPECIAL | {
+STORIES: dict[str, Episode] = {
     f"{story.__name__}:{fault.__name__}": partial(story, first=fault)
     for story in (single, in_a_gang, as_coordinator, pair, during_recovery)
     for fault in FAULTS
 }
+HANGS: dict[str, Episode] = {
+    f"{aim.__name__}:{fault.__name__}": partial(hung, fault=fault, aim=aim)
+    for fault, places in [
+        (hangs.hang_busiest_thread, [aims.exchange]),
+        (hangs.hang_any_thread, [aims.exchange, aims.coordinator, aims.allocator, aims.leader]),
+        (hangs.hang_disk, [aims.exchange, aims.holder, aims.voter, aims.leader]),
+        (hangs.hang_store, [aims.coordinator, aims.holder]),
+        (hangs.slow_disk, [aims.exchange, aims.holder, aims.voter, aims.leader]),
+        (hangs.stop_etcd, [aims.voter, aims.leader]),
+    ]
+    for aim in places
+}
+DRAWN = SPECIAL | STORIES | HANGS
+# These take five minutes each, so they run only when named.
+SWEEPS: dict[str, Episode] = {
+    f"{aim.__name__}:each_thread": partial(each_thread, aim=aim)
+    for aim in (aims.exchange, aims.coordinator, aims.allocator, aims.leader)
+}
+EPISODES = DRAWN | SWEEPS
 
 
 def draw_episodes(seed: int) -> Iterator[str]:
     """Without end, each once before any comes again."""
     rng = random.Random(seed)
     return itertools.chain.from_iterable(
-        rng.sample(list(EPISODES), len(EPISODES)) for _ in itertools.count()
+        rng.sample(list(DRAWN), len(DRAWN)) for _ in itertools.count()
     )

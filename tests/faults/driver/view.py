@@ -39,6 +39,11 @@ class View:
         nodes = wait_for(lambda: self._ask("/v1/nodes", "nodes"), 10) or []
         return [node["id"] for node in nodes if node["voter"] and node["id"] in self.well]
 
+    def etcd_members(self) -> dict[int, str]:
+        """The voters, by the pids of their members."""
+        nodes = wait_for(lambda: self._ask("/v1/nodes", "nodes"), 10) or []
+        return {node["etcd_pid"]: node["id"] for node in nodes if node["etcd_pid"]}
+
     def holders(self, job: str) -> dict[str, list[str]]:
         return holders_by_blob({name: self._cluster.folders[name] for name in self.well}, job)
 
