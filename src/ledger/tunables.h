@@ -79,12 +79,23 @@ inline constexpr Seconds kFounderHeadStart{0.2};
 // A silent voter is replaced after this long. One whose port refuses is replaced at once.
 inline constexpr Seconds kVoterSilence{8};
 
+// A voter compares its member with the others this often. A longer round counts only for the
+// second time: the node may have been paused, and its member with it.
+inline constexpr Seconds kWatchInterval{1};
+inline constexpr Seconds kLongestWatchRound{2};
+
+// It stops its member once that has been late, and the others not, for this long. A second in which
+// that is not so takes off this many, so a member must be late over a third of the time.
+inline constexpr Seconds kArrearsAllowance{10};
+inline constexpr double kForgiveness = 0.5;
+
 // A new member has this long to open its port, and then to catch up. A joining etcd waits 10 to
 // 20 s for a member that pauses too late to be bypassed.
 inline constexpr Seconds kStartAllowance{5};
 inline constexpr Seconds kCatchUpAllowance{60};
 
-// A node that failed to become a voter, or a disk that etcd failed on, is passed over this long.
+// A node that failed to become a voter, or a disk that etcd failed or hung on, is passed over this
+// long.
 inline constexpr Seconds kShunTime{20};
 
 // How often the steward compares the members' contents, and calls on absent founders.

@@ -151,9 +151,13 @@ EtcdProcess::EtcdProcess(const EtcdLaunch& launch, const Credentials& credential
 }
 
 EtcdProcess::~EtcdProcess() {
-  kill(pid_, SIGKILL);
+  kill();
   parent_.join();
   waitpid(pid_, nullptr, 0);
+}
+
+void EtcdProcess::kill() const {
+  ::kill(pid_, SIGKILL);
 }
 
 std::string EtcdProcess::ending() const {

@@ -42,6 +42,9 @@ class EtcdProcess {
   pid_t pid() const { return pid_; }
   bool running() const { return running_; }
 
+  // Does not wait: a thread that is stuck on a disk may outlive the others for long.
+  void kill() const;
+
   // Once it is no longer running: "with status 1", or "by signal 9".
   std::string ending() const;
 

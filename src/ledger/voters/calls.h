@@ -35,6 +35,7 @@ struct Report {
   Era era = 0;                    // Of the log.
   std::optional<LogSummary> log;  // Left out while serving. Exact only when stopped.
   bool damaged = false;           // The log cannot be read, or etcd has lately failed on this disk.
+  bool hung = false;  // Lately stopped for that. Only a clock says so, so its log still counts.
   bool may_found = false;
   std::optional<Roster> roster;
 };

@@ -96,8 +96,9 @@ Addresses voters_to_hear(const Evidence& evidence) {
   return voters;
 }
 
-// The members that could be started, newest first. Each votes whichever way a pending change goes,
-// and none believes in a quorum so small that it could do without the newest.
+// The members that could be started: the newest, and then the others by preference. Each votes
+// whichever way a pending change goes, and none believes in a quorum so small that it could do
+// without the newest.
 std::vector<Address> fit_to_resume(const Reports& reports, const Evidence& evidence,
                                    std::size_t quorum) {
   const Members settled = voters_among(evidence.newest->settled);
@@ -111,8 +112,11 @@ std::vector<Address> fit_to_resume(const Reports& reports, const Evidence& evide
       fit.push_back(voter.node);
     }
   }
-  std::ranges::stable_sort(fit, std::greater(),
-                           [&](auto& node) { return evidence.logs.at(node)->end; });
+  const auto well = [&](const Address& node) { return !reports.at(node).hung; };
+  std::ranges::stable_sort(fit, std::greater(), [&](auto& node) {
+    return std::pair(evidence.logs.at(node)->end, well(node));
+  });
+  if (!fit.empty()) std::stable_partition(fit.begin() + 1, fit.end(), well);
   return fit;
 }
 

@@ -50,6 +50,15 @@ TEST_F(RestartRulesTest, StartsTheNewestAndOnlyAQuorum) {
   EXPECT_EQ(decide().stopping.size(), 5);
 }
 
+TEST_F(RestartRulesTest, AMemberThatHungIsStartedOnlyIfItIsNeeded) {
+  at(4).hung = at(5).hung = true;
+  EXPECT_THAT(decide().starting, ElementsAre(node(2), node(3), node(5)));
+  at(3).log->end = at(5).log->end;
+  EXPECT_THAT(decide().starting, ElementsAre(node(1), node(2), node(3)));
+  at(1) = at(2) = {};
+  EXPECT_THAT(decide().starting, ElementsAre(node(3), node(4), node(5)));
+}
+
 TEST_F(RestartRulesTest, WaitsForEveryVoterEvenWhenTwoNeverStopped) {
   at(1).state = at(2).state = Report::State::kElecting;
   EXPECT_EQ(decide().stopping.size(), 5);

@@ -59,8 +59,8 @@ void Seat::start(const StartMember& order) {
     write_file_durably(era_file(config_.folder), encode(order.era));
   }
   failed_at_ = Clock::now();  // Stands if the disk is full, so that another is chosen next time.
-  process_ = std::make_unique<EtcdProcess>(
-      EtcdLaunch{order.mode, config_.folder, config_.node, order.members}, gateway_.credentials());
+  exchange_process(std::make_unique<EtcdProcess>(
+      EtcdLaunch{order.mode, config_.folder, config_.node, order.members}, gateway_.credentials()));
   failed_at_.reset();
   spdlog::info("started etcd as process {}", process_->pid());
   era_ = order.era;
@@ -96,6 +96,18 @@ void Seat::condemn() {
   failed_at_ = Clock::now();
 }
 
+std::optional<pid_t> Seat::running() const {
+  std::lock_guard lock(process_mutex_);
+  return process_ && process_->running() ? std::optional(process_->pid()) : std::nullopt;
+}
+
+void Seat::abandon(pid_t pid) {
+  std::lock_guard lock(process_mutex_);
+  if (!process_ || process_->pid() != pid) return;
+  hung_at_ = Clock::now();
+  process_->kill();
+}
+
 void Seat::vacate(Ballot ballot) {
   std::lock_guard lock(mutex_);
   if (ballot != ballot_ || !occupied_) return;
@@ -111,7 +123,8 @@ bool Seat::occupied(Seconds time, std::stop_token stop) {
 
 Report Seat::make_report() {
   notice_exit();
-  Report report{.ballot = ballot_, .state = state(), .may_found = config_.may_found};
+  Report report{
+      .ballot = ballot_, .state = state(), .hung = hung_lately(), .may_found = config_.may_found};
   if (report.state != Report::State::kServing) {
     if (!disk_) read_disk();
     report.log = disk_->log;
@@ -129,6 +142,16 @@ Report::State Seat::state() const {
                                                                 : Report::State::kStuck;
 }
 
+bool Seat::hung_lately() const {
+  std::lock_guard lock(process_mutex_);
+  return hung_at_ && Clock::now() < *hung_at_ + kShunTime;
+}
+
+std::unique_ptr<EtcdProcess> Seat::exchange_process(std::unique_ptr<EtcdProcess> next) {
+  std::lock_guard lock(process_mutex_);
+  return std::exchange(process_, std::move(next));
+}
+
 void Seat::read_disk() {
   try {
     disk_ = {summarize_log(etcd_data_in(config_.folder))};
@@ -143,12 +166,12 @@ void Seat::notice_exit() {
   if (!process_ || process_->running()) return;
   spdlog::warn("etcd has ended {}; see {}", process_->ending(),
                (config_.folder / "etcd.log").string());
-  if (on_trial_) failed_at_ = Clock::now();
+  if (on_trial_ && !hung_lately()) failed_at_ = Clock::now();
   stop();
 }
 
 void Seat::stop() {
-  process_.reset();
+  exchange_process(nullptr);
   disk_.reset();
 }
 

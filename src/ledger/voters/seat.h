@@ -40,6 +40,11 @@ class Seat {
   // Stops a member whose content is wrong.
   void condemn();
 
+  // The member's process, and a way to kill it as hung if it is still that one. Neither waits for
+  // the disk, nor for a thread that does.
+  std::optional<pid_t> running() const;
+  void abandon(pid_t pid);
+
   // Discards the member and its data, unless it has been started or frozen since `ballot`.
   void vacate(Ballot ballot);
 
@@ -50,6 +55,8 @@ class Seat {
   // These need the mutex held.
   Report make_report();
   Report::State state() const;
+  bool hung_lately() const;
+  std::unique_ptr<EtcdProcess> exchange_process(std::unique_ptr<EtcdProcess> next);
   void read_disk();
   void notice_exit();
   void stop();
@@ -62,12 +69,15 @@ class Seat {
   std::mutex mutex_;
   std::condition_variable_any started_;
   Ballot ballot_{random_word()};
-  std::unique_ptr<EtcdProcess> process_;
   Era era_ = 0;
   bool occupied_ = false;
   bool on_trial_ = false;  // Resumed from its disk, and not yet seen to serve.
   std::optional<Clock::time_point> leaderless_since_;
   std::optional<Clock::time_point> failed_at_;
+
+  mutable std::mutex process_mutex_;      // Taken after the other, and never held for long.
+  std::unique_ptr<EtcdProcess> process_;  // Changed under both.
+  std::optional<Clock::time_point> hung_at_;
 
   struct Disk {
     std::optional<LogSummary> log;

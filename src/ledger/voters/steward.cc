@@ -64,6 +64,8 @@ Seconds Steward::tend(std::stop_token stop) {
   }
   for (MemberView& view : views) {
     if (const LiveNode* node = node_at(view.member.node, *nodes)) view.host = node->profile.host;
+    // A leader whose log hangs never learns that it has been deposed.
+    if (view.member.node != context_.node && view.health == Health::kLost) view.leads = false;
     if (view.member.node == context_.node && view.health == Health::kDiverged) {
       seat_.condemn();
       return kVoterInterval;
@@ -90,13 +92,14 @@ std::vector<Candidate> Steward::candidates(const Nodes& nodes) {
 
 void Steward::make(const Move& move, const Members& members, const Nodes& nodes,
                    std::stop_token stop) {
-  Ballot ballot;
+  Report invited;
   try {
-    if (move.add)
-      ballot = call(context_.peers, *move.add, AskReport{}, {kProbeTimeout, stop}).ballot;
+    if (move.add) invited = call(context_.peers, *move.add, AskReport{}, {kProbeTimeout, stop});
   } catch (const Unavailable&) {
     return shun(*move.add, nodes);
   }
+  // Its disk may be to blame, so it is asked again at once only if there is nobody else.
+  if (invited.hung && nodes.size() > context_.founders.size()) return shun(*move.add, nodes);
   if (move.remove) {
     const Member& leaving = *find_member(members, *move.remove);
     spdlog::info("removing the ledger's member at {}", leaving.node.text());
@@ -109,7 +112,8 @@ void Steward::make(const Move& move, const Members& members, const Nodes& nodes,
     if (std::ranges::count(joined, *move.add, &Member::node) > 1) {
       throw Unavailable("another steward has added {} meanwhile", move.add->text());
     }
-    const StartMember order{ballot, EtcdLaunch::Mode::kJoin, era_, joined, publish_roster(nodes)};
+    const StartMember order{invited.ballot, EtcdLaunch::Mode::kJoin, era_, joined,
+                            publish_roster(nodes)};
     call(context_.peers, *move.add, order, {kOrderTimeout, stop});
   }
   if (move.promote) {

@@ -55,7 +55,9 @@ const MemberView* voter_to_replace(const Views& voters, const std::string& host)
 const Candidate* best_candidate(const std::vector<Candidate>& candidates, const Views& voters,
                                 std::size_t wanted) {
   const auto cost = [&](const Candidate& each) {
-    return std::tuple(voters_on(each.host, voters), !view_at(each.node, voters), !each.founder);
+    const MemberView* own = view_at(each.node, voters);
+    // A member that hangs while its node lives casts doubt on that node's disk.
+    return std::tuple(own && own->silent, voters_on(each.host, voters), !own, !each.founder);
   };
   const Candidate* best = nullptr;
   for (const Candidate& candidate : candidates) {

@@ -56,6 +56,15 @@ TEST_F(StewardRulesTest, ALostVoterGivesWayToALearnerOnAFreshHostOnceThereIsOne)
   EXPECT_EQ(next(), Move{.remove = MemberId{100}});
 }
 
+TEST_F(StewardRulesTest, TheNodeOfAHungMemberIsTheLastChoiceToSucceedIt) {
+  views_[1].health = Health::kLost;
+  views_[1].silent = true;
+  candidates_ = {{node(1), "1"}};
+  EXPECT_EQ(next(), (Move{.remove = MemberId{1}, .add = node(1)}));
+  candidates_.push_back({node(5), "0"});
+  EXPECT_EQ(next(), (Move{.remove = MemberId{1}, .add = node(5)}));
+}
+
 TEST_F(StewardRulesTest, AVoterThatWasOnlySilentKeepsItsPlace) {
   candidates_ = {{node(5), "fresh"}};
   views_[1].health = Health::kDoubtful;

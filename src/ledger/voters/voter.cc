@@ -35,6 +35,11 @@ void Voter::run(std::stop_token stop) {
 }
 
 Seconds Voter::attend(std::stop_token stop) {
+  if (!seat_.occupied()) {
+    watchdog_.reset();
+  } else if (!watchdog_) {
+    watchdog_.emplace(context_, seat_);
+  }
   const std::optional<Serving> serving = seat_.observe();
   votes_ = serving && !serving->status.learner;
   if (!serving || !serving->status.leads()) steward_.reset();

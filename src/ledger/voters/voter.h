@@ -8,6 +8,7 @@
 
 #include "ledger/presence.h"
 #include "ledger/voters/steward.h"
+#include "ledger/voters/watchdog.h"
 
 namespace harrow {
 
@@ -43,6 +44,7 @@ class Voter {
   Seat& seat_;
   const Presence& presence_;
   std::optional<Steward> steward_;
+  std::optional<Watchdog> watchdog_;  // Only with a member: most nodes need not pay for its thread.
   std::optional<Mark> mark_;
   std::atomic<bool> votes_ = false;
   std::atomic<bool> audit_wanted_ = false;

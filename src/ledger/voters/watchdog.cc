@@ -1,0 +1,66 @@
+#include "ledger/voters/watchdog.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "ledger/rest.h"
+#include "ledger/tunables.h"
+
+namespace harrow {
+
+Watchdog::Watchdog(const LedgerContext& context, Seat& seat)
+    : context_(context), seat_(seat), thread_([this](std::stop_token stop) { run(stop); }) {}
+
+void Watchdog::run(std::stop_token stop) {
+  std::optional<Watch> watch;
+  while (rest(kWatchInterval, stop)) {
+    const std::optional<pid_t> pid = seat_.running();
+    const auto roster = context_.rosters.get();
+    if (!pid || !roster) continue;
+    if (!watch || watch->pid != *pid) watch = {*pid, Lateness(quorum_of(context_.founders.size()))};
+    try {
+      check(*watch, roster->members, stop);
+    } catch (const std::exception& error) {
+      if (!stop.stop_requested()) spdlog::info("watching this node's member: {}", error.what());
+    }
+  }
+}
+
+void Watchdog::check(Watch& watch, const Members& members, std::stop_token stop) {
+  const Probe own = MemberClient(context_.gateway, context_.node).probe();
+  const Member* listed = find_member(members, context_.node);
+  watch.votes |= own.status ? !own.status->learner : listed && !listed->learner;
+  const auto now = Clock::now();
+  const Seconds elapsed = now - std::exchange(watch.last_round, now);
+  // One that has not opened its port yet is starting, and holds nobody up.
+  if (!watch.votes || own.refused) return;
+
+  watch.lateness.note(own, probe_other_voters(members, stop), elapsed);
+  if (!watch.lateness.useless()) return;
+  // Without a quorum the ledger must restart, and it would wait for good for a voter that is gone.
+  if (!watch.lateness.dispensable() && !all_voters_answer(members, stop)) return;
+  seat_.abandon(watch.pid);
+  spdlog::error("stopped this node's etcd: it has hung, or lagged behind the others, for {} s",
+                kArrearsAllowance.count());
+}
+
+std::vector<Probe> Watchdog::probe_other_voters(const Members& members, std::stop_token stop) {
+  std::vector<Probe> probes;
+  for (const Member& member : members) {
+    if (member.node == context_.node || stop.stop_requested()) continue;
+    const Probe probe = MemberClient(context_.gateway, member.node).probe();
+    // The roster may be older than a promotion.
+    if (!(probe.status ? probe.status->learner : member.learner)) probes.push_back(probe);
+  }
+  return probes;
+}
+
+bool Watchdog::all_voters_answer(const Members& members, std::stop_token stop) {
+  std::vector<Address> nodes;
+  for (const Member& voter : voters_among(members)) nodes.push_back(voter.node);
+  return std::ranges::all_of(call_all(context_.peers, nodes, AskReport{}, {kProbeTimeout, stop}),
+                             [](const auto& answer) { return answer.reply.has_value(); });
+}
+
+}  // namespace harrow

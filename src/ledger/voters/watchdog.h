@@ -1,0 +1,39 @@
+// Stops this node's member when it is alive but useless, as watchdog_rules.h decides. Raft deposes
+// only a leader that sends no heartbeats, and the steward is the leader's own node, so nobody else
+// would. Stopping is a crash like any other: no data is touched, and the disk keeps its say.
+//
+// It has a thread of its own and waits for no disk, since the disk may be what hangs.
+#pragma once
+
+#include <thread>
+
+#include "ledger/context.h"
+#include "ledger/voters/seat.h"
+#include "ledger/voters/watchdog_rules.h"
+
+namespace harrow {
+
+class Watchdog {
+ public:
+  Watchdog(const LedgerContext& context, Seat& seat);
+
+ private:
+  // What is known of one run of the member.
+  struct Watch {
+    pid_t pid;
+    Lateness lateness;
+    Clock::time_point last_round = Clock::now();
+    bool votes = false;  // A learner is behind by nature, and the steward's to judge.
+  };
+
+  void run(std::stop_token stop);
+  void check(Watch& watch, const Members& members, std::stop_token stop);
+  std::vector<Probe> probe_other_voters(const Members& members, std::stop_token stop);
+  bool all_voters_answer(const Members& members, std::stop_token stop);
+
+  const LedgerContext& context_;
+  Seat& seat_;
+  std::jthread thread_;
+};
+
+}  // namespace harrow

@@ -1,0 +1,36 @@
+// Whether a node's own member is alive but useless. Pure.
+//
+// A member is judged only against the others, never against the clock alone: when the host or the
+// network slows them all, or most of them, nobody is to blame.
+#pragma once
+
+#include <vector>
+
+#include "base/units.h"
+#include "ledger/etcd/member_client.h"
+
+namespace harrow {
+
+class Lateness {
+ public:
+  explicit Lateness(std::size_t quorum) : quorum_(quorum) {}
+
+  // One round of probes, of this node's member and of the other voters, `elapsed` after the last.
+  // A member is prompt if it answers, and has applied all that any had applied in the last round.
+  void note(const Probe& own, const std::vector<Probe>& others, Seconds elapsed);
+
+  // Whether the member should be stopped, provided that the ledger can go on or restart.
+  bool useless() const;
+
+  // Whether the others were a quorum by themselves in the last round.
+  bool dispensable() const { return prompt_others_ >= quorum_; }
+
+ private:
+  std::size_t quorum_;
+  LogIndex most_applied_ = 0;
+  std::size_t prompt_others_ = 0;
+  bool to_blame_ = false;  // In the last round.
+  Seconds arrears_{};      // Rises while the member is to blame, and falls otherwise.
+};
+
+}  // namespace harrow

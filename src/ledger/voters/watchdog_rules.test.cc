@@ -1,0 +1,70 @@
+#include "ledger/voters/watchdog_rules.h"
+
+#include <gtest/gtest.h>
+
+#include <string_view>
+
+namespace harrow {
+namespace {
+
+class LatenessTest : public testing::Test {
+ protected:
+  // A letter for each member, this node's first: prompt, behind, silent or ended.
+  // Returns whether this node's was ever found useless.
+  bool rounds(int count, std::string_view members, Seconds each = Seconds(1)) {
+    bool useless = false;
+    for (int i = 0; i < count; ++i) {
+      applied_ += 10;
+      std::vector<Probe> others;
+      for (const char letter : members.substr(1)) others.push_back(probe(letter));
+      lateness_.note(probe(members[0]), others, each);
+      useless |= lateness_.useless();
+    }
+    return useless;
+  }
+
+  Probe probe(char letter) const {
+    if (letter == 's' || letter == 'e') return {.refused = letter == 'e'};
+    return {.status = MemberStatus{.applied = letter == 'p' ? applied_ : applied_ - 30}};
+  }
+
+  Lateness lateness_{3};
+  LogIndex applied_ = 100;
+};
+
+TEST_F(LatenessTest, AMemberThatLagsBehindAQuorumIsUselessInTheEnd) {
+  EXPECT_FALSE(rounds(5, "bppps"));
+  EXPECT_TRUE(rounds(10, "bppps"));
+  EXPECT_TRUE(lateness_.dispensable());
+  EXPECT_FALSE(rounds(1, "pppps"));
+}
+
+TEST_F(LatenessTest, NobodyIsBlamedWhenMostAreSlowOrOutOfReach) {
+  for (const char* members : {"sssss", "bbbpp", "sspps", "bpbse", "seeee"}) {
+    EXPECT_FALSE(rounds(100, members)) << members;
+  }
+}
+
+TEST_F(LatenessTest, ShortStallsAndOneLongPauseAreForgiven) {
+  for (int i = 0; i < 20; ++i) {
+    EXPECT_FALSE(rounds(4, "spppp"));
+    EXPECT_FALSE(rounds(10, "ppppp"));
+  }
+  EXPECT_FALSE(rounds(1, "bpppp", Seconds(600)));
+}
+
+TEST_F(LatenessTest, AnOccasionalAnswerDoesNotSaveASlowMember) {
+  for (int i = 0; i < 20; ++i) {
+    rounds(1, "ppppp");
+    rounds(2, "spppp");
+  }
+  EXPECT_TRUE(lateness_.useless());
+}
+
+TEST_F(LatenessTest, OneOfThreeThatRunCanBeUselessButIsNotDispensable) {
+  EXPECT_TRUE(rounds(15, "sppee"));
+  EXPECT_FALSE(lateness_.dispensable());
+}
+
+}  // namespace
+}  // namespace harrow
