@@ -9,8 +9,11 @@
 #include <system_error>
 #include <utility>
 
+#include <algorithm>
 #include "base/checksum.h"
 #include "base/error.h"
+#include "base/vitals/duty.h"
+#include "base/vitals/tunables.h"
 
 namespace harrow {
 namespace {
@@ -18,6 +21,29 @@ namespace {
 [[noreturn]] void fail(std::string_view action, const Path& path) {
   const std::string cause = std::generic_category().message(errno);
   throw Unavailable("cannot {} {}: {}", action, path.string(), cause);
+}
+
+// No one call moves much, so that a long transfer can be told from a hung one.
+Bytes piece_of(Bytes size) {
+  return std::min(size, vitals::kBytesPerBeat);
+}
+
+// Leaves a sync little to wait for. Several pieces are under way, to keep the disk busy.
+void write_back_in_pieces(const File& file) {
+  constexpr Bytes kPiece = vitals::kBytesPerBeat, kAhead = 4 * kPiece;
+  const auto write_back = [&](Bytes offset, unsigned flags) {
+    // An error is reported only once, so the sync would not see it again.
+    if (::sync_file_range(file.descriptor(), offset, kPiece, flags) != 0 && errno != ENOSYS) {
+      fail("sync", file.path());
+    }
+    vitals::beat();
+  };
+  const Bytes size = file.size();
+  if (size <= kPiece) return;
+  for (Bytes offset = 0; offset < size + kAhead; offset += kPiece) {
+    if (offset < size) write_back(offset, SYNC_FILE_RANGE_WRITE);
+    if (offset >= kAhead) write_back(offset - kAhead, SYNC_FILE_RANGE_WAIT_BEFORE);
+  }
 }
 
 }  // namespace
@@ -50,22 +76,24 @@ File::~File() {
 
 void File::read(Bytes offset, std::span<std::byte> into) const {
   while (!into.empty()) {
-    const ssize_t count = ::pread(descriptor_, into.data(), into.size(), offset);
+    const ssize_t count = ::pread(descriptor_, into.data(), piece_of(into.size()), offset);
     if (count < 0 && errno == EINTR) continue;
     if (count < 0) fail("read", path_);
     if (count == 0) throw Corrupt("{} ends before byte {}", path_.string(), offset + into.size());
     offset += count;
     into = into.subspan(count);
+    vitals::count_file_bytes(count);
   }
 }
 
 void File::write(Bytes offset, std::span<const std::byte> from) {
   while (!from.empty()) {
-    const ssize_t count = ::pwrite(descriptor_, from.data(), from.size(), offset);
+    const ssize_t count = ::pwrite(descriptor_, from.data(), piece_of(from.size()), offset);
     if (count < 0 && errno == EINTR) continue;
     if (count < 0) fail("write", path_);
     offset += count;
     from = from.subspan(count);
+    vitals::count_file_bytes(count);
   }
 }
 
@@ -74,6 +102,7 @@ void File::resize(Bytes size) {
 }
 
 void File::sync() {
+  write_back_in_pieces(*this);
   if (::fsync(descriptor_) != 0) fail("sync", path_);
 }
 

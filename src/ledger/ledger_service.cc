@@ -62,7 +62,7 @@ struct LedgerService::Parts {
   RosterKeeper rosters{config.folder / "roster"};
   const LedgerContext context{node, founders, peers, gateway, ledger, witnessed, rosters};
   Seat seat{{config.folder / "member", node, config.may_found}, gateway, rosters};
-  Presence presence{context, config.self, parse_all(config.contacts)};
+  Presence presence{context, config.self, parse_all(config.contacts), config.ailment};
   Voter voter{context, seat, presence};
 };
 
@@ -116,6 +116,7 @@ bool LedgerService::is_voter() const {
 }
 
 std::string LedgerService::trouble() const {
+  if (std::string ailment = parts_->config.ailment(); !ailment.empty()) return ailment;
   const std::string trouble = parts_->presence.trouble();
   const std::string diagnosis = parts_->voter.diagnosis();
   return trouble.empty() || diagnosis.empty() ? trouble : diagnosis;

@@ -2,6 +2,7 @@
 // member whenever it is a voter. It takes two threads. See docs/ledger.md.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -30,6 +31,9 @@ struct LedgerConfig {
   // this set do they found one. Pass it at the first start; it is harmless while any founder
   // remembers the cluster.
   bool may_found = true;
+
+  // Why this node is unfit for work, if it is. It then holds no lease. Must not block.
+  std::function<std::string()> ailment = [] { return std::string(); };
 };
 
 class LedgerService {
@@ -56,7 +60,7 @@ class LedgerService {
   // Whether this node's etcd member has caught up and votes.
   bool is_voter() const;
 
-  // Empty while the ledger answers. Otherwise a sentence for clients: why not, and what to do.
+  // Empty while the ledger answers and this node is fit. Otherwise a sentence for clients.
   std::string trouble() const;
 
  private:

@@ -11,10 +11,12 @@
 
 namespace harrow {
 
-Presence::Presence(const LedgerContext& context, NodeProfile profile, std::vector<Address> contacts)
+Presence::Presence(const LedgerContext& context, NodeProfile profile, std::vector<Address> contacts,
+                   std::function<std::string()> ailment)
     : context_(context),
       profile_(std::move(profile)),
       contacts_(std::move(contacts)),
+      ailment_(std::move(ailment)),
       thread_([this](std::stop_token stop) { run(stop); }) {}
 
 std::optional<LiveNode> Presence::self() const {
@@ -45,7 +47,7 @@ void Presence::run(std::stop_token stop) {
       follow_roster();
       // A node that reaches one member alone can do no work, so it lets its lease end.
       if (context_.witnessed.lacks_witness()) context_.witnessed.commit_or_throw({});
-      stay_registered(stop);
+      ailment_().empty() ? stay_registered(stop) : withdraw();
       if (context_.ledger.take_doubt()) ask_for_audit(stop);
       set_trouble("");
       if (!roster_read_at_ || Clock::now() > *roster_read_at_ + kRosterInterval ||
@@ -68,6 +70,13 @@ void Presence::stay_registered(std::stop_token stop) {
     set_self(std::nullopt);
   }
   set_self(register_node(context_.ledger, profile_, context_.ledger.grant_lease(kLeaseLifetime)));
+}
+
+// If the ledger does not hear of it, the lease runs out.
+void Presence::withdraw() {
+  const auto node = self();
+  set_self(std::nullopt);
+  if (node) evict(context_.ledger, *node);
 }
 
 void Presence::follow_roster() {

@@ -2,6 +2,7 @@
 // In good standing that costs one renewal every two seconds.
 #pragma once
 
+#include <functional>
 #include <mutex>
 #include <thread>
 
@@ -12,7 +13,9 @@ namespace harrow {
 
 class Presence {
  public:
-  Presence(const LedgerContext& context, NodeProfile profile, std::vector<Address> contacts);
+  // The node stays out of the cluster while `ailment` says anything.
+  Presence(const LedgerContext& context, NodeProfile profile, std::vector<Address> contacts,
+           std::function<std::string()> ailment);
 
   std::optional<LiveNode> self() const;
 
@@ -25,6 +28,7 @@ class Presence {
  private:
   void run(std::stop_token stop);
   void stay_registered(std::stop_token stop);
+  void withdraw();
   void follow_roster();
   void ask_for_audit(std::stop_token stop);
   void ask_the_way(const std::string& failure, std::stop_token stop);
@@ -34,6 +38,7 @@ class Presence {
   const LedgerContext& context_;
   const NodeProfile profile_;
   const std::vector<Address> contacts_;
+  const std::function<std::string()> ailment_;
 
   std::vector<Address> followed_;  // The voters as last given to the ledger client.
   std::optional<Clock::time_point> roster_read_at_;

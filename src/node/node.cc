@@ -9,6 +9,7 @@
 #include "node/api/client_api.h"
 #include "node/care/caretaker.h"
 #include "node/care/collector.h"
+#include "node/care/hang_watch.h"
 #include "node/machine.h"
 #include "node/tunables.h"
 #include "schedule/scheduler.h"
@@ -39,7 +40,7 @@ Bytes disk_size(const NodeConfig& config) {
   return std::min<Bytes>(config.disk_budget, std::filesystem::space(config.data).capacity);
 }
 
-LedgerConfig ledger_config(const NodeConfig& config) {
+LedgerConfig ledger_config(const NodeConfig& config, const HangWatch& hang_watch) {
   return {.self = {.id = config.id,
                    .host = config.host,
                    .address = config.address.text(),
@@ -51,7 +52,8 @@ LedgerConfig ledger_config(const NodeConfig& config) {
           .secret = config.secret,
           .founders = texts_of(config.founders),
           .contacts = texts_of(config.contacts),
-          .may_found = config.may_found};
+          .may_found = config.may_found,
+          .ailment = [&hang_watch] { return hang_watch.ailment(); }};
 }
 
 // A chore that fails is simply due again in the next round.
@@ -83,7 +85,8 @@ struct Node::Parts {
   const Peer self{config.id, config.host, config.address};
   HttpServer server{server_options(config)};
   HttpClient client{client_options(config)};
-  LedgerService ledger_service{ledger_config(config), server};
+  HangWatch hang_watch;
+  LedgerService ledger_service{ledger_config(config, hang_watch), server};
   GangPort gang_port{server};
   GangMemory gang_memory;
   Disk disk{config.data / "store", config.disk_budget};

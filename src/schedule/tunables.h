@@ -53,6 +53,8 @@ inline constexpr Seconds kShunTime{10};
 inline constexpr Seconds kGrudgeTime{300};
 // A coordinator whose gangs have fallen silent on it for this long may itself be the one cut off.
 inline constexpr Seconds kResignAfter{10};
+// A round of the allocator or of a coordinator that takes this much of a processor will never end.
+inline constexpr Seconds kMostCpuPerRound{15};
 // A checkpoint is given up, or a job failed, at this many attempts: one might have been bad luck.
 inline constexpr unsigned kAttempts = 2;
 

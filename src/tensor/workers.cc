@@ -6,6 +6,7 @@
 #include <thread>
 #include <utility>
 #include <vector>
+#include "base/vitals/duty.h"
 
 namespace harrow {
 
@@ -28,9 +29,11 @@ struct Workers::State {
   }
 
   void serve(unsigned thread) {
+    const vitals::Duty duty;
     std::unique_lock lock(mutex);
     while (!stopping) {
       drain(lock, thread);
+      const vitals::Waiting for_tasks;
       if (!stopping) posted.wait(lock);
     }
   }
@@ -73,6 +76,7 @@ void Workers::for_each(std::uint64_t tasks,
   state.next_task = state.finished_tasks = 0;
   state.posted.notify_all();
   state.drain(lock, 0);
+  const vitals::Waiting for_helpers;
   state.finished.wait(lock, [&] { return state.finished_tasks == tasks; });
   if (state.failure) std::rethrow_exception(std::exchange(state.failure, nullptr));
 }

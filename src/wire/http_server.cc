@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
+#include "base/vitals/duty.h"
 #include "wire/server/connection.h"
 
 namespace harrow {
@@ -56,6 +57,7 @@ class HttpServer::Listener {
  private:
   void run_loop() {
     pthread_setname_np(pthread_self(), "http");
+    const vitals::Duty duty;
     while (!core.loop.stopped()) {
       try {
         core.loop.run();

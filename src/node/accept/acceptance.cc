@@ -4,6 +4,7 @@
 
 #include "base/file_chunks.h"
 #include "base/random.h"
+#include "base/vitals/duty.h"
 #include "ledger/jobs/keys.h"
 #include "network/leaf_file.h"
 #include "network/network_file.h"
@@ -58,6 +59,7 @@ bool has_several_jobs(Ledger& ledger) {
 Plan plan_in_full(const Network& network, const ClusterProfile& profile, const PlanOptions& options,
                   std::stop_token stop) {
   try {
+    const vitals::Waiting for_searchers;
     Plan plan = make_plan(network, profile, options, stop);
     if (!stop.stop_requested()) return plan;
   } catch (const Refused&) {

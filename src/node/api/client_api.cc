@@ -4,6 +4,7 @@
 
 #include <charconv>
 
+#include "base/vitals/duty.h"
 #include "node/api/json_forms.h"
 #include "node/api/json_list.h"
 #include "node/machine.h"
@@ -147,6 +148,7 @@ void ClientApi::submit(const HttpRequest& request, const HttpReply& reply) {
   }
   planner_.post([this, upload, reply] {
     lower_thread_priority();
+    const vitals::Duty duty;
     HttpResponse response = answer([&] {
       const JobId id = acceptance_.accept(upload, stop_.get_token());
       return job_response(id, read_job_status(parts_.ledger, id));

@@ -1,5 +1,8 @@
 #include "schedule/allocator/allocator.h"
 
+#include <pthread.h>
+
+#include "base/vitals/duty.h"
 #include "ledger/live_nodes.h"
 #include "schedule/allocator/loan_book.h"
 #include "schedule/follower.h"
@@ -51,8 +54,11 @@ Allocator::Allocator(Ledger& ledger, Office office)
       thread_([this](std::stop_token stop) { stand(stop); }) {}
 
 void Allocator::stand(std::stop_token stop) {
+  pthread_setname_np(pthread_self(), "allocator");
+  const vitals::Duty duty(kMostCpuPerRound);
   bool failed = false;  // In office, and has not yet managed to step aside.
   do {
+    vitals::beat();
     try {
       if (failed && office_.step_aside()) spdlog::info("leaving allocation to another voter");
       failed = false;
@@ -75,6 +81,7 @@ void Allocator::serve(std::stop_token stop) {
   const auto read_by = Clock::now() + kLedgerPatience;
   spdlog::info("allocating, in epoch {}", tenure.epoch);
   while (!stop.stop_requested() && office_.held()) {
+    vitals::beat();
     const auto [queue, nodes] = inputs.next(stop);
     if (!queue || !nodes) {
       if (Clock::now() > read_by) throw Unavailable("the queue or the nodes cannot be read");

@@ -1,5 +1,8 @@
 #include "schedule/coordinator/post.h"
 
+#include <pthread.h>
+
+#include "base/vitals/duty.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -50,7 +53,10 @@ void Post::relieve() {
 // A coordinator that is deposed while its duty stands, by a predecessor's late claim say, claims
 // the job again.
 void Post::work(std::stop_token stop) {
+  pthread_setname_np(pthread_self(), "coordinator");
+  const vitals::Duty duty(kMostCpuPerRound);
   do {
+    vitals::beat();
     try {
       if (!take_office(stop)) continue;
       const std::jthread clock([this](std::stop_token stop_clock) { keep_time(stop_clock); });
@@ -87,7 +93,10 @@ bool Post::take_office(std::stop_token stop) {
 void Post::write_until_over(std::stop_token stop) {
   while (true) {
     std::unique_lock lock(mutex_);
-    changed_.wait(lock, stop, [&] { return write_ || !coordinator_; });
+    {
+      const vitals::Waiting for_a_write;
+      changed_.wait(lock, stop, [&] { return write_ || !coordinator_; });
+    }
     if (stop.stop_requested() || !coordinator_) return;
     const Transaction transaction = *std::exchange(write_, std::nullopt);
     lock.unlock();
@@ -97,7 +106,11 @@ void Post::write_until_over(std::stop_token stop) {
 }
 
 void Post::keep_time(std::stop_token stop) {
-  while (rest(kTickInterval, stop)) handle([](Coordinator& it, Seconds now) { it.on_tick(now); });
+  const vitals::Duty duty(kMostCpuPerRound);
+  while (rest(kTickInterval, stop)) {
+    handle([](Coordinator& it, Seconds now) { it.on_tick(now); });
+    vitals::beat();
+  }
 }
 
 void Post::handle(const std::function<void(Coordinator&, Seconds now)>& event) {

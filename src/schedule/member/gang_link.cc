@@ -1,4 +1,5 @@
 #include "schedule/member/gang_link.h"
+#include "base/vitals/duty.h"
 
 namespace harrow::schedule {
 namespace {
@@ -27,6 +28,7 @@ void GangLink::receive(Rank from, Buffers buffers, Ticket ticket) {
 }
 
 std::vector<Transport::Ticket> GangLink::wait() {
+  const vitals::Waiting for_peers;
   mailbox_.begin_waiting();
   std::vector<Ticket> tickets = transport_->wait();
   mailbox_.end_waiting();

@@ -1,9 +1,11 @@
 #include "schedule/member/gang_work.h"
 
 #include <malloc.h>
+#include <pthread.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include "base/vitals/duty.h"
 #include "execute/sum_file.h"
 #include "plan/memory_bound.h"
 #include "schedule/member/assembly.h"
@@ -168,11 +170,13 @@ Failure current_failure() {
 
 void work_in_gang(const NodeParts& parts, const Summons& summons, const Briefing& briefing,
                   Mailbox& mailbox, std::stop_token stop) {
+  pthread_setname_np(pthread_self(), "compute");
   const GangMemory::Hold memory = parts.gang_memory.take(stop);
   if (!memory) return;
   // The failure is reported before the work is taken down, which may wait for a capture.
   std::optional<GangWork> work(std::in_place, parts, summons, briefing, mailbox, stop);
   try {
+    const vitals::Duty duty;
     work->run();
   } catch (...) {
     const Failure failure = current_failure();

@@ -1,6 +1,7 @@
 #include "schedule/member/mailbox.h"
 
 #include <random>
+#include "base/vitals/duty.h"
 
 namespace harrow::schedule {
 namespace {
@@ -24,6 +25,7 @@ void Mailbox::update(Urgency urgency, const std::function<void(Report&)>& change
 }
 
 Assignment Mailbox::next_assignment(std::stop_token stop) {
+  const vitals::Waiting for_coordinator;
   std::unique_lock lock(mutex_);
   if (!changed_.wait(lock, stop, [&] { return assignment_.has_value(); })) {
     throw Unavailable("the gang was dismissed");

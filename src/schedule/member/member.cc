@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/vitals/duty.h"
 #include "ledger/rest.h"
 #include "schedule/eviction.h"
 #include "schedule/member/gang_work.h"
@@ -52,6 +53,7 @@ void Member::serve_gangs(std::stop_token stop) {
 }
 
 void Member::report_until_dismissed(Enlistment& enlistment, std::jthread& worker) {
+  const vitals::Duty duty;
   Mailbox& mailbox = enlistment.mailbox;
   const std::stop_token stop = enlistment.end.get_token();
   const Address coordinator = Address::parse(enlistment.summons.address);

@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "base/vitals/duty.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -43,6 +44,7 @@ void Overseer::begin(const Assignment& assignment) {
 }
 
 void Overseer::reached(const Position& position, const ExecutionStats& so_far) {
+  vitals::beat();
   advanced_ = true;
   const Clock::time_point now = Clock::now();
   if (!awaited_step_ && now - sampled_at_ < kStepSampleInterval) return;

@@ -1,5 +1,6 @@
 #include "schedule/simulation/cluster.h"
 
+#include "base/vitals/tunables.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/jobs/lifecycle.h"
 #include "ledger/tunables.h"
@@ -91,6 +92,19 @@ void Cluster::start(MachineNumber machine) {
   if (machine < kCandidates) world_.every(machine, Seconds{1}, [=, this] { campaign(machine); });
   // What a watch missed while the ledger was out of reach is read afresh.
   world_.every(machine, Seconds{3}, [=, this] { follow_duties(machine); });
+  world_.every(machine, vitals::kLookInterval, [=, this] { look_at_threads(machine); });
+}
+
+// One thread stands for all. While it is well it is starved, which must not count against it.
+void Cluster::look_at_threads(MachineNumber machine) {
+  using State = vitals::ThreadSample::State;
+  const bool hangs = roles_hang(machine) || world_.machines[machine].work_hung_until > world_.now();
+  processes_[machine].diagnosis.look({{.state = hangs ? State::kHeld : State::kRunnable}},
+                                     world_.now());
+}
+
+bool Cluster::roles_hang(MachineNumber machine) const {
+  return world_.machines[machine].roles_hung_until > world_.now();
 }
 
 // A node that has outlived its lease registers anew, but its threads may go on for a while in the
@@ -99,6 +113,10 @@ void Cluster::keep_leases() {
   for (MachineNumber machine = 0; machine < processes_.size(); ++machine) {
     LiveNode& self = world_.machines[machine].self;
     if (world_.awake(machine) && world_.reaches_ledger(machine)) {
+      if (!processes_[machine].diagnosis.ailment().empty()) {
+        ledger_.revoke_lease(self.lease);
+        continue;
+      }
       processes_[machine].renewed_at = world_.now();
       if (ledger_.renew_lease(self.lease)) continue;
       self = register_node(ledger_, self.profile, ledger_.grant_lease(kLeaseLifetime));

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "base/vitals/diagnosis.h"
 #include "schedule/allocator/loan_book.h"
 #include "schedule/coordinator/coordinator.h"
 #include "schedule/simulation/members.h"
@@ -57,6 +58,7 @@ class Cluster {
   // All that a process holds in memory.
   struct Process {
     Seconds renewed_at{};
+    vitals::Diagnosis diagnosis;
     std::optional<schedule::LoanBook> book;
     bool allocating = false;
     std::map<JobId, Post> posts;
@@ -64,6 +66,8 @@ class Cluster {
 
   void start(MachineNumber machine);
   void keep_leases();
+  void look_at_threads(MachineNumber machine);
+  bool roles_hang(MachineNumber machine) const;
   void announce(const Transaction& transaction);
 
   void campaign(MachineNumber machine);

@@ -61,11 +61,15 @@ void Members::advance(const GangName& name) {
 
 // Returns whether the gang can compute now. Otherwise its members wait, or fail.
 bool Members::hold_together(Gang& gang) {
+  const auto hangs = [&](Rank rank) {
+    return world_.machines[gang.members[rank]].work_hung_until > world_.now();
+  };
   bool whole = true, broken = false;
   for (Rank rank = 0; rank < gang.members.size(); ++rank) {
     const Enlistment* one = member(gang, rank);
     broken |= gang.nonces[rank] != 0 && (!one || one->report.failure);
-    whole &= one && world_.awake(gang.members[rank]) && unlinked(gang, rank).empty();
+    whole &=
+        one && world_.awake(gang.members[rank]) && !hangs(rank) && unlinked(gang, rank).empty();
   }
   if (whole && !broken) {
     gang.formed = true;
@@ -74,7 +78,7 @@ bool Members::hold_together(Gang& gang) {
   const bool timed_out = !gang.formed && world_.now() - gang.began_at >= kFormingTimeout;
   for (Rank rank = 0; rank < gang.members.size(); ++rank) {
     Enlistment* one = member(gang, rank);
-    if (!one || one->report.failure || !world_.awake(gang.members[rank])) continue;
+    if (!one || one->report.failure || !world_.awake(gang.members[rank]) || hangs(rank)) continue;
     one->report.waiting = gang.formed ? world_.now() - gang.moved_at : Seconds{};
     if (!broken && !timed_out) continue;
     one->report.failure =

@@ -19,6 +19,7 @@ constexpr Seconds kTick{0.25};
 }  // namespace
 
 void Cluster::campaign(MachineNumber machine) {
+  if (roles_hang(machine)) return;
   Process& process = processes_[machine];
   const LiveNode& self = world_.machines[machine].self;
   try {
@@ -37,6 +38,7 @@ void Cluster::campaign(MachineNumber machine) {
 void Cluster::allocate(MachineNumber machine) {
   Process& process = processes_[machine];
   if (!process.book || process.allocating || !world_.reaches_ledger(machine)) return;
+  if (roles_hang(machine)) return;
   Queue queue;
   ledger_.scan(job_keys::kQueue, [&](Entry entry) {
     queue[job_keys::job_in(entry.key, job_keys::kQueue)] = decode<QueueEntry>(entry.value);
@@ -106,7 +108,8 @@ void Cluster::take_office(MachineNumber machine, const JobId& job, const Entry& 
 void Cluster::keep_time(MachineNumber machine, const JobId& job, std::uint64_t term) {
   world_.on(machine, kTick, [=, this] {
     if (!in_office(machine, job, term)) return;
-    handle(machine, job, [&](Coordinator& it) { it.on_tick(world_.now()); });
+    if (!roles_hang(machine))
+      handle(machine, job, [&](Coordinator& it) { it.on_tick(world_.now()); });
     keep_time(machine, job, term);
   });
 }
@@ -130,7 +133,9 @@ void Cluster::handle(MachineNumber machine, const JobId& job, const CoordinatorE
     members_.on_discard(discard.checkpoint);
   }
   if (!actions.write) return;
-  world_.on(machine, kLedgerLatency,
+  const Seconds hang =
+      std::max(world_.machines[machine].roles_hung_until - world_.now(), Seconds{});
+  world_.on(machine, hang + kLedgerLatency,
             [=, this, term = post.term, write = std::move(*actions.write)] {
               const Outcome outcome = world_.commit_from(machine, write);
               if (!in_office(machine, job, term)) return;

@@ -21,9 +21,10 @@ JobShape random_shape(World& world, std::size_t nodes) {
   return shape;
 }
 
-void plan_job(Cluster& cluster, std::map<JobId, std::set<JobState>>& allowed_ends) {
+void plan_job(Cluster& cluster, std::size_t nodes,
+              std::map<JobId, std::set<JobState>>& allowed_ends) {
   World& world = cluster.world();
-  const JobShape shape = random_shape(world, world.machines.size());
+  const JobShape shape = random_shape(world, nodes);
   const Nature nature{shape.steps() / shape.work.count(), world.chance(0.05)};
   const JobId job = cluster.submit(world.chance(0.5) ? "one" : "another", shape, nature);
   allowed_ends[job] = {nature.poisoned ? JobState::kFailed : JobState::kDone};
@@ -32,11 +33,15 @@ void plan_job(Cluster& cluster, std::map<JobId, std::set<JobState>>& allowed_end
   world.after(Seconds{world.uniform(0, 5)}, [&cluster, job] { cluster.cancel(job); });
 }
 
+// The low numbers hold the roles, and are lent first.
+MachineNumber random_victim(World& world) {
+  return world.below(world.chance(0.5) ? 3 : world.machines.size());
+}
+
 void strike_at_random(Cluster& cluster) {
   World& world = cluster.world();
   const auto fault = static_cast<Fault>(world.below(kFaults));
-  // The low numbers hold the roles, and are lent first.
-  const MachineNumber victim = world.below(world.chance(0.5) ? 3 : world.machines.size());
+  const MachineNumber victim = random_victim(world);
   const MachineNumber other = world.below(world.machines.size());
   strike(cluster, fault, victim, other, Seconds{world.uniform(0.1, kLongestFaultSeconds)});
 }
@@ -51,6 +56,41 @@ void require_nothing_left(Ledger& ledger) {
        {"jobs/queue/", "jobs/loan/", "jobs/duty/", "jobs/gangs/", "jobs/work/"}) {
     ledger.scan(prefix, [](Entry entry) { throw Bug("{} was left behind", entry.key); });
   }
+}
+
+ClusterSettings settings_for(std::uint64_t seed, std::function<void(Transaction&)> sabotage) {
+  return {.seed = seed,
+          .nodes = 5 + seed % 4,
+          .checkpoint_interval = seed % 3 ? std::optional(Seconds{2}) : std::nullopt,
+          .sabotage = std::move(sabotage)};
+}
+
+// No job needs more than `lasting_nodes`.
+Checksum run_storm(Cluster& cluster, std::size_t lasting_nodes) {
+  World& world = cluster.world();
+  world.weather = random_weather(world);
+  std::map<JobId, std::set<JobState>> allowed_ends;
+  for (auto jobs = 1 + world.below(4); jobs > 0; --jobs) {
+    world.after(Seconds{world.uniform(0, 8)},
+                [&] { plan_job(cluster, lasting_nodes, allowed_ends); });
+  }
+  for (auto faults = 1 + world.below(8); faults > 0; --faults) {
+    world.after(Seconds{world.uniform(0, kStormSeconds)}, [&] { strike_at_random(cluster); });
+  }
+  cluster.run_until([] { return false; }, Seconds{kStormSeconds});
+
+  world.weather = {};
+  cluster.run_until([&] { return cluster.all_ended(); }, kTimeToFinish);
+  for (const auto& [id, job] : cluster.checker().jobs()) {
+    require(job.end.has_value(), "job {} is stuck at step {} of {}", id, job.progress.steps_done,
+            job.shape.steps());
+    require(allowed_ends.at(id).contains(job.end->state), "job {} ended as {}: {}", id,
+            name_of(job.end->state), job.end->reason);
+  }
+  // Long enough for every fault to end, and for every late message and transaction to land.
+  cluster.run_until([] { return false; }, Seconds{kLongestFaultSeconds + 5});
+  require_nothing_left(cluster.ledger());
+  return cluster.checker().trace();
 }
 
 }  // namespace
@@ -89,37 +129,34 @@ void strike(Cluster& cluster, Fault fault, MachineNumber victim, MachineNumber o
     case Fault::kDamageWire:
       machine.damaging_until = until;
       return;
+    case Fault::kHangWork:
+      machine.work_hung_until = std::max(machine.work_hung_until, until);
+      return;
+    case Fault::kHangRoles:
+      machine.roles_hung_until = std::max(machine.roles_hung_until, until);
+      return;
   }
 }
 
 Checksum run_schedule(std::uint64_t seed, std::function<void(Transaction&)> sabotage) {
-  Cluster cluster({.seed = seed,
-                   .nodes = 5 + seed % 4,
-                   .checkpoint_interval = seed % 3 ? std::optional(Seconds{2}) : std::nullopt,
-                   .sabotage = std::move(sabotage)});
-  World& world = cluster.world();
-  world.weather = random_weather(world);
-  std::map<JobId, std::set<JobState>> allowed_ends;
-  for (auto jobs = 1 + world.below(4); jobs > 0; --jobs) {
-    world.after(Seconds{world.uniform(0, 8)}, [&] { plan_job(cluster, allowed_ends); });
-  }
-  for (auto faults = 1 + world.below(8); faults > 0; --faults) {
-    world.after(Seconds{world.uniform(0, kStormSeconds)}, [&] { strike_at_random(cluster); });
-  }
-  cluster.run_until([] { return false; }, Seconds{kStormSeconds});
+  Cluster cluster(settings_for(seed, std::move(sabotage)));
+  return run_storm(cluster, cluster.world().machines.size());
+}
 
-  world.weather = {};
-  cluster.run_until([&] { return cluster.all_ended(); }, kTimeToFinish);
-  for (const auto& [id, job] : cluster.checker().jobs()) {
-    require(job.end.has_value(), "job {} is stuck at step {} of {}", id, job.progress.steps_done,
-            job.shape.steps());
-    require(allowed_ends.at(id).contains(job.end->state), "job {} ended as {}: {}", id,
-            name_of(job.end->state), job.end->reason);
+Checksum run_schedule_with_hangs(std::uint64_t seed) {
+  Cluster cluster(settings_for(seed, {}));
+  World& world = cluster.world();
+  const auto hang_for = [&](Seconds time) {
+    world.after(Seconds{world.uniform(0, kStormSeconds)}, [&, time] {
+      const Fault fault = world.chance(0.5) ? Fault::kHangWork : Fault::kHangRoles;
+      strike(cluster, fault, random_victim(world), 0, time);
+    });
+  };
+  hang_for(2 * kTimeToFinish);
+  for (auto hangs = world.below(3); hangs > 0; --hangs) {
+    hang_for(Seconds{world.uniform(0.1, kLongestFaultSeconds)});
   }
-  // Long enough for every fault to end, and for every late message and transaction to land.
-  cluster.run_until([] { return false; }, Seconds{kLongestFaultSeconds + 5});
-  require_nothing_left(cluster.ledger());
-  return cluster.checker().trace();
+  return run_storm(cluster, world.machines.size() - 1);
 }
 
 }  // namespace harrow::simulation

@@ -16,6 +16,8 @@ enum class Fault {
   kFillDisk,
   kLoseCheckpoints,
   kDamageWire,  // Its short calls get through, but no bulk data does.
+  kHangWork,
+  kHangRoles,
 };
 // Those that schedules draw from.
 inline constexpr int kFaults = static_cast<int>(Fault::kLoseCheckpoints) + 1;
@@ -26,5 +28,7 @@ void strike(Cluster& cluster, Fault fault, MachineNumber victim, MachineNumber o
 // Runs the schedule of `seed`. Throws Bug if a promise is broken, or if a job does not end as it
 // should once the faults have stopped. Returns a checksum of all that the ledger saw.
 Checksum run_schedule(std::uint64_t seed, std::function<void(Transaction&)> sabotage = {});
+// The same, with threads that hang for a while, and one that hangs for good.
+Checksum run_schedule_with_hangs(std::uint64_t seed);
 
 }  // namespace harrow::simulation

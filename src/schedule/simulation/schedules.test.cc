@@ -25,19 +25,27 @@ std::uint64_t setting(const char* name, std::uint64_t usual) {
 }
 
 // To replay one seed with its log: HARROW_FIRST_SEED=123 HARROW_SCHEDULES=1.
-TEST_F(Simulation, TenThousandFaultSchedulesKeepEveryPromiseAndFinishEveryJob) {
+void for_each_seed(std::uint64_t usual_count, const std::function<void(std::uint64_t)>& run) {
   const std::uint64_t first = setting("HARROW_FIRST_SEED", 0);
-  const std::uint64_t count = setting("HARROW_SCHEDULES", 10'000);
+  const std::uint64_t count = setting("HARROW_SCHEDULES", usual_count);
   if (count == 1) spdlog::set_level(spdlog::level::debug);
   std::atomic<std::uint64_t> next = first;
   std::vector<std::jthread> threads(std::clamp(std::thread::hardware_concurrency(), 1u, 8u));
   for (std::jthread& thread : threads) {
     thread = std::jthread([&] {
       for (std::uint64_t seed; (seed = next++) < first + count;) {
-        EXPECT_NO_THROW(run_schedule(seed)) << "seed " << seed;
+        EXPECT_NO_THROW(run(seed)) << "seed " << seed;
       }
     });
   }
+}
+
+TEST_F(Simulation, TenThousandFaultSchedulesKeepEveryPromiseAndFinishEveryJob) {
+  for_each_seed(10'000, [](std::uint64_t seed) { run_schedule(seed); });
+}
+
+TEST_F(Simulation, SchedulesWithAThreadThatHangsForGoodFinishEveryJob) {
+  for_each_seed(2'000, run_schedule_with_hangs);
 }
 
 TEST_F(Simulation, ASeedReplaysExactly) {
@@ -104,6 +112,7 @@ TEST_F(Simulation, AJobResumesFromItsCheckpointWithinAMinuteOfAnyOneFault) {
       {"isolated", Fault::kIsolate}, {"cut from nodes", Fault::kCutFromNodes},
       {"muted", Fault::kMute},       {"cut from the ledger", Fault::kCutFromLedger},
       {"one link", Fault::kCutLink}, {"damaging", Fault::kDamageWire},
+      {"hung", Fault::kHangWork},
   };
   for (const auto& [name, fault] : faults) {
     std::vector<double> times;

@@ -22,7 +22,9 @@ struct Machine {
   Seconds paused_until{};
   Seconds off_ledger_until{};
   Seconds disk_full_until{};
-  Seconds damaging_until{};  // Its network damages bulk data.
+  Seconds damaging_until{};    // Its network damages bulk data.
+  Seconds work_hung_until{};   // It reports, and claims to wait for nobody, but computes nothing.
+  Seconds roles_hung_until{};  // Its allocator's and coordinators' loops stand still.
 };
 
 // The chance of each, for each message or transaction.

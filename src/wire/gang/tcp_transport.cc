@@ -7,6 +7,7 @@
 #include <condition_variable>
 #include <thread>
 
+#include "base/vitals/duty.h"
 #include "wire/gang/channel.h"
 #include "wire/watcher.h"
 
@@ -49,6 +50,7 @@ class TcpTransport : public Transport {
     thread_ = std::thread([this] {
       pthread_setname_np(pthread_self(), "gang");
       wake_without_interrupting();
+      const vitals::Duty duty;
       const auto keep_running = boost::asio::make_work_guard(loop_);
       loop_.run();
     });

@@ -1,0 +1,121 @@
+#include "base/vitals/diagnosis.h"
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "base/file.h"
+#include "base/vitals/tunables.h"
+
+namespace harrow::vitals {
+namespace {
+
+using State = ThreadSample::State;
+using testing::HasSubstr;
+
+class Vitals : public testing::Test {
+ protected:
+  // The ailment after `time`, in which `thread_` changes like this between two looks.
+  std::string after(
+      Seconds time, const std::function<void()>& change = [] {}) {
+    for (const Seconds end = now_ + time; now_ < end; change()) {
+      diagnosis_.look({thread_}, now_ += kLookInterval);
+    }
+    return diagnosis_.ailment();
+  }
+
+  // The same for real threads, with the clock made up. Waits until a thread has begun to hang.
+  std::string ailment_of_this_process() {
+    for (int looks = 0; looks < 20'000 && diagnosis_.ailment().empty(); ++looks) {
+      diagnosis_.look(sample_threads(), now_ += kLookInterval);
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+    return diagnosis_.ailment();
+  }
+
+  Diagnosis diagnosis_;
+  ThreadSample thread_{.id = 7, .name = "compute", .pulse = Pulse{}};
+  Seconds now_{};
+};
+
+constexpr Seconds kHour{3600}, kSoon = kHungAfter + 2 * kLookInterval;
+
+TEST_F(Vitals, AStarvedThreadALongStepAndALongWaitAreNotHangs) {
+  EXPECT_EQ(after(kHour), "");
+  EXPECT_EQ(after(kHour, [&] { thread_.cpu += kLookInterval; }), "");
+  thread_.state = State::kAsleep;
+  thread_.pulse->waiting = true;
+  EXPECT_EQ(after(kHour), "");
+  thread_.pulse.reset();
+  EXPECT_EQ(after(kHour), "");
+}
+
+TEST_F(Vitals, ADiskIsHungIfItOnlyCrawls) {
+  thread_.state = State::kHeld;
+  EXPECT_EQ(after(kHour, [&] { ++thread_.pulse->beats; }), "");
+  EXPECT_THAT(after(kSoon, [&] { thread_.cpu += Seconds{1e-4}; }), HasSubstr("disk"));
+}
+
+TEST_F(Vitals, ALoopThatSpinsIsHung) {
+  thread_.pulse->most_cpu_per_beat = kHungAfter;
+  const auto run = [&] { thread_.cpu += kLookInterval; };
+  EXPECT_EQ(after(kHour, [&] { run(), ++thread_.pulse->beats; }), "");
+  EXPECT_THAT(after(kSoon + kLookInterval, run), HasSubstr("without getting anywhere"));
+}
+
+TEST_F(Vitals, APauseOfTheWholeProcessIsNotAHang) {
+  thread_.state = State::kHeld;
+  after(kLookInterval);
+  now_ += kHour;
+  EXPECT_EQ(after(kLookInterval), "");
+}
+
+TEST_F(Vitals, ANodeThatHangsAgainStaysAwayForLonger) {
+  for (Seconds away = kFirstProbation; away <= kLongestProbation; away *= 2) {
+    thread_.state = State::kStopped;
+    EXPECT_THAT(after(kSoon), HasSubstr("7 (compute) was stopped"));
+    thread_.state = State::kRunnable;
+    EXPECT_NE(after(away - kLookInterval), "");
+    EXPECT_EQ(after(kLookInterval), "");
+  }
+}
+
+TEST_F(Vitals, ARealDeadlockIsFound) {
+  std::mutex mutex;
+  std::unique_lock held(mutex);
+  const std::jthread thread([&] {
+    const Duty duty;
+    const std::lock_guard lock(mutex);
+  });
+  EXPECT_THAT(ailment_of_this_process(), HasSubstr("waited for a lock"));
+  held.unlock();
+}
+
+// Opening a pipe sleeps as a call to a file system in user space does.
+TEST_F(Vitals, ARealCallThatNeverReturnsIsFoundOnAnyThread) {
+  const TemporaryFolder folder;
+  const Path pipe = folder.path() / "pipe";
+  ASSERT_EQ(::mkfifo(pipe.c_str(), 0600), 0);
+  const std::jthread thread([&] { File::open(pipe); });
+  EXPECT_THAT(ailment_of_this_process(), HasSubstr("waited for a disk"));
+  ::close(::open(pipe.c_str(), O_WRONLY));
+}
+
+TEST_F(Vitals, ALargeFileBeatsAsItIsWrittenAndSynced) {
+  const TemporaryFolder folder;
+  const Duty duty;
+  const auto beats = [] { return read_pulses().at(::gettid()).beats; };
+  File file = File::create(folder.path() / "large");
+  file.write(0, std::vector<std::byte>(3 * kBytesPerBeat));
+  EXPECT_EQ(beats(), 3u);
+  file.sync();
+  EXPECT_GE(beats(), 6u);
+}
+
+}  // namespace
+}  // namespace harrow::vitals

@@ -1,0 +1,58 @@
+// What a thread says about itself, so that a hang can be told from a rest. The kernel shows that a
+// thread is stopped or waits for a disk, but a deadlock looks like idleness, and a crawl like work.
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+#include <map>
+
+#include "base/units.h"
+
+namespace harrow::vitals {
+
+struct Pulse {
+  std::uint64_t beats = 0;
+  bool waiting = false;
+  Seconds most_cpu_per_beat = Seconds::max();
+};
+
+// While this lives, others depend on its thread. The thread promises never to sleep on a lock or a
+// condition for kHungAfter unless it is Waiting, and not to spend that long on a disk between two
+// beats. A loop with short rounds can also bound the processor time between two beats.
+class Duty {
+ public:
+  explicit Duty(Seconds most_cpu_per_beat = Seconds::max());
+  Duty(const Duty&) = delete;
+  ~Duty();
+
+ private:
+  friend class Waiting;
+  friend void beat();
+  friend void count_file_bytes(Bytes);
+  friend std::map<pid_t, Pulse> read_pulses();
+
+  const Seconds most_cpu_per_beat_;
+  std::atomic<std::uint64_t> beats_ = 0;
+  std::atomic<bool> waiting_ = false;
+  Bytes file_bytes_ = 0;  // Since they last made a beat.
+};
+
+// The rest do nothing on a thread that is not on duty.
+
+// A wait, of any length, for another thread or node that is watched in its own right.
+class Waiting {
+ public:
+  Waiting();
+  Waiting(const Waiting&) = delete;
+  ~Waiting();
+};
+
+// The calling thread has got somewhere.
+void beat();
+void count_file_bytes(Bytes moved);
+
+// Of the threads on duty, by their ids.
+std::map<pid_t, Pulse> read_pulses();
+
+}  // namespace harrow::vitals

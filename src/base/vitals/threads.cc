@@ -1,0 +1,107 @@
+#include "base/vitals/threads.h"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+#include <charconv>
+#include <ctime>
+#include <filesystem>
+
+namespace harrow::vitals {
+namespace {
+
+using State = ThreadSample::State;
+
+// Empty if the thread has ended.
+std::string start_of(const std::filesystem::path& file) {
+  const int descriptor = ::open(file.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return "";
+  std::array<char, 64> text;
+  const ssize_t count = ::read(descriptor, text.data(), text.size());
+  ::close(descriptor);
+  return std::string(text.data(), std::max<ssize_t>(count, 0));
+}
+
+// The kernel's name for a thread's clock. pthread_getcpuclockid would need the thread's handle.
+std::optional<Seconds> cpu_time(pid_t thread) {
+  constexpr unsigned kExactTimeOfOneThread = 6;
+  const auto clock = static_cast<clockid_t>(~unsigned(thread) << 3 | kExactTimeOfOneThread);
+  timespec time;
+  if (::clock_gettime(clock, &time) != 0) return std::nullopt;
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+// A thread that waits for a file system in user space sleeps like an idle one. Its call tells.
+State state_in_call(const std::string& call) {
+  long number = 0;
+  if (std::from_chars(call.data(), call.data() + call.size(), number).ec != std::errc()) {
+    return State::kRunnable;
+  }
+  switch (number) {
+    case SYS_futex:
+    case SYS_nanosleep:
+    case SYS_clock_nanosleep:
+      return State::kAsleep;
+#ifdef SYS_poll  // Newer architectures have only the later forms.
+    case SYS_poll:
+    case SYS_select:
+    case SYS_epoll_wait:
+#endif
+    case SYS_ppoll:
+    case SYS_pselect6:
+    case SYS_epoll_pwait:
+    case SYS_rt_sigtimedwait:
+    case SYS_wait4:
+    case SYS_waitid:
+    case SYS_restart_syscall:  // A timed wait, after the process was paused.
+      return State::kListening;
+    default:
+      return State::kHeld;
+  }
+}
+
+State state_of(char letter, const std::filesystem::path& folder) {
+  switch (letter) {
+    case 'S':
+      return state_in_call(start_of(folder / "syscall"));
+    case 'D':
+      return State::kHeld;
+    case 'T':
+    case 't':
+      return State::kStopped;
+    default:
+      return State::kRunnable;
+  }
+}
+
+// Its stat begins "123 (name) S".
+std::optional<ThreadSample> sample_thread(const std::filesystem::path& folder) {
+  const std::string stat = start_of(folder / "stat");
+  const std::size_t open = stat.find('('), close = stat.rfind(") ");
+  if (close == std::string::npos) return std::nullopt;
+  const pid_t id = std::stoi(stat);
+  const std::optional<Seconds> cpu = cpu_time(id);
+  if (!cpu) return std::nullopt;
+  return ThreadSample{id, stat.substr(open + 1, close - open - 1),
+                      state_of(stat[close + 2], folder), *cpu};
+}
+
+}  // namespace
+
+std::vector<ThreadSample> sample_threads() {
+  const std::map<pid_t, Pulse> pulses = read_pulses();
+  std::vector<ThreadSample> samples;
+  std::error_code error;
+  for (std::filesystem::directory_iterator task("/proc/self/task", error);
+       !error && task != end(task); task.increment(error)) {
+    std::optional<ThreadSample> sample = sample_thread(task->path());
+    if (!sample) continue;
+    if (pulses.contains(sample->id)) sample->pulse = pulses.at(sample->id);
+    samples.push_back(std::move(*sample));
+  }
+  return samples;
+}
+
+}  // namespace harrow::vitals

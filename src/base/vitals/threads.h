@@ -1,0 +1,31 @@
+// This process's threads, as the kernel sees them. Looking touches no disk.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/vitals/duty.h"
+
+namespace harrow::vitals {
+
+struct ThreadSample {
+  enum class State {
+    kRunnable,   // Whether or not it gets a processor.
+    kListening,  // For sockets, signals or a child.
+    kAsleep,     // On a lock, a condition or a timer.
+    kHeld,       // In any other call, which means a disk.
+    kStopped,    // By a debugger, say.
+  };
+
+  pid_t id = 0;
+  std::string name;
+  State state = State::kRunnable;
+  Seconds cpu{};
+  std::optional<Pulse> pulse;  // If it is on duty.
+};
+
+// Leaves out what the system does not show.
+std::vector<ThreadSample> sample_threads();
+
+}  // namespace harrow::vitals

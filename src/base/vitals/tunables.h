@@ -1,0 +1,23 @@
+// When a thread counts as hung. None of this bears on safety: a mistake costs only time.
+#pragma once
+
+#include "base/units.h"
+
+namespace harrow::vitals {
+
+// Longer than a busy disk keeps a sync waiting, and than any timed wait of a thread on duty. Short
+// enough to leave 40 of the promised 60 s for a restore.
+inline constexpr Seconds kHungAfter{15};
+// A thread is hung only if ten looks in a row find it so.
+inline constexpr Seconds kLookInterval{1.5};
+
+// Moving this much to or from a file is a beat. So a disk under about 280 kB/s counts as hung.
+inline constexpr Bytes kBytesPerBeat = 4 * MiB;
+
+// A node stays away this long after a hang, doubled for each repeat up to the second time, so that
+// a crawling disk does not stall one gang after another. The third time forgives all repeats.
+inline constexpr Seconds kFirstProbation{4};
+inline constexpr Seconds kLongestProbation{32};
+inline constexpr Seconds kForgiveAfter{300};
+
+}  // namespace harrow::vitals

@@ -1,0 +1,37 @@
+#include "node/care/hang_watch.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include "base/vitals/diagnosis.h"
+#include "base/vitals/tunables.h"
+#include "ledger/rest.h"
+
+namespace harrow {
+
+HangWatch::HangWatch() : thread_([this](std::stop_token stop) { watch(stop); }) {}
+
+std::string HangWatch::ailment() const {
+  const std::lock_guard lock(mutex_);
+  // This object's thread may be the one that hangs.
+  const bool overdue = Clock::now() - looked_at_ > vitals::kHungAfter;
+  if (found_.empty() && !overdue) return "";
+  return fmt::format("this node has withdrawn, since {}; try another",
+                     found_.empty() ? "its watch for hangs stood still" : found_);
+}
+
+void HangWatch::watch(std::stop_token stop) {
+  pthread_setname_np(pthread_self(), "hang-watch");
+  vitals::Diagnosis diagnosis;
+  while (rest(vitals::kLookInterval, stop)) {
+    diagnosis.look(vitals::sample_threads(), Clock::now().time_since_epoch());
+    std::unique_lock lock(mutex_);
+    looked_at_ = Clock::now();
+    if (found_ == diagnosis.ailment()) continue;
+    found_ = diagnosis.ailment();
+    lock.unlock();
+    if (!diagnosis.ailment().empty()) spdlog::error("this node hangs: {}", diagnosis.ailment());
+  }
+}
+
+}  // namespace harrow

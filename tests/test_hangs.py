@@ -1,0 +1,136 @@
+"""One thread or one disk hangs for good, while the rest of its node carries on."""
+
+import contextlib
+import ctypes
+import os
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+import harrow
+
+from .networks import random_network
+from .support import PATIENCE_SECONDS, assert_right, eventually, request, solve, strip, submit
+
+PROMISED_SECONDS = 60
+LIBC = ctypes.CDLL(None, use_errno=True)
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT, WAIT_FOR_THREADS = 17, 0x4206, 0x4207, 0x40000000
+FAN_CLOEXEC, FAN_CLASS_CONTENT, FAN_MARK_ADD, AT_FDCWD = 1, 4, 1, -100
+FAN_OPEN_PERM, FAN_EVENT_ON_CHILD = 0x10000, 0x8000000
+
+
+@pytest.fixture
+def cluster():
+    with harrow.LocalCluster(nodes=7, memory="64MiB", checkpoint_seconds=0.5) as cluster:
+        yield cluster
+
+
+def skip_if_refused(result: int, what: str) -> int:
+    if result < 0:
+        pytest.skip(f"{what} is refused here: {os.strerror(ctypes.get_errno())}")
+    return result
+
+
+@contextlib.contextmanager
+def stopped_thread(node: harrow.Node, name: str) -> Iterator[None]:
+    """The oldest of that name: threads inherit the name of the one that starts them."""
+    names = Path(f"/proc/{node.pid}/task").glob("*/comm")
+    thread = next(int(file.parent.name) for file in names if file.read_text().strip() == name)
+    skip_if_refused(LIBC.ptrace(PTRACE_SEIZE, thread, None, None), "ptrace")
+    try:
+        LIBC.ptrace(PTRACE_INTERRUPT, thread, None, None)
+        os.waitpid(thread, WAIT_FOR_THREADS)
+        yield
+    finally:
+        LIBC.ptrace(PTRACE_DETACH, thread, None, None)
+
+
+@contextlib.contextmanager
+def hung_disk(folder: Path) -> Iterator[None]:
+    """Opening a file in `folder` waits for our permission, which we never give."""
+    gate = skip_if_refused(LIBC.fanotify_init(FAN_CLOEXEC | FAN_CLASS_CONTENT, 0), "fanotify")
+    try:
+        events = ctypes.c_uint64(FAN_OPEN_PERM | FAN_EVENT_ON_CHILD)
+        marked = LIBC.fanotify_mark(gate, FAN_MARK_ADD, events, AT_FDCWD, bytes(folder))
+        skip_if_refused(marked, "fanotify")
+        yield
+    finally:
+        os.close(gate)
+
+
+def layout_of(cluster: harrow.LocalCluster, node: harrow.Node) -> dict:
+    return next(entry for entry in cluster.layout["nodes"] if entry["id"] == node.id)
+
+
+def logged(cluster: harrow.LocalCluster, text: str) -> harrow.Node:
+    nodes = cluster.client().nodes()
+    return next(node for node in nodes if text in Path(layout_of(cluster, node)["log"]).read_text())
+
+
+def gang_with_a_checkpoint(client: harrow.Client, job: harrow.Job) -> list[harrow.Node]:
+    (gang,) = eventually(lambda: [gang for gang in job.status().gangs if gang.checkpoint_step])
+    return [node for node in client.nodes() if node.id in gang.nodes]
+
+
+def assert_resumes_without(job: harrow.Job, *hung: harrow.Node) -> None:
+    def resumed() -> bool:
+        status = job.status()
+        assert not status.ended, "the job is too short for this test"
+        return any(
+            gang.resumed_at
+            and gang.current_step > gang.resumed_at
+            and not {node.id for node in hung} & set(gang.nodes)
+            for gang in status.gangs
+        )
+
+    began = time.monotonic()
+    while not resumed():
+        assert time.monotonic() - began < PROMISED_SECONDS, "the job stands still"
+        time.sleep(0.05)
+    print(f"resumed after {time.monotonic() - began:.1f} s")
+
+
+def absent(client: harrow.Client) -> set[str]:
+    return {node.id for node in client.nodes() if not node.alive}
+
+
+def test_members_with_a_hung_thread_are_left_out_until_it_goes_on(cluster, client):
+    problem = strip(10, 100)
+    job = submit(client, problem, gang_size=4)
+    *_, one, other = gang_with_a_checkpoint(client, job)
+    with stopped_thread(one, "compute"), stopped_thread(other, "gang"):
+        assert_resumes_without(job, one, other)
+        eventually(lambda: absent(client) == {one.id, other.id})
+        reply = request(cluster, "GET", "/v1/health", cluster.addresses.index(one.address))
+        assert reply.status_code == 503 and "(compute) was stopped" in reply.text
+    assert_right(problem, job.result(PATIENCE_SECONDS))
+    eventually(lambda: not absent(client))
+
+
+def test_a_hung_coordinator_and_a_hung_allocator_lose_their_offices(cluster, client):
+    problem = strip(10, 100)
+    job = submit(client, problem, gang_size=4)
+    gang_with_a_checkpoint(client, job)
+    coordinator, allocator = logged(cluster, "coordinating"), logged(cluster, "allocating")
+    with stopped_thread(coordinator, "coordinator"), stopped_thread(allocator, "allocator"):
+        assert_resumes_without(job, coordinator, allocator)
+        solve(client, random_network(0))
+    assert_right(problem, job.result(PATIENCE_SECONDS))
+
+
+def test_a_hung_disk_holds_up_neither_its_gang_nor_a_submission(cluster, client):
+    problem, small = strip(10, 100), random_network(0)
+    job = submit(client, problem, gang_size=4)
+    victim = gang_with_a_checkpoint(client, job)[-1]
+    scratch = Path(layout_of(cluster, victim)["data"], "store", "scratch")
+    with ThreadPoolExecutor() as pool, hung_disk(scratch):
+        sent_to_the_victim = pool.submit(submit, cluster.client(victim.id, patience=1), small)
+        assert_resumes_without(job, victim)
+        with pytest.raises(harrow.Unavailable, match="waited for a disk"):
+            sent_to_the_victim.result(PROMISED_SECONDS)
+        solve(client, small)
+        assert_right(problem, job.result(PATIENCE_SECONDS))
+    eventually(lambda: not absent(client))
