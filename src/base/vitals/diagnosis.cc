@@ -18,14 +18,12 @@ bool has_advanced(const ThreadSample& before, const ThreadSample& after) {
 }
 
 bool is_stuck(const ThreadSample& before, const ThreadSample& after) {
-  const bool has_run = after.cpu != before.cpu;
   switch (after.state) {
     case State::kStopped:
-      return !has_run;
     case State::kHeld:
       return !has_advanced(before, after);
     case State::kAsleep:
-      return !has_run && after.pulse && !after.pulse->waiting;
+      return after.cpu == before.cpu && after.pulse && !after.pulse->waiting;
     default:
       return false;
   }

@@ -2,7 +2,7 @@
 // no clock. A thread is hung when, at every look for kHungAfter, it was
 //
 //   stopped, or held by a disk, and had not run;
-//   on duty, and held by a disk with no beat, however often it ran; or
+//   on duty, and stopped or held with no beat, however often it ran; or
 //   on duty, and asleep without Waiting, and had not run.
 //
 // So is one that has spent more processor time without a beat than its duty allows. A thread that

@@ -61,6 +61,11 @@ TEST_F(Vitals, ADiskIsHungIfItOnlyCrawls) {
   EXPECT_THAT(after(kSoon, [&] { thread_.cpu += Seconds{1e-4}; }), HasSubstr("disk"));
 }
 
+TEST_F(Vitals, SoIsAThreadThatIsStoppedAgainAndAgain) {
+  thread_.state = State::kStopped;
+  EXPECT_THAT(after(kSoon, [&] { thread_.cpu += Seconds{1e-4}; }), HasSubstr("stopped"));
+}
+
 TEST_F(Vitals, ALoopThatSpinsIsHung) {
   thread_.pulse->most_cpu_per_beat = kHungAfter;
   const auto run = [&] { thread_.cpu += kLookInterval; };

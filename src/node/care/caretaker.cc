@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/vitals/duty.h"
 #include "node/care/policy.h"
 #include "node/tunables.h"
 #include "schedule/peers.h"
@@ -26,6 +27,7 @@ Caretaker::Caretaker(const NodeParts& parts)
 
 void Caretaker::tend(std::stop_token stop) {
   if (!office_.hold()) return leave_office();
+  const vitals::Duty duty;
   if (!live_) {
     spdlog::info("taking care of repairs");
     checkpoints_.emplace(parts_, live_.emplace(parts_.ledger));
@@ -98,6 +100,7 @@ void Caretaker::scrub_some(const LiveNodes::Snapshot& live, std::stop_token stop
 
 bool Caretaker::repair(const BlobEntry& entry, const LiveNodes::Snapshot& live,
                        std::stop_token stop) {
+  vitals::beat();
   try {
     const auto holders =
         parts_.blobs.repair(stored_blob(entry.job, entry.blob), peers_of(live), stop);

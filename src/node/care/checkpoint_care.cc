@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/vitals/duty.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/rest.h"
 #include "node/care/policy.h"
@@ -37,6 +38,7 @@ CheckpointCare::CheckpointCare(const NodeParts& parts, const LiveNodes& live)
 
 // A checkpoint is only noted at first sight, since many are superseded before the second.
 void CheckpointCare::tend_all(std::stop_token stop) {
+  const vitals::Duty duty;
   std::map<CheckpointId, Inspection> seen;
   const auto visit = [&](Entry entry) {
     const auto manifest = decode<Manifest>(entry.value);

@@ -102,6 +102,7 @@ std::uint64_t Overseer::step_at(const Position& position) const {
 
 void Overseer::protect(Capture capture, const std::optional<CaptureFile>& file,
                        Clock::time_point began) {
+  const vitals::Duty duty;
   try {
     if (file) {
       capture.placement =
