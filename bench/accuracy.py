@@ -5,6 +5,7 @@ with an estimate above 1e-10. "Twice" counts the right answers that a second run
 """
 
 import argparse
+import re
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from typing import NamedTuple
@@ -13,9 +14,12 @@ import numpy as np
 
 import harrow
 
+from .workloads import lossy, sectors
 from .workloads.disguise import shuffle
-from .workloads.lossy import FAMILIES, Field, widen, with_slices
+from .workloads.lossy import Field, widen, with_slices
 
+FAMILIES = lossy.FAMILIES | sectors.FAMILIES
+FIELDS = ["real", "complex"]
 TOLERANCE = 1e-10
 MOST_DIGITS = 14
 SLICES = 128  # Rules out the second run that cheap jobs get.
@@ -62,13 +66,15 @@ def main() -> None:
     parser.add_argument("--trials", type=int, default=40)
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--narrow", action="store_true", help="in the planner's own order")
+    parser.add_argument("--families", default="", help="a regular expression for their names")
+    parser.add_argument("--fields", nargs="+", choices=FIELDS, default=FIELDS)
     arguments = parser.parse_args()
     columns = "misses | false alarms | twice"
-    print(f"| family | real: {columns} | complex: {columns} |")
+    print(f"| family | {' | '.join(f'{field}: {columns}' for field in arguments.fields)} |")
     with ProcessPoolExecutor(arguments.processes) as pool:
-        for family in FAMILIES:
+        for family in filter(re.compile(arguments.families).search, FAMILIES):
             scores = []
-            for field in ("real", "complex"):
+            for field in arguments.fields:
                 trial = partial(run_trial, family, field, arguments)
                 scores.append(score(list(pool.map(trial, range(arguments.trials)))))
             print(f"| {family} | {' | '.join(scores)} |", flush=True)

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 import harrow
-from bench.workloads import lossy
+from bench.workloads import lossy, sectors
 from bench.workloads.disguise import shuffle
 from bench.workloads.lattice import Lattice
 from bench.workloads.problem import Cost, Problem, Scaled
@@ -76,8 +76,25 @@ def test_a_lossy_chain_woven_into_a_shuffled_peps_raises_inexact(client, kind):
 
 
 def test_a_real_sector_that_no_single_bond_shows_raises_inexact(client):
-    problem = beyond_cheap(lossy.odd_parity(field_of("real"), 10))
+    problem = beyond_cheap(sectors.odd_parity(field_of("real"), 10))
     assert_wrong_and_says_so(problem, submit(client, problem, gang_size=5))
+
+
+@pytest.mark.parametrize(
+    "family", ["odd parity", "odd parity, broken by 1e-8", "Z3", "SU(2)", "damped circuit"]
+)
+def test_a_wide_complex_network_in_a_hidden_global_sector_raises_inexact(client, family):
+    problem = beyond_cheap(sectors.FAMILIES[family](field_of("complex"), 12))
+    assert_wrong_and_says_so(problem, submit(client, problem, gang_size=5))
+
+
+def test_a_sector_that_exact_zeros_enforce_is_right_and_runs_once():
+    field = field_of("complex")
+    field.unitary = lambda size: np.diag(np.exp(1j * field.rng.random(size)))
+    problem = beyond_cheap(sectors.odd_parity(field, 12))
+    result = contract(problem)
+    assert_right(problem, result)
+    assert result.stats.flops < 1.5 * planned_flops(problem)
 
 
 @pytest.mark.parametrize("field", FIELDS)
@@ -103,9 +120,16 @@ def test_loss_spread_over_a_job_of_65536_slices_raises_inexact(client, field):
     assert_wrong_and_says_so(problem, job)
 
 
+@pytest.mark.parametrize(("field", "runs"), [("real", 1), ("complex", 2)])
+def test_a_large_job_that_loses_little_in_a_hidden_sector_is_right(client, field, runs):
+    problem = beyond_cheap(lossy.second_eigenvector(field_of(field), 1))
+    result = solve(client, problem, gang_size=5)
+    assert round(result.stats.flops / planned_flops(problem)) == runs
+
+
 @pytest.mark.parametrize("field", FIELDS)
 def test_a_large_job_that_loses_little_is_right_and_runs_once(client, field):
-    problem = beyond_cheap(lossy.second_eigenvector(field_of(field), 1))
+    problem = beyond_cheap(sectors.odd_parity(field_of(field), 12, breaking=0.05))
     result = solve(client, problem, gang_size=5)
     assert result.stats.flops < 1.5 * planned_flops(problem)
 
@@ -126,7 +150,7 @@ def test_standard_networks_run_once(shape):
 
 
 def test_a_complex_sector_that_no_single_bond_shows_raises_inexact_if_it_is_narrow(client):
-    problem = lossy.odd_parity(field_of("complex"), 10)
+    problem = sectors.odd_parity(field_of("complex"), 10)
     problem = lossy.with_slices(lossy.widen(problem, 2), 65536)
     assert_wrong_and_says_so(problem, submit(client, problem, sliced_indices=["sliced"]))
 

@@ -158,17 +158,6 @@ def picked_later(field: Field, digits: float) -> Problem:
     return _with_leg(field, np.array([1, 10**-digits]), _riding(field, matrices), np.ones(2))
 
 
-def odd_parity(field: Field, digits: float) -> Problem:
-    """The Ising model above its critical point, in the sector that is odd under flipping all spins.
-    No single bond shows the sector."""
-    flip, field_weights = np.array([[0, 1], [1, 0]]), np.diag([1, 0.55])
-    gate = (np.eye(4) + 0.15 * np.kron(flip, flip)) @ np.kron(field_weights, field_weights)
-    wires = Wires([np.eye(2)[int(wire == WIDTH // 2)] for wire in range(WIDTH)], field.unitary)
-    for _ in range(round(4.5 * digits)):
-        wires.row(lambda: gate)
-    return wires.close([field.gaussian(2) for _ in range(WIDTH)])
-
-
 def woven_into_peps(field: Field, digits: float, lattice: Lattice, column: int) -> Problem:
     """A PEPS norm whose kets in one column are multiplied by a chain in its second eigenvector.
 
@@ -214,7 +203,6 @@ FAMILIES: dict[str, Callable[[Field, float], Problem]] = {
     "coupled sector": coupled_sector,
     "alternating signs": alternating_signs,
     "picked later": picked_later,
-    "odd parity": odd_parity,
     "Gaussian strip": gaussian_strip,
     "unitary strip": unitary_strip,
     "Gaussian gauges": gaussian_gauges,

@@ -4,6 +4,7 @@
 
 #include "execute/checks/probe.h"
 #include "execute/checks/rehearsal.h"
+#include "execute/checks/symmetry.h"
 #include "execute/checks/tunables.h"
 #include "network/leaf_file.h"
 
@@ -31,7 +32,8 @@ bool looks_ill_conditioned(const Plan& plan, LeafReader& leaves) {
   const double budget =
       std::max(kLeastProbeWork, kProbeWorkPerSecond * plan.prediction.time.count());
   return probe_amplification(plan.network, leaves, budget) > kSuspectAmplification ||
-         rehearse(plan.network, plan.path, leaves, budget) > kSuspectAmplification;
+         rehearse(plan.network, plan.path, leaves, budget) > kSuspectAmplification ||
+         hides_symmetry(plan.network, leaves, budget);
 }
 
 }  // namespace

@@ -2,37 +2,11 @@
 
 #include <algorithm>
 
+#include "execute/checks/axis.h"
 #include "execute/checks/tunables.h"
 
 namespace harrow {
 namespace {
-
-// One axis of a leaf. A *fibre* is the elements that differ along it alone.
-struct Axis {
-  std::uint64_t size = 0;
-  std::uint64_t stride = 0;
-
-  template <typename Visit>
-  void for_each_fibre(std::uint64_t elements, Visit visit) const {
-    for (std::uint64_t outer = 0; outer < elements; outer += size * stride) {
-      for (std::uint64_t start = outer; start < outer + stride; ++start) visit(start);
-    }
-  }
-};
-
-void apply_state(std::span<const Complex> state, Axis axis, std::span<Complex> values) {
-  std::vector<Complex> fibre(axis.size);
-  axis.for_each_fibre(values.size(), [&](std::uint64_t start) {
-    std::ranges::fill(fibre, 0);
-    for (std::uint64_t row = 0; row < axis.size; ++row) {
-      const Complex value = values[start + row * axis.stride];
-      for (std::uint64_t i = 0; i < axis.size; ++i) {
-        fibre[i] += times(value, state[row * axis.size + i]);
-      }
-    }
-    for (std::uint64_t i = 0; i < axis.size; ++i) values[start + i * axis.stride] = fibre[i];
-  });
-}
 
 void apply_diagonal(std::span<const Complex> state, Axis axis, std::span<Complex> values) {
   axis.for_each_fibre(values.size(), [&](std::uint64_t start) {
@@ -40,21 +14,6 @@ void apply_diagonal(std::span<const Complex> state, Axis axis, std::span<Complex
       values[start + i * axis.stride] *= state[i * axis.size + i].real();
     }
   });
-}
-
-// Sums left * conj(right) over all the other axes: the upper triangle of that matrix.
-std::vector<Complex> overlap(std::span<const Complex> left, std::span<const Complex> right,
-                             Axis axis) {
-  std::vector<Complex> sums(axis.size * axis.size);
-  axis.for_each_fibre(left.size(), [&](std::uint64_t start) {
-    for (std::uint64_t row = 0; row < axis.size; ++row) {
-      const Complex value = left[start + row * axis.stride];
-      for (std::uint64_t i = row; i < axis.size; ++i) {
-        sums[row * axis.size + i] += times(value, std::conj(right[start + i * axis.stride]));
-      }
-    }
-  });
-  return sums;
 }
 
 // Keeps the state exactly Hermitian. A stray phase would be passed to each of a leaf's bonds, and
@@ -126,7 +85,7 @@ std::vector<Complex> MeanField::weighted(const SmallTensor& leaf) const {
   for (IndexId index : leaf.axes) {
     axis = {network_.sizes[index], axis.stride / network_.sizes[index]};
     if (state(index).empty()) continue;
-    (ends_left_[index] == 0 ? apply_state : apply_diagonal)(state(index), axis, values);
+    (ends_left_[index] == 0 ? apply_matrix : apply_diagonal)(state(index), axis, values);
   }
   return values;
 }

@@ -28,7 +28,7 @@ inline constexpr double kSuspectAmplification = 3e3;
 // when multiplied by the square of kSuspectAmplification.
 inline constexpr double kProbeVariance = 1e-13;
 
-// The most multiply-adds for each of the two: about a tenth of a second, or 1% of the job's
+// The most multiply-adds for each of the three looks: about a tenth of a second, or 1% of the job's
 // predicted time.
 inline constexpr double kLeastProbeWork = 1e8;
 inline constexpr double kProbeWorkPerSecond = 1e7;
@@ -41,5 +41,29 @@ inline constexpr std::uint64_t kLargestProbedIndex = 64;
 
 // Wide networks have many steps just above this, which would only use up time.
 inline constexpr std::uint64_t kLargestRehearsedTensor = 1 << 12;
+
+// How many junctions deep a bond's surroundings are summed. Isometries need three to show that they
+// have no symmetry, and a tensor that breaks one hides it this far around.
+inline constexpr int kSymmetryDepth = 3;
+
+// Matrices on a bond do not count as depth, up to this many in a row.
+inline constexpr std::size_t kLongestChain = 1024;
+
+// Sectors that are coupled by less than this count as apart. A coupling of c lets errors grow about
+// 1/c times, so this is a hundred times more than can break a tolerance of 1e-10.
+inline constexpr double kWeakCoupling = 1e-3;
+
+// A part of a bond with less than this share of its squared norm is not in use.
+inline constexpr double kUnusedWeight = 1e-12;
+
+// A symmetric region is suspect from this many tensors that are far from unitary. Each may let one
+// sector outgrow another e times, and e^8 is kSuspectAmplification.
+inline constexpr double kSuspectTensors = 8;
+
+// So regions are looked for from one tensor in this many. A prime, not to keep step with a lattice.
+inline constexpr std::size_t kSeedSpacing = 7;
+
+// Tensors with more axes are taken to be far from unitary, without trying each way to split them.
+inline constexpr std::size_t kMostGateAxes = 8;
 
 }  // namespace harrow
