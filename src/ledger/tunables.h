@@ -89,6 +89,11 @@ inline constexpr Seconds kLongestWatchRound{2};
 inline constexpr Seconds kArrearsAllowance{10};
 inline constexpr double kForgiveness = 0.5;
 
+// A leader is late too if its log's syncs take this long, and this many times as long as the
+// others'. A write waits for several, and from about here on it may time out.
+inline constexpr Seconds kSlowSync{0.4};
+inline constexpr double kSlowSyncRatio = 5;
+
 // A new member has this long to open its port, and then to catch up. A joining etcd waits 10 to
 // 20 s for a member that pauses too late to be bypassed.
 inline constexpr Seconds kStartAllowance{5};

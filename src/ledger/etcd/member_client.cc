@@ -1,5 +1,7 @@
 #include "ledger/etcd/member_client.h"
 
+#include <charconv>
+
 #include "base/error.h"
 #include "ledger/tunables.h"
 
@@ -12,6 +14,26 @@ Probe MemberClient::probe() {
                                             .needs = Needs::kOnlyThisMember});
   if (!reply.ok()) return {.refused = reply.fate == GatewayReply::Fate::kRefused};
   return {.status = etcd::read_status(reply.body)};
+}
+
+std::optional<LogSyncs> MemberClient::log_syncs() {
+  LogSyncs syncs;
+  const auto take_line = [&](std::string_view line) {
+    constexpr std::string_view kMetric = "etcd_disk_wal_fsync_duration_seconds_";
+    if (!line.starts_with(kMetric)) return true;
+    line.remove_prefix(kMetric.size());
+    double value = 0;
+    std::from_chars(line.data() + line.find(' ') + 1, line.data() + line.size(), value);
+    if (line.starts_with("count ")) syncs.count = value;
+    if (line.starts_with("sum ")) syncs.time = Seconds(value);
+    return true;
+  };
+  const GatewayReply reply = gateway_.send({.url = client_url(node_) + "/metrics",
+                                            .timeout = kProbeTimeout,
+                                            .needs = Needs::kOnlyThisMember,
+                                            .method = "GET",
+                                            .take_line = take_line});
+  return reply.ok() ? std::optional(syncs) : std::nullopt;
 }
 
 Members MemberClient::members() {

@@ -1,4 +1,5 @@
-// Questions and orders for one particular etcd member. All but `probe` throw Unavailable.
+// Questions and orders for one particular etcd member. All but `probe` and `log_syncs` throw
+// Unavailable.
 #pragma once
 
 #include "ledger/etcd/gateway.h"
@@ -19,11 +20,18 @@ struct ContentHash {
   bool operator==(const ContentHash&) const = default;
 };
 
+// The syncs of a member's log since it started.
+struct LogSyncs {
+  double count = 0;
+  Seconds time{};
+};
+
 class MemberClient {
  public:
   MemberClient(Gateway& gateway, Address node) : gateway_(gateway), node_(std::move(node)) {}
 
   Probe probe();
+  std::optional<LogSyncs> log_syncs();
   Members members();
   ContentHash hash(Revision revision);
 

@@ -28,15 +28,17 @@ void Watchdog::run(std::stop_token stop) {
 }
 
 void Watchdog::check(Watch& watch, const Members& members, std::stop_token stop) {
-  const Probe own = MemberClient(context_.gateway, context_.node).probe();
+  Pulse own{MemberClient(context_.gateway, context_.node).probe()};
+  const std::optional<MemberStatus>& status = own.probe.status;
   const Member* listed = find_member(members, context_.node);
-  watch.votes |= own.status ? !own.status->learner : listed && !listed->learner;
+  watch.votes |= status ? !status->learner : listed && !listed->learner;
   const auto now = Clock::now();
   const Seconds elapsed = now - std::exchange(watch.last_round, now);
   // One that has not opened its port yet is starting, and holds nobody up.
-  if (!watch.votes || own.refused) return;
+  if (!watch.votes || own.probe.refused) return;
 
-  watch.lateness.note(own, probe_other_voters(members, stop), elapsed);
+  if (status && status->leads()) own.sync = recent_sync(context_.node);
+  watch.lateness.note(own, probe_other_voters(own, members, stop), elapsed);
   if (!watch.lateness.useless()) return;
   // Without a quorum the ledger must restart, and it would wait for good for a voter that is gone.
   if (!watch.lateness.dispensable() && !all_voters_answer(members, stop)) return;
@@ -45,15 +47,28 @@ void Watchdog::check(Watch& watch, const Members& members, std::stop_token stop)
                 kArrearsAllowance.count());
 }
 
-std::vector<Probe> Watchdog::probe_other_voters(const Members& members, std::stop_token stop) {
-  std::vector<Probe> probes;
+std::vector<Pulse> Watchdog::probe_other_voters(const Pulse& own, const Members& members,
+                                                std::stop_token stop) {
+  std::vector<Pulse> pulses;
   for (const Member& member : members) {
     if (member.node == context_.node || stop.stop_requested()) continue;
     const Probe probe = MemberClient(context_.gateway, member.node).probe();
     // The roster may be older than a promotion.
-    if (!(probe.status ? probe.status->learner : member.learner)) probes.push_back(probe);
+    if (probe.status ? probe.status->learner : member.learner) continue;
+    pulses.push_back({probe});
+    // The metrics are bulky, so the others' are read only when they could matter.
+    if (probe.status && own.sync >= kSlowSync) pulses.back().sync = recent_sync(member.node);
   }
-  return probes;
+  return pulses;
+}
+
+// The mean since the last call for that node.
+std::optional<Seconds> Watchdog::recent_sync(const Address& node) {
+  const auto now = MemberClient(context_.gateway, node).log_syncs();
+  if (!now) return std::nullopt;
+  const LogSyncs before = std::exchange(syncs_[node], *now);
+  if (now->count <= before.count || now->time < before.time) return std::nullopt;
+  return (now->time - before.time) / (now->count - before.count);
 }
 
 bool Watchdog::all_voters_answer(const Members& members, std::stop_token stop) {

@@ -5,6 +5,7 @@
 // It has a thread of its own and waits for no disk, since the disk may be what hangs.
 #pragma once
 
+#include <map>
 #include <thread>
 
 #include "ledger/context.h"
@@ -28,11 +29,14 @@ class Watchdog {
 
   void run(std::stop_token stop);
   void check(Watch& watch, const Members& members, std::stop_token stop);
-  std::vector<Probe> probe_other_voters(const Members& members, std::stop_token stop);
+  std::vector<Pulse> probe_other_voters(const Pulse& own, const Members& members,
+                                        std::stop_token stop);
+  std::optional<Seconds> recent_sync(const Address& node);
   bool all_voters_answer(const Members& members, std::stop_token stop);
 
   const LedgerContext& context_;
   Seat& seat_;
+  std::map<Address, LogSyncs> syncs_;  // As last read.
   std::jthread thread_;
 };
 

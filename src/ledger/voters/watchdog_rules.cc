@@ -6,21 +6,27 @@
 
 namespace harrow {
 
-void Lateness::note(const Probe& own, const std::vector<Probe>& others, Seconds elapsed) {
-  const auto prompt = [this](const Probe& probe) {
-    return probe.status && probe.status->applied >= most_applied_;
+void Lateness::note(const Pulse& own, const std::vector<Pulse>& others, Seconds elapsed) {
+  const auto keeps_up = [this](const Pulse& member) {
+    return member.probe.status && member.probe.status->applied >= most_applied_;
   };
-  prompt_others_ = std::ranges::count_if(others, prompt);
+  const bool slow_disk = keeps_up(own) && own.sync >= kSlowSync;
+  prompt_others_ = std::ranges::count_if(others, [&](const Pulse& other) {
+    return keeps_up(other) &&
+           (!slow_disk || (other.sync && *other.sync * kSlowSyncRatio <= own.sync));
+  });
   // A member that has ended is no sign of overload. Two have, after every restart of the ledger.
-  const std::size_t ended = std::ranges::count_if(others, &Probe::refused);
-  to_blame_ = !prompt(own) && prompt_others_ > 0 && prompt_others_ + ended >= quorum_;
+  const std::size_t ended =
+      std::ranges::count_if(others, [](const Pulse& other) { return other.probe.refused; });
+  to_blame_ =
+      (slow_disk || !keeps_up(own)) && prompt_others_ > 0 && prompt_others_ + ended >= quorum_;
 
   const Seconds weight = std::min(elapsed, kLongestWatchRound);
   arrears_ = std::max(Seconds::zero(), arrears_ + (to_blame_ ? weight : -weight * kForgiveness));
 
-  most_applied_ = own.status ? own.status->applied : 0;
-  for (const Probe& other : others) {
-    if (other.status) most_applied_ = std::max(most_applied_, other.status->applied);
+  most_applied_ = own.probe.status ? own.probe.status->applied : 0;
+  for (const Pulse& other : others) {
+    if (other.probe.status) most_applied_ = std::max(most_applied_, other.probe.status->applied);
   }
 }
 

@@ -11,13 +11,19 @@
 
 namespace harrow {
 
+struct Pulse {
+  Probe probe;
+  std::optional<Seconds> sync;  // How long a sync of its log has lately taken, if that is known.
+};
+
 class Lateness {
  public:
   explicit Lateness(std::size_t quorum) : quorum_(quorum) {}
 
   // One round of probes, of this node's member and of the other voters, `elapsed` after the last.
   // A member is prompt if it answers, and has applied all that any had applied in the last round.
-  void note(const Probe& own, const std::vector<Probe>& others, Seconds elapsed);
+  // A leader on a slow disk holds the others back with it, so there the syncs are compared as well.
+  void note(const Pulse& own, const std::vector<Pulse>& others, Seconds elapsed);
 
   // Whether the member should be stopped, provided that the ledger can go on or restart.
   bool useless() const;

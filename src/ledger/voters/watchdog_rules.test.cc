@@ -9,23 +9,25 @@ namespace {
 
 class LatenessTest : public testing::Test {
  protected:
-  // A letter for each member, this node's first: prompt, behind, silent or ended.
+  // A letter for each member, this node's first: prompt, behind, silent, ended, or on a disk that
+  // is slow.
   // Returns whether this node's was ever found useless.
   bool rounds(int count, std::string_view members, Seconds each = Seconds(1)) {
     bool useless = false;
     for (int i = 0; i < count; ++i) {
       applied_ += 10;
-      std::vector<Probe> others;
-      for (const char letter : members.substr(1)) others.push_back(probe(letter));
-      lateness_.note(probe(members[0]), others, each);
+      std::vector<Pulse> others;
+      for (const char letter : members.substr(1)) others.push_back(pulse(letter));
+      lateness_.note(pulse(members[0]), others, each);
       useless |= lateness_.useless();
     }
     return useless;
   }
 
-  Probe probe(char letter) const {
-    if (letter == 's' || letter == 'e') return {.refused = letter == 'e'};
-    return {.status = MemberStatus{.applied = letter == 'p' ? applied_ : applied_ - 30}};
+  Pulse pulse(char letter) const {
+    if (letter == 's' || letter == 'e') return {{.refused = letter == 'e'}};
+    return {{.status = MemberStatus{.applied = letter == 'b' ? applied_ - 30 : applied_}},
+            Seconds(letter == 'd' ? 0.9 : 0.01)};
   }
 
   Lateness lateness_{3};
@@ -39,8 +41,12 @@ TEST_F(LatenessTest, AMemberThatLagsBehindAQuorumIsUselessInTheEnd) {
   EXPECT_FALSE(rounds(1, "pppps"));
 }
 
+TEST_F(LatenessTest, ASlowDiskIsBlamedThoughItsMemberKeepsUp) {
+  EXPECT_TRUE(rounds(15, "dpppd"));
+}
+
 TEST_F(LatenessTest, NobodyIsBlamedWhenMostAreSlowOrOutOfReach) {
-  for (const char* members : {"sssss", "bbbpp", "sspps", "bpbse", "seeee"}) {
+  for (const char* members : {"sssss", "bbbpp", "sspps", "bpbse", "seeee", "ddddd", "dddpp"}) {
     EXPECT_FALSE(rounds(100, members)) << members;
   }
 }
