@@ -126,17 +126,24 @@ the same node. The allocator now steps aside at its first failure, as the careta
 One rotted member crashed and was removed. The other timed out in every audit, but answered probes, and so was never
 judged lost. Three nodes took turns as learner for over two minutes, and each etcd ended with "discovery failed": it had
 been given a list that still had the removed member, probably by the one that hung. Since 4d863a7 a member that is behind
-and applies nothing for 8 s is lost, and is bypassed during joins (`src/ledger/voters/checkup.cc`). **It has no deterministic
-regression test.** The episode was run 34 times on the fix, and in four a member's audit timed out:
+and applies nothing for 8 s is lost, and is bypassed during joins (`src/ledger/voters/checkup.cc`). Test:
+`TheStewardReplacesMembersThatAnswerButApplyNothing…`. The episode was run 34 times on the fix, and in four a member's audit timed out:
 
 | seed | what the logs show |
 |---|---|
 | 9704 | The very fault: two learners died with "discovery failed". The hung voter was bypassed after 14 s, and replaced; five sound voters after 19 s. |
 | 9703, 9504 | No learner died. Both rotted members were replaced, within 9 and 17 s of the first timeout. |
-| 9702 | The leader hung, and the cluster [never recovered](#left-as-it-is). |
+| 9702 | The leader hung, and the cluster never recovered: see below. |
 
 So one episode shows the bypass working, and the 30 without a timeout show nothing about it.
 The full soak on the fix (seeds 9600 to 9607, 507 faults) drew that episode once, and always repaired itself.
+
+**A rotted etcd that hung while it led stopped the cluster** (check; 4d863a7, seed 9702, *rot_two_ledgers*; 1 of 34
+such episodes). The leader timed out in its own node's audit, and the other rotted member crashed. Nobody else became
+steward, and all seven nodes answered 503 for 450 s, until the run ended, with nine violations. The rule of 4d863a7 is the
+steward's, and the steward acts through its own member. Since f83e33b and 5177374 [a node kills its own
+member](ledger-and-voters.md#a-member-that-is-alive-but-useless) when that hangs or crawls and the others do not. A seed does
+not repeat a hang, so the tests, in `src/ledger/voters/watchdog.test.cc`, make one by holding up etcd's syncs.
 
 ## Others
 
@@ -166,14 +173,6 @@ with a job's end; a late transaction of unknown outcome; any use of the wall clo
 
 ## Left as it is
 
-- **A rotted etcd that hangs while it leads stops the cluster** (check; 4d863a7, seed 9702, *rot_two_ledgers*; 1 of 34
-  such episodes). The leader timed out in its own node's audit, and the other rotted member crashed. The steward's two
-  attempts to remove that one timed out, and it logged nothing more. Nobody else became steward, and all seven nodes
-  answered 503 for 450 s, until the run ended. Nine violations: three jobs stood still and never finished, two
-  submissions found no node, and there was no repair. The rule of 4d863a7 is the steward's, and the steward acts
-  through its own member, so it cannot help here. This is read from the logs; whether the fault is older than that
-  commit was not tested. *Not tried:* a node ending its own member when that leads but applies nothing.
-  `make soak SOAK="--episodes rot_two_ledgers"` is the way to see it, though a seed does not repeat a hang.
 - **A job that needs all seven nodes stayed queued for 67 s** (check; 4d863a7, seed 9607), "waiting for its turn",
   while every store was full (84 s). It got its turn 18 s after they were emptied. It is the one violation of that soak's
   507 faults. Why it waited, rather than being paused with the figures, is not known.

@@ -85,6 +85,34 @@ as median / worst:
   host while a voter was paused, and the ledger then waited for that voter, as designed. Nodes now log how
   their etcd ended.
 
+## A member that is alive but useless
+
+A soak left a cluster [without a ledger for good](faults-found.md): the leader's rotted database hung it, while its
+heartbeats went on. Only the last option was built; the others were reasoned about.
+
+| option | why not |
+|---|---|
+| Another node asks the leader to hand over | It destroys nothing, but needs the hung process to serve a call. Killing would still be needed behind it. |
+| A follower's node removes the leader | A second steward, and with four voters nobody may be removed. |
+| Stop a member that applies nothing for some seconds | An overloaded host would stop all five. |
+| Mark its disk as damaged, too | A restart ignores a damaged log, so a timeout could lose an acknowledged write. |
+| **Its own node kills it when it lags behind a quorum** | Chosen. A crash is a fault that we already survive. |
+
+`voters/watchdog.test.cc` traces real members and holds up their syncs: of the database, which stops applying but not
+Raft, or of the log, which does the reverse. All five tests ran into their 60 s limit before the change. With it they take
+17 to 22 s each, from founding to five sound voters, at a load of 100 to 200.
+
+- **Lag alone missed a slow disk.** We expected a leader whose every sync takes 0.9 s to fall behind. It does in some
+  runs, but in one of two it held the followers back with it, and clients timed out for a minute with nobody late. So
+  the leader's node also reads etcd's own timing of its syncs. With that, ten of ten runs at 0.45 to 1.1 s a sync
+  passed in 14 to 18 s. Nodes logged no failed call at 0.3 and 0.5 s, and eight at 0.7 s; hence the limit of 0.4 s.
+- **A deposed leader whose log hangs says for good that it leads**, and the steward never removed a member that said so.
+  It now disbelieves one that is lost.
+- **Overload blames nobody.** With 1,000 nodes, four writers and 400 spinning threads on eight cores for 40 s, no member was
+  late in a single round, and no lease was lost.
+- **A hung leader can still cost the leases.** With it and a follower hung, the ledger answered again after 20 s, and every node
+  had to register anew. A shorter allowance might save them, at the price of less slack under load; we did not try.
+
 ## The client
 
 We speak to etcd's JSON gateway through libcurl; MEASUREMENTS.md ruled out gRPC for its threads and memory.
