@@ -1,0 +1,1 @@
+"""cotengra + numpy on the standard workloads, for docs/performance.md."""
