@@ -197,7 +197,7 @@ def hung(driver: Driver, fault: Fault, aim: Aim) -> None:
 
 
 def each_thread(driver: Driver, aim: Aim) -> None:
-    """From outside there is no telling which thread has a role, so each has its turn."""
+    """Not every thread is named for what it does, so they take turns by age."""
     for place in THREAD_PLACES:
         hung(driver, hangs.hang_thread_at(place), aim)
         driver.heal_all()
@@ -246,6 +246,8 @@ HANGS: dict[str, Episode] = {
     f"{aim.__name__}:{fault.__name__}": partial(hung, fault=fault, aim=aim)
     for fault, places in [
         (hangs.hang_busiest_thread, [aims.exchange]),
+        (hangs.hang_coordinator, [aims.coordinator]),
+        (hangs.hang_allocator, [aims.allocator]),
         (hangs.hang_any_thread, [aims.exchange, aims.coordinator, aims.allocator, aims.leader]),
         (hangs.hang_disk, [aims.exchange, aims.holder, aims.voter, aims.leader]),
         (hangs.hang_store, [aims.coordinator, aims.holder]),

@@ -27,6 +27,14 @@ def hang_any_thread(blow: Blow) -> Heal:
     return _hang(blow, blow.rng.choice)
 
 
+def hang_coordinator(blow: Blow) -> Heal:
+    return _hang(blow, lambda ids: blow.rng.choice(_named("coordinator", ids) or ids))
+
+
+def hang_allocator(blow: Blow) -> Heal:
+    return _hang(blow, lambda ids: blow.rng.choice(_named("allocator", ids) or ids))
+
+
 def hang_thread_at(place: int) -> Fault:
     """Counted from the oldest, or if negative from the newest."""
 
@@ -60,6 +68,10 @@ def stop_etcd(blow: Blow) -> Heal:
         with suppress(ProcessLookupError):
             os.kill(pid, signal.SIGSTOP)
     return lambda: blow.node.signal(signal.SIGCONT)
+
+
+def _named(name: str, threads: list[int]) -> list[int]:
+    return [thread for thread in threads if processes.name_of(thread) == name]
 
 
 def _hang(blow: Blow, pick: Callable[[list[int]], int]) -> Heal:
