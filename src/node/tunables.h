@@ -65,6 +65,10 @@ inline constexpr unsigned kResultFetches = 2;
 // The caretaker looks for missing copies this often, and has sound-looking ones read through at
 // most this often. On a large store each takes at most the given share of its time.
 inline constexpr Seconds kRepairPeriod{1};
+// A disk is full once it has room neither for the node's memory nor for one such share of itself.
+inline constexpr Bytes kFullDiskShare = 8;
+// It stays so until it has this many times that room, so that the ledger seldom hears of it.
+inline constexpr Bytes kRoomAgainFactor = 2;
 inline constexpr Seconds kScrubPeriod{10};
 inline constexpr double kCareTimeShare = 0.1;
 inline constexpr std::size_t kBlobsPerPage = 128;

@@ -22,11 +22,11 @@ struct Versioned {
   Revision modified = 0;
 };
 
-// The keys are the prefix and then a job's id.
-template <typename Record>
+// The keys are the prefix and then an id.
+template <typename Record, typename Key = JobId>
 class Follower {
  public:
-  using Records = std::map<JobId, Versioned<Record>>;
+  using Records = std::map<Key, Versioned<Record>>;
 
   // `on_change` runs on this object's thread, after each reading and each change.
   Follower(Ledger& ledger, std::string prefix, std::function<void(const Records&)> on_change)
@@ -52,15 +52,14 @@ class Follower {
   void read_and_watch(std::stop_token stop) {
     Records records;
     const auto put = [&](const Entry& entry) {
-      records[job_keys::job_in(entry.key, prefix_)] = {decode<Record>(entry.value), entry.created,
-                                                       entry.modified};
+      records[key_of(entry)] = {decode<Record>(entry.value), entry.created, entry.modified};
     };
     const auto apply = [&](const std::vector<Change>& changes) {
       for (const Change& change : changes) {
         if (change.kind == Change::Kind::kPut) {
           put(change.entry);
         } else {
-          records.erase(job_keys::job_in(change.entry.key, prefix_));
+          records.erase(key_of(change.entry));
         }
       }
       on_change_(records);
@@ -69,6 +68,8 @@ class Follower {
     on_change_(records);
     ledger_.watch(prefix_, revision, apply, stop);
   }
+
+  Key key_of(const Entry& entry) const { return {entry.key.substr(prefix_.size())}; }
 
   Ledger& ledger_;
   const std::string prefix_;

@@ -87,6 +87,7 @@ struct Capture {
   std::uint64_t step = 0;
   std::optional<CapturePlacement> placement;  // None if it could not be written or protected.
   Seconds cost{};
+  bool unwritten = false;  // The member's own disk would not take it.
 };
 
 struct Finished {

@@ -16,7 +16,10 @@ inline constexpr double kThreadsPerCore = 3;
 inline constexpr std::size_t kLeastBusyPerHost = 64;
 // A job with less work than this starts on idle nodes even if the processors are busy.
 inline constexpr Seconds kSmallWork{5};
-// After this wait a job goes before those with less work.
+// A job goes before those with less work once it has waited this many times its own run,
+inline constexpr double kWaitPerRunTime = 10;
+// but within these limits. Making way for a wide job idles nodes, so it should not happen often.
+inline constexpr Seconds kLeastQueuePatience{10};
 inline constexpr Seconds kQueuePatience{120};
 // Keeps the allocator's transactions within the ledger's limits in a burst of submissions.
 inline constexpr std::size_t kJobsPerRound = 256;

@@ -68,12 +68,25 @@ void Disk::take_room(Bytes size, Need need) {
 }
 
 Bytes Disk::available() const {
+  return std::min(what_is_left(budget_, store::size_of(folder_)), free_on_file_system());
+}
+
+std::optional<Bytes> Disk::available_if_below(Bytes enough) {
+  if (const Bytes free = free_on_file_system(); free < enough) return std::min(free, budget_);
+  const std::lock_guard lock(mutex_);
+  if (room_ < enough) {
+    room_ = available();
+    measured_at_ = Clock::now();
+  }
+  return room_ < enough ? std::optional(room_) : std::nullopt;
+}
+
+Bytes Disk::free_on_file_system() const {
   std::error_code error;
   const std::filesystem::space_info space = std::filesystem::space(folder_, error);
   if (error) return 0;
   const Bytes reserve = std::min<Bytes>(store::kFileSystemReserve, space.capacity / 20);
-  return std::min(what_is_left(budget_, store::size_of(folder_)),
-                  what_is_left(space.available, reserve));
+  return what_is_left(space.available, reserve);
 }
 
 }  // namespace harrow

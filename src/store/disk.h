@@ -4,6 +4,7 @@
 #include <atomic>
 #include <functional>
 #include <mutex>
+#include <optional>
 
 #include "base/checksum.h"
 #include "base/file.h"
@@ -39,9 +40,12 @@ class Disk {
 
   // What is left of the budget, or of the file system if that is less. Walks the folder.
   Bytes available() const;
+  // The same, or nothing if that is at least `enough`. A disk that plainly has room is not walked.
+  std::optional<Bytes> available_if_below(Bytes enough);
 
  private:
   void take_room(Bytes size, Need need);  // Under the lock.
+  Bytes free_on_file_system() const;
 
   const Path folder_;
   const Bytes budget_;

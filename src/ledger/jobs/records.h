@@ -151,6 +151,7 @@ struct Demand {
   Rank wanted = 0;  // The most nodes that the job can use.
   Seconds remaining_work{};
   bool started = false;
+  bool resting = false;  // Node after node has failed it. It wants none until it tries again.
   std::uint64_t loan_number = 0;  // Of the newest loan with a recall that it has seen.
   std::vector<NodeId> in_use;     // The members of its gangs, sorted.
   std::vector<NodeRef> shunned;   // Nodes that have failed it lately.

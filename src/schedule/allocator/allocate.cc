@@ -53,7 +53,7 @@ bool meet_needs(std::vector<Applicant>& jobs, IdleNodes& idle) {
       }
       short_of_nodes = true;
       job.loan.reason =
-          fmt::format("waiting for {} nodes, which other jobs are giving back", job.need());
+          fmt::format("waiting for {} nodes that it can use, which other jobs hold", job.need());
     }
     recall_down_to(job, 0);
   }
@@ -73,7 +73,7 @@ bool grow(std::vector<Applicant>& jobs, IdleNodes& idle) {
 
 // On one of the job's own nodes if possible: that spreads coordinators, and a failure that strikes
 // one would have stopped a gang of the job anyway. A job with no nodes needs a coordinator only to
-// stop shunning nodes in due time.
+// stop shunning nodes, or resting, in due time.
 void place_coordinators(std::vector<Applicant>& jobs, const Nodes& nodes, const NodeId& allocator) {
   std::map<NodeId, std::size_t> duties;
   for (const Applicant& job : jobs) {
@@ -83,7 +83,7 @@ void place_coordinators(std::vector<Applicant>& jobs, const Nodes& nodes, const 
     if (job.loan.coordinator) continue;
     std::vector<NodeRef> candidates;
     for (const Borrowed& borrowed : job.loan.nodes) candidates.push_back(borrowed.node);
-    if (candidates.empty() && !job.demand().shunned.empty()) {
+    if (candidates.empty() && (!job.demand().shunned.empty() || job.demand().resting)) {
       for (const auto& [id, node] : nodes) candidates.push_back(ref_of(node));
     }
     if (candidates.empty()) continue;
@@ -97,8 +97,8 @@ void place_coordinators(std::vector<Applicant>& jobs, const Nodes& nodes, const 
 
 }  // namespace
 
-Loans allocate(const Queue& queue, const Loans& before, const Nodes& nodes, const NodeId& allocator,
-               WallTime now) {
+Loans allocate(const Queue& queue, const Loans& before, const Nodes& nodes, const FullDisks& full,
+               const NodeId& allocator, WallTime now) {
   const auto loan_before = [&](const JobId& job) {
     return before.contains(job) ? before.at(job) : Loan{};
   };
@@ -107,13 +107,14 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& nodes, cons
     prune(jobs.emplace_back(Applicant{&id, &entry, loan_before(id)}), nodes);
   }
 
-  const Capacity capacity(nodes);
+  const Capacity capacity(nodes, full, jobs);
+  for (Applicant& job : jobs) job.takes_full_nodes = capacity.needs_full_nodes(job);
   sort_by_precedence(jobs, now);
   admit(jobs, capacity, now);
   share_out(jobs, capacity);
 
   // A job keeps more than its share until another lacks nodes, since regrouping costs time.
-  IdleNodes idle(nodes, jobs, allocator);
+  IdleNodes idle(nodes, full, jobs, allocator);
   const bool nodes_are_scarce = meet_needs(jobs, idle) || grow(jobs, idle);
   for (Applicant& job : jobs) recall_down_to(job, nodes_are_scarce ? job.target : job.most());
   place_coordinators(jobs, nodes, allocator);

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "ledger/jobs/records.h"
 
@@ -14,11 +15,12 @@ namespace harrow::schedule {
 using Queue = std::map<JobId, QueueEntry>;
 using Loans = std::map<JobId, Loan>;
 using Nodes = std::map<NodeId, LiveNode>;
+using FullDisks = std::set<NodeId>;
 
 // Returns a loan for each job in the queue. One that differs from before has the next number.
 // The `allocator` keeps work off its own node where it can: losing both roles at once takes a whole
 // lease to repair.
-Loans allocate(const Queue& queue, const Loans& before, const Nodes& nodes, const NodeId& allocator,
-               WallTime now);
+Loans allocate(const Queue& queue, const Loans& before, const Nodes& nodes, const FullDisks& full,
+               const NodeId& allocator, WallTime now);
 
 }  // namespace harrow::schedule

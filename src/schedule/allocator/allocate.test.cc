@@ -34,7 +34,7 @@ class Allocate : public testing::Test {
                                  .demand = {.wanted = most, .remaining_work = Seconds{work}}};
   }
 
-  void decide() { loans_ = allocate(queue_, loans_, nodes_, NodeId{"n0000"}, now_); }
+  void decide() { loans_ = allocate(queue_, loans_, nodes_, full_, NodeId{"n0000"}, now_); }
 
   // Decides, with coordinators that give back at once, until nothing changes.
   void settle() {
@@ -50,6 +50,7 @@ class Allocate : public testing::Test {
   std::size_t held(std::string job) { return loan(job).nodes.size(); }
 
   Nodes nodes_;
+  FullDisks full_;
   Queue queue_;
   Loans loans_;
   WallTime now_{};
@@ -135,6 +136,55 @@ TEST_F(Allocate, OnlyJobsThatWillNotDelayAWideOnePassIt) {
   queue_.erase(JobId{"short"});
   settle();
   EXPECT_EQ(held("wide"), 16u);
+}
+
+TEST_F(Allocate, AnEndlessStreamOfSmallJobsDoesNotStarveOneThatNeedsEveryNode) {
+  add_nodes(7);
+  submit("small0", "ann", 1, 1, 1);
+  settle();
+  submit("wide", "ann", 7, 7, 14);
+  // Each small job comes before the last has ended.
+  for (int second = 1; second < 600 && (settle(), held("wide") == 0); ++second) {
+    now_ += Seconds{1};
+    submit(fmt::format("small{}", second), "ann", 1, 1, 1);
+    settle();
+    const JobId last{fmt::format("small{}", second - 1)};
+    if (!loans_[last].nodes.empty()) queue_.erase(last);
+  }
+  EXPECT_EQ(held("wide"), 7u);
+  EXPECT_LT(now_.count(), 30);
+}
+
+TEST_F(Allocate, NodesWithFullDisksGoOnlyToAJobThatCannotDoWithoutThem) {
+  add_nodes(9);
+  full_ = {NodeId{"n0001"}, NodeId{"n0002"}};
+  const auto full_in = [&](std::string job) {
+    return std::ranges::count_if(loan(job).nodes,
+                                 [&](const Borrowed& one) { return full_.contains(one.node.id); });
+  };
+  submit("a", "ann", 1, 9);
+  settle();
+  EXPECT_EQ(held("a"), 7u);
+  submit("b", "bob", 6, 9);
+  submit("c", "cat", 2, 2, 1e6);
+  settle();
+  EXPECT_EQ(held("b"), 6u);
+  EXPECT_EQ(full_in("a") + full_in("b"), 0);
+  EXPECT_THAT(loan("c").reason, HasSubstr("of which 2 have full disks"));
+
+  queue_.clear();
+  submit("wide", "ann", 8, 8);
+  settle();
+  EXPECT_EQ(held("wide"), 8u);
+  EXPECT_EQ(full_in("wide"), 1);
+}
+
+TEST_F(Allocate, WhenMostDisksAreFullAllNodesAreLent) {
+  add_nodes(4);
+  full_ = {NodeId{"n0001"}, NodeId{"n0002"}, NodeId{"n0003"}};
+  submit("a", "ann", 1, 4);
+  settle();
+  EXPECT_EQ(held("a"), 4u);
 }
 
 TEST_F(Allocate, OnASharedHostLargeJobsWaitForProcessorsButSmallOnesDoNot) {

@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include "base/vitals/duty.h"
+#include "ledger/full_disks.h"
 #include "ledger/live_nodes.h"
 #include "schedule/allocator/loan_book.h"
 #include "schedule/follower.h"
@@ -11,16 +12,28 @@
 namespace harrow::schedule {
 namespace {
 
-// The queue and the live nodes, as the watches last told of them.
+// The queue, the live nodes and the full disks, as the watches last told of them.
 class Inputs {
  public:
   explicit Inputs(Ledger& ledger)
       : nodes_(ledger, [this] { announce(nullptr); }),
-        follower_(ledger, job_keys::kQueue, [this](const Follower<QueueEntry>::Records& records) {
-          auto queue = std::make_shared<Queue>();
-          for (const auto& [job, entry] : records) queue->emplace(job, entry.record);
-          announce(std::move(queue));
+        follower_(ledger, job_keys::kQueue,
+                  [this](const Follower<QueueEntry>::Records& records) {
+                    auto queue = std::make_shared<Queue>();
+                    for (const auto& [job, entry] : records) queue->emplace(job, entry.record);
+                    announce(std::move(queue));
+                  }),
+        disk_follower_(ledger, kFullDiskPrefix, [this](const auto& marks) {
+          FullDisks full;
+          for (const auto& [node, mark] : marks) full.insert(node);
+          std::lock_guard lock(mutex_);
+          full_disks_ = std::move(full);
         }) {}
+
+  FullDisks full_disks() {
+    std::lock_guard lock(mutex_);
+    return full_disks_;
+  }
 
   // Returns at a change, or after a while, since jobs age. Either part is null until it is read.
   std::pair<std::shared_ptr<const Queue>, std::shared_ptr<const Nodes>> next(std::stop_token stop) {
@@ -42,8 +55,10 @@ class Inputs {
   std::condition_variable_any signal_;
   bool changed_ = false;
   std::shared_ptr<const Queue> queue_;
+  FullDisks full_disks_;
   LiveNodes nodes_;
   Follower<QueueEntry> follower_;
+  Follower<Bytes, NodeId> disk_follower_;
 };
 
 }  // namespace
@@ -87,8 +102,8 @@ void Allocator::serve(std::stop_token stop) {
       if (Clock::now() > read_by) throw Unavailable("the queue or the nodes cannot be read");
       continue;
     }
-    const auto change =
-        book.change_to(allocate(*queue, book.loans(), *nodes, tenure.holder, wall_now()));
+    const auto change = book.change_to(
+        allocate(*queue, book.loans(), *nodes, inputs.full_disks(), tenure.holder, wall_now()));
     if (!change) continue;
     const Outcome outcome = ledger_.commit_or_throw(*change);
     if (!outcome.committed()) return;

@@ -12,7 +12,8 @@ struct Applicant {
   const JobId* id = nullptr;
   const QueueEntry* entry = nullptr;
   Loan loan;
-  std::size_t target = 0;  // The nodes that it should have; 0 if it is not admitted.
+  std::size_t target = 0;         // The nodes that it should have; 0 if it is not admitted.
+  bool takes_full_nodes = false;  // It cannot do without those whose disks are full.
 
   const Demand& demand() const { return entry->demand; }
 
@@ -20,7 +21,7 @@ struct Applicant {
   std::size_t need() const { return std::clamp<Rank>(demand().wanted, 1, entry->shape.min_nodes); }
   std::size_t most() const { return std::max<std::size_t>(demand().wanted, need()); }
   std::size_t held() const { return loan.nodes.size(); }
-  bool running() const { return held() >= need(); }
+  bool running() const { return held() >= need() && !demand().resting; }
 
   Seconds time_on(std::size_t nodes) const { return demand().remaining_work / nodes; }
 

@@ -13,13 +13,20 @@ std::size_t busy_limit_of_host(const NodeProfile& one_of_its_nodes) {
 
 }  // namespace
 
-Capacity::Capacity(const Nodes& nodes) : nodes_(nodes) {
+Capacity::Capacity(const Nodes& nodes, const FullDisks& full, const std::vector<Applicant>& jobs)
+    : nodes_(nodes) {
   std::map<std::string_view, std::size_t> on_host;
   for (const auto& [id, node] : nodes) {
     allowances_.push_back(gang_allowance(node.profile.memory_cap));
     if (++on_host[node.profile.host] <= busy_limit_of_host(node.profile)) ++busy_limit_;
+    if (full.contains(id)) full_.push_back(&node);
   }
   std::ranges::sort(allowances_);
+  if (most_are_full()) return;
+  set_aside_ = full_.size();
+  for (const Applicant& job : jobs) {
+    for (const Borrowed& borrowed : job.loan.nodes) set_aside_ -= full.contains(borrowed.node.id);
+  }
 }
 
 std::size_t Capacity::with_memory_for(const Applicant& job) const {
@@ -32,6 +39,12 @@ std::size_t Capacity::usable_by(const Applicant& job) const {
     return node && gang_allowance(node->profile.memory_cap) >= job.entry->shape.member_bytes;
   };
   return with_memory_for(job) - std::ranges::count_if(job.demand().shunned, would_serve);
+}
+
+bool Capacity::needs_full_nodes(const Applicant& job) const {
+  if (most_are_full()) return true;
+  const auto usable = [&](const LiveNode* node) { return job.can_use(*node); };
+  return usable_by(job) - std::ranges::count_if(full_, usable) < job.need();
 }
 
 const LiveNode* find_live(const Nodes& nodes, const NodeRef& node) {

@@ -10,12 +10,14 @@ namespace harrow::schedule {
 
 class IdleNodes {
  public:
-  IdleNodes(const Nodes& nodes, const std::vector<Applicant>& jobs, const NodeId& allocator);
+  IdleNodes(const Nodes& nodes, const FullDisks& full, const std::vector<Applicant>& jobs,
+            const NodeId& allocator);
 
   // Removes up to `count` that the job can use.
   std::vector<Borrowed> take(const Applicant& job, std::size_t count);
 
  private:
+  const FullDisks& full_;
   std::vector<const LiveNode*> nodes_;
 };
 

@@ -13,13 +13,19 @@ bool waited_long(const Applicant& job, WallTime now) {
   return now - job.entry->accepted_at > kQueuePatience;
 }
 
+// Until then, jobs with less work go before it.
+WallTime due_at(const Applicant& job) {
+  const Seconds in_proportion = kWaitPerRunTime * job.time_on(job.need());
+  return job.entry->accepted_at + std::clamp(in_proportion, kLeastQueuePatience, kQueuePatience);
+}
+
 auto standing(const Applicant& job) {
   return std::tuple(!job.running(), !job.demand().started);
 }
 
 auto urgency(const Applicant& job, WallTime now) {
-  const bool overdue = waited_long(job, now);
-  return std::tuple(!overdue, overdue ? Seconds{} : job.demand().remaining_work,
+  const bool overdue = now > due_at(job);
+  return std::tuple(!overdue, overdue ? due_at(job) : job.demand().remaining_work,
                     job.entry->accepted_at);
 }
 
@@ -30,7 +36,8 @@ struct Reservation {
   std::size_t nodes_to_spare = 0;  // Once it has started.
 
   bool let_pass(const Applicant& job) {
-    if (job.time_on(job.need()) <= starts_in) return true;
+    // Strictly, or each of a stream of like jobs would let in the next.
+    if (job.time_on(job.need()) < starts_in) return true;
     if (job.need() > nodes_to_spare) return false;
     nodes_to_spare -= job.need();
     return true;
@@ -69,7 +76,11 @@ class Admission {
 
   // Empty if there is none.
   std::string obstacle(const Applicant& job) {
-    if (needed_ + job.need() > capacity_.live()) {
+    if (job.demand().resting) {
+      return fmt::format(
+          "it needs {} nodes, but one after another has failed it; it will try again", job.need());
+    }
+    if (needed_ + job.need() > open_to(job)) {
       if (!reservation_) reservation_ = reserve_for(job);
       return turn(job);
     }
@@ -82,8 +93,14 @@ class Admission {
   }
 
   std::string turn(const Applicant& job) const {
-    return fmt::format("waiting for its turn at {} of the {} live nodes", job.need(),
-                       capacity_.live());
+    const std::size_t closed = capacity_.live() - open_to(job);
+    return fmt::format("waiting for its turn at {} of the {} live nodes{}", job.need(),
+                       capacity_.live(),
+                       closed > 0 ? fmt::format(", of which {} have full disks", closed) : "");
+  }
+
+  std::size_t open_to(const Applicant& job) const {
+    return capacity_.live() - (job.takes_full_nodes ? 0 : capacity_.set_aside());
   }
 
   std::size_t busy_limit_for(const Applicant& job) const {
@@ -93,10 +110,10 @@ class Admission {
   }
 
   Reservation reserve_for(const Applicant& job) const {
-    std::size_t available = capacity_.live() - needed_;
+    std::size_t needed = needed_ + job.need();
     for (const auto& [ends_in, nodes] : endings_) {
-      available += nodes;
-      if (available >= job.need()) return {ends_in, available - job.need()};
+      needed -= nodes;
+      if (needed <= open_to(job)) return {ends_in, open_to(job) - needed};
     }
     return {};
   }
@@ -146,7 +163,8 @@ void share_out(std::vector<Applicant>& jobs, const Capacity& capacity) {
     return std::tuple(job->demand().remaining_work < kSmallWork, owners[job->entry->owner],
                       -std::int64_t{job->entry->priority}, -job->time_on(job->target));
   };
-  for (; shared < capacity.busy_limit() && !growing.empty(); ++shared) {
+  const std::size_t limit = std::min(capacity.busy_limit(), capacity.live() - capacity.set_aside());
+  for (; shared < limit && !growing.empty(); ++shared) {
     const auto next = std::ranges::min_element(growing, {}, claim);
     Applicant& job = **next;
     ++owners[job.entry->owner];

@@ -99,6 +99,7 @@ void Coordinator::on_tick(Seconds now) {
   if (over_) return;
   now_ = now;
   check_gangs();
+  drop_members_that_cannot_save();
   ticked_at_ = now;
   if (shunned_.expire(now) || now >= write_due_) staff();
   write_if_due();

@@ -68,6 +68,8 @@ class Coordinator {
   void form_gang(std::span<const Borrowed> members);
   void assign(Gang& gang);
   void mark_retiring(std::size_t idle_nodes);
+  void drop_members_that_cannot_save();
+  std::size_t members_worth_dropping(const Gang& gang) const;
   void disband(Epoch epoch);
   void summon(const Gang& gang, Rank rank, Summons::Purpose purpose);
   void update_demand();
@@ -75,6 +77,7 @@ class Coordinator {
   bool has_work_to_give() const;
   bool worth_growing(const Gang& gang, std::size_t size) const;
   bool has_recalled_member(const Gang& gang) const;
+  bool is_recalled(const NodeRef& node) const;
   std::uint64_t invariant_slot(std::uint64_t task) const;
   const Manifest* resume_point(std::uint64_t task) const;
 

@@ -46,7 +46,10 @@ std::vector<Capture> Gang::add_capture(Rank rank, const Capture& capture) {
   }
   ++checkpoints;
   std::vector<Capture> captures;
-  for (Seat& seat : seats) captures.push_back(*std::exchange(seat.capture, std::nullopt));
+  for (Seat& seat : seats) {
+    seat.cannot_save = seat.capture->unwritten;
+    captures.push_back(*std::exchange(seat.capture, std::nullopt));
+  }
   return captures;
 }
 

@@ -15,7 +15,8 @@ struct Seat {
   JobCosts costs;  // As far as they have been added to the job's.
   std::optional<Capture> capture;
   std::optional<Failure> failure;
-  bool lost = false;  // Silent or unreachable.
+  bool cannot_save = false;  // Its disk would not take its part of the last checkpoint.
+  bool lost = false;         // Silent or unreachable.
 
   // What a member's running totals have gained since the last ones.
   JobCosts account(const JobCosts& totals);

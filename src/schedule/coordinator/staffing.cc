@@ -78,6 +78,36 @@ void Coordinator::mark_retiring(std::size_t idle_nodes) {
   }
 }
 
+// One member without room keeps its whole gang from checkpoints. Going on without it costs the work
+// since the last one, so the sooner the better; but the job must still have its fewest nodes.
+void Coordinator::drop_members_that_cannot_save() {
+  for (auto& [epoch, gang] : gangs_) {
+    const std::size_t dropped = members_worth_dropping(gang);
+    if (dropped == 0) continue;
+    std::size_t left = std::ranges::count_if(
+        idle_nodes(), [&](const Borrowed& one) { return !shunned_.suspects(one.node); });
+    left += std::ranges::count_if(gang.seats, [&](const Seat& seat) {
+      return !seat.cannot_save && !is_recalled(seat.member.node);
+    });
+    if (left < shape_.min_nodes) continue;
+    for (Seat& seat : gang.seats) {
+      if (!seat.cannot_save) continue;
+      seat.failure = Failure{Failure::Kind::kOwn, "its disk has no room for a checkpoint"};
+    }
+    return close_inquiry(epoch);
+  }
+}
+
+// None if so many lack room that others would too, or if more would be redone than is left to do.
+std::size_t Coordinator::members_worth_dropping(const Gang& gang) const {
+  const std::size_t count = std::ranges::count_if(gang.seats, &Seat::cannot_save);
+  if (count == 0 || troubled_.size() + count > kFaultyNodes) return 0;
+  if (!gang.has_task() || gang.broken_at) return 0;
+  const Manifest* saved = resume_point(gang.assignment.task);
+  const std::uint64_t unsaved = gang.step - std::min(gang.step, saved ? saved->step : 0);
+  return unsaved < gang.last_step - gang.step ? count : 0;
+}
+
 // Its members learn of it from the reply to their next report.
 void Coordinator::disband(Epoch epoch) {
   const Gang gang = std::move(gangs_.extract(epoch).mapped());
@@ -101,17 +131,20 @@ void Coordinator::summon(const Gang& gang, Rank rank, Summons::Purpose purpose) 
 
 void Coordinator::update_demand() {
   Demand next = demand_;
-  std::uint64_t wanted = resting() ? 0 : pending_.size() * shape_.gang_size;
+  // Gangs that outlast the start of a rest need no further nodes.
+  std::uint64_t wanted = resting() && !gangs_.empty() ? 0 : pending_.size() * shape_.gang_size;
   next.in_use.clear();
   for (const auto& [epoch, gang] : gangs_) {
     // Until its pace is known a gang keeps its claim, so that its nodes are not lent to and fro.
     const bool may_grow = gang.step == gang.first_step || worth_growing(gang, shape_.gang_size);
     wanted += gang.has_task() && may_grow ? shape_.gang_size : gang.size();
+    wanted += members_worth_dropping(gang);
     for (const Seat& seat : gang.seats) next.in_use.push_back(seat.member.node.id);
   }
   std::ranges::sort(next.in_use);
   next.wanted = std::clamp<std::uint64_t>(wanted, 1, UINT32_MAX);
   next.started = progress_.started_at.has_value();
+  next.resting = resting() && gangs_.empty();
   next.shunned = shunned_.nodes();
   if (!loan_.recalled.empty()) next.loan_number = loan_.number;
 
@@ -121,7 +154,7 @@ void Coordinator::update_demand() {
   const Seconds remaining = shape_.work * (1 - done);
   if (remaining < 0.9 * next.remaining_work) next.remaining_work = remaining;
 
-  const bool allocator_waits = next.shunned != demand_.shunned ||
+  const bool allocator_waits = next.shunned != demand_.shunned || next.resting != demand_.resting ||
                                next.loan_number != demand_.loan_number ||
                                (!loan_.recalled.empty() && next.in_use != demand_.in_use);
   if (allocator_waits) write_within({});
@@ -153,9 +186,12 @@ bool Coordinator::worth_growing(const Gang& gang, std::size_t size) const {
 }
 
 bool Coordinator::has_recalled_member(const Gang& gang) const {
-  return std::ranges::any_of(gang.seats, [&](const Seat& seat) {
-    return std::ranges::find(loan_.recalled, seat.member.node) != loan_.recalled.end();
-  });
+  return std::ranges::any_of(gang.seats,
+                             [&](const Seat& seat) { return is_recalled(seat.member.node); });
+}
+
+bool Coordinator::is_recalled(const NodeRef& node) const {
+  return std::ranges::find(loan_.recalled, node) != loan_.recalled.end();
 }
 
 std::uint64_t Coordinator::invariant_slot(std::uint64_t task) const {

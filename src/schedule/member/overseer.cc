@@ -88,7 +88,11 @@ Path Overseer::capture_path(Bytes size) {
 }
 
 void Overseer::captured(const Position& position, const std::optional<CaptureFile>& file) {
-  const Capture capture{++captures_, task_, position, step_at(position)};
+  const Capture capture{.number = ++captures_,
+                        .task = task_,
+                        .position = position,
+                        .step = step_at(position),
+                        .unwritten = !file};
   // The coordinator must never see a checkpoint ahead of the gang that took it.
   mailbox_.update(Mailbox::Urgency::kRoutine, [&](Report& report) { report.step = capture.step; });
   protector_ = std::jthread(&Overseer::protect, this, capture, file, saved_at_);

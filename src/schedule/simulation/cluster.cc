@@ -92,6 +92,7 @@ void Cluster::start(MachineNumber machine) {
   if (machine < kCandidates) world_.every(machine, Seconds{1}, [=, this] { campaign(machine); });
   // What a watch missed while the ledger was out of reach is read afresh.
   world_.every(machine, Seconds{3}, [=, this] { follow_duties(machine); });
+  world_.every(machine, Seconds{3}, [=, this] { watch_disk(machine); });
   world_.every(machine, vitals::kLookInterval, [=, this] { look_at_threads(machine); });
 }
 

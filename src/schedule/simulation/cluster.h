@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/vitals/diagnosis.h"
+#include "ledger/full_disks.h"
 #include "schedule/allocator/loan_book.h"
 #include "schedule/coordinator/coordinator.h"
 #include "schedule/simulation/members.h"
@@ -62,6 +63,7 @@ class Cluster {
     std::optional<schedule::LoanBook> book;
     bool allocating = false;
     std::map<JobId, Post> posts;
+    std::unique_ptr<FullDiskMark> disk_mark;
   };
 
   void start(MachineNumber machine);
@@ -72,6 +74,7 @@ class Cluster {
 
   void campaign(MachineNumber machine);
   void allocate(MachineNumber machine);
+  void watch_disk(MachineNumber machine);
 
   void follow_duties(MachineNumber machine);
   void take_office(MachineNumber machine, const JobId& job, const Entry& duty);

@@ -123,5 +123,58 @@ TEST_F(Recovery, AJobThatNoDiskHasRoomForPausesLetsItsNodesGoAndContinuesByItsel
   EXPECT_EQ(status().state, JobState::kDone);
 }
 
+TEST_F(Recovery, AJobThatWaitsForDiskRoomDoesNotHoldUpOneThatNeedsEveryNode) {
+  start(7, {.slice_steps = 150});
+  for (MachineNumber machine = 0; machine < 7; ++machine) {
+    strike(*cluster_, Fault::kFillDisk, machine, 0, kForEver);
+  }
+  ASSERT_TRUE(cluster_->run_until([&] { return status().state == JobState::kPaused; }, kForEver));
+  job_ = cluster_->submit("ann", {.slice_steps = 1000, .min_nodes = 7, .gang_size = 7}, {});
+  EXPECT_TRUE(cluster_->run_until([&] { return status().progress.steps_done > 0; }, Seconds{60}))
+      << status().reason;
+}
+
+TEST_F(Recovery, AGangDoesWithoutAMemberThatHasNoRoomForCheckpoints) {
+  for (const auto& [nodes, fewest] : {std::pair{4u, 3u}, {5u, 4u}}) {
+    start(nodes, {.slice_steps = 100'000, .min_nodes = fewest, .gang_size = 4});
+    strike(*cluster_, Fault::kFillDisk, member(2), 0, kForEver);
+    watch(Seconds{400});
+    const GangStatus gang = status().gangs.at(0);
+    EXPECT_LT(gang.current_step - gang.checkpoint_step, 200u) << nodes;
+    EXPECT_EQ(status().progress.recoveries, 1u) << nodes;
+  }
+}
+
+TEST_F(Recovery, AGangThatCannotDoWithoutAFullMemberComputesOn) {
+  start(4, {.slice_steps = 4000, .min_nodes = 4, .gang_size = 4});
+  strike(*cluster_, Fault::kFillDisk, member(2), 0, kForEver);
+  watch(Seconds{100});
+  EXPECT_EQ(status().state, JobState::kDone);
+  EXPECT_EQ(status().progress.recoveries, 0u);
+}
+
+TEST_F(Recovery, AJobStopsChangingMembersWhenNoneHasRoomForCheckpoints) {
+  start(16, {.slice_steps = 100'000});
+  for (MachineNumber machine = 0; machine < 16; ++machine) {
+    strike(*cluster_, Fault::kFillDisk, machine, 0, kForEver);
+  }
+  watch(Seconds{200});
+  EXPECT_LE(status().progress.recoveries, 2u);
+  EXPECT_GT(status().gangs.at(0).current_step, 1500u);
+}
+
+TEST_F(Recovery, NodesWithFullDisksAreNotPutIntoGangs) {
+  cluster_.emplace(ClusterSettings{.nodes = 9});
+  for (const MachineNumber full : {3, 4}) strike(*cluster_, Fault::kFillDisk, full, 0, kForEver);
+  cluster_->run_until([] { return false; }, Seconds{5});
+  std::uint64_t recoveries = 0;
+  for (int round = 0; round < 20; ++round) {
+    job_ = cluster_->submit("ann", {.slices = 18, .slice_steps = 1}, {});
+    ASSERT_TRUE(cluster_->run_until([&] { return cluster_->all_ended(); }, Seconds{60}));
+    recoveries += status().progress.recoveries;
+  }
+  EXPECT_EQ(recoveries, 0u);
+}
+
 }  // namespace
 }  // namespace harrow::simulation

@@ -46,8 +46,12 @@ void Cluster::allocate(MachineNumber machine) {
   if (queue.empty() && process.book->loans().empty()) return;
   Nodes nodes;
   for (LiveNode& node : read_live_nodes(ledger_)) nodes[node.profile.id] = node;
-  const auto change = process.book->change_to(schedule::allocate(
-      queue, process.book->loans(), nodes, world_.machines[machine].self.profile.id, world_.now()));
+  FullDisks full;
+  ledger_.scan(kFullDiskPrefix,
+               [&](Entry entry) { full.insert({entry.key.substr(kFullDiskPrefix.size())}); });
+  const auto change = process.book->change_to(
+      schedule::allocate(queue, process.book->loans(), nodes, full,
+                         world_.machines[machine].self.profile.id, world_.now()));
   if (!change) return;
   process.allocating = true;
   world_.on(machine, kLedgerLatency, [=, this, &process] {
@@ -57,6 +61,14 @@ void Cluster::allocate(MachineNumber machine) {
     process.book->committed(outcome.revision);
     allocate(machine);
   });
+}
+
+void Cluster::watch_disk(MachineNumber machine) {
+  if (!world_.reaches_ledger(machine)) return;
+  std::unique_ptr<FullDiskMark>& mark = processes_[machine].disk_mark;
+  if (!mark) mark = std::make_unique<FullDiskMark>(ledger_);
+  if (world_.machines[machine].disk_full_until <= world_.now()) return mark->clear();
+  mark->set(world_.machines[machine].self, 0);
 }
 
 void Cluster::follow_duties(MachineNumber machine) {

@@ -1,0 +1,23 @@
+#include "ledger/full_disks.h"
+
+#include "base/codec.h"
+
+namespace harrow {
+
+void FullDiskMark::set(const LiveNode& self, Bytes free) {
+  if (surely_set_for_ == self.incarnation) return;
+  key_ = kFullDiskPrefix + self.profile.id.value;
+  maybe_set_ = true;
+  const Outcome outcome = ledger_.commit_or_throw(
+      {.conditions = {still_live(self)}, .puts = {{key_, encode(free), self.lease}}});
+  if (outcome.committed()) surely_set_for_ = self.incarnation;
+}
+
+void FullDiskMark::clear() {
+  if (!maybe_set_) return;
+  surely_set_for_.reset();
+  ledger_.commit_or_throw({.deletes = {key_}});
+  maybe_set_ = false;
+}
+
+}  // namespace harrow
