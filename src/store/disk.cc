@@ -74,10 +74,8 @@ Bytes Disk::available() const {
 std::optional<Bytes> Disk::available_if_below(Bytes enough) {
   if (const Bytes free = free_on_file_system(); free < enough) return std::min(free, budget_);
   const std::lock_guard lock(mutex_);
-  if (room_ < enough) {
-    room_ = available();
-    measured_at_ = Clock::now();
-  }
+  // `measured_at_` is left alone, so that merely looking never spares a writer its measurement.
+  if (room_ < enough) room_ = available();
   return room_ < enough ? std::optional(room_) : std::nullopt;
 }
 
