@@ -151,6 +151,37 @@ def test_a_job_with_no_room_for_its_result_pauses_with_the_figures_and_continues
     np.testing.assert_array_equal(job.result(PATIENCE_SECONDS).value, np.outer(vector, vector))
 
 
+def test_gangs_do_without_a_node_that_lacks_room_until_it_has_some(cluster, client):
+    node = cluster.layout["nodes"][-1]
+    problem = strip(10, 400)
+
+    def members(job: harrow.Job) -> list[str]:
+        return [member for gang in job.status().gangs for member in gang.nodes]
+
+    def saved_step(job: harrow.Job) -> int:
+        return sum(gang.checkpoint_step for gang in job.status().gangs)
+
+    fill(node, leaving=80 << 20)  # With little room, it measures its disk often.
+    job = submit(client, problem, gang_size=7)
+    eventually(lambda: saved_step(job))
+    ballast = fill(node)
+    eventually(lambda: logging(cluster, f"{node['id']}: its disk has no room for a checkpoint"))
+    before = saved_step(job)
+    eventually(lambda: saved_step(job) > before)
+    assert node["id"] not in members(job)
+
+    eventually(lambda: logging(cluster, "the disk is full"))
+    job.cancel()
+    job = submit(client, problem, gang_size=7)
+    assert node["id"] not in eventually(lambda: members(job))
+    job.cancel()
+
+    ballast.unlink()
+    eventually(lambda: logging(cluster, "the disk has room again"))
+    job = submit(client, problem, gang_size=7)
+    eventually(lambda: node["id"] in members(job))
+
+
 def test_a_paused_job_keeps_its_checkpoint_through_two_more_losses_and_no_other(cluster, client):
     problem = strip(11, 20)  # Unsliced, it needs the memory of seven nodes.
     job = submit(client, problem, gang_size=7)
