@@ -118,6 +118,7 @@ def test_a_hung_coordinator_and_a_hung_allocator_lose_their_offices(cluster, cli
     with stopped_thread(coordinator, "coordinator"), stopped_thread(allocator, "allocator"):
         assert_resumes_without(job, coordinator, allocator)
         solve(client, random_network(0))
+        eventually(lambda: sum(node.voter for node in client.nodes()) == 5)
     assert_right(problem, job.result(PATIENCE_SECONDS))
 
 

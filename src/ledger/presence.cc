@@ -47,7 +47,7 @@ void Presence::run(std::stop_token stop) {
       follow_roster();
       // A node that reaches one member alone can do no work, so it lets its lease end.
       if (context_.witnessed.lacks_witness()) context_.witnessed.commit_or_throw({});
-      ailment_().empty() ? stay_registered(stop) : withdraw();
+      ails() ? withdraw() : stay_registered(stop);
       if (context_.ledger.take_doubt()) ask_for_audit(stop);
       set_trouble("");
       if (!roster_read_at_ || Clock::now() > *roster_read_at_ + kRosterInterval ||

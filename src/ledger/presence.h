@@ -22,6 +22,8 @@ class Presence {
   // Empty while the ledger answers.
   std::string trouble() const;
 
+  bool ails() const { return !ailment_().empty(); }
+
   // Stops registering, and ends the registration if the ledger can be reached.
   void leave();
 

@@ -94,6 +94,10 @@ inline constexpr double kForgiveness = 0.5;
 inline constexpr Seconds kSlowSync{0.4};
 inline constexpr double kSlowSyncRatio = 5;
 
+// A voter whose node has been unfit for this long gives up its seat. It outlasts a renewal, and the
+// absence that follows a hang which ends at once.
+inline constexpr Seconds kAilingVoterTime{8};
+
 // A new member has this long to open its port, and then to catch up. A joining etcd waits 10 to
 // 20 s for a member that pauses too late to be bypassed.
 inline constexpr Seconds kStartAllowance{5};

@@ -6,7 +6,7 @@
 namespace harrow::vitals {
 
 // Longer than a busy disk keeps a sync waiting, and than any timed wait of a thread on duty. Short
-// enough to leave 40 of the promised 60 s for a restore.
+// enough to leave about 40 of the promised 60 s for a restore.
 inline constexpr Seconds kHungAfter{15};
 // A thread is hung only if ten looks in a row find it so.
 inline constexpr Seconds kLookInterval{1.5};

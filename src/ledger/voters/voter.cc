@@ -38,7 +38,7 @@ Seconds Voter::attend(std::stop_token stop) {
   if (!seat_.occupied()) {
     watchdog_.reset();
   } else if (!watchdog_) {
-    watchdog_.emplace(context_, seat_);
+    watchdog_.emplace(context_, seat_, presence_);
   }
   const std::optional<Serving> serving = seat_.observe();
   votes_ = serving && !serving->status.learner;

@@ -4,17 +4,22 @@
 
 #include <algorithm>
 
+#include "ledger/node_keys.h"
 #include "ledger/rest.h"
 #include "ledger/tunables.h"
 
 namespace harrow {
 
-Watchdog::Watchdog(const LedgerContext& context, Seat& seat)
-    : context_(context), seat_(seat), thread_([this](std::stop_token stop) { run(stop); }) {}
+Watchdog::Watchdog(const LedgerContext& context, Seat& seat, const Presence& presence)
+    : context_(context),
+      seat_(seat),
+      presence_(presence),
+      thread_([this](std::stop_token stop) { run(stop); }) {}
 
 void Watchdog::run(std::stop_token stop) {
   std::optional<Watch> watch;
   while (rest(kWatchInterval, stop)) {
+    if (!presence_.ails()) fit_at_ = Clock::now();
     const std::optional<pid_t> pid = seat_.running();
     const auto roster = context_.rosters.get();
     if (!pid || !roster) continue;
@@ -39,6 +44,10 @@ void Watchdog::check(Watch& watch, const Members& members, std::stop_token stop)
 
   if (status && status->leads()) own.sync = recent_sync(context_.node);
   watch.lateness.note(own, probe_other_voters(own, members, stop), elapsed);
+  if (watch.lateness.dispensable() && ails_alone()) {
+    seat_.abandon(watch.pid);
+    return spdlog::warn("stopped the etcd of this withdrawn node, so that another votes instead");
+  }
   if (!watch.lateness.useless()) return;
   // Without a quorum the ledger must restart, and it would wait for good for a voter that is gone.
   if (!watch.lateness.dispensable() && !all_voters_answer(members, stop)) return;
@@ -69,6 +78,15 @@ std::optional<Seconds> Watchdog::recent_sync(const Address& node) {
   const LogSyncs before = std::exchange(syncs_[node], *now);
   if (now->count <= before.count || now->time < before.time) return std::nullopt;
   return (now->time - before.time) / (now->count - before.count);
+}
+
+// A disk that the voters share may hang them all. They have all lost their marks by the time we
+// ask.
+bool Watchdog::ails_alone() {
+  if (Clock::now() - fit_at_ < kAilingVoterTime || !presence_.ails()) return false;
+  std::size_t marks = 0;
+  context_.witnessed.scan(kVoterPrefix, [&](Entry) { ++marks; });
+  return marks >= quorum_of(context_.founders.size());
 }
 
 bool Watchdog::all_voters_answer(const Members& members, std::stop_token stop) {

@@ -2,6 +2,8 @@
 // only a leader that sends no heartbeats, and the steward is the leader's own node, so nobody else
 // would. Stopping is a crash like any other: no data is touched, and the disk keeps its say.
 //
+// It also stops the member of a node that has withdrawn, whose steward may be what hangs.
+//
 // It has a thread of its own and waits for no disk, since the disk may be what hangs.
 #pragma once
 
@@ -9,6 +11,7 @@
 #include <thread>
 
 #include "ledger/context.h"
+#include "ledger/presence.h"
 #include "ledger/voters/seat.h"
 #include "ledger/voters/watchdog_rules.h"
 
@@ -16,7 +19,7 @@ namespace harrow {
 
 class Watchdog {
  public:
-  Watchdog(const LedgerContext& context, Seat& seat);
+  Watchdog(const LedgerContext& context, Seat& seat, const Presence& presence);
 
  private:
   // What is known of one run of the member.
@@ -32,11 +35,14 @@ class Watchdog {
   std::vector<Pulse> probe_other_voters(const Pulse& own, const Members& members,
                                         std::stop_token stop);
   std::optional<Seconds> recent_sync(const Address& node);
+  bool ails_alone();
   bool all_voters_answer(const Members& members, std::stop_token stop);
 
   const LedgerContext& context_;
   Seat& seat_;
   std::map<Address, LogSyncs> syncs_;  // As last read.
+  const Presence& presence_;
+  Clock::time_point fit_at_ = Clock::now();  // When the node was last seen without an ailment.
   std::jthread thread_;
 };
 
