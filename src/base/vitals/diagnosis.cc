@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/vitals/tunables.h"
@@ -17,16 +19,20 @@ bool has_advanced(const ThreadSample& before, const ThreadSample& after) {
   return after.pulse->beats != before.pulse->beats;
 }
 
+bool is_held_up(const ThreadSample& thread) {
+  return thread.state == State::kStopped || thread.state == State::kHeld;
+}
+
 bool is_stuck(const ThreadSample& before, const ThreadSample& after) {
-  switch (after.state) {
-    case State::kStopped:
-    case State::kHeld:
-      return !has_advanced(before, after);
-    case State::kAsleep:
-      return after.cpu == before.cpu && after.pulse && !after.pulse->waiting;
-    default:
-      return false;
+  if (after.state == State::kAsleep) {
+    return after.cpu == before.cpu && after.pulse && !after.pulse->waiting;
   }
+  return is_held_up(after);
+}
+
+std::string describe(const ThreadSample& thread, std::string_view what, Seconds time) {
+  return fmt::format("its thread {} ({}) {} for {:.0f} s", thread.id, thread.name, what,
+                     time.count());
 }
 
 }  // namespace
@@ -35,37 +41,41 @@ void Diagnosis::look(const std::vector<ThreadSample>& threads, Seconds now) {
   // A pause of the whole process is no thread's fault.
   const Seconds elapsed = std::min(now - std::exchange(looked_at_, now), 2 * kLookInterval);
   std::map<pid_t, History> histories;
-  std::string hang;
   for (const ThreadSample& thread : threads) {
     const auto known = histories_.find(thread.id);
-    const History& history = histories[thread.id] =
-        known == histories_.end() ? History{.last = thread, .cpu_at_beat = thread.cpu}
-                                  : continued(known->second, thread, elapsed);
-    if (hang.empty()) hang = hang_of(history);
+    histories[thread.id] = known == histories_.end()
+                               ? History{.last = thread, .cpu_at_beat = thread.cpu}
+                               : continued(known->second, thread, elapsed);
   }
   histories_ = std::move(histories);
-  conclude(hang, now);
+  conclude(find_hang(), now);
 }
 
 Diagnosis::History Diagnosis::continued(const History& history, const ThreadSample& thread,
                                         Seconds elapsed) {
-  return {thread, is_stuck(history.last, thread) ? history.stuck_for + elapsed : Seconds{},
-          has_advanced(history.last, thread) ? thread.cpu : history.cpu_at_beat};
+  if (has_advanced(history.last, thread)) return {.last = thread, .cpu_at_beat = thread.cpu};
+  // A thread that crawls is now and then seen at something else, which must not acquit it.
+  const Seconds change = is_stuck(history.last, thread) ? elapsed : -elapsed;
+  return {thread, std::clamp(history.stuck_for + change, Seconds{}, kHungAfter),
+          history.cpu_at_beat};
 }
 
-std::string Diagnosis::hang_of(const History& history) {
-  const ThreadSample& thread = history.last;
-  const auto describe = [&](std::string_view what, Seconds time) {
-    return fmt::format("its thread {} ({}) {} for {:.0f} s", thread.id, thread.name, what,
-                       time.count());
-  };
-  if (thread.pulse && thread.cpu - history.cpu_at_beat > thread.pulse->most_cpu_per_beat) {
-    return describe("ran without getting anywhere", thread.pulse->most_cpu_per_beat);
+std::string Diagnosis::find_hang() const {
+  const auto histories = std::views::values(histories_);
+  for (const auto& [thread, stuck_for, cpu_at_beat] : histories) {
+    if (thread.pulse && thread.cpu - cpu_at_beat > thread.pulse->most_cpu_per_beat) {
+      return describe(thread, "ran without getting anywhere", thread.cpu - cpu_at_beat);
+    }
   }
-  if (history.stuck_for < kHungAfter) return "";
-  if (thread.state == State::kStopped) return describe("was stopped", kHungAfter);
-  return describe(thread.state == State::kHeld ? "waited for a disk" : "waited for a lock",
-                  kHungAfter);
+  if (std::ranges::count(histories, kHungAfter, &History::stuck_for) == 0) return "";
+  // One that waits for a lock is seldom the cause, if another is stuck too.
+  const History cause = std::ranges::max(histories, {}, [](const History& one) {
+    return std::pair(one.stuck_for > Seconds{} && is_held_up(one.last), one.stuck_for);
+  });
+  const ThreadSample& thread = cause.last;
+  if (thread.state == State::kStopped) return describe(thread, "was stopped", cause.stuck_for);
+  return describe(thread, is_held_up(thread) ? "waited for a disk" : "waited for a lock",
+                  cause.stuck_for);
 }
 
 void Diagnosis::conclude(const std::string& hang, Seconds now) {

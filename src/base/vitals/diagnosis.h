@@ -1,9 +1,7 @@
 // Whether a process is fit for work, from successive looks at its threads. It does no I/O and reads
-// no clock. A thread is hung when, at every look for kHungAfter, it was
-//
-//   stopped, or held by a disk, and had not run;
-//   on duty, and stopped or held with no beat, however often it ran; or
-//   on duty, and asleep without Waiting, and had not run.
+// no clock. A thread is *stuck* at a look if it is stopped or held by a disk; or, on duty, if it
+// has slept since the last look without Waiting. It is hung once, since its last beat, it has been
+// stuck for kHungAfter longer than not. For a thread that is not on duty, to run at all is a beat.
 //
 // So is one that has spent more processor time without a beat than its duty allows. A thread that
 // could run is never hung for want of a processor, and a long step is never hung for its length.
@@ -29,7 +27,7 @@ class Diagnosis {
   };
 
   static History continued(const History& history, const ThreadSample& thread, Seconds elapsed);
-  static std::string hang_of(const History& history);
+  std::string find_hang() const;
   void conclude(const std::string& hang, Seconds now);
 
   std::map<pid_t, History> histories_;

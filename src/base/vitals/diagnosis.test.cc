@@ -61,9 +61,22 @@ TEST_F(Vitals, ADiskIsHungIfItOnlyCrawls) {
   EXPECT_THAT(after(kSoon, [&] { thread_.cpu += Seconds{1e-4}; }), HasSubstr("disk"));
 }
 
-TEST_F(Vitals, SoIsAThreadThatIsStoppedAgainAndAgain) {
+TEST_F(Vitals, ACrawlIsNotExcusedByAWordWithAPeerNowAndThen) {
+  int looks = 0;
+  const auto crawl = [&] { thread_.state = ++looks % 8 ? State::kHeld : State::kListening; };
+  EXPECT_THAT(after(kSoon + 4 * kLookInterval, crawl), HasSubstr("disk"));
+}
+
+TEST_F(Vitals, AThreadThatIsStoppedAgainAndAgainIsHung) {
   thread_.state = State::kStopped;
   EXPECT_THAT(after(kSoon, [&] { thread_.cpu += Seconds{1e-4}; }), HasSubstr("stopped"));
+}
+
+TEST_F(Vitals, TheDiskIsNamedRatherThanTheThreadThatWaitsBehindIt) {
+  thread_.state = State::kAsleep;
+  const ThreadSample holder{.id = 8, .name = "http-disk", .state = State::kHeld};
+  while (now_ < kSoon) diagnosis_.look({thread_, holder}, now_ += kLookInterval);
+  EXPECT_THAT(diagnosis_.ailment(), HasSubstr("(http-disk) waited for a disk"));
 }
 
 TEST_F(Vitals, ALoopThatSpinsIsHung) {

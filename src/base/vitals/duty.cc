@@ -42,7 +42,6 @@ Waiting::Waiting() {
 }
 
 Waiting::~Waiting() {
-  beat();
   if (own_duty) own_duty->waiting_.store(false, std::memory_order_relaxed);
 }
 

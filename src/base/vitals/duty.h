@@ -18,8 +18,8 @@ struct Pulse {
 };
 
 // While this lives, others depend on its thread. The thread promises never to sleep on a lock or a
-// condition for kHungAfter unless it is Waiting, and not to spend that long on a disk between two
-// beats. A loop with short rounds can also bound the processor time between two beats.
+// condition for kHungAfter unless it is Waiting, and not to spend that long mostly on a disk
+// between two beats. A loop with short rounds can also bound the processor time between two beats.
 class Duty {
  public:
   explicit Duty(Seconds most_cpu_per_beat = Seconds::max());

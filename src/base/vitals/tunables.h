@@ -8,7 +8,7 @@ namespace harrow::vitals {
 // Longer than a busy disk keeps a sync waiting, and than any timed wait of a thread on duty. Short
 // enough to leave about 40 of the promised 60 s for a restore.
 inline constexpr Seconds kHungAfter{15};
-// A thread is hung only if ten looks in a row find it so.
+// A thread is hung only if at least ten looks find it stuck.
 inline constexpr Seconds kLookInterval{1.5};
 
 // Moving this much to or from a file is a beat. So a disk under about 280 kB/s counts as hung.

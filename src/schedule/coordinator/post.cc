@@ -100,6 +100,7 @@ void Post::write_until_over(std::stop_token stop) {
     if (stop.stop_requested() || !coordinator_) return;
     const Transaction transaction = *std::exchange(write_, std::nullopt);
     lock.unlock();
+    vitals::beat();
     const Outcome outcome = parts_.ledger.commit(transaction);
     handle([&](Coordinator& it, Seconds now) { it.on_written(outcome, now); });
   }
