@@ -145,6 +145,41 @@ steward's, and the steward acts through its own member. Since f83e33b and 517737
 member](ledger-and-voters.md#a-member-that-is-alive-but-useless) when that hangs or crawls and the others do not. A seed does
 not repeat a hang, so the tests, in `src/ledger/voters/watchdog.test.cc`, make one by holding up etcd's syncs.
 
+## A wide job starved, and full disks
+
+A job that needs all seven nodes stayed "waiting for its turn" for 67 s while every store was full (check; 4d863a7,
+seed 9607). On separate machines another waited 83 s. They looked like one fault, and the histories show two.
+
+- **A paused job kept one node.** In 9607 an older job had no room for its result, and paused. It asked for no nodes, but a
+  demand was clamped to at least one, so it counted as running and about to end. The wide job waited for that node, and a
+  one-node job waited behind the wide one for 56 s, with six nodes idle. A demand now says that its job is *resting*, and
+  such a job holds nothing. The simulator showed the same words before the fix.
+- **Least work first, for two minutes.** On separate machines the job had 0.9 s of predicted run, and a stream of smaller ones
+  went before it. A job now goes first after ten times its run, within 10 s and two minutes. Those that are due go in the
+  order in which they became so, which keeps least work first among jobs that came together.
+- **And after that, for ever.** The test for the last point found a third fault, seen in no soak. A job could pass the waiting
+  one if it would end *no later* than those running, so each of a stream of like jobs let in the next: the wide job had not
+  started after 600 s. It must now end sooner.
+
+Nodes with full disks were lent again and again, since each job had to find out for itself: 93 gangs broke in 70 s. A node
+now marks itself in the ledger. In the simulator, 20 jobs on nine nodes with two full disks had 40 recoveries, and now have
+none. These other ways were only reasoned about:
+
+| way | why not |
+|---|---|
+| Free bytes in every node's record | 1,000 idle nodes would keep writing, and that record's revision is the incarnation. |
+| Never lend a full node | In 9607 several jobs ran to their end on full stores, and an end is what makes room. |
+| Recall a full node from its gang | It leaves at a checkpoint, which is what its gang cannot take. |
+
+So the coordinator drops a member whose disk would not take its capture, at the first such checkpoint. It asks for a spare if it
+needs one, and drops at most two between saves, or a job whose checkpoints fit no disk would never advance. In the simulator
+the work at risk 400 s after a disk filled went from 16,030 steps to under 200. One mistake on the way: looking at the disk
+renewed the measurement that writers trust for 10 s, and a test of a full budget caught it.
+
+A stall of the ledger for 15 s, under overload, broke 18 gangs that were starting, since a member gave up after one read of 5 s.
+It now tries for 20 s, also when it has a finished sum to store. The price is that a starting member that alone is cut from the
+ledger is noticed when its lease ends, after 10 s instead of 5. This has a unit test; the overload was not repeated.
+
 ## Others
 
 - **A rotting etcd member** (check) served damaged values for up to 30 s, which clients saw as 422.
@@ -173,13 +208,9 @@ with a job's end; a late transaction of unknown outcome; any use of the wall clo
 
 ## Left as it is
 
-- **A job that needs all seven nodes stayed queued for 67 s** (check; 4d863a7, seed 9607), "waiting for its turn",
-  while every store was full (84 s). It got its turn 18 s after they were emptied. It is the one violation of that soak's
-  507 faults. Why it waited, rather than being paused with the figures, is not known.
 - After a general power loss, a job whose checkpoint has more than two holders still down goes back to the
-  leaves rather than wait for them.
-- A gang with one full disk takes no checkpoints, and goes on computing.
+  leaves rather than wait for them, even if they return seconds later. Waiting is against the design. Starting again
+  *and* keeping the checkpoint would need a second manifest for the slot, and a coordinator that follows the holders.
+- A gang that cannot do without a member whose disk is full takes no checkpoints, and goes on computing.
 - A node that hangs in one thread, on a disk say, while it still reports, holds its gang up without limit.
 - A holder that is cut from the other nodes but keeps its lease is replaced only as the scrub meets its blobs.
-- A member that cannot reach the ledger for 5 s while its gang starts breaks that gang. Waiting longer would
-  only slow the case where it alone is cut off.

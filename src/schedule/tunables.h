@@ -95,6 +95,9 @@ inline constexpr double kLeastGrowth = 1.15;
 
 // --- The member
 
+// A member that needs the ledger tries for this long. Longer than a lease, which ends the wait of a
+// node that alone is cut off.
+inline constexpr Seconds kLedgerStallLimit{20};
 // Computing yields to leases, reports and etcd.
 inline constexpr int kComputeNiceness = 10;
 // How often the compute thread turns its position into a step.

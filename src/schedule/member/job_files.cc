@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/vitals/duty.h"
 #include "ledger/jobs/keys.h"
+#include "ledger/rest.h"
 #include "schedule/tunables.h"
 #include "store/roll_call.h"
 
@@ -41,6 +43,21 @@ class StoredCheckpoint : public Checkpoint {
   const std::unique_ptr<CaptureReader> reader_;
 };
 
+// A ledger that stalls does so for every node, so breaking the gang would gain nothing. If this
+// node alone is cut off, its lease ends and its gang is dismissed.
+template <typename Read>
+auto patiently(std::stop_token stop, const Read& read) {
+  const auto deadline = Clock::now() + kLedgerStallLimit;
+  while (true) {
+    try {
+      return read();
+    } catch (const Unavailable&) {
+      if (Clock::now() >= deadline || !rest(kCallRetryInterval, stop)) throw;
+      vitals::beat();
+    }
+  }
+}
+
 // With its holders as repair has left them. The coordinator knows only the first ones.
 Manifest as_repaired(Ledger& ledger, const Manifest& manifest) {
   const auto kept =
@@ -78,15 +95,15 @@ Path JobFiles::fetch(const std::string& key) {
   return fetch_all({key}).front();
 }
 
-std::vector<Path> JobFiles::fetch_all(std::vector<std::string> keys) {
+std::vector<Path> JobFiles::fetch_all(const std::vector<std::string>& keys) {
   std::vector<BlobRecord> records;
   std::set<NodeId> ids;
-  for (const auto& entry : parts_.ledger.get_all(std::move(keys))) {
+  for (const auto& entry : patiently(stop_, [&] { return parts_.ledger.get_all(keys); })) {
     if (!entry) throw Unavailable("job {} has ended", job_);
     const BlobRecord& record = records.emplace_back(decode<BlobRecord>(entry->value));
     ids.insert(record.holders.begin(), record.holders.end());
   }
-  std::vector<Peer> live = peers_of(find_live_nodes(parts_.ledger, ids));
+  std::vector<Peer> live = live_among(ids);
   if (ids.size() - live.size() > kFaultyNodes) add_unlisted(ids, live);
   std::vector<Path> files;
   for (const BlobRecord& record : records) {
@@ -111,17 +128,18 @@ Content JobFiles::keep(const ScratchFile& file, const WritersCheck& check) {
     check(small);
     return content;
   }
-  const std::vector<Peer> live = peers_of(read_live_nodes(parts_.ledger));
+  const std::vector<Peer> live =
+      peers_of(patiently(stop_, [&] { return read_live_nodes(parts_.ledger); }));
   return {.blob = record_of(parts_.blobs.put(job_, file.path(), live, stop_, check))};
 }
 
 std::unique_ptr<Checkpoint> JobFiles::open(const Manifest& first_placed) {
-  Manifest manifest = as_repaired(parts_.ledger, first_placed);
+  Manifest manifest = patiently(stop_, [&] { return as_repaired(parts_.ledger, first_placed); });
   std::set<NodeId> holders;
   for (const CapturePlacement& capture : manifest.captures) {
     holders.insert(capture.holders.begin(), capture.holders.end());
   }
-  std::vector<Peer> live = peers_of(find_live_nodes(parts_.ledger, holders));
+  std::vector<Peer> live = live_among(holders);
   if (!restorable(manifest.captures, live)) add_unlisted(holders, live);
   if (!restorable(manifest.captures, live)) {
     throw CheckpointLost("only {} of the {} nodes that hold the checkpoint at step {} live",
@@ -131,10 +149,14 @@ std::unique_ptr<Checkpoint> JobFiles::open(const Manifest& first_placed) {
                                             stop_);
 }
 
+std::vector<Peer> JobFiles::live_among(const std::set<NodeId>& nodes) {
+  return peers_of(patiently(stop_, [&] { return find_live_nodes(parts_.ledger, nodes); }));
+}
+
 // Healthy nodes can lose their leases all at once, and they serve their files without one.
 void JobFiles::add_unlisted(const std::set<NodeId>& holders, std::vector<Peer>& live) {
   std::vector<Peer> unlisted;
-  for (const NodeStatus& node : read_all_nodes(parts_.ledger)) {
+  for (const NodeStatus& node : patiently(stop_, [&] { return read_all_nodes(parts_.ledger); })) {
     const NodeId& id = node.profile.id;
     if (holders.contains(id) && std::ranges::find(live, id, &Peer::id) == live.end()) {
       unlisted.push_back(peer_of(node.profile));

@@ -60,7 +60,8 @@ class JobFiles {
   std::unique_ptr<Checkpoint> open(const Manifest& manifest);
 
  private:
-  std::vector<Path> fetch_all(std::vector<std::string> keys);
+  std::vector<Path> fetch_all(const std::vector<std::string>& keys);
+  std::vector<Peer> live_among(const std::set<NodeId>& nodes);
   void add_unlisted(const std::set<NodeId>& holders, std::vector<Peer>& live);
 
   const NodeParts& parts_;

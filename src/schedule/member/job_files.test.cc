@@ -11,6 +11,21 @@ namespace {
 
 const std::string kContent = random_content(2 * MiB);
 
+// Every other transaction times out, once it is told to stall.
+class StallingLedger : public MemoryLedger {
+ public:
+  void stall() { stalls_ = true; }
+
+  Outcome commit(const Transaction& transaction) override {
+    if (stalls_ && ++calls_ % 2 == 1) throw Unavailable("the ledger did not answer");
+    return MemoryLedger::commit(transaction);
+  }
+
+ private:
+  bool stalls_ = false;
+  unsigned calls_ = 0;
+};
+
 // Five nodes hold a checkpoint, and a sixth reads it.
 class Restoring : public testing::Test {
  protected:
@@ -32,7 +47,7 @@ class Restoring : public testing::Test {
   LocalStores nodes_{5};
   const std::vector<Peer> holders_ = nodes_.peers();
   StoreNode& reader_ = nodes_.add();
-  MemoryLedger ledger_;
+  StallingLedger ledger_;
   HttpServer unstarted_{{{"127.0.0.1", 0}, "secret"}};
   GangPort port_{unstarted_};
   GangMemory memory_;
@@ -47,6 +62,11 @@ TEST_F(Restoring, HoldersThatHaveAllLostTheirLeasesStillServe) {
   EXPECT_TRUE(read() == kContent);
   for (const int dead : {0, 1, 2}) nodes_[dead].kill();
   EXPECT_THROW(read(), CheckpointLost);
+}
+
+TEST_F(Restoring, AStallOfTheLedgerIsSatOut) {
+  ledger_.stall();
+  EXPECT_TRUE(read() == kContent);
 }
 
 TEST_F(Restoring, ACheckpointIsLostOnlyIfItsHoldersSaySo) {
