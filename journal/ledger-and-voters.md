@@ -76,7 +76,9 @@ as median / worst:
   third voter is lost for good during that join, and the bypassed one wakes so far behind that it needs a snapshot,
   the ledger has no quorum until an operator recovers it.
 - **Some joins take 7 s longer**, because etcd loses the new member's first proposal and retries after 7 s. We
-  could promote earlier, when etcd deems a learner 90% caught up, but prefer to wait until it serves.
+  could promote earlier, when etcd deems a learner 90% caught up, but prefer to wait until it serves. Of 15 later
+  rounds that killed or restarted two, seven had five voters after 1.3 to 3.7 s, four after 8 to 10 s and four after 15 to
+  16 s, which fits that loss happening never, once or twice.
 - **The audit did nothing at first.** We had guessed the path of etcd's hash call wrongly, and logged the failure
   too quietly. The test that changes a byte in a member's database found it.
 - **Founding took 4.3 to 4.7 s**, since five new members each wait a second for each other. Starting one of them
@@ -109,7 +111,14 @@ Raft, or of the log, which does the reverse. All five tests ran into their 60 s 
 - **A deposed leader whose log hangs says for good that it leads**, and the steward never removed a member that said so.
   It now disbelieves one that is lost.
 - **Overload blames nobody.** With 1,000 nodes, four writers and 400 spinning threads on eight cores for 40 s, no member was
-  late in a single round, and no lease was lost.
+  late in a single round, and no lease was lost. With 200 nodes, 400 spinning threads on four cores, a busy disk and no
+  priority for etcd, all five were late and 33 leases ended, but no round blamed anyone, and no member was removed.
+- **The five tests at once, on two cores of a host at load 480, had three failures** in the first of three runs, and none
+  as the load fell to about 220. Two were before any fault: the founders never all answered within a second. In the third the
+  watchdog did its part, but the steward then removed a new voter that was only starved, and kept the dead one. It now removes
+  a member that has ended before one that is silent. Its 8 s rule can still replace a starved follower, one at a time.
+- **Real rot.** In 24 *rot_two_ledgers* (5177374, seeds 9700 to 9703, 636 jobs) the watchdog stopped three members, each 13 to
+  16 s after it had been rotted, and no other. There was no violation.
 - **A hung leader can still cost the leases.** With it and a follower hung, the ledger answered again after 20 s, and every node
   had to register anew. A shorter allowance might save them, at the price of less slack under load; we did not try.
 

@@ -35,6 +35,10 @@ const MemberView* view_at(const Address& node, const Views& views) {
 
 // The voter of a full set whose place should go to a node on `host`, if any.
 const MemberView* voter_to_replace(const Views& voters, const std::string& host) {
+  // One that has ended goes first, since one that is silent may only be starved, and vote again.
+  for (const MemberView& view : voters) {
+    if (view.health == Health::kLost && !view.silent && can_spare(view, voters)) return &view;
+  }
   const bool all_sound =
       std::ranges::all_of(voters, [](auto& view) { return view.health == Health::kSound; });
   const MemberView* crowded = nullptr;

@@ -65,6 +65,13 @@ TEST_F(StewardRulesTest, TheNodeOfAHungMemberIsTheLastChoiceToSucceedIt) {
   EXPECT_EQ(next(), (Move{.remove = MemberId{1}, .add = node(5)}));
 }
 
+TEST_F(StewardRulesTest, AMemberThatHasEndedGoesBeforeOneThatMayOnlyBeSlow) {
+  views_[1].health = views_[2].health = Health::kLost;
+  views_[1].silent = views_[1].member.bypassed = true;
+  candidates_ = {{node(5), "fresh"}};
+  EXPECT_EQ(next(), (Move{.remove = MemberId{2}, .add = node(5)}));
+}
+
 TEST_F(StewardRulesTest, AVoterThatWasOnlySilentKeepsItsPlace) {
   candidates_ = {{node(5), "fresh"}};
   views_[1].health = Health::kDoubtful;
