@@ -25,24 +25,25 @@ namespace {
 
 // No one call moves much, so that a long transfer can be told from a hung one.
 Bytes piece_of(Bytes size) {
-  return std::min(size, vitals::kBytesPerBeat);
+  return std::min(size, vitals::kLeastBytes);
 }
 
 // Leaves a sync little to wait for. Several pieces are under way, to keep the disk busy.
 void write_back_in_pieces(const File& file) {
-  constexpr Bytes kPiece = vitals::kBytesPerBeat, kAhead = 4 * kPiece;
+  constexpr Bytes kPiece = vitals::kLeastBytes, kAhead = 4 * kPiece;
   const auto write_back = [&](Bytes offset, unsigned flags) {
     // An error is reported only once, so the sync would not see it again.
     if (::sync_file_range(file.descriptor(), offset, kPiece, flags) != 0 && errno != ENOSYS) {
       fail("sync", file.path());
     }
-    vitals::beat();
   };
   const Bytes size = file.size();
   if (size <= kPiece) return;
   for (Bytes offset = 0; offset < size + kAhead; offset += kPiece) {
     if (offset < size) write_back(offset, SYNC_FILE_RANGE_WRITE);
-    if (offset >= kAhead) write_back(offset - kAhead, SYNC_FILE_RANGE_WAIT_BEFORE);
+    if (offset < kAhead) continue;
+    write_back(offset - kAhead, SYNC_FILE_RANGE_WAIT_BEFORE);
+    vitals::count_file_bytes(kPiece);
   }
 }
 

@@ -105,7 +105,8 @@ struct Node::Parts {
                          .captures = captures,
                          .self = [this] { return ledger_service.self(); },
                          .may_allocate = [this] { return ledger_service.is_voter(); },
-                         .checkpoint_interval = config.checkpoint_interval};
+                         .checkpoint_interval = config.checkpoint_interval,
+                         .disk_crawls = [this] { return hang_watch.disk_crawls(); }};
   Scheduler scheduler{shared};
   ClientApi api{config, shared, ledger_service};
   std::jthread chores{[this](std::stop_token stop) { do_chores(shared, config.id, stop); }};

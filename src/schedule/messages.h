@@ -129,6 +129,7 @@ struct Report {
   std::optional<Capture> capture;
   std::optional<Finished> finished;
   std::optional<Failure> failure;
+  bool disk_crawls = false;  // Work has long been waiting for it, and got little done.
 };
 
 }  // namespace harrow::schedule

@@ -28,6 +28,7 @@ struct NodeParts {
   std::function<bool()> may_allocate;             // LedgerService::is_voter
   // The cluster's `checkpoint_seconds`. Without it the interval follows from cost and failures.
   std::optional<Seconds> checkpoint_interval;
+  std::function<bool()> disk_crawls;  // HangWatch::disk_crawls
 };
 
 }  // namespace harrow

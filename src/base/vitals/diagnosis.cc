@@ -51,31 +51,53 @@ void Diagnosis::look(const std::vector<ThreadSample>& threads, Seconds now) {
   conclude(find_hang(), now);
 }
 
-Diagnosis::History Diagnosis::continued(const History& history, const ThreadSample& thread,
+bool Diagnosis::disk_crawls() const {
+  return std::ranges::any_of(std::views::values(histories_),
+                             [](const History& one) { return one.crawl.time == kHungAfter; });
+}
+
+void Diagnosis::Arrears::add(const ThreadSample& before, const ThreadSample& after, Seconds elapsed,
+                             Bytes enough) {
+  const Bytes file_bytes = after.pulse ? after.pulse->file_bytes : 0;
+  // The count starts again with each duty.
+  if (has_advanced(before, after) || file_bytes < file_bytes_then ||
+      file_bytes - file_bytes_then >= enough) {
+    time = {};
+  } else {
+    // A thread that crawls is now and then seen at something else, which must not acquit it.
+    time = std::clamp(time + (is_stuck(before, after) ? elapsed : -elapsed), Seconds{}, kHungAfter);
+  }
+  if (time == Seconds{}) file_bytes_then = file_bytes;
+}
+
+Diagnosis::History Diagnosis::continued(History history, const ThreadSample& thread,
                                         Seconds elapsed) {
-  if (has_advanced(history.last, thread)) return {.last = thread, .cpu_at_beat = thread.cpu};
-  // A thread that crawls is now and then seen at something else, which must not acquit it.
-  const Seconds change = is_stuck(history.last, thread) ? elapsed : -elapsed;
-  return {thread, std::clamp(history.stuck_for + change, Seconds{}, kHungAfter),
-          history.cpu_at_beat};
+  if (has_advanced(history.last, thread)) history.cpu_at_beat = thread.cpu;
+  history.hang.add(history.last, thread, elapsed, kLeastBytes);
+  history.crawl.add(history.last, thread, elapsed, kLeastBytesOfASoundDisk);
+  history.last = thread;
+  return history;
 }
 
 std::string Diagnosis::find_hang() const {
   const auto histories = std::views::values(histories_);
-  for (const auto& [thread, stuck_for, cpu_at_beat] : histories) {
-    if (thread.pulse && thread.cpu - cpu_at_beat > thread.pulse->most_cpu_per_beat) {
-      return describe(thread, "ran without getting anywhere", thread.cpu - cpu_at_beat);
+  bool hung = false;
+  for (const History& one : histories) {
+    const Seconds spent = one.last.cpu - one.cpu_at_beat;
+    if (one.last.pulse && spent > one.last.pulse->most_cpu_per_beat) {
+      return describe(one.last, "ran without getting anywhere", spent);
     }
+    hung |= one.hang.time == kHungAfter;
   }
-  if (std::ranges::count(histories, kHungAfter, &History::stuck_for) == 0) return "";
+  if (!hung) return "";
   // One that waits for a lock is seldom the cause, if another is stuck too.
   const History cause = std::ranges::max(histories, {}, [](const History& one) {
-    return std::pair(one.stuck_for > Seconds{} && is_held_up(one.last), one.stuck_for);
+    return std::pair(one.hang.time > Seconds{} && is_held_up(one.last), one.hang.time);
   });
   const ThreadSample& thread = cause.last;
-  if (thread.state == State::kStopped) return describe(thread, "was stopped", cause.stuck_for);
+  if (thread.state == State::kStopped) return describe(thread, "was stopped", cause.hang.time);
   return describe(thread, is_held_up(thread) ? "waited for a disk" : "waited for a lock",
-                  cause.stuck_for);
+                  cause.hang.time);
 }
 
 void Diagnosis::conclude(const std::string& hang, Seconds now) {

@@ -19,14 +19,26 @@ class Diagnosis {
   // Empty if the process is fit. It stays unfit for a while after a hang has ended.
   const std::string& ailment() const { return ailment_; }
 
+  // Whether a thread on duty would be hung, were its disk held to the pace of a sound one.
+  bool disk_crawls() const;
+
  private:
-  struct History {
-    ThreadSample last;
-    Seconds stuck_for{};
-    Seconds cpu_at_beat{};
+  // How long a thread has been stuck, on balance, since it last got somewhere.
+  struct Arrears {
+    Seconds time{};
+    Bytes file_bytes_then = 0;
+
+    void add(const ThreadSample& before, const ThreadSample& after, Seconds elapsed, Bytes enough);
   };
 
-  static History continued(const History& history, const ThreadSample& thread, Seconds elapsed);
+  struct History {
+    ThreadSample last;
+    Seconds cpu_at_beat{};
+    Arrears hang;
+    Arrears crawl;
+  };
+
+  static History continued(History history, const ThreadSample& thread, Seconds elapsed);
   std::string find_hang() const;
   void conclude(const std::string& hang, Seconds now);
 

@@ -55,7 +55,7 @@ TEST_F(Vitals, AStarvedThreadALongStepAndALongWaitAreNotHangs) {
   EXPECT_EQ(after(kHour), "");
 }
 
-TEST_F(Vitals, ADiskIsHungIfItOnlyCrawls) {
+TEST_F(Vitals, ADiskThatGetsNowhereIsHungThoughItsThreadWakes) {
   thread_.state = State::kHeld;
   EXPECT_EQ(after(kHour, [&] { ++thread_.pulse->beats; }), "");
   EXPECT_THAT(after(kSoon, [&] { thread_.cpu += Seconds{1e-4}; }), HasSubstr("disk"));
@@ -77,6 +77,15 @@ TEST_F(Vitals, TheDiskIsNamedRatherThanTheThreadThatWaitsBehindIt) {
   const ThreadSample holder{.id = 8, .name = "http-disk", .state = State::kHeld};
   while (now_ < kSoon) diagnosis_.look({thread_, holder}, now_ += kLookInterval);
   EXPECT_THAT(diagnosis_.ailment(), HasSubstr("(http-disk) waited for a disk"));
+}
+
+TEST_F(Vitals, ASlowDiskCrawlsButIsNotHung) {
+  thread_.state = State::kHeld;
+  EXPECT_EQ(after(kHour, [&] { thread_.pulse->file_bytes += 40 * MiB; }), "");
+  EXPECT_FALSE(diagnosis_.disk_crawls());
+  ++thread_.pulse->beats;
+  EXPECT_EQ(after(2 * kSoon, [&] { thread_.pulse->file_bytes += 1 * MiB; }), "");
+  EXPECT_TRUE(diagnosis_.disk_crawls());
 }
 
 TEST_F(Vitals, ALoopThatSpinsIsHung) {
@@ -124,15 +133,15 @@ TEST_F(Vitals, ARealCallThatNeverReturnsIsFoundOnAnyThread) {
   ::close(::open(pipe.c_str(), O_WRONLY));
 }
 
-TEST_F(Vitals, ALargeFileBeatsAsItIsWrittenAndSynced) {
+TEST_F(Vitals, ALargeFileIsCountedAsItIsWrittenAndSynced) {
   const TemporaryFolder folder;
   const Duty duty;
-  const auto beats = [] { return read_pulses().at(::gettid()).beats; };
+  const auto counted = [] { return read_pulses().at(::gettid()).file_bytes; };
   File file = File::create(folder.path() / "large");
-  file.write(0, std::vector<std::byte>(3 * kBytesPerBeat));
-  EXPECT_EQ(beats(), 3u);
+  file.write(0, std::vector<std::byte>(3 * kLeastBytes));
+  EXPECT_EQ(counted(), 3 * kLeastBytes);
   file.sync();
-  EXPECT_GE(beats(), 6u);
+  EXPECT_EQ(counted(), 6 * kLeastBytes);
 }
 
 }  // namespace

@@ -5,7 +5,6 @@
 #include <mutex>
 
 #include "base/error.h"
-#include "base/vitals/tunables.h"
 
 namespace harrow::vitals {
 namespace {
@@ -50,16 +49,14 @@ void beat() {
 }
 
 void count_file_bytes(Bytes moved) {
-  if (!own_duty || (own_duty->file_bytes_ += moved) < kBytesPerBeat) return;
-  own_duty->file_bytes_ = 0;
-  beat();
+  if (own_duty) own_duty->file_bytes_.fetch_add(moved, std::memory_order_relaxed);
 }
 
 std::map<pid_t, Pulse> read_pulses() {
   std::map<pid_t, Pulse> pulses;
   const std::lock_guard lock(roll().mutex);
   for (const auto& [thread, duty] : roll().duties) {
-    pulses[thread] = {duty->beats_, duty->waiting_, duty->most_cpu_per_beat_};
+    pulses[thread] = {duty->beats_, duty->file_bytes_, duty->waiting_, duty->most_cpu_per_beat_};
   }
   return pulses;
 }

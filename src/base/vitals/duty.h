@@ -13,6 +13,7 @@ namespace harrow::vitals {
 
 struct Pulse {
   std::uint64_t beats = 0;
+  Bytes file_bytes = 0;
   bool waiting = false;
   Seconds most_cpu_per_beat = Seconds::max();
 };
@@ -35,7 +36,7 @@ class Duty {
   const Seconds most_cpu_per_beat_;
   std::atomic<std::uint64_t> beats_ = 0;
   std::atomic<bool> waiting_ = false;
-  Bytes file_bytes_ = 0;  // Since they last made a beat.
+  std::atomic<Bytes> file_bytes_ = 0;
 };
 
 // The rest do nothing on a thread that is not on duty.

@@ -11,8 +11,10 @@ inline constexpr Seconds kHungAfter{15};
 // A thread is hung only if at least ten looks find it stuck.
 inline constexpr Seconds kLookInterval{1.5};
 
-// Moving this much to or from a file is a beat. So a disk under about 280 kB/s counts as hung.
-inline constexpr Bytes kBytesPerBeat = 4 * MiB;
+// Moving this much to or from files in that time is as good as a beat. A disk under 280 kB/s is
+// hung. One under 18 MB/s only crawls: that may be a fault, or a disk that many nodes share.
+inline constexpr Bytes kLeastBytes = 4 * MiB;
+inline constexpr Bytes kLeastBytesOfASoundDisk = 256 * MiB;
 
 // A node stays away this long after a hang, doubled for each repeat up to the second time, so that
 // a crawling disk does not stall one gang after another. The third time forgives all repeats.

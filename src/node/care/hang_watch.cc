@@ -25,6 +25,7 @@ void HangWatch::watch(std::stop_token stop) {
   vitals::Diagnosis diagnosis;
   while (rest(vitals::kLookInterval, stop)) {
     diagnosis.look(vitals::sample_threads(), Clock::now().time_since_epoch());
+    disk_crawls_ = diagnosis.disk_crawls();
     std::unique_lock lock(mutex_);
     looked_at_ = Clock::now();
     if (found_ == diagnosis.ailment()) continue;

@@ -3,6 +3,7 @@
 // node. It returns by itself when the thread does.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <string>
 #include <thread>
@@ -17,10 +18,13 @@ class HangWatch {
 
   // Empty while the node is fit for work. Otherwise a sentence for clients. For any thread.
   std::string ailment() const;
+  // Too slow for a sound disk, though not slow enough to withdraw for.
+  bool disk_crawls() const { return disk_crawls_; }
 
  private:
   void watch(std::stop_token stop);
 
+  std::atomic<bool> disk_crawls_ = false;
   mutable std::mutex mutex_;  // Never held during a look, or a write to the log.
   std::string found_;
   Clock::time_point looked_at_ = Clock::now();

@@ -73,6 +73,7 @@ Order Coordinator::on_report(const Report& report, Seconds now) {
     seat.failure = report.failure;
     open_inquiry(gang);
   }
+  if (lives() && report.disk_crawls) drop_crawling_member(gang, seat);
   const Order order = lives() ? order_for(gang, report) : Order{};
   write_if_due();
   return order;

@@ -85,6 +85,7 @@ class Coordinator {
   void check_gangs();
   void check_members(Gang& gang);
   void mark_lost_loans();
+  void drop_crawling_member(Gang& gang, Seat& seat);
   void open_inquiry(Gang& gang);
   void close_inquiry(Epoch epoch);
   void act_on(const Finding& finding, const Gang& gang);
@@ -133,6 +134,8 @@ class Coordinator {
   std::set<NodeId> troubled_;  // Likewise: nodes that failed with troubles of their own,
   unsigned rests_ = 0;         // and how often the job has paused for that.
   Seconds rest_until_{};
+  std::set<NodeId> crawlers_;                    // Members whose disks have crawled lately,
+  Seconds crawled_at_{};                         // and when the last one did.
   Seconds heard_another_at_;                     // Of the last report from another node,
   std::set<NodeId> unheard_;                     // and the members lost since.
   std::optional<Seconds> losing_members_since_;  // Unless a gang has advanced since.

@@ -73,6 +73,17 @@ void Coordinator::mark_lost_loans() {
   for (const Epoch epoch : failed) close_inquiry(epoch);
 }
 
+// A slow disk is a fault only if other nodes do better. So this stops when too many crawl, and a
+// member that the job may be unable to do without is dropped only once.
+void Coordinator::drop_crawling_member(Gang& gang, Seat& seat) {
+  if (now_ - std::exchange(crawled_at_, now_) > kGrudgeTime) crawlers_.clear();
+  const bool repeat = crawlers_.contains(seat.member.node.id);
+  const bool needed = gang.size() > 1 && gang.size() <= shape_.min_nodes;
+  if (tally(crawlers_, seat.member.node) || (repeat && needed) || gang.broken_at) return;
+  seat.failure = Failure{Failure::Kind::kOwn, "its disk is too slow"};
+  close_inquiry(gang.epoch);
+}
+
 void Coordinator::open_inquiry(Gang& gang) {
   if (gang.all_accounted_for()) return close_inquiry(gang.epoch);
   if (gang.broken_at) return;

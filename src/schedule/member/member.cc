@@ -59,7 +59,8 @@ void Member::report_until_dismissed(Enlistment& enlistment, std::jthread& worker
   const Address coordinator = Address::parse(enlistment.summons.address);
   Clock::time_point answered_at = Clock::now();
   while (!stop.stop_requested()) {
-    const Report report = mailbox.outgoing();
+    Report report = mailbox.outgoing();
+    report.disk_crawls = parts_.disk_crawls();
     Order order;
     try {
       order = call(parts_.client, coordinator, report, {kCallTimeout, stop});

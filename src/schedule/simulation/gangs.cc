@@ -135,7 +135,10 @@ void Members::compute(Gang& gang, Enlistment& leader) {
     member(gang, receiver)->report.failure->unlinked = {*damaging};
     return;
   }
-  gang.step += nature.steps_per_node_second * gang.members.size() * kStride.count();
+  const bool crawls =
+      std::ranges::any_of(gang.members, [&](MachineNumber one) { return world_.disk_crawls(one); });
+  gang.step +=
+      nature.steps_per_node_second * gang.members.size() * kStride.count() / (crawls ? 100 : 1);
   leader.report.step = std::min<double>(gang.step, last_step_of(shape, task) - 1);
   if (gang.step < last_step_of(shape, task)) {
     if (world_.now() - gang.saved_at >= leader.order.checkpoint_interval)

@@ -1,6 +1,7 @@
 // The model members' side of the protocol, after schedule/member/member.cc and mailbox.cc.
 #include "schedule/simulation/members.h"
 
+#include "base/vitals/tunables.h"
 #include "schedule/eviction.h"
 #include "schedule/tunables.h"
 
@@ -23,6 +24,7 @@ void Members::on_summons(MachineNumber machine, const Summons& summons) {
   if (summons.purpose != Summons::Purpose::kJoin || (held && !summons.outranks(*held))) return;
   enlistments_[machine] = {.summons = summons,
                            .report = {summons.job, summons.gang, summons.rank, ++nonces_},
+                           .joined_at = world_.now(),
                            .answered_at = world_.now()};
   report(machine);
 }
@@ -31,6 +33,8 @@ void Members::report(MachineNumber machine) {
   Enlistment& enlistment = enlistments_.at(machine);
   if (world_.now() - enlistment.answered_at >= kAbandonAfter) return on_death(machine);
   report_after(machine, kCallTimeout);
+  enlistment.report.disk_crawls =
+      world_.disk_crawls(machine) && world_.now() - enlistment.joined_at >= vitals::kHungAfter;
   const MachineNumber coordinator = world_.number_of(enlistment.summons.address);
   if (world_.refuses(machine, coordinator)) return leave_dead_coordinator(machine);
   world_.send(machine, coordinator, [=, this, round = enlistment.round, sent = enlistment.report] {

@@ -34,6 +34,7 @@ class Members {
     schedule::Report report;
     schedule::Order order;
     std::optional<schedule::Assignment> assignment;
+    Seconds joined_at{};
     Seconds answered_at{};
     std::uint64_t round = 0;  // Of its reports; an answer to an earlier one comes too late.
   };

@@ -83,6 +83,25 @@ TEST_F(Recovery, ACoordinatorThatReachesNobodyIsSoonReplacedThoughItsOwnGangLing
   EXPECT_NE(status().coordinator, first);
 }
 
+TEST_F(Recovery, AMemberWhoseDiskCrawlsIsLeftOut) {
+  start(7, {.slice_steps = 4000, .min_nodes = 4, .gang_size = 4});
+  strike(*cluster_, Fault::kSlowDisk, member(2), 0, kForEver);
+  watch(Seconds{150});
+  EXPECT_EQ(status().state, JobState::kDone);
+}
+
+TEST_F(Recovery, AJobPutsUpWithSlowDisksIfItCanGetNoBetter) {
+  for (const auto& [nodes, slow] : {std::pair{7u, 7u}, {4u, 1u}}) {
+    start(nodes, {.slice_steps = 500, .min_nodes = 4, .gang_size = 4});
+    for (MachineNumber machine = 0; machine < slow; ++machine) {
+      strike(*cluster_, Fault::kSlowDisk, machine, 0, kForEver);
+    }
+    watch(Seconds{600});
+    EXPECT_EQ(status().state, JobState::kDone);
+    EXPECT_LE(status().progress.recoveries, 2u);
+  }
+}
+
 TEST_F(Recovery, AJobResumesWithinAMinuteOfAnyTwoFaultsAtOnce) {
   const Fault faults[] = {Fault::kKill,          Fault::kPause, Fault::kCutFromNodes,
                           Fault::kCutFromLedger, Fault::kMute,  Fault::kCutLink,

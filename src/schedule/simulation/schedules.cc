@@ -129,6 +129,9 @@ void strike(Cluster& cluster, Fault fault, MachineNumber victim, MachineNumber o
     case Fault::kDamageWire:
       machine.damaging_until = until;
       return;
+    case Fault::kSlowDisk:
+      machine.disk_crawls_until = until;
+      return;
     case Fault::kHangWork:
       machine.work_hung_until = std::max(machine.work_hung_until, until);
       return;

@@ -18,6 +18,7 @@ enum class Fault {
   kDamageWire,  // Its short calls get through, but no bulk data does.
   kHangWork,
   kHangRoles,
+  kSlowDisk,
 };
 // Those that schedules draw from.
 inline constexpr int kFaults = static_cast<int>(Fault::kLoseCheckpoints) + 1;

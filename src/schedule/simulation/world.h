@@ -22,9 +22,10 @@ struct Machine {
   Seconds paused_until{};
   Seconds off_ledger_until{};
   Seconds disk_full_until{};
-  Seconds damaging_until{};    // Its network damages bulk data.
-  Seconds work_hung_until{};   // It reports, and claims to wait for nobody, but computes nothing.
-  Seconds roles_hung_until{};  // Its allocator's and coordinators' loops stand still.
+  Seconds damaging_until{};     // Its network damages bulk data.
+  Seconds work_hung_until{};    // It reports, and claims to wait for nobody, but computes nothing.
+  Seconds disk_crawls_until{};  // Its gang works at a hundredth of the pace.
+  Seconds roles_hung_until{};   // Its allocator's and coordinators' loops stand still.
 };
 
 // The chance of each, for each message or transaction.
@@ -61,6 +62,9 @@ class World {
   // A dead node refuses a connection at once. Any other trouble shows as a timeout.
   bool refuses(MachineNumber from, MachineNumber to) const;
   bool awake(MachineNumber machine) const;
+  bool disk_crawls(MachineNumber machine) const {
+    return machines[machine].disk_crawls_until > now_;
+  }
   bool reaches_ledger(MachineNumber machine) const;
 
   // A transaction whose outcome is unknown may have applied, may apply much later, or never.
