@@ -180,6 +180,9 @@ A stall of the ledger for 15 s, under overload, broke 18 gangs that were startin
 It now tries for 20 s, also when it has a finished sum to store. The price is that a starting member that alone is cut from the
 ledger is noticed when its lease ends, after 10 s instead of 5. This has a unit test; the overload was not repeated.
 
+Six short soaks on these fixes, aimed at full disks and cuts from the ledger, had 48 faults, 285 jobs and no violation, at a
+load of about 300. One replayed the first 15 episodes of seed 9607. Two struck gangs were cut from the ledger, and resumed within 22 s.
+
 ## Others
 
 - **A rotting etcd member** (check) served damaged values for up to 30 s, which clients saw as 422.
