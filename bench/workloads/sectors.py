@@ -5,6 +5,7 @@ No single bond shows the sector, and a gauge on every bond hides the symmetry.
 
 import itertools
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
@@ -29,20 +30,16 @@ def _finish(field: Field, wires: Wires, rows: float, draw: Callable[[], np.ndarr
     return wires.close([field.gaussian(size) for size in wires.sizes])
 
 
-def odd_parity(field: Field, digits: float, breaking: float = 0, skew: float = 0) -> Problem:
+def odd_parity(field: Field, digits: float, breaking: float = 0) -> Problem:
     """The Ising model above its critical point, in the sector that is odd under flipping all spins.
 
-    Each gate breaks the symmetry by `breaking`, and each gauge is `skew` away from unitary.
+    Each gate breaks the symmetry by `breaking`.
     """
-
-    def gauge(size: int) -> np.ndarray:
-        unitary = field.unitary(size)
-        return unitary + skew * field.square(size) if skew else unitary
 
     def gate() -> np.ndarray:
         return ISING + breaking * field.square(4) if breaking else ISING
 
-    return _finish(field, _one_charge(2, gauge), ROWS_PER_DIGIT * digits, gate)
+    return _finish(field, _one_charge(2, field.unitary), ROWS_PER_DIGIT * digits, gate)
 
 
 def _conserving(field: Field, charges: list[int], modulus: int) -> np.ndarray:
@@ -104,18 +101,54 @@ def peps_correlation(field: Field, digits: float, width: int = 3) -> Problem:
     return wires.close([field.gaussian(2) for _ in starts])
 
 
+def postselected(field: Field, digits: float) -> Problem:
+    """Every tensor is unitary. Each wire is damped by an ancilla, which starts and ends in 0."""
+    problem = damped_circuit(field, digits)
+    arrays, inputs = [], []
+    for number, (array, labels) in enumerate(zip(problem.arrays, problem.inputs, strict=True)):
+        if array.ndim == 2:
+            left, weights, right = np.linalg.svd(array)
+            rest = left * np.sqrt(np.maximum(0, 1 - weights**2)) @ right
+            ancilla = (f"in{number}", f"out{number}")
+            array, labels = np.array([[array, rest], [-rest, array]]), ancilla + labels
+            arrays += [np.eye(2)[0]] * 2
+            inputs += [(label,) for label in ancilla]
+        arrays.append(array)
+        inputs.append(labels)
+    return replace(problem, arrays=arrays, inputs=inputs)
+
+
+class _Skewed(Field):
+    """Its gauges are a unitary plus `skew` times a Gaussian matrix."""
+
+    def __init__(self, field: Field, skew: float):
+        super().__init__(field.name, field.rng)
+        self.skew = skew
+
+    def unitary(self, size: int) -> np.ndarray:
+        return super().unitary(size) + self.skew * self.square(size)
+
+
+def _skewed(family: Callable[[Field, float], Problem], skew: float) -> Callable:
+    return lambda field, digits: family(_Skewed(field, skew), digits)
+
+
 FAMILIES: dict[str, Callable[[Field, float], Problem]] = {
     "odd parity": odd_parity,
     "odd parity, broken by 1e-12": partial(odd_parity, breaking=1e-12),
     "odd parity, broken by 1e-8": partial(odd_parity, breaking=1e-8),
     "odd parity, broken by 1e-5": partial(odd_parity, breaking=1e-5),
-    "odd parity, gauges skewed by 0.01": partial(odd_parity, skew=0.01),
-    "odd parity, gauges skewed by 0.3": partial(odd_parity, skew=0.3),
     "odd parity in the spin basis": spin_basis,
     "Z3": partial(charged, charges=[0, 1, 2], modulus=3),
     "U(1)": partial(charged, charges=[0, 1]),
     "U(1), sectors of 1, 2 and 1": partial(charged, charges=[0, 1, 1, 2]),
     "SU(2)": singlet,
     "damped circuit": damped_circuit,
+    "postselected circuit": postselected,
     "PEPS with Z2": peps_correlation,
+}
+FAMILIES["odd parity, skewed by 0.01"] = _skewed(odd_parity, 0.01)
+FAMILIES |= {
+    f"{name}, skewed by 0.3": _skewed(FAMILIES[name], 0.3)
+    for name in ("odd parity", "Z3", "U(1)", "SU(2)", "damped circuit", "PEPS with Z2")
 }

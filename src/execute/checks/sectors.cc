@@ -149,24 +149,6 @@ bool alike(std::span<const Density> operators, const Block& first, const Block& 
 
 }  // namespace
 
-Density Density::white(std::size_t size) {
-  Density result{size, Vector(size * size)};
-  for (std::size_t i = 0; i < size; ++i) result.values[i * size + i] = 1.0 / size;
-  return result;
-}
-
-double Density::trace() const {
-  double sum = 0;
-  for (std::size_t i = 0; i < size; ++i) sum += at(i, i).real();
-  return sum;
-}
-
-void Density::level() {
-  const double sum = trace();
-  if (!(sum > 0)) return;
-  for (Complex& value : values) value /= sum;
-}
-
 Sectors find_sectors(std::span<const Density> operators) {
   const std::vector<Block> blocks = exact_blocks(blend(operators));
   for (auto block = blocks.begin(); block != blocks.end(); ++block) {

@@ -5,25 +5,10 @@
 #pragma once
 
 #include <span>
-#include <vector>
 
-#include "base/units.h"
+#include "execute/checks/density.h"
 
 namespace harrow {
-
-// Row-major, Hermitian, with no negative eigenvalue and a trace of 1.
-struct Density {
-  static Density white(std::size_t size);
-
-  Complex at(std::size_t row, std::size_t column) const { return values[row * size + column]; }
-  double trace() const;
-
-  // Restores the trace of 1, unless all is zero.
-  void level();
-
-  std::size_t size = 0;
-  std::vector<Complex> values;
-};
 
 enum class Sectors {
   kNone,

@@ -2,14 +2,17 @@
 
 #include <algorithm>
 
-#include "execute/checks/axis.h"
+#include "execute/checks/balance.h"
 #include "execute/checks/tunables.h"
 
 namespace harrow {
 namespace {
 
-// What allocating and finding one density matrix comes to, in multiply-adds and in elements.
-constexpr double kWorkOfHandling = 500;
+// The most by which the budget is overdrawn, and the most of it that balancing one tensor may take.
+constexpr double kOverdraft = 4;
+constexpr double kShareForOneTensor = 0.1;
+
+// What keeping one density matrix comes to, in elements.
 constexpr std::uint64_t kRoomOfHandling = 8;
 
 Port reversed(const Port& port) {
@@ -18,6 +21,12 @@ Port reversed(const Port& port) {
 
 bool same_bond(const Port& a, const Port& b) {
   return a.index == b.index && a.far == b.far;
+}
+
+// A far side as the near one sees it: a symmetry acts on the bond's other end by its conjugate.
+Density facing(Density far) {
+  for (Complex& value : far.values) value = conj(value);
+  return far;
 }
 
 Axis axis_of(const Network& network, const SmallTensor& tensor, IndexId wanted) {
@@ -48,8 +57,13 @@ std::vector<std::vector<Vertex>> joined_tensors(const Network& network, const Le
 
 }  // namespace
 
-Surroundings::Surroundings(const Network& network, LeafReader& leaves)
-    : network_(network), leaves_(leaves), ports_(network.inputs.size()) {
+Surroundings::Surroundings(const Network& network, LeafReader& leaves, Metric metric,
+                           double multiply_adds)
+    : network_(network),
+      leaves_(leaves),
+      metric_(metric),
+      budget_(multiply_adds),
+      ports_(network.inputs.size()) {
   const auto join = [&](const Port& port) {
     ports_[port.vertex].push_back(port);
     ports_[port.far].push_back(reversed(port));
@@ -65,32 +79,29 @@ Surroundings::Surroundings(const Network& network, LeafReader& leaves)
 }
 
 Sectors Surroundings::sectors(const Port& port) {
+  std::optional<Gauge> gauge;
+  if (metric_ == Metric::kBalanced && !(gauge = whitening(side(port, 1)))) return Sectors::kNone;
+
   const double size = network_.sizes[port.index];
   std::vector<Density> operators;
   Sectors found = Sectors::kHidden;
   for (int depth = 1; depth <= kSymmetryDepth && found != Sectors::kNone; ++depth) {
-    operators.push_back(side(port, depth));
-    operators.push_back(facing(port, depth));
-    found = find_sectors(operators);
-    multiply_adds_ += 4 * kWorkOfHandling + 10 * operators.size() * size * size * size;
+    const Density near = side(port, depth), far = far_side(port, depth);
+    operators.push_back(gauge ? near.transformed(gauge->near) : near);
+    operators.push_back(facing(gauge ? far.transformed(gauge->far) : far));
+    found = overdrawn() ? Sectors::kNone : find_sectors(operators);
+    spent_ += 4 * kWorkOfHandling + 10 * operators.size() * size * size * size;
   }
   return found;
 }
 
 std::size_t Surroundings::used(const Port& port) {
-  const auto white = [&](const Port& other) { return far_side(other, 0); };
-  return dimension_in_use(through_tensor(port, white), facing(port, 1));
-}
-
-// The far side as this one sees it: a symmetry acts on the bond's other end by its conjugate.
-Density Surroundings::facing(const Port& port, int depth) {
-  Density density = far_side(port, depth);
-  for (Complex& value : density.values) value = conj(value);
-  return density;
+  const auto white = [&](const Port& other) { return Density::white(network_.sizes[other.index]); };
+  return dimension_in_use(through_tensor(port, white), facing(far_side(port, 1)));
 }
 
 Density Surroundings::far_side(const Port& port, int depth) {
-  return depth > 0 ? side(reversed(port), depth) : Density::white(network_.sizes[port.index]);
+  return depth > 0 && !overdrawn() ? side(reversed(port), depth) : metric(port.vertex, port.index);
 }
 
 Density Surroundings::side(Port port, int depth) {
@@ -129,7 +140,7 @@ Density Surroundings::through_index(const Port& port, int depth) {
       product.values[i] *= factor.values[i].real();
     }
     product.level();
-    multiply_adds_ += kWorkOfHandling;
+    spent_ += kWorkOfHandling;
   }
   return product;
 }
@@ -139,26 +150,50 @@ template <typename Beyond>
 Density Surroundings::through_tensor(const Port& port, Beyond beyond) {
   // All recursion comes first, so that only one leaf is held at a time.
   std::vector<std::pair<IndexId, Density>> others;
-  for (const Port& other : ports(port.vertex)) {
-    if (!same_bond(other, port)) others.emplace_back(other.index, beyond(other));
+  const std::span<const Port> own = ports(port.vertex);
+  for (IndexId index : distinct(network_.inputs[port.vertex])) {
+    if (index == port.index || network_.sizes[index] > kLargestProbedIndex) continue;
+    const auto other = std::ranges::find(own, index, &Port::index);
+    others.emplace_back(index, other != own.end() ? beyond(*other) : metric(port.vertex, index));
   }
   const SmallTensor leaf = read_small_tensor(network_, leaves_, port.vertex);
   std::vector<Complex> weighted = leaf.values;
   for (const auto& [index, density] : others) {
     apply_matrix(density.values, axis_of(network_, leaf, index), weighted);
-    multiply_adds_ += kWorkOfHandling + weighted.size() * density.size;
+    spent_ += kWorkOfHandling + weighted.size() * density.size;
   }
 
   const Axis axis = axis_of(network_, leaf, port.index);
-  Density result{axis.size, overlap(weighted, leaf.values, axis)};
-  for (std::size_t row = 0; row < axis.size; ++row) {
-    result.values[row * axis.size + row].imag(0);
-    for (std::size_t i = 0; i < row; ++i)
-      result.values[row * axis.size + i] = conj(result.at(i, row));
+  spent_ += kWorkOfHandling + weighted.size() * axis.size;
+  return Density::on_axis(weighted, leaf.values, axis);
+}
+
+// What stands for all that is beyond this axis. It is kept as the side of depth 0.
+Density Surroundings::metric(Vertex vertex, IndexId index) {
+  Density found = Density::white(network_.sizes[index]);
+  if (metric_ == Metric::kAsGiven || !is_tensor(vertex) || overdrawn()) return found;
+  if (const auto known = known_.find({vertex, index, vertex, 0}); known != known_.end()) {
+    return known->second;
   }
-  result.level();
-  multiply_adds_ += kWorkOfHandling + weighted.size() * axis.size;
-  return result;
+  SmallTensor leaf = read_small_tensor(network_, leaves_, vertex);
+  Indices small = leaf.axes;
+  std::erase_if(small, [&](IndexId one) { return network_.sizes[one] > kLargestProbedIndex; });
+  std::vector<Axis> axes;
+  for (IndexId one : small) axes.push_back(axis_of(network_, leaf, one));
+
+  const Balance balanced = balance(std::move(leaf.values), axes, kShareForOneTensor * budget_);
+  spent_ += balanced.multiply_adds;
+  for (std::size_t i = 0; i < small.size(); ++i) {
+    const Density one =
+        balanced.metrics.empty() ? Density::white(axes[i].size) : balanced.metrics[i];
+    remember({vertex, small[i], vertex}, 0, one);
+    if (small[i] == index) found = one;
+  }
+  return found;
+}
+
+bool Surroundings::overdrawn() const {
+  return spent_ > kOverdraft * budget_;
 }
 
 void Surroundings::remember(const Port& port, int depth, const Density& density) {

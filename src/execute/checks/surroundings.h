@@ -2,6 +2,7 @@
 //
 // Unitaries on the other bonds cancel in that product. So if the tensors that it takes in have a
 // symmetry, it commutes with the symmetry's action on this bond, in whatever unitary gauge.
+// Other gauges cancel too, if the outermost bonds are summed in their tensors' own metrics.
 #pragma once
 
 #include <map>
@@ -22,9 +23,14 @@ struct Port {
   Vertex far;
 };
 
+enum class Metric {
+  kAsGiven,
+  kBalanced,  // See balance.h.
+};
+
 class Surroundings {
  public:
-  Surroundings(const Network& network, LeafReader& leaves);
+  Surroundings(const Network& network, LeafReader& leaves, Metric metric, double multiply_adds);
 
   std::size_t vertices() const { return ports_.size(); }
   bool is_tensor(Vertex vertex) const { return vertex < network_.inputs.size(); }
@@ -39,24 +45,29 @@ class Surroundings {
   // How much of the bond the two ends use, as by dimension_in_use.
   std::size_t used(const Port& port);
 
-  double multiply_adds() const { return multiply_adds_; }
+  // A question that is under way may overdraw the budget severalfold. Beyond that it finds nothing.
+  bool affordable() const { return spent_ < budget_; }
+  void charge(double multiply_adds) { spent_ += multiply_adds; }
 
  private:
   // The port's own side. A *junction* has more than two ports, and `depth` counts only those.
   Density side(Port port, int depth);
   Density far_side(const Port& port, int depth);
-  Density facing(const Port& port, int depth);
   Density through_index(const Port& port, int depth);
   template <typename Beyond>
   Density through_tensor(const Port& port, Beyond beyond);
+  Density metric(Vertex vertex, IndexId index);
+  bool overdrawn() const;
   void remember(const Port& port, int depth, const Density& density);
 
   const Network& network_;
   LeafReader& leaves_;
+  const Metric metric_;
+  const double budget_;
   std::vector<std::vector<Port>> ports_;
   std::map<std::tuple<Vertex, IndexId, Vertex, int>, Density> known_;
   std::uint64_t known_elements_ = 0;
-  double multiply_adds_ = 0;
+  double spent_ = 0;
 };
 
 }  // namespace harrow

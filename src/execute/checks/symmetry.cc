@@ -15,18 +15,17 @@ constexpr double kHarmless = 1e-4;
 
 class Search {
  public:
-  Search(const Network& network, LeafReader& leaves, double multiply_adds)
+  Search(const Network& network, LeafReader& leaves, Metric metric, double multiply_adds)
       : network_(network),
         leaves_(leaves),
-        budget_(multiply_adds),
         ends_(count_ends(network)),
-        surroundings_(network, leaves),
+        surroundings_(network, leaves, metric, multiply_adds),
         reached_(surroundings_.vertices()) {}
 
   // Starts from the first of these that is not plainly a gate.
   bool suspects_one_of(std::span<const Vertex> tensors) {
     const auto seed = std::ranges::find_if(tensors, [&](Vertex tensor) {
-      return affordable() && surroundings_.ports(tensor).size() >= 2 &&
+      return surroundings_.affordable() && surroundings_.ports(tensor).size() >= 2 &&
              bias(tensor, {}) > kHarmless;
     });
     return seed != tensors.end() && region_is_suspect(*seed);
@@ -45,7 +44,7 @@ class Search {
     }
     const std::vector<Complex> values = read_small_tensor(network_, leaves_, tensor).values;
     const double distance = distance_from_unitary(values, axes);
-    budget_ -= values.size() * (distance < 1 ? std::sqrt(values.size()) : axes.size());
+    surroundings_.charge(values.size() * (distance < 1 ? std::sqrt(values.size()) : axes.size()));
     return distance;
   }
 
@@ -55,7 +54,9 @@ class Search {
     reach(seed, region);
     double total_bias = 0;
     bool leaks = false;
-    for (std::size_t next = 0; next < region.size() && affordable(); ++next) {
+    for (std::size_t next = 0; next < region.size(); ++next) {
+      // With no time to see how far it goes, one such tensor is enough.
+      if (!surroundings_.affordable()) return leaks && total_bias >= 1;
       const Vertex vertex = region[next];
       int split_bonds = 0;
       for (const Port& port : surroundings_.ports(vertex)) {
@@ -73,8 +74,6 @@ class Search {
     return false;
   }
 
-  bool affordable() const { return surroundings_.multiply_adds() < budget_; }
-
   void reach(Vertex vertex, std::vector<Vertex>& region) {
     if (!reached_[vertex]) region.push_back(vertex);
     reached_[vertex] = true;
@@ -82,25 +81,32 @@ class Search {
 
   const Network& network_;
   LeafReader& leaves_;
-  double budget_;
   const std::vector<std::uint32_t> ends_;
   Surroundings surroundings_;
   std::vector<bool> reached_;
 };
 
-}  // namespace
-
-bool hides_symmetry(const Network& network, LeafReader& leaves, double multiply_adds) {
-  const SweepOrder order = sweep_orders(network)[0];
-  Search search(network, leaves, multiply_adds);
+// Starts from one place in every `spacing` tensors.
+bool finds_region(Search search, const SweepOrder& order, std::size_t spacing) {
   // Each pass goes along the whole network, between the places of those before it.
   for (std::size_t pass : {0, 4, 2, 6, 1, 5, 3, 7}) {
-    for (std::size_t at = pass * kSeedSpacing; at < order.size(); at += 8 * kSeedSpacing) {
-      const std::size_t count = std::min(kSeedSpacing, order.size() - at);
+    for (std::size_t at = pass * spacing + spacing / 2; at < order.size(); at += 8 * spacing) {
+      const std::size_t count = std::min(spacing, order.size() - at);
       if (search.suspects_one_of(std::span(order).subspan(at, count))) return true;
     }
   }
   return false;
+}
+
+}  // namespace
+
+bool hides_symmetry(const Network& network, LeafReader& leaves, double multiply_adds) {
+  const SweepOrder order = sweep_orders(network)[0];
+  const auto finds = [&](Metric metric, std::size_t spacing) {
+    return finds_region({network, leaves, metric, multiply_adds / 2}, order, spacing);
+  };
+  return finds(Metric::kAsGiven, kSeedSpacing) ||
+         finds(Metric::kBalanced, order.size() / kBalancedSeeds + 1);
 }
 
 }  // namespace harrow

@@ -63,6 +63,17 @@ inline constexpr double kSuspectTensors = 8;
 // So regions are looked for from one tensor in this many. A prime, not to keep step with a lattice.
 inline constexpr std::size_t kSeedSpacing = 7;
 
+// Balancing is dearer, so in skewed gauges regions are looked for from only this many places.
+inline constexpr std::size_t kBalancedSeeds = 8;
+
+// A tensor is balanced when its axes are this near to white. Gates that are near the identity get
+// there slowly, and their error is then up to a hundred times this, still below kWeakCoupling.
+inline constexpr double kBalanced = 1e-6;
+inline constexpr int kMostBalancingRounds = 1000;
+
+// What allocating and finding one density matrix comes to, in multiply-adds.
+inline constexpr double kWorkOfHandling = 500;
+
 // Tensors with more axes are taken to be far from unitary, without trying each way to split them.
 inline constexpr std::size_t kMostGateAxes = 8;
 
