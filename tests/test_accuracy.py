@@ -22,6 +22,15 @@ SPREAD_LOSSES = [
     lossy.alternating_signs,
     lossy.picked_later,
 ]
+HIDDEN_SECTORS = [
+    "odd parity",
+    "odd parity, broken by 1e-8",
+    "odd parity, skewed by 0.3",
+    "Z3",
+    "SU(2)",
+    "damped circuit",
+    "postselected circuit",
+]
 
 
 def field_of(name: str) -> lossy.Field:
@@ -80,9 +89,7 @@ def test_a_real_sector_that_no_single_bond_shows_raises_inexact(client):
     assert_wrong_and_says_so(problem, submit(client, problem, gang_size=5))
 
 
-@pytest.mark.parametrize(
-    "family", ["odd parity", "odd parity, broken by 1e-8", "Z3", "SU(2)", "damped circuit"]
-)
+@pytest.mark.parametrize("family", HIDDEN_SECTORS)
 def test_a_wide_complex_network_in_a_hidden_global_sector_raises_inexact(client, family):
     problem = beyond_cheap(sectors.FAMILIES[family](field_of("complex"), 12))
     assert_wrong_and_says_so(problem, submit(client, problem, gang_size=5))

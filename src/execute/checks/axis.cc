@@ -2,9 +2,15 @@
 
 #include <algorithm>
 
-#include "execute/checks/small_tensor.h"
-
 namespace harrow {
+
+Axis axis_of(const Network& network, const SmallTensor& tensor, IndexId wanted) {
+  Axis axis{.size = network.sizes[wanted]};
+  for (IndexId index : tensor.axes) {
+    axis.stride = index == wanted ? 1 : axis.stride * network.sizes[index];
+  }
+  return axis;
+}
 
 void apply_matrix(std::span<const Complex> matrix, Axis axis, std::span<Complex> values) {
   std::vector<Complex> fibre(axis.size);

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "base/units.h"
+#include "execute/checks/small_tensor.h"
 
 namespace harrow {
 
@@ -21,6 +21,8 @@ struct Axis {
     }
   }
 };
+
+Axis axis_of(const Network& network, const SmallTensor& tensor, IndexId wanted);
 
 // Multiplies each fibre, as a row, by a row-major matrix.
 void apply_matrix(std::span<const Complex> matrix, Axis axis, std::span<Complex> values);

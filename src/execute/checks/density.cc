@@ -37,11 +37,10 @@ void Density::level() {
   for (Complex& value : values) value /= sum;
 }
 
-Density Density::transformed(std::span<const Complex> matrix) const {
-  // The matrix is a tensor in its own right, with this density on its rows.
-  std::vector<Complex> weighted(matrix.begin(), matrix.end());
-  apply_matrix(values, {size, size}, weighted);
-  return on_axis(weighted, matrix, {size, 1});
+Density Density::conjugate() const {
+  Density result = *this;
+  for (Complex& value : result.values) value = conj(value);
+  return result;
 }
 
 // By Cholesky's method: `far` is lower triangular, and `near` is the transpose of its inverse.

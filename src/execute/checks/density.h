@@ -22,8 +22,7 @@ struct Density {
   // Restores the trace of 1.
   void level();
 
-  // The same density, once `matrix` is applied to that axis of its tensor.
-  Density transformed(std::span<const Complex> matrix) const;
+  Density conjugate() const;
 
   std::size_t size = 0;
   std::vector<Complex> values;

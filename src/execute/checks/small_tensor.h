@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 
 #include "network/leaf_file.h"
 #include "network/network.h"
@@ -13,6 +14,8 @@ struct SmallTensor {
   Indices axes;                 // Distinct.
   std::vector<Complex> values;  // Row-major.
 };
+
+using ReadTensor = std::function<SmallTensor(std::uint32_t tensor)>;
 
 // Without repeats, in the order of first appearance.
 Indices distinct(const Indices& axes);

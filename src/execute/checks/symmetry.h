@@ -5,6 +5,8 @@
 // But the symmetry itself shows on each bond. This looks for a connected region of bonds that fall
 // into sectors, with enough tensors in it that are not unitary. It does not ask which sector the
 // boundary is in: the second run finds out whether harm was done.
+//
+// That works in any unitary gauge. For other gauges it is repeated on a few balanced patches.
 #pragma once
 
 #include "network/leaf_file.h"

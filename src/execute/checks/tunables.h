@@ -63,13 +63,23 @@ inline constexpr double kSuspectTensors = 8;
 // So regions are looked for from one tensor in this many. A prime, not to keep step with a lattice.
 inline constexpr std::size_t kSeedSpacing = 7;
 
-// Balancing is dearer, so in skewed gauges regions are looked for from only this many places.
-inline constexpr std::size_t kBalancedSeeds = 8;
+// In skewed gauges, symmetries are looked for only in this many patches, each of this many tensors.
+inline constexpr std::size_t kPatches = 3;
+inline constexpr std::size_t kPatchTensors = 16;
 
-// A tensor is balanced when its axes are this near to white. Gates that are near the identity get
-// there slowly, and their error is then up to a hundred times this, still below kWeakCoupling.
+// A patch is balanced when the ends of each bond are this near. What is left of its skew can be a
+// hundred times as much, which is still below kWeakCoupling.
 inline constexpr double kBalanced = 1e-6;
-inline constexpr int kMostBalancingRounds = 1000;
+
+// Each step of balancing goes this many times as far as suits its own bond. It diverges from 2.
+inline constexpr double kOverRelaxation = 1.85;
+
+// Patches take 20 to 400 rounds. None is begun without the time for the fewest of those.
+inline constexpr int kLeastBalancingRounds = 20;
+inline constexpr int kMostBalancingRounds = 2000;
+
+// Progress is judged only from this round on, since the first are slow in any patch.
+inline constexpr int kRoundsOfGrace = 128;
 
 // What allocating and finding one density matrix comes to, in multiply-adds.
 inline constexpr double kWorkOfHandling = 500;

@@ -76,8 +76,11 @@ class Splits {
 double distance_from_unitary(std::span<const Complex> values, std::span<const AxisUse> axes) {
   if (axes.size() > kMostGateAxes) return 1;
   const Axes all = (1u << axes.size()) - 1;
-  Axes shared = 0;
-  for (std::size_t axis = 0; axis < axes.size(); ++axis) shared |= axes[axis].may_control << axis;
+  Axes shared = 0, capped = 0;
+  for (std::size_t axis = 0; axis < axes.size(); ++axis) {
+    shared |= axes[axis].may_control << axis;
+    capped |= axes[axis].capped << axis;
+  }
 
   const Splits splits(values, axes);
   double least = 1;
@@ -86,6 +89,7 @@ double distance_from_unitary(std::span<const Complex> values, std::span<const Ax
     for (Axes rows = 0; rows <= all && least > kNearEnough; ++rows) {
       const Axes columns = all & ~controls & ~rows;
       if (rows & controls || rows > columns || splits.used(rows) != splits.used(columns)) continue;
+      if (rows & capped && columns & capped) continue;
       least = std::min(least, splits.distance(controls, rows, columns));
     }
   }
