@@ -185,6 +185,8 @@ load of about 300. One replayed the first 15 episodes of seed 9607. Two struck g
 
 ## Others
 
+- **Two gangs showed the same range** (check, seed 9903), one in each run of a job that runs twice, so that one looked like a
+  successor that had ignored a checkpoint. No work was redone. The status now numbers the second run's ranges after the first's.
 - **A rotting etcd member** (check) served damaged values for up to 30 s, which clients saw as 422.
   Each value is now sealed with its key, and a bad seal counts as that member's failure.
 - **A result that rotted between its check and its sending** (check) went out with status 200. The server

@@ -104,7 +104,7 @@ struct Progress {
 struct GangStatus {
   Epoch epoch;
   std::vector<NodeId> members;
-  std::uint64_t range = 0;
+  std::uint64_t range = 0;  // Its task: a second run's ranges are numbered after the first's.
   std::uint64_t current_step = 0;
   std::uint64_t checkpoint_step = 0;  // Where a successor would start.
   // If it took up work that a failure had cut short: the step that it started from, and when it

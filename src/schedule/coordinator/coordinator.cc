@@ -229,7 +229,7 @@ Snapshot Coordinator::snapshot() {
   for (const auto& [epoch, gang] : gangs_) {
     const Manifest* saved = gang.has_task() ? resume_point(gang.assignment.task) : nullptr;
     GangStatus status{.epoch = epoch,
-                      .range = gang.assignment.task % shape_.ranges(),
+                      .range = gang.assignment.task,
                       .current_step = gang.step,
                       .checkpoint_step = saved ? saved->step : 0,
                       .resumed_at = gang.resumed_at,

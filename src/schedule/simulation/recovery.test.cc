@@ -182,6 +182,13 @@ TEST_F(Recovery, AJobStopsChangingMembersWhenNoneHasRoomForCheckpoints) {
   EXPECT_GT(status().gangs.at(0).current_step, 1500u);
 }
 
+TEST_F(Recovery, TheRangesOfASecondRunAreToldFromThoseOfTheFirst) {
+  start(4, {.slices = 2, .slice_steps = 100'000, .passes = 2});
+  std::vector<std::uint64_t> ranges;
+  for (const GangStatus& gang : status().gangs) ranges.push_back(gang.range);
+  EXPECT_THAT(ranges, testing::UnorderedElementsAre(0, 1, 2, 3));
+}
+
 TEST_F(Recovery, NodesWithFullDisksAreNotPutIntoGangs) {
   cluster_.emplace(ClusterSettings{.nodes = 9});
   for (const MachineNumber full : {3, 4}) strike(*cluster_, Fault::kFillDisk, full, 0, kForEver);
