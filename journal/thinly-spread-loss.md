@@ -108,11 +108,8 @@ sums the difference was under a tenth of the error 14 times, and the running est
 the error. A silent wrong answer is worse than an alarm at a tenth of the tolerance, so the estimate
 stays the larger of the two. Keeping the worst single step apart in `Magnitude` would allow both.
 
-## Still open
+## What this left open
 
-**A wide complex network in a subdominant global sector is missed: 22 of 22.** Two ways were reasoned
-about and left:
-
-- A hidden symmetry shows as bonds whose density matrices commute. But that does not tell the odd
-  sector from the even, so every sound symmetric network would run twice.
-- The limit for an unasked second run cannot rise far: `compact` is only 1.2e11 flops.
+**A wide complex network in a subdominant global sector was missed: 22 of 22.** The limit for an
+unasked second run cannot rise far, since `compact` is only 1.2e11 flops.
+[hidden-symmetry.md](hidden-symmetry.md) takes it up. The counts of second runs above are from before.
