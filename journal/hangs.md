@@ -43,7 +43,7 @@ The host was busy throughout, at loads of 60 to 480 on 32 cores.
 | Simulated schedules with a lasting hang that break a check | 74 of 200 | 0 of 2,000 |
 
 Looking costs each node 0.03% of a core. On 200 nodes that shared one disk, 24 jobs with a checkpoint every second
-brought no false alarm, at a load of 164.
+brought no false alarm, at a load of 164, nor again at 348.
 
 ## What it does not see
 

@@ -8,10 +8,12 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import harrow
 
+from .faults.host.processes import trace
 from .networks import random_network
 from .support import PATIENCE_SECONDS, assert_right, eventually, request, solve, strip, submit
 
@@ -135,3 +137,24 @@ def test_a_hung_disk_holds_up_neither_its_gang_nor_a_submission(cluster, client)
         solve(client, small)
         assert_right(problem, job.result(PATIENCE_SECONDS))
     eventually(lambda: not absent(client))
+
+
+def test_a_member_whose_disk_crawls_is_left_out(cluster, client):
+    """It moves too much to be hung, so it is the coordinator that must act."""
+    vector = np.arange(1.0, 2001)
+    client.submit([vector, vector], ["a", "b"], "ab").result(PATIENCE_SECONDS)
+    first_lent = logged(cluster, "coordinating")
+    store = Path(layout_of(cluster, first_lent)["data"], "store")
+    other = next(node for node in client.nodes() if node.id != first_lent.id)
+    with cluster.client(other.id) as elsewhere:
+        tracer = trace("--disk", store, "--seconds", 0.1, first_lent.pid)
+        if not tracer:
+            pytest.skip("ptrace is refused here")
+        try:
+            job = elsewhere.submit([vector, vector], ["a", "b"], "ab")
+            result = job.result(PROMISED_SECONDS)
+        finally:
+            tracer.kill()
+            tracer.communicate()
+    np.testing.assert_array_equal(result.value, np.outer(vector, vector))
+    assert logged(cluster, f"node {first_lent.id}: its disk is too slow")
