@@ -63,10 +63,10 @@ class Contents {
 
   // In a capture, the shares of blocked values come first. This is where one of them starts, or
   // with `blocked.size()` where they end.
-  Bytes share_offset(std::size_t place, Rank rank, Rank gang_size) const {
+  Bytes share_offset(std::size_t place, Rank rank, const Deal& deal) const {
     Bytes offset = 0;
     for (ValueId value : std::span(blocked).first(place)) {
-      const Share share = share_shape(program_.values[value], rank, gang_size);
+      const Share share = share_shape(program_.values[value], rank, deal);
       offset += share.blocks.size() * share.pieces_per_block * record_bytes(share.piece_elements);
     }
     return offset;
@@ -178,13 +178,13 @@ void restore_share(Context& context, const Contents& contents, Checkpoint& check
                    std::size_t place) {
   const ValueId value = contents.blocked[place];
   const std::uint64_t blocks = volume(context.program.values[value].block_modes);
-  const Rank writers = checkpoint.gang_size();
+  const Deal writers = checkpoint.deal();
   Share& share = context.values.start_share(value);
   const Bytes block_bytes = share.pieces_per_block * record_bytes(share.piece_elements);
 
   for (std::uint64_t block = share.blocks.begin; block < share.blocks.end;) {
-    const Rank writer = block_owner(block, blocks, writers);
-    const BlockRange written = owned_blocks(writer, blocks, writers);
+    const Rank writer = writers.owner(block, blocks);
+    const BlockRange written = writers.owned(writer, blocks);
     const std::uint64_t end = std::min(written.end, share.blocks.end);
     const Bytes offset =
         contents.share_offset(place, writer, writers) + (block - written.begin) * block_bytes;
@@ -205,7 +205,7 @@ void restore_share(Context& context, const Contents& contents, Checkpoint& check
 Bytes capture_size(const CaptureScope& scope, const Position& position) {
   const Context& context = scope.context;
   const Contents contents(scope, position);
-  Bytes size = contents.share_offset(contents.blocked.size(), context.rank, context.gang_size);
+  Bytes size = contents.share_offset(contents.blocked.size(), context.rank, context.deal);
   if (context.rank != 0) return size;
 
   for (ValueId value : contents.replicated) {
@@ -251,7 +251,7 @@ void restore_capture(const CaptureScope& scope, Checkpoint& checkpoint) {
   Bytes length = sum_chunks.size() * record_bytes(chunk_elements.size());
   for (ValueId value : contents.replicated) length += record_bytes(elements_of(value));
 
-  const Bytes offset = contents.share_offset(contents.blocked.size(), 0, checkpoint.gang_size());
+  const Bytes offset = contents.share_offset(contents.blocked.size(), 0, checkpoint.deal());
   RecordReader reader(contents, checkpoint, 0, offset, length);
   for (ValueId value : contents.replicated) {
     reader.read(value, 0, buffers_of(context.values.replicated(value), elements_of(value)));

@@ -9,6 +9,7 @@
 #include "base/checksum.h"
 #include "base/file.h"
 #include "base/ids.h"
+#include "plan/deal.h"
 #include "plan/plan.h"
 
 namespace harrow {
@@ -39,7 +40,7 @@ class Checkpoint {
   virtual ~Checkpoint() = default;
 
   virtual Position position() const = 0;
-  virtual Rank gang_size() const = 0;
+  virtual Deal deal() const = 0;  // Of the gang that took it.
 
   // Bytes of the capture that `rank` wrote. Throws Unavailable or Corrupt.
   virtual void read(Rank rank, Bytes offset, std::span<std::byte> into) = 0;

@@ -49,7 +49,7 @@ void collect_result(Context& context, const SumLayout& layout, std::uint64_t sli
   if (!sum) send_blocks(context, share);
   const std::uint64_t blocks = volume(value.block_modes);
   for (std::uint64_t block = 0; sum && block < blocks; ++block) {
-    const Rank owner = block_owner(block, blocks, context.gang_size);
+    const Rank owner = context.deal.owner(block, blocks);
     for (const Part& part : fetch_block(context, share, block, owner)) {
       sum->add(chunk, part, share.piece_elements);
       chunk += share.piece_elements / layout.chunk_elements;

@@ -14,15 +14,19 @@ struct Context {
         transport(setup.transport),
         rank(transport ? transport->rank() : 0),
         gang_size(transport ? transport->size() : 1),
+        deal(setup.weights.empty() ? Deal(gang_size) : Deal(setup.weights)),
         supervisor(setup.supervisor),
         workers(std::min(setup.threads, program.threads)),
-        values(program, rank, gang_size) {}
+        values(program, rank, deal) {
+    HARROW_CHECK(deal.size() == gang_size);
+  }
 
   const Plan& plan;
   const Program& program;
   Transport* const transport;
   const Rank rank;
   const Rank gang_size;
+  const Deal deal;
   Supervisor& supervisor;
   Workers workers;
   Values values;

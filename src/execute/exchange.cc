@@ -10,7 +10,7 @@ Exchange::Exchange(Context& context, const Phase& phase, std::uint64_t freed_per
       result_(context.values.start_share(phase.result)),
       phase_blocks_(volume(phase.block_modes)),
       result_blocks_(volume(context.program.values[phase.result].block_modes)),
-      blocks_to_compute_(owned_blocks(context.rank, phase_blocks_, context.gang_size).size()),
+      blocks_to_compute_(context.deal.owned(context.rank, phase_blocks_).size()),
       transfers_(context) {
   const ExchangeShape shape = exchange_shape(context.program, phase);
   const Modes& result_block_modes = context.program.values[phase.result].block_modes;
@@ -37,8 +37,7 @@ bool Exchange::has_room_for_block() const {
 
 void Exchange::deliver(std::uint64_t block, std::vector<Piece> pieces) {
   for (std::uint64_t first = 0; first < pieces.size();) {
-    const Rank member =
-        block_owner(staying_(block) + arriving_(first), result_blocks_, context_.gang_size);
+    const Rank member = context_.deal.owner(staying_(block) + arriving_(first), result_blocks_);
     const std::uint64_t end = message_for(member, block).pieces.end;
     if (member == context_.rank) {
       for (std::uint64_t i = first; i < end; ++i) destination(block, i) = std::move(pieces[i]);
@@ -62,7 +61,7 @@ void Exchange::finish() {
 
 // The arriving modes are in the result's order, so a block's pieces go to ascending blocks.
 Exchange::Message Exchange::message_for(Rank member, std::uint64_t block) const {
-  const BlockRange owned = owned_blocks(member, result_blocks_, context_.gang_size);
+  const BlockRange owned = context_.deal.owned(member, result_blocks_);
   const std::uint64_t base = staying_(block);
   const auto pieces = std::views::iota(std::uint32_t{0}, std::uint32_t(pieces_per_block_));
   const auto pieces_before = [&](std::uint64_t result_block) -> std::uint64_t {
@@ -77,10 +76,10 @@ std::vector<Exchange::Message> Exchange::list_incoming() const {
   std::vector<Message> incoming;
   const Rank size = context_.gang_size;
   if (result_.pieces.empty()) return incoming;
-  for (std::uint64_t turn = 0; turn < divide_up(phase_blocks_, size); ++turn) {
+  for (std::uint64_t turn = 0; turn < context_.deal.most_blocks(phase_blocks_); ++turn) {
     for (Rank distance = 1; distance < size; ++distance) {
       const BlockRange theirs =
-          owned_blocks((context_.rank + distance) % size, phase_blocks_, size);
+          context_.deal.owned((context_.rank + distance) % size, phase_blocks_);
       if (turn >= theirs.size()) continue;
       const Message message = message_for(context_.rank, theirs.begin + turn);
       if (message.pieces.size() > 0) incoming.push_back(message);
@@ -114,8 +113,7 @@ void Exchange::receive_while_there_is_room() {
       piece.elements = pool.allocate(piece_elements());
       append_piece(buffers, piece);
     }
-    transfers_.receive(block_owner(message.block, phase_blocks_, context_.gang_size),
-                       std::move(buffers));
+    transfers_.receive(context_.deal.owner(message.block, phase_blocks_), std::move(buffers));
   }
 }
 

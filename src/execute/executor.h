@@ -53,6 +53,7 @@ struct ExecutorSetup {
   Transport* transport = nullptr;  // None for a gang of one.
   Supervisor& supervisor;
   unsigned threads = 1;
+  Weights weights;  // The same on every member. None: an even deal.
 };
 
 // A second run with other rounding, for `verify`: it differs from the first by about its error.
@@ -61,14 +62,14 @@ enum class Rounding { kPlain, kPerturbed };
 struct RangeTask {
   SliceRange slices;
   Path sum_file;  // Rank 0 writes it: see execute/sum_file.h.
-  // A checkpoint of this range, or of the invariant values alone, taken by a gang of any size.
+  // A checkpoint of this range, or of the invariant values alone, taken by any gang.
   Checkpoint* resume_from = nullptr;
   Rounding rounding = Rounding::kPlain;
 };
 
 class Executor {
  public:
-  // Maps the pool: bound_memory(program, gang size).pool() bytes, until it is destroyed.
+  // Maps the pool: bound_memory(program, its portion).pool() bytes, until it is destroyed.
   explicit Executor(const ExecutorSetup& setup);
   ~Executor();
 

@@ -51,8 +51,8 @@ class Summa {
  private:
   std::vector<Round> rounds_of(Rank member) const {
     std::vector<Round> rounds;
-    const std::uint64_t first = geometry_.first_term(member, context_.gang_size);
-    for (BlockRange group : geometry_.groups(member, context_.gang_size)) {
+    const std::uint64_t first = geometry_.first_term(member, context_.deal);
+    for (BlockRange group : geometry_.groups(member, context_.deal)) {
       for (std::uint64_t i = 0; i < geometry_.terms(); ++i) {
         rounds.push_back({group, (first + i) % geometry_.terms()});
       }
@@ -66,7 +66,7 @@ class Summa {
     const auto visit_all = [&](ValueId operand, const std::vector<std::uint64_t>& blocks) {
       const std::uint64_t count = volume(context_.program.values[operand].block_modes);
       for (std::uint64_t block : blocks) {
-        visit(operand, block, block_owner(block, count, context_.gang_size));
+        visit(operand, block, context_.deal.owner(block, count));
       }
     };
     visit_all(multiply_.left, geometry_.left_blocks(round.group, round.term));

@@ -67,7 +67,7 @@ void CompiledPhase::execute_and_gather() {
                 std::span(result.data + range.begin * elements, range.size() * elements))};
   };
 
-  const BlockRange mine = owned_blocks(context_.rank, blocks, size);
+  const BlockRange mine = context_.deal.owned(context_.rank, blocks);
   for (std::uint64_t block = mine.begin; block < mine.end; ++block) {
     Part output{result.data + block * elements};
     run_block(block, {&output, 1});
@@ -77,7 +77,7 @@ void CompiledPhase::execute_and_gather() {
   Transfers transfers(context_);
   for (Rank distance = 1; distance < size; ++distance) {
     const Rank peer = (context_.rank + distance) % size;
-    const BlockRange theirs = owned_blocks(peer, blocks, size);
+    const BlockRange theirs = context_.deal.owned(peer, blocks);
     if (theirs.size() > 0) transfers.receive(peer, buffers_of(theirs));
     if (mine.size() > 0) transfers.send(peer, buffers_of(mine));
   }
@@ -97,8 +97,7 @@ void CompiledPhase::execute_and_exchange() {
     freed_per_block = input.pieces_per_block * round_up(input.piece_elements, Pool::kGrain);
   }
   Exchange exchange(context_, phase_, freed_per_block);
-  const BlockRange mine =
-      owned_blocks(context_.rank, volume(phase_.block_modes), context_.gang_size);
+  const BlockRange mine = context_.deal.owned(context_.rank, volume(phase_.block_modes));
   for (std::uint64_t block = mine.begin; block < mine.end; ++block) {
     exchange.deliver(block, compute_pieces(block, exchange));
   }

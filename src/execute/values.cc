@@ -18,19 +18,19 @@ void Piece::update(const Part& part) {
   magnitude = part.magnitude;
 }
 
-Share share_shape(const Value& value, Rank rank, Rank gang_size) {
+Share share_shape(const Value& value, Rank rank, const Deal& deal) {
   const auto first_inner = value.modes.begin() + value.piece_modes;
-  return {.blocks = owned_blocks(rank, volume(value.block_modes), gang_size),
+  return {.blocks = deal.owned(rank, volume(value.block_modes)),
           .pieces_per_block = volume({value.modes.begin(), first_inner}),
           .piece_elements = volume({first_inner, value.modes.end()})};
 }
 
-Values::Values(const Program& program, Rank rank, Rank gang_size)
+Values::Values(const Program& program, Rank rank, const Deal& deal)
     : program_(program),
       rank_(rank),
-      gang_size_(gang_size),
+      deal_(deal),
       pool_(round_up(program.replicated_elements, Pool::kGrain) + program.workspace_elements,
-            bound_memory(program, gang_size).allocated_elements()),
+            bound_memory(program, deal.portion(rank)).allocated_elements()),
       replicated_(program.values.size()),
       kept_(program.values.size()) {
   for (ValueId value = 0; value < program.values.size(); ++value) {
@@ -44,7 +44,7 @@ std::span<Complex> Values::workspace() const {
 }
 
 Share& Values::start_share(ValueId value) {
-  Share& share = shares_[value] = share_shape(program_.values[value], rank_, gang_size_);
+  Share& share = shares_[value] = share_shape(program_.values[value], rank_, deal_);
   share.pieces.resize(share.blocks.size() * share.pieces_per_block);
   return share;
 }

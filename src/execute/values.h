@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/pool.h"
-#include "plan/ownership.h"
+#include "plan/deal.h"
 #include "plan/program.h"
 #include "tensor/magnitude.h"
 
@@ -37,11 +37,12 @@ struct Share {
 };
 
 // The share of `rank`, with no pieces.
-Share share_shape(const Value& value, Rank rank, Rank gang_size);
+Share share_shape(const Value& value, Rank rank, const Deal& deal);
 
 class Values {
  public:
-  Values(const Program& program, Rank rank, Rank gang_size);
+  // The program and the deal must outlive it.
+  Values(const Program& program, Rank rank, const Deal& deal);
 
   Pool& pool() { return pool_; }
   std::span<Complex> workspace() const;
@@ -65,7 +66,7 @@ class Values {
  private:
   const Program& program_;
   Rank rank_;
-  Rank gang_size_;
+  const Deal& deal_;
   Pool pool_;
   std::vector<Part> replicated_;
   std::unordered_map<ValueId, Share> shares_;

@@ -104,6 +104,7 @@ Cost CostModel::cost_of(const Phase& phase, const GangRates& rates) const {
 Cost CostModel::cost_of(const Multiply& multiply, const GangRates& rates) const {
   const MultiplyGeometry geometry(program_, multiply);
   const Rank gang_size = rates.gang_size();
+  const Deal deal(gang_size);
   const Rank samples = std::min(gang_size, kSampledMembers);
   const std::uint64_t blocks = volume(program_.values[multiply.result].block_modes);
   double elements = 0, messages = 0;
@@ -111,7 +112,7 @@ Cost CostModel::cost_of(const Multiply& multiply, const GangRates& rates) const 
     if (count == 0) return;
     const auto add_operand = [&](ValueId id, const std::vector<std::uint64_t>& needed, auto shift) {
       const Value& operand = program_.values[id];
-      const BlockRange own = owned_blocks(member, volume(operand.block_modes), gang_size);
+      const BlockRange own = deal.owned(member, volume(operand.block_modes));
       const double received = count * count_received(needed, own, geometry.terms(), shift);
       elements += received * volume(operand.modes) / samples;
       messages += received / samples;
@@ -123,7 +124,7 @@ Cost CostModel::cost_of(const Multiply& multiply, const GangRates& rates) const 
   };
   for (Rank sample = 0; sample < samples; ++sample) {
     const Rank member = (2 * sample + 1) * gang_size / (2 * samples);
-    const BlockRange owned = owned_blocks(member, blocks, gang_size);
+    const BlockRange owned = deal.owned(member, blocks);
     // Its first group stands for all the full ones.
     const std::uint64_t full = multiply.blocks_per_group;
     add_groups(member, {owned.begin, owned.begin + full}, owned.size() / full);

@@ -107,9 +107,9 @@ MultiplyGeometry::MultiplyGeometry(const Program& program, const Multiply& multi
   right_ = operand(right.block_modes);
 }
 
-std::uint64_t MultiplyGeometry::first_term(Rank rank, Rank gang_size) const {
+std::uint64_t MultiplyGeometry::first_term(Rank rank, const Deal& deal) const {
   const auto own_term = [&](const Operand& operand) {
-    return operand.to_term(rank * operand.block_count / gang_size);
+    return operand.to_term(deal.nearest_block(rank, operand.block_count));
   };
   return (own_term(left_) + own_term(right_)) % terms_;
 }
@@ -122,8 +122,8 @@ std::uint64_t MultiplyGeometry::right_block(std::uint64_t result_block, std::uin
   return right_.from_result(result_block) + right_.from_term(term);
 }
 
-std::vector<BlockRange> MultiplyGeometry::groups(Rank rank, Rank gang_size) const {
-  const BlockRange owned = owned_blocks(rank, result_blocks_, gang_size);
+std::vector<BlockRange> MultiplyGeometry::groups(Rank rank, const Deal& deal) const {
+  const BlockRange owned = deal.owned(rank, result_blocks_);
   std::vector<BlockRange> groups;
   for (std::uint64_t begin = owned.begin; begin < owned.end; begin += blocks_per_group_) {
     groups.push_back({begin, std::min(owned.end, begin + blocks_per_group_)});

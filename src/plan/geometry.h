@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "plan/ownership.h"
+#include "plan/deal.h"
 #include "plan/program.h"
 #include "tensor/matrix_product.h"
 #include "tensor/run.h"
@@ -69,10 +69,10 @@ class MultiplyGeometry {
 
   // Where a member starts going round the terms. As in Cannon's algorithm, the members of a row or
   // a column of the grid start at different owners.
-  std::uint64_t first_term(Rank rank, Rank gang_size) const;
+  std::uint64_t first_term(Rank rank, const Deal& deal) const;
 
   // A member's result blocks, cut into the groups that it works on at once.
-  std::vector<BlockRange> groups(Rank rank, Rank gang_size) const;
+  std::vector<BlockRange> groups(Rank rank, const Deal& deal) const;
 
   // The distinct operand blocks of one round, ascending. Their number does not depend on the term.
   std::vector<std::uint64_t> left_blocks(BlockRange group, std::uint64_t term) const;

@@ -10,7 +10,7 @@
 namespace harrow {
 namespace {
 
-// What the fullest member holds.
+// The most that the member holds.
 struct Holding {
   std::uint64_t elements = 0;
   std::uint64_t pieces = 0;
@@ -44,8 +44,8 @@ struct Holdings {
 
 class BlockedMemory {
  public:
-  BlockedMemory(const Program& program, Rank gang_size)
-      : program_(program), gang_size_(gang_size), kept_(kept_values(program)) {}
+  BlockedMemory(const Program& program, Portion portion)
+      : program_(program), portion_(portion), kept_(kept_values(program)) {}
 
   // Calls `visit(number, holdings)` for each operation in turn.
   template <typename Visit>
@@ -64,7 +64,7 @@ class BlockedMemory {
 
  private:
   std::uint64_t most_blocks(const Modes& block_modes) const {
-    return divide_up(volume(block_modes), gang_size_);
+    return portion_.most_blocks(volume(block_modes));
   }
 
   Holding block(ValueId id) const {
@@ -112,7 +112,7 @@ class BlockedMemory {
   }
 
   const Program& program_;
-  Rank gang_size_ = 1;
+  Portion portion_;
   std::vector<bool> kept_;
 };
 
@@ -144,14 +144,14 @@ Bytes plan_bytes(const Program& program) {
 
 }  // namespace
 
-MemoryBound bound_memory(const Program& program, Rank gang_size) {
+MemoryBound bound_memory(const Program& program, Portion portion) {
   MemoryBound bound{.replicated = program.replicated_elements * sizeof(Complex),
                     .workspace = program.workspace_elements * sizeof(Complex),
                     .plan = plan_bytes(program),
                     .blas = has_multiply(program) ? program.threads * kBlasBytesPerThread : 0,
                     .process = fixed_overhead(program.threads)};
   if (!program.sliced.empty()) bound.process += kKeptRunTableBytes;
-  BlockedMemory(program, gang_size).walk([&](std::size_t number, const Holdings& holdings) {
+  BlockedMemory(program, portion).walk([&](std::size_t number, const Holdings& holdings) {
     bound.piece_records = std::max(bound.piece_records, holdings.pieces() * kPieceRecordBytes);
     if (holdings.bytes().total() <= bound.blocked.total()) return;
     bound.blocked = holdings.bytes();
@@ -162,7 +162,7 @@ MemoryBound bound_memory(const Program& program, Rank gang_size) {
 
 std::vector<BlockedBytes> blocked_memory_over_time(const Program& program, Rank gang_size) {
   std::vector<BlockedBytes> by_operation;
-  BlockedMemory(program, gang_size).walk([&](std::size_t, const Holdings& holdings) {
+  BlockedMemory(program, Portion{1, gang_size}).walk([&](std::size_t, const Holdings& holdings) {
     by_operation.push_back(holdings.bytes());
   });
   return by_operation;

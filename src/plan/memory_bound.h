@@ -6,12 +6,13 @@
 
 #include "base/ids.h"
 #include "base/units.h"
+#include "plan/deal.h"
 #include "plan/program.h"
 
 namespace harrow {
 
 // What the executor needs of the pool's allocated part, counting each piece rounded up to
-// Pool::kGrain. With n(v) = ceil(blocks of v / gang size), and besides all other live blocked
+// Pool::kGrain. With n(v) = ceil(blocks of v * portion), and besides all other live blocked
 // values (a kept invariant input is one of those, and then counts as `in` = 0):
 //
 //   Load      n(result) * block
@@ -45,8 +46,13 @@ struct MemoryBound {
   Bytes total() const { return pool() + plan + piece_records + blas + process; }
 };
 
-// Its total never grows with the gang's size.
-MemoryBound bound_memory(const Program& program, Rank gang_size);
+// Of one member. Its total never shrinks as the portion grows.
+MemoryBound bound_memory(const Program& program, Portion portion);
+
+// Of each member of an even gang.
+inline MemoryBound bound_memory(const Program& program, Rank gang_size) {
+  return bound_memory(program, Portion{1, gang_size});
+}
 
 // By operation. The rest of the bound is the same throughout.
 std::vector<BlockedBytes> blocked_memory_over_time(const Program& program, Rank gang_size);

@@ -23,7 +23,7 @@ using ValueId = std::uint32_t;
 // A tensor that one operation makes and one later operation uses. Sliced modes are on no value.
 //
 // A replicated value is whole on every member, at a planned place. A blocked value is cut along
-// `block_modes`: the block numbered by their digits is held by block_owner(). Blocks are also what
+// `block_modes`: the block numbered by their digits is held by Deal::owner(). Blocks are also what
 // lets a gang of one work in place.
 struct Value {
   Modes block_modes;              // Empty for a replicated value.

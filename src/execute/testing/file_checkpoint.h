@@ -11,13 +11,14 @@ namespace harrow {
 // A checkpoint whose captures are local files.
 struct FileCheckpoint : Checkpoint {
   Position position() const override { return at; }
-  Rank gang_size() const override { return captures.size(); }
+  Deal deal() const override { return weights.empty() ? Deal(captures.size()) : Deal(weights); }
   void read(Rank rank, Bytes offset, std::span<std::byte> into) override {
     File::open(captures[rank]).read(offset, into);
   }
 
   Position at;
   std::vector<Path> captures;
+  Weights weights;  // None: an even deal.
 };
 
 // Takes a checkpoint at every chance, though only one member asks for it.

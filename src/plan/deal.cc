@@ -1,0 +1,25 @@
+#include "plan/deal.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace harrow {
+
+Deal::Deal(const Weights& weights) {
+  if (weights.empty() || std::ranges::min(weights) == 0) {
+    throw Corrupt("a deal to {} members needs a weight above zero for each", weights.size());
+  }
+  heaviest_ = std::ranges::max(weights);
+  before_.reserve(weights.size() + 1);
+  before_.push_back(0);
+  for (std::uint64_t weight : weights) before_.push_back(before_.back() + weight);
+}
+
+Rank Deal::owner(std::uint64_t block, std::uint64_t blocks) const {
+  const std::uint64_t place = block * total() / blocks;
+  if (heaviest_ * size() == total()) return static_cast<Rank>(place / heaviest_);
+  return static_cast<Rank>(std::ranges::upper_bound(before_, place) - before_.begin() - 1);
+}
+
+}  // namespace harrow
