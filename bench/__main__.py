@@ -8,14 +8,23 @@ import argparse
 import contextlib
 import json
 import sys
+import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 import harrow
 
 from .driver import Driver, generate, say
 from .figures import job_figures, run_figures, zgemm_limit
+from .status import StatusWatch
 from .workloads.standard import NAMES, Workload, standard_workload
+
+
+class Cluster(NamedTuple):
+    addresses: list[str]
+    token: str | None
+    ready_seconds: float | None = None  # If it was started here.
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -42,23 +51,24 @@ def parse_arguments() -> argparse.Namespace:
 
 
 @contextlib.contextmanager
-def open_cluster(arguments: argparse.Namespace, workload: Workload) -> Iterator[harrow.Client]:
+def open_cluster(arguments: argparse.Namespace, workload: Workload) -> Iterator[Cluster]:
     if arguments.dir:
         layout = json.loads((arguments.dir / "cluster.json").read_text())
-        yield harrow.connect(layout["addresses"], Path(layout["token_file"]).read_text().strip())
+        yield Cluster(layout["addresses"], Path(layout["token_file"]).read_text().strip())
     elif arguments.address:
         token = arguments.token_file and arguments.token_file.read_text().strip()
-        yield harrow.connect(arguments.address, token)
+        yield Cluster(arguments.address.split(","), token)
     else:
         nodes, memory = arguments.nodes or workload.nodes, arguments.memory or workload.memory
         say(f"starting {nodes} nodes of {memory}")
+        began = time.monotonic()
         with harrow.LocalCluster(
             nodes,
             memory,
             threads=arguments.threads,
             checkpoint_seconds=arguments.checkpoint_seconds or workload.checkpoint_seconds,
         ) as cluster:
-            yield cluster.client()
+            yield Cluster(cluster.addresses, cluster.token, round(time.monotonic() - began, 2))
 
 
 def kill_times(arguments: argparse.Namespace, workload: Workload) -> tuple[float, ...]:
@@ -73,9 +83,10 @@ def main() -> int:
     entries = generate(workload, arguments.seed)
     limit = arguments.limit * 1e9 if arguments.limit else zgemm_limit()
     # Closing the client ends the driver's threads, should the run be interrupted.
-    with open_cluster(arguments, workload) as client, client:
+    with (open_cluster(arguments, workload) as cluster, harrow.connect(cluster.addresses, cluster.token) as client):
         nodes = [node for node in client.nodes() if node.alive]
-        driver = Driver(client, entries, arguments.timeout)
+        status = StatusWatch(cluster.addresses, cluster.token)
+        driver = Driver(client, entries, arguments.timeout, status)
         run = driver.run(kill_times(arguments, workload), arguments.seed)
 
     for failure in run.failures():
@@ -89,6 +100,7 @@ def main() -> int:
         "nodes": len(nodes),
         "cap_bytes": max(node.memory for node in nodes),
         "threads": max(node.threads for node in nodes),
+        "ready_seconds": cluster.ready_seconds,
     }
     print(json.dumps(setting | run_figures(run, limit)))
     return 1 if run.failures() else 0

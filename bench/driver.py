@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 import harrow
 
 from .memory import MemoryWatch, on_this_host
+from .status import StatusWatch
 from .workloads.problem import Problem
 from .workloads.standard import Recipe, Workload
 
@@ -41,6 +42,7 @@ class Entry:
 class Run:
     entries: list[Entry]
     memory: MemoryWatch
+    status: StatusWatch | None
     killed: list[harrow.Node] = field(default_factory=list)
 
     def failures(self) -> list[str]:
@@ -61,15 +63,15 @@ def generate(workload: Workload, seed: int) -> list[Entry]:
 
 
 class Driver:
-    def __init__(self, client: harrow.Client, entries: list[Entry], timeout: float):
+    def __init__(self, client: harrow.Client, entries: list[Entry], timeout: float, status: StatusWatch | None = None):
         self._client = client
-        self._run = Run(entries, MemoryWatch(client.nodes()))
+        self._run = Run(entries, MemoryWatch(client.nodes()), status)
         self._timeout = timeout
 
     def run(self, kill_at: tuple[float, ...], seed: int) -> Run:
         rng, kill_at = random.Random(seed), list(kill_at)
         pool = ThreadPoolExecutor(len(self._run.entries))
-        with self._run.memory:
+        with self._run.memory, self._run.status or contextlib.nullcontext():
             self._started = time.monotonic()
             futures = [pool.submit(self._see_through, entry) for entry in self._run.entries]
             while kill_at and wait(futures, PROGRESS_POLL_SECONDS).not_done:
@@ -87,6 +89,8 @@ class Driver:
         entry.submitted = self._now()
         try:
             entry.job = self._submit(entry.recipe, entry.problem)
+            if self._run.status:
+                self._run.status.add(entry.job)
             entry.result = entry.job.result(self._timeout - self._now())
         except harrow.Inexact as alarm:
             entry.result, entry.failure = alarm.result, str(alarm)

@@ -50,6 +50,7 @@ def run_figures(run: Run, limit: float) -> dict[str, Any]:
         "p95_turnaround_seconds": round(np.percentile(turnarounds, 95), 2),
         "engine_flops": sum(result.stats.flops for result in results),
         **{name: sum(result.stats[name] for result in results) for name in _SUMMED_STATS},
+        **status_figures(run.status.seconds if run.status else []),
         "kills": len(run.killed),
         "largest_error": _finite(max((e.error for e in entries if e.result), default=None)),
         "peak_node_bytes": max(run.memory.peaks, default=None),
@@ -58,6 +59,14 @@ def run_figures(run: Run, limit: float) -> dict[str, Any]:
         ),
         "nodes_sampled": len(run.memory.nodes),
         "samples_per_node": run.memory.samples,
+    }
+
+
+def status_figures(seconds: list[float]) -> dict[str, Any]:
+    percentiles = {"median": 50, "p99": 99, "worst": 100} if seconds else {}
+    return {"status_requests": len(seconds)} | {
+        f"{name}_status_ms": round(1000 * np.percentile(seconds, percentile), 1)
+        for name, percentile in percentiles.items()
     }
 
 

@@ -21,6 +21,7 @@ def test_a_run_ends_with_its_figures_as_json(cluster):
     )
     figures = json.loads(printed.splitlines()[-1])
     assert (figures["ok"], figures["correct"], figures["nodes_sampled"]) == (True, 1, 13)
+    assert 0 < figures["median_status_ms"] <= figures["p99_status_ms"]
     assert 0 < figures["peak_node_bytes"] <= figures["cap_bytes"]
 
 
