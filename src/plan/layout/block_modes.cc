@@ -52,6 +52,13 @@ Blocking choose_blocking(const Blocking& previous, std::span<const LiveMode> spe
   return placed;
 }
 
+Blocking rank_blocking(Blocking previous, std::span<const LiveMode> spectators, BlockingGoal goal) {
+  std::ranges::stable_sort(previous, std::greater(), &LiveMode::until);
+  Blocking chosen = select(previous, spectators, goal);
+  std::ranges::stable_sort(chosen, std::greater(), &LiveMode::until);
+  return chosen;
+}
+
 double most_pieces(double from_blocks, double to_blocks, const Limits& limits) {
   return std::max(limits.pieces, kPiecesAlwaysAllowed * std::max(from_blocks, to_blocks));
 }

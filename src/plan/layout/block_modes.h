@@ -22,6 +22,10 @@ struct BlockingGoal {
 Blocking choose_blocking(const Blocking& previous, std::span<const LiveMode> spectators,
                          BlockingGoal goal);
 
+// The same, but no mode keeps its place: the longest-lived lead. The leading modes decide a block's
+// owner, so an exchange that sends nearly everything anyway can make the next ones stay at home.
+Blocking rank_blocking(Blocking previous, std::span<const LiveMode> spectators, BlockingGoal goal);
+
 // The block modes to pass through, in order, where one exchange would make too many pieces.
 std::vector<Modes> hops_between(Modes from, const Modes& to, const Limits& limits);
 

@@ -97,7 +97,9 @@ class PhaseSearch {
       const bool turning = end == farthest || blocks_needed(end + 1) > blocks_needed(end) ||
                            std::ranges::count(previous, end, &LiveMode::until) > 0;
       if (!turning) continue;
-      try_phase(choose_blocking(previous, spectators, {end, blocks_needed(end)}), end);
+      const BlockingGoal goal{end, blocks_needed(end)};
+      try_phase(choose_blocking(previous, spectators, goal), end);
+      if (rates_.gang_size() > 1) try_phase(rank_blocking(previous, spectators, goal), end);
     }
   }
 
