@@ -13,11 +13,13 @@ Exchange::Exchange(Context& context, const Phase& phase, std::uint64_t freed_per
       blocks_to_compute_(context.deal.owned(context.rank, phase_blocks_).size()),
       transfers_(context) {
   const ExchangeShape shape = exchange_shape(context.program, phase);
-  const Modes& result_block_modes = context.program.values[phase.result].block_modes;
-  pieces_per_block_ = volume(shape.arriving);
-  staying_ = Projection(phase.block_modes, result_block_modes);
-  arriving_ = Projection(shape.arriving, result_block_modes);
-  leaving_ = Projection(phase.block_modes, shape.leaving);
+  const Value& result = context.program.values[phase.result];
+  const Modes piece_modes(result.modes.begin(), result.modes.begin() + result.piece_modes);
+  pieces_per_block_ = volume(shape.cutting);
+  staying_ = Projection(phase.block_modes, result.block_modes);
+  arriving_ = Projection(shape.cutting, result.block_modes);
+  leaving_ = Projection(phase.block_modes, piece_modes);
+  within_ = Projection(shape.cutting, piece_modes);
 
   piece_room_ = round_up(piece_elements(), Pool::kGrain);
   const std::uint64_t block_room = pieces_per_block_ * piece_room_;
@@ -89,7 +91,7 @@ std::vector<Exchange::Message> Exchange::list_incoming() const {
 }
 
 Piece& Exchange::destination(std::uint64_t block, std::uint64_t piece) {
-  return result_.block(staying_(block) + arriving_(piece))[leaving_(block)];
+  return result_.block(staying_(block) + arriving_(piece))[leaving_(block) + within_(piece)];
 }
 
 void Exchange::send(Rank member, std::span<Piece> pieces) {

@@ -22,7 +22,7 @@ class Exchange {
   // Whether a block's pieces can be allocated before its input is freed.
   bool has_room_for_block() const;
 
-  // Takes the pieces of this member's next block, in the order of the arriving modes.
+  // Takes the pieces of this member's next block, in the order of the cutting modes.
   void deliver(std::uint64_t block, std::vector<Piece> pieces);
 
   // Returns once the result's share is whole and every piece has left.
@@ -48,7 +48,8 @@ class Exchange {
   std::uint64_t pieces_per_block_ = 1;
   Projection staying_;   // From a block of the phase to the first result block that it feeds,
   Projection arriving_;  // from one of its pieces to how far beyond that the piece goes,
-  Projection leaving_;   // and from the block to its pieces' place inside those blocks.
+  Projection leaving_;   // from the block to its first place inside those blocks,
+  Projection within_;    // and from the piece to how far beyond that place it lies.
 
   // All in elements of the pool.
   std::uint64_t piece_room_ = 0;

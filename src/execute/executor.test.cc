@@ -9,6 +9,8 @@
 #include "execute/sum_file.h"
 #include "execute/testing/file_checkpoint.h"
 #include "execute/testing/problem.h"
+#include "plan/geometry.h"
+#include "plan/memory_bound.h"
 #include "wire/gang.h"
 
 namespace harrow {
@@ -101,6 +103,31 @@ TEST_F(ExecutorTest, MatchesTheSumOverAllIndicesOnGangsOfAnySize) {
     const Rank size = kSizes[seed % std::size(kSizes)];
     Problem problem(seed);
     const Plan plan = problem.plan(size);
+    const std::vector<RangeTask> tasks = all_ranges(problem, plan);
+    run_gang(problem, plan, size, tasks);
+    expect_right(problem, plan, tasks);
+  }
+}
+
+// The planner cuts pieces only where they are far larger than any here.
+Plan with_smaller_pieces(Plan plan, Problem& problem) {
+  Program& program = plan.program;
+  if (has_multiply(program)) return plan;
+  for (const Operation& operation : program.operations) {
+    Value& result = program.values[result_of(operation)];
+    if (!std::holds_alternative<Phase>(operation.action) || !result.blocked()) continue;
+    result.piece_modes += problem.below(result.modes.size() - result.piece_modes + 1);
+  }
+  program.workspace_elements = needed_workspace(program);
+  return decode_plan(encode_plan(plan));
+}
+
+TEST_F(ExecutorTest, PiecesMayBeSmallerThanAnExchangeNeeds) {
+  for (std::uint64_t seed = 700; seed < 900 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Problem problem(seed);
+    const Rank size = 1 + problem.below(7);
+    const Plan plan = with_smaller_pieces(problem.plan(size), problem);
     const std::vector<RangeTask> tasks = all_ranges(problem, plan);
     run_gang(problem, plan, size, tasks);
     expect_right(problem, plan, tasks);

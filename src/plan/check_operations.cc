@@ -129,7 +129,7 @@ class Walk {
     const Modes leaving = without(phase.block_modes, result.block_modes);
     require(std::equal(leaving.begin(), leaving.end(), result.modes.begin()),
             "leaving modes do not lead");
-    require(!result.blocked() || result.piece_modes == leaving.size(),
+    require(!result.blocked() || result.piece_modes >= leaving.size(),
             "a result's pieces are wrong");
   }
 

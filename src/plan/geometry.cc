@@ -61,9 +61,11 @@ bool has_multiply(const Program& program) {
 
 ExchangeShape exchange_shape(const Program& program, const Phase& phase) {
   const Value& result = program.values[phase.result];
-  return {.leaving = without(phase.block_modes, result.block_modes),
-          .arriving = without(result.block_modes, phase.block_modes),
-          .piece = without(result.modes, phase.block_modes)};
+  const auto first_inner = result.modes.begin() + result.piece_modes;
+  Modes outer = result.block_modes;
+  outer.insert(outer.end(), result.modes.begin(), first_inner);
+  return {.cutting = without(outer, phase.block_modes),
+          .piece = without({first_inner, result.modes.end()}, phase.block_modes)};
 }
 
 RunShape run_shape(const Program& program, const Phase& phase) {
@@ -72,8 +74,8 @@ RunShape run_shape(const Program& program, const Phase& phase) {
   RunShape shape{.input = without(input.modes, phase.block_modes),
                  .input_part_modes = input.piece_modes,
                  .summed_first = phase.summed_first,
-                 .output = followed_by(exchange.arriving, exchange.piece),
-                 .output_part_modes = exchange.arriving.size()};
+                 .output = followed_by(exchange.cutting, exchange.piece),
+                 .output_part_modes = exchange.cutting.size()};
   shape.steps.reserve(phase.steps.size());
   for (const Absorb& step : phase.steps) {
     const Modes& whole = program.values[step.operand].modes;

@@ -42,11 +42,10 @@ ValueId result_of(const Operation& operation);
 
 bool has_multiply(const Program& program);
 
-// A piece is one choice of the staying, leaving and arriving modes.
+// A piece is one block of the phase, with one choice of the cutting modes.
 struct ExchangeShape {
-  Modes leaving;   // Block modes of the phase alone.
-  Modes arriving;  // Block modes of its result alone.
-  Modes piece;     // The layout of a piece.
+  Modes cutting;  // Block modes of the result alone, then any that only make the pieces smaller.
+  Modes piece;    // The layout of a piece.
 };
 
 ExchangeShape exchange_shape(const Program& program, const Phase& phase);

@@ -85,7 +85,7 @@ class BlockedMemory {
     const ExchangeShape exchange = exchange_shape(program_, phase);
     const Holding in = kept_[phase.input] ? Holding{} : block(phase.input);
     const Holding out =
-        Holding{round_up(volume(exchange.piece), Pool::kGrain), 1} * volume(exchange.arriving);
+        Holding{round_up(volume(exchange.piece), Pool::kGrain), 1} * volume(exchange.cutting);
     const Value& result = program_.values[phase.result];
     const bool has_window = result.blocked() && result.block_modes != phase.block_modes;
 

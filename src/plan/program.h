@@ -53,9 +53,9 @@ struct Absorb {
 // replicated input to a replicated result.
 //
 // The result's block modes may differ from the phase's. Those that leave (in the phase's order)
-// must lead `result.modes`, and each choice of them is a *piece* of the result's block, which
-// comes from one block of the phase. So a replicated result is gathered, and one with the phase's
-// block modes needs no exchange and has blocks in one piece.
+// must lead `result.modes`, and be among its piece modes. So each *piece* of the result's block
+// comes from one block of the phase. A replicated result is gathered, and one with the phase's
+// block modes needs no exchange.
 struct Phase {
   ValueId input = 0;
   Modes block_modes;

@@ -115,6 +115,27 @@ TEST(LayOut, CommutingGatesShareAPhase) {
   EXPECT_LT(plan.prediction.exchanges, kLayers / 3);
 }
 
+TEST(LayOut, ALargeGangSendsAStripAboutOnceARow) {
+  constexpr int kRows = 30;
+  const Plan plan = checked_plan(layout::strip_example(13, kRows, 4), cluster(128, 64 * MiB), 128);
+  EXPECT_LE(plan.prediction.bytes_sent, 1.4 * kRows * 4 * GiB);
+}
+
+TEST(LayOut, PiecesFitTheHolesThatAFullPoolHas) {
+  const Program program =
+      checked_plan(layout::circuit_example(26, 100), cluster(37, 64 * MiB)).program;
+  const auto piece = [](const Value& value) {
+    return volume({value.modes.begin() + value.piece_modes, value.modes.end()});
+  };
+  for (const Operation& operation : program.operations) {
+    const auto* phase = std::get_if<Phase>(&operation.action);
+    if (!phase) continue;
+    const Value& input = program.values[phase->input];
+    if (volume(input.block_modes) * volume(input.modes) < 1 << 26) continue;
+    EXPECT_LE(piece(program.values[phase->result]), std::max<std::uint64_t>(piece(input), 1024));
+  }
+}
+
 TEST(LayOut, MatricesLargerThanANodeAreMultipliedOnAGrid) {
   const Plan plan = checked_plan(layout::chain_example(3, 6000), cluster(64, 64 * MiB));
   std::map<std::string, int> counts;

@@ -73,6 +73,30 @@ Value value_between(const Modes& phase, const Modes& next, const StemCursor& cur
   return value;
 }
 
+double piece_elements(const Value& value) {
+  return elements_of({value.modes.begin() + value.piece_modes, value.modes.end()});
+}
+
+// In a full pool a block's output goes into the holes that its input leaves. A piece that is larger
+// than those would be scattered, and copied twice.
+void fit_pieces_to_holes(std::span<Value> values) {
+  const auto elements = [](const Value& value) {
+    return elements_of(value.block_modes) * elements_of(value.modes);
+  };
+  double widest = 0;
+  for (const Value& value : values) widest = std::max(widest, elements(value));
+  for (std::size_t i = 1; i < values.size(); ++i) {
+    const Value& input = values[i - 1];
+    Value& result = values[i];
+    if (!input.blocked() || !result.blocked() || elements(input) < kFullShare * widest) continue;
+    const double most = std::max(kUncutPieceElements, piece_elements(input));
+    while (piece_elements(result) > most &&
+           piece_elements(result) / result.modes[result.piece_modes].size >= kLeastCutElements) {
+      ++result.piece_modes;
+    }
+  }
+}
+
 std::vector<Value> lay_out_results(const Stem& stem, const std::vector<Segment>& segments,
                                    const Demand& demand) {
   StemCursor cursor(stem);
@@ -84,7 +108,9 @@ std::vector<Value> lay_out_results(const Stem& stem, const std::vector<Segment>&
     results.push_back(
         value_between(own, i + 1 < segments.size() ? segments[i + 1].block_modes : last, cursor));
   }
-  if (demand.kind == Demand::Kind::kExact) results.back().modes = demand.modes;
+  const bool exact = demand.kind == Demand::Kind::kExact;
+  fit_pieces_to_holes(std::span(results).first(results.size() - exact));
+  if (exact) results.back().modes = demand.modes;
   return results;
 }
 

@@ -33,6 +33,11 @@ inline constexpr double kWholeShareOfBlock = 0.25;
 inline constexpr double kSmallPieceElements = 512;
 // However small the pieces get, a block may be cut in so many: a second exchange would cost more.
 inline constexpr double kPiecesAlwaysAllowed = 16;
+// The pool has no large holes while it holds this share of a stem's widest tensor.
+inline constexpr double kFullShare = 0.5;
+// To fit those holes, a piece is cut only if it is over the first size, and not below the second:
+// smaller pieces would cost more to keep track of than to copy.
+inline constexpr double kUncutPieceElements = 1024, kLeastCutElements = 256;
 
 // A replicated operand may be this many blocks large. Beyond it, each block would read more of the
 // operand than of itself by too much, and a multiply is better.
