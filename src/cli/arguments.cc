@@ -122,11 +122,11 @@ void add_plan(CLI::App& app, ExitCode& exit_code) {
   add_size(flags, "--memory", plan.profile.memory, "A node's memory cap; by default none");
   add_positive(flags, "--threads", plan.profile.threads, "A node's compute threads");
   add_positive(flags, "--cores", plan.profile.cores, "Cores in all, if nodes share them");
-  add_positive(flags, "--core-flops", plan.profile.flops_per_core,
+  add_positive(flags, "--core-flops", plan.profile.rates.flops_per_core,
                "A core's zgemm, in flops a second");
-  add_positive(flags, "--network-rate", plan.profile.network_bytes_per_node,
+  add_positive(flags, "--network-rate", plan.profile.rates.network_bytes_per_node,
                "A node's link, in bytes a second");
-  add_positive(flags, "--disk-rate", plan.profile.disk_bytes_per_node,
+  add_positive(flags, "--disk-rate", plan.profile.rates.disk_bytes_per_node,
                "A node's disk, in bytes a second");
   flags.add_option("--picture", plan.picture,
                    "Draw the tree and memory over time in this SVG file");

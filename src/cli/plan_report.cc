@@ -127,8 +127,8 @@ std::string rates_text(const ClusterProfile& profile) {
   return line(
       "assuming",
       fmt::format("{:.3g} GFlop/s a core, and a node's link at {:.3g} GB/s and disk at {:.3g} GB/s",
-                  profile.flops_per_core / 1e9, profile.network_bytes_per_node / 1e9,
-                  profile.disk_bytes_per_node / 1e9));
+                  profile.rates.flops_per_core / 1e9, profile.rates.network_bytes_per_node / 1e9,
+                  profile.rates.disk_bytes_per_node / 1e9));
 }
 
 std::optional<std::string> warning_of(const Plan& plan) {

@@ -2,7 +2,7 @@ find_package(CURL REQUIRED)
 find_package(OpenSSL REQUIRED)
 pkg_check_modules(ISAL REQUIRED IMPORTED_TARGET libisal)
 
-harrow_layer(ledger harrow_wire nlohmann_json::nlohmann_json CURL::libcurl OpenSSL::Crypto
+harrow_layer(ledger harrow_plan harrow_wire nlohmann_json::nlohmann_json CURL::libcurl OpenSSL::Crypto
              PkgConfig::ISAL)
 
 # A node with nothing but its ledger, for the voters' tests to kill.

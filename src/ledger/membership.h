@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "ledger/ledger.h"
+#include "plan/rates.h"
 
 namespace harrow {
 
@@ -24,6 +25,7 @@ struct NodeProfile {
   std::uint32_t threads = 0;
   std::uint32_t host_cores = 0;
   Bytes disk_size = 0;  // What it could hold if it were empty.
+  Rates pinned;         // By its operator. For the others, see ledger/host_rates.h.
 
   bool operator==(const NodeProfile&) const = default;
 };

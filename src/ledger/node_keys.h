@@ -9,6 +9,7 @@ namespace harrow {
 inline const std::string kLivePrefix = "nodes/live/";    // NodeProfile, under the node's lease.
 inline const std::string kKnownPrefix = "nodes/known/";  // NodeProfile, for good.
 inline const std::string kVoterPrefix = "nodes/voter/";  // etcd's pid, under the node's lease.
+inline const std::string kRatesPrefix = "hosts/rates/";  // HostRecord, for good.
 
 inline LiveNode live_node_of(const Entry& entry) {
   return {decode<NodeProfile>(entry.value), Incarnation{entry.modified}, entry.lease};

@@ -7,6 +7,7 @@
 
 #include "base/file.h"
 #include "base/ids.h"
+#include "plan/rates.h"
 #include "wire/address.h"
 
 namespace harrow {
@@ -31,6 +32,7 @@ struct NodeConfig {
   unsigned threads = 1;
   unsigned host_cores = 1;
   std::optional<Seconds> checkpoint_interval;
+  Rates pinned;  // Those that it knows take the place of measured ones.
 
   std::string secret;
   std::string admin_token;

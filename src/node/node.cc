@@ -12,6 +12,7 @@
 #include "node/care/disk_watch.h"
 #include "node/care/hang_watch.h"
 #include "node/machine.h"
+#include "node/survey/probes.h"
 #include "node/tunables.h"
 #include "schedule/scheduler.h"
 
@@ -48,7 +49,8 @@ LedgerConfig ledger_config(const NodeConfig& config, const HangWatch& hang_watch
                    .memory_cap = config.memory_cap,
                    .threads = config.threads,
                    .host_cores = config.host_cores,
-                   .disk_size = disk_size(config)},
+                   .disk_size = disk_size(config),
+.pinned = config.pinned},
           .folder = config.data / "ledger",
           .secret = config.secret,
           .founders = texts_of(config.founders),
@@ -108,6 +110,7 @@ struct Node::Parts {
                          .checkpoint_interval = config.checkpoint_interval,
                          .disk_crawls = [this] { return hang_watch.disk_crawls(); }};
   Scheduler scheduler{shared};
+  survey::Probes probes{config, shared};
   ClientApi api{config, shared, ledger_service};
   std::jthread chores{[this](std::stop_token stop) { do_chores(shared, config.id, stop); }};
 };

@@ -40,14 +40,8 @@ double block_seconds(const Program& program, const Phase& phase, const GangRates
 
 double block_seconds(const Program& program, const Multiply& multiply, const GangRates& rates) {
   const MultiplyGeometry geometry(program, multiply);
-  const ProductShape& shape = geometry.product();
-  double work = shape.batch;
-  double slowdown = 1;
-  for (double extent : {shape.rows, shape.inner, shape.columns}) {
-    work *= extent;
-    slowdown += kProductRampExtent / extent;
-  }
-  return geometry.terms() * (rates.arithmetic(work * slowdown) + rates.run_overhead(1));
+  return geometry.terms() *
+         (rates.arithmetic(weighted_multiply_adds(geometry.product())) + rates.run_overhead(1));
 }
 
 const Modes& worked_blocks(const Program& program, const Operation& operation) {
@@ -56,6 +50,16 @@ const Modes& worked_blocks(const Program& program, const Operation& operation) {
 }
 
 }  // namespace
+
+double weighted_multiply_adds(const ProductShape& shape) {
+  double work = shape.batch;
+  double slowdown = 1;
+  for (double extent : {shape.rows, shape.inner, shape.columns}) {
+    work *= extent;
+    slowdown += kProductRampExtent / extent;
+  }
+  return work * slowdown;
+}
 
 CostModel::CostModel(const Program& program, const ClusterProfile& profile) : program_(program) {
   const GangRates rates(profile, 1);

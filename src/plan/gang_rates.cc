@@ -54,19 +54,19 @@ double GangRates::turns(double blocks) const {
 }
 
 double GangRates::arithmetic(double multiply_adds) const {
-  return 8 * multiply_adds / (profile_.flops_per_core * profile_.threads);
+  return 8 * multiply_adds / (profile_.rates.flops_per_core * profile_.threads);
 }
 
 double GangRates::memory(double elements_moved) const {
-  return elements_moved * sizeof(Complex) / (profile_.memory_bytes_per_core * profile_.threads);
+  return elements_moved * sizeof(Complex) / (profile_.rates.memory_bytes_per_core * profile_.threads);
 }
 
 double GangRates::disk(double elements) const {
-  return elements * sizeof(Complex) / profile_.disk_bytes_per_node;
+  return elements * sizeof(Complex) / profile_.rates.disk_bytes_per_node;
 }
 
 double GangRates::network(double elements, double messages) const {
-  return elements * sizeof(Complex) / profile_.network_bytes_per_node +
+  return elements * sizeof(Complex) / profile_.rates.network_bytes_per_node +
          messages * kMessageTime.count();
 }
 

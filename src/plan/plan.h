@@ -13,6 +13,7 @@
 #include "base/units.h"
 #include "network/network.h"
 #include "plan/program.h"
+#include "plan/rates.h"
 
 namespace harrow {
 
@@ -25,11 +26,7 @@ struct ClusterProfile {
   unsigned threads = 1;         // Compute threads of each node.
   unsigned cores = 0;           // In all; fewer than nodes * threads on shared hosts. 0: enough.
   bool embedded = false;        // No node around the engine, so the whole cap is the gang's.
-
-  double flops_per_core = 60e9;        // Of zgemm.
-  double memory_bytes_per_core = 8e9;  // Per second, as are the next two.
-  double network_bytes_per_node = 1.5e9;
-  double disk_bytes_per_node = 0.5e9;
+  Rates rates = kNominalRates;  // All known.
 };
 
 enum class Objective { kTime, kFlops };

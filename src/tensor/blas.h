@@ -19,6 +19,14 @@ struct MatrixView {
 void zgemm(double scale, const MatrixView& left, const MatrixView& right, double sum_scale,
            const MatrixView& sum);
 
+// OpenBLAS keeps the buffers that it has touched, which would count against the memory of later
+// work. The end of this gives back those that no thread is using.
+struct BlasMemory {
+  BlasMemory() = default;
+  BlasMemory(const BlasMemory&) = delete;
+  ~BlasMemory();
+};
+
 // Such as "SkylakeX". OPENBLAS_CORETYPE in the environment overrides our choice.
 std::string blas_kernel_name();
 

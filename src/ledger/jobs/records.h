@@ -99,6 +99,17 @@ struct Progress {
   bool operator==(const Progress&) const = default;
 };
 
+// How one member of a gang has waited for the others. If all wait mostly for one member, and that
+// one hardly waits, it is slow. If they wait for few peers at a time, too few links are busy.
+struct Waits {
+  float seconds = 0;
+  float peers = 0;  // That it was waiting for at once, on average.
+  Rank mostly_for = 0;
+  float seconds_for_it = 0;  // Each wait is shared equally among its peers.
+
+  bool operator==(const Waits&) const = default;
+};
+
 // Steps are counted within the gang's range, after the invariant ones. For a job of one range that
 // is the scale of `steps_done`.
 struct GangStatus {
@@ -111,6 +122,7 @@ struct GangStatus {
   // had completed one more.
   std::optional<std::uint64_t> resumed_at;
   std::optional<WallTime> resumed_time;
+  std::vector<Waits> waits;  // By rank, since the gang began. None in a gang of one.
 
   bool operator==(const GangStatus&) const = default;
 };

@@ -1,5 +1,7 @@
 #include "node/api/json_forms.h"
 
+#include <cmath>
+
 #include "plan/resuming.h"
 
 namespace harrow {
@@ -14,6 +16,22 @@ json names_of(const std::vector<SomeId>& ids) {
   return names;
 }
 
+// A list for each figure, since a gang may have a thousand members.
+json waits_json(const std::vector<Waits>& members) {
+  const auto list = [&](auto figure) {
+    json values = json::array();
+    for (const Waits& waits : members) values.push_back(figure(waits));
+    return values;
+  };
+  const auto rounded = [&](float Waits::*figure) {
+    return list([&](const Waits& waits) { return std::round(100.0 * (waits.*figure)) / 100; });
+  };
+  return {{"seconds", rounded(&Waits::seconds)},
+          {"peers", rounded(&Waits::peers)},
+          {"mostly_for", list(std::mem_fn(&Waits::mostly_for))},
+          {"seconds_for_it", rounded(&Waits::seconds_for_it)}};
+}
+
 json gangs_json(const std::vector<GangStatus>& gangs) {
   json list = json::array();
   for (const GangStatus& gang : gangs) {
@@ -22,7 +40,8 @@ json gangs_json(const std::vector<GangStatus>& gangs) {
                     {"range", gang.range},
                     {"current_step", gang.current_step},
                     {"checkpoint_step", gang.checkpoint_step},
-                    {"resumed_at", gang.resumed_at ? json(*gang.resumed_at) : json()}});
+                    {"resumed_at", gang.resumed_at ? json(*gang.resumed_at) : json()},
+{"waits", waits_json(gang.waits)}});
   }
   return list;
 }

@@ -31,6 +31,7 @@ void Caretaker::tend(std::stop_token stop) {
   if (!live_) {
     spdlog::info("taking care of repairs");
     checkpoints_.emplace(parts_, live_.emplace(parts_.ledger));
+    surveyor_.emplace(parts_, *live_);
   }
   if (checkpoints_->take_failure() && step_aside()) return;
   const auto live = live_->snapshot();
@@ -47,6 +48,7 @@ bool Caretaker::step_aside() {
 }
 
 void Caretaker::leave_office() {
+  surveyor_.reset();
   checkpoints_.reset();
   live_.reset();
 }

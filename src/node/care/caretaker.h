@@ -1,5 +1,5 @@
 // Keeps three good copies of every blob in the ledger, and every checkpoint whole, so that two more
-// failures can be survived.
+// failures can be survived. It also has the hosts surveyed.
 //
 // One voter is elected for this. Two caretakers at once would only waste work: holders change by
 // compare-and-swap, and only to nodes that have just checked and synced their copy.
@@ -12,6 +12,7 @@
 #include "ledger/live_nodes.h"
 #include "ledger/office.h"
 #include "node/care/checkpoint_care.h"
+#include "node/survey/surveyor.h"
 
 namespace harrow {
 
@@ -34,8 +35,9 @@ class Caretaker {
 
   const NodeParts& parts_;
   Office office_;
-  std::optional<LiveNodes> live_;  // These two exist while in office.
+  std::optional<LiveNodes> live_;  // These three exist while in office.
   std::optional<CheckpointCare> checkpoints_;
+  std::optional<survey::Surveyor> surveyor_;
 
   std::set<NodeId> unasked_holders_;
   Incarnation trusted_;           // The copies of nodes up to this one have been checked,

@@ -62,6 +62,7 @@ Order Coordinator::on_report(const Report& report, Seconds now) {
     unheard_.clear();
   }
   seat.waiting = report.waiting;
+  seat.waits = report.waits;
   progress_.costs.add(seat.account(report.costs));
   if (report.rank == 0 && report.serial == gang.assignment.serial) note_step(gang, report.step);
 
@@ -234,7 +235,10 @@ Snapshot Coordinator::snapshot() {
                       .checkpoint_step = saved ? saved->step : 0,
                       .resumed_at = gang.resumed_at,
                       .resumed_time = gang.resumed_time};
-    for (const Seat& seat : gang.seats) status.members.push_back(seat.member.node.id);
+    for (const Seat& seat : gang.seats) {
+      status.members.push_back(seat.member.node.id);
+      if (gang.size() > 1) status.waits.push_back(seat.waits);
+    }
     if (gang.has_task()) snapshot.gangs.push_back(std::move(status));
   }
   return snapshot;

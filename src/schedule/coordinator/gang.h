@@ -12,6 +12,7 @@ struct Seat {
   std::optional<std::uint64_t> nonce;  // Once it has reported.
   Seconds heard_at{};
   Seconds waiting{};
+  Waits waits;
   JobCosts costs;  // As far as they have been added to the job's.
   std::optional<Capture> capture;
   std::optional<Failure> failure;

@@ -1,6 +1,8 @@
 #include "schedule/member/gang_link.h"
 #include "base/vitals/duty.h"
 
+#include "schedule/tunables.h"
+
 namespace harrow::schedule {
 namespace {
 
@@ -17,21 +19,38 @@ Transport::Buffers buffer_of(std::string& bytes) {
 }  // namespace
 
 GangLink::GangLink(std::unique_ptr<Transport> transport, Mailbox& mailbox)
-    : transport_(std::move(transport)), mailbox_(mailbox) {}
+    : transport_(std::move(transport)), mailbox_(mailbox), tally_(transport_->size()) {}
 
 void GangLink::send(Rank to, Buffers buffers, Ticket ticket) {
+  tally_.sending(to, ticket);
   transport_->send(to, std::move(buffers), ticket);
 }
 
 void GangLink::receive(Rank from, Buffers buffers, Ticket ticket) {
+  tally_.receiving(from, ticket);
   transport_->receive(from, std::move(buffers), ticket);
+}
+
+std::vector<Transport::Ticket> GangLink::poll() {
+  std::vector<Ticket> tickets = transport_->poll();
+  tally_.completed(tickets);
+  return tickets;
 }
 
 std::vector<Transport::Ticket> GangLink::wait() {
   const vitals::Waiting for_peers;
+  const Clock::time_point began = Clock::now();
   mailbox_.begin_waiting();
   std::vector<Ticket> tickets = transport_->wait();
   mailbox_.end_waiting();
+  const Clock::time_point now = Clock::now();
+  tally_.waited(now - began);
+  tally_.completed(tickets);
+  if (now - tally_sent_at_ >= kStepSampleInterval) {
+    tally_sent_at_ = now;
+    mailbox_.update(Mailbox::Urgency::kRoutine,
+                    [&](Report& report) { report.waits = tally_.summary(); });
+  }
   return tickets;
 }
 

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "schedule/member/mailbox.h"
+#include "schedule/member/wait_tally.h"
 #include "wire/transport.h"
 
 namespace harrow::schedule {
@@ -17,7 +18,7 @@ class GangLink : public Transport {
   Rank size() const override { return transport_->size(); }
   void send(Rank to, Buffers buffers, Ticket ticket) override;
   void receive(Rank from, Buffers buffers, Ticket ticket) override;
-  std::vector<Ticket> poll() override { return transport_->poll(); }
+  std::vector<Ticket> poll() override;
   std::vector<Ticket> wait() override;
   void abort() override { transport_->abort(); }
 
@@ -32,6 +33,8 @@ class GangLink : public Transport {
 
   std::unique_ptr<Transport> transport_;
   Mailbox& mailbox_;
+  WaitTally tally_;
+  Clock::time_point tally_sent_at_;
 };
 
 }  // namespace harrow::schedule

@@ -12,6 +12,7 @@
 #include "schedule/member/gang_link.h"
 #include "schedule/member/overseer.h"
 #include "schedule/tunables.h"
+#include "tensor/blas.h"
 
 namespace harrow::schedule {
 namespace {
@@ -173,6 +174,7 @@ void work_in_gang(const NodeParts& parts, const Summons& summons, const Briefing
   pthread_setname_np(pthread_self(), "compute");
   const GangMemory::Hold memory = parts.gang_memory.take(stop);
   if (!memory) return;
+  const BlasMemory blas_memory;
   // The failure is reported before the work is taken down, which may wait for a capture.
   std::optional<GangWork> work(std::in_place, parts, summons, briefing, mailbox, stop);
   try {

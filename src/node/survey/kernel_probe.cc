@@ -1,0 +1,119 @@
+#include "node/survey/kernel_probe.h"
+
+#include <cmath>
+
+#include "base/error.h"
+#include "node/survey/tunables.h"
+#include "plan/cost_model.h"
+#include "tensor/loops.h"
+#include "tensor/matrix_product.h"
+
+namespace harrow::survey {
+namespace {
+
+constexpr std::uint64_t kSiteElements = 256;
+
+// A row of a lattice with bonds of 4: each site takes the first bond and one other.
+RunShape lattice_row(std::uint64_t elements) {
+  RunShape shape;
+  std::uint32_t ids = 0;
+  while (volume(shape.input) < elements) shape.input.push_back({ids++, 2});
+  Modes& modes = shape.output = shape.input;
+  for (std::size_t bond = 2; bond + 1 < modes.size(); bond += 2) {
+    Modes summed, fresh;
+    for (const std::size_t place : {std::size_t{0}, std::size_t{1}, bond, bond + 1}) {
+      summed.push_back(modes[place]);
+      fresh.push_back(modes[place] = {ids++, 2});
+    }
+    const Modes operand = followed_by(summed, fresh);
+    shape.steps.push_back({operand, Layout::dense(operand).strides, summed});
+  }
+  return shape;
+}
+
+Magnitude fill(std::span<Complex> elements) {
+  for (std::size_t i = 0; i < elements.size(); ++i) elements[i] = std::polar(1.0, 0.7 * i * i);
+  return normalize(elements);
+}
+
+template <typename Work>
+double median_seconds(const std::stop_token& stop, Work work) {
+  work();  // Loads libraries and touches buffers.
+  std::vector<double> times;
+  for (const auto start = Clock::now(); times.size() < kLeastTimings || Clock::now() - start < kKernelTime;) {
+    if (stop.stop_requested()) throw Unavailable("the survey was called off");
+    const auto began = Clock::now();
+    work();
+    times.push_back(Seconds(Clock::now() - began).count());
+  }
+  std::ranges::sort(times);
+  return times[times.size() / 2];
+}
+
+}  // namespace
+
+Bytes KernelProbe::memory_need(Bytes block_bytes, unsigned threads) {
+  const RunCost cost = run_cost(lattice_row(block_bytes / sizeof(Complex)), threads);
+  return kBlocks * block_bytes + cost.workspace_elements * sizeof(Complex) +
+         threads * kBlasBytesPerThread;
+}
+
+KernelProbe::KernelProbe(Bytes block_bytes, unsigned threads)
+    : block_elements_(block_bytes / sizeof(Complex)),
+      side_(static_cast<std::uint64_t>(std::sqrt(block_elements_))),
+      workers_(threads),
+      shape_(lattice_row(block_elements_)),
+      cost_(run_cost(shape_, threads)),
+      run_(shape_, threads),
+      pool_(kBlocks * block_elements_ + cost_.workspace_elements, 0),
+      site_(kSiteElements),
+      operands_(shape_.steps.size(), Part{site_.data(), fill(site_)}),
+      magnitude_(fill(pool_.planned().first(block_elements_))) {
+  for (std::size_t block = 1; block < kBlocks; ++block) {
+    std::copy_n(pool_.planned().data(), block_elements_, &pool_.planned()[block * block_elements_]);
+  }
+}
+
+Rates KernelProbe::measure(std::stop_token stop) {
+  const double threads = workers_.threads();
+  const double product = 8 * weighted_multiply_adds({1, side_, side_, side_});
+  const double copied = 2.0 * block_elements_ * sizeof(Complex);
+  Rates rates{
+      .flops_per_core = product / threads / median_seconds(stop, [&] { multiply_blocks(); }),
+      .memory_bytes_per_core = copied / threads / median_seconds(stop, [&] { copy_block(); })};
+  const double expected = 8 * cost_.weighted_multiply_adds / rates.flops_per_core +
+                          cost_.elements_moved * sizeof(Complex) / rates.memory_bytes_per_core;
+  rates.run_speed = expected / threads / median_seconds(stop, [&] { run_block(); });
+  return rates;
+}
+
+void KernelProbe::run_block() {
+  const Part input = next_input();
+  Part output = output_for(input);
+  run_.execute({&input, 1}, operands_, {&output, 1},
+               pool_.planned().subspan(kBlocks * block_elements_), workers_);
+}
+
+Part KernelProbe::next_input() {
+  return {&pool_.planned()[turn_++ % (kBlocks / 2) * block_elements_], magnitude_};
+}
+
+Part KernelProbe::output_for(const Part& input) const {
+  return {input.data + kBlocks / 2 * block_elements_};
+}
+
+void KernelProbe::multiply_blocks() {
+  const Part left = next_input();
+  Part sum = output_for(left);
+  add_product({1, side_, side_, side_}, left, next_input(), sum, workers_);
+}
+
+void KernelProbe::copy_block() {
+  const Part input = next_input();
+  const std::uint64_t share = block_elements_ / workers_.threads();
+  workers_.for_each(workers_.threads(), [&](std::uint64_t task, unsigned) {
+    std::copy_n(input.data + task * share, share, output_for(input).data + task * share);
+  });
+}
+
+}  // namespace harrow::survey

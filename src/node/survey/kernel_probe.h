@@ -1,0 +1,48 @@
+// Times the engine's own kernels on blocks like a job's, so that predictions follow the kernels as
+// well as the machine. Each rate is from the median of many short timings, which passes over the
+// moments when another process had the core.
+#pragma once
+
+#include <stop_token>
+
+#include "base/pool.h"
+#include "plan/rates.h"
+#include "tensor/run.h"
+
+namespace harrow::survey {
+
+class KernelProbe {
+ public:
+  // What it holds, BLAS's buffers included.
+  static Bytes memory_need(Bytes block_bytes, unsigned threads);
+
+  // `block_bytes` is a power of two.
+  KernelProbe(Bytes block_bytes, unsigned threads);
+
+  // Fills in the rates of processor and memory. Throws Unavailable when stopped.
+  Rates measure(std::stop_token stop);
+
+  // One fused run on the next block: a millisecond or two.
+  void run_block();
+
+ private:
+  // The first half of the blocks is only read, and the second only written.
+  Part next_input();
+  Part output_for(const Part& input) const;
+  void multiply_blocks();
+  void copy_block();
+
+  const std::uint64_t block_elements_;
+  const std::uint64_t side_;  // Of a square matrix in a block.
+  Workers workers_;
+  const RunShape shape_;
+  const RunCost cost_;
+  const Run run_;
+  Pool pool_;
+  std::vector<Complex> site_;
+  std::vector<Part> operands_;
+  Magnitude magnitude_;  // Of each input.
+  std::size_t turn_ = 0;
+};
+
+}  // namespace harrow::survey

@@ -1,0 +1,38 @@
+// The survey's tunables. journal/rates.md has the measurements behind them.
+#pragma once
+
+#include "base/units.h"
+
+namespace harrow::survey {
+
+// Nodes that are measured together: enough to load a network as a gang does.
+inline constexpr std::size_t kGroupSize = 32;
+
+// A survey waits until no node has come or gone for this long, since starting nodes disturb it.
+inline constexpr Seconds kSettlingTime{0.25};
+// Machines change, and may have been busy the last time. A survey costs them under 0.3% of this.
+inline constexpr Seconds kSurveyPeriod{900};
+// With nothing to do, or after a failure, the pauses double up to this.
+inline constexpr Seconds kLongestPause{16};
+
+inline constexpr Seconds kFormingTimeout{2};
+// A member gives up after this long, as when another has been paused.
+inline constexpr Seconds kMemberTimeout{20};
+
+// Each kernel is timed this long, on blocks that together exceed a core's own caches.
+inline constexpr Seconds kKernelTime{0.05};
+inline constexpr std::size_t kLeastTimings = 9;
+inline constexpr Bytes kBlockBytesPerThread = 1 * MiB;
+inline constexpr Bytes kLeastBlockBytes = 64 * KiB;
+inline constexpr std::size_t kBlocks = 8;
+
+// Links are timed this long, after as long again for TCP's windows to open.
+inline constexpr Seconds kLoopbackTime{0.08};
+inline constexpr Seconds kNetworkTime{0.5};
+
+// Enough that the sync's own latency is small beside it, but at most this share of the free room.
+inline constexpr Bytes kDiskBytes = 16 * MiB;
+inline constexpr double kDiskShare = 1.0 / 64;
+inline constexpr Bytes kDiskChunk = 64 * KiB;
+
+}  // namespace harrow::survey
