@@ -10,6 +10,7 @@ from harrow import command
 from .driver import Entry, Run
 
 _SUMMED_STATS = ("bytes_sent", "checkpoint_bytes", "recoveries", "planning_seconds")
+_USES_OF_TIME = ("computing", "waiting", "checkpointing")
 
 
 def zgemm_limit(seconds: float = 3) -> float:
@@ -25,6 +26,7 @@ def job_figures(entry: Entry) -> dict[str, Any]:
         "best_known_flops": entry.problem.cost.flops,
         "error": _finite(entry.error),
         "error_estimate": entry.result and _finite(entry.result.error_estimate),
+        "predicted_seconds": entry.plan and entry.plan.seconds,
         "stats": entry.result and entry.result.stats,
     }
 
@@ -51,6 +53,7 @@ def run_figures(run: Run, limit: float) -> dict[str, Any]:
         "engine_flops": sum(result.stats.flops for result in results),
         **{name: sum(result.stats[name] for result in results) for name in _SUMMED_STATS},
         **status_figures(run.status.seconds if run.status else []),
+        **_time_figures(entries),
         "kills": len(run.killed),
         "largest_error": _finite(max((e.error for e in entries if e.result), default=None)),
         "peak_node_bytes": max(run.memory.peaks, default=None),
@@ -67,6 +70,22 @@ def status_figures(seconds: list[float]) -> dict[str, Any]:
     return {"status_requests": len(seconds)} | {
         f"{name}_status_ms": round(1000 * np.percentile(seconds, percentile), 1)
         for name, percentile in percentiles.items()
+    }
+
+
+def _time_figures(entries: list[Entry]) -> dict[str, float | None]:
+    """Summed over the jobs. A prediction is for a job that has the cluster to itself."""
+
+    def total(name: str) -> float:
+        return sum(entry.result.stats[name] for entry in entries if entry.result)
+
+    predicted = [entry.plan and entry.plan.seconds for entry in entries]
+    spent = {use: total(f"{use}_node_seconds") for use in _USES_OF_TIME}
+    whole = sum(spent.values()) or 1
+    return {
+        "running_seconds": round(total("running_seconds"), 2),
+        "predicted_seconds": round(sum(predicted), 2) if all(predicted) else None,
+        **{f"share_{use}": round(seconds / whole, 3) for use, seconds in spent.items()},
     }
 
 

@@ -21,6 +21,7 @@ class GangStatus:
     current_step: int
     checkpoint_step: int
     resumed_at: int | None  # The step at which it started after a failure.
+    waits: dict[str, list[float]]  # How each member has waited for the others.
 
 
 @dataclass(frozen=True)
@@ -29,6 +30,7 @@ class JobPlan:
 
     min_nodes: int
     gang_size: int
+    seconds: float | None  # To run, alone on the cluster. None if its rates were not yet measured.
     peak_node_bytes: int
     min_nodes_peak_bytes: int
     resume_seconds: float
@@ -75,4 +77,5 @@ class Node:
     voter: bool
     memory: int  # Its cap, in bytes.
     threads: int
+    rates: dict[str, float]  # As measured on its host, or pinned. Empty until then.
     jobs: list[str]  # The ids of those that it is computing for.

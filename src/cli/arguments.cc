@@ -93,8 +93,15 @@ void add_access(CLI::App& flags, ClusterAccess& access) {
   flags.add_option("--patience", access.patience_seconds, "Seconds to look for a node that serves");
 }
 
+void add_rates(CLI::App& flags, PinnedRates& pinned) {
+  add_positive(flags, "--core-flops", pinned.core_flops, "Pin a core's zgemm, in flops a second");
+  add_positive(flags, "--network-rate", pinned.network, "Pin a node's link, in bytes a second");
+  add_positive(flags, "--disk-rate", pinned.disk, "Pin a node's disk, in bytes a second");
+}
+
 template <typename Command>
 void add_node_resources(CLI::App& flags, Command& command) {
+  add_rates(flags, command.pinned);
   add_size(flags, "--memory", command.memory, "A node's memory cap, such as 128MiB");
   add_size(flags, "--disk", command.disk, "A node's disk budget; by default what is free");
   add_positive(flags, "--threads", command.threads, "A node's compute threads");
@@ -118,16 +125,16 @@ void add_plan(CLI::App& app, ExitCode& exit_code) {
   auto [flags, plan] = add_command<PlanCommand>(
       app, "plan", "Predict a network's cost, memory and time, without running it", exit_code);
   add_network(flags, plan.network, "An .npz file, or its JSON alone");
-  add_positive(flags, "--nodes", plan.profile.nodes, "Nodes in the cluster");
-  add_size(flags, "--memory", plan.profile.memory, "A node's memory cap; by default none");
-  add_positive(flags, "--threads", plan.profile.threads, "A node's compute threads");
-  add_positive(flags, "--cores", plan.profile.cores, "Cores in all, if nodes share them");
-  add_positive(flags, "--core-flops", plan.profile.rates.flops_per_core,
-               "A core's zgemm, in flops a second");
-  add_positive(flags, "--network-rate", plan.profile.rates.network_bytes_per_node,
-               "A node's link, in bytes a second");
-  add_positive(flags, "--disk-rate", plan.profile.rates.disk_bytes_per_node,
-               "A node's disk, in bytes a second");
+  add_positive(flags, "--nodes", plan.described.nodes, "Nodes in the cluster");
+  add_size(flags, "--memory", plan.described.memory, "A node's memory cap; by default none");
+  add_positive(flags, "--threads", plan.described.threads, "A node's compute threads");
+  add_positive(flags, "--cores", plan.described.cores, "Cores in all, if nodes share them");
+  add_rates(flags, plan.pinned);
+  add_access(flags, plan.access);
+  // A plan needs no cluster, so it asks one only when told to in so many words.
+  for (const char* name : {"--dir", "--address"}) {
+    flags.get_option(name)->envname("")->excludes("--nodes", "--memory", "--threads", "--cores");
+  }
   flags.add_option("--picture", plan.picture,
                    "Draw the tree and memory over time in this SVG file");
   add_plan_request(flags, plan.request);

@@ -36,6 +36,11 @@ std::string fraction(const json& job, const char* done, const char* total) {
   return text(job, done) + "/" + text(job, total);
 }
 
+std::string rate(const json& node, const char* name, double unit) {
+  const json& rates = node.at("rates");
+  return rates.contains(name) ? fmt::format("{:.0f}", rates.at(name).get<double>() / unit) : "-";
+}
+
 std::string describe_job(const json& job, Format format) {
   if (format == Format::kJson) return job.dump();
   std::size_t nodes = 0;
@@ -165,11 +170,15 @@ ExitCode ListCommand::jobs() const {
 
 ExitCode ListCommand::nodes() const {
   const json reply = ClusterClient(access).request("GET", "/v1/nodes");
-  std::vector<Row> rows{{"NODE", "ADDRESS", "HOST", "PID", "STATE", "MEMORY", "THREADS", "JOBS"}};
+  std::vector<Row> rows{{"NODE", "ADDRESS", "HOST", "PID", "STATE", "MEMORY", "THREADS", "GFLOP/S",
+                         "LINK MB/S", "DISK MB/S", "JOBS"}};
   for (const json& node : reply.at("nodes")) {
     const char* state = node.at("alive") != true ? "gone" : node.at("voter") ? "voter" : "alive";
     rows.push_back({text(node, "id"), text(node, "address"), text(node, "host"), text(node, "pid"),
                     state, format_bytes(node.at("memory")), text(node, "threads"),
+                    rate(node, "flops_per_core", 1e9 / node.at("threads").get<double>()),
+                    rate(node, "network_bytes_per_node", 1e6),
+                    rate(node, "disk_bytes_per_node", 1e6),
                     fmt::format("{}", fmt::join(node.at("jobs").get<Row>(), ","))});
   }
   format == Format::kJson ? fmt::print("{}\n", reply.dump()) : print_table(rows);

@@ -10,6 +10,8 @@
 #include "cli/tunables.h"
 #include "execute/embedded.h"
 #include "network/network_file.h"
+#include "node/accept/cluster_rates.h"
+#include "node/accept/profile.h"
 #include "node/api/json_forms.h"
 #include "node/machine.h"
 #include "tensor/blas.h"
@@ -84,7 +86,19 @@ ExitCode RunCommand::run() const {
 
 ExitCode PlanCommand::run() const {
   const Network structure = read_structure(network);
-  const auto [plan, planning_time] = plan_network(structure, profile, request, search);
+  ClusterProfile profile = described;
+  profile.rates = completed(pinned.rates(), kNominalRates);
+  std::optional<ClusterRates> rates;
+  if (!access.folder.empty() || !access.addresses.empty()) {
+    LiveCluster cluster = read_live_cluster(access);
+    for (NodeProfile& node : cluster.nodes) node.pinned = completed(pinned.rates(), node.pinned);
+    profile = profile_of(cluster.nodes, rates.emplace(cluster.nodes, cluster.hosts).for_search());
+  }
+  auto [plan, planning_time] = plan_network(structure, profile, request, search);
+  if (rates) {
+    profile.rates = rates->of_gang(plan.gang_size);
+    retime(plan, profile);
+  }
   if (!picture.empty()) File::create(picture).write(0, bytes_of(draw_plan(plan, profile)));
   const PlanReport report{plan, structure, profile, planning_time};
   fmt::print("{}", format == Format::kJson ? report.json() + "\n" : report.text());

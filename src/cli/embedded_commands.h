@@ -3,7 +3,9 @@
 
 #include <optional>
 
+#include "cli/cluster_commands.h"
 #include "cli/command.h"
+#include "cli/rates.h"
 #include "node/accept/submission.h"
 
 namespace harrow {
@@ -29,8 +31,10 @@ struct PlanCommand {
   Path network;
   PlanRequest request;
   SearchResources search;
-  ClusterProfile profile;
-  Path picture;  // Empty for none.
+  ClusterProfile described;
+  PinnedRates pinned;
+  ClusterAccess access;  // If it names a cluster, that takes the place of `described`.
+  Path picture;          // Empty for none.
   Format format = Format::kText;
 
   ExitCode run() const;

@@ -64,6 +64,9 @@ CommandLine node_command(const UpCommand& up, const ClusterFolder& folder, const
   add("--threads", up.threads);
   if (up.checkpoint_seconds) add("--checkpoint-seconds", *up.checkpoint_seconds);
   if (up.disk) add("--disk", *up.disk);
+  if (up.pinned.core_flops) add("--core-flops", *up.pinned.core_flops);
+  if (up.pinned.network) add("--network-rate", *up.pinned.network);
+  if (up.pinned.disk) add("--disk-rate", *up.pinned.disk);
   add("--secret-file", folder.secret_file().string());
   add("--admin-token-file", folder.token_file().string());
   add("--log", node.log);
@@ -112,7 +115,23 @@ class Launch {
     retry("the ledger", [&] { check_voters(); });
   }
 
+  // So that the first job has a prediction, and the survey an idle host. A cluster works without.
+  void wait_for_rates() {
+    for (const auto start = Clock::now(); Clock::now() - start < kSurveyPatience;) {
+      if (has_rates()) return;
+      std::this_thread::sleep_for(kSurveyPollPeriod);
+    }
+  }
+
  private:
+  bool has_rates() try {
+    const auto reply = nlohmann::json::parse(get(started_.begin()->second, "/v1/nodes"));
+    const auto& rates = reply.at("nodes").at(0).at("rates");
+    return rates.contains("flops_per_core") && rates.contains("network_bytes_per_node");
+  } catch (const Unavailable&) {
+    return false;
+  }
+
   void retry(const std::string& subject, const std::function<void()>& check) const {
     while (true) {
       try {
@@ -235,6 +254,7 @@ ExitCode UpCommand::run() const {
     Launch launch(cluster);
     for (const LocalNode& node : members) launch.start(node);
     launch.wait_until_ready();
+    if (members.size() >= kLeastNodes) launch.wait_for_rates();
   } catch (const std::exception&) {
     DownCommand{.folder = folder, .keep_data = !nodes}.run();
     throw;

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "cli/command.h"
+#include "cli/rates.h"
 
 namespace harrow {
 
@@ -17,6 +18,7 @@ struct UpCommand {
   unsigned threads = 1;
   std::optional<double> checkpoint_seconds;
   std::optional<Bytes> disk;
+  PinnedRates pinned;
   std::optional<pid_t> parent;
   Format format = Format::kText;
 

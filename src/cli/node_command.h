@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cli/command.h"
+#include "cli/rates.h"
 
 namespace harrow {
 
@@ -23,6 +24,7 @@ struct NodeCommand {
   unsigned threads = 1;
   unsigned cores = 1;
   std::optional<double> checkpoint_seconds;
+  PinnedRates pinned;
   Path secret_file;
   Path admin_token_file;
   Path log;  // Empty for standard error.

@@ -11,6 +11,10 @@ inline constexpr double kEmbeddedMemoryShare = 0.8;
 // How long `up` waits for its nodes. Far beyond the usual, since the host may be busy.
 inline constexpr Seconds kStartPatience{180};
 
+// Then it waits this long at most for the host's rates, which take about a second.
+inline constexpr Seconds kSurveyPatience{10};
+inline constexpr Seconds kSurveyPollPeriod{0.1};
+
 // How long `down` lets nodes stop cleanly, and then how long a killed process may take to go.
 inline constexpr Seconds kStopGrace{10};
 inline constexpr Seconds kKillPatience{60};

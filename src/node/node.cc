@@ -50,7 +50,7 @@ LedgerConfig ledger_config(const NodeConfig& config, const HangWatch& hang_watch
                    .threads = config.threads,
                    .host_cores = config.host_cores,
                    .disk_size = disk_size(config),
-.pinned = config.pinned},
+                   .pinned = config.pinned},
           .folder = config.data / "ledger",
           .secret = config.secret,
           .founders = texts_of(config.founders),

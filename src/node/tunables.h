@@ -48,6 +48,10 @@ inline constexpr std::size_t kCachedPlans = 32;
 inline constexpr Bytes kMaxCachedPlanBytes = 64 * MiB;
 inline constexpr Seconds kPlanCachePatience{1};
 
+// A measured rate shapes plans only if it is this many times off the nominal one. Less would gain
+// little (journal/rates.md), and is within what a busy machine does to a measurement.
+inline constexpr double kRateDeadBand = 3;
+
 // The longest wait for a job's end in one request. Proxies tend to cut longer ones.
 inline constexpr Seconds kMaxWait{60};
 // Waiting requests hear of an end from a watch. They also look for themselves this often, in case

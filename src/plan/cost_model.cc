@@ -41,7 +41,7 @@ double block_seconds(const Program& program, const Phase& phase, const GangRates
 double block_seconds(const Program& program, const Multiply& multiply, const GangRates& rates) {
   const MultiplyGeometry geometry(program, multiply);
   return geometry.terms() *
-         (rates.arithmetic(weighted_multiply_adds(geometry.product())) + rates.run_overhead(1));
+         (rates.product(weighted_multiply_adds(geometry.product())) + rates.run_overhead(1));
 }
 
 const Modes& worked_blocks(const Program& program, const Operation& operation) {
@@ -78,7 +78,8 @@ Cost CostModel::operation(std::size_t number, const GangRates& rates) const {
   if (const auto* fat = std::get_if<Multiply>(&operation.action)) cost = cost_of(*fat, rates);
   const Modes& blocks = worked_blocks(program_, operation);
   const double turns = blocks.empty() ? rates.replicated_turns() : rates.turns(volume(blocks));
-  cost.time += kOperationTime + Seconds(turns * block_seconds_[number]);
+  cost.time = kOperationTime +
+              Seconds(rates.overlapped(turns * block_seconds_[number], cost.time.count(), turns));
   return cost;
 }
 
@@ -134,7 +135,8 @@ Cost CostModel::cost_of(const Multiply& multiply, const GangRates& rates) const 
     add_groups(member, {owned.begin, owned.begin + full}, owned.size() / full);
     add_groups(member, {owned.end - owned.size() % full, owned.end}, 1);
   }
-  return {.time = Seconds(rates.replicated_turns() * rates.network(elements, messages)),
+  return {.time = Seconds(rates.replicated_turns() *
+                          rates.network(elements, messages, kLinksBusyInMultiply)),
           .bytes_sent = gang_size * elements * sizeof(Complex)};
 }
 

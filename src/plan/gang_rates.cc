@@ -54,20 +54,26 @@ double GangRates::turns(double blocks) const {
 }
 
 double GangRates::arithmetic(double multiply_adds) const {
+  return 8 * multiply_adds / (profile_.rates.run_flops_per_core * profile_.threads);
+}
+
+double GangRates::product(double multiply_adds) const {
   return 8 * multiply_adds / (profile_.rates.flops_per_core * profile_.threads);
 }
 
 double GangRates::memory(double elements_moved) const {
-  return elements_moved * sizeof(Complex) / (profile_.rates.memory_bytes_per_core * profile_.threads);
+  return elements_moved * sizeof(Complex) /
+         (profile_.rates.memory_bytes_per_core * profile_.threads);
 }
 
 double GangRates::disk(double elements) const {
   return elements * sizeof(Complex) / profile_.rates.disk_bytes_per_node;
 }
 
-double GangRates::network(double elements, double messages) const {
-  return elements * sizeof(Complex) / profile_.rates.network_bytes_per_node +
-         messages * kMessageTime.count();
+double GangRates::network(double elements, double messages, double busy_links) const {
+  const double rate = std::min(profile_.rates.network_bytes_per_node,
+                               std::max(1.0, busy_links) * profile_.rates.network_bytes_per_link);
+  return elements * sizeof(Complex) / rate + messages * kMessageTime.count();
 }
 
 double GangRates::run_overhead(double steps) {
@@ -83,8 +89,13 @@ double GangRates::exchange(std::span<const Mode> from, std::span<const Mode> to,
   const double messages =
       to.empty() ? share : share * std::min<double>(pieces_per_block, gang_size_);
   const double per_block =
-      pieces_per_block * kPieceTime.count() + network(share * elements / blocks, messages);
+      pieces_per_block * kPieceTime.count() +
+      network(share * elements / blocks, messages, std::max(messages, kLinksBusyInMultiply));
   return turns(blocks) * per_block + (share > 0 ? kExchangeLatency.count() : 0);
+}
+
+double GangRates::overlapped(double computing, double traffic, double turns) const {
+  return std::max(computing + profile_.rates.network_load * traffic, computing / turns + traffic);
 }
 
 double GangRates::forming() const {

@@ -28,14 +28,19 @@ class GangRates {
   double replicated_turns() const { return crowding_; }
 
   // One member's time for these.
-  double arithmetic(double multiply_adds) const;
+  double arithmetic(double multiply_adds) const;  // In a fused run.
+  double product(double multiply_adds) const;
   double memory(double elements_moved) const;
   double disk(double elements) const;
-  double network(double elements, double messages) const;
+  double network(double elements, double messages, double busy_links) const;
   static double run_overhead(double steps);
 
   // The gang's time to move a tensor of `elements` between two sets of block modes.
   double exchange(std::span<const Mode> from, std::span<const Mode> to, double elements) const;
+
+  // The gang's time for both at once, if it computes in `turns` pieces. Traffic needs the first
+  // piece, and slows the others.
+  double overlapped(double computing, double traffic, double turns) const;
 
   double forming() const;
 

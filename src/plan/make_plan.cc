@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "plan/layout/lay_out.h"
+#include "plan/layout/pacing.h"
 #include "plan/order/greedy.h"
 #include "plan/order/path.h"
 #include "plan/order/search.h"
@@ -11,6 +12,7 @@
 #include "plan/order/slicing.h"
 #include "plan/order/tunables.h"
 #include "plan/plan.h"
+#include "plan/tunables.h"
 
 namespace harrow {
 namespace {
@@ -218,6 +220,11 @@ Plan make_plan(const Network& network, const ClusterProfile& profile, const Plan
                std::stop_token stop) {
   check_request(network, profile, options);
   return Planner(network, profile, options, stop).plan();
+}
+
+void retime(Plan& plan, const ClusterProfile& profile) {
+  layout::predict_times(plan, CostModel(plan.program, profile), profile, plan.slices);
+  plan.prediction.time += kJobTime;
 }
 
 }  // namespace harrow

@@ -97,6 +97,10 @@ struct Plan {
 Plan make_plan(const Network& network, const ClusterProfile& profile, const PlanOptions& options,
                std::stop_token stop = {});
 
+// Predicts the plan's times again, as a job on a running cluster, whose rates need not be
+// those that it was made with. Nothing else changes.
+void retime(Plan& plan, const ClusterProfile& profile);
+
 std::string encode_plan(const Plan& plan);
 
 // Checks every reference and size, so that the executor can trust it. Throws Corrupt.

@@ -14,7 +14,7 @@ namespace {
 // Shards lie on other nodes, and are read and sent one after the other.
 Seconds time_to_restore(double elements, const GangRates& rates) {
   const double share = elements / rates.gang_size();
-  return Seconds(rates.forming() + rates.disk(share) + rates.network(share, 0));
+  return Seconds(rates.forming() + rates.disk(share) + rates.network(share, 0, rates.gang_size()));
 }
 
 }  // namespace

@@ -18,11 +18,14 @@ constexpr Bytes kProductionCap = 256'000'000'000;
 // Its largest tensor has 4 TiB.
 Plan plan_wide_strip(Rank nodes, double disk_rate) {
   const layout::Example example = layout::strip_example(18, 30, 4);
-  const ClusterProfile profile{.nodes = nodes,
-                               .memory = kProductionCap,
-                               .threads = 64,
-                               .network_bytes_per_node = std::max(12.5e9, disk_rate),
-                               .disk_bytes_per_node = disk_rate};
+  const ClusterProfile profile{
+      .nodes = nodes,
+      .memory = kProductionCap,
+      .threads = 64,
+      .rates = completed({.network_bytes_per_node = std::max(12.5e9, disk_rate),
+                          .network_bytes_per_link = std::max(12.5e9, disk_rate),
+                          .disk_bytes_per_node = disk_rate},
+                         kNominalRates)};
   return lay_out(example.network, example.path, {}, profile, {}).plan.value();
 }
 

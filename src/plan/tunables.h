@@ -41,6 +41,10 @@ inline constexpr Seconds kRunTime{1e-6};
 inline constexpr Seconds kRunStepTime{0.2e-6};
 // Every member connects to every other, and fetches the job's files.
 inline constexpr Seconds kFormingTimePerMember{2e-3};
+// From the first loan to the result in the ledger, besides the gang's own time.
+inline constexpr Seconds kJobTime{0.2};
+// The peers that a member awaits at once in a multiply, as GangStatus::waits shows them.
+inline constexpr double kLinksBusyInMultiply = 1.6;
 // A multiply's block product runs at e / (e + this) of zgemm's speed for each of its extents e.
 inline constexpr double kProductRampExtent = 8;
 

@@ -126,7 +126,7 @@ struct Report {
   std::uint64_t step = 0;    // Within that assignment.
   Seconds waiting{};         // For its peers, without a break, up to now.
   JobCosts costs;            // Since the gang began.
-  Waits waits;  // Likewise.
+  Waits waits;               // Likewise.
   std::optional<Capture> capture;
   std::optional<Finished> finished;
   std::optional<Failure> failure;

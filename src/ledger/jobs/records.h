@@ -68,6 +68,8 @@ struct JobRecord {
   WallTime submitted_at{};
   WallTime accepted_at{};
   Seconds planning_time{};
+  // To run, alone on the cluster and without failures. None if its rates were not yet known.
+  std::optional<Seconds> predicted_time;
 };
 
 // Work that was lost to failures is counted too.

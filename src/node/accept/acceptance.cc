@@ -8,6 +8,7 @@
 #include "ledger/jobs/keys.h"
 #include "network/leaf_file.h"
 #include "network/network_file.h"
+#include "node/accept/cluster_rates.h"
 #include "node/accept/profile.h"
 #include "node/accept/upload.h"
 #include "node/tunables.h"
@@ -94,6 +95,7 @@ class AcceptanceMark {
 struct Acceptance::Census {
   ClusterProfile live;
   ClusterProfile known;  // With the nodes that have gone, and may return.
+  ClusterRates rates;
   std::vector<Peer> peers;
   Bytes largest_disk = 0;  // A refusal is final, so it must hold for every node.
 };
@@ -144,6 +146,14 @@ NewJob Acceptance::prepare(const Upload& upload, const Submission& submission, c
                    .shape = shape_of(plan),
                    .submitted_at = upload.arrived_at,
                    .planning_time = Clock::now() - began};
+  // Scheduling keeps the times that the plan was made with, which do not vary with a measurement.
+  if (census.rates.known()) {
+    ClusterProfile profile = plan.gang_size <= census.live.nodes ? census.live : census.known;
+    profile.rates = census.rates.of_gang(plan.gang_size);
+    retime(plan, profile);
+    record.predicted_time = plan.prediction.time * record.shape.passes;
+    record.shape.resume_time = plan.prediction.resume_time;
+  }
   return {.record = std::move(record),
           .plan = {digest(bytes_of(encoded))},
           .idempotency_key = upload.idempotency_key};
@@ -191,7 +201,9 @@ Acceptance::Census Acceptance::take_census() const {
     throw Refused("a job must survive two failures, which takes {} live nodes, but there are {}",
                   kLeastNodes, live.size());
   }
-  return {profile_of(std::move(live)), profile_of(std::move(known)), std::move(peers),
+  ClusterRates rates(live, read_host_rates(parts_.ledger));
+  return {profile_of(std::move(live), rates.for_search()),
+          profile_of(std::move(known), rates.for_search()), std::move(rates), std::move(peers),
           largest_disk};
 }
 

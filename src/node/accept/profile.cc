@@ -33,14 +33,15 @@ unsigned count_cores(const std::vector<NodeProfile>& nodes) {
 
 }  // namespace
 
-ClusterProfile profile_of(std::vector<NodeProfile> nodes) {
+ClusterProfile profile_of(std::vector<NodeProfile> nodes, const Rates& rates) {
   keep_roomiest(nodes);
   const Bytes memory = nodes.back().memory_cap;
   std::ranges::sort(nodes, {}, &NodeProfile::threads);
   return {.nodes = static_cast<Rank>(nodes.size()),
           .memory = memory,
           .threads = nodes[nodes.size() / 2].threads,
-          .cores = count_cores(nodes)};
+          .cores = count_cores(nodes),
+          .rates = rates};
 }
 
 void require_settled(HttpClient& client, std::size_t live, const std::vector<Peer>& unlisted) {

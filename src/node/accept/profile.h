@@ -11,7 +11,7 @@ namespace harrow {
 
 // The planner knows one size of node. Where caps differ it gets the size at which the nodes that
 // are at least so large hold the most together. There is at least one node.
-ClusterProfile profile_of(std::vector<NodeProfile> nodes);
+ClusterProfile profile_of(std::vector<NodeProfile> nodes, const Rates& rates = kNominalRates);
 
 // Healthy nodes can lose their leases all at once, and take seconds to register again. A refusal,
 // or a plan for the few that are listed meanwhile, would last much longer. So this throws

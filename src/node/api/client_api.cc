@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "base/vitals/duty.h"
+#include "ledger/host_rates.h"
 #include "node/api/json_forms.h"
 #include "node/api/json_list.h"
 #include "node/machine.h"
@@ -230,9 +231,10 @@ void ClientApi::list_nodes(const HttpRequest& request, const HttpReply& reply) {
       std::erase_if(ids, [&](const JobId& id) { return owners[id] != request.caller.owner; });
     }
   }
+  const HostRates hosts = read_host_rates(parts_.ledger);
   JsonList list("nodes", parts_.disk);
   for (const NodeStatus& node : read_all_nodes(parts_.ledger)) {
-    list.add(to_text(node_json(node, jobs[node.profile.id])));
+    list.add(to_text(node_json(node, rates_of(node.profile, hosts), jobs[node.profile.id])));
   }
   reply(list.finish());
 }

@@ -41,7 +41,7 @@ json gangs_json(const std::vector<GangStatus>& gangs) {
                     {"current_step", gang.current_step},
                     {"checkpoint_step", gang.checkpoint_step},
                     {"resumed_at", gang.resumed_at ? json(*gang.resumed_at) : json()},
-{"waits", waits_json(gang.waits)}});
+                    {"waits", waits_json(gang.waits)}});
   }
   return list;
 }
@@ -62,15 +62,25 @@ json stats_json(const JobStatus& job) {
           {"checkpointing_node_seconds", costs.checkpointing.count()}};
 }
 
-json plan_json(const JobShape& shape) {
+json plan_json(const JobRecord& job) {
+  const JobShape& shape = job.shape;
   const std::optional<std::string> warning = resume_warning(shape.resume_time, shape.min_nodes);
   return {{"min_nodes", shape.min_nodes},
           {"gang_size", shape.gang_size},
+          {"seconds", job.predicted_time ? json(job.predicted_time->count()) : json()},
           {"node_seconds", shape.work.count()},
           {"peak_node_bytes", shape.peak_node_bytes},
           {"min_nodes_peak_bytes", shape.member_bytes},
           {"resume_seconds", shape.resume_time.count()},
           {"warning", warning ? json(*warning) : json()}};
+}
+
+json rates_json(const Rates& rates) {
+  json known = json::object();
+  for (const auto& [name, rate] : kRateFields) {
+    if (rates.*rate > 0) known[name] = rates.*rate;
+  }
+  return known;
 }
 
 json stored_result_json(const JobStatus& job) {
@@ -100,7 +110,7 @@ json job_json(const JobStatus& job) {
           {"steps_total", record.shape.steps()},
           {"coordinator", job.coordinator ? json(job.coordinator->value) : json()},
           {"gangs", gangs_json(job.gangs)},
-          {"plan", plan_json(record.shape)},
+          {"plan", plan_json(record)},
           {"stats", stats_json(job)},
           {"result", job.result ? stored_result_json(job) : json()}};
 }
@@ -114,7 +124,7 @@ json result_json(const JobStatus& job) {
           {"stats", stats_json(job)}};
 }
 
-json node_json(const NodeStatus& node, const std::vector<JobId>& jobs) {
+json node_json(const NodeStatus& node, const Rates& rates, const std::vector<JobId>& jobs) {
   const NodeProfile& profile = node.profile;
   return {{"id", profile.id.value},
           {"address", profile.address},
@@ -125,6 +135,9 @@ json node_json(const NodeStatus& node, const std::vector<JobId>& jobs) {
           {"etcd_pid", node.voter ? json(node.etcd_pid) : json()},
           {"memory", profile.memory_cap},
           {"threads", profile.threads},
+          {"host_cores", profile.host_cores},
+          {"rates", rates_json(rates)},
+          {"pinned", rates_json(profile.pinned)},
           {"jobs", names_of(jobs)}};
 }
 

@@ -14,7 +14,8 @@ nlohmann::json job_json(const JobStatus& job);
 // The "result" of a job that is done, but for the mantissa's size and digest.
 nlohmann::json result_json(const JobStatus& job);
 
-nlohmann::json node_json(const NodeStatus& node, const std::vector<JobId>& jobs);
+nlohmann::json node_json(const NodeStatus& node, const Rates& rates,
+                         const std::vector<JobId>& jobs);
 
 // A reason may quote input that is not UTF-8, which this replaces.
 std::string to_text(const nlohmann::json& value);

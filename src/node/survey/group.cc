@@ -42,7 +42,7 @@ Group choose_group(const LiveNodes::Snapshot& live, const HostRates& known,
   const bool one_host = hosts.size() == 1;
   std::erase_if(hosts, [&](const Host& host) { return busy.contains(host.crowd.front()->host); });
   std::ranges::stable_sort(hosts, std::greater(), &Host::age);
-  if (hosts.size() < (one_host ? 1 : 2) || hosts.front().age < (getenv("SURVEY_PERIOD") ? Seconds(atof(getenv("SURVEY_PERIOD"))) : kSurveyPeriod)) return {};
+  if (hosts.size() < (one_host ? 1 : 2) || hosts.front().age < kSurveyPeriod) return {};
 
   Group group;
   for (const Host& host : hosts) {

@@ -37,11 +37,11 @@ Magnitude fill(std::span<Complex> elements) {
 }
 
 template <typename Work>
-double median_seconds(const std::stop_token& stop, Work work) {
+double median_seconds(Work work) {
   work();  // Loads libraries and touches buffers.
   std::vector<double> times;
-  for (const auto start = Clock::now(); times.size() < kLeastTimings || Clock::now() - start < kKernelTime;) {
-    if (stop.stop_requested()) throw Unavailable("the survey was called off");
+  for (const auto start = Clock::now();
+       times.size() < kLeastTimings || Clock::now() - start < kKernelTime;) {
     const auto began = Clock::now();
     work();
     times.push_back(Seconds(Clock::now() - began).count());
@@ -58,8 +58,9 @@ Bytes KernelProbe::memory_need(Bytes block_bytes, unsigned threads) {
          threads * kBlasBytesPerThread;
 }
 
-KernelProbe::KernelProbe(Bytes block_bytes, unsigned threads)
-    : block_elements_(block_bytes / sizeof(Complex)),
+KernelProbe::KernelProbe(Bytes block_bytes, unsigned threads, std::stop_token stop)
+    : stop_(std::move(stop)),
+      block_elements_(block_bytes / sizeof(Complex)),
       side_(static_cast<std::uint64_t>(std::sqrt(block_elements_))),
       workers_(threads),
       shape_(lattice_row(block_elements_)),
@@ -74,16 +75,16 @@ KernelProbe::KernelProbe(Bytes block_bytes, unsigned threads)
   }
 }
 
-Rates KernelProbe::measure(std::stop_token stop) {
+Rates KernelProbe::measure() {
   const double threads = workers_.threads();
   const double product = 8 * weighted_multiply_adds({1, side_, side_, side_});
   const double copied = 2.0 * block_elements_ * sizeof(Complex);
-  Rates rates{
-      .flops_per_core = product / threads / median_seconds(stop, [&] { multiply_blocks(); }),
-      .memory_bytes_per_core = copied / threads / median_seconds(stop, [&] { copy_block(); })};
-  const double expected = 8 * cost_.weighted_multiply_adds / rates.flops_per_core +
-                          cost_.elements_moved * sizeof(Complex) / rates.memory_bytes_per_core;
-  rates.run_speed = expected / threads / median_seconds(stop, [&] { run_block(); });
+  Rates rates{.flops_per_core = product / threads / median_seconds([&] { multiply_blocks(); }),
+              .memory_bytes_per_core = copied / threads / median_seconds([&] { copy_block(); })};
+  run_time_ = Seconds(median_seconds([&] { run_block(); }));
+  const double run = run_time_.count() * threads;
+  const double moving = cost_.elements_moved * sizeof(Complex) / rates.memory_bytes_per_core;
+  rates.run_flops_per_core = 8 * cost_.weighted_multiply_adds / std::max(run - moving, run / 2);
   return rates;
 }
 
@@ -95,6 +96,7 @@ void KernelProbe::run_block() {
 }
 
 Part KernelProbe::next_input() {
+  if (stop_.stop_requested()) throw Unavailable("the survey was called off");
   return {&pool_.planned()[turn_++ % (kBlocks / 2) * block_elements_], magnitude_};
 }
 

@@ -16,14 +16,15 @@ class KernelProbe {
   // What it holds, BLAS's buffers included.
   static Bytes memory_need(Bytes block_bytes, unsigned threads);
 
-  // `block_bytes` is a power of two.
-  KernelProbe(Bytes block_bytes, unsigned threads);
+  // `block_bytes` is a power of two. Once stopped, the methods throw Unavailable.
+  KernelProbe(Bytes block_bytes, unsigned threads, std::stop_token stop);
 
-  // Fills in the rates of processor and memory. Throws Unavailable when stopped.
-  Rates measure(std::stop_token stop);
+  // Fills in the rates of processor and memory.
+  Rates measure();
 
   // One fused run on the next block: a millisecond or two.
   void run_block();
+  Seconds run_time() const { return run_time_; }  // Once measured.
 
  private:
   // The first half of the blocks is only read, and the second only written.
@@ -32,6 +33,7 @@ class KernelProbe {
   void multiply_blocks();
   void copy_block();
 
+  const std::stop_token stop_;
   const std::uint64_t block_elements_;
   const std::uint64_t side_;  // Of a square matrix in a block.
   Workers workers_;
@@ -43,6 +45,7 @@ class KernelProbe {
   std::vector<Part> operands_;
   Magnitude magnitude_;  // Of each input.
   std::size_t turn_ = 0;
+  Seconds run_time_{};
 };
 
 }  // namespace harrow::survey

@@ -1,127 +1,82 @@
 #include "node/survey/link_probe.h"
 
-#include <deque>
+#include <array>
+#include <exception>
+
+#include "node/survey/tunables.h"
+
 namespace harrow::survey {
-namespace {
 
-// Each link and direction has one message under way. Its first byte says whether it is the last.
-class Streams {
- public:
-  Streams(Transport& transport, Bytes message_bytes, int mode)
-      : transport_(transport),
-        message_bytes_(message_bytes),
-        memory_(transport.size() * message_bytes),
-        last_(2 * transport.size()), mode_(mode) {}
+LinkProbe::LinkProbe(Transport& transport, Bytes buffer_bytes)
+    : transport_(transport),
+      message_bytes_(buffer_bytes / transport.size()),
+      messages_(buffer_bytes) {}
 
-  // Messages under way use our memory.
-  ~Streams() {
-    if (open_ > 0) transport_.abort();
-  }
+LinkProbe::~LinkProbe() {
+  if (std::uncaught_exceptions() > 0) transport_.abort();  // Messages under way use our memory.
+}
 
-  void start() {
-    const Rank n = transport_.size(), me = transport_.rank();
-    for (Ticket ticket = 0; ticket < last_.size(); ++ticket) {
-      if (ticket / 2 == transport_.rank()) continue;
-      if (mode_ == 1 && ticket / 2 != (ticket % 2 ? me + 1 : me + n - 1) % n) continue;
-      ++open_;
-      post(ticket);
-    }
-  }
+void LinkProbe::meet() {
+  round(1, false, [] {});
+}
 
-  // Returns how many messages have completed.
-  std::size_t advance(const std::vector<Transport::Ticket>& completed) {
-    for (const Ticket ticket : completed) {
-      if (last_[ticket] == std::byte{0}) {
-        post(ticket);
-      } else {
-        --open_;
-      }
-    }
-    return completed.size();
-  }
-
-  void finish() {
-    finishing_ = true;
-    while (open_ > 0) advance(transport_.wait());
-  }
-  bool open() const { return open_ > 0; }
-
- private:
-  using Ticket = Transport::Ticket;  // Twice the peer's rank, and 1 for a send.
-
-  void post(Ticket ticket) {
-    const Rank peer = ticket / 2;
-    const auto message = [&](Rank slot) -> Transport::Buffers {
-      return {{&last_[ticket], 1}, {&memory_[slot * message_bytes_], message_bytes_}};
-    };
-    if (ticket % 2 == 0) return transport_.receive(peer, message(peer), ticket);
-    last_[ticket] = std::byte{finishing_};
-    transport_.send(peer, message(transport_.rank()), ticket);
-  }
-
-  Transport& transport_;
-  const Bytes message_bytes_;
-  std::vector<std::byte> memory_;  // By rank: what it sends.
-  std::vector<std::byte> last_;    // By ticket.
-  std::size_t open_ = 0;
-  bool finishing_ = false;
-  int mode_;
-};
-
-Traffic lockstep(Transport& t, Bytes message, Seconds duration, const std::function<void()>& work, int depth) {
-  std::vector<std::byte> memory(t.size() * message), last(t.size());
+Seconds LinkProbe::time_rounds(Seconds duration, const std::function<void()>& work) {
   const auto start = Clock::now();
-  std::optional<Clock::time_point> from;
-  double rounds = 0;
-  while (last[0] == std::byte{0}) {
-    if (!from && Clock::now() - start > duration) from = Clock::now();
-    last[t.rank()] = std::byte{Clock::now() - start > 2 * duration};
-    for (int d = 0; d < depth; ++d) for (Rank k = 1; k < t.size(); ++k) {
-      Rank p = (t.rank() + k) % t.size();
-      t.receive(p, {{&last[p], 1}, {&memory[p * message], message}}, 0);
-    }
-    for (int d = 0; d < depth; ++d) {
-     if (work) work();
-     for (Rank k = 1; k < t.size(); ++k) {
-      Rank p = (t.rank() + k) % t.size();
-      t.send(p, {{&last[t.rank()], 1}, {&memory[t.rank() * message], message}}, 0);
-     }
-    }
-    for (std::size_t done = 0; done < 2 * depth * (t.size() - 1);) done += t.wait().size();
-    if (from) rounds += depth;
+  double rounds = 1;
+  while (!round(message_bytes_, Clock::now() - start >= duration, work)) ++rounds;
+  return Seconds(Clock::now() - start) / rounds;
+}
+
+Bytes LinkProbe::bytes_per_round() const {
+  return kTurnsPerRound * (transport_.size() - 1) * message_bytes_;
+}
+
+double LinkProbe::time_single_links() {
+  const Rank self = transport_.rank(), size = transport_.size();
+  const Rank peers = std::min<Rank>(size - 1, kSingleLinks);
+  const auto distance = [&](Rank turn) { return 1 + turn * (size - 1) / peers; };
+  const Bytes half = messages_.size() / 2;
+  constexpr Transport::Ticket kSent = 0, kReceived = 1;
+  for (Rank turn = 0; turn < peers; ++turn) {
+    transport_.send((self + distance(turn)) % size, {std::span(messages_).first(half)}, kSent);
   }
-  const double s = Seconds(Clock::now() - from.value_or(start)).count();
-  return {rounds * message * (t.size() - 1) / s, rounds / s};
-}
-
-}  // namespace
-
-void meet(Transport& transport) {
-  Streams streams(transport, 1, 0);
-  streams.start();
-  streams.finish();
-}
-
-Traffic stream(Transport& transport, Bytes buffer_bytes, Seconds duration,
-               const std::function<void()>& work, int mode) {
-  const Bytes message_bytes = buffer_bytes / transport.size();
-  if (mode >= 2) return lockstep(transport, message_bytes, duration, work, mode - 1);
-  Streams streams(transport, message_bytes, mode);
-  const auto keep_streaming = [&] {
-    const auto start = Clock::now();
-    double messages = 0, turns = 0;
-    for (; Clock::now() - start < duration; ++turns) {
-      if (work) work();
-      messages += streams.advance(work ? transport.poll() : transport.wait());
+  std::array<Rank, 2> completed{};  // By ticket.
+  const auto await = [&](Transport::Ticket ticket, Rank count) {
+    while (completed[ticket] < count) {
+      for (const Transport::Ticket one : transport_.wait()) ++completed[one];
     }
-    const double seconds = Seconds(Clock::now() - start).count();
-    return Traffic{messages / 2 * message_bytes / seconds, work ? turns / seconds : 0};
   };
-  streams.start();
-  keep_streaming();
-  const Traffic traffic = keep_streaming();
-  streams.finish();
-  return traffic;
+  const auto start = Clock::now();
+  for (Rank turn = 0; turn < peers; ++turn) {
+    transport_.receive((self + size - distance(turn)) % size, {std::span(messages_).last(half)},
+                       kReceived);
+    await(kReceived, turn + 1);
+  }
+  const Seconds time = Clock::now() - start;
+  await(kSent, peers);
+  return peers * half / time.count();
+}
+
+bool LinkProbe::round(Bytes message_bytes, bool last, const std::function<void()>& work) {
+  const Rank self = transport_.rank(), size = transport_.size();
+  const auto message_of = [&](Rank sender) -> Transport::Buffers {
+    return {std::span(messages_).subspan(sender * message_bytes_, message_bytes)};
+  };
+  const auto for_each_peer = [&](auto visit) {
+    for (Rank distance = 1; distance < size; ++distance) visit((self + distance) % size);
+  };
+  messages_[self * message_bytes_] = std::byte{last};
+  for (unsigned turn = 0; turn < kTurnsPerRound; ++turn) {
+    for_each_peer([&](Rank peer) { transport_.receive(peer, message_of(peer), 0); });
+  }
+  for (unsigned turn = 0; turn < kTurnsPerRound; ++turn) {
+    work();
+    for_each_peer([&](Rank peer) { transport_.send(peer, message_of(self), 0); });
+  }
+  for (std::size_t open = 2 * kTurnsPerRound * (size - 1); open > 0;) {
+    open -= transport_.wait().size();
+  }
+  return messages_[0] != std::byte{0};
 }
 
 }  // namespace harrow::survey

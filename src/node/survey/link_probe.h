@@ -1,4 +1,6 @@
-// Times a member's links while all members stream to each other, as in an exchange.
+// Times a gang's links in rounds, each like an exchange: every member sends to every other, and
+// goes on when it has heard from all. So the pace is that of the slowest member or link, as a
+// job's is. Streams that ran freely read up to twice too high: see journal/rates.md.
 #pragma once
 
 #include <functional>
@@ -8,19 +10,33 @@
 
 namespace harrow::survey {
 
-struct Traffic {
-  double bytes_per_second = 0;  // The mean of both ways.
-  double works_per_second = 0;
+// Every member makes the same calls in the same order. They throw GangBroken.
+class LinkProbe {
+ public:
+  LinkProbe(Transport& transport, Bytes buffer_bytes);
+  ~LinkProbe();
+
+  // Returns once all have called it.
+  void meet();
+
+  // The mean time of a round, over about `duration`. A round has several turns, and each turn
+  // calls `work` before it sends.
+  Seconds time_rounds(
+      Seconds duration, const std::function<void()>& work = [] {});
+
+  // What each member sends, and receives.
+  Bytes bytes_per_round() const;
+
+  // As in a multiply: bytes a second that this member gets from several peers, one after another.
+  double time_single_links();
+
+ private:
+  // Returns rank 0's `last`.
+  bool round(Bytes message_bytes, bool last, const std::function<void()>& work);
+
+  Transport& transport_;
+  const Bytes message_bytes_;
+  std::vector<std::byte> messages_;  // By sender. The first byte of each is its `last`.
 };
-
-// Every member calls these in the same order. They throw GangBroken.
-
-// Returns once all have called it.
-void meet(Transport& transport);
-
-// Streams through `buffer_bytes` of memory for twice `duration`, and times the second half.
-// Meanwhile it calls `work`, if there is any, again and again.
-Traffic stream(Transport& transport, Bytes buffer_bytes, Seconds duration,
-               const std::function<void()>& work = {}, int mode = 0);
 
 }  // namespace harrow::survey

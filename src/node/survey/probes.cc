@@ -1,8 +1,7 @@
 #include "node/survey/probes.h"
 
-#include <spdlog/spdlog.h>
-
 #include <bit>
+#include <cmath>
 
 #include "ledger/rest.h"
 #include "node/machine.h"
@@ -27,27 +26,29 @@ Bytes block_bytes_within(Bytes cap, unsigned threads) {
   throw Unavailable("{} is too little to time {} threads in", format_bytes(cap), threads);
 }
 
+// Computes for about as long as the traffic alone takes, and sees how much of that is hidden.
+double measure_load(LinkProbe& links, KernelProbe& kernels, Seconds round_alone, Seconds duration) {
+  const double runs_per_turn = std::ceil(round_alone / kTurnsPerRound / kernels.run_time());
+  const Seconds round = links.time_rounds(duration, [&] {
+    for (double run = 0; run < runs_per_turn; ++run) kernels.run_block();
+  });
+  const Seconds computing = kTurnsPerRound * runs_per_turn * kernels.run_time();
+  return std::clamp((round - computing) / round_alone, kLeastLoad, kMostLoad);
+}
+
 Rates time_kernels_and_links(const Survey& survey, const NodeConfig& config, Transport& transport,
                              std::stop_token stop) {
   const Bytes block = block_bytes_within(config.memory_cap, config.threads);
-  KernelProbe kernels(block, config.threads);
-  meet(transport);
-  Rates rates = kernels.measure(stop);
-  meet(transport);
-  const Bytes buffer = kLinkBlocks * block;
-  rates.network_bytes_per_node = stream(transport, buffer, survey.link_time).bytes_per_second;
-  if (getenv("SURVEY_ALL")) {
-    meet(transport);
-    auto t0 = Clock::now();
-    double n = 0;
-    for (; Clock::now() - t0 < Seconds(.1); ++n) kernels.run_block();
-    const double alone = n / Seconds(Clock::now() - t0).count();
-    const auto work = [&] { kernels.run_block(); };
-    const auto go = [&](int mode, std::function<void()> w = {}) { meet(transport); return stream(transport, buffer, survey.link_time, w, mode); };
-    const Traffic both = go(0, work), ring = go(1), lock1 = go(2), lock4 = go(5), lock4w = go(5, [&] { for (int i = 0; i < 4; ++i) work(); }), again = go(0);
-    spdlog::info("SURVEY n {} flops {:.1f} mem {:.1f} run {:.2f} free {:.0f} again {:.0f} both {:.0f} kept {:.2f} ring {:.0f} lock1 {:.0f} lock4 {:.0f} lock4w {:.0f} alone {:.0f} load {:.2f}",
-      transport.size(), rates.flops_per_core / 1e9, rates.memory_bytes_per_core / 1e9, rates.run_speed, rates.network_bytes_per_node / 1e6, again.bytes_per_second / 1e6, both.bytes_per_second / 1e6, both.works_per_second / alone, ring.bytes_per_second / 1e6, lock1.bytes_per_second / 1e6, lock4.bytes_per_second / 1e6, lock4w.bytes_per_second / 1e6, alone, (1 / lock4w.works_per_second - 4 / alone) * lock4.works_per_second);
-  }
+  KernelProbe kernels(block, config.threads, stop);
+  LinkProbe links(transport, kLinkBlocks * block);
+  links.meet();
+  Rates rates = kernels.measure();
+  links.time_rounds(survey.link_time / 2);  // Opens TCP's windows.
+  const Seconds round = links.time_rounds(survey.link_time);
+  rates.network_bytes_per_node = links.bytes_per_round() / round.count();
+  rates.network_bytes_per_link = links.time_single_links();
+  links.meet();
+  rates.network_load = measure_load(links, kernels, round, survey.link_time);
   return rates;
 }
 

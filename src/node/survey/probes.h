@@ -1,4 +1,5 @@
-// A node's part in a survey: a short-lived gang whose members time their kernels and links together.
+// A node's part in a survey: a short-lived gang whose members time their kernels and links
+// together.
 //
 // It borrows the memory that is set aside for a gang, so a node that is computing declines, and a
 // real gang ends the survey at once.

@@ -42,6 +42,7 @@ bool Surveyor::survey_some(const LiveNodes::Snapshot& live, std::stop_token stop
   if (group.empty()) return false;
   const auto began = Clock::now();
   const HostRates records = summarize(group, survey(group, stop), wall_now());
+  if (live_.snapshot().get() != &live) throw Unavailable("nodes came or went meanwhile");
   write_host_rates(parts_.ledger, records);
   spdlog::info("measured the rates of {} nodes on {} hosts in {:.1f} s", group.size(),
                records.size(), Seconds(Clock::now() - began).count());
@@ -51,7 +52,8 @@ bool Surveyor::survey_some(const LiveNodes::Snapshot& live, std::stop_token stop
 std::set<std::string> Surveyor::busy_hosts(const LiveNodes::Snapshot& live) const {
   std::set<std::string> hosts;
   for (const auto& [id, jobs] : read_jobs_by_node(parts_.ledger)) {
-    if (const auto node = live.find(id); node != live.end()) hosts.insert(node->second.profile.host);
+    if (const auto node = live.find(id); node != live.end())
+      hosts.insert(node->second.profile.host);
   }
   return hosts;
 }
@@ -68,7 +70,8 @@ std::vector<Rates> Surveyor::survey(const Group& group, std::stop_token stop) co
     return part;
   };
   std::vector<Rates> measured;
-  for (const auto& peer : call_each(parts_.client, survey.members, part_of, {kMemberTimeout, stop})) {
+  for (const auto& peer :
+       call_each(parts_.client, survey.members, part_of, {kMemberTimeout, stop})) {
     if (!peer.reply) throw Unavailable("node {}: {}", group[measured.size()]->id, peer.error);
     measured.push_back(*peer.reply);
   }

@@ -26,9 +26,16 @@ inline constexpr Bytes kBlockBytesPerThread = 1 * MiB;
 inline constexpr Bytes kLeastBlockBytes = 64 * KiB;
 inline constexpr std::size_t kBlocks = 8;
 
-// Links are timed this long, after as long again for TCP's windows to open.
+// Links are timed this long, alone and again beside computing.
 inline constexpr Seconds kLoopbackTime{0.08};
-inline constexpr Seconds kNetworkTime{0.5};
+inline constexpr Seconds kNetworkTime{1};
+// As a member has several blocks in a phase.
+inline constexpr unsigned kTurnsPerRound = 4;
+// Of its links, a member times this many singly.
+inline constexpr unsigned kSingleLinks = 8;
+// Bounds on Rates::network_load. Beyond them it is noise.
+inline constexpr double kLeastLoad = 0.01;
+inline constexpr double kMostLoad = 1.5;
 
 // Enough that the sync's own latency is small beside it, but at most this share of the free room.
 inline constexpr Bytes kDiskBytes = 16 * MiB;

@@ -129,6 +129,16 @@ void leave_time_to_resume(Plan& plan, const CostModel& model, const ClusterProfi
   plan.min_nodes = resuming.fewest_nodes(plan.min_nodes, most).value_or(plan.min_nodes);
 }
 
+void predict_times(Plan& plan, const CostModel& model, const ClusterProfile& profile,
+                   double slices) {
+  const ResumeModel resuming(plan.program, model, profile);
+  Prediction& prediction = plan.prediction;
+  prediction.slice_time = model.program(GangRates(profile, plan.gang_size)).slice.time;
+  prediction.time = job_time(model, profile, plan.gang_size, slices);
+  prediction.restore_time = resuming.restore_time(plan.gang_size);
+  prediction.resume_time = resuming.resume_time(plan.min_nodes);
+}
+
 void pace(Plan& plan, const CostModel& model, const ModeTable& table,
           const ClusterProfile& profile) {
   const Program& program = plan.program;
@@ -141,10 +151,7 @@ void pace(Plan& plan, const CostModel& model, const ModeTable& table,
   prediction.bytes_sent = gangs * cost.invariant.bytes_sent + plan.slices * cost.slice.bytes_sent;
   prediction.peak_node_bytes = bound_memory(program, plan.gang_size).total();
   prediction.checkpoint_bytes = resuming.largest_checkpoint();
-  prediction.slice_time = cost.slice.time;
-  prediction.time = job_time(model, profile, plan.gang_size, table.slices());
-  prediction.restore_time = resuming.restore_time(plan.gang_size);
-  prediction.resume_time = resuming.resume_time(plan.min_nodes);
+  predict_times(plan, model, profile, table.slices());
   plan.slices_per_range =
       slices_per_range(plan, table, std::max(1u, profile.nodes / plan.gang_size));
 }

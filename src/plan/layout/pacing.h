@@ -34,6 +34,10 @@ void mark_checkpoints(Program& program, const CostModel& model, const GangRates&
 void leave_time_to_resume(Plan& plan, const CostModel& model, const ClusterProfile& profile,
                           Rank most);
 
+// Sets the times in the plan's prediction.
+void predict_times(Plan& plan, const CostModel& model, const ClusterProfile& profile,
+                   double slices);
+
 // For a plan that has its marked program, slices and gang sizes: sets the ranges, and all of the
 // prediction that does not follow from the tree alone.
 void pace(Plan& plan, const CostModel& model, const ModeTable& table,
