@@ -34,6 +34,9 @@ class LocalCluster:
         threads: int | None = None,
         disk: str | int | None = None,
         directory: str | Path | None = None,
+        core_flops: float | None = None,
+        network_rate: float | None = None,
+        disk_rate: float | None = None,
     ):
         temporary = None if directory else tempfile.mkdtemp(prefix="harrow-cluster-")
         self.directory = Path(directory or temporary).absolute()
@@ -43,6 +46,9 @@ class LocalCluster:
             checkpoint_seconds=checkpoint_seconds,
             threads=threads,
             disk=disk,
+            core_flops=core_flops,
+            network_rate=network_rate,
+            disk_rate=disk_rate,
             parent=os.getpid(),
         )
         try:

@@ -9,6 +9,12 @@ namespace {
 
 constexpr double kFlopsPerMultiplyAdd = 8;
 
+// The search's count of bytes is rough. Weighed by a slower link than this, it chose orders that
+// were slower on that very link: see journal/rates.md.
+double weighed_network_rate(const ClusterProfile& profile) {
+  return std::max(profile.rates.network_bytes_per_node, kNominalRates.network_bytes_per_node);
+}
+
 }  // namespace
 
 Scoring::Scoring(const ClusterProfile& profile, const PlanOptions& options)
@@ -20,7 +26,7 @@ Scoring::Scoring(const ClusterProfile& profile, const PlanOptions& options)
       sent_element_(objective_ == Objective::kFlops
                         ? 0
                         : sizeof(Complex) * multiply_adds_per_core_ * threads_ /
-                              profile.rates.network_bytes_per_node),
+                              weighed_network_rate(profile)),
       least_gang_(options.gang_size.value_or(1)),
       min_slices_(options.min_slices),
       max_width_(options.max_width.value_or(kHopelessWidth)),

@@ -1,0 +1,56 @@
+"""Nodes measure their rates, and predictions rest on them. No test here asserts a speed."""
+
+import json
+
+import harrow
+
+from .support import assert_right, eventually, run_command, strip, submit, submit_endless_job
+
+RATES = {
+    *("flops_per_core", "run_flops_per_core", "memory_bytes_per_core", "disk_bytes_per_node"),
+    *("network_bytes_per_node", "network_bytes_per_link", "network_load"),
+}
+
+
+def test_a_job_is_predicted_from_rates_that_every_node_publishes(client):
+    eventually(lambda: all(node.rates.keys() == RATES for node in client.nodes()))
+    problem = strip(5, 10)
+    job = submit(client, problem)
+    assert_right(problem, job.result())
+    assert job.status().plan.seconds > 0
+
+
+def test_a_gang_says_how_each_member_waits(client):
+    job = submit_endless_job(client, gang_size=3)
+
+    def waits_of_all() -> dict | None:
+        gangs = job.status().gangs
+        return next((g.waits for g in gangs if g.waits["seconds"] and all(g.waits["seconds"])), None)
+
+    try:
+        waits = eventually(waits_of_all)
+    finally:
+        job.cancel()
+    assert all(1 <= peers <= 2 for peers in waits["peers"])
+    assert all(peer != rank for rank, peer in enumerate(waits["mostly_for"]))
+
+
+def test_pinned_rates_give_a_job_and_a_plan_the_same_prediction(tmp_path):
+    problem = strip(8, 12)
+    network, path = tmp_path / "network.json", tmp_path / "path.json"
+    inputs = [[str(index) for index in tensor] for tensor in problem.inputs]
+    sizes = {str(index): size for index, size in problem.size_dict.items()}
+    network.write_text(json.dumps({"inputs": inputs, "output": [], "size_dict": sizes}))
+    order = harrow.plan(problem.inputs, (), problem.size_dict).ssa_path
+    path.write_text(json.dumps(order))
+
+    def predicted(*flags: object) -> float:
+        flags += ("--dir", cluster.directory, "--path", path, "--gang-size", 1, "--json")
+        return json.loads(run_command("plan", network, *flags).stdout)["seconds"]
+
+    with harrow.LocalCluster(core_flops=1e9, network_rate=1e9, disk_rate=1e9) as cluster:
+        client = cluster.client()
+        assert {node.rates["flops_per_core"] for node in client.nodes()} == {1e9}
+        job = client.submit(problem.arrays, problem.inputs, (), optimize=order, gang_size=1)
+        assert abs(job.status().plan.seconds / predicted() - 1) < 0.1
+        assert predicted("--core-flops", 1e8) > predicted()
