@@ -23,6 +23,7 @@ class LocalCluster:
         threads: For computing, on each node.
         disk: Each node's disk budget, such as "10GiB".
         directory: For the nodes' disks and logs. By default a temporary one.
+        core_flops, network_rate, disk_rate: Per second. They take the place of measured rates.
     """
 
     def __init__(

@@ -223,7 +223,8 @@ Plan make_plan(const Network& network, const ClusterProfile& profile, const Plan
 }
 
 void retime(Plan& plan, const ClusterProfile& profile) {
-  layout::predict_times(plan, CostModel(plan.program, profile), profile, plan.slices);
+  const double slices_run = plan.slices * (plan.checks.second_run ? 2.0 : 1.0);
+  layout::predict_times(plan, CostModel(plan.program, profile), profile, slices_run);
   plan.prediction.time += kJobTime;
 }
 

@@ -151,7 +151,7 @@ NewJob Acceptance::prepare(const Upload& upload, const Submission& submission, c
     ClusterProfile profile = plan.gang_size <= census.live.nodes ? census.live : census.known;
     profile.rates = census.rates.of_gang(plan.gang_size);
     retime(plan, profile);
-    record.predicted_time = plan.prediction.time * record.shape.passes;
+    record.predicted_time = plan.prediction.time;
     record.shape.resume_time = plan.prediction.resume_time;
   }
   return {.record = std::move(record),

@@ -23,10 +23,9 @@ Scoring::Scoring(const ClusterProfile& profile, const PlanOptions& options)
       threads_(profile.threads),
       cores_(profile.cores > 0 ? profile.cores : nodes_ * threads_),
       multiply_adds_per_core_(profile.rates.flops_per_core / kFlopsPerMultiplyAdd),
-      sent_element_(objective_ == Objective::kFlops
-                        ? 0
-                        : sizeof(Complex) * multiply_adds_per_core_ * threads_ /
-                              weighed_network_rate(profile)),
+      sent_element_(objective_ == Objective::kFlops ? 0
+                                                    : sizeof(Complex) * multiply_adds_per_core_ *
+                                                          threads_ / weighed_network_rate(profile)),
       least_gang_(options.gang_size.value_or(1)),
       min_slices_(options.min_slices),
       max_width_(options.max_width.value_or(kHopelessWidth)),
