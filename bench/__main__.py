@@ -83,7 +83,10 @@ def main() -> int:
     entries = generate(workload, arguments.seed)
     limit = arguments.limit * 1e9 if arguments.limit else zgemm_limit()
     # Closing the client ends the driver's threads, should the run be interrupted.
-    with (open_cluster(arguments, workload) as cluster, harrow.connect(cluster.addresses, cluster.token) as client):
+    with (
+        open_cluster(arguments, workload) as cluster,
+        harrow.connect(cluster.addresses, cluster.token) as client,
+    ):
         nodes = [node for node in client.nodes() if node.alive]
         status = StatusWatch(cluster.addresses, cluster.token)
         driver = Driver(client, entries, arguments.timeout, status)

@@ -63,7 +63,13 @@ def generate(workload: Workload, seed: int) -> list[Entry]:
 
 
 class Driver:
-    def __init__(self, client: harrow.Client, entries: list[Entry], timeout: float, status: StatusWatch | None = None):
+    def __init__(
+        self,
+        client: harrow.Client,
+        entries: list[Entry],
+        timeout: float,
+        status: StatusWatch | None = None,
+    ):
         self._client = client
         self._run = Run(entries, MemoryWatch(client.nodes()), status)
         self._timeout = timeout
