@@ -1,10 +1,28 @@
 """Nodes measure their rates, and predictions rest on them. No test here asserts a speed."""
 
 import json
+import os
+import signal
+import subprocess
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
 
 import harrow
+from harrow.command import find_program
 
-from .support import assert_right, eventually, run_command, strip, submit, submit_endless_job
+from .support import (
+    PATIENCE_SECONDS,
+    assert_right,
+    eventually,
+    run_command,
+    solve,
+    strip,
+    submit,
+    submit_endless_job,
+)
 
 RATES = {
     *("flops_per_core", "run_flops_per_core", "memory_bytes_per_core", "disk_bytes_per_node"),
@@ -57,3 +75,34 @@ def test_pinned_rates_give_a_job_and_a_plan_the_same_prediction(tmp_path):
         # Its values may call for a second run, which a plan from the structure does not know.
         assert 0.99 < job.status().plan.seconds / predicted() < 2.01
         assert predicted("--core-flops", 1e8) > predicted()
+
+
+def next_node_in_a_survey(folder: Path) -> int:
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while time.monotonic() < deadline:
+        for pid_file in folder.glob("nodes/*/pid"):
+            with suppress(OSError, ValueError):
+                pid = int(pid_file.read_text())
+                names = Path(f"/proc/{pid}/task").glob("*/comm")
+                if any(name.read_text() == "survey\n" for name in names):
+                    return pid
+        time.sleep(0.005)
+    raise TimeoutError("no survey began")
+
+
+@pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL], ids=["paused", "killed"])
+def test_a_node_lost_in_a_survey_stops_neither_jobs_nor_the_next_survey(tmp_path, fault):
+    flags = ["--dir", tmp_path, "--nodes", "7", "--memory", "64MiB", "--parent", str(os.getpid())]
+    with subprocess.Popen([find_program(), "up", *flags]):
+        victim = next_node_in_a_survey(tmp_path)
+        os.kill(victim, fault)
+        try:
+            layout = json.loads((tmp_path / "cluster.json").read_text())
+            token = Path(layout["token_file"]).read_text().strip()
+            with harrow.connect(layout["addresses"], token) as client:
+                solve(client, strip(6, 10), gang_size=3)
+                eventually(lambda: all(node.rates for node in client.nodes()))
+        finally:
+            with suppress(ProcessLookupError):
+                os.kill(victim, signal.SIGKILL)
+            run_command("down", "--dir", tmp_path)

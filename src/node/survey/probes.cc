@@ -1,5 +1,7 @@
 #include "node/survey/probes.h"
 
+#include <pthread.h>
+
 #include <bit>
 #include <cmath>
 
@@ -99,6 +101,7 @@ Rates Probes::take_part(const Survey& survey, std::stop_token stop) const {
                                                kFormingTimeout, end.get_token());
   const GangMemory::Hold memory = parts_.gang_memory.borrow(end);
   if (!memory) throw Unavailable("it is busy");
+  pthread_setname_np(pthread_self(), "survey");
   const BlasMemory blas_memory;
   lower_thread_priority();
   return time_kernels_and_links(survey, config_, *transport, end.get_token());
