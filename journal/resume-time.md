@@ -36,8 +36,8 @@ One of 4 TiB on 24 nodes with the slowest of those rates takes 324 s, and gets t
 
 ## Not done
 
-- A running cluster plans with the default rates (1.5 and 0.5 GB/s), not with measured ones.
-  On faster hardware it therefore keeps such a job on more nodes than it needs.
+- A running cluster shapes plans by its [measured rates](rates.md) only coarsely. With a disk up to three
+  times slower than the default, a job gets the warning where more nodes would have kept the promise.
 - One multiply of huge matrices is one step. If it takes over 45 s on the whole cluster, the plan warns,
   though the job is computing again much sooner.
 - The disk that checkpoints need is reported, but does not shape the plan.

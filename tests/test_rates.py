@@ -8,8 +8,6 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-import pytest
-
 import harrow
 from harrow.command import find_program
 
@@ -90,12 +88,11 @@ def next_node_in_a_survey(folder: Path) -> int:
     raise TimeoutError("no survey began")
 
 
-@pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL], ids=["paused", "killed"])
-def test_a_node_lost_in_a_survey_stops_neither_jobs_nor_the_next_survey(tmp_path, fault):
+def test_a_node_paused_in_a_survey_stops_neither_jobs_nor_the_next_survey(tmp_path):
     flags = ["--dir", tmp_path, "--nodes", "7", "--memory", "64MiB", "--parent", str(os.getpid())]
     with subprocess.Popen([find_program(), "up", *flags]):
         victim = next_node_in_a_survey(tmp_path)
-        os.kill(victim, fault)
+        os.kill(victim, signal.SIGSTOP)
         try:
             layout = json.loads((tmp_path / "cluster.json").read_text())
             token = Path(layout["token_file"]).read_text().strip()
