@@ -2,8 +2,8 @@
 
 #include <cmath>
 
-#include "tensor/blas.h"
 #include "tensor/noise.h"
+#include "tensor/simd/product.h"
 #include "tensor/simd/simd.h"
 
 namespace harrow {
@@ -43,8 +43,7 @@ void add_product(const ProductShape& shape, const Part& left, const Part& right,
   const double work = static_cast<double>(shape.batch) * shape.rows * shape.inner * shape.columns;
   const std::uint64_t threads =
       std::clamp<double>(work / kMultiplyAddsPerThread, 1, workers.threads());
-  const std::uint64_t strips =
-      std::max(divide_up(shape.rows, kBlasRows), divide_up(threads, shape.batch));
+  const std::uint64_t strips = divide_up(threads, shape.batch);
   const Tally tally = tally_tasks<Tally>(workers, shape.batch * strips, [&](std::uint64_t task) {
     const std::uint64_t batch = task / strips, strip = task % strips;
     const std::uint64_t first = batch * shape.rows + shape.rows * strip / strips;
@@ -52,10 +51,14 @@ void add_product(const ProductShape& shape, const Part& left, const Part& right,
     if (rows == 0) return Tally{};
     Complex* const written = sum.data + first * shape.columns;
     take_underflow_flag();
-    zgemm(scale, {left.data + first * shape.inner, rows, shape.inner, shape.inner},
-          {right.data + batch * shape.inner * shape.columns, shape.inner, shape.columns,
-           shape.columns},
-          sum_scale, {written, rows, shape.columns, shape.columns});
+    multiply_matrices({.left = left.data + first * shape.inner,
+                       .right = right.data + batch * shape.inner * shape.columns,
+                       .sum = written,
+                       .rows = rows,
+                       .inner = shape.inner,
+                       .columns = shape.columns,
+                       .scale = scale,
+                       .sum_scale = sum_scale});
     const bool underflowed = take_underflow_flag();
     return Tally{simd().measure({written, rows * shape.columns}), underflowed};
   });
@@ -65,7 +68,7 @@ void add_product(const ProductShape& shape, const Part& left, const Part& right,
   note_rounding(total, total.rms);
   if (tally.underflowed) {
     note_underflow(total);
-    // zgemm multiplies the stored elements before it scales them.
+    // The stored elements are multiplied before they are scaled.
     total.lost_log2 =
         std::max(total.lost_log2, static_cast<float>(stored_exp2 - total.exp2 - 1022));
   }

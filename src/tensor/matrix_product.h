@@ -12,10 +12,6 @@ struct ProductShape {
   std::uint64_t batch = 1, rows = 1, inner = 1, columns = 1;
 };
 
-// What BLAS may touch outside the pool for each compute thread, whatever the shapes. Measured:
-// 1.7 MiB with AVX-512 and 2.3 MiB with AVX2. Runs do not use BLAS.
-inline constexpr Bytes kBlasBytesPerThread = 2560 * KiB;
-
 // sum[batch, rows, columns] += left[batch, rows, inner] * right[batch, inner, columns].
 // A sum whose magnitude is Magnitude{} counts as zero, and its elements are not read.
 void add_product(const ProductShape& shape, const Part& left, const Part& right, Part& sum,

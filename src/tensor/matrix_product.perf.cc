@@ -1,7 +1,6 @@
-// The speed of add_product on blocks of several sizes, and the private memory that BLAS takes.
+// The speed of add_product on blocks of several shapes, beside OpenBLAS's zgemm on the same ones.
+// Both go round enough memory that no block is still in the L2 cache when its turn comes.
 #include <fmt/format.h>
-
-#include <fstream>
 
 #include "tensor/blas.h"
 #include "tensor/matrix_product.h"
@@ -10,28 +9,52 @@
 namespace harrow::testing {
 namespace {
 
-std::int64_t private_kib() {
-  std::ifstream status("/proc/self/status");
-  std::string word;
-  while (status >> word && word != "RssAnon:") continue;
-  std::int64_t kib = 0;
-  status >> kib;
-  return kib;
+constexpr std::uint64_t kRegionElements = 1 << 20;
+
+struct Blocks {
+  Part left, right, sum;
+};
+
+std::vector<Blocks> cut_blocks(const ProductShape& shape, std::span<Complex> memory) {
+  const std::uint64_t most =
+      std::max({shape.rows * shape.inner, shape.inner * shape.columns, shape.rows * shape.columns});
+  std::vector<Blocks> all;
+  for (std::uint64_t start = 0; start + most <= kRegionElements; start += most) {
+    const auto part = [&](int region) {
+      const std::span<Complex> values = memory.subspan(region * kRegionElements + start, most);
+      return Part{values.data(), normalize(values)};
+    };
+    all.push_back({part(0), part(1), part(2)});
+  }
+  return all;
 }
 
-double best_rate(const ProductShape& shape, std::span<Complex> memory) {
-  const std::uint64_t third = memory.size() / 3;
-  const Part left{&memory[0], normalize(memory.first(third))};
-  const Part right{&memory[third], normalize(memory.subspan(third, third))};
-  Part sum{&memory[2 * third]};
+template <typename Multiply>
+Seconds time_of(Multiply multiply) {
+  const auto start = Clock::now();
+  multiply();
+  return Clock::now() - start;
+}
+
+void compare(const ProductShape& shape, std::span<Complex> memory) {
+  std::vector<Blocks> all = cut_blocks(shape, memory);
   Workers workers(1);
-  Seconds best = Seconds::max();
-  for (const auto end = Clock::now() + Seconds(0.3); Clock::now() < end;) {
-    const auto start = Clock::now();
-    add_product(shape, left, right, sum, workers);
-    best = std::min<Seconds>(best, Clock::now() - start);
+  Seconds ours = Seconds::max(), blas = Seconds::max();
+  std::size_t turn = 0;
+  for (const auto end = Clock::now() + Seconds(0.4); Clock::now() < end;) {
+    Blocks& mine = all[turn++ % all.size()];
+    ours = std::min(ours,
+                    time_of([&] { add_product(shape, mine.left, mine.right, mine.sum, workers); }));
+    Blocks& theirs = all[turn++ % all.size()];
+    blas = std::min(blas, time_of([&] {
+                      zgemm(1, {theirs.left.data, shape.rows, shape.inner, shape.inner},
+                            {theirs.right.data, shape.inner, shape.columns, shape.columns}, 1,
+                            {theirs.sum.data, shape.rows, shape.columns, shape.columns});
+                    }));
   }
-  return 8.0 * shape.rows * shape.inner * shape.columns / best.count();
+  const double gigaflops = 8e-9 * shape.rows * shape.inner * shape.columns;
+  fmt::print("{:>5} x{:>6} x{:>5}: {:5.1f} GFlop/s, zgemm {:5.1f}\n", shape.rows, shape.inner,
+             shape.columns, gigaflops / ours.count(), gigaflops / blas.count());
 }
 
 }  // namespace
@@ -40,18 +63,17 @@ double best_rate(const ProductShape& shape, std::span<Complex> memory) {
 int main() {
   using namespace harrow;
   testing::Random random(1);
-  std::vector<Complex> memory = testing::random_values(3 << 21, random);
-  const std::int64_t before = testing::private_kib();
-  const std::string kernel = blas_kernel_name();
-  fmt::print("{} kernel, {} KiB to load\n", kernel, testing::private_kib() - before);
-  for (const ProductShape shape : {ProductShape{1, 100, 100, 100},
-                                   {1, 200, 200, 200},
+  std::vector<Complex> memory = testing::random_values(3 * testing::kRegionElements, random);
+  for (const ProductShape shape : {ProductShape{1, 125, 125, 375},
+                                   {1, 375, 125, 125},
+                                   {1, 256, 64, 256},
                                    {1, 300, 300, 300},
                                    {1, 1024, 1024, 1024},
-                                   {1, 4000, 256, 500},
-                                   {1, 500, 256, 4000}}) {
-    const double rate = testing::best_rate(shape, memory);
-    fmt::print("{:>5} x{:>5} x{:>5}: {:5.1f} GFlop/s, {} KiB so far\n", shape.rows, shape.inner,
-               shape.columns, rate / 1e9, testing::private_kib() - before);
+                                   {1, 4000, 8, 16},
+                                   {1, 16, 4000, 16},
+                                   {1, 4, 16000, 2},
+                                   {1, 1, 256, 256},
+                                   {1, 1, 65536, 1}}) {
+    testing::compare(shape, memory);
   }
 }

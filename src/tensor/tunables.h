@@ -46,8 +46,9 @@ inline constexpr double kMultiplyAddsPerThread = 1 << 18;
 // Elements in a tile or a panel, below which it is not cut smaller to occupy more threads.
 inline constexpr std::uint64_t kElementsPerThread = 8192;
 
-// The rows of one call to zgemm. They bound what OpenBLAS touches of its buffer.
-inline constexpr std::uint64_t kBlasRows = 512;
+// A matrix product packs its right operand in panels of at most this inner extent and this many
+// elements. At 24 bytes each, a panel stays in the L2 cache and six rows of the left in the L1.
+inline constexpr std::uint64_t kProductDepth = 192, kProductPanelElements = 24576;
 
 // The cost model, in multiply-adds at zgemm's speed. Fitted to tensor_run_perf with AVX-512.
 inline constexpr double kCostOfRowTerm = 0.85;      // One multiply-add, in three multiplications.
