@@ -30,7 +30,7 @@ std::vector<Cause> causes_of(const MemoryBound& bound) {
       {"workspace", "workspace and tiles", bound.workspace},
       {"plan", "the plan", bound.plan},
       {"piece_records", "records of pieces", bound.piece_records},
-      {"blas", "BLAS's buffers", bound.blas},
+      {"packing", "packed operands of matrix products", bound.packing},
       {"process", "the process, its other duties, and checkpoint buffers", bound.process},
   };
 }

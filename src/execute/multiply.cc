@@ -1,120 +1,132 @@
 #include "execute/multiply.h"
 
 #include <deque>
-#include <map>
 
 #include "execute/transfers.h"
-#include "plan/geometry.h"
+#include "plan/multiply_geometry.h"
+#include "plan/tunables.h"
 
 namespace harrow {
 namespace {
 
-struct Round {
-  BlockRange group;
-  std::uint64_t term = 0;
-};
-
-// A round, with the operand blocks that other members send for it.
-struct Panels {
-  Round round;
-  std::map<std::pair<ValueId, std::uint64_t>, Piece> blocks;
-  std::size_t missing = 0;
-};
-
 // Operand blocks stay where they are until the step ends, so each member posts all its sends at
 // once, and each receiver sets its own pace. Nobody's computing can hold up anybody else's.
+//
+// A member asks for blocks in the order of their first use, as far ahead as its pool has room,
+// and lets each go after its last. So the next product lacks room only if less than least_window()
+// was free at the start, which the memory bound rules out.
 class Summa {
  public:
   Summa(Context& context, const Multiply& multiply)
       : context_(context),
-        multiply_(multiply),
         geometry_(context.program, multiply),
         result_(context.values.start_share(multiply.result)),
         transfers_(context) {
     for (Piece& block : result_.pieces) {
       block.elements = context.values.pool().allocate(result_.piece_elements);
     }
+    for (BlockRange group : geometry_.groups(context.rank, context.deal)) {
+      rounds_.push_back(geometry_.round(group));
+    }
   }
 
   void execute() {
+    request_while_there_is_room();
     for (Rank distance = 1; distance < context_.gang_size; ++distance) {
       send_operands((context_.rank + distance) % context_.gang_size);
     }
-    for (const Round& round : rounds_of(context_.rank)) {
-      request(round);
-      if (in_flight_.size() == 2) compute_oldest();
+    for (const Round& round : rounds_) {
+      for (std::uint64_t turn = 0; turn < geometry_.terms(); ++turn) compute(round);
     }
-    if (!in_flight_.empty()) compute_oldest();
     transfers_.finish();
   }
 
  private:
-  std::vector<Round> rounds_of(Rank member) const {
-    std::vector<Round> rounds;
-    const std::uint64_t first = geometry_.first_term(member, context_.deal);
-    for (BlockRange group : geometry_.groups(member, context_.deal)) {
-      for (std::uint64_t i = 0; i < geometry_.terms(); ++i) {
-        rounds.push_back({group, (first + i) % geometry_.terms()});
-      }
-    }
-    return rounds;
-  }
+  // An operand block that has been asked for, or is this member's own.
+  struct Requested {
+    Piece received;
+    const Piece* piece = nullptr;  // Once it is here.
+  };
 
-  // Calls visit(operand, block, its owner) in the order that both ends of a link follow.
-  template <typename Visit>
-  void for_each_operand_block(const Round& round, Visit visit) const {
-    const auto visit_all = [&](ValueId operand, const std::vector<std::uint64_t>& blocks) {
-      const std::uint64_t count = volume(context_.program.values[operand].block_modes);
-      for (std::uint64_t block : blocks) {
-        visit(operand, block, context_.deal.owner(block, count));
-      }
-    };
-    visit_all(multiply_.left, geometry_.left_blocks(round.group, round.term));
-    visit_all(multiply_.right, geometry_.right_blocks(round.group, round.term));
-  }
+  // The next block to ask for.
+  struct Cursor {
+    std::size_t round = 0;
+    std::uint64_t turn = 0;
+    std::size_t need = 0;
+  };
 
+  Share& share(Side side) { return context_.values.share(geometry_.value(side)); }
+
+  // Both ends of a link follow the order of the receiver's rounds and needs.
   void send_operands(Rank member) {
-    for (const Round& round : rounds_of(member)) {
-      for_each_operand_block(round, [&](ValueId operand, std::uint64_t block, Rank owner) {
-        if (owner != context_.rank) return;
-        Transport::Buffers buffers;
-        append_piece(buffers, context_.values.share(operand).block(block).front());
-        transfers_.send(member, std::move(buffers));
-      });
+    for (BlockRange group : geometry_.groups(member, context_.deal)) {
+      const Round round = geometry_.round(group);
+      for (std::uint64_t turn = 0; turn < geometry_.terms(); ++turn) {
+        send_round(member, round, geometry_.term(member, context_.deal, turn));
+      }
     }
   }
 
-  void request(const Round& round) {
-    Panels& panels = in_flight_.emplace_back(Panels{round});
-    for_each_operand_block(round, [&](ValueId operand, std::uint64_t block, Rank owner) {
-      if (owner == context_.rank) return;
-      Values& values = context_.values;
-      Piece& piece = panels.blocks[{operand, block}];
-      piece.elements = values.pool().allocate(values.share(operand).piece_elements);
+  void send_round(Rank member, const Round& round, std::uint64_t term) {
+    for (const Round::Need& need : round.needs) {
+      const std::uint64_t block = need.block + geometry_.shift(need.side, term);
+      if (!share(need.side).blocks.contains(block)) continue;
       Transport::Buffers buffers;
-      append_piece(buffers, piece);
-      ++panels.missing;
-      transfers_.receive(owner, std::move(buffers), [&panels] { --panels.missing; });
-    });
+      append_piece(buffers, share(need.side).block(block).front());
+      transfers_.send(member, std::move(buffers));
+    }
   }
 
-  void compute_oldest() {
-    Panels& panels = in_flight_.front();
-    while (panels.missing > 0) transfers_.wait();
-    const auto [group, term] = panels.round;
-    for (std::uint64_t block = group.begin; block < group.end; ++block) {
-      add_block_product(operand_block(panels, multiply_.left, geometry_.left_block(block, term)),
-                        operand_block(panels, multiply_.right, geometry_.right_block(block, term)),
-                        result_.block(block).front());
+  void request_while_there_is_room() {
+    while (next_.round < rounds_.size() && try_request()) {
+      if (++next_.need < rounds_[next_.round].needs.size()) continue;
+      next_.need = 0;
+      if (++next_.turn == geometry_.terms()) next_ = {.round = next_.round + 1};
+    }
+  }
+
+  // A round needs at most two blocks for each of the result's.
+  bool try_request() {
+    if (requested_.size() >= 2 * result_.blocks.size() + kMostBlocksAhead) return false;
+    const Round::Need& need = rounds_[next_.round].needs[next_.need];
+    const std::uint64_t term = geometry_.term(context_.rank, context_.deal, next_.turn);
+    const std::uint64_t block = need.block + geometry_.shift(need.side, term);
+    if (Share& own = share(need.side); own.blocks.contains(block)) {
+      requested_.push_back({.piece = &own.block(block).front()});
+      return true;
+    }
+
+    Pool& pool = context_.values.pool();
+    if (pool.free_elements() < geometry_.block_elements(need.side)) return false;
+    Requested& entry = requested_.emplace_back();
+    entry.received.elements = pool.allocate(share(need.side).piece_elements);
+    Transport::Buffers buffers;
+    append_piece(buffers, entry.received);
+    transfers_.receive(context_.deal.owner(block, geometry_.blocks(need.side)), std::move(buffers),
+                       [&entry] { entry.piece = &entry.received; });
+    return true;
+  }
+
+  // The round's needs are the first of `requested_`.
+  void compute(const Round& round) {
+    for (std::size_t i = 0; i < round.products.size(); ++i) {
+      const Round::Product& product = round.products[i];
+      add_block_product(await(product.left), await(product.right),
+                        result_.block(product.result_block).front());
+      for (std::size_t place : {product.left, product.right}) {
+        if (round.needs[place].last_product == i) requested_[place] = {};
+      }
+      request_while_there_is_room();
       context_.supervisor.check_alive();
     }
-    in_flight_.pop_front();
+    for (std::size_t i = 0; i < round.needs.size(); ++i) requested_.pop_front();
+    request_while_there_is_room();
   }
 
-  const Piece& operand_block(const Panels& panels, ValueId operand, std::uint64_t block) {
-    Share& share = context_.values.share(operand);
-    return share.blocks.contains(block) ? share.block(block).front()
-                                        : panels.blocks.at({operand, block});
+  const Piece& await(std::size_t place) {
+    HARROW_CHECK(place < requested_.size());
+    while (!requested_[place].piece) transfers_.wait();
+    return *requested_[place].piece;
   }
 
   void add_block_product(const Piece& left, const Piece& right, Piece& sum) {
@@ -130,10 +142,11 @@ class Summa {
   }
 
   Context& context_;
-  const Multiply& multiply_;
   const MultiplyGeometry geometry_;
   Share& result_;
-  std::deque<Panels> in_flight_;
+  std::vector<Round> rounds_;  // By group. Each is done once for every term.
+  Cursor next_;
+  std::deque<Requested> requested_;
   Transfers transfers_;
 };
 

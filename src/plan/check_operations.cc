@@ -138,6 +138,8 @@ class Walk {
     const Value& right = use(multiply.right);
     const Value& result = make(multiply.result);
     require(multiply.blocks_per_group >= 1, "a multiply has empty groups");
+    require(multiply.window_elements <= volume(all_modes(left)) + volume(all_modes(right)),
+            "a multiply's window is larger than its operands");
     const Modes block_modes =
         followed_by(followed_by(left.block_modes, right.block_modes), result.block_modes);
     for (const Value* value : {&left, &right, &result}) {

@@ -1,8 +1,9 @@
 #include "plan/cost_model.h"
 
 #include <algorithm>
+#include <set>
 
-#include "plan/geometry.h"
+#include "plan/multiply_geometry.h"
 #include "plan/tunables.h"
 
 namespace harrow {
@@ -13,19 +14,51 @@ constexpr Rank kSampledMembers = 4;
 // Evenly spaced terms of a multiply that stand for all.
 constexpr std::uint64_t kSampledTerms = 32;
 
-// How many blocks come from other members over all terms. A term needs those of the first term,
-// `needed`, moved along by `shift(term)`.
-template <typename Shift>
-double count_received(const std::vector<std::uint64_t>& needed, BlockRange own, std::uint64_t terms,
-                      Shift shift) {
-  const std::uint64_t samples = std::min(terms, kSampledTerms);
-  double received = 0;
-  for (std::uint64_t sample = 0; sample < samples; ++sample) {
-    const std::uint64_t by = shift(sample * terms / samples);
-    received +=
-        std::ranges::count_if(needed, [&](auto block) { return !own.contains(block + by); });
+struct Traffic {
+  double elements = 0;
+  double messages = 0;
+};
+
+// Adds what a member receives for a group over all terms, `times` over.
+void add_received(const MultiplyGeometry& geometry, const Deal& deal, Rank member, BlockRange group,
+                  double times, Traffic& traffic) {
+  if (times == 0) return;
+  const std::uint64_t samples = std::min(geometry.terms(), kSampledTerms);
+  const Round round = geometry.round(group);
+  for (Side side : {Side::kLeft, Side::kRight}) {
+    const BlockRange own = deal.owned(member, geometry.blocks(side));
+    double blocks = 0;
+    for (std::uint64_t sample = 0; sample < samples; ++sample) {
+      const std::uint64_t shift = geometry.shift(side, sample * geometry.terms() / samples);
+      blocks += std::ranges::count_if(round.needs, [&](const Round::Need& need) {
+        return need.side == side && !own.contains(need.block + shift);
+      });
+    }
+    blocks *= times * geometry.terms() / samples;
+    traffic.elements += blocks * geometry.block_elements(side);
+    traffic.messages += blocks;
   }
-  return received * terms / samples;
+}
+
+// How many owners a member's first window asks at once.
+double count_owners_asked(const MultiplyGeometry& geometry, const Deal& deal, Rank member,
+                          std::uint64_t window) {
+  const std::vector<BlockRange> groups = geometry.groups(member, deal);
+  if (groups.empty()) return 0;
+  const Round round = geometry.round(groups.front());
+  std::set<Rank> owners;
+  std::uint64_t asked = 0;
+  for (std::uint64_t turn = 0; turn < std::min(geometry.terms(), kSampledTerms); ++turn) {
+    const std::uint64_t term = geometry.term(member, deal, turn);
+    for (const auto& [side, block, last_product] : round.needs) {
+      const Rank owner = deal.owner(block + geometry.shift(side, term), geometry.blocks(side));
+      if (owner == member) continue;
+      asked += geometry.block_elements(side);
+      if (asked > window) return owners.size();
+      owners.insert(owner);
+    }
+  }
+  return owners.size();
 }
 
 double block_seconds(const Program& program, const Load& load, const GangRates& rates) {
@@ -52,13 +85,9 @@ const Modes& worked_blocks(const Program& program, const Operation& operation) {
 }  // namespace
 
 double weighted_multiply_adds(const ProductShape& shape) {
-  double work = shape.batch;
-  double slowdown = 1;
-  for (double extent : {shape.rows, shape.inner, shape.columns}) {
-    work *= extent;
-    slowdown += kProductRampExtent / extent;
-  }
-  return work * slowdown;
+  const double work = static_cast<double>(shape.batch) * shape.rows * shape.inner * shape.columns;
+  return work *
+         (1 + kRampRows / shape.rows + kRampInner / shape.inner + kRampColumns / shape.columns);
 }
 
 CostModel::CostModel(const Program& program, const ClusterProfile& profile) : program_(program) {
@@ -112,32 +141,23 @@ Cost CostModel::cost_of(const Multiply& multiply, const GangRates& rates) const 
   const Deal deal(gang_size);
   const Rank samples = std::min(gang_size, kSampledMembers);
   const std::uint64_t blocks = volume(program_.values[multiply.result].block_modes);
-  double elements = 0, messages = 0;
-  const auto add_groups = [&](Rank member, BlockRange group, std::uint64_t count) {
-    if (count == 0) return;
-    const auto add_operand = [&](ValueId id, const std::vector<std::uint64_t>& needed, auto shift) {
-      const Value& operand = program_.values[id];
-      const BlockRange own = deal.owned(member, volume(operand.block_modes));
-      const double received = count * count_received(needed, own, geometry.terms(), shift);
-      elements += received * volume(operand.modes) / samples;
-      messages += received / samples;
-    };
-    add_operand(multiply.left, geometry.left_blocks(group, 0),
-                [&](std::uint64_t term) { return geometry.left_block(0, term); });
-    add_operand(multiply.right, geometry.right_blocks(group, 0),
-                [&](std::uint64_t term) { return geometry.right_block(0, term); });
-  };
+  Traffic mean;
+  double owners = 0;
   for (Rank sample = 0; sample < samples; ++sample) {
     const Rank member = (2 * sample + 1) * gang_size / (2 * samples);
     const BlockRange owned = deal.owned(member, blocks);
     // Its first group stands for all the full ones.
     const std::uint64_t full = multiply.blocks_per_group;
-    add_groups(member, {owned.begin, owned.begin + full}, owned.size() / full);
-    add_groups(member, {owned.end - owned.size() % full, owned.end}, 1);
+    const double full_groups = owned.size() / full;
+    add_received(geometry, deal, member, {owned.begin, owned.begin + full}, full_groups / samples,
+                 mean);
+    add_received(geometry, deal, member, {owned.end - owned.size() % full, owned.end},
+                 1.0 / samples, mean);
+    owners += count_owners_asked(geometry, deal, member, multiply.window_elements) / samples;
   }
-  return {.time = Seconds(rates.replicated_turns() *
-                          rates.network(elements, messages, kLinksBusyInMultiply)),
-          .bytes_sent = gang_size * elements * sizeof(Complex)};
+  const double seconds = rates.network(mean.elements, mean.messages, kBusyShareOfOwners * owners);
+  return {.time = Seconds(rates.replicated_turns() * seconds),
+          .bytes_sent = gang_size * mean.elements * sizeof(Complex)};
 }
 
 Seconds predict(const Plan& plan, const ClusterProfile& profile, Rank gang_size) {

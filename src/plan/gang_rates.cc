@@ -90,7 +90,7 @@ double GangRates::exchange(std::span<const Mode> from, std::span<const Mode> to,
       to.empty() ? share : share * std::min<double>(pieces_per_block, gang_size_);
   const double per_block =
       pieces_per_block * kPieceTime.count() +
-      network(share * elements / blocks, messages, std::max(messages, kLinksBusyInMultiply));
+      network(share * elements / blocks, messages, std::max(messages, kLeastBusyLinks));
   return turns(blocks) * per_block + (share > 0 ? kExchangeLatency.count() : 0);
 }
 

@@ -7,7 +7,6 @@
 
 #include "plan/deal.h"
 #include "plan/program.h"
-#include "tensor/matrix_product.h"
 #include "tensor/run.h"
 
 namespace harrow {
@@ -52,47 +51,5 @@ ExchangeShape exchange_shape(const Program& program, const Phase& phase);
 
 // The run that each block of the phase goes through. Its output parts are the pieces.
 RunShape run_shape(const Program& program, const Phase& phase);
-
-// Who multiplies what in a fat step.
-class MultiplyGeometry {
- public:
-  MultiplyGeometry(const Program& program, const Multiply& multiply);
-
-  // Of one product of two blocks.
-  const ProductShape& product() const { return product_; }
-
-  // Each result block is the sum of this many products.
-  std::uint64_t terms() const { return terms_; }
-  std::uint64_t left_block(std::uint64_t result_block, std::uint64_t term) const;
-  std::uint64_t right_block(std::uint64_t result_block, std::uint64_t term) const;
-
-  // Where a member starts going round the terms. As in Cannon's algorithm, the members of a row or
-  // a column of the grid start at different owners.
-  std::uint64_t first_term(Rank rank, const Deal& deal) const;
-
-  // A member's result blocks, cut into the groups that it works on at once.
-  std::vector<BlockRange> groups(Rank rank, const Deal& deal) const;
-
-  // The distinct operand blocks of one round, ascending. Their number does not depend on the term.
-  std::vector<std::uint64_t> left_blocks(BlockRange group, std::uint64_t term) const;
-  std::vector<std::uint64_t> right_blocks(BlockRange group, std::uint64_t term) const;
-
- private:
-  struct Operand {
-    Projection from_result;
-    Projection from_term;
-    Projection to_term;
-    std::uint64_t block_count = 1;
-
-    std::vector<std::uint64_t> blocks(BlockRange group, std::uint64_t term) const;
-  };
-
-  ProductShape product_;
-  std::uint64_t terms_ = 1;
-  std::uint64_t result_blocks_ = 1;
-  std::uint64_t blocks_per_group_ = 1;
-  Operand left_;
-  Operand right_;
-};
 
 }  // namespace harrow

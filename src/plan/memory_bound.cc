@@ -5,7 +5,9 @@
 #include "base/pool.h"
 #include "plan/geometry.h"
 #include "plan/liveness.h"
+#include "plan/multiply_geometry.h"
 #include "plan/tunables.h"
+#include "tensor/simd/product.h"
 
 namespace harrow {
 namespace {
@@ -99,16 +101,22 @@ class BlockedMemory {
     const Modes& grid = program_.values[multiply.result].block_modes;
     const std::uint64_t group =
         std::min<std::uint64_t>(multiply.blocks_per_group, most_blocks(grid));
-    Holding worked = share(multiply.result), rounds;
+    const auto panel = [&](ValueId operand) {
+      return Panel{most_operand_blocks(grid, program_.values[operand].block_modes, group),
+                   block(operand).elements};
+    };
+    const std::uint64_t least = least_window(panel(multiply.left), panel(multiply.right));
+    Holding window{std::max(least, multiply.window_elements),
+                   kRecordsPerProduct * most_blocks(grid) + kRecordsPerSend * kMostBlocksAhead};
+    Holding worked = share(multiply.result);
     for (ValueId operand : {multiply.left, multiply.right}) {
       const Modes& block_modes = program_.values[operand].block_modes;
       worked = worked + consumed(operand);
-      rounds = rounds + block(operand) * (2 * most_operand_blocks(grid, block_modes, group));
       // All sends are posted at once: each block, to at most every result block that needs it.
       const std::uint64_t users = volume(without(grid, block_modes));
-      rounds.pieces += kRecordsPerSend * most_blocks(block_modes) * users;
+      window.pieces += kRecordsPerSend * most_blocks(block_modes) * users;
     }
-    return {.worked = worked, .in_transit = rounds};
+    return {.worked = worked, .in_transit = window};
   }
 
   const Program& program_;
@@ -148,7 +156,7 @@ MemoryBound bound_memory(const Program& program, Portion portion) {
   MemoryBound bound{.replicated = program.replicated_elements * sizeof(Complex),
                     .workspace = program.workspace_elements * sizeof(Complex),
                     .plan = plan_bytes(program),
-                    .blas = has_multiply(program) ? program.threads * kBlasBytesPerThread : 0,
+                    .packing = has_multiply(program) ? program.threads * kPackingBytesPerThread : 0,
                     .process = fixed_overhead(program.threads)};
   if (!program.sliced.empty()) bound.process += kKeptRunTableBytes;
   BlockedMemory(program, portion).walk([&](std::size_t number, const Holdings& holdings) {
@@ -187,19 +195,6 @@ std::uint64_t needed_workspace(const Program& program) {
     elements = std::max(elements, needed);
   }
   return round_up(elements, Pool::kGrain);
-}
-
-// Cut the result's block modes anywhere. The group meets few choices of the leading ones, and for
-// each it needs at most every choice of the operand's modes among the trailing ones.
-std::uint64_t most_operand_blocks(const Modes& result_block_modes, const Modes& operand,
-                                  std::uint64_t group) {
-  std::uint64_t most = group, trailing = 1, choices = 1;
-  for (auto mode = result_block_modes.rbegin(); mode != result_block_modes.rend(); ++mode) {
-    trailing *= mode->size;
-    if (contains(operand, *mode)) choices *= mode->size;
-    most = std::min(most, (divide_up(group - 1, trailing) + 1) * choices);
-  }
-  return std::min(most, choices);
 }
 
 Bytes gang_allowance(Bytes cap) {

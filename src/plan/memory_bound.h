@@ -19,11 +19,11 @@ namespace harrow {
 //   Phase     max(n(phase) * max(in, out), n(result) * block of result) + window
 //             where `in` and `out` are a block before and after the run. The window is `out` when
 //             there is an exchange, else 0. Gathering needs n(phase) * max(in, out).
-//   Multiply  all three values, and the operand blocks of two rounds
+//   Multiply  all three values, and its window, but no less than a round needs at once
 struct BlockedBytes {
   Bytes worked = 0;      // The operation's own input and result.
   Bytes waiting = 0;     // Values that later operations use.
-  Bytes in_transit = 0;  // An exchange's window, or a multiply's rounds.
+  Bytes in_transit = 0;  // An exchange's window, or a multiply's.
 
   Bytes total() const { return worked + waiting + in_transit; }
 };
@@ -38,12 +38,12 @@ struct MemoryBound {
   // Outside the pool.
   Bytes plan = 0;
   Bytes piece_records = 0;
-  Bytes blas = 0;
+  Bytes packing = 0;  // Of matrix products.
   Bytes process = 0;  // Threads, the node's other duties, tables and checkpoint buffers.
 
   std::uint64_t allocated_elements() const { return blocked.total() / sizeof(Complex); }
   Bytes pool() const { return blocked.total() + replicated + workspace; }
-  Bytes total() const { return pool() + plan + piece_records + blas + process; }
+  Bytes total() const { return pool() + plan + piece_records + packing + process; }
 };
 
 // Of one member. Its total never shrinks as the portion grows.
@@ -62,10 +62,6 @@ Bytes fixed_overhead(unsigned threads);
 
 // The least workspace that serves a program on its `threads`.
 std::uint64_t needed_workspace(const Program& program);
-
-// At most so many blocks of `operand` go into one round for any `group` consecutive result blocks.
-std::uint64_t most_operand_blocks(const Modes& result_block_modes, const Modes& operand,
-                                  std::uint64_t group);
 
 // The part of a node's cap that a gang may use. The rest is for planning and uploads meanwhile.
 Bytes gang_allowance(Bytes cap);

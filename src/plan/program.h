@@ -76,8 +76,10 @@ struct Multiply {
   ValueId right = 0;
   ValueId result = 0;
   // A member works on this many of its consecutive result blocks at once. A *round* is such a group
-  // with one choice of the summed block modes; two rounds' operand blocks are in memory at a time.
+  // with one choice of the summed block modes.
   std::uint32_t blocks_per_group = 1;
+  // Memory for operand blocks that are asked for ahead. A round gets what it needs in any case.
+  std::uint64_t window_elements = 0;
 };
 
 struct Operation {

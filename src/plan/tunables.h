@@ -23,6 +23,10 @@ inline constexpr Bytes kThreadBytes = 64 * KiB;
 inline constexpr Bytes kPieceRecordBytes = 128;
 // A send that waits for its receive takes as much as so many of those.
 inline constexpr std::uint64_t kRecordsPerSend = 2;
+// A multiply asks for at most so many operand blocks beyond those of its round, however small.
+inline constexpr std::uint64_t kMostBlocksAhead = 256;
+// A multiply's records of one result block, its product and its two needs are as much as so many.
+inline constexpr std::uint64_t kRecordsPerProduct = 8;
 
 // After a failure, a job has this long to complete a step from its checkpoint (promise 4).
 inline constexpr Seconds kPromisedResumeTime{60};
@@ -43,9 +47,12 @@ inline constexpr Seconds kRunStepTime{0.2e-6};
 inline constexpr Seconds kFormingTimePerMember{2e-3};
 // From the first loan to the result in the ledger, besides the gang's own time.
 inline constexpr Seconds kJobTime{0.2};
-// The peers that a member awaits at once in a multiply, as GangStatus::waits shows them.
-inline constexpr double kLinksBusyInMultiply = 1.6;
-// A multiply's block product runs at e / (e + this) of zgemm's speed for each of its extents e.
-inline constexpr double kProductRampExtent = 8;
+// The peers that a member awaits at once, as GangStatus::waits shows them: in an exchange at least
+// so many, and in a multiply this share of the owners that its window asks.
+inline constexpr double kLeastBusyLinks = 1.6, kBusyShareOfOwners = 0.8;
+// A block product packs its right operand, reads and writes its sum, and packs its left operand,
+// which cost as much as so many more rows, inner steps and columns. From
+// tensor_matrix_product_perf.
+inline constexpr double kRampRows = 12, kRampInner = 5, kRampColumns = 2;
 
 }  // namespace harrow

@@ -165,8 +165,8 @@ class Builder {
                             std::pair(excess(right.node), tree_[right.node].leaves);
     expansion_.push_back(left_first ? left : right);
     expansion_.push_back(left_first ? right : left);
-    expansion_.push_back(
-        Operation{Multiply{left.value, right.value, result, grid.blocks_per_group}, 1});
+    expansion_.push_back(Operation{
+        Multiply{left.value, right.value, result, grid.blocks_per_group, grid.window_elements}, 1});
   }
 
   // Memory that a subtree needs only while it is computed. The one with more should go first.

@@ -5,7 +5,7 @@
 
 #include "plan/geometry.h"
 #include "plan/layout/tunables.h"
-#include "plan/memory_bound.h"
+#include "plan/multiply_geometry.h"
 
 namespace harrow::layout {
 namespace {
@@ -31,7 +31,8 @@ class GridSearch {
             .right = {.block_modes = block_modes_of(right_), .modes = block(inner_, columns_)},
             .result = {.block_modes = grid_, .modes = block(rows_, columns_)},
             .split = split_,
-            .blocks_per_group = largest_group()};
+            .blocks_per_group = largest_group(),
+            .window_elements = window()};
   }
 
  private:
@@ -71,7 +72,8 @@ class GridSearch {
     return mode;
   }
 
-  Modes& longer_side() { return elements_of(rows_) >= elements_of(columns_) ? rows_ : columns_; }
+  // A tie leaves more rows than columns, since a product packs its right operand's whole block.
+  Modes& longer_side() { return elements_of(rows_) > elements_of(columns_) ? rows_ : columns_; }
 
   bool worth_splitting() {
     if (inner_.empty() || elements_of(grid_) >= std::max(2.0, limits_.blocks)) return false;
@@ -111,7 +113,7 @@ class GridSearch {
 
     // Each operand block should reach a member once, for all of its result blocks.
     const std::uint64_t share = divide_up(volume(grid_), gang_size_) + 1;
-    while (!inner_.empty() && !panels_fit(share)) {
+    while (!inner_.empty() && !round_fits(share)) {
       const double factor = std::ranges::min(inner_, {}, &Mode::size).size;
       if (elements_of(inner_) / factor < kThinInnerExtent) break;
       summed_.push_back(cut(inner_));
@@ -132,15 +134,19 @@ class GridSearch {
     const auto groups =
         std::views::iota(2u, std::uint32_t(std::min(elements_of(grid_), kMostGroupBlocks)) + 1);
     return 1 +
-           (std::ranges::partition_point(groups, [&](auto group) { return panels_fit(group); }) -
+           (std::ranges::partition_point(groups, [&](auto group) { return round_fits(group); }) -
             groups.begin());
   }
 
-  bool panels_fit(std::uint64_t group) const {
-    const double round =
-        most_operand_blocks(grid_, left_, group) * block_elements(rows_, inner_) +
-        most_operand_blocks(grid_, right_, group) * block_elements(inner_, columns_);
-    return 2 * round <= limits_.panels;
+  std::uint64_t window() const {
+    if (gang_size_ == 1) return 0;
+    return std::min(limits_.window, elements_of(left_) + elements_of(right_));
+  }
+
+  bool round_fits(std::uint64_t group) const {
+    const Panel left{most_operand_blocks(grid_, left_, group), volume(block(rows_, inner_))};
+    const Panel right{most_operand_blocks(grid_, right_, group), volume(block(inner_, columns_))};
+    return least_window(left, right) <= limits_.window;
   }
 
   const Modes& left_;

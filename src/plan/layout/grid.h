@@ -16,6 +16,7 @@ struct Grid {
   Value result;
   Modes split;  // Inner block modes that stay on the result, for the next phase to sum.
   std::uint32_t blocks_per_group = 1;
+  std::uint64_t window_elements = 0;
 };
 
 // Both children of `step` have at least one mode. The main child is the left one.

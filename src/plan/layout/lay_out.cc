@@ -116,7 +116,7 @@ class Search {
                   .whole = gang_size_ == 1 || forced() ? block : kWholeShareOfBlock * block,
                   .small_block = std::min(block, kSmallBlockElements),
                   .operand = std::min(kOperandBlocks * block, std::max(block, pool_ / 4)),
-                  .panels = kMostPanelBlocks * block,
+                  .window = kWindowBlocks * block,
                   .pieces = widest_ / kSmallPieceElements,
                   .spare = std::min(widest_, spare()),
                   .kept = kept};
@@ -147,19 +147,29 @@ class Search {
     }
   }
 
-  // A multiply can trade memory for traffic: by smaller panels, or by copies of its result.
-  bool try_multiplies(const Limits& limits) {
+  // A multiply can trade memory for time: by copies of its result, and by the size of its window.
+  bool try_multiplies(Limits limits) {
     if (hurried()) return false;
     Program program = build(limits);
     bool improved = try_program(program, limits);
     if (!has_multiply(program) || gang_size_ == 1 || hurried()) return improved;
     program = {};
-    for (Limits thin = limits; (thin.panels /= 2) >= kLeastPanelBlocks * limits.block;) {
+    improved |= try_windows(limits);
+    while ((limits.spare *= 2) <= std::min(spare(), widest_ * std::cbrt(gang_size_))) {
+      improved |= try_program(build(limits), limits);
+      improved |= try_windows(limits);
+    }
+    return improved;
+  }
+
+  bool try_windows(const Limits& limits) {
+    bool improved = false;
+    for (Limits thin = limits; (thin.window /= 2) >= kLeastWindowBlocks * limits.block;) {
       improved |= try_program(build(thin), thin);
     }
-    for (Limits copied = limits;
-         (copied.spare *= 2) <= std::min(spare(), widest_ * std::cbrt(gang_size_));) {
-      improved |= try_program(build(copied), copied);
+    for (Limits wide = limits; (wide.window *= 2) <= kMostWindowBlocks * limits.block;) {
+      if (!try_program(build(wide), wide)) break;
+      improved = true;
     }
     return improved;
   }

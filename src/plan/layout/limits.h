@@ -10,7 +10,7 @@ struct Limits {
   double whole = 0;        // The same for a running tensor that is replicated.
   double small_block = 0;  // Blocks are not cut below this for parallelism alone.
   double operand = 0;      // A step whose smaller side exceeds this is a multiply.
-  double panels = 0;       // Of two rounds of a multiply's operand blocks.
+  double window = 0;       // Of the operand blocks that a multiply receives at once.
   double blocks = 1;       // So many keep the gang evenly busy.
   double pieces = 0;       // In one exchange, over the whole gang.
   double spare = 0;        // Over the whole gang: memory that may be spent to save traffic.

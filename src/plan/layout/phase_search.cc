@@ -89,6 +89,7 @@ class PhaseSearch {
     tried_.clear();
     try_phase({}, place_);
     if (!previous.empty()) try_phase(previous, place_);
+    if (ends_.finish && !ends_.finish->empty()) try_finishing_in_place();
 
     const std::vector<LiveMode> spectators = find_spectators();
     const std::uint32_t farthest = farthest_end(spectators);
@@ -124,11 +125,15 @@ class PhaseSearch {
     return std::max({widest / limits_.block, for_balance, widest > limits_.whole ? 2.0 : 1.0});
   }
 
+  bool replicated() const {
+    const bool blocked_start = place_ == 0 && sizes_[0] > limits_.operand;
+    return way_->last.block_modes.empty() && !blocked_start;
+  }
+
   // A replicated tensor can also be cut along the modes that its next operand brings.
   std::vector<LiveMode> find_spectators() const {
     std::vector<LiveMode> spectators = cursor_.live();
-    const bool blocked_start = place_ == 0 && sizes_[0] > limits_.operand;
-    if (way_->last.block_modes.empty() && !blocked_start) {
+    if (replicated()) {
       for (Mode mode : stem_.steps[place_].added) spectators.push_back(cursor_.lifetime(mode));
       std::ranges::stable_sort(spectators, std::greater(), &LiveMode::until);
     }
@@ -173,6 +178,43 @@ class PhaseSearch {
         offer(known, {seconds, {place_, end, Modes(modes.begin(), modes.end())}, way_},
               limits_.ways);
       }
+    }
+  }
+
+  // The rest of the stem in one phase with the block modes that its user wants, which saves the
+  // last exchange. A replicated tensor need not have them yet: each block then repeats the steps
+  // that come before them, which is cheap where small factors make a large product.
+  void try_finishing_in_place() {
+    if (horizon_ < stem_.steps.size()) return;
+    const Modes& finish = *ends_.finish;
+    Modes absent = finish;
+    for (const LiveMode& live : cursor_.live()) std::erase(absent, live.mode);
+    if (!absent.empty() && !replicated()) return;
+
+    const double blocks = elements_of(finish);
+    const auto block_at = [&](std::size_t place) {
+      return sizes_[place] * elements_of(absent) / blocks;
+    };
+    const double first = block_at(place_);
+    double widest = first, work = 0;
+    for (std::size_t i = place_; i < horizon_; ++i) {
+      work += block_at(i) * elements_of(without(stem_.steps[i].added, finish));
+      absent = without(absent, stem_.steps[i].added);
+      widest = std::max(widest, block_at(i + 1));
+    }
+    const double last = block_at(horizon_);
+    // Summing copies of a multiply's result may widen a block, or it would cost an exchange more.
+    const bool sums_copies = stem_.steps[place_].operand == kNoNode;
+    const double copies = sums_copies ? elements_of(stem_.steps[place_].summed) : 1;
+    if (widest > std::max(limits_.block, last) * copies) return;
+
+    const double per_block = rates_.arithmetic(work) + rates_.memory(first + last) +
+                             rates_.run_overhead(horizon_ - place_);
+    const double seconds = way_->seconds + moving(way_->last.block_modes, finish, sizes_[place_]) +
+                           kOperationTime.count() + rates_.turns(blocks) * per_block;
+    Ways& known = ways_[horizon_];
+    if (known.size() < limits_.ways || seconds < known.back()->seconds) {
+      offer(known, {seconds, {place_, horizon_, finish}, way_}, limits_.ways);
     }
   }
 

@@ -52,7 +52,8 @@ void add_delivery(std::vector<Segment>& segments, const Demand& demand, const Li
   add_hops(segments, demand.block_modes, limits);
   const Segment& last = segments.back();
   const bool exact = demand.kind == Demand::Kind::kExact;
-  if (last.block_modes.empty() || (exact && last.block_modes != demand.block_modes)) {
+  const bool in_pieces = !without(last.block_modes, demand.block_modes).empty();
+  if (last.block_modes.empty() || (exact && in_pieces)) {
     segments.push_back({last.end, last.end, demand.block_modes});
   }
 }

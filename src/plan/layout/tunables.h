@@ -42,10 +42,10 @@ inline constexpr double kUncutPieceElements = 1024, kLeastCutElements = 256;
 // A replicated operand may be this many blocks large. Beyond it, each block would read more of the
 // operand than of itself by too much, and a multiply is better.
 inline constexpr double kOperandBlocks = 4;
-// Two rounds of a multiply's operand blocks may take at most, and at least, so many blocks.
-inline constexpr double kMostPanelBlocks = 8, kLeastPanelBlocks = 2;
+// A multiply's window takes so many blocks at first. Then it is halved or doubled, within these.
+inline constexpr double kWindowBlocks = 8, kLeastWindowBlocks = 2, kMostWindowBlocks = 32;
 // Copies of a multiply's result, which save traffic, may take this share of the gang's memory.
-inline constexpr double kSpareShareOfMemory = 0.25;
+inline constexpr double kSpareShareOfMemory = 0.5;
 // Each round lists the operand blocks of its group, so a group has no more result blocks than this.
 inline constexpr double kMostGroupBlocks = 1024;
 // zgemm falls off below about this inner extent.

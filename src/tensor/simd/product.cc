@@ -49,7 +49,8 @@ void multiply_panel(const MatrixProduct& product, const Panel& panel, Packed& pa
   }
 }
 
-// A single column would leave all lanes but one idle, so there the lanes run along the inner extent.
+// A single column would leave all lanes but one idle, so there the lanes run along the inner
+// extent.
 Complex dot(const Complex* left, const Complex* right, std::size_t count) {
   Vector real = hn::Zero(kTag), imaginary = hn::Zero(kTag);
   for (std::size_t k = 0; k < count; k += kWidth) {
