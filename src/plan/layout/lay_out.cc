@@ -64,6 +64,7 @@ class Search {
     }
     try_gangs();
     if (!best_) return {.shortfall = shortfall_};
+    reshape_for_multiplies();
     if (gang_size_ > 1 && !hurried()) {
       Limits thorough = best_->limits;
       thorough.ways = kThoroughWays;
@@ -93,6 +94,27 @@ class Search {
     if (best_) return;
     closest_.reset();
     try_gang(for_memory);
+  }
+
+  // A multiply needs more nodes than its tensors first suggest, and its grid should be chosen for
+  // the gang that will run it, and for that gang's memory.
+  void reshape_for_multiplies() {
+    if (best_->min_nodes <= gang_size_ || hurried()) return;
+    Candidate first = *best_;
+    const Rank first_size = gang_size_;
+    {
+      const Program program = build(first.limits);
+      if (!has_multiply(program)) return;
+      const CostModel model(program, profile_);
+      gang_size_ = best_gang_size(model, profile_, first.min_nodes, table_.slices());
+      first.score = score(program, first.min_nodes);
+    }
+    best_.reset();
+    closest_.reset();
+    try_gang(gang_size_);
+    if (best_ && best_->score < first.score) return;
+    best_ = first;
+    gang_size_ = first_size;
   }
 
   // Keeps fewer slice-invariant values only if they would make the gang larger.
