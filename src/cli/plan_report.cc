@@ -40,7 +40,7 @@ std::vector<Cause> causes_beside(const Plan& plan, const ClusterProfile& profile
   return {
       {"planning_reserve", "of the cap, held back for planning other jobs", reserve},
       {"kernel_sockets", "at most in the kernel's socket buffers, outside the cap",
-       gang_socket_bytes(plan.gang_size)},
+       gang_socket_bytes(plan.gang_size, profile.memory.value_or(0))},
   };
 }
 

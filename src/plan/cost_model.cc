@@ -142,7 +142,6 @@ Cost CostModel::cost_of(const Multiply& multiply, const GangRates& rates) const 
   const Rank samples = std::min(gang_size, kSampledMembers);
   const std::uint64_t blocks = volume(program_.values[multiply.result].block_modes);
   Traffic mean;
-  double owners = 0;
   for (Rank sample = 0; sample < samples; ++sample) {
     const Rank member = (2 * sample + 1) * gang_size / (2 * samples);
     const BlockRange owned = deal.owned(member, blocks);
@@ -153,8 +152,8 @@ Cost CostModel::cost_of(const Multiply& multiply, const GangRates& rates) const 
                  mean);
     add_received(geometry, deal, member, {owned.end - owned.size() % full, owned.end},
                  1.0 / samples, mean);
-    owners += count_owners_asked(geometry, deal, member, multiply.window_elements) / samples;
   }
+  const double owners = count_owners_asked(geometry, deal, gang_size / 2, multiply.window_elements);
   const double seconds = rates.network(mean.elements, mean.messages, kBusyShareOfOwners * owners);
   return {.time = Seconds(rates.replicated_turns() * seconds),
           .bytes_sent = gang_size * mean.elements * sizeof(Complex)};

@@ -1,12 +1,29 @@
 #include "plan/multiply_geometry.h"
 
 #include <algorithm>
-#include <map>
-#include <set>
 
 #include "plan/liveness.h"
 
 namespace harrow {
+namespace {
+
+// The blocks of one operand that a group uses for term 0.
+struct Uses {
+  Uses(const Projection& from_result, BlockRange group) : places(group.size()) {
+    for (std::uint64_t i = 0; i < group.size(); ++i) places[i] = from_result(group.begin + i);
+    blocks = places;
+    std::ranges::sort(blocks);
+    blocks.erase(std::unique(blocks.begin(), blocks.end()), blocks.end());
+    for (std::uint64_t& place : places) {
+      place = std::ranges::lower_bound(blocks, place) - blocks.begin();
+    }
+  }
+
+  std::vector<std::uint64_t> blocks;  // Ascending.
+  std::vector<std::uint64_t> places;  // In `blocks`, for each result block.
+};
+
+}  // namespace
 
 MultiplyGeometry::MultiplyGeometry(const Program& program, const Multiply& multiply)
     : blocks_per_group_(multiply.blocks_per_group) {
@@ -53,41 +70,39 @@ std::vector<BlockRange> MultiplyGeometry::groups(Rank rank, const Deal& deal) co
 }
 
 Round MultiplyGeometry::round(BlockRange group) const {
+  const Uses left(left_.from_result, group), right(right_.from_result, group);
+  const Panel left_panel{left.blocks.size(), left_.block_elements};
+  const Panel right_panel{right.blocks.size(), right_.block_elements};
+  const bool streams_left =
+      right_panel.elements() + left_.block_elements == least_window(left_panel, right_panel);
+
   Round round;
-  for (std::uint64_t block = group.begin; block < group.end; ++block) {
-    round.products.push_back({block});
+  round.products.reserve(group.size());
+  for (std::uint64_t i = 0; i < group.size(); ++i) {
+    round.products.push_back({group.begin + i, left.places[i], right.places[i]});
   }
-  const Projection& streamed = operand(side_to_stream(group)).from_result;
-  std::ranges::stable_sort(round.products, {}, [&](const Round::Product& product) {
-    return streamed(product.result_block);
+  std::ranges::sort(round.products, {}, [&](const Round::Product& product) {
+    return std::pair(streams_left ? product.left : product.right, product.result_block);
   });
 
-  std::map<std::pair<Side, std::uint64_t>, std::size_t> places;
-  const auto need = [&](Side side, std::size_t product) {
-    const std::uint64_t block = operand(side).from_result(round.products[product].result_block);
-    const auto [entry, is_new] = places.try_emplace({side, block}, round.needs.size());
-    if (is_new) round.needs.push_back({side, block});
-    round.needs[entry->second].last_product = product;
-    return entry->second;
-  };
+  // From places among an operand's blocks to places among the needs.
+  constexpr std::size_t kUnseen = SIZE_MAX;
+  std::vector<std::size_t> left_needs(left.blocks.size(), kUnseen);
+  std::vector<std::size_t> right_needs(right.blocks.size(), kUnseen);
   for (std::size_t i = 0; i < round.products.size(); ++i) {
-    round.products[i].left = need(Side::kLeft, i);
-    round.products[i].right = need(Side::kRight, i);
+    const auto use = [&](Side side, std::uint64_t block, std::size_t& need) {
+      if (need == kUnseen) {
+        need = round.needs.size();
+        round.needs.push_back({side, block});
+      }
+      round.needs[need].last_product = i;
+      return need;
+    };
+    Round::Product& product = round.products[i];
+    product.left = use(Side::kLeft, left.blocks[product.left], left_needs[product.left]);
+    product.right = use(Side::kRight, right.blocks[product.right], right_needs[product.right]);
   }
   return round;
-}
-
-Side MultiplyGeometry::side_to_stream(BlockRange group) const {
-  const auto panel = [&](const Operand& operand) {
-    std::set<std::uint64_t> blocks;
-    for (std::uint64_t block = group.begin; block < group.end; ++block) {
-      blocks.insert(operand.from_result(block));
-    }
-    return Panel{blocks.size(), operand.block_elements};
-  };
-  const Panel left = panel(left_), right = panel(right_);
-  return right.elements() + left.block_elements == least_window(left, right) ? Side::kLeft
-                                                                             : Side::kRight;
 }
 
 std::uint64_t least_window(Panel first, Panel second) {

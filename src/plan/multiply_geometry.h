@@ -65,7 +65,6 @@ class MultiplyGeometry {
   };
 
   const Operand& operand(Side side) const { return side == Side::kLeft ? left_ : right_; }
-  Side side_to_stream(BlockRange group) const;
 
   ProductShape product_;
   std::uint64_t terms_ = 1;

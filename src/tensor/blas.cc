@@ -1,12 +1,9 @@
 #include "tensor/blas.h"
 
 #include <dlfcn.h>
-#include <sys/mman.h>
-#include <unistd.h>
 
 #include <cstdlib>
 #include <limits>
-#include <map>
 #include <mutex>
 #include <vector>
 
@@ -50,11 +47,7 @@ int narrow(std::uint64_t size) {
   return static_cast<int>(size);
 }
 
-// Less than any build's buffer, and more than our products touch of it.
-constexpr Bytes kBufferHeadBytes = 8 * MiB;
-
 std::mutex buffers_mutex;
-std::map<void*, bool> buffer_is_idle;
 
 }  // namespace
 
@@ -64,25 +57,13 @@ std::map<void*, bool> buffer_is_idle;
 extern "C" void* blas_memory_alloc(int position) {
   static const auto unlocked = find<void*(int)>("blas_memory_alloc");
   const std::lock_guard lock(buffers_mutex);
-  void* buffer = unlocked(position);
-  buffer_is_idle[buffer] = false;
-  return buffer;
+  return unlocked(position);
 }
 
 extern "C" void blas_memory_free(void* buffer) {
   static const auto unlocked = find<void(void*)>("blas_memory_free");
   const std::lock_guard lock(buffers_mutex);
   unlocked(buffer);
-  buffer_is_idle[buffer] = true;
-}
-
-BlasMemory::~BlasMemory() {
-  const std::lock_guard lock(buffers_mutex);
-  const std::uintptr_t page = ::sysconf(_SC_PAGESIZE);
-  for (const auto& [buffer, idle] : buffer_is_idle) {
-    const std::uintptr_t start = round_up(reinterpret_cast<std::uintptr_t>(buffer), page);
-    if (idle) ::madvise(reinterpret_cast<void*>(start), kBufferHeadBytes, MADV_DONTNEED);
-  }
 }
 
 void zgemm(double scale, const MatrixView& left, const MatrixView& right, double sum_scale,

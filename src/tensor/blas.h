@@ -1,5 +1,5 @@
-// OpenBLAS, with the kernel that this processor's features call for. It is loaded on first use, so
-// a node that multiplies nothing large pays nothing for it. Safe to call from several threads.
+// OpenBLAS, with the kernel that this processor's features call for. It is our yardstick, the zgemm
+// limit; no job uses it, and it is loaded on first use. Safe to call from several threads.
 #pragma once
 
 #include <cstdint>
@@ -18,14 +18,6 @@ struct MatrixView {
 // sum = scale * left * right + sum_scale * sum. With a sum_scale of 0, `sum` is not read.
 void zgemm(double scale, const MatrixView& left, const MatrixView& right, double sum_scale,
            const MatrixView& sum);
-
-// OpenBLAS keeps the buffers that it has touched, which would count against the memory of later
-// work. The end of this gives back those that no thread is using.
-struct BlasMemory {
-  BlasMemory() = default;
-  BlasMemory(const BlasMemory&) = delete;
-  ~BlasMemory();
-};
 
 // Such as "SkylakeX". OPENBLAS_CORETYPE in the environment overrides our choice.
 std::string blas_kernel_name();

@@ -1,13 +1,18 @@
 #include "wire/gang.h"
 
+#include <algorithm>
+
 #include "wire/gang/tcp_transport.h"
 #include "wire/tunables.h"
 
 namespace harrow {
 
-Bytes gang_socket_bytes(Rank gang_size) {
+Bytes gang_socket_bytes(Rank gang_size, Bytes memory_cap) {
   if (gang_size <= 1) return 0;
-  return std::max(wire::kGangSocketMemory, 2 * (gang_size - 1) * wire::kLeastLinkBuffer);
+  const Bytes buffers = 2 * (gang_size - 1);
+  const Bytes each = std::clamp(memory_cap / wire::kCapPerSocketMemory / buffers,
+                                wire::kLeastLinkBuffer, wire::kAmpleLinkBuffer);
+  return std::max(wire::kGangSocketMemory, buffers * each);
 }
 
 GangPort::GangPort(HttpServer& server)

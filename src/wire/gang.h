@@ -14,12 +14,13 @@ namespace wire {
 class Lobby;
 }
 
-// The same on every member, but for `rank`. No two gangs may share a job and an epoch.
+// The same on every member, but for `rank` and the cap. No two gangs may share a job and an epoch.
 struct GangSpec {
   JobId job;
   Epoch epoch;
   Rank rank = 0;
   std::vector<Address> members;  // Their HTTP addresses, by rank.
+  Bytes memory_cap = 0;          // Of this member's node, if known. It sizes the links' buffers.
 };
 
 // The time for forming ran out.
@@ -31,7 +32,7 @@ class GangNotFormed : public GangBroken {
 };
 
 // The most that the kernel buffers for one member's links. It lies outside the memory cap.
-Bytes gang_socket_bytes(Rank gang_size);
+Bytes gang_socket_bytes(Rank gang_size, Bytes memory_cap);
 
 // One for each node. Gangs share the server's port.
 class GangPort {

@@ -59,6 +59,10 @@ inline constexpr long kConnectionsPerSet = 64;
 // each way, a link on loopback moved a quarter less than with 256 KiB; more gained nothing.
 inline constexpr Bytes kGangSocketMemory = 8 * MiB;
 inline constexpr Bytes kLeastLinkBuffer = 256 * KiB;
+// Between machines a link carries one buffer in a round trip, so a larger node allows its links
+// this fraction of its cap, as far as an ample buffer for each.
+inline constexpr Bytes kCapPerSocketMemory = 8;
+inline constexpr Bytes kAmpleLinkBuffer = 4 * MiB;
 
 // A link moves this much at a time, so that it is checksummed while in cache, and so that other
 // links, and the compute thread that posted it, soon get their turn.

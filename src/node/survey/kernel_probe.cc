@@ -7,6 +7,7 @@
 #include "plan/cost_model.h"
 #include "tensor/loops.h"
 #include "tensor/matrix_product.h"
+#include "tensor/simd/product.h"
 
 namespace harrow::survey {
 namespace {
@@ -55,7 +56,7 @@ double median_seconds(Work work) {
 Bytes KernelProbe::memory_need(Bytes block_bytes, unsigned threads) {
   const RunCost cost = run_cost(lattice_row(block_bytes / sizeof(Complex)), threads);
   return kBlocks * block_bytes + cost.workspace_elements * sizeof(Complex) +
-         threads * kBlasBytesPerThread;
+         threads * kPackingBytesPerThread;
 }
 
 KernelProbe::KernelProbe(Bytes block_bytes, unsigned threads, std::stop_token stop)

@@ -13,7 +13,7 @@ namespace harrow::survey {
 
 class KernelProbe {
  public:
-  // What it holds, BLAS's buffers included.
+  // What it holds, packed operands included.
   static Bytes memory_need(Bytes block_bytes, unsigned threads);
 
   // `block_bytes` is a power of two. Once stopped, the methods throw Unavailable.

@@ -11,7 +11,6 @@
 #include "node/survey/link_probe.h"
 #include "node/survey/tunables.h"
 #include "plan/memory_bound.h"
-#include "tensor/blas.h"
 
 namespace harrow::survey {
 namespace {
@@ -97,12 +96,11 @@ Rates Probes::take_part(const Survey& survey, std::stop_token stop) const {
     if (rest(kMemberTimeout, done)) end.request_stop();
   });
   // Forming comes first, so that the others learn at once if this member declines.
-  const auto transport = parts_.gang_port.form({{survey.name}, {}, survey.rank, survey.members},
-                                               kFormingTimeout, end.get_token());
+  const GangSpec spec{{survey.name}, {}, survey.rank, survey.members, config_.memory_cap};
+  const auto transport = parts_.gang_port.form(spec, kFormingTimeout, end.get_token());
   const GangMemory::Hold memory = parts_.gang_memory.borrow(end);
   if (!memory) throw Unavailable("it is busy");
   pthread_setname_np(pthread_self(), "survey");
-  const BlasMemory blas_memory;
   lower_thread_priority();
   return time_kernels_and_links(survey, config_, *transport, end.get_token());
 }

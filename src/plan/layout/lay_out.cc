@@ -1,6 +1,7 @@
 #include "plan/layout/lay_out.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "base/error.h"
@@ -97,17 +98,17 @@ class Search {
   }
 
   // A multiply needs more nodes than its tensors first suggest, and its grid should be chosen for
-  // the gang that will run it, and for that gang's memory.
+  // the memory of the gang that will run it. Grids are cut in halves first, and so suit powers
+  // of 2.
   void reshape_for_multiplies() {
     if (best_->min_nodes <= gang_size_ || hurried()) return;
     Candidate first = *best_;
     const Rank first_size = gang_size_;
-    {
-      const Program program = build(first.limits);
-      if (!has_multiply(program)) return;
-      const CostModel model(program, profile_);
-      gang_size_ = best_gang_size(model, profile_, first.min_nodes, table_.slices());
+    if (const Program program = build(first.limits); has_multiply(program)) {
+      gang_size_ = std::min(most_nodes_, std::bit_ceil(first.min_nodes));
       first.score = score(program, first.min_nodes);
+    } else {
+      return;
     }
     best_.reset();
     closest_.reset();
@@ -235,7 +236,8 @@ class Search {
     const double share = static_cast<double>(min_nodes) / profile_.nodes;
     const Rank spares =
         min_nodes == 1 ? kSpareNodes : std::min(kSpareNodes, profile_.nodes - min_nodes);
-    return time * std::pow(share + kNegligibleShare, kNodesExponent) *
+    const double exponent = has_multiply(program) ? kMultiplyNodesExponent : kNodesExponent;
+    return time * std::pow(share + kNegligibleShare, exponent) *
            std::pow(kMissingSparePenalty, kSpareNodes - spares);
   }
 

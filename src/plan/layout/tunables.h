@@ -96,6 +96,8 @@ inline constexpr double kGangSlack = 1.02;
 // A layout that needs twice the nodes must be up to a fifth faster, since other jobs want them too.
 // That counts for less and less as it needs less than this share of the cluster.
 inline constexpr double kNodesExponent = 0.3, kNegligibleShare = 0.125;
+// A multiply's memory buys less traffic, which other jobs gain from too. It is charged less for it.
+inline constexpr double kMultiplyNodesExponent = 0.1;
 // A layout should leave room for the two failures that the cluster promises to survive. Its time
 // counts this many times over for each one that would pause the job.
 inline constexpr std::uint32_t kSpareNodes = 2;

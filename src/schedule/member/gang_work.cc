@@ -12,7 +12,6 @@
 #include "schedule/member/gang_link.h"
 #include "schedule/member/overseer.h"
 #include "schedule/tunables.h"
-#include "tensor/blas.h"
 
 namespace harrow::schedule {
 namespace {
@@ -68,6 +67,7 @@ class GangWork {
     GangSpec spec{summons_.job, summons_.gang, summons_.rank};
     for (const Borrowed& one : briefing_.members)
       spec.members.push_back(Address::parse(one.address));
+    if (const auto self = parts_.self()) spec.memory_cap = self->profile.memory_cap;
     return parts_.gang_port.form(spec, kFormingTimeout, stop_);
   }
 
@@ -174,7 +174,6 @@ void work_in_gang(const NodeParts& parts, const Summons& summons, const Briefing
   pthread_setname_np(pthread_self(), "compute");
   const GangMemory::Hold memory = parts.gang_memory.take(stop);
   if (!memory) return;
-  const BlasMemory blas_memory;
   // The failure is reported before the work is taken down, which may wait for a capture.
   std::optional<GangWork> work(std::in_place, parts, summons, briefing, mailbox, stop);
   try {

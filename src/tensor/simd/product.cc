@@ -1,8 +1,9 @@
 #include "tensor/simd/product.h"
 
 #include <algorithm>
-#include <memory>
+#include <new>
 
+#include "base/pool.h"
 #include "tensor/tunables.h"
 
 // Highway includes this file again for each instruction set. Packing needs vectors of a known size.
@@ -74,7 +75,9 @@ void multiply_column(const MatrixProduct& product) {
 
 void multiply_in_panels(const MatrixProduct& product) {
   if (product.columns == 1) return multiply_column(product);
-  static thread_local const auto packed = std::make_unique_for_overwrite<Packed>();
+  // A mapping of its own, so that the system has it back when the thread ends.
+  static thread_local const Pool memory(kPackingBytesPerThread / sizeof(Complex), 0);
+  Packed* const packed = new (memory.planned().data()) Packed;
   const std::size_t depth = divide_up(product.inner, divide_up(product.inner, kProductDepth));
   const std::size_t width = kProductPanelElements / depth / kPatchColumns * kPatchColumns;
   for (std::size_t column = 0; column < product.columns; column += width) {
