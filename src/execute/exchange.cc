@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "plan/gang_rates.h"
+
 namespace harrow {
 
 Exchange::Exchange(Context& context, const Phase& phase, std::uint64_t freed_per_block)
@@ -29,6 +31,7 @@ Exchange::Exchange(Context& context, const Phase& phase, std::uint64_t freed_per
   const std::uint64_t with_both = blocks_to_compute_ * growth_per_block_ + 2 * block_room;
   if (context.values.pool().free_elements() >= with_both) held_for_output_ = block_room;
 
+  blocks_per_message_ = choose_blocks_per_message(shape, result);
   incoming_ = list_incoming();
   receive_while_there_is_room();
 }
@@ -40,15 +43,18 @@ bool Exchange::has_room_for_block() const {
 void Exchange::deliver(std::uint64_t block, std::vector<Piece> pieces) {
   for (std::uint64_t first = 0; first < pieces.size();) {
     const Rank member = context_.deal.owner(staying_(block) + arriving_(first), result_blocks_);
-    const std::uint64_t end = message_for(member, block).pieces.end;
+    const std::uint64_t end = pieces_for(member, block).end;
     if (member == context_.rank) {
       for (std::uint64_t i = first; i < end; ++i) destination(block, i) = std::move(pieces[i]);
     } else {
-      send(member, std::span(pieces).subspan(first, end - first));
+      std::vector<Piece>& message = gathered_[member];
+      message.insert(message.end(), std::move_iterator(pieces.begin() + first),
+                     std::move_iterator(pieces.begin() + end));
     }
     first = end;
   }
   --blocks_to_compute_;
+  if (++blocks_gathered_ == blocks_per_message_ || blocks_to_compute_ == 0) send_gathered();
   transfers_.poll();
   receive_while_there_is_room();
 }
@@ -61,8 +67,21 @@ void Exchange::finish() {
   transfers_.finish();
 }
 
-// The arriving modes are in the result's order, so a block's pieces go to ascending blocks.
-Exchange::Message Exchange::message_for(Rank member, std::uint64_t block) const {
+// The same on every member. A block feeds result blocks that are at least `spacing` apart, which
+// bounds what it has for any one member.
+std::uint64_t Exchange::choose_blocks_per_message(const ExchangeShape& shape,
+                                                  const Value& result) const {
+  const Modes arriving = shared_with(shape.cutting, result.block_modes);
+  if (arriving.empty()) return 1;
+  const std::uint64_t spacing = strides_in(arriving, result.block_modes).back();
+  const std::uint64_t blocks_fed = divide_up(context_.deal.most_blocks(result_blocks_), spacing);
+  const std::uint64_t most_pieces = blocks_fed * (pieces_per_block_ / volume(arriving));
+  return blocks_per_message(pieces_per_block_ * piece_elements(), most_pieces * piece_elements(),
+                            context_.deal.most_blocks(phase_blocks_));
+}
+
+// The cutting modes are in the result's order, so a block's pieces go to ascending blocks.
+BlockRange Exchange::pieces_for(Rank member, std::uint64_t block) const {
   const BlockRange owned = context_.deal.owned(member, result_blocks_);
   const std::uint64_t base = staying_(block);
   const auto pieces = std::views::iota(std::uint32_t{0}, std::uint32_t(pieces_per_block_));
@@ -70,21 +89,31 @@ Exchange::Message Exchange::message_for(Rank member, std::uint64_t block) const 
     const auto goes_earlier = [&](auto piece) { return base + arriving_(piece) < result_block; };
     return std::ranges::partition_point(pieces, goes_earlier) - pieces.begin();
   };
-  return {block, {pieces_before(owned.begin), pieces_before(owned.end)}};
+  return {pieces_before(owned.begin), pieces_before(owned.end)};
 }
 
-// In the order in which they will be ready: every peer's first block, then every peer's second.
+Exchange::Message Exchange::message_from(Rank peer, std::uint64_t turn) const {
+  const BlockRange theirs = context_.deal.owned(peer, phase_blocks_);
+  const std::uint64_t first = theirs.begin + turn * blocks_per_message_;
+  Message message{.blocks = {first, std::min(first + blocks_per_message_, theirs.end)}};
+  for (std::uint64_t block = first; block < message.blocks.end; ++block) {
+    message.pieces += pieces_for(context_.rank, block).size();
+  }
+  HARROW_CHECK(message.pieces <= pieces_per_block_);
+  return message;
+}
+
+// In the order in which they will be ready: every peer's first message, then every peer's second.
 std::vector<Exchange::Message> Exchange::list_incoming() const {
   std::vector<Message> incoming;
   const Rank size = context_.gang_size;
   if (result_.pieces.empty()) return incoming;
-  for (std::uint64_t turn = 0; turn < context_.deal.most_blocks(phase_blocks_); ++turn) {
+  const std::uint64_t turns =
+      divide_up(context_.deal.most_blocks(phase_blocks_), blocks_per_message_);
+  for (std::uint64_t turn = 0; turn < turns; ++turn) {
     for (Rank distance = 1; distance < size; ++distance) {
-      const BlockRange theirs =
-          context_.deal.owned((context_.rank + distance) % size, phase_blocks_);
-      if (turn >= theirs.size()) continue;
-      const Message message = message_for(context_.rank, theirs.begin + turn);
-      if (message.pieces.size() > 0) incoming.push_back(message);
+      const Message message = message_from((context_.rank + distance) % size, turn);
+      if (message.pieces > 0) incoming.push_back(message);
     }
   }
   return incoming;
@@ -94,12 +123,28 @@ Piece& Exchange::destination(std::uint64_t block, std::uint64_t piece) {
   return result_.block(staying_(block) + arriving_(piece))[leaving_(block) + within_(piece)];
 }
 
-void Exchange::send(Rank member, std::span<Piece> pieces) {
-  const auto message = outgoing_.emplace(outgoing_.end(), std::move_iterator(pieces.begin()),
-                                         std::move_iterator(pieces.end()));
+void Exchange::send_gathered() {
+  for (auto& [peer, pieces] : gathered_) {
+    const auto message = outgoing_.insert(outgoing_.end(), std::move(pieces));
+    Transport::Buffers buffers;
+    for (Piece& piece : *message) append_piece(buffers, piece);
+    transfers_.send(peer, std::move(buffers), [this, message] { outgoing_.erase(message); });
+  }
+  gathered_.clear();
+  blocks_gathered_ = 0;
+}
+
+void Exchange::receive(const Message& message) {
   Transport::Buffers buffers;
-  for (Piece& piece : *message) append_piece(buffers, piece);
-  transfers_.send(member, std::move(buffers), [this, message] { outgoing_.erase(message); });
+  for (std::uint64_t block = message.blocks.begin; block < message.blocks.end; ++block) {
+    const BlockRange pieces = pieces_for(context_.rank, block);
+    for (std::uint64_t i = pieces.begin; i < pieces.end; ++i) {
+      Piece& piece = destination(block, i);
+      piece.elements = context_.values.pool().allocate(piece_elements());
+      append_piece(buffers, piece);
+    }
+  }
+  transfers_.receive(context_.deal.owner(message.blocks.begin, phase_blocks_), std::move(buffers));
 }
 
 void Exchange::receive_while_there_is_room() {
@@ -108,14 +153,8 @@ void Exchange::receive_while_there_is_room() {
       blocks_to_compute_ == 0 ? 0 : blocks_to_compute_ * growth_per_block_ + held_for_output_;
   for (; receives_posted_ < incoming_.size(); ++receives_posted_) {
     const Message& message = incoming_[receives_posted_];
-    if (pool.free_elements() < reserved + message.pieces.size() * piece_room_) return;
-    Transport::Buffers buffers;
-    for (std::uint64_t i = message.pieces.begin; i < message.pieces.end; ++i) {
-      Piece& piece = destination(message.block, i);
-      piece.elements = pool.allocate(piece_elements());
-      append_piece(buffers, piece);
-    }
-    transfers_.receive(context_.deal.owner(message.block, phase_blocks_), std::move(buffers));
+    if (pool.free_elements() < reserved + message.pieces * piece_room_) return;
+    receive(message);
   }
 }
 

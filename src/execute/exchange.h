@@ -3,6 +3,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <vector>
 
 #include "execute/context.h"
@@ -29,16 +30,20 @@ class Exchange {
   void finish();
 
  private:
-  // The pieces that one block of the phase has for one member.
+  // The pieces that a few consecutive blocks of a peer have for this member. They are never more
+  // than one block makes, which is the window that the memory bound allows for.
   struct Message {
-    std::uint64_t block = 0;
-    BlockRange pieces;
+    BlockRange blocks;
+    std::uint64_t pieces = 0;
   };
 
-  Message message_for(Rank member, std::uint64_t block) const;
+  std::uint64_t choose_blocks_per_message(const ExchangeShape& shape, const Value& result) const;
+  BlockRange pieces_for(Rank member, std::uint64_t block) const;
+  Message message_from(Rank peer, std::uint64_t turn) const;
   std::vector<Message> list_incoming() const;
   Piece& destination(std::uint64_t block, std::uint64_t piece);
-  void send(Rank member, std::span<Piece> pieces);
+  void send_gathered();
+  void receive(const Message& message);
   void receive_while_there_is_room();
 
   Context& context_;
@@ -57,6 +62,9 @@ class Exchange {
   std::uint64_t held_for_output_ = 0;
 
   std::uint64_t blocks_to_compute_;
+  std::uint64_t blocks_per_message_ = 1;
+  std::uint64_t blocks_gathered_ = 0;
+  std::map<Rank, std::vector<Piece>> gathered_;  // For the next message to each peer.
   std::vector<Message> incoming_;
   std::size_t receives_posted_ = 0;
   std::list<std::vector<Piece>> outgoing_;

@@ -39,6 +39,11 @@ double share_sent(std::span<const Mode> from, std::span<const Mode> to, Rank gan
   return std::min(1 - staying, 1 - 1.0 / gang_size);
 }
 
+std::uint64_t blocks_per_message(double block, double part, double blocks) {
+  const double most = std::min(std::min(block, kMessageElements) / part, blocks / kLeastMessages);
+  return static_cast<std::uint64_t>(std::max(most, 1.0));
+}
+
 double concurrent_nodes(const ClusterProfile& profile) {
   if (profile.cores == 0) return INFINITY;
   return static_cast<double>(profile.cores) / profile.threads;
@@ -86,11 +91,12 @@ double GangRates::exchange(std::span<const Mode> from, std::span<const Mode> to,
   const double blocks = count_pieces(from, {});
   const double pieces_per_block = count_pieces(from, to) / blocks;
   const double share = share_sent(from, to, gang_size_);
-  const double messages =
-      to.empty() ? share : share * std::min<double>(pieces_per_block, gang_size_);
-  const double per_block =
-      pieces_per_block * kPieceTime.count() +
-      network(share * elements / blocks, messages, std::max(messages, kLeastBusyLinks));
+  const double block = elements / blocks;
+  const double parts = to.empty() ? 1 : std::min<double>(pieces_per_block, gang_size_);
+  const double links = share * parts;
+  const double messages = links / blocks_per_message(block, block / parts, blocks / gang_size_);
+  const double per_block = pieces_per_block * kPieceTime.count() +
+                           network(share * block, messages, std::max(links, kLeastBusyLinks));
   return turns(blocks) * per_block + (share > 0 ? kExchangeLatency.count() : 0);
 }
 
