@@ -192,6 +192,9 @@ void add_node(CLI::App& app, ExitCode& exit_code) {
   flags.get_option("--memory")->required();
   flags.add_option("--host", node.host, "Nodes with the same host fail together");
   add_positive(flags, "--cores", node.cores, "Cores that the nodes of its host share");
+  flags
+      .add_option("--bind", node.bind, "The cores that it computes on, such as 4,5; by default any")
+      ->delimiter(',');
   flags.add_option("--secret-file", node.secret_file, "Holds the cluster's secret")->required();
   flags.add_option("--admin-token-file", node.admin_token_file, "Holds the administrator's token")
       ->required();

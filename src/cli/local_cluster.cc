@@ -9,10 +9,12 @@
 #include <random>
 #include <thread>
 
+#include "base/cores.h"
 #include "base/error.h"
 #include "cli/cluster_folder.h"
 #include "cli/tunables.h"
 #include "node/config.h"
+#include "node/machine.h"
 #include "wire/http_client.h"
 #include "wire/http_server.h"
 
@@ -48,6 +50,22 @@ std::vector<std::string> choose_addresses(unsigned count) {
     if (is_free(Address::parse(addresses.front()))) return addresses;
   }
   throw Unavailable("cannot listen on any of {} loopback addresses in 127.0.0.0/8", kAttempts);
+}
+
+// Where the nodes' threads nearly fill the host, the system often wakes two of them on one core,
+// and the whole gang waits for those. With fewer threads it finds room; with more they must share
+// anyway.
+void bind_to_cores(const UpCommand& up, std::vector<LocalNode>& nodes) {
+  const std::vector<unsigned> cores = allowed_cores();
+  const std::size_t threads = nodes.size() * up.threads;
+  const bool fill = threads <= cores.size() && threads > kBoundShareOfCores * cores.size();
+  if (up.unbound || !fill || usable_cores() < cores.size()) return;
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    const auto own = std::span(cores).subspan(i * up.threads, up.threads);
+    CommandLine& command = nodes[i].command;
+    command.insert(std::ranges::find(command, kRejoinFlag),
+                   {"--bind", fmt::to_string(fmt::join(own, ","))});
+  }
 }
 
 CommandLine node_command(const UpCommand& up, const ClusterFolder& folder, const LocalNode& node,
@@ -87,6 +105,7 @@ std::vector<LocalNode> describe_nodes(const UpCommand& up, const ClusterFolder& 
     node.command = node_command(up, folder, node, voters);
     nodes.push_back(std::move(node));
   }
+  bind_to_cores(up, nodes);
   return nodes;
 }
 

@@ -19,6 +19,7 @@ struct UpCommand {
   std::optional<double> checkpoint_seconds;
   std::optional<Bytes> disk;
   PinnedRates pinned;
+  bool unbound = false;
   std::optional<pid_t> parent;
   Format format = Format::kText;
 

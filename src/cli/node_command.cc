@@ -54,6 +54,7 @@ NodeConfig make_config(const NodeCommand& command) {
       .memory_cap = command.memory,
       .threads = command.threads,
       .host_cores = command.cores,
+      .bound_cores = command.bind,
       .pinned = command.pinned.rates(),
       .secret = read_secret(command.secret_file),
       .admin_token = read_secret(command.admin_token_file)};

@@ -23,6 +23,7 @@ struct NodeCommand {
   Bytes memory = 0;
   unsigned threads = 1;
   unsigned cores = 1;
+  std::vector<unsigned> bind;
   std::optional<double> checkpoint_seconds;
   PinnedRates pinned;
   Path secret_file;

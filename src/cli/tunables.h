@@ -34,4 +34,8 @@ inline constexpr Seconds kRoundPause{0.2};
 inline constexpr Seconds kWatchPeriod{1};
 inline constexpr Seconds kLongPoll{30};
 
+// A local cluster's nodes get cores of their own if their threads fill more than this share of the
+// host, and no more than all of it.
+inline constexpr double kBoundShareOfCores = 0.9;
+
 }  // namespace harrow

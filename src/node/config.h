@@ -31,6 +31,7 @@ struct NodeConfig {
   Bytes memory_cap = 0;
   unsigned threads = 1;
   unsigned host_cores = 1;
+  std::vector<unsigned> bound_cores;  // For its work in gangs. Empty for any.
   std::optional<Seconds> checkpoint_interval;
   Rates pinned;  // Those that it knows take the place of measured ones.
 

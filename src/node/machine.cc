@@ -1,7 +1,6 @@
 #include "node/machine.h"
 
 #include <malloc.h>
-#include <sched.h>
 #include <signal.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -10,6 +9,7 @@
 #include <fstream>
 #include <optional>
 
+#include "base/cores.h"
 #include "node/tunables.h"
 
 namespace harrow {
@@ -33,10 +33,8 @@ std::string host_name() {
 }
 
 unsigned usable_cores() {
-  cpu_set_t allowed;
-  std::uint64_t cores = ::sched_getaffinity(0, sizeof allowed, &allowed) == 0
-                            ? CPU_COUNT(&allowed)
-                            : ::sysconf(_SC_NPROCESSORS_ONLN);
+  std::uint64_t cores = allowed_cores().size();
+  if (cores == 0) cores = ::sysconf(_SC_NPROCESSORS_ONLN);
   std::uint64_t quota = 0, period = 0;
   if (std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period && period > 0) {
     cores = std::min(cores, divide_up(quota, period));

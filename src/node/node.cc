@@ -108,7 +108,8 @@ struct Node::Parts {
                          .self = [this] { return ledger_service.self(); },
                          .may_allocate = [this] { return ledger_service.is_voter(); },
                          .checkpoint_interval = config.checkpoint_interval,
-                         .disk_crawls = [this] { return hang_watch.disk_crawls(); }};
+                         .disk_crawls = [this] { return hang_watch.disk_crawls(); },
+                         .bound_cores = config.bound_cores};
   Scheduler scheduler{shared};
   survey::Probes probes{config, shared};
   ClientApi api{config, shared, ledger_service};

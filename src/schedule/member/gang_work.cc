@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include "base/cores.h"
 #include "base/vitals/duty.h"
 #include "execute/sum_file.h"
 #include "plan/memory_bound.h"
@@ -172,6 +173,7 @@ Failure current_failure() {
 void work_in_gang(const NodeParts& parts, const Summons& summons, const Briefing& briefing,
                   Mailbox& mailbox, std::stop_token stop) {
   pthread_setname_np(pthread_self(), "compute");
+  bind_thread(parts.bound_cores);
   const GangMemory::Hold memory = parts.gang_memory.take(stop);
   if (!memory) return;
   // The failure is reported before the work is taken down, which may wait for a capture.
