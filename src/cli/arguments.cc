@@ -158,6 +158,7 @@ void add_up(CLI::App& app, ExitCode& exit_code) {
       .add_option("--nodes", up.nodes, "How many nodes; leave out to restart the folder's cluster")
       ->check(CLI::Range(1, 10000));
   add_node_resources(flags, up);
+  flags.add_flag("--no-bind", up.unbound, "Never give nodes cores of their own");
   add_positive(flags, "--parent", up.parent, "Take the cluster down when this process ends");
   add_format(flags, up.format);
 }

@@ -125,6 +125,7 @@ Piece& Exchange::destination(std::uint64_t block, std::uint64_t piece) {
 
 void Exchange::send_gathered() {
   for (auto& [peer, pieces] : gathered_) {
+    pieces.shrink_to_fit();
     const auto message = outgoing_.insert(outgoing_.end(), std::move(pieces));
     Transport::Buffers buffers;
     for (Piece& piece : *message) append_piece(buffers, piece);
