@@ -89,9 +89,11 @@ class Executor::Member {
   void advance(const RangeTask& task, Position& position, std::size_t end) {
     while (position.operation < end) {
       const Operation& operation = context_.program.operations[position.operation];
+      const ExecutionStats before = context_.stats;
       execute(operation, task, position);
       ++position.operation;
       count_time();
+      if (works_on_blocks(operation)) count_block_work(before);
       context_.supervisor.check_alive();
       context_.supervisor.reached(position, context_.stats);
 
@@ -165,6 +167,17 @@ class Executor::Member {
     const Clock::time_point now = Clock::now();
     busy_ += now - std::exchange(counted_until_, now);
     context_.stats.computing = busy_ - context_.stats.waiting - context_.stats.checkpointing;
+  }
+
+  static bool works_on_blocks(const Operation& operation) {
+    const auto* phase = std::get_if<Phase>(&operation.action);
+    return phase ? !phase->block_modes.empty() : std::holds_alternative<Multiply>(operation.action);
+  }
+
+  void count_block_work(const ExecutionStats& before) {
+    ExecutionStats& stats = context_.stats;
+    stats.block_work.flops += stats.flops - before.flops;
+    stats.block_work.time += stats.computing - before.computing;
   }
 
   Context context_;

@@ -15,6 +15,12 @@
 
 namespace harrow {
 
+// The computing that went into a member's own blocks, and that a smaller share would shorten.
+struct BlockWork {
+  double flops = 0;
+  Seconds time{};
+};
+
 struct ExecutionStats {
   double flops = 0;
   Bytes bytes_sent = 0;
@@ -22,6 +28,7 @@ struct ExecutionStats {
   Seconds computing{};
   Seconds waiting{};
   Seconds checkpointing{};
+  BlockWork block_work;
 };
 
 // How the node around an executor follows and steers it. Called on the compute thread, possibly

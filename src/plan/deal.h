@@ -19,7 +19,7 @@ struct BlockRange {
 };
 
 // By rank. Only their ratios count.
-using Weights = std::vector<std::uint16_t>;
+using Weights = std::vector<std::uint64_t>;
 
 // One member's part of every blocked value. Its memory bound depends on nothing else.
 struct Portion {

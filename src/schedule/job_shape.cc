@@ -1,14 +1,86 @@
 #include "schedule/job_shape.h"
 
+#include <algorithm>
+#include <numeric>
+
+#include "plan/geometry.h"
 #include "plan/memory_bound.h"
+#include "plan/tunables.h"
+#include "schedule/rooms.h"
+#include "schedule/tunables.h"
 
 namespace harrow {
+namespace {
 
-JobShape shape_of(const Plan& plan) {
+// The number of blocks in which the most elements are worked on.
+std::uint64_t usual_blocks(const Program& program) {
+  std::map<std::uint64_t, double> elements{{1, 0}};
+  for (const Operation& operation : program.operations) {
+    const Value& result = program.values[result_of(operation)];
+    if (!result.blocked()) continue;
+    const auto* phase = std::get_if<Phase>(&operation.action);
+    const double size = static_cast<double>(volume(result.block_modes)) * volume(result.modes);
+    elements[volume(phase ? phase->block_modes : result.block_modes)] += size * operation.steps;
+  }
+  return std::ranges::max_element(elements, {}, [](auto& entry) { return entry.second; })->first;
+}
+
+// From `fits`, which does or is zero, up to `most`.
+std::uint64_t largest_room(const Program& program, Bytes allowance, std::uint64_t whole,
+                           std::uint64_t fits, std::uint64_t most) {
+  const auto would_fit = [&](std::uint64_t room) {
+    return bound_memory(program, Portion{room, whole}).total() <= allowance;
+  };
+  if (fits >= most || would_fit(most)) return std::max(fits, most);
+  while (most - fits > std::max(1.0, schedule::kRoomPrecision * most)) {
+    const std::uint64_t middle = std::midpoint(fits, most);
+    (would_fit(middle) ? fits : most) = middle;
+  }
+  return fits;
+}
+
+// A larger part takes longer to restore, in proportion at worst.
+std::uint64_t most_room(const Plan& plan, std::uint64_t whole) {
+  const double slack = std::max(1.0, kPromisedResumeTime / plan.prediction.resume_time);
+  return std::min<double>(whole, slack * (whole / plan.min_nodes));
+}
+
+// `caps` ascend. Those that differ little from a smaller one count as that one.
+Rooms rooms_of(const Plan& plan, Bytes member_bytes, const std::vector<Bytes>& caps) {
+  Rooms rooms{.blocks = usual_blocks(plan.program)};
+  const std::uint64_t exact = std::lcm<std::uint64_t>(rooms.blocks, plan.min_nodes);
+  rooms.whole = round_up(rooms.whole, exact);
+  const std::uint64_t even = rooms.whole / plan.min_nodes;
+  rooms.by_allowance = {{member_bytes, even}};
+  Bytes last = 0;
+  for (const Bytes cap : caps) {
+    const Bytes allowance = gang_allowance(cap);
+    const bool enough = allowance >= member_bytes;
+    if (allowance <= last * (1 + schedule::kRoomPrecision)) continue;
+    last = allowance;
+    const std::uint64_t room =
+        largest_room(plan.program, allowance, rooms.whole, enough ? even : 0,
+                     enough ? most_room(plan, rooms.whole) : even);
+    if (room > 0) rooms.by_allowance[allowance] = room;
+  }
+  return rooms;
+}
+
+// With the largest nodes first. The plan's own figure stands if not even all of them suffice.
+Rank fewest_nodes(JobShape shape, const std::vector<Bytes>& caps) {
+  const Rank planned = std::exchange(shape.min_nodes, 1);
+  schedule::Muster muster(shape);
+  for (auto cap = caps.rbegin(); cap != caps.rend() && !muster.holds_job(); ++cap) muster.add(*cap);
+  return muster.holds_job() ? muster.nodes() : planned;
+}
+
+}  // namespace
+
+JobShape shape_of(const Plan& plan, std::vector<Bytes> caps) {
   const Program& program = plan.program;
   const std::uint32_t passes = plan.checks.second_run ? 2 : 1;
   const Rank gang_size = std::max(plan.gang_size, plan.min_nodes);
-  return {
+  JobShape shape{
       .slices = plan.slices,
       .slices_per_range = plan.slices_per_range,
       .invariant_steps = count_steps(program, 0, program.invariant_operations),
@@ -22,6 +94,19 @@ JobShape shape_of(const Plan& plan) {
       .peak_node_bytes = plan.prediction.peak_node_bytes,
       .resume_time = plan.prediction.resume_time,
   };
+  std::ranges::sort(caps);
+  shape.rooms = rooms_of(plan, shape.member_bytes, caps);
+  if (caps.empty() || caps.front() == caps.back()) return shape;
+
+  shape.min_nodes = fewest_nodes(shape, caps);
+  shape.gang_size = std::max<Rank>(shape.min_nodes, std::min<std::size_t>(gang_size, caps.size()));
+  // Its fullest member may then hold as much as the largest node has room for.
+  if (shape.min_nodes != plan.min_nodes) {
+    const Portion largest{schedule::room_of(shape, caps.back()), shape.rooms.whole};
+    shape.member_bytes = bound_memory(program, largest).total();
+  }
+  if (shape.gang_size != gang_size) shape.peak_node_bytes = shape.member_bytes;
+  return shape;
 }
 
 }  // namespace harrow

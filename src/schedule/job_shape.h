@@ -1,11 +1,15 @@
 // What scheduling needs of a plan, so that neither allocator nor coordinator ever decodes one.
 #pragma once
 
+#include <vector>
+
 #include "ledger/jobs/records.h"
 #include "plan/plan.h"
 
 namespace harrow {
 
-JobShape shape_of(const Plan& plan);
+// `caps` has one for each node that may run the job. Where they differ, the shape counts real nodes
+// of those sizes, and not the plan's equal ones.
+JobShape shape_of(const Plan& plan, std::vector<Bytes> caps = {});
 
 }  // namespace harrow

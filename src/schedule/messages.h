@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "execute/checkpoint.h"
+#include "execute/executor.h"
 #include "ledger/jobs/records.h"
 #include "store/capture_store.h"
 #include "wire/call.h"
@@ -31,6 +31,7 @@ struct Manifest {
   std::uint64_t step = 0;
   std::vector<CapturePlacement> captures;  // By rank. Repair changes them, in the ledger alone.
   std::uint64_t slot = 0;                  // See coordinator/claim.h.
+  Weights weights;  // Of the gang that took it.
 };
 
 struct Summons {
@@ -56,6 +57,7 @@ struct Summons {
 struct Briefing {
   Digest plan;
   std::vector<Borrowed> members;  // By rank.
+  Weights weights;
 };
 
 // One piece of work. Rank 0 gets it, and passes it on to the gang.
@@ -127,6 +129,7 @@ struct Report {
   Seconds waiting{};         // For its peers, without a break, up to now.
   JobCosts costs;            // Since the gang began.
   Waits waits;               // Likewise.
+  BlockWork block_work;  // Likewise.
   std::optional<Capture> capture;
   std::optional<Finished> finished;
   std::optional<Failure> failure;

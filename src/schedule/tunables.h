@@ -93,6 +93,31 @@ inline constexpr Seconds kRegroupTime{1};
 // A running gang is regrouped only to grow by this factor.
 inline constexpr double kLeastGrowth = 1.15;
 
+// --- Uneven nodes
+
+// A node's room is found to within this share of itself. Each halving walks the program once more.
+inline constexpr double kRoomPrecision = 1.0 / 32;
+// Members are compared over spells of this length, which has a report from each,
+inline constexpr Seconds kSpell{1.25};
+// and an opinion of one changes only if this many in a row agree.
+inline constexpr std::size_t kSpellsToJudge = 3;
+// A sound member is one that this share of its gang outruns.
+inline constexpr double kSoundQuantile = 1.0 / 3;
+// A member is slow if it takes this many times as long as a sound one.
+inline constexpr double kLeastSlowness = 1.15;
+// Nodes of one host have the same processors, so between them a small difference is luck.
+inline constexpr double kLeastSlownessOnSharedHost = 1.75;
+// A throttled node looks faster once it has less to do, so it must improve by this factor.
+inline constexpr double kLeastRecovery = 1.5;
+// A gang is dealt again only to save this share of its time.
+inline constexpr double kLeastGain = 0.08;
+// The usual pace of a job's gangs is the median over this many ranges.
+inline constexpr std::size_t kPacesKept = 15;
+// A range is run twice if its gang has taken this many times as long as is usual,
+inline constexpr double kLeastLag = 1.5;
+// and still needs this many times what another would for all of it.
+inline constexpr double kLeastLead = 1.2;
+
 // --- The member
 
 // A member that needs the ledger tries for this long. Longer than a lease, which ends the wait of a

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -34,6 +35,16 @@ struct Content {
   std::optional<BlobRecord> blob;
 };
 
+// How large a part of a job's blocks a node has memory for: see schedule/rooms.h.
+struct Rooms {
+  std::uint64_t whole = 1 << 16;  // A multiple of `blocks`.
+  std::uint64_t blocks = 1 << 8;  // Into which most of the work is cut.
+  // For a node whose gang may use at least so many bytes.
+  std::map<Bytes, std::uint64_t> by_allowance{{0, whole}};
+
+  bool operator==(const Rooms&) const = default;
+};
+
 // All that scheduling knows of a plan. Made by shape_of() in schedule/job_shape.h.
 struct JobShape {
   std::uint64_t slices = 1;
@@ -41,13 +52,14 @@ struct JobShape {
   std::uint64_t invariant_steps = 0;
   std::uint64_t slice_steps = 0;
   std::uint32_t passes = 1;  // 2 with a second run: every range again, with perturbed rounding.
-  Rank min_nodes = 1;
+  Rank min_nodes = 1;  // Where caps differ, of the largest nodes.
   Rank gang_size = 1;
-  Bytes member_bytes = 0;  // What each member of a gang of `min_nodes` needs.
+  Bytes member_bytes = 0;  // What a member of a gang of `min_nodes` needs, at most.
   Seconds work{};          // Predicted, if one node did all passes.
   Bytes checkpoint_bytes = 0;
   Bytes peak_node_bytes = 0;  // The memory bound for a gang of `gang_size`.
   Seconds resume_time{};      // Predicted, for a gang of `min_nodes`.
+  Rooms rooms;
 
   std::uint64_t ranges() const { return divide_up(slices, slices_per_range); }
   // A task is one range in one pass: pass * ranges() + range.
@@ -125,6 +137,8 @@ struct GangStatus {
   std::optional<std::uint64_t> resumed_at;
   std::optional<WallTime> resumed_time;
   std::vector<Waits> waits;  // By rank, since the gang began. None in a gang of one.
+  std::vector<float> shares;  // Of the blocks, by rank. None if they are equal.
+  bool duplicate = false;     // It runs the range of a gang that lags.
 
   bool operator==(const GangStatus&) const = default;
 };
@@ -188,6 +202,7 @@ struct Borrowed {
   NodeRef node;
   std::string host;
   std::string address;
+  Bytes memory_cap = 0;
 
   bool operator==(const Borrowed&) const = default;
 };

@@ -1,5 +1,7 @@
 #include "schedule/coordinator/claim.h"
 
+#include <algorithm>
+
 #include "ledger/jobs/keys.h"
 
 namespace harrow::schedule {
@@ -42,7 +44,8 @@ std::optional<Claim> claim_job(Ledger& ledger, const JobId& job, const Condition
                   [&](const auto& slot) { return slot.second.plan != claim.plan; });
   }
   if (reads[kGangs]) {
-    claim.gangs_cut_short = decode<std::vector<GangStatus>>(reads[kGangs]->value).size();
+    const auto gangs = decode<std::vector<GangStatus>>(reads[kGangs]->value);
+    claim.gangs_cut_short = std::ranges::count(gangs, false, &GangStatus::duplicate);
   }
   return claim;
 }

@@ -63,6 +63,7 @@ Order Coordinator::on_report(const Report& report, Seconds now) {
   }
   seat.waiting = report.waiting;
   seat.waits = report.waits;
+  if (report.block_work.time > seat.block_work.time) seat.block_work = report.block_work;
   progress_.costs.add(seat.account(report.costs));
   if (report.rank == 0 && report.serial == gang.assignment.serial) note_step(gang, report.step);
 
@@ -102,6 +103,7 @@ void Coordinator::on_tick(Seconds now) {
   now_ = now;
   check_gangs();
   drop_members_that_cannot_save();
+  for (auto& [epoch, gang] : gangs_) speeds_.measure(gang, now);
   ticked_at_ = now;
   if (shunned_.expire(now) || now >= write_due_) staff();
   write_if_due();
@@ -119,10 +121,11 @@ Actions Coordinator::take_actions() {
 
 void Coordinator::note_step(Gang& gang, std::uint64_t step) {
   if (!gang.has_task() || step <= gang.step) return;
-  gang.step = std::min(step, gang.last_step);
+  step = std::min(step, gang.last_step);
+  gang.steps_worked += step - std::exchange(gang.step, step);
   losing_members_since_.reset();
   last_trouble_.clear();
-  if (interrupted_.erase(gang.assignment.task) > 0) {
+  if (!gang.duplicate && interrupted_.erase(gang.assignment.task) > 0) {
     gang.resumed_time = wall_time();
     write_within({});
   }
@@ -132,13 +135,14 @@ void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
   const std::vector<Capture> captures = gang.add_capture(rank, capture);
   if (captures.empty()) return;
   Manifest manifest{plan_, {job_, gang.epoch, capture.number}, capture.position, capture.step};
+  manifest.weights = gang.weights;
   for (const Capture& one : captures) {
     if (one.placement) manifest.captures.push_back(*one.placement);
   }
   const bool invariant = capture.position.invariant();
   const std::uint64_t slot = invariant ? invariant_slot(capture.task) : capture.task;
   const Manifest* older = book_.checkpoint(slot);
-  const bool useful = manifest.captures.size() == gang.size() &&
+  const bool useful = manifest.captures.size() == gang.size() && !gang.duplicate && !duplicate_is_restoring(gang) &&
                       (invariant || capture.task == gang.assignment.task) &&
                       (!older || older->position < manifest.position);
   if (!useful) return actions_.discards.push_back(discard_of(manifest.id, manifest.captures));
@@ -170,7 +174,12 @@ void Coordinator::note_finished(Gang& gang, const Finished& finished) {
   book_.add_sum(task, finished.sum);
   slices_finished_ += slices_in(shape_, task);
   note_work_saved();
-  if (has_work_to_give() && !gang.retiring && !gang.broken_at) return assign(gang);
+  note_pace(gang);
+  end_twin_of(gang);
+  gang.duplicate = gang.duplicated = false;
+  const bool goes_on = !gang.retiring && !gang.broken_at;
+  if (goes_on && has_work_to_give()) return assign(gang);
+  if (goes_on && help_a_laggard(gang)) return;
 
   gang.assignment.kind = Assignment::Kind::kNone;
   if (pending_.empty() && gangs_.size() == 1) write_within({});
@@ -191,10 +200,8 @@ Order Coordinator::order_for(const Gang& gang, const Report& report) const {
           hurry ? Seconds{0} : checkpoints_.interval(gang_time, progress_.recoveries),
       .report_interval = followed_closely ? kLeaderReportInterval : kMemberReportInterval,
   };
-  if (!report.briefed) {
-    order.briefing = Briefing{plan_};
-    for (const Seat& seat : gang.seats) order.briefing->members.push_back(seat.member);
-  }
+  if (gang.duplicate) order.checkpoint_interval = Seconds::max();
+  if (!report.briefed) order.briefing = Briefing{plan_, gang.members(), gang.weights};
   if (report.rank == 0 && report.serial < gang.assignment.serial)
     order.assignment = gang.assignment;
   return order;
@@ -234,7 +241,8 @@ Snapshot Coordinator::snapshot() {
                       .current_step = gang.step,
                       .checkpoint_step = saved ? saved->step : 0,
                       .resumed_at = gang.resumed_at,
-                      .resumed_time = gang.resumed_time};
+                      .resumed_time = gang.resumed_time,
+.shares = gang.shares(), .duplicate = gang.duplicate};
     for (const Seat& seat : gang.seats) {
       status.members.push_back(seat.member.node.id);
       if (gang.size() > 1) status.waits.push_back(seat.waits);
@@ -249,7 +257,7 @@ std::uint64_t Coordinator::steps_done() const {
   std::uint64_t invariant = slices_finished_ > 0 ? shape_.invariant_steps : 0;
   std::uint64_t others = slices_finished_ * shape_.slice_steps;
   for (const auto& [epoch, gang] : gangs_) {
-    if (!gang.has_task()) continue;
+    if (!gang.has_task() || gang.duplicate) continue;
     const std::uint64_t own_invariant = std::min(gang.step, shape_.invariant_steps);
     invariant = std::max(invariant, own_invariant);
     others += gang.step - own_invariant;

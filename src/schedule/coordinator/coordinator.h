@@ -1,16 +1,19 @@
 // One job's coordinator: it forms gangs from the nodes lent to it, hands them tasks, and commits
 // what they finish. It does no I/O and reads no clock: events go in, and actions come out.
 //
-// Each task is at any moment pending, assigned to one gang, or finished. A gang that breaks is
-// never repaired: its task goes to a new gang, with a new epoch, from the newest checkpoint.
+// Each task is at any moment pending, assigned to one gang (and perhaps a duplicate), or finished.
+// A gang that breaks is never repaired: its task goes to a new gang, with a new epoch, from the newest checkpoint.
 //
-// The methods are in three files: coordinator.cc (events and commits), staffing.cc (forming,
-// growing and retiring gangs) and recovery.cc (failures).
+// The methods are in five files: coordinator.cc (events and commits), staffing.cc (forming,
+// growing and retiring gangs), rebalancing.cc (slow members), duplicates.cc (gangs that lag at the
+// end) and recovery.cc (failures).
 #pragma once
 
 #include "schedule/coordinator/blame.h"
 #include "schedule/coordinator/checkpoint_policy.h"
+#include "schedule/coordinator/dealing.h"
 #include "schedule/coordinator/job_book.h"
+#include "schedule/coordinator/speeds.h"
 
 namespace harrow::schedule {
 
@@ -65,9 +68,10 @@ class Coordinator {
 
   // staffing.cc
   void staff();
-  void form_gang(std::span<const Borrowed> members);
+  Gang& form_gang(std::span<const Borrowed> members);
   void assign(Gang& gang);
-  void mark_retiring(std::size_t idle_nodes);
+  void assign_task(Gang& gang, std::uint64_t task);
+  void mark_retiring(std::span<const Borrowed> idle);
   void drop_members_that_cannot_save();
   std::size_t members_worth_dropping(const Gang& gang) const;
   void disband(Epoch epoch);
@@ -80,6 +84,30 @@ class Coordinator {
   bool is_recalled(const NodeRef& node) const;
   std::uint64_t invariant_slot(std::uint64_t task) const;
   const Manifest* resume_point(std::uint64_t task) const;
+
+  // rebalancing.cc
+  void sort_by_fitness(std::vector<Borrowed>& nodes) const;
+  std::vector<Hand> hands_of(std::span<const Borrowed> nodes) const;
+  std::size_t count_slow_members(const Gang& gang) const;
+  bool worth_dealing_again(const Gang& gang, std::span<const Borrowed> spares) const;
+  std::size_t spares_worth_asking_for(const Gang& gang) const;
+  bool worth_changing_to(const Gang& gang, const std::vector<Hand>& hands) const;
+  std::uint64_t invariant_steps_at_stake(const Gang& gang) const;
+  bool should_deal_again(Gang& gang, std::span<const Borrowed> spares);
+  void log_slow_members(const Gang& gang) const;
+
+  // duplicates.cc
+  void note_pace(Gang& gang);
+  bool worth_duplicating(const Gang& gang, Seconds pace) const;
+  std::vector<Epoch> laggards(Seconds pace) const;
+  void assign_duplicate(Gang& gang, Epoch laggard);
+  bool help_a_laggard(Gang& gang);
+  std::span<const Borrowed> form_duplicates(std::span<const Borrowed> idle);
+  void end_duplicates_in_the_way();
+  Gang* twin_of(const Gang& gang);
+  void end_twin_of(const Gang& winner);
+  bool hand_over_to_duplicate(const Gang& ended);
+  bool duplicate_is_restoring(const Gang& original);
 
   // recovery.cc
   void check_gangs();
@@ -113,6 +141,11 @@ class Coordinator {
   TaskSet pending_;
   std::uint64_t slices_finished_ = 0;  // In all passes, committed or not.
   CheckpointPolicy checkpoints_;
+
+  Speeds speeds_;
+  unsigned deals_changed_ = 0;
+  std::deque<Seconds> paces_;  // For a step, in the latest ranges to finish.
+  Seconds usual_pace_{};
 
   JobBook book_;
   Progress progress_;

@@ -1,6 +1,7 @@
 #include "schedule/coordinator/gang.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace harrow::schedule {
 namespace {
@@ -21,6 +22,24 @@ JobCosts Seat::account(const JobCosts& totals) {
           .computing = gain(costs.computing, totals.computing),
           .waiting = gain(costs.waiting, totals.waiting),
           .checkpointing = gain(costs.checkpointing, totals.checkpointing)};
+}
+
+std::vector<Borrowed> Gang::members() const {
+  std::vector<Borrowed> members;
+  for (const Seat& seat : seats) members.push_back(seat.member);
+  return members;
+}
+
+bool Gang::is_even() const {
+  return std::ranges::count(weights, weights.front()) == std::ssize(weights);
+}
+
+std::vector<float> Gang::shares() const {
+  std::vector<float> shares;
+  if (is_even()) return shares;
+  const double total = std::reduce(weights.begin(), weights.end());
+  for (const std::uint64_t weight : weights) shares.push_back(weight / total);
+  return shares;
 }
 
 Seconds Gang::time_left(Seconds now) const {

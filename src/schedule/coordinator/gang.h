@@ -14,6 +14,8 @@ struct Seat {
   Seconds waiting{};
   Waits waits;
   JobCosts costs;  // As far as they have been added to the job's.
+  BlockWork block_work;
+  BlockWork before_spell;  // See speeds.h.
   std::optional<Capture> capture;
   std::optional<Failure> failure;
   bool cannot_save = false;  // Its disk would not take its part of the last checkpoint.
@@ -27,6 +29,8 @@ struct Gang {
   Epoch epoch;
   Revision loan = 0;
   std::vector<Seat> seats;  // By rank.
+  Weights weights;
+  Seconds formed_at{};
   Seconds summoned_at{};
 
   Assignment assignment;
@@ -36,6 +40,15 @@ struct Gang {
   std::uint64_t last_step = 0;
   std::optional<std::uint64_t> resumed_at;
   std::optional<WallTime> resumed_time;
+  bool duplicate = false;   // Another gang has the same task, and had it first.
+  bool duplicated = false;  // Its task has been given to a duplicate.
+
+  std::uint64_t steps_worked = 0;  // In all its assignments.
+  Seconds last_pace{};             // For a step, in the last one that it finished.
+  Seconds spell_began{};
+  Seconds time_on_blocks{};  // Of its busiest member.
+  std::optional<Seconds> unbalanced_since;
+  bool dealing_again = false;
 
   std::uint64_t checkpoints = 0;  // Those that every member has reported on.
   bool retiring = false;          // It ends at its next checkpoint, to be formed anew.
@@ -43,6 +56,9 @@ struct Gang {
 
   Rank size() const { return seats.size(); }
   bool has_task() const { return assignment.kind == Assignment::Kind::kTask; }
+  std::vector<Borrowed> members() const;
+  bool is_even() const;
+  std::vector<float> shares() const;  // None if it is even.
 
   // For its assignment, at the pace so far. Zero until there is a pace.
   Seconds time_left(Seconds now) const;

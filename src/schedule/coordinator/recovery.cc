@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "schedule/coordinator/coordinator.h"
+#include "schedule/rooms.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -78,7 +79,9 @@ void Coordinator::mark_lost_loans() {
 void Coordinator::drop_crawling_member(Gang& gang, Seat& seat) {
   if (now_ - std::exchange(crawled_at_, now_) > kGrudgeTime) crawlers_.clear();
   const bool repeat = crawlers_.contains(seat.member.node.id);
-  const bool needed = gang.size() > 1 && gang.size() <= shape_.min_nodes;
+  std::vector<Borrowed> others = gang.members();
+  std::erase(others, seat.member);
+  const bool needed = gang.size() > 1 && !Muster(shape_, others).holds_job();
   if (tally(crawlers_, seat.member.node) || (repeat && needed) || gang.broken_at) return;
   seat.failure = Failure{Failure::Kind::kOwn, "its disk is too slow"};
   close_inquiry(gang.epoch);
@@ -101,7 +104,8 @@ void Coordinator::close_inquiry(Epoch epoch) {
                gang.step, finding.message);
   progress_.steps_done = std::max(progress_.steps_done, steps_done());
   disband(epoch);
-  if (gang.has_task() && interrupted_.insert(gang.assignment.task).second) ++progress_.recoveries;
+  const bool cut_short = gang.has_task() && !gang.duplicate;
+  if (cut_short && interrupted_.insert(gang.assignment.task).second) ++progress_.recoveries;
   for (const NodeRef& culprit : finding.culprits) shun(culprit);
   act_on(finding, gang);
   write_within({});

@@ -2,12 +2,14 @@
 #include <algorithm>
 
 #include "schedule/coordinator/coordinator.h"
+#include "schedule/rooms.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
 
 void Coordinator::staff() {
   if (over_ || end_ || demand_.resigned_placement == loan_.placement) return;
+  end_duplicates_in_the_way();
   const std::vector<Borrowed> idle = idle_nodes();
   std::span<const Borrowed> left = idle;
   // The allocator drops a shunned node and lends its replacement in one step.
@@ -15,41 +17,46 @@ void Coordinator::staff() {
       now_ < form_not_before_ && std::ranges::any_of(loan_.nodes, [&](const Borrowed& borrowed) {
         return shunned_.contains(borrowed.node);
       });
-  while (!awaiting_replacement && has_work_to_give() && left.size() >= shape_.min_nodes) {
-    const std::size_t size = std::min<std::size_t>(left.size(), shape_.gang_size);
-    form_gang(left.first(size));
+  while (!awaiting_replacement && has_work_to_give()) {
+    const std::size_t size = gang_from(shape_, left, shape_.gang_size);
+    if (size == 0) break;
+    assign(form_gang(left.first(size)));
     left = left.subspan(size);
   }
+  left = form_duplicates(left);
   if (!resting() && book_.all_committed() && gangs_.empty() && !left.empty()) {
-    form_gang(left.first(1));
+    assign(form_gang(left.first(1)));
   }
-  mark_retiring(std::ranges::count_if(
-      left, [&](const Borrowed& one) { return !shunned_.suspects(one.node); }));
+  mark_retiring(left.first(std::ranges::count_if(
+      left, [&](const Borrowed& one) { return !shunned_.suspects(one.node); })));
   update_demand();
 }
 
-void Coordinator::form_gang(std::span<const Borrowed> members) {
+Gang& Coordinator::form_gang(std::span<const Borrowed> members) {
   HARROW_CHECK(++gangs_formed_ >> kGangSerialBits == 0);
   const Epoch epoch{epoch_.value << kGangSerialBits | gangs_formed_};
-  Gang& gang = gangs_[epoch] = {.epoch = epoch, .loan = loan_revision_, .summoned_at = now_};
+  Gang& gang = gangs_[epoch] = {.epoch = epoch, .loan = loan_revision_, .formed_at = now_, .summoned_at = now_, .spell_began = now_};
   for (const Borrowed& member : members) gang.seats.push_back({.member = member, .heard_at = now_});
-  assign(gang);
+  // Adding up the sums takes one node, however small.
+  gang.weights = gang.size() == 1 ? Weights{1} : choose_weights(shape_.rooms, hands_of(members));
   for (Rank rank = 0; rank < gang.size(); ++rank) summon(gang, rank, Summons::Purpose::kJoin);
   if (!progress_.started_at) progress_.started_at = wall_time();
-  if (gang.has_task()) write_within({});
+  if (!book_.all_committed()) write_within({});
+  return gang;
 }
 
 void Coordinator::assign(Gang& gang) {
+  if (!pending_.empty()) return assign_task(gang, pending_.take_first());
+  gang.assignment = {.serial = gang.assignment.serial + 1, .kind = Assignment::Kind::kAssembly, .passes = shape_.passes};
+}
+
+void Coordinator::assign_task(Gang& gang, std::uint64_t task) {
   const Assignment last = std::exchange(gang.assignment, {});
   Assignment& next = gang.assignment;
-  next = {.serial = last.serial + 1, .kind = Assignment::Kind::kAssembly, .passes = shape_.passes};
-  if (pending_.empty()) return;
-
+  next = {.serial = last.serial + 1, .kind = Assignment::Kind::kTask, .task = task, .passes = shape_.passes};
   next.saves_invariants = last.saves_invariants || std::ranges::none_of(gangs_, [](auto& other) {
                             return other.second.assignment.saves_invariants;
                           });
-  next.kind = Assignment::Kind::kTask;
-  next.task = pending_.take_first();
   const bool holds_invariants =
       last.serial > 0 && invariant_slot(last.task) == invariant_slot(next.task);
   gang.first_step = holds_invariants ? shape_.invariant_steps : 0;
@@ -62,18 +69,20 @@ void Coordinator::assign(Gang& gang) {
   gang.step = gang.first_step;
   gang.last_step = shape_.invariant_steps + slices_in(shape_, next.task) * shape_.slice_steps;
   if (gang.resumed_at) gang.resumed_at = gang.first_step;  // Steps count within the range.
-  if (interrupted_.contains(next.task)) {
+  if (!gang.duplicate && interrupted_.contains(next.task)) {
     gang.resumed_at = next.resumed_at = gang.first_step;
     gang.resumed_time.reset();
   }
 }
 
-void Coordinator::mark_retiring(std::size_t idle_nodes) {
+void Coordinator::mark_retiring(std::span<const Borrowed> idle) {
   for (auto& [epoch, gang] : gangs_) {
-    const std::size_t size = std::min<std::size_t>(shape_.gang_size, gang.size() + idle_nodes);
+    const std::size_t size = std::min<std::size_t>(shape_.gang_size, gang.size() + idle.size());
     const bool grows = worth_growing(gang, size);
-    if (grows) idle_nodes -= size - gang.size();
-    const bool was_retiring = std::exchange(gang.retiring, grows || has_recalled_member(gang));
+    if (grows) idle = idle.subspan(size - gang.size());
+    const bool dealt_again = !grows && should_deal_again(gang, idle);
+    if (dealt_again) idle = idle.subspan(std::min(idle.size(), count_slow_members(gang)));
+    const bool was_retiring = std::exchange(gang.retiring, grows || dealt_again || has_recalled_member(gang));
     if (gang.retiring && !was_retiring) summon(gang, 0, Summons::Purpose::kReport);
   }
 }
@@ -84,12 +93,14 @@ void Coordinator::drop_members_that_cannot_save() {
   for (auto& [epoch, gang] : gangs_) {
     const std::size_t dropped = members_worth_dropping(gang);
     if (dropped == 0) continue;
-    std::size_t left = std::ranges::count_if(
-        idle_nodes(), [&](const Borrowed& one) { return !shunned_.suspects(one.node); });
-    left += std::ranges::count_if(gang.seats, [&](const Seat& seat) {
-      return !seat.cannot_save && !is_recalled(seat.member.node);
-    });
-    if (left < shape_.min_nodes) continue;
+    Muster left(shape_);
+    for (const Borrowed& one : idle_nodes()) {
+      if (!shunned_.suspects(one.node)) left.add(one.memory_cap);
+    }
+    for (const Seat& seat : gang.seats) {
+      if (!seat.cannot_save && !is_recalled(seat.member.node)) left.add(seat.member.memory_cap);
+    }
+    if (!left.holds_job()) continue;
     for (Seat& seat : gang.seats) {
       if (!seat.cannot_save) continue;
       seat.failure = Failure{Failure::Kind::kOwn, "its disk has no room for a checkpoint"};
@@ -111,7 +122,9 @@ std::size_t Coordinator::members_worth_dropping(const Gang& gang) const {
 // Its members learn of it from the reply to their next report.
 void Coordinator::disband(Epoch epoch) {
   const Gang gang = std::move(gangs_.extract(epoch).mapped());
-  if (gang.has_task()) pending_.insert(gang.assignment.task);
+  if (gang.has_task() && !gang.duplicate && !hand_over_to_duplicate(gang)) {
+ pending_.insert(gang.assignment.task);
+}
   std::vector<CapturePlacement> unfinished;
   for (Rank rank = 0; rank < gang.size(); ++rank) {
     const Seat& seat = gang.seats[rank];
@@ -133,12 +146,14 @@ void Coordinator::update_demand() {
   Demand next = demand_;
   // Gangs that outlast the start of a rest need no further nodes.
   std::uint64_t wanted = resting() && !gangs_.empty() ? 0 : pending_.size() * shape_.gang_size;
+  wanted += laggards(usual_pace_).size() * shape_.gang_size;
   next.in_use.clear();
   for (const auto& [epoch, gang] : gangs_) {
     // Until its pace is known a gang keeps its claim, so that its nodes are not lent to and fro.
     const bool may_grow = gang.step == gang.first_step || worth_growing(gang, shape_.gang_size);
-    wanted += gang.has_task() && may_grow ? shape_.gang_size : gang.size();
+    wanted += gang.has_task() && may_grow ? std::max(shape_.gang_size, gang.size()) : gang.size();
     wanted += members_worth_dropping(gang);
+    wanted += gang.dealing_again ? count_slow_members(gang) : spares_worth_asking_for(gang);
     for (const Seat& seat : gang.seats) next.in_use.push_back(seat.member.node.id);
   }
   std::ranges::sort(next.in_use);
@@ -170,8 +185,7 @@ std::vector<Borrowed> Coordinator::idle_nodes() const {
   std::ranges::copy_if(loan_.nodes, std::back_inserter(idle), [&](const Borrowed& borrowed) {
     return !busy.contains(borrowed.node.id.value) && !shunned_.contains(borrowed.node);
   });
-  std::ranges::stable_partition(idle,
-                                [&](const Borrowed& one) { return !shunned_.suspects(one.node); });
+  sort_by_fitness(idle);
   return idle;
 }
 
@@ -180,7 +194,7 @@ bool Coordinator::has_work_to_give() const {
 }
 
 bool Coordinator::worth_growing(const Gang& gang, std::size_t size) const {
-  if (!gang.has_task() || size < kLeastGrowth * gang.size()) return false;
+  if (!gang.has_task() || gang.duplicate || size < kLeastGrowth * gang.size()) return false;
   const Seconds saved = gang.time_left(now_) * (1 - static_cast<double>(gang.size()) / size);
   return saved > 2 * checkpoints_.regroup_time();
 }

@@ -104,15 +104,16 @@ class GangWork {
     const auto self = parts_.self();
     if (!self) throw Unavailable("it has lost its place in the cluster");
     const Plan& plan = inputs_.emplace(files_.fetch_inputs(briefing_.plan)).plan;
-    const Bytes needed = bound_memory(plan.program, briefing_.members.size()).total();
+    const Portion portion = Deal(briefing_.weights).portion(summons_.rank);
+    const Bytes needed = bound_memory(plan.program, portion).total();
     const Bytes allowed = gang_allowance(self->profile.memory_cap);
     if (needed > allowed) {
-      throw Unavailable("a gang of {} needs {} on each node, but it can spare only {}",
+      throw Unavailable("its share in a gang of {} needs {}, but it can spare only {}",
                         briefing_.members.size(), format_bytes(needed), format_bytes(allowed));
     }
     overseer_.emplace(parts_, summons_, briefing_, plan, mailbox_, stop_);
     executor_.emplace(ExecutorSetup{plan, inputs_->leaf_file, link_ ? &*link_ : nullptr, *overseer_,
-                                    std::min(self->profile.threads, plan.program.threads)});
+                                    std::min(self->profile.threads, plan.program.threads), briefing_.weights});
   }
 
   void execute(const Assignment& assignment, SliceRange slices, const Path& sum_file) {

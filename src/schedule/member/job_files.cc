@@ -22,7 +22,7 @@ class StoredCheckpoint : public Checkpoint {
         reader_(store.open(manifest_.id, manifest_.captures, holders_, stop_)) {}
 
   Position position() const override { return manifest_.position; }
-  Deal deal() const override { return Deal(manifest_.captures.size()); }
+  Deal deal() const override { return Deal(manifest_.weights); }
 
   void read(Rank rank, Bytes offset, std::span<std::byte> into) override {
     try {

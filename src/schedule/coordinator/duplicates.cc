@@ -1,0 +1,135 @@
+// The last ranges of a job. Once none is pending, one whose gang lags is also given to a second
+// gang, a *duplicate*. The first to finish ends the other in the same event, so only one sum ever
+// reaches the book. A duplicate saves no checkpoints, and its failure interrupts nothing.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "schedule/coordinator/coordinator.h"
+#include "schedule/rooms.h"
+#include "schedule/tunables.h"
+
+namespace harrow::schedule {
+
+void Coordinator::note_pace(Gang& gang) {
+  if (gang.last_step <= gang.first_step) return;
+  gang.last_pace = (now_ - gang.assigned_at) / (gang.last_step - gang.first_step);
+  paces_.push_back(gang.last_pace);
+  if (paces_.size() > kPacesKept) paces_.pop_front();
+  std::vector<Seconds> sorted(paces_.begin(), paces_.end());
+  std::ranges::sort(sorted);
+  usual_pace_ = sorted[(sorted.size() - 1) / 2];
+}
+
+// Steps differ in length, so only whole slices show that a gang lags: it is given the benefit of
+// the one that it is in.
+bool Coordinator::worth_duplicating(const Gang& gang, Seconds pace) const {
+  if (!gang.has_task() || gang.broken_at || gang.duplicate || gang.duplicated) return false;
+  const Seconds spent = now_ - gang.assigned_at;
+  const std::uint64_t credited =
+      std::min(gang.last_step, std::max(gang.step, shape_.invariant_steps) + shape_.slice_steps);
+  if (spent < kLeastLag * usual_pace_ * (credited - gang.first_step)) return false;
+
+  const Manifest* saved = resume_point(gang.assignment.task);
+  const Seconds afresh = pace * (gang.last_step - (saved ? saved->step : 0));
+  const double done = std::max<std::uint64_t>(gang.step - gang.first_step, 1);
+  const Seconds left = spent * ((gang.last_step - gang.step) / done);
+  return left > kLeastLead * afresh + kRegroupTime;
+}
+
+// Those with the most left to do come first. `pace` is what a duplicate would take for a step.
+std::vector<Epoch> Coordinator::laggards(Seconds pace) const {
+  std::vector<Epoch> found;
+  if (!pending_.empty() || paces_.empty() || resting()) return found;
+  for (const auto& [epoch, gang] : gangs_) {
+    if (worth_duplicating(gang, pace)) found.push_back(epoch);
+  }
+  std::ranges::stable_sort(found, std::greater(),
+                           [&](Epoch epoch) { return gangs_.at(epoch).time_left(now_); });
+  return found;
+}
+
+void Coordinator::assign_duplicate(Gang& gang, Epoch laggard) {
+  Gang& original = gangs_.at(laggard);
+  spdlog::info("job {}: gang {} lags in range {}, so gang {} runs it too", job_, laggard,
+               original.assignment.task, gang.epoch);
+  original.duplicated = true;
+  gang.duplicate = true;
+  assign_task(gang, original.assignment.task);
+}
+
+// For a gang that has just finished, and so holds the invariants.
+bool Coordinator::help_a_laggard(Gang& gang) {
+  const std::vector<Epoch> lagging = laggards(std::max(usual_pace_, gang.last_pace));
+  if (!lagging.empty()) assign_duplicate(gang, lagging.front());
+  return !lagging.empty();
+}
+
+// Returns the nodes that are left.
+std::span<const Borrowed> Coordinator::form_duplicates(std::span<const Borrowed> idle) {
+  for (const Epoch laggard : laggards(usual_pace_)) {
+    const std::size_t size = gang_from(shape_, idle, shape_.gang_size);
+    const auto is_slow = [&](const Borrowed& one) { return speeds_.slowness(one.node) > 1; };
+    if (size < gangs_.at(laggard).size() || std::ranges::any_of(idle.first(size), is_slow)) break;
+    assign_duplicate(form_gang(idle.first(size)), laggard);
+    idle = idle.subspan(size);
+  }
+  return idle;
+}
+
+// A duplicate gives its nodes up at once, to another job or to a range that has lost its gang.
+void Coordinator::end_duplicates_in_the_way() {
+  std::vector<Epoch> duplicates;
+  for (const auto& [epoch, gang] : gangs_) {
+    if (gang.duplicate) duplicates.push_back(epoch);
+  }
+  for (const Epoch epoch : duplicates) {
+    const bool work_waits = !pending_.empty() && !Muster(shape_, idle_nodes()).holds_job();
+    if (work_waits || has_recalled_member(gangs_.at(epoch))) disband(epoch);
+  }
+}
+
+Gang* Coordinator::twin_of(const Gang& gang) {
+  if (!gang.has_task() || !(gang.duplicate || gang.duplicated)) return nullptr;
+  for (auto& [epoch, other] : gangs_) {
+    if (epoch != gang.epoch && other.has_task() && other.assignment.task == gang.assignment.task) {
+      return &other;
+    }
+  }
+  return nullptr;
+}
+
+void Coordinator::end_twin_of(const Gang& winner) {
+  Gang* loser = twin_of(winner);
+  if (!loser) return;
+  if (winner.duplicate && loser->size() == 1) {
+    speeds_.set_slowness(loser->seats.front().member.node, kLeastLag);
+  }
+  loser->assignment.kind = Assignment::Kind::kNone;
+  disband(loser->epoch);
+}
+
+// Of a gang that has ended with its range unfinished. Its duplicate carries on alone, unless a new
+// gang would start further on. Returns whether it does.
+bool Coordinator::hand_over_to_duplicate(const Gang& ended) {
+  Gang* heir = twin_of(ended);
+  if (!heir) return false;
+  const Manifest* saved = resume_point(ended.assignment.task);
+  if (heir->broken_at || (saved && heir->step < saved->step)) {
+    disband(heir->epoch);
+    return false;
+  }
+  heir->duplicate = false;
+  heir->resumed_at = heir->step;
+  heir->resumed_time.reset();
+  return true;
+}
+
+// The checkpoint that a duplicate is reading must not be replaced under it.
+bool Coordinator::duplicate_is_restoring(const Gang& original) {
+  const Gang* twin = twin_of(original);
+  return twin && twin->assignment.resume_from && twin->step == twin->first_step &&
+         now_ - twin->assigned_at < 2 * checkpoints_.regroup_time();
+}
+
+}  // namespace harrow::schedule
