@@ -21,6 +21,7 @@ class GangStatus:
     current_step: int
     checkpoint_step: int
     resumed_at: int | None  # The step at which it started after a failure.
+    shares: list[float] | None  # Each member's part of the blocks, if they are not equal.
     waits: dict[str, list[float]]  # How each member has waited for the others.
 
 
@@ -51,6 +52,7 @@ class JobStatus:
     steps_done: int
     steps_total: int
     gangs: list[GangStatus]
+    duplicates: list[GangStatus]  # Each runs the range of a gang that lags.
     plan: JobPlan
     submitted_at: float
     ended_at: float | None
@@ -61,8 +63,9 @@ class JobStatus:
 
     @classmethod
     def from_json(cls, json: dict[str, Any]) -> "JobStatus":
-        gangs = [from_json(GangStatus, gang) for gang in json["gangs"]]
-        return from_json(cls, json | {"gangs": gangs, "plan": from_json(JobPlan, json["plan"])})
+        lists = ("gangs", "duplicates")
+        gangs = {key: [from_json(GangStatus, gang) for gang in json[key]] for key in lists}
+        return from_json(cls, json | gangs | {"plan": from_json(JobPlan, json["plan"])})
 
 
 @dataclass(frozen=True)

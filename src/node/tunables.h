@@ -25,6 +25,8 @@ inline constexpr std::size_t kMaxNameLength = 200;
 
 // A node plans one job at a time, so nobody may hold it for ever.
 inline constexpr Seconds kMaxPlanningTime{3600};
+// Where caps differ, a shorter job is not worth a second search with their memory pooled.
+inline constexpr Seconds kLeastTimeToPool{1};
 
 // Memory for each byte of a line of options, which becomes a tree.
 inline constexpr Bytes kOptionsExpansion = 32;

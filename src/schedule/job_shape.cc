@@ -58,9 +58,8 @@ Rooms rooms_of(const Plan& plan, Bytes member_bytes, const std::vector<Bytes>& c
     const bool enough = allowance >= member_bytes;
     if (allowance <= last * (1 + schedule::kRoomPrecision)) continue;
     last = allowance;
-    const std::uint64_t room =
-        largest_room(plan.program, allowance, rooms.whole, enough ? even : 0,
-                     enough ? most_room(plan, rooms.whole) : even);
+    const std::uint64_t room = largest_room(plan.program, allowance, rooms.whole, enough ? even : 0,
+                                            enough ? most_room(plan, rooms.whole) : even);
     if (room > 0) rooms.by_allowance[allowance] = room;
   }
   return rooms;

@@ -31,7 +31,7 @@ struct Manifest {
   std::uint64_t step = 0;
   std::vector<CapturePlacement> captures;  // By rank. Repair changes them, in the ledger alone.
   std::uint64_t slot = 0;                  // See coordinator/claim.h.
-  Weights weights;  // Of the gang that took it.
+  Weights weights;                         // Of the gang that took it.
 };
 
 struct Summons {
@@ -129,7 +129,7 @@ struct Report {
   Seconds waiting{};         // For its peers, without a break, up to now.
   JobCosts costs;            // Since the gang began.
   Waits waits;               // Likewise.
-  BlockWork block_work;  // Likewise.
+  BlockWork block_work;      // Likewise.
   std::optional<Capture> capture;
   std::optional<Finished> finished;
   std::optional<Failure> failure;

@@ -52,7 +52,7 @@ struct JobShape {
   std::uint64_t invariant_steps = 0;
   std::uint64_t slice_steps = 0;
   std::uint32_t passes = 1;  // 2 with a second run: every range again, with perturbed rounding.
-  Rank min_nodes = 1;  // Where caps differ, of the largest nodes.
+  Rank min_nodes = 1;        // Where caps differ, of the largest nodes.
   Rank gang_size = 1;
   Bytes member_bytes = 0;  // What a member of a gang of `min_nodes` needs, at most.
   Seconds work{};          // Predicted, if one node did all passes.
@@ -136,7 +136,7 @@ struct GangStatus {
   // had completed one more.
   std::optional<std::uint64_t> resumed_at;
   std::optional<WallTime> resumed_time;
-  std::vector<Waits> waits;  // By rank, since the gang began. None in a gang of one.
+  std::vector<Waits> waits;   // By rank, since the gang began. None in a gang of one.
   std::vector<float> shares;  // Of the blocks, by rank. None if they are equal.
   bool duplicate = false;     // It runs the range of a gang that lags.
 

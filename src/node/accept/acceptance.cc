@@ -9,6 +9,7 @@
 #include "network/leaf_file.h"
 #include "network/network_file.h"
 #include "node/accept/cluster_rates.h"
+#include "node/accept/pooling.h"
 #include "node/accept/profile.h"
 #include "node/accept/upload.h"
 #include "node/tunables.h"
@@ -51,6 +52,17 @@ Submission read_submission(const Upload& upload, const std::string& options) {
   return submission;
 }
 
+// Returns if there is none. One that is away may be back before the client gives up.
+void refer_to_larger_node(Ledger& ledger, Bytes own_cap, const Refused& refusal) {
+  const std::vector<NodeStatus> nodes = read_all_nodes(ledger);
+  const auto largest = std::ranges::max_element(nodes, {}, [](const NodeStatus& node) {
+    return std::pair(node.profile.memory_cap, node.alive);
+  });
+  if (largest == nodes.end() || largest->profile.memory_cap <= own_cap) return;
+  throw HttpError(429, "{}; try a larger node, such as {} with {}", refusal.what(),
+                  largest->profile.address, format_bytes(largest->profile.memory_cap));
+}
+
 bool has_several_jobs(Ledger& ledger) {
   return ledger.read_page({.prefix = job_keys::kQueue, .limit = 1}).more;
 }
@@ -67,6 +79,12 @@ Plan plan_in_full(const Network& network, const ClusterProfile& profile, const P
     if (!stop.stop_requested()) throw;
   }
   throw HttpError(429, "this node had to stop planning; try another node");
+}
+
+// A pooled plan is of no use to a cluster that only has the same even nodes.
+Digest key_for(const Network& network, const ClusterView& cluster, const PlanOptions& options) {
+  const Digest even = plan_key(network, cluster.even, options);
+  return cluster.pooled ? digest(bytes_of(even.hex() + encode(cluster.caps))) : even;
 }
 
 // Keeps a job's blobs from being collected until the job is in the ledger, or never will be.
@@ -93,8 +111,8 @@ class AcceptanceMark {
 }  // namespace
 
 struct Acceptance::Census {
-  ClusterProfile live;
-  ClusterProfile known;  // With the nodes that have gone, and may return.
+  ClusterView live;
+  ClusterView known;  // With the nodes that have gone, and may return.
   ClusterRates rates;
   std::vector<Peer> peers;
   Bytes largest_disk = 0;  // A refusal is final, so it must hold for every node.
@@ -106,13 +124,14 @@ Acceptance::Acceptance(const NodeConfig& config, const NodeParts& parts)
 JobId Acceptance::accept(const Upload& upload, std::stop_token stop) {
   check_as_it_was_sent(upload);
   const Bytes cap = config_.memory_cap, whole = upload.body->size();
-  const std::string options =
-      take_options(*upload.body, (cap - gang_allowance(cap)) / kOptionsExpansion);
+  std::string options;
   try {
+    options = take_options(*upload.body, (cap - gang_allowance(cap)) / kOptionsExpansion);
     return accept(upload, read_submission(upload, options), stop);
-  } catch (const Refused&) {
-    // A refusal is final, so it must not come from damage on our own disk.
+  } catch (const Refused& refusal) {
+    // A refusal is final, so it must not come from damage on our own disk, or from our own cap.
     check_as_it_arrived(upload, upload.body->size() < whole ? options + '\n' : "");
+    if (dynamic_cast<const TooLarge*>(&refusal)) refer_to_larger_node(parts_.ledger, cap, refusal);
     throw;
   }
 }
@@ -143,12 +162,12 @@ NewJob Acceptance::prepare(const Upload& upload, const Submission& submission, c
                    .name = submission.name,
                    .priority = submission.priority,
                    .tolerance = submission.tolerance,
-                   .shape = shape_of(plan),
+                   .shape = shape_on(plan, census.live, census.known),
                    .submitted_at = upload.arrived_at,
                    .planning_time = Clock::now() - began};
   // Scheduling keeps the times that the plan was made with, which do not vary with a measurement.
   if (census.rates.known()) {
-    ClusterProfile profile = plan.gang_size <= census.live.nodes ? census.live : census.known;
+    ClusterProfile profile = profile_with(plan.gang_size, census.live, census.known);
     profile.rates = census.rates.of_gang(plan.gang_size);
     retime(plan, profile);
     record.predicted_time = plan.prediction.time;
@@ -178,9 +197,14 @@ Network Acceptance::unpack(const Path& npz, const Path& leaf_file, const Census&
 
   const Bytes need = planning_need(network);
   if (need > memory.largest_size()) {
-    throw Refused("planning {} tensors takes about {}, but a node of {} has {} for it",
-                  network.inputs.size(), format_bytes(need), format_bytes(config_.memory_cap),
-                  format_bytes(memory.largest_size()));
+    const Bytes cap = std::max(config_.memory_cap, census.known.caps.back());
+    const bool fits_another = need <= most_planning_memory(cap);
+    const Bytes compared = fits_another ? config_.memory_cap : cap;
+    const std::string figures = fmt::format(
+        "planning {} tensors takes about {}, but a node of {} has {} for it", network.inputs.size(),
+        format_bytes(need), format_bytes(compared), format_bytes(most_planning_memory(compared)));
+    if (fits_another) throw TooLarge("{}", figures);
+    throw Refused("{}", figures);
   }
   if (need > memory.size()) memory.enlarge();
   return network;
@@ -202,16 +226,15 @@ Acceptance::Census Acceptance::take_census() const {
                   kLeastNodes, live.size());
   }
   ClusterRates rates(live, read_host_rates(parts_.ledger));
-  return {profile_of(std::move(live), rates.for_search()),
-          profile_of(std::move(known), rates.for_search()), std::move(rates), std::move(peers),
-          largest_disk};
+  return {view_of(live, rates.for_search()), view_of(known, rates.for_search()), std::move(rates),
+          std::move(peers), largest_disk};
 }
 
 // A plan for the live nodes runs now. Failing that, one for all known nodes waits for the others.
 Plan Acceptance::plan_job(const Network& network, const Submission& submission,
                           const Census& census, const PlanningMemory& memory) {
   PlanOptions options = plan_options(submission.plan, network);
-  const Digest key = plan_key(network, census.live, options);
+  const Digest key = key_for(network, census.live, options);
   if (submission.reuse_plan) {
     if (std::optional<Plan> plan = plans_.find(key, census.peers)) return std::move(*plan);
   }
@@ -221,13 +244,17 @@ Plan Acceptance::plan_job(const Network& network, const Submission& submission,
   options.cluster_is_busy = has_several_jobs(parts_.ledger);
   const bool some_absent = encode(census.known) != encode(census.live);
   if (some_absent) options.ceiling /= 2;  // It may be planned twice.
+  if (census.known.pooled || census.live.pooled) options.ceiling /= 2;
+  const auto plan_for_profile = [&](const ClusterProfile& profile) {
+    return plan_in_full(network, profile, options, memory.stop());
+  };
   try {
-    Plan plan = plan_in_full(network, census.live, options, memory.stop());
+    Plan plan = plan_for(census.live, options, plan_for_profile);
     plans_.keep(key, plan, census.peers);
     return plan;
   } catch (const Refused&) {
     if (!some_absent) throw;
-    return plan_in_full(network, census.known, options, memory.stop());
+    return plan_for(census.known, options, plan_for_profile);
   }
 }
 

@@ -20,6 +20,10 @@ Bytes planning_need(const Network& network) {
   return need;
 }
 
+Bytes most_planning_memory(Bytes cap) {
+  return cap - fixed_overhead(1);
+}
+
 PlanningMemory::PlanningMemory(Bytes cap, GangMemory& gang_memory, std::stop_token stop)
     : cap_(cap),
       size_(cap - gang_allowance(cap)),
@@ -32,7 +36,7 @@ PlanningMemory::~PlanningMemory() {
 }
 
 Bytes PlanningMemory::largest_size() const {
-  return cap_ - fixed_overhead(1);
+  return most_planning_memory(cap_);
 }
 
 void PlanningMemory::enlarge() {

@@ -13,6 +13,9 @@ namespace harrow {
 // An upper estimate of what planning holds, the network and the plan included.
 Bytes planning_need(const Network& network);
 
+// On a node that has no gang.
+Bytes most_planning_memory(Bytes cap);
+
 class PlanningMemory {
  public:
   PlanningMemory(Bytes cap, GangMemory& gang_memory, std::stop_token stop);

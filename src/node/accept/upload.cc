@@ -30,8 +30,11 @@ std::string take_options(File& body, Bytes limit) {
   }
   if (!line.starts_with('{')) return "{}";
   if (end == std::string::npos) {
-    throw Refused("the options must be one line of at most {}, followed by the .npz file",
-                  format_bytes(limit));
+    const std::string rule =
+        fmt::format("the options must be one line of at most {}, followed by the .npz file",
+                    format_bytes(limit));
+    if (body.size() > limit) throw TooLarge("{}", rule);
+    throw Refused("{}", rule);
   }
   drop_front(body, end + 1);
   line.resize(end);

@@ -32,15 +32,23 @@ json waits_json(const std::vector<Waits>& members) {
           {"seconds_for_it", rounded(&Waits::seconds_for_it)}};
 }
 
-json gangs_json(const std::vector<GangStatus>& gangs) {
+json shares_json(const GangStatus& gang) {
+  if (gang.shares.empty()) return {};
   json list = json::array();
-  for (const GangStatus& gang : gangs) {
+  for (const float share : gang.shares) list.push_back(std::round(1e6 * share) / 1e6);
+  return list;
+}
+
+json gangs_json(const std::vector<GangStatus>& gangs, bool (*is_listed)(const GangStatus&)) {
+  json list = json::array();
+  for (const GangStatus& gang : gangs | std::views::filter(is_listed)) {
     list.push_back({{"epoch", gang.epoch.value},
                     {"nodes", names_of(gang.members)},
                     {"range", gang.range},
                     {"current_step", gang.current_step},
                     {"checkpoint_step", gang.checkpoint_step},
                     {"resumed_at", gang.resumed_at ? json(*gang.resumed_at) : json()},
+                    {"shares", shares_json(gang)},
                     {"waits", waits_json(gang.waits)}});
   }
   return list;
@@ -95,24 +103,26 @@ json stored_result_json(const JobStatus& job) {
 
 json job_json(const JobStatus& job) {
   const JobRecord& record = job.record;
-  return {{"id", record.id.value},
-          {"name", record.name},
-          {"owner", record.owner},
-          {"priority", record.priority},
-          {"tolerance", record.tolerance},
-          {"state", name_of(job.state)},
-          {"reason", job.reason},
-          {"submitted_at", record.submitted_at.count()},
-          {"ended_at", job.ended_at ? json(job.ended_at->count()) : json()},
-          {"slices_done", job.progress.slices_done},
-          {"slices_total", record.shape.slices},
-          {"steps_done", job.progress.steps_done},
-          {"steps_total", record.shape.steps()},
-          {"coordinator", job.coordinator ? json(job.coordinator->value) : json()},
-          {"gangs", gangs_json(job.gangs)},
-          {"plan", plan_json(record)},
-          {"stats", stats_json(job)},
-          {"result", job.result ? stored_result_json(job) : json()}};
+  return {
+      {"id", record.id.value},
+      {"name", record.name},
+      {"owner", record.owner},
+      {"priority", record.priority},
+      {"tolerance", record.tolerance},
+      {"state", name_of(job.state)},
+      {"reason", job.reason},
+      {"submitted_at", record.submitted_at.count()},
+      {"ended_at", job.ended_at ? json(job.ended_at->count()) : json()},
+      {"slices_done", job.progress.slices_done},
+      {"slices_total", record.shape.slices},
+      {"steps_done", job.progress.steps_done},
+      {"steps_total", record.shape.steps()},
+      {"coordinator", job.coordinator ? json(job.coordinator->value) : json()},
+      {"gangs", gangs_json(job.gangs, [](const GangStatus& gang) { return !gang.duplicate; })},
+      {"duplicates", gangs_json(job.gangs, [](const GangStatus& gang) { return gang.duplicate; })},
+      {"plan", plan_json(record)},
+      {"stats", stats_json(job)},
+      {"result", job.result ? stored_result_json(job) : json()}};
 }
 
 json result_json(const JobStatus& job) {

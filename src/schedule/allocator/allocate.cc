@@ -26,11 +26,20 @@ void prune(Applicant& job, const Nodes& nodes) {
   std::erase_if(loan.recalled, [&](const NodeRef& node) { return gone(node) || given_back(node); });
 }
 
-// Unused nodes go first, and then those lent last, which are in the newest gangs.
+// Unused nodes are the first to go, small before large; and then those lent last, which are in the
+// newest gangs.
+std::vector<Borrowed> in_order_of_keeping(const Applicant& job) {
+  std::vector<Borrowed> nodes = job.loan.nodes;
+  std::ranges::stable_sort(nodes, std::greater(), [&](const Borrowed& one) {
+    return std::pair(in_use(job, one.node), room_of(job.entry->shape, one.memory_cap));
+  });
+  return nodes;
+}
+
 void recall_down_to(Applicant& job, std::size_t count) {
   std::vector<Borrowed>& nodes = job.loan.nodes;
   if (nodes.size() <= count) return;
-  std::ranges::stable_partition(nodes, [&](const Borrowed& one) { return in_use(job, one.node); });
+  nodes = in_order_of_keeping(job);
   for (; nodes.size() > count; nodes.pop_back()) job.loan.recalled.push_back(nodes.back().node);
 }
 
@@ -46,9 +55,14 @@ bool meet_needs(std::vector<Applicant>& jobs, IdleNodes& idle) {
     if (job.running()) continue;
     if (job.target > 0) {
       // Nodes that are too few for it are still kept from the jobs behind it.
-      const std::vector<Borrowed> found = idle.take(job, job.need() - job.held());
-      if (job.held() + found.size() == job.need()) {
+      const std::vector<Borrowed> found = idle.take_enough(job);
+      Muster muster(job.entry->shape, job.loan.nodes);
+      for (const Borrowed& one : found) muster.add(one.memory_cap);
+      if (job.is_served_by(muster)) {
         lend(job, found);
+        // Those that were idle may be smaller than those that it was admitted with.
+        job.enough_nodes = job.held();
+        job.target = std::max(job.target, job.need());
         continue;
       }
       short_of_nodes = true;
@@ -108,7 +122,10 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& nodes, cons
   }
 
   const Capacity capacity(nodes, full, jobs);
-  for (Applicant& job : jobs) job.takes_full_nodes = capacity.needs_full_nodes(job);
+  for (Applicant& job : jobs) {
+    job.enough_nodes = capacity.enough_for(job, in_order_of_keeping(job));
+    job.takes_full_nodes = capacity.needs_full_nodes(job);
+  }
   sort_by_precedence(jobs, now);
   admit(jobs, capacity, now);
   share_out(jobs, capacity);

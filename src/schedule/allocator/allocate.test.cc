@@ -104,7 +104,9 @@ TEST_F(Allocate, ADeadOrShunnedNodeIsReplacedInOneStep) {
 
 TEST_F(Allocate, WithTooFewNodesAJobPausesWithFiguresAndGoesOnWhenTheyReturn) {
   add_nodes(6);
-  submit("a", "ann", 6, 6).shape.member_bytes = 40 * MiB;
+  JobShape& shape = submit("a", "ann", 6, 6).shape;
+  shape.member_bytes = 40 * MiB;
+  shape.rooms = {.whole = 6, .blocks = 6, .by_allowance = {{40 * MiB, 1}}};
   settle();
   nodes_.erase(nodes_.begin());
   add_nodes(3, 32 * MiB);

@@ -4,7 +4,7 @@
 #include <algorithm>
 
 #include "ledger/jobs/records.h"
-#include "plan/memory_bound.h"
+#include "schedule/rooms.h"
 
 namespace harrow::schedule {
 
@@ -13,12 +13,22 @@ struct Applicant {
   const QueueEntry* entry = nullptr;
   Loan loan;
   std::size_t target = 0;         // The nodes that it should have; 0 if it is not admitted.
+  std::size_t enough_nodes = 0;   // The fewest of its own and others that can hold it.
   bool takes_full_nodes = false;  // It cannot do without those whose disks are full.
 
   const Demand& demand() const { return entry->demand; }
 
-  // The fewest nodes that are of any use to it. Adding up its sums takes one.
-  std::size_t need() const { return std::clamp<Rank>(demand().wanted, 1, entry->shape.min_nodes); }
+  // Adding up its sums takes one node, however large the job.
+  bool needs_gang() const { return demand().wanted >= entry->shape.min_nodes; }
+  bool is_served_by(const Muster& nodes) const {
+    return needs_gang() ? nodes.holds_job() : nodes.nodes() >= need();
+  }
+
+  // The fewest nodes that are of any use to it.
+  std::size_t need() const {
+    return needs_gang() ? std::max<std::size_t>(entry->shape.min_nodes, enough_nodes)
+                        : std::max<Rank>(demand().wanted, 1);
+  }
   std::size_t most() const { return std::max<std::size_t>(demand().wanted, need()); }
   std::size_t held() const { return loan.nodes.size(); }
   bool running() const { return held() >= need() && !demand().resting; }
@@ -30,8 +40,7 @@ struct Applicant {
   }
 
   bool can_use(const LiveNode& node) const {
-    return gang_allowance(node.profile.memory_cap) >= entry->shape.member_bytes &&
-           !shuns(ref_of(node));
+    return room_of(entry->shape, node.profile.memory_cap) > 0 && !shuns(ref_of(node));
   }
 };
 

@@ -14,37 +14,66 @@ std::size_t busy_limit_of_host(const NodeProfile& one_of_its_nodes) {
 }  // namespace
 
 Capacity::Capacity(const Nodes& nodes, const FullDisks& full, const std::vector<Applicant>& jobs)
-    : nodes_(nodes) {
+    : nodes_(nodes), full_disks_(full) {
   std::map<std::string_view, std::size_t> on_host;
   for (const auto& [id, node] : nodes) {
-    allowances_.push_back(gang_allowance(node.profile.memory_cap));
+    by_cap_.push_back(&node);
     if (++on_host[node.profile.host] <= busy_limit_of_host(node.profile)) ++busy_limit_;
-    if (full.contains(id)) full_.push_back(&node);
+    full_ += full.contains(id);
   }
-  std::ranges::sort(allowances_);
+  std::ranges::stable_sort(by_cap_, std::greater(),
+                           [](const LiveNode* node) { return node->profile.memory_cap; });
   if (most_are_full()) return;
-  set_aside_ = full_.size();
+  set_aside_ = full_;
   for (const Applicant& job : jobs) {
     for (const Borrowed& borrowed : job.loan.nodes) set_aside_ -= full.contains(borrowed.node.id);
   }
 }
 
 std::size_t Capacity::with_memory_for(const Applicant& job) const {
-  return allowances_.end() - std::ranges::lower_bound(allowances_, job.entry->shape.member_bytes);
+  const auto has_room = [&](const LiveNode* node) {
+    return room_of(job.entry->shape, node->profile.memory_cap) > 0;
+  };
+  return std::ranges::partition_point(by_cap_, has_room) - by_cap_.begin();
 }
 
 std::size_t Capacity::usable_by(const Applicant& job) const {
   const auto would_serve = [&](const NodeRef& shunned) {
     const LiveNode* node = find_live(nodes_, shunned);
-    return node && gang_allowance(node->profile.memory_cap) >= job.entry->shape.member_bytes;
+    return node && room_of(job.entry->shape, node->profile.memory_cap) > 0;
   };
   return with_memory_for(job) - std::ranges::count_if(job.demand().shunned, would_serve);
 }
 
 bool Capacity::needs_full_nodes(const Applicant& job) const {
   if (most_are_full()) return true;
-  const auto usable = [&](const LiveNode* node) { return job.can_use(*node); };
-  return usable_by(job) - std::ranges::count_if(full_, usable) < job.need();
+  Muster others(job.entry->shape);
+  for (const LiveNode* node : by_cap_) {
+    if (job.can_use(*node) && !full_disks_.contains(node->profile.id))
+      others.add(node->profile.memory_cap);
+    if (job.is_served_by(others)) return false;
+  }
+  return true;
+}
+
+double Capacity::fraction_held(const Applicant& job) const {
+  Muster all(job.entry->shape);
+  for (const LiveNode* node : by_cap_) {
+    if (job.can_use(*node)) all.add(node->profile.memory_cap);
+  }
+  return all.fraction();
+}
+
+std::size_t Capacity::enough_for(const Applicant& job, const std::vector<Borrowed>& own) const {
+  if (const std::size_t enough = gang_from(job.entry->shape, own, 1)) return enough;
+  Muster muster(job.entry->shape, own);
+  std::set<NodeId> counted;
+  for (const Borrowed& one : own) counted.insert(one.node.id);
+  for (auto node = by_cap_.begin(); node != by_cap_.end() && !muster.holds_job(); ++node) {
+    const NodeProfile& profile = (*node)->profile;
+    if (job.can_use(**node) && !counted.contains(profile.id)) muster.add(profile.memory_cap);
+  }
+  return muster.nodes() + !muster.holds_job();
 }
 
 const LiveNode* find_live(const Nodes& nodes, const NodeRef& node) {

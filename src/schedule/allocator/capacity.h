@@ -16,7 +16,7 @@ class Capacity {
  public:
   Capacity(const Nodes& nodes, const FullDisks& full, const std::vector<Applicant>& jobs);
 
-  std::size_t live() const { return allowances_.size(); }
+  std::size_t live() const { return by_cap_.size(); }
 
   std::size_t set_aside() const { return set_aside_; }
 
@@ -27,13 +27,23 @@ class Capacity {
   std::size_t usable_by(const Applicant& job) const;
   bool needs_full_nodes(const Applicant& job) const;
 
+  // Of its blocks, that the nodes which it can use have room for.
+  double fraction_held(const Applicant& job) const;
+  // How many nodes hold the job, if the largest are added to `own` as far as needed. If all of
+  // them do not, one more than there are.
+  std::size_t enough_for(const Applicant& job, const std::vector<Borrowed>& own) const;
+  bool caps_differ() const {
+    return live() > 0 && by_cap_.front()->profile.memory_cap != by_cap_.back()->profile.memory_cap;
+  }
+
  private:
-  bool most_are_full() const { return 2 * full_.size() > live(); }
+  bool most_are_full() const { return 2 * full_ > live(); }
 
   const Nodes& nodes_;
-  std::vector<Bytes> allowances_;  // Sorted.
+  std::vector<const LiveNode*> by_cap_;  // The largest first.
   std::size_t busy_limit_ = 0;
-  std::vector<const LiveNode*> full_;
+  const FullDisks& full_disks_;
+  std::size_t full_ = 0;
   std::size_t set_aside_ = 0;
 };
 

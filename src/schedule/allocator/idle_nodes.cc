@@ -36,14 +36,34 @@ IdleNodes::IdleNodes(const Nodes& nodes, const FullDisks& full, const std::vecto
 }
 
 std::vector<Borrowed> IdleNodes::take(const Applicant& job, std::size_t count) {
-  std::vector<Borrowed> taken;
-  if (count == 0) return taken;
-  std::erase_if(nodes_, [&](const LiveNode* node) {
-    if (taken.size() == count || !job.can_use(*node)) return false;
-    if (full_.contains(node->profile.id) && !job.takes_full_nodes) return false;
-    taken.push_back({ref_of(*node), node->profile.host, node->profile.address});
-    return true;
+  return take_until(job, [&](const auto& taken) { return taken.size() == count; });
+}
+
+std::vector<Borrowed> IdleNodes::take_enough(const Applicant& job) {
+  Muster muster(job.entry->shape, job.loan.nodes);
+  return take_until(job, [&](const auto& taken) {
+    if (!taken.empty()) muster.add(taken.back().memory_cap);
+    return job.is_served_by(muster);
   });
+}
+
+// Asks at the start and after each node. Those too small for an equal part of a gang come last.
+std::vector<Borrowed> IdleNodes::take_until(const Applicant& job, const Satisfied& satisfied) {
+  const JobShape& shape = job.entry->shape;
+  std::vector<Borrowed> taken;
+  bool done = satisfied(taken);
+  for (const bool even_room : {true, false}) {
+    if (done) break;
+    std::erase_if(nodes_, [&](const LiveNode* node) {
+      const NodeProfile& profile = node->profile;
+      if (done || !job.can_use(*node)) return false;
+      if (has_even_room(shape, profile.memory_cap, shape.gang_size) != even_room) return false;
+      if (full_.contains(profile.id) && !job.takes_full_nodes) return false;
+      taken.push_back({ref_of(*node), profile.host, profile.address, profile.memory_cap});
+      done = satisfied(taken);
+      return true;
+    });
+  }
   return taken;
 }
 

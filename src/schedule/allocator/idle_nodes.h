@@ -1,6 +1,7 @@
 // The nodes that are in no loan, in the order in which to lend them.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "schedule/allocator/allocate.h"
@@ -15,8 +16,13 @@ class IdleNodes {
 
   // Removes up to `count` that the job can use.
   std::vector<Borrowed> take(const Applicant& job, std::size_t count);
+  // Removes as many as serve the job together with its own; or all that it can use, if too few.
+  std::vector<Borrowed> take_enough(const Applicant& job);
 
  private:
+  using Satisfied = std::function<bool(const std::vector<Borrowed>& taken)>;
+  std::vector<Borrowed> take_until(const Applicant& job, const Satisfied& satisfied);
+
   const FullDisks& full_;
   std::vector<const LiveNode*> nodes_;
 };

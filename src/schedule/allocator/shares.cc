@@ -1,5 +1,6 @@
 #include "schedule/allocator/shares.h"
 
+#include <cmath>
 #include <tuple>
 
 #include "schedule/tunables.h"
@@ -61,6 +62,15 @@ class Admission {
 
  private:
   std::string shortage(const Applicant& job) const {
+    const JobShape& shape = job.entry->shape;
+    if (capacity_.caps_differ() && capacity_.usable_by(job) > 0 && job.needs_gang()) {
+      return fmt::format(
+          "it needs {} nodes with {} of memory each for computing, or more that are smaller, but "
+          "only {} of the {} live nodes can serve it, with room for {:.0f}% of it; it will go on "
+          "when there are enough",
+          shape.min_nodes, format_bytes(shape.member_bytes), capacity_.usable_by(job),
+          capacity_.live(), std::floor(100 * capacity_.fraction_held(job)));
+    }
     const std::size_t large_enough = capacity_.with_memory_for(job);
     const std::size_t failing = large_enough - capacity_.usable_by(job);
     std::string present =
@@ -71,7 +81,7 @@ class Admission {
     return fmt::format(
         "it needs {} nodes with {} of memory each for computing, but only {}; it will go on when "
         "there are enough",
-        job.need(), format_bytes(job.entry->shape.member_bytes), present);
+        job.need(), format_bytes(shape.member_bytes), present);
   }
 
   // Empty if there is none.

@@ -142,7 +142,8 @@ void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
   const bool invariant = capture.position.invariant();
   const std::uint64_t slot = invariant ? invariant_slot(capture.task) : capture.task;
   const Manifest* older = book_.checkpoint(slot);
-  const bool useful = manifest.captures.size() == gang.size() && !gang.duplicate && !duplicate_is_restoring(gang) &&
+  const bool useful = manifest.captures.size() == gang.size() && !gang.duplicate &&
+                      !duplicate_is_restoring(gang) &&
                       (invariant || capture.task == gang.assignment.task) &&
                       (!older || older->position < manifest.position);
   if (!useful) return actions_.discards.push_back(discard_of(manifest.id, manifest.captures));
@@ -242,7 +243,8 @@ Snapshot Coordinator::snapshot() {
                       .checkpoint_step = saved ? saved->step : 0,
                       .resumed_at = gang.resumed_at,
                       .resumed_time = gang.resumed_time,
-.shares = gang.shares(), .duplicate = gang.duplicate};
+                      .shares = gang.shares(),
+                      .duplicate = gang.duplicate};
     for (const Seat& seat : gang.seats) {
       status.members.push_back(seat.member.node.id);
       if (gang.size() > 1) status.waits.push_back(seat.waits);

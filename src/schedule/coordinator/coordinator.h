@@ -2,7 +2,8 @@
 // what they finish. It does no I/O and reads no clock: events go in, and actions come out.
 //
 // Each task is at any moment pending, assigned to one gang (and perhaps a duplicate), or finished.
-// A gang that breaks is never repaired: its task goes to a new gang, with a new epoch, from the newest checkpoint.
+// A gang that breaks is never repaired: its task goes to a new gang, with a new epoch, from the
+// newest checkpoint.
 //
 // The methods are in five files: coordinator.cc (events and commits), staffing.cc (forming,
 // growing and retiring gangs), rebalancing.cc (slow members), duplicates.cc (gangs that lag at the

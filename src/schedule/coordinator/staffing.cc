@@ -35,7 +35,11 @@ void Coordinator::staff() {
 Gang& Coordinator::form_gang(std::span<const Borrowed> members) {
   HARROW_CHECK(++gangs_formed_ >> kGangSerialBits == 0);
   const Epoch epoch{epoch_.value << kGangSerialBits | gangs_formed_};
-  Gang& gang = gangs_[epoch] = {.epoch = epoch, .loan = loan_revision_, .formed_at = now_, .summoned_at = now_, .spell_began = now_};
+  Gang& gang = gangs_[epoch] = {.epoch = epoch,
+                                .loan = loan_revision_,
+                                .formed_at = now_,
+                                .summoned_at = now_,
+                                .spell_began = now_};
   for (const Borrowed& member : members) gang.seats.push_back({.member = member, .heard_at = now_});
   // Adding up the sums takes one node, however small.
   gang.weights = gang.size() == 1 ? Weights{1} : choose_weights(shape_.rooms, hands_of(members));
@@ -47,13 +51,18 @@ Gang& Coordinator::form_gang(std::span<const Borrowed> members) {
 
 void Coordinator::assign(Gang& gang) {
   if (!pending_.empty()) return assign_task(gang, pending_.take_first());
-  gang.assignment = {.serial = gang.assignment.serial + 1, .kind = Assignment::Kind::kAssembly, .passes = shape_.passes};
+  gang.assignment = {.serial = gang.assignment.serial + 1,
+                     .kind = Assignment::Kind::kAssembly,
+                     .passes = shape_.passes};
 }
 
 void Coordinator::assign_task(Gang& gang, std::uint64_t task) {
   const Assignment last = std::exchange(gang.assignment, {});
   Assignment& next = gang.assignment;
-  next = {.serial = last.serial + 1, .kind = Assignment::Kind::kTask, .task = task, .passes = shape_.passes};
+  next = {.serial = last.serial + 1,
+          .kind = Assignment::Kind::kTask,
+          .task = task,
+          .passes = shape_.passes};
   next.saves_invariants = last.saves_invariants || std::ranges::none_of(gangs_, [](auto& other) {
                             return other.second.assignment.saves_invariants;
                           });
@@ -82,7 +91,8 @@ void Coordinator::mark_retiring(std::span<const Borrowed> idle) {
     if (grows) idle = idle.subspan(size - gang.size());
     const bool dealt_again = !grows && should_deal_again(gang, idle);
     if (dealt_again) idle = idle.subspan(std::min(idle.size(), count_slow_members(gang)));
-    const bool was_retiring = std::exchange(gang.retiring, grows || dealt_again || has_recalled_member(gang));
+    const bool was_retiring =
+        std::exchange(gang.retiring, grows || dealt_again || has_recalled_member(gang));
     if (gang.retiring && !was_retiring) summon(gang, 0, Summons::Purpose::kReport);
   }
 }
@@ -123,8 +133,8 @@ std::size_t Coordinator::members_worth_dropping(const Gang& gang) const {
 void Coordinator::disband(Epoch epoch) {
   const Gang gang = std::move(gangs_.extract(epoch).mapped());
   if (gang.has_task() && !gang.duplicate && !hand_over_to_duplicate(gang)) {
- pending_.insert(gang.assignment.task);
-}
+    pending_.insert(gang.assignment.task);
+  }
   std::vector<CapturePlacement> unfinished;
   for (Rank rank = 0; rank < gang.size(); ++rank) {
     const Seat& seat = gang.seats[rank];

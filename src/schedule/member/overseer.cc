@@ -59,7 +59,7 @@ void Overseer::reached(const Position& position, const ExecutionStats& so_far) {
                     const Bytes peak = report.costs.peak_node_bytes;
                     report.step = step;
                     report.costs = costs;
-report.block_work = so_far.block_work;
+                    report.block_work = so_far.block_work;
                     report.costs.peak_node_bytes = std::max(peak, costs.peak_node_bytes);
                   });
 }

@@ -38,12 +38,13 @@ Cluster::Cluster(ClusterSettings settings)
   world_.machines.resize(settings_.nodes);
   for (MachineNumber machine = 0; machine < settings_.nodes; ++machine) {
     const std::string name = std::to_string(machine);
-    world_.machines[machine].self.profile = {.id = {name},
-                                             .host = name,
-                                             .address = name,
-                                             .memory_cap = 64 * MiB,
-                                             .threads = 1,
-                                             .host_cores = 1};
+    world_.machines[machine].self.profile = {
+        .id = {name},
+        .host = name,
+        .address = name,
+        .memory_cap = machine < settings_.caps.size() ? settings_.caps[machine] : 64 * MiB,
+        .threads = 1,
+        .host_cores = 1};
     start(machine);
   }
   keep_leases();

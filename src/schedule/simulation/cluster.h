@@ -15,6 +15,7 @@ namespace harrow::simulation {
 struct ClusterSettings {
   std::uint64_t seed = 0;
   std::size_t nodes = 5;
+  std::vector<Bytes> caps;  // Of the first nodes. The others have 64 MiB.
   std::optional<Seconds> checkpoint_interval;
   // Changes each transaction before the ledger sees it, to show that the checker can fail.
   std::function<void(Transaction&)> sabotage;

@@ -1,6 +1,8 @@
 // The model members' work together: forming, computing, checkpointing and breaking.
 #include <algorithm>
+#include <numeric>
 
+#include "schedule/rooms.h"
 #include "schedule/simulation/members.h"
 #include "schedule/tunables.h"
 
@@ -36,8 +38,11 @@ void Members::come_to_form(MachineNumber machine, const Briefing& briefing) {
   if (is_first) {
     for (const Borrowed& one : briefing.members)
       gang.members.push_back(world_.number_of(one.address));
-    require(gang.members.size() <= checker_.jobs().at(report.job).shape.gang_size,
+    const JobShape& shape = checker_.jobs().at(report.job).shape;
+    const std::span all_but_one = std::span(briefing.members).first(gang.members.size() - 1);
+    require(gang.members.size() <= shape.gang_size || !Muster(shape, all_but_one).holds_job(),
             "a gang is too large");
+    gang.weights = briefing.weights;
     gang.nonces.resize(gang.members.size());
     gang.began_at = world_.now();
     world_.after(Seconds{0.02}, [=, this] { advance(name); });
@@ -109,6 +114,7 @@ void Members::begin(Gang& gang, Enlistment& leader) {
     return report_after(gang.members[0], {});
   }
   require(gang.members.size() >= job.shape.min_nodes, "a gang is too small for its job");
+  check_rooms(gang, job.shape);
   gang.step = gang.holds_invariants ? job.shape.invariant_steps : 0;
   if (const auto& manifest = assignment.resume_from) {
     const auto stored = stored_.find(manifest->id);
@@ -116,12 +122,38 @@ void Members::begin(Gang& gang, Enlistment& leader) {
     if (const auto reader = damaging_member(gang)) {
       return fail(gang, *reader, Failure::Kind::kRestore);
     }
-    require(manifest->position.invariant() || stored->second == assignment.task,
-            "task {} resumes from a checkpoint of task {}", assignment.task, stored->second);
+    require(manifest->position.invariant() || stored->second.task == assignment.task,
+            "task {} resumes from a checkpoint of task {}", assignment.task, stored->second.task);
+    require(manifest->weights == stored->second.weights, "a checkpoint is read by another deal");
     gang.step = manifest->step;
   }
   gang.working = true;
   gang.saved_at = world_.now();
+}
+
+void Members::check_rooms(const Gang& gang, const JobShape& shape) const {
+  for (Rank rank = 0; rank < gang.members.size(); ++rank) {
+    const Portion portion = Deal(gang.weights).portion(rank);
+    const Bytes cap = world_.machines[gang.members[rank]].self.profile.memory_cap;
+    require(portion.weight * shape.rooms.whole <= room_of(shape, cap) * portion.total,
+            "a node of {} was dealt {} parts in {}", format_bytes(cap), portion.weight,
+            portion.total);
+  }
+}
+
+// For one stride, at the pace of the member that takes longest. Returns that pace, in sound nodes.
+double Members::work_on_blocks(const Gang& gang) {
+  std::vector<double> times;
+  for (Rank rank = 0; rank < gang.members.size(); ++rank) {
+    times.push_back(gang.weights[rank] * world_.machines[gang.members[rank]].slowness);
+  }
+  const double longest = std::ranges::max(times);
+  for (Rank rank = 0; rank < gang.members.size(); ++rank) {
+    BlockWork& work = member(gang, rank)->report.block_work;
+    work.flops += gang.weights[rank] / longest;
+    work.time += kStride * (times[rank] / longest);
+  }
+  return std::reduce(gang.weights.begin(), gang.weights.end()) / longest;
 }
 
 void Members::compute(Gang& gang, Enlistment& leader) {
@@ -138,7 +170,7 @@ void Members::compute(Gang& gang, Enlistment& leader) {
   const bool crawls =
       std::ranges::any_of(gang.members, [&](MachineNumber one) { return world_.disk_crawls(one); });
   gang.step +=
-      nature.steps_per_node_second * gang.members.size() * kStride.count() / (crawls ? 100 : 1);
+      nature.steps_per_node_second * work_on_blocks(gang) * kStride.count() / (crawls ? 100 : 1);
   leader.report.step = std::min<double>(gang.step, last_step_of(shape, task) - 1);
   if (gang.step < last_step_of(shape, task)) {
     if (world_.now() - gang.saved_at >= leader.order.checkpoint_interval)
@@ -165,7 +197,7 @@ void Members::take_checkpoint(Gang& gang, const Enlistment& leader) {
   const std::uint64_t task = leader.assignment->task;
   const Position position = position_at(checker_.jobs().at(report.job).shape, task, report.step);
   gang.saved_at = world_.now();
-  stored_[{report.job, report.gang, ++gang.checkpoints}] = task;
+  stored_[{report.job, report.gang, ++gang.checkpoints}] = {task, gang.weights};
   for (Rank rank = 0; rank < gang.members.size(); ++rank) {
     Capture capture{gang.checkpoints, task, position, report.step, {}, Seconds{0.2}};
     const Machine& machine = world_.machines[gang.members[rank]];

@@ -42,6 +42,7 @@ class Members {
   struct Gang {
     std::vector<MachineNumber> members;
     std::vector<std::uint64_t> nonces;  // Of those that have come to form it; otherwise 0.
+    Weights weights;
     Seconds began_at{};
     bool formed = false;
     Seconds moved_at{};
@@ -51,6 +52,10 @@ class Members {
     bool holds_invariants = false;
     std::uint64_t checkpoints = 0;
     Seconds saved_at{};
+  };
+  struct Stored {
+    std::uint64_t task = 0;
+    Weights weights;
   };
   using GangName = std::pair<JobId, Epoch>;
 
@@ -68,6 +73,8 @@ class Members {
   bool hold_together(Gang& gang);
   std::vector<Rank> unlinked(const Gang& gang, Rank rank) const;
   void begin(Gang& gang, Enlistment& leader);
+  void check_rooms(const Gang& gang, const JobShape& shape) const;
+  double work_on_blocks(const Gang& gang);
   void compute(Gang& gang, Enlistment& leader);
   void take_checkpoint(Gang& gang, const Enlistment& leader);
   void fail(Gang& gang, Rank culprit, schedule::Failure::Kind kind);
@@ -81,7 +88,7 @@ class Members {
   const Answer answer_;
   std::map<MachineNumber, Enlistment> enlistments_;
   std::map<GangName, Gang> gangs_;
-  std::map<CheckpointId, std::uint64_t> stored_;  // The task of each.
+  std::map<CheckpointId, Stored> stored_;
   std::uint64_t nonces_ = 0;
 };
 

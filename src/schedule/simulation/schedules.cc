@@ -1,6 +1,7 @@
 #include "schedule/simulation/schedules.h"
 
 #include "ledger/jobs/keys.h"
+#include "schedule/rooms.h"
 
 namespace harrow::simulation {
 namespace {
@@ -8,6 +9,7 @@ namespace {
 constexpr double kStormSeconds = 20;
 constexpr double kLongestFaultSeconds = 25;
 constexpr Seconds kTimeToFinish{300};
+constexpr Bytes kLargeCap = 256 * MiB;
 
 JobShape random_shape(World& world, std::size_t nodes) {
   JobShape shape{.slices = world.chance(0.4) ? 1 : 2 + world.below(30),
@@ -21,10 +23,25 @@ JobShape random_shape(World& world, std::size_t nodes) {
   return shape;
 }
 
-void plan_job(Cluster& cluster, std::size_t nodes,
+// All the nodes together hold it, some of them with little or no room.
+JobShape random_shape_for_caps(World& world, std::size_t nodes) {
+  JobShape shape = random_shape(world, nodes);
+  const std::uint64_t small = world.below(60), large = small + 1 + world.below(200);
+  shape.rooms = {.whole = 0, .blocks = 1, .by_allowance = {{0, small}, {kLargeCap / 2, large}}};
+  Rank usable = 0;
+  for (const Machine& machine : world.machines) {
+    const std::uint64_t room = schedule::room_of(shape, machine.self.profile.memory_cap);
+    if (room > 0 && (usable++ == 0 || world.chance(0.6))) shape.rooms.whole += room;
+  }
+  shape.rooms.blocks = shape.rooms.whole;
+  shape.min_nodes = std::min<Rank>(usable, divide_up(shape.rooms.whole, large));
+  shape.gang_size = std::max(shape.gang_size, shape.min_nodes);
+  return shape;
+}
+
+void plan_job(Cluster& cluster, const JobShape& shape,
               std::map<JobId, std::set<JobState>>& allowed_ends) {
   World& world = cluster.world();
-  const JobShape shape = random_shape(world, nodes);
   const Nature nature{shape.steps() / shape.work.count(), world.chance(0.05)};
   const JobId job = cluster.submit(world.chance(0.5) ? "one" : "another", shape, nature);
   allowed_ends[job] = {nature.poisoned ? JobState::kFailed : JobState::kDone};
@@ -66,13 +83,14 @@ ClusterSettings settings_for(std::uint64_t seed, std::function<void(Transaction&
 }
 
 // No job needs more than `lasting_nodes`.
-Checksum run_storm(Cluster& cluster, std::size_t lasting_nodes) {
+Checksum run_storm(Cluster& cluster, std::size_t lasting_nodes,
+                   JobShape (*draw_shape)(World&, std::size_t) = random_shape) {
   World& world = cluster.world();
   world.weather = random_weather(world);
   std::map<JobId, std::set<JobState>> allowed_ends;
   for (auto jobs = 1 + world.below(4); jobs > 0; --jobs) {
     world.after(Seconds{world.uniform(0, 8)},
-                [&] { plan_job(cluster, lasting_nodes, allowed_ends); });
+                [&] { plan_job(cluster, draw_shape(world, lasting_nodes), allowed_ends); });
   }
   for (auto faults = 1 + world.below(8); faults > 0; --faults) {
     world.after(Seconds{world.uniform(0, kStormSeconds)}, [&] { strike_at_random(cluster); });
@@ -160,6 +178,20 @@ Checksum run_schedule_with_hangs(std::uint64_t seed) {
     hang_for(Seconds{world.uniform(0.1, kLongestFaultSeconds)});
   }
   return run_storm(cluster, world.machines.size() - 1);
+}
+
+Checksum run_schedule_on_uneven_nodes(std::uint64_t seed) {
+  ClusterSettings settings = settings_for(seed, {});
+  settings.caps.assign(1 + seed / 4 % 3, kLargeCap);
+  Cluster cluster(settings);
+  World& world = cluster.world();
+  for (auto slowdowns = 1 + world.below(3); slowdowns > 0; --slowdowns) {
+    Machine& machine = world.machines[world.below(world.machines.size())];
+    const Seconds begins{world.uniform(0, kStormSeconds / 2)};
+    world.after(begins, [&] { machine.slowness = world.uniform(2, 30); });
+    world.after(begins + Seconds{world.uniform(1, 60)}, [&] { machine.slowness = 1; });
+  }
+  return run_storm(cluster, world.machines.size(), random_shape_for_caps);
 }
 
 }  // namespace harrow::simulation

@@ -31,5 +31,7 @@ void strike(Cluster& cluster, Fault fault, MachineNumber victim, MachineNumber o
 Checksum run_schedule(std::uint64_t seed, std::function<void(Transaction&)> sabotage = {});
 // The same, with threads that hang for a while, and one that hangs for good.
 Checksum run_schedule_with_hangs(std::uint64_t seed);
+// The same, on nodes of different caps, whose speeds change.
+Checksum run_schedule_on_uneven_nodes(std::uint64_t seed);
 
 }  // namespace harrow::simulation

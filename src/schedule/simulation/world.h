@@ -26,6 +26,7 @@ struct Machine {
   Seconds work_hung_until{};    // It reports, and claims to wait for nobody, but computes nothing.
   Seconds disk_crawls_until{};  // Its gang works at a hundredth of the pace.
   Seconds roles_hung_until{};   // Its allocator's and coordinators' loops stand still.
+  double slowness = 1;          // Of its computing.
 };
 
 // The chance of each, for each message or transaction.

@@ -1,0 +1,35 @@
+// Planning for nodes whose caps differ. The planner knows one size of node, so it is asked twice:
+// for the nodes of one size as they are, and for all memory *pooled*, with each large node counted
+// as several of the smallest. See journal/uneven-shares.md.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "ledger/jobs/records.h"
+#include "plan/plan.h"
+
+namespace harrow {
+
+struct ClusterView {
+  ClusterProfile even;
+  std::optional<ClusterProfile> pooled;  // Only if it has more memory.
+  std::vector<Bytes> caps;               // Ascending.
+};
+
+// There is at least one node.
+ClusterView view_of(const std::vector<NodeProfile>& nodes, const Rates& rates);
+
+// The plan that is predicted to end sooner. Throws Refused only if neither can be made.
+using PlanFor = std::function<Plan(const ClusterProfile&)>;
+Plan plan_for(const ClusterView& cluster, const PlanOptions& options,
+              const PlanFor& plan_for_profile);
+
+// The first of their profiles that has so many nodes.
+ClusterProfile profile_with(Rank nodes, const ClusterView& live, const ClusterView& known);
+
+// For the live nodes if they can hold it, and otherwise for all that are known.
+JobShape shape_on(const Plan& plan, const ClusterView& live, const ClusterView& known);
+
+}  // namespace harrow

@@ -1,0 +1,143 @@
+// Nodes of different caps and speeds, as a client sees them.
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "ledger/jobs/status.h"
+#include "schedule/simulation/schedules.h"
+
+namespace harrow::simulation {
+namespace {
+
+constexpr Seconds kForEver{1e4};
+constexpr Nature kNature{.steps_per_node_second = 10};
+// 100 s on eight sound nodes.
+const JobShape kOneGang{.slice_steps = 8'000, .min_nodes = 6, .gang_size = 8, .work = Seconds{800}};
+
+class Uneven : public testing::Test {
+ protected:
+  void SetUp() override { spdlog::set_level(spdlog::level::off); }
+  void TearDown() override { spdlog::set_level(spdlog::level::info); }
+
+  void start(ClusterSettings settings, const JobShape& shape) {
+    cluster_.emplace(std::move(settings));
+    job_ = cluster_->submit("ann", shape, kNature);
+    epochs_.clear();
+    duplicated_ = false;
+    watch(Seconds{3});
+  }
+
+  JobStatus status() { return *read_job_status(cluster_->ledger(), job_); }
+
+  MachineNumber member(Rank rank) {
+    return cluster_->world().number_of(status().gangs.at(0).members.at(rank).value);
+  }
+
+  void slow_down(MachineNumber machine, double slowness) {
+    cluster_->world().machines[machine].slowness = slowness;
+  }
+
+  // Stops early if the job ends. Returns the time since the cluster started.
+  double watch(Seconds time) {
+    const auto look = [&] {
+      for (const GangStatus& gang : status().gangs) {
+        epochs_.insert(gang.epoch);
+        duplicated_ |= gang.duplicate;
+      }
+      return cluster_->all_ended();
+    };
+    cluster_->run_until(look, time);
+    return cluster_->world().now().count();
+  }
+
+  std::optional<Cluster> cluster_;
+  JobId job_;
+  std::set<Epoch> epochs_;  // Of all gangs seen.
+  bool duplicated_ = false;
+};
+
+// Two nodes of 256 MiB and four of 64 MiB just hold it.
+JobShape shape_for_mixed_caps() {
+  JobShape shape = kOneGang;
+  shape.rooms = {.whole = 1200, .blocks = 120, .by_allowance = {{MiB, 100}, {200 * MiB, 400}}};
+  return shape;
+}
+
+TEST_F(Uneven, ASlowMemberGetsFewerBlocksIfThereIsNoSpare) {
+  start({.nodes = 8}, kOneGang);
+  slow_down(member(2), 3);
+  watch(Seconds{20});
+  EXPECT_NEAR(status().gangs.at(0).shares.at(7), 1.0 / 22, 0.01);
+  EXPECT_LT(watch(kForEver), 125);  // 300 s at its pace, and 109 s with the best deal throughout.
+  EXPECT_EQ(epochs_.size(), 2u);
+  EXPECT_EQ(status().progress.recoveries, 0u);
+}
+
+TEST_F(Uneven, ASlowMemberIsSwappedForASpareInOneMove) {
+  start({.nodes = 10}, kOneGang);
+  const MachineNumber slow = member(0);
+  slow_down(slow, 3);
+  watch(Seconds{20});
+  for (Rank rank = 0; rank < 8; ++rank) EXPECT_NE(member(rank), slow);
+  EXPECT_LT(watch(kForEver), 115);
+  EXPECT_EQ(epochs_.size(), 2u);
+}
+
+TEST_F(Uneven, AMemberThatRecoversGetsItsShareBack) {
+  start({.nodes = 3}, {.slice_steps = 8'000, .min_nodes = 2, .gang_size = 3});
+  const MachineNumber slow = member(1);
+  slow_down(slow, 4);
+  watch(Seconds{20});
+  EXPECT_FALSE(status().gangs.at(0).shares.empty());
+  slow_down(slow, 1);
+  watch(Seconds{20});
+  EXPECT_TRUE(status().gangs.at(0).shares.empty());
+}
+
+TEST_F(Uneven, AJobThatIsNearlyOverIsLeftAlone) {
+  start({.nodes = 10}, kOneGang);
+  watch(Seconds{95});
+  slow_down(member(3), 3);
+  watch(kForEver);
+  EXPECT_EQ(epochs_.size(), 1u);
+}
+
+TEST_F(Uneven, MembersThatAreSlowByTurnsMoveNothing) {
+  start({.nodes = 10}, kOneGang);
+  for (int turn = 0; !cluster_->all_ended(); ++turn) {
+    for (MachineNumber one = 0; one < 10; ++one) slow_down(one, one == turn % 10u ? 6 : 2);
+    watch(Seconds{1});
+  }
+  EXPECT_EQ(epochs_.size(), 1u);
+}
+
+TEST_F(Uneven, TheLastRangeIsRunTwiceRatherThanWaitedFor) {
+  const JobShape shape{
+      .slices = 400, .slices_per_range = 10, .slice_steps = 10, .work = Seconds{400}};
+  start({.nodes = 8}, shape);
+  slow_down(member(0), 50);
+  EXPECT_LT(watch(kForEver), 75);  // Its range alone would take it 350 s.
+  EXPECT_TRUE(duplicated_);
+  EXPECT_EQ(status().state, JobState::kDone);
+  EXPECT_EQ(status().progress.recoveries, 0u);
+
+  start({.nodes = 7}, shape);
+  watch(kForEver);
+  EXPECT_FALSE(duplicated_);
+}
+
+TEST_F(Uneven, LargeAndSmallNodesTogetherHoldWhatNeitherCould) {
+  start({.nodes = 7, .caps = {256 * MiB, 256 * MiB}}, shape_for_mixed_caps());
+  strike(*cluster_, Fault::kKill, 6, 0, kForEver);
+  watch(Seconds{20});
+  EXPECT_EQ(status().gangs.at(0).members.size(), 6u);
+
+  strike(*cluster_, Fault::kKill, 1, 0, Seconds{40});
+  watch(Seconds{30});
+  EXPECT_EQ(status().state, JobState::kPaused);
+  EXPECT_THAT(status().reason, testing::HasSubstr("room for 66% of it"));
+  watch(kForEver);
+  EXPECT_EQ(status().state, JobState::kDone);
+}
+
+}  // namespace
+}  // namespace harrow::simulation
