@@ -41,7 +41,8 @@ class ExecutorTest : public testing::Test {
       members.push_back(std::async(std::launch::async, [&, spec] {
         std::unique_ptr<Transport>& transport = transports[spec.rank];
         if (supervisors.size() > 1) transport = hosts_[spec.rank].port.form(spec, Seconds(60));
-        Executor executor({plan, problem.leaf_file, transport.get(), supervisors[spec.rank]});
+        Executor executor(
+            {plan, problem.leaf_file, transport.get(), supervisors[spec.rank], 1, weights_});
         for (const RangeTask& task : tasks) executor.run(task);
       }));
     }
@@ -70,6 +71,7 @@ class ExecutorTest : public testing::Test {
     for (const auto& [position, file] : supervisors_.front().captures) {
       FileCheckpoint& checkpoint = checkpoints.emplace_back();
       checkpoint.at = position;
+      checkpoint.weights = weights_;
       for (auto& member : supervisors_) checkpoint.captures.push_back(member.captures.at(position));
     }
     return checkpoints;
@@ -94,6 +96,7 @@ class ExecutorTest : public testing::Test {
   Host hosts_[kLargestGang];
   std::vector<EagerSupervisor> supervisors_;
   std::uint64_t epochs_ = 0;
+  Weights weights_;  // Of the next gangs.
 };
 
 TEST_F(ExecutorTest, MatchesTheSumOverAllIndicesOnGangsOfAnySize) {
@@ -130,6 +133,30 @@ TEST_F(ExecutorTest, PiecesMayBeSmallerThanAnExchangeNeeds) {
     const Plan plan = with_smaller_pieces(problem.plan(size), problem);
     const std::vector<RangeTask> tasks = all_ranges(problem, plan);
     run_gang(problem, plan, size, tasks);
+    expect_right(problem, plan, tasks);
+  }
+}
+
+// Each member's pool is only as large as its own portion needs.
+TEST_F(ExecutorTest, AnyDealGivesTheSameSumAndRestoresFromAnyOther) {
+  for (std::uint64_t seed = 2000; seed < 2200 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Problem problem(seed);
+    const auto draw_deal = [&]() -> Rank {
+      weights_.resize(2 + problem.below(6));
+      for (std::uint64_t& weight : weights_) weight = 1 + problem.below(1 << problem.below(8));
+      return weights_.size();
+    };
+    const Rank size = draw_deal();
+    Plan plan = problem.plan(size);
+    plan.slices_per_range = plan.slices;
+    std::vector<RangeTask> tasks = all_ranges(problem, plan);
+    std::vector<FileCheckpoint> checkpoints = take_checkpoints(problem, plan, size, tasks[0]);
+    expect_right(problem, plan, tasks);
+    if (checkpoints.empty()) continue;
+    std::filesystem::remove(tasks[0].sum_file);
+    tasks[0].resume_from = &checkpoints[problem.below(checkpoints.size())];
+    run_gang(problem, plan, draw_deal(), tasks);
     expect_right(problem, plan, tasks);
   }
 }

@@ -59,8 +59,8 @@ void refer_to_larger_node(Ledger& ledger, Bytes own_cap, const Refused& refusal)
     return std::pair(node.profile.memory_cap, node.alive);
   });
   if (largest == nodes.end() || largest->profile.memory_cap <= own_cap) return;
-  throw HttpError(429, "{}; try a larger node, such as {} with {}", refusal.what(),
-                  largest->profile.address, format_bytes(largest->profile.memory_cap));
+  throw Unavailable("{}; try a larger node, such as {} with {}", refusal.what(),
+                    largest->profile.address, format_bytes(largest->profile.memory_cap));
 }
 
 bool has_several_jobs(Ledger& ledger) {

@@ -22,13 +22,13 @@ void Coordinator::note_pace(Gang& gang) {
 }
 
 // Steps differ in length, so only whole slices show that a gang lags: it is given the benefit of
-// the one that it is in.
+// the one that it is in, and time to form.
 bool Coordinator::worth_duplicating(const Gang& gang, Seconds pace) const {
   if (!gang.has_task() || gang.broken_at || gang.duplicate || gang.duplicated) return false;
-  const Seconds spent = now_ - gang.assigned_at;
+  const Seconds spent = gang.seats.front().heard_at - gang.assigned_at;  // On the steps we know of.
   const std::uint64_t credited =
       std::min(gang.last_step, std::max(gang.step, shape_.invariant_steps) + shape_.slice_steps);
-  if (spent < kLeastLag * usual_pace_ * (credited - gang.first_step)) return false;
+  if (spent < kLeastLag * usual_pace_ * (credited - gang.first_step) + kRegroupTime) return false;
 
   const Manifest* saved = resume_point(gang.assignment.task);
   const Seconds afresh = pace * (gang.last_step - (saved ? saved->step : 0));

@@ -1,0 +1,145 @@
+"""Nodes whose caps and speeds differ. What is asserted is who does what, never how fast."""
+
+import json
+import os
+import signal
+import subprocess
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import numpy as np
+import pytest
+
+import harrow
+from bench.memory import MemoryWatch
+
+from .support import (
+    PATIENCE_SECONDS,
+    assert_right,
+    assert_within_caps,
+    eventually,
+    request,
+    strip,
+    submit,
+)
+
+MIB = 1 << 20
+SMALL, LARGE = 64 * MIB, 256 * MIB
+
+
+def restart_with_cap(cluster: harrow.LocalCluster, node: dict, cap: int) -> None:
+    client = cluster.client()
+
+    def listed() -> harrow.Node:
+        return next(one for one in client.nodes() if one.id == node["id"])
+
+    os.killpg(listed().pid, signal.SIGKILL)
+    eventually(lambda: not listed().alive)
+    command = list(node["command"])
+    command[command.index("--memory") + 1] = str(cap)
+    subprocess.Popen(command, process_group=0, stdout=subprocess.DEVNULL)
+    eventually(lambda: listed().alive and listed().memory == cap)
+
+
+@pytest.fixture(scope="module")
+def mixed():
+    """Six small nodes and two large ones."""
+    with harrow.LocalCluster(8, SMALL, threads=1, checkpoint_seconds=1) as cluster:
+        for node in cluster.layout["nodes"][-2:]:
+            restart_with_cap(cluster, node, LARGE)
+        yield cluster
+
+
+@contextmanager
+def throttled(node: harrow.Node, factor: float) -> Iterator[None]:
+    """Lets it run for moments at a time, which is often enough for its reports and its lease."""
+    done = threading.Event()
+
+    def throttle() -> None:
+        while not done.wait(0.005):
+            os.kill(node.pid, signal.SIGSTOP)
+            time.sleep(0.005 * (factor - 1))
+            os.kill(node.pid, signal.SIGCONT)
+
+    thread = threading.Thread(target=throttle)
+    thread.start()
+    try:
+        yield
+    finally:
+        done.set()
+        thread.join()
+
+
+def test_large_and_small_nodes_hold_whole_what_no_even_gang_could_and_survive_a_loss(mixed):
+    client = mixed.client()
+    problem = strip(11, 16)  # 256 MiB at its widest.
+    nodes = {node.id: node for node in client.nodes()}
+    with MemoryWatch(nodes.values()) as watch:
+        job = submit(client, problem, gang_size=8)
+        [gang] = eventually(lambda: [g for g in job.status().gangs if g.checkpoint_step])
+        caps = [nodes[member].memory for member in gang.nodes]
+        assert set(caps) == {SMALL, LARGE}
+        by_cap = sorted(zip(caps, gang.shares, strict=True))
+        assert by_cap[0][1] < by_cap[-1][1]
+
+        victim = next(nodes[m] for m in gang.nodes if nodes[m].memory == SMALL)
+        os.kill(victim.pid, signal.SIGKILL)
+        assert_right(problem, job.result(PATIENCE_SECONDS))
+    assert job.status().slices_total == 1
+    assert_within_caps(watch)
+
+
+def test_a_network_too_large_for_a_small_node_to_plan_is_passed_on_and_not_refused(mixed):
+    small = next(
+        place
+        for place, address in enumerate(mixed.addresses)
+        for node in mixed.client().nodes()
+        if node.address == address and node.alive and node.memory == SMALL
+    )
+    options = json.dumps({"name": "x"}) + " " * MIB + "\n"
+    reply = request(mixed, "POST", "/v1/jobs", node=small, content=options)
+    assert reply.status_code == 503, reply.text
+    assert "a larger node" in reply.text
+
+    count = 45_000
+    inputs = [(i, (i + 1) % count) for i in range(count)]
+    job = mixed.client().submit([np.eye(2)] * count, inputs, (), planning_seconds=0.1)
+    assert job.result(PATIENCE_SECONDS).value == pytest.approx(2)
+
+
+@pytest.mark.parametrize("spares", [0, 1])
+def test_a_throttled_member_gets_fewer_blocks_or_makes_way_for_a_spare(spares):
+    problem = strip(9, 400)
+    with harrow.LocalCluster(6, "128MiB", threads=1) as cluster:
+        client = cluster.client()
+        job = submit(client, problem, gang_size=6 - spares)
+        [first] = eventually(lambda: job.status().gangs)
+        slow = next(node for node in client.nodes() if node.id == first.nodes[1])
+
+        def is_relieved(gang: harrow.GangStatus) -> bool:
+            if spares:
+                return slow.id not in gang.nodes
+            return gang.shares and gang.shares[gang.nodes.index(slow.id)] == min(gang.shares)
+
+        with throttled(slow, 10):
+            [gang] = eventually(lambda: list(filter(is_relieved, job.status().gangs)))
+        assert len(gang.nodes) == len(first.nodes)
+        result = job.result(PATIENCE_SECONDS)
+        assert_right(problem, result)
+        assert result.stats["recoveries"] == 0
+
+
+def test_the_range_of_a_throttled_gang_is_run_twice_and_counted_once():
+    problem = strip(8, 100)
+    with harrow.LocalCluster(5, "128MiB", threads=1) as cluster:
+        client = cluster.client()
+        job = submit(client, problem, min_slices=64, gang_size=1)
+        eventually(lambda: len(job.status().gangs) == 5)
+        slow = next(node for node in client.nodes() if not node.pid == 0)
+        with throttled(slow, 100):
+            assert_right(problem, job.result(PATIENCE_SECONDS))
+        assert job.status().slices_done == job.status().slices_total
+        logs = "".join(open(node["log"]).read() for node in cluster.layout["nodes"])
+        assert "runs it too" in logs
