@@ -8,6 +8,7 @@ import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -137,9 +138,9 @@ def test_the_range_of_a_throttled_gang_is_run_twice_and_counted_once():
         client = cluster.client()
         job = submit(client, problem, min_slices=64, gang_size=1)
         eventually(lambda: len(job.status().gangs) == 5)
-        slow = next(node for node in client.nodes() if not node.pid == 0)
+        slow = client.nodes()[-1]
         with throttled(slow, 100):
             assert_right(problem, job.result(PATIENCE_SECONDS))
         assert job.status().slices_done == job.status().slices_total
-        logs = "".join(open(node["log"]).read() for node in cluster.layout["nodes"])
+        logs = "".join(Path(node["log"]).read_text() for node in cluster.layout["nodes"])
         assert "runs it too" in logs
