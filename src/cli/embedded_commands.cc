@@ -37,12 +37,12 @@ TimedPlan plan_network(const Network& network, const ClusterProfile& profile,
 }
 
 // Runs the plan into `mantissa`, and describes that as a cluster would describe a job.
-JobStatus run_plan(const RunCommand& command, const Plan& plan, const Path& leaves,
-                   const Path& mantissa) {
+JobStatus run_plan(const RunCommand& command, const Plan& plan, const ClusterProfile& profile,
+                   const Path& leaves, const Path& mantissa) {
   JobStatus job{.record = {.tolerance = command.submission.tolerance, .accepted_at = wall_now()}};
   job.progress.started_at = job.record.accepted_at;
   const auto run_pass = [&](const Path& file, Rounding rounding) {
-    const EmbeddedResult pass = run_embedded(plan, leaves, file, command.threads, rounding);
+    const EmbeddedResult pass = run_embedded(plan, profile, leaves, file, rounding);
     job.progress.costs.add({.flops = pass.stats.flops,
                             .peak_node_bytes = peak_private_memory(),
                             .computing = pass.stats.computing});
@@ -79,7 +79,7 @@ ExitCode RunCommand::run() const {
   plan.checks = submission.checks_for(plan, leaves);
   release_free_memory();
 
-  JobStatus job = run_plan(*this, plan, leaves, mantissa);
+  JobStatus job = run_plan(*this, plan, profile, leaves, mantissa);
   job.record.planning_time = planning_time;
   return report_result(result_json(job), mantissa, output);
 }

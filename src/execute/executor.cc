@@ -36,7 +36,7 @@ class Executor::Member {
       position.slice = slice;
       advance(task, position, context_.program.operations.size());
       collect_result(context_, sum_layout_, slice, sum());
-      position.operation = first_varying;
+      position.operation = first_operation(slice + 1);
     }
 
     if (sum_) sum_->flush();
@@ -54,6 +54,13 @@ class Executor::Member {
   // Only plain invariant values are ever checkpointed, so that any range can use the checkpoint.
   static bool can_checkpoint(const RangeTask& task, const Position& position) {
     return !position.invariant() || task.rounding == Rounding::kPlain;
+  }
+
+  // Of a slice that follows another: the values of the operations before it are still good.
+  std::uint32_t first_operation(std::uint64_t slice) const {
+    std::uint32_t first = context_.program.invariant_operations;
+    while (slice % context_.program.operations[first].period != 0) ++first;
+    return first;
   }
 
   Position starting_position(const RangeTask& task) {

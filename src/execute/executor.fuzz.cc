@@ -62,7 +62,7 @@ bool run(std::string_view input) {
 
   const Problem problem(plan->network);
   const Path result_file = problem.folder.path() / "result";
-  const EmbeddedResult result = run_embedded(*plan, problem.leaf_file, result_file, 1);
+  const EmbeddedResult result = run_embedded(*plan, {}, problem.leaf_file, result_file);
   HARROW_CHECK(problem.error_of(result.summary, result_file) < 1e-8);
   return true;
 }

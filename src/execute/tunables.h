@@ -8,6 +8,9 @@ namespace harrow {
 // Compiled phases kept from one slice to the next. Holds a compact network's whole program.
 inline constexpr Bytes kPhaseCacheBytes = 1 * MiB;
 
+// Threads that share a slice take longer than the cost model says, by their number to this power.
+inline constexpr double kSharingLossExponent = 0.2;
+
 // Captures are written and read through this much. A read may be a request to another node, so it
 // must be large enough to hide a round trip.
 inline constexpr Bytes kCaptureBufferBytes = 512 * KiB;

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "plan/geometry.h"
+#include "plan/liveness.h"
 #include "plan/memory_bound.h"
 
 namespace harrow {
@@ -32,11 +33,10 @@ Values::Values(const Program& program, Rank rank, const Deal& deal)
       pool_(round_up(program.replicated_elements, Pool::kGrain) + program.workspace_elements,
             bound_memory(program, deal.portion(rank)).allocated_elements()),
       replicated_(program.values.size()),
-      kept_(program.values.size()) {
+      kept_(kept_values(program)) {
   for (ValueId value = 0; value < program.values.size(); ++value) {
     replicated_[value].data = pool_.planned().data() + program.values[value].offset;
   }
-  for (ValueId value : live_before(program.invariant_operations)) kept_[value] = true;
 }
 
 std::span<Complex> Values::workspace() const {

@@ -53,7 +53,7 @@ class Values {
   Share& start_share(ValueId value);
   Share& share(ValueId value) { return shares_.at(value); }
 
-  // Whether the value serves every slice, so that its user must leave it whole.
+  // Whether the value serves several slices, so that its user must leave it whole.
   bool kept(ValueId value) const { return kept_[value]; }
 
   // Its user has finished with it.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <ranges>
 
 #include "base/pool.h"
 #include "plan/check_rule.h"
@@ -89,6 +90,35 @@ void check_values(const Program& program) {
   }
 }
 
+// The product of the last sliced modes, as far back as the leaf has none of them.
+std::uint64_t longest_period(const Program& program, const Indices& leaf) {
+  std::uint64_t period = 1;
+  for (Mode mode : program.sliced | std::views::reverse) {
+    if (std::ranges::count(leaf, program.origins[mode.id].index) > 0) break;
+    period *= mode.size;
+  }
+  return period;
+}
+
+// Since periods only fall, a phase's inputs last at least as long as its result.
+void check_periods(const Network& network, const Program& program) {
+  for (std::size_t i = 0; i < program.operations.size(); ++i) {
+    const Operation& operation = program.operations[i];
+    if (operation.period == 1 && i <= program.invariant_operations) continue;
+    require(operation.period > 0 && i >= program.invariant_operations &&
+                (i == program.invariant_operations ||
+                 program.operations[i - 1].period % operation.period == 0),
+            "a period does not divide the one before");
+    require(operation.period == 1 || !program.values[result_of(operation)].blocked(),
+            "a blocked value has a period");
+    if (const auto* load = std::get_if<Load>(&operation.action)) {
+      require(longest_period(program, network.inputs[load->leaf]) % operation.period == 0,
+              "a leaf changes within its period");
+    }
+  }
+  require(program.operations.back().period == 1, "the result has a period");
+}
+
 void check_places(const Program& program) {
   require(
       program.replicated_elements <= kMostElements && program.workspace_elements <= kMostElements,
@@ -151,6 +181,7 @@ void check_plan(const Plan& plan) {
   require(1 <= plan.min_nodes && plan.min_nodes <= plan.gang_size, "the gang's size is wrong");
   check_prediction(plan.prediction);
   check_operations(plan.network, program);
+  check_periods(plan.network, program);
   check_places(program);
 }
 

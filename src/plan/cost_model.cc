@@ -117,7 +117,7 @@ ProgramCost CostModel::program(const GangRates& rates) const {
   for (std::size_t number = 0; number < program_.operations.size(); ++number) {
     const Cost cost = operation(number, rates);
     Cost& part = number < program_.invariant_operations ? total.invariant : total.slice;
-    part.time += cost.time;
+    part.time += cost.time / program_.operations[number].period;
     part.bytes_sent += cost.bytes_sent;
     part.exchanges += cost.exchanges;
   }

@@ -11,6 +11,13 @@ std::vector<bool> kept_values(const Program& program) {
     kept[result_of(program.operations[i])] = true;
     for (ValueId input : inputs_of(program.operations[i])) kept[input] = false;
   }
+  std::vector<std::uint32_t> periods(program.values.size());
+  for (const Operation& operation : program.operations) {
+    periods[result_of(operation)] = operation.period;
+    for (ValueId input : inputs_of(operation)) {
+      if (periods[input] > operation.period) kept[input] = true;
+    }
+  }
   return kept;
 }
 

@@ -8,7 +8,7 @@
 
 namespace harrow {
 
-// By value: whether it is made by an invariant operation and used in every slice. Such a value
+// By value: whether it serves several slices, being read more often than it is made. Such a value
 // lives for ever; any other ends with the operation that reads it.
 std::vector<bool> kept_values(const Program& program);
 

@@ -86,6 +86,9 @@ struct Operation {
   std::variant<Load, Phase, Multiply> action;
   std::uint32_t steps = 0;        // Steps of the contraction tree that it completes.
   bool checkpoint_after = false;  // Live data is small here, compared with the neighbourhood.
+  // Its result is the same for so many slices in a row, from each multiple of this number, and is
+  // made once for those of them in a range. Each period in a slice divides the one before.
+  std::uint32_t period = 1;
 };
 
 struct Program {

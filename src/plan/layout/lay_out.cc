@@ -9,6 +9,7 @@
 #include "plan/layout/build_program.h"
 #include "plan/layout/pacing.h"
 #include "plan/layout/placement.h"
+#include "plan/layout/reuse.h"
 #include "plan/layout/tunables.h"
 #include "plan/memory_bound.h"
 
@@ -73,7 +74,8 @@ class Search {
       if (try_program(program, thorough)) return {.plan = finish(std::move(program))};
     }
     // Building the winner again is what keeps only one program in memory at a time.
-    return {.plan = finish(build(best_->limits))};
+    Plan plan = finish(build(best_->limits));
+    return {.plan = with_reuse(std::move(plan))};
   }
 
  private:
@@ -246,9 +248,26 @@ class Search {
     const GangRates rates(profile_, size, count_gangs(profile_, size, table_.slices()));
     Program program = build_program(table_, tree_, limits, rates);
     program.threads = profile_.threads;
+    assign_memory(program);
+    return program;
+  }
+
+  static void assign_memory(Program& program) {
     program.workspace_elements = needed_workspace(program);
     place_replicated_values(program);
-    return program;
+  }
+
+  // Periods are no longer than the ranges would have been anyway, and must cost no node more.
+  Plan with_reuse(Plan plan) const {
+    const Seconds plain_time = plan.prediction.time;
+    if (!reuse_between_slices(plan.program, network_, plan.slices_per_range)) return plan;
+    assign_memory(plan.program);
+    if (fewest_nodes(plan.program, profile_, best_->min_nodes)) {
+      plan = finish(std::move(plan.program));
+      if (plan.prediction.time < plain_time) return plan;
+    }
+    plan = {};
+    return finish(build(best_->limits));
   }
 
   Plan finish(Program program) const {

@@ -35,18 +35,23 @@ void mark_stretch(Program& program, const Timeline& timeline, std::size_t begin,
   }
 }
 
-std::uint64_t slices_per_range(const Plan& plan, const ModeTable& table, double gangs) {
+std::uint64_t slices_per_range(const Plan& plan, const ModeTable& table,
+                               const ClusterProfile& profile) {
+  // The embedded mode may give each thread ranges of its own.
+  const double executors = profile.embedded ? profile.threads : 1;
+  const double gangs = executors * std::max(1u, profile.nodes / plan.gang_size);
   const Value& result = plan.program.values[plan.program.result];
   const double sum_bytes =
       elements_of(result.block_modes) * elements_of(result.modes) * sizeof(Complex);
-  const Seconds total = plan.slices * plan.prediction.slice_time;
+  const Seconds total = executors * plan.slices * plan.prediction.slice_time;
   const double for_balance =
       std::min(kRangesPerGang * gangs, std::max(kRangesAlwaysAllowed, total / kShortRange));
   // Sums of different open slices are all part of the output, so they cost nothing extra.
   const double most =
       std::min(kMostRanges, std::max(table.open_slices(), kMostSumBytes / sum_bytes));
   const double ranges = std::clamp(std::max(for_balance, total / kLongRange), 1.0, most);
-  return divide_up(plan.slices, static_cast<std::uint64_t>(ranges));
+  const std::uint64_t period = plan.program.operations[plan.program.invariant_operations].period;
+  return round_up(divide_up(plan.slices, static_cast<std::uint64_t>(ranges)), period);
 }
 
 }  // namespace
@@ -152,8 +157,7 @@ void pace(Plan& plan, const CostModel& model, const ModeTable& table,
   prediction.peak_node_bytes = bound_memory(program, plan.gang_size).total();
   prediction.checkpoint_bytes = resuming.largest_checkpoint();
   predict_times(plan, model, profile, table.slices());
-  plan.slices_per_range =
-      slices_per_range(plan, table, std::max(1u, profile.nodes / plan.gang_size));
+  plan.slices_per_range = slices_per_range(plan, table, profile);
 }
 
 }  // namespace harrow::layout

@@ -103,6 +103,13 @@ inline constexpr double kMultiplyNodesExponent = 0.1;
 inline constexpr std::uint32_t kSpareNodes = 2;
 inline constexpr double kMissingSparePenalty = 1.5;
 
+// Reuse between slices counts work in multiply-adds: for an element that a step writes, for one
+// that goes through memory because a phase is cut, and for setting up a step or a load.
+inline constexpr double kWorkOfElement = 4, kWorkOfCutElement = 12, kWorkOfOperation = 4000;
+// One more mode lengthens the periods if it spares this share of the work, up to so many slices.
+inline constexpr double kWorthwhileReuse = 0.004;
+inline constexpr std::uint64_t kMostPeriod = 256;
+
 // Places for a checkpoint are about this far apart, unless writing one takes longer.
 inline constexpr Seconds kMarkInterval{0.2};
 
