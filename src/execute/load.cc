@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "execute/checks/perturbation.h"
 #include "execute/tunables.h"
@@ -146,9 +147,22 @@ Loader::Loader(Context& context, const Path& leaf_file)
 }
 
 void Loader::load(const Load& load, std::uint64_t slice, Rounding rounding) {
+  if (std::exchange(cached_rounding_, rounding) != rounding) cache_ = {};
+  Part& part = context_.values.replicated(load.result);
+  if (cache_.fetch(load.leaf, slice, part)) return;
+
+  const ArrayMap map(context_.plan, modes_by_index_, context_.plan.network.inputs[load.leaf]);
+  read(load, map, slice, rounding);
+  const Value& value = context_.program.values[load.result];
+  const Modes own = shared_with(context_.program.sliced, map.modes());
+  if (value.blocked() || own.empty()) return;
+  cache_.admit(load.leaf, context_.program.sliced, own, volume(value.modes));
+  cache_.store(load.leaf, slice, part);
+}
+
+void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, Rounding rounding) {
   const Value& value = context_.program.values[load.result];
   const Modes& sliced = context_.program.sliced;
-  const ArrayMap map(context_.plan, modes_by_index_, context_.plan.network.inputs[load.leaf]);
   HARROW_CHECK(map.elements() == reader_.elements(load.leaf));
   const std::uint64_t elements = volume(value.modes);
   const Place slice_start = map.locator(sliced)(slice);

@@ -3,6 +3,7 @@
 
 #include "execute/array_map.h"
 #include "execute/context.h"
+#include "execute/leaf_cache.h"
 #include "network/leaf_file.h"
 
 namespace harrow {
@@ -14,9 +15,13 @@ class Loader {
   void load(const Load& load, std::uint64_t slice, Rounding rounding);
 
  private:
+  void read(const Load& load, const ArrayMap& map, std::uint64_t slice, Rounding rounding);
+
   Context& context_;
   LeafReader reader_;
   ModesByIndex modes_by_index_;
+  LeafCache cache_;
+  Rounding cached_rounding_ = Rounding::kPlain;
 };
 
 }  // namespace harrow

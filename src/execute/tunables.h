@@ -6,7 +6,10 @@
 namespace harrow {
 
 // Compiled phases kept from one slice to the next. Holds a compact network's whole program.
-inline constexpr Bytes kPhaseCacheBytes = 1 * MiB;
+inline constexpr Bytes kPhaseCacheBytes = 896 * KiB;
+
+// Sliced leaves kept from one slice to the next: all of them, and all the forms of one.
+inline constexpr Bytes kLeafCacheBytes = 128 * KiB, kLargestCachedLeaf = 16 * KiB;
 
 // Threads that share a slice take longer than the cost model says, by their number to this power.
 inline constexpr double kSharingLossExponent = 0.2;

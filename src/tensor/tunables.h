@@ -22,6 +22,9 @@ inline constexpr std::uint64_t kChunkRows = 128, kChunkGroups = 8;
 // Elements in a cache line, and the most lines that are requested ahead of one chunk's copy.
 inline constexpr std::uint64_t kLineElements = 4, kMostLinesAhead = 1024;
 
+// A tensor of up to this many elements stays in the L2 cache from one pass to the next.
+inline constexpr std::uint64_t kCachedElements = 16384;
+
 // Neighbouring elements that a tile should write together, so that cache lines are written whole.
 inline constexpr std::uint64_t kStretchElements = 8;
 

@@ -64,7 +64,9 @@ class PanelPass::Panel {
     Odometer term(pass_.inner_);
     for (std::uint64_t done = 0; done < pass_.whole_.inner; done += inner_) {
       inner_ = std::min(pass_.panel_.inner, pass_.whole_.inner - done);
+      terms_in_one_part_ = true;
       for (std::uint64_t k = 0; k < inner_; ++k, term.advance()) {
+        terms_in_one_part_ &= part_of(term[kColumnFactor]) == 0;
         row_terms_[k] = {term[kRowFactor], k};
         column_terms_[k] = term[kColumnFactor];
       }
@@ -106,15 +108,26 @@ class PanelPass::Panel {
     return {&locations[group * kLanes], std::min<std::uint64_t>(kLanes, rows_ - group * kLanes)};
   }
 
+  void pack_column(const Source& factor, Location column, Factor* packed) {
+    const std::span terms = std::span(column_terms_).first(inner_);
+    if (terms_in_one_part_) {
+      const Part& part = factor.parts[part_of(column)];
+      const double scale = scale_for(part.magnitude, factor.exp2);
+      return simd().pack({part.data + offset_of(column), terms, scale}, packed, weights_.data());
+    }
+    for (std::uint64_t k = 0; k < inner_; ++k) {
+      const Complex value = factor[column + terms[k]];
+      weights_[k] += square_of(value);
+      packed[k] = Factor::of(value);
+    }
+  }
+
   void pack_columns(const Source& factor) {
     std::fill_n(weights_.begin(), inner_, 0);
     Factor* packed = packed_columns_;
     for (const Location column : std::span(factor_columns_).first(columns_)) {
-      for (std::uint64_t k = 0; k < inner_; ++k) {
-        const Complex value = factor[column + column_terms_[k]];
-        weights_[k] += square_of(value);
-        *packed++ = Factor::of(value);
-      }
+      pack_column(factor, column, packed);
+      packed += inner_;
     }
     if (first_row_ > 0) return;
     for (std::uint64_t k = 0; k < inner_; ++k) tally_.column_factor += weights_[k];
@@ -134,6 +147,7 @@ class PanelPass::Panel {
   const PanelPass& pass_;
   Tally& tally_;
   std::uint64_t first_row_, first_column_, rows_, columns_, groups_, inner_ = 0;
+  bool terms_in_one_part_ = true;  // No summed mode chooses a part of the factor with the columns.
   Row *sums_, *packed_rows_;
   Factor* packed_columns_;
   RowLocations factor_lanes_, output_lanes_;

@@ -13,6 +13,7 @@ TileLanes::TileLanes(Odometer& spectator, std::size_t count) {
 
 // A line is named by its last lane: the first line of an unaligned row came with the tile before.
 void Lookahead::move_to(const LaneLocations& tile) {
+  if (chunks_.lines.empty()) return;
   lanes_.clear();
   for (const Location lane : tile | std::views::reverse) {
     if (lanes_.empty() || lanes_.back() - lane >= kLineElements) lanes_.push_back(lane);

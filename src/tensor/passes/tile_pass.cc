@@ -27,18 +27,15 @@ using Matrices = boost::container::static_vector<Matrix, kStepsPerPass>;
 
 void pack(const TileStep& step, const Part& operand, Matrix& matrix) {
   const double scale = scale_for(operand.magnitude, matrix.magnitude.exp2);
+  const auto pack_column = simd().pack;
   Odometer from(step.operand);
   Factor* to = matrix.elements;
   for (std::size_t batch = 0; batch < step.batch_rows.size(); ++batch) {
     const std::span weights(matrix.weights + batch * step.inner, step.inner);
     std::ranges::fill(weights, 0);
     for (std::size_t column = 0; column < step.column_rows.size(); ++column) {
-      const Complex* column_start = operand.data + from[0];
-      for (std::size_t k = 0; k < step.inner; ++k) {
-        const Complex value = column_start[step.inner_offsets[k]] * scale;
-        *to++ = Factor::of(value);
-        weights[k] += square_of(value);
-      }
+      pack_column({operand.data + from[0], step.inner_offsets, scale}, to, weights.data());
+      to += step.inner;
       from.advance();
     }
     for (const double weight : weights) matrix.squares += weight;

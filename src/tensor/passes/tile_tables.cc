@@ -81,12 +81,16 @@ Chunks chunks_of(const StepModes& step, const Layout& chunk, const Layout& tenso
   Chunks chunks{.starts = offsets_of<Location>(across, tensor)};
   chunks.rows.resize(volume(chunk.modes));
   const Loops loops = loops_over(shared_with(tensor.modes, chunk.modes), {&tensor, &chunk});
+  // A small tensor in one part was just written, or soon will be again, so its lines are at hand.
+  const bool cached =
+      volume(tensor.modes) <= kCachedElements && std::ranges::none_of(tensor.strides, part_of);
+  const std::size_t most_lines = cached ? 0 : kMostLinesAhead;
   for (Odometer at(loops); RowPlace & place : chunks.rows) {
     place = {at[0], at[1]};
     at.advance();
     const bool new_line =
         chunks.lines.empty() || place.location >= chunks.lines.back() + kLineElements;
-    if (new_line && chunks.lines.size() < kMostLinesAhead) chunks.lines.push_back(place.location);
+    if (new_line && chunks.lines.size() < most_lines) chunks.lines.push_back(place.location);
   }
   return chunks;
 }

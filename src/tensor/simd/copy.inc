@@ -1,7 +1,8 @@
 // Part of simd.cc: moving rows between a tensor and a tile.
 
 // The second square is the fused one, so a negligible imaginary part raises no underflow flag.
-HWY_INLINE Vector squared(Vector first, Vector second) {
+template <class AnyVector>
+HWY_INLINE AnyVector squared(AnyVector first, AnyVector second) {
   return hn::MulAdd(second, second, first * first);
 }
 

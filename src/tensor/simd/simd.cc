@@ -21,6 +21,7 @@ constexpr std::size_t kWidth = hn::MaxLanes(kTag);
 
 #include "tensor/simd/copy.inc"
 #include "tensor/simd/multiply.inc"
+#include "tensor/simd/pack.inc"
 
 WeighedRows weigh(const Row* rows, std::size_t groups, std::span<const double> weights) {
   Vector squares = hn::Zero(kTag), weighted = hn::Zero(kTag);
@@ -58,7 +59,7 @@ Extent measure(std::span<const Complex> values) {
 
 const SimdKernels& kernels() {
   static constexpr SimdKernels kKernels{
-      gather, scatter, multiply<Output::kReplace>, multiply<Output::kAdd>, weigh, measure};
+      gather, scatter, pack, multiply<Output::kReplace>, multiply<Output::kAdd>, weigh, measure};
   return kKernels;
 }
 

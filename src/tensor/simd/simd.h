@@ -29,6 +29,13 @@ struct Factor {
   double shared, for_real, for_imaginary;
 };
 
+// Some elements of an operand, each to be multiplied by `scale`.
+struct Column {
+  const Complex* start = nullptr;
+  std::span<const Location> offsets;
+  double scale = 1;
+};
+
 // A tensor to read, and the exponent to express it with.
 struct Source {
   std::span<const Part> parts;
@@ -80,6 +87,8 @@ struct SimdKernels {
   // Returns the sum of the squares that it read.
   double (*gather)(const Source& source, const TilePlaces& places, Row* tile);
   Extent (*scatter)(const Row* tile, const TilePlaces& places, std::span<const Part> target);
+  // Adds each element's square to its weight.
+  void (*pack)(const Column& column, Factor* factors, double* weights);
   void (*multiply)(const RowProduct& product);
   void (*multiply_add)(const RowProduct& product);
   // Each group has a row for each weight.

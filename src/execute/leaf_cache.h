@@ -1,0 +1,38 @@
+// The small leaves of a slice, as loading made them. A leaf has few sliced modes and so takes few
+// forms; once each has been seen, loading it reads no file and allocates nothing.
+#pragma once
+
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "plan/geometry.h"
+#include "tensor/magnitude.h"
+
+namespace harrow {
+
+class LeafCache {
+ public:
+  // Makes room for all the forms of a leaf, if there is any left. It has the modes `own` of
+  // `sliced`, and `elements` in each slice.
+  void admit(std::uint32_t leaf, const Modes& sliced, const Modes& own, std::uint64_t elements);
+
+  // Returns false if this form of the leaf has not been stored.
+  bool fetch(std::uint32_t leaf, std::uint64_t slice, Part& part) const;
+
+  // Does nothing unless the leaf was admitted.
+  void store(std::uint32_t leaf, std::uint64_t slice, const Part& part);
+
+ private:
+  struct Forms {
+    Projection form_of_slice;
+    std::uint64_t elements = 0;  // Of each form.
+    std::vector<Complex> values;
+    std::vector<std::optional<Magnitude>> magnitudes;
+  };
+
+  std::unordered_map<std::uint32_t, Forms> leaves_;
+  Bytes bytes_ = 0;
+};
+
+}  // namespace harrow
