@@ -1,3 +1,8 @@
+// The variants of journal/tiles.md. TURN is 4, 16, or 999 for no requests.
+#ifndef VARIANT
+#define VARIANT 3
+#define TURN 4
+#endif
 // Part of simd.cc: rows times a small matrix, a block of groups and columns at a time.
 
 enum class Output { kReplace, kAdd };
@@ -34,7 +39,10 @@ class Requests {
         per_turn_(divide_up(lines.addresses.size(), turns)) {}
 
   HWY_INLINE void take_turn() {
-    constexpr int kIntoL2 = 2;
+    #ifndef HINT
+#define HINT 2
+#endif
+ constexpr int kIntoL2 = HINT;
     const Complex* const* next = next_;
     for (const auto* stop = next + std::min(per_turn_, end_ - next); next != stop; ++next) {
       __builtin_prefetch(*next + offset_, 0, kIntoL2);
@@ -58,7 +66,7 @@ HWY_INLINE void write(Vector sum, double* target) {
 // Only a group's first block has to wait for its rows, so only that one asks for the next group's.
 enum class Fetch { kNothing, kNextRows };
 
-template <std::size_t kVectors, std::size_t kColumns>
+template <bool kNeg = false, std::size_t kVectors, std::size_t kColumns>
 HWY_INLINE void accumulate(const Vector (&values)[kVectors], const Factor* factors,
                            std::size_t inner, double Factor::*part,
                            Vector (&sums)[kColumns][kVectors]) {
@@ -67,7 +75,7 @@ HWY_INLINE void accumulate(const Vector (&values)[kVectors], const Factor* facto
     const Vector factor = hn::Set(kTag, factors[c * inner].*part);
 #pragma GCC unroll 2
     for (std::size_t v = 0; v < kVectors; ++v)
-      sums[c][v] = hn::MulAdd(values[v], factor, sums[c][v]);
+      sums[c][v] = kNeg ? hn::NegMulAdd(values[v], factor, sums[c][v]) : hn::MulAdd(values[v], factor, sums[c][v]);
   }
 }
 
@@ -86,6 +94,29 @@ HWY_INLINE void multiply_block(const RowProduct& product, std::size_t group, std
     shared[c][v] = real[c][v] = imaginary[c][v] = hn::Zero(kTag);
   }
 
+#if VARIANT>=2
+  const Row* const end = rows + inner;
+  const auto real_at = [&](std::size_t v) { return rows[v % kGroups * inner].real + lane_of(v); };
+#ifdef U2
+#pragma GCC unroll 2
+#endif
+  do {
+    Vector values[kVectors], reals[kVectors];
+#pragma GCC unroll 2
+    for (std::size_t v = 0; v < kVectors; ++v) {
+      values[v] = load_once(rows[v % kGroups * inner].imaginary + lane_of(v));
+    }
+    accumulate(values, factors, inner, &Factor::for_imaginary, imaginary);
+    reals[0] = load_once(real_at(0));
+#pragma GCC unroll 2
+    for (std::size_t v = 0; v < kVectors; ++v) values[v] -= v == 0 ? reals[0] : hn::Load(kTag, real_at(v));
+    accumulate<true>(values, factors, inner, &Factor::shared, shared);
+    if constexpr (kWidth < kLanes) HWY_FENCE;
+    if constexpr (kVectors > 1) reals[1] = load_once(real_at(1));
+    accumulate(reals, factors, inner, &Factor::for_real, real);
+    ++factors;
+  } while (++rows != end);
+#else
   const Row* const end = rows + inner;
   do {
     Vector values[kVectors];
@@ -111,6 +142,7 @@ HWY_INLINE void multiply_block(const RowProduct& product, std::size_t group, std
     ++factors;
   } while (++rows != end);
 
+#endif
   const std::size_t group_rows[] = {product.group_rows[group],
                                     product.group_rows[group + kGroups - 1]};
 #pragma GCC unroll 4
@@ -145,6 +177,7 @@ HWY_INLINE std::size_t next_width(std::size_t left) {
   return kBlockColumns == 4 && left == 5 ? 3 : std::min(left, kBlockColumns);
 }
 
+#if VARIANT<3
 // All the columns of a block's groups, whose rows stay in the L1 cache meanwhile.
 template <Output kOutput, std::size_t kGroups>
 HWY_INLINE void multiply_groups(const RowProduct& product, std::size_t group,
@@ -153,7 +186,7 @@ HWY_INLINE void multiply_groups(const RowProduct& product, std::size_t group,
   for (std::size_t column = 0, width; column < columns; column += width) {
     width = next_width(columns - column);
     for (Requests& some : requests) some.take_turn();
-    if (column == 0) {
+    if (VARIANT == 0 && column == 0) {
       multiply_columns<kOutput, Fetch::kNextRows, kGroups>(product, group, column, width);
     } else {
       multiply_columns<kOutput, Fetch::kNothing, kGroups>(product, group, column, width);
@@ -176,3 +209,38 @@ void multiply(const RowProduct& given) {
   }
   if (kBlockGroups > 1 && group < groups) multiply_groups<kOutput, 1>(product, group, requests);
 }
+#else
+template <Output kOutput, std::size_t kGroups>
+HWY_INLINE void multiply_groups(const RowProduct& product, std::size_t group, std::size_t column, std::size_t end) {
+  if constexpr (kBlockColumns == 2) {
+  for (; column + kBlockColumns <= end; column += kBlockColumns)
+    multiply_columns<kOutput, Fetch::kNothing, kGroups>(product, group, column, kBlockColumns);
+  if (column < end) multiply_columns<kOutput, Fetch::kNothing, kGroups, 1>(product, group, column, 1);
+  } else for (std::size_t width; column < end; column += width) {
+    width = next_width(end - column);
+    multiply_columns<kOutput, Fetch::kNothing, kGroups>(product, group, column, width);
+  }
+}
+template <Output kOutput, bool kRequests>
+HWY_NOINLINE void multiply_all(const RowProduct& given) {
+  const RowProduct product = given;
+  const std::size_t groups = product.group_rows.size(), columns = product.column_rows.size();
+  const std::size_t turns = divide_up(groups, kBlockGroups) * divide_up(columns, TURN);
+  Requests reads(product.to_read, turns), writes(product.to_write, turns);
+  std::size_t group = 0;
+  for (; group + kBlockGroups <= groups; group += kBlockGroups) {
+    if constexpr (!kRequests) { multiply_groups<kOutput, kBlockGroups>(product, group, 0, columns); continue; }
+    for (std::size_t column = 0; column < columns; column += TURN) {
+      reads.take_turn();
+      writes.take_turn();
+      multiply_groups<kOutput, kBlockGroups>(product, group, column, std::min<std::size_t>(columns, column + TURN));
+    }
+  }
+  if (kBlockGroups > 1 && group < groups) multiply_groups<kOutput, 1>(product, group, 0, columns);
+}
+template <Output kOutput>
+void multiply(const RowProduct& p) {
+  if (TURN == 999 || p.to_read.addresses.empty() && p.to_write.addresses.empty()) return multiply_all<kOutput, false>(p);
+  multiply_all<kOutput, true>(p);
+}
+#endif
