@@ -59,7 +59,7 @@ Extent measure(std::span<const Complex> values) {
 
 const SimdKernels& kernels() {
   static constexpr SimdKernels kKernels{
-      gather, scatter, pack, multiply<Output::kReplace>, multiply<Output::kAdd>, weigh, measure};
+      gather, scatter, pack, multiply, multiply_all<Output::kAdd, Lines::kNone>, weigh, measure};
   return kKernels;
 }
 

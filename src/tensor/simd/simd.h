@@ -90,7 +90,7 @@ struct SimdKernels {
   // Adds each element's square to its weight.
   void (*pack)(const Column& column, Factor* factors, double* weights);
   void (*multiply)(const RowProduct& product);
-  void (*multiply_add)(const RowProduct& product);
+  void (*multiply_add)(const RowProduct& product);  // Requests no lines.
   // Each group has a row for each weight.
   WeighedRows (*weigh)(const Row* rows, std::size_t groups, std::span<const double> weights);
   Extent (*measure)(std::span<const Complex> values);
