@@ -22,6 +22,7 @@ class LocalCluster:
         checkpoint_seconds: By default the interval follows from the cost of a checkpoint.
         threads: For computing, on each node.
         disk: Each node's disk budget, such as "10GiB".
+        queue_limit: Submissions are refused while this many jobs are unfinished (2,000).
         directory: For the nodes' disks and logs. By default a temporary one.
         core_flops, network_rate, disk_rate: Per second. They take the place of measured rates.
     """
@@ -34,6 +35,7 @@ class LocalCluster:
         checkpoint_seconds: float | None = None,
         threads: int | None = None,
         disk: str | int | None = None,
+        queue_limit: int | None = None,
         directory: str | Path | None = None,
         core_flops: float | None = None,
         network_rate: float | None = None,
@@ -50,6 +52,7 @@ class LocalCluster:
             core_flops=core_flops,
             network_rate=network_rate,
             disk_rate=disk_rate,
+            queue_limit=queue_limit,
             parent=os.getpid(),
         )
         try:

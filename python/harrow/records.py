@@ -77,6 +77,7 @@ class Node:
     host: str
     pid: int
     alive: bool
+    draining: bool
     voter: bool
     memory: int  # Its cap, in bytes.
     threads: int

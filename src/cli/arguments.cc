@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "cli/cluster_commands.h"
+#include "cli/drain_command.h"
 #include "cli/embedded_commands.h"
 #include "cli/local_cluster.h"
 #include "cli/node_command.h"
@@ -107,6 +108,8 @@ void add_node_resources(CLI::App& flags, Command& command) {
   add_positive(flags, "--threads", command.threads, "A node's compute threads");
   add_positive(flags, "--checkpoint-seconds", command.checkpoint_seconds,
                "The time between checkpoints; by default it follows from their cost");
+  add_positive(flags, "--queue-limit", command.queue_limit,
+               "Refuse jobs while this many are unfinished");
 }
 
 void add_run(CLI::App& app, ExitCode& exit_code) {
@@ -215,6 +218,17 @@ void add_recover(CLI::App& app, ExitCode& exit_code) {
   flags.add_flag("--accept-the-risk", recover.accept_the_risk, "Go on; otherwise only report");
 }
 
+void add_drain(CLI::App& app, ExitCode& exit_code) {
+  auto [flags, drain] = add_command<DrainCommand>(
+      app, "drain", "Move all work and data off nodes, until they are safe to stop", exit_code);
+  flags.add_option("nodes", drain.nodes, "Their ids");
+  flags.add_option("--host", drain.host, "All the nodes of this host");
+  flags.add_flag("--undo", drain.undo, "Put them back in service");
+  flags.add_flag("--wait,!--no-wait", drain.wait, "Whether to wait until they are safe to stop");
+  add_access(flags, drain.access);
+  add_format(flags, drain.format);
+}
+
 void add_submit(CLI::App& app, ExitCode& exit_code) {
   auto [flags, submit] = add_command<SubmitCommand>(app, "submit", "Submit a job", exit_code);
   add_network(flags, submit.network, "An .npz file");
@@ -267,8 +281,8 @@ ExitCode run_command_line(int count, char** words) {
   app.set_version_flag("--version", HARROW_VERSION);
   app.require_subcommand(1);
   ExitCode exit_code = ExitCode::kSuccess;
-  for (const auto add : {add_run, add_plan, add_limit, add_up, add_down, add_node, add_recover,
-                         add_submit, add_job_commands, add_lists}) {
+  for (const auto add : {add_run, add_plan, add_limit, add_up, add_down, add_node, add_drain,
+                         add_recover, add_submit, add_job_commands, add_lists}) {
     add(app, exit_code);
   }
   try {

@@ -173,7 +173,8 @@ ExitCode ListCommand::nodes() const {
   std::vector<Row> rows{{"NODE", "ADDRESS", "HOST", "PID", "STATE", "MEMORY", "THREADS", "GFLOP/S",
                          "LINK MB/S", "DISK MB/S", "JOBS"}};
   for (const json& node : reply.at("nodes")) {
-    const char* state = node.at("alive") != true ? "gone" : node.at("voter") ? "voter" : "alive";
+    std::string state = node.at("alive") != true ? "gone" : node.at("voter") ? "voter" : "alive";
+    if (node.at("draining") == true) state += ",draining";
     rows.push_back({text(node, "id"), text(node, "address"), text(node, "host"), text(node, "pid"),
                     state, format_bytes(node.at("memory")), text(node, "threads"),
                     rate(node, "flops_per_core", 1e9 / node.at("threads").get<double>()),

@@ -18,6 +18,7 @@ struct UpCommand {
   unsigned threads = 1;
   std::optional<double> checkpoint_seconds;
   std::optional<Bytes> disk;
+  std::optional<unsigned> queue_limit;
   PinnedRates pinned;
   bool unbound = false;
   std::optional<pid_t> parent;

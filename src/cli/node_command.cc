@@ -59,6 +59,7 @@ NodeConfig make_config(const NodeCommand& command) {
       .secret = read_secret(command.secret_file),
       .admin_token = read_secret(command.admin_token_file)};
   if (command.checkpoint_seconds) config.checkpoint_interval = Seconds(*command.checkpoint_seconds);
+  if (command.queue_limit) config.queue_limit = *command.queue_limit;
   check_reachable(config);
   return config;
 }

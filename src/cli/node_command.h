@@ -25,6 +25,7 @@ struct NodeCommand {
   unsigned cores = 1;
   std::vector<unsigned> bind;
   std::optional<double> checkpoint_seconds;
+  std::optional<unsigned> queue_limit;
   PinnedRates pinned;
   Path secret_file;
   Path admin_token_file;

@@ -27,6 +27,9 @@ inline constexpr Seconds kParentPollPeriod{0.25};
 // lives, and is left if that takes as long again.
 inline constexpr Seconds kProbePeriod{4};
 
+// How often `drain` asks what a node still holds. The answer reads through all that is stored.
+inline constexpr Seconds kDrainPollPeriod{0.5};
+
 // After every known node has declined a request.
 inline constexpr Seconds kRoundPause{0.2};
 

@@ -1,6 +1,7 @@
 #include "ledger/election.h"
 
 #include "base/codec.h"
+#include "ledger/node_keys.h"
 
 namespace harrow {
 namespace {
@@ -19,11 +20,17 @@ Tenure tenure_of(const Entry& entry) {
 
 Tenure campaign(Ledger& ledger, const std::string& role, const LiveNode& candidate) {
   if (auto tenure = find_tenure(ledger, role)) return *tenure;
-  const std::string key = role_key(role);
+  const std::string key = role_key(role), live_key = kLivePrefix + candidate.profile.id.value;
+  const auto listed = ledger.get(live_key);
+  if (listed && live_node_of(*listed).profile.draining) {
+    throw Unavailable("node {} cannot become the {}: it is being drained", candidate.profile.id,
+                      role);
+  }
   const Tenure claim{
       role, {}, candidate.profile.id, candidate.incarnation, candidate.profile.address};
   const Outcome outcome = ledger.commit_or_throw({
-      .conditions = {absent(key), still_live(candidate)},
+      .conditions = {absent(key), still_live(candidate),
+                     modified_at(live_key, listed ? listed->modified : 0)},
       .puts = {{key, encode(claim), candidate.lease}},
       .reads = {key},
   });
@@ -36,6 +43,12 @@ Tenure campaign(Ledger& ledger, const std::string& role, const LiveNode& candida
 std::optional<Tenure> find_tenure(Ledger& ledger, const std::string& role) {
   const auto entry = ledger.get(role_key(role));
   return entry ? std::optional(tenure_of(*entry)) : std::nullopt;
+}
+
+std::vector<Tenure> read_tenures(Ledger& ledger) {
+  std::vector<Tenure> tenures;
+  ledger.scan(role_key(""), [&](Entry entry) { tenures.push_back(tenure_of(entry)); });
+  return tenures;
 }
 
 void resign(Ledger& ledger, const Tenure& tenure) {

@@ -20,9 +20,11 @@ struct Tenure {
 
 // Takes the role if it is vacant, and returns whoever holds it now. It is one read when the role is
 // taken, so a few candidates (the voters, say) can call it every second, and again after a failure.
+// A node that is being drained takes none, and gets Unavailable.
 Tenure campaign(Ledger& ledger, const std::string& role, const LiveNode& candidate);
 
 std::optional<Tenure> find_tenure(Ledger& ledger, const std::string& role);
+std::vector<Tenure> read_tenures(Ledger& ledger);
 
 void resign(Ledger& ledger, const Tenure& tenure);
 

@@ -27,6 +27,7 @@ struct Page {
   std::vector<Entry> entries;  // In key order.
   bool more = false;
   Revision revision = 0;
+  std::size_t total = 0;  // These entries, and all that follow them.
 };
 
 struct Change {

@@ -2,9 +2,53 @@
 
 #include <map>
 
+#include "base/random.h"
 #include "ledger/node_keys.h"
+#include "ledger/tunables.h"
 
 namespace harrow {
+namespace {
+
+std::string shuffled_key(const NodeId& id) {
+  return fmt::format("{}{:016x}-{}", kShuffledPrefix, checksum(bytes_of(id.value)), id);
+}
+
+// One node's records, at one revision.
+struct Listing {
+  Listing(Ledger& ledger, const NodeId& id) {
+    const Reads reads = ledger.get_all({kKnownPrefix + id.value, kLivePrefix + id.value});
+    known = reads[0];
+    live = reads[1];
+  }
+
+  // Unless another has done so since. Only with a lease is the node listed as live.
+  Transaction rewrite(const NodeProfile& profile, std::optional<LeaseId> lease) const {
+    const std::string key = kKnownPrefix + profile.id.value, record = encode(profile);
+    Transaction change{.conditions = {modified_at(key, known ? known->modified : 0)},
+                       .puts = {{key, record}}};
+    if (!lease) return change;
+    change.puts.push_back({kLivePrefix + profile.id.value, record, *lease});
+    change.puts.push_back({shuffled_key(profile.id), record, *lease});
+    return change;
+  }
+
+  std::optional<Entry> known;
+  std::optional<Entry> live;
+};
+
+// A put under a lease that has ended is rejected, so this never revives a node.
+void amend(Ledger& ledger, const NodeId& id, const std::function<void(NodeProfile&)>& change) {
+  const Listing listing(ledger, id);
+  if (!listing.known) throw Refused("there is no node {}", id);
+  auto profile = decode<NodeProfile>(listing.known->value);
+  change(profile);
+  const auto lease = listing.live ? std::optional(listing.live->lease) : std::nullopt;
+  if (!ledger.commit_or_throw(listing.rewrite(profile, lease)).committed()) {
+    throw Unavailable("node {} came or went meanwhile; try again", id);
+  }
+}
+
+}  // namespace
 
 std::optional<LiveNode> find_live_node(Ledger& ledger, const NodeId& id) {
   const auto entry = ledger.get(kLivePrefix + id.value);
@@ -45,17 +89,43 @@ std::vector<NodeStatus> read_all_nodes(Ledger& ledger) {
   return nodes;
 }
 
-LiveNode register_node(Ledger& ledger, const NodeProfile& profile, LeaseId lease) {
-  if (const auto earlier = find_live_node(ledger, profile.id)) {
-    if (earlier->lease == lease) return *earlier;
-    evict(ledger, *earlier);
+std::optional<NodeProfile> find_known_node(Ledger& ledger, const NodeId& id) {
+  const auto entry = ledger.get(kKnownPrefix + id.value);
+  return entry ? std::optional(decode<NodeProfile>(entry->value)) : std::nullopt;
+}
+
+std::vector<NodeProfile> sample_live_nodes(Ledger& ledger) {
+  const std::string start = shuffled_key({random_hex(8)});
+  std::vector<Entry> entries = ledger.read_page({kShuffledPrefix, start, kSampledNodes}).entries;
+  if (const std::size_t missing = kSampledNodes - entries.size(); missing > 0) {
+    for (Entry& entry : ledger.read_page({kShuffledPrefix, "", missing}).entries) {
+      if (entry.key < start) entries.push_back(std::move(entry));
+    }
   }
-  const std::string key = kLivePrefix + profile.id.value;
-  const std::string record = encode(profile);
-  const Outcome outcome = ledger.commit_or_throw({
-      .conditions = {absent(key)},
-      .puts = {{key, record, lease}, {kKnownPrefix + profile.id.value, record}},
-  });
+  std::vector<NodeProfile> nodes;
+  for (const Entry& entry : entries) nodes.push_back(decode<NodeProfile>(entry.value));
+  return nodes;
+}
+
+void mark_as_draining(Ledger& ledger, const NodeId& id) {
+  amend(ledger, id, [](NodeProfile& profile) { profile.draining = true; });
+}
+
+void mark_as_staying(Ledger& ledger, const NodeId& id) {
+  amend(ledger, id, [](NodeProfile& profile) { profile.draining = false; });
+}
+
+LiveNode register_node(Ledger& ledger, NodeProfile profile, LeaseId lease) {
+  const Listing listing(ledger, profile.id);
+  if (listing.live) {
+    const LiveNode earlier = live_node_of(*listing.live);
+    if (earlier.lease == lease) return earlier;
+    evict(ledger, earlier);
+  }
+  profile.draining = listing.known && decode<NodeProfile>(listing.known->value).draining;
+  Transaction change = listing.rewrite(profile, lease);
+  change.conditions.push_back(absent(kLivePrefix + profile.id.value));
+  const Outcome outcome = ledger.commit_or_throw(change);
   if (!outcome.committed()) {
     throw Unavailable("node {} could not register: its lease ended, or another took its name",
                       profile.id);
@@ -68,7 +138,7 @@ void evict(Ledger& ledger, const LiveNode& node) {
 }
 
 Condition still_live(const LiveNode& node) {
-  return modified_at(kLivePrefix + node.profile.id.value, node.incarnation.value);
+  return created_at(kLivePrefix + node.profile.id.value, node.incarnation.value);
 }
 
 }  // namespace harrow

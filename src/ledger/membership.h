@@ -24,8 +24,9 @@ struct NodeProfile {
   Bytes memory_cap = 0;
   std::uint32_t threads = 0;
   std::uint32_t host_cores = 0;
-  Bytes disk_size = 0;  // What it could hold if it were empty.
-  Rates pinned;         // By its operator. For the others, see ledger/host_rates.h.
+  Bytes disk_size = 0;    // What it could hold if it were empty.
+  Rates pinned;           // By its operator. For the others, see ledger/host_rates.h.
+  bool draining = false;  // Set in the ledger, by its operator. The node itself does not know.
 
   bool operator==(const NodeProfile&) const = default;
 };
@@ -55,9 +56,18 @@ std::optional<LiveNode> find_live_node(Ledger& ledger, const NodeId& id);
 std::vector<LiveNode> find_live_nodes(Ledger& ledger, const std::set<NodeId>& ids);
 std::vector<LiveNode> read_live_nodes(Ledger& ledger);
 std::vector<NodeStatus> read_all_nodes(Ledger& ledger);
+std::optional<NodeProfile> find_known_node(Ledger& ledger, const NodeId& id);
+
+// Up to kSampledNodes of the live nodes, drawn at random: for choosing a few, at a cost that does
+// not grow with the cluster.
+std::vector<NodeProfile> sample_live_nodes(Ledger& ledger);
+
+// The mark outlasts restarts, and does not change the incarnation. See node/care/drain.h.
+void mark_as_draining(Ledger& ledger, const NodeId& id);
+void mark_as_staying(Ledger& ledger, const NodeId& id);
 
 // Makes `profile` live under `lease`, and ends any earlier incarnation with the roles that it held.
-LiveNode register_node(Ledger& ledger, const NodeProfile& profile, LeaseId lease);
+LiveNode register_node(Ledger& ledger, NodeProfile profile, LeaseId lease);
 
 // Ends this incarnation and its roles without waiting for its lease, as when its port refuses
 // connections. A mistake costs only time: the node registers again.

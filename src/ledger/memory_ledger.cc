@@ -31,11 +31,8 @@ Page MemoryLedger::read_page(const PageRequest& request) {
   const Entries& entries = page.revision == revision_ ? entries_ : past;
   for (auto at = entries.lower_bound(std::max(request.prefix, request.from));
        at != entries.end() && at->first.starts_with(request.prefix); ++at) {
-    if (request.limit != 0 && page.entries.size() == request.limit) {
-      page.more = true;
-      break;
-    }
-    page.entries.push_back(at->second);
+    page.more = ++page.total > request.limit && request.limit != 0;
+    if (!page.more) page.entries.push_back(at->second);
   }
   return page;
 }

@@ -42,6 +42,10 @@ inline constexpr Seconds kRosterInterval{30};
 // Nodes named in the roster besides the voters, for one who returns after all of those changed.
 inline constexpr std::size_t kRosterContacts = 16;
 
+// A sample of the live nodes. It has eight times what a checkpoint's shards need, and so nearly
+// always some on each host that has a twentieth of the cluster.
+inline constexpr std::size_t kSampledNodes = 64;
+
 // How many nodes are asked for the way at a time, when the ledger cannot be reached.
 inline constexpr std::size_t kAskedAtOnce = 8;
 
@@ -113,6 +117,13 @@ inline constexpr Seconds kFounderCallInterval{2};
 
 // However many nodes ask for an audit, it is not repeated sooner than this.
 inline constexpr Seconds kLeastAuditInterval{1};
+
+// A member's database is rewritten once most of it, and at least this much, is free space. Less is
+// soon used again. The member stands still meanwhile, so one with more than the second in use is
+// left alone: it would be taken for hung. No two are rewritten within the gap.
+inline constexpr Bytes kLeastWasteToDefragment = 32 * MiB;
+inline constexpr Bytes kMostBytesToDefragment = 256 * MiB;
+inline constexpr Seconds kDefragmentationGap{1};
 
 // etcd's own log is emptied at this size.
 inline constexpr Bytes kEtcdLogLimit = 16 * MiB;

@@ -17,6 +17,9 @@ inline constexpr std::size_t kLeastNodes = 5;
 
 inline constexpr std::uint16_t kDefaultPort = 7411;
 
+// Unfinished jobs, beyond which submissions are refused. Each takes the allocator about 2 KiB.
+inline constexpr unsigned kDefaultQueueLimit = 2000;
+
 struct NodeConfig {
   NodeId id;
   std::string host;  // Nodes with the same one fail together.
@@ -33,6 +36,7 @@ struct NodeConfig {
   unsigned host_cores = 1;
   std::vector<unsigned> bound_cores;  // For its work in gangs. Empty for any.
   std::optional<Seconds> checkpoint_interval;
+  std::size_t queue_limit = kDefaultQueueLimit;
   Rates pinned;  // Those that it knows take the place of measured ones.
 
   std::string secret;

@@ -58,6 +58,7 @@ struct Briefing {
   Digest plan;
   std::vector<Borrowed> members;  // By rank.
   Weights weights;
+  std::optional<Borrowed> relay;  // Another of the job's nodes, to fetch the job's inputs from.
 };
 
 // One piece of work. Rank 0 gets it, and passes it on to the gang.

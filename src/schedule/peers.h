@@ -10,7 +10,18 @@
 namespace harrow {
 
 inline Peer peer_of(const NodeProfile& node) {
-  return {node.id, node.host, Address::parse(node.address)};
+  return {node.id, node.host, Address::parse(node.address), node.draining};
+}
+
+inline Peer peer_of(const Borrowed& member) {
+  return {member.node.id, member.host, Address::parse(member.address)};
+}
+
+// Enough live nodes to choose holders from.
+inline std::vector<Peer> sample_peers(Ledger& ledger) {
+  std::vector<Peer> peers;
+  for (const NodeProfile& node : sample_live_nodes(ledger)) peers.push_back(peer_of(node));
+  return peers;
 }
 
 inline std::vector<Peer> peers_of(const std::vector<LiveNode>& nodes) {

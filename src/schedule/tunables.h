@@ -86,8 +86,9 @@ inline constexpr double kAssumedCheckpointRate = 200e6;
 inline constexpr Seconds kLeastDefaultCheckpointInterval{10};
 // The pause after a checkpoint that failed, so that a full disk is not tried at every phase.
 inline constexpr Seconds kCheckpointRetryInterval{2};
-// A gang of this size holds its own checkpoints' shards. A smaller one borrows others' disks.
+// A gang of this size, on this many hosts, holds its own checkpoints' shards. Others borrow disks.
 inline constexpr std::size_t kSelfSufficientGang = 8;
+inline constexpr std::size_t kSelfSufficientHosts = 4;
 // Forming a gang and fetching its files, besides the checkpoint that regrouping needs.
 inline constexpr Seconds kRegroupTime{1};
 // A running gang is regrouped only to grow by this factor.
@@ -120,6 +121,9 @@ inline constexpr double kLeastLead = 1.2;
 
 // --- The member
 
+// This many members fetch a job's inputs from its holders, and as many from each member that has
+// them. 1,000 nodes are then reached in four steps.
+inline constexpr std::size_t kFetchersPerRelay = 8;
 // A member that needs the ledger tries for this long. Longer than a lease, which ends the wait of a
 // node that alone is cut off.
 inline constexpr Seconds kLedgerStallLimit{20};

@@ -1,5 +1,9 @@
 #include "store/blob_download.h"
 
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
 #include "store/folders.h"
 #include "store/tunables.h"
 #include "wire/call.h"
@@ -43,9 +47,14 @@ class Arrival {
 
 class Download {
  public:
-  Download(HttpClient& client, Disk& disk, const Blob& blob, const std::vector<Peer>& sources,
+  Download(HttpClient& client, Disk& disk, const Blob& blob, const BlobSources& sources,
            std::stop_token stop)
-      : client_(client), disk_(disk), blob_(blob), sources_(sources), batch_(client, stop) {}
+      : client_(client),
+        disk_(disk),
+        blob_(blob),
+        sources_(sources.in_order),
+        has_relay_(sources.first_is_relay),
+        batch_(client, stop) {}
 
   void run(const Path& path) {
     while (true) {
@@ -75,14 +84,27 @@ class Download {
                           .timeout = kLongestTransfer});
   }
 
+  // Pauses, and has it asked again, unless it has taken too long.
+  void await_relay() {
+    const Seconds waited = Clock::now() - began_;
+    if (waited > kRelayPatience + kRelayDiskTimes * disk_time(blob_.size)) return;
+    std::this_thread::sleep_for(std::clamp(waited / 4, kLeastRelayPause, kLongestRelayPause));
+    next_source_ = 0;
+  }
+
   bool settle(const HttpBatch::Finished& finished, const Path& path) {
     const auto entry = arrivals_.extract(finished.tag);
     Arrival& arrival = entry.mapped();
+    const Peer& source = sources_[finished.tag];
     if (finished.result.ok() && arrival.good()) {
       arrival.install(path);
+      if (blob_.size >= kLoggedDownload) {
+        spdlog::info("job {}: fetched {} from node {}", blob_.job, format_bytes(blob_.size),
+                     source.id);
+      }
       return true;
     }
-    const Peer& source = sources_[finished.tag];
+    if (finished.result.status == kNotHere && has_relay_ && next_source_ == 1) await_relay();
     const bool damaged = finished.result.ok() || arrival.too_long();
     last_error_ = fmt::format("node {}: {}", source.id,
                               damaged ? "its copy is damaged" : finished.result.error_message());
@@ -96,6 +118,8 @@ class Download {
   Disk& disk_;
   const Blob& blob_;
   const std::vector<Peer>& sources_;
+  const bool has_relay_;
+  const Clock::time_point began_ = Clock::now();
   std::size_t next_source_ = 0;
   std::map<std::size_t, Arrival> arrivals_;  // By source.
   HttpBatch batch_;
@@ -109,7 +133,7 @@ std::string blob_target(const NodeId& node, const Blob& blob) {
                      checked_name(blob.job), blob.digest.hex());
 }
 
-void download(HttpClient& client, Disk& disk, const Blob& blob, const std::vector<Peer>& sources,
+void download(HttpClient& client, Disk& disk, const Blob& blob, const BlobSources& sources,
               const Path& path, std::stop_token stop) {
   Download(client, disk, blob, sources, std::move(stop)).run(path);
 }

@@ -15,10 +15,16 @@ struct ConfirmBlob {
 };
 
 inline constexpr char kBlobRoute[] = "/cluster/nodes/{node}/blobs/{job}/{digest}";
+inline constexpr int kNotHere = 404;
 std::string blob_target(const NodeId& node, const Blob& blob);
 
+struct BlobSources {
+  std::vector<Peer> in_order;
+  bool first_is_relay = false;  // It is fetching the blob itself, and is worth waiting for.
+};
+
 // Leaves a checked copy at `path`, unsynced, unless a file is there by then. Throws Unavailable.
-void download(HttpClient& client, Disk& disk, const Blob& blob, const std::vector<Peer>& sources,
+void download(HttpClient& client, Disk& disk, const Blob& blob, const BlobSources& sources,
               const Path& path, std::stop_token stop);
 
 }  // namespace harrow::store

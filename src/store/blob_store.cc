@@ -73,7 +73,10 @@ void BlobStore::add_routes(HttpServer& server) {
                });
   // Whoever reads a copy checks it, so it can be sent as it lies.
   server.route({"GET", store::kBlobRoute}, [this](const HttpRequest& request) {
-    return HttpResponse::from_file(path_of(blob_named_by(request)));
+    const Path path = path_of(blob_named_by(request));
+    if (!std::filesystem::exists(path))
+      return HttpResponse::error(store::kNotHere, "it has no copy");
+    return HttpResponse::from_file(path);
   });
   serve<store::ConfirmBlob>(server, Lane::kDisk, [this](const store::ConfirmBlob& request) {
     store::check_addressee(request.node, self_.id);
@@ -117,6 +120,15 @@ Path BlobStore::fetch(const Blob& blob, const std::vector<Peer>& holders,
   sources.insert(sources.begin() + std::min(sources.size(), store::kHintsFirst), sure.begin(),
                  sure.end());
   std::erase_if(sources, [&](const Peer& source) { return source.id == self_.id; });
+  store::download(client_, disk_, blob, {std::move(sources)}, path_of(blob), std::move(stop));
+  return path_of(blob);
+}
+
+Path BlobStore::fetch_through(const Peer& relay, const Blob& blob, const std::vector<Peer>& holders,
+                              std::stop_token stop) {
+  if (verify(blob)) return path_of(blob);
+  store::BlobSources sources{.in_order = store::in_random_order(holders, {relay}),
+                             .first_is_relay = true};
   store::download(client_, disk_, blob, sources, path_of(blob), std::move(stop));
   return path_of(blob);
 }

@@ -54,6 +54,11 @@ class BlobStore {
   Path fetch(const Blob& blob, const std::vector<Peer>& holders,
              const std::vector<Peer>& hints = {}, std::stop_token stop = {});
 
+  // The same, from a node that is fetching the blob too, so that many need not ask three holders.
+  // Those are asked if the relay is dead or silent, or is too long in getting its copy.
+  Path fetch_through(const Peer& relay, const Blob& blob, const std::vector<Peer>& holders,
+                     std::stop_token stop = {});
+
   // Has the live holders check their copies, makes up any that are missing, and returns the three
   // that hold it now. Runs on any node. Throws Unavailable if it cannot.
   std::vector<NodeId> repair(const StoredBlob& stored, const std::vector<Peer>& live,

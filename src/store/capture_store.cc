@@ -36,7 +36,9 @@ struct ConfirmShard {
 // Where there are several hosts, none gets more shards than may be lost, if that leaves three.
 std::size_t choose_shard_count(Bytes size, const std::vector<Peer>& candidates) {
   std::map<std::string_view, std::size_t> nodes_by_host;
-  for (const Peer& peer : candidates) ++nodes_by_host[peer.host];
+  for (const Peer& peer : candidates) {
+    if (!peer.draining) ++nodes_by_host[peer.host];
+  }
   std::size_t places = 0;
   for (const auto& [host, nodes] : nodes_by_host) {
     places += nodes_by_host.size() == 1 ? nodes : std::min(nodes, kParityShards);

@@ -54,7 +54,9 @@ class Spreader {
     if (silence(part) < patience) return;
 
     auto crowding = crowding_apart_from(part);
-    const auto crowd = [&](Candidate candidate) { return crowding[peer(candidate).host]; };
+    const auto crowd = [&](Candidate candidate) {
+      return std::pair(peer(candidate).draining, crowding[peer(candidate).host]);
+    };
     const Candidate chosen = std::ranges::min(unused_, {}, crowd);
     if (!part.trying.empty()) {
       const bool worse_host = crowd(chosen) > crowd(part.trying.back());

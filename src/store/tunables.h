@@ -42,6 +42,16 @@ inline constexpr Seconds kCourtesyTimeout{1};
 inline constexpr std::size_t kHintsFirst = 3;
 inline constexpr std::size_t kHintsInAll = 16;
 
+// A relay that lacks a blob is asked again after a quarter of the time waited so far, within these
+// limits. It is given up after the third time, and this many times the blob's disk time: it may be
+// the third in a chain, in which each serves eight.
+inline constexpr Seconds kLeastRelayPause{0.005};
+inline constexpr Seconds kLongestRelayPause{0.25};
+inline constexpr Seconds kRelayPatience{2};
+inline constexpr double kRelayDiskTimes = 24;
+// The source of a blob of this size is logged.
+inline constexpr Bytes kLoggedDownload = 1 * MiB;
+
 // 6+2 stores 1.33 times a capture. 12+2 would save 12% more, for twice the requests and syncs.
 inline constexpr std::size_t kMostDataShards = 6;
 // Below this a shard costs more in syncs than it saves in bytes.

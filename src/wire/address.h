@@ -26,6 +26,7 @@ struct Peer {
   NodeId id;
   std::string host;  // Names the machine: nodes that share one may fail together.
   Address address;
+  bool draining = false;  // It is given files only if no other node will take them.
 
   auto operator<=>(const Peer&) const = default;
 };

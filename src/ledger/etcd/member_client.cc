@@ -37,7 +37,7 @@ std::optional<LogSyncs> MemberClient::log_syncs() {
 }
 
 Members MemberClient::members() {
-  return etcd::read_members(order("list", "{}"));
+  return etcd::read_members(order("cluster/member/list", "{}"));
 }
 
 ContentHash MemberClient::hash(Revision revision) {
@@ -51,27 +51,34 @@ ContentHash MemberClient::hash(Revision revision) {
 }
 
 Members MemberClient::add_learner(const Member& learner) {
-  return etcd::read_members(order("add", etcd::learner_request(learner)));
+  return etcd::read_members(order("cluster/member/add", etcd::learner_request(learner)));
 }
 
 void MemberClient::promote(MemberId id) {
-  order("promote", etcd::id_request(id));
+  order("cluster/member/promote", etcd::id_request(id));
 }
 
 void MemberClient::remove(MemberId id) {
-  order("remove", etcd::id_request(id));
+  order("cluster/member/remove", etcd::id_request(id));
 }
 
 void MemberClient::update(const Member& member) {
-  order("update", etcd::update_request(member));
+  order("cluster/member/update", etcd::update_request(member));
+}
+
+void MemberClient::hand_over(MemberId successor) {
+  order("maintenance/transfer-leadership", etcd::successor_request(successor));
+}
+
+void MemberClient::defragment() {
+  order("maintenance/defragment", "{}");
 }
 
 std::string MemberClient::order(std::string_view path, std::string body) {
-  return body_of(
-      gateway_.send({.url = fmt::format("{}/v3/cluster/member/{}", client_url(node_), path),
-                     .body = std::move(body),
-                     .timeout = kWriteTimeout,
-                     .repeat = Repeat::kNever}));
+  return body_of(gateway_.send({.url = fmt::format("{}/v3/{}", client_url(node_), path),
+                                .body = std::move(body),
+                                .timeout = kWriteTimeout,
+                                .repeat = Repeat::kNever}));
 }
 
 std::string MemberClient::body_of(GatewayReply reply) const {

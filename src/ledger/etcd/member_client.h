@@ -42,6 +42,10 @@ class MemberClient {
   void remove(MemberId id);
   // Changes only its peer URL.
   void update(const Member& member);
+  // Only the leader can.
+  void hand_over(MemberId successor);
+  // Gives its database's free pages back to the file system.
+  void defragment();
 
  private:
   std::string order(std::string_view path, std::string body);

@@ -176,7 +176,9 @@ std::string page_request(const PageRequest& request) {
 
 Page read_page(std::string_view reply) {
   return parse(reply, [](const Json& json) {
-    Page page{.more = json.value("more", false), .revision = number(json.at("header"), "revision")};
+    Page page{.more = json.value("more", false),
+              .revision = number(json.at("header"), "revision"),
+              .total = number(json, "count")};
     for (const Json& pair : list(json, "kvs")) page.entries.push_back(entry_of(pair));
     return page;
   });
@@ -243,8 +245,14 @@ MemberStatus read_status(std::string_view reply) {
                         .leader = {number(json, "leader")},
                         .applied = number(json, "raftAppliedIndex"),
                         .revision = number(json.at("header"), "revision"),
-                        .learner = json.value("isLearner", false)};
+                        .learner = json.value("isLearner", false),
+                        .database_size = number(json, "dbSize"),
+                        .database_in_use = number(json, "dbSizeInUse")};
   });
+}
+
+std::string successor_request(MemberId successor) {
+  return fmt::format(R"({{"targetID":"{}"}})", successor);
 }
 
 std::string hash_request(Revision revision) {

@@ -18,6 +18,8 @@ struct MemberStatus {
   LogIndex applied = 0;
   Revision revision = 0;
   bool learner = false;
+  Bytes database_size = 0;
+  Bytes database_in_use = 0;
 
   bool has_leader() const { return leader != MemberId{}; }
   bool leads() const { return leader == id; }
@@ -48,6 +50,7 @@ std::string id_request(Id<Tag, Number> id) {
 
 std::string learner_request(const Member& member);
 std::string update_request(const Member& member);
+std::string successor_request(MemberId successor);
 Members read_members(std::string_view reply);
 MemberStatus read_status(std::string_view reply);
 

@@ -10,6 +10,7 @@
 
 namespace harrow::job_keys {
 
+inline const std::string kAccepting = "jobs/accepting/";
 inline const std::string kRecords = "jobs/record/";
 inline const std::string kEnds = "jobs/end/";
 inline const std::string kQueue = "jobs/queue/";
@@ -20,7 +21,7 @@ inline const std::string kBlobs = "jobs/blob/";
 
 // Stands, under the accepting node's lease, while a job's first blobs are stored.
 inline std::string accepting(const JobId& job) {
-  return "jobs/accepting/" + job.value;
+  return kAccepting + job.value;
 }
 
 inline std::string record(const JobId& job) {

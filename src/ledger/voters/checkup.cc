@@ -8,6 +8,15 @@
 #include "ledger/tunables.h"
 
 namespace harrow {
+namespace {
+
+bool is_bloated(const MemberStatus& status) {
+  const Bytes used = status.database_in_use;
+  return used <= kMostBytesToDefragment &&
+         status.database_size > used + std::max(used, kLeastWasteToDefragment);
+}
+
+}  // namespace
 
 std::vector<MemberView> Checkup::examine(const Members& members) {
   std::erase_if(histories_, [&](const auto& known) { return !find_member(members, known.first); });
@@ -20,8 +29,8 @@ std::vector<MemberView> Checkup::examine(const Members& members) {
         {.member = member,
          .health = health,
          .leads = probe.status && probe.status->leads() && probe.status->id == member.id,
-         .silent =
-             (!probe.status && !probe.refused) || (history.stuck && health == Health::kLost)});
+         .silent = (!probe.status && !probe.refused) || (history.stuck && health == Health::kLost),
+         .bloated = probe.status && is_bloated(*probe.status)});
   }
   most_applied_ = 0;
   for (const auto& [id, history] : histories_) {

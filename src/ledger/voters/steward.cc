@@ -63,7 +63,10 @@ Seconds Steward::tend(std::stop_token stop) {
     return kBusyVoterInterval;
   }
   for (MemberView& view : views) {
-    if (const LiveNode* node = node_at(view.member.node, *nodes)) view.host = node->profile.host;
+    if (const LiveNode* node = node_at(view.member.node, *nodes)) {
+      view.host = node->profile.host;
+      view.draining = node->profile.draining;
+    }
     // A leader whose log hangs never learns that it has been deposed.
     if (view.member.node != context_.node && view.health == Health::kLost) view.leads = false;
     if (view.member.node == context_.node && view.health == Health::kDiverged) {
@@ -71,7 +74,8 @@ Seconds Steward::tend(std::stop_token stop) {
       return kVoterInterval;
     }
   }
-  const Move move = next_move(views, candidates(*nodes), context_.founders.size());
+  Move move = next_move(views, candidates(*nodes), context_.founders.size());
+  if (move.defragment && !is_due(last_defragmentation_, kDefragmentationGap)) move = {};
   make(move, members, *nodes, stop);
   if (move != Move{} || members != voters_among(members)) return kBusyVoterInterval;
   if (is_due(last_founder_call_, kFounderCallInterval)) call_absent_founders(*nodes, stop);
@@ -84,8 +88,9 @@ std::vector<Candidate> Steward::candidates(const Nodes& nodes) {
   for (const auto& [id, node] : nodes) {
     if (shunned_.contains(node.incarnation)) continue;
     const Address address = Address::parse(node.profile.address);
-    candidates.push_back(
-        {address, node.profile.host, std::ranges::count(context_.founders, address) > 0});
+    candidates.push_back({address, node.profile.host,
+                          std::ranges::count(context_.founders, address) > 0,
+                          node.profile.draining});
   }
   return candidates;
 }
@@ -125,6 +130,15 @@ void Steward::make(const Move& move, const Members& members, const Nodes& nodes,
     spdlog::info("{} the voter at {}", move.update->bypassed ? "bypassing" : "no longer bypassing",
                  move.update->node.text());
     own_.update(*move.update);
+  }
+  if (move.defragment) {
+    const Address& node = find_member(members, *move.defragment)->node;
+    spdlog::info("defragmenting the voter at {}", node.text());
+    MemberClient(context_.gateway, node).defragment();
+  }
+  if (move.hand_over) {
+    spdlog::info("handing the lead to {}", find_member(members, *move.hand_over)->node.text());
+    own_.hand_over(*move.hand_over);
   }
 }
 

@@ -40,6 +40,7 @@ class Steward {
   Clock::time_point last_audit_;
   Seconds audit_interval_ = kAuditInterval;
   Clock::time_point last_founder_call_;
+  Clock::time_point last_defragmentation_;
 };
 
 }  // namespace harrow

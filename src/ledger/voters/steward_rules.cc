@@ -16,6 +16,10 @@ bool must_go(const MemberView& view) {
   return view.health == Health::kLost || view.health == Health::kDiverged;
 }
 
+bool are_all_sound(const Views& views) {
+  return std::ranges::all_of(views, [](auto& view) { return view.health == Health::kSound; });
+}
+
 // The others must still be a quorum, or the ledger would stop.
 bool can_spare(const MemberView& leaving, const Views& voters) {
   const std::size_t others = std::ranges::count_if(voters, answers) - answers(leaving);
@@ -23,8 +27,8 @@ bool can_spare(const MemberView& leaving, const Views& voters) {
 }
 
 std::size_t voters_on(const std::string& host, const Views& voters) {
-  return std::ranges::count_if(voters,
-                               [&](auto& view) { return view.host == host && !must_go(view); });
+  return std::ranges::count_if(
+      voters, [&](auto& view) { return view.host == host && !must_go(view) && !view.draining; });
 }
 
 const MemberView* view_at(const Address& node, const Views& views) {
@@ -39,13 +43,12 @@ const MemberView* voter_to_replace(const Views& voters, const std::string& host)
   for (const MemberView& view : voters) {
     if (view.health == Health::kLost && !view.silent && can_spare(view, voters)) return &view;
   }
-  const bool all_sound =
-      std::ranges::all_of(voters, [](auto& view) { return view.health == Health::kSound; });
+  const bool all_sound = are_all_sound(voters);
   const MemberView* crowded = nullptr;
   std::size_t crowd = voters_on(host, voters) + 1;
   for (const MemberView& view : voters) {
     if (!can_spare(view, voters)) continue;
-    if (must_go(view)) return &view;
+    if (must_go(view) || (all_sound && view.draining)) return &view;
     if (all_sound && !view.host.empty() && voters_on(view.host, voters) > crowd) {
       crowded = &view;
       crowd = voters_on(view.host, voters);
@@ -61,7 +64,8 @@ const Candidate* best_candidate(const std::vector<Candidate>& candidates, const 
   const auto cost = [&](const Candidate& each) {
     const MemberView* own = view_at(each.node, voters);
     // A member that hangs while its node lives casts doubt on that node's disk.
-    return std::tuple(own && own->silent, voters_on(each.host, voters), !own, !each.founder);
+    return std::tuple(own && own->silent, each.draining, voters_on(each.host, voters), !own,
+                      !each.founder);
   };
   const Candidate* best = nullptr;
   for (const Candidate& candidate : candidates) {
@@ -95,8 +99,24 @@ Move change_of_members(const Views& members, const std::vector<Candidate>& candi
   const MemberView* leaving = own ? own : voter_to_replace(voters, candidate->host);
   if (!leaving) return {};
   // A sound voter stays until its successor has caught up. A paused one would hold that up.
-  if (!must_go(*leaving)) return {.add = candidate->node};
+  if (!must_go(*leaving)) return candidate->draining ? Move{} : Move{.add = candidate->node};
   return {.remove = leaving->member.id, .add = candidate->node};
+}
+
+// What can wait until five sound voters have nothing else to do. The leader can neither be removed
+// nor stand still, so it first hands over.
+Move upkeep(const Views& members, std::size_t wanted) {
+  if (members.size() < wanted || !are_all_sound(members)) return {};
+  const auto leader = std::ranges::find_if(members, &MemberView::leads);
+  if (leader == members.end() || members.size() == 1) return {};
+  for (const MemberView& view : members) {
+    if (view.bloated && !view.leads) return {.defragment = view.member.id};
+  }
+  if (!leader->bloated && !leader->draining) return {};
+  for (const MemberView& view : members) {
+    if (!view.leads && !view.draining && !view.host.empty()) return {.hand_over = view.member.id};
+  }
+  return {};
 }
 
 }  // namespace
@@ -113,7 +133,7 @@ Move next_move(const Views& members, const std::vector<Candidate>& candidates, s
     member.bypassed = view.silent && (change.add || (has_learner && member.bypassed));
     if (member != view.member) return {.update = member};
   }
-  return change;
+  return change == Move{} && !has_learner ? upkeep(members, wanted) : change;
 }
 
 std::vector<MemberId> dissenters(const std::map<MemberId, ContentHash>& hashes) {

@@ -24,7 +24,9 @@ struct MemberView {
   Health health = Health::kSound;
   std::string host;  // Empty if its node is not live.
   bool leads = false;
-  bool silent = false;  // Its port neither answered nor refused, or it has stopped applying.
+  bool silent = false;    // Its port neither answered nor refused, or it has stopped applying.
+  bool bloated = false;   // Its database is mostly free space.
+  bool draining = false;  // Its node is.
 };
 
 // A live node that might become a voter. It may be running a member now.
@@ -32,6 +34,7 @@ struct Candidate {
   Address node;
   std::string host;
   bool founder = false;
+  bool draining = false;
 };
 
 // Done in this order. All empty means that nothing is to be done.
@@ -40,6 +43,8 @@ struct Move {
   std::optional<Address> add;
   std::optional<MemberId> promote;
   std::optional<Member> update;  // To bypass it, or to do so no longer.
+  std::optional<MemberId> defragment;
+  std::optional<MemberId> hand_over;  // The lead, to this one.
 
   bool operator==(const Move&) const = default;
 };

@@ -120,6 +120,23 @@ TEST_F(StewardRulesTest, ASoundVoterLeavesACrowdedHostOnlyWhenNothingElseIsWrong
   EXPECT_EQ(next(), Move{.remove = MemberId{100}});
 }
 
+TEST_F(StewardRulesTest, ADrainingLeaderHandsOverAndGoesOnlyOnceItsSuccessorHasCaughtUp) {
+  candidates_ = {{node(5), "5", false, true}, {node(6), "1"}};
+  views_[0].draining = true;
+  EXPECT_EQ(next(), Move{.hand_over = MemberId{1}});
+  std::swap(views_[0].leads, views_[1].leads);
+  EXPECT_EQ(next(), Move{.add = node(6)});
+  make(next());
+  EXPECT_EQ(next(), (Move{.remove = MemberId{0}, .promote = MemberId{100}}));
+}
+
+TEST_F(StewardRulesTest, OnlyAFollowerIsDefragmentedAndOnlyWhileAllAreSound) {
+  views_[0].bloated = views_[3].bloated = true;
+  EXPECT_EQ(next(), Move{.defragment = MemberId{3}});
+  views_[2].health = Health::kDoubtful;
+  EXPECT_EQ(next(), Move{});
+}
+
 TEST_F(StewardRulesTest, AReturningNodeFirstLosesItsOwnOldMember) {
   views_[1].health = views_[2].health = Health::kLost;
   candidates_ = {{node(0), "0"}, {node(2), "2"}};

@@ -10,6 +10,7 @@
 #include "ledger/testing/eventually.h"
 #include "ledger/testing/test_cluster.h"
 #include "ledger/testing/writers.h"
+#include "ledger/tunables.h"
 #include "ledger/voters/recovery.h"
 
 namespace harrow {
@@ -229,6 +230,32 @@ TEST_F(VoterTest, VotersSpreadOverHostsAndACrashedMemberIsReplaced) {
   kill(crashed, SIGKILL);
   EXPECT_TRUE(eventually([&] { return kill(crashed, 0) != 0; }));
   cluster_->settle();
+}
+
+TEST_F(VoterTest, SpaceThatTheLedgerNoLongerNeedsGoesBackToEveryDisk) {
+  found(5);
+  const auto all_databases = [&](auto holds) {
+    return std::ranges::all_of(cluster_->all(), [&](std::size_t node) {
+      return holds(std::filesystem::file_size(cluster_->etcd_data(node) / "member/snap/db"));
+    });
+  };
+  Revision last = 0;
+  while (!all_databases([](Bytes size) { return size > kLeastWasteToDefragment + 8 * MiB; })) {
+    last = std::max(
+        last, cluster_->ledger().commit({.puts = {{"junk", std::string(MiB, 'x')}}}).revision);
+  }
+  // etcd would do this by itself in a minute or two. A compaction that repeats is declined.
+  Gateway gateway(derive_credentials(kTestSecret, "127.0.0.1"));
+  ASSERT_TRUE(eventually([&] {
+    return gateway
+               .send({.url = client_url(cluster_->address(0)) + "/v3/kv/compaction",
+                      .body = fmt::format(R"({{"revision":{}}})", last),
+                      .timeout = kOrderTimeout})
+               .fate == GatewayReply::Fate::kAnswered;
+  }));
+  EXPECT_TRUE(eventually(
+      [&] { return all_databases([](Bytes size) { return size < kLeastWasteToDefragment; }); }));
+  EXPECT_THAT(cluster_->logs(), Not(HasSubstr("removing")));
 }
 
 TEST_F(VoterTest, WithThreeGoneForGoodOnlyTheOperatorRestartsTheLedger) {

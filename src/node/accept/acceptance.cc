@@ -67,6 +67,30 @@ bool has_several_jobs(Ledger& ledger) {
   return ledger.read_page({.prefix = job_keys::kQueue, .limit = 1}).more;
 }
 
+// The allocator holds every unfinished job in its memory. Nodes that plan at the same moment may
+// each add one beyond the limit.
+void require_room_in_queue(Ledger& ledger, std::size_t limit) {
+  const std::size_t jobs = ledger.read_page({.prefix = job_keys::kQueue, .limit = 1}).total;
+  if (jobs < limit) return;
+  throw Refused(
+      "the cluster has {} unfinished jobs, and takes at most {}; submit again when some have ended",
+      jobs, limit);
+}
+
+// Plans are for the nodes that are not being drained, and are made by them, unless too few live.
+std::vector<NodeStatus> staying_nodes(std::vector<NodeStatus> nodes, const NodeId& self) {
+  const std::size_t staying = std::ranges::count_if(
+      nodes, [](const NodeStatus& node) { return node.alive && !node.profile.draining; });
+  if (staying < kLeastNodes) return nodes;
+  std::erase_if(nodes, [&](const NodeStatus& node) {
+    if (node.profile.draining && node.profile.id == self) {
+      throw Unavailable("this node is being drained; try another");
+    }
+    return node.profile.draining;
+  });
+  return nodes;
+}
+
 // A search that was cut short may be off by orders of magnitude, so neither its plan nor its
 // refusal is final.
 Plan plan_in_full(const Network& network, const ClusterProfile& profile, const PlanOptions& options,
@@ -141,6 +165,7 @@ JobId Acceptance::accept(const Upload& upload, const Submission& submission, std
     const auto earlier = find_job_by_key(parts_.ledger, submission.owner, upload.idempotency_key);
     if (earlier) return *earlier;
   }
+  require_room_in_queue(parts_.ledger, config_.queue_limit);
   const TemporaryFolder folder(parts_.disk.scratch_path().parent_path());
   return store_and_commit(prepare(upload, submission, folder.path(), stop), folder.path(), stop);
 }
@@ -214,7 +239,7 @@ Acceptance::Census Acceptance::take_census() const {
   std::vector<NodeProfile> known, live;
   std::vector<Peer> peers, unlisted;
   Bytes largest_disk = 0;
-  for (NodeStatus& node : read_all_nodes(parts_.ledger)) {
+  for (NodeStatus& node : staying_nodes(read_all_nodes(parts_.ledger), config_.id)) {
     (node.alive ? peers : unlisted).push_back(peer_of(node.profile));
     if (node.alive) live.push_back(node.profile);
     largest_disk = std::max(largest_disk, node.profile.disk_size);
@@ -261,7 +286,7 @@ Plan Acceptance::plan_job(const Network& network, const Submission& submission,
 JobId Acceptance::store_and_commit(NewJob job, const Path& folder, std::stop_token stop) const {
   const JobId id = job.record.id;
   // Planning may have taken long, so the census is stale.
-  const std::vector<Peer> live = peers_of(read_live_nodes(parts_.ledger));
+  const std::vector<Peer> live = sample_peers(parts_.ledger);
 
   const AcceptanceMark mark(parts_.ledger, id, parts_.self());
   const auto check_leaves = [](const File& file) { LeafReader(file.path()).read_through(); };

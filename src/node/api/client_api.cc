@@ -6,6 +6,7 @@
 
 #include "base/vitals/duty.h"
 #include "ledger/host_rates.h"
+#include "node/api/drain_api.h"
 #include "node/api/json_forms.h"
 #include "node/api/json_list.h"
 #include "node/machine.h"
@@ -88,6 +89,9 @@ ClientApi::ClientApi(const NodeConfig& config, const NodeParts& parts,
   add({"POST", "/v1/jobs/{id}/cancel"}, &ClientApi::cancel);
   add({"DELETE", "/v1/jobs/{id}"}, &ClientApi::remove);
   add({"GET", "/v1/nodes"}, &ClientApi::list_nodes);
+  for (const char* method : {"GET", "POST", "DELETE"}) {
+    add({method, "/v1/nodes/{id}/drain"}, &ClientApi::drain);
+  }
   add({"GET", "/v1/health"}, &ClientApi::health);
 }
 
@@ -237,6 +241,10 @@ void ClientApi::list_nodes(const HttpRequest& request, const HttpReply& reply) {
     list.add(to_text(node_json(node, rates_of(node.profile, hosts), jobs[node.profile.id])));
   }
   reply(list.finish());
+}
+
+void ClientApi::drain(const HttpRequest& request, const HttpReply& reply) {
+  reply(answer_drain_request(parts_.ledger, request));
 }
 
 void ClientApi::health(const HttpRequest&, const HttpReply& reply) {

@@ -36,6 +36,7 @@ class ClientApi {
   void remove(const HttpRequest& request, const HttpReply& reply);
   void list_jobs(const HttpRequest& request, const HttpReply& reply);
   void list_nodes(const HttpRequest& request, const HttpReply& reply);
+  void drain(const HttpRequest& request, const HttpReply& reply);
   void health(const HttpRequest& request, const HttpReply& reply);
 
   const NodeParts& parts_;

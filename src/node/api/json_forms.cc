@@ -141,6 +141,7 @@ json node_json(const NodeStatus& node, const Rates& rates, const std::vector<Job
           {"host", profile.host},
           {"pid", profile.pid},
           {"alive", node.alive},
+          {"draining", profile.draining},
           {"voter", node.voter},
           {"etcd_pid", node.voter ? json(node.etcd_pid) : json()},
           {"memory", profile.memory_cap},

@@ -6,21 +6,13 @@
 #include <algorithm>
 
 #include "base/vitals/duty.h"
+#include "node/care/placement.h"
 #include "node/care/policy.h"
 #include "node/tunables.h"
 #include "schedule/peers.h"
 #include "store/roll_call.h"
 
 namespace harrow {
-namespace {
-
-// When work that took `spent` may be done again, to stay within its share of the time.
-Clock::time_point after_rest(Seconds spent, Seconds least = {}) {
-  const Seconds rest = std::max(least, spent / kCareTimeShare - spent);
-  return Clock::now() + std::chrono::duration_cast<Clock::duration>(rest);
-}
-
-}  // namespace
 
 Caretaker::Caretaker(const NodeParts& parts)
     : parts_(parts), office_(parts.ledger, "caretaker", parts.self, parts.may_allocate) {}
@@ -68,6 +60,8 @@ void Caretaker::repair_doubtful(const LiveNodes::Snapshot& live, std::stop_token
   Seconds reading{};
   std::set<std::string> forgotten = failed_;
   std::set<NodeId> holders;
+  const Placement placement(live);
+  std::vector<BlobEntry> misplaced;
   for (std::string after; !stop.stop_requested();) {
     const auto began = Clock::now();
     const std::vector<BlobEntry> page = read_blobs_after(parts_.ledger, after, kBlobsPerPage);
@@ -76,7 +70,11 @@ void Caretaker::repair_doubtful(const LiveNodes::Snapshot& live, std::stop_token
       forgotten.erase(entry.key);
       holders.insert(entry.blob.holders.begin(), entry.blob.holders.end());
       const bool doubtful = failed_.contains(entry.key) || needs_repair(entry.blob, live, trusted_);
-      if (doubtful && !repair(entry, live, stop) && step_aside()) return;
+      if (doubtful && repair(entry, live, stop) == Repair::kFailed && step_aside()) return;
+      if (!doubtful && misplaced.size() < kBlobsPerPage &&
+          placement.should_move_copies(entry.blob.holders)) {
+        misplaced.push_back(entry);
+      }
     }
     if (page.size() < kBlobsPerPage) break;
     after = page.back().key;
@@ -85,6 +83,20 @@ void Caretaker::repair_doubtful(const LiveNodes::Snapshot& live, std::stop_token
   if (unasked_holders_.empty()) unasked_holders_ = std::move(holders);
   trusted_ = std::max(trusted_, newest_incarnation(live));
   next_scan_ = after_rest(reading);
+  if (!misplaced.empty() && Clock::now() >= next_move_) move_some(misplaced, live, stop);
+}
+
+// For one period at most, so that lost copies never wait long behind it. The better places may be
+// full or out of reach, so it rests if it gets nowhere.
+void Caretaker::move_some(const std::vector<BlobEntry>& misplaced, const LiveNodes::Snapshot& live,
+                          std::stop_token stop) {
+  const auto began = Clock::now();
+  bool moved = false;
+  for (const BlobEntry& entry : misplaced) {
+    moved |= repair(entry, live, stop) == Repair::kMoved;
+    if (Clock::now() - began > kRepairPeriod) break;
+  }
+  if (!moved) next_move_ = after_rest(Clock::now() - began, kScrubPeriod);
 }
 
 // Finds what no restart announces: rot, and files removed under a running node.
@@ -100,24 +112,26 @@ void Caretaker::scrub_some(const LiveNodes::Snapshot& live, std::stop_token stop
   next_scrub_ = after_rest(Clock::now() - began, page.empty() ? kScrubPeriod : Seconds::zero());
 }
 
-bool Caretaker::repair(const BlobEntry& entry, const LiveNodes::Snapshot& live,
-                       std::stop_token stop) {
+Caretaker::Repair Caretaker::repair(const BlobEntry& entry, const LiveNodes::Snapshot& live,
+                                    std::stop_token stop) {
   vitals::beat();
   try {
     const auto holders =
         parts_.blobs.repair(stored_blob(entry.job, entry.blob), peers_of(live), stop);
-    if (!std::ranges::is_permutation(holders, entry.blob.holders)) {
-      if (!replace_holders(parts_.ledger, entry, holders, office_.fence())) return true;
+    const bool moved = !std::ranges::is_permutation(holders, entry.blob.holders);
+    if (moved) {
+      if (!replace_holders(parts_.ledger, entry, holders, office_.fence()))
+        return Repair::kUnchanged;
       spdlog::info("job {}: {} is now held by {}", entry.job, entry.key, fmt::join(holders, ", "));
     }
     failed_.erase(entry.key);
-    return true;
+    return moved ? Repair::kMoved : Repair::kUnchanged;
   } catch (const Unavailable& error) {
     if (stop.stop_requested()) throw;
     if (failed_.insert(entry.key).second) {
       spdlog::warn("job {}: cannot yet repair {}: {}", entry.job, entry.key, error.what());
     }
-    return false;
+    return Repair::kFailed;
   }
 }
 

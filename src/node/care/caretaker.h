@@ -1,5 +1,5 @@
 // Keeps three good copies of every blob in the ledger, and every checkpoint whole, so that two more
-// failures can be survived. It also has the hosts surveyed.
+// failures can be survived, or the loss of a host. It also has the hosts surveyed.
 //
 // One voter is elected for this. Two caretakers at once would only waste work: holders change by
 // compare-and-swap, and only to nodes that have just checked and synced their copy.
@@ -25,13 +25,16 @@ class Caretaker {
   void tend(std::stop_token stop);
 
  private:
+  enum class Repair { kUnchanged, kMoved, kFailed };
+
   bool step_aside();
   void leave_office();
   LiveNodes::Snapshot without_dead_holders(LiveNodes::Snapshot live, std::stop_token stop);
   void repair_doubtful(const LiveNodes::Snapshot& live, std::stop_token stop);
   void scrub_some(const LiveNodes::Snapshot& live, std::stop_token stop);
-  // False if it failed.
-  bool repair(const BlobEntry& entry, const LiveNodes::Snapshot& live, std::stop_token stop);
+  void move_some(const std::vector<BlobEntry>& misplaced, const LiveNodes::Snapshot& live,
+                 std::stop_token stop);
+  Repair repair(const BlobEntry& entry, const LiveNodes::Snapshot& live, std::stop_token stop);
 
   const NodeParts& parts_;
   Office office_;
@@ -45,6 +48,7 @@ class Caretaker {
   std::string scrubbed_up_to_;
   Clock::time_point next_scan_;
   Clock::time_point next_scrub_;
+  Clock::time_point next_move_;
 };
 
 }  // namespace harrow

@@ -5,12 +5,12 @@
 #include "base/vitals/duty.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/rest.h"
+#include "node/care/placement.h"
 #include "node/care/policy.h"
 #include "node/tunables.h"
 #include "schedule/peers.h"
 
 namespace harrow {
-namespace {
 
 using schedule::Manifest;
 
@@ -22,8 +22,6 @@ std::vector<JobId> started_jobs(Ledger& ledger) {
   });
   return jobs;
 }
-
-}  // namespace
 
 CheckpointCare::CheckpointCare(const NodeParts& parts, const LiveNodes& live)
     : parts_(parts), live_(live), thread_([this](std::stop_token stop) {
@@ -58,12 +56,18 @@ CheckpointCare::Inspection CheckpointCare::tend(const Entry& entry, Manifest man
                                                 Inspection last, std::stop_token stop) {
   const auto live = live_.snapshot();
   const bool read_through = Clock::now() - last.at > kCheckpointScrubPeriod;
+  const Placement placement(*live);
+  const auto began = Clock::now();
+  bool stuck = false;  // Some shards could not be moved to where they should be.
   Revision version = entry.modified;
   for (Rank rank = 0; rank < manifest.captures.size(); ++rank) {
-    if (!read_through && all_trusted(manifest.captures[rank].holders, *live, last.trusted))
-      continue;
+    const std::vector<NodeId>& holders = manifest.captures[rank].holders;
+    const bool move = !stuck && began >= last.next_move && placement.should_move_shards(holders);
+    if (!move && !read_through && all_trusted(holders, *live, last.trusted)) continue;
     try {
-      if (!renew(manifest, rank, peers_of(*live), stop)) continue;
+      const bool renewed = renew(manifest, rank, *live, stop);
+      stuck |= move && placement.should_move_shards(holders);
+      if (!renewed) continue;
     } catch (const Error& error) {
       // Most often the checkpoint has just been superseded, and its shards removed.
       const auto now = parts_.ledger.get(entry.key);
@@ -81,15 +85,19 @@ CheckpointCare::Inspection CheckpointCare::tend(const Entry& entry, Manifest man
     spdlog::info("job {}: its checkpoint at step {} is protected again", manifest.id.job,
                  manifest.step);
   }
-  return {newest_incarnation(*live), read_through ? Clock::now() : last.at};
+  return {newest_incarnation(*live), read_through ? Clock::now() : last.at,
+          stuck ? after_rest(Clock::now() - began, kScrubPeriod) : last.next_move};
 }
 
-// False if the capture is whole, or beyond repair.
-bool CheckpointCare::renew(Manifest& manifest, Rank rank, const std::vector<Peer>& live,
+// False if the capture is whole and well placed, or beyond repair.
+bool CheckpointCare::renew(Manifest& manifest, Rank rank, const LiveNodes::Snapshot& nodes,
                            std::stop_token stop) {
+  const std::vector<Peer> live = peers_of(nodes);
   CapturePlacement& placement = manifest.captures[rank];
   const CaptureHealth health = parts_.captures.examine(manifest.id, rank, placement, live, stop);
-  if (health == CaptureHealth::kWhole || health == CaptureHealth::kLost) return false;
+  if (health == CaptureHealth::kLost) return false;
+  if (health == CaptureHealth::kWhole && !Placement(nodes).should_move_shards(placement.holders))
+    return false;
   placement = parts_.captures.protect_again(manifest.id, rank, placement, live, stop);
   return true;
 }

@@ -1,6 +1,6 @@
 // Protects again the checkpoints that have lost shards, so that two more failures can be survived.
 // It matters for those that last: a paused job's, the slice-invariant one, and any whose successor
-// is minutes away. No job ever waits for it.
+// is minutes away. It also moves shards that are badly placed. No job ever waits for it.
 //
 // Only a capture's holders change, by compare-and-swap on the manifest, so a checkpoint that was
 // superseded meanwhile never comes back. It has a thread of its own, since a capture may be large.
@@ -15,6 +15,8 @@
 
 namespace harrow {
 
+std::vector<JobId> started_jobs(Ledger& ledger);
+
 class CheckpointCare {
  public:
   CheckpointCare(const NodeParts& parts, const LiveNodes& live);
@@ -25,14 +27,15 @@ class CheckpointCare {
  private:
   // What is known of a checkpoint that has been seen in the ledger.
   struct Inspection {
-    Incarnation trusted;   // The shards of nodes up to this one were good
-    Clock::time_point at;  // at this time.
+    Incarnation trusted;          // The shards of nodes up to this one were good
+    Clock::time_point at;         // at this time.
+    Clock::time_point next_move;  // After one that failed.
   };
 
   void tend_all(std::stop_token stop);
   Inspection tend(const Entry& entry, schedule::Manifest manifest, Inspection last,
                   std::stop_token stop);
-  bool renew(schedule::Manifest& manifest, Rank rank, const std::vector<Peer>& live,
+  bool renew(schedule::Manifest& manifest, Rank rank, const LiveNodes::Snapshot& nodes,
              std::stop_token stop);
 
   const NodeParts& parts_;

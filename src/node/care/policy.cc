@@ -34,6 +34,11 @@ bool collection_is_due(Seconds age, Seconds elapsed) {
   return age - last_due <= elapsed;
 }
 
+Clock::time_point after_rest(Seconds spent, Seconds least) {
+  const Seconds rest = std::max(least, spent / kCareTimeShare - spent);
+  return Clock::now() + std::chrono::duration_cast<Clock::duration>(rest);
+}
+
 bool is_garbage(const LocalBlob& copy, const BlobNeed& need, const NodeId& self) {
   if (need.all) return false;
   if (!need.result || need.result->digest != copy.blob.digest) return true;

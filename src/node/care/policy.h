@@ -1,4 +1,4 @@
-// The decisions of background care, as pure functions.
+// The decisions of background care. All but `after_rest` are pure.
 #pragma once
 
 #include "ledger/jobs/blobs.h"
@@ -20,6 +20,9 @@ bool needs_repair(const BlobRecord& blob, const LiveNodes::Snapshot& live, Incar
 // Whether to ask if a file of this age is still needed, when files were last considered `elapsed`
 // ago. Asking grows rarer with age.
 bool collection_is_due(Seconds age, Seconds elapsed);
+
+// When work that took `spent` may be done again, to stay within its share of the time.
+Clock::time_point after_rest(Seconds spent, Seconds least = {});
 
 bool is_garbage(const LocalBlob& copy, const BlobNeed& need, const NodeId& self);
 

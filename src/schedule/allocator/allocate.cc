@@ -1,5 +1,6 @@
 #include "schedule/allocator/allocate.h"
 
+#include "schedule/allocator/draining.h"
 #include "schedule/allocator/idle_nodes.h"
 #include "schedule/allocator/shares.h"
 
@@ -111,16 +112,19 @@ void place_coordinators(std::vector<Applicant>& jobs, const Nodes& nodes, const 
 
 }  // namespace
 
-Loans allocate(const Queue& queue, const Loans& before, const Nodes& nodes, const FullDisks& full,
+Loans allocate(const Queue& queue, const Loans& before, const Nodes& live, const FullDisks& full,
                const NodeId& allocator, WallTime now) {
   const auto loan_before = [&](const JobId& job) {
     return before.contains(job) ? before.at(job) : Loan{};
   };
   std::vector<Applicant> jobs;
   for (const auto& [id, entry] : queue) {
-    prune(jobs.emplace_back(Applicant{&id, &entry, loan_before(id)}), nodes);
+    prune(jobs.emplace_back(Applicant{&id, &entry, loan_before(id)}), live);
+    recall_draining(jobs.back(), live);
   }
 
+  const std::optional<Nodes> staying = without_draining(live);
+  const Nodes& nodes = staying ? *staying : live;
   const Capacity capacity(nodes, full, jobs);
   for (Applicant& job : jobs) {
     job.enough_nodes = capacity.enough_for(job, in_order_of_keeping(job));
@@ -129,6 +133,7 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& nodes, cons
   sort_by_precedence(jobs, now);
   admit(jobs, capacity, now);
   share_out(jobs, capacity);
+  for (Applicant& job : jobs) hold_back_if_moving(job, live);
 
   // A job keeps more than its share until another lacks nodes, since regrouping costs time.
   IdleNodes idle(nodes, full, jobs, allocator);

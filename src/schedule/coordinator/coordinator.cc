@@ -202,10 +202,26 @@ Order Coordinator::order_for(const Gang& gang, const Report& report) const {
       .report_interval = followed_closely ? kLeaderReportInterval : kMemberReportInterval,
   };
   if (gang.duplicate) order.checkpoint_interval = Seconds::max();
-  if (!report.briefed) order.briefing = Briefing{plan_, gang.members(), gang.weights};
+  if (!report.briefed) {
+    order.briefing = Briefing{plan_, gang.members(), gang.weights, relay_for(gang, report.rank)};
+  }
   if (report.rank == 0 && report.serial < gang.assignment.serial)
     order.assignment = gang.assignment;
   return order;
+}
+
+// The members of all gangs, in the order of their summons, form a tree whose roots go to the
+// holders. A relay always comes earlier, so none waits for itself.
+std::optional<Borrowed> Coordinator::relay_for(const Gang& gang, Rank rank) const {
+  std::size_t place = rank;
+  for (auto earlier = gangs_.begin(); earlier->first != gang.epoch; ++earlier) {
+    place += earlier->second.size();
+  }
+  if (place < kFetchersPerRelay) return std::nullopt;
+  std::size_t relay = place / kFetchersPerRelay - 1;
+  auto holder = gangs_.begin();
+  for (; relay >= holder->second.size(); ++holder) relay -= holder->second.size();
+  return holder->second.seats[relay].member;
 }
 
 void Coordinator::end_job(JobState state, std::string reason, std::optional<JobResult> result) {

@@ -60,6 +60,7 @@ class Coordinator {
   void note_capture(Gang& gang, Rank rank, const Capture& capture);
   void note_finished(Gang& gang, const Finished& finished);
   Order order_for(const Gang& gang, const Report& report) const;
+  std::optional<Borrowed> relay_for(const Gang& gang, Rank rank) const;
   void end_job(JobState state, std::string reason, std::optional<JobResult> result);
   void write_within(Seconds delay);
   void write_if_due();

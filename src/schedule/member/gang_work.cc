@@ -103,7 +103,7 @@ class GangWork {
   void start_executor() {
     const auto self = parts_.self();
     if (!self) throw Unavailable("it has lost its place in the cluster");
-    const Plan& plan = inputs_.emplace(files_.fetch_inputs(briefing_.plan)).plan;
+    const Plan& plan = inputs_.emplace(files_.fetch_inputs(briefing_.plan, briefing_.relay)).plan;
     const Portion portion = Deal(briefing_.weights).portion(summons_.rank);
     const Bytes needed = bound_memory(plan.program, portion).total();
     const Bytes allowed = gang_allowance(self->profile.memory_cap);

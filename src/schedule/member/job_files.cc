@@ -81,9 +81,9 @@ ScratchFile::~ScratchFile() {
 JobFiles::JobFiles(const NodeParts& parts, JobId job, std::stop_token stop)
     : parts_(parts), job_(std::move(job)), stop_(std::move(stop)) {}
 
-JobFiles::Inputs JobFiles::fetch_inputs(const Digest& plan) {
+JobFiles::Inputs JobFiles::fetch_inputs(const Digest& plan, const std::optional<Borrowed>& relay) {
   const std::vector<Path> files =
-      fetch_all({job_keys::plan_blob(job_), job_keys::leaves_blob(job_)});
+      fetch_all({job_keys::plan_blob(job_), job_keys::leaves_blob(job_)}, relay);
   return {read_plan(files[0], plan), files[1]};
 }
 
@@ -95,7 +95,8 @@ Path JobFiles::fetch(const std::string& key) {
   return fetch_all({key}).front();
 }
 
-std::vector<Path> JobFiles::fetch_all(const std::vector<std::string>& keys) {
+std::vector<Path> JobFiles::fetch_all(const std::vector<std::string>& keys,
+                                      const std::optional<Borrowed>& relay) {
   std::vector<BlobRecord> records;
   std::set<NodeId> ids;
   for (const auto& entry : patiently(stop_, [&] { return parts_.ledger.get_all(keys); })) {
@@ -111,7 +112,9 @@ std::vector<Path> JobFiles::fetch_all(const std::vector<std::string>& keys) {
     std::ranges::copy_if(live, std::back_inserter(holders), [&](const Peer& peer) {
       return std::ranges::find(record.holders, peer.id) != record.holders.end();
     });
-    files.push_back(parts_.blobs.fetch(stored_blob(job_, record).blob, holders, {}, stop_));
+    const Blob blob = stored_blob(job_, record).blob;
+    files.push_back(relay ? parts_.blobs.fetch_through(peer_of(*relay), blob, holders, stop_)
+                          : parts_.blobs.fetch(blob, holders, {}, stop_));
   }
   return files;
 }
@@ -128,8 +131,7 @@ Content JobFiles::keep(const ScratchFile& file, const WritersCheck& check) {
     check(small);
     return content;
   }
-  const std::vector<Peer> live =
-      peers_of(patiently(stop_, [&] { return read_live_nodes(parts_.ledger); }));
+  const std::vector<Peer> live = patiently(stop_, [&] { return sample_peers(parts_.ledger); });
   return {.blob = record_of(parts_.blobs.put(job_, file.path(), live, stop_, check))};
 }
 

@@ -45,7 +45,7 @@ class JobFiles {
     Path leaf_file;
   };
   // The plan must be the one with this hash.
-  Inputs fetch_inputs(const Digest& plan);
+  Inputs fetch_inputs(const Digest& plan, const std::optional<Borrowed>& relay = {});
   Plan fetch_plan(const Digest& plan);
   // The blob whose record is at `key` in the ledger.
   Path fetch(const std::string& key);
@@ -60,7 +60,8 @@ class JobFiles {
   std::unique_ptr<Checkpoint> open(const Manifest& manifest);
 
  private:
-  std::vector<Path> fetch_all(const std::vector<std::string>& keys);
+  std::vector<Path> fetch_all(const std::vector<std::string>& keys,
+                              const std::optional<Borrowed>& relay = {});
   std::vector<Peer> live_among(const std::set<NodeId>& nodes);
   void add_unlisted(const std::set<NodeId>& holders, std::vector<Peer>& live);
 

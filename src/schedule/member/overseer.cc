@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <set>
 
 #include "base/vitals/duty.h"
 #include "schedule/tunables.h"
@@ -125,15 +126,19 @@ void Overseer::protect(Capture capture, const std::optional<CaptureFile>& file,
   mailbox_.update(Mailbox::Urgency::kUrgent, [&](Report& report) { report.capture = capture; });
 }
 
-// Where it can, a gang keeps its checkpoints to itself: it then disturbs no other job, and asks
-// nothing of the ledger.
+// Where it can, a gang keeps its checkpoints to itself, and disturbs no other job. One on few hosts
+// borrows disks on the others, so that its checkpoints outlive a host.
 std::vector<Peer> Overseer::shard_holders() const {
-  if (briefing_.members.size() < kSelfSufficientGang) {
-    return peers_of(read_live_nodes(parts_.ledger));
-  }
   std::vector<Peer> peers;
+  std::set<std::string_view> hosts;
   for (const Borrowed& member : briefing_.members) {
-    peers.push_back({member.node.id, member.host, Address::parse(member.address)});
+    peers.push_back(peer_of(member));
+    hosts.insert(member.host);
+  }
+  const bool large = peers.size() >= kSelfSufficientGang;
+  if (large && hosts.size() >= kSelfSufficientHosts) return peers;
+  for (Peer& other : sample_peers(parts_.ledger)) {
+    if (!large || !hosts.contains(other.host)) peers.push_back(std::move(other));
   }
   return peers;
 }

@@ -1,0 +1,29 @@
+#include "node/api/drain_api.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/api/json_forms.h"
+#include "node/care/drain.h"
+
+namespace harrow {
+
+HttpResponse answer_drain_request(Ledger& ledger, const HttpRequest& request) {
+  if (!request.caller.administrator) throw HttpError(403, "only an administrator may drain nodes");
+  const NodeId node{request.parameter("id")};
+  if (!find_known_node(ledger, node)) throw HttpError(404, "there is no node {:.64}", node.value);
+  if (request.method == "POST") {
+    start_drain(ledger, node);
+    spdlog::info("node {} is being drained", node);
+  } else if (request.method == "DELETE") {
+    mark_as_staying(ledger, node);
+    spdlog::info("node {} is in service again", node);
+  }
+  const Drain drain = read_drain(ledger, node).value();
+  return {.body = to_text({{"node", node.value},
+                           {"draining", drain.draining},
+                           {"safe_to_stop", drain.safe_to_stop()},
+                           {"duties", drain.duties}}) +
+                  "\n"};
+}
+
+}  // namespace harrow

@@ -1,0 +1,12 @@
+// An administrator's requests under /v1/nodes/ID/drain (docs/http-api.md).
+#pragma once
+
+#include "ledger/ledger.h"
+#include "wire/http_server.h"
+
+namespace harrow {
+
+// POST starts a drain and DELETE ends it. Each, and GET, answers with how far it has come.
+HttpResponse answer_drain_request(Ledger& ledger, const HttpRequest& request);
+
+}  // namespace harrow

@@ -1,0 +1,104 @@
+#include "node/care/drain.h"
+
+#include <algorithm>
+
+#include "ledger/election.h"
+#include "ledger/jobs/keys.h"
+#include "ledger/roster.h"
+#include "node/care/checkpoint_care.h"
+#include "node/config.h"
+#include "node/tunables.h"
+
+namespace harrow {
+namespace {
+
+using Duties = std::vector<std::string>;
+
+void add_count(Duties& duties, std::string_view what, std::size_t count) {
+  if (count > 0) duties.push_back(fmt::format("{}: {}", what, count));
+}
+
+// A vote has moved only once its successor has caught up.
+void add_vote_and_offices(Ledger& ledger, const NodeProfile& node, Duties& duties) {
+  const Members members = decode_entry<Roster>(ledger.get(kRosterKey)).value_or(Roster{}).members;
+  if (find_member(members, Address::parse(node.address))) {
+    duties.push_back("it votes");
+  } else if (members != voters_among(members)) {
+    duties.push_back("a new voter is catching up");
+  }
+  for (const Tenure& tenure : read_tenures(ledger)) {
+    if (tenure.holder == node.id) duties.push_back("it is the " + tenure.role);
+  }
+}
+
+void add_acceptance(Ledger& ledger, const NodeId& node, Duties& duties) {
+  const auto live = find_live_node(ledger, node);
+  if (!live) return;
+  ledger.scan(job_keys::kAccepting, [&](Entry mark) {
+    if (mark.lease == live->lease) duties.push_back("it is accepting a job");
+  });
+}
+
+void add_loans(Ledger& ledger, const NodeId& node, Duties& duties) {
+  ledger.scan(job_keys::kLoans, [&](Entry entry) {
+    const auto loan = decode<Loan>(entry.value);
+    const JobId job = job_keys::job_in(entry.key, job_keys::kLoans);
+    const auto is_it = [&](const Borrowed& borrowed) { return borrowed.node.id == node; };
+    if (std::ranges::any_of(loan.nodes, is_it) ||
+        std::ranges::count(loan.recalled, node, &NodeRef::id) > 0) {
+      duties.push_back(fmt::format("it computes for job {}", job));
+    }
+    if (loan.coordinator && loan.coordinator->id == node) {
+      duties.push_back(fmt::format("it coordinates job {}", job));
+    }
+  });
+}
+
+void add_copies_and_shards(Ledger& ledger, const NodeId& node, Duties& duties) {
+  std::size_t shards = 0, copies = 0;
+  const auto count_shards = [&](Entry entry) {
+    for (const CapturePlacement& capture : decode<schedule::Manifest>(entry.value).captures) {
+      shards += std::ranges::count(capture.holders, node);
+    }
+  };
+  for (const JobId& job : started_jobs(ledger)) {
+    ledger.scan(job_keys::checkpoints(job), count_shards, kManifestsPerPage);
+  }
+  ledger.scan(job_keys::kBlobs, [&](Entry entry) {
+    copies += std::ranges::count(decode<BlobRecord>(entry.value).holders, node);
+  });
+  add_count(duties, "shards of checkpoints on it", shards);
+  add_count(duties, "copies of files on it", copies);
+}
+
+}  // namespace
+
+void start_drain(Ledger& ledger, const NodeId& node) {
+  const std::vector<LiveNode> live = read_live_nodes(ledger);
+  const std::size_t staying = std::ranges::count_if(live, [&](const LiveNode& other) {
+    return other.profile.id != node && !other.profile.draining;
+  });
+  if (staying < kLeastNodes) {
+    throw Refused("a cluster needs {} nodes, but without node {} only {} would stay", kLeastNodes,
+                  node, staying);
+  }
+  mark_as_draining(ledger, node);
+  // It cannot stand again. Its successors rebuild themselves from the ledger.
+  for (const Tenure& tenure : read_tenures(ledger)) {
+    if (tenure.holder == node) resign(ledger, tenure);
+  }
+}
+
+// Work leaves files behind, so it is looked for first.
+std::optional<Drain> read_drain(Ledger& ledger, const NodeId& node) {
+  const std::optional<NodeProfile> profile = find_known_node(ledger, node);
+  if (!profile) return std::nullopt;
+  Drain drain{.draining = profile->draining};
+  add_vote_and_offices(ledger, *profile, drain.duties);
+  add_acceptance(ledger, node, drain.duties);
+  add_loans(ledger, node, drain.duties);
+  add_copies_and_shards(ledger, node, drain.duties);
+  return drain;
+}
+
+}  // namespace harrow

@@ -1,0 +1,24 @@
+// Draining a node, so that it can be stopped at no cost. An operator only marks it in the ledger.
+// The allocator, the steward and the caretaker each see the mark, and move what is theirs to move.
+//
+// Safety never rests on this: stopping a node too soon is one more failure. All throw Unavailable.
+#pragma once
+
+#include "ledger/membership.h"
+
+namespace harrow {
+
+struct Drain {
+  bool draining = false;
+  std::vector<std::string> duties;  // What the node still has or does, in words.
+
+  bool safe_to_stop() const { return draining && duties.empty(); }
+};
+
+// May be repeated. Throws Refused if too few nodes would stay.
+void start_drain(Ledger& ledger, const NodeId& node);
+
+// Nothing if the node is unknown.
+std::optional<Drain> read_drain(Ledger& ledger, const NodeId& node);
+
+}  // namespace harrow

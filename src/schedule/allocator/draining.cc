@@ -1,0 +1,38 @@
+#include "schedule/allocator/draining.h"
+
+namespace harrow::schedule {
+namespace {
+
+bool coordinator_must_move(const Loan& loan, const Nodes& nodes) {
+  return loan.coordinator && nodes.at(loan.coordinator->id).profile.draining;
+}
+
+}  // namespace
+
+std::optional<Nodes> without_draining(const Nodes& nodes) {
+  const auto drains = [](const auto& entry) { return entry.second.profile.draining; };
+  if (std::ranges::none_of(nodes, drains)) return std::nullopt;
+  Nodes staying = nodes;
+  std::erase_if(staying, drains);
+  return staying;
+}
+
+void recall_draining(Applicant& job, const Nodes& nodes) {
+  Loan& loan = job.loan;
+  const bool moving = coordinator_must_move(loan, nodes);
+  std::erase_if(loan.nodes, [&](const Borrowed& borrowed) {
+    if (!moving && !nodes.at(borrowed.node.id).profile.draining) return false;
+    loan.recalled.push_back(borrowed.node);
+    return true;
+  });
+  if (moving && loan.recalled.empty()) loan.coordinator.reset();
+}
+
+void hold_back_if_moving(Applicant& job, const Nodes& nodes) {
+  if (!coordinator_must_move(job.loan, nodes)) return;
+  job.target = 0;
+  job.loan.reason =
+      fmt::format("it is moving off node {}, which is being drained", job.loan.coordinator->id);
+}
+
+}  // namespace harrow::schedule

@@ -1,0 +1,20 @@
+// Nodes that are being drained leave their jobs as any recalled node does: at the end of a range,
+// or at a checkpoint taken for the purpose. They are not lent again.
+#pragma once
+
+#include "schedule/allocator/allocate.h"
+#include "schedule/allocator/applicant.h"
+
+namespace harrow::schedule {
+
+// Nothing if no node drains, which spares the copy.
+std::optional<Nodes> without_draining(const Nodes& nodes);
+
+// Gangs do not outlive their coordinator. So if that must move, all nodes are recalled, and it is
+// relieved once they are back. The loan must have only live nodes.
+void recall_draining(Applicant& job, const Nodes& nodes);
+
+// After the shares are made: such a job gets none meanwhile.
+void hold_back_if_moving(Applicant& job, const Nodes& nodes);
+
+}  // namespace harrow::schedule

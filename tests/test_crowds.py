@@ -1,0 +1,47 @@
+"""Many submissions at once, and many nodes that want the same file."""
+
+import collections
+import re
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import harrow
+from bench.burst import run_burst
+from bench.memory import MemoryWatch
+
+from .support import CORES, PATIENCE_SECONDS, assert_within_caps, submit_endless_job
+
+
+def test_a_burst_of_submissions_loses_nothing_while_nodes_are_killed():
+    jobs = min(1000, 50 * CORES)
+    with harrow.LocalCluster(nodes=9, memory="64MiB") as cluster:
+        with MemoryWatch(cluster.client().nodes()) as watch:
+            figures = run_burst(cluster, jobs, clients=32, kills=2)
+        assert figures["ok"] and figures["correct"] == jobs, figures
+        assert_within_caps(watch)
+
+
+def test_a_full_queue_refuses_with_its_figures_until_a_job_ends():
+    with harrow.LocalCluster(nodes=5, memory="64MiB", queue_limit=1) as cluster:
+        client = cluster.client()
+        job = submit_endless_job(client, idempotency_key="first")
+        with pytest.raises(harrow.Refused, match="has 1 unfinished jobs, and takes at most 1"):
+            client.submit([np.ones(2)], ["a"], "")
+        assert submit_endless_job(client, idempotency_key="first").id == job.id
+        job.cancel()
+        assert client.submit([np.ones(2)], ["a"], "").result(PATIENCE_SECONDS).value == 2
+
+
+def test_a_network_reaches_many_nodes_mostly_from_each_other():
+    nodes = 32
+    matrices = list(np.random.default_rng(0).uniform(1, 2, (3, 256, 256)))
+    with harrow.LocalCluster(nodes, memory="64MiB") as cluster:
+        job = cluster.client().submit(matrices, ["ab", "bc", "ca"], "", gang_size=nodes)
+        value = job.result(PATIENCE_SECONDS).value
+        logs = "".join(Path(node["log"]).read_text() for node in cluster.layout["nodes"])
+    np.testing.assert_allclose(value, np.einsum("ab,bc,ca", *matrices, optimize=True), rtol=1e-10)
+    served = collections.Counter(re.findall(r"fetched .* from node (\w+)", logs))
+    assert served.total() == nodes - 3
+    assert len(served) > 3, served
