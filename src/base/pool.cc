@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "base/error.h"
 
@@ -72,6 +73,28 @@ Allocation Pool::allocate(std::uint64_t elements) {
     elements -= count;
   }
   return allocation;
+}
+
+void Pool::compact(std::span<Allocation* const> allocations) {
+  std::vector<std::span<Complex>*> stretches;
+  for (Allocation* allocation : allocations) {
+    for (std::span<Complex>& stretch : allocation->stretches_) stretches.push_back(&stretch);
+  }
+  std::ranges::sort(stretches, {}, [](const auto* stretch) { return stretch->data(); });
+  for (std::span<Complex>* stretch : stretches) move_down(*stretch);
+}
+
+void Pool::move_down(std::span<Complex>& stretch) {
+  const auto next = free_.lower_bound(stretch.data());
+  if (next == free_.begin()) return;
+  const auto [hole, length] = *std::prev(next);
+  if (hole + length != stretch.data()) return;
+
+  ASAN_UNPOISON_MEMORY_REGION(hole, length * sizeof(Complex));
+  std::ranges::copy(stretch, hole);
+  ASAN_POISON_MEMORY_REGION(hole, length * sizeof(Complex));
+  give_back(stretch);
+  stretch = take(free_.find(hole), stretch.size());
 }
 
 // An exchange asks for one size thousands of times, while its input leaves holes of another.

@@ -56,12 +56,17 @@ class Pool {
   // Throws Bug if fewer are free: the plan's bound was wrong.
   Allocation allocate(std::uint64_t elements);
 
+  // Moves these allocations down over the holes before them, so that free room is in one stretch if
+  // there are no others. Nothing may point into them.
+  void compact(std::span<Allocation* const> allocations);
+
  private:
   friend class Allocation;
   using FreeList = std::map<Complex*, std::uint64_t>;
 
   FreeList::iterator first_fit(std::uint64_t elements);
   std::span<Complex> take(FreeList::iterator stretch, std::uint64_t elements);
+  void move_down(std::span<Complex>& stretch);
   void give_back(std::span<Complex> stretch);
 
   Complex* mapping_ = nullptr;

@@ -25,6 +25,30 @@ TEST(Pool, ScattersAnAllocationThatNoHoleCanHold) {
   EXPECT_EQ(read, written);
 }
 
+TEST(Pool, CompactingKeepsContentsAndJoinsTheHoles) {
+  Pool pool(0, 64);
+  std::vector<Allocation> held;
+  for (int i = 0; i < 8; ++i) held.push_back(pool.allocate(7));
+  for (int i = 0; i < 8; i += 2) held[i] = Allocation();
+  held[0] = pool.allocate(11);
+  std::vector<Allocation*> all;
+  std::vector<Complex> written(11), read(11);
+  for (std::size_t i = 0; i < written.size(); ++i) written[i] = static_cast<double>(i);
+  for (int i : {7, 0, 3, 5, 1}) {
+    held[i].copy_from(written.data());
+    all.push_back(&held[i]);
+  }
+
+  pool.compact(all);
+  EXPECT_TRUE(pool.allocate(pool.free_elements()).contiguous());
+  held[0].copy_to(read.data());
+  for (Allocation* allocation : all) {
+    EXPECT_EQ(read, written);
+    allocation->copy_to(read.data());
+  }
+  EXPECT_EQ(read, written);
+}
+
 TEST(Pool, IsWholeAgainOnceEverythingIsGivenBack) {
   Pool pool(10, 64);
   {

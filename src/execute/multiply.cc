@@ -98,8 +98,10 @@ class Summa {
 
     Pool& pool = context_.values.pool();
     if (pool.free_elements() < geometry_.block_elements(need.side)) return false;
+    Allocation elements = pool.allocate(share(need.side).piece_elements);
+    if (!elements.contiguous() && requested_.size() >= needed_now_) return false;
     Requested& entry = requested_.emplace_back();
-    entry.received.elements = pool.allocate(share(need.side).piece_elements);
+    entry.received.elements = std::move(elements);
     Transport::Buffers buffers;
     append_piece(buffers, entry.received);
     transfers_.receive(context_.deal.owner(block, geometry_.blocks(need.side)), std::move(buffers),
@@ -111,16 +113,16 @@ class Summa {
   void compute(const Round& round) {
     for (std::size_t i = 0; i < round.products.size(); ++i) {
       const Round::Product& product = round.products[i];
+      needed_now_ = std::max(product.left, product.right) + 1;
+      request_while_there_is_room();
       add_block_product(await(product.left), await(product.right),
                         result_.block(product.result_block).front());
       for (std::size_t place : {product.left, product.right}) {
         if (round.needs[place].last_product == i) requested_[place] = {};
       }
-      request_while_there_is_room();
       context_.supervisor.check_alive();
     }
     for (std::size_t i = 0; i < round.needs.size(); ++i) requested_.pop_front();
-    request_while_there_is_room();
   }
 
   const Piece& await(std::size_t place) {
@@ -147,12 +149,15 @@ class Summa {
   std::vector<Round> rounds_;  // By group. Each is done once for every term.
   Cursor next_;
   std::deque<Requested> requested_;
+  std::size_t needed_now_ = 0;  // Of those. Any others can wait for room in one stretch.
   Transfers transfers_;
 };
 
 }  // namespace
 
 void execute_multiply(Context& context, const Multiply& multiply) {
+  // A scattered block would be copied for each of its many products.
+  context.values.compact();
   Summa(context, multiply).execute();
   context.values.release(multiply.left);
   context.values.release(multiply.right);

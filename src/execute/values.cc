@@ -53,6 +53,25 @@ void Values::release(ValueId value) {
   if (program_.values[value].blocked() && !kept(value)) shares_.erase(value);
 }
 
+void Values::compact() {
+  std::vector<Allocation*> all;
+  for (auto& [value, share] : shares_) {
+    for (Piece& piece : share.pieces) all.push_back(&piece.elements);
+  }
+  pool_.compact(all);
+  for (auto& [value, share] : shares_) {
+    if (pool_.free_elements() < round_up(share.piece_elements, Pool::kGrain)) continue;
+    for (Piece& piece : share.pieces) {
+      if (piece.elements.contiguous()) continue;
+      Allocation whole = pool_.allocate(share.piece_elements);
+      if (!whole.contiguous()) continue;
+      piece.elements.copy_to(whole.data());
+      piece.elements = std::move(whole);
+    }
+  }
+  pool_.compact(all);
+}
+
 std::vector<ValueId> Values::live_before(std::size_t operation) const {
   std::set<ValueId> live;
   for (const Operation& done : std::span(program_.operations).first(operation)) {

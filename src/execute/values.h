@@ -60,6 +60,9 @@ class Values {
   void release(ValueId value);
   void release_all() { shares_.clear(); }
 
+  // Between operations: brings the free room together, and mends scattered pieces where it allows.
+  void compact();
+
   // The values that exist before an operation, ascending.
   std::vector<ValueId> live_before(std::size_t operation) const;
 

@@ -43,9 +43,7 @@ void add_received(const MultiplyGeometry& geometry, const Deal& deal, Rank membe
 // How many owners a member's first window asks at once.
 double count_owners_asked(const MultiplyGeometry& geometry, const Deal& deal, Rank member,
                           std::uint64_t window) {
-  const std::vector<BlockRange> groups = geometry.groups(member, deal);
-  if (groups.empty()) return 0;
-  const Round round = geometry.round(groups.front());
+  const Round round = geometry.round(geometry.groups(member, deal).front());
   std::set<Rank> owners;
   std::uint64_t asked = 0;
   for (std::uint64_t turn = 0; turn < std::min(geometry.terms(), kSampledTerms); ++turn) {
@@ -141,9 +139,9 @@ Cost CostModel::cost_of(const Multiply& multiply, const GangRates& rates) const 
   const Deal deal(gang_size);
   const Rank samples = std::min(gang_size, kSampledMembers);
   const std::uint64_t blocks = volume(program_.values[multiply.result].block_modes);
-  Traffic mean;
+  Traffic mean;  // Of the members that have blocks.
   for (Rank sample = 0; sample < samples; ++sample) {
-    const Rank member = (2 * sample + 1) * gang_size / (2 * samples);
+    const Rank member = deal.owner((2 * sample + 1) * blocks / (2 * samples), blocks);
     const BlockRange owned = deal.owned(member, blocks);
     // Its first group stands for all the full ones.
     const std::uint64_t full = multiply.blocks_per_group;
@@ -153,10 +151,11 @@ Cost CostModel::cost_of(const Multiply& multiply, const GangRates& rates) const 
     add_received(geometry, deal, member, {owned.end - owned.size() % full, owned.end},
                  1.0 / samples, mean);
   }
-  const double owners = count_owners_asked(geometry, deal, gang_size / 2, multiply.window_elements);
+  const double owners =
+      count_owners_asked(geometry, deal, deal.owner(blocks / 2, blocks), multiply.window_elements);
   const double seconds = rates.network(mean.elements, mean.messages, kBusyShareOfOwners * owners);
   return {.time = Seconds(rates.replicated_turns() * seconds),
-          .bytes_sent = gang_size * mean.elements * sizeof(Complex)};
+          .bytes_sent = std::min<double>(gang_size, blocks) * mean.elements * sizeof(Complex)};
 }
 
 Seconds predict(const Plan& plan, const ClusterProfile& profile, Rank gang_size) {

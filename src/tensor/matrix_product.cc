@@ -4,7 +4,7 @@
 
 #include "tensor/noise.h"
 #include "tensor/simd/product.h"
-#include "tensor/simd/simd.h"
+#include "tensor/tunables.h"
 
 namespace harrow {
 namespace {
@@ -51,16 +51,16 @@ void add_product(const ProductShape& shape, const Part& left, const Part& right,
     if (rows == 0) return Tally{};
     Complex* const written = sum.data + first * shape.columns;
     take_underflow_flag();
-    multiply_matrices({.left = left.data + first * shape.inner,
-                       .right = right.data + batch * shape.inner * shape.columns,
-                       .sum = written,
-                       .rows = rows,
-                       .inner = shape.inner,
-                       .columns = shape.columns,
-                       .scale = scale,
-                       .sum_scale = sum_scale});
-    const bool underflowed = take_underflow_flag();
-    return Tally{simd().measure({written, rows * shape.columns}), underflowed};
+    const Extent extent =
+        multiply_matrices({.left = left.data + first * shape.inner,
+                           .right = right.data + batch * shape.inner * shape.columns,
+                           .sum = written,
+                           .rows = rows,
+                           .inner = shape.inner,
+                           .columns = shape.columns,
+                           .scale = scale,
+                           .sum_scale = sum_scale});
+    return Tally{extent, take_underflow_flag()};
   });
 
   const std::uint64_t elements = shape.batch * shape.rows * shape.columns;

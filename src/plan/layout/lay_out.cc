@@ -232,10 +232,13 @@ class Search {
       return job_time(model, profile_, size, table_.slices()).count();
     };
     double time = (seconds(expected) + seconds(neighbour)) / 2;
+    double held = min_nodes;
     if (has_multiply(program) && !fixed_gang_ && expected > 1) {
-      time = (time + seconds(best_gang_size(model, profile_, min_nodes, table_.slices()))) / 2;
+      const Rank best = best_gang_size(model, profile_, min_nodes, table_.slices());
+      time = (time + seconds(best)) / 2;
+      held = (held + best) / 2;
     }
-    const double share = static_cast<double>(min_nodes) / profile_.nodes;
+    const double share = held / profile_.nodes;
     const Rank spares =
         min_nodes == 1 ? kSpareNodes : std::min(kSpareNodes, profile_.nodes - min_nodes);
     const double exponent = has_multiply(program) ? kMultiplyNodesExponent : kNodesExponent;

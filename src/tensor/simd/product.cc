@@ -27,8 +27,9 @@ constexpr std::size_t kWidth = hn::MaxLanes(kTag);
 #include "tensor/simd/product_patch.inc"
 
 // A strip of the left operand stays in the L1 cache while the panel streams past it from the L2.
-void multiply_panel(const MatrixProduct& product, const Panel& panel, Packed& packed) {
+Extent multiply_panel(const MatrixProduct& product, const Panel& panel, Packed& packed) {
   pack_panel(product, panel, packed.panel);
+  SumExtent written;
   const double sum_scale = panel.first_inner == 0 ? product.sum_scale : 1;
   for (std::size_t row = 0; row < product.rows; row += kPatchRows) {
     const std::size_t rows = std::min(kPatchRows, product.rows - row);
@@ -45,9 +46,10 @@ void multiply_panel(const MatrixProduct& product, const Panel& panel, Packed& pa
                         .scale = product.scale,
                         .sum_scale = sum_scale};
       multiply_patch(packed.strip, packed.panel + kParts * column * panel.depth, panel.depth, patch,
-                     next_strip);
+                     next_strip, written);
     }
   }
+  return written.extent();
 }
 
 // A single column would leave all lanes but one idle, so there the lanes run along the inner
@@ -63,32 +65,41 @@ Complex dot(const Complex* left, const Complex* right, std::size_t count) {
   return {hn::GetLane(hn::SumOfLanes(kTag, real)), hn::GetLane(hn::SumOfLanes(kTag, imaginary))};
 }
 
-void multiply_column(const MatrixProduct& product) {
+Extent multiply_column(const MatrixProduct& product) {
+  SumExtent written;
   for (std::size_t row = 0; row < product.rows; ++row) {
     const Complex term = dot(product.left + row * product.inner, product.right, product.inner);
     const Complex before = product.sum_scale == 0 ? 0 : product.sum_scale * product.sum[row];
     product.sum[row] = product.scale * term + before;
   }
+  const double* numbers = reinterpret_cast<const double*>(product.sum);
+  for (std::size_t i = 0; i < 2 * product.rows; i += kWidth) {
+    written.include(load_some(numbers + i, 2 * product.rows - i));
+  }
+  return written.extent();
 }
 
 }  // namespace
 
-void multiply_in_panels(const MatrixProduct& product) {
+Extent multiply_in_panels(const MatrixProduct& product) {
   if (product.columns == 1) return multiply_column(product);
   // A mapping of its own, so that the system has it back when the thread ends.
   static thread_local const Pool memory(kPackingBytesPerThread / sizeof(Complex), 0);
   Packed* const packed = new (memory.planned().data()) Packed;
   const std::size_t depth = divide_up(product.inner, divide_up(product.inner, kProductDepth));
   const std::size_t width = kProductPanelElements / depth / kPatchColumns * kPatchColumns;
+  Extent extent;
   for (std::size_t column = 0; column < product.columns; column += width) {
     for (std::size_t k = 0; k < product.inner; k += depth) {
       const Panel panel{.first_inner = k,
                         .depth = std::min(depth, product.inner - k),
                         .first_column = column,
                         .columns = std::min(width, product.columns - column)};
-      multiply_panel(product, panel, *packed);
+      const Extent written = multiply_panel(product, panel, *packed);
+      if (k + depth >= product.inner) extent.include(written);
     }
   }
+  return extent;
 }
 
 }  // namespace harrow::HWY_NAMESPACE
@@ -99,8 +110,8 @@ namespace harrow {
 
 HWY_EXPORT(multiply_in_panels);
 
-void multiply_matrices(const MatrixProduct& product) {
-  HWY_DYNAMIC_DISPATCH(multiply_in_panels)(product);
+Extent multiply_matrices(const MatrixProduct& product) {
+  return HWY_DYNAMIC_DISPATCH(multiply_in_panels)(product);
 }
 
 }  // namespace harrow

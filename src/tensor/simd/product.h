@@ -7,6 +7,7 @@
 #include <cstdint>
 
 #include "base/units.h"
+#include "tensor/scaling.h"
 
 namespace harrow {
 
@@ -23,6 +24,7 @@ struct MatrixProduct {
 // Each thread that multiplies keeps this much outside the pool, for its packed operands.
 inline constexpr Bytes kPackingBytesPerThread = 640 * KiB;
 
-void multiply_matrices(const MatrixProduct& product);
+// Returns the extent of the sum. Measuring it never raises the underflow flag.
+Extent multiply_matrices(const MatrixProduct& product);
 
 }  // namespace harrow

@@ -6,6 +6,27 @@ struct Patch {
   double scale = 1, sum_scale = 0;
 };
 
+// Squares that would underflow are left out, so that the flag speaks of the product alone.
+class SumExtent {
+ public:
+  HWY_INLINE SumExtent() : largest_(hn::Zero(kTag)), squares_(hn::Zero(kTag)) {}
+
+  HWY_INLINE void include(Vector numbers) {
+    const Vector sizes = hn::Abs(numbers);
+    const Vector counted = hn::IfThenElseZero(sizes > hn::Set(kTag, 0x1p-511), sizes);
+    largest_ = hn::Max(largest_, sizes);
+    squares_ = hn::MulAdd(counted, counted, squares_);
+  }
+
+  HWY_INLINE Extent extent() const {
+    return {hn::GetLane(hn::MaxOfLanes(kTag, largest_)),
+            hn::GetLane(hn::SumOfLanes(kTag, squares_))};
+  }
+
+ private:
+  Vector largest_, squares_;
+};
+
 // Requests the lines of some rows one at a time, so that they arrive while the arithmetic goes on.
 class Lookahead {
  public:
@@ -78,16 +99,20 @@ HWY_NOINLINE void multiply_real(const StripPart& left, const double* right, std:
   }
 }
 
-HWY_INLINE void add_to_sum(Vector product, const Patch& patch, double* numbers, std::size_t count) {
+HWY_INLINE Vector add_to_sum(Vector product, const Patch& patch, double* numbers,
+                             std::size_t count) {
   Vector sum = product * hn::Set(kTag, patch.scale);
   if (patch.sum_scale != 0) {
     sum = hn::MulAdd(load_some(numbers, count), hn::Set(kTag, patch.sum_scale), sum);
   }
   store_some(sum, numbers, count);
+  return sum;
 }
 
 template <std::size_t kVectors>
-HWY_INLINE void write_patch(const Sums<kVectors> (&sums)[kParts], const Patch patch) {
+HWY_INLINE void write_patch(const Sums<kVectors> (&sums)[kParts], const Patch patch,
+                            SumExtent& extent) {
+  SumExtent seen = extent;  // So that the compiler knows that no store changes it.
   for (std::size_t row = 0; row < patch.rows; ++row) {
     for (std::size_t v = 0; v < kVectors; ++v) {
       const Vector shared = sums[kShared][row][v];
@@ -95,18 +120,20 @@ HWY_INLINE void write_patch(const Sums<kVectors> (&sums)[kParts], const Patch pa
           transposed(shared + sums[kReal][row][v], shared + sums[kImaginary][row][v]);
       double* numbers = reinterpret_cast<double*>(patch.sum + row * patch.row_stride + v * kWidth);
       const std::size_t count = 2 * (patch.columns - v * kWidth);
-      add_to_sum(first, patch, numbers, count);
-      if (count > kWidth) add_to_sum(second, patch, numbers + kWidth, count - kWidth);
+      seen.include(add_to_sum(first, patch, numbers, count));
+      if (count > kWidth) seen.include(add_to_sum(second, patch, numbers + kWidth, count - kWidth));
     }
   }
+  extent = seen;
 }
 
 template <std::size_t kVectors = kPatchVectors>
 HWY_INLINE void multiply_patch(const StripPart (&strip)[kParts], const double* right,
-                               std::size_t depth, const Patch& patch, Lookahead& next_strip) {
+                               std::size_t depth, const Patch& patch, Lookahead& next_strip,
+                               SumExtent& extent) {
   if constexpr (kVectors > 1) {
     if (patch.columns <= (kVectors - 1) * kWidth) {
-      return multiply_patch<kVectors - 1>(strip, right, depth, patch, next_strip);
+      return multiply_patch<kVectors - 1>(strip, right, depth, patch, next_strip, extent);
     }
   }
   Lookahead own_sum(patch.sum, patch.row_stride, patch.rows, patch.columns);
@@ -115,5 +142,5 @@ HWY_INLINE void multiply_patch(const StripPart (&strip)[kParts], const double* r
     multiply_real<kVectors>(strip[part], right + part * depth * kVectors * kWidth, depth,
                             sums[part], own_sum, next_strip);
   }
-  write_patch<kVectors>(sums, patch);
+  write_patch<kVectors>(sums, patch, extent);
 }

@@ -1,0 +1,65 @@
+#include "tensor/simd/product.h"
+
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include "tensor/noise.h"
+#include "tensor/testing/reference.h"
+
+namespace harrow::testing {
+namespace {
+
+void expect_like_plain_loops(std::uint64_t rows, std::uint64_t inner, std::uint64_t columns,
+                             double sum_scale, Random& random) {
+  SCOPED_TRACE(::testing::Message() << rows << " x " << inner << " x " << columns);
+  const std::vector<Complex> left = random_values(rows * inner, random);
+  const std::vector<Complex> right = random_values(inner * columns, random);
+  const std::vector<Complex> before = random_values(rows * columns, random);
+  std::vector<Complex> sum = before;
+  if (sum_scale == 0) std::ranges::fill(sum, Complex(NAN, NAN));
+  const Extent extent = multiply_matrices(
+      {left.data(), right.data(), sum.data(), rows, inner, columns, 4, sum_scale});
+
+  Extent expected_extent;
+  for (std::uint64_t i = 0; i < sum.size(); ++i) {
+    Complex expected = sum_scale * before[i];
+    for (std::uint64_t k = 0; k < inner; ++k) {
+      expected += 4.0 * left[i / columns * inner + k] * right[k * columns + i % columns];
+    }
+    ASSERT_LT(std::abs(sum[i] - expected), 1e-13 * inner) << i;
+    expected_extent.include(Extent::of(sum[i]));
+  }
+  EXPECT_EQ(extent.largest, expected_extent.largest);
+  EXPECT_NEAR(extent.squares / expected_extent.squares, 1, 1e-12);
+}
+
+TEST(Product, MatchesPlainLoopsAtEveryEdgeOnEveryInstructionSet) {
+  for (const auto target : hwy::SupportedAndGeneratedTargets()) {
+    SCOPED_TRACE(hwy::TargetName(target));
+    hwy::SetSupportedTargetsForTest(target);
+    Random random(1);
+    for (std::uint64_t columns = 1; columns <= 70; ++columns) {
+      expect_like_plain_loops(1 + random() % 14, 1 + random() % 20, columns, columns % 3 * 0.25,
+                              random);
+    }
+    expect_like_plain_loops(7, 193, 300, 0, random);
+    expect_like_plain_loops(13, 577, 161, 0.5, random);
+    expect_like_plain_loops(2, 1, 30000, 1, random);
+    expect_like_plain_loops(5, 1001, 1, 0, random);
+  }
+  hwy::SetSupportedTargetsForTest(0);
+}
+
+TEST(Product, ASumTooSmallToSquareIsNoUnderflow) {
+  const std::vector<Complex> left(4, 0x1p-300), right(4, 0x1p-300);
+  std::vector<Complex> sum(4);
+  for (const std::uint64_t columns : {1, 2}) {
+    take_underflow_flag();
+    const Extent extent = multiply_matrices({left.data(), right.data(), sum.data(), 2, 2, columns});
+    EXPECT_FALSE(take_underflow_flag());
+    EXPECT_EQ(extent.largest, 0x1p-599);
+  }
+}
+
+}  // namespace
+}  // namespace harrow::testing
