@@ -41,6 +41,18 @@ first turn behind it, and the checker counted that against promise 4.
 **Not shown on a real cluster:** that the checks of answers, lost jobs and stale replies can fail. They have
 been seen to fail only on made-up histories (`tests/faults/test_checker.py`).
 
+## Hanging a part of a node
+
+Threads and disks are held with ptrace (`tests/faults/host/tracer.py`), which costs nothing outside the fault and ends when the
+tracer is killed. Two other ways were only reasoned about: a frozen file system needs a real block device and leaves processes
+that cannot be killed; and a FUSE disk would change the timing of every other episode. The price is that a traced node's other
+calls slow down too, and that its threads can be killed. So real disks were [capped on separate machines](../docs/failure-model.md#the-last-run) as well.
+
+The episodes can fail: before the fixes, 4 violations came of 18 such faults. Two of them were a *slow* disk.
+
+The checker had a hole here. A cluster that accepts no job has none that stands still, so only the library's one client could have
+noticed. `submissions_get_through` closes it. On old records it reports seed 9702, and nothing in five that had passed.
+
 ## Were any fault tests loosened?
 
 Their history was read independently of the code's writing. Only what was committed can be seen.
@@ -55,6 +67,12 @@ Their history was read independently of the code's writing. Only what was commit
 | The largest gang that is formed, 24 to 16 (54bc663) | Shrunk with no reason given. It is 24 again, and passes. |
 | A job for absent nodes (8db6655) | Stricter: it now has to pause, with its figure. |
 | Trials no longer limit planning to 0.5 s (33db2e0) | No check changed. It does step round a weakness: a timed budget on a busy host gave a far dearer plan. |
+| Episodes of hangs join the soak (5128416) | No check, limit or old episode changed, but hangs now take an eighth of the 500 faults, and a seed draws other episodes. Failed seeds were repeated with their episodes named. |
+| The simulator's schedules, rearranged to add hangs (246e1a0) | As strict: the old ones keep their seeds, draws, limits and checks. 43 of them also replay with the same log before and after. |
+| Simulated nodes mark their full disks (b29d5d8) | Its seeds now replay differently, as the system does. This change was not read independently. |
+| A complex network that loses little ran once, and now runs twice (9455199) | Its answer is checked as before. The demand of one run moved to a network without a hidden symmetry. |
+| A gang's range in the status (c74221f) | Seed 9903 could have been excused in the checker. The status was made unambiguous instead. |
 
+From 3168571 to fe319d9, the fault tests outside `tests/faults` and `src` only gained cases.
 Up to 983cf0f, the store's tests only gained cases. So did `tests/test_failing_nodes.py`, except that its
 check of memory became `assert_within_caps` (c636f55).

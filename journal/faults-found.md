@@ -217,5 +217,4 @@ with a job's end; a late transaction of unknown outcome; any use of the wall clo
   leaves rather than wait for them, even if they return seconds later. Waiting is against the design. Starting again
   *and* keeping the checkpoint would need a second manifest for the slot, and a coordinator that follows the holders.
 - A gang that cannot do without a member whose disk is full takes no checkpoints, and goes on computing.
-- A node that hangs in one thread, on a disk say, while it still reports, holds its gang up without limit.
 - A holder that is cut from the other nodes but keeps its lease is replaced only as the scrub meets its blobs.
