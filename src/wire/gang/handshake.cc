@@ -27,6 +27,7 @@ bool same(const Digest& left, const Digest& right) {
 Digest name_of(const GangSpec& spec) {
   GangSpec common = spec;
   common.rank = 0;
+  common.memory_cap = 0;
   return digest(bytes_of(encode(common)));
 }
 
