@@ -83,6 +83,8 @@ class Job:
                 return job
             if time.monotonic() >= deadline:
                 reason = f": {status.reason}" if status.reason else ""
+                if status.starts_in_seconds is not None:
+                    reason += f"; it should start in about {status.starts_in_seconds:.0f} s"
                 raise TimeoutError(f"job {self.id} is {status.state} after {timeout} s{reason}")
 
     def _download(self, summary: dict[str, Any]) -> np.ndarray:

@@ -47,6 +47,7 @@ class JobStatus:
     owner: str
     state: State
     reason: str  # Why it is paused, has failed or waits.
+    starts_in_seconds: float | None  # An estimate, while it waits for its turn.
     slices_done: int
     slices_total: int
     steps_done: int

@@ -41,11 +41,25 @@ std::string rate(const json& node, const char* name, double unit) {
   return rates.contains(name) ? fmt::format("{:.0f}", rates.at(name).get<double>() / unit) : "-";
 }
 
+std::string roughly_in(Seconds wait) {
+  using std::chrono::hours, std::chrono::minutes;
+  if (wait >= hours(2)) return fmt::format("in about {:.0f} hours", wait / hours(1));
+  if (wait >= minutes(2)) return fmt::format("in about {:.0f} minutes", wait / minutes(1));
+  return wait >= Seconds{2} ? fmt::format("in about {:.0f} s", wait.count()) : "soon";
+}
+
+std::string reason_of(const json& job) {
+  const json& wait = job.at("starts_in_seconds");
+  if (wait.is_null()) return text(job, "reason");
+  return fmt::format("{}; it should start {}", text(job, "reason"),
+                     roughly_in(Seconds{wait.get<double>()}));
+}
+
 std::string describe_job(const json& job, Format format) {
   if (format == Format::kJson) return job.dump();
   std::size_t nodes = 0;
   for (const json& gang : job.at("gangs")) nodes += gang.at("nodes").size();
-  const std::string reason = text(job, "reason");
+  const std::string reason = reason_of(job);
   return fmt::format(
       "{} {}: {} slices, {} steps{}{}", text(job, "id"), text(job, "state"),
       fraction(job, "slices_done", "slices_total"), fraction(job, "steps_done", "steps_total"),
@@ -162,7 +176,7 @@ ExitCode ListCommand::jobs() const {
   for (const json& job : reply.at("jobs")) {
     rows.push_back({text(job, "id"), text(job, "name"), text(job, "owner"), text(job, "state"),
                     fraction(job, "slices_done", "slices_total"),
-                    fraction(job, "steps_done", "steps_total"), text(job, "reason")});
+                    fraction(job, "steps_done", "steps_total"), reason_of(job)});
   }
   format == Format::kJson ? fmt::print("{}\n", reply.dump()) : print_table(rows);
   return ExitCode::kSuccess;

@@ -45,6 +45,11 @@ inline constexpr Bytes kPlanningBytesPerFurtherMode = 96;
 // since sending it again would cost more.
 inline constexpr Bytes kQueuedUploadBytes = 64 * MiB;
 
+// With so many unfinished jobs, a new one is shaped for this part of the cluster's cores. Less
+// would save little more, and leave a job that ends the night unable to use the rest.
+inline constexpr std::size_t kSeveralJobs = 2, kManyJobs = 6;
+inline constexpr double kShareAmongSeveral = 1.0 / 4, kShareAmongMany = 1.0 / 16;
+
 // Plans that one node keeps for others, and how long they wait for it before planning themselves.
 inline constexpr std::size_t kCachedPlans = 32;
 inline constexpr Bytes kMaxCachedPlanBytes = 64 * MiB;

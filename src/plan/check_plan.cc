@@ -148,7 +148,7 @@ void check_places(const Program& program) {
 void check_prediction(const Prediction& prediction) {
   for (double figure :
        {prediction.flops, prediction.width, prediction.bytes_sent, prediction.slice_time.count(),
-        prediction.time.count(), prediction.restore_time.count()}) {
+        prediction.work.count(), prediction.time.count(), prediction.restore_time.count()}) {
     require(std::isfinite(figure) && figure >= 0, "a predicted figure is not a number");
   }
 }

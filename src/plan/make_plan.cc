@@ -65,6 +65,14 @@ Seconds longest_search(const PlanOptions& options) {
   return std::max(kSearchShare * options.ceiling, options.budget.value_or(Seconds()));
 }
 
+// All of the nodes, for their memory, but only some of the cores.
+ClusterProfile share_of(ClusterProfile profile, double share) {
+  if (share >= 1) return profile;
+  const double cores = profile.cores > 0 ? profile.cores : profile.nodes * profile.threads;
+  profile.cores = std::max(profile.threads, static_cast<unsigned>(share * cores));
+  return profile;
+}
+
 class Planner {
  public:
   Planner(const Network& network, const ClusterProfile& profile, const PlanOptions& options,
@@ -72,10 +80,11 @@ class Planner {
       : search_deadline_(longest_search(options), stop),
         layout_deadline_(longest_search(options) + kLayoutShare * options.ceiling, stop),
         network_(network),
-        profile_(profile),
+        cluster_(profile),
+        profile_(share_of(profile, options.share)),
         options_(options),
         graph_(network),
-        scoring_(profile, options),
+        scoring_(profile_, options),
         required_(required_slicing(network, options)),
         random_(options.seed) {}
 
@@ -88,6 +97,7 @@ class Planner {
       throw Refused("min_slices is {}, but the next number that the indices allow is over {:.3g}",
                     options_.min_slices, kMostSlices);
     }
+    if (options_.share < 1) size_for_whole_cluster(*plan);
     check_not_absurd(*plan, finalists.front().path);
     return std::move(*plan);
   }
@@ -133,6 +143,15 @@ class Planner {
     }
     if (plan || !best) return plan;
     return lay_out(network_, best->path, best->slicing, profile_, options_, layout_deadline_).plan;
+  }
+
+  // The others may end, and the job then grows as far as its program allows.
+  void size_for_whole_cluster(Plan& plan) const {
+    const CostModel model(plan.program, cluster_);
+    if (!options_.gang_size) {
+      plan.gang_size = layout::best_gang_size(model, cluster_, plan.min_nodes, plan.slices);
+    }
+    layout::predict_all(plan, model, cluster_);
   }
 
   bool worth_trying(const Candidate& finalist, const Candidate& best) const {
@@ -206,7 +225,8 @@ class Planner {
   const Deadline search_deadline_;
   const Deadline layout_deadline_;
   const Network& network_;
-  const ClusterProfile& profile_;
+  const ClusterProfile& cluster_;
+  const ClusterProfile profile_;  // The job's share of it.
   const PlanOptions& options_;
   const Graph graph_;
   const Scoring scoring_;

@@ -32,6 +32,15 @@ std::uint64_t parts_of(const Plan& plan, IndexId index) {
   return parts;
 }
 
+TEST(MakePlan, AJobWithASmallShareOfTheClusterWastesLessAndCanStillGrow) {
+  const Network network = peps_norm(Lattice::kSquare, 10, 60);
+  const ClusterProfile cluster{.nodes = 512, .memory = 64 * MiB};
+  const Plan greedy = make_plan(network, cluster, {});
+  const Plan modest = make_plan(network, cluster, {.share = 1.0 / 64});
+  EXPECT_LT(modest.prediction.work, 0.8 * greedy.prediction.work);
+  EXPECT_GT(modest.gang_size, 8u);
+}
+
 TEST(MakePlan, HonoursWhatIsAskedOfAnyNetwork) {
   for (unsigned seed = 0; seed < 1000; ++seed) {
     SCOPED_TRACE(seed);

@@ -37,7 +37,9 @@ struct PlanOptions {
   Seconds ceiling{60};            // By the clock, on all of planning. A longer budget raises it.
   unsigned search_threads = 1;
   std::optional<Bytes> search_memory;  // What planning itself may hold.
-  bool cluster_is_busy = false;  // Other jobs are running, so a longer search delays this one less.
+  // The part of the cores that the job can expect, since others want them too. It is shaped to be
+  // fastest on those, which wastes less. It may still run on more.
+  double share = 1;
   std::uint64_t seed = 0;
 
   std::optional<SsaPath> path;  // The user's own order, which is then followed.
@@ -64,8 +66,9 @@ struct Prediction {
   Bytes checkpoint_bytes = 0;   // The largest checkpoint, before redundancy.
   Seconds slice_time{};         // On a gang of `gang_size`.
   Seconds time{};               // Of the whole job, alone on the cluster.
-  Seconds restore_time{};       // To form a gang of `gang_size` and read that checkpoint.
-  Seconds resume_time{};        // From a failure to the next step done, on a gang of `min_nodes`.
+  Seconds work{};          // For which it keeps nodes computing, summed over a gang of `min_nodes`.
+  Seconds restore_time{};  // To form a gang of `gang_size` and read that checkpoint.
+  Seconds resume_time{};   // From a failure to the next step done, on a gang of `min_nodes`.
 };
 
 // How rounding errors are measured, besides the running estimate. This alone depends on the leaves'

@@ -88,7 +88,7 @@ JobShape shape_of(const Plan& plan, std::vector<Bytes> caps) {
       .min_nodes = plan.min_nodes,
       .gang_size = gang_size,
       .member_bytes = bound_memory(program, plan.min_nodes).total(),
-      .work = plan.prediction.slice_time * (static_cast<double>(plan.slices) * gang_size * passes),
+      .work = passes * plan.prediction.work,
       .checkpoint_bytes = plan.prediction.checkpoint_bytes,
       .peak_node_bytes = plan.prediction.peak_node_bytes,
       .resume_time = plan.prediction.resume_time,

@@ -21,6 +21,14 @@ inline constexpr double kWaitPerRunTime = 10;
 // but within these limits. Making way for a wide job idles nodes, so it should not happen often.
 inline constexpr Seconds kLeastQueuePatience{10};
 inline constexpr Seconds kQueuePatience{120};
+// A job runs this many times as long as yielding to another would cost it, before it does so.
+inline constexpr double kStintPerYieldTime = 10;
+// One node in so many, up to kFaultyNodes, is not promised to a new job. It replaces one that
+// fails.
+inline constexpr std::size_t kNodesPerSpare = 128;
+// An expected start is revised once it is off by this share of the whole wait, and by this much.
+inline constexpr double kForecastSlack = 0.2;
+inline constexpr Seconds kLeastForecastSlack{3};
 // Keeps the allocator's transactions within the ledger's limits in a burst of submissions.
 inline constexpr std::size_t kJobsPerRound = 256;
 // How often a voter looks whether the allocator's role is vacant, and the allocator reconsiders.

@@ -207,15 +207,22 @@ struct Borrowed {
   bool operator==(const Borrowed&) const = default;
 };
 
+// What a running job gave up for another: see schedule/allocator/preemption.h.
+enum class Yield { kNone, kBriefly, kItsPlace };
+
 // The allocator's answer. Only it writes this.
 struct Loan {
   std::uint64_t number = 0;  // Rises with each write.
   std::optional<NodeRef> coordinator;
   std::uint64_t placement = 0;  // The loan's number when that coordinator was placed.
   std::vector<Borrowed> nodes;
-  std::vector<NodeRef> recalled;  // To be given back at the next range or checkpoint.
-  bool paused = false;            // With no nodes: it lacks more than its turn.
-  std::string reason;             // Why it has no nodes.
+  std::vector<NodeRef> recalled;           // To be given back at the next range or checkpoint.
+  bool paused = false;                     // With no nodes: it lacks more than its turn.
+  std::string reason;                      // Why it has no nodes,
+  std::optional<WallTime> expected_start;  // and when it should get them.
+  std::optional<WallTime> running_since;
+  Yield yield = Yield::kNone;        // Until it runs again.
+  std::optional<JobId> yielding_to;  // Until that job runs.
 
   bool operator==(const Loan&) const = default;
 };

@@ -31,6 +31,7 @@ void describe_unfinished(JobStatus& status, Parts parts) {
   if (loan.nodes.empty() && !loan.reason.empty()) {
     status.state = loan.paused || started ? JobState::kPaused : JobState::kQueued;
     status.reason = loan.reason;
+    status.expected_start = loan.expected_start;
     if (!status.progress.trouble.empty()) status.reason += "; " + status.progress.trouble;
   } else if (!status.progress.trouble.empty()) {
     status.state = JobState::kPaused;

@@ -14,6 +14,7 @@ struct JobStatus {
   JobRecord record;  // Totals are record.shape.slices and record.shape.steps().
   JobState state = JobState::kQueued;
   std::string reason;
+  std::optional<WallTime> expected_start;  // While it waits for its turn. It may have passed.
   Progress progress;
   std::vector<GangStatus> gangs;
   std::optional<NodeId> coordinator;

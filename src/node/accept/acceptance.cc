@@ -63,8 +63,11 @@ void refer_to_larger_node(Ledger& ledger, Bytes own_cap, const Refused& refusal)
                     largest->profile.address, format_bytes(largest->profile.memory_cap));
 }
 
-bool has_several_jobs(Ledger& ledger) {
-  return ledger.read_page({.prefix = job_keys::kQueue, .limit = 1}).more;
+// In few steps, since each has its own plans in the cache.
+double expected_share(Ledger& ledger) {
+  const std::size_t jobs =
+      ledger.read_page({.prefix = job_keys::kQueue, .limit = kManyJobs}).entries.size();
+  return jobs >= kManyJobs ? kShareAmongMany : jobs >= kSeveralJobs ? kShareAmongSeveral : 1;
 }
 
 // The allocator holds every unfinished job in its memory. Nodes that plan at the same moment may
@@ -190,12 +193,12 @@ NewJob Acceptance::prepare(const Upload& upload, const Submission& submission, c
                    .shape = shape_on(plan, census.live, census.known),
                    .submitted_at = upload.arrived_at,
                    .planning_time = Clock::now() - began};
-  // Scheduling keeps the times that the plan was made with, which do not vary with a measurement.
   if (census.rates.known()) {
     ClusterProfile profile = profile_with(plan.gang_size, census.live, census.known);
     profile.rates = census.rates.of_gang(plan.gang_size);
     retime(plan, profile);
     record.predicted_time = plan.prediction.time;
+    record.shape.work = plan.prediction.work;
     record.shape.resume_time = plan.prediction.resume_time;
   }
   return {.record = std::move(record),
@@ -259,6 +262,7 @@ Acceptance::Census Acceptance::take_census() const {
 Plan Acceptance::plan_job(const Network& network, const Submission& submission,
                           const Census& census, const PlanningMemory& memory) {
   PlanOptions options = plan_options(submission.plan, network);
+  options.share = expected_share(parts_.ledger);
   const Digest key = key_for(network, census.live, options);
   if (submission.reuse_plan) {
     if (std::optional<Plan> plan = plans_.find(key, census.peers)) return std::move(*plan);
@@ -266,7 +270,6 @@ Plan Acceptance::plan_job(const Network& network, const Submission& submission,
   // A whole gang waits for its slowest member, so planning takes only one core from it.
   options.search_threads = parts_.gang_memory.has_gang() ? 1 : config_.threads;
   options.search_memory = memory.size();
-  options.cluster_is_busy = has_several_jobs(parts_.ledger);
   const bool some_absent = encode(census.known) != encode(census.live);
   if (some_absent) options.ceiling /= 2;  // It may be planned twice.
   if (census.known.pooled || census.live.pooled) options.ceiling /= 2;

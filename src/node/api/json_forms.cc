@@ -91,6 +91,11 @@ json rates_json(const Rates& rates) {
   return known;
 }
 
+json starts_in_json(const JobStatus& job) {
+  if (!job.expected_start) return {};
+  return std::max(Seconds{0}, *job.expected_start - wall_now()).count();
+}
+
 json stored_result_json(const JobStatus& job) {
   const auto& [bytes, blob] = job.result->mantissa;
   json result = result_json(job);
@@ -111,6 +116,7 @@ json job_json(const JobStatus& job) {
       {"tolerance", record.tolerance},
       {"state", name_of(job.state)},
       {"reason", job.reason},
+      {"starts_in_seconds", starts_in_json(job)},
       {"submitted_at", record.submitted_at.count()},
       {"ended_at", job.ended_at ? json(job.ended_at->count()) : json()},
       {"slices_done", job.progress.slices_done},

@@ -140,23 +140,30 @@ void predict_times(Plan& plan, const CostModel& model, const ClusterProfile& pro
   Prediction& prediction = plan.prediction;
   prediction.slice_time = model.program(GangRates(profile, plan.gang_size)).slice.time;
   prediction.time = job_time(model, profile, plan.gang_size, slices);
+  const ProgramCost on_fewest = model.program(GangRates(profile, plan.min_nodes));
+  prediction.work = (on_fewest.invariant.time + slices * on_fewest.slice.time) *
+                    std::min<double>(plan.min_nodes, concurrent_nodes(profile));
   prediction.restore_time = resuming.restore_time(plan.gang_size);
   prediction.resume_time = resuming.resume_time(plan.min_nodes);
 }
 
-void pace(Plan& plan, const CostModel& model, const ModeTable& table,
-          const ClusterProfile& profile) {
+void predict_all(Plan& plan, const CostModel& model, const ClusterProfile& profile) {
   const Program& program = plan.program;
   const GangRates rates(profile, plan.gang_size);
   const ResumeModel resuming(program, model, profile);
   const ProgramCost cost = model.program(rates);
-  const double gangs = count_gangs(profile, plan.gang_size, table.slices());
+  const double gangs = count_gangs(profile, plan.gang_size, plan.slices);
   Prediction& prediction = plan.prediction;
   prediction.exchanges = cost.slice.exchanges;
   prediction.bytes_sent = gangs * cost.invariant.bytes_sent + plan.slices * cost.slice.bytes_sent;
   prediction.peak_node_bytes = bound_memory(program, plan.gang_size).total();
   prediction.checkpoint_bytes = resuming.largest_checkpoint();
-  predict_times(plan, model, profile, table.slices());
+  predict_times(plan, model, profile, plan.slices);
+}
+
+void pace(Plan& plan, const CostModel& model, const ModeTable& table,
+          const ClusterProfile& profile) {
+  predict_all(plan, model, profile);
   plan.slices_per_range = slices_per_range(plan, table, profile);
 }
 

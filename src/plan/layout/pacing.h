@@ -38,8 +38,11 @@ void leave_time_to_resume(Plan& plan, const CostModel& model, const ClusterProfi
 void predict_times(Plan& plan, const CostModel& model, const ClusterProfile& profile,
                    double slices);
 
-// For a plan that has its marked program, slices and gang sizes: sets the ranges, and all of the
-// prediction that does not follow from the tree alone.
+// For a plan that has its marked program, slices and gang sizes: sets all of the prediction that
+// does not follow from the tree alone.
+void predict_all(Plan& plan, const CostModel& model, const ClusterProfile& profile);
+
+// That, and the ranges.
 void pace(Plan& plan, const CostModel& model, const ModeTable& table,
           const ClusterProfile& profile);
 

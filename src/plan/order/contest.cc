@@ -34,13 +34,14 @@ void rank(std::vector<Candidate>& ranking, Candidate entrant, const Tree& tree) 
 
 // The most that a search may take by its share of the run's core-seconds.
 Seconds allowance(const Totals& best, const Budget& budget) {
-  if (budget.cluster_is_busy()) return kBusyClusterBudget;
+  if (budget.cluster_share() < 1) return kBusyClusterBudget;
   return best.is_long() ? Seconds() : kCompactBudget;
 }
 
 Seconds default_budget(const Candidate& best, const Scoring& scoring, const Budget& budget) {
   const Seconds run_time(best.score.seconds);
-  return std::max(kBudgetShare * run_time, std::min(kCompactCoreShare * scoring.cores() * run_time,
+  const Seconds if_alone = budget.cluster_share() * run_time;
+  return std::max(kBudgetShare * if_alone, std::min(kCompactCoreShare * scoring.cores() * run_time,
                                                     allowance(best.totals, budget)));
 }
 

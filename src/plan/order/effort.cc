@@ -9,7 +9,7 @@ namespace harrow::order {
 Budget::Budget(const PlanOptions& options, const Deadline& deadline)
     : deadline_(deadline),
       given_(options.budget.has_value()),
-      cluster_is_busy_(options.cluster_is_busy),
+      cluster_share_(options.share),
       longest_(kSearchShare * options.ceiling),
       amount_(options.budget.value_or(longest_)) {}
 

@@ -19,7 +19,7 @@ class Budget {
   // Has no effect on a budget that the user gave.
   void set_default(Seconds amount);
 
-  bool cluster_is_busy() const { return cluster_is_busy_; }
+  double cluster_share() const { return cluster_share_; }
   bool given() const { return given_; }
   Seconds amount() const { return amount_.load(); }
 
@@ -34,7 +34,7 @@ class Budget {
  private:
   const Deadline deadline_;
   const bool given_;
-  const bool cluster_is_busy_;
+  const double cluster_share_;
   const Seconds longest_;
   std::atomic<Seconds> amount_;
   std::atomic<double> counted_ = 0;  // Seconds, by all threads.

@@ -1,7 +1,7 @@
 // Searches for an order for one structure, and prints the finalists.
 //
 //   plan_search_perf STRUCTURE.json [objective=flops] [seconds=3] [threads=1] [seed=0]
-//                    [nodes=32] [cores=32] [memory=64MiB] [max_width=30] [min_slices=1] [busy=1]
+//                    [nodes=32] [cores=32] [memory=64MiB] [max_width=30] [min_slices=1] [share=1]
 //
 // With whole=1 it runs make_plan() instead, and also prints how much memory that took. Only
 // then does path=SSA_PATH.json count.
@@ -14,7 +14,6 @@
 
 #include "base/error.h"
 #include "base/file.h"
-#include "plan/cost_model.h"
 #include "plan/order/search.h"
 #include "plan/order/simplify.h"
 
@@ -49,8 +48,8 @@ void set(Request& request, const std::string& key, const std::string& value) {
     request.options.min_slices = std::stoull(value);
   } else if (key == "path") {
     request.options.path = nlohmann::json::parse(read_file(value));
-  } else if (key == "busy") {
-    request.options.cluster_is_busy = value == "1";
+  } else if (key == "share") {
+    request.options.share = std::stod(value);
   } else if (key == "whole") {
     request.whole = value == "1";
   } else {
@@ -76,11 +75,8 @@ void report_plan(const Request& request) {
     fmt::print("cost {:.3f} width {:.1f} slices {} min_nodes {} gang {} exchanges {} ",
                std::log10(prediction.flops / 8), prediction.width, plan.slices, plan.min_nodes,
                plan.gang_size, prediction.exchanges);
-    ClusterProfile one_core = request.profile;
-    one_core.cores = 1;
     fmt::print("sent {:.1f} GiB predicted {:.3f} s core_seconds {:.2f}\n",
-               prediction.bytes_sent / GiB, prediction.time.count(),
-               predict(plan, one_core, plan.gang_size).count());
+               prediction.bytes_sent / GiB, prediction.time.count(), prediction.work.count());
   } catch (const Refused& refused) {
     fmt::print("refused: {}\n", refused.what());
   }

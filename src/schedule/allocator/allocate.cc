@@ -1,15 +1,13 @@
 #include "schedule/allocator/allocate.h"
 
 #include "schedule/allocator/draining.h"
+#include "schedule/allocator/forecast.h"
 #include "schedule/allocator/idle_nodes.h"
+#include "schedule/allocator/preemption.h"
 #include "schedule/allocator/shares.h"
 
 namespace harrow::schedule {
 namespace {
-
-bool in_use(const Applicant& job, const NodeRef& node) {
-  return std::ranges::binary_search(job.demand().in_use, node.id);
-}
 
 // Drops from a loan what has died, failed the job, or been given back.
 void prune(Applicant& job, const Nodes& nodes) {
@@ -21,27 +19,10 @@ void prune(Applicant& job, const Nodes& nodes) {
   }
   // Gangs do not outlive their coordinator.
   const auto given_back = [&](const NodeRef& node) {
-    return !loan.coordinator || (job.demand().loan_number >= loan.number && !in_use(job, node));
+    return !loan.coordinator || (job.demand().loan_number >= loan.number && !job.uses(node));
   };
   std::erase_if(loan.nodes, [&](const Borrowed& borrowed) { return gone(borrowed.node); });
   std::erase_if(loan.recalled, [&](const NodeRef& node) { return gone(node) || given_back(node); });
-}
-
-// Unused nodes are the first to go, small before large; and then those lent last, which are in the
-// newest gangs.
-std::vector<Borrowed> in_order_of_keeping(const Applicant& job) {
-  std::vector<Borrowed> nodes = job.loan.nodes;
-  std::ranges::stable_sort(nodes, std::greater(), [&](const Borrowed& one) {
-    return std::pair(in_use(job, one.node), room_of(job.entry->shape, one.memory_cap));
-  });
-  return nodes;
-}
-
-void recall_down_to(Applicant& job, std::size_t count) {
-  std::vector<Borrowed>& nodes = job.loan.nodes;
-  if (nodes.size() <= count) return;
-  nodes = in_order_of_keeping(job);
-  for (; nodes.size() > count; nodes.pop_back()) job.loan.recalled.push_back(nodes.back().node);
 }
 
 void lend(Applicant& job, const std::vector<Borrowed>& nodes) {
@@ -70,7 +51,7 @@ bool meet_needs(std::vector<Applicant>& jobs, IdleNodes& idle) {
       job.loan.reason =
           fmt::format("waiting for {} nodes that it can use, which other jobs hold", job.need());
     }
-    recall_down_to(job, 0);
+    job.recall_down_to(0);
   }
   return short_of_nodes;
 }
@@ -127,10 +108,14 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& live, const
   const Nodes& nodes = staying ? *staying : live;
   const Capacity capacity(nodes, full, jobs);
   for (Applicant& job : jobs) {
-    job.enough_nodes = capacity.enough_for(job, in_order_of_keeping(job));
+    job.enough_nodes = capacity.enough_for(job, job.in_order_of_keeping());
     job.takes_full_nodes = capacity.needs_full_nodes(job);
+    job.loan.paused = !job.running() && capacity.usable_by(job) < job.need();
   }
-  sort_by_precedence(jobs, now);
+  do {
+    favour(jobs);
+    sort_by_precedence(jobs, capacity, now);
+  } while (preempt(jobs, capacity, now));
   admit(jobs, capacity, now);
   share_out(jobs, capacity);
   for (Applicant& job : jobs) hold_back_if_moving(job, live);
@@ -138,8 +123,10 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& live, const
   // A job keeps more than its share until another lacks nodes, since regrouping costs time.
   IdleNodes idle(nodes, full, jobs, allocator);
   const bool nodes_are_scarce = meet_needs(jobs, idle) || grow(jobs, idle);
-  for (Applicant& job : jobs) recall_down_to(job, nodes_are_scarce ? job.target : job.most());
+  for (Applicant& job : jobs) job.recall_down_to(nodes_are_scarce ? job.target : job.most());
   place_coordinators(jobs, nodes, allocator);
+  note_stints(jobs, now);
+  forecast_starts(jobs, capacity, now);
 
   Loans after;
   for (Applicant& job : jobs) {

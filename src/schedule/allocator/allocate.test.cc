@@ -157,6 +157,53 @@ TEST_F(Allocate, AnEndlessStreamOfSmallJobsDoesNotStarveOneThatNeedsEveryNode) {
   EXPECT_LT(now_.count(), 30);
 }
 
+TEST_F(Allocate, AWaitingJobSaysWhenItShouldStartAndSeldomRevisesThat) {
+  add_nodes(8);
+  Demand& running = submit("running", "ann", 8, 8, 800).demand;
+  settle();
+  submit("next", "ann", 8, 8, 1600);
+  submit("last", "ann", 8, 8, 3200);
+  submit("too-wide", "ann", 9, 9);
+  settle();
+  EXPECT_FALSE(loan("running").expected_start);
+  EXPECT_EQ(loan("next").expected_start, WallTime{100});
+  EXPECT_EQ(loan("last").expected_start, WallTime{300});
+  EXPECT_FALSE(loan("too-wide").expected_start);
+
+  // The running job takes twice as long as was predicted.
+  const std::uint64_t writes = loan("next").number;
+  for (; now_ < WallTime{199}; now_ += Seconds{1}) {
+    running.remaining_work = 4 * (WallTime{200} - now_);
+    settle();
+  }
+  EXPECT_NEAR(loan("next").expected_start->count(), 200, 200 * kForecastSlack);
+  EXPECT_LE(loan("next").number - writes, 4u);
+}
+
+TEST_F(Allocate, TheExpectedStartCountsProcessorsWhereNodesShareThem) {
+  add_nodes(512, 64 * MiB, "host", 32);
+  submit("running", "ann", 128, 128, 3200);
+  settle();
+  submit("next", "bob", 16, 16);
+  settle();
+  EXPECT_EQ(loan("next").expected_start, WallTime{100});
+}
+
+TEST_F(Allocate, ALargeFullClusterKeepsANodeToReplaceOneThatFails) {
+  add_nodes(128);
+  for (int i = 0; i < 16; ++i) submit(fmt::format("job{:02}", i), "ann", 8, 8);
+  settle();
+  EXPECT_EQ(held("job15"), 0u);
+  nodes_.erase(loan("job03").nodes[0].node.id);
+  decide();
+  EXPECT_EQ(held("job03"), 8u);
+
+  queue_.clear();
+  submit("widest", "ann", 127, 127);
+  settle();
+  EXPECT_EQ(held("widest"), 127u);
+}
+
 TEST_F(Allocate, NodesWithFullDisksGoOnlyToAJobThatCannotDoWithoutThem) {
   add_nodes(9);
   full_ = {NodeId{"n0001"}, NodeId{"n0002"}};

@@ -2,11 +2,14 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 
 #include "ledger/jobs/records.h"
 #include "schedule/rooms.h"
 
 namespace harrow::schedule {
+
+using OwnerNodes = std::map<std::string_view, std::size_t>;
 
 struct Applicant {
   const JobId* id = nullptr;
@@ -15,6 +18,7 @@ struct Applicant {
   std::size_t target = 0;         // The nodes that it should have; 0 if it is not admitted.
   std::size_t enough_nodes = 0;   // The fewest of its own and others that can hold it.
   bool takes_full_nodes = false;  // It cannot do without those whose disks are full.
+  bool favoured = false;          // Others have yielded to it.
 
   const Demand& demand() const { return entry->demand; }
 
@@ -32,8 +36,32 @@ struct Applicant {
   std::size_t most() const { return std::max<std::size_t>(demand().wanted, need()); }
   std::size_t held() const { return loan.nodes.size(); }
   bool running() const { return held() >= need() && !demand().resting; }
+  // It lacks more than its turn.
+  bool stranded() const { return loan.paused || demand().resting; }
+  // If it does not run, it goes before all that have not begun.
+  bool interrupted() const { return demand().started && loan.yield != Yield::kItsPlace; }
 
   Seconds time_on(std::size_t nodes) const { return demand().remaining_work / nodes; }
+
+  bool uses(const NodeRef& node) const {
+    return std::ranges::binary_search(demand().in_use, node.id);
+  }
+
+  // Unused nodes are the first to go, small before large; and then those lent last, which are in
+  // the newest gangs.
+  std::vector<Borrowed> in_order_of_keeping() const {
+    std::vector<Borrowed> nodes = loan.nodes;
+    std::ranges::stable_sort(nodes, std::greater(), [&](const Borrowed& one) {
+      return std::pair(uses(one.node), room_of(entry->shape, one.memory_cap));
+    });
+    return nodes;
+  }
+
+  void recall_down_to(std::size_t count) {
+    if (held() <= count) return;
+    loan.nodes = in_order_of_keeping();
+    for (; held() > count; loan.nodes.pop_back()) loan.recalled.push_back(loan.nodes.back().node);
+  }
 
   bool shuns(const NodeRef& node) const {
     return std::ranges::find(demand().shunned, node) != demand().shunned.end();

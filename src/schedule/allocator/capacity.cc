@@ -5,9 +5,12 @@
 namespace harrow::schedule {
 namespace {
 
+double at_once_on_host(const NodeProfile& one_of_its_nodes) {
+  return std::max<double>(one_of_its_nodes.host_cores, 1) / std::max(one_of_its_nodes.threads, 1u);
+}
+
 std::size_t busy_limit_of_host(const NodeProfile& one_of_its_nodes) {
-  const double filling_cores =
-      kThreadsPerCore * one_of_its_nodes.host_cores / std::max(one_of_its_nodes.threads, 1u);
+  const double filling_cores = kThreadsPerCore * at_once_on_host(one_of_its_nodes);
   return std::max(kLeastBusyPerHost, static_cast<std::size_t>(filling_cores));
 }
 
@@ -18,7 +21,9 @@ Capacity::Capacity(const Nodes& nodes, const FullDisks& full, const std::vector<
   std::map<std::string_view, std::size_t> on_host;
   for (const auto& [id, node] : nodes) {
     by_cap_.push_back(&node);
-    if (++on_host[node.profile.host] <= busy_limit_of_host(node.profile)) ++busy_limit_;
+    const std::size_t before = on_host[node.profile.host]++;
+    if (before < busy_limit_of_host(node.profile)) ++busy_limit_;
+    at_once_ += std::clamp(at_once_on_host(node.profile) - before, 0.0, 1.0);
     full_ += full.contains(id);
   }
   std::ranges::stable_sort(by_cap_, std::greater(),
@@ -28,6 +33,17 @@ Capacity::Capacity(const Nodes& nodes, const FullDisks& full, const std::vector<
   for (const Applicant& job : jobs) {
     for (const Borrowed& borrowed : job.loan.nodes) set_aside_ -= full.contains(borrowed.node.id);
   }
+}
+
+std::size_t Capacity::busy_limit_for(const Applicant& job) const {
+  const bool exempt = job.demand().started || job.demand().remaining_work < kSmallWork;
+  return exempt || job.favoured ? live() : busy_limit_;
+}
+
+std::size_t Capacity::open_to(const Applicant& job) const {
+  const std::size_t open = live() - (job.takes_full_nodes ? 0 : set_aside_);
+  const std::size_t spares = std::min(kFaultyNodes, open / kNodesPerSpare);
+  return job.interrupted() || job.need() + spares > open ? open : open - spares;
 }
 
 std::size_t Capacity::with_memory_for(const Applicant& job) const {

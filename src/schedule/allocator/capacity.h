@@ -23,6 +23,19 @@ class Capacity {
   // How many nodes keep all processors busy: fewer than `live` where many nodes share a host.
   std::size_t busy_limit() const { return busy_limit_; }
 
+  // A job is admitted only while those before it need fewer nodes than this.
+  std::size_t busy_limit_for(const Applicant& job) const;
+
+  // How many nodes can compute at full speed together.
+  double at_once() const { return at_once_; }
+
+  // The nodes that it and the jobs before it may need in all. A large cluster keeps a few out of
+  // that for jobs that have begun, so that a failure does not send one back to the queue.
+  std::size_t open_to(const Applicant& job) const;
+  bool has_nodes_for(const Applicant& job, std::size_t needed_by_others) const {
+    return needed_by_others + job.need() <= open_to(job);
+  }
+
   std::size_t with_memory_for(const Applicant& job) const;
   std::size_t usable_by(const Applicant& job) const;
   bool needs_full_nodes(const Applicant& job) const;
@@ -42,6 +55,7 @@ class Capacity {
   const Nodes& nodes_;
   std::vector<const LiveNode*> by_cap_;  // The largest first.
   std::size_t busy_limit_ = 0;
+  double at_once_ = 0;
   const FullDisks& full_disks_;
   std::size_t full_ = 0;
   std::size_t set_aside_ = 0;

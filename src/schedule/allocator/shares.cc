@@ -8,25 +8,25 @@
 namespace harrow::schedule {
 namespace {
 
-using OwnerNodes = std::map<std::string_view, std::size_t>;
-
 bool waited_long(const Applicant& job, WallTime now) {
   return now - job.entry->accepted_at > kQueuePatience;
 }
 
 // Until then, jobs with less work go before it.
-WallTime due_at(const Applicant& job) {
-  const Seconds in_proportion = kWaitPerRunTime * job.time_on(job.need());
+WallTime due_at(const Applicant& job, const Capacity& capacity) {
+  const double nodes = std::max(1.0, std::min<double>(job.most(), capacity.at_once()));
+  const Seconds in_proportion = kWaitPerRunTime * job.demand().remaining_work / nodes;
   return job.entry->accepted_at + std::clamp(in_proportion, kLeastQueuePatience, kQueuePatience);
 }
 
 auto standing(const Applicant& job) {
-  return std::tuple(!job.running(), !job.demand().started);
+  return std::tuple(!job.running(), !job.favoured, !job.interrupted());
 }
 
-auto urgency(const Applicant& job, WallTime now) {
-  const bool overdue = now > due_at(job);
-  return std::tuple(!overdue, overdue ? due_at(job) : job.demand().remaining_work,
+auto urgency(const Applicant& job, const Capacity& capacity, WallTime now) {
+  const WallTime due = due_at(job, capacity);
+  const bool overdue = now > due;
+  return std::tuple(!overdue, overdue ? due : WallTime{}, job.demand().remaining_work,
                     job.entry->accepted_at);
 }
 
@@ -50,7 +50,6 @@ class Admission {
   Admission(const Capacity& capacity, WallTime now) : capacity_(capacity), now_(now) {}
 
   void consider(Applicant& job) {
-    job.loan.paused = !job.running() && capacity_.usable_by(job) < job.need();
     job.loan.reason = job.running() ? "" : job.loan.paused ? shortage(job) : obstacle(job);
     if (!job.loan.reason.empty()) return;
     job.target = job.need();
@@ -90,7 +89,7 @@ class Admission {
       return fmt::format(
           "it needs {} nodes, but one after another has failed it; it will try again", job.need());
     }
-    if (needed_ + job.need() > open_to(job)) {
+    if (!capacity_.has_nodes_for(job, needed_)) {
       if (!reservation_) reservation_ = reserve_for(job);
       return turn(job);
     }
@@ -103,27 +102,25 @@ class Admission {
   }
 
   std::string turn(const Applicant& job) const {
-    const std::size_t closed = capacity_.live() - open_to(job);
-    return fmt::format("waiting for its turn at {} of the {} live nodes{}", job.need(),
-                       capacity_.live(),
-                       closed > 0 ? fmt::format(", of which {} have full disks", closed) : "");
-  }
-
-  std::size_t open_to(const Applicant& job) const {
-    return capacity_.live() - (job.takes_full_nodes ? 0 : capacity_.set_aside());
+    const std::size_t closed = job.takes_full_nodes ? 0 : capacity_.set_aside();
+    return fmt::format(
+        "{}waiting for its turn at {} of the {} live nodes{}",
+        job.loan.yield == Yield::kNone ? "" : "it has made way for another job, and is ",
+        job.need(), capacity_.live(),
+        closed > 0 ? fmt::format(", of which {} have full disks", closed) : "");
   }
 
   std::size_t busy_limit_for(const Applicant& job) const {
-    if (job.demand().started || job.demand().remaining_work < kSmallWork) return capacity_.live();
     const bool owner_left_out = waited_long(job, now_) && !owners_.contains(job.entry->owner);
-    return capacity_.busy_limit() * (owner_left_out ? 2 : 1);
+    return capacity_.busy_limit_for(job) * (owner_left_out ? 2 : 1);
   }
 
   Reservation reserve_for(const Applicant& job) const {
+    const std::size_t open = capacity_.open_to(job);
     std::size_t needed = needed_ + job.need();
     for (const auto& [ends_in, nodes] : endings_) {
       needed -= nodes;
-      if (needed <= open_to(job)) return {ends_in, open_to(job) - needed};
+      if (needed <= open) return {ends_in, open - needed};
     }
     return {};
   }
@@ -139,9 +136,10 @@ class Admission {
 
 }  // namespace
 
-void sort_by_precedence(std::vector<Applicant>& jobs, WallTime now) {
+void sort_by_precedence(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime now) {
   std::ranges::stable_sort(jobs, {}, [&](const Applicant& job) {
-    return std::tuple(standing(job), -std::int64_t{job.entry->priority}, urgency(job, now));
+    return std::tuple(standing(job), -std::int64_t{job.entry->priority},
+                      urgency(job, capacity, now));
   });
   // A job's turn is the number of nodes that its owner's earlier jobs need.
   OwnerNodes owners;
@@ -151,7 +149,7 @@ void sort_by_precedence(std::vector<Applicant>& jobs, WallTime now) {
     owners[job.entry->owner] += job.need();
   }
   std::ranges::stable_sort(jobs, {}, [&](const Applicant& job) {
-    return std::tuple(standing(job), turns[job.id], urgency(job, now));
+    return std::tuple(standing(job), turns[job.id], urgency(job, capacity, now));
   });
 }
 

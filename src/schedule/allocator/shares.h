@@ -11,9 +11,10 @@
 
 namespace harrow::schedule {
 
-// Running jobs first; then those that a failure interrupted; then owners take turns by the nodes
-// that they hold; and within a turn the long-waiting, or else the short, go first.
-void sort_by_precedence(std::vector<Applicant>& jobs, WallTime now);
+// Running jobs first; then one that others have yielded to; then those that were interrupted; then
+// owners take turns by the nodes that they hold; and within a turn the long-waiting, or else the
+// short, go first.
+void sort_by_precedence(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime now);
 
 // Takes jobs in their order of precedence. Gives each a target, or a reason why it waits.
 void admit(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime now);

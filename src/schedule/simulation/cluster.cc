@@ -50,11 +50,15 @@ Cluster::Cluster(ClusterSettings settings)
   keep_leases();
 }
 
-JobId Cluster::submit(const std::string& owner, const JobShape& shape, const Nature& nature) {
+JobId Cluster::submit(const std::string& owner, const JobShape& shape, const Nature& nature,
+                      std::int32_t priority) {
   const JobId id{fmt::format("job{}", natures_.size())};
   natures_[id] = nature;
-  return create_job(ledger_,
-                    {{.id = id, .owner = owner, .shape = shape, .accepted_at = world_.now()}});
+  return create_job(ledger_, {{.id = id,
+                               .owner = owner,
+                               .priority = priority,
+                               .shape = shape,
+                               .accepted_at = world_.now()}});
 }
 
 void Cluster::cancel(const JobId& job) {

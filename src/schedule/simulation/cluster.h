@@ -30,7 +30,8 @@ class Cluster {
   Ledger& ledger() { return ledger_; }
   const Checker& checker() const { return checker_; }
 
-  JobId submit(const std::string& owner, const JobShape& shape, const Nature& nature);
+  JobId submit(const std::string& owner, const JobShape& shape, const Nature& nature,
+               std::int32_t priority = 0);
   void cancel(const JobId& job);
   void kill(MachineNumber machine);
   void restart(MachineNumber machine);

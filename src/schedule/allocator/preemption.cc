@@ -1,0 +1,139 @@
+#include "schedule/allocator/preemption.h"
+
+#include <tuple>
+
+#include "plan/tunables.h"
+#include "schedule/tunables.h"
+
+namespace harrow::schedule {
+namespace {
+
+// A checkpoint is written, and read again.
+Seconds least_stint(const Applicant& job) {
+  const Seconds restoring = std::max(Seconds{0}, job.entry->shape.resume_time - kFailureNoticeTime);
+  return kStintPerYieldTime * (kRegroupTime + 2 * restoring);
+}
+
+Seconds time_left(const Applicant& job) {
+  return job.time_on(job.held());
+}
+
+class Preemption {
+ public:
+  Preemption(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime now)
+      : capacity_(capacity), now_(now) {
+    for (Applicant& job : jobs) {
+      if (!job.running()) continue;
+      needed_ += job.need();
+      owners_[job.entry->owner] += job.need();
+      const Seconds stint = now - job.loan.running_since.value_or(now);
+      if (std::min(stint, time_left(job)) > least_stint(job)) candidates_.push_back(&job);
+    }
+    std::ranges::stable_sort(candidates_, std::greater(), [&](const Applicant* job) {
+      return std::tuple(owners_[job->entry->owner], -std::int64_t{job->entry->priority},
+                        time_left(*job));
+    });
+  }
+
+  bool for_a_short_job(const Applicant& job) {
+    const Seconds tolerable = kWaitPerRunTime * job.time_on(job.need());
+    if (wait_of(job) < std::max(kLeastQueuePatience, tolerable)) return false;
+    return make_room(job, Yield::kBriefly,
+                     [&](const Applicant& other) { return time_left(other) > tolerable; });
+  }
+
+  // The larger of two owners' shares always falls, so they cannot take turns at this.
+  bool for_a_fair_share(const Applicant& job) {
+    if (wait_of(job) < kQueuePatience) return false;
+    OwnerNodes owners = owners_;
+    const std::size_t share = owners[job.entry->owner] + job.need();
+    return make_room(job, Yield::kItsPlace, [&](const Applicant& other) {
+      if (other.entry->owner == job.entry->owner) {
+        return other.entry->priority < job.entry->priority;
+      }
+      std::size_t& held = owners[other.entry->owner];
+      if (held <= std::max(share, other.need())) return false;
+      held -= other.need();
+      return true;
+    });
+  }
+
+ private:
+  Seconds wait_of(const Applicant& job) const {
+    return job.loan.expected_start.value_or(now_) - now_;
+  }
+
+  bool nodes_would_serve(const Applicant& holder, const Applicant& job) const {
+    return capacity_.with_memory_for(holder) <= capacity_.with_memory_for(job);
+  }
+
+  // All or nothing.
+  template <typename Yields>
+  bool make_room(const Applicant& job, Yield how, Yields yields) {
+    std::vector<Applicant*> chosen;
+    std::size_t needed = needed_;
+    for (Applicant* other : candidates_) {
+      if (capacity_.has_nodes_for(job, needed)) break;
+      if (!nodes_would_serve(*other, job) || !yields(*other)) continue;
+      chosen.push_back(other);
+      needed -= other->need();
+    }
+    if (chosen.empty() || !capacity_.has_nodes_for(job, needed)) return false;
+    for (Applicant* other : chosen) {
+      other->recall_down_to(0);
+      other->loan.yield = how;
+      other->loan.yielding_to = *job.id;
+    }
+    return true;
+  }
+
+  const Capacity& capacity_;
+  const WallTime now_;
+  std::size_t needed_ = 0;  // By the running jobs together.
+  OwnerNodes owners_;
+  std::vector<Applicant*> candidates_;  // Those that should yield soonest come first.
+};
+
+}  // namespace
+
+bool preempt(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime now) {
+  std::vector<const Applicant*> waiting;
+  for (const Applicant& job : jobs) {
+    if (job.running() || job.stranded()) continue;
+    // These would take the nodes first.
+    if (job.favoured || job.interrupted()) return false;
+    if (waiting.size() < kJobsPerRound) waiting.push_back(&job);
+  }
+  if (waiting.empty()) return false;
+  Preemption preemption(jobs, capacity, now);
+  return preemption.for_a_fair_share(*waiting.front()) ||
+         std::ranges::any_of(waiting, [&](auto* job) { return preemption.for_a_short_job(*job); });
+}
+
+void favour(std::vector<Applicant>& jobs) {
+  for (Applicant& job : jobs) {
+    std::optional<JobId>& other = job.loan.yielding_to;
+    if (!other) continue;
+    const auto found = std::ranges::find(jobs, *other, [](Applicant& one) { return *one.id; });
+    if (found == jobs.end() || found->running() || found->stranded()) {
+      other.reset();
+    } else {
+      found->favoured = true;
+    }
+  }
+}
+
+void note_stints(std::vector<Applicant>& jobs, WallTime now) {
+  for (Applicant& job : jobs) {
+    Loan& loan = job.loan;
+    if (!job.running()) {
+      loan.running_since.reset();
+    } else if (!loan.running_since) {
+      loan.running_since = now;
+      loan.yield = Yield::kNone;
+      loan.yielding_to.reset();
+    }
+  }
+}
+
+}  // namespace harrow::schedule

@@ -1,0 +1,27 @@
+// Stopping running jobs, at a checkpoint, for one that would otherwise wait far too long.
+//
+// A job at its fewest nodes can give none back, so in a cluster that is full of long jobs neither
+// fair shares nor priorities would count until one of them ends. Jobs therefore yield:
+//   - briefly, to a job whose run is a small part of its wait. They are the next to go on.
+//   - their place in the queue, to the first waiting job, if its owner has much less than theirs,
+//     or is the same and gave it a higher priority.
+// A job yields only after a stint that is many times what yielding costs, so it always gets on.
+#pragma once
+
+#include <vector>
+
+#include "schedule/allocator/capacity.h"
+
+namespace harrow::schedule {
+
+// Takes jobs in their order of precedence. Recalls all the nodes of those that are to yield, for
+// one job at a time, and returns whether there were any.
+bool preempt(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime now);
+
+// Marks the job that others have yielded to, until it runs.
+void favour(std::vector<Applicant>& jobs);
+
+// Once the nodes are lent: notes whose stint has begun or ended.
+void note_stints(std::vector<Applicant>& jobs, WallTime now);
+
+}  // namespace harrow::schedule

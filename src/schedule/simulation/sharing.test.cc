@@ -1,0 +1,149 @@
+// How owners and jobs of different sizes share a cluster that is full.
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "ledger/jobs/status.h"
+#include "schedule/simulation/schedules.h"
+
+namespace harrow::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+class Sharing : public testing::Test {
+ protected:
+  void SetUp() override {
+    spdlog::set_level(spdlog::level::off);
+    start({.nodes = 16});
+  }
+  void TearDown() override { spdlog::set_level(spdlog::level::info); }
+
+  void start(ClusterSettings settings) { cluster_.emplace(std::move(settings)); }
+
+  // It runs on exactly `nodes`, for `seconds`.
+  JobId submit(const std::string& owner, Rank nodes, double seconds, std::int32_t priority = 0) {
+    const JobShape shape{.slice_steps = 10'000,
+                         .min_nodes = nodes,
+                         .gang_size = nodes,
+                         .work = Seconds{nodes * seconds}};
+    return cluster_->submit(owner, shape, {shape.steps() / shape.work.count()}, priority);
+  }
+
+  std::vector<JobId> flood(const std::string& owner, std::size_t jobs, Rank nodes, double seconds) {
+    std::vector<JobId> ids;
+    while (ids.size() < jobs) ids.push_back(submit(owner, nodes, seconds));
+    return ids;
+  }
+
+  void run_for(double seconds) {
+    cluster_->run_until([] { return false; }, Seconds{seconds});
+  }
+
+  JobStatus status(const JobId& job) { return *read_job_status(cluster_->ledger(), job); }
+
+  std::size_t count(const std::vector<JobId>& jobs, JobState state) {
+    return std::ranges::count(jobs, state, [&](const JobId& job) { return status(job).state; });
+  }
+
+  bool all_get_done_within(double seconds) {
+    cluster_->run_until([&] { return cluster_->all_ended(); }, Seconds{seconds});
+    return std::ranges::all_of(cluster_->checker().jobs(), [](const auto& job) {
+      return job.second.end && job.second.end->state == JobState::kDone;
+    });
+  }
+
+  std::optional<Cluster> cluster_;
+};
+
+TEST_F(Sharing, AShortJobDoesNotWaitForOneThatNeedsEveryNode) {
+  const JobId large = submit("ann", 16, 600);
+  run_for(30);
+  const std::uint64_t step = status(large).gangs.at(0).current_step;
+  const JobId small = submit("ann", 2, 5);
+  run_for(4);
+  EXPECT_EQ(status(large).state, JobState::kPaused);
+  EXPECT_THAT(status(large).reason, HasSubstr("made way for another job"));
+  run_for(6);
+  EXPECT_EQ(status(small).state, JobState::kDone);
+  EXPECT_GE(status(large).gangs.at(0).current_step, step);
+  EXPECT_EQ(status(large).progress.recoveries, 0u);
+}
+
+TEST_F(Sharing, AStreamOfShortJobsDoesNotStopALargeOne) {
+  const JobId large = submit("ann", 16, 100);
+  for (int second = 0; second < 200 && status(large).state != JobState::kDone; ++second) {
+    run_for(1);
+    submit("bob", 1, 0.5);
+  }
+  EXPECT_EQ(status(large).state, JobState::kDone);
+}
+
+TEST_F(Sharing, AnOwnerGetsHalfTheClusterThoughAnotherHasFloodedIt) {
+  const std::vector<JobId> anns = flood("ann", 8, 4, 400);
+  run_for(20);
+  const std::vector<JobId> bobs = flood("bob", 4, 4, 400);
+  run_for(20);
+  EXPECT_EQ(count(bobs, JobState::kRunning), 2u);
+  EXPECT_EQ(count(anns, JobState::kRunning), 2u);
+
+  // And there it rests.
+  run_for(200);
+  EXPECT_EQ(count(bobs, JobState::kQueued), 2u);
+  EXPECT_EQ(count(bobs, JobState::kRunning), 2u);
+  EXPECT_EQ(count(anns, JobState::kPaused), 2u);
+}
+
+TEST_F(Sharing, APriorityStopsTheOwnersOwnJobButNotAnothers) {
+  const JobId anns = submit("ann", 8, 600), bobs = submit("bob", 8, 900);
+  run_for(20);
+  const JobId urgent = submit("ann", 8, 300, 1);
+  run_for(5);
+  EXPECT_EQ(status(urgent).state, JobState::kRunning);
+  EXPECT_EQ(status(anns).state, JobState::kPaused);
+  EXPECT_EQ(status(bobs).state, JobState::kRunning);
+}
+
+TEST_F(Sharing, NoJobIsStoppedForOneWhoseTurnComesSoon) {
+  const std::vector<JobId> anns = flood("ann", 8, 4, 60);
+  run_for(20);
+  const JobId bobs = submit("bob", 8, 60);
+  run_for(5);
+  EXPECT_EQ(count(anns, JobState::kRunning), 4u);
+  const WallTime expected = status(bobs).expected_start.value();
+  run_for(45);
+  EXPECT_NEAR(status(bobs).progress.started_at.value().count(), expected.count(), 5);
+}
+
+TEST_F(Sharing, AJobThatNeedsHalfTheClusterRunsAmidAStreamOfNarrowOnes) {
+  flood("ann", 8, 2, 20);
+  run_for(1);
+  const JobId wide = submit("bob", 8, 20);
+  for (int owner = 0; owner < 90; ++owner) {
+    submit(std::to_string(owner), 2, 20);
+    run_for(2);
+  }
+  EXPECT_EQ(status(wide).state, JobState::kDone);
+}
+
+TEST_F(Sharing, FaultsWhileJobsYieldBreakNoPromise) {
+  std::size_t yields = 0;
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    start({.seed = seed, .nodes = 6, .checkpoint_interval = Seconds{20}});
+    World& world = cluster_->world();
+    const std::vector<JobId> anns = flood("ann", 2, 3, 150);
+    run_for(15);
+    submit("bob", 1 + world.below(3), seed % 2 ? 3 : 40);
+    for (int faults = 0; faults < 2; ++faults) {
+      run_for(world.uniform(0, 1.5));
+      yields += count(anns, JobState::kPaused) > 0;
+      strike(*cluster_, static_cast<Fault>(world.below(kFaults)), world.below(6), world.below(6),
+             Seconds{world.uniform(0.1, 25)});
+    }
+    EXPECT_TRUE(all_get_done_within(600));
+  }
+  EXPECT_GT(yields, 40u);
+}
+
+}  // namespace
+}  // namespace harrow::simulation
