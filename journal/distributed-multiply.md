@@ -15,8 +15,9 @@ elements. These figures are calculated, with no room for buffers and no changes 
 | **4 × 8 × 2**, its choice in our pool of about 42 MiB | 34.3 MiB | **70.8 GiB** |
 | 8 × 8 × 1 | 25.7 MiB | 90.1 GiB |
 
-The aim was 1.25 times COSMA's, so at most 88.5 GiB. **We send 103 GiB, which is 1.45 times: missed.**
-That is 8 × 8 × 1 exactly, and 13 GiB for changes of layout. The baseline sent 115 GiB.
+The aim was 1.25 times COSMA's, so at most 88.5 GiB. **We send 77 GiB, which is 1.09 times.** That is
+4 × 8 × 2, and 6 GiB for changes of layout. Every operand is sent, as COSMA assumes. The baseline sent 115 GiB,
+and the first attempt 103.
 
 ## Owning what one needs
 
@@ -43,7 +44,7 @@ and that tipped a near tie. Programs were scored on their smallest gang and its 
 grid fits: the good one sends 153 GiB on 60 nodes and 103 on 64, and lost to one with thin panels that
 needs only 52. For a program with a multiply, the time on its best gang now counts for half.
 
-## Splitting the inner extent
+## Splitting the inner extent, which at first did not fit
 
 Only 4 × 8 × 2 can reach the aim. We let the search spend all memory on copies of the result, not a
 quarter. It built these, and rightly kept none (predicted, for a gang of 32):
@@ -58,7 +59,86 @@ quarter. It built these, and rightly kept none (predicted, for a gang of 32):
 
 Two rounds of panels, bounded for any gang size, do not fit beside a second copy of the result.
 
-## Where the time goes
+## Making it fit
+
+Freeing operand blocks as they are consumed would not help: the result is whole from the first round
+(reasoned, not built). Keeping an operand stationary on 8 × 1 × 8 saves the change of layout but not the
+90 GiB (calculated). So the room had to come from the buffers:
+
+| on a node, MiB | before | after |
+|---|---|---|
+| operand blocks being received | 10, two whole rounds | 4: the smaller panel is held, and the other streams past it (fbc528e) |
+| packing | 2.5, OpenBLAS's | 0.6 |
+| operands and result | 25.8 | 34.3 |
+| fewest nodes | 60 | 62 (46 without the split) |
+
+The bound allows for a patch that straddles two cells of the grid. A gang that matches the grid uses that
+slack to ask further ahead, since a member takes whatever its pool has free.
+
+The search still missed the split, for two reasons that we had not guessed. It shaped the program for 32
+nodes, which is what the cores and the tensors suggest, though a multiply cannot run on so few; it now shapes
+it again for the gang that will run it. And its charge for needing more nodes preferred 46 nodes and 109 GiB.
+A multiply's memory is now charged a third as steeply, and half by the gang that it will hold anyway. **That is a
+judgement, made with `fat` in view, and the margin is about 1%:** on loopback the split is predicted only 1 to 3%
+faster than the best programs without it. It gains more the slower the links are.
+
+## Changes of layout
+
+There were two for each multiply, of 6.4 GiB in all each. One moved the operand that had just been built from
+small factors. The phase search may now finish a stem in the block modes that its user wants, even where a
+replicated tensor does not have them yet: each block repeats the small steps before them, and the search
+weighs that. The same option sums a split result's copies in the phase that joins its pieces.
+
+| predicted, GiB | gang | before | no exchange of the operand | and split |
+|---|---|---|---|---|
+| `fat` | 64 | 103 | 96.2 | 76.8 |
+| the night's `fat-00` | 32 | 14.8 | | 9.8 |
+| `fat-01` | 32 | 16.1 | | 10.7 |
+| `fat-02` | 32 | 21.0 | | 18.3 |
+| `fat-03` | 32 | 16.0 | | 10.6 |
+
+The night's figures are for its chains without their padding. Without the repeated steps `fat` would send
+about 83 GiB (calculated), still within the aim. We did not go further and build operands where they are
+*used*, which would send none of them: that pays only where an operand is nearly a Kronecker product.
+
+**Gangs that do not match the grid still send half as much again:** 114 GiB on 63 nodes, against 133 to 145
+without the split. Consecutive ranges of blocks make ragged patches there.
+
+## A kernel with three multiplications
+
+`tensor/simd/product.cc` does three real products on a patch of 6 rows by 4 vectors (2 with AVX2), one after
+the other, and measures the sum as it writes it. It rounds as the runs' kernel does. The best of many turns, in
+GFlop/s on one core of a busy machine (`tensor_matrix_product_perf`; zgemm's figure includes no measuring):
+
+| rows × inner × columns | measured afterwards (d083bdd) | as it is written | zgemm |
+|---|---|---|---|
+| 375 × 125 × 125 | 85 | 91 | 66 |
+| 125 × 125 × 375 | 78 | 84 | 68 |
+| 1024³ | 86 | 92 | 76 |
+| 4000 × 8 × 16 | 27 | 39 | 47 |
+| 16 × 4000 × 16 | 25 | 41 | 41 |
+| 4 × 16000 × 2 | 4.3 | 4.6 | 8.4 |
+| 1 × 65536 × 1 | 6.6 | 7.4 | 2.2 |
+
+Some very thin shapes lose. We kept one kernel all the same, since such steps are bound by making their operands,
+and zgemm would cost every multiply 2 MiB. The grid now leaves blocks more rows than columns.
+
+**A fuller pool scatters blocks.** With the split, 8% of the CPU went on copying scattered blocks for each of
+their products, more than the split saved. The pool is now compacted before a multiply, and a block that is asked
+for ahead waits for room in one stretch.
+
+## More links at once
+
+On separate machines a member waited for only 1.5 to 1.9 peers at once, and a link carries one socket buffer in
+a round trip. Rounds now take their terms with the digits reversed, so that successive ones have different owners.
+The search tries windows of 2 to 32 blocks, and the cost model counts the owners that a window asks. A node gives its
+links an eighth of its cap in kernel buffers, up to 4 MiB each way: 1 MiB on 32 nodes of 512 MiB, where it was 256 KiB.
+
+We suspected that setting a buffer's size after connecting left the window clamped at 64 KiB. On this kernel it does
+not: the window followed buffers of 256 KiB to 4 MiB. Enlarging only the busy links for one step was not built,
+since a window once offered cannot be taken back.
+
+## Where the time went with zgemm
 
 `fat --small` without a cluster around it, sampled by `perf` on a busy machine. That plan had four slices
 and sent 43 GiB, half as much again for its flops as `fat` does.

@@ -92,4 +92,5 @@ is done again with the tiles enlarged after that step.
 - Calls of at most 512 rows keep its private memory to 1.7 MiB a thread with the SkylakeX kernel,
   and 2.3 MiB with Haswell's and Zen's (`tensor_matrix_product_perf`).
 - `add_product`, with its search for the largest element, ran at 75 to 79 GFlop/s on blocks of 100³
-  to 300³, and at 64 to 66 on large ones. The panel pass is no faster, so fat steps stay with zgemm.
+  to 300³, and at 64 to 66 on large ones. The panel pass is no faster, so fat steps stayed with zgemm,
+  until they got a kernel of their own (distributed-multiply.md). OpenBLAS now only measures the limit.

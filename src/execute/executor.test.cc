@@ -112,6 +112,28 @@ TEST_F(ExecutorTest, MatchesTheSumOverAllIndicesOnGangsOfAnySize) {
   }
 }
 
+TEST_F(ExecutorTest, AMultiplyNeedsNoWindowWhateverItsGroupsAndItsDeal) {
+  int multiplied = 0;
+  for (std::uint64_t seed = 5000; multiplied < 100 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Problem problem(seed);
+    weights_.resize(2 + problem.below(6));
+    for (auto& weight : weights_) weight = 1 + problem.below(4);
+    Plan plan = problem.plan(weights_.size());
+    if (!has_multiply(plan.program)) continue;
+    ++multiplied;
+    for (Operation& operation : plan.program.operations) {
+      if (auto* multiply = std::get_if<Multiply>(&operation.action)) {
+        multiply->window_elements = 0;
+        multiply->blocks_per_group = 1 + problem.below(12);
+      }
+    }
+    const std::vector<RangeTask> tasks = all_ranges(problem, plan);
+    run_gang(problem, plan, weights_.size(), tasks);
+    expect_right(problem, plan, tasks);
+  }
+}
+
 // The planner cuts pieces only where they are far larger than any here.
 Plan with_smaller_pieces(Plan plan, Problem& problem) {
   Program& program = plan.program;
