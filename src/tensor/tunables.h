@@ -57,7 +57,8 @@ inline constexpr std::uint64_t kProductDepth = 192, kProductPanelElements = 2457
 inline constexpr double kCostOfRowTerm = 0.85;      // One multiply-add, in three multiplications.
 inline constexpr double kCostOfTileElement = 1.5;   // Reading or writing it in one step.
 inline constexpr double kCostOfPackedElement = 12;  // Copying it into or out of a panel.
-inline constexpr double kCostOfDirectTerm = 20;     // One multiply-add without SIMD.
-inline constexpr double kCostOfStep = 1000;         // Bookkeeping.
+inline constexpr double kCostOfPassElement = 20;  // Writing it after a pass, and reading it again.
+inline constexpr double kCostOfDirectTerm = 20;   // One multiply-add without SIMD.
+inline constexpr double kCostOfStep = 1000;       // Bookkeeping.
 
 }  // namespace harrow

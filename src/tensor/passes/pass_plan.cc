@@ -1,6 +1,7 @@
 #include "tensor/passes/pass_plan.h"
 
 #include <cmath>
+#include <ranges>
 
 #include "tensor/loops.h"
 #include "tensor/passes/panel_pass.h"
@@ -42,24 +43,6 @@ PassKind kind_of(const ProductShape& shape, const TileFit& first_step) {
   return fills_lanes ? PassKind::kPanel : PassKind::kDirect;
 }
 
-// Extends a tile that holds the first step, and returns how many it holds. It stops short of
-// leaving threads without a tile.
-std::size_t extend(TileFit& tile, std::span<const RunStep> steps, unsigned threads) {
-  std::size_t count = 1;
-  for (const RunStep& step : steps.subspan(1)) {
-    TileFit longer = tile;
-    longer.add(step.operand, step.summed);
-    if (!longer.fits() || lane_use(longer.spectators()) < 0.7 * lane_use(tile.spectators())) break;
-    if (longer.spectators() < threads * kLanes && longer.rows() * kLanes > kElementsPerThread &&
-        longer.spectators() < tile.spectators()) {
-      break;
-    }
-    tile = longer;
-    ++count;
-  }
-  return count;
-}
-
 double weighted_cost(PassKind kind, const ProductShape& shape, const TileFit& tile) {
   const double work = multiply_adds(shape);
   const double tensors = work / shape.columns + work / shape.inner;
@@ -77,6 +60,71 @@ double weighted_cost(PassKind kind, const ProductShape& shape, const TileFit& ti
   return 0;
 }
 
+// Whether a tile should take one more step. It stops short of leaving threads without a tile.
+bool may_extend(const TileFit& tile, const TileFit& longer, unsigned threads) {
+  const bool starves_threads = longer.spectators() < threads * kLanes &&
+                               longer.rows() * kLanes > kElementsPerThread &&
+                               longer.spectators() < tile.spectators();
+  return longer.fits() && !starves_threads;
+}
+
+// A pass that could be made, from some step on.
+struct Stretch {
+  std::size_t steps = 0;
+  double cost = 0;
+  std::uint64_t output_elements = 0;
+  double lane_use = 1;
+};
+using Stretches = boost::container::small_vector<Stretch, 4>;
+
+// The longest pass over the first steps, and the shorter ones that may be better: those that end on
+// a smaller tensor, or keep more lanes busy, than all the longer ones.
+Stretches possible_passes(Modes modes, std::span<const RunStep> steps, unsigned threads) {
+  Stretches found;
+  TileFit tile(modes);
+  tile.add(steps.front().operand, steps.front().summed);
+  const PassKind kind = kind_of(shape_of(modes, steps.front()), tile);
+  double cost_on_all_lanes = 0;
+  for (std::size_t count = 1;; ++count) {
+    const double use = lane_use(tile.spectators());
+    cost_on_all_lanes += use * weighted_cost(kind, shape_of(modes, steps[count - 1]), tile);
+    apply(steps[count - 1], modes);
+    const std::uint64_t elements = volume(modes);
+    while (!found.empty() && found.back().output_elements >= elements &&
+           found.back().lane_use <= use) {
+      found.pop_back();
+    }
+    found.push_back(
+        {count, cost_on_all_lanes / use + kCostOfPassElement * elements, elements, use});
+
+    if (kind != PassKind::kTile || count == steps.size()) return found;
+    TileFit longer = tile;
+    longer.add(steps[count].operand, steps[count].summed);
+    if (!may_extend(tile, longer, threads)) return found;
+    tile = std::move(longer);
+  }
+}
+
+// The steps in each pass, from the last pass to the first, for the least cost in all.
+std::vector<std::size_t> cut_into_passes(Modes modes, std::span<const RunStep> steps,
+                                         unsigned threads) {
+  if (steps.size() == 1) return {1};
+  std::vector<Stretch> ending_at(steps.size() + 1);  // With the cost of all the passes so far.
+  for (std::size_t done = 0; done < steps.size(); apply(steps[done++], modes)) {
+    if (done > 0 && ending_at[done].steps == 0) continue;
+    for (Stretch pass : possible_passes(modes, steps.subspan(done), threads)) {
+      pass.cost += ending_at[done].cost;
+      Stretch& best = ending_at[done + pass.steps];
+      if (best.steps == 0 || pass.cost < best.cost) best = pass;
+    }
+  }
+  std::vector<std::size_t> counts;
+  for (std::size_t end = steps.size(); end > 0; end -= counts.back()) {
+    counts.push_back(ending_at[end].steps);
+  }
+  return counts;
+}
+
 }  // namespace
 
 RunPlan::RunPlan(const RunShape& shape, unsigned threads) : threads_(threads), modes_(shape.input) {
@@ -88,9 +136,11 @@ RunPlan::RunPlan(const RunShape& shape, unsigned threads) : threads_(threads), m
     passes_.back().has_operands = false;
     cost_.multiply_adds = 0;
   }
-  for (std::span steps = shape.steps; !steps.empty();) {
-    add_pass(steps);
-    steps = steps.subspan(passes_.back().steps.size());
+  std::span steps = shape.steps;
+  const std::vector<std::size_t> counts = cut_into_passes(modes_, steps, threads);
+  for (const std::size_t count : counts | std::views::reverse) {
+    add_pass(steps.first(count));
+    steps = steps.subspan(count);
   }
   std::uint64_t scratch_rows = 0;
   for (const PassPlan& pass : passes_) scratch_rows = std::max(scratch_rows, pass.scratch_rows);
@@ -105,8 +155,8 @@ void RunPlan::add_pass(std::span<const RunStep> steps) {
   const ProductShape first = shape_of(modes_, steps.front());
   TileFit tile(modes_);
   tile.add(steps.front().operand, steps.front().summed);
-  PassPlan pass{.kind = kind_of(first, tile), .first_shape = first};
-  pass.steps = steps.first(pass.kind == PassKind::kTile ? extend(tile, steps, threads_) : 1);
+  PassPlan pass{.kind = kind_of(first, tile), .steps = steps, .first_shape = first};
+  for (const RunStep& step : steps.subspan(1)) tile.add(step.operand, step.summed);
 
   double weighted = 0;
   cost_.elements_moved += volume(modes_);
