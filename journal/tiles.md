@@ -90,14 +90,55 @@ alone, one run of `strip-mixed --small` reached 40%. Neither the full `strip` no
 
 **Threads scale.** 8 nodes of 4 threads beat 32 of one in all four pairs of runs, by 8 to 14%.
 
+## What limits the multiply on the EPYC
+
+We guessed the L2 cache: two threads' tiles are four times its size. That was wrong. These are 32 replays at once
+on that machine, a Zen 3, of 24 square steps on a tensor of 1 MiB. GFlop/s a thread, in two runs:
+
+| terms in each sum | steps touch 128 rows | 1,024 rows | 4,096 rows |
+|---|---|---|---|
+| 4 | 20.0, 21.2 | 20.8, 21.3 | 18.8, 19.6 |
+| 8 | 29.1, 30.0 | 27.3, 27.1 | 26.7, 27.2 |
+| 16 | 31.9, 32.5 | 33.5, 33.6 | 32.0, 32.2 |
+
+A step costs as much as its terms and about four more, whatever the tile. What is scarce is loads: the core has two
+a cycle for vectors, and the block needed 12 for its 12 multiply-adds, besides prefetches and bookkeeping.
+
+Speed-ups of replays of real plans: `strip`, three of the night's lattices, a deep circuit and a compact one. Each
+range spans those plans and two runs, with the variants alternating in one process.
+
+| variant | EPYC | Xeon, AVX-512 |
+|---|---|---|
+| no zeroing: the first term is a plain product | 0.96 to 1.01 | 0.96 to 1.00 |
+| and sums of 4, 8 and 16 terms unrolled | 0.94 to 1.01 | 0.99 to 1.04 |
+| that, with tiles of 2,048 rows | 0.93 to 1.00 | 0.97 to 1.02 |
+| that, with tiles of 1,024 rows | 0.87 to 0.99 | 0.84 to 0.99 |
+| three real loops, over two vectors by six columns | 0.87 to 1.03 | 0.81 to 0.97 |
+| no prefetch of the next group's rows | 1.02 to 1.05 | 1.02 to 1.08 |
+| and 11 loads for each term | 1.03 to 1.07 | 1.02 to 1.10 |
+| **and loops of their own for steps that request no lines** | **1.03 to 1.09** | **1.02 to 1.10** |
+| that, requesting every 16 columns and not every 4 | 0.98 to 1.09 | 0.99 to 1.08 |
+| that, with no requests at all | 0.89 to 1.01 | 0.85 to 1.00 |
+| that, scattering with stores that bypass the cache | 1.01 to 1.07 | 0.85 to 1.03 |
+
+The Xeon's figures are of one run, under load. The variants from "no prefetch" on are in `405c692`, except for the
+last; the others were throwaways.
+
+## Where to cut a run into passes
+
+Passes took as many steps as fitted. On a lattice the tensor doubles and halves from step to step, so the cut often
+fell where it was largest, and with odd bonds the last step taken left lanes idle. Now the cuts are the cheapest by
+the cost model, among those that end on a smaller tensor or fuller lanes than any longer pass would. A circuit's
+tensor keeps its size, so it has few such choices, and costing it is hardly dearer.
+
+On the Xeon with AVX2, replays of 20 plans gained from nothing (`strip`, and most lattices with bonds of 2) to 6%
+(bonds of 2 and 3), 8% (a cylinder with bonds of 3) and 11% (a honeycomb). None lost.
+
 ## Left to do
 
-- The multiply now reaches 28 GFlop/s a thread on the EPYC, which is still only zgemm's rate. Two threads'
-  tiles are four times its L2 cache. Tiles of 1,024 rows were not tried there.
-- `deep` still spends 6 CPU seconds in `memmove`. Our guess is pieces that the pool had to scatter.
-- **Small slices cost more than their arithmetic.** `slices --small` on 7 nodes, on the busy Xeon, was right
-  and reached 34% of the limit of 8 cores. The multiply is about 40% of its samples. Packing the operands,
-  which is scalar and done again for each slice, is 9%; gathering and scattering 10%; weighing 4%; direct
-  passes 4%; naming cache lines, which its tensors are probably too small to need, 2%.
-- The panel pass packs its columns in scalar code too: 8 to 13% of two small lattices that were sliced for
-  lack of memory.
+- Lattices replay at about two thirds of the rate of steps in cache. A pass with one or two steps waits for memory.
+- The order search leaves gates that would be cheaper merged, when others that commute lie between them. By the cost
+  model, merging them greedily saves 7% and 9% of the steps' time on two deep circuits, and at most 2% on twelve other
+  plans. It was not built. Nor was anything for zeros in operands: every tensor of our workloads is dense.
+- `deep` spent 6 CPU seconds in `memmove`. Our guess is pieces that the pool had to scatter.
+- Small slices are in [reuse.md](reuse.md).
