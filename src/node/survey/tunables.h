@@ -33,9 +33,9 @@ inline constexpr Seconds kNetworkTime{1};
 inline constexpr unsigned kTurnsPerRound = 4;
 // Of its links, a member times this many singly.
 inline constexpr unsigned kSingleLinks = 8;
-// Bounds on Rates::network_load. Beyond them it is noise.
+// Bounds on Rates::network_load. Where cores move the bytes, the probe reads more than jobs show.
 inline constexpr double kLeastLoad = 0.01;
-inline constexpr double kMostLoad = 1.5;
+inline constexpr double kMostLoad = 1.3;
 
 // Enough that the sync's own latency is small beside it, but at most this share of the free room.
 inline constexpr Bytes kDiskBytes = 16 * MiB;
