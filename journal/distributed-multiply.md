@@ -131,7 +131,8 @@ for ahead waits for room in one stretch.
 
 On separate machines a member waited for only 1.5 to 1.9 peers at once, and a link carries one socket buffer in
 a round trip. Rounds now take their terms with the digits reversed, so that successive ones have different owners.
-The search tries windows of 2 to 32 blocks, and the cost model counts the owners that a window asks. A node gives its
+The cost model counts the owners that a window asks. Wider windows never won in the search, which takes a link to be
+as fast as a node, so memory that the gang would leave idle is given to them afterwards. A node gives its
 links an eighth of its cap in kernel buffers, up to 4 MiB each way: 1 MiB on 32 nodes of 512 MiB, where it was 256 KiB.
 
 We suspected that setting a buffer's size after connecting left the window clamped at 64 KiB. On this kernel it does

@@ -179,22 +179,18 @@ class Search {
     bool improved = try_program(program, limits);
     if (!has_multiply(program) || gang_size_ == 1 || hurried()) return improved;
     program = {};
-    improved |= try_windows(limits);
+    improved |= try_thinner_windows(limits);
     while ((limits.spare *= 2) <= std::min(spare(), widest_ * std::cbrt(gang_size_))) {
       improved |= try_program(build(limits), limits);
-      improved |= try_windows(limits);
+      improved |= try_thinner_windows(limits);
     }
     return improved;
   }
 
-  bool try_windows(const Limits& limits) {
+  bool try_thinner_windows(const Limits& limits) {
     bool improved = false;
     for (Limits thin = limits; (thin.window /= 2) >= kLeastWindowBlocks * limits.block;) {
       improved |= try_program(build(thin), thin);
-    }
-    for (Limits wide = limits; (wide.window *= 2) <= kMostWindowBlocks * limits.block;) {
-      if (!try_program(build(wide), wide)) break;
-      improved = true;
     }
     return improved;
   }
@@ -288,6 +284,7 @@ class Search {
     const Rank with_spares = profile_.nodes - std::min(profile_.nodes, kSpareNodes);
     leave_time_to_resume(plan, model, profile_, std::min(most_nodes_, with_spares));
     plan.gang_size = choose_gang();
+    widen_windows(plan, profile_);
     pace(plan, model, table_, profile_);
     plan.prediction.width = std::log2(widest_);
     plan.prediction.flops = 8 * multiply_adds(tree_, table_.slices());

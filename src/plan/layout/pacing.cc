@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 
+#include "plan/geometry.h"
 #include "plan/layout/tunables.h"
 #include "plan/liveness.h"
 #include "plan/memory_bound.h"
@@ -52,6 +53,14 @@ std::uint64_t slices_per_range(const Plan& plan, const ModeTable& table,
   const double ranges = std::clamp(std::max(for_balance, total / kLongRange), 1.0, most);
   const std::uint64_t period = plan.program.operations[plan.program.invariant_operations].period;
   return round_up(divide_up(plan.slices, static_cast<std::uint64_t>(ranges)), period);
+}
+
+std::vector<Multiply*> multiplies_of(Program& program) {
+  std::vector<Multiply*> multiplies;
+  for (Operation& operation : program.operations) {
+    if (auto* multiply = std::get_if<Multiply>(&operation.action)) multiplies.push_back(multiply);
+  }
+  return multiplies;
 }
 
 }  // namespace
@@ -159,6 +168,29 @@ void predict_all(Plan& plan, const CostModel& model, const ClusterProfile& profi
   prediction.peak_node_bytes = bound_memory(program, plan.gang_size).total();
   prediction.checkpoint_bytes = resuming.largest_checkpoint();
   predict_times(plan, model, profile, plan.slices);
+}
+
+void widen_windows(Plan& plan, const ClusterProfile& profile) {
+  if (!profile.memory || plan.gang_size == 1 || !has_multiply(plan.program)) return;
+  const Rank most = std::max<Rank>(plan.min_nodes, kWidenedShareOfGang * plan.gang_size);
+  const std::vector<Multiply*> multiplies = multiplies_of(plan.program);
+  const auto elements = [&](ValueId id) {
+    return volume(plan.program.values[id].block_modes) * volume(plan.program.values[id].modes);
+  };
+  for (int doubling = 0; doubling < kWindowDoublings; ++doubling) {
+    std::vector<std::uint64_t> before;
+    for (Multiply* multiply : multiplies) {
+      before.push_back(multiply->window_elements);
+      multiply->window_elements =
+          std::min(2 * before.back(), elements(multiply->left) + elements(multiply->right));
+    }
+    const std::optional<Rank> fewest = fewest_nodes(plan.program, profile, most);
+    if (!fewest) {
+      for (std::size_t i = 0; i < before.size(); ++i) multiplies[i]->window_elements = before[i];
+      return;
+    }
+    plan.min_nodes = std::max(plan.min_nodes, *fewest);
+  }
 }
 
 void pace(Plan& plan, const CostModel& model, const ModeTable& table,

@@ -46,4 +46,8 @@ void predict_all(Plan& plan, const CostModel& model, const ClusterProfile& profi
 void pace(Plan& plan, const CostModel& model, const ModeTable& table,
           const ClusterProfile& profile);
 
+// Spends memory that the plan's gang would leave idle on its multiplies' windows, so that more
+// links are busy at once.
+void widen_windows(Plan& plan, const ClusterProfile& profile);
+
 }  // namespace harrow::layout

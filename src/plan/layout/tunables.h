@@ -42,8 +42,11 @@ inline constexpr double kUncutPieceElements = 1024, kLeastCutElements = 256;
 // A replicated operand may be this many blocks large. Beyond it, each block would read more of the
 // operand than of itself by too much, and a multiply is better.
 inline constexpr double kOperandBlocks = 4;
-// A multiply's window takes so many blocks at first. Then it is halved or doubled, within these.
-inline constexpr double kWindowBlocks = 8, kLeastWindowBlocks = 2, kMostWindowBlocks = 32;
+// The search gives a multiply's window so many blocks at first, and halves it down to the least.
+inline constexpr double kWindowBlocks = 8, kLeastWindowBlocks = 2;
+// Idle memory then doubles it so many times, while the job still fits this share of its gang.
+inline constexpr int kWindowDoublings = 3;
+inline constexpr double kWidenedShareOfGang = 0.5;
 // Copies of a multiply's result, which save traffic, may take this share of the gang's memory.
 inline constexpr double kSpareShareOfMemory = 0.5;
 // Each round lists the operand blocks of its group, so a group has no more result blocks than this.
