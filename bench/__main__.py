@@ -18,6 +18,7 @@ import harrow
 from .driver import Driver, generate, say
 from .figures import job_figures, run_figures, zgemm_limit
 from .status import StatusWatch
+from .throttle import throttled
 from .workloads.standard import NAMES, Workload, standard_workload
 
 
@@ -42,12 +43,20 @@ def parse_arguments() -> argparse.Namespace:
     own.add_argument("--memory", help="each node's cap, such as 128MiB")
     own.add_argument("--threads", type=int, help="for computing, on each node")
     own.add_argument("--checkpoint-seconds", type=float)
+    own.add_argument("--slow", type=float, help="make one node this many times as slow")
 
     running = parser.add_argument_group("or a running cluster, which only --kills will harm")
     running.add_argument("--dir", type=Path, help="as given to `harrow up`")
     running.add_argument("--address", help="HOST:PORT[,...]")
     running.add_argument("--token-file", type=Path, help="the administrator's, with --address")
     return parser.parse_args()
+
+
+def one_node_slowed(cluster: harrow.LocalCluster, factor: float | None):
+    if not factor:
+        return contextlib.nullcontext()
+    with cluster.client() as client:
+        return throttled(min(client.nodes(), key=lambda node: node.voter), factor)
 
 
 @contextlib.contextmanager
@@ -68,7 +77,9 @@ def open_cluster(arguments: argparse.Namespace, workload: Workload) -> Iterator[
             threads=arguments.threads,
             checkpoint_seconds=arguments.checkpoint_seconds or workload.checkpoint_seconds,
         ) as cluster:
-            yield Cluster(cluster.addresses, cluster.token, round(time.monotonic() - began, 2))
+            ready_seconds = round(time.monotonic() - began, 2)
+            with one_node_slowed(cluster, arguments.slow):
+                yield Cluster(cluster.addresses, cluster.token, ready_seconds)
 
 
 def kill_times(arguments: argparse.Namespace, workload: Workload) -> tuple[float, ...]:

@@ -4,10 +4,6 @@ import json
 import os
 import signal
 import subprocess
-import threading
-import time
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
@@ -15,6 +11,7 @@ import pytest
 
 import harrow
 from bench.memory import MemoryWatch
+from bench.throttle import throttled
 
 from .support import (
     PATIENCE_SECONDS,
@@ -46,39 +43,18 @@ def restart_with_cap(cluster: harrow.LocalCluster, node: dict, cap: int) -> None
 
 @pytest.fixture(scope="module")
 def mixed():
-    """Six small nodes and two large ones."""
-    with harrow.LocalCluster(8, SMALL, threads=1, checkpoint_seconds=1) as cluster:
-        for node in cluster.layout["nodes"][-2:]:
-            restart_with_cap(cluster, node, LARGE)
+    """Five small nodes and a large one."""
+    with harrow.LocalCluster(6, SMALL, threads=1, checkpoint_seconds=1) as cluster:
+        restart_with_cap(cluster, cluster.layout["nodes"][-1], LARGE)
         yield cluster
-
-
-@contextmanager
-def throttled(node: harrow.Node, factor: float) -> Iterator[None]:
-    """Lets it run for moments at a time, which is often enough for its reports and its lease."""
-    done = threading.Event()
-
-    def throttle() -> None:
-        while not done.wait(0.005):
-            os.kill(node.pid, signal.SIGSTOP)
-            time.sleep(0.005 * (factor - 1))
-            os.kill(node.pid, signal.SIGCONT)
-
-    thread = threading.Thread(target=throttle)
-    thread.start()
-    try:
-        yield
-    finally:
-        done.set()
-        thread.join()
 
 
 def test_large_and_small_nodes_hold_whole_what_no_even_gang_could_and_survive_a_loss(mixed):
     client = mixed.client()
-    problem = strip(11, 16)  # 256 MiB at its widest.
+    problem = strip(11, 24)  # 256 MiB at its widest: too much for the large node, or six small.
     nodes = {node.id: node for node in client.nodes()}
     with MemoryWatch(nodes.values()) as watch:
-        job = submit(client, problem, gang_size=8)
+        job = submit(client, problem)
         [gang] = eventually(lambda: [g for g in job.status().gangs if g.checkpoint_step])
         caps = [nodes[member].memory for member in gang.nodes]
         assert set(caps) == {SMALL, LARGE}
