@@ -23,9 +23,12 @@ inline constexpr Seconds kWriteTimeout{2.5};
 // The pause before work that failed is tried again.
 inline constexpr Seconds kRetryInterval{0.25};
 
-// A watch on a member that hangs is silent, like one on a quiet prefix. It ends as soon as another
-// call leaves that member, and after this long in any case.
-inline constexpr Seconds kWatchLifetime{30};
+// A watch on a quiet prefix gets an empty message this often; etcd leaves one out after a change.
+// It ends as soon as another call leaves its member, after the second time of silence, and after
+// the third in any case. Each new one costs a TLS handshake and a scan, and every node has one.
+inline constexpr Seconds kWatchHeartbeat{12};
+inline constexpr Seconds kLongestSilence{30};
+inline constexpr Seconds kWatchLifetime{600};
 
 // Each saves a TLS handshake, and costs about 100 KiB here and 60 KiB in etcd.
 inline constexpr std::size_t kIdleConnections = 3;

@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <ctime>
@@ -88,15 +89,25 @@ std::optional<ThreadSample> sample_thread(const std::filesystem::path& folder) {
                       state_of(stat[close + 2], folder), *cpu};
 }
 
+// It would have to run to enter a call, or to stop. If it has been woken and not yet run, it is
+// not hung either. That does not hold on duty, where to sleep is to be stuck.
+bool is_still_idle(const ThreadSample& last) {
+  const bool idle = last.state == State::kAsleep || last.state == State::kListening;
+  return idle && !last.pulse && cpu_time(last.id) == last.cpu;
+}
+
 }  // namespace
 
-std::vector<ThreadSample> sample_threads() {
+std::vector<ThreadSample> sample_threads(const std::vector<ThreadSample>& earlier) {
   const std::map<pid_t, Pulse> pulses = read_pulses();
   std::vector<ThreadSample> samples;
   std::error_code error;
   for (std::filesystem::directory_iterator task("/proc/self/task", error);
        !error && task != end(task); task.increment(error)) {
-    std::optional<ThreadSample> sample = sample_thread(task->path());
+    const pid_t id = std::stoi(task->path().filename());
+    const auto last = std::ranges::find(earlier, id, &ThreadSample::id);
+    const bool known = last != earlier.end() && !pulses.contains(id) && is_still_idle(*last);
+    std::optional<ThreadSample> sample = known ? *last : sample_thread(task->path());
     if (!sample) continue;
     if (pulses.contains(sample->id)) sample->pulse = pulses.at(sample->id);
     samples.push_back(std::move(*sample));

@@ -25,7 +25,8 @@ struct ThreadSample {
   std::optional<Pulse> pulse;  // If it is on duty.
 };
 
-// Leaves out what the system does not show.
-std::vector<ThreadSample> sample_threads();
+// Leaves out what the system does not show. A thread that was harmlessly idle in an `earlier`
+// sample, and has not run since, is not looked up again.
+std::vector<ThreadSample> sample_threads(const std::vector<ThreadSample>& earlier = {});
 
 }  // namespace harrow::vitals

@@ -79,6 +79,7 @@ Strings command_line(const EtcdLaunch& launch, const Credentials& credentials) {
       "--strict-reconfig-check=false",
       fmt::format("--max-txn-ops={}", kMaxOperations),
       fmt::format("--max-request-bytes={}", kMaxTransactionBytes),
+      fmt::format("--experimental-watch-progress-notify-interval={}s", kWatchHeartbeat.count()),
       // History and log are cut back as it runs, and the space is reused.
       "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=1m",

@@ -20,8 +20,10 @@ struct Transfer {
   std::string received;
   int times_sent = 0;
   std::exception_ptr failure;
+  Clock::time_point heard_at = Clock::now();
 
   bool take(std::string_view bytes) {
+    heard_at = Clock::now();
     const std::size_t searched = received.size();
     received += bytes;
     if (!request.take_line) return true;
@@ -95,7 +97,7 @@ class Gateway::Connection {
     set(CURLOPT_TIMEOUT_MS, milliseconds(request.timeout));
     set(CURLOPT_WRITEDATA, &transfer);
     set(CURLOPT_PREREQDATA, &transfer);
-    const CURLcode code = perform(request.stop);
+    const CURLcode code = perform(transfer);
     if (transfer.failure) std::rethrow_exception(transfer.failure);
     using Fate = GatewayReply::Fate;
     if (code == CURLE_OK) {
@@ -124,13 +126,16 @@ class Gateway::Connection {
     return value;
   }
 
-  CURLcode perform(const std::stop_token& stop) {
+  CURLcode perform(const Transfer& transfer) {
+    const std::stop_token& stop = transfer.request.stop;
     const std::stop_callback wake(stop, [this] { curl_multi_wakeup(multi_); });
     curl_multi_add_handle(multi_, easy_);
     int running = 0;
     while (curl_multi_perform(multi_, &running) == CURLM_OK && running > 0 &&
            !stop.stop_requested()) {
-      curl_multi_poll(multi_, nullptr, 0, milliseconds(kWatchLifetime), nullptr);
+      const Seconds patience = kLongestSilence - (Clock::now() - transfer.heard_at);
+      if (patience <= Seconds::zero()) break;
+      curl_multi_poll(multi_, nullptr, 0, milliseconds(patience), nullptr);
     }
     int queued = 0;
     const CURLMsg* done = curl_multi_info_read(multi_, &queued);

@@ -187,6 +187,7 @@ Page read_page(std::string_view reply) {
 std::string watch_request(const std::string& prefix, Revision after) {
   Json request = keys_under(prefix);
   request["start_revision"] = after + 1;
+  request["progress_notify"] = true;
   return Json{{"create_request", request}}.dump();
 }
 

@@ -23,8 +23,10 @@ std::string HangWatch::ailment() const {
 void HangWatch::watch(std::stop_token stop) {
   pthread_setname_np(pthread_self(), "hang-watch");
   vitals::Diagnosis diagnosis;
+  std::vector<vitals::ThreadSample> threads;
   while (rest(vitals::kLookInterval, stop)) {
-    diagnosis.look(vitals::sample_threads(), Clock::now().time_since_epoch());
+    threads = vitals::sample_threads(threads);
+    diagnosis.look(threads, Clock::now().time_since_epoch());
     disk_crawls_ = diagnosis.disk_crawls();
     std::unique_lock lock(mutex_);
     looked_at_ = Clock::now();
