@@ -132,11 +132,7 @@ the cost model, among those that end on a smaller tensor or fuller lanes than an
 tensor keeps its size, so it has few such choices, and costing it is hardly dearer.
 
 On the Xeon with AVX2, replays of 20 plans gained from nothing (`strip`, and most lattices with bonds of 2) to 6%
-<<<<<<< Updated upstream
 (bonds of 2 and 3), 8% (a cylinder with bonds of 3) and 11% (a honeycomb). None lost more than 0.3%.
-=======
-(bonds of 2 and 3), 8% (a cylinder with bonds of 3) and 11% (a honeycomb). None lost.
->>>>>>> Stashed changes
 
 ## Left to do
 
