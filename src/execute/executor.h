@@ -19,6 +19,7 @@ namespace harrow {
 struct BlockWork {
   double flops = 0;
   Seconds time{};
+  Seconds without_core{};  // A part of `time`. The executor leaves it to its node to measure.
 };
 
 struct ExecutionStats {

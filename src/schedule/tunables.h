@@ -116,6 +116,9 @@ inline constexpr double kSoundQuantile = 1.0 / 3;
 inline constexpr double kLeastSlowness = 1.15;
 // Nodes of one host have the same processors, so between them a small difference is luck.
 inline constexpr double kLeastSlownessOnSharedHost = 1.75;
+// A host is crowded if most of its members wait for a core for this share of their work. Such waits
+// then do not count: they befall one node and then another, and leave no core idle.
+inline constexpr double kCrowdedShare = 0.1;
 // A throttled node looks faster once it has less to do, so it must improve by this factor.
 inline constexpr double kLeastRecovery = 1.5;
 // A gang is dealt again only to save this share of its time.

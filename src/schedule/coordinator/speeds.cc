@@ -7,14 +7,39 @@
 namespace harrow::schedule {
 namespace {
 
+BlockWork work_in_spell(const Seat& seat) {
+  const BlockWork &now = seat.block_work, &before = seat.before_spell;
+  return {now.flops - before.flops, now.time - before.time, now.without_core - before.without_core};
+}
+
+// Of a gang's members on one host.
+struct Host {
+  std::size_t members = 0;
+  std::size_t short_of_cores = 0;
+
+  bool shared() const { return members > 1; }
+  bool crowded() const { return shared() && 2 * short_of_cores > members; }
+};
+using Hosts = std::map<std::string_view, Host>;
+
+Hosts hosts_in_spell(const Gang& gang) {
+  Hosts hosts;
+  for (const Seat& seat : gang.seats) {
+    const BlockWork work = work_in_spell(seat);
+    Host& host = hosts[seat.member.host];
+    ++host.members;
+    host.short_of_cores += work.without_core >= kCrowdedShare * work.time;
+  }
+  return hosts;
+}
+
 // Seconds for each flop in this spell, of the members that did any.
-std::map<Rank, double> costs_in_spell(const Gang& gang) {
+std::map<Rank, double> costs_in_spell(const Gang& gang, const Hosts& hosts) {
   std::map<Rank, double> costs;
   for (Rank rank = 0; rank < gang.size(); ++rank) {
-    const Seat& seat = gang.seats[rank];
-    const double flops = seat.block_work.flops - seat.before_spell.flops;
-    const Seconds time = seat.block_work.time - seat.before_spell.time;
-    if (flops > 0 && time > Seconds{0}) costs[rank] = time.count() / flops;
+    BlockWork work = work_in_spell(gang.seats[rank]);
+    if (hosts.at(gang.seats[rank].member.host).crowded()) work.time -= work.without_core;
+    if (work.flops > 0 && work.time > Seconds{0}) costs[rank] = work.time.count() / work.flops;
   }
   return costs;
 }
@@ -29,17 +54,16 @@ double sound_cost(const std::map<Rank, double>& costs) {
 }  // namespace
 
 void Speeds::measure(Gang& gang, Seconds now) {
-  if (now - gang.spell_began < kSpell) return;
-  const std::map<Rank, double> costs = costs_in_spell(gang);
+  if (gang.size() == 1 || now - gang.spell_began < kSpell) return;
+  const Hosts hosts = hosts_in_spell(gang);
+  const std::map<Rank, double> costs = costs_in_spell(gang, hosts);
   if (costs.size() < 2 || 2 * costs.size() < gang.size()) return;
 
-  std::map<std::string_view, std::size_t> on_host;
-  for (const Seat& seat : gang.seats) ++on_host[seat.member.host];
   const double sound = sound_cost(costs);
   Seconds busiest{};
   for (const auto& [rank, cost] : costs) {
     Seat& seat = gang.seats[rank];
-    const bool shares_host = on_host[seat.member.host] > 1;
+    const bool shares_host = hosts.at(seat.member.host).shared();
     nodes_[seat.member.node].add(cost / sound,
                                  shares_host ? kLeastSlownessOnSharedHost : kLeastSlowness);
     busiest = std::max(busiest, seat.block_work.time);

@@ -54,13 +54,15 @@ void Overseer::reached(const Position& position, const ExecutionStats& so_far) {
   const bool resumed = awaited_step_ && step > *awaited_step_;
   if (resumed) awaited_step_.reset();
   const JobCosts costs = costs_of(so_far);
+  BlockWork block_work = so_far.block_work;
+  block_work.without_core = core_waits_.sample(so_far);
   const bool urgent = resumed && summons_.rank == 0;
   mailbox_.update(urgent ? Mailbox::Urgency::kUrgent : Mailbox::Urgency::kRoutine,
                   [&](Report& report) {
                     const Bytes peak = report.costs.peak_node_bytes;
                     report.step = step;
                     report.costs = costs;
-                    report.block_work = so_far.block_work;
+                    report.block_work = block_work;
                     report.costs.peak_node_bytes = std::max(peak, costs.peak_node_bytes);
                   });
 }

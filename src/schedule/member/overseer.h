@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "execute/executor.h"
+#include "schedule/member/core_waits.h"
 #include "schedule/member/mailbox.h"
 #include "schedule/node_parts.h"
 
@@ -47,6 +48,7 @@ class Overseer : public Supervisor {
   Clock::time_point saved_at_;  // When the assignment, or the last capture, began.
   bool has_captured_ = false;   // In this assignment.
   std::uint64_t captures_ = 0;
+  CoreWaits core_waits_;
   std::jthread protector_;
 };
 
