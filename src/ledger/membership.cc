@@ -13,6 +13,21 @@ std::string shuffled_key(const NodeId& id) {
   return fmt::format("{}{:016x}-{}", kShuffledPrefix, checksum(bytes_of(id.value)), id);
 }
 
+// In the shuffled order, from where a node of this name would be, and round its end.
+std::vector<NodeProfile> nodes_following(Ledger& ledger, const std::string& name,
+                                         std::size_t count) {
+  const std::string start = shuffled_key({name});
+  std::vector<Entry> entries = ledger.read_page({kShuffledPrefix, start, count}).entries;
+  if (entries.size() < count) {
+    for (Entry& entry : ledger.read_page({kShuffledPrefix, "", count - entries.size()}).entries) {
+      if (entry.key < start) entries.push_back(std::move(entry));
+    }
+  }
+  std::vector<NodeProfile> nodes;
+  for (const Entry& entry : entries) nodes.push_back(decode<NodeProfile>(entry.value));
+  return nodes;
+}
+
 // One node's records, at one revision.
 struct Listing {
   Listing(Ledger& ledger, const NodeId& id) {
@@ -95,16 +110,12 @@ std::optional<NodeProfile> find_known_node(Ledger& ledger, const NodeId& id) {
 }
 
 std::vector<NodeProfile> sample_live_nodes(Ledger& ledger) {
-  const std::string start = shuffled_key({random_hex(8)});
-  std::vector<Entry> entries = ledger.read_page({kShuffledPrefix, start, kSampledNodes}).entries;
-  if (const std::size_t missing = kSampledNodes - entries.size(); missing > 0) {
-    for (Entry& entry : ledger.read_page({kShuffledPrefix, "", missing}).entries) {
-      if (entry.key < start) entries.push_back(std::move(entry));
-    }
-  }
-  std::vector<NodeProfile> nodes;
-  for (const Entry& entry : entries) nodes.push_back(decode<NodeProfile>(entry.value));
-  return nodes;
+  return nodes_following(ledger, random_hex(8), kSampledNodes);
+}
+
+std::optional<NodeProfile> live_node_for(Ledger& ledger, const std::string& name) {
+  const std::vector<NodeProfile> nodes = nodes_following(ledger, name, 1);
+  return nodes.empty() ? std::nullopt : std::optional(nodes.front());
 }
 
 void mark_as_draining(Ledger& ledger, const NodeId& id) {

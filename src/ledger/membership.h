@@ -62,6 +62,9 @@ std::optional<NodeProfile> find_known_node(Ledger& ledger, const NodeId& id);
 // not grow with the cluster.
 std::vector<NodeProfile> sample_live_nodes(Ledger& ledger);
 
+// The one that `name` hashes to. A node that comes or goes moves only its own share of the names.
+std::optional<NodeProfile> live_node_for(Ledger& ledger, const std::string& name);
+
 // The mark outlasts restarts, and does not change the incarnation. See node/care/drain.h.
 void mark_as_draining(Ledger& ledger, const NodeId& id);
 void mark_as_staying(Ledger& ledger, const NodeId& id);

@@ -84,6 +84,9 @@ inline constexpr Seconds kScrubPeriod{10};
 inline constexpr double kCareTimeShare = 0.1;
 inline constexpr std::size_t kBlobsPerPage = 128;
 
+// The list of fewer nodes is a single page of the ledger, and as quick to read as their census.
+inline constexpr std::size_t kNodesForACensus = 64;
+
 // Nodes asked at once whether they are there. The caretaker asks this many holders in each round,
 // so that a small cluster need not wait for a dead holder's lease to end.
 inline constexpr std::size_t kRollCallSize = 32;

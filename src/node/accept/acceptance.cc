@@ -5,6 +5,7 @@
 #include "base/file_chunks.h"
 #include "base/random.h"
 #include "base/vitals/duty.h"
+#include "ledger/census.h"
 #include "ledger/jobs/keys.h"
 #include "network/leaf_file.h"
 #include "network/network_file.h"
@@ -54,7 +55,7 @@ Submission read_submission(const Upload& upload, const std::string& options) {
 
 // Returns if there is none. One that is away may be back before the client gives up.
 void refer_to_larger_node(Ledger& ledger, Bytes own_cap, const Refused& refusal) {
-  const std::vector<NodeStatus> nodes = read_all_nodes(ledger);
+  const std::vector<NodeStatus> nodes = read_census(ledger);
   const auto largest = std::ranges::max_element(nodes, {}, [](const NodeStatus& node) {
     return std::pair(node.profile.memory_cap, node.alive);
   });
@@ -141,12 +142,13 @@ struct Acceptance::Census {
   ClusterView live;
   ClusterView known;  // With the nodes that have gone, and may return.
   ClusterRates rates;
-  std::vector<Peer> peers;
   Bytes largest_disk = 0;  // A refusal is final, so it must hold for every node.
 };
 
 Acceptance::Acceptance(const NodeConfig& config, const NodeParts& parts)
-    : config_(config), parts_(parts), plans_(parts.disk, parts.server, parts.client) {}
+    : config_(config),
+      parts_(parts),
+      plans_(parts.ledger, parts.disk, parts.server, parts.client) {}
 
 JobId Acceptance::accept(const Upload& upload, std::stop_token stop) {
   check_as_it_was_sent(upload);
@@ -240,10 +242,10 @@ Network Acceptance::unpack(const Path& npz, const Path& leaf_file, const Census&
 
 Acceptance::Census Acceptance::take_census() const {
   std::vector<NodeProfile> known, live;
-  std::vector<Peer> peers, unlisted;
+  std::vector<Peer> unlisted;
   Bytes largest_disk = 0;
   for (NodeStatus& node : staying_nodes(read_all_nodes(parts_.ledger), config_.id)) {
-    (node.alive ? peers : unlisted).push_back(peer_of(node.profile));
+    if (!node.alive) unlisted.push_back(peer_of(node.profile));
     if (node.alive) live.push_back(node.profile);
     largest_disk = std::max(largest_disk, node.profile.disk_size);
     known.push_back(std::move(node.profile));
@@ -255,7 +257,7 @@ Acceptance::Census Acceptance::take_census() const {
   }
   ClusterRates rates(live, read_host_rates(parts_.ledger));
   return {view_of(live, rates.for_search()), view_of(known, rates.for_search()), std::move(rates),
-          std::move(peers), largest_disk};
+          largest_disk};
 }
 
 // A plan for the live nodes runs now. Failing that, one for all known nodes waits for the others.
@@ -265,7 +267,7 @@ Plan Acceptance::plan_job(const Network& network, const Submission& submission,
   options.share = expected_share(parts_.ledger);
   const Digest key = key_for(network, census.live, options);
   if (submission.reuse_plan) {
-    if (std::optional<Plan> plan = plans_.find(key, census.peers)) return std::move(*plan);
+    if (std::optional<Plan> plan = plans_.find(key)) return std::move(*plan);
   }
   // A whole gang waits for its slowest member, so planning takes only one core from it.
   options.search_threads = parts_.gang_memory.has_gang() ? 1 : config_.threads;
@@ -278,7 +280,7 @@ Plan Acceptance::plan_job(const Network& network, const Submission& submission,
   };
   try {
     Plan plan = plan_for(census.live, options, plan_for_profile);
-    plans_.keep(key, plan, census.peers);
+    plans_.keep(key, plan);
     return plan;
   } catch (const Refused&) {
     if (!some_absent) throw;
@@ -288,7 +290,6 @@ Plan Acceptance::plan_job(const Network& network, const Submission& submission,
 
 JobId Acceptance::store_and_commit(NewJob job, const Path& folder, std::stop_token stop) const {
   const JobId id = job.record.id;
-  // Planning may have taken long, so the census is stale.
   const std::vector<Peer> live = sample_peers(parts_.ledger);
 
   const AcceptanceMark mark(parts_.ledger, id, parts_.self());

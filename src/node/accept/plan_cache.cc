@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/codec.h"
+#include "ledger/membership.h"
 #include "node/tunables.h"
 
 namespace harrow {
@@ -13,11 +14,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Rendezvous hashing: a node that comes or goes moves only its own share of the keys.
-HttpCall call_keeper(const Digest& key, const std::vector<Peer>& live) {
+HttpCall call_keeper(const Digest& key, Ledger& ledger) {
   const std::string name = key.hex();
-  const auto weight = [&](const Peer& peer) { return checksum(bytes_of(name + peer.id.value)); };
-  return {.to = std::ranges::max_element(live, {}, weight)->address,
+  const std::optional<NodeProfile> keeper = live_node_for(ledger, name);
+  if (!keeper) throw Unavailable("no node is live");
+  return {.to = Address::parse(keeper->address),
           .target = "/plans/" + name,
           .reply_limit = kMaxCachedPlanBytes,
           .timeout = kPlanCachePatience};
@@ -34,8 +35,8 @@ Digest plan_key(const Network& network, const ClusterProfile& profile, const Pla
   return key.finish();
 }
 
-PlanCache::PlanCache(Disk& disk, HttpServer& server, HttpClient& client)
-    : folder_(disk.folder() / "plans"), client_(client) {
+PlanCache::PlanCache(Ledger& ledger, Disk& disk, HttpServer& server, HttpClient& client)
+    : ledger_(ledger), folder_(disk.folder() / "plans"), client_(client) {
   server.route({.method = "GET", .path = "/plans/{key}", .lane = Lane::kDisk},
                [this](const HttpRequest& request) {
                  if (!fs::exists(path_of(request))) return HttpResponse::error(404, "no such plan");
@@ -59,9 +60,9 @@ PlanCache::PlanCache(Disk& disk, HttpServer& server, HttpClient& client)
 }
 
 // The key is stored in front of the plan, so that a misplaced file cannot pass for another's.
-std::optional<Plan> PlanCache::find(const Digest& key, const std::vector<Peer>& live) {
+std::optional<Plan> PlanCache::find(const Digest& key) {
   try {
-    const HttpResult result = client_.send(call_keeper(key, live));
+    const HttpResult result = client_.send(call_keeper(key, ledger_));
     const std::string name = key.hex();
     if (!result.ok() || !result.body.starts_with(name)) return std::nullopt;
     return decode_plan(std::string_view(result.body).substr(name.size()));
@@ -71,11 +72,11 @@ std::optional<Plan> PlanCache::find(const Digest& key, const std::vector<Peer>& 
   }
 }
 
-void PlanCache::keep(const Digest& key, const Plan& plan, const std::vector<Peer>& live) {
-  HttpCall call = call_keeper(key, live);
-  call.method = "PUT";
-  call.body = key.hex() + encode_plan(plan);
+void PlanCache::keep(const Digest& key, const Plan& plan) {
   try {
+    HttpCall call = call_keeper(key, ledger_);
+    call.method = "PUT";
+    call.body = key.hex() + encode_plan(plan);
     client_.send(std::move(call)).check();
   } catch (const Error& error) {
     spdlog::info("a plan will not be reused: {}", error.what());

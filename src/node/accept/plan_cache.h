@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/checksum.h"
+#include "ledger/ledger.h"
 #include "plan/plan.h"
 #include "store/disk.h"
 #include "wire/http_client.h"
@@ -21,15 +22,16 @@ Digest plan_key(const Network& network, const ClusterProfile& profile, const Pla
 class PlanCache {
  public:
   // Adds its routes, so before server.start(). Stop the server before destroying this.
-  PlanCache(Disk& disk, HttpServer& server, HttpClient& client);
+  PlanCache(Ledger& ledger, Disk& disk, HttpServer& server, HttpClient& client);
 
-  std::optional<Plan> find(const Digest& key, const std::vector<Peer>& live);
-  void keep(const Digest& key, const Plan& plan, const std::vector<Peer>& live);
+  std::optional<Plan> find(const Digest& key);
+  void keep(const Digest& key, const Plan& plan);
 
  private:
   Path path_of(const HttpRequest& request) const;
   void forget_oldest() const;
 
+  Ledger& ledger_;
   const Path folder_;
   HttpClient& client_;
 };

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/vitals/duty.h"
+#include "ledger/census.h"
 #include "node/care/placement.h"
 #include "node/care/policy.h"
 #include "node/tunables.h"
@@ -28,8 +29,17 @@ void Caretaker::tend(std::stop_token stop) {
   if (checkpoints_->take_failure() && step_aside()) return;
   const auto live = live_->snapshot();
   if (!live) return;
+  keep_census(live);
   if (Clock::now() >= next_scan_) repair_doubtful(without_dead_holders(*live, stop), stop);
   if (live_ && Clock::now() >= next_scrub_) scrub_some(*live, stop);
+}
+
+// Once begun it is kept up, though the cluster shrinks.
+void Caretaker::keep_census(const std::shared_ptr<const LiveNodes::Snapshot>& live) {
+  const auto self = parts_.self();
+  if (!self || live == counted_ || (!counted_ && live->size() < kNodesForACensus)) return;
+  publish_census(parts_.ledger, self->lease);
+  counted_ = live;
 }
 
 bool Caretaker::step_aside() {
@@ -43,6 +53,7 @@ void Caretaker::leave_office() {
   surveyor_.reset();
   checkpoints_.reset();
   live_.reset();
+  counted_.reset();
 }
 
 LiveNodes::Snapshot Caretaker::without_dead_holders(LiveNodes::Snapshot live,

@@ -1,5 +1,6 @@
 // Keeps three good copies of every blob in the ledger, and every checkpoint whole, so that two more
-// failures can be survived, or the loss of a host. It also has the hosts surveyed.
+// failures can be survived, or the loss of a host. Since it follows the live nodes, it also keeps
+// their census. It also has the hosts surveyed.
 //
 // One voter is elected for this. Two caretakers at once would only waste work: holders change by
 // compare-and-swap, and only to nodes that have just checked and synced their copy.
@@ -27,6 +28,7 @@ class Caretaker {
  private:
   enum class Repair { kUnchanged, kMoved, kFailed };
 
+  void keep_census(const std::shared_ptr<const LiveNodes::Snapshot>& live);
   bool step_aside();
   void leave_office();
   LiveNodes::Snapshot without_dead_holders(LiveNodes::Snapshot live, std::stop_token stop);
@@ -42,6 +44,7 @@ class Caretaker {
   std::optional<CheckpointCare> checkpoints_;
   std::optional<survey::Surveyor> surveyor_;
 
+  std::shared_ptr<const LiveNodes::Snapshot> counted_;  // In the last census.
   std::set<NodeId> unasked_holders_;
   Incarnation trusted_;           // The copies of nodes up to this one have been checked,
   std::set<std::string> failed_;  // but for these entries.
