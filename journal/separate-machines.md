@@ -6,8 +6,8 @@ machines, one node each, with the client on another:
     harrow node ... --memory 512MiB --threads 2 --checkpoint-seconds 5
     bench/run NAME --address HOST:PORT --token-file FILE --limit GFLOPS
 
-**Both workloads scale, and both are bound by the network. The planner's own prediction is about 3.5 times
-too short there, because nodes do not measure their rates.** Nothing was changed as a result yet.
+**Both workloads scale, and both are bound by the network.** The planner's own prediction was about 3.5 times
+too short there, until nodes [measured their rates](rates.md). [Later runs](#later-runs) are at the end.
 
 ## The machines
 
@@ -68,9 +68,9 @@ it makes a control: with nothing to send, a node multiplies at 91 to 98 GFlop/s.
 - **Checkpoints every 5 s cost 1% on `strip` and 7% on `fat`**, from one pair of runs each on 32, so within a few
   points. The share in the table counts only the capture; spreading it uses the links in the background.
 
-## Predicted against measured
+## Predicted against measured, with fixed rates
 
-A node plans with fixed rates: 60 GFlop/s a core, and a link of 1.5 GB/s. The first prediction is that plan's
+A node then planned with fixed rates: 60 GFlop/s a core, and a link of 1.5 GB/s. The first prediction is that plan's
 `node_seconds` over the gang. The others are from `harrow plan --core-flops 53e9 --disk-rate 460e6 --network-rate R`,
 which plans again, and may choose a slightly different order.
 
@@ -91,12 +91,43 @@ The aim of 25% is missed. Given the rate of one connection, the model has `strip
 short; but that rate was chosen from two after seeing the results. The model charges no processor time for bytes,
 and knows no slow member.
 
-## Next
+## Later runs
 
-1. Let nodes measure their rates, and plan with them. A finished gang already reports its bytes and seconds.
-   At 190 MB/s the planner takes up to 26% more flops to send slightly fewer bytes, so this would mend the
-   prediction more than the time.
-2. Record waiting by member and by peer. If all wait for one, deal it fewer blocks; if not, keep more
-   connections busy.
-3. `strip` sends 13 bytes for each 1,000 flops. On links like these, only a layout that sends less can bring it near
-   the limit: even at 455 MB/s, its 188 GB would take 13 s on 32 machines, against 4 s of arithmetic.
+The same commands, on other machines of the same kind. One run each; all answers were right, and no gang was
+replaced. Seconds are `running_seconds`. *Peers* is the median member's figure in the gang's `waits`.
+
+At commit 8b65225, on AMD machines of 60 to 103 GFlop/s:
+
+| workload | machines | s | sent, GB | computing | waiting | checkpointing | peers |
+|---|---|---|---|---|---|---|---|
+| `strip --small` | 8 | 20.3 | 17.6 | 44% | 55% | 0.8% | 2.8 |
+| `strip` | 16 | 77.5 | 182 | 51% | 49% | 0.2% | 7.0 |
+| `strip` | 32 | 45.3 | 188 | 49% | 50% | 0.1% | 9.9 |
+| `fat` | 8 | 112.9 | 39.2 | 57% | 41% | 1.3% | 1.5 |
+| `fat` | 16 | 59.9 | 54.0 | 57% | 43% | 0.8% | 1.9 |
+| `fat` | 32 | 62.2 | 82.2 | 27% | 73% | 0.3% | 1.6 |
+
+Waiting by member tells the two causes apart:
+
+- **`strip` waits for a slow member.** On 32, all 31 others waited most for the same one, which itself waited 12 s
+  against the median's 23. A third of all waiting was put down to it. Enough links were busy.
+- **`fat` had too few links busy.** One link carried 31 to 88 MB/s on 32 machines, and all together 184. Every
+  member waited 40 to 49 s, and 32 machines were no faster than 16.
+
+At commit c21b8db, with a streamed multiply and larger link buffers. **These machines were faster** (their survey
+read 2 × 119 GFlop/s, with a better kernel, and 258 to 330 MB/s, against 2 × 34 and 122 to 205), so the two tables do not measure a gain.
+
+| workload | machines | s | sent, GB | computing | waiting | checkpointing | peers |
+|---|---|---|---|---|---|---|---|
+| `strip` | 8 | 95.7 | 163 | 43% | 56% | 1.7% | 3.0 |
+| `strip` | 16 | 54.8 | 175 | 48% | 50% | 2.5% | 5.0 |
+| `strip` | 32 | 28.4 | 189 | 55% | 44% | 0.4% | 6.4 |
+| `fat` | 8 | 33.5 | 24.6 | 64% | 35% | 1.3% | 1.4 |
+| `fat` | 16 | 24.0 | 39.5 | 55% | 44% | 0.6% | 1.6 |
+| `fat` | 32 | 12.7 | 54.3 | 63% | 37% | 0.1% | 1.9 |
+
+The same machines took 84.4, 48.4 and 29.0 s for `strip`, and 32.4, 25.7 and 13.0 s for `fat`, at commit 1e2bb57 and
+on other seeds. On 32, `strip` still waits most for one member, and `fat` for under two peers at a time.
+
+`strip` sends 13 bytes for each 1,000 flops. On links like these, only a layout that sends less can bring it near
+the limit: even at 455 MB/s, its 188 GB would take 13 s on 32 machines, against 4 s of arithmetic.

@@ -101,10 +101,7 @@ double GangRates::exchange(std::span<const Mode> from, std::span<const Mode> to,
 }
 
 double GangRates::overlapped(double computing, double traffic, double turns) const {
-  // A load above 1 is time that cores stand idle, which members that share a core fill.
-  const double measured = profile_.rates.network_load;
-  const double load = std::max(measured / crowding_, std::min(measured, 1.0));
-  return std::max(computing + load * traffic, computing / turns + traffic);
+  return std::max(computing + profile_.rates.network_load * traffic, computing / turns + traffic);
 }
 
 double GangRates::forming() const {

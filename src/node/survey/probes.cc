@@ -34,7 +34,7 @@ double measure_load(LinkProbe& links, KernelProbe& kernels, Seconds round_alone,
     for (double run = 0; run < runs_per_turn; ++run) kernels.run_block();
   });
   const Seconds computing = kTurnsPerRound * runs_per_turn * kernels.run_time();
-  return std::clamp((round - computing) / round_alone, kLeastLoad, kMostLoad);
+  return std::max((round - computing) / round_alone, kLeastLoad);
 }
 
 Rates time_kernels_and_links(const Survey& survey, const NodeConfig& config, Transport& transport,
@@ -49,7 +49,8 @@ Rates time_kernels_and_links(const Survey& survey, const NodeConfig& config, Tra
   rates.network_bytes_per_node = links.bytes_per_round() / round.count();
   rates.network_bytes_per_link = links.time_single_links();
   links.meet();
-  rates.network_load = measure_load(links, kernels, round, survey.link_time);
+  rates.network_load =
+      std::min(measure_load(links, kernels, round, survey.link_time), survey.most_load);
   return rates;
 }
 

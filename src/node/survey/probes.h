@@ -23,6 +23,7 @@ struct Survey {
   Rank rank = 0;
   std::vector<Address> members;  // At least two.
   Seconds link_time{};
+  double most_load = 1;
   bool times_disk = false;  // One node of a host does.
 };
 

@@ -61,7 +61,8 @@ std::set<std::string> Surveyor::busy_hosts(const LiveNodes::Snapshot& live) cons
 std::vector<Rates> Surveyor::survey(const Group& group, std::stop_token stop) const {
   const bool one_host = group.front()->host == group.back()->host;
   Survey survey{.name = "survey-" + random_hex(8),
-                .link_time = one_host ? kLoopbackTime : kNetworkTime};
+                .link_time = one_host ? kLoopbackTime : kNetworkTime,
+                .most_load = one_host ? kMostLoopbackLoad : kMostNetworkLoad};
   for (const NodeProfile* node : group) survey.members.push_back(Address::parse(node->address));
   const auto part_of = [&](std::size_t rank) {
     Survey part = survey;

@@ -35,7 +35,8 @@ inline constexpr unsigned kTurnsPerRound = 4;
 inline constexpr unsigned kSingleLinks = 8;
 // Bounds on Rates::network_load. Where cores move the bytes, the probe reads more than jobs show.
 inline constexpr double kLeastLoad = 0.01;
-inline constexpr double kMostLoad = 1.3;
+inline constexpr double kMostNetworkLoad = 1.3;
+inline constexpr double kMostLoopbackLoad = 1.6;
 
 // Enough that the sync's own latency is small beside it, but at most this share of the free room.
 inline constexpr Bytes kDiskBytes = 16 * MiB;
