@@ -1,16 +1,17 @@
 import pytest
 
 import harrow
+from bench.idle import lost_leases
 from bench.memory import MemoryWatch
 
 pytest.register_assert_rewrite("tests.support")
 
-from .support import assert_within_caps  # noqa: E402
+from .support import SANITIZED, assert_within_caps  # noqa: E402
 
 
 @pytest.fixture(scope="session")
 def cluster():
-    """For tests that harm no node. Whatever they do, none may die or exceed its cap."""
+    """For tests that harm no node. None may die, lose its lease or exceed its cap."""
     with harrow.LocalCluster(nodes=13, memory="64MiB", checkpoint_seconds=1) as cluster:
         client = cluster.client()
         before = client.nodes()
@@ -18,6 +19,7 @@ def cluster():
             yield cluster
         assert len(watch.nodes) == 13
         assert_within_caps(watch)
+        assert SANITIZED or not lost_leases(cluster)
         assert {node.pid for node in client.nodes() if node.alive} == {node.pid for node in before}
 
 

@@ -22,7 +22,7 @@ class LocalCluster:
         checkpoint_seconds: By default the interval follows from the cost of a checkpoint.
         threads: For computing, on each node.
         disk: Each node's disk budget, such as "10GiB".
-        queue_limit: Submissions are refused while this many jobs are unfinished (2,000).
+        queue_limit: Submissions are refused while this many jobs are unfinished (1,000).
         directory: For the nodes' disks and logs. By default a temporary one.
         core_flops, network_rate, disk_rate: Per second. They take the place of measured rates.
     """

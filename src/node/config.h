@@ -17,8 +17,8 @@ inline constexpr std::size_t kLeastNodes = 5;
 
 inline constexpr std::uint16_t kDefaultPort = 7411;
 
-// Unfinished jobs, beyond which submissions are refused. Each takes the allocator about 2 KiB.
-inline constexpr unsigned kDefaultQueueLimit = 2000;
+// Unfinished jobs, beyond which submissions are refused. Each takes the allocator 4.5 KiB.
+inline constexpr unsigned kDefaultQueueLimit = 1000;
 
 struct NodeConfig {
   NodeId id;
