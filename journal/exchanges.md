@@ -84,7 +84,7 @@ lattices. It now resumes where it stopped, and has left the profile.
   after on one lattice, 3.8% and 3.6% on a circuit. Counting then showed that no block in three jobs had
   lacked room. **The copies come from scattered pieces**, 17–36% of all that is written and read:
   nearly all of them when an exchange makes larger pieces than the last one did, so that they fit none
-  of the holes. The cure would be pieces of one size throughout a program. It is not built.
+  of the holes. The cure would be pieces of one size throughout a program. See [moving-less.md](moving-less.md).
   (Our three jobs were too few: `deep --small` does lack room, so the idea came back. See kernels.md.)
 - **A dearer network in the cost model** (0.7 GB/s, not 1.5). Of eight night jobs one sent 23% less, the
   rest the same within 4%, and four did 5–38% more flops (single searches).
@@ -119,7 +119,7 @@ single runs. The limit itself moved by 5% between runs, so the shares overstate 
 
 Members of `strip` wait for 23% of their time, with a core each: every exchange ends with its slowest
 member. Starting the next phase on the blocks that are already whole, or a wider window where memory is
-spare, might recover some of it. Neither was tried. Writing captures took 0.2% of their time.
+spare, might recover some of it. See [moving-less.md](moving-less.md). Writing captures took 0.2% of their time.
 
 ### Fewer nodes
 
@@ -127,4 +127,4 @@ spare, might recover some of it. Neither was tried. Writing captures took 0.2% o
 (seed 531; 130 s on 8 busy cores). Its checkpoints were far larger than on 32 nodes, 15 GiB in all, or about
 0.6 GiB each against 0.2. So their cost depends on the plan, and the 1% above is for 32 nodes.
 
-`strip` on 31 nodes has not been timed. It is predicted to be 12% slower than on 32 (layouts.md).
+`strip` on 31 nodes is predicted to be 12% slower than on 32 (layouts.md); moving-less.md has timings.
