@@ -24,7 +24,7 @@ find_package(GTest REQUIRED)
 enable_testing()
 
 # A folder includes only from folders listed before it.
-foreach(layer base network tensor plan wire ledger store execute schedule node cli)
+foreach(layer base network tensor plan wire ledger store execute schedule node cli forecast)
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${layer}/CMakeLists.txt)
     add_subdirectory(src/${layer})
   endif()

@@ -17,6 +17,7 @@ import harrow
 
 from .driver import Driver, generate, say
 from .figures import job_figures, run_figures, zgemm_limit
+from .multiples import multiplied
 from .status import StatusWatch
 from .throttle import throttled
 from .workloads.standard import NAMES, Workload, standard_workload
@@ -33,6 +34,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("name", choices=NAMES)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--small", action="store_true", help="the same widths, a tenth of the work")
+    parser.add_argument("--times", type=float, default=1, help="a multiple or fraction of its jobs")
     parser.add_argument("--kills", type=int, help="kill this many busy nodes, evenly spaced")
     parser.add_argument("--timeout", type=float, default=7200, help="seconds for all the jobs")
     parser.add_argument("--jobs-file", type=Path, help="write each job's figures here, as JSON")
@@ -91,6 +93,7 @@ def kill_times(arguments: argparse.Namespace, workload: Workload) -> tuple[float
 def main() -> int:
     arguments = parse_arguments()
     workload = standard_workload(arguments.name, arguments.seed, arguments.small)
+    workload = multiplied(workload, arguments.times)
     entries = generate(workload, arguments.seed)
     limit = arguments.limit * 1e9 if arguments.limit else zgemm_limit()
     # Closing the client ends the driver's threads, should the run be interrupted.
@@ -111,6 +114,7 @@ def main() -> int:
         "workload": arguments.name,
         "seed": arguments.seed,
         "small": arguments.small,
+        "times": arguments.times,
         "nodes": len(nodes),
         "cap_bytes": max(node.memory for node in nodes),
         "threads": max(node.threads for node in nodes),

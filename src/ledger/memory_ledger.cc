@@ -75,6 +75,11 @@ void MemoryLedger::revoke_lease(LeaseId lease) {
   apply(removal);
 }
 
+void MemoryLedger::compact() {
+  std::lock_guard lock(mutex_);
+  history_.clear();
+}
+
 const Entry* MemoryLedger::find(const std::string& key) const {
   const auto found = entries_.find(key);
   return found == entries_.end() ? nullptr : &found->second;

@@ -21,6 +21,9 @@ class MemoryLedger : public Ledger {
   bool renew_lease(LeaseId lease) override;
   void revoke_lease(LeaseId lease) override;
 
+  // Forgets the past, which watches and reads of an earlier revision need.
+  void compact();
+
  private:
   using Entries = std::map<std::string, Entry>;
 

@@ -64,17 +64,14 @@ void refer_to_larger_node(Ledger& ledger, Bytes own_cap, const Refused& refusal)
                     largest->profile.address, format_bytes(largest->profile.memory_cap));
 }
 
-// In few steps, since each has its own plans in the cache.
-double expected_share(Ledger& ledger) {
-  const std::size_t jobs =
-      ledger.read_page({.prefix = job_keys::kQueue, .limit = kManyJobs}).entries.size();
-  return jobs >= kManyJobs ? kShareAmongMany : jobs >= kSeveralJobs ? kShareAmongSeveral : 1;
+std::size_t count_unfinished_jobs(Ledger& ledger) {
+  return ledger.read_page({.prefix = job_keys::kQueue, .limit = 1}).total;
 }
 
 // The allocator holds every unfinished job in its memory. Nodes that plan at the same moment may
 // each add one beyond the limit.
 void require_room_in_queue(Ledger& ledger, std::size_t limit) {
-  const std::size_t jobs = ledger.read_page({.prefix = job_keys::kQueue, .limit = 1}).total;
+  const std::size_t jobs = count_unfinished_jobs(ledger);
   if (jobs < limit) return;
   throw Refused(
       "the cluster has {} unfinished jobs, and takes at most {}; submit again when some have ended",
@@ -264,7 +261,7 @@ Acceptance::Census Acceptance::take_census() const {
 Plan Acceptance::plan_job(const Network& network, const Submission& submission,
                           const Census& census, const PlanningMemory& memory) {
   PlanOptions options = plan_options(submission.plan, network);
-  options.share = expected_share(parts_.ledger);
+  options.share = expected_share(count_unfinished_jobs(parts_.ledger));
   const Digest key = key_for(network, census.live, options);
   if (submission.reuse_plan) {
     if (std::optional<Plan> plan = plans_.find(key)) return std::move(*plan);

@@ -44,6 +44,10 @@ ClusterProfile profile_of(std::vector<NodeProfile> nodes, const Rates& rates) {
           .rates = rates};
 }
 
+double expected_share(std::size_t jobs) {
+  return jobs >= kManyJobs ? kShareAmongMany : jobs >= kSeveralJobs ? kShareAmongSeveral : 1;
+}
+
 void require_settled(HttpClient& client, std::size_t live, const std::vector<Peer>& unlisted) {
   const auto matter = [&](std::size_t more) {
     return live < kLeastNodes ? live + more >= kLeastNodes : more > live;

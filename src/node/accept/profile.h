@@ -13,6 +13,10 @@ namespace harrow {
 // are at least so large hold the most together. There is at least one node.
 ClusterProfile profile_of(std::vector<NodeProfile> nodes, const Rates& rates = kNominalRates);
 
+// PlanOptions::share, beside so many unfinished jobs. In few steps, since each has its own plans in
+// the cache.
+double expected_share(std::size_t jobs);
+
 // Healthy nodes can lose their leases all at once, and take seconds to register again. A refusal,
 // or a plan for the few that are listed meanwhile, would last much longer. So this throws
 // Unavailable if enough of the `unlisted` answer to make that difference.

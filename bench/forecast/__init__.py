@@ -1,0 +1,1 @@
+"""Forecasts of nights on clusters that need not exist: see docs/capacity.md."""

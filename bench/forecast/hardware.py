@@ -1,0 +1,58 @@
+"""The cluster that a forecast is for: described by flags, or like one that has been measured."""
+
+import argparse
+import json
+from pathlib import Path
+
+
+def add_hardware_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument_group("the cluster; rates are per second").add_argument
+    add("--nodes", type=int, default=512)
+    add("--memory", type=float, default=256e9, help="each node's cap, in bytes")
+    add("--cores", type=int, default=64, help="of each node")
+    add("--core-flops", type=float, default=40e9)
+    add("--core-memory-rate", type=float, default=4e9, help="bytes, with all cores busy")
+    add("--network-rate", type=float, default=12.5e9, help="bytes that a node exchanges, each way")
+    add("--disk-rate", type=float, default=3e9)
+    add("--stream-rate", type=float, default=1e9, help="of one thread that moves a checkpoint")
+    add("--page-cache", type=float, default=1e9, help="bytes of a checkpoint that stay in memory")
+    add("--like", type=Path, help="instead, the nodes and rates in `harrow nodes --json`")
+
+
+def hardware_of(arguments: argparse.Namespace) -> dict:
+    nodes = _measured(arguments.like) if arguments.like else _described(arguments)
+    return nodes | {
+        "stream_bytes_per_second": arguments.stream_rate,
+        "page_cache": int(arguments.page_cache),
+    }
+
+
+def _described(arguments: argparse.Namespace) -> dict:
+    rates = {
+        "flops_per_core": arguments.core_flops,
+        "run_flops_per_core": arguments.core_flops,
+        "memory_bytes_per_core": arguments.core_memory_rate,
+        "network_bytes_per_node": arguments.network_rate,
+        "network_bytes_per_link": arguments.network_rate,
+        "disk_bytes_per_node": arguments.disk_rate,
+        "network_load": 1,  # Traffic hides behind no computing, as on every cluster measured.
+    }
+    return {
+        "nodes": arguments.nodes,
+        "hosts": arguments.nodes,
+        "memory": int(arguments.memory),
+        "threads": arguments.cores,
+        "host_cores": arguments.cores,
+        "rates": [rates],
+    }
+
+
+def _measured(file: Path) -> dict:
+    nodes = json.loads(file.read_text())["nodes"]
+    rates = {node["host"]: node["rates"] for node in nodes}
+    return {
+        "nodes": len(nodes),
+        "hosts": len(rates),
+        **{name: nodes[0][name] for name in ("memory", "threads", "host_cores")},
+        "rates": list(rates.values()),
+    }

@@ -1,0 +1,152 @@
+#include "forecast/night.h"
+
+#include <random>
+
+#include "base/error.h"
+#include "ledger/jobs/keys.h"
+#include "ledger/jobs/lifecycle.h"
+#include "ledger/memory_ledger.h"
+#include "ledger/tunables.h"
+#include "plan/gang_rates.h"
+#include "schedule/allocator/allocate.h"
+
+namespace harrow::forecast {
+namespace {
+
+using namespace schedule;
+
+constexpr std::chrono::days kLongestNight{7};
+// While nothing changes, the allocator is asked this seldom. It would take most of the time.
+constexpr Seconds kQuietAllocationInterval{5};
+
+class Night {
+ public:
+  Night(const Scenario& scenario, const std::vector<PlannedJob>& jobs)
+      : scenario_(scenario),
+        jobs_(jobs),
+        site_(scenario.hardware),
+        random_(scenario.failures.seed) {
+    outcome_.jobs.resize(jobs.size());
+    for (const NodeProfile& profile : site_.nodes()) join(profile);
+    plan_next_failure();
+  }
+
+  NightOutcome run() {
+    while (accepted_ < jobs_.size() || !runs_.empty()) {
+      now_ += scenario_.stride;
+      if (now_ > kLongestNight) throw Unavailable("{} jobs are left after a week", runs_.size());
+      while (!events_.empty() && events_.begin()->first <= now_) {
+        events_.extract(events_.begin()).mapped()();
+      }
+      accept_jobs();
+      advance_jobs();
+      lend_nodes();
+      ledger_.compact();
+    }
+    outcome_.length = now_;
+    return std::move(outcome_);
+  }
+
+ private:
+  void join(const NodeProfile& profile) {
+    nodes_[profile.id] = {.profile = profile, .incarnation = {++incarnations_}};
+    allocate_at_ = now_;
+  }
+
+  void plan_next_failure() {
+    if (!scenario_.failures.mean_gap) return;
+    const Seconds gap = *scenario_.failures.mean_gap * std::exponential_distribution()(random_);
+    events_.emplace(now_ + gap, [this] {
+      if (!nodes_.empty()) fail(std::next(nodes_.begin(), random_() % nodes_.size())->second);
+      plan_next_failure();
+    });
+  }
+
+  void fail(const LiveNode& node) {
+    if (!dead_.insert(ref_of(node)).second) return;
+    ++outcome_.failures;
+    for (auto& [id, run] : runs_) run.on_death(ref_of(node), now_);
+    events_.emplace(now_ + kLeaseLifetime, [this, profile = node.profile] {
+      nodes_.erase(profile.id);
+      allocate_at_ = now_;
+      events_.emplace(now_ + scenario_.failures.repair_time, [=, this] { join(profile); });
+    });
+  }
+
+  void accept_jobs() {
+    for (; accepted_ < jobs_.size(); ++accepted_) {
+      const Arrival& arrival = scenario_.arrivals[accepted_];
+      const PlannedJob& job = jobs_[accepted_];
+      if (arrival.at + scenario_.planning_time > now_) return;
+      if (!job.refusal.empty()) continue;
+      const JobId id{fmt::format("{:06}", accepted_)};
+      create_job(ledger_,
+                 {{.id = id, .owner = arrival.owner, .shape = job.shape, .accepted_at = now_}});
+      runs_.try_emplace(id, id, job.plan, site_, scenario_, ledger_, dead_);
+    }
+  }
+
+  // Where nodes share cores, all gangs are taken to be spread evenly over the hosts.
+  void advance_jobs() {
+    double demand = 0;
+    for (const auto& [id, run] : runs_) demand += run.demand();
+    const double crowding = std::max(1.0, demand / concurrent_nodes(site_.for_search()));
+    for (auto& [id, run] : runs_) run.advance(now_, crowding);
+    std::erase_if(runs_, [&](const auto& entry) {
+      const JobOutcome& outcome = entry.second.outcome();
+      if (outcome.done_at) outcome_.jobs[std::stoul(entry.first.value)] = outcome;
+      return outcome.done_at.has_value();
+    });
+  }
+
+  void lend_nodes() {
+    std::vector<Entry> entries;
+    std::vector<Revision> revisions;
+    ledger_.scan(job_keys::kQueue, [&](Entry entry) {
+      revisions.push_back(entry.modified);
+      entries.push_back(std::move(entry));
+    });
+    if (revisions == queue_revisions_ && now_ < allocate_at_) return;
+    queue_revisions_ = std::move(revisions);
+    allocate_at_ = now_ + kQuietAllocationInterval;
+
+    Queue queue;
+    for (const Entry& entry : entries) {
+      queue[job_keys::job_in(entry.key, job_keys::kQueue)] = decode<QueueEntry>(entry.value);
+    }
+    const auto began = Clock::now();
+    Loans loans = allocate(queue, loans_, nodes_, {}, site_.nodes().front().id, now_);
+    outcome_.longest_allocation =
+        std::max<Seconds>(outcome_.longest_allocation, Clock::now() - began);
+    if (loans != loans_) allocate_at_ = now_;
+    loans_ = std::move(loans);
+    for (auto& [id, run] : runs_) run.on_loan(loans_.at(id), now_);
+  }
+
+  const Scenario& scenario_;
+  const std::vector<PlannedJob>& jobs_;
+  const Site site_;
+  std::mt19937_64 random_;
+  Seconds now_{};
+  std::multimap<Seconds, std::function<void()>> events_;
+
+  MemoryLedger ledger_;
+  Nodes nodes_;  // Those that have a lease.
+  std::set<NodeRef> dead_;
+  std::uint64_t incarnations_ = 0;
+
+  std::size_t accepted_ = 0;
+  std::map<JobId, JobRun> runs_;
+  Loans loans_;
+  std::vector<Revision> queue_revisions_;
+  Seconds allocate_at_{};
+  NightOutcome outcome_;
+};
+
+}  // namespace
+
+NightOutcome forecast_night(const Scenario& scenario, const std::vector<PlannedJob>& jobs) {
+  return Night(scenario, jobs).run();
+}
+
+}  // namespace harrow::forecast
