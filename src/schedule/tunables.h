@@ -78,6 +78,10 @@ inline constexpr Seconds kRestTime{5};
 
 // Finished ranges and progress wait this long to share a transaction. The job's last does not.
 inline constexpr Seconds kCommitInterval{0.2};
+// Mere progress waits for this share of the newest gang's age, if that is longer, up to the limit.
+// A commit costs the five members about 25 ms of processor time.
+inline constexpr double kProgressIntervalPerAge = 0.1;
+inline constexpr Seconds kLongestProgressInterval{1};
 inline constexpr std::size_t kSumsPerCommit = 256;
 inline constexpr std::size_t kSumsPerPage = 128;  // When they are read back.
 // With this many sums waiting for the ledger, no more work is handed out.

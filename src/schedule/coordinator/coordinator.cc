@@ -21,6 +21,7 @@ Coordinator::Coordinator(const Claim& claim, CoordinatorSettings settings, Secon
       progress_(claim.progress),
       demand_(claim.entry.demand),
       write_due_(now + kCommitInterval),
+      formed_at_(now),
       heard_another_at_(now) {
   for (const NodeRef& node : demand_.shunned) shunned_.add(node, now);
   if (claim.gangs_cut_short > 0) ++progress_.recoveries;
@@ -105,7 +106,10 @@ void Coordinator::on_tick(Seconds now) {
   drop_members_that_cannot_save();
   for (auto& [epoch, gang] : gangs_) speeds_.measure(gang, now);
   ticked_at_ = now;
-  if (shunned_.expire(now) || now >= write_due_) staff();
+  if (shunned_.expire(now) || now >= write_due_ || now >= staffing_due_) {
+    staffing_due_ = now + kCommitInterval;
+    staff();
+  }
   write_if_due();
 }
 
@@ -173,6 +177,7 @@ void Coordinator::note_finished(Gang& gang, const Finished& finished) {
   note_step(gang, gang.last_step);
   interrupted_.erase(task);
   book_.add_sum(task, finished.sum);
+  write_within(kCommitInterval);
   slices_finished_ += slices_in(shape_, task);
   note_work_saved();
   note_pace(gang);
@@ -240,7 +245,9 @@ void Coordinator::write_if_due() {
   actions_.write = book_.write(snapshot());
   writing_ = actions_.write.has_value();
   // A repeat carries none of the news that was due.
-  if (!repeat) write_due_ = now_ + kCommitInterval;
+  if (repeat) return;
+  const Seconds steady = (now_ - formed_at_) * kProgressIntervalPerAge;
+  write_due_ = now_ + std::clamp(steady, kCommitInterval, kLongestProgressInterval);
 }
 
 Snapshot Coordinator::snapshot() {

@@ -154,6 +154,8 @@ class Coordinator {
   Demand demand_;
   std::optional<JobEnd> end_;
   Seconds write_due_;
+  Seconds formed_at_;  // Of the newest gang.
+  Seconds staffing_due_{};
   Seconds write_not_before_{};
   bool writing_ = false;
 

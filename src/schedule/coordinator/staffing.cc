@@ -45,6 +45,7 @@ Gang& Coordinator::form_gang(std::span<const Borrowed> members) {
   gang.weights = gang.size() == 1 ? Weights{1} : choose_weights(shape_.rooms, hands_of(members));
   for (Rank rank = 0; rank < gang.size(); ++rank) summon(gang, rank, Summons::Purpose::kJoin);
   if (!progress_.started_at) progress_.started_at = wall_time();
+  formed_at_ = now_;
   if (!book_.all_committed()) write_within({});
   return gang;
 }
@@ -182,7 +183,7 @@ void Coordinator::update_demand() {
   const bool allocator_waits = next.shunned != demand_.shunned || next.resting != demand_.resting ||
                                next.loan_number != demand_.loan_number ||
                                (!loan_.recalled.empty() && next.in_use != demand_.in_use);
-  if (allocator_waits) write_within({});
+  if (next != demand_) write_within(allocator_waits ? Seconds{} : kCommitInterval);
   demand_ = std::move(next);
 }
 
