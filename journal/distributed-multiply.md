@@ -139,6 +139,29 @@ We suspected that setting a buffer's size after connecting left the window clamp
 not: the window followed buffers of 256 KiB to 4 MiB. Enlarging only the busy links for one step was not built,
 since a window once offered cannot be taken back.
 
+**The count of peers awaited did not rise.** At c21b8db, which has all of this but the widened windows, `fat` took
+33.5, 24.0 and 12.7 s on 8, 16 and 32 machines and sent 54 GB on 32, not 82 (separate-machines.md). So 32 are now
+nearly twice as fast as 16. But those machines were faster than the earlier ones, and a member still waited 35 to 44%
+of the time, for 1.4 to 1.9 peers. Either the window was still too narrow, or it waits for a late peer and not for a
+link; these runs cannot tell. The widened windows have not been run on separate machines.
+
+## Before and after
+
+`bench/run fat --seed S`, alternately, on a quiet AMD EPYC with 32 virtual cores. The later commit also has other work
+on exchanges and runs, which are a small part of `fat`. Every answer was right to 5e-15.
+
+| commit | seed | seconds | of the limit | sent, GiB | waiting | peak on a node (bound), MiB |
+|---|---|---|---|---|---|---|
+| bc4c8b4 | 26961 | 41.6 | 57.5% | 102.2 | 26% | 46.1 (50.2) |
+| abd3862 | 23919 | 34.8 | 73.8% | 76.5 | 26% | 47.9 (51.4) |
+| bc4c8b4 | 4525 | 43.9 | 57.2% | 102.4 | 30% | 44.4 (50.2) |
+| abd3862 | 17853 | 33.5 | 71.3% | 76.9 | 26% | 48.3 (51.4) |
+| bc4c8b4 | 16769 | 40.4 | 58.9% | 102.6 | 29% | 45.0 (50.2) |
+| abd3862 | 30337 | 30.8 | 81.1% | 76.7 | 24% | 48.6 (51.4) |
+
+The share counts 8 flops for a complex multiply-add, as the limit does, though our kernel spends 6. Two nodes share
+each core, so a member that waits does not leave it idle.
+
 ## Where the time went with zgemm
 
 `fat --small` without a cluster around it, sampled by `perf` on a busy machine. That plan had four slices
