@@ -72,13 +72,14 @@ def nodes_above(watch: PeakWatch, bound: int) -> dict[str, int]:
 
 
 def nodes_seen_only_in_full_gangs(job: harrow.Job, gang_size: int) -> set[str]:
-    """Watches the job to its end."""
+    """Watches the job to its end. Unequal shares have the bound of the smallest gang."""
     full, smaller = set(), set()
 
     def has_ended() -> bool:
         status = job.status()
         for gang in status.gangs:
-            (full if len(gang.nodes) >= gang_size else smaller).update(gang.nodes)
+            is_full = len(gang.nodes) >= gang_size and not gang.shares
+            (full if is_full else smaller).update(gang.nodes)
         return status.ended
 
     eventually(has_ended)

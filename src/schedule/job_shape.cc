@@ -94,16 +94,16 @@ JobShape shape_of(const Plan& plan, std::vector<Bytes> caps) {
       .resume_time = plan.prediction.resume_time,
   };
   std::ranges::sort(caps);
+  // Nodes of one size keep to the plan's own bound, whatever their caps would allow.
+  if (!caps.empty() && caps.front() == caps.back()) caps.clear();
   shape.rooms = rooms_of(plan, shape.member_bytes, caps);
-  if (caps.empty() || caps.front() == caps.back()) return shape;
+  if (caps.empty()) return shape;
 
   shape.min_nodes = fewest_nodes(shape, caps);
   shape.gang_size = std::max<Rank>(shape.min_nodes, std::min<std::size_t>(gang_size, caps.size()));
   // Its fullest member may then hold as much as the largest node has room for.
-  if (shape.min_nodes != plan.min_nodes) {
-    const Portion largest{schedule::room_of(shape, caps.back()), shape.rooms.whole};
-    shape.member_bytes = bound_memory(program, largest).total();
-  }
+  const Portion largest{schedule::room_of(shape, caps.back()), shape.rooms.whole};
+  shape.member_bytes = std::max(shape.member_bytes, bound_memory(program, largest).total());
   if (shape.gang_size != gang_size) shape.peak_node_bytes = shape.member_bytes;
   return shape;
 }

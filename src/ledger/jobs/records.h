@@ -54,10 +54,10 @@ struct JobShape {
   std::uint32_t passes = 1;  // 2 with a second run: every range again, with perturbed rounding.
   Rank min_nodes = 1;        // Where caps differ, of the largest nodes.
   Rank gang_size = 1;
-  Bytes member_bytes = 0;  // What a member of a gang of `min_nodes` needs, at most.
+  Bytes member_bytes = 0;  // The most that a member of any of its gangs needs.
   Seconds work{};          // Predicted, if one node did all passes.
   Bytes checkpoint_bytes = 0;
-  Bytes peak_node_bytes = 0;  // The memory bound for a gang of `gang_size`.
+  Bytes peak_node_bytes = 0;  // The memory bound for an even gang of `gang_size`.
   Seconds resume_time{};      // Predicted, for a gang of `min_nodes`.
   Rooms rooms;
 
