@@ -29,8 +29,10 @@ PlannedJob plan_job(const Arrival& arrival, std::size_t earlier_jobs, const Site
   PlanOptions options = arrival.options;
   options.share = expected_share(earlier_jobs);
   Plan plan = find_or_make_plan(arrival.network, site.for_search(), options, cache);
+  const ClusterProfile measured = site.for_gang(plan.gang_size);
+  keep_resume_promise(plan, measured);
   JobShape shape = shape_of(plan, {site.hardware().memory});
-  retime(plan, site.for_gang(plan.gang_size));
+  retime(plan, measured);
   shape.work = plan.prediction.work;
   shape.resume_time = plan.prediction.resume_time;
   return {.plan = std::move(plan), .shape = shape};

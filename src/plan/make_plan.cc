@@ -242,6 +242,11 @@ Plan make_plan(const Network& network, const ClusterProfile& profile, const Plan
   return Planner(network, profile, options, stop).plan();
 }
 
+void keep_resume_promise(Plan& plan, const ClusterProfile& profile) {
+  layout::leave_time_to_resume(plan, CostModel(plan.program, profile), profile, profile.nodes);
+  plan.gang_size = std::max(plan.gang_size, plan.min_nodes);
+}
+
 void retime(Plan& plan, const ClusterProfile& profile) {
   const double slices_run = plan.slices * (plan.checks.second_run ? 2.0 : 1.0);
   layout::predict_times(plan, CostModel(plan.program, profile), profile, slices_run);

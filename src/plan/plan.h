@@ -104,6 +104,10 @@ Plan make_plan(const Network& network, const ClusterProfile& profile, const Plan
 // those that it was made with. Nothing else changes.
 void retime(Plan& plan, const ClusterProfile& profile);
 
+// Raises `min_nodes` if it would resume too late at the profile's rates. The search has seen those
+// only coarsely.
+void keep_resume_promise(Plan& plan, const ClusterProfile& profile);
+
 std::string encode_plan(const Plan& plan);
 
 // Checks every reference and size, so that the executor can trust it. Throws Corrupt.

@@ -14,7 +14,8 @@ namespace {
 // Shards lie on other nodes, and are read and sent one after the other.
 Seconds time_to_restore(double elements, const GangRates& rates) {
   const double share = elements / rates.gang_size();
-  return Seconds(rates.forming() + rates.disk(share) + rates.network(share, 0, rates.gang_size()));
+  const double moving = rates.disk(share) + rates.network(share, 0, rates.gang_size());
+  return Seconds(rates.forming() + std::max(moving, share * sizeof(Complex) / kMostRestoreRate));
 }
 
 }  // namespace

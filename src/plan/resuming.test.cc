@@ -15,18 +15,21 @@ using testing::HasSubstr;
 
 constexpr Bytes kProductionCap = 256'000'000'000;
 
+ClusterProfile production(Rank nodes, double disk_rate) {
+  return {.nodes = nodes,
+          .memory = kProductionCap,
+          .threads = 64,
+          .rates = completed({.network_bytes_per_node = std::max(12.5e9, disk_rate),
+                              .network_bytes_per_link = std::max(12.5e9, disk_rate),
+                              .disk_bytes_per_node = disk_rate},
+                             kNominalRates)};
+}
+
 // Its largest tensor has 4 TiB.
-Plan plan_wide_strip(Rank nodes, double disk_rate) {
+Plan plan_wide_strip(Rank nodes, double disk_rate, double share = 1) {
   const layout::Example example = layout::strip_example(18, 30, 4);
-  const ClusterProfile profile{
-      .nodes = nodes,
-      .memory = kProductionCap,
-      .threads = 64,
-      .rates = completed({.network_bytes_per_node = std::max(12.5e9, disk_rate),
-                          .network_bytes_per_link = std::max(12.5e9, disk_rate),
-                          .disk_bytes_per_node = disk_rate},
-                         kNominalRates)};
-  return lay_out(example.network, example.path, {}, profile, {}).plan.value();
+  return make_plan(example.network, production(nodes, disk_rate),
+                   {.share = share, .path = example.path});
 }
 
 bool fits(const Plan& plan, Rank gang_size) {
@@ -44,9 +47,24 @@ TEST(Resuming, SlowDisksAskForMoreNodesThanMemoryDoes) {
   EXPECT_FALSE(resume_warning(plan.prediction.resume_time, plan.min_nodes));
 }
 
-TEST(Resuming, WithFastDisksAndLinksMemoryAloneDecides) {
+TEST(Resuming, WithFastDisksAndLinksTheThreadThatRestoresDecides) {
   const Plan plan = plan_wide_strip(512, 100e9);
-  EXPECT_FALSE(fits(plan, plan.min_nodes - 1));
+  const double reading = plan.prediction.checkpoint_bytes / (plan.min_nodes * kMostRestoreRate);
+  EXPECT_THAT(reading, AllOf(testing::Gt(20), testing::Lt(45)));
+}
+
+TEST(Resuming, AJobThatIsShapedForASmallShareOfTheCoresStillResumesInTime) {
+  EXPECT_LE(plan_wide_strip(512, 0.5e9, 1.0 / 64).prediction.resume_time, kPromisedResumeTime);
+}
+
+TEST(Resuming, DisksThatAreSlowerThanPlannedForAskForMoreNodes) {
+  Plan plan = plan_wide_strip(512, 1e9);
+  const ClusterProfile slower = production(512, 0.4e9);
+  retime(plan, slower);
+  EXPECT_GT(plan.prediction.resume_time, kPromisedResumeTime);
+  keep_resume_promise(plan, slower);
+  retime(plan, slower);
+  EXPECT_LE(plan.prediction.resume_time, kPromisedResumeTime);
 }
 
 TEST(Resuming, AClusterThatCannotResumeInTimeStillRunsTheJobAndSaysSo) {

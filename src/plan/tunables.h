@@ -32,6 +32,9 @@ inline constexpr std::uint64_t kRecordsPerProduct = 8;
 inline constexpr Seconds kPromisedResumeTime{60};
 // Of that, what passes before a new gang forms: a paused coordinator's lease, and a new loan.
 inline constexpr Seconds kFailureNoticeTime{15};
+// One thread reads a member's part of a checkpoint, so no disk or link makes it faster than this
+// many bytes a second. From store_capture_store_perf.
+inline constexpr double kMostRestoreRate = 1e9;
 
 // Calls into the kernel and wake-ups at both ends.
 inline constexpr Seconds kMessageTime{20e-6};

@@ -182,6 +182,11 @@ NewJob Acceptance::prepare(const Upload& upload, const Submission& submission, c
   const auto began = Clock::now();
   Plan plan = plan_job(network, submission, census, memory);
   plan.checks = submission.checks_for(plan, folder / kLeafFile);
+  ClusterProfile measured = profile_with(plan.gang_size, census.live, census.known);
+  measured.rates = census.rates.of_gang(plan.gang_size);
+  if (census.rates.known() && !submission.plan.gang_size) {
+    keep_resume_promise(plan, measured);
+  }
   const std::string encoded = encode_plan(plan);
   File::create(folder / kPlanFile).write(0, bytes_of(encoded));
   JobRecord record{.id = new_job_id(upload.arrived_at),
@@ -193,9 +198,7 @@ NewJob Acceptance::prepare(const Upload& upload, const Submission& submission, c
                    .submitted_at = upload.arrived_at,
                    .planning_time = Clock::now() - began};
   if (census.rates.known()) {
-    ClusterProfile profile = profile_with(plan.gang_size, census.live, census.known);
-    profile.rates = census.rates.of_gang(plan.gang_size);
-    retime(plan, profile);
+    retime(plan, measured);
     record.predicted_time = plan.prediction.time;
     record.shape.work = plan.prediction.work;
     record.shape.resume_time = plan.prediction.resume_time;

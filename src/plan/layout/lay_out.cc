@@ -46,6 +46,7 @@ class Search {
         path_(path),
         profile_(profile),
         fixed_gang_(options.gang_size),
+        share_(options.share),
         table_(network, slicing),
         tree_(network, path, table_),
         widest_(tree_[tree_.widest()].elements),
@@ -281,8 +282,10 @@ class Search {
                          : best_gang_size(model, profile_, plan.min_nodes, table_.slices());
     };
     mark_checkpoints(plan.program, model, GangRates(profile_, choose_gang()));
-    const Rank with_spares = profile_.nodes - std::min(profile_.nodes, kSpareNodes);
-    leave_time_to_resume(plan, model, profile_, std::min(most_nodes_, with_spares));
+    // On only its share of the cores, no larger gang would seem to resume any sooner.
+    ClusterProfile whole = profile_;
+    whole.cores /= share_;
+    leave_time_to_resume(plan, model, whole, most_nodes_);
     plan.gang_size = choose_gang();
     widen_windows(plan, profile_);
     pace(plan, model, table_, profile_);
@@ -296,6 +299,7 @@ class Search {
   const SsaPath& path_;
   ClusterProfile profile_;
   std::optional<Rank> fixed_gang_;
+  const double share_;  // Of the cluster's cores, which is all that `profile_` has.
   ModeTable table_;
   ModeTree tree_;
   double widest_ = 1;

@@ -29,8 +29,8 @@ Rank best_gang_size(const CostModel& model, const ClusterProfile& profile, Rank 
 // Marks places where live data is small, about as far apart as writing a checkpoint takes.
 void mark_checkpoints(Program& program, const CostModel& model, const GangRates& rates);
 
-// Raises `min_nodes` until a gang of that size resumes in the promised time, if `most` are enough.
-// If they are not, holding more nodes would buy no promise, and the prediction tells the user.
+// Raises `min_nodes` until a gang of that size resumes in the promised time, if `most` are enough
+// and leave some to spare. Otherwise more nodes would buy no promise, and the prediction says so.
 void leave_time_to_resume(Plan& plan, const CostModel& model, const ClusterProfile& profile,
                           Rank most);
 
