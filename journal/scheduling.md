@@ -80,8 +80,6 @@ Computing runs at niceness 10, so starvation by the other load is the likely cau
   and the job showed as resumed at 10.4 s, 7 s before that gang failed. The model had assumed that a gang
   forms as one; only the real cut showed otherwise. Now a gang starts when all have formed.
 
-## Left for later
+## Since then
 
-A slow node sets its gang's pace, and the last ranges are not run twice. Nodes with larger caps take no larger
-share. A job at its fewest nodes is never pre-empted. A queued job says why it waits, but not for how long.
-Every member fetches the job's files from their three holders.
+See [sharing a full cluster](sharing.md) and [uneven shares](uneven-shares.md).

@@ -37,6 +37,8 @@ if each had the cluster to itself, which is what the last job of a night pays.
   with the longer one, at an earlier commit, their work was 4,753 against 3,018 s, and on one host 2,896 against 2,920 s.
 - **Two programs, or a new layout for the end of the night, are not worth having.** The modest programs are no slower
   alone, in sum, since they still have blocks for several times their fewest nodes. A checkpoint is also bound to its program.
+- Jobs that are still being planned count too. At first they did not, and in production, where planning takes longer than
+  the whole night takes to arrive, every job would have found the cluster empty.
 - The share goes in three steps, and is part of the plan cache's key. Otherwise a scan of a thousand jobs would
   run the greedy plan of its first.
 

@@ -12,6 +12,7 @@
 #include "node/accept/cluster_rates.h"
 #include "node/accept/pooling.h"
 #include "node/accept/profile.h"
+#include "node/accept/rivals.h"
 #include "node/accept/upload.h"
 #include "node/tunables.h"
 #include "plan/memory_bound.h"
@@ -62,10 +63,6 @@ void refer_to_larger_node(Ledger& ledger, Bytes own_cap, const Refused& refusal)
   if (largest == nodes.end() || largest->profile.memory_cap <= own_cap) return;
   throw Unavailable("{}; try a larger node, such as {} with {}", refusal.what(),
                     largest->profile.address, format_bytes(largest->profile.memory_cap));
-}
-
-std::size_t count_unfinished_jobs(Ledger& ledger) {
-  return ledger.read_page({.prefix = job_keys::kQueue, .limit = 1}).total;
 }
 
 // The allocator holds every unfinished job in its memory. Nodes that plan at the same moment may
@@ -264,7 +261,8 @@ Acceptance::Census Acceptance::take_census() const {
 Plan Acceptance::plan_job(const Network& network, const Submission& submission,
                           const Census& census, const PlanningMemory& memory) {
   PlanOptions options = plan_options(submission.plan, network);
-  options.share = expected_share(count_unfinished_jobs(parts_.ledger));
+  const Rivals rivals(parts_.ledger, parts_.self());
+  options.share = expected_share(rivals.count());
   const Digest key = key_for(network, census.live, options);
   if (submission.reuse_plan) {
     if (std::optional<Plan> plan = plans_.find(key)) return std::move(*plan);
