@@ -162,6 +162,12 @@ on exchanges and runs, which are a small part of `fat`. Every answer was right t
 The share counts 8 flops for a complex multiply-add, as the limit does, though our kernel spends 6. Two nodes share
 each core, so a member that waits does not leave it idle.
 
+With `--kills 2 --seed 7731`, on a busy machine, the job resumed on 63 and then 62 nodes and was right, twice. The
+first run failed its memory check: the node that was killed first was reported at 190 MiB. The sampler went on reading
+that pid for 137 s on a host whose pids wrapped about every 75 s, so it had most likely read another process; that was not
+proved. It now stops at a process's end. In the second run the peak was 53.4 MiB, within the cap but 0.1 MiB above
+the bound for 62 equal shares. That is not explained.
+
 ## Where the time went with zgemm
 
 `fat --small` without a cluster around it, sampled by `perf` on a busy machine. That plan had four slices
