@@ -11,7 +11,22 @@ And the planner knew one size of node, so a large node among small ones was used
 
 ## Figures
 
-FIGURES
+*Before* is the same code with `kLeastGain` and `kLeastLag` set out of reach. A slowed node was stopped and continued
+from outside, as `bench/run --slow` does. Seconds, one figure for each run; every answer was right.
+
+| | before | after |
+|---|---|---|
+| `strip` on 32 two-core machines as they came, in alternation | 38.3, 37.1 | 35.7, 31.8 |
+| the same, with one machine's node running a third of the time | 42.0 | 33.7 |
+| `strip` on 8 nodes of one host, one slowed 3 times; side by side, at a load of 150 to 220 | 192 | 133 |
+| `slices --small` on 6 nodes, one slowed 10 times; side by side, at a load of 190 to 290 | 11.1, 17.6 | 11.4, 15.1 |
+
+The machines were uneven by themselves: in the second run, eleven were found 1.2 to 2.0 times as slow as a sound one, 5 s into
+the job, and waiting fell from 51% to 44%. The throttled node measured only 2.2 times as slow, beside another at 2.1,
+which is why it cost so little before.
+
+The last row shows no clear gain: so short a job has short ranges. In the simulator, a job of 40 ranges on 8 nodes, one of which
+would need 350 s for its range, ends within 75 s. An even, quiet host was not timed before and after.
 
 ## Decisions
 
@@ -45,7 +60,8 @@ coordinator sees both gangs, and the sum's key is written only if absent, as bef
 - **That three spells in a row, at 1.75 times, would keep a crowded host quiet.** One full night on 512 nodes, with a load
   of 150 to 220 on 32 cores, dealt five gangs again for nothing. Members took 1.9 to 4.9 times as long as their peers for
   four seconds and more. The likely cause is uneven run queues, so members now report their waits for a core, and on a
-  crowded host those do not count. NIGHT
+  crowded host those do not count.
+  Since then a gang of 64 ran for 78 s at a load of 300 to 500 and was left alone. The night has not been checked again.
 - **That a gang's step is known now.** With over 64 gangs, rank 0 reports once a second. In the simulator's job on 1,000
   nodes, dozens of sound gangs in their last range seemed to lag. Time is now counted up to the last report, and none does.
 - **That the engine would be the hard part.** It needed no change but the map. What failed first with real mixed caps was
