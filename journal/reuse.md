@@ -43,6 +43,19 @@ those of the tree. Its predicted time counts the periods.
 All threads used to share each slice, and a pass over 2^14 elements occupies few of them. Now ranges go to several
 executors, as many as the memory allows and the cost model favours, since each makes its own invariant values.
 
+## Whole jobs
+
+On a quiet AMD EPYC of 32 hardware threads, `57f970e` against `64859d1`, which has other changes too. Runs alternated.
+
+| | before | after |
+|---|---|---|
+| `bench/run slices --small --nodes 32`, seconds | 4.50, 4.54, 4.34 | 2.82, 2.67, 2.50 |
+| its share of the limit | 36%, 36%, 37% | 60%, 59%, 64% |
+| such a network in `harrow run`, seconds without planning | stopped at 12 in all, three times | 0.92, 0.93, 0.91 |
+
+Unsliced jobs in `harrow run`, one run each: `strip --small` took 7.0 s on 8 threads and 2.8 s on 32.
+`deep --small` took 1.64, 0.71 and 0.41 s on 2, 8 and 32.
+
 ## Left to do
 
 - Only slices with no blocked value have periods. Of the night's compact circuits only one would gain.
