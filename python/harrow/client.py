@@ -88,6 +88,7 @@ class Client:
         if options.get("tolerance") == float("inf"):
             options["tolerance"] = 1e308  # JSON has no infinity.
         if not self._pinned and time.monotonic() - self._nodes_listed_at > NODE_LIST_SECONDS:
+            self._nodes_listed_at = time.monotonic()  # At once, or every thread would ask.
             self.nodes()
         with tempfile.TemporaryFile() as file:
             network.write(file)

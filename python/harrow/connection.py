@@ -45,7 +45,7 @@ Answer = TypeVar("Answer")
 
 
 class _Busy(Unavailable):
-    """The node is well, but is planning another job."""
+    """The node is well, but it or the cluster is busy with other submissions."""
 
 
 class Connection:

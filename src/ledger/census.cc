@@ -15,6 +15,7 @@ struct Group {
 };
 
 struct Census {
+  std::string keeper;  // Its address.
   std::size_t live = 0;
   std::vector<Group> groups;
 };
@@ -40,8 +41,13 @@ std::vector<NodeStatus> read_census(Ledger& ledger) {
   return nodes;
 }
 
-void publish_census(Ledger& ledger, LeaseId lease) {
-  Census census;
+std::optional<Address> find_census_keeper(Ledger& ledger) {
+  const auto entry = ledger.get(kCensusKey);
+  return entry ? std::optional(Address::parse(decode<Census>(entry->value).keeper)) : std::nullopt;
+}
+
+void publish_census(Ledger& ledger, const LiveNode& keeper) {
+  Census census{.keeper = keeper.profile.address};
   std::map<std::string, Group> groups;
   for (NodeStatus& node : read_all_nodes(ledger)) {
     census.live += node.alive;
@@ -49,7 +55,7 @@ void publish_census(Ledger& ledger, LeaseId lease) {
     ++groups.try_emplace(encode(node), Group{node}).first->second.count;
   }
   for (auto& [form, group] : groups) census.groups.push_back(std::move(group));
-  ledger.commit_or_throw({.puts = {{kCensusKey, encode(census), lease}}});
+  ledger.commit_or_throw({.puts = {{kCensusKey, encode(census), keeper.lease}}});
 }
 
 }  // namespace harrow

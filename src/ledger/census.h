@@ -5,6 +5,7 @@
 #pragma once
 
 #include "ledger/membership.h"
+#include "wire/address.h"
 
 namespace harrow {
 
@@ -12,7 +13,8 @@ namespace harrow {
 // them from their like: id, address, process, disk and vote.
 std::vector<NodeStatus> read_census(Ledger& ledger);
 
-// For one node, whenever the live nodes have changed. The record goes with `lease`.
-void publish_census(Ledger& ledger, LeaseId lease);
+// For one node, whenever the live nodes have changed. The record goes with its lease.
+void publish_census(Ledger& ledger, const LiveNode& keeper);
+std::optional<Address> find_census_keeper(Ledger& ledger);
 
 }  // namespace harrow

@@ -26,7 +26,7 @@ class ManyNodes : public testing::Test {
 TEST_F(ManyNodes, TheCensusNamesOnlyTheAbsentAndTheDrainingAndIsNotUsedOnceANodeHasLeft) {
   evict(ledger_, nodes_[1]);
   mark_as_draining(ledger_, nodes_[2].profile.id);
-  publish_census(ledger_, nodes_[0].lease);
+  publish_census(ledger_, nodes_[0]);
   const auto named = [](const NodeStatus& node) { return !node.profile.id.value.empty(); };
   EXPECT_EQ(read_census(ledger_).size(), 300u);
   EXPECT_EQ(std::ranges::count_if(read_census(ledger_), named), 2);

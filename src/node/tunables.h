@@ -50,6 +50,16 @@ inline constexpr Bytes kQueuedUploadBytes = 64 * MiB;
 inline constexpr std::size_t kSeveralJobs = 2, kManyJobs = 6;
 inline constexpr double kShareAmongSeveral = 1.0 / 4, kShareAmongMany = 1.0 / 16;
 
+// Submissions and lists of nodes that a large cluster begins at once. A pass lapses, since a
+// submission that takes longer is being planned, and does not load the ledger meanwhile.
+inline constexpr std::size_t kPasses = 16;
+inline constexpr Seconds kPassLifetime{2};
+inline constexpr Seconds kPassTimeout{2};
+// How long a node goes on asking the same node for passes.
+inline constexpr Seconds kKeeperMemory{60};
+// While that node is silent, one attempt in this many passes. A client makes a few each second.
+inline constexpr std::uint64_t kOddsWithoutKeeper = 16;
+
 // Plans that one node keeps for others, and how long they wait for it before planning themselves.
 inline constexpr std::size_t kCachedPlans = 32;
 inline constexpr Bytes kMaxCachedPlanBytes = 64 * MiB;

@@ -3,8 +3,8 @@
 #pragma once
 
 #include <map>
-#include <random>
 
+#include "base/random.h"
 #include "ledger/etcd/etcd_process.h"
 #include "ledger/etcd/log_summary.h"
 #include "ledger/roster.h"
@@ -15,11 +15,6 @@ namespace harrow {
 // Random. A node holds one in memory: the last that froze it, or a fresh one once it, or its etcd,
 // has started since.
 using Ballot = Id<struct BallotTag, std::uint64_t>;
-
-inline std::uint64_t random_word() {
-  std::random_device random;
-  return std::uniform_int_distribution<std::uint64_t>()(random);
-}
 
 // A node's account of its etcd member, if any.
 struct Report {

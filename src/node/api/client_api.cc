@@ -62,6 +62,7 @@ ClientApi::ClientApi(const NodeConfig& config, const NodeParts& parts,
                      const LedgerService& ledger_service)
     : parts_(parts),
       ledger_service_(ledger_service),
+      turnstile_(parts),
       acceptance_(config, parts),
       waiters_(parts.ledger),
       planner_("planner", 1),
@@ -151,13 +152,14 @@ void ClientApi::submit(const HttpRequest& request, const HttpReply& reply) {
     --submissions_;
     throw busy();
   }
-  planner_.post([this, upload, reply] {
+  planner_.post([this, upload, reply, may_queue] {
     lower_thread_priority();
     const vitals::Duty duty;
-    HttpResponse response = answer([&] {
+    const auto accept = [&] {
       const JobId id = acceptance_.accept(upload, stop_.get_token());
       return job_response(id, read_job_status(parts_.ledger, id));
-    });
+    };
+    HttpResponse response = answer([&] { return may_queue ? accept() : turnstile_.pass(accept); });
     --submissions_;  // Before the reply, so that the same client's next job finds us free.
     reply(std::move(response));
   });
@@ -228,6 +230,10 @@ void ClientApi::list_jobs(const HttpRequest& request, const HttpReply& reply) {
 }
 
 void ClientApi::list_nodes(const HttpRequest& request, const HttpReply& reply) {
+  reply(turnstile_.pass([&] { return node_list(request); }));
+}
+
+HttpResponse ClientApi::node_list(const HttpRequest& request) const {
   auto jobs = read_jobs_by_node(parts_.ledger);
   if (!request.caller.administrator) {
     auto owners = read_unfinished_jobs(parts_.ledger);
@@ -240,7 +246,7 @@ void ClientApi::list_nodes(const HttpRequest& request, const HttpReply& reply) {
   for (const NodeStatus& node : read_all_nodes(parts_.ledger)) {
     list.add(to_text(node_json(node, rates_of(node.profile, hosts), jobs[node.profile.id])));
   }
-  reply(list.finish());
+  return list.finish();
 }
 
 void ClientApi::drain(const HttpRequest& request, const HttpReply& reply) {

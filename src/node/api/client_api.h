@@ -9,6 +9,7 @@
 #include "ledger/ledger_service.h"
 #include "node/accept/acceptance.h"
 #include "node/api/job_waiters.h"
+#include "node/api/turnstile.h"
 
 namespace harrow {
 
@@ -36,11 +37,13 @@ class ClientApi {
   void remove(const HttpRequest& request, const HttpReply& reply);
   void list_jobs(const HttpRequest& request, const HttpReply& reply);
   void list_nodes(const HttpRequest& request, const HttpReply& reply);
+  HttpResponse node_list(const HttpRequest& request) const;
   void drain(const HttpRequest& request, const HttpReply& reply);
   void health(const HttpRequest& request, const HttpReply& reply);
 
   const NodeParts& parts_;
   const LedgerService& ledger_service_;
+  Turnstile turnstile_;
   Acceptance acceptance_;
   std::atomic<unsigned> submissions_ = 0;  // Being planned, or waiting for that.
   std::stop_source stop_;

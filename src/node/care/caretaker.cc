@@ -38,7 +38,7 @@ void Caretaker::tend(std::stop_token stop) {
 void Caretaker::keep_census(const std::shared_ptr<const LiveNodes::Snapshot>& live) {
   const auto self = parts_.self();
   if (!self || live == counted_ || (!counted_ && live->size() < kNodesForACensus)) return;
-  publish_census(parts_.ledger, self->lease);
+  publish_census(parts_.ledger, *self);
   counted_ = live;
 }
 
