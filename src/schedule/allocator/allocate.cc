@@ -57,11 +57,12 @@ bool meet_needs(std::vector<Applicant>& jobs, IdleNodes& idle) {
 }
 
 // Returns whether a job is left with so much less than its share that others should make room.
-bool grow(std::vector<Applicant>& jobs, IdleNodes& idle) {
+bool grow(std::vector<Applicant>& jobs, IdleNodes& idle, std::size_t kept_idle) {
   bool unfair = false;
   for (Applicant& job : jobs) {
     if (!job.running() || job.held() >= job.target) continue;
-    lend(job, idle.take(job, job.target - job.held()));
+    const std::size_t free = idle.size() - std::min(idle.size(), kept_idle);
+    lend(job, idle.take(job, std::min(free, job.target - job.held())));
     unfair |= 2 * job.held() <= job.target;
   }
   return unfair;
@@ -122,7 +123,8 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& live, const
 
   // A job keeps more than its share until another lacks nodes, since regrouping costs time.
   IdleNodes idle(nodes, full, jobs, allocator);
-  const bool nodes_are_scarce = meet_needs(jobs, idle) || grow(jobs, idle);
+  const bool nodes_are_scarce =
+      meet_needs(jobs, idle) || grow(jobs, idle, capacity.kept_idle(jobs));
   for (Applicant& job : jobs) job.recall_down_to(nodes_are_scarce ? job.target : job.most());
   place_coordinators(jobs, nodes, allocator);
   note_stints(jobs, now);

@@ -57,6 +57,17 @@ class Allocate : public testing::Test {
   std::size_t named_ = 0;
 };
 
+TEST_F(Allocate, OnALargeClusterAFailedNodeIsReplacedWithoutWaitingForAnotherJobsCheckpoint) {
+  add_nodes(512);
+  submit("tight", "ann", 200, 200);
+  submit("greedy", "bob", 10, 512);
+  settle();
+  nodes_.erase(loan("tight").nodes.back().node.id);
+  decide();
+  EXPECT_EQ(held("tight"), 200);
+  EXPECT_THAT(loan("greedy").recalled, testing::IsEmpty());
+}
+
 TEST_F(Allocate, AJobAloneGetsAllThatItCanUse) {
   add_nodes(32);
   submit("a", "ann", 4, 20);

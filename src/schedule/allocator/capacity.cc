@@ -14,6 +14,10 @@ std::size_t busy_limit_of_host(const NodeProfile& one_of_its_nodes) {
   return std::max(kLeastBusyPerHost, static_cast<std::size_t>(filling_cores));
 }
 
+std::size_t spares_among(std::size_t nodes) {
+  return std::min(kFaultyNodes, nodes / kNodesPerSpare);
+}
+
 }  // namespace
 
 Capacity::Capacity(const Nodes& nodes, const FullDisks& full, const std::vector<Applicant>& jobs)
@@ -42,8 +46,13 @@ std::size_t Capacity::busy_limit_for(const Applicant& job) const {
 
 std::size_t Capacity::open_to(const Applicant& job) const {
   const std::size_t open = live() - (job.takes_full_nodes ? 0 : set_aside_);
-  const std::size_t spares = std::min(kFaultyNodes, open / kNodesPerSpare);
+  const std::size_t spares = spares_among(open);
   return job.interrupted() || job.need() + spares > open ? open : open - spares;
+}
+
+std::size_t Capacity::kept_idle(const std::vector<Applicant>& jobs) const {
+  const auto admitted = [](const Applicant& job) { return job.target > 0; };
+  return std::ranges::count_if(jobs, admitted) > 1 ? spares_among(live() - set_aside_) : 0;
 }
 
 std::size_t Capacity::with_memory_for(const Applicant& job) const {

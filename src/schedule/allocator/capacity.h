@@ -36,6 +36,11 @@ class Capacity {
     return needed_by_others + job.need() <= open_to(job);
   }
 
+  // So many are not lent for growing either, while several jobs are admitted. Taking one back needs
+  // a checkpoint, which at terabytes is longer than a job may take to resume. A job that is alone
+  // has its own to spare.
+  std::size_t kept_idle(const std::vector<Applicant>& jobs) const;
+
   std::size_t with_memory_for(const Applicant& job) const;
   std::size_t usable_by(const Applicant& job) const;
   bool needs_full_nodes(const Applicant& job) const;

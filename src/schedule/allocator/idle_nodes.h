@@ -14,6 +14,8 @@ class IdleNodes {
   IdleNodes(const Nodes& nodes, const FullDisks& full, const std::vector<Applicant>& jobs,
             const NodeId& allocator);
 
+  std::size_t size() const { return nodes_.size(); }
+
   // Removes up to `count` that the job can use.
   std::vector<Borrowed> take(const Applicant& job, std::size_t count);
   // Removes as many as serve the job together with its own; or all that it can use, if too few.

@@ -171,7 +171,8 @@ void share_out(std::vector<Applicant>& jobs, const Capacity& capacity) {
     return std::tuple(job->demand().remaining_work < kSmallWork, owners[job->entry->owner],
                       -std::int64_t{job->entry->priority}, -job->time_on(job->target));
   };
-  const std::size_t limit = std::min(capacity.busy_limit(), capacity.live() - capacity.set_aside());
+  const std::size_t limit = std::min(
+      capacity.busy_limit(), capacity.live() - capacity.set_aside() - capacity.kept_idle(jobs));
   for (; shared < limit && !growing.empty(); ++shared) {
     const auto next = std::ranges::min_element(growing, {}, claim);
     Applicant& job = **next;
