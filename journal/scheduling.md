@@ -39,6 +39,7 @@ more checkpoints. We admit jobs, least work first, until there are three computi
 go one way. The limit stays on that and on the reasoning, and `kThreadsPerCore` should be measured again
 on a quiet machine with the full night. One cost is already visible: least work first leaves the largest
 job for last. In the final run it waited 38 s and then ran for 49 s, to the end of the night.
+(It has [since been measured](night.md#how-many-threads-to-a-core), and is now two.)
 
 ## Finding who is at fault
 

@@ -10,10 +10,10 @@ namespace harrow::schedule {
 // --- The allocator
 
 // Where nodes share a host, this many compute threads to a core keep it busy while some wait for
-// each other. More only add checkpoints and work that a failure can strike.
-inline constexpr double kThreadsPerCore = 3;
+// each other. More finish no more jobs, and make each take longer: see journal/night.md.
+inline constexpr double kThreadsPerCore = 2;
 // But this many nodes of a host may always work, so that a small cluster is used in full.
-inline constexpr std::size_t kLeastBusyPerHost = 64;
+inline constexpr std::size_t kLeastBusyPerHost = 32;
 // A job with less work than this starts on idle nodes even if the processors are busy.
 inline constexpr Seconds kSmallWork{5};
 // A job goes before those with less work once it has waited this many times its own run,

@@ -259,6 +259,13 @@ TEST_F(Allocate, OnASharedHostLargeJobsWaitForProcessorsButSmallOnesDoNot) {
   EXPECT_EQ(held("small"), 1u);
 }
 
+TEST_F(Allocate, AJobAloneOnFewCoresGetsItsWholeGangButNoMoreGangs) {
+  add_nodes(200, 64 * MiB, "host", 2);
+  submit("a", "ann", 4, 100).demand.wanted = 1000;
+  settle();
+  EXPECT_EQ(held("a"), 100u);
+}
+
 TEST_F(Allocate, CoordinatorsAreSpreadAndKeptOffTheAllocatorsNode) {
   add_nodes(20);
   for (int i = 0; i < 10; ++i) submit(fmt::format("job{}", i), "ann", 2, 2);

@@ -134,6 +134,19 @@ class Admission {
   std::optional<Reservation> reservation_;
 };
 
+// While no job waits, one may have the whole gang that its plan found best on these processors.
+std::size_t nodes_worth_filling(const std::vector<Applicant>& jobs, const Capacity& capacity) {
+  std::size_t nodes = capacity.busy_limit();
+  for (const Applicant& job : jobs) {
+    if (job.target > 0) {
+      nodes = std::max<std::size_t>(nodes, job.entry->shape.gang_size);
+    } else if (!job.stranded()) {
+      return capacity.busy_limit();
+    }
+  }
+  return nodes;
+}
+
 }  // namespace
 
 void sort_by_precedence(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime now) {
@@ -171,8 +184,9 @@ void share_out(std::vector<Applicant>& jobs, const Capacity& capacity) {
     return std::tuple(job->demand().remaining_work < kSmallWork, owners[job->entry->owner],
                       -std::int64_t{job->entry->priority}, -job->time_on(job->target));
   };
-  const std::size_t limit = std::min(
-      capacity.busy_limit(), capacity.live() - capacity.set_aside() - capacity.kept_idle(jobs));
+  const std::size_t limit =
+      std::min(nodes_worth_filling(jobs, capacity),
+               capacity.live() - capacity.set_aside() - capacity.kept_idle(jobs));
   for (; shared < limit && !growing.empty(); ++shared) {
     const auto next = std::ranges::min_element(growing, {}, claim);
     Applicant& job = **next;
