@@ -11,7 +11,7 @@ from .embedded import Plan, contract, plan
 from .equation import einsum
 from .errors import HarrowError, Inexact, JobFailed, NotFound, Refused, Unauthorized, Unavailable
 from .job import Job
-from .records import GangStatus, JobPlan, JobStatus, Node
+from .records import GangStatus, IssuedToken, JobPlan, JobStatus, Node, Quota, Token
 from .result import Result, Stats
 
 __all__ = [
@@ -19,6 +19,7 @@ __all__ = [
     "GangStatus",
     "HarrowError",
     "Inexact",
+    "IssuedToken",
     "Job",
     "JobFailed",
     "JobPlan",
@@ -27,9 +28,11 @@ __all__ = [
     "Node",
     "NotFound",
     "Plan",
+    "Quota",
     "Refused",
     "Result",
     "Stats",
+    "Token",
     "Unauthorized",
     "Unavailable",
     "connect",

@@ -10,6 +10,7 @@ import warnings
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import IO, Any
+from urllib.parse import quote
 
 import httpx
 
@@ -18,7 +19,7 @@ from .errors import Refused
 from .job import Job
 from .network import Labels, as_network
 from .options import engine_options
-from .records import JobStatus, Node, State, from_json
+from .records import IssuedToken, JobStatus, Node, Quota, State, Token, from_json
 
 DEFAULT_PORT = 7411
 # Long enough for a cluster to get over the loss of two voters several times.
@@ -76,7 +77,8 @@ class Client:
                 sliced indices.
             idempotency_key: Submissions with the same key make one job.
             **options: Any of these; docs/http-api.md has the details.
-                name, owner, priority: Only an administrator may name another owner.
+                name, owner, priority: Only an administrator may name another owner, or raise
+                    a priority above 0.
                 tolerance: The relative error beyond which `result` raises Inexact (1e-10).
                 verify: Run twice with different rounding, to measure the error.
                 min_slices, max_width, sliced_indices: Slice at least this much.
@@ -118,6 +120,33 @@ class Client:
             self._connection.learn({node.address: node.alive for node in nodes})
             self._nodes_listed_at = time.monotonic()
         return nodes
+
+    def issue_token(self, user: str, note: str = "") -> IssuedToken:
+        """For administrators: makes a token with which `user` sees only their own jobs."""
+        reply = self._connection.call("POST", "/v1/tokens", user=user, note=note)
+        return from_json(IssuedToken, reply)
+
+    def revoke_token(self, id: str) -> Token:
+        """For administrators: within 3 s no node takes the token. Its user's jobs go on."""
+        return from_json(Token, self._connection.call("DELETE", f"/v1/tokens/{quote(id, '')}"))
+
+    def tokens(self, user: str = "") -> list[Token]:
+        """For administrators: everyone's tokens or one user's, revoked or not, oldest first."""
+        listed = self._connection.call("GET", "/v1/tokens", user=user)["tokens"]
+        return sorted((from_json(Token, token) for token in listed), key=lambda t: t.issued_at)
+
+    def quota(self, user: str) -> Quota:
+        """Your own quota, or for administrators anyone's."""
+        return from_json(Quota, self._connection.call("GET", f"/v1/quotas/{quote(user, '')}"))
+
+    def set_quota(
+        self, user: str, *, upload_bytes: int | None = None, jobs: int | None = None
+    ) -> Quota:
+        """For administrators: changes the limits that are given. Accepted jobs go on."""
+        limits = {"upload_bytes": upload_bytes, "jobs": jobs}
+        limits = {name: limit for name, limit in limits.items() if limit is not None}
+        reply = self._connection.call("PUT", f"/v1/quotas/{quote(user, '')}", **limits)
+        return from_json(Quota, reply)
 
     def _upload(self, options: dict[str, Any], npz: IO[bytes], key: str) -> Job:
         first_line = json.dumps(options).encode() + b"\n"

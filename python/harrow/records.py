@@ -1,6 +1,6 @@
 """What a cluster reports about its jobs and nodes. docs/http-api.md describes each field."""
 
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, field, fields
 from typing import Any, Literal, TypeVar
 
 State = Literal["queued", "running", "paused", "done", "failed", "cancelled"]
@@ -84,3 +84,31 @@ class Node:
     threads: int
     rates: dict[str, float]  # As measured on its host, or pinned. Empty until then.
     jobs: list[str]  # The ids of those that it is computing for.
+
+
+@dataclass(frozen=True)
+class Token:
+    """What the cluster remembers of a user's token."""
+
+    id: str  # Names it in public, and opens nothing.
+    user: str
+    note: str
+    issued_at: float
+    revoked_at: float | None
+
+
+@dataclass(frozen=True)
+class IssuedToken(Token):
+    """A new token. The cluster keeps only its digest, and cannot show it again."""
+
+    token: str = field(repr=False)
+
+
+@dataclass(frozen=True)
+class Quota:
+    """What a user may submit."""
+
+    user: str
+    upload_bytes: int  # Of one submission: as sent, and as complex doubles.
+    jobs: int  # That have not ended.
+    unfinished_jobs: int

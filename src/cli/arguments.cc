@@ -8,6 +8,7 @@
 #include "cli/embedded_commands.h"
 #include "cli/local_cluster.h"
 #include "cli/node_command.h"
+#include "cli/user_commands.h"
 #include "node/machine.h"
 
 namespace harrow {
@@ -229,13 +230,44 @@ void add_drain(CLI::App& app, ExitCode& exit_code) {
   add_format(flags, drain.format);
 }
 
+void add_token(CLI::App& app, ExitCode& exit_code) {
+  CLI::App& token = *app.add_subcommand("token", "Issue, revoke and list users' tokens");
+  token.require_subcommand(1);
+  const auto add = [&](const char* name, const char* summary, auto method) {
+    const auto added = add_command<TokenCommand>(token, name, summary, exit_code, method);
+    add_access(added.first, added.second.access);
+    add_format(added.first, added.second.format);
+    return added;
+  };
+  auto [issue_flags, issue] = add("issue", "Make a token, shown only now", &TokenCommand::issue);
+  issue_flags.add_option("user", issue.user, "Whose it is")->required();
+  issue_flags.add_option("--note", issue.note, "What it is for");
+  issue_flags.add_option("--out", issue.file, "Save it in this new file, instead of printing it");
+  auto [revoke_flags, revoke] =
+      add("revoke", "End tokens; their jobs go on", &TokenCommand::revoke);
+  revoke_flags.add_option("ids", revoke.ids, "Their ids, as listed");
+  revoke_flags.add_option("--user", revoke.user, "All of this user's");
+  auto [list_flags, list] = add("list", "List tokens by their ids", &TokenCommand::list);
+  list_flags.add_option("--user", list.user, "Only this user's");
+}
+
+void add_quota(CLI::App& app, ExitCode& exit_code) {
+  auto [flags, quota] = add_command<QuotaCommand>(app, "quota", "Show or set a quota", exit_code);
+  flags.add_option("user", quota.user, "Whose")->required();
+  add_size(flags, "--upload", quota.upload_bytes, "The largest submission");
+  flags.add_option("--jobs", quota.jobs, "The most unfinished jobs")->check(CLI::NonNegativeNumber);
+  add_access(flags, quota.access);
+  add_format(flags, quota.format);
+}
+
 void add_submit(CLI::App& app, ExitCode& exit_code) {
   auto [flags, submit] = add_command<SubmitCommand>(app, "submit", "Submit a job", exit_code);
   add_network(flags, submit.network, "An .npz file");
   add_access(flags, submit.access);
   flags.add_option("--name", submit.submission.name, "A name for the job");
   flags.add_option("--owner", submit.submission.owner, "Its owner; for administrators");
-  flags.add_option("--priority", submit.submission.priority, "Higher runs sooner");
+  flags.add_option("--priority", submit.submission.priority,
+                   "Higher runs sooner; above 0 for administrators");
   flags.add_option("--key", submit.key, "Submissions with the same key make one job");
   add_accuracy(flags, submit.submission);
   add_plan_request(flags, submit.submission.plan);
@@ -281,8 +313,9 @@ ExitCode run_command_line(int count, char** words) {
   app.set_version_flag("--version", HARROW_VERSION);
   app.require_subcommand(1);
   ExitCode exit_code = ExitCode::kSuccess;
-  for (const auto add : {add_run, add_plan, add_limit, add_up, add_down, add_node, add_drain,
-                         add_recover, add_submit, add_job_commands, add_lists}) {
+  for (const auto add :
+       {add_run, add_plan, add_limit, add_up, add_down, add_node, add_drain, add_recover,
+        add_submit, add_job_commands, add_lists, add_token, add_quota}) {
     add(app, exit_code);
   }
   try {

@@ -8,28 +8,17 @@
 #include "base/random.h"
 #include "cli/cluster_client.h"
 #include "cli/result_output.h"
+#include "cli/table.h"
 #include "cli/tunables.h"
 
 namespace harrow {
 namespace {
 
 using nlohmann::json;
-using Row = std::vector<std::string>;
 
 std::string text(const json& object, const char* key) {
   const json& value = object.at(key);
   return value.is_string() ? value.get<std::string>() : value.dump();
-}
-
-void print_table(const std::vector<Row>& rows) {
-  std::vector<std::size_t> widths(rows.front().size());
-  for (const Row& row : rows) {
-    for (std::size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
-  }
-  for (const Row& row : rows) {
-    for (std::size_t i = 0; i + 1 < row.size(); ++i) fmt::print("{:{}}  ", row[i], widths[i]);
-    fmt::print("{}\n", row.back());
-  }
 }
 
 std::string fraction(const json& job, const char* done, const char* total) {

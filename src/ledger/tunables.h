@@ -131,4 +131,9 @@ inline constexpr Seconds kDefragmentationGap{1};
 // etcd's own log is emptied at this size.
 inline constexpr Bytes kEtcdLogLimit = 16 * MiB;
 
+// A user's quota until an administrator sets one: five nights of jobs, a fifth of the default
+// queue; and far more data than any standard workload has, but less than a node's disk.
+inline constexpr std::uint64_t kDefaultJobQuota = 200;
+inline constexpr Bytes kDefaultUploadQuota = 16 * GiB;
+
 }  // namespace harrow

@@ -115,6 +115,10 @@ void check_total_size(const Network& network, const NetworkLimits& limits) {
   for (const Indices& axes : network.inputs) {
     bytes += count_elements(network, axes) * sizeof(Complex);
   }
+  if (limits.quota_bytes && bytes > static_cast<double>(*limits.quota_bytes)) {
+    throw Refused("the tensors take {:.0f} bytes as complex doubles, but your quota is {} ({})",
+                  bytes, *limits.quota_bytes, format_bytes(*limits.quota_bytes));
+  }
   if (bytes > static_cast<double>(limits.value_bytes)) {
     throw Refused("the network's tensors take {}, and there is room for {}", format_bytes(bytes),
                   format_bytes(limits.value_bytes));

@@ -4,6 +4,8 @@
 // it and rewrites the values as a leaf file: plain complex doubles that can be read by offset.
 #pragma once
 
+#include <optional>
+
 #include "base/file.h"
 #include "network/leaf_file.h"
 #include "network/network.h"
@@ -15,6 +17,7 @@ struct NetworkLimits {
   Bytes memory = 16 * GiB;             // More throws TooLarge.
   Bytes value_bytes = Bytes{1} << 50;  // Of the leaf file.
   Bytes free_bytes = Bytes{1} << 50;   // Likewise, but only for now: more throws Unavailable.
+  std::optional<Bytes> quota_bytes;    // Likewise, for this user.
 };
 
 // The structure in an .npz file, or in a file that holds the JSON alone. Throws Refused.

@@ -25,11 +25,10 @@ std::vector<std::string> texts_of(const std::vector<Address>& addresses) {
   return texts;
 }
 
-HttpServerOptions server_options(const NodeConfig& config) {
-  return {
-      .address = config.listen,
-      .cluster_secret = config.secret,
-      .authenticate = [&config](std::string_view token) { return authenticate(config, token); }};
+HttpServerOptions server_options(const NodeConfig& config, Callers& callers) {
+  return {.address = config.listen,
+          .cluster_secret = config.secret,
+          .authenticate = std::bind_front(&Callers::identify, &callers)};
 }
 
 // Traffic leaves from the node's own address, so that a firewall can tell a host's nodes apart.
@@ -88,10 +87,14 @@ void do_chores(const NodeParts& parts, const NodeId& self, std::stop_token stop)
 struct Node::Parts {
   const NodeConfig config;
   const Peer self{config.id, config.host, config.address};
-  HttpServer server{server_options(config)};
+  HttpServer server{server_options(config, callers)};  // It asks them only once started.
   HttpClient client{client_options(config)};
   HangWatch hang_watch;
   LedgerService ledger_service{ledger_config(config, hang_watch), server};
+  Callers callers{ledger_service.ledger(),
+                  {.admin_token = config.admin_token,
+                   .cluster_secret = config.secret,
+                   .ledger_trouble = [this] { return ledger_service.trouble(); }}};
   GangPort gang_port{server};
   GangMemory gang_memory;
   Disk disk{config.data / "store", config.disk_budget};
@@ -112,7 +115,7 @@ struct Node::Parts {
                          .bound_cores = config.bound_cores};
   Scheduler scheduler{shared};
   survey::Probes probes{config, shared};
-  ClientApi api{config, shared, ledger_service};
+  ClientApi api{config, shared, ledger_service, callers};
   std::jthread chores{[this](std::stop_token stop) { do_chores(shared, config.id, stop); }};
 };
 

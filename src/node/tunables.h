@@ -22,6 +22,16 @@ inline constexpr std::size_t kMinSecretLength = 16;
 
 // Of names, owners and idempotency keys, which lie in the ledger.
 inline constexpr std::size_t kMaxNameLength = 200;
+inline constexpr std::size_t kMaxUserNameLength = 64;
+
+// How long a node relies on a token and its upload quota after reading them. The documents promise
+// that a revoked token has stopped working everywhere after this time.
+inline constexpr Seconds kTokenTrust{3};
+// On routes that tolerate it, while the ledger cannot be read: long enough to watch it being
+// mended.
+inline constexpr Seconds kTokenTrustInOutage{900};
+// Tokens that a node remembers, at about 300 bytes each.
+inline constexpr std::size_t kKnownTokens = 512;
 
 // A node plans one job at a time, so nobody may hold it for ever.
 inline constexpr Seconds kMaxPlanningTime{3600};

@@ -119,6 +119,15 @@ const Address& HttpServer::address() const {
   return listener_->core.options.address;
 }
 
+std::vector<std::string> HttpServer::client_routes() const {
+  std::vector<std::string> routes;
+  for (const wire::Endpoint& endpoint : listener_->core.router.endpoints()) {
+    const Route& route = endpoint.route;
+    if (route.access != Access::kCluster) routes.push_back(route.method + " " + route.path);
+  }
+  return routes;
+}
+
 const std::string& HttpServer::cluster_secret() const {
   return listener_->core.options.cluster_secret;
 }

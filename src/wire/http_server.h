@@ -19,6 +19,8 @@ namespace harrow {
 struct Caller {
   std::string owner;
   bool administrator = false;
+  std::string token_id;               // Its public name. An administrator's has none.
+  std::optional<Bytes> upload_quota;  // A longer body is refused as soon as that is known.
 };
 
 struct HttpRequest {
@@ -81,13 +83,15 @@ struct Route {
   // Streams the body to the file that this creates. Called after authentication and before the
   // body is read; may throw to turn it away.
   std::function<File(const HttpRequest&)> open_upload;
+  // For `authenticate`: a token that was valid lately will do while it cannot be checked.
+  bool tolerates_outage = false;
 };
 
 struct HttpServerOptions {
   Address address;  // Port 0 takes a free one.
   std::string cluster_secret;
   // Runs in the slow lane, so it may read the ledger, and throw Unavailable.
-  std::function<std::optional<Caller>(std::string_view token)> authenticate;
+  std::function<std::optional<Caller>(std::string_view token, const Route&)> authenticate;
 };
 
 class HttpServer {
@@ -105,6 +109,9 @@ class HttpServer {
 
   const Address& address() const;
   const std::string& cluster_secret() const;
+
+  // "GET /v1/jobs", for each that does not need the cluster's secret.
+  std::vector<std::string> client_routes() const;
 
   // All before start().
   void route(Route route, Handler handler);

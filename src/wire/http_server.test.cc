@@ -29,7 +29,7 @@ int double_or_fail(const Double& request) {
   return 2 * request.value;
 }
 
-std::optional<Caller> know_ada(std::string_view token) {
+std::optional<Caller> know_ada(std::string_view token, const Route&) {
   return token == "ada's" ? std::optional(Caller{"ada"}) : std::nullopt;
 }
 

@@ -20,6 +20,11 @@ QueueEntry queue_entry_of(const JobRecord& record) {
 }  // namespace
 
 JobId create_job(Ledger& ledger, const NewJob& job, Transaction with) {
+  if (const auto created = try_to_create_job(ledger, job, std::move(with))) return *created;
+  throw not_accepted(job.record.id);
+}
+
+std::optional<JobId> try_to_create_job(Ledger& ledger, const NewJob& job, Transaction with) {
   const JobId& id = job.record.id;
   Transaction transaction = std::move(with);
   transaction.conditions.push_back(absent(job_keys::record(id)));
@@ -41,7 +46,11 @@ JobId create_job(Ledger& ledger, const NewJob& job, Transaction with) {
   const auto outcome = ledger.commit_or_throw(transaction);
   if (outcome.reads.front()) return id;
   if (outcome.reads.back()) return JobId{outcome.reads.back()->value};
-  throw Unavailable("job {} was not accepted: this node lost its place in the cluster", id);
+  return std::nullopt;
+}
+
+Unavailable not_accepted(const JobId& job) {
+  return Unavailable("job {} was not accepted: this node lost its place in the cluster", job);
 }
 
 std::optional<JobId> find_job_by_key(Ledger& ledger, const std::string& owner,

@@ -2,6 +2,7 @@
 // the ledger does not say what became of it.
 #pragma once
 
+#include "base/error.h"
 #include "ledger/jobs/records.h"
 #include "ledger/ledger.h"
 
@@ -17,6 +18,9 @@ struct NewJob {
 // Returns the job's id, or that of the job that the key already made. `with` is the caller's part
 // of the transaction; if only its conditions fail, this throws Unavailable.
 JobId create_job(Ledger& ledger, const NewJob& job, Transaction with = {});
+// The same, but it then returns nothing.
+std::optional<JobId> try_to_create_job(Ledger& ledger, const NewJob& job, Transaction with);
+Unavailable not_accepted(const JobId& job);
 
 std::optional<JobId> find_job_by_key(Ledger& ledger, const std::string& owner,
                                      const std::string& idempotency_key);

@@ -7,6 +7,7 @@
 #include "base/vitals/duty.h"
 #include "ledger/census.h"
 #include "ledger/jobs/keys.h"
+#include "ledger/users/quotas.h"
 #include "network/leaf_file.h"
 #include "network/network_file.h"
 #include "node/accept/cluster_rates.h"
@@ -50,6 +51,13 @@ Submission read_submission(const Upload& upload, const std::string& options) {
   if (submission.owner.empty()) submission.owner = upload.caller.owner;
   if (submission.owner != upload.caller.owner && !upload.caller.administrator) {
     throw HttpError(403, "only an administrator may submit for '{}'", submission.owner);
+  }
+  // Priorities also break ties between owners.
+  if (submission.priority > 0 && !upload.caller.administrator) {
+    throw HttpError(403,
+                    "only an administrator may raise a priority above 0, here to {}; give your "
+                    "less urgent jobs a negative one",
+                    submission.priority);
   }
   return submission;
 }
@@ -103,10 +111,18 @@ Plan plan_in_full(const Network& network, const ClusterProfile& profile, const P
   throw HttpError(429, "this node had to stop planning; try another node");
 }
 
+// Each owner has plans of their own: a quick acceptance would tell that another has this network.
 // A pooled plan is of no use to a cluster that only has the same even nodes.
-Digest key_for(const Network& network, const ClusterView& cluster, const PlanOptions& options) {
-  const Digest even = plan_key(network, cluster.even, options);
-  return cluster.pooled ? digest(bytes_of(even.hex() + encode(cluster.caps))) : even;
+Digest key_for(const std::string& owner, const Network& network, const ClusterView& cluster,
+               const PlanOptions& options) {
+  const std::string even = plan_key(network, cluster.even, options).hex() + encode(owner);
+  return digest(bytes_of(cluster.pooled ? even + encode(cluster.caps) : even));
+}
+
+JobId create_for(const Caller& caller, Ledger& ledger, const NewJob& job, const Transaction& with) {
+  if (caller.administrator) return create_job(ledger, job, with);
+  if (const auto created = create_users_job(ledger, job, {caller.token_id}, with)) return *created;
+  throw HttpError(401, "the token has been revoked");
 }
 
 // Keeps a job's blobs from being collected until the job is in the ledger, or never will be.
@@ -164,9 +180,15 @@ JobId Acceptance::accept(const Upload& upload, const Submission& submission, std
     const auto earlier = find_job_by_key(parts_.ledger, submission.owner, upload.idempotency_key);
     if (earlier) return *earlier;
   }
+  if (!upload.caller.administrator) {  // To spare the planning. The commit is what decides.
+    const auto earlier =
+        require_room_for_job(parts_.ledger, submission.owner, upload.idempotency_key);
+    if (earlier) return *earlier;
+  }
   require_room_in_queue(parts_.ledger, config_.queue_limit);
   const TemporaryFolder folder(parts_.disk.scratch_path().parent_path());
-  return store_and_commit(prepare(upload, submission, folder.path(), stop), folder.path(), stop);
+  return store_and_commit(prepare(upload, submission, folder.path(), stop), upload.caller,
+                          folder.path(), stop);
 }
 
 // Leaves the leaf file and the plan in `folder`.
@@ -174,7 +196,7 @@ NewJob Acceptance::prepare(const Upload& upload, const Submission& submission, c
                            std::stop_token stop) {
   const Census census = take_census();
   PlanningMemory memory(config_.memory_cap, parts_.gang_memory, stop);
-  const Network network = unpack(upload.body->path(), folder / kLeafFile, census, memory);
+  const Network network = unpack(upload, folder / kLeafFile, census, memory);
 
   const auto began = Clock::now();
   Plan plan = plan_job(network, submission, census, memory);
@@ -206,13 +228,14 @@ NewJob Acceptance::prepare(const Upload& upload, const Submission& submission, c
 }
 
 // Also makes sure of the memory to plan the network in.
-Network Acceptance::unpack(const Path& npz, const Path& leaf_file, const Census& census,
+Network Acceptance::unpack(const Upload& upload, const Path& leaf_file, const Census& census,
                            PlanningMemory& memory) const {
   const auto unpack_in_memory = [&] {
-    return unpack_network(npz, leaf_file,
+    return unpack_network(upload.body->path(), leaf_file,
                           {.memory = memory.size(),
                            .value_bytes = census.largest_disk,
-                           .free_bytes = parts_.disk.available()});
+                           .free_bytes = parts_.disk.available(),
+                           .quota_bytes = upload.caller.upload_quota});
   };
   Network network;
   try {
@@ -263,7 +286,7 @@ Plan Acceptance::plan_job(const Network& network, const Submission& submission,
   PlanOptions options = plan_options(submission.plan, network);
   const Rivals rivals(parts_.ledger, parts_.self());
   options.share = expected_share(rivals.count());
-  const Digest key = key_for(network, census.live, options);
+  const Digest key = key_for(submission.owner, network, census.live, options);
   if (submission.reuse_plan) {
     if (std::optional<Plan> plan = plans_.find(key)) return std::move(*plan);
   }
@@ -286,7 +309,8 @@ Plan Acceptance::plan_job(const Network& network, const Submission& submission,
   }
 }
 
-JobId Acceptance::store_and_commit(NewJob job, const Path& folder, std::stop_token stop) const {
+JobId Acceptance::store_and_commit(NewJob job, const Caller& caller, const Path& folder,
+                                   std::stop_token stop) const {
   const JobId id = job.record.id;
   const std::vector<Peer> live = sample_peers(parts_.ledger);
 
@@ -298,7 +322,7 @@ JobId Acceptance::store_and_commit(NewJob job, const Path& folder, std::stop_tok
   job.leaves = record_of(parts_.blobs.put(id, folder / kLeafFile, live, stop, check_leaves));
   job.plan = record_of(parts_.blobs.put(id, folder / kPlanFile, live, stop, check_plan));
   job.record.accepted_at = wall_now();
-  const JobId accepted = create_job(parts_.ledger, job, {.conditions = {mark.stands()}});
+  const JobId accepted = create_for(caller, parts_.ledger, job, {.conditions = {mark.stands()}});
   if (accepted == id) {
     spdlog::info("job {}: accepted from {}, planned in {:.2f} s: {} slices, gangs of {} to {}", id,
                  job.record.owner, job.record.planning_time.count(), job.record.shape.slices,

@@ -42,11 +42,12 @@ class Acceptance {
   JobId accept(const Upload& upload, const Submission& submission, std::stop_token stop);
   NewJob prepare(const Upload& upload, const Submission& submission, const Path& folder,
                  std::stop_token stop);
-  Network unpack(const Path& npz, const Path& leaf_file, const Census& census,
+  Network unpack(const Upload& upload, const Path& leaf_file, const Census& census,
                  PlanningMemory& memory) const;
   Plan plan_job(const Network& network, const Submission& submission, const Census& census,
                 const PlanningMemory& memory);
-  JobId store_and_commit(NewJob job, const Path& folder, std::stop_token stop) const;
+  JobId store_and_commit(NewJob job, const Caller& caller, const Path& folder,
+                         std::stop_token stop) const;
 
   const NodeConfig& config_;
   const NodeParts& parts_;

@@ -9,6 +9,7 @@
 #include "node/api/drain_api.h"
 #include "node/api/json_forms.h"
 #include "node/api/json_list.h"
+#include "node/api/users_api.h"
 #include "node/machine.h"
 #include "node/tunables.h"
 #include "schedule/peers.h"
@@ -16,16 +17,10 @@
 namespace harrow {
 namespace {
 
-constexpr char kAdministrator[] = "admin";
-
 // Empty if absent. Serves headers and parameters alike.
 std::string value_of(const HttpHeaders& fields, std::string_view name) {
   const auto found = fields.find(name);
   return found == fields.end() ? "" : found->second;
-}
-
-bool may_see(const Caller& caller, const JobRecord& job) {
-  return caller.administrator || caller.owner == job.owner;
 }
 
 HttpError no_such_job(const JobId& job) {
@@ -53,15 +48,11 @@ Seconds requested_wait(const HttpRequest& request) {
 
 }  // namespace
 
-std::optional<Caller> authenticate(const NodeConfig& config, std::string_view token) {
-  if (!secrets_match(token, config.admin_token)) return std::nullopt;
-  return Caller{.owner = kAdministrator, .administrator = true};
-}
-
 ClientApi::ClientApi(const NodeConfig& config, const NodeParts& parts,
-                     const LedgerService& ledger_service)
+                     const LedgerService& ledger_service, Callers& callers)
     : parts_(parts),
       ledger_service_(ledger_service),
+      callers_(callers),
       turnstile_(parts),
       acceptance_(config, parts),
       waiters_(parts.ledger),
@@ -93,6 +84,12 @@ ClientApi::ClientApi(const NodeConfig& config, const NodeParts& parts,
   for (const char* method : {"GET", "POST", "DELETE"}) {
     add({method, "/v1/nodes/{id}/drain"}, &ClientApi::drain);
   }
+  add({"POST", "/v1/tokens"}, &ClientApi::at_once<answer_issue_token>);
+  add({"GET", "/v1/tokens"}, &ClientApi::at_once<answer_list_tokens>);
+  add({"DELETE", "/v1/tokens/{id}"}, &ClientApi::at_once<answer_revoke_token>);
+  add({"GET", "/v1/quotas/{user}"}, &ClientApi::at_once<answer_quota_request>);
+  add({"PUT", "/v1/quotas/{user}"}, &ClientApi::at_once<answer_quota_request>);
+  add({"GET", "/v1"}, &ClientApi::list_routes);
   add({"GET", "/v1/health"}, &ClientApi::health);
 }
 
@@ -127,7 +124,7 @@ void ClientApi::require_ledger() const {
 JobStatus ClientApi::visible_job(const HttpRequest& request) const {
   const JobId id{request.parameter("id")};
   std::optional<JobStatus> job = read_job_status(parts_.ledger, id);
-  if (!job || !may_see(request.caller, job->record)) throw no_such_job(id);
+  if (!job || !may_see(request.caller, job->record.owner)) throw no_such_job(id);
   return std::move(*job);
 }
 
@@ -170,8 +167,12 @@ void ClientApi::get_job(const HttpRequest& request, const HttpReply& reply) {
   const JobStatus job = visible_job(request);
   const JobId id = job.record.id;
   if (job.ended_at || wait == Seconds::zero()) return reply(job_response(id, job));
-  waiters_.wait(id, wait, [this, id, reply](const JobWaiters::Reading& read) {
-    reply(answer([&] { return job_response(id, read()); }));
+  waiters_.wait(id, wait, [this, id, reply, caller = request.caller](const auto& read) {
+    reply(answer([&] {
+      const std::optional<JobStatus> now = read();
+      callers_.confirm(caller);
+      return job_response(id, now);
+    }));
   });
 }
 
@@ -220,7 +221,8 @@ void ClientApi::list_jobs(const HttpRequest& request, const HttpReply& reply) {
     return wanted.empty() || wanted == value;
   };
   const auto wanted = [&](const JobRecord& job) {
-    return may_see(request.caller, job) && passes("owner", job.owner) && passes("name", job.name);
+    return may_see(request.caller, job.owner) && passes("owner", job.owner) &&
+           passes("name", job.name);
   };
   JsonList list("jobs", parts_.disk);
   harrow::list_jobs(parts_.ledger, wanted, [&](const JobStatus& job) {
@@ -251,6 +253,14 @@ HttpResponse ClientApi::node_list(const HttpRequest& request) const {
 
 void ClientApi::drain(const HttpRequest& request, const HttpReply& reply) {
   reply(answer_drain_request(parts_.ledger, request));
+}
+
+void ClientApi::list_routes(const HttpRequest& request, const HttpReply& reply) {
+  const Caller& caller = request.caller;
+  reply({.body = to_text({{"user", caller.owner},
+                          {"administrator", caller.administrator},
+                          {"routes", parts_.server.client_routes()}}) +
+                 "\n"});
 }
 
 void ClientApi::health(const HttpRequest&, const HttpReply& reply) {

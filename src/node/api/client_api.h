@@ -1,4 +1,4 @@
-// What clients may ask of any node (docs/http-api.md).
+// What clients may ask of any node (docs/openapi.yaml).
 //
 // The node keeps nothing about jobs: each answer comes from a linearizable read of the ledger, or
 // is a 503 that says why there can be none. So a node with an old disk has nothing stale to say.
@@ -8,18 +8,17 @@
 
 #include "ledger/ledger_service.h"
 #include "node/accept/acceptance.h"
+#include "node/api/callers.h"
 #include "node/api/job_waiters.h"
 #include "node/api/turnstile.h"
 
 namespace harrow {
 
-// Whose token this is, if anyone's.
-std::optional<Caller> authenticate(const NodeConfig& config, std::string_view token);
-
 class ClientApi {
  public:
   // Adds its routes, so before server.start(). Stop the server before destroying this.
-  ClientApi(const NodeConfig& config, const NodeParts& parts, const LedgerService& ledger_service);
+  ClientApi(const NodeConfig& config, const NodeParts& parts, const LedgerService& ledger_service,
+            Callers& callers);
   ~ClientApi();
 
  private:
@@ -39,10 +38,16 @@ class ClientApi {
   void list_nodes(const HttpRequest& request, const HttpReply& reply);
   HttpResponse node_list(const HttpRequest& request) const;
   void drain(const HttpRequest& request, const HttpReply& reply);
+  template <HttpResponse (*kAnswer)(const NodeParts&, const HttpRequest&)>
+  void at_once(const HttpRequest& request, const HttpReply& reply) {
+    reply(kAnswer(parts_, request));
+  }
+  void list_routes(const HttpRequest& request, const HttpReply& reply);
   void health(const HttpRequest& request, const HttpReply& reply);
 
   const NodeParts& parts_;
   const LedgerService& ledger_service_;
+  Callers& callers_;
   Turnstile turnstile_;
   Acceptance acceptance_;
   std::atomic<unsigned> submissions_ = 0;  // Being planned, or waiting for that.

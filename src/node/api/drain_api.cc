@@ -2,13 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/api/callers.h"
 #include "node/api/json_forms.h"
 #include "node/care/drain.h"
 
 namespace harrow {
 
 HttpResponse answer_drain_request(Ledger& ledger, const HttpRequest& request) {
-  if (!request.caller.administrator) throw HttpError(403, "only an administrator may drain nodes");
+  require_administrator(request.caller, "drain nodes");
   const NodeId node{request.parameter("id")};
   if (!find_known_node(ledger, node)) throw HttpError(404, "there is no node {:.64}", node.value);
   if (request.method == "POST") {

@@ -68,7 +68,7 @@ Intake::Intake(ServerCore& core, HttpRequest head)
 }
 
 void Intake::authenticate() {
-  const std::optional<Caller> caller = core_.options.authenticate(token());
+  const std::optional<Caller> caller = core_.options.authenticate(token(), route());
   if (!caller) throw HttpError(401, "the token is not valid here");
   request_.caller = *caller;
   authenticated_ = true;
@@ -129,6 +129,11 @@ void Intake::charge(Bytes amount) {
 }
 
 void Intake::check_body_size(Bytes size) const {
+  const Caller& caller = request_.caller;
+  if (caller.upload_quota && size > *caller.upload_quota) {
+    throw HttpError(413, "the upload has {} bytes or more, but {}'s quota is {} ({})", size,
+                    caller.owner, *caller.upload_quota, format_bytes(*caller.upload_quota));
+  }
   // Else a stranger could hold the budget by promising a body to a public page.
   const Bytes limit = route().method == "GET" ? 0 : route().body_limit;
   if (size <= limit) return;

@@ -19,6 +19,8 @@ class Router {
   // The first that matches. Adds its {names} to the request's parameters. Throws HttpError.
   const Endpoint& find(HttpRequest& request) const;
 
+  const auto& endpoints() const { return endpoints_; }
+
  private:
   std::vector<Endpoint> endpoints_;
 };

@@ -1,0 +1,86 @@
+#include "ledger/users/quotas.h"
+
+#include <algorithm>
+
+#include "ledger/jobs/keys.h"
+#include "ledger/jobs/status.h"
+
+namespace harrow {
+namespace {
+
+// Written with each of the user's jobs. While it is unchanged, their number can only have fallen.
+std::string fence_key(const std::string& user) {
+  return "users/fence/" + user;
+}
+
+Revision revision_of(const std::optional<Entry>& entry) {
+  return entry ? entry->modified : 0;
+}
+
+}  // namespace
+
+std::string quota_key(const std::string& user) {
+  return "users/quota/" + user;
+}
+
+Quota quota_in(const std::optional<Entry>& entry) {
+  return decode_entry<Quota>(entry).value_or(Quota{});
+}
+
+Quota read_quota(Ledger& ledger, const std::string& user) {
+  return quota_in(ledger.get(quota_key(user)));
+}
+
+Quota change_quota(Ledger& ledger, const std::string& user,
+                   const std::function<void(Quota&)>& change) {
+  const std::string key = quota_key(user);
+  while (true) {
+    const std::optional<Entry> entry = ledger.get(key);
+    Quota quota = quota_in(entry);
+    change(quota);
+    const Transaction update{.conditions = {modified_at(key, revision_of(entry))},
+                             .puts = {{key, encode(quota)}, {fence_key(user), ""}}};
+    if (ledger.commit_or_throw(update).committed()) return quota;
+  }
+}
+
+std::size_t count_unfinished_jobs_of(Ledger& ledger, const std::string& user) {
+  return std::ranges::count(read_unfinished_jobs(ledger), user,
+                            [](const auto& job) { return job.second; });
+}
+
+std::optional<JobId> require_room_for_job(Ledger& ledger, const std::string& user,
+                                          const std::string& idempotency_key) {
+  const std::uint64_t limit = read_quota(ledger, user).jobs;
+  const std::size_t jobs = count_unfinished_jobs_of(ledger, user);
+  if (jobs < limit) return std::nullopt;
+  // After counting, since the job that filled the quota may be this same submission.
+  if (const auto earlier = find_job_by_key(ledger, user, idempotency_key)) return earlier;
+  throw Refused(
+      "{} has {} unfinished jobs, and a quota of {}; submit again when some have ended, or ask an "
+      "administrator for more",
+      user, jobs, limit);
+}
+
+std::optional<JobId> create_users_job(Ledger& ledger, const NewJob& job, const TokenId& token,
+                                      const Transaction& with) {
+  const std::string& user = job.record.owner;
+  const std::string fence = fence_key(user);
+  for (std::optional<Revision> tried;;) {
+    const auto entries = ledger.get_all({fence, token_key(token)});
+    const auto record = decode_entry<TokenRecord>(entries[1]);
+    if (!record || record->revoked_at) return std::nullopt;
+    const Revision seen = revision_of(entries[0]);
+    // Neither of our own conditions failed, so one of the caller's did.
+    if (std::exchange(tried, seen) == seen) throw not_accepted(job.record.id);
+    if (auto earlier = require_room_for_job(ledger, user, job.idempotency_key)) return earlier;
+
+    Transaction fenced = with;
+    fenced.conditions.push_back(modified_at(fence, seen));
+    fenced.conditions.push_back(modified_at(token_key(token), revision_of(entries[1])));
+    fenced.puts.push_back({fence, ""});
+    if (auto created = try_to_create_job(ledger, job, std::move(fenced))) return created;
+  }
+}
+
+}  // namespace harrow

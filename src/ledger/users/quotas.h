@@ -1,0 +1,36 @@
+// What each user may ask of the cluster, and the creation of a job within that.
+// All throw Unavailable.
+#pragma once
+
+#include "ledger/jobs/lifecycle.h"
+#include "ledger/tunables.h"
+#include "ledger/users/tokens.h"
+
+namespace harrow {
+
+struct Quota {
+  Bytes upload_bytes = kDefaultUploadQuota;  // Of one submission: as sent, and as complex doubles.
+  std::uint64_t jobs = kDefaultJobQuota;     // That have not ended.
+};
+
+std::string quota_key(const std::string& user);
+Quota quota_in(const std::optional<Entry>& entry);  // The default, if there is none.
+
+Quota read_quota(Ledger& ledger, const std::string& user);
+// Returns the quota afterwards. `change` may be called more than once.
+Quota change_quota(Ledger& ledger, const std::string& user,
+                   const std::function<void(Quota&)>& change);
+
+std::size_t count_unfinished_jobs_of(Ledger& ledger, const std::string& user);
+
+// Nothing if `user` has room for one more job, or else the job that `idempotency_key` has already
+// made, which needs none. Throws Refused if neither.
+std::optional<JobId> require_room_for_job(Ledger& ledger, const std::string& user,
+                                          const std::string& idempotency_key);
+
+// As create_job(), but only while the owner has room and `token` is not revoked, however many nodes
+// try at once. Throws Refused without room, and returns nothing if the token has been revoked.
+std::optional<JobId> create_users_job(Ledger& ledger, const NewJob& job, const TokenId& token,
+                                      const Transaction& with = {});
+
+}  // namespace harrow

@@ -1,0 +1,84 @@
+#include "ledger/users/quotas.h"
+
+#include <gtest/gtest.h>
+
+#include "base/error.h"
+#include "ledger/memory_ledger.h"
+
+namespace harrow {
+namespace {
+
+// Lets a rival act between a submission's last look and its commit.
+class Interrupted : public MemoryLedger {
+ public:
+  Outcome commit(const Transaction& transaction) override {
+    if (!transaction.only_reads() && before_write) std::exchange(before_write, nullptr)();
+    return MemoryLedger::commit(transaction);
+  }
+
+  std::function<void()> before_write;
+};
+
+class Quotas : public testing::Test {
+ protected:
+  Quotas() {
+    add_token(ledger_, token_);
+    allow(1);
+  }
+
+  void allow(std::uint64_t jobs) {
+    change_quota(ledger_, "ada", [&](Quota& quota) { quota.jobs = jobs; });
+  }
+
+  std::optional<JobId> create(std::string id, std::string key = "", Transaction with = {}) {
+    const NewJob job{.record = {.id = {id}, .owner = "ada"}, .idempotency_key = key};
+    return create_users_job(ledger_, job, token_.id(), with);
+  }
+
+  Interrupted ledger_;
+  const TokenRecord token_{.digest = digest(bytes_of("ada's")), .user = "ada"};
+};
+
+TEST_F(Quotas, OnlyTheUsersOwnUnfinishedJobsCount) {
+  create_job(ledger_, {.record = {.id = {"j0"}, .owner = "bob"}});
+  EXPECT_EQ(create("j1"), JobId{"j1"});
+  EXPECT_THROW(create("j2"), Refused);
+  cancel_job(ledger_, {"j1"});
+  EXPECT_EQ(create("j2"), JobId{"j2"});
+}
+
+TEST_F(Quotas, OfTwoThatSawTheLastPlaceOneGetsIt) {
+  ledger_.before_write = [&] { create("rival"); };
+  EXPECT_THROW(create("j1"), Refused);
+  EXPECT_EQ(count_unfinished_jobs_of(ledger_, "ada"), 1);
+}
+
+TEST_F(Quotas, ALostRaceIsRunAgainWhileThereIsRoom) {
+  allow(2);
+  ledger_.before_write = [&] { create("rival"); };
+  EXPECT_EQ(create("j1"), JobId{"j1"});
+}
+
+TEST_F(Quotas, ARepeatedSubmissionNeedsNoRoom) {
+  ledger_.before_write = [&] { create("first", "key"); };
+  EXPECT_EQ(create("second", "key"), JobId{"first"});
+  EXPECT_EQ(create("third", "key"), JobId{"first"});
+}
+
+TEST_F(Quotas, AQuotaLoweredAtTheLastMomentHolds) {
+  ledger_.before_write = [&] { allow(0); };
+  EXPECT_THROW(create("j1"), Refused);
+}
+
+TEST_F(Quotas, ATokenRevokedAtTheLastMomentMakesNoJob) {
+  ledger_.before_write = [&] { revoke_token(ledger_, token_.id()); };
+  EXPECT_EQ(create("j1"), std::nullopt);
+  EXPECT_EQ(count_unfinished_jobs_of(ledger_, "ada"), 0);
+}
+
+TEST_F(Quotas, TheCallersOwnConditionIsNotTriedForEver) {
+  EXPECT_THROW(create("j1", "", {.conditions = {value_is("mark", "")}}), Unavailable);
+}
+
+}  // namespace
+}  // namespace harrow

@@ -1,0 +1,76 @@
+#include "node/api/callers.h"
+
+#include <algorithm>
+
+#include "ledger/jobs/keys.h"
+#include "node/api/token_text.h"
+#include "node/tunables.h"
+
+namespace harrow {
+
+void require_administrator(const Caller& caller, std::string_view deed) {
+  if (!caller.administrator) throw HttpError(403, "only an administrator may {}", deed);
+}
+
+std::optional<Caller> Callers::identify(std::string_view token, const Route& route) {
+  if (secrets_match(token, options_.admin_token)) {
+    return Caller{.owner = kAdministrator, .administrator = true};
+  }
+  const std::optional<std::string> user = user_of_token(token, options_.cluster_secret);
+  if (!user) return std::nullopt;
+  const Digest hashed = digest(bytes_of(token));
+  const TokenId id = token_id(hashed);
+  const Standing standing =
+      standing_of(id, *user, route.tolerates_outage ? kTokenTrustInOutage : kTokenTrust);
+  if (!standing.valid() || standing.token->digest != hashed) return std::nullopt;
+  return Caller{.owner = standing.token->user,
+                .token_id = id.value,
+                .upload_quota = standing.quota.upload_bytes};
+}
+
+void Callers::confirm(const Caller& caller) {
+  if (caller.administrator || standing_of({caller.token_id}, caller.owner, kTokenTrust).valid()) {
+    return;
+  }
+  throw HttpError(401, "the token has been revoked");
+}
+
+Callers::Standing Callers::standing_of(const TokenId& id, const std::string& user,
+                                       Seconds age_in_outage) {
+  if (const auto recent = recall(id, kTokenTrust)) return *recent;
+  try {
+    const std::string trouble = options_.ledger_trouble();
+    if (!trouble.empty()) throw Unavailable("{}", trouble);
+    const Clock::time_point began = options_.now();
+    const auto entries = ledger_.get_all({token_key(id), quota_key(user)});
+    const Standing standing{decode_entry<TokenRecord>(entries[0]), quota_in(entries[1]), began};
+    remember(id, standing);
+    return standing;
+  } catch (const Unavailable&) {
+    if (const auto earlier = recall(id, age_in_outage)) return *earlier;
+    throw;
+  }
+}
+
+std::optional<Callers::Standing> Callers::recall(const TokenId& id, Seconds age) {
+  const std::lock_guard lock(mutex_);
+  const auto found = known_.find(id);
+  if (found == known_.end()) return std::nullopt;
+  const Standing& standing = found->second;
+  const bool is_final = standing.token && standing.token->revoked_at;
+  if (is_final || options_.now() - standing.read_at < age) return standing;
+  return std::nullopt;
+}
+
+void Callers::remember(const TokenId& id, const Standing& standing) {
+  const std::lock_guard lock(mutex_);
+  Standing& kept = known_.try_emplace(id, standing).first->second;
+  // Reads that overlap may end in any order, and a revocation must not be undone by that.
+  const bool revoked = kept.token && kept.token->revoked_at;
+  if (!revoked && (standing.read_at > kept.read_at || !standing.valid())) kept = standing;
+  if (known_.size() <= kKnownTokens) return;
+  known_.erase(
+      std::ranges::min_element(known_, {}, [](const auto& one) { return one.second.read_at; }));
+}
+
+}  // namespace harrow

@@ -1,0 +1,59 @@
+// Who is asking. For any number of threads.
+//
+// A user's token is trusted for kTokenTrust from the start of the read that found it valid, so a
+// revocation needs no message to reach every node, and an idle node does nothing. When the ledger
+// cannot be read the answer is Unavailable, never "nobody".
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "ledger/users/quotas.h"
+#include "wire/http_server.h"
+
+namespace harrow {
+
+inline bool may_see(const Caller& caller, std::string_view owner) {
+  return caller.administrator || caller.owner == owner;
+}
+
+// Throws a 403 that ends with `deed`.
+void require_administrator(const Caller& caller, std::string_view deed);
+
+class Callers {
+ public:
+  struct Options {
+    std::string admin_token;
+    std::string cluster_secret;
+    std::function<std::string()> ledger_trouble;  // Empty while the ledger is thought to answer.
+    std::function<Clock::time_point()> now = Clock::now;
+  };
+
+  Callers(Ledger& ledger, Options options) : ledger_(ledger), options_(std::move(options)) {}
+
+  // Whose token this is, if anyone's.
+  std::optional<Caller> identify(std::string_view token, const Route& route);
+
+  // For a request that has waited: throws a 401 if its token has been revoked meanwhile.
+  void confirm(const Caller& caller);
+
+ private:
+  struct Standing {
+    std::optional<TokenRecord> token;
+    Quota quota;
+    Clock::time_point read_at;
+
+    bool valid() const { return token && !token->revoked_at; }
+  };
+
+  Standing standing_of(const TokenId& id, const std::string& user, Seconds age_in_outage);
+  std::optional<Standing> recall(const TokenId& id, Seconds age);
+  void remember(const TokenId& id, const Standing& standing);
+
+  Ledger& ledger_;
+  const Options options_;
+  std::mutex mutex_;
+  std::map<TokenId, Standing> known_;
+};
+
+}  // namespace harrow

@@ -1,0 +1,56 @@
+#include "node/api/token_text.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/error.h"
+#include "base/random.h"
+#include "node/tunables.h"
+#include "wire/http.h"
+
+namespace harrow {
+namespace {
+
+constexpr std::string_view kPrefix = "hrw.";
+constexpr std::size_t kRandomBytes = 24;
+constexpr std::size_t kSealDigits = 16;
+
+// The secret comes last, so that no seal can be extended to a longer text.
+std::string sealed(std::string_view text, std::string_view cluster_secret) {
+  const Digest seal = digest(bytes_of(fmt::format("{}\n{}", text, cluster_secret)));
+  return fmt::format("{}.{}", text, seal.hex().substr(0, kSealDigits));
+}
+
+std::string_view without_last_part(std::string_view text) {
+  return text.substr(0, text.rfind('.'));
+}
+
+}  // namespace
+
+void check_user_name(std::string_view user) {
+  const auto is_plain = [](unsigned char c) { return std::isalnum(c) != 0; };
+  const auto is_allowed = [&](char c) {
+    return is_plain(c) || std::string_view("._-@").find(c) != std::string_view::npos;
+  };
+  if (user.empty() || user.size() > kMaxUserNameLength || !is_plain(user.front()) ||
+      !std::ranges::all_of(user, is_allowed)) {
+    throw Refused(
+        "a user's name is a letter or digit, then letters, digits and . _ - @, at most {} in all",
+        kMaxUserNameLength);
+  }
+  if (user == kAdministrator) throw Refused("the name '{}' is the administrator's", user);
+}
+
+std::string make_token(std::string_view user, std::string_view cluster_secret) {
+  return sealed(fmt::format("{}{}.{}", kPrefix, user, random_hex(kRandomBytes)), cluster_secret);
+}
+
+std::optional<std::string> user_of_token(std::string_view token, std::string_view cluster_secret) {
+  const std::string_view text = without_last_part(token);
+  if (!text.starts_with(kPrefix) || !secrets_match(token, sealed(text, cluster_secret))) {
+    return std::nullopt;
+  }
+  return std::string(without_last_part(text.substr(kPrefix.size())));
+}
+
+}  // namespace harrow
