@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "base/checksum.h"
+#include "ledger/jobs/records.h"
 #include "ledger/ledger.h"
 
 namespace harrow {
