@@ -191,7 +191,9 @@ def test_without_the_ledger_a_token_is_neither_taken_nor_denied():
         client = cluster.client()
         seen, unseen = client.issue_token("ada"), client.issue_token("bob")
         assert ask(cluster, seen, "GET", "/v1/jobs").is_success
-        members = [node["etcd_pid"] for node in request(cluster, "GET", "/v1/nodes").json()["nodes"]]
+        members = [
+            node["etcd_pid"] for node in request(cluster, "GET", "/v1/nodes").json()["nodes"]
+        ]
 
         def statuses():
             with ThreadPoolExecutor() as pool:

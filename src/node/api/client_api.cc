@@ -251,16 +251,12 @@ HttpResponse ClientApi::node_list(const HttpRequest& request) const {
   return list.finish();
 }
 
-void ClientApi::drain(const HttpRequest& request, const HttpReply& reply) {
-  reply(answer_drain_request(parts_.ledger, request));
+void ClientApi::list_routes(const HttpRequest&, const HttpReply& reply) {
+  reply({.body = to_text({{"routes", parts_.server.client_routes()}}) + "\n"});
 }
 
-void ClientApi::list_routes(const HttpRequest& request, const HttpReply& reply) {
-  const Caller& caller = request.caller;
-  reply({.body = to_text({{"user", caller.owner},
-                          {"administrator", caller.administrator},
-                          {"routes", parts_.server.client_routes()}}) +
-                 "\n"});
+void ClientApi::drain(const HttpRequest& request, const HttpReply& reply) {
+  reply(answer_drain_request(parts_.ledger, request));
 }
 
 void ClientApi::health(const HttpRequest&, const HttpReply& reply) {
