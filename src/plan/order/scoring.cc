@@ -42,7 +42,9 @@ double Scoring::step_elements(const StepSizes& sizes) const {
 }
 
 double Scoring::invariant_repeats(double slices) const {
-  return objective_ == Objective::kFlops ? 1 : std::min(slices, nodes_);
+  // Where nodes share cores, only about as many are put to work as there are cores for.
+  const double working = std::min(nodes_, std::ceil(cores_ / threads_));
+  return objective_ == Objective::kFlops ? 1 : std::min(slices, working);
 }
 
 double Scoring::seconds_on(double nodes, double work) const {
