@@ -5,12 +5,16 @@
 ...     result = cluster.client().submit(arrays, inputs, output).result()
 """
 
+from .circuits import amplitude, amplitude_network
 from .client import Client, connect
 from .cluster import LocalCluster
+from .completion import as_completed
 from .embedded import Plan, contract, plan
 from .equation import einsum
 from .errors import HarrowError, Inexact, JobFailed, NotFound, Refused, Unauthorized, Unavailable
 from .job import Job
+from .network import Network
+from .optimizer import Optimizer
 from .records import GangStatus, IssuedToken, JobPlan, JobStatus, Node, Quota, Token
 from .result import Result, Stats
 
@@ -25,8 +29,10 @@ __all__ = [
     "JobPlan",
     "JobStatus",
     "LocalCluster",
+    "Network",
     "Node",
     "NotFound",
+    "Optimizer",
     "Plan",
     "Quota",
     "Refused",
@@ -35,6 +41,9 @@ __all__ = [
     "Token",
     "Unauthorized",
     "Unavailable",
+    "amplitude",
+    "amplitude_network",
+    "as_completed",
     "connect",
     "contract",
     "einsum",

@@ -3,6 +3,8 @@
 import hashlib
 import json
 import os
+import re
+import sys
 import tempfile
 import time
 import uuid
@@ -15,7 +17,7 @@ from urllib.parse import quote
 import httpx
 
 from .connection import Connection
-from .errors import Refused
+from .errors import NotFound, Refused
 from .job import Job
 from .network import Labels, as_network
 from .options import engine_options
@@ -29,6 +31,8 @@ NODE_LIST_SECONDS = 60
 # Beyond the planner's budget. This only ends a wait for a node that is healthy, yet never answers.
 ACCEPTANCE_SECONDS = 600
 UPLOAD_CHUNK_BYTES = 1 << 20
+
+_JOB_ID = re.compile("j[0-9a-f]{15,}")
 
 
 class Client:
@@ -69,23 +73,25 @@ class Client:
         """Returns once the job is planned and safely stored, or raises Refused.
 
         Args:
-            arrays: The tensors; or, without `inputs`, a quimb TensorNetwork.
+            arrays: The tensors; or, without `inputs`, a quimb TensorNetwork (its `exponent`
+                counts) or what `amplitude_network` gives.
             inputs: For each tensor, a hashable label for each axis. An index may be on any number
                 of tensors, or repeated on one.
             output: The open indices, in order. By default, those that appear only once.
             optimize: Your own order: a linear path, an SSA path, or a cotengra tree with its
-                sliced indices.
+                sliced indices. A tree also supplies a missing `inputs` or `output`.
             idempotency_key: Submissions with the same key make one job.
             **options: Any of these; docs/http-api.md has the details.
-                name, owner, priority: Only an administrator may name another owner, or raise
-                    a priority above 0.
+                name: For `job` to find it by. It need not be unique.
+                owner, priority: Only an administrator may name another owner, or raise a
+                    priority above 0.
                 tolerance: The relative error beyond which `result` raises Inexact (1e-10).
                 verify: Run twice with different rounding, to measure the error.
                 min_slices, max_width, sliced_indices: Slice at least this much.
                 gang_size: Distribute each slice over this many nodes.
                 planning_seconds, seed, objective, reuse_plan: For the planner.
         """
-        network = as_network(arrays, inputs, output)
+        network = as_network(arrays, inputs, output, optimize)
         options = engine_options(network.structure, optimize, options, len(network.factors))
         if options.get("tolerance") == float("inf"):
             options["tolerance"] = 1e308  # JSON has no infinity.
@@ -95,20 +101,34 @@ class Client:
         with tempfile.TemporaryFile() as file:
             network.write(file)
             file.flush()
-            return self._upload(options, file, idempotency_key or uuid.uuid4().hex)
+            try:
+                return self._upload(options, file, idempotency_key or uuid.uuid4().hex)
+            except KeyboardInterrupt:
+                print("\nThe job may yet be accepted: see client.jobs().", file=sys.stderr)
+                raise
 
-    def job(self, id: str) -> Job:
-        """Picks up a job that was submitted earlier, from anywhere. Raises NotFound."""
-        job = Job(self._connection, id)
-        job.status()
-        return job
+    def job(self, id_or_name: str, *, owner: str | None = None) -> Job:
+        """Picks up a job that was submitted earlier, from anywhere. Raises NotFound.
+
+        A name means your own newest job of that name, or that `owner`'s, if you may see it.
+        """
+        if _JOB_ID.fullmatch(id_or_name):
+            found = [self._connection.call("GET", f"/v1/jobs/{id_or_name}")]
+        elif id_or_name:
+            whose: dict[str, Any] = {"owner": owner} if owner else {"mine": "true"}
+            found = self._connection.call("GET", "/v1/jobs", name=id_or_name, **whose)["jobs"]
+        else:
+            found = []
+        if not found:
+            raise NotFound(f"there is no job named {id_or_name!r} of {owner or 'yours'}")
+        return Job(self._connection, found[-1]["id"], found[-1]["name"])
 
     def jobs(
         self, *, owner: str | None = None, name: str | None = None, state: State | None = None
     ) -> list[JobStatus]:
         """The jobs that this token may see, oldest first."""
-        filters = {"owner": owner, "name": name, "state": state}
-        filters = {key: value for key, value in filters.items() if value is not None}
+        given = {"owner": owner, "name": name, "state": state}
+        filters: dict[str, Any] = {key: value for key, value in given.items() if value is not None}
         reply = self._connection.call("GET", "/v1/jobs", **filters)
         return [JobStatus.from_json(job) for job in reply["jobs"]]
 
@@ -182,7 +202,7 @@ class Client:
         job = self._connection.on_any_node(attempt).json()
         if warning := job["plan"]["warning"]:
             warnings.warn(f"job {job['id']}: {warning}", stacklevel=3)
-        return Job(self._connection, job["id"])
+        return Job(self._connection, job["id"], job["name"])
 
 
 def connect(

@@ -1,5 +1,6 @@
 """Contracting and planning without a cluster: the same engine, as a child process."""
 
+import bisect
 import json
 import tempfile
 from collections.abc import Hashable, Iterable, Mapping
@@ -51,6 +52,18 @@ class Plan:
     def __str__(self) -> str:
         return self.explanation
 
+    @property
+    def path(self) -> list[tuple[int, ...]]:
+        """The order as a linear path, which numpy and opt_einsum take."""
+        tensors = len(self.ssa_path) + 1
+        live, path = list(range(tensors)), list[tuple[int, ...]]()
+        for product, pair in enumerate(self.ssa_path, start=tensors):
+            first, second = sorted(bisect.bisect_left(live, operand) for operand in pair)
+            del live[second], live[first]
+            live.append(product)
+            path.append((first, second))
+        return path or [(0,)]
+
 
 def contract(
     arrays: Any,
@@ -59,17 +72,20 @@ def contract(
     *,
     optimize: Any = None,
     client: Client | None = None,
+    progress: bool | None = None,
     **options: Any,
 ) -> Result:
     """Contracts a network on this machine, or through `client`, and waits for the result.
 
-    The arguments are those of `Client.submit`. On this machine, `memory` (such as "2GiB") and
-    `threads` limit what is used; by default that is most of it. Raises Refused or Inexact.
+    The arguments are those of `Client.submit` and `Job.result`. On this machine there is no
+    progress bar, and `memory` (such as "2GiB") and `threads` limit what is used; by default that
+    is most of it. Raises Refused or Inexact.
     """
     if client is not None:
-        return client.submit(arrays, inputs, output, optimize=optimize, **options).result()
+        job = client.submit(arrays, inputs, output, optimize=optimize, **options)
+        return job.result(progress=progress)
 
-    network = as_network(arrays, inputs, output)
+    network = as_network(arrays, inputs, output, optimize)
     options = engine_options(network.structure, optimize, options, len(network.factors))
     with tempfile.TemporaryDirectory(prefix="harrow-") as folder:
         source, target = Path(folder, "network.npz"), Path(folder, "mantissa.npy")

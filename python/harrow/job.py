@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import itertools
 import math
+import sys
 import time
 from typing import Any
 
@@ -12,11 +13,14 @@ import numpy as np
 
 from .connection import Connection
 from .errors import JobFailed, NotFound, Unavailable
+from .progress import ProgressBar, describe
 from .records import JobStatus
 from .result import Result, checked_result
 
 # How long one node is left to wait for a job's end. Short, so that a paused one is soon noticed.
 POLL_SECONDS = 4
+# The same while a progress bar is shown. The cluster itself hears of progress once a second.
+REDRAW_SECONDS = 1
 # A node may have to fetch a result from its holders before it sends the first byte.
 SLOWEST_FETCH_BYTES_PER_SECOND = 10e6
 
@@ -24,29 +28,32 @@ SLOWEST_FETCH_BYTES_PER_SECOND = 10e6
 class Job:
     """The job lives in the cluster, whatever becomes of this object: see `Client.job`."""
 
-    def __init__(self, connection: Connection, id: str):
+    def __init__(self, connection: Connection, id: str, name: str = ""):
         self.id = id
+        self.name = name
         self._connection = connection
         self._path = f"/v1/jobs/{id}"
 
     def __repr__(self) -> str:
-        return f"Job({self.id!r})"
+        return f"Job({self.id!r}, name={self.name!r})" if self.name else f"Job({self.id!r})"
 
-    def status(self) -> JobStatus:
-        """The job's state and progress, now."""
-        return JobStatus.from_json(self._connection.call("GET", self._path))
+    def status(self, timeout: float | None = None) -> JobStatus:
+        """The job's state and progress, now. Raises TimeoutError if no node says so in time."""
+        return JobStatus.from_json(self._read(math.inf if timeout is None else timeout))
 
-    def wait(self, timeout: float | None = None) -> JobStatus:
-        """Waits until the job has ended, in whatever way. Raises TimeoutError."""
-        return JobStatus.from_json(self._wait(timeout))
+    def wait(self, timeout: float | None = None, *, progress: bool | None = None) -> JobStatus:
+        """Waits until the job has ended, in whatever way. Otherwise like `result`."""
+        return JobStatus.from_json(self._wait(timeout, progress))
 
-    def result(self, timeout: float | None = None) -> Result:
-        """Waits for the result.
+    def result(self, timeout: float | None = None, *, progress: bool | None = None) -> Result:
+        """Waits for the result. Ctrl-C leaves the job running.
+
+        `progress` says whether to show a bar; by default there is one in a terminal or a notebook.
 
         Raises TimeoutError, which leaves the job running; JobFailed; or Inexact, which carries
         the result.
         """
-        job = self._wait(timeout)
+        job = self._wait(timeout, progress)
         if job["state"] != "done":
             raise JobFailed(JobStatus.from_json(job))
         return checked_result(job["result"], self._download(job["result"]))
@@ -67,17 +74,28 @@ class Job:
 
         self._connection.on_any_node(attempt)
 
-    def _wait(self, timeout: float | None) -> dict[str, Any]:
+    def _wait(self, timeout: float | None, progress: bool | None) -> dict[str, Any]:
+        bar = ProgressBar(progress)
+        try:
+            return self._poll(timeout, bar)
+        except KeyboardInterrupt:
+            bar.erase()
+            by_name = f" or client.job({self.name!r})" if self.name else ""
+            print(
+                f"\nThe job goes on in the cluster. Pick it up with client.job({self.id!r})"
+                f"{by_name}; its cancel() stops it.",
+                file=sys.stderr,
+            )
+            raise
+        finally:
+            bar.erase()
+
+    def _poll(self, timeout: float | None, bar: ProgressBar) -> dict[str, Any]:
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+        period = REDRAW_SECONDS if bar.visible else POLL_SECONDS
         while True:
             left = max(deadline - time.monotonic(), 0)
-            try:
-                wait = round(min(left, POLL_SECONDS), 3)
-                job = self._connection.call("GET", self._path, patience=left, wait=wait)
-            except Unavailable as error:
-                if time.monotonic() < deadline:
-                    raise
-                raise TimeoutError(f"no news of job {self.id} after {timeout} s") from error
+            job = self._read(left, wait=round(min(left, period), 3))
             status = JobStatus.from_json(job)
             if status.ended:
                 return job
@@ -86,6 +104,16 @@ class Job:
                 if status.starts_in_seconds is not None:
                     reason += f"; it should start in about {status.starts_in_seconds:.0f} s"
                 raise TimeoutError(f"job {self.id} is {status.state} after {timeout} s{reason}")
+            bar.show(status.fraction_done, describe(status))
+
+    def _read(self, timeout: float, **parameters: Any) -> dict[str, Any]:
+        deadline = time.monotonic() + timeout
+        try:
+            return self._connection.call("GET", self._path, patience=timeout, **parameters)
+        except Unavailable as error:
+            if time.monotonic() < deadline:
+                raise
+            raise TimeoutError(f"no news of job {self.id} in the time given") from error
 
     def _download(self, summary: dict[str, Any]) -> np.ndarray:
         fetch_seconds = summary["bytes"] / SLOWEST_FETCH_BYTES_PER_SECOND

@@ -3,6 +3,7 @@
 The engine checks networks. Only what cannot be written to a file at all is refused here.
 """
 
+import itertools
 import json
 from collections import Counter
 from collections.abc import Hashable, Iterable, Mapping, Sequence
@@ -47,32 +48,64 @@ class Structure:
         return json.dumps(structure, separators=(",", ":")).encode()
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False, repr=False)
 class Network:
+    """Tensors with their labels, ready for `Client.submit` or `contract`."""
+
     structure: Structure
     arrays: list[np.ndarray]
     # More tensors, after the user's: scalars whose product may be beyond a float's range.
     factors: list[float]
 
+    def __repr__(self) -> str:
+        return f"Network({len(self.arrays)} tensors, output={self.structure.output})"
+
     def write(self, file: IO[bytes]) -> None:
+        """Writes the .npz file that the `harrow` command and the HTTP API take."""
         text = np.frombuffer(self.structure.to_json(len(self.factors)), dtype=np.uint8)
         tensors = {f"t{number}": array for number, array in enumerate(self.arrays + self.factors)}
         np.savez(file, network=text, **tensors)
 
 
-def as_network(arrays: Any, inputs: Iterable[Labels] | None, output: Labels | None) -> Network:
-    """From arrays with their labels, or from a quimb TensorNetwork."""
+def as_network(
+    arrays: Any, inputs: Iterable[Labels] | None, output: Labels | None, optimize: Any = None
+) -> Network:
+    """From arrays with their labels, or from a quimb TensorNetwork.
+
+    If `optimize` is a cotengra tree, it supplies whichever of `inputs` and `output` is missing.
+    """
+    if isinstance(arrays, Network):
+        if inputs is not None or output is not None:
+            raise TypeError("a Network has its own `inputs` and `output`")
+        return arrays
     factors = []
-    if inputs is None:
-        if not hasattr(arrays, "tensor_map"):
-            raise TypeError("give arrays with their `inputs`, or a quimb TensorNetwork")
+    if inputs is None and hasattr(arrays, "tensor_map"):
         factors = _factors_of_power_of_ten(float(arrays.exponent))
         inputs = [tensor.inds for tensor in arrays.tensors]
         arrays = [tensor.data for tensor in arrays.tensors]
+    elif inputs is None and is_tree(optimize):
+        inputs = optimize.inputs
+    elif inputs is None:
+        raise TypeError("give arrays with their `inputs`, or a quimb TensorNetwork")
 
     arrays = [_as_numbers(array, number) for number, array in enumerate(arrays)]
     inputs = [tuple(labels) for labels in inputs]
+    if output is None and is_tree(optimize):
+        output = labels_from_tree(optimize, optimize.output, inputs)
     return Network(Structure(inputs, output, _sizes(arrays, inputs)), arrays, factors)
+
+
+def is_tree(optimize: Any) -> bool:
+    """Whether it is a cotengra ContractionTree."""
+    return hasattr(optimize, "get_ssa_path")
+
+
+def labels_from_tree(tree: Any, labels: Iterable[Hashable], inputs: Sequence[Labels]) -> Labels:
+    """Ours for the tree's `labels`. cotengra may have renamed them, so they match by position."""
+    if list(map(len, tree.inputs)) != list(map(len, inputs)):
+        raise Refused("the contraction tree was made for another network")
+    ours = dict(zip(itertools.chain(*tree.inputs), itertools.chain(*inputs), strict=True))
+    return [ours[label] for label in labels]
 
 
 def _as_numbers(array: ArrayLike, number: int) -> np.ndarray:
@@ -83,10 +116,10 @@ def _as_numbers(array: ArrayLike, number: int) -> np.ndarray:
         raise Refused(f"tensor {number} is not an array of numbers: {error}") from None
 
 
-def _sizes(arrays: list[np.ndarray], inputs: list[Labels]) -> dict[Hashable, int]:
+def _sizes(arrays: list[np.ndarray], inputs: Sequence[Labels]) -> dict[Hashable, int]:
     if len(arrays) != len(inputs):
         raise Refused(f"there are {len(arrays)} arrays, but labels for {len(inputs)}")
-    sizes = {}
+    sizes: dict[Hashable, int] = {}
     for number, (array, labels) in enumerate(zip(arrays, inputs, strict=True)):
         if array.ndim != len(labels):
             raise Refused(f"tensor {number} has shape {array.shape}, but labels {labels}")

@@ -2,11 +2,11 @@
 
 import itertools
 import operator
-from collections.abc import Hashable, Iterable
+from collections.abc import Iterable
 from typing import Any
 
 from .errors import Refused
-from .network import Structure
+from .network import Labels, Structure, is_tree, labels_from_tree
 
 
 def engine_options(
@@ -15,7 +15,7 @@ def engine_options(
     """`extra_scalars` tensors follow the user's, who knows nothing of them."""
     options = {name: _plain(value) for name, value in options.items() if value is not None}
     sliced = list(options.pop("sliced_indices", []))
-    if hasattr(optimize, "get_ssa_path"):
+    if is_tree(optimize):
         sliced += _sliced_by_tree(optimize, structure)
         optimize = optimize.get_ssa_path()
     # numpy's True, "greedy" and the like all mean that we choose.
@@ -32,14 +32,10 @@ def _plain(value: Any) -> Any:
     return value.item() if getattr(value, "ndim", None) == 0 else value
 
 
-def _sliced_by_tree(tree: Any, structure: Structure) -> list[Hashable]:
-    """cotengra may have renamed the labels, so they are matched by position."""
-    if list(map(len, tree.inputs)) != list(map(len, structure.inputs)):
-        raise Refused("the contraction tree was made for another network")
+def _sliced_by_tree(tree: Any, structure: Structure) -> Labels:
     if any(info.project is not None for info in tree.sliced_inds.values()):
         raise Refused("the contraction tree projects an index; select that entry in the arrays")
-    ours = dict(zip(itertools.chain(*tree.inputs), itertools.chain(*structure.inputs), strict=True))
-    return [ours[label] for label in tree.sliced_inds]
+    return labels_from_tree(tree, tree.sliced_inds, structure.inputs)
 
 
 def _steps(path: Iterable) -> list[list[int]]:

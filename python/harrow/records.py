@@ -48,6 +48,7 @@ class JobStatus:
     state: State
     reason: str  # Why it is paused, has failed or waits.
     starts_in_seconds: float | None  # An estimate, while it waits for its turn.
+    seconds_left: float | None  # An estimate, while it runs.
     slices_done: int
     slices_total: int
     steps_done: int
@@ -59,11 +60,18 @@ class JobStatus:
     ended_at: float | None
 
     @property
+    def fraction_done(self) -> float:
+        """Of its steps, from 0 to 1."""
+        return self.steps_done / self.steps_total if self.steps_total else float(self.ended)
+
+    @property
     def ended(self) -> bool:
+        """Whether it is done, has failed or was cancelled."""
         return self.state in ("done", "failed", "cancelled")
 
     @classmethod
     def from_json(cls, json: dict[str, Any]) -> "JobStatus":
+        """From the API's JOB."""
         lists = ("gangs", "duplicates")
         gangs = {key: [from_json(GangStatus, gang) for gang in json[key]] for key in lists}
         return from_json(cls, json | gangs | {"plan": from_json(JobPlan, json["plan"])})

@@ -12,6 +12,9 @@ from .errors import Inexact
 _WIDE_DECIMALS = decimal.Context(prec=20, Emax=decimal.MAX_EMAX, Emin=decimal.MIN_EMIN)
 # No float survives a shift of more bits than this, and numpy's exponents are narrow integers.
 _LONGEST_SHIFT = 4096
+_DEFAULT_FORMAT = ".6g"
+# Relative to its entry. However poor a result is, printing it hides no more than this.
+_LARGEST_HIDDEN_PART = 1e-10
 
 
 class Stats(dict[str, float]):
@@ -59,25 +62,57 @@ class Result:
         with np.errstate(divide="ignore"):
             return np.log(self.mantissa) + self.exp2 * math.log(2)
 
+    def log10(self) -> Any:
+        """The decimal logarithm of each entry's magnitude."""
+        return self.log().real / math.log(10)
+
     def __complex__(self) -> complex:
         return complex(self.value)
 
+    def __truediv__(self, norm: "Result") -> "Result":
+        """Divides by a result with no open index, however large both are. It has no `stats`."""
+        if not isinstance(norm, Result):
+            return NotImplemented
+        if norm.mantissa.ndim:
+            raise ValueError(f"the divisor has shape {norm.mantissa.shape}, but must be a number")
+        if not norm.mantissa:
+            raise ZeroDivisionError("the divisor is zero")
+        mantissa, error = self.mantissa / norm.mantissa, self.error_estimate + norm.error_estimate
+        return Result(np.asarray(mantissa), self.exp2 - norm.exp2, error, Stats())
+
     def __repr__(self) -> str:
-        text = np.array2string(
+        text = self._text(_DEFAULT_FORMAT, prefix="Result(")
+        return f"Result({text}, error_estimate={self.error_estimate:.1e})"
+
+    def __str__(self) -> str:
+        return self._text(_DEFAULT_FORMAT)
+
+    def __format__(self, spec: str) -> str:
+        """Each entry as a float would be: f"{result:.2e}" gives 3.14e+1737."""
+        return self._text(spec or _DEFAULT_FORMAT)
+
+    def _text(self, spec: str, prefix: str = "") -> str:
+        return np.array2string(
             self.mantissa,
-            formatter={"all": self._format_entry},
+            formatter={"all": lambda entry: self._format_entry(complex(entry), spec)},
             separator=", ",
-            prefix="Result(",
+            prefix=prefix,
             threshold=16,
             edgeitems=2,
         )
-        return f"Result({text}, error_estimate={self.error_estimate:.1e})"
 
-    def _format_entry(self, entry: complex) -> str:
+    def _format_entry(self, entry: complex, spec: str) -> str:
+        """Leaves out a real or imaginary part that is only the other's rounding error."""
+        noise = abs(entry) * min(self.error_estimate, _LARGEST_HIDDEN_PART)
         with decimal.localcontext(_WIDE_DECIMALS):
             scale = decimal.Decimal(2) ** self.exp2
-            real, imag = (decimal.Decimal(part) * scale for part in (entry.real, entry.imag))
-        return (f"{real:.6g}" if real else "0") + (f"{imag:+.6g}j" if imag else "")
+            real, imag = (
+                format(decimal.Decimal(part) * scale, spec).strip() if abs(part) > noise else ""
+                for part in (entry.real, entry.imag)
+            )
+        if not imag:
+            return real or "0"
+        return f"{real}{'+' if real and imag[0] not in '+-' else ''}{imag}j"
 
 
 def checked_result(summary: dict[str, Any], mantissa: np.ndarray) -> Result:

@@ -280,7 +280,8 @@ void add_submit(CLI::App& app, ExitCode& exit_code) {
 void add_job_commands(CLI::App& app, ExitCode& exit_code) {
   const auto add = [&](const char* name, const char* summary, auto method) {
     auto [flags, command] = add_command<JobCommand>(app, name, summary, exit_code, method);
-    flags.add_option("job", command.job, "The job's id")->required();
+    flags.add_option("job", command.job, "The job's id, or the name of your newest")->required();
+    flags.add_option("--owner", command.owner, "Whose name it is; for administrators");
     add_access(flags, command.access);
     if (method == &JobCommand::result) return add_output(flags, command.output);
     if (method != &JobCommand::remove) add_format(flags, command.output.format);

@@ -10,11 +10,14 @@
 #include "cli/result_output.h"
 #include "cli/table.h"
 #include "cli/tunables.h"
+#include "cli/waiting.h"
 
 namespace harrow {
 namespace {
 
 using nlohmann::json;
+
+constexpr std::size_t kShortestJobId = 16;  // A 'j', then hexadecimal digits.
 
 std::string text(const json& object, const char* key) {
   const json& value = object.at(key);
@@ -30,18 +33,22 @@ std::string rate(const json& node, const char* name, double unit) {
   return rates.contains(name) ? fmt::format("{:.0f}", rates.at(name).get<double>() / unit) : "-";
 }
 
-std::string roughly_in(Seconds wait) {
+std::string roughly(const json& seconds) {
   using std::chrono::hours, std::chrono::minutes;
-  if (wait >= hours(2)) return fmt::format("in about {:.0f} hours", wait / hours(1));
-  if (wait >= minutes(2)) return fmt::format("in about {:.0f} minutes", wait / minutes(1));
-  return wait >= Seconds{2} ? fmt::format("in about {:.0f} s", wait.count()) : "soon";
+  const Seconds time{seconds.get<double>()};
+  if (time >= hours(2)) return fmt::format("about {:.0f} hours", time / hours(1));
+  if (time >= minutes(2)) return fmt::format("about {:.0f} minutes", time / minutes(1));
+  return fmt::format("about {:.0f} s", std::max(time.count(), 1.0));
+}
+
+double fraction_done(const json& job) {
+  return job.at("steps_done").get<double>() / std::max(job.at("steps_total").get<double>(), 1.0);
 }
 
 std::string reason_of(const json& job) {
   const json& wait = job.at("starts_in_seconds");
   if (wait.is_null()) return text(job, "reason");
-  return fmt::format("{}; it should start {}", text(job, "reason"),
-                     roughly_in(Seconds{wait.get<double>()}));
+  return fmt::format("{}; it should start in {}", text(job, "reason"), roughly(wait));
 }
 
 std::string describe_job(const json& job, Format format) {
@@ -49,8 +56,10 @@ std::string describe_job(const json& job, Format format) {
   std::size_t nodes = 0;
   for (const json& gang : job.at("gangs")) nodes += gang.at("nodes").size();
   const std::string reason = reason_of(job);
+  const json& left = job.at("seconds_left");
   return fmt::format(
-      "{} {}: {} slices, {} steps{}{}", text(job, "id"), text(job, "state"),
+      "{} {}{}: {} slices, {} steps{}{}", text(job, "id"), text(job, "state"),
+      left.is_null() ? "" : fmt::format(", {} left", roughly(left)),
       fraction(job, "slices_done", "slices_total"), fraction(job, "steps_done", "steps_total"),
       nodes > 0 ? fmt::format(", on {} nodes", nodes) : "", reason.empty() ? "" : "; " + reason);
 }
@@ -64,9 +73,28 @@ std::string job_path(const std::string& id) {
   return "/v1/jobs/" + url_escape(id);
 }
 
+// A name is looked up once, so that a request that is repeated cannot reach another job of it.
+std::string find_id(ClusterClient& client, const JobCommand& command) {
+  const std::string& name = command.job;
+  if (name.empty()) throw Refused("give a job's id or name");
+  if (name.size() >= kShortestJobId && name.front() == 'j' &&
+      name.find_first_not_of("0123456789abcdef", 1) == std::string::npos) {
+    return name;
+  }
+  const bool own = command.owner.empty();
+  const json reply =
+      client.request("GET", fmt::format("/v1/jobs?name={}&{}", url_escape(name),
+                                        own ? "mine=true" : "owner=" + url_escape(command.owner)));
+  if (reply.at("jobs").empty()) {
+    throw Error("there is no job named '{}' of {}", name, own ? "yours" : command.owner);
+  }
+  return reply.at("jobs").back().at("id");
+}
+
 // Shows the job each time that it has been read, and throws unless it ends as done.
 json await_done(ClusterClient& client, const std::string& id, Seconds period,
                 const std::function<void(const json&)>& show) {
+  const InterruptionNote note(fmt::format("the job goes on; `harrow result {}` picks it up", id));
   for (Seconds wait{0};; wait = period) {
     const json job = client.request("GET", fmt::format("{}?wait={}", job_path(id), wait.count()));
     show(job);
@@ -127,17 +155,16 @@ ExitCode SubmitCommand::run() const {
 }
 
 ExitCode JobCommand::status() const {
-  return print_job(ClusterClient(access).request("GET", job_path(job)), output.format);
+  ClusterClient client(access);
+  return print_job(client.request("GET", job_path(find_id(client, *this))), output.format);
 }
 
 ExitCode JobCommand::watch() const {
   ClusterClient client(access);
   client.discover_nodes();
-  std::string shown;
-  await_done(client, job, kWatchPeriod, [&](const json& now) {
-    const std::string line = describe_job(now, output.format);
-    if (std::exchange(shown, line) != line) fmt::print("{}\n", line);
-    std::fflush(stdout);
+  ProgressLine line(output.format);
+  await_done(client, find_id(client, *this), kWatchPeriod, [&](const json& now) {
+    line.show(fraction_done(now), describe_job(now, output.format));
   });
   return ExitCode::kSuccess;
 }
@@ -145,15 +172,18 @@ ExitCode JobCommand::watch() const {
 ExitCode JobCommand::result() const {
   ClusterClient client(access);
   client.discover_nodes();
-  return await_result(client, job, output);
+  return await_result(client, find_id(client, *this), output);
 }
 
 ExitCode JobCommand::cancel() const {
-  return print_job(ClusterClient(access).request("POST", job_path(job) + "/cancel"), output.format);
+  ClusterClient client(access);
+  const std::string path = job_path(find_id(client, *this));
+  return print_job(client.request("POST", path + "/cancel"), output.format);
 }
 
 ExitCode JobCommand::remove() const {
-  ClusterClient(access).request("DELETE", job_path(job));
+  ClusterClient client(access);
+  client.request("DELETE", job_path(find_id(client, *this)));
   return ExitCode::kSuccess;
 }
 

@@ -30,7 +30,8 @@ struct SubmitCommand {
 
 struct JobCommand {
   ClusterAccess access;
-  std::string job;
+  std::string job;    // An id or a name.
+  std::string owner;  // Of the name. Empty for the token's own.
   ResultOutput output;
 
   ExitCode status() const;

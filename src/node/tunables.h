@@ -130,4 +130,8 @@ inline constexpr Seconds kCheckpointCollectionAge{16};
 // being downloaded. After this long it is neither.
 inline constexpr Seconds kSurplusCopyAge{600};
 
+// In estimating a job's time left, its plan weighs as much as having seen this share of its steps.
+// The first steps are often unlike the rest (journal/python-client.md).
+inline constexpr double kPlanWeightInTimeLeft = 0.2;
+
 }  // namespace harrow

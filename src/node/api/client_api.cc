@@ -220,7 +220,9 @@ void ClientApi::list_jobs(const HttpRequest& request, const HttpReply& reply) {
     const std::string wanted = value_of(request.parameters, filter);
     return wanted.empty() || wanted == value;
   };
+  const bool only_own = value_of(request.parameters, "mine") == "true";
   const auto wanted = [&](const JobRecord& job) {
+    if (only_own && job.owner != request.caller.owner) return false;
     return may_see(request.caller, job.owner) && passes("owner", job.owner) &&
            passes("name", job.name);
   };

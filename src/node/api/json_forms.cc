@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "node/api/time_left.h"
 #include "plan/resuming.h"
 
 namespace harrow {
@@ -96,6 +97,11 @@ json starts_in_json(const JobStatus& job) {
   return std::max(Seconds{0}, *job.expected_start - wall_now()).count();
 }
 
+json seconds_left_json(const JobStatus& job) {
+  const std::optional<Seconds> left = time_left(job);
+  return left ? json(left->count()) : json();
+}
+
 json stored_result_json(const JobStatus& job) {
   const auto& [bytes, blob] = job.result->mantissa;
   json result = result_json(job);
@@ -117,6 +123,7 @@ json job_json(const JobStatus& job) {
       {"state", name_of(job.state)},
       {"reason", job.reason},
       {"starts_in_seconds", starts_in_json(job)},
+      {"seconds_left", seconds_left_json(job)},
       {"submitted_at", record.submitted_at.count()},
       {"ended_at", job.ended_at ? json(job.ended_at->count()) : json()},
       {"slices_done", job.progress.slices_done},
