@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import sys
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -83,6 +84,15 @@ def eventually(condition: Callable[[], Any]) -> Any:
         assert time.monotonic() < deadline, f"still false after {PATIENCE_SECONDS} s"
         time.sleep(0.05)
     return found
+
+
+def environment_for(cluster: harrow.LocalCluster) -> dict[str, str]:
+    """That of a user who has activated our virtual environment, and named the cluster."""
+    return os.environ | {
+        "HARROW_ADDRESS": cluster.addresses[0],
+        "HARROW_TOKEN_FILE": cluster.layout["token_file"],
+        "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}",
+    }
 
 
 def run_command(*arguments: Any) -> subprocess.CompletedProcess:

@@ -1,6 +1,8 @@
-"""Networks and orders that come from quimb and cotengra."""
+"""Networks and orders that come from quimb, cotengra and opt_einsum, and orders that go to them."""
 
 import math
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -8,6 +10,7 @@ import pytest
 import harrow
 
 cotengra = pytest.importorskip("cotengra")
+opt_einsum = pytest.importorskip("opt_einsum")
 quimb_tensor = pytest.importorskip("quimb.tensor")
 
 
@@ -47,9 +50,85 @@ def test_cotengras_awkward_equations(seed):
     for inputs, output, shapes, _ in (
         cotengra.utils.perverse_equation(8, seed=seed),
         cotengra.utils.rand_equation(8, 3, n_out=2, n_hyper_in=2, n_hyper_out=1, seed=seed),
+        cotengra.utils.lattice_equation([2, 2, 3], cyclic=seed % 2, d_max=3, seed=seed),
     ):
         equation = cotengra.utils.inputs_output_to_eq(inputs, output)
         arrays = [np.random.default_rng(seed).standard_normal(shape) for shape in shapes]
-        expected = np.einsum(equation, *arrays, optimize="greedy")
+        expected = np.einsum(equation, *arrays, optimize=("greedy", 1 << 24))
         error = np.abs(harrow.einsum(equation, *arrays) - expected).max()
         assert error < 1e-10 * np.abs(expected).max()
+
+
+def random_network(seed):
+    inputs, output, shapes, sizes = cotengra.utils.rand_equation(
+        9, 3, n_out=3, n_hyper_in=1, n_hyper_out=1, seed=seed
+    )
+    rng = np.random.default_rng(seed)
+    return [rng.standard_normal(shape) for shape in shapes], inputs, output, sizes
+
+
+def test_a_tree_supplies_the_labels_and_may_slice_an_open_index():
+    arrays, inputs, output, sizes = random_network(0)
+    tree = cotengra.array_contract_tree(inputs, output[::-1], sizes, optimize="greedy")
+    tree.remove_ind_(tree.output[1])
+    expected = tree.contract(arrays)
+    assert np.allclose(harrow.contract(arrays, optimize=tree).value, expected)
+    assert np.allclose(harrow.contract(arrays, inputs, optimize=tree).value, expected)
+    for path in (tree.get_path(), tree.get_ssa_path()):
+        planned = harrow.plan(inputs, output, sizes, optimize=path)
+        assert list(map(sorted, planned.path)) == list(map(sorted, tree.get_path()))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_opt_einsum_and_cotengra_take_harrows_planner(seed):
+    arrays, inputs, output, sizes = random_network(seed)
+    equation = cotengra.utils.inputs_output_to_eq(inputs, output)
+    expected = np.einsum(equation, *arrays, optimize=("greedy", 1 << 24))
+    for contract in (opt_einsum.contract, cotengra.einsum):
+        assert np.allclose(contract(equation, *arrays, optimize=harrow.Optimizer()), expected)
+    tree = harrow.Optimizer(min_slices=4).search(inputs, output, sizes)
+    assert tree.nslices >= 4
+    assert np.allclose(tree.contract(arrays), expected)
+
+
+def test_quimb_takes_harrows_planner():
+    network = quimb_tensor.TN2D_rand(4, 4, 3, seed=0)
+    expected = network.contract(optimize="greedy")
+    for optimizer in (harrow.Optimizer(), harrow.Optimizer(max_width=5)):
+        assert network.contract(optimize=optimizer) == pytest.approx(expected, rel=1e-10)
+
+
+CIRCUIT_FILES = {
+    "two.qasm": "OPENQASM 2.0;\nqreg q[3];\nh q[0];\ncx q[0],q[1];\nt q[1];\n",
+    "three.qasm": "OPENQASM 3.0;\nqubit[3] q;\nh q[0];\ncx q[0], q[1];\nt q[1];\n",
+    "circuit_q3": "3\n0 h 0\n1 cx 0 1\n2 t 1\n",
+}
+
+
+@pytest.mark.parametrize("name", CIRCUIT_FILES)
+def test_an_amplitude_comes_from_a_circuit_file(name, tmp_path):
+    file = tmp_path / name
+    file.write_text(CIRCUIT_FILES[name])
+    assert harrow.amplitude(file, "110").value == pytest.approx(0.5 + 0.5j)
+    assert harrow.amplitude(str(file), [0, 0, 1]).value == 0
+    with pytest.raises(harrow.Refused, match="each of 3 qubits"):
+        harrow.amplitude(file, "11")
+
+
+def test_open_qubits_are_axes_in_the_order_of_the_qubits():
+    gates = [("RY", 0.3 + qubit, qubit) for qubit in range(4)]
+    gates += [("CZ", 3, 0), ("T", 0), ("SWAP", 0, 2), ("CX", 3, 1), ("RX", 0.7, 3), ("CZ", 1, 2)]
+    circuit = quimb_tensor.Circuit.from_gates(gates)
+    state = circuit.psi.to_dense(optimize="greedy").reshape([2] * 4)
+    assert np.allclose(harrow.amplitude(circuit, "*1**").value, state[:, 1])
+
+
+def test_these_packages_are_optional():
+    script = """
+import sys
+sys.modules.update(dict.fromkeys(["quimb", "cotengra", "opt_einsum", "IPython"]))
+import harrow
+assert harrow.einsum("a,a", [1, 2], [3, 4]) == 11
+assert harrow.Optimizer()(["a", "a"], "", {"a": 2}) == [(0, 1)]
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)

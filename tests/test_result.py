@@ -33,6 +33,22 @@ def test_any_result_prints_readably_and_has_a_logarithm():
     assert result(-0.5, 5772).log() == pytest.approx(5771 * math.log(2) + math.pi * 1j)
 
 
+def test_a_result_formats_like_a_number():
+    huge = result(0.8949, 5772)
+    assert f"{huge:.2e}" == "3.14e+1737"
+    assert huge.log10() == pytest.approx(1737.4969, abs=1e-4)
+    assert str(result([0.5 + 1e-17j, -0.5j, 0, 1 + 1e-9j], 0)) == "[0.5, -0.5j, 0, 1+1.00000e-9j]"
+    assert f"{result(0.5 + 0.25j, 0):+.2f}" == "+0.50+0.25j"
+
+
+def test_results_divide_however_large_they_are():
+    ratio = result([0.5, 0.25j], 9001) / result(0.5, 9000)
+    assert ratio.value.tolist() == [2, 1j]
+    assert ratio.error_estimate == 2e-15
+    with pytest.raises(ZeroDivisionError):
+        ratio / result(0, 0)
+
+
 def test_results_and_errors_cross_between_processes():
     alarm = pickle.loads(pickle.dumps(harrow.Inexact(result(0.5, 1))))
     assert alarm.result.value == 1

@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Hashable
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 
@@ -18,7 +18,7 @@ def einsum(
     out: np.ndarray | None = None,
     dtype: Any = None,
     order: str = "K",
-    casting: str = "safe",
+    casting: Literal["no", "equiv", "safe", "same_kind", "unsafe"] = "safe",
     optimize: Any = None,
     client: Client | None = None,
     **options: Any,
@@ -70,7 +70,9 @@ def _expand(
         for term, shape in zip(terms, shapes, strict=True)
     ]
     if output is None:
-        counts = Counter(label for term in terms for label in term if label is not ...)
+        counts: Counter[Any] = Counter(
+            label for term in terms for label in term if label is not ...
+        )
         output = [..., *sorted(label for label, count in counts.items() if count == 1)]
     elif max(hidden) > 0 and ... not in output:
         raise Refused("the inputs have axes under an ellipsis, but the output has no ellipsis")

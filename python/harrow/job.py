@@ -74,7 +74,7 @@ class Job:
 
         self._connection.on_any_node(attempt)
 
-    def _wait(self, timeout: float | None, progress: bool | None) -> dict[str, Any]:
+    def _wait(self, timeout: float | None, progress: bool | None) -> Any:
         bar = ProgressBar(progress)
         try:
             return self._poll(timeout, bar)
@@ -90,7 +90,7 @@ class Job:
         finally:
             bar.erase()
 
-    def _poll(self, timeout: float | None, bar: ProgressBar) -> dict[str, Any]:
+    def _poll(self, timeout: float | None, bar: ProgressBar) -> Any:
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
         period = REDRAW_SECONDS if bar.visible else POLL_SECONDS
         while True:
@@ -106,7 +106,7 @@ class Job:
                 raise TimeoutError(f"job {self.id} is {status.state} after {timeout} s{reason}")
             bar.show(status.fraction_done, describe(status))
 
-    def _read(self, timeout: float, **parameters: Any) -> dict[str, Any]:
+    def _read(self, timeout: float, **parameters: Any) -> Any:
         deadline = time.monotonic() + timeout
         try:
             return self._connection.call("GET", self._path, patience=timeout, **parameters)

@@ -63,7 +63,8 @@ class Network:
     def write(self, file: IO[bytes]) -> None:
         """Writes the .npz file that the `harrow` command and the HTTP API take."""
         text = np.frombuffer(self.structure.to_json(len(self.factors)), dtype=np.uint8)
-        tensors = {f"t{number}": array for number, array in enumerate(self.arrays + self.factors)}
+        values: list[Any] = [*self.arrays, *self.factors]
+        tensors = {f"t{number}": value for number, value in enumerate(values)}
         np.savez(file, network=text, **tensors)
 
 

@@ -26,7 +26,7 @@ class Optimizer(PathOptimizer):
     """
 
     def __init__(self, seconds: float | None = None, **options: Any):
-        self._options = {"seconds": seconds, "objective": "flops"} | options
+        self._options: dict[str, Any] = {"seconds": seconds, "objective": "flops"} | options
 
     def __call__(
         self,

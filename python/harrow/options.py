@@ -38,7 +38,7 @@ def _sliced_by_tree(tree: Any, structure: Structure) -> Labels:
     return labels_from_tree(tree, tree.sliced_inds, structure.inputs)
 
 
-def _steps(path: Iterable) -> list[list[int]]:
+def _steps(path: Iterable[Any]) -> list[list[int]]:
     try:
         steps = (step for step in path if not isinstance(step, str))  # numpy's "einsum_path".
         return [[operator.index(operand) for operand in step] for step in steps]

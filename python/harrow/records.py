@@ -9,7 +9,8 @@ Record = TypeVar("Record")
 
 def from_json(kind: type[Record], json: dict[str, Any]) -> Record:
     """Ignores unknown keys, since replies may gain some."""
-    return kind(**{field.name: json[field.name] for field in fields(kind)})
+    names = [field.name for field in fields(kind)]  # type: ignore[arg-type]
+    return kind(**{name: json[name] for name in names})
 
 
 @dataclass(frozen=True)

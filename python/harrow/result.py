@@ -94,7 +94,7 @@ class Result:
     def _text(self, spec: str, prefix: str = "") -> str:
         return np.array2string(
             self.mantissa,
-            formatter={"all": lambda entry: self._format_entry(complex(entry), spec)},
+            formatter={"complex_kind": lambda entry: self._format_entry(complex(entry), spec)},
             separator=", ",
             prefix=prefix,
             threshold=16,
