@@ -45,8 +45,9 @@ class Client:
         *,
         patience: float = DEFAULT_PATIENCE_SECONDS,
         pinned: bool = False,
+        ca_file: str | Path | None = None,
     ):
-        self._connection = Connection(addresses, token, patience)
+        self._connection = Connection(addresses, token, patience, ca_file)
         self._pinned = pinned
         self._nodes_listed_at = time.monotonic()
 
@@ -211,6 +212,7 @@ def connect(
     *,
     patience: float = DEFAULT_PATIENCE_SECONDS,
     pinned: bool = False,
+    ca_file: str | Path | None = None,
 ) -> Client:
     """Connects to a running cluster.
 
@@ -220,13 +222,17 @@ def connect(
         patience: For how many seconds a request tries node after node before raising Unavailable.
         pinned: Use only the given addresses. Otherwise the client learns of all nodes, spreads its
             requests over them, and moves on by itself when one fails.
+        ca_file: The cluster's ca.pem, which turns TLS on. By default, $HARROW_CA_FILE. Only a
+            cluster on loopback can do without; "" says so in spite of the variable.
     """
+    if ca_file is None:
+        ca_file = os.environ.get("HARROW_CA_FILE")
     address = address or _from_environment("HARROW_ADDRESS", "address")
     if token is None:
         token = Path(_from_environment("HARROW_TOKEN_FILE", "token")).read_text().strip()
     addresses = address.split(",") if isinstance(address, str) else address
     addresses = [text if ":" in text else f"{text}:{DEFAULT_PORT}" for text in addresses]
-    client = Client(addresses, token, patience=patience, pinned=pinned)
+    client = Client(addresses, token, patience=patience, pinned=pinned, ca_file=ca_file)
     if not pinned:
         client.nodes()
     return client

@@ -25,6 +25,7 @@ class LocalCluster:
         queue_limit: Submissions are refused while this many jobs are unfinished (1,000).
         directory: For the nodes' disks and logs. By default a temporary one.
         core_flops, network_rate, disk_rate: Per second. They take the place of measured rates.
+        tls: Speak TLS, as a cluster across hosts must.
     """
 
     def __init__(
@@ -40,6 +41,7 @@ class LocalCluster:
         core_flops: float | None = None,
         network_rate: float | None = None,
         disk_rate: float | None = None,
+        tls: bool = False,
     ):
         temporary = None if directory else tempfile.mkdtemp(prefix="harrow-cluster-")
         self.directory = Path(directory or temporary).absolute()
@@ -55,6 +57,8 @@ class LocalCluster:
             queue_limit=queue_limit,
             parent=os.getpid(),
         )
+        if tls:
+            flags.append("--tls")
         try:
             #: The content of cluster.json: each node's address, folder, log and command.
             self.layout: dict[str, Any] = command.report("up", "--dir", self.directory, *flags)
@@ -64,6 +68,7 @@ class LocalCluster:
             raise
         self.addresses: list[str] = self.layout["addresses"]
         self.token: str = Path(self.layout["token_file"]).read_text().strip()
+        self.ca_file: str = self.layout.get("ca_file", "")
         # At exit, not when this object is collected: `LocalCluster().client()` must go on working.
         self._stop = weakref.finalize(LocalCluster, _take_down, self.directory, temporary)
 
@@ -78,6 +83,7 @@ class LocalCluster:
 
     def client(self, node: str | None = None, **options: Any) -> Client:
         """A client with the administrator's token. Given a `node`'s id, it talks to no other."""
+        options.setdefault("ca_file", self.ca_file)
         if node is None:
             return connect(self.addresses, self.token, **options)
         address = {entry["id"]: entry["address"] for entry in self.layout["nodes"]}[node]

@@ -7,14 +7,17 @@ import concurrent.futures
 import itertools
 import math
 import random
+import ssl
 import threading
 import time
 from collections.abc import Callable, Iterable
+from pathlib import Path
 from typing import Any, TypeVar
 
 import httpx
 
 from .errors import HarrowError, NotFound, Refused, Unauthorized, Unavailable
+from .tls import is_untrusted, require_loopback, trusting
 
 # A paused node raises no error, so silence must count as one. The time allowed grows with each
 # failed attempt, in case the cluster is only busy.
@@ -48,18 +51,32 @@ class _Busy(Unavailable):
     """The node is well, but it or the cluster is busy with other submissions."""
 
 
+class _Untrusted(Unavailable):
+    """What answered is no node of our cluster, as far as we can tell. It was told nothing."""
+
+
 class Connection:
     """The nodes that we know of, and which of them to try first. For any number of threads."""
 
-    def __init__(self, addresses: Iterable[str], token: str, patience: float):
+    def __init__(
+        self,
+        addresses: Iterable[str],
+        token: str,
+        patience: float,
+        ca_file: str | Path | None = None,
+    ):
+        self._scheme = "https" if ca_file else "http"
         self._patience = patience
         self._http = httpx.Client(
             headers={"Authorization": f"Bearer {token}"} if token else {},
             limits=httpx.Limits(max_connections=None, max_keepalive_connections=16),
             trust_env=False,
+            verify=trusting(ca_file),
         )
         self._lock = threading.Lock()
         self._shunned_until = dict.fromkeys(addresses, 0.0)  # By address.
+        if not ca_file:
+            require_loopback(self._shunned_until)
 
     def close(self) -> None:
         self._http.close()
@@ -91,6 +108,7 @@ class Connection:
         latest = math.inf if patience is None else time.monotonic() + patience
         deadline, timeout = math.inf, FIRST_TIMEOUT_SECONDS
         patience = self._patience if patience is None else min(patience, self._patience)
+        untrusted = set()
         for attempts in itertools.count(1):
             address = self._choose()
             try:
@@ -98,6 +116,11 @@ class Connection:
             except _Busy:
                 deadline = math.inf
             except Unavailable as error:
+                # One impostor is no reason to give up. If all seem so, the mistake is ours.
+                if isinstance(error, _Untrusted):
+                    untrusted.add(address)
+                    if len(untrusted) == len(self._shunned_until):
+                        raise Unauthorized(f"{error}; check ca_file") from None
                 deadline = min(deadline, time.monotonic() + patience, latest)
                 self.learn({address: False})
                 timeout = min(timeout + 1, LONGEST_TIMEOUT_SECONDS)
@@ -108,11 +131,12 @@ class Connection:
 
     def send(self, method: str, address: str, path: str, **arguments: Any) -> httpx.Response:
         """One attempt at one node."""
-        base = address if "://" in address else f"http://{address}"
+        base = address if "://" in address else f"{self._scheme}://{address}"
         try:
             response = self._http.request(method, base + path, **arguments)
-        except httpx.TransportError as error:
-            raise Unavailable(f"{address}: {error or type(error).__name__}") from None
+        except (httpx.TransportError, ssl.SSLError) as error:
+            kind = _Untrusted if is_untrusted(error) else Unavailable
+            raise kind(f"{address}: {error or type(error).__name__}") from None
         if response.is_success:
             return response
         if response.status_code == httpx.codes.TOO_MANY_REQUESTS:

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/error.h"
+#include "cli/certificates.h"
 #include "cli/cluster_commands.h"
 #include "cli/drain_command.h"
 #include "cli/embedded_commands.h"
@@ -92,6 +93,8 @@ void add_access(CLI::App& flags, ClusterAccess& access) {
       ->envname("HARROW_ADDRESS");
   flags.add_option("--token-file", access.token_file, "The file that holds your token")
       ->envname("HARROW_TOKEN_FILE");
+  flags.add_option("--ca-file", access.ca_file, "The cluster's ca.pem, if it speaks TLS")
+      ->envname("HARROW_CA_FILE");
   flags.add_option("--patience", access.patience_seconds, "Seconds to look for a node that serves");
 }
 
@@ -163,6 +166,7 @@ void add_up(CLI::App& app, ExitCode& exit_code) {
       ->check(CLI::Range(1, 10000));
   add_node_resources(flags, up);
   flags.add_flag("--no-bind", up.unbound, "Never give nodes cores of their own");
+  flags.add_flag("--tls", up.tls, "Speak TLS, as a cluster across hosts must");
   add_positive(flags, "--parent", up.parent, "Take the cluster down when this process ends");
   add_format(flags, up.format);
 }
@@ -173,6 +177,13 @@ void add_down(CLI::App& app, ExitCode& exit_code) {
   flags.add_option("--dir", down.folder, "Its folder")->required()->envname("HARROW_DIR");
   flags.add_flag("--keep-data", down.keep_data, "Only stop it, so that `up` can restart it");
   add_positive(flags, "--after", down.after, "First wait for this process to end");
+}
+
+void add_certificates(CLI::App& app, ExitCode& exit_code) {
+  auto [flags, certificates] = add_command<CertificatesCommand>(
+      app, "certificates", "Make the certificates and secrets of a cluster across hosts",
+      exit_code);
+  flags.add_option("dir", certificates.folder, "Their folder. What it holds is kept")->required();
 }
 
 void add_node(CLI::App& app, ExitCode& exit_code) {
@@ -200,9 +211,13 @@ void add_node(CLI::App& app, ExitCode& exit_code) {
   flags
       .add_option("--bind", node.bind, "The cores that it computes on, such as 4,5; by default any")
       ->delimiter(',');
-  flags.add_option("--secret-file", node.secret_file, "Holds the cluster's secret")->required();
-  flags.add_option("--admin-token-file", node.admin_token_file, "Holds the administrator's token")
-      ->required();
+  flags.add_option("--secret-file", node.secret_file, "Without TLS: holds the cluster's secret");
+  flags.add_option("--admin-token-file", node.admin_token_file,
+                   "Without TLS: holds the administrator's token");
+  flags.add_option("--certificates", node.certificates, "The folder from `harrow certificates`")
+      ->excludes("--secret-file", "--admin-token-file");
+  flags.add_option("--alias", node.aliases, "Further names or addresses by which clients know it")
+      ->delimiter(',');
   flags.add_option("--log", node.log, "Append the log to this file");
   flags.add_option("--pid-file", node.pid_file, "Write the process id to this file");
 }
@@ -215,7 +230,8 @@ void add_recover(CLI::App& app, ExitCode& exit_code) {
       "voters knew are lost. If those voters are merely cut off, you get two clusters.");
   flags.add_option("--dir", recover.folder, "A local cluster's folder");
   flags.add_option("--address", recover.addresses, "Nodes to ask")->delimiter(',');
-  flags.add_option("--secret-file", recover.secret_file, "Holds the cluster's secret");
+  flags.add_option("--secret-file", recover.secret_file, "Without TLS: holds the cluster's secret");
+  flags.add_option("--certificates", recover.certificates, "The folder with ca.pem and the secret");
   flags.add_flag("--accept-the-risk", recover.accept_the_risk, "Go on; otherwise only report");
 }
 
@@ -315,7 +331,7 @@ ExitCode run_command_line(int count, char** words) {
   app.require_subcommand(1);
   ExitCode exit_code = ExitCode::kSuccess;
   for (const auto add :
-       {add_run, add_plan, add_limit, add_up, add_down, add_node, add_drain, add_recover,
+       {add_run, add_plan, add_limit, add_up, add_down, add_certificates, add_node, add_drain, add_recover,
         add_submit, add_job_commands, add_lists, add_token, add_quota}) {
     add(app, exit_code);
   }

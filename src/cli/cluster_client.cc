@@ -27,6 +27,12 @@ std::string token_of(const ClusterAccess& access) {
   return read_secret(folder.token_file());
 }
 
+std::shared_ptr<const Trust> trust_of(const ClusterAccess& access) {
+  const bool only_folder = !access.folder.empty() && access.addresses.empty();
+  if (!access.ca_file.empty() && !only_folder) return read_trust(access.ca_file);
+  return access.folder.empty() ? nullptr : ClusterFolder(access.folder).trust();
+}
+
 std::vector<Address> addresses_of(const ClusterAccess& access) {
   std::vector<Address> addresses;
   for (const std::string& text : access.addresses) addresses.push_back(parse_node_address(text));
@@ -36,6 +42,19 @@ std::vector<Address> addresses_of(const ClusterAccess& access) {
     addresses.push_back(Address::parse(node.address));
   }
   return addresses;
+}
+
+HttpClientOptions options_of(const ClusterAccess& access) {
+  HttpClientOptions options{.token = token_of(access), .trust = trust_of(access)};
+  require_privacy(options, addresses_of(access));
+  return options;
+}
+
+bool is_untrusted(const HttpResult& result) try {
+  result.check();
+  return false;
+} catch (const std::exception& error) {
+  return dynamic_cast<const Untrusted*>(&error) != nullptr;
 }
 
 // Throws unless another node might answer otherwise.
@@ -51,7 +70,7 @@ void throw_if_final(const HttpResult& result) {
 }  // namespace
 
 ClusterClient::ClusterClient(const ClusterAccess& access)
-    : client_({.token = token_of(access)}),
+    : client_(options_of(access)),
       nodes_(addresses_of(access)),
       patience_(access.patience_seconds) {
   std::ranges::shuffle(nodes_, std::random_device());
@@ -78,6 +97,7 @@ json ClusterClient::request(const std::string& method, const std::string& target
 HttpResult ClusterClient::send(const std::function<HttpCall()>& make_call,
                                const std::function<void()>& check) {
   std::optional<Clock::time_point> failing_since;
+  std::size_t untrusted = 0;
   for (std::size_t attempts = 1;; ++attempts) {
     HttpResult result = send_while_alive(make_call());
     try {
@@ -87,6 +107,9 @@ HttpResult ClusterClient::send(const std::function<HttpCall()>& make_call,
     }
     if (result.ok()) return result;
     throw_if_final(result);
+    // One impostor is no reason to give up. If all seem so, the mistake is ours.
+    untrusted = is_untrusted(result) ? untrusted + 1 : 0;
+    if (untrusted == nodes_.size()) throw Refused("{}; check --ca-file", result.error_message());
 
     // A busy node is a healthy one: our turn will come.
     if (!failing_since || result.status == kBusy) failing_since = Clock::now();

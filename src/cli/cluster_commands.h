@@ -14,6 +14,7 @@ struct ClusterAccess {
   Path folder;
   std::vector<std::string> addresses;
   Path token_file;
+  Path ca_file;  // With it, TLS. A folder needs none.
   double patience_seconds = 60;
 };
 

@@ -3,7 +3,6 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
-#include "base/random.h"
 
 namespace harrow {
 
@@ -18,16 +17,28 @@ bool ClusterFolder::holds_cluster() const {
   return fs::exists(description_file());
 }
 
-void ClusterFolder::create(const std::vector<LocalNode>& nodes) const {
+std::shared_ptr<const Trust> ClusterFolder::trust() const {
+  const Path authority = certificates().authority_file();
+  return fs::exists(authority) ? read_trust(authority) : nullptr;
+}
+
+void ClusterFolder::create(const std::vector<LocalNode>& nodes, Scheme scheme) const {
   fs::create_directories(folder_);
+  if (fs::exists(certificates().authority_file())) {
+    throw Refused("{} holds another cluster's certificates; choose another --dir",
+                  folder_.string());
+  }
   if (!fs::create_directory(nodes_folder())) {
     throw Refused("{} is in the way of a new cluster; choose another --dir",
                   nodes_folder().string());
   }
-  write_file_durably(token_file(), random_hex(32) + "\n");
-  write_file_durably(secret_file(), random_hex(32) + "\n");
+  certificates().make_secrets();
 
   nlohmann::json description{{"token_file", token_file().string()}, {"nodes", nodes}};
+  if (scheme == Scheme::kTls) {
+    certificates().make_authority();
+    description["ca_file"] = certificates().authority_file().string();
+  }
   for (const LocalNode& node : nodes) {
     fs::create_directories(node.data);
     description["addresses"].push_back(node.address);
@@ -44,7 +55,9 @@ std::vector<LocalNode> ClusterFolder::read_nodes() const {
 
 void ClusterFolder::remove() const {
   fs::remove_all(nodes_folder());
-  for (const Path& file : {token_file(), secret_file(), description_file()}) fs::remove(file);
+  for (const Path& file :
+       {token_file(), secret_file(), certificates().authority_file(), description_file()})
+    fs::remove(file);
   std::error_code unless_it_holds_more;
   fs::remove(folder_, unless_it_holds_more);
 }

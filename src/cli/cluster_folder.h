@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/file.h"
+#include "cli/certificates.h"
 #include "cli/processes.h"
 
 namespace harrow {
@@ -19,20 +20,24 @@ struct LocalNode {
   CommandLine command;  // Restarts it.
 };
 
+enum class Scheme { kPlain, kTls };
+
 class ClusterFolder {
  public:
   explicit ClusterFolder(const Path& folder);
 
   const Path& path() const { return folder_; }
   Path description_file() const { return folder_ / "cluster.json"; }
-  Path token_file() const { return folder_ / "admin.token"; }
-  Path secret_file() const { return folder_ / "cluster.secret"; }
+  CertificateFolder certificates() const { return {folder_}; }
+  Path token_file() const { return certificates().token_file(); }
+  Path secret_file() const { return certificates().secret_file(); }
   Path nodes_folder() const { return folder_ / "nodes"; }
 
   bool holds_cluster() const;
+  std::shared_ptr<const Trust> trust() const;  // Null if the cluster speaks plain HTTP.
 
   // Makes the folder, its secrets and its description. Throws Refused if anything is in the way.
-  void create(const std::vector<LocalNode>& nodes) const;
+  void create(const std::vector<LocalNode>& nodes, Scheme scheme) const;
 
   // Throws Refused if there is no cluster here.
   std::vector<LocalNode> read_nodes() const;

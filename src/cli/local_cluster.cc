@@ -86,8 +86,12 @@ CommandLine node_command(const UpCommand& up, const ClusterFolder& folder, const
   if (up.pinned.core_flops) add("--core-flops", *up.pinned.core_flops);
   if (up.pinned.network) add("--network-rate", *up.pinned.network);
   if (up.pinned.disk) add("--disk-rate", *up.pinned.disk);
-  add("--secret-file", folder.secret_file().string());
-  add("--admin-token-file", folder.token_file().string());
+  if (up.tls) {
+    add("--certificates", folder.certificates().path.string());
+  } else {
+    add("--secret-file", folder.secret_file().string());
+    add("--admin-token-file", folder.token_file().string());
+  }
   add("--log", node.log);
   add("--pid-file", node.pid_file);
   command.push_back(kRejoinFlag);
@@ -121,7 +125,7 @@ std::string last_line(const Path& log) {
 class Launch {
  public:
   explicit Launch(const ClusterFolder& folder)
-      : client_({.token = read_secret(folder.token_file())}) {}
+      : client_({.token = read_secret(folder.token_file()), .trust = folder.trust()}) {}
 
   void start(const LocalNode& node) {
     started_.emplace(start_detached(node.command, node.log), node);
@@ -245,7 +249,7 @@ std::vector<LocalNode> create_cluster(const UpCommand& up, const ClusterFolder& 
   }
   check_memory_cap(up.memory);
   std::vector<LocalNode> nodes = describe_nodes(up, folder);
-  folder.create(nodes);
+  folder.create(nodes, up.tls ? Scheme::kTls : Scheme::kPlain);
   for (LocalNode& node : nodes) std::erase(node.command, kRejoinFlag);
   return nodes;
 }

@@ -21,6 +21,7 @@ struct UpCommand {
   std::optional<unsigned> queue_limit;
   PinnedRates pinned;
   bool unbound = false;
+  bool tls = false;
   std::optional<pid_t> parent;
   Format format = Format::kText;
 

@@ -28,14 +28,52 @@ std::vector<Address> parse_addresses(const std::vector<std::string>& texts) {
 
 // Debian resolves a machine's own name to 127.0.1.1, which would strand the node without a word.
 void check_reachable(const NodeConfig& config) {
-  const auto is_loopback = [](const Address& address) {
-    return address.ip.starts_with("127.") || address.ip == "::1";
-  };
-  if (is_loopback(config.address) && !std::ranges::all_of(config.founders, is_loopback)) {
+  if (config.address.is_loopback() &&
+      !std::ranges::all_of(config.founders, &Address::is_loopback)) {
     throw Refused(
         "--address stands for {} here, which other hosts cannot reach; give an IP address",
         config.address.ip);
   }
+}
+
+// Besides its address: what a user is likely to type, also through a tunnel.
+std::vector<std::string> aliases_of(const NodeCommand& command) {
+  std::vector<std::string> aliases = command.aliases;
+  const std::string as_given = command.address.substr(0, command.address.find(':'));
+  for (const std::string& name : {as_given, command.host, host_name()}) {
+    if (is_host_name(name)) aliases.push_back(name);
+  }
+  aliases.insert(aliases.end(), {"localhost", "127.0.0.1"});
+  return aliases;
+}
+
+void set_up_tls(const NodeCommand& command, NodeConfig& config) {
+  const CertificateFolder folder{command.certificates};
+  config.trust = read_trust(folder.authority_file());
+  folder.check_privacy();
+  config.secret = read_secret(folder.secret_file());
+  config.admin_token = read_secret(folder.token_file());
+  config.credentials = http_credentials(config.secret, config.address.ip, aliases_of(command));
+  if (!config.trust->vouches_for(*config.credentials)) {
+    throw Refused("{} was not made from {}; copy the whole folder again",
+                  folder.authority_file().string(), folder.secret_file().string());
+  }
+}
+
+void set_up_plain(const NodeCommand& command, NodeConfig& config) {
+  for (const Address& address : {config.listen, config.address}) {
+    if (address.is_loopback()) continue;
+    throw Refused(
+        "listening on {} needs TLS: run `harrow certificates DIR` once, and give every node "
+        "--certificates DIR",
+        address.ip);
+  }
+  if (command.secret_file.empty() || command.admin_token_file.empty()) {
+    throw Refused(
+        "a node needs --certificates, or on loopback --secret-file and --admin-token-file");
+  }
+  config.secret = read_secret(command.secret_file);
+  config.admin_token = read_secret(command.admin_token_file);
 }
 
 NodeConfig make_config(const NodeCommand& command) {
@@ -55,18 +93,20 @@ NodeConfig make_config(const NodeCommand& command) {
       .threads = command.threads,
       .host_cores = command.cores,
       .bound_cores = command.bind,
-      .pinned = command.pinned.rates(),
-      .secret = read_secret(command.secret_file),
-      .admin_token = read_secret(command.admin_token_file)};
+      .pinned = command.pinned.rates()};
   if (command.checkpoint_seconds) config.checkpoint_interval = Seconds(*command.checkpoint_seconds);
   if (command.queue_limit) config.queue_limit = *command.queue_limit;
   check_reachable(config);
+  command.certificates.empty() ? set_up_plain(command, config) : set_up_tls(command, config);
   return config;
 }
 
 // Two nodes on one folder would pass for two copies of everything in it.
 File lock_folder(const Path& data) {
   std::filesystem::create_directories(data);
+  // Other users of the machine are strangers too. This fails on a folder that is not ours.
+  std::error_code ignored;
+  std::filesystem::permissions(data, std::filesystem::perms::owner_all, ignored);
   File folder = File::open(data);
   if (::flock(folder.descriptor(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
     throw Refused("another node is running on {}", data.string());
@@ -118,20 +158,27 @@ ExitCode RecoverCommand::run() const {
   std::vector<std::string> nodes;
   for (const Address& address : parse_addresses(addresses)) nodes.push_back(address.text());
   Path secret_path = secret_file;
+  HttpClientOptions access;
+  if (!certificates.empty()) {
+    secret_path = CertificateFolder{certificates}.secret_file();
+    access.trust = read_trust(CertificateFolder{certificates}.authority_file());
+  }
   if (!folder.empty()) {
     const ClusterFolder cluster(folder);
     for (const LocalNode& node : cluster.read_nodes()) nodes.push_back(node.address);
     secret_path = cluster.secret_file();
+    access.trust = cluster.trust();
   }
   if (nodes.empty() || secret_path.empty()) {
-    throw Refused("name a cluster with --dir, or with --address and --secret-file");
+    throw Refused("name a cluster with --dir, or with --address and --certificates");
   }
 
-  const std::string secret = read_secret(secret_path);
-  const RecoveryPlan plan = plan_recovery(nodes, secret);
+  access.token = read_secret(secret_path);
+  require_privacy(access, parse_addresses(nodes));
+  const RecoveryPlan plan = plan_recovery(nodes, access);
   fmt::print("{}\n{}\n", plan.findings, plan.risk);
   if (!accept_the_risk) throw Refused("nothing was changed; to go on, add --accept-the-risk");
-  force_recovery(plan, secret);
+  force_recovery(plan, access);
   fmt::print("The ledger continues from the log of {}.\n", plan.survivor);
   return ExitCode::kSuccess;
 }

@@ -27,6 +27,8 @@ struct NodeCommand {
   std::optional<double> checkpoint_seconds;
   std::optional<unsigned> queue_limit;
   PinnedRates pinned;
+  std::vector<std::string> aliases;
+  Path certificates;  // Turns TLS on, and stands in for the next two.
   Path secret_file;
   Path admin_token_file;
   Path log;  // Empty for standard error.
@@ -40,6 +42,7 @@ struct RecoverCommand {
   Path folder;  // A local cluster's, in place of the next two.
   std::vector<std::string> addresses;
   Path secret_file;
+  Path certificates;  // In place of `secret_file`, for a cluster that speaks TLS.
   bool accept_the_risk = false;
 
   ExitCode run() const;

@@ -1,9 +1,7 @@
 find_package(CURL REQUIRED)
-find_package(OpenSSL REQUIRED)
 pkg_check_modules(ISAL REQUIRED IMPORTED_TARGET libisal)
 
-harrow_layer(ledger harrow_plan harrow_wire nlohmann_json::nlohmann_json CURL::libcurl OpenSSL::Crypto
-             PkgConfig::ISAL)
+harrow_layer(ledger harrow_plan harrow_wire nlohmann_json::nlohmann_json CURL::libcurl PkgConfig::ISAL)
 
 # A node with nothing but its ledger, for the voters' tests to kill.
 add_executable(ledger_test_node testing/main.cc)

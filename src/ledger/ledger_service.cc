@@ -55,8 +55,8 @@ struct LedgerService::Parts {
   const LedgerConfig config;
   const Address node = Address::parse(config.self.address);
   const std::vector<Address> founders = parse_all(config.founders);
-  HttpClient peers{{.source_ip = node.ip, .token = config.secret}};
-  Gateway gateway{derive_credentials(config.secret, node.ip)};
+  HttpClient peers{{.source_ip = node.ip, .token = config.secret, .trust = config.trust}};
+  Gateway gateway{ledger_credentials(config.secret, node.ip)};
   EtcdLedger ledger{gateway, founders};
   WitnessedLedger witnessed{ledger};
   RosterKeeper rosters{config.folder / "roster"};

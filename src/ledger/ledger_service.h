@@ -10,15 +10,17 @@
 
 #include "base/file.h"
 #include "ledger/membership.h"
+#include "wire/trust.h"
 
 namespace harrow {
 
 class HttpServer;
 
 struct LedgerConfig {
-  NodeProfile self;    // `disk` and `pid` are filled in here.
-  Path folder;         // For the ledger alone, inside the node's folder.
-  std::string secret;  // The cluster's.
+  NodeProfile self;                    // `disk` and `pid` are filled in here.
+  Path folder;                         // For the ledger alone, inside the node's folder.
+  std::string secret;                  // The cluster's.
+  std::shared_ptr<const Trust> trust;  // If nodes speak TLS to each other.
 
   // HTTP addresses ("ip:port") of the first five voters: the same list on every node, at every
   // start. A node whose own address is among them is a founder. etcd takes the ports 1000 and 2000

@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "plan/rates.h"
 #include "wire/address.h"
+#include "wire/trust.h"
 
 namespace harrow {
 
@@ -41,6 +42,9 @@ struct NodeConfig {
 
   std::string secret;
   std::string admin_token;
+  // Both or neither. Without them the node speaks plain HTTP, and so only on loopback.
+  std::optional<Credentials> credentials;
+  std::shared_ptr<const Trust> trust;
 };
 
 // These throw Refused.

@@ -28,13 +28,15 @@ std::vector<std::string> texts_of(const std::vector<Address>& addresses) {
 HttpServerOptions server_options(const NodeConfig& config, Callers& callers) {
   return {.address = config.listen,
           .cluster_secret = config.secret,
-          .authenticate = std::bind_front(&Callers::identify, &callers)};
+          .authenticate = std::bind_front(&Callers::identify, &callers),
+.credentials = config.credentials};
 }
 
 // Traffic leaves from the node's own address, so that a firewall can tell a host's nodes apart.
 HttpClientOptions client_options(const NodeConfig& config) {
   return {.source_ip = config.listen.ip == config.address.ip ? config.address.ip : "",
-          .token = config.secret};
+          .token = config.secret,
+          .trust = config.trust};
 }
 
 Bytes disk_size(const NodeConfig& config) {
@@ -52,6 +54,7 @@ LedgerConfig ledger_config(const NodeConfig& config, const HangWatch& hang_watch
                    .pinned = config.pinned},
           .folder = config.data / "ledger",
           .secret = config.secret,
+          .trust = config.trust,
           .founders = texts_of(config.founders),
           .contacts = texts_of(config.contacts),
           .may_found = config.may_found,

@@ -16,6 +16,7 @@ struct Address {
   std::uint16_t port = 0;
 
   std::string text() const;  // "127.1.0.3:7400" or "[::1]:7400"
+  bool is_loopback() const { return ip.starts_with("127.") || ip == "::1"; }
   // Reads "host:port", resolving a name. Throws Refused.
   static Address parse(std::string_view text);
 

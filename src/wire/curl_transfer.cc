@@ -13,12 +13,18 @@ curl_socket_t open_socket(void*, curlsocktype, curl_sockaddr* address) {
   return ::socket(address->family, address->socktype | SOCK_CLOEXEC, address->protocol);
 }
 
+CURLcode apply_trust(CURL*, void* context, void* trust) {
+  static_cast<const Trust*>(trust)->apply_to(static_cast<ssl_ctx_st*>(context));
+  return CURLE_OK;
+}
+
 }  // namespace
 
 CurlTransfer::CurlTransfer(const HttpClientOptions& options, HttpCall call)
     : call_(std::move(call)) {
   if (!handle_) throw Unavailable("libcurl cannot start a request");
   set_connection(options);
+  if (options.trust) set_tls(*options.trust);
   set_headers(options);
   set_bodies();
 }
@@ -26,7 +32,8 @@ CurlTransfer::CurlTransfer(const HttpClientOptions& options, HttpCall call)
 void CurlTransfer::set_connection(const HttpClientOptions& options) {
   // Beyond a year is the same as never, and zero would mean never too.
   const long timeout_ms = std::clamp(call_.timeout.count(), 1e-3, 3e7) * 1000;
-  set(CURLOPT_URL, fmt::format("http://{}{}", call_.to.text(), call_.target).c_str());
+  const char* scheme = options.trust ? "https" : "http";
+  set(CURLOPT_URL, fmt::format("{}://{}{}", scheme, call_.to.text(), call_.target).c_str());
   set(CURLOPT_PATH_AS_IS, 1L);
   set(CURLOPT_PROXY, "");
   set(CURLOPT_NOSIGNAL, 1L);
@@ -34,6 +41,16 @@ void CurlTransfer::set_connection(const HttpClientOptions& options) {
   set(CURLOPT_MAXAGE_CONN, static_cast<long>(kReuseLimit.count()));
   set(CURLOPT_OPENSOCKETFUNCTION, open_socket);
   if (!options.source_ip.empty()) set(CURLOPT_INTERFACE, ("host!" + options.source_ip).c_str());
+}
+
+void CurlTransfer::set_tls(const Trust& trust) {
+  set(CURLOPT_SSLVERSION, CURL_SSLVERSION_TLSv1_3);
+  set(CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
+  set(CURLOPT_SSL_SESSIONID_CACHE, 0L);
+  set(CURLOPT_CAINFO, nullptr);
+  set(CURLOPT_CAPATH, nullptr);
+  set(CURLOPT_SSL_CTX_FUNCTION, apply_trust);
+  set(CURLOPT_SSL_CTX_DATA, &trust);
 }
 
 void CurlTransfer::set_headers(const HttpClientOptions& options) {
@@ -84,6 +101,10 @@ HttpResult CurlTransfer::finish(CURLcode code) {
   if (code == CURLE_COULDNT_CONNECT && system_error == ECONNREFUSED) {
     result_.failure = std::make_exception_ptr(
         ConnectionRefused("no answer from {}: nothing listens there", call_.to.text()));
+  }
+  if (code == CURLE_PEER_FAILED_VERIFICATION) {
+    result_.failure = std::make_exception_ptr(Untrusted(
+        "{} has no certificate for that address from this cluster's authority", call_.to.text()));
   }
   if (code != CURLE_OK && !result_.failure) {
     const std::string cause = code == CURLE_OPERATION_TIMEDOUT

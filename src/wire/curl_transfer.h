@@ -1,4 +1,4 @@
-// One request as a libcurl handle. TLS for outgoing requests would be set up here.
+// One request as a libcurl handle.
 #pragma once
 
 #include <curl/curl.h>
@@ -25,6 +25,7 @@ class CurlTransfer {
   }
 
   void set_connection(const HttpClientOptions& options);
+  void set_tls(const Trust& trust);
   void set_headers(const HttpClientOptions& options);
   void set_bodies();
   int status() const;

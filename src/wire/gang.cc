@@ -16,7 +16,10 @@ Bytes gang_socket_bytes(Rank gang_size, Bytes memory_cap) {
 }
 
 GangPort::GangPort(HttpServer& server)
-    : own_ip_(server.address().ip), lobby_(std::make_unique<wire::Lobby>(server.cluster_secret())) {
+    : own_ip_(server.address().ip),
+      lobby_(std::make_unique<wire::Lobby>(
+          wire::Signer(server.cluster_secret(),
+                       server.uses_tls() ? wire::SealKind::kMac : wire::SealKind::kChecksum))) {
   server.divert(wire::kGangFirstByte, [this](Socket socket) { lobby_->admit(std::move(socket)); });
 }
 

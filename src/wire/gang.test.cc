@@ -211,11 +211,14 @@ TEST(Gang, DamageToAnyByteOnTheWireBreaksTheGang) {
   // Member 0 is played by hand. The last round damages nothing, and must succeed.
   for (Bytes damaged = 0; damaged <= kFrame; ++damaged) {
     auto forming = std::async([&] { return gang.port(1).form(gang.spec(1, Epoch{damaged}), 60s); });
-    wire::Lobby lobby(gang.kSecret);
+    wire::Lobby lobby{wire::Signer(gang.kSecret)};
     auto links = wire::link_up(gang.spec(0, Epoch{damaged}), "127.0.0.1", lobby, 60s, {});
     Message frame(kFrame + 1), in(kContent);
     frame[0] = std::byte{kContent};
-    const Checksum sum = checksum(std::span(frame).first(8 + kContent), links[1].send_seed);
+    wire::Seal seal(links[1].send_key);
+    seal.begin_message();
+    seal.add(std::span(frame).first(8 + kContent));
+    const std::uint64_t sum = seal.finish();
     std::memcpy(&frame[8 + kContent], &sum, sizeof sum);
     frame[damaged] ^= std::byte{0x10};
     links[1].socket.write(frame);
@@ -230,6 +233,49 @@ TEST(Gang, DamageToAnyByteOnTheWireBreaksTheGang) {
       EXPECT_TRUE(failure.damaged);
     }
   }
+}
+
+TEST(Gang, WithTlsALinkTakesOnlyMessagesWithItsOwnMacInTheirOwnPlace) {
+  LocalGang gang(2, http_credentials(LocalGang::kSecret, "127.0.0.1"));
+  exchange_everywhere(gang, {1, 15, 256 * KiB + 9, MiB});
+
+  enum Trick { kNone, kChanged, kRepeated, kReflected, kOnlyChecksummed };
+  for (const Trick trick : {kNone, kChanged, kRepeated, kReflected, kOnlyChecksummed}) {
+    auto forming =
+        std::async([&] { return gang.port(1).form(gang.spec(1, Epoch{9u + trick}), 60s); });
+    wire::Lobby lobby{wire::Signer(gang.kSecret, wire::SealKind::kMac)};
+    auto links = wire::link_up(gang.spec(0, Epoch{9u + trick}), "127.0.0.1", lobby, 60s, {});
+    wire::SealKey key = trick == kReflected ? links[1].receive_key : links[1].send_key;
+    if (trick == kOnlyChecksummed) key.kind = wire::SealKind::kChecksum;
+    wire::Seal seal(key);
+    std::array<std::uint64_t, 3> frame{8, 42, 0};
+    for (const bool second : {false, true}) {
+      seal.begin_message();
+      seal.add(std::as_bytes(std::span(frame).first(2)));
+      if (!second || trick != kRepeated) frame[2] = seal.finish();
+      if (second && trick == kChanged) ++frame[1];
+      links[1].socket.write(std::as_bytes(std::span(frame)));
+    }
+
+    const auto member = forming.get();
+    Message first(8), second(8);
+    member->receive(0, {first}, 0);
+    member->receive(0, {second}, 0);
+    if (trick == kNone) {
+      wait_for(*member, 2);
+    } else {
+      EXPECT_TRUE(failure_of([&] { wait_for(*member, 2); }).damaged) << trick;
+    }
+  }
+}
+
+TEST(Gang, CopiesOfARecordedHelloAreNotKept) {
+  LocalGang gang(2);
+  const GangSpec spec = gang.spec(1, Epoch{1});
+  const wire::Hello recorded = wire::Signer(gang.kSecret).hello(wire::name_of(spec), 0, 1);
+  const Socket first = send_raw(spec.members[1], std::as_bytes(std::span(&recorded, 1)));
+  const Socket copy = send_raw(spec.members[1], std::as_bytes(std::span(&recorded, 1)));
+  EXPECT_TRUE(copy.wait(Direction::kIn, 30s) || first.wait(Direction::kIn, 0s));
 }
 
 TEST(Gang, ThousandsOfGangsLeaveNoDescriptorBehind) {

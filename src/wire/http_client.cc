@@ -50,6 +50,8 @@ std::string HttpResult::error_message() const {
 // libcurl cannot share connections between threads, so each batch borrows a whole set.
 class HttpClient::Connections {
  public:
+  explicit Connections(long per_set) : per_set_(per_set) {}
+
   ConnectionSet borrow() {
     const std::lock_guard lock(mutex_);
     if (idle_.empty()) return create();
@@ -64,14 +66,15 @@ class HttpClient::Connections {
   }
 
  private:
-  static ConnectionSet create() {
+  ConnectionSet create() const {
     static const CURLcode initialised = curl_global_init(CURL_GLOBAL_DEFAULT);
     ConnectionSet set(curl_multi_init(), curl_multi_cleanup);
     if (initialised != CURLE_OK || !set) throw Unavailable("libcurl cannot start");
-    curl_multi_setopt(set.get(), CURLMOPT_MAXCONNECTS, wire::kConnectionsPerSet);
+    curl_multi_setopt(set.get(), CURLMOPT_MAXCONNECTS, per_set_);
     return set;
   }
 
+  const long per_set_;
   std::mutex mutex_;
   std::vector<ConnectionSet> idle_;
 };
@@ -174,7 +177,9 @@ void HttpBatch::wake() {
 }
 
 HttpClient::HttpClient(HttpClientOptions options)
-    : options_(std::move(options)), connections_(std::make_unique<Connections>()) {}
+    : options_(std::move(options)),
+      connections_(std::make_unique<Connections>(options_.trust ? wire::kTlsConnectionsPerSet
+                                                                : wire::kConnectionsPerSet)) {}
 
 HttpClient::~HttpClient() = default;
 
@@ -189,9 +194,10 @@ std::vector<HttpResult> HttpClient::send_all(std::size_t count,
                                              const std::function<HttpCall(std::size_t)>& make_call,
                                              std::stop_token stop) {
   std::vector<HttpResult> results(count);
+  const std::size_t fan_out = options_.trust ? wire::kTlsFanOut : wire::kFanOut;
   HttpBatch batch(*this, std::move(stop));
   for (std::size_t started = 0; started < count || batch.in_flight() > 0;) {
-    for (; started < count && batch.in_flight() < wire::kFanOut; ++started) {
+    for (; started < count && batch.in_flight() < fan_out; ++started) {
       batch.start(started, make_call(started));
     }
     if (auto finished = batch.next(kLongWait)) results[finished->tag] = std::move(finished->result);

@@ -16,11 +16,18 @@
 #include "base/file.h"
 #include "wire/address.h"
 #include "wire/http.h"
+#include "wire/trust.h"
 
 namespace harrow {
 
 // The host answered that nothing listens at the address: most likely the process has died.
 class ConnectionRefused : public Unavailable {
+ public:
+  using Unavailable::Unavailable;
+};
+
+// What answered at the address has no certificate for it from our authority. It was told nothing.
+class Untrusted : public Unavailable {
  public:
   using Unavailable::Unavailable;
 };
@@ -68,8 +75,9 @@ struct HttpResult {
 };
 
 struct HttpClientOptions {
-  std::string source_ip;  // Empty lets the system choose.
-  std::string token;      // Sent as the bearer token, unless empty.
+  std::string source_ip;               // Empty lets the system choose.
+  std::string token;                   // Sent as the bearer token, unless empty.
+  std::shared_ptr<const Trust> trust;  // With it, every request goes inside TLS.
 };
 
 // For any number of threads.

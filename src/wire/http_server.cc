@@ -32,6 +32,7 @@ class HttpServer::Listener {
   explicit Listener(HttpServerOptions options)
       : core{.options = std::move(options)}, socket_(Socket::listen(core.options.address)) {
     core.options.address.port = socket_.local_port();
+    if (core.options.credentials) core.tls.emplace(*core.options.credentials);
   }
 
   void start() {
@@ -90,7 +91,8 @@ class HttpServer::Listener {
   }
 
   void add_connection(Socket socket) {
-    if (core.connections.size() >= wire::kMaxConnections && !make_room()) return;
+    const std::size_t limit = core.tls ? wire::kMaxTlsConnections : wire::kMaxConnections;
+    if (core.connections.size() >= limit && !make_room()) return;
     const auto connection = std::make_shared<wire::Connection>(core, std::move(socket));
     core.connections.emplace(connection.get(), connection);
     connection->start();
@@ -130,6 +132,10 @@ std::vector<std::string> HttpServer::client_routes() const {
 
 const std::string& HttpServer::cluster_secret() const {
   return listener_->core.options.cluster_secret;
+}
+
+bool HttpServer::uses_tls() const {
+  return listener_->core.tls.has_value();
 }
 
 void HttpServer::route(Route route, Handler handler) {

@@ -10,6 +10,7 @@
 #include "base/checksum.h"
 #include "base/file.h"
 #include "wire/address.h"
+#include "wire/credentials.h"
 #include "wire/http.h"
 #include "wire/socket.h"
 
@@ -64,7 +65,7 @@ using HttpReply = std::function<void(HttpResponse)>;
 enum class Access {
   kCluster,  // The cluster's secret.
   kUser,     // A token that `authenticate` knows, or the cluster's secret (an administrator).
-  kPublic,
+  kPublic,   // Anyone, for one request on a connection. It must reveal nothing of the cluster.
 };
 
 // A handler may wait on another node only for routes in a lane listed before its own.
@@ -83,6 +84,7 @@ struct Route {
   // Streams the body to the file that this creates. Called after authentication and before the
   // body is read; may throw to turn it away.
   std::function<File(const HttpRequest&)> open_upload;
+  int status_beyond_limit = 413;  // Or 503, if another node's limit may be higher.
   // For `authenticate`: a token that was valid lately will do while it cannot be checked.
   bool tolerates_outage = false;
 };
@@ -92,6 +94,8 @@ struct HttpServerOptions {
   std::string cluster_secret;
   // Runs in the slow lane, so it may read the ledger, and throw Unavailable.
   std::function<std::optional<Caller>(std::string_view token, const Route&)> authenticate;
+  // With these it serves HTTP only inside TLS.
+  std::optional<Credentials> credentials;
 };
 
 class HttpServer {
@@ -109,6 +113,7 @@ class HttpServer {
 
   const Address& address() const;
   const std::string& cluster_secret() const;
+  bool uses_tls() const;
 
   // "GET /v1/jobs", for each that does not need the cluster's secret.
   std::vector<std::string> client_routes() const;

@@ -101,6 +101,13 @@ std::uint16_t Socket::local_port() const {
   return endpoint.port();
 }
 
+std::string Socket::remote_ip() const {
+  Endpoint endpoint;
+  socklen_t size = endpoint.capacity();
+  if (::getpeername(descriptor_, endpoint.data(), &size) != 0) fail("name a socket's other end");
+  return endpoint.address().to_string();
+}
+
 std::optional<Socket> Socket::accept() {
   const int accepted = ::accept4(descriptor_, nullptr, nullptr, kSocketFlags);
   if (accepted >= 0) return Socket(accepted);

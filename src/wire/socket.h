@@ -1,5 +1,4 @@
-// A TCP socket that never blocks, and that child processes do not inherit. Every byte that the
-// server or a gang moves goes through here, which makes this the seam for TLS.
+// A TCP socket that never blocks, and that child processes do not inherit.
 #pragma once
 
 #include <sys/uio.h>
@@ -28,6 +27,7 @@ class Socket {
 
   int descriptor() const { return descriptor_; }
   std::uint16_t local_port() const;
+  std::string remote_ip() const;
 
   std::optional<Socket> accept();
 

@@ -16,6 +16,22 @@ inline constexpr Seconds kThreadIdleTime{20};
 // Every node of a large cluster may call one node at once. Each costs about 1.1 KiB while it waits.
 inline constexpr std::size_t kMaxConnections = 2048;
 
+// With TLS, half of that memory goes to sessions instead. The figures are in journal/security.md.
+inline constexpr std::size_t kMaxTlsConnections = 1024;
+// Sessions that have not yet brought a request's head, at up to 60 KiB each.
+inline constexpr std::size_t kHandshakes = 16;
+inline constexpr std::size_t kHandshakesPerAddress = 4;
+// One that has taken this long, several round trips of any network, gives way to one that waits.
+inline constexpr Seconds kHandshakePatience{1};
+inline constexpr Seconds kDoorwayPeriod{0.05};  // How often that is looked for, while any wait.
+// All that a client may send in a handshake. A hello with post-quantum keys has 2 KiB.
+inline constexpr Bytes kHandshakeLimit = 8 * KiB;
+// Sessions kept between requests. Beyond it, the longest idle is closed.
+inline constexpr std::size_t kRestingSessions = 64;
+// What a request is charged for its session, and for a record that is part way in or out.
+inline constexpr Bytes kTlsSession = 16 * KiB;
+inline constexpr Bytes kTlsRecord = 16 * KiB;
+
 // Several times what browsers and our own clients send.
 inline constexpr Bytes kHeadLimit = 8 * KiB;
 inline constexpr std::size_t kMaxHeaders = 48;
@@ -54,6 +70,10 @@ inline constexpr std::size_t kFanOut = 64;
 // The client keeps this many idle sets of connections, one set for each concurrent caller.
 inline constexpr std::size_t kIdleConnectionSets = 4;
 inline constexpr long kConnectionsPerSet = 64;
+
+// The same two with TLS, where libcurl takes several times as much for each.
+inline constexpr std::size_t kTlsFanOut = 16;
+inline constexpr long kTlsConnectionsPerSet = 6;
 
 // Kernel memory for one member's links, shared equally by both directions of each. With 128 KiB
 // each way, a link on loopback moved a quarter less than with 256 KiB; more gained nothing.

@@ -39,7 +39,7 @@ class EtcdTest : public testing::Test {
   const Path data_ = etcd_data_in(folder_.path());
   const Address node_ = random_loopback_addresses(1)[0];
   const Address nobody_ = random_loopback_addresses(1)[0];
-  Gateway gateway_{derive_credentials("test", node_.ip)};
+  Gateway gateway_{ledger_credentials("test", node_.ip)};
   std::optional<EtcdProcess> process_;
   EtcdLedger ledger_{gateway_, {nobody_, node_}};
 };
@@ -96,7 +96,7 @@ TEST_F(EtcdTest, ASilentMemberIsGivenTimeUnlessItWasTheLeader) {
 
 TEST_F(EtcdTest, AStrangerGetsNothingAtEitherPort) {
   // The stranger trusts our authority, so it is etcd that ends the talk.
-  Credentials forged = derive_credentials("a guess", node_.ip);
+  Credentials forged = ledger_credentials("a guess", node_.ip);
   forged.authority = gateway_.credentials().authority;
   Gateway stranger(forged);
   HttpClient plain({});

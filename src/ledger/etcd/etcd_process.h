@@ -9,8 +9,8 @@
 #include <thread>
 
 #include "base/file.h"
-#include "ledger/etcd/credentials.h"
 #include "ledger/etcd/member.h"
+#include "wire/credentials.h"
 
 namespace harrow {
 

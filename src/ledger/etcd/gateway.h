@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/units.h"
-#include "ledger/etcd/credentials.h"
+#include "wire/credentials.h"
 
 namespace harrow {
 

@@ -33,7 +33,7 @@ class PlainEtcdTest : public testing::Test {
     for (const int i : members) {
       processes_.push_back(
           std::make_unique<EtcdProcess>(EtcdLaunch{mode, folder(i), nodes_[i], members_},
-                                        derive_credentials("test", nodes_[i].ip)));
+                                        ledger_credentials("test", nodes_[i].ip)));
     }
   }
 
@@ -44,7 +44,7 @@ class PlainEtcdTest : public testing::Test {
   const std::vector<Address> nodes_ = random_loopback_addresses(5);
   Members members_;
   std::vector<std::unique_ptr<EtcdProcess>> processes_;
-  Gateway gateway_{derive_credentials("test", "127.0.0.1")};
+  Gateway gateway_{ledger_credentials("test", "127.0.0.1")};
   EtcdLedger ledger_{gateway_, nodes_};
 };
 

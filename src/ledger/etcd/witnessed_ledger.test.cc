@@ -20,7 +20,7 @@ class WitnessTest : public testing::Test {
     for (const Address& node : nodes_) members.push_back({.node = node, .tag = 7});
     for (const Address& node : nodes_) {
       processes_.emplace_back(EtcdLaunch{EtcdLaunch::Mode::kFound, folder(node), node, members},
-                              derive_credentials("test", node.ip));
+                              ledger_credentials("test", node.ip));
     }
     ASSERT_TRUE(eventually([&] { return ledger_.commit({}).committed(); }));
   }
@@ -49,7 +49,7 @@ class WitnessTest : public testing::Test {
 
   TemporaryFolder root_;
   const std::vector<Address> nodes_ = random_loopback_addresses(3);
-  Gateway gateway_{derive_credentials("test", nodes_[0].ip)};
+  Gateway gateway_{ledger_credentials("test", nodes_[0].ip)};
   std::list<EtcdProcess> processes_;
   EtcdLedger damaged_{gateway_, {nodes_[0]}};
   EtcdLedger sound_{gateway_, {nodes_[1]}};

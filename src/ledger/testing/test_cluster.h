@@ -53,7 +53,7 @@ class TestCluster {
   const std::vector<Address> addresses_;
   std::map<std::size_t, pid_t> running_;
   HttpClient client_{{.token = kTestSecret}};
-  Gateway gateway_{derive_credentials(kTestSecret, "127.0.0.1")};
+  Gateway gateway_{ledger_credentials(kTestSecret, "127.0.0.1")};
   EtcdLedger ledger_{gateway_, addresses_};
 };
 

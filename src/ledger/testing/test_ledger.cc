@@ -10,7 +10,7 @@ namespace harrow {
 struct TestLedger::Parts {
   TemporaryFolder folder;
   Address address = random_loopback_addresses(1)[0];
-  Gateway gateway{derive_credentials("test", address.ip)};
+  Gateway gateway{ledger_credentials("test", address.ip)};
   EtcdProcess process{{.folder = folder.path(), .node = address, .members = {{.node = address}}},
                       gateway.credentials()};
   EtcdLedger ledger{gateway, {address}};

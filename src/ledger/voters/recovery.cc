@@ -43,8 +43,9 @@ std::string describe(const Address& node, const Reports& reports) {
 
 }  // namespace
 
-RecoveryPlan plan_recovery(const std::vector<std::string>& addresses, const std::string& secret) {
-  HttpClient client({.token = secret});
+RecoveryPlan plan_recovery(const std::vector<std::string>& addresses,
+                           const HttpClientOptions& access) {
+  HttpClient client(access);
   const Reports reports = survey_without_quorum(client, addresses);
   const Address survivor = choose_survivor(reports);
   RecoveryPlan plan{.survivor = survivor.text()};
@@ -62,8 +63,8 @@ RecoveryPlan plan_recovery(const std::vector<std::string>& addresses, const std:
   return plan;
 }
 
-void force_recovery(const RecoveryPlan& plan, const std::string& secret) {
-  HttpClient client({.token = secret});
+void force_recovery(const RecoveryPlan& plan, const HttpClientOptions& access) {
+  HttpClient client(access);
   const Reports reports = survey_without_quorum(client, {plan.survivor});
   const auto answering = std::views::keys(reports);
   const Ballot ballot{random_word()};

@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "wire/http_client.h"
+
 namespace harrow {
 
 struct RecoveryPlan {
@@ -14,10 +16,11 @@ struct RecoveryPlan {
 
 // Asks the nodes at `addresses`, and the voters that they know of. Changes nothing. Throws Refused
 // if the ledger has a quorum, or if no log is found.
-RecoveryPlan plan_recovery(const std::vector<std::string>& addresses, const std::string& secret);
+RecoveryPlan plan_recovery(const std::vector<std::string>& addresses,
+                           const HttpClientOptions& access);
 
 // Makes the survivor's log the ledger. The other voters discard theirs, and five are appointed
 // anew.
-void force_recovery(const RecoveryPlan& plan, const std::string& secret);
+void force_recovery(const RecoveryPlan& plan, const HttpClientOptions& access);
 
 }  // namespace harrow

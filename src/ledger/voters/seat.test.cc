@@ -13,7 +13,7 @@ using Mode = EtcdLaunch::Mode;
 TEST(Seat, StartsOnlyOnItsLatestBallotAndNeverByItself) {
   const TemporaryFolder folder;
   const Address node = random_loopback_addresses(1)[0];
-  Gateway gateway(derive_credentials("test", node.ip));
+  Gateway gateway(ledger_credentials("test", node.ip));
   RosterKeeper rosters(folder.path() / "roster");
   const SeatConfig config{folder.path() / "member", node};
   std::optional<Seat> seat(std::in_place, config, gateway, rosters);

@@ -160,7 +160,7 @@ TEST_F(VoterTest, AMemberWhoseDatabaseWasSilentlyChangedIsFoundOut) {
   write_file_durably(database, bytes);
 
   cluster_->start(cluster_->all());
-  Gateway gateway(derive_credentials(kTestSecret, "127.0.0.1"));
+  Gateway gateway(ledger_credentials(kTestSecret, "127.0.0.1"));
   for (const std::size_t node : cluster_->all()) {
     EtcdLedger member(gateway, {cluster_->address(node)});
     EXPECT_TRUE(eventually([&] { return member.get("audited").value().value == truth; }));
@@ -208,7 +208,7 @@ TEST_F(VoterTest, ABypassedVoterCanBeOneOfTheThreeThatRestart) {
   member.bypassed = true;
   cluster_->kill({voters_[3], voters_[4]});
   ASSERT_TRUE(writers_->progress());
-  Gateway gateway(derive_credentials(kTestSecret, "127.0.0.1"));
+  Gateway gateway(ledger_credentials(kTestSecret, "127.0.0.1"));
   // With only its node stopped, the steward cannot undo this, and its member still leads.
   cluster_->signal_node_alone(voters_[0], SIGSTOP);
   MemberClient(gateway, cluster_->address(voters_[0])).update(member);
@@ -245,7 +245,7 @@ TEST_F(VoterTest, SpaceThatTheLedgerNoLongerNeedsGoesBackToEveryDisk) {
         last, cluster_->ledger().commit({.puts = {{"junk", std::string(MiB, 'x')}}}).revision);
   }
   // etcd would do this by itself in a minute or two. A compaction that repeats is declined.
-  Gateway gateway(derive_credentials(kTestSecret, "127.0.0.1"));
+  Gateway gateway(ledger_credentials(kTestSecret, "127.0.0.1"));
   ASSERT_TRUE(eventually([&] {
     return gateway
                .send({.url = client_url(cluster_->address(0)) + "/v3/kv/compaction",
@@ -261,16 +261,16 @@ TEST_F(VoterTest, SpaceThatTheLedgerNoLongerNeedsGoesBackToEveryDisk) {
 TEST_F(VoterTest, WithThreeGoneForGoodOnlyTheOperatorRestartsTheLedger) {
   found(8);
   const std::vector<std::string> ask = {cluster_->address(voters_[0]).text()};
-  EXPECT_THROW(plan_recovery(ask, kTestSecret), Refused);
+  EXPECT_THROW(plan_recovery(ask, {.token = kTestSecret}), Refused);
   // The leader survives with all that was acknowledged, so here nothing may be lost.
   const Nodes gone = {voters_[2], voters_[3], voters_[4]};
   cluster_->kill(gone);
   for (const std::size_t node : {voters_[0], voters_[1]}) {
     ASSERT_TRUE(comes_to_say(node, "harrow recover"));
   }
-  const RecoveryPlan plan = plan_recovery(ask, kTestSecret);
+  const RecoveryPlan plan = plan_recovery(ask, {.token = kTestSecret});
   EXPECT_THAT(plan.findings, HasSubstr(cluster_->address(gone[0]).text() + " does not answer"));
-  force_recovery(plan, kTestSecret);
+  force_recovery(plan, {.token = kTestSecret});
   cluster_->settle();
   // They are a quorum of the old era, and must yield to the new.
   cluster_->start(gone);

@@ -122,7 +122,7 @@ TEST_F(WatchdogTest, AHungLeaderOfOnlyThreeIsStoppedOnceTheLedgerCanRestart) {
   cluster_->kill(away);
   // So that no successor can be appointed before the fault takes hold.
   hold_up(voters_[0], kDatabase, kForGood);
-  Gateway gateway(derive_credentials(kTestSecret, "127.0.0.1"));
+  Gateway gateway(ledger_credentials(kTestSecret, "127.0.0.1"));
   MemberClient leader(gateway, cluster_->address(voters_[0]));
   ASSERT_TRUE(eventually([&] { return !leader.probe().status; }));
   cluster_->start(away);

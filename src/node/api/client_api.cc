@@ -73,7 +73,8 @@ ClientApi::ClientApi(const NodeConfig& config, const NodeParts& parts,
   add({.method = "POST",
        .path = "/v1/jobs",
        .body_limit = config.disk_budget,
-       .open_upload = [this](const HttpRequest& request) { return open_upload(request); }},
+       .open_upload = [this](const HttpRequest& request) { return open_upload(request); },
+       .status_beyond_limit = 503},
       &ClientApi::submit);
   add({"GET", "/v1/jobs"}, &ClientApi::list_jobs);
   add({"GET", "/v1/jobs/{id}"}, &ClientApi::get_job);

@@ -35,33 +35,34 @@ void Channel::post(Transport::Buffers buffers, Transport::Ticket ticket) {
   Bytes size = 0;
   for (const auto& stretch : buffers) size += stretch.size();
   buffers.insert(buffers.begin(), bytes_of_field(length_field_));
-  buffers.push_back(bytes_of_field(checksum_field_));
+  buffers.push_back(bytes_of_field(seal_field_));
   queue_.push_back({std::move(buffers), size, ticket});
 }
 
 void Channel::advance(Socket& socket, std::vector<Transport::Ticket>& completed) {
   for (Bytes turn = 0; !queue_.empty() && turn < kLinkTurn;) {
-    if (!sum_) begin_message();
+    if (!begun_) begin_message();
     const Bytes count = move_some(socket);
     if (count == 0) return;
     turn += count;
     if (moved_.offset == queue_.front().content_size + 2 * kFieldSize) {
       completed.push_back(queue_.front().ticket);
       queue_.pop_front();
-      sum_.reset();
+      begun_ = false;
     }
   }
 }
 
 void Channel::begin_message() {
-  sum_.emplace(next_seed_++);
+  begun_ = true;
+  seal_.begin_message();
   moved_ = summed_ = {};
   length_field_ = queue_.front().content_size;
 }
 
 Bytes Channel::move_some(Socket& socket) {
   const Message& message = queue_.front();
-  // The checksum goes with the content's last bytes, rather than in a packet of its own.
+  // The seal goes with the content's last bytes, rather than in a packet of its own.
   const Bytes left = message.content_size + 2 * kFieldSize - moved_.offset;
   const Bytes end = moved_.offset + (left <= kLinkTurn + 2 * kFieldSize ? left : kLinkTurn);
   boost::container::static_vector<iovec, IOV_MAX> parts;
@@ -83,9 +84,11 @@ Bytes Channel::move_some(Socket& socket) {
 void Channel::sum_up_to(Bytes offset) {
   const Message& message = queue_.front();
   const Bytes covered = kFieldSize + message.content_size;
+  if (summed_.offset == covered) return;
   summed_.walk(message.frame, std::min(offset, covered),
-               [this](std::span<std::byte> piece) { sum_->add(piece); });
-  if (direction_ == Direction::kOut && summed_.offset == covered) checksum_field_ = sum_->finish();
+               [this](std::span<std::byte> piece) { seal_.add(piece); });
+  if (summed_.offset < covered) return;
+  (direction_ == Direction::kOut ? seal_field_ : expected_seal_) = seal_.finish();
 }
 
 void Channel::check_received() const {
@@ -93,7 +96,7 @@ void Channel::check_received() const {
   if (moved_.offset >= kFieldSize && length_field_ != expected) {
     throw Corrupt("a message has {} bytes where {} were expected", length_field_, expected);
   }
-  if (moved_.offset == expected + 2 * kFieldSize && checksum_field_ != sum_->finish()) {
+  if (moved_.offset == expected + 2 * kFieldSize && seal_field_ != expected_seal_) {
     throw Corrupt("a message of {} bytes arrived damaged", expected);
   }
 }

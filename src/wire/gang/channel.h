@@ -1,13 +1,13 @@
 // One direction of a link: a queue of messages, moved between the caller's memory and the socket.
 //
-// On the wire a message is its length (8 bytes), its content, and a checksum (8 bytes) of both,
-// seeded by the link and the message's number. Nothing is read until a receive is posted, so TCP's
+// On the wire a message is its length (8 bytes), its content, and a seal (8 bytes) on both.
+// Nothing is read until a receive is posted, so TCP's
 // own window holds the sender back, and nothing is ever written outside the posted buffers.
 #pragma once
 
 #include <deque>
 
-#include "base/checksum.h"
+#include "wire/gang/seal.h"
 #include "wire/socket.h"
 #include "wire/transport.h"
 
@@ -16,7 +16,7 @@ namespace harrow::wire {
 // For one thread at a time. Must not move.
 class Channel {
  public:
-  Channel(Direction direction, std::uint64_t seed) : direction_(direction), next_seed_(seed) {}
+  Channel(Direction direction, const SealKey& key) : direction_(direction), seal_(key) {}
 
   bool idle() const { return queue_.empty(); }
   void post(Transport::Buffers buffers, Transport::Ticket ticket);
@@ -29,7 +29,7 @@ class Channel {
 
  private:
   struct Message {
-    Transport::Buffers frame;  // The length, the caller's buffers, the checksum.
+    Transport::Buffers frame;  // The length, the caller's buffers, the seal.
     Bytes content_size = 0;
     Transport::Ticket ticket = 0;
   };
@@ -51,15 +51,16 @@ class Channel {
   void check_received() const;
 
   const Direction direction_;
-  std::uint64_t next_seed_;
+  Seal seal_;
   std::deque<Message> queue_;
 
   // Of the front message, once begun.
-  std::optional<ChecksumStream> sum_;
+  bool begun_ = false;
   Cursor moved_;
   Cursor summed_;
   std::uint64_t length_field_ = 0;
-  Checksum checksum_field_ = 0;
+  std::uint64_t seal_field_ = 0;
+  std::uint64_t expected_seal_ = 0;  // When receiving.
 };
 
 }  // namespace harrow::wire

@@ -1,5 +1,6 @@
 #include "wire/gang/formation.h"
 
+#include <algorithm>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 
@@ -94,10 +95,15 @@ class Formation {
 
   void answer_visitors() {
     for (Visitor& visitor : lobby_.take(member_)) {
-      if (visitor.hello.dialler >= spec_.rank) continue;
+      if (visitor.hello.dialler >= spec_.rank || is_answered(visitor.hello)) continue;
       take_step(begin(visitor.hello.dialler, std::move(visitor.socket), visitor.hello),
                 &Formation::say_answer);
     }
+  }
+
+  bool is_answered(const Hello& hello) const {
+    const auto repeats = [&](const Attempt& other) { return other.hello.nonce == hello.nonce; };
+    return std::ranges::any_of(attempts_, repeats);
   }
 
   void say_answer(Attempt& attempt) {
@@ -141,8 +147,8 @@ class Formation {
   void complete(Attempt& attempt) {
     attempt.watcher.stop();
     links_[attempt.peer] = {std::move(attempt.socket),
-                            signer_.seed(attempt.hello, attempt.answer, spec_.rank),
-                            signer_.seed(attempt.hello, attempt.answer, attempt.peer)};
+                            signer_.seal_key(attempt.hello, attempt.answer, spec_.rank),
+                            signer_.seal_key(attempt.hello, attempt.answer, attempt.peer)};
     --unlinked_;
   }
 

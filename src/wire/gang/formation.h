@@ -8,8 +8,8 @@ namespace harrow::wire {
 
 struct ProvenLink {
   Socket socket;
-  std::uint64_t send_seed = 0;
-  std::uint64_t receive_seed = 0;
+  SealKey send_key;
+  SealKey receive_key;
 };
 
 // By rank; the member's own entry is empty. Throws as GangPort::form does.

@@ -58,9 +58,8 @@ bool Signer::genuine(const Hello& hello, const Answer& answer, const Proof& give
   return same(given, proof(hello, answer));
 }
 
-std::uint64_t Signer::seed(const Hello& hello, const Answer& answer, Rank sender) const {
-  const Digest key = sign("seed", hello, answer.nonce);
-  return checksum(std::as_bytes(std::span(key.bytes)), sender);
+SealKey Signer::seal_key(const Hello& hello, const Answer& answer, Rank sender) const {
+  return {seals_, sign(fmt::format("seal of {}", sender), hello, answer.nonce)};
 }
 
 Digest Signer::sign(std::string_view purpose, const Hello& hello, const Nonce& second_nonce) const {

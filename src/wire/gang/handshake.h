@@ -11,6 +11,7 @@
 
 #include "base/checksum.h"
 #include "wire/gang.h"
+#include "wire/gang/seal.h"
 
 namespace harrow::wire {
 
@@ -41,7 +42,8 @@ Digest name_of(const GangSpec& spec);
 
 class Signer {
  public:
-  explicit Signer(std::string secret) : secret_(std::move(secret)) {}
+  explicit Signer(std::string secret, SealKind seals = SealKind::kChecksum)
+      : secret_(std::move(secret)), seals_(seals) {}
 
   Hello hello(const Digest& gang, Rank dialler, Rank listener) const;
   Answer answer(const Hello& hello) const;
@@ -51,13 +53,14 @@ class Signer {
   bool genuine(const Hello& hello, const Answer& answer) const;
   bool genuine(const Hello& hello, const Answer& answer, const Proof& proof) const;
 
-  // Seeds the checksums of what `sender` sends on this link, so that they fit no other link.
-  std::uint64_t seed(const Hello& hello, const Answer& answer, Rank sender) const;
+  // Seals what `sender` sends on this link, so that it fits no other link.
+  SealKey seal_key(const Hello& hello, const Answer& answer, Rank sender) const;
 
  private:
   Digest sign(std::string_view purpose, const Hello& hello, const Nonce& second_nonce) const;
 
   std::string secret_;
+  SealKind seals_;
 };
 
 }  // namespace harrow::wire

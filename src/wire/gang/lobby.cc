@@ -1,5 +1,7 @@
 #include "wire/gang/lobby.h"
 
+#include <algorithm>
+
 #include "wire/tunables.h"
 
 namespace harrow::wire {
@@ -24,6 +26,9 @@ void Lobby::admit(Socket socket) {
   if (!signer_.genuine(hello)) return;
 
   const std::lock_guard lock(mutex_);
+  // Copies of one overheard Hello must not crowd out the others.
+  const auto repeats = [&](const Visitor& other) { return other.hello.nonce == hello.nonce; };
+  if (std::ranges::any_of(visitors_, repeats)) return;
   while (!visitors_.empty() && (visitors_.size() >= kLobbySize || has_left(visitors_.front()))) {
     visitors_.pop_front();
   }

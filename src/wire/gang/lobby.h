@@ -18,7 +18,7 @@ struct Visitor {
 // For any number of threads.
 class Lobby {
  public:
-  explicit Lobby(std::string secret) : signer_(std::move(secret)) {}
+  explicit Lobby(Signer signer) : signer_(std::move(signer)) {}
 
   const Signer& signer() const { return signer_; }
 

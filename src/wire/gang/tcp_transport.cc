@@ -26,8 +26,8 @@ struct Link {
   Link(boost::asio::io_context& loop, ProvenLink proven)
       : socket(std::move(proven.socket)),
         watcher(loop, socket),
-        in(Direction::kIn, proven.receive_seed),
-        out(Direction::kOut, proven.send_seed) {}
+        in(Direction::kIn, proven.receive_key),
+        out(Direction::kOut, proven.send_key) {}
 
   Channel& channel(Direction direction) { return direction == Direction::kIn ? in : out; }
 

@@ -15,16 +15,16 @@ Clock::time_point after(Seconds time) {
 }
 
 template <std::size_t Size>
-std::string_view read_into(std::array<char, Size>& buffer, Socket& socket) {
-  return {buffer.data(), socket.read(std::as_writable_bytes(std::span(buffer)))};
+std::string_view read_into(std::array<char, Size>& buffer, Stream& stream) {
+  return {buffer.data(), stream.read(std::as_writable_bytes(std::span(buffer)))};
 }
 
 }  // namespace
 
 Connection::Connection(ServerCore& core, Socket socket)
     : core_(core),
-      socket_(std::move(socket)),
-      watcher_(core.loop, socket_),
+      stream_(std::move(socket)),
+      watcher_(core.loop, stream_.socket()),
       timer_(core.loop),
       head_share_(core.head_bytes),
       reply_share_(core.message_bytes) {}
@@ -40,24 +40,42 @@ void Connection::close() {
   stop_being_expendable();
   timer_.cancel();
   watcher_.stop();
-  socket_ = {};
+  stream_.close();
   core_.connections.erase(this);
 }
 
 void Connection::detect_protocol() {
   std::byte first{};
-  if (socket_.peek({&first, 1}) == 0) {
+  if (stream_.socket().peek({&first, 1}) == 0) {
     return wait(Direction::kIn, nullptr, &Connection::detect_protocol);
   }
   const auto diversion = core_.diversions.find(first);
-  if (diversion == core_.diversions.end()) return read_head();
-  Socket socket = std::move(socket_);
-  close();
-  diversion->second(std::move(socket));
+  if (diversion != core_.diversions.end()) {
+    Socket socket = std::move(stream_.socket());
+    close();
+    return diversion->second(std::move(socket));
+  }
+  if (!core_.tls) return read_head();
+  if (first != kTlsFirstByte) {
+    return refuse(HttpResponse::error(400, "this node speaks only TLS; use https, with ca.pem"));
+  }
+  ip_at_doorway_ = stream_.socket().remote_ip();
+  core_.doorway.arrive(*this, *ip_at_doorway_);
+  core_.attend_doorway();
+}
+
+void Connection::let_in() {
+  run_on_loop(&Connection::begin_tls);
+}
+
+void Connection::begin_tls() {
+  stream_.begin_tls(*core_.tls);
+  read_head();
 }
 
 void Connection::await_head() {
   become_expendable(kSilenceLimit);
+  if (stream_.is_secure()) rest();
   if (unparsed_.empty()) return wait(Direction::kIn, nullptr, &Connection::read_head);
   run_on_loop(&Connection::read_head);  // Pipelined; let other connections go first.
 }
@@ -71,7 +89,7 @@ void Connection::read_head() {
   }
   while (!parser_->has_head()) {
     std::array<char, 2 * KiB> buffer;
-    const std::string_view bytes = read_into(buffer, socket_);
+    const std::string_view bytes = read_into(buffer, stream_);
     if (bytes.empty()) {
       wait(Direction::kIn, nullptr, &Connection::read_head);
       return charge_unfinished_head();
@@ -94,6 +112,8 @@ void Connection::route_head() {
   terms_ = {header("range"), parser_->keep_alive(), head.method == "HEAD"};
   expects_continue_ = header("expect") == "100-continue";
   intake_ = std::make_shared<Intake>(core_, std::move(head));
+  // Else a stranger could ask again and again, read nothing, and so hold the budget for replies.
+  if (intake_->route().access == Access::kPublic) terms_.keep_alive = false;
   if (intake_->authenticated()) return admit();
   run_in(&core_.slow, &Connection::authenticate);
 }
@@ -112,7 +132,7 @@ void Connection::admit() {
 void Connection::open_body() {
   intake_->open_body();
   parser_->send_body_to([this](std::string_view bytes) { intake_->add_body(bytes); });
-  if (expects_continue_) socket_.write(bytes_of("HTTP/1.1 100 Continue\r\n\r\n"));
+  if (expects_continue_) stream_.write(bytes_of("HTTP/1.1 100 Continue\r\n\r\n"));
   parse({});
   read_body();
 }
@@ -120,7 +140,7 @@ void Connection::open_body() {
 void Connection::read_body() {
   std::array<char, kTransferBuffer> buffer;
   for (Bytes turn = 0; !parser_->done();) {
-    const std::string_view bytes = turn < kTransferTurn ? read_into(buffer, socket_) : "";
+    const std::string_view bytes = turn < kTransferTurn ? read_into(buffer, stream_) : "";
     if (bytes.empty() && (turn >= kTransferTurn || !linger(Direction::kIn, body_lane()))) {
       return run_when_ready(Direction::kIn, body_lane(), &Connection::read_body);
     }
@@ -143,12 +163,13 @@ void Connection::dispatch() {
 void Connection::write_reply() {
   ThreadLane* const lane = reply_.file ? &core_.transfer : nullptr;
   const Bytes turn_end = reply_.offset + kTransferTurn;
-  while (text_sent_ < reply_.text.size() || reply_.offset < reply_.end) {
+  while (text_sent_ < reply_.text.size() || reply_.offset < reply_.end || stream_.has_unsent()) {
     if (reply_.offset < turn_end && (write_some() || linger(Direction::kOut, lane))) continue;
     // A slow reader may keep its reply in memory only within the budget. One reply is always let
     // through, however large.
     const Bytes limit = std::max<Bytes>(kMessageBudget, reply_.text.size() + kMessageBudget / 2);
-    if (reply_share_.held() == 0 && !reply_share_.try_add(reply_.text.size(), limit)) {
+    const Bytes held = reply_.text.size() + (stream_.is_secure() ? kTlsSession + kTlsRecord : 0);
+    if (reply_share_.held() == 0 && !reply_share_.try_add(held, limit)) {
       throw Unavailable("no room to hold a reply");
     }
     return run_when_ready(Direction::kOut, lane, &Connection::write_reply);
@@ -161,14 +182,14 @@ void Connection::finish_reply() {
   std::string().swap(reply_.text);
   reply_share_.set(0);
   if (terms_.keep_alive) return await_head();
-  socket_.finish_writing();
+  stream_.finish_writing();
   become_expendable(kDrainTime);
   drain();
 }
 
 void Connection::drain() {
   std::array<char, kTransferBuffer> buffer;
-  read_into(buffer, socket_);
+  read_into(buffer, stream_);
   wait(Direction::kIn, nullptr, &Connection::drain);
 }
 
@@ -200,6 +221,9 @@ void Connection::run_when_ready(Direction direction, ThreadLane* lane, Step step
 
 void Connection::wait(Direction direction, ThreadLane* lane, Step step) {
   if (!watcher_.watching()) return;
+  if (direction == Direction::kIn && stream_.has_unread()) {
+    return lane ? run_in(lane, step) : run_on_loop(step);
+  }
   waiting_ = true;
   watch_deadline();
   watcher_.when_ready(direction, [=, self = shared_from_this()] {
@@ -254,11 +278,12 @@ void Connection::refuse(HttpResponse response) {
 }
 
 bool Connection::write_some() {
+  if (stream_.has_unsent()) return stream_.send_some();
   const std::string_view text = std::string_view(reply_.text).substr(text_sent_);
   if (text.empty() && reply_.expected) return write_some_checked();
   const std::size_t count =
-      text.empty() ? socket_.write(*reply_.file, reply_.offset, reply_.end - reply_.offset)
-                   : socket_.write(bytes_of(text));
+      text.empty() ? stream_.write(*reply_.file, reply_.offset, reply_.end - reply_.offset)
+                   : stream_.write(bytes_of(text));
   (text.empty() ? reply_.offset : text_sent_) += count;
   return count > 0;
 }
@@ -269,7 +294,7 @@ bool Connection::write_some_checked() {
   const Bytes left = reply_.end - reply_.offset;
   const auto part = std::span(buffer).first(std::clamp<Bytes>(left - 1, 1, buffer.size()));
   reply_.file->read(reply_.offset, part);
-  const std::size_t count = left > 1 ? socket_.write(part) : 1;
+  const std::size_t count = left > 1 ? stream_.write(part) : 1;
   reply_.sent->add(part.first(count));
   reply_.offset += count;
   if (left > 1) return count > 0;
@@ -280,7 +305,7 @@ bool Connection::write_some_checked() {
 }
 
 bool Connection::linger(Direction direction, ThreadLane* lane) {
-  return lane && !lane->has_backlog() && socket_.wait(direction, kTransferLinger);
+  return lane && !lane->has_backlog() && stream_.socket().wait(direction, kTransferLinger);
 }
 
 ThreadLane* Connection::body_lane() const {
@@ -297,6 +322,15 @@ void Connection::stop_being_expendable() {
   expendable_entry_.reset();
   fixed_deadline_.reset();
   head_share_.set(0);
+  core_.resting.remove(this);
+  if (!ip_at_doorway_) return;
+  core_.doorway.leave(*this, *std::exchange(ip_at_doorway_, std::nullopt));
+  core_.attend_doorway();
+}
+
+void Connection::rest() {
+  core_.resting.push_back(this);
+  if (core_.resting.size() > kRestingSessions) core_.resting.front()->close();
 }
 
 }  // namespace harrow::wire

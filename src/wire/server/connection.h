@@ -9,12 +9,13 @@
 
 #include "wire/server/intake.h"
 #include "wire/server/message.h"
+#include "wire/server/stream.h"
 #include "wire/watcher.h"
 
 namespace harrow::wire {
 
 // Its public functions are for the loop's thread.
-class Connection : public std::enable_shared_from_this<Connection> {
+class Connection final : public std::enable_shared_from_this<Connection>, Doorway::Guest {
  public:
   Connection(ServerCore& core, Socket socket);
 
@@ -24,8 +25,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
  private:
   using Step = void (Connection::*)();
 
+  void let_in() override;
+  void put_out() override { close(); }
+
   // The steps, in order.
   void detect_protocol();
+  void begin_tls();
   void await_head();
   void read_head();
   void route_head();
@@ -56,13 +61,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
   ThreadLane* body_lane() const;
   void become_expendable(Seconds time_allowed);
   void stop_being_expendable();
+  void rest();
 
   ServerCore& core_;
-  Socket socket_;
+  Stream stream_;
   Watcher watcher_;
   boost::asio::steady_timer timer_;
   std::optional<Clock::time_point> fixed_deadline_;  // Unlike silence, progress does not move it.
   std::optional<std::list<Connection*>::iterator> expendable_entry_;
+  std::optional<std::string> ip_at_doorway_;
   bool waiting_ = false;
 
   std::string unparsed_;

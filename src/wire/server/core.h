@@ -3,12 +3,15 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <list>
 #include <unordered_map>
 
 #include "wire/server/budget.h"
+#include "wire/server/doorway.h"
 #include "wire/server/router.h"
 #include "wire/server/thread_lane.h"
+#include "wire/tls/session.h"
 #include "wire/tunables.h"
 
 namespace harrow::wire {
@@ -40,7 +43,17 @@ struct ServerCore {
     return kind == Lane::kQuick ? quick : kind == Lane::kDisk ? disk : slow;
   }
 
+  // Has the loop look at the doorway after `delay`, and on for as long as anyone waits there.
+  void attend_doorway(Seconds delay = Seconds(0)) {
+    if (!doorway.has_queue()) return;
+    doorway_timer.expires_after(std::chrono::duration_cast<Clock::duration>(delay));
+    doorway_timer.async_wait([this](boost::system::error_code cancelled) {
+      if (!cancelled) attend_doorway(doorway.admit_one(Clock::now()) ? Seconds(0) : kDoorwayPeriod);
+    });
+  }
+
   HttpServerOptions options;
+  std::optional<TlsContext> tls;
   Router router;
   std::map<std::byte, HttpServer::SocketHandler> diversions;
 
@@ -60,6 +73,9 @@ struct ServerCore {
   // For the loop's thread alone. Connections that are serving no request may be closed to make
   // room, and are listed by how long they have waited.
   std::list<Connection*> expendable;
+  std::list<Connection*> resting;  // Those of them that keep a TLS session for another request.
+  Doorway doorway;
+  boost::asio::steady_timer doorway_timer{loop};
   std::unordered_map<Connection*, std::shared_ptr<Connection>> connections;
 };
 

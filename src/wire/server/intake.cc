@@ -64,7 +64,7 @@ Intake::Intake(ServerCore& core, HttpRequest head)
   } else if (route().access == Access::kCluster || !core_.options.authenticate) {
     throw HttpError(401, "the token is not valid here");
   }
-  charge(kRequestOverhead + head_size(request_));
+  charge(kRequestOverhead + head_size(request_) + (core_.tls ? kTlsSession : 0));
 }
 
 void Intake::authenticate() {
@@ -77,9 +77,10 @@ void Intake::authenticate() {
 void Intake::open_body() {
   const Bytes announced = request_.content_length.value_or(0);
   check_body_size(announced);
+  if (core_.tls && (announced > 0 || !request_.content_length)) charge(kTlsRecord);
   if (route().open_upload) {
     request_.upload.reset(new File(route().open_upload(request_)), discard_upload);
-    request_.upload_checksum = upload_checksum_.emplace().finish();
+    upload_checksum_.emplace();
   } else {
     charge(announced);
     request_.body.reserve(announced);
@@ -91,7 +92,6 @@ void Intake::add_body(std::string_view bytes) {
   if (request_.upload) {
     request_.upload->write(body_size_, bytes_of(bytes));
     upload_checksum_->add(bytes_of(bytes));
-    request_.upload_checksum = upload_checksum_->finish();
   } else {
     if (!request_.content_length) charge(2 * bytes.size());  // A string grows by doubling.
     request_.body += bytes;
@@ -100,6 +100,7 @@ void Intake::add_body(std::string_view bytes) {
 }
 
 void Intake::dispatch(std::shared_ptr<Intake> self, HttpReply reply) {
+  if (self->upload_checksum_) self->request_.upload_checksum = self->upload_checksum_->finish();
   ThreadLane& lane = self->core_.lane(self->route().lane);
   lane.post([self = std::move(self), reply = std::move(reply)] {
     const auto once = std::make_shared<ReplyOnce>(self, reply);
@@ -137,9 +138,8 @@ void Intake::check_body_size(Bytes size) const {
   // Else a stranger could hold the budget by promising a body to a public page.
   const Bytes limit = route().method == "GET" ? 0 : route().body_limit;
   if (size <= limit) return;
-  // An upload's limit is this node's disk, and another node's may be larger.
-  const int status = route().open_upload ? 503 : 413;
-  throw HttpError(status, "the body has {} bytes or more, but the limit is {}", size, limit);
+  throw HttpError(route().status_beyond_limit, "the body has {} bytes or more, but the limit is {}",
+                  size, limit);
 }
 
 }  // namespace harrow::wire

@@ -12,8 +12,10 @@ class LocalGang {
  public:
   static constexpr char kSecret[] = "a secret for tests";
 
-  explicit LocalGang(Rank size) {
-    for (Rank rank = 0; rank < size; ++rank) addresses_.push_back(nodes_.emplace_back().address());
+  explicit LocalGang(Rank size, const std::optional<Credentials>& credentials = {}) {
+    for (Rank rank = 0; rank < size; ++rank) {
+      addresses_.push_back(nodes_.emplace_back(credentials).address());
+    }
   }
 
   GangSpec spec(Rank rank, Epoch epoch) const { return {JobId{"job"}, epoch, rank, addresses_}; }
@@ -36,11 +38,14 @@ class LocalGang {
 
  private:
   struct Node {
-    Node() { server.start(); }
+    explicit Node(const std::optional<Credentials>& credentials)
+        : server({{"127.0.0.1", 0}, kSecret, {}, credentials}) {
+      server.start();
+    }
     ~Node() { server.stop(); }
     Address address() const { return server.address(); }
 
-    HttpServer server{{{"127.0.0.1", 0}, kSecret}};
+    HttpServer server;
     GangPort port{server};
   };
 

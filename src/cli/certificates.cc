@@ -1,0 +1,69 @@
+#include "cli/certificates.h"
+
+#include <sys/file.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/random.h"
+#include "node/config.h"
+
+namespace harrow {
+
+namespace fs = std::filesystem;
+
+void CertificateFolder::make_secrets() const {
+  for (const Path& file : {secret_file(), token_file()}) {
+    if (!fs::exists(file)) write_file_durably(file, random_hex(32) + "\n");
+  }
+}
+
+void CertificateFolder::make_authority() const {
+  if (fs::exists(authority_file())) return;
+  write_file_durably(authority_file(), http_authority(read_secret(secret_file())));
+  fs::permissions(authority_file(), fs::perms::group_read | fs::perms::others_read,
+                  fs::perm_options::add);
+}
+
+void CertificateFolder::check_privacy() const {
+  for (const Path& file : {secret_file(), token_file()}) {
+    if (fs::exists(file) &&
+        (fs::status(file).permissions() & fs::perms::others_all) != fs::perms::none) {
+      throw Refused("every user of this machine may read {0}; run `chmod 600 {0}`", file.string());
+    }
+  }
+}
+
+std::shared_ptr<const Trust> read_trust(const Path& authority_file) {
+  if (!fs::is_regular_file(authority_file)) {
+    throw Refused("{} is not a file; `harrow certificates` makes it", authority_file.string());
+  }
+  return std::make_shared<Trust>(read_file(authority_file));
+}
+
+void require_privacy(const HttpClientOptions& options, const std::vector<Address>& nodes) {
+  const auto remote = std::ranges::find_if_not(nodes, &Address::is_loopback);
+  if (options.trust || remote == nodes.end()) return;
+  throw Refused("{} is beyond loopback, so it takes TLS; name the cluster's ca.pem, as --help says",
+                remote->text());
+}
+
+ExitCode CertificatesCommand::run() const {
+  const CertificateFolder made{fs::absolute(folder)};
+  fs::create_directories(made.path);
+  // Several hosts may run this at once on a shared folder, and must end with the same secret.
+  const File lock = File::open(made.path);
+  ::flock(lock.descriptor(), LOCK_EX);
+  made.make_secrets();
+  made.make_authority();
+  made.check_privacy();
+  fmt::print(
+      "Give each host this folder, now or when it joins, and start its nodes with\n"
+      "  --certificates {}\n"
+      "Give users only ca.pem, which is public:\n"
+      "  export HARROW_CA_FILE={}\n",
+      made.path.string(), made.authority_file().string());
+  return ExitCode::kSuccess;
+}
+
+}  // namespace harrow

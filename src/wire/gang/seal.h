@@ -1,0 +1,40 @@
+// The eight bytes that end each message on one direction of a link. They depend on its content, on
+// the link's key and on its number, so it cannot be changed, repeated, skipped or moved elsewhere.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/checksum.h"
+
+struct evp_cipher_ctx_st;
+
+namespace harrow::wire {
+
+enum class SealKind {
+  kChecksum,  // XXH3. It finds damage and strays, which is all that loopback can bring.
+  kMac,       // AES-GMAC. It also defeats one who can read and rewrite the connection.
+};
+
+struct SealKey {
+  SealKind kind = SealKind::kChecksum;
+  Digest secret;
+};
+
+class Seal {
+ public:
+  explicit Seal(const SealKey& key);
+
+  void begin_message();
+  void add(std::span<const std::byte> bytes);
+  // Once for each message.
+  std::uint64_t finish();
+
+ private:
+  std::uint64_t number_ = 0;
+  std::uint64_t seed_ = 0;
+  std::optional<ChecksumStream> checksum_;
+  std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> mac_;
+};
+
+}  // namespace harrow::wire
