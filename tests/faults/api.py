@@ -1,7 +1,9 @@
 """One attempt at one node, as docs/http-api.md describes it. Nothing is retried or hidden."""
 
+import functools
 import http.client
 import json
+import ssl
 from dataclasses import dataclass
 from typing import Any
 
@@ -23,13 +25,14 @@ class Reply:
 class Api:
     addresses: dict[str, str]  # By node id.
     token: str
+    ca_file: str = ""  # Empty for a cluster that speaks plain HTTP.
 
     @staticmethod
-    def discover(address: str, token: str) -> "Api":
-        reply = Api({"": address}, token).send("", "GET", "/v1/nodes", timeout=30)
+    def discover(address: str, token: str, ca_file: str = "") -> "Api":
+        reply = Api({"": address}, token, ca_file).send("", "GET", "/v1/nodes", timeout=30)
         if not reply.ok:
             raise ConnectionError(f"{address} does not list its nodes: {reply}")
-        return Api({node["id"]: node["address"] for node in reply.json()["nodes"]}, token)
+        return Api({node["id"]: node["address"] for node in reply.json()["nodes"]}, token, ca_file)
 
     def send(
         self,
@@ -41,7 +44,7 @@ class Api:
         body: bytes | None = None,
         headers: dict[str, str] | None = None,
     ) -> Reply:
-        connection = http.client.HTTPConnection(self.addresses[node], timeout=timeout)
+        connection = self._connection(self.addresses[node], timeout)
         headers = {"Authorization": f"Bearer {self.token}", **(headers or {})}
         try:
             connection.request(method, path, body, headers)
@@ -51,6 +54,16 @@ class Api:
             return Reply(None, repr(error).encode())
         finally:
             connection.close()
+
+    def _connection(self, address: str, timeout: float) -> http.client.HTTPConnection:
+        if not self.ca_file:
+            return http.client.HTTPConnection(address, timeout=timeout)
+        return http.client.HTTPSConnection(address, timeout=timeout, context=_trust(self.ca_file))
+
+
+@functools.cache
+def _trust(ca_file: str) -> ssl.SSLContext:
+    return ssl.create_default_context(cafile=ca_file)
 
 
 def has_ended(job: dict) -> bool:

@@ -25,6 +25,7 @@ def recording(cluster: Cluster, history: Path, seed: int) -> Iterator[None]:
     folders = json.dumps({name: str(folder) for name, folder in cluster.folders.items()})
     command = [sys.executable, "-m", "tests.faults.recorder", history, "--seed", str(seed)]
     command += ["--address", cluster.api.addresses["n0"], "--token-file", cluster.token_file]
+    command += ["--ca-file", cluster.api.ca_file]
     with subprocess.Popen([*command, "--folders", folders]) as recorder:
         wait_for(lambda: history.exists() or recorder.poll() is not None, 300)
         try:

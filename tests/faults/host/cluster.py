@@ -6,7 +6,6 @@ A watch on them writes to the fault log whenever one ends by itself or exceeds i
 import contextlib
 import os
 import re
-import secrets
 import shutil
 import signal
 import subprocess
@@ -94,12 +93,14 @@ class Cluster:
     def __init__(self, folder: Path, size: int, log: EventLog):
         names = [f"n{number}" for number in range(size)]
         self.network = Network(names)
-        self.token_file = folder / "admin.token"
-        self._secret_file = folder / "cluster.secret"
-        for file in (self.token_file, self._secret_file):
-            file.write_text(secrets.token_hex(32))
+        self._certificates = folder / "certificates"
+        command = [find_program(), "certificates", self._certificates]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        self.token_file = self._certificates / "admin.token"
         addresses = {name: f"{ip}:{PORT}" for name, ip in self.network.ips.items()}
-        self.api = Api(addresses, self.token_file.read_text())
+        self.api = Api(
+            addresses, self.token_file.read_text().strip(), str(self._certificates / "ca.pem")
+        )
 
         self._disks = folder / "disks"
         self._disks.mkdir()
@@ -134,8 +135,7 @@ class Cluster:
             memory=MEMORY_CAP,
             threads=1,
             checkpoint_seconds=CHECKPOINT_SECONDS,
-            secret_file=self._secret_file,
-            admin_token_file=self.token_file,
+            certificates=self._certificates,
         )
         return Node(name, self.network.inside(name, [find_program(), "node", *options]), disk, log)
 

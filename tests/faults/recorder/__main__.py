@@ -34,6 +34,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("history", type=Path, help="the file to write")
     parser.add_argument("--address", required=True, help="HOST:PORT of any node")
     parser.add_argument("--token-file", type=Path, required=True)
+    parser.add_argument("--ca-file", default=os.environ.get("HARROW_CA_FILE", ""))
     parser.add_argument("--seconds", type=float, default=math.inf)
     parser.add_argument("--seed", type=int, default=0, help="also keeps two runs' keys apart")
     parser.add_argument("--load", type=int, default=1, help="multiplies the clients that submit")
@@ -83,7 +84,9 @@ def record(shared: Shared, load: int, seconds: float) -> None:
 
 def main() -> None:
     arguments = parse_arguments()
-    api = Api.discover(arguments.address, arguments.token_file.read_text().strip())
+    api = Api.discover(
+        arguments.address, arguments.token_file.read_text().strip(), arguments.ca_file
+    )
     for kind in KINDS:
         prepared(kind)
     history = EventLog(arguments.history, nodes=list(api.addresses), seed=arguments.seed)

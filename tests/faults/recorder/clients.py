@@ -133,7 +133,8 @@ def audit_old_jobs(shared: Shared, name: str) -> None:
 def use_the_library(shared: Shared) -> None:
     """What a user does. The library hides its attempts, so only the outcome is recorded."""
     problem, _ = prepared("tiny")
-    with harrow.connect(list(shared.api.addresses.values()), shared.api.token) as client:
+    api = shared.api
+    with harrow.connect(list(api.addresses.values()), api.token, ca_file=api.ca_file) as client:
         while not shared.stopping.wait(3):
             invoked = time.monotonic()
             try:
