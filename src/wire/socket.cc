@@ -152,6 +152,10 @@ void Socket::finish_writing() {
   ::shutdown(descriptor_, SHUT_WR);
 }
 
+void Socket::acknowledge() {
+  set_option(IPPROTO_TCP, TCP_QUICKACK, 1);
+}
+
 void Socket::limit_buffers(Bytes size) {
   // The kernel doubles what it is asked for.
   set_option(SOL_SOCKET, SO_SNDBUF, size / 2);

@@ -44,6 +44,8 @@ class Socket {
   bool wait(Direction direction, Seconds patience) const;
 
   void finish_writing();
+  // For when no reply will soon carry the acknowledgement, and the other end may be waiting for it.
+  void acknowledge();
   // Bounds the kernel's memory for this socket, in each direction.
   void limit_buffers(Bytes size);
 

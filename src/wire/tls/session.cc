@@ -64,6 +64,7 @@ TlsSession::TlsSession(const TlsContext& context, Socket& socket)
 
 std::size_t TlsSession::read(std::span<std::byte> into) {
   ERR_clear_error();
+  const bool was_shaking_hands = !SSL_is_init_finished(ssl_.get());
   std::size_t total = 0;
   for (std::size_t count = 0; total < into.size(); total += count) {
     if (SSL_read_ex(ssl_.get(), into.data() + total, into.size() - total, &count) == 1) continue;
@@ -72,6 +73,7 @@ std::size_t TlsSession::read(std::span<std::byte> into) {
     ERR_clear_error();
     break;
   }
+  if (was_shaking_hands && SSL_is_init_finished(ssl_.get())) socket_.acknowledge();
   return total;
 }
 
