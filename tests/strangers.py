@@ -57,11 +57,14 @@ def flood(target: Endpoint, connections: int, sources: list[str]) -> Iterator[No
 def ask(target: Endpoint, request: bytes, context: ssl.SSLContext | None) -> bytes:
     """All that comes back, inside TLS if there is a `context`."""
     reply = b""
-    with contextlib.suppress(OSError), socket.create_connection(target, 60) as plain:
-        with context.wrap_socket(plain) if context else plain as connection:
-            connection.sendall(request)
-            while part := connection.recv(65536):
-                reply += part
+    with (
+        contextlib.suppress(OSError),
+        socket.create_connection(target, 60) as plain,
+        context.wrap_socket(plain) if context else plain as connection,
+    ):
+        connection.sendall(request)
+        while part := connection.recv(65536):
+            reply += part
     return reply
 
 

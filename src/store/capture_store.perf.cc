@@ -1,6 +1,6 @@
 // What a checkpoint costs, and a restore with holders lost, between processes on this host.
 //
-//   store_capture_store_perf NODES CAPTURE_SIZE [copies]
+//   store_capture_store_perf NODES CAPTURE_SIZE [copies|tls]
 //
 // Every node protects one capture, and then reads its neighbour's. `copies` shows each node only
 // two peers, as in a cluster of three, where the code is three plain copies.
@@ -21,6 +21,7 @@ struct Settings {
   Rank nodes;
   Bytes capture_size;
   bool copies;
+  bool tls;
 };
 
 class Node {
@@ -88,8 +89,11 @@ class Node {
   const Rank rank_;
   const Settings& settings_;
   TemporaryFolder folder_;
-  HttpServer server_{{{processes_.own_ip(), 0}, "secret"}};
-  HttpClient client_{{processes_.own_ip(), "secret"}};
+  const std::optional<Credentials> tls_ =
+      settings_.tls ? std::optional(http_credentials("secret", processes_.own_ip())) : std::nullopt;
+  HttpServer server_{{{processes_.own_ip(), 0}, "secret", {}, tls_}};
+  HttpClient client_{
+      {processes_.own_ip(), "secret", tls_ ? std::make_shared<Trust>(tls_->authority) : nullptr}};
   Peer self_{NodeId{std::to_string(rank_)}, "host", server_.address()};
   Disk disk_{folder_.path() / "store", 1024 * GiB};
   CaptureStore store_{self_, disk_, server_, client_};
@@ -104,11 +108,12 @@ class Node {
 int main(int count, char** arguments) {
   using namespace harrow;
   if (count < 3) {
-    fmt::print("usage: {} NODES CAPTURE_SIZE [copies]\n", arguments[0]);
+    fmt::print("usage: {} NODES CAPTURE_SIZE [copies|tls]\n", arguments[0]);
     return 2;
   }
+  const std::string_view variant = count > 3 ? arguments[3] : "";
   const Settings settings{static_cast<Rank>(std::stoul(arguments[1])), parse_bytes(arguments[2]),
-                          count > 3};
+                          variant == "copies", variant == "tls"};
   Processes processes(settings.nodes);
   return processes.run(Seconds(300), [&](Rank rank) {
     Node node(processes, rank, settings);

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cctype>
 #include <cmath>
+#include <deque>
 #include <mutex>
 
 #include "wire/curl_transfer.h"
@@ -93,13 +94,12 @@ class HttpBatch::Driver {
   }
 
   void add(Tag tag, HttpCall call) {
-    const auto [entry, is_new] = transfers.try_emplace(tag, client_.options_, std::move(call));
-    HARROW_CHECK(is_new);
-    curl_easy_setopt(entry->second.handle(), CURLOPT_PRIVATE, &entry->first);
-    curl_multi_add_handle(set_.get(), entry->second.handle());
+    queued.emplace_back(tag, std::move(call));
+    begin_queued();
   }
 
   void remove(Tag tag) {
+    std::erase_if(queued, [&](const auto& entry) { return entry.first == tag; });
     const auto entry = transfers.find(tag);
     if (entry == transfers.end()) return;
     curl_multi_remove_handle(set_.get(), entry->second.handle());
@@ -111,6 +111,7 @@ class HttpBatch::Driver {
     while (true) {
       if (stop_.stop_requested()) throw Unavailable("the request was cancelled");
       if (auto finished = take_finished()) return finished;
+      begin_queued();
       int running = 0;
       const CURLMcode code = curl_multi_perform(set_.get(), &running);
       if (code != CURLM_OK) throw Unavailable("libcurl failed: {}", curl_multi_strerror(code));
@@ -127,8 +128,20 @@ class HttpBatch::Driver {
   }
 
   std::map<Tag, wire::CurlTransfer> transfers;
+  std::deque<std::pair<Tag, HttpCall>> queued;
 
  private:
+  void begin_queued() {
+    const std::size_t limit = client_.options_.trust ? wire::kTlsCallsAtOnce : SIZE_MAX;
+    for (; !queued.empty() && transfers.size() < limit; queued.pop_front()) {
+      auto& [tag, call] = queued.front();
+      const auto [entry, is_new] = transfers.try_emplace(tag, client_.options_, std::move(call));
+      HARROW_CHECK(is_new);
+      curl_easy_setopt(entry->second.handle(), CURLOPT_PRIVATE, &entry->first);
+      curl_multi_add_handle(set_.get(), entry->second.handle());
+    }
+  }
+
   std::optional<Finished> take_finished() {
     int queued = 0;
     const CURLMsg* message = curl_multi_info_read(set_.get(), &queued);
@@ -161,11 +174,12 @@ void HttpBatch::cancel(Tag tag) {
 }
 
 std::size_t HttpBatch::in_flight() const {
-  return driver_->transfers.size();
+  return driver_->transfers.size() + driver_->queued.size();
 }
 
 Seconds HttpBatch::silence(Tag tag) const {
-  return driver_->transfers.at(tag).silence();
+  const auto begun = driver_->transfers.find(tag);
+  return begun == driver_->transfers.end() ? Seconds(0) : begun->second.silence();
 }
 
 std::optional<HttpBatch::Finished> HttpBatch::next(Seconds patience) {
@@ -194,10 +208,9 @@ std::vector<HttpResult> HttpClient::send_all(std::size_t count,
                                              const std::function<HttpCall(std::size_t)>& make_call,
                                              std::stop_token stop) {
   std::vector<HttpResult> results(count);
-  const std::size_t fan_out = options_.trust ? wire::kTlsFanOut : wire::kFanOut;
   HttpBatch batch(*this, std::move(stop));
   for (std::size_t started = 0; started < count || batch.in_flight() > 0;) {
-    for (; started < count && batch.in_flight() < fan_out; ++started) {
+    for (; started < count && batch.in_flight() < wire::kFanOut; ++started) {
       batch.start(started, make_call(started));
     }
     if (auto finished = batch.next(kLongWait)) results[finished->tag] = std::move(finished->result);

@@ -103,6 +103,7 @@ class HttpClient {
 };
 
 // Requests in flight together, driven by one thread. Those unfinished when it ends are dropped.
+// With TLS only so many are under way at once, and the time of the others has not begun to run.
 class HttpBatch {
  public:
   using Tag = std::size_t;  // The caller's name for a request; unique among those in flight.

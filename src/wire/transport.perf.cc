@@ -1,6 +1,6 @@
 // All-to-all between processes on this host.
 //
-//   wire_transport_perf MEMBERS MESSAGE_SIZE STRETCHES
+//   wire_transport_perf MEMBERS MESSAGE_SIZE STRETCHES [mac]
 #include "wire/gang.h"
 #include "wire/testing/processes.h"
 
@@ -14,6 +14,7 @@ struct Settings {
   Rank members;
   Bytes message_size;
   std::size_t stretches;
+  bool mac;  // As in a cluster that speaks TLS.
 };
 
 Transport::Buffers cut(std::span<std::byte> message, std::size_t stretches) {
@@ -39,7 +40,9 @@ void exchange(Transport& transport, const Settings& settings, std::span<std::byt
 }
 
 void run_member(Processes& processes, Rank rank, const Settings& settings) {
-  HttpServer server({{processes.own_ip(), 0}, "secret"});
+  HttpServerOptions options{{processes.own_ip(), 0}, "secret"};
+  if (settings.mac) options.credentials = http_credentials("secret", processes.own_ip());
+  HttpServer server(options);
   GangPort port(server);
   server.start();
   const GangSpec spec{JobId{"job"}, Epoch{1}, rank, processes.share(server.address())};
@@ -67,12 +70,12 @@ void run_member(Processes& processes, Rank rank, const Settings& settings) {
 
 int main(int count, char** arguments) {
   using namespace harrow;
-  if (count != 4) {
-    fmt::print("usage: {} MEMBERS MESSAGE_SIZE STRETCHES\n", arguments[0]);
+  if (count < 4) {
+    fmt::print("usage: {} MEMBERS MESSAGE_SIZE STRETCHES [mac]\n", arguments[0]);
     return 2;
   }
   const Settings settings{static_cast<Rank>(std::stoul(arguments[1])), parse_bytes(arguments[2]),
-                          std::stoul(arguments[3])};
+                          std::stoul(arguments[3]), count > 4};
   Processes processes(settings.members);
   return processes.run(Seconds(60), [&](Rank rank) { run_member(processes, rank, settings); }) > 0;
 }

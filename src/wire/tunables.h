@@ -71,8 +71,8 @@ inline constexpr std::size_t kFanOut = 64;
 inline constexpr std::size_t kIdleConnectionSets = 4;
 inline constexpr long kConnectionsPerSet = 64;
 
-// The same two with TLS, where libcurl takes several times as much for each.
-inline constexpr std::size_t kTlsFanOut = 16;
+// With TLS libcurl takes about 100 KiB for each connection, so a batch has fewer, and keeps fewer.
+inline constexpr std::size_t kTlsCallsAtOnce = 20;
 inline constexpr long kTlsConnectionsPerSet = 6;
 
 // Kernel memory for one member's links, shared equally by both directions of each. With 128 KiB

@@ -77,9 +77,14 @@ TEST_F(Tls, PlainHttpIsToldWhatToDoAndNotServed) {
 }
 
 TEST_F(Tls, ACrowdLargerThanEveryLimitIsOnlyDelayed) {
-  HttpBatch batch(client);
-  for (std::size_t tag = 0; tag < 3 * wire::kRestingSessions; ++tag) batch.start(tag, echo("x"));
-  while (batch.in_flight() > 0) EXPECT_EQ(batch.next(60s)->result.error_message(), "");
+  std::vector<std::jthread> crowd;
+  while (crowd.size() * wire::kTlsCallsAtOnce < 2 * wire::kRestingSessions) {
+    crowd.emplace_back([this] {
+      for (const auto& result : client.send_all(100, [this](std::size_t) { return echo("x"); })) {
+        EXPECT_EQ(result.error_message(), "");
+      }
+    });
+  }
 }
 
 bool guard_allows(std::vector<std::uint8_t> bytes) {
