@@ -331,8 +331,8 @@ ExitCode run_command_line(int count, char** words) {
   app.require_subcommand(1);
   ExitCode exit_code = ExitCode::kSuccess;
   for (const auto add :
-       {add_run, add_plan, add_limit, add_up, add_down, add_certificates, add_node, add_drain, add_recover,
-        add_submit, add_job_commands, add_lists, add_token, add_quota}) {
+       {add_run, add_plan, add_limit, add_up, add_down, add_certificates, add_node, add_drain,
+        add_recover, add_submit, add_job_commands, add_lists, add_token, add_quota}) {
     add(app, exit_code);
   }
   try {

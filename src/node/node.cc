@@ -29,7 +29,7 @@ HttpServerOptions server_options(const NodeConfig& config, Callers& callers) {
   return {.address = config.listen,
           .cluster_secret = config.secret,
           .authenticate = std::bind_front(&Callers::identify, &callers),
-.credentials = config.credentials};
+          .credentials = config.credentials};
 }
 
 // Traffic leaves from the node's own address, so that a firewall can tell a host's nodes apart.

@@ -14,6 +14,10 @@ inline constexpr int kMallocArenas = 2;
 inline constexpr int kMallocMapThreshold = 128 * KiB;
 inline constexpr int kMallocTrimThreshold = 256 * KiB;
 
+// What TLS adds to a node that coordinates (journal/security.md). It is taken from the memory held
+// back for planning, so that a cluster's plans are the same with and without it.
+inline constexpr Bytes kTlsMemory = 2 * MiB;
+
 // Behind leases and requests (0), but ahead of computing, since a user is waiting.
 inline constexpr int kPlanningNiceness = 5;
 

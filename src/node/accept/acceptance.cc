@@ -195,7 +195,7 @@ JobId Acceptance::accept(const Upload& upload, const Submission& submission, std
 NewJob Acceptance::prepare(const Upload& upload, const Submission& submission, const Path& folder,
                            std::stop_token stop) {
   const Census census = take_census();
-  PlanningMemory memory(config_.memory_cap, parts_.gang_memory, stop);
+  PlanningMemory memory(config_, parts_.gang_memory, stop);
   const Network network = unpack(upload, folder / kLeafFile, census, memory);
 
   const auto began = Clock::now();

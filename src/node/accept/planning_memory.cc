@@ -24,9 +24,10 @@ Bytes most_planning_memory(Bytes cap) {
   return cap - fixed_overhead(1);
 }
 
-PlanningMemory::PlanningMemory(Bytes cap, GangMemory& gang_memory, std::stop_token stop)
-    : cap_(cap),
-      size_(cap - gang_allowance(cap)),
+PlanningMemory::PlanningMemory(const NodeConfig& config, GangMemory& gang_memory,
+                               std::stop_token stop)
+    : cap_(config.memory_cap),
+      size_(cap_ - gang_allowance(cap_) - (config.credentials ? kTlsMemory : 0)),
       gang_memory_(gang_memory),
       forward_stop_(stop, [this] { stop_.request_stop(); }) {}
 

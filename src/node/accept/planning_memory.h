@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "network/network.h"
+#include "node/config.h"
 #include "schedule/gang_memory.h"
 
 namespace harrow {
@@ -18,7 +19,7 @@ Bytes most_planning_memory(Bytes cap);
 
 class PlanningMemory {
  public:
-  PlanningMemory(Bytes cap, GangMemory& gang_memory, std::stop_token stop);
+  PlanningMemory(const NodeConfig& config, GangMemory& gang_memory, std::stop_token stop);
   ~PlanningMemory();
 
   Bytes size() const { return size_; }
