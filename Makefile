@@ -3,6 +3,8 @@
 # A compiler can take 2 GiB, so memory may allow fewer at once than there are cores.
 JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { fit = int($$2 / 2097152); \
           print (fit < 1 ? 1 : fit < cores ? fit : cores) }' /proc/meminfo)
+# Tests mostly wait, for leases and timeouts, so several clusters can run side by side.
+TESTS_AT_ONCE = $(shell echo $$(( ($(JOBS) + 7) / 8 )))
 CXX_FILES = $(shell find src -name '*.cc' -o -name '*.h')
 
 FUZZ_SECONDS ?= 60
@@ -20,8 +22,8 @@ build: build/build.ninja .venv/package.stamp
 
 test: build .venv/tools.stamp
 	ninja -C build -j$(JOBS)
-	ctest --test-dir build --output-on-failure --no-tests=error -j$$(( ($(JOBS) + 7) / 8 ))
-	.venv/bin/pytest
+	ctest --test-dir build --output-on-failure --no-tests=error -j$(TESTS_AT_ONCE)
+	.venv/bin/pytest --numprocesses $(TESTS_AT_ONCE) --dist loadfile
 
 # At least 500 faults under load; SOAK="--seed 7 --clusters 2" passes options.
 soak: build
@@ -36,8 +38,9 @@ sanitize: sanitize-address sanitize-thread
 sanitize-%: .venv/tools.stamp
 	cmake -S . -B build-$* -G Ninja -DHARROW_SANITIZE=$(SANITIZERS_$*)
 	ninja -C build-$* -j$(JOBS) harrow test_programs fuzz_programs
-	tools/sanitize build-$* ctest --test-dir build-$* --output-on-failure -j$$(( ($(JOBS) + 7) / 8 ))
-	tools/sanitize build-$* .venv/bin/pytest $(SANITIZED_TESTS)
+	tools/sanitize build-$* ctest --test-dir build-$* --output-on-failure -j$(TESTS_AT_ONCE)
+	tools/sanitize build-$* .venv/bin/pytest --numprocesses $(TESTS_AT_ONCE) --dist loadfile \
+	  $(SANITIZED_TESTS)
 
 # Debian's default clang, 14, cannot compile libstdc++'s ranges.
 fuzz:
