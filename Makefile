@@ -21,6 +21,7 @@ build: build/build.ninja .venv/package.stamp
 	ln -sf ../../build/harrow .venv/bin/harrow
 
 test: build .venv/tools.stamp
+	@tools/install-packages chromium chromium-driver
 	ninja -C build -j$(JOBS)
 	ctest --test-dir build --output-on-failure --no-tests=error -j$(TESTS_AT_ONCE)
 	.venv/bin/pytest --numprocesses $(TESTS_AT_ONCE) --dist loadfile

@@ -289,6 +289,9 @@ ExitCode UpCommand::run() const {
   } else {
     fmt::print("{} nodes are ready, the first at {}. To use them:\n  export HARROW_DIR={}\n",
                members.size(), members.front().address, cluster.path().string());
+    fmt::print("To watch them, open {}://{}/ and paste the token from {}\n",
+               cluster.trust() ? "https" : "http", members.back().address,
+               cluster.token_file().string());
   }
   return ExitCode::kSuccess;
 }

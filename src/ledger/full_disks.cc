@@ -4,6 +4,13 @@
 
 namespace harrow {
 
+std::set<NodeId> read_full_disks(Ledger& ledger) {
+  std::set<NodeId> full;
+  ledger.scan(kFullDiskPrefix,
+              [&](Entry entry) { full.insert({entry.key.substr(kFullDiskPrefix.size())}); });
+  return full;
+}
+
 void FullDiskMark::set(const LiveNode& self, Bytes free) {
   if (surely_set_for_ == self.incarnation) return;
   key_ = kFullDiskPrefix + self.profile.id.value;

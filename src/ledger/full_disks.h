@@ -8,6 +8,8 @@ namespace harrow {
 
 inline const std::string kFullDiskPrefix = "nodes/full/";  // The Bytes that were then free.
 
+std::set<NodeId> read_full_disks(Ledger& ledger);
+
 // Keeps one node's mark true, and writes only when it changes. For one thread.
 class FullDiskMark {
  public:

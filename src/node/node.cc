@@ -7,11 +7,13 @@
 #include "ledger/ledger_service.h"
 #include "ledger/rest.h"
 #include "node/api/client_api.h"
+#include "node/api/usage_api.h"
 #include "node/care/caretaker.h"
 #include "node/care/collector.h"
 #include "node/care/disk_watch.h"
 #include "node/care/hang_watch.h"
 #include "node/machine.h"
+#include "node/page/page.h"
 #include "node/survey/probes.h"
 #include "node/tunables.h"
 #include "schedule/scheduler.h"
@@ -123,6 +125,8 @@ struct Node::Parts {
 };
 
 Node::Node(NodeConfig config) : parts_(new Parts{.config = std::move(config)}) {
+  serve_usage(parts_->shared);
+  serve_status_page(parts_->server);
   parts_->server.start();
 }
 

@@ -91,6 +91,11 @@ inline constexpr Seconds kWaitRecheck{2};
 // The watch outlasts the last waiter by this much, since clients ask again at once.
 inline constexpr Seconds kWatchLinger{3};
 
+// How many nodes one request may ask for their usage, and how long they have to answer. The request
+// holds a thread of the slow lane meanwhile.
+inline constexpr std::size_t kUsageNodes = 16;
+inline constexpr Seconds kUsagePatience{0.25};
+
 // A longer list goes to a file before it is sent.
 inline constexpr Bytes kListBytesInMemory = 64 * KiB;
 

@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "base/vitals/duty.h"
+#include "ledger/full_disks.h"
 #include "ledger/host_rates.h"
 #include "node/api/drain_api.h"
 #include "node/api/json_forms.h"
@@ -36,14 +37,15 @@ HttpResponse job_response(const JobId& id, const std::optional<JobStatus>& job) 
   return {.body = to_text(job_json(*job)) + "\n"};
 }
 
-Seconds requested_wait(const HttpRequest& request) {
-  const std::string text = value_of(request.parameters, "wait");
+// Zero if absent.
+Seconds seconds_in(const HttpRequest& request, std::string_view parameter) {
+  const std::string text = value_of(request.parameters, parameter);
   double seconds = 0;
   const char* end = text.data() + text.size();
   if (std::from_chars(text.data(), end, seconds).ptr != end || !(seconds >= 0)) {
-    throw Refused("wait must be a number of seconds, not '{:.20}'", text);
+    throw Refused("{} must be a number of seconds, not '{:.20}'", parameter, text);
   }
-  return std::min(Seconds(seconds), kMaxWait);
+  return Seconds(seconds);
 }
 
 }  // namespace
@@ -164,7 +166,7 @@ void ClientApi::submit(const HttpRequest& request, const HttpReply& reply) {
 }
 
 void ClientApi::get_job(const HttpRequest& request, const HttpReply& reply) {
-  const Seconds wait = requested_wait(request);
+  const Seconds wait = std::min(seconds_in(request, "wait"), kMaxWait);
   const JobStatus job = visible_job(request);
   const JobId id = job.record.id;
   if (job.ended_at || wait == Seconds::zero()) return reply(job_response(id, job));
@@ -222,13 +224,19 @@ void ClientApi::list_jobs(const HttpRequest& request, const HttpReply& reply) {
     return wanted.empty() || wanted == value;
   };
   const bool only_own = value_of(request.parameters, "mine") == "true";
+  const WallTime since = seconds_in(request, "since");
+  std::map<JobId, std::string> unfinished;
+  if (since > WallTime::zero()) unfinished = read_unfinished_jobs(parts_.ledger);
   const auto wanted = [&](const JobRecord& job) {
+    if (job.accepted_at < since && !unfinished.contains(job.id)) return false;
     if (only_own && job.owner != request.caller.owner) return false;
     return may_see(request.caller, job.owner) && passes("owner", job.owner) &&
            passes("name", job.name);
   };
   JsonList list("jobs", parts_.disk);
-  harrow::list_jobs(parts_.ledger, wanted, [&](const JobStatus& job) {
+  const bool brief = value_of(request.parameters, "brief") == "true";
+  harrow::list_jobs(parts_.ledger, wanted, [&](JobStatus job) {
+    if (brief) job.gangs.clear();
     if (passes("state", name_of(job.state))) list.add(to_text(job_json(job)));
   });
   reply(list.finish());
@@ -247,9 +255,13 @@ HttpResponse ClientApi::node_list(const HttpRequest& request) const {
     }
   }
   const HostRates hosts = read_host_rates(parts_.ledger);
+  const std::set<NodeId> full_disks = read_full_disks(parts_.ledger);
   JsonList list("nodes", parts_.disk);
   for (const NodeStatus& node : read_all_nodes(parts_.ledger)) {
-    list.add(to_text(node_json(node, rates_of(node.profile, hosts), jobs[node.profile.id])));
+    const NodeId& id = node.profile.id;
+    NodeLoad load{.busy = jobs.contains(id), .disk_full = full_disks.contains(id)};
+    if (load.busy) load.jobs = jobs[id];
+    list.add(to_text(node_json(node, rates_of(node.profile, hosts), load)));
   }
   return list.finish();
 }
@@ -262,8 +274,12 @@ void ClientApi::drain(const HttpRequest& request, const HttpReply& reply) {
   reply(answer_drain_request(parts_.ledger, request));
 }
 
-void ClientApi::health(const HttpRequest&, const HttpReply& reply) {
-  reply({.body = to_text({{"node", ledger_service_.profile().id.value}}) + "\n"});
+void ClientApi::health(const HttpRequest& request, const HttpReply& reply) {
+  const nlohmann::json health{{"node", ledger_service_.profile().id.value},
+                              {"time", wall_now().count()},
+                              {"user", request.caller.owner},
+                              {"administrator", request.caller.administrator}};
+  reply({.body = to_text(health) + "\n"});
 }
 
 }  // namespace harrow

@@ -92,6 +92,10 @@ json rates_json(const Rates& rates) {
   return known;
 }
 
+json time_json(const std::optional<WallTime>& time) {
+  return time ? json(time->count()) : json();
+}
+
 json starts_in_json(const JobStatus& job) {
   if (!job.expected_start) return {};
   return std::max(Seconds{0}, *job.expected_start - wall_now()).count();
@@ -125,7 +129,9 @@ json job_json(const JobStatus& job) {
       {"starts_in_seconds", starts_in_json(job)},
       {"seconds_left", seconds_left_json(job)},
       {"submitted_at", record.submitted_at.count()},
-      {"ended_at", job.ended_at ? json(job.ended_at->count()) : json()},
+      {"accepted_at", record.accepted_at.count()},
+      {"started_at", time_json(job.progress.started_at)},
+      {"ended_at", time_json(job.ended_at)},
       {"slices_done", job.progress.slices_done},
       {"slices_total", record.shape.slices},
       {"steps_done", job.progress.steps_done},
@@ -147,7 +153,7 @@ json result_json(const JobStatus& job) {
           {"stats", stats_json(job)}};
 }
 
-json node_json(const NodeStatus& node, const Rates& rates, const std::vector<JobId>& jobs) {
+json node_json(const NodeStatus& node, const Rates& rates, const NodeLoad& load) {
   const NodeProfile& profile = node.profile;
   return {{"id", profile.id.value},
           {"address", profile.address},
@@ -158,11 +164,14 @@ json node_json(const NodeStatus& node, const Rates& rates, const std::vector<Job
           {"voter", node.voter},
           {"etcd_pid", node.voter ? json(node.etcd_pid) : json()},
           {"memory", profile.memory_cap},
+          {"disk_size", profile.disk_size},
+          {"disk_full", load.disk_full},
           {"threads", profile.threads},
           {"host_cores", profile.host_cores},
           {"rates", rates_json(rates)},
           {"pinned", rates_json(profile.pinned)},
-          {"jobs", names_of(jobs)}};
+          {"busy", load.busy},
+          {"jobs", names_of(load.jobs)}};
 }
 
 std::string to_text(const json& value) {

@@ -14,8 +14,13 @@ nlohmann::json job_json(const JobStatus& job);
 // The "result" of a job that is done, but for the mantissa's size and digest.
 nlohmann::json result_json(const JobStatus& job);
 
-nlohmann::json node_json(const NodeStatus& node, const Rates& rates,
-                         const std::vector<JobId>& jobs);
+struct NodeLoad {
+  bool busy = false;  // For anyone's job.
+  bool disk_full = false;
+  std::vector<JobId> jobs;  // Those that the caller may see.
+};
+
+nlohmann::json node_json(const NodeStatus& node, const Rates& rates, const NodeLoad& load);
 
 // A reason may quote input that is not UTF-8, which this replaces.
 std::string to_text(const nlohmann::json& value);

@@ -1,0 +1,66 @@
+#include "node/api/usage_api.h"
+
+#include <mutex>
+#include <ranges>
+
+#include "base/counters.h"
+#include "node/api/json_forms.h"
+#include "node/tunables.h"
+#include "wire/call.h"
+
+namespace harrow {
+namespace {
+
+struct Usage {
+  Bytes memory_used = 0;
+  Bytes disk_free = 0;
+};
+
+struct ReadUsage {
+  static constexpr char kName[] = "read-usage";
+  using Reply = Usage;
+};
+
+std::set<NodeId> nodes_named(std::string_view list) {
+  std::set<NodeId> ids;
+  for (const auto name : std::views::split(list, ',')) {
+    ids.insert({std::string(name.begin(), name.end())});
+    if (ids.size() > kUsageNodes) throw Refused("ask for at most {} nodes at once", kUsageNodes);
+  }
+  return ids;
+}
+
+HttpResponse ask_nodes(const NodeParts& parts, const std::set<NodeId>& ids) {
+  const std::vector<Peer> peers = peers_of(find_live_nodes(parts.ledger, ids));
+  std::vector<Address> addresses;
+  for (const Peer& peer : peers) addresses.push_back(peer.address);
+  const auto answers = call_all(parts.client, addresses, ReadUsage{}, {.timeout = kUsagePatience});
+
+  nlohmann::json list = nlohmann::json::array();
+  for (std::size_t i = 0; i < peers.size(); ++i) {
+    if (const std::optional<Usage>& usage = answers[i].reply) {
+      list.push_back({{"id", peers[i].id.value},
+                      {"memory_used", usage->memory_used},
+                      {"disk_free", usage->disk_free}});
+    }
+  }
+  return {.body = to_text({{"usage", list}}) + "\n"};
+}
+
+}  // namespace
+
+void serve_usage(const NodeParts& parts) {
+  serve<ReadUsage>(parts.server, Lane::kDisk, [&parts](const ReadUsage&) {
+    return Usage{private_memory(), parts.disk.available()};
+  });
+  const auto asking = std::make_shared<std::mutex>();
+  parts.server.route({"GET", "/v1/usage", Access::kUser, Lane::kSlow},
+                     [&parts, asking](const HttpRequest& request) {
+                       const std::set<NodeId> ids = nodes_named(request.parameter("nodes"));
+                       const std::unique_lock turn(*asking, std::try_to_lock);
+                       if (!turn) throw HttpError(429, "this node is asking for another client");
+                       return ask_nodes(parts, ids);
+                     });
+}
+
+}  // namespace harrow
