@@ -28,11 +28,12 @@ def exact_free_energy(temperature):
     angles = np.pi * np.arange(2 * WIDTH) / WIDTH
     gamma = np.arccosh(np.cosh(2 * k) / np.tanh(2 * k) - np.cos(angles))
     gamma[0] = 2 * k + np.log(np.tanh(k))
-    log_sectors = []
-    for half in (LENGTH * gamma[0::2] / 2, LENGTH * gamma[1::2] / 2):
-        log_coshes = np.logaddexp(half, -half).sum()
-        log_sectors.append(log_coshes + np.log1p(np.tanh(half).prod()))
-    log_z = SITES / 2 * np.log(2 * np.sinh(2 * k)) + np.logaddexp(*log_sectors) - np.log(2)
+    # Each row gives a product of 2 cosh and one of 2 sinh, which would overflow as they stand.
+    sectors = LENGTH / 2 * np.array([gamma[0::2], gamma[1::2]])
+    log_coshes = np.logaddexp(sectors, -sectors).sum(axis=1)
+    largest = log_coshes.max()
+    total = np.exp(log_coshes - largest) @ (1 + np.tanh(sectors).prod(axis=1))
+    log_z = SITES / 2 * np.log(2 * np.sinh(2 * k)) + largest + np.log(total / 2)
     return -temperature * log_z / SITES
 
 

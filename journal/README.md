@@ -11,4 +11,5 @@ figures were taken on a shared, busy machine, and say so; trust their ratios.
 | **Accuracy** | [error estimates](error-estimates.md); [thinly spread loss](thinly-spread-loss.md); [hidden symmetry](hidden-symmetry.md) |
 | **Moving and keeping bytes** | [transport](transport.md); [HTTP](http-server.md); [checkpoint redundancy](checkpoint-redundancy.md) |
 | **The cluster** | [ledger and voters](ledger-and-voters.md); [exactly once](exactly-once.md); [scheduling](scheduling.md); [sharing a full cluster](sharing.md); [control at scale](control-at-scale.md); [uneven shares](uneven-shares.md); [hung threads and disks](hangs.md); [acceptance and collection](acceptance-and-collection.md); [a node's memory](node-memory.md); [the client's failover](client-failover.md); [the status page](status-page.md) |
+| **Using** | [the Python client](python-client.md) |
 | **Checking** | [the history checker](history-checker.md); [checking the checker](checking-the-checker.md); [faults found](faults-found.md); [sanitizers and fuzzing](sanitizers-and-fuzzing.md) |

@@ -91,6 +91,7 @@ def environment_for(cluster: harrow.LocalCluster) -> dict[str, str]:
     return os.environ | {
         "HARROW_ADDRESS": cluster.addresses[0],
         "HARROW_TOKEN_FILE": cluster.layout["token_file"],
+        "HARROW_CA_FILE": cluster.ca_file,
         "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}",
     }
 

@@ -79,6 +79,17 @@ def test_a_tree_supplies_the_labels_and_may_slice_an_open_index():
         assert list(map(sorted, planned.path)) == list(map(sorted, tree.get_path()))
 
 
+def test_an_order_may_be_a_plan_with_its_slices_or_an_optimizer(client):
+    arrays, inputs, output, sizes = random_network(1)
+    expected = cotengra.array_contract(arrays, inputs, output, optimize="greedy")
+    plan = harrow.plan(inputs, output, sizes, min_slices=4)
+    job = client.submit(arrays, inputs, output, optimize=plan)
+    assert job.status().slices_total == plan.slices
+    searched = harrow.contract(arrays, inputs, output, optimize=cotengra.GreedyOptimizer())
+    for result in (job.result(), searched):
+        assert np.allclose(result.value, expected)
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_opt_einsum_and_cotengra_take_harrows_planner(seed):
     arrays, inputs, output, sizes = random_network(seed)

@@ -79,8 +79,9 @@ class Client:
             inputs: For each tensor, a hashable label for each axis. An index may be on any number
                 of tensors, or repeated on one.
             output: The open indices, in order. By default, those that appear only once.
-            optimize: Your own order: a linear path, an SSA path, or a cotengra tree with its
-                sliced indices. A tree also supplies a missing `inputs` or `output`.
+            optimize: Your own order: a linear or SSA path; a Plan or a cotengra tree, with its
+                sliced indices; or a cotengra optimizer, which then searches here. A tree also
+                supplies a missing `inputs` or `output`.
             idempotency_key: Submissions with the same key make one job.
             **options: Any of these; docs/http-api.md has the details.
                 name: For `job` to find it by. It need not be unique.

@@ -43,8 +43,10 @@ class LocalCluster:
         disk_rate: float | None = None,
         tls: bool = False,
     ):
-        temporary = None if directory else tempfile.mkdtemp(prefix="harrow-cluster-")
-        self.directory = Path(directory or temporary).absolute()
+        temporary = None
+        if not directory:
+            directory = temporary = tempfile.mkdtemp(prefix="harrow-cluster-")
+        self.directory = Path(directory).absolute()
         flags = command.flags(
             nodes=nodes,
             memory=memory,

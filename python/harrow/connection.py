@@ -4,7 +4,6 @@ Every request is safe to repeat, so any doubt about a node is settled by asking 
 """
 
 import concurrent.futures
-import itertools
 import math
 import random
 import ssl
@@ -109,7 +108,9 @@ class Connection:
         deadline, timeout = math.inf, FIRST_TIMEOUT_SECONDS
         patience = self._patience if patience is None else min(patience, self._patience)
         untrusted = set()
-        for attempts in itertools.count(1):
+        attempts = 0
+        while True:
+            attempts += 1
             address = self._choose()
             try:
                 return attempt(address, timeout)
@@ -135,8 +136,8 @@ class Connection:
         try:
             response = self._http.request(method, base + path, **arguments)
         except (httpx.TransportError, ssl.SSLError) as error:
-            kind = _Untrusted if is_untrusted(error) else Unavailable
-            raise kind(f"{address}: {error or type(error).__name__}") from None
+            failure = _Untrusted if is_untrusted(error) else Unavailable
+            raise failure(f"{address}: {error or type(error).__name__}") from None
         if response.is_success:
             return response
         if response.status_code == httpx.codes.TOO_MANY_REQUESTS:
@@ -147,7 +148,7 @@ class Connection:
 
     def while_healthy(self, address: str, timeout: float, request: Callable[[], Answer]) -> Answer:
         """Waits for a request that may rightly take long, but only while its node shows life."""
-        future = concurrent.futures.Future()
+        future: concurrent.futures.Future[Answer] = concurrent.futures.Future()
 
         def run() -> None:
             try:
@@ -172,11 +173,11 @@ class Connection:
             trusted = [address for address, until in self._shunned_until.items() if until <= now]
             if trusted:
                 return _RANDOM.choice(trusted)
-            return min(self._shunned_until, key=self._shunned_until.get)
+            return min(self._shunned_until, key=self._shunned_until.__getitem__)
 
 
 def _sentence(response: httpx.Response) -> str:
     try:
-        return response.json()["error"]
+        return str(response.json()["error"])
     except (ValueError, KeyError, TypeError):
         return f"HTTP status {response.status_code}"

@@ -87,7 +87,7 @@ def as_network(
     elif inputs is None and is_tree(optimize):
         inputs = optimize.inputs
     elif inputs is None:
-        raise TypeError("give arrays with their `inputs`, or a quimb TensorNetwork")
+        raise TypeError("give arrays with `inputs`, a quimb TensorNetwork or an amplitude_network")
 
     arrays = [_as_numbers(array, number) for number, array in enumerate(arrays)]
     inputs = [tuple(labels) for labels in inputs]

@@ -15,7 +15,12 @@ def engine_options(
     """`extra_scalars` tensors follow the user's, who knows nothing of them."""
     options = {name: _plain(value) for name, value in options.items() if value is not None}
     sliced = list(options.pop("sliced_indices", []))
-    if is_tree(optimize):
+    if hasattr(optimize, "search"):  # One of cotengra's optimizers.
+        optimize = optimize.search(structure.inputs, structure.output, structure.sizes)
+    if hasattr(optimize, "sliced_indices"):  # Our own Plan.
+        sliced += optimize.sliced_indices
+        optimize = optimize.ssa_path
+    elif is_tree(optimize):
         sliced += _sliced_by_tree(optimize, structure)
         optimize = optimize.get_ssa_path()
     # numpy's True, "greedy" and the like all mean that we choose.
@@ -43,7 +48,7 @@ def _steps(path: Iterable[Any]) -> list[list[int]]:
         steps = (step for step in path if not isinstance(step, str))  # numpy's "einsum_path".
         return [[operator.index(operand) for operand in step] for step in steps]
     except TypeError:
-        raise Refused(f"`optimize` must be a path or a cotengra tree, not {path!r:.80}") from None
+        raise Refused(f"`optimize` must be a path, a plan or a tree, not {path!r:.80}") from None
 
 
 def _ssa_pairs(steps: list[list[int]], tensors: int, extra_scalars: int) -> list[list[int]]:

@@ -107,11 +107,12 @@ class Result:
         with decimal.localcontext(_WIDE_DECIMALS):
             scale = decimal.Decimal(2) ** self.exp2
             real, imag = (
-                format(decimal.Decimal(part) * scale, spec).strip() if abs(part) > noise else ""
+                format(decimal.Decimal(part) * scale, spec) if abs(part) > noise else ""
                 for part in (entry.real, entry.imag)
             )
         if not imag:
-            return real or "0"
+            return real or format(0.0, spec)
+        imag = imag.lstrip()
         return f"{real}{'+' if real and imag[0] not in '+-' else ''}{imag}j"
 
 
