@@ -84,7 +84,9 @@ def test_an_order_may_be_a_plan_with_its_slices_or_an_optimizer(client):
     expected = cotengra.array_contract(arrays, inputs, output, optimize="greedy")
     plan = harrow.plan(inputs, output, sizes, min_slices=4)
     job = client.submit(arrays, inputs, output, optimize=plan)
-    assert job.status().slices_total == plan.slices
+    assert job.status().slices_total % plan.slices == 0  # The cluster may slice further.
+    again = harrow.plan(inputs, output, sizes, optimize=plan)
+    assert set(again.sliced_indices) == set(plan.sliced_indices)
     searched = harrow.contract(arrays, inputs, output, optimize=cotengra.GreedyOptimizer())
     for result in (job.result(), searched):
         assert np.allclose(result.value, expected)
