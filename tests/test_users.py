@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+import itertools
 import json
 import os
 import signal
@@ -15,7 +16,7 @@ import pytest
 
 import harrow
 
-from .support import PATIENCE_SECONDS, eventually, request, run_command, submit_endless_job
+from .support import PATIENCE_SECONDS, eventually, request, run_command
 
 # What docs/http-api.md promises.
 REVOCATION_SECONDS = 3
@@ -46,6 +47,13 @@ def ask(cluster, token, method, path, node=0, **arguments):
 
 def submit_trace(client, scale=1.0, **options):
     return client.submit([scale * np.eye(2)] * 2, ["ab", "ba"], "", **options)
+
+
+def submit_endless_job(client, **options):
+    """Hours of work, like that of `support`, but far quicker to make and to plan."""
+    ring = [(site, (site + 1) % 40) for site in range(40)]
+    options |= {"min_slices": 1 << 38, "planning_seconds": 0.05}
+    return client.submit([np.eye(2)] * 40, ring, (), **options)
 
 
 def packed_vector(size):
@@ -116,7 +124,9 @@ def test_a_revoked_token_stops_on_every_node_even_in_a_wait(cluster, client, new
 
     def statuses(token):
         nodes = range(len(cluster.addresses))
-        return {ask(cluster, token, "GET", "/v1/health", node).status_code for node in nodes}
+        asked = itertools.product(("/v1/health", f"/v1/jobs/{job.id}"), nodes)
+        with ThreadPoolExecutor() as pool:
+            return set(pool.map(lambda to: ask(cluster, token, "GET", *to).status_code, asked))
 
     assert statuses(token) == {200}
     with ThreadPoolExecutor() as pool:

@@ -52,15 +52,19 @@ JobStatus status_of(Parts parts, Revision revision) {
   return status;
 }
 
-// Leaves out those that are unknown.
-std::vector<JobStatus> read_statuses(Ledger& ledger, std::span<const JobId> jobs) {
+Transaction reading_of(std::span<const JobId> jobs) {
   Transaction reading;
   for (const JobId& job : jobs) {
     reading.reads.insert(reading.reads.end(),
                          {job_keys::record(job), job_keys::end(job), job_keys::progress(job),
                           job_keys::gangs(job), job_keys::loan(job), job_keys::result_blob(job)});
   }
-  const auto outcome = ledger.commit_or_throw(reading);
+  return reading;
+}
+
+// Leaves out those that are unknown.
+std::vector<JobStatus> read_statuses(Ledger& ledger, std::span<const JobId> jobs) {
+  const auto outcome = ledger.commit_or_throw(reading_of(jobs));
   std::vector<JobStatus> statuses;
   for (std::size_t i = 0; i < jobs.size(); ++i) {
     const Parts parts = Parts(outcome.reads).subspan(i * kParts, kParts);
@@ -86,6 +90,15 @@ std::optional<JobStatus> read_job_status(Ledger& ledger, const JobId& job) {
   std::vector<JobStatus> statuses = read_statuses(ledger, {&job, 1});
   if (statuses.empty()) return std::nullopt;
   return std::move(statuses.front());
+}
+
+StatusAndEntry read_job_status_and(Ledger& ledger, const JobId& job, const std::string& key) {
+  Transaction reading = reading_of({&job, 1});
+  reading.reads.push_back(key);
+  const auto outcome = ledger.commit_or_throw(reading);
+  const Parts parts = Parts(outcome.reads).first(kParts);
+  if (!parts[kRecord]) return {std::nullopt, outcome.reads.back()};
+  return {status_of(parts, outcome.revision), outcome.reads.back()};
 }
 
 void list_jobs(Ledger& ledger, const std::function<bool(const JobRecord&)>& wanted,

@@ -29,6 +29,10 @@ struct JobStatus {
 
 std::optional<JobStatus> read_job_status(Ledger& ledger, const JobId& job);
 
+// The same, with any other key in the same round trip.
+using StatusAndEntry = std::pair<std::optional<JobStatus>, std::optional<Entry>>;
+StatusAndEntry read_job_status_and(Ledger& ledger, const JobId& job, const std::string& key);
+
 // Visits, in the order of their ids, the jobs that `wanted` chooses. Holds a few at a time.
 void list_jobs(Ledger& ledger, const std::function<bool(const JobRecord&)>& wanted,
                const std::function<void(JobStatus)>& visit);

@@ -7,6 +7,13 @@
 #include "node/tunables.h"
 
 namespace harrow {
+namespace {
+
+HttpError revoked() {
+  return HttpError(401, "the token is not valid here");
+}
+
+}  // namespace
 
 void require_administrator(const Caller& caller, std::string_view deed) {
   if (!caller.administrator) throw HttpError(403, "only an administrator may {}", deed);
@@ -20,6 +27,9 @@ std::optional<Caller> Callers::identify(std::string_view token, const Route& rou
   if (!user) return std::nullopt;
   const Digest hashed = digest(bytes_of(token));
   const TokenId id = token_id(hashed);
+  if (route.confirms_token && !recall(id, kTokenTrust)) {
+    return Caller{.owner = *user, .token_id = id.value};
+  }
   const Standing standing =
       standing_of(id, *user, route.tolerates_outage ? kTokenTrustInOutage : kTokenTrust);
   if (!standing.valid() || standing.token->digest != hashed) return std::nullopt;
@@ -32,7 +42,21 @@ void Callers::confirm(const Caller& caller) {
   if (caller.administrator || standing_of({caller.token_id}, caller.owner, kTokenTrust).valid()) {
     return;
   }
-  throw HttpError(401, "the token has been revoked");
+  throw revoked();
+}
+
+std::optional<JobStatus> Callers::read_job_for(const Caller& caller, const JobId& job) {
+  if (caller.administrator) return read_job_status(ledger_, job);
+  const TokenId id{caller.token_id};
+  const Clock::time_point began = options_.now();
+  auto [status, entry] = read_job_status_and(ledger_, job, token_key(id));
+  const Standing standing{.token = decode_entry<TokenRecord>(entry), .read_at = began};
+  if (!standing.valid()) {
+    remember(id, standing);
+    throw revoked();
+  }
+  if (!status || !may_see(caller, status->record.owner)) return std::nullopt;
+  return std::move(status);
 }
 
 Callers::Standing Callers::standing_of(const TokenId& id, const std::string& user,
@@ -57,8 +81,7 @@ std::optional<Callers::Standing> Callers::recall(const TokenId& id, Seconds age)
   const auto found = known_.find(id);
   if (found == known_.end()) return std::nullopt;
   const Standing& standing = found->second;
-  const bool is_final = standing.token && standing.token->revoked_at;
-  if (is_final || options_.now() - standing.read_at < age) return standing;
+  if (standing.is_final() || options_.now() - standing.read_at < age) return standing;
   return std::nullopt;
 }
 
@@ -66,8 +89,7 @@ void Callers::remember(const TokenId& id, const Standing& standing) {
   const std::lock_guard lock(mutex_);
   Standing& kept = known_.try_emplace(id, standing).first->second;
   // Reads that overlap may end in any order, and a revocation must not be undone by that.
-  const bool revoked = kept.token && kept.token->revoked_at;
-  if (!revoked && (standing.read_at > kept.read_at || !standing.valid())) kept = standing;
+  if (!kept.is_final() && (standing.read_at > kept.read_at || !standing.valid())) kept = standing;
   if (known_.size() <= kKnownTokens) return;
   known_.erase(
       std::ranges::min_element(known_, {}, [](const auto& one) { return one.second.read_at; }));

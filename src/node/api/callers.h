@@ -8,6 +8,7 @@
 #include <map>
 #include <mutex>
 
+#include "ledger/jobs/status.h"
 #include "ledger/users/quotas.h"
 #include "wire/http_server.h"
 
@@ -37,6 +38,10 @@ class Callers {
   // For a request that has waited: throws a 401 if its token has been revoked meanwhile.
   void confirm(const Caller& caller);
 
+  // The job, if there is one and the caller may see it. The same read confirms the token, so a
+  // route that begins with this may say `confirms_token`, and costs users no read of their own.
+  std::optional<JobStatus> read_job_for(const Caller& caller, const JobId& job);
+
  private:
   struct Standing {
     std::optional<TokenRecord> token;
@@ -44,6 +49,7 @@ class Callers {
     Clock::time_point read_at;
 
     bool valid() const { return token && !token->revoked_at; }
+    bool is_final() const { return token && token->revoked_at; }
   };
 
   Standing standing_of(const TokenId& id, const std::string& user, Seconds age_in_outage);

@@ -48,6 +48,23 @@ TEST_F(WhoIsAsking, ManyRequestsCostOneRead) {
   EXPECT_EQ(ledger_.calls, 1);
 }
 
+TEST_F(WhoIsAsking, AStatusCostsOneReadWhichSeesARevocationAtOnce) {
+  create_job(ledger_, {.record = {.id = {"j1"}, .owner = "ada.l"}});
+  create_job(ledger_, {.record = {.id = {"j2"}, .owner = "bob"}});
+  const Route status{.confirms_token = true};
+  ledger_.calls = 0;
+  const Caller ada = callers_.identify(token_, status).value();
+  EXPECT_TRUE(callers_.read_job_for(ada, {"j1"}));
+  EXPECT_EQ(ledger_.calls, 1);
+  EXPECT_FALSE(callers_.read_job_for(ada, {"j2"}));
+
+  const Caller never_issued = callers_.identify(make_token("ada.l", "secret"), status).value();
+  EXPECT_THROW(callers_.read_job_for(never_issued, {"j1"}), HttpError);
+  revoke_token(ledger_, record_.id());
+  EXPECT_THROW(callers_.read_job_for(ada, {"j1"}), HttpError);
+  EXPECT_EQ(owner(token_, status), "nobody");
+}
+
 TEST_F(WhoIsAsking, StrangersAndTheAdministratorCostNone) {
   ledger_.calls = 0;
   EXPECT_EQ(owner("the boss's"), "admin");

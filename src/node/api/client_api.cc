@@ -79,7 +79,7 @@ ClientApi::ClientApi(const NodeConfig& config, const NodeParts& parts,
        .status_beyond_limit = 503},
       &ClientApi::submit);
   add({"GET", "/v1/jobs"}, &ClientApi::list_jobs);
-  add({"GET", "/v1/jobs/{id}"}, &ClientApi::get_job);
+  add({.method = "GET", .path = "/v1/jobs/{id}", .confirms_token = true}, &ClientApi::get_job);
   add({"GET", "/v1/jobs/{id}/result"}, &ClientApi::get_result);
   add({"POST", "/v1/jobs/{id}/cancel"}, &ClientApi::cancel);
   add({"DELETE", "/v1/jobs/{id}"}, &ClientApi::remove);
@@ -126,8 +126,8 @@ void ClientApi::require_ledger() const {
 
 JobStatus ClientApi::visible_job(const HttpRequest& request) const {
   const JobId id{request.parameter("id")};
-  std::optional<JobStatus> job = read_job_status(parts_.ledger, id);
-  if (!job || !may_see(request.caller, job->record.owner)) throw no_such_job(id);
+  std::optional<JobStatus> job = callers_.read_job_for(request.caller, id);
+  if (!job) throw no_such_job(id);
   return std::move(*job);
 }
 
