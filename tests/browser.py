@@ -2,9 +2,10 @@
 
 import shutil
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from selenium import webdriver
+from selenium.common import WebDriverException
 
 from .support import eventually
 
@@ -38,7 +39,12 @@ class Page:
 
     def wait_for(self, selector: str, part: str = "") -> str:
         """Waits until such an element has `part` in its text, and returns that text."""
-        return eventually(lambda: [text for text in self.texts(selector) if part in text])[0]
+
+        def matches() -> list[str] | None:
+            with suppress(WebDriverException):  # Signing out loads the page again.
+                return [text for text in self.texts(selector) if part in text]
+
+        return eventually(matches)[0]
 
     def click(self, selector: str) -> None:
         self.wait_for(selector)

@@ -84,13 +84,13 @@ def test_a_user_sees_only_their_own_jobs_until_their_token_is_revoked(cluster, c
     assert "emmy" not in page.driver.page_source and other.id not in page.driver.page_source
 
     client.revoke_token(issued.id)
-    eventually(lambda: page.driver.find_elements("css selector", "#sign-in:not([hidden])"))
+    page.wait_for("#sign-in")
     assert "of-grace" not in page.driver.page_source
 
 
 def test_a_list_since_a_time_has_new_and_unfinished_jobs(cluster, client):
     old, endless = finished_job(client), submit_endless_job(client)
-    eventually(lambda: endless.status().gangs)
+    eventually(lambda: endless.status().steps_done)
     since = request(cluster, "GET", "/v1/health").json()["time"]
     jobs = request(cluster, "GET", f"/v1/jobs?since={since}&brief=true").json()["jobs"]
     endless.cancel()
@@ -126,6 +126,7 @@ def test_an_open_page_follows_jobs_and_failing_nodes_over_tls(page):
         assert "7 nodes" in page.wait_for(".job .details", "checkpoint at")
         assert page.texts(f".row[data-job={job.id}] .running")
 
+        eventually(lambda: job.status().steps_done)
         nodes = client.nodes()
         os.kill(next(node for node in reversed(nodes[:7]) if node.jobs).pid, signal.SIGKILL)
         page.wait_for(".job", " recover")
