@@ -1,6 +1,9 @@
 cmake_minimum_required(VERSION 3.25)
 project(harrow VERSION 0.1.0 LANGUAGES C CXX)
 
+# Raise it with any change to what nodes store or send to each other: docs/formats/versions.md.
+set(HARROW_FORMAT 1)
+
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
@@ -12,6 +15,7 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 
 set(HARROW_SANITIZE "" CACHE STRING "Sanitizers to build with: address,undefined or thread")
 
+include(GNUInstallDirs)
 include(cmake/Layer.cmake)
 
 find_package(PkgConfig REQUIRED)
@@ -29,3 +33,4 @@ foreach(layer base network tensor plan wire ledger store execute schedule node c
     add_subdirectory(src/${layer})
   endif()
 endforeach()
+add_subdirectory(deploy)

@@ -14,7 +14,7 @@ SANITIZERS_thread = thread
 SANITIZED_TESTS = $(patsubst %,tests/test_%.py,restarting_nodes jobs care bad_input hostile_input \
                     command_line) -k 'not intermediates_larger_than_a_node'
 
-.PHONY: build test soak mutants sanitize fuzz demo lint format packages clean
+.PHONY: build test deployment soak mutants sanitize fuzz demo lint format packages clean
 
 build: build/build.ninja .venv/package.stamp
 	ninja -C build -j$(JOBS) harrow
@@ -50,6 +50,11 @@ fuzz:
 	  -DHARROW_SANITIZE=address,undefined,fuzzer-no-link
 	ninja -C build-fuzz -j$(JOBS) fuzz_programs
 	tools/fuzz build-fuzz $(FUZZ_SECONDS) $(JOBS)
+
+# Tries deploy/ on a real Slurm and a real Prometheus. Slurm's part needs root.
+deployment: build .venv/tools.stamp
+	@tools/install-packages munge prometheus slurm-client slurmctld slurmd
+	.venv/bin/pytest tests/slurm/trial.py tests/test_metrics.py
 
 demo: build
 	.venv/bin/python -m bench.demo

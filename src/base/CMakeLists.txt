@@ -3,3 +3,6 @@ find_package(OpenSSL REQUIRED)
 
 harrow_layer(base Boost::headers fmt::fmt spdlog::spdlog Threads::Threads PkgConfig::XXHASH
              OpenSSL::Crypto)
+set_source_files_properties(
+  version.cc PROPERTIES COMPILE_DEFINITIONS
+                        "HARROW_FORMAT=${HARROW_FORMAT};HARROW_RELEASE=\"${PROJECT_VERSION}\"")

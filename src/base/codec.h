@@ -1,9 +1,9 @@
 // The binary form of records and messages: any aggregate of numbers, enums, strings, vectors,
 // arrays, maps, sets, pairs, optionals and variants, field by field, with no code per type.
 //
-// Fields have no tags, so changing a stored struct changes its format: raise that format's
-// version. Decoding is safe on hostile bytes: it throws Corrupt, and allocates in proportion to
-// the input. See docs/formats/codec.md.
+// Fields have no tags, so changing a stored struct changes its format: raise HARROW_FORMAT
+// (docs/formats/versions.md). Decoding is safe on hostile bytes: it throws Corrupt, and allocates
+// in proportion to the input. See docs/formats/codec.md.
 #pragma once
 
 #include <array>

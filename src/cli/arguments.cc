@@ -4,7 +4,10 @@
 
 #include "base/error.h"
 #include "cli/certificates.h"
+#include "base/version.h"
 #include "cli/cluster_commands.h"
+#include "cli/config_file.h"
+#include "cli/doctor/doctor_command.h"
 #include "cli/drain_command.h"
 #include "cli/embedded_commands.h"
 #include "cli/local_cluster.h"
@@ -86,6 +89,7 @@ void add_accuracy(CLI::App& flags, Submission& submission) {
 }
 
 void add_access(CLI::App& flags, ClusterAccess& access) {
+  add_config_file(flags, {{"voters", "--address"}, {"admin-token-file", "--token-file"}});
   flags.add_option("--dir", access.folder, "A local cluster's folder")->envname("HARROW_DIR");
   flags.add_option("--address", access.addresses, "One or more nodes, as HOST:PORT,...")
       ->delimiter(',')
@@ -139,7 +143,7 @@ void add_plan(CLI::App& app, ExitCode& exit_code) {
   add_rates(flags, plan.pinned);
   add_access(flags, plan.access);
   // A plan needs no cluster, so it asks one only when told to in so many words.
-  for (const char* name : {"--dir", "--address"}) {
+  for (const char* name : {"--dir", "--address", "--config"}) {
     flags.get_option(name)->envname("")->excludes("--nodes", "--memory", "--threads", "--cores");
   }
   flags.add_option("--picture", plan.picture,
@@ -186,26 +190,26 @@ void add_certificates(CLI::App& app, ExitCode& exit_code) {
   flags.add_option("dir", certificates.folder, "Their folder. What it holds is kept")->required();
 }
 
-void add_node(CLI::App& app, ExitCode& exit_code) {
-  auto [flags, node] = add_command<NodeCommand>(app, "node", "Run one node", exit_code);
-  node.host = host_name();
+void add_node_settings(CLI::App& flags, NodeCommand& node) {
+  add_config_file(flags);
+  node.id = node.address = node.host = host_name();
   node.cores = usable_cores();
   const auto check_id = [](const std::string& id) {
     const auto fits = [](unsigned char c) { return std::isalnum(c) || std::strchr("._-", c); };
     return !id.empty() && std::ranges::all_of(id, fits) ? "" : "may have letters, digits and ._-";
   };
-  flags.add_option("--id", node.id, "Its name, for good")->required()->check(check_id);
-  flags.add_option("--address", node.address, "HOST[:PORT], as others reach it")->required();
+  flags.add_option("--id", node.id, "Its name, for good; by default the machine's")
+      ->check(check_id);
+  flags.add_option("--address", node.address,
+                   "HOST[:PORT], as others reach it; by default the machine's name");
   flags.add_option("--listen", node.listen, "IP[:PORT] to listen on, if that differs");
   flags.add_option("--voters", node.voters, "The first five nodes' addresses, the same everywhere")
-      ->delimiter(',')
-      ->required();
+      ->delimiter(',');
   flags.add_option("--contacts", node.contacts, "Other nodes, in case those five are all gone")
       ->delimiter(',');
   flags.add_flag("--rejoin", node.rejoin, "The cluster exists: never found a new one");
-  flags.add_option("--data", node.data, "Its folder")->required();
+  flags.add_option("--data", node.data, "Its folder");
   add_node_resources(flags, node);
-  flags.get_option("--memory")->required();
   flags.add_option("--host", node.host, "Nodes with the same host fail together");
   add_positive(flags, "--cores", node.cores, "Cores that the nodes of its host share");
   flags
@@ -220,6 +224,28 @@ void add_node(CLI::App& app, ExitCode& exit_code) {
       ->delimiter(',');
   flags.add_option("--log", node.log, "Append the log to this file");
   flags.add_option("--pid-file", node.pid_file, "Write the process id to this file");
+  const auto set_log_format = [&node](const std::string& name) {
+    node.log_format = name == "json" ? LogFormat::kJson : LogFormat::kText;
+  };
+  flags.add_option_function<std::string>("--log-format", set_log_format, "By default text")
+      ->check(CLI::IsMember({"text", "json"}));
+}
+
+void add_node(CLI::App& app, ExitCode& exit_code) {
+  auto [flags, node] = add_command<NodeCommand>(app, "node", "Run one node", exit_code);
+  add_node_settings(flags, node);
+  for (const char* name :
+       {"--voters", "--data", "--memory", "--secret-file", "--admin-token-file"}) {
+    flags.get_option(name)->required();
+  }
+}
+
+void add_doctor(CLI::App& app, ExitCode& exit_code) {
+  auto [flags, doctor] = add_command<DoctorCommand>(
+      app, "doctor", "Look for what would harm a node with these settings on this host", exit_code);
+  add_node_settings(flags, doctor.node);
+  flags.add_option("--dir", doctor.folder, "A local cluster's folder")->excludes("--config");
+  add_format(flags, doctor.format);
 }
 
 void add_recover(CLI::App& app, ExitCode& exit_code) {
@@ -228,6 +254,7 @@ void add_recover(CLI::App& app, ExitCode& exit_code) {
   flags.footer(
       "The newest log that is found becomes the ledger. Jobs and progress that only the lost\n"
       "voters knew are lost. If those voters are merely cut off, you get two clusters.");
+  add_config_file(flags, {{"voters", "--address"}, {"secret-file", "--secret-file"}});
   flags.add_option("--dir", recover.folder, "A local cluster's folder");
   flags.add_option("--address", recover.addresses, "Nodes to ask")->delimiter(',');
   flags.add_option("--secret-file", recover.secret_file, "Without TLS: holds the cluster's secret");
@@ -327,11 +354,11 @@ void add_lists(CLI::App& app, ExitCode& exit_code) {
 
 ExitCode run_command_line(int count, char** words) {
   CLI::App app("Harrow contracts tensor networks too large for one machine, exactly.", "harrow");
-  app.set_version_flag("--version", HARROW_VERSION);
+  app.set_version_flag("--version", "harrow " + own_version().text());
   app.require_subcommand(1);
   ExitCode exit_code = ExitCode::kSuccess;
   for (const auto add :
-       {add_run, add_plan, add_limit, add_up, add_down, add_certificates, add_node, add_drain,
+       {add_run, add_plan, add_limit, add_up, add_down, add_certificates, add_node, add_doctor, add_drain,
         add_recover, add_submit, add_job_commands, add_lists, add_token, add_quota}) {
     add(app, exit_code);
   }

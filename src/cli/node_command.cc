@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <signal.h>
-#include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <unistd.h>
@@ -10,21 +9,18 @@
 #include <algorithm>
 #include <cstring>
 #include <fstream>
+#include <future>
 
 #include "base/error.h"
+#include "base/version.h"
 #include "cli/cluster_folder.h"
 #include "ledger/voters/recovery.h"
+#include "node/folder_format.h"
 #include "node/machine.h"
 #include "node/node.h"
 
 namespace harrow {
 namespace {
-
-std::vector<Address> parse_addresses(const std::vector<std::string>& texts) {
-  std::vector<Address> addresses;
-  for (const std::string& text : texts) addresses.push_back(parse_node_address(text));
-  return addresses;
-}
 
 // Debian resolves a machine's own name to 127.0.1.1, which would strand the node without a word.
 void check_reachable(const NodeConfig& config) {
@@ -84,8 +80,8 @@ NodeConfig make_config(const NodeCommand& command) {
       .host = command.host,
       .address = address,
       .listen = command.listen.empty() ? address : parse_node_address(command.listen, address.port),
-      .founders = parse_addresses(command.voters),
-      .contacts = parse_addresses(command.contacts),
+      .founders = parse_node_addresses(command.voters),
+      .contacts = parse_node_addresses(command.contacts),
       .may_found = !command.rejoin,
       .data = std::filesystem::absolute(command.data),
       .disk_budget = command.disk.value_or(UINT64_MAX),
@@ -138,25 +134,33 @@ sigset_t block_stop_signals() {
 ExitCode NodeCommand::run() const {
   tame_allocator();
   const sigset_t stop_signals = block_stop_signals();
-  const NodeConfig config = make_config(*this);
+  NodeConfig config = make_config(*this);
   const File lock = lock_folder(config.data);
   if (!log.empty()) redirect_output(log);
   if (!pid_file.empty()) std::ofstream(pid_file) << ::getpid() << '\n';
-  spdlog::set_pattern(fmt::format("%Y-%m-%d %H:%M:%S.%e %l {} %v", id));
-  spdlog::cfg::load_env_levels();
+  start_log(config.id, log_format);
+  claim_folder(config.data);
 
+  std::promise<std::string> refusal;
+  std::future<std::string> refused = refusal.get_future();
+  config.turned_away = [&refusal](std::string reason) {
+    refusal.set_value(std::move(reason));
+    ::kill(::getpid(), SIGTERM);
+  };
   const Node node(config);
-  spdlog::info("started at {} with {} and {} compute threads", config.address.text(),
-               format_bytes(memory), threads);
+  spdlog::info("started at {} with {} and {} compute threads, as Harrow {}", config.address.text(),
+               format_bytes(memory), threads, own_version().text());
   int signal = 0;
   sigwait(&stop_signals, &signal);
+  if (refused.wait_for(Seconds::zero()) == std::future_status::ready)
+    throw Incompatible("{}", refused.get());
   spdlog::info("stopping");
   return ExitCode::kSuccess;
 }
 
 ExitCode RecoverCommand::run() const {
   std::vector<std::string> nodes;
-  for (const Address& address : parse_addresses(addresses)) nodes.push_back(address.text());
+  for (const Address& address : parse_node_addresses(addresses)) nodes.push_back(address.text());
   Path secret_path = secret_file;
   HttpClientOptions access;
   if (!certificates.empty()) {

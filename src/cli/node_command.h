@@ -7,6 +7,7 @@
 
 #include "cli/command.h"
 #include "cli/rates.h"
+#include "node/log.h"
 
 namespace harrow {
 
@@ -32,9 +33,10 @@ struct NodeCommand {
   Path secret_file;
   Path admin_token_file;
   Path log;  // Empty for standard error.
+  LogFormat log_format = LogFormat::kText;
   Path pid_file;
 
-  // Until SIGTERM or SIGINT.
+  // Until SIGTERM or SIGINT, or until the cluster turns it away.
   ExitCode run() const;
 };
 

@@ -41,4 +41,18 @@ inline constexpr Seconds kLongPoll{30};
 // host, and no more than all of it.
 inline constexpr double kBoundShareOfCores = 0.9;
 
+// The doctor's. A node may hold 2,048 requests, a link to each member of a gang of 1,000, and its
+// own calls and files.
+inline constexpr std::uint64_t kLeastDescriptors = 4096;
+// Long enough to tell one OpenBLAS kernel from another.
+inline constexpr Seconds kBlasProbeTime{0.1};
+inline constexpr std::uint64_t kBlasProbeSize = 192;
+// Every write to the ledger waits for a sync. An SSD takes about 1 ms, and a spinning disk 10.
+inline constexpr int kSyncProbes = 3;
+inline constexpr Seconds kSlowSync{0.05};
+// A node that cannot reach the ledger may take 5 s to say so.
+inline constexpr Seconds kPeerProbeTimeout{6};
+// Further unreachable nodes are only counted.
+inline constexpr std::size_t kPeersNamed = 10;
+
 }  // namespace harrow

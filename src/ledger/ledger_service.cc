@@ -62,7 +62,8 @@ struct LedgerService::Parts {
   RosterKeeper rosters{config.folder / "roster"};
   const LedgerContext context{node, founders, peers, gateway, ledger, witnessed, rosters};
   Seat seat{{config.folder / "member", node, config.may_found}, gateway, rosters};
-  Presence presence{context, config.self, parse_all(config.contacts), config.ailment};
+  Presence presence{context, config.self, parse_all(config.contacts), config.ailment,
+                    config.turned_away};
   Voter voter{context, seat, presence};
 };
 

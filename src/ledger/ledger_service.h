@@ -36,6 +36,9 @@ struct LedgerConfig {
 
   // Why this node is unfit for work, if it is. It then holds no lease. Must not block.
   std::function<std::string()> ailment = [] { return std::string(); };
+
+  // Is told why, from another thread, if the ledger has another format. Must not block.
+  std::function<void(std::string)> turned_away = [](const std::string&) {};
 };
 
 class LedgerService {

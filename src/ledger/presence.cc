@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "base/version.h"
+#include "ledger/ledger_format.h"
 #include "ledger/rest.h"
 #include "ledger/tunables.h"
 #include "ledger/voters/calls.h"
@@ -12,11 +14,13 @@
 namespace harrow {
 
 Presence::Presence(const LedgerContext& context, NodeProfile profile, std::vector<Address> contacts,
-                   std::function<std::string()> ailment)
+                   std::function<std::string()> ailment,
+                   std::function<void(std::string)> turned_away)
     : context_(context),
       profile_(std::move(profile)),
       contacts_(std::move(contacts)),
       ailment_(std::move(ailment)),
+      turned_away_(std::move(turned_away)),
       thread_([this](std::stop_token stop) { run(stop); }) {}
 
 std::optional<LiveNode> Presence::self() const {
@@ -56,6 +60,9 @@ void Presence::run(std::stop_token stop) {
         if (context_.rosters.refresh(context_.ledger)) roster_read_at_ = Clock::now();
       }
       pause = kRenewalInterval;
+    } catch (const Incompatible& error) {
+      set_trouble(error.what());
+      return turned_away_(error.what());
     } catch (const std::exception& error) {
       ask_the_way(error.what(), stop);
       pause = kRetryInterval;
@@ -69,6 +76,7 @@ void Presence::stay_registered(std::stop_token stop) {
     spdlog::warn("this node's lease has ended; it registers again");
     set_self(std::nullopt);
   }
+  agree_on_format(context_.ledger);
   set_self(register_node(context_.ledger, profile_, context_.ledger.grant_lease(kLeaseLifetime)));
 }
 
@@ -110,6 +118,7 @@ void Presence::ask_the_way(const std::string& failure, std::stop_token stop) {
   std::string diagnosis = failure;
   try {
     for (const auto& answer : call_all(context_.peers, asked, AskWay{}, {kProbeTimeout, stop})) {
+      if (is_format_complaint(answer.error)) diagnosis = answer.error;
       if (!answer.reply) continue;
       if (answer.reply->roster) context_.rosters.hear(*answer.reply->roster);
       if (!answer.reply->diagnosis.empty()) diagnosis = answer.reply->diagnosis;

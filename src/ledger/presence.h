@@ -13,9 +13,10 @@ namespace harrow {
 
 class Presence {
  public:
-  // The node stays out of the cluster while `ailment` says anything.
+  // The node stays out of the cluster while `ailment` says anything, and for good once it has been
+  // `turned_away`.
   Presence(const LedgerContext& context, NodeProfile profile, std::vector<Address> contacts,
-           std::function<std::string()> ailment);
+           std::function<std::string()> ailment, std::function<void(std::string)> turned_away);
 
   std::optional<LiveNode> self() const;
 
@@ -41,6 +42,7 @@ class Presence {
   const NodeProfile profile_;
   const std::vector<Address> contacts_;
   const std::function<std::string()> ailment_;
+  const std::function<void(std::string)> turned_away_;
 
   std::vector<Address> followed_;  // The voters as last given to the ledger client.
   std::optional<Clock::time_point> roster_read_at_;

@@ -12,6 +12,12 @@ Address parse_node_address(const std::string& text, std::uint16_t default_port) 
   return Address::parse(has_port ? text : fmt::format("{}:{}", text, default_port));
 }
 
+std::vector<Address> parse_node_addresses(const std::vector<std::string>& texts) {
+  std::vector<Address> addresses;
+  for (const std::string& text : texts) addresses.push_back(parse_node_address(text));
+  return addresses;
+}
+
 std::string read_secret(const Path& file) {
   if (!std::filesystem::is_regular_file(file)) throw Refused("{} is not a file", file.string());
   std::string secret = read_file(file);

@@ -1,6 +1,7 @@
 // What a node is told when it starts.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -45,10 +46,14 @@ struct NodeConfig {
   // Both or neither. Without them the node speaks plain HTTP, and so only on loopback.
   std::optional<Credentials> credentials;
   std::shared_ptr<const Trust> trust;
+
+  // Is told why, from another thread, if the cluster has another format. Must not block.
+  std::function<void(std::string)> turned_away = [](const std::string&) {};
 };
 
 // These throw Refused.
 Address parse_node_address(const std::string& text, std::uint16_t default_port = kDefaultPort);
+std::vector<Address> parse_node_addresses(const std::vector<std::string>& texts);
 std::string read_secret(const Path& file);
 void check_memory_cap(Bytes cap);
 

@@ -43,12 +43,14 @@ unsigned usable_cores() {
 }
 
 Bytes available_memory() {
-  Bytes available = read_size("/proc/meminfo", "MemAvailable:")
-                        .value_or(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
-  if (Bytes limit = 0; std::ifstream("/sys/fs/cgroup/memory.max") >> limit) {
-    available = std::min(available, limit);
-  }
-  return available;
+  return std::min(read_size("/proc/meminfo", "MemAvailable:").value_or(UINT64_MAX), total_memory());
+}
+
+Bytes total_memory() {
+  const Bytes installed = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE);
+  Bytes limit = 0;
+  return std::ifstream("/sys/fs/cgroup/memory.max") >> limit ? std::min(installed, limit)
+                                                             : installed;
 }
 
 Bytes peak_private_memory() {

@@ -9,9 +9,10 @@ namespace harrow {
 
 std::string host_name();
 
-// Both respect the process's control group, and the first its affinity.
+// These respect the process's control group, and the first its affinity.
 unsigned usable_cores();
 Bytes available_memory();
+Bytes total_memory();
 
 // The most that this process has held, less the files that it maps now.
 Bytes peak_private_memory();

@@ -14,6 +14,7 @@
 #include "node/care/hang_watch.h"
 #include "node/machine.h"
 #include "node/page/page.h"
+#include "node/metrics/metrics.h"
 #include "node/survey/probes.h"
 #include "node/tunables.h"
 #include "schedule/scheduler.h"
@@ -60,7 +61,8 @@ LedgerConfig ledger_config(const NodeConfig& config, const HangWatch& hang_watch
           .founders = texts_of(config.founders),
           .contacts = texts_of(config.contacts),
           .may_found = config.may_found,
-          .ailment = [&hang_watch] { return hang_watch.ailment(); }};
+          .ailment = [&hang_watch] { return hang_watch.ailment(); },
+          .turned_away = config.turned_away};
 }
 
 // A chore that fails is simply due again in the next round.
@@ -127,6 +129,7 @@ struct Node::Parts {
 Node::Node(NodeConfig config) : parts_(new Parts{.config = std::move(config)}) {
   serve_usage(parts_->shared);
   serve_status_page(parts_->server);
+  serve_metrics(parts_->config, parts_->shared, parts_->ledger_service);
   parts_->server.start();
 }
 

@@ -1,16 +1,36 @@
 #include "wire/call.h"
 
+#include "base/version.h"
+
 namespace harrow {
 namespace {
 
 // Anything larger is a blob.
 constexpr Bytes kCallLimit = 2 * MiB;
 
+constexpr char kFormatHeader[] = "harrow-format";
+constexpr char kFormatComplaint[] = "incompatible versions";
+
 std::string call_path(std::string_view name) {
   return fmt::format("/cluster/calls/{}", name);
 }
 
 }  // namespace
+
+bool is_format_complaint(std::string_view error) {
+  return error.starts_with(kFormatComplaint);
+}
+
+const std::string& call_body(const HttpRequest& request) {
+  const Version own = own_version();
+  const auto format = request.headers.find(kFormatHeader);
+  if (format != request.headers.end() && format->second != std::to_string(own.format)) {
+    throw Unavailable(
+        "{}: the node that was called runs Harrow {}, and its caller has format {:.10}",
+        kFormatComplaint, own.text(), format->second);
+  }
+  return request.body;
+}
 
 Route call_route(std::string_view name, Lane lane) {
   return {.method = "POST", .path = call_path(name), .lane = lane, .body_limit = kCallLimit};
@@ -20,6 +40,7 @@ HttpCall call_request(const Address& to, std::string_view name, std::string body
   return {.to = to,
           .method = "POST",
           .target = call_path(name),
+          .headers = {{kFormatHeader, std::to_string(own_version().format)}},
           .body = std::move(body),
           .timeout = timeout};
 }

@@ -33,14 +33,18 @@ struct PeerReply {
   std::string error;  // If there is no reply.
 };
 
+// Whether a call failed because the peer's build has another format (base/version.h).
+bool is_format_complaint(std::string_view error);
+
 // The parts that do not depend on the type.
+const std::string& call_body(const HttpRequest& request);  // Throws for another format.
 Route call_route(std::string_view name, Lane lane);
 HttpCall call_request(const Address& to, std::string_view name, std::string body, Seconds timeout);
 
 template <typename Request, typename Handler>
 void serve(HttpServer& server, Lane lane, Handler handler) {
   server.route(call_route(Request::kName, lane), [handler](const HttpRequest& request) {
-    const typename Request::Reply reply = handler(decode<Request>(request.body));
+    const typename Request::Reply reply = handler(decode<Request>(call_body(request)));
     return HttpResponse{.content_type = kBinaryType, .body = encode(reply)};
   });
 }
@@ -65,7 +69,7 @@ template <typename Request, typename Handler>
 void serve_deferred(HttpServer& server, Lane lane, Handler handler) {
   server.route_deferred(
       call_route(Request::kName, lane), [handler](const HttpRequest& request, HttpReply reply) {
-        handler(decode<Request>(request.body), Responder<typename Request::Reply>(reply));
+        handler(decode<Request>(call_body(request)), Responder<typename Request::Reply>(reply));
       });
 }
 

@@ -20,16 +20,6 @@ using Strings = std::vector<std::string>;
 // Leases end if etcd is starved, so it runs ahead of the nodes where the system permits that.
 constexpr int kNiceness = -10;
 
-Path find_etcd() {
-  const char* path = std::getenv("PATH");
-  std::istringstream folders(fmt::format("{}:/usr/bin", path ? path : ""));
-  for (std::string folder; std::getline(folders, folder, ':');) {
-    const Path candidate = Path(folder) / "etcd";
-    if (access(candidate.c_str(), X_OK) == 0) return candidate;
-  }
-  throw Unavailable("etcd is not on the PATH; install the package etcd-server");
-}
-
 Strings identity_flags(const EtcdLaunch& launch) {
   using Mode = EtcdLaunch::Mode;
   if (launch.mode == Mode::kResume || launch.mode == Mode::kAlone) {
@@ -133,6 +123,16 @@ pid_t spawn(Strings words, int log) {
 }
 
 }  // namespace
+
+Path find_etcd() {
+  const char* path = std::getenv("PATH");
+  std::istringstream folders(fmt::format("{}:/usr/bin", path ? path : ""));
+  for (std::string folder; std::getline(folders, folder, ':');) {
+    const Path candidate = Path(folder) / "etcd";
+    if (access(candidate.c_str(), X_OK) == 0) return candidate;
+  }
+  throw Unavailable("etcd is not on the PATH; install the package etcd-server");
+}
 
 EtcdProcess::EtcdProcess(const EtcdLaunch& launch, const Credentials& credentials)
     : log_(open_log(launch.folder)) {

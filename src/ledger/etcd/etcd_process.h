@@ -32,6 +32,9 @@ inline Path etcd_data_in(const Path& folder) {
   return folder / "data";
 }
 
+// The program. Throws Unavailable.
+Path find_etcd();
+
 class EtcdProcess {
  public:
   // Throws Unavailable if etcd is not installed or cannot be started.

@@ -26,6 +26,10 @@ Address shifted(Address address, int offset) {
 
 }  // namespace
 
+std::vector<Address> etcd_addresses(const Address& node) {
+  return {shifted(node, kClientPortOffset), shifted(node, kPeerPortOffset)};
+}
+
 std::string client_url(const Address& node) {
   return fmt::format("{}{}", kScheme, shifted(node, kClientPortOffset).text());
 }

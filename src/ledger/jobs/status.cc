@@ -116,6 +116,17 @@ void list_jobs(Ledger& ledger, const std::function<bool(const JobRecord&)>& want
   if (!batch.empty()) flush();
 }
 
+void list_unfinished_jobs(Ledger& ledger, const std::function<void(JobStatus)>& visit) {
+  std::vector<JobId> jobs;
+  for (const auto& [job, owner] : read_unfinished_jobs(ledger)) jobs.push_back(job);
+  for (std::size_t first = 0; first < jobs.size(); first += kJobsPerRead) {
+    const auto batch = std::span(jobs).subspan(first, std::min(kJobsPerRead, jobs.size() - first));
+    for (JobStatus& status : read_statuses(ledger, batch)) {
+      if (!status.ended_at) visit(std::move(status));
+    }
+  }
+}
+
 std::map<NodeId, std::vector<JobId>> read_jobs_by_node(Ledger& ledger) {
   std::map<NodeId, std::vector<JobId>> jobs;
   ledger.scan(job_keys::kGangs, [&](Entry entry) {

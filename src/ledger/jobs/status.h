@@ -37,6 +37,9 @@ StatusAndEntry read_job_status_and(Ledger& ledger, const JobId& job, const std::
 void list_jobs(Ledger& ledger, const std::function<bool(const JobRecord&)>& wanted,
                const std::function<void(JobStatus)>& visit);
 
+// The same for those that have not ended, at a cost that does not grow with the others.
+void list_unfinished_jobs(Ledger& ledger, const std::function<void(JobStatus)>& visit);
+
 // The jobs that each busy node is computing for.
 std::map<NodeId, std::vector<JobId>> read_jobs_by_node(Ledger& ledger);
 

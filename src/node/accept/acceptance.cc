@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/counters.h"
 #include "base/file_chunks.h"
 #include "base/random.h"
 #include "base/vitals/duty.h"
@@ -324,6 +325,7 @@ JobId Acceptance::store_and_commit(NewJob job, const Caller& caller, const Path&
   job.record.accepted_at = wall_now();
   const JobId accepted = create_for(caller, parts_.ledger, job, {.conditions = {mark.stands()}});
   if (accepted == id) {
+    counters.jobs_accepted += 1;
     spdlog::info("job {}: accepted from {}, planned in {:.2f} s: {} slices, gangs of {} to {}", id,
                  job.record.owner, job.record.planning_time.count(), job.record.shape.slices,
                  job.record.shape.min_nodes, job.record.shape.gang_size);

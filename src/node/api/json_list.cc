@@ -6,7 +6,9 @@
 namespace harrow {
 
 JsonList::JsonList(std::string_view name, Disk& disk)
-    : disk_(disk), text_(fmt::format(R"({{"{}":[)", name)) {}
+    : disk_(disk), ending_("]}\n"), text_(fmt::format(R"({{"{}":[)", name)) {}
+
+JsonList::JsonList(Disk& disk) : disk_(disk), ending_("]\n"), text_("[") {}
 
 void JsonList::add(std::string_view element) {
   if (!std::exchange(empty_, false)) text_ += ',';
@@ -15,7 +17,7 @@ void JsonList::add(std::string_view element) {
 }
 
 HttpResponse JsonList::finish() {
-  text_ += "]}\n";
+  text_ += ending_;
   if (!file_) return {.body = std::move(text_)};
   spill();
   return {.file = std::move(file_)};

@@ -12,6 +12,7 @@ namespace harrow {
 class JsonList {
  public:
   JsonList(std::string_view name, Disk& disk);
+  explicit JsonList(Disk& disk);  // The list alone: [...].
 
   void add(std::string_view element);
   HttpResponse finish();
@@ -20,6 +21,7 @@ class JsonList {
   void spill();
 
   Disk& disk_;
+  const std::string_view ending_;
   std::string text_;            // What follows the file's content.
   std::shared_ptr<File> file_;  // Nameless, once the list has grown long.
   bool empty_ = true;

@@ -16,7 +16,7 @@
 namespace harrow {
 
 Caretaker::Caretaker(const NodeParts& parts)
-    : parts_(parts), office_(parts.ledger, "caretaker", parts.self, parts.may_allocate) {}
+    : parts_(parts), office_(parts.ledger, kCaretakerRole, parts.self, parts.may_allocate) {}
 
 void Caretaker::tend(std::stop_token stop) {
   if (!office_.hold()) return leave_office();

@@ -17,6 +17,8 @@
 
 namespace harrow {
 
+inline constexpr char kCaretakerRole[] = "caretaker";
+
 // For one thread.
 class Caretaker {
  public:

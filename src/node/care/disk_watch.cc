@@ -8,11 +8,15 @@
 
 namespace harrow {
 
+Bytes least_free_disk(Bytes memory_cap, Bytes disk_size) {
+  return std::min(memory_cap, disk_size / kFullDiskShare);
+}
+
 void DiskWatch::look() {
   const auto self = parts_.self();
   if (!self) return;
   const bool was_full = mark_.is_set();
-  const Bytes least = std::min(self->profile.memory_cap, self->profile.disk_size / kFullDiskShare);
+  const Bytes least = least_free_disk(self->profile.memory_cap, self->profile.disk_size);
   const auto free = parts_.disk.available_if_below(was_full ? least * kRoomAgainFactor : least);
   if (!free) {
     mark_.clear();

@@ -6,6 +6,9 @@
 
 namespace harrow {
 
+// With less, a node's disk counts as full.
+Bytes least_free_disk(Bytes memory_cap, Bytes disk_size);
+
 // For one thread.
 class DiskWatch {
  public:

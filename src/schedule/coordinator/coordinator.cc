@@ -1,7 +1,10 @@
 #include "schedule/coordinator/coordinator.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
+#include "base/counters.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -230,6 +233,8 @@ std::optional<Borrowed> Coordinator::relay_for(const Gang& gang, Rank rank) cons
 }
 
 void Coordinator::end_job(JobState state, std::string reason, std::optional<JobResult> result) {
+  (state == JobState::kDone ? counters.jobs_done : counters.jobs_failed) += 1;
+  spdlog::info("job {}: {}{}{}", job_, name_of(state), reason.empty() ? "" : ": ", reason);
   end_ = JobEnd{state, std::move(reason), wall_time(), std::move(result)};
   while (!gangs_.empty()) disband(gangs_.begin()->first);
   write_within({});

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/counters.h"
 #include "schedule/coordinator/coordinator.h"
 #include "schedule/rooms.h"
 #include "schedule/tunables.h"
@@ -100,6 +101,7 @@ void Coordinator::close_inquiry(Epoch epoch) {
   if (!gangs_.contains(epoch)) return;
   const Gang gang = gangs_.at(epoch);
   const Finding finding = examine(gang, settings_.self.id, bad_links_);
+  counters.gangs_broken += 1;
   spdlog::warn("job {}: gang {} of {} nodes broke at step {}: {}", job_, epoch, gang.size(),
                gang.step, finding.message);
   progress_.steps_done = std::max(progress_.steps_done, steps_done());

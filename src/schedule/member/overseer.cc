@@ -1,29 +1,28 @@
 #include "schedule/member/overseer.h"
 
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
-#include <fstream>
 #include <set>
 
+#include "base/counters.h"
 #include "base/vitals/duty.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
 namespace {
 
-Bytes private_memory() {
-  std::uint64_t mapped = 0, resident = 0, from_files = 0;
-  std::ifstream("/proc/self/statm") >> mapped >> resident >> from_files;
-  return (resident - from_files) * ::sysconf(_SC_PAGESIZE);
+void count_work(const JobCosts& before, const JobCosts& now) {
+  counters.flops += now.flops - before.flops;
+  counters.bytes_sent += now.bytes_sent - before.bytes_sent;
+  counters.checkpoint_bytes += now.checkpoint_bytes - before.checkpoint_bytes;
+  // It is a remainder, so it can fall by a rounding error, which Prometheus would take for a
+  // restart.
+  counters.computing_seconds += std::max(0.0, (now.computing - before.computing).count());
+  counters.waiting_seconds += (now.waiting - before.waiting).count();
+  counters.checkpointing_seconds += (now.checkpointing - before.checkpointing).count();
 }
 
 }  // namespace
-
-JobCosts costs_of(const ExecutionStats& stats) {
-  return {stats.flops,     stats.bytes_sent, stats.checkpoint_bytes, private_memory(),
-          stats.computing, stats.waiting,    stats.checkpointing};
-}
 
 Overseer::Overseer(const NodeParts& parts, const Summons& summons, const Briefing& briefing,
                    const Plan& plan, Mailbox& mailbox, std::stop_token stop)
@@ -44,6 +43,14 @@ void Overseer::begin(const Assignment& assignment) {
   has_captured_ = false;
 }
 
+JobCosts Overseer::count_costs(const ExecutionStats& so_far) {
+  const JobCosts costs{so_far.flops,        so_far.bytes_sent, so_far.checkpoint_bytes,
+                       private_memory(),    so_far.computing,  so_far.waiting,
+                       so_far.checkpointing};
+  count_work(std::exchange(counted_, costs), costs);
+  return costs;
+}
+
 void Overseer::reached(const Position& position, const ExecutionStats& so_far) {
   vitals::beat();
   advanced_ = true;
@@ -53,7 +60,7 @@ void Overseer::reached(const Position& position, const ExecutionStats& so_far) {
   const std::uint64_t step = step_at(position);
   const bool resumed = awaited_step_ && step > *awaited_step_;
   if (resumed) awaited_step_.reset();
-  const JobCosts costs = costs_of(so_far);
+  const JobCosts costs = count_costs(so_far);
   BlockWork block_work = so_far.block_work;
   block_work.without_core = core_waits_.sample(so_far);
   const bool urgent = resumed && summons_.rank == 0;

@@ -20,6 +20,9 @@ class Overseer : public Supervisor {
   // Whether an operation has been completed since.
   bool has_advanced() const { return advanced_; }
 
+  // Adds what is new in them to the node's counters. Their peak is what the process holds now.
+  JobCosts count_costs(const ExecutionStats& so_far);
+
   void reached(const Position& position, const ExecutionStats& so_far) override;
   void check_alive() override;
   Wish checkpoint_wish(const Position& position) override;
@@ -48,11 +51,9 @@ class Overseer : public Supervisor {
   Clock::time_point saved_at_;  // When the assignment, or the last capture, began.
   bool has_captured_ = false;   // In this assignment.
   std::uint64_t captures_ = 0;
+  JobCosts counted_;
   CoreWaits core_waits_;
   std::jthread protector_;
 };
-
-// With the memory that the process holds now as its peak.
-JobCosts costs_of(const ExecutionStats& stats);
 
 }  // namespace harrow::schedule

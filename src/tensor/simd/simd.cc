@@ -58,8 +58,15 @@ Extent measure(std::span<const Complex> values) {
 }  // namespace
 
 const SimdKernels& kernels() {
-  static constexpr SimdKernels kKernels{
-      gather, scatter, pack, multiply, multiply_all<Output::kAdd, Lines::kNone>, weigh, measure};
+  static const SimdKernels kKernels{gather,
+                                    scatter,
+                                    pack,
+                                    multiply,
+                                    multiply_all<Output::kAdd, Lines::kNone>,
+                                    weigh,
+                                    measure,
+                                    hwy::TargetName(HWY_TARGET),
+                                    kWidth};
   return kKernels;
 }
 

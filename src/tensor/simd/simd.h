@@ -94,6 +94,9 @@ struct SimdKernels {
   // Each group has a row for each weight.
   WeighedRows (*weigh)(const Row* rows, std::size_t groups, std::span<const double> weights);
   Extent (*measure)(std::span<const Complex> values);
+
+  const char* instruction_set;
+  std::size_t vector_width;  // In doubles.
 };
 
 // Those for the best instruction set of this processor.

@@ -1,0 +1,29 @@
+# Name two or three nodes under http_sd_configs: they list all the others.
+global:
+  scrape_interval: 30s
+  evaluation_interval: 30s
+
+rule_files:
+  - alerts.yml
+
+scrape_configs:
+  - job_name: harrow-nodes
+    authorization: &token
+      type: Bearer  # Prometheus 2.42 does not assume this in service discovery.
+      credentials_file: prometheus.token
+    http_sd_configs: &discovery
+      - url: http://node01:7411/metrics/targets
+        authorization: *token
+      - url: http://node02:7411/metrics/targets
+        authorization: *token
+
+  # Any node can give the cluster's figures, but each would read the ledger, so only one is asked.
+  - job_name: harrow-cluster
+    metrics_path: /metrics/cluster
+    authorization: *token
+    http_sd_configs: *discovery
+    relabel_configs:
+      - {action: keep, source_labels: [__meta_harrow_caretaker], regex: "true"}
+      # The series stay the same when another node takes over.
+      - {action: labeldrop, regex: node|host}
+      - {target_label: instance, replacement: cluster}

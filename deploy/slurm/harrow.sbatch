@@ -1,0 +1,116 @@
+#!/bin/bash
+# Starts a Harrow node in each task of the allocation, runs a command, and takes the cluster down:
+#
+#     sbatch --nodes 16 --exclusive --mem 240G --time 12:00:00 harrow.sbatch python night.py
+#
+# The command finds the cluster through its environment, and must save its results: nothing else is
+# kept. Without a command, the cluster serves until the job is cancelled, and others reach it after
+# `source harrow-JOB/env`. It needs five tasks, so on fewer hosts raise --ntasks-per-node.
+#
+#     HARROW_PROGRAM    default: `harrow`, on the PATH of every host
+#     HARROW_SCRATCH    a local disk; default: $TMPDIR, or /tmp
+#     HARROW_INTERFACE  such as ib0; default: the address of each host's name
+#     HARROW_PORT       of each host's first node; default: one that follows from the job's id
+#     HARROW_CONFIG     a file of further settings, as in harrow.toml
+#
+#SBATCH --job-name harrow
+#SBATCH --ntasks-per-node 1
+#SBATCH --no-kill
+set -euo pipefail
+
+export HARROW_PROGRAM=${HARROW_PROGRAM:-harrow}
+export first_port=${HARROW_PORT:-$((20000 + SLURM_JOB_ID % 10 * 100))}
+export folder=$PWD/harrow-$SLURM_JOB_ID  # Every host must see it.
+
+# Debian gives a machine's own name a loopback address, which others cannot use.
+own_ip() {
+  if [[ ${HARROW_INTERFACE:-} ]]; then
+    ip -4 -brief address show "$HARROW_INTERFACE" | awk '{ sub("/.*", "", $3); print $3 }'
+  else
+    { getent ahostsv4 "$SLURMD_NODENAME"; hostname -I; } | awk '!/^127\./ && !n++ { print $1 }'
+  fi
+}
+
+# Sorted, these lines begin with one task of each host.
+introduce() {
+  echo "$SLURM_LOCALID $SLURMD_NODENAME $(own_ip):$((first_port + SLURM_LOCALID))"
+}
+
+run_node() {
+  local id=$SLURMD_NODENAME-$SLURM_LOCALID
+  local data=${HARROW_SCRATCH:-${TMPDIR:-/tmp}}/harrow-$SLURM_JOB_ID-$id
+  local tasks mib
+  tasks=$(grep -c " $SLURMD_NODENAME " "$folder/tasks")
+  mib=${SLURM_MEM_PER_NODE:-$((${SLURM_MEM_PER_CPU:-0} * SLURM_CPUS_ON_NODE))}
+  (( mib > 0 )) || mib=$(awk '/^MemAvailable/ { print int($2 / 1024) }' /proc/meminfo)
+
+  # The node gets Slurm's SIGTERM too. This shell outlives it, to remove its data. A sixth of the
+  # memory is left for etcd and the system.
+  trap : TERM
+  "$HARROW_PROGRAM" node ${HARROW_CONFIG:+--config "$HARROW_CONFIG"} \
+    --id "$id" --host "$SLURMD_NODENAME" --address "$(introduce | cut -d' ' -f3)" \
+    --voters "$HARROW_ADDRESS" --certificates "$folder/certificates" --data "$data" \
+    --memory "$((mib * 5 / 6 / tasks))MiB" --cores "$SLURM_CPUS_ON_NODE" \
+    --threads "$((SLURM_CPUS_ON_NODE > tasks ? SLURM_CPUS_ON_NODE / tasks : 1))" \
+    --log "$folder/logs/$id.log" || true
+  rm -rf "$data"
+}
+export -f own_ip introduce run_node
+
+in_each_task() {
+  srun --job-name "$1" --export ALL --overlap --no-kill --kill-on-bad-exit=0 --wait 0 \
+    --cpu-bind none bash -c "$1"
+}
+
+live_nodes() {
+  "$HARROW_PROGRAM" nodes --json --patience 1 2>/dev/null | grep -o '"alive":true' | wc -l
+}
+
+wait_for_nodes() {
+  local tasks deadline=$((SECONDS + 120))
+  tasks=$(wc -l < "$folder/tasks")
+  until (( $(live_nodes) == tasks )); do
+    if (( SECONDS > deadline )) || ! kill -0 "$nodes" 2>/dev/null; then
+      echo "$(live_nodes) of $tasks nodes have started; see $folder/logs" >&2
+      (( $(live_nodes) >= 5 )) && return
+      exit 1
+    fi
+    sleep 0.5
+  done
+}
+
+take_down() {
+  trap '' TERM
+  local step
+  step=$(squeue --steps --jobs "$SLURM_JOB_ID" --noheader --format '%i %j' |
+         awk '$2 == "run_node" { print $1 }') || true
+  [[ -z $step ]] || scancel --signal TERM "$step" || true
+  rm -rf "$folder/certificates" "$folder/env"
+  [[ -z ${nodes:-} ]] || wait "$nodes" || true
+}
+
+if (( SLURM_NTASKS < 5 )); then
+  echo "Harrow needs five tasks, not $SLURM_NTASKS; raise --nodes or --ntasks-per-node" >&2
+  exit 2
+fi
+mkdir -p "$folder/logs"
+trap take_down EXIT
+trap 'exit 143' TERM
+rm -rf "$folder/certificates"  # A job that was requeued has the same folder.
+"$HARROW_PROGRAM" certificates "$folder/certificates" > /dev/null
+in_each_task introduce | sort -n > "$folder/tasks"
+cat > "$folder/env" <<END
+export HARROW_ADDRESS=$(head -5 "$folder/tasks" | cut -d' ' -f3 | paste -sd,)
+export HARROW_TOKEN_FILE="$folder/certificates/admin.token"
+export HARROW_CA_FILE="$folder/certificates/ca.pem"
+END
+source "$folder/env"
+
+in_each_task run_node &
+nodes=$!
+wait_for_nodes
+echo "Harrow is ready: source $folder/env"
+
+# In the background, so that a signal is handled at once.
+if (( $# )); then "$@" & fi
+wait $!

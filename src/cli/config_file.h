@@ -1,0 +1,21 @@
+// The one configuration file, which is the same on every host: `harrow node`'s options without
+// their dashes, in TOML. See deploy/harrow.toml.
+#pragma once
+
+#include <CLI/App.hpp>
+#include <map>
+#include <string>
+
+namespace harrow {
+
+// Each adds --config, and must come before the command's other options. Whatever is given on the
+// command line or in the environment overrules the file.
+
+// Each setting stands for the option of its name. Any other is refused.
+void add_config_file(CLI::App& flags);
+
+// For commands that only speak to the cluster: these settings stand for these options, and the rest
+// are ignored.
+void add_config_file(CLI::App& flags, std::map<std::string, std::string> options_by_setting);
+
+}  // namespace harrow

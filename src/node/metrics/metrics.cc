@@ -1,0 +1,118 @@
+#include "node/metrics/metrics.h"
+
+#include <algorithm>
+
+#include "base/counters.h"
+#include "base/version.h"
+#include "ledger/election.h"
+#include "ledger/full_disks.h"
+#include "ledger/jobs/status.h"
+#include "node/api/json_forms.h"
+#include "node/api/json_list.h"
+#include "node/care/caretaker.h"
+#include "node/metrics/exposition.h"
+
+namespace harrow {
+namespace {
+
+void add_work(Exposition& page) {
+  page.add("node_flops_total", "Flops computed, work that was lost included.", counters.flops);
+  page.add("node_sent_bytes_total", "Sent to other members of gangs.", counters.bytes_sent);
+  page.add("node_checkpoint_bytes_total", "Captured for checkpoints.", counters.checkpoint_bytes);
+  page.add("node_gang_seconds_total", "Time spent as a member of gangs.", "activity",
+           {{"computing", counters.computing_seconds},
+            {"waiting", counters.waiting_seconds},
+            {"checkpointing", counters.checkpointing_seconds}});
+  page.add("node_jobs_total", "Jobs that it accepted, or coordinated to their end.", "event",
+           {{"accepted", counters.jobs_accepted},
+            {"done", counters.jobs_done},
+            {"failed", counters.jobs_failed}});
+  page.add("node_broken_gangs_total", "Gangs that broke under its coordinators.",
+           counters.gangs_broken);
+}
+
+HttpResponse node_page(const NodeConfig& config, const NodeParts& parts,
+                       const LedgerService& ledger_service) {
+  Exposition page;
+  page.add("build_info", "Always 1.", "version", {{own_version().text(), 1}});
+  page.add("node_ready", "1 if it is registered and fit, and the ledger answers it.",
+           parts.self() && ledger_service.trouble().empty());
+  page.add("node_voter", "1 if its etcd member votes.", ledger_service.is_voter());
+  page.add("node_busy", "1 if it is in a gang.", parts.gang_memory.has_gang());
+  page.add("node_memory_bytes", "Its private memory, which the cap bounds.", private_memory());
+  page.add("node_memory_cap_bytes", "Its memory cap.", config.memory_cap);
+  page.add("node_disk_free_bytes", "The room left for its store.", parts.disk.available());
+  page.add("node_disk_size_bytes", "What its store could hold if it were empty.",
+           ledger_service.profile().disk_size);
+  add_work(page);
+  return page.finish();
+}
+
+void add_nodes(Exposition& page, Ledger& ledger) {
+  std::map<std::string, double> states{{"serving", 0}, {"draining", 0}, {"down", 0}, {"gone", 0}};
+  double voters = 0;
+  for (const NodeStatus& node : read_all_nodes(ledger)) {
+    const bool drained = node.profile.draining;
+    ++states[node.alive ? (drained ? "draining" : "serving") : (drained ? "gone" : "down")];
+    voters += node.voter;
+  }
+  page.add("cluster_nodes", "Nodes. One that is gone was drained, and has stopped.", "state",
+           states);
+  page.add("cluster_voters", "Voters that have caught up. There should be five.", voters);
+  page.add("cluster_full_disks", "Live nodes whose disks are full.",
+           ledger.read_page({.prefix = kFullDiskPrefix, .limit = 1}).total);
+}
+
+void add_jobs(Exposition& page, Ledger& ledger) {
+  std::map<std::string, double> states{{"queued", 0}, {"running", 0}, {"paused", 0}};
+  Seconds longest_wait{};
+  double members = 0;
+  list_unfinished_jobs(ledger, [&](const JobStatus& job) {
+    ++states[std::string(name_of(job.state))];
+    if (job.state == JobState::kQueued) {
+      longest_wait = std::max(longest_wait, job.queued_time(wall_now()));
+    }
+    for (const GangStatus& gang : job.gangs) members += gang.members.size();
+  });
+  page.add("cluster_jobs", "Unfinished jobs.", "state", states);
+  page.add("cluster_longest_wait_seconds", "Of the jobs that have yet to start.",
+           longest_wait.count());
+  page.add("cluster_busy_nodes", "Nodes in gangs.", members);
+}
+
+HttpResponse cluster_page(const NodeConfig& config, Ledger& ledger) {
+  Exposition page;
+  add_nodes(page, ledger);
+  add_jobs(page, ledger);
+  page.add("cluster_job_limit", "Unfinished jobs at which more are refused.", config.queue_limit);
+  return page.finish();
+}
+
+// The caretaker is marked, since there is one, and another within seconds if it fails.
+HttpResponse targets_page(const NodeParts& parts) {
+  const auto caretaker = find_tenure(parts.ledger, kCaretakerRole);
+  JsonList list(parts.disk);
+  for (const NodeStatus& node : read_all_nodes(parts.ledger)) {
+    const NodeProfile& profile = node.profile;
+    if (!node.alive && profile.draining) continue;
+    nlohmann::json labels{{"node", profile.id.value}, {"host", profile.host}};
+    if (caretaker && caretaker->holder == profile.id) labels["__meta_harrow_caretaker"] = "true";
+    list.add(to_text({{"targets", nlohmann::json::array({profile.address})}, {"labels", labels}}));
+  }
+  return list.finish();
+}
+
+}  // namespace
+
+void serve_metrics(const NodeConfig& config, const NodeParts& parts,
+                   const LedgerService& ledger_service) {
+  const auto add = [&](const char* path, auto make_page) {
+    parts.server.route({"GET", path, Access::kUser, Lane::kSlow},
+                       [make_page](const HttpRequest&) { return make_page(); });
+  };
+  add("/metrics", [&] { return node_page(config, parts, ledger_service); });
+  add("/metrics/cluster", [&] { return cluster_page(config, parts.ledger); });
+  add("/metrics/targets", [&] { return targets_page(parts); });
+}
+
+}  // namespace harrow

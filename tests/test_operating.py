@@ -1,0 +1,175 @@
+"""What an operator does: install, configure, read the log, ask the doctor, mix versions."""
+
+import json
+import os
+import resource
+import shutil
+import signal
+import subprocess
+from datetime import datetime
+from pathlib import Path
+
+import pytest
+
+import harrow
+from harrow.command import find_program
+
+from .support import PATIENCE_SECONDS, eventually, run_command, solve, strip
+
+BUILD = Path(find_program()).resolve().parent
+NEXT_FORMAT = BUILD / "harrow_next"
+needs_next_format = pytest.mark.skipif(not NEXT_FORMAT.exists(), reason="`make test` builds it")
+
+
+@pytest.fixture(scope="module")
+def five():
+    with harrow.LocalCluster(nodes=5, memory="64MiB") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def configure(five, tmp_path, request):
+    """Writes the configuration of a sixth node, at an address of this test's own."""
+    ip, port = five.addresses[0].split(":")
+    number = request.session.items.index(request.node) % 200
+    directory = Path(five.directory)
+
+    def write(**changes):
+        settings = {
+            "id": f"extra{number}",
+            "address": f"{ip.rsplit('.', 1)[0]}.{10 + number}:{port}",
+            "voters": five.addresses,
+            "data": str(tmp_path / "data"),
+            "memory": "64MiB",
+            "rejoin": True,
+            "secret_file": str(directory / "cluster.secret"),
+            "admin_token_file": str(directory / "admin.token"),
+        } | changes
+        lines = [f"{name.replace('_', '-')} = {json.dumps(to)}\n" for name, to in settings.items()]
+        (tmp_path / "harrow.toml").write_text("".join(lines))
+        return tmp_path / "harrow.toml"
+
+    return write
+
+
+def run(*command, **options):
+    return subprocess.run(
+        list(map(str, command)), capture_output=True, text=True, timeout=PATIENCE_SECONDS, **options
+    )
+
+
+def faults(done):
+    """The doctor's, each as one text."""
+    findings = json.loads(done.stdout)["findings"]
+    found = [" ".join(finding.values()) for finding in findings if finding["health"] == "fault"]
+    assert done.returncode == (1 if found else 0)
+    return found
+
+
+def diagnose(config, program=None, **options):
+    return faults(run(program or find_program(), "doctor", "--config", config, "--json", **options))
+
+
+def test_an_installed_program_has_a_sound_unit_and_reads_the_sample_configuration(tmp_path):
+    assert run("cmake", "--install", BUILD, "--prefix", tmp_path).returncode == 0
+    program, unit = tmp_path / "bin/harrow", tmp_path / "lib/systemd/system/harrow.service"
+    assert "(format " in run(program, "--version").stdout
+    assert f"ExecStart={program} node" in unit.read_text()
+    sample = tmp_path / "share/harrow/harrow.toml"
+    done = run(program, "doctor", "--config", sample, "--voters", "127.0.0.1:1", "--data", tmp_path)
+    assert "the cap is 200" in done.stdout
+    if shutil.which("systemd-analyze"):
+        verdict = run("systemd-analyze", "verify", unit)
+        assert (verdict.returncode, verdict.stderr) == (0, "")
+
+
+def test_a_node_joins_from_one_file_and_logs_json_with_node_and_job(five, configure, tmp_path):
+    log = tmp_path / "log"
+    config = configure(log_format="json", log=str(log), memory="1GiB")
+    command = [find_program(), "node", "--config", config, "--id", "sixth", "--memory", "64MiB"]
+
+    def find_it():
+        nodes = json.loads(run_command("nodes", "--config", config, "--json").stdout)["nodes"]
+        return next((node for node in nodes if node["id"] == "sixth" and node["alive"]), None)
+
+    with subprocess.Popen(command) as process:
+        try:
+            node = eventually(find_it)
+            assert node["memory"] == 64 << 20
+            strip(3, 4).save(tmp_path, "strip")
+            where = ("--config", config, "--address", node["address"])
+            job = json.loads(run_command("submit", tmp_path / "strip.npz", *where, "--json").stdout)
+            assert run_command("drain", "sixth", "--config", config).returncode == 0
+        finally:
+            process.send_signal(signal.SIGTERM)
+    assert process.returncode == 0
+    lines = [json.loads(line) for line in log.read_text().splitlines()]
+    assert all(line["node"] == "sixth" and datetime.fromisoformat(line["time"]) for line in lines)
+    assert any(line.get("job") == job["id"] and "accepted" in line["message"] for line in lines)
+
+
+def test_a_misspelt_setting_is_refused_by_name(configure):
+    done = run_command("node", "--config", configure(memroy="1GiB"))
+    assert done.returncode == 2
+    assert "unknown setting 'memroy'" in done.stderr
+
+
+def test_the_doctor_finds_no_fault_in_a_sound_cluster_and_leaves_nothing(five, configure, tmp_path):
+    assert not diagnose(configure())
+    assert not faults(run_command("doctor", "--dir", five.directory, "--json"))
+    assert os.listdir(tmp_path) == ["harrow.toml"]
+
+
+def test_the_doctor_finds_a_low_limit_on_descriptors(configure):
+    def lower_it():
+        resource.setrlimit(resource.RLIMIT_NOFILE, (256, 256))
+
+    [fault] = diagnose(configure(), preexec_fn=lower_it)
+    assert "256" in fault and "LimitNOFILE" in fault
+
+
+def test_the_doctor_finds_a_full_disk(configure, tmp_path):
+    in_private = ("unshare", "--map-root-user", "--mount", "sh", "-c")
+    (tmp_path / "data").mkdir()
+    mount = f"mount -t tmpfs -o size=1m tmpfs {tmp_path}/data"
+    if run(*in_private, mount).returncode != 0:
+        pytest.skip("this user may not mount a small disk")
+    fill = f"cat /dev/zero > {tmp_path}/data/ballast"
+    doctor = f"{find_program()} doctor --config {configure()} --json"
+    [fault] = faults(run(*in_private, f"{mount}; {fill}; {doctor}"))
+    assert "has 0 B free" in fault and "make room" in fault
+
+
+def test_the_doctor_finds_a_wrong_secret(configure, tmp_path):
+    (tmp_path / "secret").write_text("another-clusters-secret-of-enough-length")
+    assert "the same" in diagnose(configure(secret_file=str(tmp_path / "secret")))[0]
+
+
+def test_the_doctor_names_a_node_that_is_out_of_reach_though_no_setting_does():
+    with harrow.LocalCluster(nodes=6, memory="64MiB") as cluster:
+        [node] = [node for node in cluster.client().nodes() if not node.voter]
+        os.kill(node.pid, signal.SIGKILL)
+        named, count = faults(run_command("doctor", "--dir", cluster.directory, "--json"))
+        assert cluster.addresses[5] in named and "open TCP port" in named
+        assert "5 of 6" in count
+
+
+@needs_next_format
+def test_a_node_of_another_format_is_turned_away_and_leaves_no_trace(five, configure):
+    config = configure(id="stranger")
+    assert "incompatible versions" in diagnose(config, NEXT_FORMAT)[0]
+    done = run(NEXT_FORMAT, "node", "--config", config)
+    assert done.returncode == 2
+    assert "runs Harrow next (format" in done.stderr and "was founded by" in done.stderr
+    assert "stranger" not in [node.id for node in five.client().nodes()]
+    solve(five.client(), strip(3, 4))
+
+
+@needs_next_format
+def test_a_folder_of_another_format_is_refused_untouched(five, configure, tmp_path):
+    (tmp_path / "data").mkdir()
+    shutil.copy(Path(five.directory) / "nodes/n0/data/format", tmp_path / "data")
+    done = run(NEXT_FORMAT, "node", "--config", configure())
+    assert done.returncode == 2
+    assert "was written by Harrow" in done.stderr
+    assert os.listdir(tmp_path / "data") == ["format"]
