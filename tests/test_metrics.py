@@ -21,7 +21,7 @@ PROMTOOL = shutil.which("promtool")
 
 @pytest.fixture
 def six():
-    with harrow.LocalCluster(nodes=6, memory="64MiB") as cluster:
+    with harrow.LocalCluster(nodes=6, memory="64MiB", tls=True) as cluster:
         yield cluster
 
 
@@ -34,7 +34,8 @@ def ask(six, tmp_path):
     (tmp_path / "prometheus.yml").write_text(config)
     rules = re.sub(r"for: \w+", "for: 0s", (SAMPLES / "alerts.yml").read_text())
     (tmp_path / "alerts.yml").write_text(rules)
-    (tmp_path / "prometheus.token").write_text(six.token)
+    (tmp_path / "prometheus.token").write_text(six.client().issue_token("prometheus").token)
+    shutil.copy(six.ca_file, tmp_path)
     ip, port = six.addresses[0].split(":")
     address = f"{ip.rsplit('.', 1)[0]}.100:{port}"
 

@@ -23,7 +23,7 @@ needs_next_format = pytest.mark.skipif(not NEXT_FORMAT.exists(), reason="`make t
 
 @pytest.fixture(scope="module")
 def five():
-    with harrow.LocalCluster(nodes=5, memory="64MiB") as cluster:
+    with harrow.LocalCluster(nodes=5, memory="64MiB", tls=True) as cluster:
         yield cluster
 
 
@@ -32,7 +32,6 @@ def configure(five, tmp_path, request):
     """Writes the configuration of a sixth node, at an address of this test's own."""
     ip, port = five.addresses[0].split(":")
     number = request.session.items.index(request.node) % 200
-    directory = Path(five.directory)
 
     def write(**changes):
         settings = {
@@ -42,8 +41,7 @@ def configure(five, tmp_path, request):
             "data": str(tmp_path / "data"),
             "memory": "64MiB",
             "rejoin": True,
-            "secret_file": str(directory / "cluster.secret"),
-            "admin_token_file": str(directory / "admin.token"),
+            "certificates": str(five.directory),
         } | changes
         lines = [f"{name.replace('_', '-')} = {json.dumps(to)}\n" for name, to in settings.items()]
         (tmp_path / "harrow.toml").write_text("".join(lines))
@@ -76,7 +74,18 @@ def test_an_installed_program_has_a_sound_unit_and_reads_the_sample_configuratio
     assert "(format " in run(program, "--version").stdout
     assert f"ExecStart={program} node" in unit.read_text()
     sample = tmp_path / "share/harrow/harrow.toml"
-    done = run(program, "doctor", "--config", sample, "--voters", "127.0.0.1:1", "--data", tmp_path)
+    done = run(
+        program,
+        "doctor",
+        "--config",
+        sample,
+        "--address",
+        "127.0.0.1",
+        "--voters",
+        "127.0.0.1:1",
+        "--data",
+        tmp_path,
+    )
     assert "the cap is 200" in done.stdout
     if shutil.which("systemd-analyze"):
         verdict = run("systemd-analyze", "verify", unit)
@@ -140,9 +149,9 @@ def test_the_doctor_finds_a_full_disk(configure, tmp_path):
     assert "has 0 B free" in fault and "make room" in fault
 
 
-def test_the_doctor_finds_a_wrong_secret(configure, tmp_path):
-    (tmp_path / "secret").write_text("another-clusters-secret-of-enough-length")
-    assert "the same" in diagnose(configure(secret_file=str(tmp_path / "secret")))[0]
+def test_the_doctor_finds_the_certificates_of_another_cluster(configure, tmp_path):
+    run_command("certificates", tmp_path / "other")
+    assert "the same" in diagnose(configure(certificates=str(tmp_path / "other")))[0]
 
 
 def test_the_doctor_names_a_node_that_is_out_of_reach_though_no_setting_does():

@@ -3,8 +3,8 @@
 #include <CLI/CLI.hpp>
 
 #include "base/error.h"
-#include "cli/certificates.h"
 #include "base/version.h"
+#include "cli/certificates.h"
 #include "cli/cluster_commands.h"
 #include "cli/config_file.h"
 #include "cli/doctor/doctor_command.h"
@@ -89,7 +89,10 @@ void add_accuracy(CLI::App& flags, Submission& submission) {
 }
 
 void add_access(CLI::App& flags, ClusterAccess& access) {
-  add_config_file(flags, {{"voters", "--address"}, {"admin-token-file", "--token-file"}});
+  add_config_file(flags, {{"voters", "--address"},
+                          {"admin-token-file", "--token-file"},
+                          {"certificates", "--token-file", "/admin.token"},
+                          {"certificates", "--ca-file", "/ca.pem"}});
   flags.add_option("--dir", access.folder, "A local cluster's folder")->envname("HARROW_DIR");
   flags.add_option("--address", access.addresses, "One or more nodes, as HOST:PORT,...")
       ->delimiter(',')
@@ -234,8 +237,7 @@ void add_node_settings(CLI::App& flags, NodeCommand& node) {
 void add_node(CLI::App& app, ExitCode& exit_code) {
   auto [flags, node] = add_command<NodeCommand>(app, "node", "Run one node", exit_code);
   add_node_settings(flags, node);
-  for (const char* name :
-       {"--voters", "--data", "--memory", "--secret-file", "--admin-token-file"}) {
+  for (const char* name : {"--voters", "--data", "--memory"}) {
     flags.get_option(name)->required();
   }
 }
@@ -254,7 +256,9 @@ void add_recover(CLI::App& app, ExitCode& exit_code) {
   flags.footer(
       "The newest log that is found becomes the ledger. Jobs and progress that only the lost\n"
       "voters knew are lost. If those voters are merely cut off, you get two clusters.");
-  add_config_file(flags, {{"voters", "--address"}, {"secret-file", "--secret-file"}});
+  add_config_file(flags, {{"voters", "--address"},
+                          {"secret-file", "--secret-file"},
+                          {"certificates", "--certificates"}});
   flags.add_option("--dir", recover.folder, "A local cluster's folder");
   flags.add_option("--address", recover.addresses, "Nodes to ask")->delimiter(',');
   flags.add_option("--secret-file", recover.secret_file, "Without TLS: holds the cluster's secret");
@@ -358,8 +362,8 @@ ExitCode run_command_line(int count, char** words) {
   app.require_subcommand(1);
   ExitCode exit_code = ExitCode::kSuccess;
   for (const auto add :
-       {add_run, add_plan, add_limit, add_up, add_down, add_certificates, add_node, add_doctor, add_drain,
-        add_recover, add_submit, add_job_commands, add_lists, add_token, add_quota}) {
+       {add_run, add_plan, add_limit, add_up, add_down, add_certificates, add_node, add_doctor,
+        add_drain, add_recover, add_submit, add_job_commands, add_lists, add_token, add_quota}) {
     add(app, exit_code);
   }
   try {

@@ -48,6 +48,13 @@ void require_privacy(const HttpClientOptions& options, const std::vector<Address
                 remote->text());
 }
 
+bool is_untrusted(const HttpResult& result) try {
+  result.check();
+  return false;
+} catch (const std::exception& error) {
+  return dynamic_cast<const Untrusted*>(&error) != nullptr;
+}
+
 ExitCode CertificatesCommand::run() const {
   const CertificateFolder made{fs::absolute(folder)};
   fs::create_directories(made.path);

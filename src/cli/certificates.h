@@ -30,6 +30,9 @@ std::shared_ptr<const Trust> read_trust(const Path& authority_file);
 // Throws Refused if the token would cross a network unencrypted on its way to any of `nodes`.
 void require_privacy(const HttpClientOptions& options, const std::vector<Address>& nodes);
 
+// Whether the node's certificate was the cause of the failure.
+bool is_untrusted(const HttpResult& result);
+
 struct CertificatesCommand {
   Path folder;
 

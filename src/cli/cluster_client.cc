@@ -50,13 +50,6 @@ HttpClientOptions options_of(const ClusterAccess& access) {
   return options;
 }
 
-bool is_untrusted(const HttpResult& result) try {
-  result.check();
-  return false;
-} catch (const std::exception& error) {
-  return dynamic_cast<const Untrusted*>(&error) != nullptr;
-}
-
 // Throws unless another node might answer otherwise.
 void throw_if_final(const HttpResult& result) {
   if (result.failure) return;

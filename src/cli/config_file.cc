@@ -8,38 +8,41 @@
 namespace harrow {
 namespace {
 
-// Null to ignore the setting.
-using OptionFinder = std::function<CLI::Option*(const std::string& setting, const Path& file)>;
+using SettingReader = std::function<void(const CLI::ConfigItem&, const Path& file)>;
 
 // CLI11 reads a file by itself only for the main command. But it runs options in the order of their
 // definition, so the first can still fill in the others.
-void add_config_option(CLI::App& flags, OptionFinder find) {
-  const auto read = [find](const Path& file) {
-    for (const CLI::ConfigItem& item : CLI::ConfigTOML().from_file(file)) {
-      CLI::Option* option = find(item.fullname(), file);
-      if (option && option->empty()) option->add_result(item.inputs);
-    }
+void add_config_option(CLI::App& flags, SettingReader read_setting) {
+  const auto read = [read_setting](const Path& file) {
+    for (const CLI::ConfigItem& item : CLI::ConfigTOML().from_file(file)) read_setting(item, file);
   };
   flags.add_option_function<Path>("--config", read, "The cluster's configuration file")
       ->check(CLI::ExistingFile);
 }
 
+void fill_in(CLI::Option& option, const CLI::ConfigItem& item, const std::string& suffix = "") {
+  if (!option.empty()) return;
+  for (const std::string& value : item.inputs) option.add_result(value + suffix);
+}
+
 }  // namespace
 
 void add_config_file(CLI::App& flags) {
-  add_config_option(flags, [&flags](const std::string& setting, const Path& file) {
-    if (CLI::Option* option = flags.get_option_no_throw("--" + setting)) return option;
+  add_config_option(flags, [&flags](const CLI::ConfigItem& item, const Path& file) {
+    CLI::Option* option = flags.get_option_no_throw("--" + item.fullname());
+    if (option) return fill_in(*option, item);
     throw Refused(
         "{} has the unknown setting '{}'; it takes the options of `harrow node --help`, in no "
         "[section]",
-        file.string(), setting);
+        file.string(), item.fullname());
   });
 }
 
-void add_config_file(CLI::App& flags, std::map<std::string, std::string> options_by_setting) {
-  add_config_option(flags, [&flags, options_by_setting](const std::string& setting, const Path&) {
-    const auto found = options_by_setting.find(setting);
-    return found == options_by_setting.end() ? nullptr : flags.get_option(found->second);
+void add_config_file(CLI::App& flags, std::vector<Borrowing> borrowings) {
+  add_config_option(flags, [&flags, borrowings](const CLI::ConfigItem& item, const Path&) {
+    for (const auto& [setting, option, suffix] : borrowings) {
+      if (setting == item.fullname()) fill_in(*flags.get_option(option), item, suffix);
+    }
   });
 }
 

@@ -3,8 +3,8 @@
 #pragma once
 
 #include <CLI/App.hpp>
-#include <map>
 #include <string>
+#include <vector>
 
 namespace harrow {
 
@@ -14,8 +14,14 @@ namespace harrow {
 // Each setting stands for the option of its name. Any other is refused.
 void add_config_file(CLI::App& flags);
 
+struct Borrowing {
+  std::string setting;
+  std::string option;
+  std::string suffix;  // Added to the value.
+};
+
 // For commands that only speak to the cluster: these settings stand for these options, and the rest
 // are ignored.
-void add_config_file(CLI::App& flags, std::map<std::string, std::string> options_by_setting);
+void add_config_file(CLI::App& flags, std::vector<Borrowing> borrowings);
 
 }  // namespace harrow

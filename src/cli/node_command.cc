@@ -131,6 +131,10 @@ sigset_t block_stop_signals() {
 
 }  // namespace
 
+void NodeCommand::check() const {
+  make_config(*this);
+}
+
 ExitCode NodeCommand::run() const {
   tame_allocator();
   const sigset_t stop_signals = block_stop_signals();
@@ -178,7 +182,7 @@ ExitCode RecoverCommand::run() const {
   }
 
   access.token = read_secret(secret_path);
-  require_privacy(access, parse_addresses(nodes));
+  require_privacy(access, parse_node_addresses(nodes));
   const RecoveryPlan plan = plan_recovery(nodes, access);
   fmt::print("{}\n{}\n", plan.findings, plan.risk);
   if (!accept_the_risk) throw Refused("nothing was changed; to go on, add --accept-the-risk");

@@ -36,6 +36,9 @@ struct NodeCommand {
   LogFormat log_format = LogFormat::kText;
   Path pid_file;
 
+  // Throws what `run` would, for settings or secrets that will not do.
+  void check() const;
+
   // Until SIGTERM or SIGINT, or until the cluster turns it away.
   ExitCode run() const;
 };

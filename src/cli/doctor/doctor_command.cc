@@ -18,33 +18,49 @@ const char* name_of(Health health) {
   return health == Health::kOk ? "ok" : health == Health::kWarning ? "warning" : "fault";
 }
 
-NodeCommand settings_of(const ClusterFolder& cluster) {
-  NodeCommand node{.data = cluster.nodes_folder(),
-                   .secret_file = cluster.secret_file(),
-                   .admin_token_file = cluster.token_file()};
-  for (const LocalNode& member : cluster.read_nodes()) {
-    if (member.voter) node.voters.push_back(member.address);
-  }
-  return node;
+void append(Findings& findings, const Findings& more) {
+  findings.insert(findings.end(), more.begin(), more.end());
 }
 
-Findings examine_peers(const NodeCommand& node) try {
+Findings examine_local_cluster(const ClusterFolder& cluster) {
+  std::vector<Address> founders;
+  for (const LocalNode& node : cluster.read_nodes()) {
+    if (node.voter) founders.push_back(Address::parse(node.address));
+  }
+  Findings findings{check_disk(cluster.nodes_folder(), std::nullopt, 0)};
+  HttpClient client({.token = read_secret(cluster.secret_file()), .trust = cluster.trust()});
+  append(findings, check_peers(client, founders));
+  return findings;
+}
+
+HttpClientOptions access_of(const NodeCommand& node) {
+  if (node.certificates.empty()) return {.token = read_secret(node.secret_file)};
+  const CertificateFolder folder{node.certificates};
+  return {.token = read_secret(folder.secret_file()), .trust = read_trust(folder.authority_file())};
+}
+
+Findings examine_settings_and_peers(const NodeCommand& node) try {
+  node.check();
   std::vector<Address> known = parse_node_addresses(node.voters);
   std::ranges::copy(parse_node_addresses(node.contacts), std::back_inserter(known));
-  HttpClient client({.token = read_secret(node.secret_file)});
-  return check_peers(client, known);
+  const HttpClientOptions access = access_of(node);
+  require_privacy(access, known);
+  HttpClient client(access);
+  Findings findings{{"settings", Health::kOk, "a node would start with them"}};
+  append(findings, check_peers(client, known));
+  return findings;
 } catch (const std::exception& error) {
-  return {{"peers", Health::kFault, error.what(), "correct `voters`, `contacts` or `secret-file`"}};
+  return {{"settings", Health::kFault, error.what(), "a node cannot start until this is mended"}};
 }
 
-Findings examine(const NodeCommand& node) {
+Findings examine(const DoctorCommand& command) {
+  const NodeCommand& node = command.node;
   Findings findings{check_vector_instructions(), check_blas(), check_descriptors(), check_etcd()};
   if (node.memory > 0) findings.push_back(check_memory(node.memory));
   if (!node.data.empty()) findings.push_back(check_disk(node.data, node.disk, node.memory));
-  for (const Path& file : {node.secret_file, node.admin_token_file}) {
-    if (!file.empty()) findings.push_back(check_secret(file));
-  }
-  if (!node.voters.empty()) std::ranges::move(examine_peers(node), std::back_inserter(findings));
+  if (!node.voters.empty()) append(findings, examine_settings_and_peers(node));
+  if (!command.folder.empty())
+    append(findings, examine_local_cluster(ClusterFolder(command.folder)));
   return findings;
 }
 
@@ -69,7 +85,7 @@ void print_json(const Findings& findings) {
 }  // namespace
 
 ExitCode DoctorCommand::run() const {
-  const Findings findings = examine(folder.empty() ? node : settings_of(ClusterFolder(folder)));
+  const Findings findings = examine(*this);
   format == Format::kJson ? print_json(findings) : print_text(findings);
   std::fflush(stdout);
   const auto fault = std::ranges::find(findings, Health::kFault, &Finding::health);

@@ -8,7 +8,6 @@
 #include "cli/tunables.h"
 #include "ledger/etcd/etcd_process.h"
 #include "node/care/disk_watch.h"
-#include "node/config.h"
 #include "node/folder_format.h"
 #include "node/machine.h"
 #include "store/folders.h"
@@ -124,18 +123,6 @@ Finding check_disk(const Path& folder, std::optional<Bytes> budget, Bytes memory
   return {"disk", Health::kFault, error.what(), "see the part on upgrades in operations.md"};
 } catch (const std::exception& error) {
   return {"disk", Health::kFault, error.what(), "let the node's user write to `data`"};
-}
-
-Finding check_secret(const Path& file) try {
-  read_secret(file);
-  if ((fs::status(file).permissions() & fs::perms::others_read) == fs::perms::none) {
-    return {"secrets", Health::kOk, file.string() + " is private"};
-  }
-  return {"secrets", Health::kWarning, "every user may read " + file.string(),
-          "chmod o-r " + file.string()};
-} catch (const std::exception& error) {
-  return {"secrets", Health::kFault, error.what(),
-          "copy it from another host, for the node's user to read"};
 }
 
 }  // namespace harrow::doctor

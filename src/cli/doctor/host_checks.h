@@ -18,8 +18,6 @@ Finding check_memory(Bytes cap);
 // The folder need not exist yet, and is left as it was. A `memory_cap` of 0 is unknown.
 Finding check_disk(const Path& folder, std::optional<Bytes> budget, Bytes memory_cap);
 
-Finding check_secret(const Path& file);
-
 // Whether OpenBLAS's `kernel` makes use of vectors of this many doubles.
 Finding judge_blas(const std::string& kernel, std::size_t vector_width, double flops_per_second);
 

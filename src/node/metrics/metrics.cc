@@ -107,7 +107,12 @@ HttpResponse targets_page(const NodeParts& parts) {
 void serve_metrics(const NodeConfig& config, const NodeParts& parts,
                    const LedgerService& ledger_service) {
   const auto add = [&](const char* path, auto make_page) {
-    parts.server.route({"GET", path, Access::kUser, Lane::kSlow},
+    const bool needs_no_ledger = path == std::string_view("/metrics");
+    parts.server.route({.method = "GET",
+                        .path = path,
+                        .access = Access::kUser,
+                        .lane = Lane::kSlow,
+                        .tolerates_outage = needs_no_ledger},
                        [make_page](const HttpRequest&) { return make_page(); });
   };
   add("/metrics", [&] { return node_page(config, parts, ledger_service); });
