@@ -56,7 +56,7 @@ def test_a_script_gets_right_answers_from_three_hosts_though_a_node_dies(tmp_pat
 
 
 def test_one_host_will_do_and_the_job_fails_as_its_command_does(tmp_path):
-    options = "-N 1 --ntasks-per-node 5 --overcommit --mem 600M"
+    options = "-N 1 --ntasks-per-node 5 --mem 600M"
     output = try_out(tmp_path, f"sbatch {options} {SCRIPT} sh -c '{NIGHT}; exit 7'")
     assert "right on 5 nodes of 1 hosts" in output
     assert "ExitCode=7:0" in output
