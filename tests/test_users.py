@@ -217,6 +217,10 @@ def test_without_the_ledger_a_token_is_neither_taken_nor_denied():
                 os.kill(pid, signal.SIGSTOP)
             time.sleep(REVOCATION_SECONDS)
             assert statuses() == {503}
+            assert [ask(cluster, t, "GET", "/metrics").status_code for t in (seen, unseen)] == [
+                200,
+                503,
+            ]
         finally:
             for pid in filter(None, members):
                 with contextlib.suppress(ProcessLookupError):

@@ -83,7 +83,7 @@ class Client:
                 sliced indices; or a cotengra optimizer, which then searches here. A tree also
                 supplies a missing `inputs` or `output`.
             idempotency_key: Submissions with the same key make one job.
-            **options: Any of these; docs/http-api.md has the details.
+            **options: Any of these; docs/openapi.yaml has the details.
                 name: For `job` to find it by. It need not be unique.
                 owner, priority: Only an administrator may name another owner, or raise a
                     priority above 0.

@@ -1,4 +1,4 @@
-"""From keyword arguments to the options of docs/http-api.md, with any order as an SSA path."""
+"""From keyword arguments to the options of docs/openapi.yaml, with any order as an SSA path."""
 
 import itertools
 import operator

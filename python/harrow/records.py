@@ -1,4 +1,4 @@
-"""What a cluster reports about its jobs and nodes. docs/http-api.md describes each field."""
+"""What a cluster reports about its jobs and nodes. docs/openapi.yaml describes each field."""
 
 from dataclasses import dataclass, field, fields
 from typing import Any, Literal, TypeVar

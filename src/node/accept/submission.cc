@@ -120,7 +120,7 @@ void set_plan_option(PlanRequest& plan, const Option& option) {
   } else if (option.name == "gang_size") {
     plan.gang_size = option.integer<Rank>(1);
   } else {
-    throw Refused("there is no option '{:.60}'; docs/http-api.md lists them", option.name);
+    throw Refused("there is no option '{:.60}'; docs/openapi.yaml lists them", option.name);
   }
 }
 

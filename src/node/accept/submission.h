@@ -1,4 +1,4 @@
-// What a user asks for beside the network itself, and its JSON form (docs/http-api.md).
+// What a user asks for beside the network itself, and its JSON form (docs/openapi.yaml).
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// An administrator's requests under /v1/nodes/ID/drain (docs/http-api.md).
+// An administrator's requests under /v1/nodes/ID/drain (docs/openapi.yaml).
 #pragma once
 
 #include "ledger/ledger.h"

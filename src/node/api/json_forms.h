@@ -1,4 +1,4 @@
-// Jobs, results and nodes as clients see them (docs/http-api.md).
+// Jobs, results and nodes as clients see them (docs/openapi.yaml).
 #pragma once
 
 #include <nlohmann/json.hpp>

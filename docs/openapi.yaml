@@ -1,0 +1,590 @@
+openapi: 3.1.0
+info:
+  title: Harrow
+  version: "1"
+  license: {name: Apache 2.0, identifier: Apache-2.0}
+  description: >-
+    Any node answers any request. Replies may gain keys. Times are Unix seconds, and sizes are bytes.
+    http-api.md says who may do what, and when to repeat a request.
+servers:
+  - url: "{scheme}://{address}"
+    variables:
+      scheme: {default: https, enum: [https, http], description: Plain HTTP only on loopback.}
+      address: {default: "127.0.0.1:7411"}
+security:
+  - token: []
+
+paths:
+  /v1/jobs:
+    post:
+      operationId: submitJob
+      summary: Submits a network, and answers once it is planned and on three disks.
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          description: One owner's submissions with one key make one job, whichever nodes they reach.
+          schema: {type: string, maxLength: 200}
+        - name: Harrow-SHA256
+          in: header
+          description: The digest of the whole body.
+          schema: {$ref: "#/components/schemas/Sha256"}
+      requestBody:
+        required: true
+        description: The .npz file (formats/network.md), optionally after one line of JSON, the schema Options.
+        content:
+          application/octet-stream: {}
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        "400": {$ref: "#/components/responses/Refused"}
+        "401": {$ref: "#/components/responses/Unknown"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Damaged"}
+        "429": {$ref: "#/components/responses/Busy"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: listJobs
+      summary: The jobs that the token may see, oldest first.
+      parameters:
+        - {name: owner, in: query, schema: {type: string}}
+        - {name: name, in: query, schema: {type: string}}
+        - {name: state, in: query, schema: {$ref: "#/components/schemas/State"}}
+        - {name: mine, in: query, schema: {type: boolean}, description: Only those of the token's own owner.}
+        - {name: since, in: query, schema: {type: number}, description: "Only those that are unfinished, or were accepted since then."}
+        - {name: brief, in: query, schema: {type: boolean}, description: Leaves gangs and duplicates empty.}
+      responses:
+        "200":
+          description: The jobs.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [jobs]
+                properties:
+                  jobs: {type: array, items: {$ref: "#/components/schemas/Job"}}
+        "400": {$ref: "#/components/responses/Refused"}
+        "401": {$ref: "#/components/responses/Unknown"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/jobs/{id}:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    get:
+      operationId: getJob
+      summary: The job.
+      parameters:
+        - name: wait
+          in: query
+          description: Answers as soon as the job has ended, or after this many seconds; 60 at most.
+          schema: {type: number, minimum: 0}
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        "400": {$ref: "#/components/responses/Refused"}
+        "401": {$ref: "#/components/responses/Unknown"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    delete:
+      operationId: deleteJob
+      summary: Cancels the job, and forgets it, its result and its idempotency key.
+      responses:
+        "200":
+          description: It is gone.
+          content:
+            application/json:
+              schema: {type: object}
+        "401": {$ref: "#/components/responses/Unknown"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/jobs/{id}/result:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    get:
+      operationId: getResult
+      summary: The mantissa of a job that is done.
+      responses:
+        "200":
+          description: Row-major little-endian complex doubles. Check them against the job's result.sha256.
+          content:
+            application/octet-stream: {}
+        "401": {$ref: "#/components/responses/Unknown"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/NoResult"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/jobs/{id}/cancel:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    post:
+      operationId: cancelJob
+      summary: Cancels the job. One that has ended stays as it is.
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        "401": {$ref: "#/components/responses/Unknown"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      summary: Every node that the cluster knows of, alive or not.
+      responses:
+        "200":
+          description: The nodes.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [nodes]
+                properties:
+                  nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        "401": {$ref: "#/components/responses/Unknown"}
+        "429": {$ref: "#/components/responses/Busy"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/nodes/{id}/drain:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    post:
+      operationId: startDrain
+      summary: Begins to free a node of its duties (node.md). For administrators.
+      responses: &drain
+        "200":
+          description: The drain, afterwards.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Drain"}
+        "400": {$ref: "#/components/responses/Refused"}
+        "401": {$ref: "#/components/responses/Unknown"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: getDrain
+      summary: What the node still has to give up. For administrators.
+      responses: *drain
+    delete:
+      operationId: undoDrain
+      summary: Puts the node back in service. For administrators.
+      responses: *drain
+
+  /v1/usage:
+    get:
+      operationId: getUsage
+      summary: Asks some nodes how much memory and disk they use now.
+      parameters:
+        - {name: nodes, in: query, required: true, schema: {type: string}, description: "Up to 16 ids, with commas."}
+      responses:
+        "200":
+          description: Those that answered in time.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [usage]
+                properties:
+                  usage:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, memory_used, disk_free]
+                      properties:
+                        id: {type: string}
+                        memory_used: {type: integer}
+                        disk_free: {type: integer}
+        "400": {$ref: "#/components/responses/Refused"}
+        "401": {$ref: "#/components/responses/Unknown"}
+        "429": {$ref: "#/components/responses/Busy"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/tokens:
+    post:
+      operationId: issueToken
+      summary: Makes a token. For administrators.
+      parameters:
+        - {name: user, in: query, required: true, schema: {$ref: "#/components/schemas/UserName"}}
+        - {name: note, in: query, schema: {type: string, maxLength: 200}}
+      responses:
+        "200":
+          description: Its record, with the token itself, which no later reply has.
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Token"}, {required: [token]}]
+        "400": {$ref: "#/components/responses/Refused"}
+        "401": {$ref: "#/components/responses/Unknown"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: listTokens
+      summary: All tokens, revoked or not. For administrators.
+      parameters:
+        - {name: user, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: In the order of their ids.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tokens]
+                properties:
+                  tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
+        "401": {$ref: "#/components/responses/Unknown"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/tokens/{id}:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    delete:
+      operationId: revokeToken
+      summary: Revokes a token for good. Its user's jobs go on. For administrators.
+      responses:
+        "200":
+          description: Its record, afterwards.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Token"}
+        "401": {$ref: "#/components/responses/Unknown"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/quotas/{user}:
+    parameters:
+      - {name: user, in: path, required: true, schema: {$ref: "#/components/schemas/UserName"}}
+    get:
+      operationId: getQuota
+      summary: Your own quota, or for administrators anyone's.
+      responses: &quota
+        "200":
+          description: The quota.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Quota"}
+        "400": {$ref: "#/components/responses/Refused"}
+        "401": {$ref: "#/components/responses/Unknown"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    put:
+      operationId: setQuota
+      summary: Changes the limits that are given. Accepted jobs go on. For administrators.
+      parameters:
+        - {name: upload_bytes, in: query, schema: {type: integer, minimum: 0}}
+        - {name: jobs, in: query, schema: {type: integer, minimum: 0}}
+      responses: *quota
+
+  /v1/health:
+    get:
+      operationId: getHealth
+      summary: Whether this node can serve, and whose the token is.
+      responses:
+        "200":
+          description: It can.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [node, time, user, administrator]
+                properties:
+                  node: {type: string}
+                  time: {type: number, description: By its clock.}
+                  user: {type: string}
+                  administrator: {type: boolean}
+        "401": {$ref: "#/components/responses/Unknown"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1:
+    get:
+      operationId: listRoutes
+      summary: The routes that this node has for clients.
+      responses:
+        "200":
+          description: The routes.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [routes]
+                properties:
+                  routes: {type: array, items: {type: string, examples: ["GET /v1/jobs/{id}"]}}
+        "401": {$ref: "#/components/responses/Unknown"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /metrics:
+    get:
+      operationId: getNodeMetrics
+      summary: This node's metrics (operations.md).
+      responses: &metrics
+        "200":
+          description: In Prometheus's text format.
+          content:
+            text/plain: {}
+        "401": {$ref: "#/components/responses/Unknown"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /metrics/cluster:
+    get:
+      operationId: getClusterMetrics
+      summary: The whole cluster's metrics.
+      responses: *metrics
+
+  /metrics/targets:
+    get:
+      operationId: listMetricsTargets
+      summary: The nodes, for Prometheus to find them.
+      responses:
+        "200":
+          description: In the format of its HTTP service discovery.
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  required: [targets, labels]
+                  properties:
+                    targets: {type: array, items: {type: string}}
+                    labels: {type: object, additionalProperties: {type: string}}
+        "401": {$ref: "#/components/responses/Unknown"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /:
+    get:
+      operationId: getStatusPage
+      summary: The status page. It holds no data, and asks its reader for a token.
+      security: []
+      responses:
+        "200":
+          description: The page.
+          content:
+            text/html: {}
+
+  /page/{file}:
+    get:
+      operationId: getStatusPageFile
+      summary: A script or style sheet of the status page.
+      security: []
+      parameters:
+        - {name: file, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The file.
+          content:
+            "*/*": {}
+        "404": {$ref: "#/components/responses/NotFound"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: "A user's token, or the administrator's."}
+
+  parameters:
+    Id: {name: id, in: path, required: true, schema: {type: string}}
+
+  responses:
+    Job:
+      description: The job.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Job"}
+    Refused:
+      description: >-
+        The input is bad, the job can never fit, fewer than five nodes are alive, a quota is reached, or
+        the cluster's queue is full. The sentence has the figures.
+      content: &error
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+    Unknown: {description: "The token is missing, unknown or revoked.", content: *error}
+    Forbidden: {description: Only an administrator may do this., content: *error}
+    NotFound: {description: "There is no such thing, or it is another owner's job.", content: *error}
+    NoResult: {description: The job is not done., content: *error}
+    TooLarge: {description: The body is beyond the user's quota., content: *error}
+    Damaged: {description: The upload does not match its checksum. Send it again., content: *error}
+    Busy: {description: This node is busy. Try another at once., content: *error}
+    Unavailable: {description: This node cannot serve now; it may have lost the ledger. Try another., content: *error}
+
+  schemas:
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error: {type: string, description: One sentence.}
+
+    Sha256: {type: string, pattern: "^[0-9a-f]{64}$"}
+    State: {type: string, enum: [queued, running, paused, done, failed, cancelled]}
+    UserName: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$", not: {const: admin}}
+
+    Options:
+      description: The first line of a submission. A null stands for the default.
+      type: object
+      additionalProperties: false
+      properties:
+        name: {type: string, maxLength: 200}
+        owner: {type: string, maxLength: 200, description: By default the token's. Only administrators may name another.}
+        priority: {type: integer, default: 0, description: "Among an owner's jobs, higher runs sooner. Only administrators may go above 0."}
+        tolerance: {type: number, minimum: 0, default: 1.0e-10, description: A result whose error estimate exceeds it is inexact.}
+        verify: {type: boolean, default: false, description: "Runs the job twice, with different rounding. Small or suspect jobs always are (accuracy.md)."}
+        path:
+          description: Your own order, as an SSA path.
+          type: array
+          items: {type: array, minItems: 2, maxItems: 2, items: {type: integer, minimum: 0}}
+        sliced_indices: {type: array, items: {type: [string, integer]}, description: Labels of indices to slice.}
+        min_slices: {type: integer, minimum: 1, description: Refused if the indices allow fewer.}
+        max_width: {type: number, minimum: 0, description: No slice has a tensor of more than 2^max_width elements.}
+        gang_size: {type: integer, minimum: 1, description: "Spreads each slice over this many nodes, however small it is; over fewer if only fewer are free and it fits."}
+        planning_seconds: {type: number, minimum: 0, maximum: 3600, description: "The planner's budget. On an overloaded machine a short one may overrun, up to 60 s."}
+        seed: {type: integer, minimum: 0, description: The planner's.}
+        objective: {type: string, enum: [time, flops], default: time}
+        reuse_plan: {type: boolean, default: true, description: "If false, plans afresh even if this owner's network of this structure has been planned before."}
+
+    Job:
+      type: object
+      required: [id, name, owner, priority, tolerance, state, reason, starts_in_seconds, seconds_left, submitted_at,
+                 accepted_at, started_at, ended_at, slices_done, slices_total, steps_done, steps_total, coordinator,
+                 gangs, duplicates, plan, stats, result]
+      properties:
+        id: {type: string}
+        name: {type: string}
+        owner: {type: string}
+        priority: {type: integer}
+        tolerance: {type: number}
+        state: {$ref: "#/components/schemas/State"}
+        reason: {type: string, description: "Why it waits, is paused or has failed."}
+        starts_in_seconds: {type: [number, "null"], description: "An estimate, while it waits for its turn; not while it is paused for want of nodes or disk."}
+        seconds_left: {type: [number, "null"], description: "An estimate, while nodes compute for it, if it keeps as many."}
+        submitted_at: {type: number}
+        accepted_at: {type: number}
+        started_at: {type: [number, "null"]}
+        ended_at: {type: [number, "null"]}
+        slices_done: {type: integer, description: "Never goes back, whichever nodes you ask."}
+        slices_total: {type: integer}
+        steps_done: {type: integer, description: Never goes back either.}
+        steps_total: {type: integer}
+        coordinator: {type: [string, "null"], description: Its node.}
+        gangs: {type: array, items: {$ref: "#/components/schemas/Gang"}}
+        duplicates:
+          description: >-
+            Gangs that run a range a second time, because its gang in `gangs` lags. Only the first to finish
+            counts. If the one in `gangs` ends unfinished, its duplicate moves there, with its present step as
+            resumed_at; or, if it is behind the checkpoint, a new gang takes over.
+          type: array
+          items: {$ref: "#/components/schemas/Gang"}
+        plan: {$ref: "#/components/schemas/Plan"}
+        stats: {$ref: "#/components/schemas/Stats"}
+        result:
+          anyOf: [{$ref: "#/components/schemas/Result"}, {type: "null"}]
+
+    Gang:
+      type: object
+      required: [epoch, nodes, range, current_step, checkpoint_step, resumed_at, shares, waits]
+      properties:
+        epoch: {type: integer}
+        nodes: {type: array, items: {type: string}, description: By rank.}
+        range: {type: integer, description: "The slices that it works on; its steps count within them. A second run's ranges are numbered after the first's."}
+        current_step: {type: integer}
+        checkpoint_step: {type: integer}
+        resumed_at: {type: [integer, "null"], description: The step at which it started after a failure.}
+        shares: {type: [array, "null"], items: {type: number}, description: "Each member's part of the blocks, if they are not equal."}
+        waits:
+          description: >-
+            By rank; empty in a gang of one. If all wait mostly for one member, which itself waits least, that
+            one is slow. If `peers` is small, few links are busy.
+          type: object
+          required: [seconds, peers, mostly_for, seconds_for_it]
+          properties:
+            seconds: {type: array, items: {type: number}, description: How long it has waited.}
+            peers: {type: array, items: {type: number}, description: "For how many at once, on average."}
+            mostly_for: {type: array, items: {type: integer}, description: The rank that it waited for most.}
+            seconds_for_it: {type: array, items: {type: number}}
+
+    Plan:
+      description: See planner.md.
+      type: object
+      required: [min_nodes, gang_size, seconds, node_seconds, peak_node_bytes, min_nodes_peak_bytes, resume_seconds, warning]
+      properties:
+        min_nodes: {type: integer}
+        gang_size: {type: integer}
+        seconds: {type: [number, "null"], description: "Predicts running_seconds, alone on the cluster and with no failure. Null if no rates had been measured."}
+        node_seconds: {type: number}
+        peak_node_bytes: {type: integer, description: Holds for a full gang with equal shares.}
+        min_nodes_peak_bytes: {type: integer, description: Holds for every member of any gang.}
+        resume_seconds: {type: number}
+        warning: {type: [string, "null"], description: Says so if the job cannot resume in 60 s.}
+
+    Stats:
+      type: object
+      required: [flops, bytes_sent, checkpoint_bytes, recoveries, peak_node_bytes, planning_seconds, queued_seconds,
+                 running_seconds, computing_node_seconds, waiting_node_seconds, checkpointing_node_seconds]
+      properties:
+        flops: {type: number}
+        bytes_sent: {type: integer}
+        checkpoint_bytes: {type: integer}
+        recoveries: {type: integer}
+        peak_node_bytes: {type: integer}
+        planning_seconds: {type: number}
+        queued_seconds: {type: number}
+        running_seconds: {type: number}
+        computing_node_seconds: {type: number}
+        waiting_node_seconds: {type: number}
+        checkpointing_node_seconds: {type: number}
+
+    Result:
+      description: The value is the mantissa, which has a route of its own, times 2^exp2.
+      type: object
+      required: [shape, exp2, error_estimate, inexact, bytes, sha256, stats]
+      properties:
+        shape: {type: array, items: {type: integer}}
+        exp2: {type: integer}
+        error_estimate: {type: [number, "null"], description: Relative. Null if it is infinite.}
+        inexact: {type: boolean, description: The estimate exceeds the job's tolerance.}
+        bytes: {type: integer, description: Of the mantissa.}
+        sha256: {$ref: "#/components/schemas/Sha256"}
+        stats: {$ref: "#/components/schemas/Stats"}
+
+    Node:
+      type: object
+      required: [id, address, host, pid, alive, draining, voter, etcd_pid, memory, threads, host_cores, rates, pinned,
+                 disk_size, disk_full, busy, jobs]
+      properties:
+        id: {type: string}
+        address: {type: string}
+        host: {type: string}
+        pid: {type: integer}
+        alive: {type: boolean}
+        draining: {type: boolean}
+        voter: {type: boolean}
+        etcd_pid: {type: [integer, "null"]}
+        memory: {type: integer, description: Its cap.}
+        threads: {type: integer}
+        host_cores: {type: integer}
+        rates: {type: object, additionalProperties: {type: number}, description: "Those of its rates (node.md) that are known, by name."}
+        pinned: {type: object, additionalProperties: {type: number}, description: Those that its operator gave.}
+        disk_size: {type: integer}
+        disk_full: {type: boolean}
+        busy: {type: boolean, description: It computes for anyone's job.}
+        jobs: {type: array, items: {type: string}, description: "Those that it computes for, and that the token may see."}
+
+    Drain:
+      type: object
+      required: [node, draining, safe_to_stop, duties]
+      properties:
+        node: {type: string}
+        draining: {type: boolean}
+        safe_to_stop: {type: boolean}
+        duties: {type: array, items: {type: string}, description: A sentence for each that it still has.}
+
+    Token:
+      type: object
+      required: [id, user, note, issued_at, revoked_at]
+      properties:
+        id: {type: string, description: "Names it in public, and opens nothing."}
+        user: {$ref: "#/components/schemas/UserName"}
+        note: {type: string}
+        issued_at: {type: number}
+        revoked_at: {type: [number, "null"]}
+        token: {type: string, description: Only in the reply that issues it.}
+
+    Quota:
+      type: object
+      required: [user, upload_bytes, jobs, unfinished_jobs]
+      properties:
+        user: {$ref: "#/components/schemas/UserName"}
+        upload_bytes: {type: integer, description: "Of one submission, both as sent and as complex doubles."}
+        jobs: {type: integer, description: The most that may be unfinished.}
+        unfinished_jobs: {type: integer}
