@@ -396,7 +396,7 @@ components:
     NoResult: {description: The job is not done., content: *error}
     TooLarge: {description: The body is beyond the user's quota., content: *error}
     Damaged: {description: The upload does not match its checksum. Send it again., content: *error}
-    Busy: {description: This node is busy. Try another at once., content: *error}
+    Busy: {description: "This node or the cluster is busy. Try another, and pause if that repeats.", content: *error}
     Unavailable: {description: This node cannot serve now; it may have lost the ledger. Try another., content: *error}
 
   schemas:
