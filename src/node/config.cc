@@ -7,6 +7,11 @@
 
 namespace harrow {
 
+Bytes tls_memory(const NodeConfig& config) {
+  if (!config.credentials) return 0;
+  return std::clamp(config.memory_cap / kCapPerTlsMemory, kTlsMemory, kAmpleTlsMemory);
+}
+
 Address parse_node_address(const std::string& text, std::uint16_t default_port) {
   const bool has_port = text.find(':') != std::string::npos && !text.ends_with(']');
   return Address::parse(has_port ? text : fmt::format("{}:{}", text, default_port));

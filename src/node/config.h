@@ -51,6 +51,9 @@ struct NodeConfig {
   std::function<void(std::string)> turned_away = [](const std::string&) {};
 };
 
+// What the node spends on TLS, out of the memory that it holds back from gangs.
+Bytes tls_memory(const NodeConfig& config);
+
 // These throw Refused.
 Address parse_node_address(const std::string& text, std::uint16_t default_port = kDefaultPort);
 std::vector<Address> parse_node_addresses(const std::vector<std::string>& texts);

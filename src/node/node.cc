@@ -32,7 +32,8 @@ HttpServerOptions server_options(const NodeConfig& config, Callers& callers) {
   return {.address = config.listen,
           .cluster_secret = config.secret,
           .authenticate = std::bind_front(&Callers::identify, &callers),
-          .credentials = config.credentials};
+          .credentials = config.credentials,
+          .peer_sessions = tls_memory(config) / kTlsMemoryPerPeer};
 }
 
 // Traffic leaves from the node's own address, so that a firewall can tell a host's nodes apart.

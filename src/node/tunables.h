@@ -16,7 +16,13 @@ inline constexpr int kMallocTrimThreshold = 256 * KiB;
 
 // What TLS adds to a node that coordinates (journal/security.md). It is taken from the memory held
 // back for planning, so that a cluster's plans are the same with and without it.
-inline constexpr Bytes kTlsMemory = 2 * MiB;
+inline constexpr Bytes kTlsMemory = 3 * MiB;
+// A larger node holds back more, and gives TLS this fraction of its cap, as far as a session for
+// each of 1,000 peers. With fewer sessions than members, some reports cost a handshake.
+inline constexpr Bytes kCapPerTlsMemory = 256;
+inline constexpr Bytes kAmpleTlsMemory = 19 * MiB;
+// A session takes 13 KiB. The rest is for the node's own calls.
+inline constexpr Bytes kTlsMemoryPerPeer = 19 * KiB;
 
 // Behind leases and requests (0), but ahead of computing, since a user is waiting.
 inline constexpr int kPlanningNiceness = 5;

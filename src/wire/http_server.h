@@ -98,6 +98,8 @@ struct HttpServerOptions {
   std::function<std::optional<Caller>(std::string_view token, const Route&)> authenticate;
   // With these it serves HTTP only inside TLS.
   std::optional<Credentials> credentials;
+  // Other nodes' TLS sessions that are kept between their requests, at 13 KiB each.
+  std::size_t peer_sessions = 64;
 };
 
 class HttpServer {

@@ -26,8 +26,11 @@ inline constexpr Seconds kHandshakePatience{1};
 inline constexpr Seconds kDoorwayPeriod{0.05};  // How often that is looked for, while any wait.
 // All that a client may send in a handshake. A hello with post-quantum keys has 2 KiB.
 inline constexpr Bytes kHandshakeLimit = 8 * KiB;
-// Sessions kept between requests. Beyond it, the longest idle is closed.
-inline constexpr std::size_t kRestingSessions = 64;
+// Users' sessions that are kept between requests. For peers', see HttpServerOptions.
+inline constexpr std::size_t kUsersSessions = 24;
+// When all are taken, one gives way only after this long. Members report to their coordinator in
+// turn, so closing the longest idle would always close the one that is needed next.
+inline constexpr Seconds kSessionTenure{3};
 // What a request is charged for its session, and for a record that is part way in or out.
 inline constexpr Bytes kTlsSession = 16 * KiB;
 inline constexpr Bytes kTlsRecord = 16 * KiB;

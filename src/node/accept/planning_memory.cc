@@ -27,7 +27,7 @@ Bytes most_planning_memory(Bytes cap) {
 PlanningMemory::PlanningMemory(const NodeConfig& config, GangMemory& gang_memory,
                                std::stop_token stop)
     : cap_(config.memory_cap),
-      size_(cap_ - gang_allowance(cap_) - (config.credentials ? kTlsMemory : 0)),
+      size_(cap_ - gang_allowance(cap_) - tls_memory(config)),
       gang_memory_(gang_memory),
       forward_stop_(stop, [this] { stop_.request_stop(); }) {}
 

@@ -75,7 +75,6 @@ void Connection::begin_tls() {
 
 void Connection::await_head() {
   become_expendable(kSilenceLimit);
-  if (stream_.is_secure()) rest();
   if (unparsed_.empty()) return wait(Direction::kIn, nullptr, &Connection::read_head);
   run_on_loop(&Connection::read_head);  // Pipelined; let other connections go first.
 }
@@ -112,6 +111,7 @@ void Connection::route_head() {
   terms_ = {header("range"), parser_->keep_alive(), head.method == "HEAD"};
   expects_continue_ = header("expect") == "100-continue";
   intake_ = std::make_shared<Intake>(core_, std::move(head));
+  serves_peer_ = intake_->route().access == Access::kCluster;
   // Else a stranger could ask again and again, read nothing, and so hold the budget for replies.
   if (intake_->route().access == Access::kPublic) terms_.keep_alive = false;
   if (intake_->authenticated()) return admit();
@@ -181,7 +181,7 @@ void Connection::write_reply() {
 void Connection::finish_reply() {
   std::string().swap(reply_.text);
   reply_share_.set(0);
-  if (terms_.keep_alive) return await_head();
+  if (terms_.keep_alive && (!stream_.is_secure() || rest())) return await_head();
   stream_.finish_writing();
   become_expendable(kDrainTime);
   drain();
@@ -322,15 +322,22 @@ void Connection::stop_being_expendable() {
   expendable_entry_.reset();
   fixed_deadline_.reset();
   head_share_.set(0);
-  core_.resting.remove(this);
+  (serves_peer_ ? core_.resting_peers : core_.resting_users).remove(this);
   if (!ip_at_doorway_) return;
   core_.doorway.leave(*this, *std::exchange(ip_at_doorway_, std::nullopt));
   core_.attend_doorway();
 }
 
-void Connection::rest() {
-  core_.resting.push_back(this);
-  if (core_.resting.size() > kRestingSessions) core_.resting.front()->close();
+// Whether there is room to keep this session.
+bool Connection::rest() {
+  auto& resting = serves_peer_ ? core_.resting_peers : core_.resting_users;
+  resting_since_ = Clock::now();
+  if (resting.size() >= (serves_peer_ ? core_.options.peer_sessions : kUsersSessions)) {
+    if (resting_since_ - resting.front()->resting_since_ < kSessionTenure) return false;
+    resting.front()->close();
+  }
+  resting.push_back(this);
+  return true;
 }
 
 }  // namespace harrow::wire

@@ -61,7 +61,7 @@ class Connection final : public std::enable_shared_from_this<Connection>, Doorwa
   ThreadLane* body_lane() const;
   void become_expendable(Seconds time_allowed);
   void stop_being_expendable();
-  void rest();
+  bool rest();
 
   ServerCore& core_;
   Stream stream_;
@@ -70,6 +70,8 @@ class Connection final : public std::enable_shared_from_this<Connection>, Doorwa
   std::optional<Clock::time_point> fixed_deadline_;  // Unlike silence, progress does not move it.
   std::optional<std::list<Connection*>::iterator> expendable_entry_;
   std::optional<std::string> ip_at_doorway_;
+  bool serves_peer_ = false;
+  Clock::time_point resting_since_;
   bool waiting_ = false;
 
   std::string unparsed_;

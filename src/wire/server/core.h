@@ -73,7 +73,9 @@ struct ServerCore {
   // For the loop's thread alone. Connections that are serving no request may be closed to make
   // room, and are listed by how long they have waited.
   std::list<Connection*> expendable;
-  std::list<Connection*> resting;  // Those of them that keep a TLS session for another request.
+  // Those of them that keep a TLS session for another request.
+  std::list<Connection*> resting_peers;
+  std::list<Connection*> resting_users;
   Doorway doorway;
   boost::asio::steady_timer doorway_timer{loop};
   std::unordered_map<Connection*, std::shared_ptr<Connection>> connections;

@@ -78,7 +78,7 @@ TEST_F(Tls, PlainHttpIsToldWhatToDoAndNotServed) {
 
 TEST_F(Tls, ACrowdLargerThanEveryLimitIsOnlyDelayed) {
   std::vector<std::jthread> crowd;
-  while (crowd.size() * wire::kTlsCallsAtOnce < 2 * wire::kRestingSessions) {
+  while (crowd.size() * wire::kTlsCallsAtOnce < 2 * HttpServerOptions().peer_sessions) {
     crowd.emplace_back([this] {
       for (const auto& result : client.send_all(100, [this](std::size_t) { return echo("x"); })) {
         EXPECT_EQ(result.error_message(), "");
