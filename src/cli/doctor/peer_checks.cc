@@ -81,7 +81,7 @@ Finding check_voters(const std::vector<Address>& voters) {
     for (const Address& port : etcd_addresses(voter)) {
       if (accepts_connections(port)) continue;
       return {"ledger", Health::kFault, fmt::format("etcd at {} is out of reach", port.text()),
-              "open the TCP ports 1,000 and 2,000 above a node's own, between all hosts"};
+              "if its node answers, open the TCP ports 1,000 and 2,000 above that node's"};
     }
   }
   const std::string found = fmt::format("it has {} voters", voters.size());
