@@ -29,7 +29,7 @@ def six():
 def ask(six, tmp_path):
     """Starts Prometheus on the samples, with this cluster's addresses and shorter times."""
     config = (SAMPLES / "prometheus.yml").read_text().replace("30s", "500ms")
-    config = re.sub(r"node0(\d):7411", lambda node: six.addresses[int(node[1])], config)
+    config = re.sub(r"host(\d).example.org:7411", lambda node: six.addresses[int(node[1])], config)
     config = re.sub(r"( +)- url: .*\n", r"\g<0>\1  refresh_interval: 1s\n", config)
     (tmp_path / "prometheus.yml").write_text(config)
     rules = re.sub(r"for: \w+", "for: 0s", (SAMPLES / "alerts.yml").read_text())

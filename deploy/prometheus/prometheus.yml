@@ -17,10 +17,10 @@ scrape_configs:
     tls_config: &tls
       ca_file: ca.pem
     http_sd_configs: &discovery
-      - url: https://node01:7411/metrics/targets
+      - url: https://host1.example.org:7411/metrics/targets
         authorization: *token
         tls_config: *tls
-      - url: https://node02:7411/metrics/targets
+      - url: https://host2.example.org:7411/metrics/targets
         authorization: *token
         tls_config: *tls
 
