@@ -68,7 +68,9 @@ def main() -> None:
 
     with ThreadPoolExecutor(arguments.clusters) as pool:
         trials = {
-            f"seed {seed}": pool.submit(run_trial, out / str(seed), seed, slot, *options)
+            f"seed {seed}": pool.submit(
+                run_trial, out / str(seed), seed, slot, "--with-user", *options
+            )
             for slot, seed in enumerate(seeds)
         }
     sys.exit(report({name: trial.result() for name, trial in trials.items()}))

@@ -116,6 +116,17 @@ BREACHES = {
         story(stale=request("result", 25.5, 409)),
         story(delete=request("delete", 30), stale=sight(31, done())),
     ],
+    "tokens_open_only_their_own_jobs": [
+        story(pry=request("pry", 5, status, token=token, foreign=foreign))
+        for token, status, foreign in [
+            ("valid", 200, ["j"]),
+            ("valid", 401, []),
+            ("revoked", 200, []),
+            ("revoked", 404, []),
+        ]
+    ],
+    "drained_nodes_are_left_alone": [story(drained=event("drained", 30, node="n3", since=15))],
+    "drains_finish": [story(stuck=event("undrained", 50, node="n3", duties=["it votes"]))],
     "no_node_crashes": [story(crash=event("crash", 5, node="n3", code=-11))],
     "no_reply_is_a_bug": [story(bug=request("status", 5, 500))],
     "memory_stays_under_the_cap": [story(memory=event("memory", 5, node="n3", peak=65, cap=64))],

@@ -21,11 +21,11 @@ NODES = 7
 
 
 @contextlib.contextmanager
-def recording(cluster: Cluster, history: Path, seed: int) -> Iterator[None]:
+def recording(cluster: Cluster, history: Path, seed: int, options: list[str]) -> Iterator[None]:
     folders = json.dumps({name: str(folder) for name, folder in cluster.folders.items()})
     command = [sys.executable, "-m", "tests.faults.recorder", history, "--seed", str(seed)]
     command += ["--address", cluster.api.addresses["n0"], "--token-file", cluster.token_file]
-    command += ["--ca-file", cluster.api.ca_file]
+    command += ["--ca-file", cluster.api.ca_file, *options]
     with subprocess.Popen([*command, "--folders", folders]) as recorder:
         wait_for(lambda: history.exists() or recorder.poll() is not None, 300)
         try:
@@ -54,6 +54,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--faults", type=int, default=0)
     parser.add_argument("--episodes", nargs="*")
+    parser.add_argument("--with-user", dest="options", action="append_const", const="--with-user")
     arguments = parser.parse_args()
     require_isolation()
 
@@ -65,7 +66,7 @@ def main() -> None:
         driver.wait_for_repair()
         for node in cluster.nodes.values():
             node.disk.remember()
-        with recording(cluster, history, seed):
+        with recording(cluster, history, seed, arguments.options or []):
             inject(driver, arguments.episodes or draw_episodes(seed), seed, arguments.faults)
 
 

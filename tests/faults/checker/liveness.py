@@ -213,6 +213,11 @@ def the_cluster_repairs_itself(record: Record) -> Breaches:
         yield event["time"], f"still not repaired: {event['trouble']}"
 
 
+def drains_finish(record: Record) -> Breaches:
+    for event in record.events("undrained"):
+        yield event["time"], f"{event['node']} is still not safe to stop: {event['duties']}"
+
+
 def the_history_is_whole(record: Record) -> Breaches:
     if not record.events("end") or not record.accepted_jobs():
         yield record.end, "the recorder did not finish, or no job was accepted"

@@ -130,6 +130,25 @@ def _contradicts(sight: Sight, end: Sight) -> bool:
     return must_agree and sight.status["state"] != end.status["state"]
 
 
+def tokens_open_only_their_own_jobs(record: Record) -> Breaches:
+    """A node that cannot tell must say 503, and neither take a token nor deny it."""
+    allowed = {"valid": (None, 503, 200, 404), "revoked": (None, 503, 401)}
+    for request in record.events("pry"):
+        if request["foreign"] or request["status"] not in allowed[request["token"]]:
+            what = f"{request['status']} and others' jobs {request['foreign']}"
+            yield request["time"], f"{request['node']} gave a {request['token']} token {what}"
+
+
+def drained_nodes_are_left_alone(record: Record) -> Breaches:
+    for drain, job in itertools.product(record.events("drained"), record.jobs.values()):
+        for sight in job.sights:
+            if drain["since"] < sight.invoked and sight.returned < drain["time"]:
+                gangs = sight.gangs + sight.status.get("duplicates", [])
+                used = [sight.status.get("coordinator"), *(n for g in gangs for n in g["nodes"])]
+                if drain["node"] in used:
+                    yield sight.returned, f"job {job.id} uses {drain['node']}, called safe to stop"
+
+
 def no_node_crashes(record: Record) -> Breaches:
     for event in record.events("crash"):
         yield event["time"], f"{event['node']} ended by itself, with code {event['code']}"

@@ -15,6 +15,8 @@ CHECKS = [
     safety.results_are_whole_and_final,
     safety.progress_never_goes_back,
     safety.no_answer_is_stale,
+    safety.tokens_open_only_their_own_jobs,
+    safety.drained_nodes_are_left_alone,
     safety.no_node_crashes,
     safety.no_reply_is_a_bug,
     safety.memory_stays_under_the_cap,
@@ -26,6 +28,7 @@ CHECKS = [
     liveness.jobs_are_refused_only_when_nodes_are_short,
     liveness.submissions_get_through,
     liveness.the_cluster_repairs_itself,
+    liveness.drains_finish,
     liveness.the_history_is_whole,
 ]
 SHOWN_PER_CHECK = 5

@@ -107,6 +107,24 @@ def exchange(scene: Scene) -> list[str]:
     return scene.shuffled(gangs(job)[0]["nodes"]) if job else []
 
 
+def multiply(scene: Scene) -> list[str]:
+    """Members of a gang that is in the middle of a chain of distributed multiplies."""
+    return _at_work_on(scene, ("-fat", "-fat-long"))
+
+
+def small_slices(scene: Scene) -> list[str]:
+    """Nodes that are in the middle of a range, in a job of thousands of slices."""
+    return _at_work_on(scene, ("-small-slices", "-65536-slices"))
+
+
+def _at_work_on(scene: Scene, kinds: tuple[str, ...]) -> list[str]:
+    def nodes(job: dict) -> list[str]:
+        return [node for gang in job["gangs"] if gang["current_step"] for node in gang["nodes"]]
+
+    job = scene.running(lambda job: job["name"].endswith(kinds) and nodes(job))
+    return scene.shuffled(nodes(job)) if job else []
+
+
 def large_job(scene: Scene) -> list[str]:
     """Members of a gang that cannot do without two nodes. One comes only now and then."""
     most = len(scene.view.well) - 2

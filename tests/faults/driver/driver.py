@@ -3,9 +3,11 @@
 An episode begins only on a repaired cluster. That is what keeps the faults inside the model.
 """
 
+import contextlib
 import os
 import random
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from ..api import has_ended
@@ -129,6 +131,16 @@ class Driver:
             return not unfinished or any(map(taken_further, unfinished))
 
         wait_for(is_time, LONGEST_HOLD_SECONDS)
+
+    @contextlib.contextmanager
+    def once_safe_to_stop(self, draining: str) -> Iterator[None]:
+        """While this is entered, no job may have anything to do with the node."""
+        if not wait_for(lambda: self.view.is_safe_to_stop(draining), REPAIR_SECONDS, interval=0.3):
+            self._log.write("undrained", node=draining, duties=self.view.duties(draining))
+            raise Unrepaired
+        since = time.monotonic()
+        yield
+        self._log.write("drained", node=draining, since=since)
 
     def wait_for_repair(self) -> None:
         """Until the nodes that are well all serve, five vote, and every blob has three copies."""

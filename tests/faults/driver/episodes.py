@@ -20,6 +20,8 @@ FAULTS = 2 * faults.OF_PROCESSES + faults.OF_LINKS + faults.OF_DISKS
 LOSSES = [faults.wipe, faults.roll_back, faults.corrupt]
 # Longer than a lease, so that an idle thread has been missed.
 SHORTEST_HANG_SECONDS = 12
+# Time enough for a slow member to be noticed, and its gang formed anew.
+THROTTLED_SECONDS = (5, 12)
 # The oldest threads last as long as the node, and the newest come with its roles.
 THREAD_PLACES = [-1, -2, -3, -4, -5, -6, *range(10)]
 
@@ -188,6 +190,35 @@ def fill_every_store(driver: Driver) -> None:
     driver.hold_until_jobs_go_on()
 
 
+def at_work(driver: Driver, aim: Aim) -> None:
+    """Two nodes fail in turn, in one kind of job."""
+    for _ in range(2):
+        _strike_one(driver, driver.rng.choice(faults.OF_PROCESSES), aims.patient(aim))
+    driver.hold_until_jobs_go_on()
+
+
+def throttle_then_fail(driver: Driver, aim: Aim) -> None:
+    """The second fault may meet unequal shares, or a range that is being run twice."""
+    _strike_one(driver, faults.throttle, aims.patient(aim))
+    time.sleep(driver.rng.uniform(*THROTTLED_SECONDS))
+    _strike_one(driver, driver.rng.choice([*faults.OF_PROCESSES, faults.wipe]), aim)
+    driver.hold_until_jobs_go_on()
+
+
+def drain_then_wipe(driver: Driver, aim: Aim) -> None:
+    """Half the time, another node fails while the drain is under way."""
+    nodes, name = driver.choose(aim)
+    driver.strike(faults.drain, nodes[:1], name)
+    if driver.rng.random() < 0.5:
+        number = driver.strike(driver.rng.choice(faults.OF_PROCESSES), nodes[1:2], name)
+        driver.hold_until_jobs_go_on()
+        driver.heal(number)
+    with driver.once_safe_to_stop(nodes[0]):
+        time.sleep(driver.rng.uniform(0, 3))
+        driver.strike(faults.wipe, nodes[:1], name)
+        driver.hold_until_jobs_go_on()
+
+
 def hung(driver: Driver, fault: Fault, aim: Aim) -> None:
     """The case of promise 4 again, for a node that still looks alive."""
     _strike_one(driver, fault, aims.patient(aim))
@@ -256,7 +287,16 @@ HANGS: dict[str, Episode] = {
     ]
     for aim in places
 }
-DRAWN = SPECIAL | STORIES | HANGS
+AIMED: dict[str, Episode] = {
+    f"{aim.__name__}:{story.__name__}": partial(story, aim=aim)
+    for story, places in [
+        (at_work, [aims.multiply, aims.small_slices]),
+        (throttle_then_fail, [aims.exchange, aims.multiply, aims.small_slices]),
+        (drain_then_wipe, [aims.exchange, aims.coordinator, aims.leader]),
+    ]
+    for aim in places
+}
+DRAWN = SPECIAL | STORIES | HANGS | AIMED
 # These take five minutes each, so they run only when named.
 SWEEPS: dict[str, Episode] = {
     f"{aim.__name__}:each_thread": partial(each_thread, aim=aim)

@@ -3,12 +3,18 @@
 import random
 import signal
 from collections.abc import Callable
+from contextlib import ExitStack
 from dataclasses import dataclass
+
+from bench.throttle import throttled
 
 from ..host.cluster import Cluster, Node
 from ..host.network import ALL_PORTS, ETCD_PORTS, NODE_PORT
+from .view import ASK_SECONDS, wait_for
 
 Heal = Callable[[], None]
+# As long as a cluster may take to serve again.
+OPERATOR_SECONDS = 60
 
 
 @dataclass
@@ -50,6 +56,30 @@ def kill(blow: Blow) -> Heal:
 def pause(blow: Blow) -> Heal:
     blow.node.signal(signal.SIGSTOP)
     return lambda: blow.node.signal(signal.SIGCONT)
+
+
+def throttle(blow: Blow) -> Heal:
+    """It keeps its lease, but computes at a fraction of its speed."""
+    factor = blow.rng.choice([3, 10])
+    blow.note(factor=factor)
+    stack = ExitStack()
+    stack.enter_context(throttled(blow.node, factor))
+    return stack.close
+
+
+def drain(blow: Blow) -> Heal:
+    """No failure, but it takes a node away as one does."""
+
+    def tell(method: str) -> None:
+        def attempt() -> bool:
+            path, node = f"/v1/nodes/{blow.victim}/drain", blow.rng.choice(blow.others)
+            return blow.cluster.api.send(node, method, path, timeout=ASK_SECONDS).ok
+
+        if not wait_for(attempt, OPERATOR_SECONDS):
+            raise RuntimeError(f"no node took {method} for the drain of {blow.victim}")
+
+    tell("POST")
+    return lambda: tell("DELETE")
 
 
 def vanish(blow: Blow) -> Heal:

@@ -44,6 +44,12 @@ class View:
         nodes = wait_for(lambda: self._ask("/v1/nodes", "nodes"), 10) or []
         return {node["etcd_pid"]: node["id"] for node in nodes if node["etcd_pid"]}
 
+    def duties(self, draining: str) -> list[str] | None:
+        return self._ask(f"/v1/nodes/{draining}/drain", "duties")
+
+    def is_safe_to_stop(self, draining: str) -> bool:
+        return bool(self._ask(f"/v1/nodes/{draining}/drain", "safe_to_stop"))
+
     def holders(self, job: str) -> dict[str, list[str]]:
         return holders_by_blob({name: self._cluster.folders[name] for name in self.well}, job)
 

@@ -7,16 +7,19 @@ import argparse
 import json
 import math
 import os
+import queue
 import signal
 import threading
 import time
 import traceback
 from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
 
 from ..api import Api
 from ..events import EventLog
 from .clients import Shared, audit_old_jobs, poll_one_node, submit_jobs, use_the_library
+from .users import issue_tokens, pry
 from .workloads import KINDS, prepared
 
 DRAIN_SECONDS = 300
@@ -27,6 +30,8 @@ SUBMITTERS = {
     "mixed": (["65536-slices", "open", "fat", "sliced", "needs-most-nodes", "sliced-gangs"], 0.5),
     "small": (["tiny", "tiny", "tiny", "open"], 0.7),
 }
+USERS_KINDS = ["fat-long", "small-slices"]
+USERS_REST_SECONDS = 2
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -38,6 +43,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seconds", type=float, default=math.inf)
     parser.add_argument("--seed", type=int, default=0, help="also keeps two runs' keys apart")
     parser.add_argument("--load", type=int, default=1, help="multiplies the clients that submit")
+    parser.add_argument("--with-user", action="store_true", help="adds a second owner's clients")
     parser.add_argument("--folders", type=json.loads, default={}, help='{"NODE": "DATA", ...}')
     return parser.parse_args()
 
@@ -56,7 +62,18 @@ def start(work: Callable, *arguments: object) -> threading.Thread:
     return thread
 
 
-def record(shared: Shared, load: int, seconds: float) -> None:
+def be_a_user(admins: Shared, apis: dict[str, Api]) -> None:
+    """Returns when its jobs have ended and been audited. The administrator's pollers watch them."""
+    shared = replace(admins, api=apis["valid"], ended=queue.Queue())
+    for node in shared.api.addresses:
+        start(pry, shared, apis, node)
+    auditor = start(audit_old_jobs, shared, "users-auditor")
+    submit_jobs(shared, "user", USERS_KINDS, USERS_REST_SECONDS)
+    shared.ended.put(None)
+    auditor.join()
+
+
+def record(shared: Shared, users: dict[str, Api], load: int, seconds: float) -> None:
     for node in shared.api.addresses:
         start(poll_one_node, shared, node)
     auditors = [start(audit_old_jobs, shared, f"auditor{n}") for n in range(AUDITORS * load)]
@@ -65,6 +82,8 @@ def record(shared: Shared, load: int, seconds: float) -> None:
         for name, (kinds, rest_seconds) in SUBMITTERS.items()
         for number in range(load)
     ]
+    if users:
+        submitters.append(start(be_a_user, shared, users))
     # In short naps: a signal that lands on another thread does not wake this one.
     stop_at = time.monotonic() + seconds
     while time.monotonic() < stop_at and not shared.stopping.is_set():
@@ -89,12 +108,13 @@ def main() -> None:
     )
     for kind in KINDS:
         prepared(kind)
+    users = issue_tokens(api) if arguments.with_user else {}
     history = EventLog(arguments.history, nodes=list(api.addresses), seed=arguments.seed)
     folders = {node: Path(folder) for node, folder in arguments.folders.items()}
     shared = Shared(api, history, arguments.seed, folders)
     for number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(number, lambda *_: shared.stopping.set())
-    record(shared, arguments.load, arguments.seconds)
+    record(shared, users, arguments.load, arguments.seconds)
 
 
 if __name__ == "__main__":

@@ -61,6 +61,9 @@ KINDS: dict[str, tuple[Callable[[Generator], Problem], dict]] = {
     "long-large": (_standard(Lattice("square", 10, 36)), {}),
     "needs-most-nodes": (_standard(Lattice("square", 11, 13)), {}),
     "fat": (_standard(Chain((8, 10, 12), 8)), {"gang_size": 4}),
+    "fat-long": (_standard(Chain((10, 12, 12), 8)), {"gang_size": 4}),
+    # Neighbouring slices share work, so a gang resumes in the middle of what they share.
+    "small-slices": (_standard(Grid(6, 7, 11)), {"min_slices": 2048}),
     "sliced": (_standard(Grid(6, 7, 10)), {"min_slices": 256}),
     "sliced-gangs": (_standard(Grid(6, 7, 10), opened=2), {"min_slices": 16, "gang_size": 2}),
     "65536-slices": (ring_of_slices, {"sliced_indices": [f"s{k}" for k in range(RING_TENSORS)]}),
