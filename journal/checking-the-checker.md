@@ -69,9 +69,15 @@ Their history was read independently of the code's writing. Only what was commit
 | Trials no longer limit planning to 0.5 s (33db2e0) | No check changed. It does step round a weakness: a timed budget on a busy host gave a far dearer plan. |
 | Episodes of hangs join the soak (5128416) | No check, limit or old episode changed, but hangs now take an eighth of the 500 faults, and a seed draws other episodes. Failed seeds were repeated with their episodes named. |
 | The simulator's schedules, rearranged to add hangs (246e1a0) | As strict: the old ones keep their seeds, draws, limits and checks. 43 of them also replay with the same log before and after. |
-| Simulated nodes mark their full disks (b29d5d8) | Its seeds now replay differently, as the system does. This change was not read independently. |
+| Simulated nodes mark their full disks (b29d5d8) | Its seeds now replay differently, as the system does. Read independently later: the old seeds, draws and limits are kept. |
 | A complex network that loses little ran once, and now runs twice (9455199) | Its answer is checked as before. The demand of one run moved to a network without a hidden symmetry. |
 | A gang's range in the status (c74221f) | Seed 9903 could have been excused in the checker. The status was made unambiguous instead. |
+| The simulator gains uneven nodes (e9a6d22) | As strict: the old schedules keep their seeds, draws and limits. |
+| The memory sampler stops at a process's end (a7d2b64) | Made after a run with kills had failed its cap, with 190 MiB for a *killed* node. A dead node has no memory, and live ones are sampled as before. That its pid had been reused is inferred, not proved. |
+| Gangs with unequal shares are held to `min_nodes_peak_bytes` (40f4eb1) | A narrower promise, and documented as one: a new deal can pass `peak_node_bytes`. The check of the cap is unchanged. |
+| The fault tests run over TLS (3880b23) | As strict: no limit, timing, workload or seed changed, and a failed handshake counts as no reply, like any broken connection. But TLS now meets damaged bytes first, so the soak no longer shows that the checksums would catch them without it. |
+| A burst of up to 1,000 jobs became 200 (cc9c5e1) | Cut to save time, not after a failure, but not as strict: `bench/run burst` is in no suite, and checks no cap. It is up to 1,000 again, and at least 200 on a small machine. It passes, in 58 s at a load of over 500. |
+| A second owner, throttled nodes and drains join the soak | Three new checks and eight new episodes; no old one changed, and the fixed trials keep their clients. The new episodes take about a tenth of the faults. Not read by anyone else. |
 
 From 3168571 to fe319d9, the fault tests outside `tests/faults` and `src` only gained cases.
 Up to 983cf0f, the store's tests only gained cases. So did `tests/test_failing_nodes.py`, except that its

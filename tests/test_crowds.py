@@ -11,11 +11,11 @@ import harrow
 from bench.burst import run_burst
 from bench.memory import MemoryWatch
 
-from .support import PATIENCE_SECONDS, assert_within_caps, submit_endless_job
+from .support import CORES, PATIENCE_SECONDS, assert_within_caps, submit_endless_job
 
 
 def test_a_burst_of_submissions_loses_nothing_while_nodes_are_killed():
-    jobs = 200  # `bench/run burst` makes 1,000.
+    jobs = max(200, min(1000, 50 * CORES))
     with harrow.LocalCluster(nodes=9, memory="64MiB") as cluster:
         with MemoryWatch(cluster.client().nodes()) as watch:
             figures = run_burst(cluster, jobs, clients=32, kills=2)
