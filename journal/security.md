@@ -45,11 +45,13 @@ A plain node that does not vote had 2.8 MiB before all this, and has 2.8 to 2.9.
 ## Wrong guesses
 
 - **The server is the costly side.** It is the client: libcurl builds a whole TLS context for each connection, and a
-  coordinator called all its members at once. A batch now has 20 calls under way, and the rest queue.
+  coordinator called all its members at once. A batch now has 32 calls under way, and the rest queue. I first allowed 20, with which
+  no survey of 32 nodes ever formed: each of its calls waits for all the others. Other figures here were taken with 20;
+  with 32, the highest node in the gang of 120 below reached 17.9 MiB.
 - **64 kept sessions will do.** With a gang of 120, at a load of 270, one of two runs broke twice before its first step
   ("stopped answering"). Members report in turn, so closing the longest idle session closes the next one needed, and
   every report costs a handshake. I infer that this was the cause. Now a session in use keeps its place, and there are 160, or 1,000 on a node of 5 GiB.
-  The one run since had no break. Gangs larger than that number are untried.
+  Two runs since had no break. Gangs larger than that number are untried.
 - **2 MiB covers it.** In that run the highest node reached 19.1 MiB, against a bound of 16.9. So it is 3 MiB. It comes out of the reserve for
   planning and not out of the pool, so that a job that fits a plain cluster also fits with TLS.
 - **Without session tickets a handshake is quicker.** It took 48 ms. With nothing to send, the server delayed its

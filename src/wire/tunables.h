@@ -75,7 +75,7 @@ inline constexpr std::size_t kIdleConnectionSets = 4;
 inline constexpr long kConnectionsPerSet = 64;
 
 // With TLS libcurl takes about 100 KiB for each connection, so a batch has fewer, and keeps fewer.
-inline constexpr std::size_t kTlsCallsAtOnce = 20;
+inline constexpr std::size_t kTlsCallsAtOnce = 32;
 inline constexpr long kTlsConnectionsPerSet = 6;
 
 // Kernel memory for one member's links, shared equally by both directions of each. With 128 KiB

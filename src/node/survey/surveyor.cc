@@ -7,6 +7,7 @@
 #include "ledger/rest.h"
 #include "node/survey/probes.h"
 #include "node/survey/tunables.h"
+#include "wire/tunables.h"
 
 namespace harrow::survey {
 
@@ -70,6 +71,8 @@ std::vector<Rates> Surveyor::survey(const Group& group, std::stop_token stop) co
     part.times_disk = rank == 0 || group[rank]->host != group[rank - 1]->host;
     return part;
   };
+  // No member answers before all have been called.
+  static_assert(kGroupSize <= std::min(wire::kFanOut, wire::kTlsCallsAtOnce));
   std::vector<Rates> measured;
   for (const auto& peer :
        call_each(parts_.client, survey.members, part_of, {kMemberTimeout, stop})) {
