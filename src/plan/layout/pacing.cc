@@ -140,7 +140,8 @@ void leave_time_to_resume(Plan& plan, const CostModel& model, const ClusterProfi
                           Rank most) {
   if (profile.embedded) return;
   const ResumeModel resuming(plan.program, model, profile);
-  most = std::min(most, profile.nodes - std::min(profile.nodes, kSpareNodes));
+  const Rank spares = std::max(kSpareNodes, profile.nodes / kNodesPerAbsentOne);
+  most = std::min(most, profile.nodes - std::min(profile.nodes, spares));
   plan.min_nodes = resuming.fewest_nodes(plan.min_nodes, most).value_or(plan.min_nodes);
 }
 

@@ -105,6 +105,9 @@ inline constexpr double kMultiplyNodesExponent = 0.1;
 // counts this many times over for each one that would pause the job.
 inline constexpr std::uint32_t kSpareNodes = 2;
 inline constexpr double kMissingSparePenalty = 1.5;
+// A large cluster may have one node in so many away for repair. A job that asked for more nodes to
+// resume sooner would then not resume at all.
+inline constexpr std::uint32_t kNodesPerAbsentOne = 32;
 
 // Reuse between slices counts work in multiply-adds: for an element that a step writes, for one
 // that goes through memory because a phase is cut, and for setting up a step or a load.
