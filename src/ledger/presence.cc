@@ -7,6 +7,7 @@
 
 #include "base/version.h"
 #include "ledger/ledger_format.h"
+#include "ledger/node_keys.h"
 #include "ledger/rest.h"
 #include "ledger/tunables.h"
 #include "ledger/voters/calls.h"
@@ -21,6 +22,7 @@ Presence::Presence(const LedgerContext& context, NodeProfile profile, std::vecto
       contacts_(std::move(contacts)),
       ailment_(std::move(ailment)),
       turned_away_(std::move(turned_away)),
+      count_at_(Clock::now() + kFirstCountDelay),
       thread_([this](std::stop_token stop) { run(stop); }) {}
 
 std::optional<LiveNode> Presence::self() const {
@@ -59,6 +61,7 @@ void Presence::run(std::stop_token stop) {
         failovers_seen_ = context_.ledger.failovers();
         if (context_.rosters.refresh(context_.ledger)) roster_read_at_ = Clock::now();
       }
+      count_nodes();
       pause = kRenewalInterval;
     } catch (const Incompatible& error) {
       set_trouble(error.what());
@@ -78,6 +81,14 @@ void Presence::stay_registered(std::stop_token stop) {
   }
   agree_on_format(context_.ledger);
   set_self(register_node(context_.ledger, profile_, context_.ledger.grant_lease(kLeaseLifetime)));
+}
+
+// Of those known, since the live ones are fewest just when the ledger is overwhelmed.
+void Presence::count_nodes() {
+  if (Clock::now() < count_at_) return;
+  const Page known = context_.ledger.read_page({.prefix = kKnownPrefix, .limit = 1});
+  context_.ledger.set_cluster_size(known.total);
+  count_at_ = Clock::now() + kCountInterval;
 }
 
 // If the ledger does not hear of it, the lease runs out.

@@ -31,6 +31,7 @@ class Presence {
  private:
   void run(std::stop_token stop);
   void stay_registered(std::stop_token stop);
+  void count_nodes();
   void withdraw();
   void follow_roster();
   void ask_for_audit(std::stop_token stop);
@@ -47,6 +48,7 @@ class Presence {
   std::vector<Address> followed_;  // The voters as last given to the ledger client.
   std::optional<Clock::time_point> roster_read_at_;
   std::uint64_t failovers_seen_ = 0;
+  Clock::time_point count_at_;
 
   mutable std::mutex mutex_;
   std::optional<LiveNode> self_;

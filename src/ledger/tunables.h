@@ -20,6 +20,15 @@ inline constexpr Seconds kConnectTimeout{1};
 inline constexpr Seconds kReadTimeout{1.2};
 inline constexpr Seconds kWriteTimeout{2.5};
 
+// Each call that is given up costs a member a TLS handshake, and a reading of what the node
+// follows. So a large cluster that all gave up on a slow ledger would keep it slow. For every so
+// many nodes the three times above are added once more, up to the second figure in all; and a node
+// waits for up to the third, at random, before it tries a third member or watches anew. See
+// journal/night-on-machines.md.
+inline constexpr std::size_t kNodesPerStretch = 400;
+inline constexpr std::size_t kMostStretch = 3;
+inline constexpr Seconds kScatterPerStretch{1};
+
 // The pause before work that failed is tried again.
 inline constexpr Seconds kRetryInterval{0.25};
 
@@ -41,6 +50,9 @@ inline constexpr Seconds kRenewalInterval{2};
 
 // How often a node in good standing rereads the roster.
 inline constexpr Seconds kRosterInterval{30};
+
+// A node counts the cluster once the others have had time to start, and seldom after that.
+inline constexpr std::chrono::seconds kFirstCountDelay{20}, kCountInterval{300};
 
 // Nodes named in the roster besides the voters, for one who returns after all of those changed.
 inline constexpr std::size_t kRosterContacts = 16;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/random.h"
 #include "ledger/etcd/messages.h"
 #include "ledger/rest.h"
 #include "ledger/tunables.h"
@@ -76,6 +77,10 @@ void EtcdLedger::set_voters(std::vector<Address> voters) {
 std::size_t EtcdLedger::voters() const {
   std::lock_guard lock(mutex_);
   return voters_.size();
+}
+
+void EtcdLedger::set_cluster_size(std::size_t nodes) {
+  stretch_ = std::min(1 + nodes / kNodesPerStretch, kMostStretch);
 }
 
 void EtcdLedger::doubt(const Address& voter) {
@@ -160,8 +165,10 @@ void EtcdLedger::watch(const std::string& prefix, Revision after, const ChangeVi
   gateway_.send({.url = client_url(choice.voter) + "/v3/watch",
                  .body = etcd::watch_request(prefix, after),
                  .timeout = kWatchLifetime,
+                 .connect_timeout = stretch_.load() * kConnectTimeout,
                  .take_line = take_line,
                  .stop = end.get_token()});
+  scatter(stop);
 }
 
 LeaseId EtcdLedger::grant_lease(std::chrono::seconds lifetime) {
@@ -181,7 +188,9 @@ void EtcdLedger::revoke_lease(LeaseId lease) {
 GatewayReply EtcdLedger::send(std::string_view path, GatewayRequest request, const Reader& read,
                               Route* route) {
   const auto deadline = Clock::now() + kLedgerPatience;
-  request.timeout = request.repeat == Repeat::kNever ? kWriteTimeout : kReadTimeout;
+  const std::size_t stretch = stretch_;
+  request.timeout = stretch * (request.repeat == Repeat::kNever ? kWriteTimeout : kReadTimeout);
+  request.connect_timeout = stretch * kConnectTimeout;
   request.stop = shutdown_.get_token();
   for (std::size_t attempts = 1;; ++attempts) {
     const Choice choice = choose(route ? route->except : std::nullopt);
@@ -197,6 +206,7 @@ GatewayReply EtcdLedger::send(std::string_view path, GatewayRequest request, con
       throw OutcomeUnknown("the voter at {} did not confirm a write to the ledger: {}",
                            choice.voter.text(), why);
     }
+    if (attempts > 1 && reply.fate != Fate::kRefused) scatter(request.stop);
     if (attempts % choice.among == 0) rest(kRetryInterval, request.stop);
     if (Clock::now() >= deadline || request.stop.stop_requested()) {
       throw Unavailable("none of the ledger's {} voters served in {} s; the last, at {}: {}",
@@ -209,6 +219,11 @@ EtcdLedger::Choice EtcdLedger::choose(const std::optional<Address>& except) cons
   std::lock_guard lock(mutex_);
   const bool skip_first = voters_[0] == except && voters_.size() > 1;
   return {voters_[skip_first], chosen_.get_token(), voters_.size()};
+}
+
+void EtcdLedger::scatter(std::stop_token stop) const {
+  const double chance = static_cast<double>(random_word()) / UINT64_MAX;
+  rest(chance * (stretch_ - 1) * kScatterPerStretch, std::move(stop));
 }
 
 void EtcdLedger::leave(const Address& voter) {

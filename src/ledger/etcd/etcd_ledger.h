@@ -28,6 +28,9 @@ class EtcdLedger : public Ledger {
 
   std::size_t voters() const;
 
+  // The more nodes there are, the slower each is to give up on a member.
+  void set_cluster_size(std::size_t nodes);
+
   // Counts the times that a member has failed a call.
   std::uint64_t failovers() const;
 
@@ -68,6 +71,7 @@ class EtcdLedger : public Ledger {
   auto ask(std::string_view path, std::string body, Read read, Route* route = nullptr);
   Choice choose(const std::optional<Address>& except = {}) const;
   void leave(const Address& voter);
+  void scatter(std::stop_token stop) const;
 
   Gateway& gateway_;
   std::stop_source shutdown_;
@@ -75,6 +79,7 @@ class EtcdLedger : public Ledger {
   std::vector<Address> voters_;  // The chosen one first.
   std::stop_source chosen_;
   std::uint64_t failovers_ = 0;
+  std::atomic<std::size_t> stretch_ = 1;  // Of the timeouts.
   std::atomic<bool> doubted_ = false;
 };
 

@@ -69,7 +69,6 @@ class Gateway::Connection {
     set(CURLOPT_NOSIGNAL, 1L);
     set(CURLOPT_PROXY, "");
     set(CURLOPT_INTERFACE, ("host!" + credentials.ip).c_str());
-    set(CURLOPT_CONNECTTIMEOUT_MS, milliseconds(kConnectTimeout));
     set(CURLOPT_WRITEFUNCTION, on_bytes);
     set(CURLOPT_PREREQFUNCTION, before_sending);
     set(CURLOPT_CAINFO, nullptr);
@@ -94,6 +93,7 @@ class Gateway::Connection {
     set(CURLOPT_HTTPHEADER, request.needs == Needs::kLeader ? leader_headers_ : plain_headers_);
     set(CURLOPT_POSTFIELDS, request.body.data());
     set(CURLOPT_POSTFIELDSIZE, static_cast<long>(request.body.size()));
+    set(CURLOPT_CONNECTTIMEOUT_MS, milliseconds(request.connect_timeout));
     set(CURLOPT_TIMEOUT_MS, milliseconds(request.timeout));
     set(CURLOPT_WRITEDATA, &transfer);
     set(CURLOPT_PREREQDATA, &transfer);

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "ledger/tunables.h"
 #include "wire/credentials.h"
 
 namespace harrow {
@@ -23,6 +24,7 @@ struct GatewayRequest {
   std::string url;
   std::string body;
   Seconds timeout{};
+  Seconds connect_timeout = kConnectTimeout;
   Repeat repeat = Repeat::kHarmless;
   Needs needs = Needs::kLeader;
   std::string method = "POST";
