@@ -26,8 +26,8 @@ ClusterProfile production(Rank nodes, double disk_rate) {
 }
 
 // Its largest tensor has 4 TiB.
-Plan plan_wide_strip(Rank nodes, double disk_rate, double share = 1) {
-  const layout::Example example = layout::strip_example(18, 30, 4);
+Plan plan_wide_strip(Rank nodes, double disk_rate, double share = 1, unsigned rows = 30) {
+  const layout::Example example = layout::strip_example(18, rows, 4);
   return make_plan(example.network, production(nodes, disk_rate),
                    {.share = share, .path = example.path});
 }
@@ -48,7 +48,8 @@ TEST(Resuming, SlowDisksAskForMoreNodesThanMemoryDoes) {
 }
 
 TEST(Resuming, WithFastDisksAndLinksTheThreadThatRestoresDecides) {
-  const Plan plan = plan_wide_strip(512, 100e9);
+  // A shorter one would be over before a checkpoint could be written.
+  const Plan plan = plan_wide_strip(512, 100e9, 1, 120);
   const double reading = plan.prediction.checkpoint_bytes / (plan.min_nodes * kMostRestoreRate);
   EXPECT_THAT(reading, AllOf(testing::Gt(20), testing::Lt(45)));
 }
