@@ -38,6 +38,12 @@ page a pause of nearly a minute, though most of the 2.7 s was waiting, not work.
 The page's part of etcd's work is lost in the noise. The night's duration was not timed with and
 without a page.
 
+## With 1,000 nodes
+
+The page has not been seen on a real cluster of 1,000. In the one attempt, on an overloaded machine,
+submissions hung before the page was opened. The drawing alone was looked at, by giving the browser a
+made-up list of 1,000 nodes on 1, 32 and 1,000 hosts. The first and last fit a screen; 32 hosts need scrolling.
+
 ## Drawing
 
 Plain elements, patched in place, so that focus and selected text survive a refresh. With 1,000 jobs a

@@ -127,6 +127,7 @@ def test_an_open_page_follows_jobs_and_failing_nodes_over_tls(page):
         assert page.texts(f".row[data-job={job.id}] .running")
 
         eventually(lambda: job.status().steps_done)
+        page.wait_for(".job .timing", " left")
         nodes = client.nodes()
         os.kill(next(node for node in reversed(nodes[:7]) if node.jobs).pid, signal.SIGKILL)
         page.wait_for(".job", " recover")

@@ -234,10 +234,10 @@ void ClientApi::list_jobs(const HttpRequest& request, const HttpReply& reply) {
            passes("name", job.name);
   };
   JsonList list("jobs", parts_.disk);
-  const bool brief = value_of(request.parameters, "brief") == "true";
-  harrow::list_jobs(parts_.ledger, wanted, [&](JobStatus job) {
-    if (brief) job.gangs.clear();
-    if (passes("state", name_of(job.state))) list.add(to_text(job_json(job)));
+  const JobDetail detail =
+      value_of(request.parameters, "brief") == "true" ? JobDetail::kBrief : JobDetail::kWithGangs;
+  harrow::list_jobs(parts_.ledger, wanted, [&](const JobStatus& job) {
+    if (passes("state", name_of(job.state))) list.add(to_text(job_json(job, detail)));
   });
   reply(list.finish());
 }

@@ -40,7 +40,7 @@ json shares_json(const GangStatus& gang) {
   return list;
 }
 
-json gangs_json(const std::vector<GangStatus>& gangs, bool (*is_listed)(const GangStatus&)) {
+json gangs_json(std::span<const GangStatus> gangs, bool (*is_listed)(const GangStatus&)) {
   json list = json::array();
   for (const GangStatus& gang : gangs | std::views::filter(is_listed)) {
     list.push_back({{"epoch", gang.epoch.value},
@@ -116,32 +116,32 @@ json stored_result_json(const JobStatus& job) {
 
 }  // namespace
 
-json job_json(const JobStatus& job) {
+json job_json(const JobStatus& job, JobDetail detail) {
+  const auto gangs = std::span(job.gangs).first(detail == JobDetail::kBrief ? 0 : job.gangs.size());
   const JobRecord& record = job.record;
-  return {
-      {"id", record.id.value},
-      {"name", record.name},
-      {"owner", record.owner},
-      {"priority", record.priority},
-      {"tolerance", record.tolerance},
-      {"state", name_of(job.state)},
-      {"reason", job.reason},
-      {"starts_in_seconds", starts_in_json(job)},
-      {"seconds_left", seconds_left_json(job)},
-      {"submitted_at", record.submitted_at.count()},
-      {"accepted_at", record.accepted_at.count()},
-      {"started_at", time_json(job.progress.started_at)},
-      {"ended_at", time_json(job.ended_at)},
-      {"slices_done", job.progress.slices_done},
-      {"slices_total", record.shape.slices},
-      {"steps_done", job.progress.steps_done},
-      {"steps_total", record.shape.steps()},
-      {"coordinator", job.coordinator ? json(job.coordinator->value) : json()},
-      {"gangs", gangs_json(job.gangs, [](const GangStatus& gang) { return !gang.duplicate; })},
-      {"duplicates", gangs_json(job.gangs, [](const GangStatus& gang) { return gang.duplicate; })},
-      {"plan", plan_json(record)},
-      {"stats", stats_json(job)},
-      {"result", job.result ? stored_result_json(job) : json()}};
+  return {{"id", record.id.value},
+          {"name", record.name},
+          {"owner", record.owner},
+          {"priority", record.priority},
+          {"tolerance", record.tolerance},
+          {"state", name_of(job.state)},
+          {"reason", job.reason},
+          {"starts_in_seconds", starts_in_json(job)},
+          {"seconds_left", seconds_left_json(job)},
+          {"submitted_at", record.submitted_at.count()},
+          {"accepted_at", record.accepted_at.count()},
+          {"started_at", time_json(job.progress.started_at)},
+          {"ended_at", time_json(job.ended_at)},
+          {"slices_done", job.progress.slices_done},
+          {"slices_total", record.shape.slices},
+          {"steps_done", job.progress.steps_done},
+          {"steps_total", record.shape.steps()},
+          {"coordinator", job.coordinator ? json(job.coordinator->value) : json()},
+          {"gangs", gangs_json(gangs, [](const GangStatus& gang) { return !gang.duplicate; })},
+          {"duplicates", gangs_json(gangs, [](const GangStatus& gang) { return gang.duplicate; })},
+          {"plan", plan_json(record)},
+          {"stats", stats_json(job)},
+          {"result", job.result ? stored_result_json(job) : json()}};
 }
 
 json result_json(const JobStatus& job) {

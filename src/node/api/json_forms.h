@@ -9,7 +9,9 @@
 
 namespace harrow {
 
-nlohmann::json job_json(const JobStatus& job);
+enum class JobDetail { kBrief, kWithGangs };
+
+nlohmann::json job_json(const JobStatus& job, JobDetail detail = JobDetail::kWithGangs);
 
 // The "result" of a job that is done, but for the mantissa's size and digest.
 nlohmann::json result_json(const JobStatus& job);
