@@ -1,5 +1,7 @@
 # The night, against the baseline
 
+This first part is about an earlier commit. [Later nights](#where-the-time-goes) follow it.
+
 **The median night took 225.3 s, against the baseline's 256.6 s: a ratio of 0.878. That gain, 31 s, does
 not exceed the spread of the baseline's own runs, 113 s, so these runs do not establish it.** The newer
 commit was faster on each of the three seeds, by 4%, 12% and 31%. The last figure is inflated: the host
@@ -72,3 +74,53 @@ virtual cores waited for real ones.
   peak of memory was 0.6 to 2 MiB higher.
 
 Not measured here: a night without kills, and so what the kills cost; and a night on 1,000 nodes.
+
+# Where the time goes
+
+`bench/run night --seed 301` at `cbda6cc`, on the same kind of machine. These are all the runs made there. Each gave 40 right
+answers, within the caps. The first also ran `perf` and polled every node's CPU time. The last was in a later
+sitting, on a busy host: its cores waited 209 s for real ones, against 1 to 10 s in the others.
+
+| nodes | kills | s | jobs an hour | share of limit | limit, GFlop/s | turnaround, median / p95, s | TFlop done | sent, GiB | idle, core s |
+|---|---|---|---|---|---|---|---|---|---|
+| 512 | 3 | 239.8 | 601 | 41.4% | 1,005 | 70.9 / 205.6 | 98.3 | 795 | 930 |
+| 512 | 0 | 206.5 | 697 | 44.0% | 1,100 | 57.4 / 174.9 | 94.0 | 782 | 781 |
+| 1,000 | 3 | 220.8 | 652 | 39.8% | 1,134 | 64.6 / 187.2 | 100.5 | 744 | 841 |
+| 512 | 3 | 270.7 | 532 | 38.7% | 953 | 82.4 / 232.2 | 95.3 | 772 | 1,628 |
+
+- **25% of the limit is met.** A gain over the earlier 225 s is not shown: the machine's own limit was up to 18% lower.
+- **That kills add at most 10% is not shown.** In seconds they added 16% and 31%. Against each run's own limit they added
+  6% and 14%, and in flops 5% and 1%. One run without kills cannot separate them from the machine.
+- **1,000 nodes** took 8% less time than the faster run on 512, or 4% more against their limits.
+
+The first run's profile, in percent of all 32 cores:
+
+| multiplying | idle | gathering and scattering tiles | the gangs' transport threads | etcd | the benchmark itself | planning | the rest, mostly sending from compute threads |
+|---|---|---|---|---|---|---|---|
+| 41 | 13 | 9 | 8 | 5 | 2 | 1 | 21 |
+
+On a loaded Xeon, a job cost roughly its flops at 55 GFlop/s, and 2.3 CPU s for each GiB sent: about half each.
+
+**Cores idle all night, not at its head or tail.** We expected the last job to finish on a corner. But the first 4 s lose
+about 16 cores, the last 4 s at most 7, and in between 3 to 5 are idle whether 64 nodes compute or 145. Our guess, not tested,
+is that Linux stops looking for an idle core at a wake-up once a cache's cores are about 85% busy. Five jobs, one run each,
+left 4 to 6 cores idle as it is (31.5 s), 3 to 5 with computing at niceness 0 (29.7 s), and 2 to 5 with five threads to a core (29.8 s).
+That settles nothing, and **it is the next thing to try**. Binding a gang to some of a host's cores was not tried.
+
+## How many threads to a core
+
+Nine narrow jobs of the night (10.5 TFlop, about 32 s) on 80 nodes and 8 cores, on each of 16 virtual machines. Each ran four
+settings in rotation, twice over. These are medians, with quartiles, of the ratio to three threads on the same machine.
+All 128 runs were right.
+
+| | time | median turnaround | bytes |
+|---|---|---|---|
+| 1.5 threads | 1.02 (0.98 to 1.06) | 0.77 (0.71 to 0.82) | 0.90 |
+| **2 threads** | 0.99 (0.93 to 1.10) | 0.79 (0.69 to 0.89) | 0.95 |
+| 8 threads | 1.10 (1.03 to 1.15) | 1.03 (0.95 to 1.14) | 1.11 |
+| 3, with time slices of 20 ms in `SCHED_BATCH` | 1.02 (0.95 to 1.06) | 1.03 (0.93 to 1.19) | 1.00 |
+| 3, but jobs grow only up to 1.5 | 1.00 (0.94 to 1.11) | 0.97 (0.87 to 1.04) | 0.91 |
+| 3, with plans for the whole cluster | 1.01 (0.95 to 1.06) | 1.02 (0.96 to 1.27) | 1.00 |
+
+Two threads finish as many jobs as three, and each a fifth sooner. Eight is what the old floor of 64 nodes gave such a host,
+so the floor is now 32. Longer time slices changed nothing. Two against three has not been compared on 32 cores.
