@@ -1,0 +1,29 @@
+# Forecasting production, and what it showed
+
+Production cannot be run here. [The capacity guide](../docs/capacity.md) has the results, and how far the forecast is
+from real runs. All figures here are its predictions.
+
+| option | |
+|---|---|
+| stretch the seeded simulator | It has an event for every message and a rate of steps for every job. Hours on 4,096 nodes would be some 10^8 events, and changes to it would touch the fault tests. Only reasoned about. |
+| a formula for each job | It would not show what the scheduler decides, which was the point. Only reasoned about. |
+| **the real allocator and coordinators in equal strides, with gangs that follow the cost model** | A night takes seconds to tens of seconds once it is planned. |
+
+## Bad decisions that only this scale shows
+
+| seen | cause | after the fix |
+|---|---|---|
+| 26 of 40 plans missed the 60 s. One asked for 392 nodes, and a larger one for 75. | The fewest nodes were found on the job's *share* of the cores, and at rounded rates. | 3 of 40 (4909795). The same commit added the limit of the one thread that restores. |
+| 10 of 53 resumes were late, by up to 260 s. | The spares were kept from new jobs, but lent to growing ones. Taking one back needs a checkpoint of minutes. | 2 of 56 (323df50) |
+| Faster disks gave checkpoints four times as large, and a longer night. | Places for a checkpoint were one disk write apart, which on fast disks is less than a row of a strip. | 98 minutes became 85, and none of 59 resumes was late (1d75b97). On 4,096 nodes, one night each, 18 became 21. |
+| On slow links a job waited 47 minutes to resume. | To resume in time it had asked for nearly the whole cluster. | It now leaves a 32nd (7f2c394). **That is no cure:** in later nights on such links two jobs waited over 80 minutes. |
+
+We guessed that idle nodes came from a gang's reluctance to grow, and halved the saving that it asks for. On 512 nodes
+the night went from 5,452 to 5,398 s, less than between seeds; on 4,096, once, from 1,011 to 958. It was left as it is.
+
+## Not done
+
+- A job that lacks the nodes to resume in time should run on those that its memory needs, rather than wait.
+- Young's rule is given a checkpoint's whole duration as its cost, though the gang stands still for a third of it. With
+  a failure every five minutes, the largest job was struck ten times before its first checkpoint.
+- Restoring and protecting on several threads would let fast disks count.
