@@ -1,6 +1,7 @@
 #include "schedule/simulation/schedules.h"
 
 #include "ledger/jobs/keys.h"
+#include "ledger/membership.h"
 #include "schedule/rooms.h"
 
 namespace harrow::simulation {
@@ -111,6 +112,14 @@ Checksum run_storm(Cluster& cluster, std::size_t lasting_nodes,
   return cluster.checker().trace();
 }
 
+void drain_at_random(Cluster& cluster, Seconds time) {
+  World& world = cluster.world();
+  const NodeId node = world.machines[random_victim(world)].self.profile.id;
+  const Seconds begins{world.uniform(0, kStormSeconds)};
+  world.after(begins, [&cluster, node] { mark_as_draining(cluster.ledger(), node); });
+  world.after(begins + time, [&cluster, node] { mark_as_staying(cluster.ledger(), node); });
+}
+
 }  // namespace
 
 void strike(Cluster& cluster, Fault fault, MachineNumber victim, MachineNumber other,
@@ -192,6 +201,20 @@ Checksum run_schedule_on_uneven_nodes(std::uint64_t seed) {
     world.after(begins + Seconds{world.uniform(1, 60)}, [&] { machine.slowness = 1; });
   }
   return run_storm(cluster, world.machines.size(), random_shape_for_caps);
+}
+
+Checksum run_schedule_with_drains(std::uint64_t seed) {
+  ClusterSettings settings = settings_for(seed, {});
+  const bool uneven = seed / 4 % 2 == 1;
+  if (uneven) settings.caps.assign(1 + seed / 8 % 3, kLargeCap);
+  Cluster cluster(settings);
+  World& world = cluster.world();
+  for (auto drains = 1 + world.below(3); drains > 0; --drains) {
+    drain_at_random(cluster, Seconds{world.uniform(0.1, kLongestFaultSeconds)});
+  }
+  if (uneven) return run_storm(cluster, world.machines.size(), random_shape_for_caps);
+  drain_at_random(cluster, 2 * kTimeToFinish);
+  return run_storm(cluster, world.machines.size() - 1);
 }
 
 }  // namespace harrow::simulation

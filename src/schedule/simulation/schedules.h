@@ -33,5 +33,7 @@ Checksum run_schedule(std::uint64_t seed, std::function<void(Transaction&)> sabo
 Checksum run_schedule_with_hangs(std::uint64_t seed);
 // The same, on nodes of different caps, whose speeds change.
 Checksum run_schedule_on_uneven_nodes(std::uint64_t seed);
+// The same, while nodes are drained for a time. Among equal nodes, one is drained for good.
+Checksum run_schedule_with_drains(std::uint64_t seed);
 
 }  // namespace harrow::simulation
