@@ -21,6 +21,7 @@ class LocalCluster:
         memory: Each node's cap, such as "128MiB", or in bytes.
         checkpoint_seconds: By default the interval follows from the cost of a checkpoint.
         threads: For computing, on each node.
+        cores: That the nodes share, which limits how many work at once. By default this host's.
         disk: Each node's disk budget, such as "10GiB".
         queue_limit: Submissions are refused while this many jobs are unfinished (1,000).
         directory: For the nodes' disks and logs. By default a temporary one.
@@ -35,6 +36,7 @@ class LocalCluster:
         *,
         checkpoint_seconds: float | None = None,
         threads: int | None = None,
+        cores: int | None = None,
         disk: str | int | None = None,
         queue_limit: int | None = None,
         directory: str | Path | None = None,
@@ -52,6 +54,7 @@ class LocalCluster:
             memory=memory,
             checkpoint_seconds=checkpoint_seconds,
             threads=threads,
+            cores=cores,
             disk=disk,
             core_flops=core_flops,
             network_rate=network_rate,

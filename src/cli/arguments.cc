@@ -172,6 +172,7 @@ void add_up(CLI::App& app, ExitCode& exit_code) {
       .add_option("--nodes", up.nodes, "How many nodes; leave out to restart the folder's cluster")
       ->check(CLI::Range(1, 10000));
   add_node_resources(flags, up);
+  add_positive(flags, "--cores", up.cores, "Cores that the nodes share; by default this host's");
   flags.add_flag("--no-bind", up.unbound, "Never give nodes cores of their own");
   flags.add_flag("--tls", up.tls, "Speak TLS, as a cluster across hosts must");
   add_positive(flags, "--parent", up.parent, "Take the cluster down when this process ends");

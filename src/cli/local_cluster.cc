@@ -83,6 +83,7 @@ CommandLine node_command(const UpCommand& up, const ClusterFolder& folder, const
   if (up.checkpoint_seconds) add("--checkpoint-seconds", *up.checkpoint_seconds);
   if (up.disk) add("--disk", *up.disk);
   if (up.queue_limit) add("--queue-limit", *up.queue_limit);
+  if (up.cores) add("--cores", *up.cores);
   if (up.pinned.core_flops) add("--core-flops", *up.pinned.core_flops);
   if (up.pinned.network) add("--network-rate", *up.pinned.network);
   if (up.pinned.disk) add("--disk-rate", *up.pinned.disk);

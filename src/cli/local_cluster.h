@@ -19,6 +19,7 @@ struct UpCommand {
   std::optional<double> checkpoint_seconds;
   std::optional<Bytes> disk;
   std::optional<unsigned> queue_limit;
+  std::optional<unsigned> cores;
   PinnedRates pinned;
   bool unbound = false;
   bool tls = false;

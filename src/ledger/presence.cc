@@ -23,7 +23,8 @@ Presence::Presence(const LedgerContext& context, NodeProfile profile, std::vecto
       ailment_(std::move(ailment)),
       turned_away_(std::move(turned_away)),
       count_at_(Clock::now() + kFirstCountDelay),
-      thread_([this](std::stop_token stop) { run(stop); }) {}
+      thread_([this](std::stop_token stop) { run(stop); }),
+      reader_([this](std::stop_token stop) { look_after_ledger(stop); }) {}
 
 std::optional<LiveNode> Presence::self() const {
   std::lock_guard lock(mutex_);
@@ -37,6 +38,7 @@ std::string Presence::trouble() const {
 
 void Presence::leave() {
   thread_.request_stop();
+  reader_.request_stop();
   try {
     if (const auto node = self()) evict(context_.ledger, *node);
   } catch (const Unavailable& error) {
@@ -47,30 +49,63 @@ void Presence::leave() {
 void Presence::run(std::stop_token stop) {
   // A node that starts may have been away for long, and asking is quicker than failing.
   ask_the_way(trouble(), stop);
-  Seconds pause;
+  Seconds pause = kRetryInterval;
   do {
     try {
       follow_roster();
-      // A node that reaches one member alone can do no work, so it lets its lease end.
-      if (context_.witnessed.lacks_witness()) context_.witnessed.commit_or_throw({});
+      pause = kRenewalInterval;
+      require_witness();
+      pause = kRetryInterval;
       ails() ? withdraw() : stay_registered(stop);
-      if (context_.ledger.take_doubt()) ask_for_audit(stop);
       set_trouble("");
-      if (!roster_read_at_ || Clock::now() > *roster_read_at_ + kRosterInterval ||
-          failovers_seen_ != context_.ledger.failovers()) {
-        failovers_seen_ = context_.ledger.failovers();
-        if (context_.rosters.refresh(context_.ledger)) roster_read_at_ = Clock::now();
-      }
-      count_nodes();
       pause = kRenewalInterval;
     } catch (const Incompatible& error) {
       set_trouble(error.what());
       return turned_away_(error.what());
     } catch (const std::exception& error) {
       ask_the_way(error.what(), stop);
-      pause = kRetryInterval;
     }
   } while (rest(pause, stop));
+}
+
+void Presence::look_after_ledger(std::stop_token stop) {
+  while (rest(roster_read_at_ ? kRenewalInterval : kRetryInterval, stop)) {
+    try {
+      check_witness();
+      if (!trouble().empty()) continue;
+      if (context_.ledger.take_doubt()) ask_for_audit(stop);
+      refresh_roster();
+      count_nodes();
+    } catch (const std::exception& error) {
+      spdlog::debug("looking after the ledger: {}", error.what());
+    }
+  }
+}
+
+void Presence::check_witness() {
+  std::string failure;
+  if (context_.witnessed.lacks_witness()) {
+    const Outcome outcome = context_.witnessed.commit({});
+    if (!outcome.decided()) failure = outcome.reason;
+  }
+  std::lock_guard lock(mutex_);
+  no_witness_ = std::move(failure);
+}
+
+void Presence::refresh_roster() {
+  const std::uint64_t failovers = context_.ledger.failovers();
+  const bool recent = roster_read_at_ && Clock::now() < *roster_read_at_ + kRosterInterval;
+  if (recent && failovers == failovers_seen_) return;
+  if (context_.rosters.refresh(context_.ledger)) roster_read_at_ = Clock::now();
+  failovers_seen_ = failovers;
+}
+
+// A node that reaches one member alone can do no work, so it lets its lease end.
+void Presence::require_witness() const {
+  std::lock_guard lock(mutex_);
+  if (!no_witness_.empty() && context_.witnessed.lacks_witness()) {
+    throw Unavailable("{}", no_witness_);
+  }
 }
 
 void Presence::stay_registered(std::stop_token stop) {
@@ -105,6 +140,11 @@ void Presence::follow_roster() {
   std::vector<Address> voters = {roster->leader};
   for (const Member& member : voters_among(roster->members)) {
     if (member.node != roster->leader) voters.push_back(member.node);
+  }
+  // The second is the witness of every read, so each node takes another.
+  if (voters.size() > 1) {
+    const std::size_t turns = checksum(bytes_of(profile_.id.value)) % (voters.size() - 1);
+    std::rotate(voters.begin() + 1, voters.begin() + 1 + turns, voters.end());
   }
   if (voters != followed_) context_.ledger.set_voters(followed_ = voters);
 }

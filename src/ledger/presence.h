@@ -1,5 +1,6 @@
-// Keeps a node registered, and its ledger client pointed at the voters of the day, on one thread.
-// In good standing that costs one renewal every two seconds.
+// Keeps a node registered, and its ledger client pointed at the voters of the day. In good
+// standing that costs one renewal every two seconds. The thread that renews never waits for a read:
+// on a busy ledger one can outlast the lease, so a second thread makes them.
 #pragma once
 
 #include <functional>
@@ -33,6 +34,10 @@ class Presence {
   void stay_registered(std::stop_token stop);
   void count_nodes();
   void withdraw();
+  void look_after_ledger(std::stop_token stop);
+  void check_witness();
+  void refresh_roster();
+  void require_witness() const;
   void follow_roster();
   void ask_for_audit(std::stop_token stop);
   void ask_the_way(const std::string& failure, std::stop_token stop);
@@ -53,7 +58,9 @@ class Presence {
   mutable std::mutex mutex_;
   std::optional<LiveNode> self_;
   std::string trouble_ = "this node has only just started, and has not reached the ledger yet";
+  std::string no_witness_;  // Why the last check found none.
   std::jthread thread_;
+  std::jthread reader_;
 };
 
 }  // namespace harrow

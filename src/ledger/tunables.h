@@ -20,14 +20,19 @@ inline constexpr Seconds kConnectTimeout{1};
 inline constexpr Seconds kReadTimeout{1.2};
 inline constexpr Seconds kWriteTimeout{2.5};
 
-// Each call that is given up costs a member a TLS handshake, and a reading of what the node
-// follows. So a large cluster that all gave up on a slow ledger would keep it slow. For every so
-// many nodes the three times above are added once more, up to the second figure in all; and a node
-// waits for up to the third, at random, before it tries a third member or watches anew. See
-// journal/night-on-machines.md.
-inline constexpr std::size_t kNodesPerStretch = 400;
-inline constexpr std::size_t kMostStretch = 3;
-inline constexpr Seconds kScatterPerStretch{1};
+// A large cluster does not wait for the first timeout: for every so many nodes, the three times
+// above are added once more, up to the second figure in all.
+inline constexpr std::size_t kNodesPerLeniency = 400;
+inline constexpr std::size_t kMostLeniencyForSize = 3;
+
+// Each timeout lengthens those of connecting and reading by the first, up to the second, which then
+// halves in the third. Three silent members in a row must not cost a lease.
+inline constexpr double kLeniencyGrowth = 1.5;
+inline constexpr double kMostLeniency = 4;
+inline constexpr Seconds kLeniencyHalfLife{15};
+
+// A renewal that is given up loses its connection, and a busy ledger is slow to give it another.
+inline constexpr Seconds kRenewalTimeout{2.5};
 
 // The pause before work that failed is tried again.
 inline constexpr Seconds kRetryInterval{0.25};

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/error.h"
-#include "base/random.h"
 #include "ledger/etcd/messages.h"
 #include "ledger/rest.h"
 #include "ledger/tunables.h"
@@ -77,10 +76,6 @@ void EtcdLedger::set_voters(std::vector<Address> voters) {
 std::size_t EtcdLedger::voters() const {
   std::lock_guard lock(mutex_);
   return voters_.size();
-}
-
-void EtcdLedger::set_cluster_size(std::size_t nodes) {
-  stretch_ = std::min(1 + nodes / kNodesPerStretch, kMostStretch);
 }
 
 void EtcdLedger::doubt(const Address& voter) {
@@ -165,10 +160,10 @@ void EtcdLedger::watch(const std::string& prefix, Revision after, const ChangeVi
   gateway_.send({.url = client_url(choice.voter) + "/v3/watch",
                  .body = etcd::watch_request(prefix, after),
                  .timeout = kWatchLifetime,
-                 .connect_timeout = stretch_.load() * kConnectTimeout,
+                 .connect_timeout = kConnectTimeout * kMostLeniency,
                  .take_line = take_line,
                  .stop = end.get_token()});
-  scatter(stop);
+  rest(leniency_.pause(Clock::now()), stop);
 }
 
 LeaseId EtcdLedger::grant_lease(std::chrono::seconds lifetime) {
@@ -177,7 +172,21 @@ LeaseId EtcdLedger::grant_lease(std::chrono::seconds lifetime) {
 }
 
 bool EtcdLedger::renew_lease(LeaseId lease) {
-  return ask("/v3/lease/keepalive", etcd::id_request(lease), etcd::read_renewal);
+  // While other calls time out and move on, renewals stay where they have a connection. Otherwise
+  // they go with the rest: on an idle node only they would notice that a watch's member is gone.
+  Route route;
+  if (std::lock_guard lock(mutex_); leniency_.strained(Clock::now())) {
+    route.first = renewed_at_;
+  }
+  bool renewed = false;
+  const GatewayReply reply = send(
+      "/v3/lease/keepalive",
+      {.body = etcd::id_request(lease), .timeout = kRenewalTimeout, .line = Line::kReserved},
+      [&](std::string_view body) { renewed = etcd::read_renewal(body); }, &route);
+  if (!reply.ok()) throw Unavailable("the ledger declined: {}", etcd::read_error(reply.body));
+  std::lock_guard lock(mutex_);
+  renewed_at_ = route.answered;
+  return renewed;
 }
 
 void EtcdLedger::revoke_lease(LeaseId lease) {
@@ -188,15 +197,15 @@ void EtcdLedger::revoke_lease(LeaseId lease) {
 GatewayReply EtcdLedger::send(std::string_view path, GatewayRequest request, const Reader& read,
                               Route* route) {
   const auto deadline = Clock::now() + kLedgerPatience;
-  const std::size_t stretch = stretch_;
-  request.timeout = stretch * (request.repeat == Repeat::kNever ? kWriteTimeout : kReadTimeout);
-  request.connect_timeout = stretch * kConnectTimeout;
+  const Seconds least_timeout =
+      request.repeat == Repeat::kNever ? kWriteTimeout * leniency_.least() : request.timeout;
   request.stop = shutdown_.get_token();
   for (std::size_t attempts = 1;; ++attempts) {
-    const Choice choice = choose(route ? route->except : std::nullopt);
+    Choice choice = choose(route ? route->except : std::nullopt);
+    if (route && route->first && attempts == 1) choice.voter = *route->first;
     if (route) route->answered = choice.voter;
     request.url = client_url(choice.voter).append(path);
-    GatewayReply reply = gateway_.send(request);
+    GatewayReply reply = send_once(request, least_timeout);
     const std::optional<std::string> fault = fault_of(reply, read);
     if (!fault) return reply;
     const bool unreadable = reply.ok() && is_final(reply);
@@ -206,7 +215,8 @@ GatewayReply EtcdLedger::send(std::string_view path, GatewayRequest request, con
       throw OutcomeUnknown("the voter at {} did not confirm a write to the ledger: {}",
                            choice.voter.text(), why);
     }
-    if (attempts > 1 && reply.fate != Fate::kRefused) scatter(request.stop);
+    if (reply.timed_out && request.line == Line::kShared)
+      rest(leniency_.pause(Clock::now()), request.stop);
     if (attempts % choice.among == 0) rest(kRetryInterval, request.stop);
     if (Clock::now() >= deadline || request.stop.stop_requested()) {
       throw Unavailable("none of the ledger's {} voters served in {} s; the last, at {}: {}",
@@ -215,15 +225,19 @@ GatewayReply EtcdLedger::send(std::string_view path, GatewayRequest request, con
   }
 }
 
+GatewayReply EtcdLedger::send_once(GatewayRequest& request, Seconds least_timeout) {
+  const double factor = leniency_.factor(Clock::now());
+  request.connect_timeout = kConnectTimeout * factor;
+  request.timeout = std::max(least_timeout, kReadTimeout * factor);
+  GatewayReply reply = gateway_.send(request);
+  if (reply.timed_out) leniency_.note_timeout(factor, Clock::now());
+  return reply;
+}
+
 EtcdLedger::Choice EtcdLedger::choose(const std::optional<Address>& except) const {
   std::lock_guard lock(mutex_);
   const bool skip_first = voters_[0] == except && voters_.size() > 1;
   return {voters_[skip_first], chosen_.get_token(), voters_.size()};
-}
-
-void EtcdLedger::scatter(std::stop_token stop) const {
-  const double chance = static_cast<double>(random_word()) / UINT64_MAX;
-  rest(chance * (stretch_ - 1) * kScatterPerStretch, std::move(stop));
 }
 
 void EtcdLedger::leave(const Address& voter) {

@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "ledger/etcd/gateway.h"
+#include "ledger/etcd/leniency.h"
 #include "ledger/ledger.h"
 #include "wire/address.h"
 
@@ -17,6 +18,7 @@ class EtcdLedger : public Ledger {
   // Lets a caller hear two different members.
   struct Route {
     std::optional<Address> except;  // In: not this one.
+    std::optional<Address> first;   // In: this one, before the chosen one.
     Address answered;               // Out.
   };
 
@@ -29,7 +31,7 @@ class EtcdLedger : public Ledger {
   std::size_t voters() const;
 
   // The more nodes there are, the slower each is to give up on a member.
-  void set_cluster_size(std::size_t nodes);
+  void set_cluster_size(std::size_t nodes) { leniency_.set_cluster_size(nodes); }
 
   // Counts the times that a member has failed a call.
   std::uint64_t failovers() const;
@@ -67,11 +69,11 @@ class EtcdLedger : public Ledger {
   using Reader = std::function<void(std::string_view body)>;
   GatewayReply send(std::string_view path, GatewayRequest request, const Reader& read = {},
                     Route* route = nullptr);
+  GatewayReply send_once(GatewayRequest& request, Seconds least_timeout);
   template <typename Read>
   auto ask(std::string_view path, std::string body, Read read, Route* route = nullptr);
   Choice choose(const std::optional<Address>& except = {}) const;
   void leave(const Address& voter);
-  void scatter(std::stop_token stop) const;
 
   Gateway& gateway_;
   std::stop_source shutdown_;
@@ -79,7 +81,8 @@ class EtcdLedger : public Ledger {
   std::vector<Address> voters_;  // The chosen one first.
   std::stop_source chosen_;
   std::uint64_t failovers_ = 0;
-  std::atomic<std::size_t> stretch_ = 1;  // Of the timeouts.
+  std::optional<Address> renewed_at_;
+  Leniency leniency_;
   std::atomic<bool> doubted_ = false;
 };
 

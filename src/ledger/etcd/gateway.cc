@@ -106,7 +106,8 @@ class Gateway::Connection {
     }
     const bool refused = code == CURLE_COULDNT_CONNECT && info(CURLINFO_OS_ERRNO) == ECONNREFUSED;
     const Fate if_unsent = refused ? Fate::kRefused : Fate::kNotSent;
-    return {transfer.times_sent > 0 ? Fate::kUnanswered : if_unsent, 0, curl_easy_strerror(code)};
+    return {transfer.times_sent > 0 ? Fate::kUnanswered : if_unsent, 0, curl_easy_strerror(code),
+            code == CURLE_OPERATION_TIMEDOUT};
   }
 
  private:
@@ -157,15 +158,16 @@ Gateway::Gateway(Credentials credentials) : credentials_(std::move(credentials))
 Gateway::~Gateway() = default;
 
 GatewayReply Gateway::send(const GatewayRequest& request) {
+  auto& idle = request.line == Line::kReserved ? reserved_ : idle_;
   std::unique_ptr<Connection> connection;
-  if (std::lock_guard lock(mutex_); !idle_.empty()) {
-    connection = std::move(idle_.back());
-    idle_.pop_back();
+  if (std::lock_guard lock(mutex_); !idle.empty()) {
+    connection = std::move(idle.back());
+    idle.pop_back();
   }
   if (!connection) connection = std::make_unique<Connection>(credentials_);
   GatewayReply reply = connection->send(request);
-  if (std::lock_guard lock(mutex_); idle_.size() < kIdleConnections) {
-    idle_.push_back(std::move(connection));
+  if (std::lock_guard lock(mutex_); idle.size() < kIdleConnections) {
+    idle.push_back(std::move(connection));
   }
   return reply;
 }

@@ -20,11 +20,15 @@ enum class Repeat { kHarmless, kNever };
 // A member without a leader turns down what needs one at once, before it has proposed anything.
 enum class Needs { kLeader, kOnlyThisMember };
 
+// The reserved connections serve renewals alone, so no other call can occupy or lose them.
+enum class Line { kShared, kReserved };
+
 struct GatewayRequest {
   std::string url;
   std::string body;
   Seconds timeout{};
   Seconds connect_timeout = kConnectTimeout;
+  Line line = Line::kShared;
   Repeat repeat = Repeat::kHarmless;
   Needs needs = Needs::kLeader;
   std::string method = "POST";
@@ -44,6 +48,7 @@ struct GatewayReply {
   Fate fate = Fate::kNotSent;
   int status = 0;
   std::string body;  // Or, without an answer, what went wrong.
+  bool timed_out = false;
 
   bool ok() const { return fate == Fate::kAnswered && status == 200; }
 };
@@ -64,6 +69,7 @@ class Gateway {
   const Credentials credentials_;
   std::mutex mutex_;
   std::vector<std::unique_ptr<Connection>> idle_;
+  std::vector<std::unique_ptr<Connection>> reserved_;
 };
 
 }  // namespace harrow

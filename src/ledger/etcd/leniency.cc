@@ -1,0 +1,40 @@
+#include "ledger/etcd/leniency.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/random.h"
+#include "ledger/tunables.h"
+
+namespace harrow {
+
+void Leniency::set_cluster_size(std::size_t nodes) {
+  least_ = std::min(1 + nodes / kNodesPerLeniency, kMostLeniencyForSize);
+}
+
+double Leniency::factor(Clock::time_point now) const {
+  std::lock_guard lock(mutex_);
+  return faded(now);
+}
+
+bool Leniency::strained(Clock::time_point now) const {
+  return factor(now) > std::max(least(), kLeniencyGrowth);
+}
+
+Seconds Leniency::pause(Clock::time_point now) const {
+  const double chance = std::ldexp(static_cast<double>(random_word()), -64);
+  return kReadTimeout * std::max(0.0, factor(now) - kLeniencyGrowth) * chance;
+}
+
+void Leniency::note_timeout(double factor_used, Clock::time_point now) {
+  std::lock_guard lock(mutex_);
+  raised_to_ = std::max(faded(now), std::min(factor_used * kLeniencyGrowth, kMostLeniency));
+  raised_at_ = now;
+}
+
+double Leniency::faded(Clock::time_point now) const {
+  const Seconds since = std::max<Seconds>(now - raised_at_, Seconds::zero());
+  return std::max(least(), raised_to_ * std::exp2(-since / kLeniencyHalfLife));
+}
+
+}  // namespace harrow
