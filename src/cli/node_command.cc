@@ -14,6 +14,7 @@
 #include "base/error.h"
 #include "base/version.h"
 #include "cli/cluster_folder.h"
+#include "cli/tunables.h"
 #include "ledger/voters/recovery.h"
 #include "node/folder_format.h"
 #include "node/machine.h"
@@ -119,7 +120,18 @@ void redirect_output(const Path& log) {
   ::close(file);
 }
 
-// Before any thread starts, so that all inherit the mask and only sigwait sees these.
+void rotate_if_large(const Path& log) {
+  std::error_code failure;
+  if (std::filesystem::file_size(log, failure) < kLogLimit || failure) return;
+  try {
+    std::filesystem::rename(log, log.string() + ".previous");
+    redirect_output(log);
+  } catch (const std::exception& error) {
+    spdlog::warn("the log could not be set aside: {}", error.what());
+  }
+}
+
+// Before any thread starts, so that all inherit the mask and only run() sees these.
 sigset_t block_stop_signals() {
   sigset_t signals;
   sigemptyset(&signals);
@@ -154,8 +166,10 @@ ExitCode NodeCommand::run() const {
   const Node node(config);
   spdlog::info("started at {} with {} and {} compute threads, as Harrow {}", config.address.text(),
                format_bytes(memory), threads, own_version().text());
-  int signal = 0;
-  sigwait(&stop_signals, &signal);
+  const timespec interval{.tv_sec = kLogCheckInterval.count()};
+  do {
+    if (!log.empty()) rotate_if_large(log);
+  } while (sigtimedwait(&stop_signals, nullptr, &interval) < 0);
   if (refused.wait_for(Seconds::zero()) == std::future_status::ready)
     throw Incompatible("{}", refused.get());
   spdlog::info("stopping");

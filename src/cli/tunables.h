@@ -8,6 +8,10 @@ namespace harrow {
 // Of the available memory, what `run` takes by default. The rest is for the user's own arrays.
 inline constexpr double kEmbeddedMemoryShare = 0.8;
 
+// A node's log file is set aside at this size, in place of the one before. It is looked at so often.
+inline constexpr Bytes kLogLimit = 16 * MiB;
+inline constexpr std::chrono::seconds kLogCheckInterval{60};
+
 // How long `up` waits for its nodes. Far beyond the usual, since the host may be busy.
 inline constexpr Seconds kStartPatience{180};
 
