@@ -57,10 +57,42 @@ The queue has a limit because the allocator holds it in memory: its node peaked 
 
 We told 1,000 nodes that their host of 32 cores had 1,000 (`--cores`), so that `slices` was given all of them at
 once (quiet). The answer was right and no node withdrew, but **782 leases ended**, 497 gangs were formed again, and it took
-55 s instead of 19. We did not separate the two likely causes: 30 computing threads to a core, and 1,000 members
-that turn to the ledger in the same second. The second could also occur on many hosts. With true `--cores` the
+55 s instead of 19. With true `--cores` the
 allocator keeps most of a crowded host idle. Once, on the busy host at a load over 400, 1,000 nodes took 35 s to be ready and
 lost 57 leases.
+
+### The cause is not the computing
+
+We guessed that computing threads starved the renewals, and read every thread's `schedstat` to see. With 300 nodes
+confined to four shared cores, in five seconds the computing threads ran for 1.3 s, etcd for 2.6 s, and the nodes'
+*other* threads for 7.8 s. etcd logged 3,900 abandoned TLS handshakes in half a minute. All members of a job turn to
+the ledger in the same second, and need a new connection for it. A call that is given up after a second loses its
+connection, moves the node to another member and ends its watch, which costs more handshakes and a scan. So the load
+feeds itself. Renewals shared those connections, and waited on their thread behind the roster's and the witness's reads.
+
+| remedy | |
+|---|---|
+| Timeouts that grow with the cluster's size | Kept, as the floor. They spare the first wasted round, but know nothing of a busy host. |
+| Timeouts that grow with each timeout, and random pauses | Kept. A longer fixed one would slow every failover. |
+| A thread and a connection for renewals alone | Kept. A node that reaches only one member now lets its lease end one failed check later. |
+| Each node takes another follower as its witness | Kept; not measured by itself. All had taken the same one. |
+| `SCHED_IDLE` for computing | Not tried: computing already got next to nothing. |
+| The whole node behind etcd in niceness | Not tried. It needs no privilege, but puts renewals behind other programs. |
+
+One run each of 1,000 nodes, all given an endless sliced job for 25 s, with etcd at the nodes' own niceness. The host
+was at a load of 500, so the cluster got about 14 cores before and 7 after. "After" has the second and third remedies only.
+
+| | before | after |
+|---|---|---|
+| handshakes abandoned, the start included | 19,996 | 6,265 |
+| leases ended while starting / during the job | 16 / 0 | 0 / 0 |
+| members replaced; restarts of the whole ledger, the start included | 2; 1 | none |
+
+That none ended during the job "before" says little: the ledger was out of reach, and each election starts every lease afresh.
+**It is better, and not cured.** Reads still timed out and gangs broke. With 300 nodes on four cores that other work shared,
+three versions of the remedy lost leases (47 and 205 in two; the last also failed). etcd's threads then
+waited for a core 30 to 90 times as long as they ran: without privilege it has no more claim than a node's thread.
+The quiet run that lost 782 has not been repeated.
 
 ## A job's inputs
 
@@ -95,7 +127,7 @@ list is no sample; each node is listed again under its hashed name.
 | 146 | 606 | 17.4 | 122 | 114 | 7.5 | 8.9 |
 
 The database follows the busiest two minutes, and the stores the rate of jobs. **The largest node still grew**, by 0.6 MiB in the
-last 1,700 jobs; ten minutes cannot tell a leak from a heap that is settling. A node's log is not rotated.
+last 1,700 jobs; ten minutes cannot tell a leak from a heap that is settling. A node's log is set aside at 16 MiB, and etcd's is emptied.
 
 A database never shrinks by itself, and a new member copies the leader's file, free pages and all. So the steward
 defragments it.
