@@ -90,7 +90,7 @@ was at a load of 500, so the cluster got about 14 cores before and 7 after. "Aft
 
 That none ended during the job "before" says little: the ledger was out of reach, and each election starts every lease afresh.
 **It is better, and not cured.** Reads still timed out and gangs broke. With 300 nodes on four cores that other work shared,
-three versions of the remedy lost leases (47 and 205 in two; the last also failed). etcd's threads then
+three versions of the remedy lost leases (47, 205 and, in its final form at a load of 500, all 300). etcd's threads then
 waited for a core 30 to 90 times as long as they ran: without privilege it has no more claim than a node's thread.
 The quiet run that lost 782 has not been repeated.
 
