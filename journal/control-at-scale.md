@@ -79,6 +79,15 @@ feeds itself. Renewals shared those connections, and waited on their thread behi
 | `SCHED_IDLE` for computing | Not tried: computing already got next to nothing. |
 | The whole node behind etcd in niceness | Not tried. It needs no privilege, but puts renewals behind other programs. |
 
+One run each, side by side, of 200 nodes on four cores (`harrow up --cores 200`), at a load of about 130:
+
+| | before | after |
+|---|---|---|
+| cores left for computing, in the first 15 s | 1.2 | 3.5 |
+| handshakes abandoned | 1,177 | none seen |
+| times that a node logged having lost the ledger | 126 | 0 |
+| leases ended | 0 | 0 |
+
 One run each of 1,000 nodes, all given an endless sliced job for 25 s, with etcd at the nodes' own niceness. The host
 was at a load of 500, so the cluster got about 14 cores before and 7 after. "After" has the second and third remedies only.
 
