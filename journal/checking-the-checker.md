@@ -72,7 +72,7 @@ Their history was read independently of the code's writing. Only what was commit
 | Simulated nodes mark their full disks (b29d5d8) | Its seeds now replay differently, as the system does. Read independently later: the old seeds, draws and limits are kept. |
 | A complex network that loses little ran once, and now runs twice (9455199) | Its answer is checked as before. The demand of one run moved to a network without a hidden symmetry. |
 | A gang's range in the status (c74221f) | Seed 9903 could have been excused in the checker. The status was made unambiguous instead. |
-| The simulator gains uneven nodes (e9a6d22) | As strict: the old schedules keep their seeds, draws and limits. |
+| The simulator gains jobs that yield, and uneven nodes (fd28bad, e9a6d22) | As strict: the old schedules keep their seeds, draws and limits. |
 | The memory sampler stops at a process's end (a7d2b64) | Made after a run with kills had failed its cap, with 190 MiB for a *killed* node. A dead node has no memory, and live ones are sampled as before. That its pid had been reused is inferred, not proved. |
 | Gangs with unequal shares are held to `min_nodes_peak_bytes` (40f4eb1) | A narrower promise, and documented as one: a new deal can pass `peak_node_bytes`. The check of the cap is unchanged. |
 | The fault tests run over TLS (3880b23) | As strict: no limit, timing, workload or seed changed, and a failed handshake counts as no reply, like any broken connection. But TLS now meets damaged bytes first, so the soak no longer shows that the checksums would catch them without it. |
