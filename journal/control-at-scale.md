@@ -101,7 +101,8 @@ That none ended during the job "before" says little: the ledger was out of reach
 **It is better, and not cured.** Reads still timed out and gangs broke. With 300 nodes on four cores that other work shared,
 three versions of the remedy lost leases (47, 205 and, in its final form at a load of 500, all 300). etcd's threads then
 waited for a core 30 to 90 times as long as they ran: without privilege it has no more claim than a node's thread.
-The quiet run that lost 782 has not been repeated.
+The quiet run that lost 782 has not been repeated. The 300-node test is `tests/test_busy_processors.py`. It is a known failure,
+so `make test` leaves it out: run `pytest -m unmet`.
 
 ## A job's inputs
 
