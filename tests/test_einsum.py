@@ -69,6 +69,14 @@ def test_numpys_keywords_are_honoured():
         assert_same(out, expected)
 
 
+def test_only_real_operands_may_give_a_real_result():
+    a = np.arange(4.0).reshape(2, 2)
+    assert harrow.einsum("ab,bc", a, a, out=np.empty((2, 2))) == pytest.approx(a @ a)
+    assert isinstance(harrow.einsum("aa", a, dtype=float), float)
+    with pytest.raises(TypeError, match="Cannot cast"):
+        harrow.einsum("aa", 1j * a, dtype=float)
+
+
 def test_a_client_moves_the_work_to_its_cluster(client):
     a, b = arrays((2, 3), (3, 4))
     assert_same(harrow.einsum("ab,bc", a, b, client=client, name="einsum"), a @ b)

@@ -122,3 +122,14 @@ def test_a_notebook_shows_a_bar_and_an_interrupt_leaves_the_job_running(cluster,
     assert reply["content"]["ename"] == "KeyboardInterrupt"
     assert any(endless.id in output and "goes on" in output for output in outputs)
     assert not endless.status().ended
+
+
+def test_a_client_finds_the_cluster_by_the_variable_that_up_prints(cluster, monkeypatch, tmp_path):
+    for variable in ("HARROW_ADDRESS", "HARROW_TOKEN_FILE"):
+        monkeypatch.delenv(variable, raising=False)
+    monkeypatch.setenv("HARROW_DIR", str(cluster.directory))
+    with harrow.connect() as client:
+        assert {node.address for node in client.nodes()} == set(cluster.addresses)
+    monkeypatch.setenv("HARROW_DIR", str(tmp_path))
+    with pytest.raises(harrow.Refused, match="no cluster in"):
+        harrow.connect()

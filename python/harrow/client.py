@@ -218,7 +218,8 @@ def connect(
     """Connects to a running cluster.
 
     Args:
-        address: "HOST:PORT" of any node, or several. By default, $HARROW_ADDRESS.
+        address: "HOST:PORT" of any node, or several. By default, $HARROW_ADDRESS; or the cluster
+            that `harrow up` started in $HARROW_DIR, with its token and ca.pem.
         token: By default, what the file $HARROW_TOKEN_FILE holds.
         patience: For how many seconds a request tries node after node before raising Unavailable.
         pinned: Use only the given addresses. Otherwise the client learns of all nodes, spreads its
@@ -226,11 +227,14 @@ def connect(
         ca_file: The cluster's ca.pem, which turns TLS on. By default, $HARROW_CA_FILE. Only a
             cluster on loopback can do without; "" says so in spite of the variable.
     """
+    settings = dict(os.environ)
+    if not address and "HARROW_ADDRESS" not in settings and "HARROW_DIR" in settings:
+        settings |= _settings_of_folder(Path(settings["HARROW_DIR"]))
     if ca_file is None:
-        ca_file = os.environ.get("HARROW_CA_FILE")
-    address = address or _from_environment("HARROW_ADDRESS", "address")
+        ca_file = settings.get("HARROW_CA_FILE")
+    address = address or _required(settings, "HARROW_ADDRESS", "address")
     if token is None:
-        token = Path(_from_environment("HARROW_TOKEN_FILE", "token")).read_text().strip()
+        token = Path(_required(settings, "HARROW_TOKEN_FILE", "token")).read_text().strip()
     addresses = address.split(",") if isinstance(address, str) else address
     addresses = [text if ":" in text else f"{text}:{DEFAULT_PORT}" for text in addresses]
     client = Client(addresses, token, patience=patience, pinned=pinned, ca_file=ca_file)
@@ -239,7 +243,20 @@ def connect(
     return client
 
 
-def _from_environment(variable: str, argument: str) -> str:
-    if variable not in os.environ:
+def _settings_of_folder(folder: Path) -> dict[str, str]:
+    """As for the command, a token that the environment names goes before the administrator's."""
+    try:
+        layout = json.loads((folder / "cluster.json").read_text())
+    except FileNotFoundError:
+        raise Refused(f"there is no cluster in {folder}; `harrow up` starts one") from None
+    return {
+        "HARROW_ADDRESS": ",".join(layout["addresses"]),
+        "HARROW_TOKEN_FILE": os.environ.get("HARROW_TOKEN_FILE", layout["token_file"]),
+        "HARROW_CA_FILE": layout.get("ca_file", ""),
+    }
+
+
+def _required(settings: dict[str, str], variable: str, argument: str) -> str:
+    if variable not in settings:
         raise Refused(f"give `{argument}`, or set {variable}")
-    return os.environ[variable]
+    return settings[variable]
