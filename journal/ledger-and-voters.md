@@ -124,7 +124,7 @@ Raft, or of the log, which does the reverse. All five tests ran into their 60 s 
 
 ## The client
 
-We speak to etcd's JSON gateway through libcurl; MEASUREMENTS.md ruled out gRPC for its threads and memory.
+We speak to etcd's JSON gateway through libcurl; gRPC was ruled out beforehand, for its threads and memory.
 Watches work through the gateway, as one line of JSON per batch, so nothing polls.
 
 libcurl sends a request again, silently, when a reused connection dies, and then reports only the second

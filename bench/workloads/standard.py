@@ -1,4 +1,4 @@
-"""The six standard workloads of INTERFACE.md. Their shapes and flop counts are frozen."""
+"""The six standard workloads of bench/README.md. Their shapes and flop counts are frozen."""
 
 from dataclasses import dataclass, replace
 
