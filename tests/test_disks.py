@@ -99,3 +99,13 @@ def test_a_file_damaged_before_it_is_stored_is_made_again(cluster, client, find)
     with damage_once(cluster, find):
         result = client.submit([vector, vector], ["a", "b"], "ab").result(PATIENCE_SECONDS)
     np.testing.assert_array_equal(result.value, np.outer(vector, vector))
+
+
+def test_a_result_that_no_disk_could_hold_is_refused_before_it_fills_them():
+    with harrow.LocalCluster(nodes=5, memory="64MiB", disk="64MiB") as small:
+        client = small.client()
+        with pytest.raises(harrow.Refused, match=r"result .*64 TiB.*largest .*64 MiB"):
+            client.submit([np.ones(64)] * 7, "abcdefg", "abcdefg")
+        assert not client.jobs()
+        fitting = client.submit([np.ones(64)] * 3, "abc", "abc")
+        assert fitting.result(PATIENCE_SECONDS).value.sum() == 64**3

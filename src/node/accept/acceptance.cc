@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <complex>
+
 #include "base/counters.h"
 #include "base/file_chunks.h"
 #include "base/random.h"
@@ -82,6 +84,18 @@ void require_room_in_queue(Ledger& ledger, std::size_t limit) {
   throw Refused(
       "the cluster has {} unfinished jobs, and takes at most {}; submit again when some have ended",
       jobs, limit);
+}
+
+// One node assembles the result, beside the total that it is made from. A job for which no disk is
+// large enough would fill them all with its sums, and then be paused for ever.
+void require_disk_for_result(const Network& network, Bytes largest_disk) {
+  double result = sizeof(std::complex<double>);
+  for (const IndexId index : network.output) result *= network.sizes[index];
+  if (2 * result <= largest_disk) return;
+  throw Refused(
+      "the result would take {}, and twice that on one disk while it is assembled, but the largest "
+      "has {}; leave fewer indices open",
+      format_bytes(result), format_bytes(largest_disk));
 }
 
 // Plans are for the nodes that are not being drained, and are made by them, unless too few live.
@@ -198,6 +212,7 @@ NewJob Acceptance::prepare(const Upload& upload, const Submission& submission, c
   const Census census = take_census();
   PlanningMemory memory(config_, parts_.gang_memory, stop);
   const Network network = unpack(upload, folder / kLeafFile, census, memory);
+  require_disk_for_result(network, census.largest_disk);
 
   const auto began = Clock::now();
   Plan plan = plan_job(network, submission, census, memory);
