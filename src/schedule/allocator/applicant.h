@@ -40,6 +40,8 @@ struct Applicant {
   bool stranded() const { return loan.paused || demand().resting; }
   // If it does not run, it goes before all that have not begun.
   bool interrupted() const { return demand().started && loan.yield != Yield::kItsPlace; }
+  // If it does not run, that is a failure's doing: it has made way for no other job.
+  bool owed_a_resume() const { return demand().started && loan.yield == Yield::kNone; }
 
   Seconds time_on(std::size_t nodes) const { return demand().remaining_work / nodes; }
 

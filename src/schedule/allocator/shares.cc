@@ -19,8 +19,13 @@ WallTime due_at(const Applicant& job, const Capacity& capacity) {
   return job.entry->accepted_at + std::clamp(in_proportion, kLeastQueuePatience, kQueuePatience);
 }
 
+// A job that has just lost a node still holds the rest. Any waiting job put before it would be
+// given those, and it would then wait for that job's end.
 auto standing(const Applicant& job) {
-  return std::tuple(!job.running(), !job.favoured, !job.interrupted());
+  const bool waits_to_resume = !job.running() && job.owed_a_resume();
+  const bool just_struck = waits_to_resume && job.held() > 0;
+  return std::tuple(!job.running(), !just_struck, !waits_to_resume, !job.favoured,
+                    !job.interrupted());
 }
 
 auto urgency(const Applicant& job, const Capacity& capacity, WallTime now) {

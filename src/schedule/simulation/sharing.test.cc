@@ -45,6 +45,10 @@ class Sharing : public testing::Test {
     return std::ranges::count(jobs, state, [&](const JobId& job) { return status(job).state; });
   }
 
+  void kill_a_member(const JobId& job) {
+    cluster_->kill(cluster_->world().number_of(status(job).gangs.at(0).members.back().value));
+  }
+
   bool all_get_done_within(double seconds) {
     cluster_->run_until([&] { return cluster_->all_ended(); }, Seconds{seconds});
     return std::ranges::all_of(cluster_->checker().jobs(), [](const auto& job) {
@@ -123,6 +127,20 @@ TEST_F(Sharing, AJobThatNeedsHalfTheClusterRunsAmidAStreamOfNarrowOnes) {
     run_for(2);
   }
   EXPECT_EQ(status(wide).state, JobState::kDone);
+}
+
+TEST_F(Sharing, AFailureDoesNotHandAJobsNodesToOneThatMadeWayForIt) {
+  start({.nodes = 9});
+  const JobId patient = submit("ann", 6, 20'000);
+  run_for(150);
+  const JobId struck = submit("bob", 8, 200);
+  run_for(20);
+  ASSERT_EQ(status(patient).state, JobState::kPaused);
+  kill_a_member(struck);
+  run_for(15);
+  EXPECT_EQ(status(struck).state, JobState::kRunning);
+  EXPECT_EQ(status(struck).progress.recoveries, 1u);
+  EXPECT_EQ(status(patient).state, JobState::kPaused);
 }
 
 TEST_F(Sharing, FaultsWhileJobsYieldBreakNoPromise) {
