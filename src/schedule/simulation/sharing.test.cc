@@ -143,6 +143,19 @@ TEST_F(Sharing, AFailureDoesNotHandAJobsNodesToOneThatMadeWayForIt) {
   EXPECT_EQ(status(patient).state, JobState::kPaused);
 }
 
+TEST_F(Sharing, AFailureDoesNotHandAJobsNodesToOneThatWasStruckBefore) {
+  start({.nodes = 9});
+  const JobId first = submit("ann", 6, 2'000), second = submit("bob", 3, 4'000);
+  run_for(20);
+  kill_a_member(first);
+  run_for(20);
+  ASSERT_EQ(status(first).state, JobState::kPaused);
+  kill_a_member(second);
+  run_for(15);
+  EXPECT_EQ(status(second).state, JobState::kRunning);
+  EXPECT_EQ(status(second).progress.recoveries, 1u);
+}
+
 TEST_F(Sharing, FaultsWhileJobsYieldBreakNoPromise) {
   std::size_t yields = 0;
   for (std::uint64_t seed = 0; seed < 40; ++seed) {
