@@ -16,13 +16,39 @@ from real runs. All figures here are its predictions.
 | 26 of 40 plans missed the 60 s. One asked for 392 nodes, and a larger one for 75. | The fewest nodes were found on the job's *share* of the cores, and at rounded rates. | 3 of 40 (4909795). The same commit added the limit of the one thread that restores. |
 | 10 of 53 resumes were late, by up to 260 s. | The spares were kept from new jobs, but lent to growing ones. Taking one back needs a checkpoint of minutes. | 2 of 56 (323df50) |
 | Faster disks gave checkpoints four times as large, and a longer night. | Places for a checkpoint were one disk write apart, which on fast disks is less than a row of a strip. | 98 minutes became 85, and none of 59 resumes was late (1d75b97). On 4,096 nodes, one night each, 18 became 21. |
-| On slow links a job waited 47 minutes to resume. | To resume in time it had asked for nearly the whole cluster. | It now leaves a 32nd (7f2c394). **That is no cure:** in later nights on such links two jobs waited over 80 minutes. |
+| On slow links a job waited 47 minutes to resume. | To resume in time it had asked for nearly the whole cluster. | It now leaves a 32nd (7f2c394). **That is no cure:** in later nights on such links two jobs waited over 80 minutes. The cause is below. |
 
 We guessed that idle nodes came from a gang's reluctance to grow, and halved the saving that it asks for. On 512 nodes
 the night went from 5,452 to 5,398 s, less than between seeds; on 4,096, once, from 1,011 to 958. It was left as it is.
 
+## An hour to resume
+
+We guessed that the gang was at its fewest nodes with the spares used up, and meant to stop another job for it. The
+loans of each round showed otherwise: in the nights that we read, there were nodes enough.
+
+Five jobs had made way for a deep circuit of 406 nodes. A member of it failed, so for one round it held 405 and
+counted as waiting. Jobs that had made way ranked equal with it, as *interrupted*, and their turn came first. They were
+given its nodes, and it waited 82 minutes for them to end, with a minute of work left. Any full cluster could do
+this; slow links only made the jobs long and wide enough.
+
+Now a job that a failure struck goes before those that made way, and before one that was struck earlier and holds
+nothing. Two tests in `Sharing` show it on nine nodes; both failed before. With the same plans and seeds, on 512 nodes
+with a failure every 20 minutes:
+
+| | nights | | late resumes | late though the plan had no warning | over an hour | worst, s | night, minutes |
+|---|---|---|---|---|---|---|---|
+| links of 2.5 GB/s | 30 | before | 36 of 277 | 18 | 10 | 5,234 | 202 |
+| | | after | 22 of 276 | 2 | 0 | 280 | 200 |
+| nominal rates | 15 | both | 1 of 55 | 1 | 0 | 76 | 86 |
+| disks of 0.5 GB/s | 15 | both | 1 of 54 | 1 | 0 | 334 | 94 |
+
+The search is bounded by time, so these are other plans than those above. On the slow links with a failure every five
+minutes, 40 of 443 resumes were late, and the worst took 280 s. So stopping another job was not built.
+
 ## Not done
 
+- Our first guess does happen, rarely. In the resume of 334 s one spare had failed, and the other was still with a
+  chain of multiplies, recalled 150 s before. That gang could have been dismissed without a checkpoint.
 - A job that lacks the nodes to resume in time should run on those that its memory needs, rather than wait.
 - Young's rule is given a checkpoint's whole duration as its cost, though the gang stands still for a third of it. With
   a failure every five minutes, the largest job was struck ten times before its first checkpoint.
