@@ -112,6 +112,10 @@ std::optional<LiveNode> LedgerService::self() const {
   return parts_->presence.self();
 }
 
+std::size_t LedgerService::cluster_size() const {
+  return parts_->ledger.cluster_size();
+}
+
 bool LedgerService::is_voter() const {
   return parts_->voter.votes();
 }

@@ -62,6 +62,9 @@ class LedgerService {
   // its lease has ended until it has registered again.
   std::optional<LiveNode> self() const;
 
+  // The nodes that have ever registered, as last counted. Zero at first.
+  std::size_t cluster_size() const;
+
   // Whether this node's etcd member has caught up and votes.
   bool is_voter() const;
 

@@ -88,7 +88,7 @@ std::vector<LiveNode> read_live_nodes(Ledger& ledger) {
 
 std::vector<NodeStatus> read_all_nodes(Ledger& ledger) {
   std::map<std::string, NodeStatus> by_id;
-  ledger.scan("nodes/", [&](Entry entry) {
+  const auto visit = [&](Entry entry) {
     if (entry.key.starts_with(kKnownPrefix)) {
       by_id[entry.key.substr(kKnownPrefix.size())].profile = decode<NodeProfile>(entry.value);
     } else if (entry.key.starts_with(kLivePrefix)) {
@@ -98,9 +98,20 @@ std::vector<NodeStatus> read_all_nodes(Ledger& ledger) {
       node.voter = true;
       node.etcd_pid = decode<std::uint32_t>(entry.value);
     }
-  });
+  };
+  ledger.scan("nodes/", visit, kNodesPerPage);
   std::vector<NodeStatus> nodes;
   for (auto& [id, node] : by_id) nodes.push_back(std::move(node));
+  return nodes;
+}
+
+std::vector<NodeProfile> find_known_nodes(Ledger& ledger, const std::set<NodeId>& ids) {
+  std::vector<std::string> keys;
+  for (const NodeId& id : ids) keys.push_back(kKnownPrefix + id.value);
+  std::vector<NodeProfile> nodes;
+  for (const auto& entry : ledger.get_all(std::move(keys))) {
+    if (entry) nodes.push_back(decode<NodeProfile>(entry->value));
+  }
   return nodes;
 }
 

@@ -43,6 +43,8 @@ struct LiveNode {
   bool operator==(const LiveNode&) const = default;
 };
 
+inline const std::string kVoterPrefix = "nodes/voter/";  // etcd's pid, under the node's lease.
+
 // A row of `harrow nodes`.
 struct NodeStatus {
   NodeProfile profile;  // As it last registered.
@@ -56,6 +58,7 @@ std::optional<LiveNode> find_live_node(Ledger& ledger, const NodeId& id);
 std::vector<LiveNode> find_live_nodes(Ledger& ledger, const std::set<NodeId>& ids);
 std::vector<LiveNode> read_live_nodes(Ledger& ledger);
 std::vector<NodeStatus> read_all_nodes(Ledger& ledger);
+std::vector<NodeProfile> find_known_nodes(Ledger& ledger, const std::set<NodeId>& ids);
 std::optional<NodeProfile> find_known_node(Ledger& ledger, const NodeId& id);
 
 // Up to kSampledNodes of the live nodes, drawn at random: for choosing a few, at a cost that does

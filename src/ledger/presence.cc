@@ -136,17 +136,10 @@ void Presence::withdraw() {
 void Presence::follow_roster() {
   const auto roster = context_.rosters.get();
   if (!roster) return;
-  // The leader first: the others would pass every renewal and write on to it.
-  std::vector<Address> voters = {roster->leader};
-  for (const Member& member : voters_among(roster->members)) {
-    if (member.node != roster->leader) voters.push_back(member.node);
-  }
-  // The second is the witness of every read, so each node takes another.
-  if (voters.size() > 1) {
-    const std::size_t turns = checksum(bytes_of(profile_.id.value)) % (voters.size() - 1);
-    std::rotate(voters.begin() + 1, voters.begin() + 1 + turns, voters.end());
-  }
+  const auto voters = order_of_asking(*roster, profile_.id, context_.ledger.cluster_size());
   if (voters != followed_) context_.ledger.set_voters(followed_ = voters);
+  context_.ledger.set_second_for_renewals(
+      voters.front() == roster->leader ? std::nullopt : std::optional(roster->leader));
 }
 
 // If the steward does not hear, the doubt will arise again, or its regular audit will come.

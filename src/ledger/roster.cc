@@ -2,9 +2,31 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
+#include "base/checksum.h"
 #include "base/codec.h"
+#include "ledger/tunables.h"
 
 namespace harrow {
+
+// Followers pass every renewal and write on to the leader, so asking it costs least in all. But in
+// a large cluster its host alone could not serve every connection. Each node ranks the followers
+// by a hash, so a voter that comes or goes moves only its own share of the nodes.
+std::vector<Address> order_of_asking(const Roster& roster, const NodeId& node,
+                                     std::size_t cluster_size) {
+  std::vector<Address> voters;
+  for (const Member& member : voters_among(roster.members)) {
+    if (member.node != roster.leader) voters.push_back(member.node);
+  }
+  std::ranges::sort(voters, {}, [&](const Address& voter) {
+    const std::string pair = node.value + voter.text();
+    return checksum(bytes_of(pair));
+  });
+  const bool relieve = cluster_size >= kNodesToRelieveLeader && !roster.leader.is_loopback();
+  voters.insert(relieve ? voters.end() : voters.begin(), roster.leader);
+  return voters;
+}
 
 RosterKeeper::RosterKeeper(Path file) : file_(std::move(file)) {
   try {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/file.h"
+#include "base/ids.h"
 #include "ledger/etcd/member.h"
 #include "ledger/ledger.h"
 
@@ -28,6 +29,10 @@ struct Roster {
   }
   bool operator==(const Roster&) const = default;
 };
+
+// The voters in the order in which `node` should ask them. The second is the witness of its reads.
+std::vector<Address> order_of_asking(const Roster& roster, const NodeId& node,
+                                     std::size_t cluster_size);
 
 // For any number of threads.
 class RosterKeeper {

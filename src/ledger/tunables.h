@@ -59,12 +59,19 @@ inline constexpr Seconds kRosterInterval{30};
 // A node counts the cluster once the others have had time to start, and seldom after that.
 inline constexpr std::chrono::seconds kFirstCountDelay{20}, kCountInterval{300};
 
+// From this many nodes on, the followers serve them, unless all share one host anyway. At 1,000 a
+// leader with two cores fell behind: see journal/ledger-under-load.md.
+inline constexpr std::size_t kNodesToRelieveLeader = 400;
+
 // Nodes named in the roster besides the voters, for one who returns after all of those changed.
 inline constexpr std::size_t kRosterContacts = 16;
 
 // A sample of the live nodes. It has eight times what a checkpoint's shards need, and so nearly
 // always some on each host that has a twentieth of the cluster.
 inline constexpr std::size_t kSampledNodes = 64;
+
+// Each page of a list of nodes is two round trips. One of this size has about 150 KiB.
+inline constexpr std::size_t kNodesPerPage = 512;
 
 // How many nodes are asked for the way at a time, when the ledger cannot be reached.
 inline constexpr std::size_t kAskedAtOnce = 8;

@@ -77,14 +77,14 @@ void attempt(std::string_view chore, const std::function<void()>& work) {
   }
 }
 
-void do_chores(const NodeParts& parts, const NodeId& self, std::stop_token stop) {
+void do_chores(const NodeParts& parts, const LedgerService& ledger, std::stop_token stop) {
   Caretaker caretaker(parts);
-  Collector collector(parts, self);
+  Collector collector(parts, ledger.profile().id);
   DiskWatch disk_watch(parts);
   while (rest(kRepairPeriod, stop)) {
     attempt("watching the disk", [&] { disk_watch.look(); });
     attempt("repair", [&] { caretaker.tend(stop); });
-    attempt("collection", [&] { collector.collect(); });
+    attempt("collection", [&] { collector.collect(ledger.cluster_size()); });
     release_free_memory();
   }
 }
@@ -124,7 +124,7 @@ struct Node::Parts {
   Scheduler scheduler{shared};
   survey::Probes probes{config, shared};
   ClientApi api{config, shared, ledger_service, callers};
-  std::jthread chores{[this](std::stop_token stop) { do_chores(shared, config.id, stop); }};
+  std::jthread chores{[this](std::stop_token stop) { do_chores(shared, ledger_service, stop); }};
 };
 
 Node::Node(NodeConfig config) : parts_(new Parts{.config = std::move(config)}) {

@@ -137,6 +137,10 @@ inline constexpr std::size_t kManifestsPerPage = 8;
 inline constexpr Seconds kFirstCollectionAge{2};
 inline constexpr Seconds kLongestCollectionGap{128};
 
+// A node's rounds are this far apart for each node of the cluster, so that however large that is,
+// the ledger sees at most 33 rounds a second.
+inline constexpr Seconds kCollectionGapPerNode{0.03};
+
 // Coordinators remove most checkpoints before they are this old, and a busy node holds shards of
 // many, so asking sooner would mostly load the ledger.
 inline constexpr Seconds kCheckpointCollectionAge{16};

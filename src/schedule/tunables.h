@@ -14,6 +14,11 @@ namespace harrow::schedule {
 inline constexpr double kThreadsPerCore = 2;
 // But this many nodes of a host may always work, so that a small cluster is used in full.
 inline constexpr std::size_t kLeastBusyPerHost = 32;
+
+// From this many nodes on, the ledger needs most of a small host. The voters' hosts then get no
+// work, unless they have more than this share of the nodes.
+inline constexpr std::size_t kNodesToSpareVotersHosts = 600;
+inline constexpr double kMostSparedForVoters = 0.125;
 // A job with less work than this starts on idle nodes even if the processors are busy.
 inline constexpr Seconds kSmallWork{5};
 // A job goes before those with less work once it has waited this many times its own run,

@@ -78,6 +78,11 @@ std::size_t EtcdLedger::voters() const {
   return voters_.size();
 }
 
+void EtcdLedger::set_second_for_renewals(std::optional<Address> voter) {
+  std::lock_guard lock(mutex_);
+  second_for_renewals_ = std::move(voter);
+}
+
 void EtcdLedger::doubt(const Address& voter) {
   doubted_ = true;
   leave(voter);
@@ -175,8 +180,10 @@ bool EtcdLedger::renew_lease(LeaseId lease) {
   // While other calls time out and move on, renewals stay where they have a connection. Otherwise
   // they go with the rest: on an idle node only they would notice that a watch's member is gone.
   Route route;
-  if (std::lock_guard lock(mutex_); leniency_.strained(Clock::now())) {
-    route.first = renewed_at_;
+  {
+    std::lock_guard lock(mutex_);
+    if (leniency_.strained(Clock::now())) route.first = renewed_at_;
+    route.second = second_for_renewals_;
   }
   bool renewed = false;
   const GatewayReply reply = send(
@@ -203,6 +210,9 @@ GatewayReply EtcdLedger::send(std::string_view path, GatewayRequest request, con
   for (std::size_t attempts = 1;; ++attempts) {
     Choice choice = choose(route ? route->except : std::nullopt);
     if (route && route->first && attempts == 1) choice.voter = *route->first;
+    if (route && route->second && attempts == 2 && route->second != route->answered) {
+      choice.voter = *route->second;
+    }
     if (route) route->answered = choice.voter;
     request.url = client_url(choice.voter).append(path);
     GatewayReply reply = send_once(request, least_timeout);

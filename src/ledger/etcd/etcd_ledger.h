@@ -19,6 +19,7 @@ class EtcdLedger : public Ledger {
   struct Route {
     std::optional<Address> except;  // In: not this one.
     std::optional<Address> first;   // In: this one, before the chosen one.
+    std::optional<Address> second;  // In: this one, if another has failed the call.
     Address answered;               // Out.
   };
 
@@ -31,7 +32,12 @@ class EtcdLedger : public Ledger {
   std::size_t voters() const;
 
   // The more nodes there are, the slower each is to give up on a member.
-  void set_cluster_size(std::size_t nodes) { leniency_.set_cluster_size(nodes); }
+  void set_cluster_size(std::size_t nodes) { leniency_.set_cluster_size(cluster_size_ = nodes); }
+  std::size_t cluster_size() const { return cluster_size_; }
+
+  // Two silent followers in a row would cost the lease. A silent leader does not, since its
+  // successor extends every lease. So a renewal that a follower fails should go to the leader.
+  void set_second_for_renewals(std::optional<Address> voter);
 
   // Counts the times that a member has failed a call.
   std::uint64_t failovers() const;
@@ -82,6 +88,8 @@ class EtcdLedger : public Ledger {
   std::stop_source chosen_;
   std::uint64_t failovers_ = 0;
   std::optional<Address> renewed_at_;
+  std::optional<Address> second_for_renewals_;
+  std::atomic<std::size_t> cluster_size_ = 0;
   Leniency leniency_;
   std::atomic<bool> doubted_ = false;
 };

@@ -10,10 +10,12 @@ namespace harrow {
 
 Collector::Collector(const NodeParts& parts, NodeId self) : parts_(parts), self_(std::move(self)) {}
 
-void Collector::collect() {
+void Collector::collect(std::size_t cluster_size) {
   const auto began = Clock::now();
   const Seconds elapsed = last_round_ ? began - *last_round_ : kLongestCollectionGap;
-  if (elapsed < kFirstCollectionAge) return;
+  const Seconds gap = std::max(kFirstCollectionAge, cluster_size * kCollectionGapPerNode);
+  if (began - last_try_ < gap) return;
+  last_try_ = began;
 
   for (const JobId& job : parts_.blobs.jobs()) collect_blobs(job, elapsed);
   for (const LocalCheckpoint& checkpoint : parts_.captures.list()) {

@@ -15,14 +15,15 @@ class Collector {
   Collector(const NodeParts& parts, NodeId self);
 
   // Throws Unavailable.
-  void collect();
+  void collect(std::size_t cluster_size);
 
  private:
   void collect_blobs(const JobId& job, Seconds elapsed);
 
   const NodeParts& parts_;
   const NodeId self_;
-  std::optional<Clock::time_point> last_round_;
+  Clock::time_point last_try_;
+  std::optional<Clock::time_point> last_round_;  // That was completed.
 };
 
 }  // namespace harrow

@@ -6,13 +6,36 @@
 #include "ledger/full_disks.h"
 #include "ledger/live_nodes.h"
 #include "schedule/allocator/loan_book.h"
+#include "schedule/allocator/voters_hosts.h"
 #include "schedule/follower.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
 namespace {
 
-// The queue, the live nodes and the full disks, as the watches last told of them.
+// The nodes that have a record under a prefix.
+template <typename Record>
+class MarkedNodes {
+ public:
+  MarkedNodes(Ledger& ledger, const std::string& prefix)
+      : follower_(ledger, prefix, [this](const auto& marks) {
+          std::lock_guard lock(mutex_);
+          nodes_.clear();
+          for (const auto& [node, mark] : marks) nodes_.insert(node);
+        }) {}
+
+  std::set<NodeId> get() {
+    std::lock_guard lock(mutex_);
+    return nodes_;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::set<NodeId> nodes_;
+  Follower<Record, NodeId> follower_;
+};
+
+// The queue, the live nodes, the voters and the full disks, as the watches last told of them.
 class Inputs {
  public:
   explicit Inputs(Ledger& ledger)
@@ -23,17 +46,11 @@ class Inputs {
                     for (const auto& [job, entry] : records) queue->emplace(job, entry.record);
                     announce(std::move(queue));
                   }),
-        disk_follower_(ledger, kFullDiskPrefix, [this](const auto& marks) {
-          FullDisks full;
-          for (const auto& [node, mark] : marks) full.insert(node);
-          std::lock_guard lock(mutex_);
-          full_disks_ = std::move(full);
-        }) {}
+        full_disks_(ledger, kFullDiskPrefix),
+        voters_(ledger, kVoterPrefix) {}
 
-  FullDisks full_disks() {
-    std::lock_guard lock(mutex_);
-    return full_disks_;
-  }
+  FullDisks full_disks() { return full_disks_.get(); }
+  std::set<NodeId> voters() { return voters_.get(); }
 
   // Returns at a change, or after a while, since jobs age. Either part is null until it is read.
   std::pair<std::shared_ptr<const Queue>, std::shared_ptr<const Nodes>> next(std::stop_token stop) {
@@ -55,10 +72,10 @@ class Inputs {
   std::condition_variable_any signal_;
   bool changed_ = false;
   std::shared_ptr<const Queue> queue_;
-  FullDisks full_disks_;
   LiveNodes nodes_;
   Follower<QueueEntry> follower_;
-  Follower<Bytes, NodeId> disk_follower_;
+  MarkedNodes<Bytes> full_disks_;
+  MarkedNodes<std::uint32_t> voters_;
 };
 
 }  // namespace
@@ -102,8 +119,9 @@ void Allocator::serve(std::stop_token stop) {
       if (Clock::now() > read_by) throw Unavailable("the queue or the nodes cannot be read");
       continue;
     }
-    const auto change = book.change_to(
-        allocate(*queue, book.loans(), *nodes, inputs.full_disks(), tenure.holder, wall_now()));
+    const auto fewer = without_voters_hosts(*nodes, inputs.voters(), *queue, book.loans());
+    const auto change = book.change_to(allocate(*queue, book.loans(), fewer ? *fewer : *nodes,
+                                                inputs.full_disks(), tenure.holder, wall_now()));
     if (!change) continue;
     const Outcome outcome = ledger_.commit_or_throw(*change);
     if (!outcome.committed()) return;

@@ -26,7 +26,7 @@ class GangWork {
         briefing_(briefing),
         mailbox_(mailbox),
         stop_(stop),
-        files_(parts, summons.job, stop) {}
+        files_(parts, summons.job, briefing.members, stop) {}
 
   // Ends only by throwing.
   void run() {

@@ -78,8 +78,9 @@ ScratchFile::~ScratchFile() {
   std::filesystem::remove(path_, ignored);
 }
 
-JobFiles::JobFiles(const NodeParts& parts, JobId job, std::stop_token stop)
-    : parts_(parts), job_(std::move(job)), stop_(std::move(stop)) {}
+JobFiles::JobFiles(const NodeParts& parts, JobId job, std::span<const Borrowed> gang,
+                   std::stop_token stop)
+    : parts_(parts), job_(std::move(job)), gang_(gang), stop_(std::move(stop)) {}
 
 JobFiles::Inputs JobFiles::fetch_inputs(const Digest& plan, const std::optional<Borrowed>& relay) {
   const std::vector<Path> files =
@@ -151,19 +152,26 @@ std::unique_ptr<Checkpoint> JobFiles::open(const Manifest& first_placed) {
                                             stop_);
 }
 
-std::vector<Peer> JobFiles::live_among(const std::set<NodeId>& nodes) {
-  return peers_of(patiently(stop_, [&] { return find_live_nodes(parts_.ledger, nodes); }));
+// A gang holds most of its own shards, so if each member asked the ledger about the others, the
+// load would grow with the square of its size. They live, or else the gang ends.
+std::vector<Peer> JobFiles::live_among(std::set<NodeId> nodes) {
+  std::vector<Peer> live;
+  for (const Borrowed& member : gang_) {
+    if (nodes.erase(member.node.id)) live.push_back(peer_of(member));
+  }
+  if (nodes.empty()) return live;
+  const auto others = patiently(stop_, [&] { return find_live_nodes(parts_.ledger, nodes); });
+  std::ranges::move(peers_of(others), std::back_inserter(live));
+  return live;
 }
 
 // Healthy nodes can lose their leases all at once, and they serve their files without one.
 void JobFiles::add_unlisted(const std::set<NodeId>& holders, std::vector<Peer>& live) {
+  std::set<NodeId> missing = holders;
+  for (const Peer& peer : live) missing.erase(peer.id);
+  const auto known = patiently(stop_, [&] { return find_known_nodes(parts_.ledger, missing); });
   std::vector<Peer> unlisted;
-  for (const NodeStatus& node : patiently(stop_, [&] { return read_all_nodes(parts_.ledger); })) {
-    const NodeId& id = node.profile.id;
-    if (holders.contains(id) && std::ranges::find(live, id, &Peer::id) == live.end()) {
-      unlisted.push_back(peer_of(node.profile));
-    }
-  }
+  for (const NodeProfile& node : known) unlisted.push_back(peer_of(node));
   std::ranges::move(call_roll(parts_.client, unlisted, stop_).present, std::back_inserter(live));
 }
 

@@ -38,7 +38,7 @@ class CheckpointOutOfReach : public Unavailable {
 
 class JobFiles {
  public:
-  JobFiles(const NodeParts& parts, JobId job, std::stop_token stop);
+  JobFiles(const NodeParts& parts, JobId job, std::span<const Borrowed> gang, std::stop_token stop);
 
   struct Inputs {
     Plan plan;
@@ -62,11 +62,12 @@ class JobFiles {
  private:
   std::vector<Path> fetch_all(const std::vector<std::string>& keys,
                               const std::optional<Borrowed>& relay = {});
-  std::vector<Peer> live_among(const std::set<NodeId>& nodes);
+  std::vector<Peer> live_among(std::set<NodeId> nodes);
   void add_unlisted(const std::set<NodeId>& holders, std::vector<Peer>& live);
 
   const NodeParts& parts_;
   const JobId job_;
+  const std::span<const Borrowed> gang_;
   const std::stop_token stop_;
 };
 

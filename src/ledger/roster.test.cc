@@ -1,0 +1,43 @@
+#include "ledger/roster.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+namespace harrow {
+namespace {
+
+Roster five_voters(std::string_view network) {
+  Roster roster;
+  for (std::uint64_t i = 1; i <= 5; ++i) {
+    roster.members.push_back({{i}, Address::parse(fmt::format("{}.{}:7411", network, i))});
+  }
+  roster.leader = roster.members[2].node;
+  return roster;
+}
+
+TEST(OrderOfAsking, TheLeaderIsFirstInASmallClusterAndOnOneHost) {
+  const Roster apart = five_voters("192.0.2"), together = five_voters("127.0.0");
+  EXPECT_EQ(order_of_asking(apart, {"n"}, 100).front(), apart.leader);
+  EXPECT_EQ(order_of_asking(together, {"n"}, 1000).front(), together.leader);
+}
+
+TEST(OrderOfAsking, TheFollowersShareALargeClusterAndOneThatGoesMovesOnlyItsOwn) {
+  const Roster roster = five_voters("192.0.2");
+  Roster fewer = roster;
+  fewer.members.pop_back();
+  std::map<Address, int> served;
+  for (int i = 0; i < 1000; ++i) {
+    const NodeId node{fmt::format("n{}", i)};
+    std::vector<Address> order = order_of_asking(roster, node, 1000);
+    EXPECT_EQ(order.back(), roster.leader);
+    ++served[order.front()];
+    std::erase(order, roster.members.back().node);
+    EXPECT_EQ(order_of_asking(fewer, node, 1000), order);
+  }
+  EXPECT_EQ(served.size(), 4);
+  for (const auto& [voter, nodes] : served) EXPECT_NEAR(nodes, 250, 60);
+}
+
+}  // namespace
+}  // namespace harrow

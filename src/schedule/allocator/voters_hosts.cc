@@ -1,0 +1,61 @@
+#include "schedule/allocator/voters_hosts.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "schedule/rooms.h"
+#include "schedule/tunables.h"
+
+namespace harrow::schedule {
+namespace {
+
+std::set<NodeId> named_in(const Loans& loans) {
+  std::set<NodeId> named;
+  for (const auto& [job, loan] : loans) {
+    if (loan.coordinator) named.insert(loan.coordinator->id);
+    for (const Borrowed& borrowed : loan.nodes) named.insert(borrowed.node.id);
+    for (const NodeRef& recalled : loan.recalled) named.insert(recalled.id);
+  }
+  return named;
+}
+
+// Every second node must do, which leaves room for those that the job shuns or that are full.
+bool hold_with_ease(const Nodes& nodes, const JobShape& shape) {
+  Muster muster(shape);
+  bool counts = false;
+  for (const auto& [id, node] : nodes) {
+    if (node.profile.draining || room_of(shape, node.profile.memory_cap) == 0) continue;
+    if (std::exchange(counts, !counts)) muster.add(node.profile.memory_cap);
+    if (muster.holds_job()) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+std::optional<Nodes> without_voters_hosts(const Nodes& nodes, const std::set<NodeId>& voters,
+                                          const Queue& queue, const Loans& loans) {
+  if (nodes.size() < kNodesToSpareVotersHosts) return std::nullopt;
+  std::set<std::string_view> hosts;
+  for (const NodeId& voter : voters) {
+    if (const auto node = nodes.find(voter); node != nodes.end()) {
+      hosts.insert(node->second.profile.host);
+    }
+  }
+  const auto beside_voter = [&](const auto& entry) {
+    return hosts.contains(entry.second.profile.host);
+  };
+  if (std::ranges::count_if(nodes, beside_voter) > kMostSparedForVoters * nodes.size()) {
+    return std::nullopt;
+  }
+  const std::set<NodeId> named = named_in(loans);
+  Nodes rest = nodes;
+  std::erase_if(rest,
+                [&](const auto& one) { return beside_voter(one) && !named.contains(one.first); });
+  for (const auto& [job, entry] : queue) {
+    if (!hold_with_ease(rest, entry.shape)) return std::nullopt;
+  }
+  return rest;
+}
+
+}  // namespace harrow::schedule
