@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
+#include "base/random.h"
 #include "base/version.h"
 #include "ledger/ledger_format.h"
 #include "ledger/node_keys.h"
@@ -115,15 +117,34 @@ void Presence::stay_registered(std::stop_token stop) {
     set_self(std::nullopt);
   }
   agree_on_format(context_.ledger);
+  if (!context_.node.is_loopback()) let_crowd_pass(stop);
+  if (stop.stop_requested()) return;
   set_self(register_node(context_.ledger, profile_, context_.ledger.grant_lease(kLeaseLifetime)));
+  crowd_waits_left_ = 0;
+}
+
+// When a whole cluster starts at once, registering overwhelms the ledger, and the first leases end
+// before they can be renewed. A node that has none yet loses little by waiting.
+void Presence::let_crowd_pass(std::stop_token stop) {
+  while (crowd_waits_left_ > 0) {
+    const auto began = Clock::now();
+    context_.ledger.get(kRosterKey);
+    if (Clock::now() - began < kCrowdedRead) break;
+    --crowd_waits_left_;
+    context_.ledger.set_cluster_size(kPresumedCrowd);
+    count_at_ = Clock::now() + kFirstCountDelay;
+    if (!rest(kCrowdWait * std::ldexp(static_cast<double>(random_word()), -64), stop)) return;
+    follow_roster();
+  }
 }
 
 // Of those known, since the live ones are fewest just when the ledger is overwhelmed.
 void Presence::count_nodes() {
-  if (Clock::now() < count_at_) return;
+  if (Clock::now() < count_at_.load()) return;
   const Page known = context_.ledger.read_page({.prefix = kKnownPrefix, .limit = 1});
   context_.ledger.set_cluster_size(known.total);
-  count_at_ = Clock::now() + kCountInterval;
+  count_interval_ = std::min(2 * count_interval_, kCountInterval);
+  count_at_ = Clock::now() + count_interval_;
 }
 
 // If the ledger does not hear of it, the lease runs out.

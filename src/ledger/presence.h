@@ -3,12 +3,14 @@
 // on a busy ledger one can outlast the lease, so a second thread makes them.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <mutex>
 #include <thread>
 
 #include "ledger/context.h"
 #include "ledger/membership.h"
+#include "ledger/tunables.h"
 
 namespace harrow {
 
@@ -32,6 +34,7 @@ class Presence {
  private:
   void run(std::stop_token stop);
   void stay_registered(std::stop_token stop);
+  void let_crowd_pass(std::stop_token stop);
   void count_nodes();
   void withdraw();
   void look_after_ledger(std::stop_token stop);
@@ -53,7 +56,9 @@ class Presence {
   std::vector<Address> followed_;  // The voters as last given to the ledger client.
   std::optional<Clock::time_point> roster_read_at_;
   std::uint64_t failovers_seen_ = 0;
-  Clock::time_point count_at_;
+  std::atomic<Clock::time_point> count_at_;
+  std::chrono::seconds count_interval_ = kFirstCountDelay;
+  int crowd_waits_left_ = kMostCrowdWaits;
 
   mutable std::mutex mutex_;
   std::optional<LiveNode> self_;

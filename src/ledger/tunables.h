@@ -56,8 +56,16 @@ inline constexpr Seconds kRenewalInterval{2};
 // How often a node in good standing rereads the roster.
 inline constexpr Seconds kRosterInterval{30};
 
-// A node counts the cluster once the others have had time to start, and seldom after that.
+// A node counts the cluster once the others have had time to start, and then ever less often.
 inline constexpr std::chrono::seconds kFirstCountDelay{20}, kCountInterval{300};
+
+// Before it first registers, a node whose read takes as long as the first time waits for up to the
+// second, at random, and does so at most this often. Until it has counted, it then presumes a
+// cluster of this size.
+inline constexpr Seconds kCrowdedRead{0.25};
+inline constexpr Seconds kCrowdWait{15};
+inline constexpr int kMostCrowdWaits = 3;
+inline constexpr std::size_t kPresumedCrowd = 1000;
 
 // From this many nodes on, the followers serve them, unless all share one host anyway. At 1,000 a
 // leader with two cores fell behind: see journal/ledger-under-load.md.

@@ -54,7 +54,7 @@ class Restoring : public testing::Test {
   const NodeParts parts_{ledger_, reader_.server, reader_.client, port_,
                          memory_, reader_.disk,   reader_.blobs,  reader_.captures};
   Manifest manifest_{.id = {JobId{"job"}, Epoch{1}, 1}};
-  JobFiles files_{parts_, manifest_.id.job, {}};
+  JobFiles files_{parts_, manifest_.id.job, {}, {}};
 };
 
 TEST_F(Restoring, HoldersThatHaveAllLostTheirLeasesStillServe) {
