@@ -67,6 +67,10 @@ inline constexpr Seconds kCrowdWait{15};
 inline constexpr int kMostCrowdWaits = 3;
 inline constexpr std::size_t kPresumedCrowd = 1000;
 
+// Beyond this many nodes, routine intervals grow with the cluster, up to the second figure.
+inline constexpr double kNodesAtFullPace = 300;
+inline constexpr double kSlowestPace = 3;
+
 // From this many nodes on, the followers serve them, unless all share one host anyway. At 1,000 a
 // leader with two cores fell behind: see journal/ledger-under-load.md.
 inline constexpr std::size_t kNodesToRelieveLeader = 400;

@@ -77,14 +77,14 @@ void attempt(std::string_view chore, const std::function<void()>& work) {
   }
 }
 
-void do_chores(const NodeParts& parts, const LedgerService& ledger, std::stop_token stop) {
+void do_chores(const NodeParts& parts, const NodeId& self, std::stop_token stop) {
   Caretaker caretaker(parts);
-  Collector collector(parts, ledger.profile().id);
+  Collector collector(parts, self);
   DiskWatch disk_watch(parts);
   while (rest(kRepairPeriod, stop)) {
     attempt("watching the disk", [&] { disk_watch.look(); });
     attempt("repair", [&] { caretaker.tend(stop); });
-    attempt("collection", [&] { collector.collect(ledger.cluster_size()); });
+    attempt("collection", [&] { collector.collect(); });
     release_free_memory();
   }
 }
@@ -120,11 +120,12 @@ struct Node::Parts {
                          .may_allocate = [this] { return ledger_service.is_voter(); },
                          .checkpoint_interval = config.checkpoint_interval,
                          .disk_crawls = [this] { return hang_watch.disk_crawls(); },
-                         .bound_cores = config.bound_cores};
+                         .bound_cores = config.bound_cores,
+                         .cluster_size = [this] { return ledger_service.cluster_size(); }};
   Scheduler scheduler{shared};
   survey::Probes probes{config, shared};
   ClientApi api{config, shared, ledger_service, callers};
-  std::jthread chores{[this](std::stop_token stop) { do_chores(shared, ledger_service, stop); }};
+  std::jthread chores{[this](std::stop_token stop) { do_chores(shared, config.id, stop); }};
 };
 
 Node::Node(NodeConfig config) : parts_(new Parts{.config = std::move(config)}) {

@@ -30,6 +30,7 @@ struct NodeParts {
   std::optional<Seconds> checkpoint_interval;
   std::function<bool()> disk_crawls;  // HangWatch::disk_crawls
   std::vector<unsigned> bound_cores;  // For its work in gangs. Empty for any.
+  std::function<std::size_t()> cluster_size = [] { return 0; };  // LedgerService::cluster_size
 };
 
 }  // namespace harrow

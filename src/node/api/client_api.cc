@@ -57,7 +57,7 @@ ClientApi::ClientApi(const NodeConfig& config, const NodeParts& parts,
       callers_(callers),
       turnstile_(parts),
       acceptance_(config, parts),
-      waiters_(parts.ledger),
+      waiters_(parts.ledger, parts.cluster_size),
       planner_("planner", 1),
       fetchers_("results", kResultFetches) {
   const auto add = [this](Route route, auto handler) {

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "ledger/jobs/keys.h"
+#include "ledger/pace.h"
 #include "ledger/rest.h"
 #include "ledger/tunables.h"
 #include "node/tunables.h"
@@ -18,7 +19,8 @@ Clock::time_point from_now(Seconds time) {
 
 }  // namespace
 
-JobWaiters::JobWaiters(Ledger& ledger) : ledger_(ledger) {}
+JobWaiters::JobWaiters(Ledger& ledger, std::function<std::size_t()> cluster_size)
+    : ledger_(ledger), cluster_size_(std::move(cluster_size)) {}
 
 JobWaiters::~JobWaiters() {
   {
@@ -82,11 +84,12 @@ std::optional<JobId> JobWaiters::next_due() {
 // A read may answer only those who asked before it began: a later asker may have seen more
 // progress elsewhere.
 void JobWaiters::look_at(const JobId& job) {
+  const Seconds recheck = paced(kWaitRecheck, cluster_size_());
   std::vector<Waiters::iterator> asked;
   {
     const std::lock_guard lock(mutex_);
     for (auto [waiter, end] = waiters_.equal_range(job); waiter != end; ++waiter) {
-      waiter->second.next_look = std::min(waiter->second.deadline, from_now(kWaitRecheck));
+      waiter->second.next_look = std::min(waiter->second.deadline, from_now(recheck));
       asked.push_back(waiter);
     }
   }

@@ -20,7 +20,7 @@ class JobWaiters {
   using Reading = std::function<std::optional<JobStatus>()>;
   using Answer = std::function<void(const Reading&)>;
 
-  explicit JobWaiters(Ledger& ledger);
+  JobWaiters(Ledger& ledger, std::function<std::size_t()> cluster_size);
   ~JobWaiters();  // Drops the answers that are still owed.
 
   // Answers once the job has ended, or `patience` has run out. The answer must not throw.
@@ -43,6 +43,7 @@ class JobWaiters {
   void fail_all(std::exception_ptr failure);
 
   Ledger& ledger_;
+  const std::function<std::size_t()> cluster_size_;
   std::mutex mutex_;
   std::condition_variable changed_;
   Waiters waiters_;  // Only the serving thread removes any.

@@ -41,7 +41,7 @@ class JobWaitersTest : public testing::Test {
   }
 
   BreakableLedger ledger_;
-  JobWaiters waiters_{ledger_};
+  JobWaiters waiters_{ledger_, [] { return 1; }};
 };
 
 TEST_F(JobWaitersTest, AnEndAnswersAllWhoWaitForThatJobAndNoOthers) {

@@ -10,10 +10,10 @@ namespace harrow {
 
 Collector::Collector(const NodeParts& parts, NodeId self) : parts_(parts), self_(std::move(self)) {}
 
-void Collector::collect(std::size_t cluster_size) {
+void Collector::collect() {
   const auto began = Clock::now();
   const Seconds elapsed = last_round_ ? began - *last_round_ : kLongestCollectionGap;
-  const Seconds gap = std::max(kFirstCollectionAge, cluster_size * kCollectionGapPerNode);
+  const Seconds gap = std::max(kFirstCollectionAge, parts_.cluster_size() * kCollectionGapPerNode);
   if (began - last_try_ < gap) return;
   last_try_ = began;
 

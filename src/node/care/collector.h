@@ -15,7 +15,7 @@ class Collector {
   Collector(const NodeParts& parts, NodeId self);
 
   // Throws Unavailable.
-  void collect(std::size_t cluster_size);
+  void collect();
 
  private:
   void collect_blobs(const JobId& job, Seconds elapsed);

@@ -23,6 +23,7 @@ struct CoordinatorSettings {
   std::string address;
   std::optional<Seconds> checkpoint_interval;
   WallTime clock_origin{};  // The wall time at which the events' clock read zero.
+  std::size_t cluster_size = 0;
 };
 
 struct Letter {

@@ -64,6 +64,14 @@ TEST_F(Restoring, HoldersThatHaveAllLostTheirLeasesStillServe) {
   EXPECT_THROW(read(), CheckpointLost);
 }
 
+TEST_F(Restoring, TheLedgerNeedNotKnowHoldersThatAreInTheGang) {
+  ledger_.commit({.prefix_deletes = {"nodes/"}});
+  std::vector<Borrowed> gang;
+  for (const Peer& peer : holders_) gang.push_back({{peer.id}, peer.host, peer.address.text()});
+  EXPECT_NO_THROW(JobFiles(parts_, manifest_.id.job, gang, {}).open(manifest_));
+  EXPECT_THROW(read(), CheckpointLost);
+}
+
 TEST_F(Restoring, AStallOfTheLedgerIsSatOut) {
   ledger_.stall();
   EXPECT_TRUE(read() == kContent);
