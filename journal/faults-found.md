@@ -206,6 +206,16 @@ load of about 300. One replayed the first 15 episodes of seed 9607. Two struck g
 - An upload that rots on the node's disk is no longer refused as malformed, and `resumed_at` follows a gang
   to its next range. Neither has a test of its own.
 
+## Two cut-off nodes handed a coordinator back and forth
+
+Soak seed 10304, at 5cade80: two nodes were cut from the others but kept their leases, and a new job stood still for
+62 s. Each took 21 s to find that it could not coordinate, 17 of them waiting for the job's input. It then asked for
+a successor, and only the *last* such node was avoided, so the office went from the first to the second and back.
+
+The job's demand now remembers the last two, and the office goes to neither, even if that means a node outside the
+job's loan. Two such nodes can thus still cost about 42 s. Giving up sooner on an input whose holders are all silent
+would shorten that, and was not tried.
+
 ## Looked for, and not found
 
 By reading only: a missing sync of a file or folder in the store; collection racing with acceptance or

@@ -185,6 +185,7 @@ struct Demand {
   std::vector<NodeRef> shunned;   // Nodes that have failed it lately.
   // It gets nowhere from where it is, and asks for a successor on another node.
   std::optional<std::uint64_t> resigned_placement;
+  std::vector<NodeRef> resigned;  // The last few nodes that asked so, the latest last.
 
   bool operator==(const Demand&) const = default;
 };

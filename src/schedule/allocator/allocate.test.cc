@@ -113,6 +113,24 @@ TEST_F(Allocate, ADeadOrShunnedNodeIsReplacedInOneStep) {
   for (const Borrowed& one : loan("a").nodes) EXPECT_NE(one.node, shunned);
 }
 
+TEST_F(Allocate, TwoNodesThatAreCutOffDoNotHandTheCoordinatorBackAndForth) {
+  for (const Rank gang : {1, 3}) {
+    queue_.clear();
+    nodes_.clear();
+    add_nodes(7);
+    const std::string job = fmt::format("on{}", gang);
+    Demand& demand = submit(job, "ann", gang, gang).demand;
+    settle();
+    for (int turn = 0; turn < 2; ++turn) {
+      demand.resigned.push_back(*loan(job).coordinator);
+      demand.shunned = {demand.resigned.back()};
+      demand.resigned_placement = loan(job).placement;
+      settle();
+      EXPECT_THAT(demand.resigned, testing::Not(testing::Contains(*loan(job).coordinator))) << gang;
+    }
+  }
+}
+
 TEST_F(Allocate, WithTooFewNodesAJobPausesWithFiguresAndGoesOnWhenTheyReturn) {
   add_nodes(6);
   JobShape& shape = submit("a", "ann", 6, 6).shape;

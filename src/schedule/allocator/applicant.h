@@ -69,6 +69,10 @@ struct Applicant {
     return std::ranges::find(demand().shunned, node) != demand().shunned.end();
   }
 
+  bool could_not_coordinate(const NodeRef& node) const {
+    return std::ranges::find(demand().resigned, node) != demand().resigned.end();
+  }
+
   bool can_use(const LiveNode& node) const {
     return room_of(entry->shape, node.profile.memory_cap) > 0 && !shuns(ref_of(node));
   }

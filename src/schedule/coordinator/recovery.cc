@@ -186,6 +186,9 @@ void Coordinator::resign_if_cut_off(const std::vector<NodeRef>& lost) {
   if (!hears_nobody && !gets_nowhere) return;
   spdlog::warn("job {}: its coordinator keeps losing members, and asks to be moved", job_);
   demand_.resigned_placement = loan_.placement;
+  std::erase(demand_.resigned, settings_.self);
+  demand_.resigned.push_back(settings_.self);
+  if (demand_.resigned.size() > kFaultyNodes) demand_.resigned.erase(demand_.resigned.begin());
   demand_.shunned = {settings_.self};
   demand_.in_use.clear();
 }
