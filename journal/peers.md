@@ -44,3 +44,18 @@ Two checks that we did not hobble it. A separate program, tuned by hand for a he
 on the same 8 ranks, and 123 on 32 when the machine was quiet. And a 4096³ multiply on 16 ranks gave 546 as plain
 matrices, against 457 to 496 with twelve interleaved indices; `fat` has six, and matrices would need a
 change of layout between multiplies besides.
+
+## On all 32 cores, quiet
+
+One short run of each setting chose those of [the table](../docs/performance.md). GFlop/s:
+
+| | tried | `strip` | `deep` | `fat` |
+|---|---|---|---|---|
+| numpy | operands of 2^18 / 2^16 | 64 / 108 | 80 / 70 | 942 |
+| | the same, with malloc on huge pages and a shorter spin of BLAS's threads | 130 / **143** | 126 / **150** | **1,004** |
+| Cyclops | operands of 2^16; ranks free / bound to cores | **94** / 90 | 104 / **116** | 1,111 / **1,276** |
+| | smaller operands / 2^18 | 84 / 65 | 93 / 115 | |
+| | `strip`: only results placed by hand; `fat`: indices in order of use | 55 | | 1,223 |
+
+The settings that we had chosen under load would have cost numpy half its speed. A first table, taken at a load of
+190 to 410, ranked nothing; it is in commit 4ad0a86.
