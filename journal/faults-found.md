@@ -216,6 +216,19 @@ The job's demand now remembers the last two, and the office goes to neither, eve
 job's loan. Two such nodes can thus still cost about 42 s. Giving up sooner on an input whose holders are all silent
 would shorten that, and was not tried.
 
+## A struck job waited for the end of those that took its nodes
+
+`test_every_promise_is_kept[bad_links]`, at 758ce42 and a load of 400: a job that needs all seven nodes lost one, paused
+and lent the rest. A three-node job got them and ran for two minutes, and the struck job stood still for 124 s.
+Jobs yielded to short jobs and poorer owners, but not to one that a failure had stopped.
+
+Now those that began after it stopped do, at a checkpoint, once they have had their least stint, and however soon they
+are predicted to end. A simulator test failed before the change. Our first version let any job yield, and so only passed
+the wait on to a bystander; an existing test caught that.
+
+In the same run `test_a_member_whose_disk_crawls_is_left_out` got its right answer in time, but no coordinator had
+logged dropping the slow member. Its logs were not kept, and the cause is unknown.
+
 ## Looked for, and not found
 
 By reading only: a missing sync of a file or folder in the store; collection racing with acceptance or

@@ -222,6 +222,7 @@ struct Loan {
   std::string reason;                      // Why it has no nodes,
   std::optional<WallTime> expected_start;  // and when it should get them.
   std::optional<WallTime> running_since;
+  WallTime stopped_at{};             // When it last ceased to run.
   Yield yield = Yield::kNone;        // Until it runs again.
   std::optional<JobId> yielding_to;  // Until that job runs.
 

@@ -18,6 +18,10 @@ Seconds time_left(const Applicant& job) {
   return job.time_on(job.held());
 }
 
+bool ends_soon(const Applicant& job) {
+  return time_left(job) <= least_stint(job);
+}
+
 class Preemption {
  public:
   Preemption(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime now)
@@ -27,7 +31,7 @@ class Preemption {
       needed_ += job.need();
       owners_[job.entry->owner] += job.need();
       const Seconds stint = now - job.loan.running_since.value_or(now);
-      if (std::min(stint, time_left(job)) > least_stint(job)) candidates_.push_back(&job);
+      if (stint > least_stint(job)) candidates_.push_back(&job);
     }
     std::ranges::stable_sort(candidates_, std::greater(), [&](const Applicant* job) {
       return std::tuple(owners_[job->entry->owner], -std::int64_t{job->entry->priority},
@@ -35,11 +39,20 @@ class Preemption {
     });
   }
 
+  // From those that took its nodes. A promise is at stake, so their predicted ends do not count.
+  bool for_a_resume(const Applicant& job) {
+    if (job.loan.running_since) return false;  // It stops only in this round.
+    return make_room(job, Yield::kBriefly, [&](const Applicant& other) {
+      return other.loan.running_since >= job.loan.stopped_at;
+    });
+  }
+
   bool for_a_short_job(const Applicant& job) {
     const Seconds tolerable = kWaitPerRunTime * job.time_on(job.need());
     if (wait_of(job) < std::max(kLeastQueuePatience, tolerable)) return false;
-    return make_room(job, Yield::kBriefly,
-                     [&](const Applicant& other) { return time_left(other) > tolerable; });
+    return make_room(job, Yield::kBriefly, [&](const Applicant& other) {
+      return !ends_soon(other) && time_left(other) > tolerable;
+    });
   }
 
   // The larger of two owners' shares always falls, so they cannot take turns at this.
@@ -48,6 +61,7 @@ class Preemption {
     OwnerNodes owners = owners_;
     const std::size_t share = owners[job.entry->owner] + job.need();
     return make_room(job, Yield::kItsPlace, [&](const Applicant& other) {
+      if (ends_soon(other)) return false;
       if (other.entry->owner == job.entry->owner) {
         return other.entry->priority < job.entry->priority;
       }
@@ -100,6 +114,7 @@ bool preempt(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime no
   std::vector<const Applicant*> waiting;
   for (const Applicant& job : jobs) {
     if (job.running() || job.stranded()) continue;
+    if (job.owed_a_resume()) return Preemption(jobs, capacity, now).for_a_resume(job);
     // These would take the nodes first.
     if (job.favoured || job.interrupted()) return false;
     if (waiting.size() < kJobsPerRound) waiting.push_back(&job);
@@ -127,6 +142,7 @@ void note_stints(std::vector<Applicant>& jobs, WallTime now) {
   for (Applicant& job : jobs) {
     Loan& loan = job.loan;
     if (!job.running()) {
+      if (loan.running_since) loan.stopped_at = now;
       loan.running_since.reset();
     } else if (!loan.running_since) {
       loan.running_since = now;

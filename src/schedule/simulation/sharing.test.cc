@@ -73,6 +73,22 @@ TEST_F(Sharing, AShortJobDoesNotWaitForOneThatNeedsEveryNode) {
   EXPECT_EQ(status(large).progress.recoveries, 0u);
 }
 
+TEST_F(Sharing, AStruckJobGetsItsNodesBackFromOneThatOverrunsItsPrediction) {
+  const JobId wide = submit("ann", 16, 100);
+  run_for(20);
+  cluster_->kill(9);
+  run_for(12);
+  const JobShape said_to_be_short{
+      .slice_steps = 10'000, .min_nodes = 2, .gang_size = 2, .work = Seconds{2}};
+  const JobId slow = cluster_->submit("bob", said_to_be_short, {.steps_per_node_second = 10});
+  run_for(3);
+  ASSERT_EQ(status(slow).state, JobState::kRunning);
+  cluster_->restart(9);
+  run_for(40);
+  EXPECT_EQ(status(wide).state, JobState::kRunning) << status(wide).reason;
+  EXPECT_TRUE(all_get_done_within(1000));
+}
+
 TEST_F(Sharing, AStreamOfShortJobsDoesNotStopALargeOne) {
   const JobId large = submit("ann", 16, 100);
   for (int second = 0; second < 200 && status(large).state != JobState::kDone; ++second) {
