@@ -1,6 +1,6 @@
 # The night, against the baseline
 
-This first part is about an earlier commit. [Later nights](#where-the-time-goes) follow it.
+This first part is about an earlier commit. [Later nights](#where-the-time-goes) follow it, and [the latest comparison](#against-the-baseline-again) is last.
 
 **The median night took 225.3 s, against the baseline's 256.6 s: a ratio of 0.878. That gain, 31 s, does
 not exceed the spread of the baseline's own runs, 113 s, so these runs do not establish it.** The newer
@@ -124,3 +124,53 @@ All 128 runs were right.
 
 Two threads finish as many jobs as three, and each a fifth sooner. Eight is what the old floor of 64 nodes gave such a host,
 so the floor is now 32. Longer time slices changed nothing. Two against three has not been compared on 32 cores.
+
+# Against the baseline, again
+
+**The median night took 244.4 s at `5cade80`, against the baseline's 288.4 s: a ratio of 0.848. That gain, 44 s, does not
+exceed the spread of the baseline's own runs, 48 s.** The newer commit was faster on each seed, by 15%, 22% and 4%, and its
+slowest run beat the baseline's fastest. So it is probably faster, by an amount that three seeds do not settle.
+
+It was [run as before](#how-it-was-run), on the same kind of machine, with `bench/run night --seed S --timeout 540`. These seven
+runs, in the order made, are all that were made. Each gave 40 right answers out of 40, within the caps. A night with `--kills 0`
+was meant for every seed; there was time for only the first. Later commits, which change recovery and the use of the ledger,
+were not timed. The baseline does not measure status requests or readiness.
+
+| seed | commit | kills | s | jobs an hour | share of limit | limit, GFlop/s | turnaround, median / p95, s | sent, GiB | TFlop done | waiting for the host, s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 52201 | baseline | 3 | 288.38 | 499.3 | 33.2% | 1,041 | 129.2 / 271.0 | 952.7 | 94.54 | 12.7 |
+| 52201 | newer | 3 | 244.42 | 589.1 | 37.2% | 1,097 | 105.3 / 216.4 | 774.5 | 98.48 | 7.4 |
+| 52201 | newer | 0 | 247.20 | 582.5 | 45.5% | 886 | 109.1 / 227.4 | 744.9 | 95.85 | 17.8 |
+| 52202 | baseline | 3 | 309.56 | 465.2 | 32.9% | 981 | 162.7 / 285.0 | 1,017.4 | 98.44 | 30.1 |
+| 52202 | newer | 3 | 241.23 | 596.9 | 42.4% | 977 | 122.2 / 216.0 | 777.6 | 98.53 | 34.2 |
+| 52203 | baseline | 3 | 261.70 | 550.2 | 33.9% | 1,126 | 87.1 / 236.1 | 979.9 | 94.77 | 1.4 |
+| 52203 | newer | 3 | 250.78 | 574.2 | 33.7% | 1,180 | 82.6 / 229.4 | 853.7 | 100.32 | 3.2 |
+
+| seed | commit | kills | status, p99 / worst, ms | ready, s | recoveries | planning, s | checkpoints, GiB | largest error | peak, MiB |
+|---|---|---|---|---|---|---|---|---|---|
+| 52201 | baseline | 3 |  |  | 3 | 29.7 | 2.9 | 2.7e-14 | 52.8 |
+| 52201 | newer | 3 | 63 / 1,382 | 3.8 | 3 | 69.9 | 5.4 | 2.3e-14 | 52.1 |
+| 52201 | newer | 0 | 65 / 959 | 4.6 | 0 | 70.1 | 5.4 | 2.8e-14 | 51.8 |
+| 52202 | baseline | 3 |  |  | 3 | 37.6 | 6.6 | 2.7e-14 | 53.1 |
+| 52202 | newer | 3 | 75 / 676 | 4.3 | 3 | 83.6 | 2.6 | 2.4e-14 | 54.8 |
+| 52203 | baseline | 3 |  |  | 3 | 29.3 | 5.8 | 2.3e-14 | 51.3 |
+| 52203 | newer | 3 | 67 / 1,709 | 4.2 | 3 | 73.8 | 6.5 | 2.4e-14 | 53.7 |
+
+| median (range), with kills | baseline | newer | ratio of medians |
+|---|---|---|---|
+| seconds | 288.4 (261.7 to 309.6) | 244.4 (241.2 to 250.8) | 0.848 |
+| jobs an hour | 499 (465 to 550) | 589 (574 to 597) | 1.180 |
+| share of the limit | 33.2% (32.9 to 33.9) | 37.2% (33.7 to 42.4) | 1.120 |
+| median turnaround, s | 129.2 (87.1 to 162.7) | 105.3 (82.6 to 122.2) | 0.815 |
+| p95 turnaround, s | 271.0 (236.1 to 285.0) | 216.4 (216.0 to 229.4) | 0.799 |
+| sent, GiB | 980 (953 to 1,017) | 778 (774 to 854) | 0.794 |
+
+- **Met in every run:** 25% of the limit, and status requests under 250 ms at the 99th percentile. The worst request took 1.7 s.
+- **That kills add at most 10% is still not shown.** In the one pair, the night with kills was 1% *shorter*, did 3% more flops and
+  sent 4% more. But the limit read 19% lower before the night without kills, so against their own limits the kills added 22%.
+  The limit is a brief measurement, and a poor yardstick: over the newer commit's four runs it spanned 886 to 1,180, and the times only 4%.
+- **Less is moved:** 13 to 24% fewer bytes on every seed, which does exceed the baseline's spread.
+- **Turnaround** was better on every seed, by less than the baseline's spread in the median. The p95 gained 55 s, against a spread of 49.
+- **Worse on every seed:** planning took 2.2 to 2.5 times as long, and up to 6% more flops were done. On the quietest seed, 52203,
+  the share of the limit was no better than the baseline's.
+- **No gain over `4e81c21` is shown.** Its ratio to the baseline was 0.878, in a sitting when the baseline too ran faster.
