@@ -46,7 +46,7 @@ been seen to fail only on made-up histories (`tests/faults/test_checker.py`).
 Threads and disks are held with ptrace (`tests/faults/host/tracer.py`), which costs nothing outside the fault and ends when the
 tracer is killed. Two other ways were only reasoned about: a frozen file system needs a real block device and leaves processes
 that cannot be killed; and a FUSE disk would change the timing of every other episode. The price is that a traced node's other
-calls slow down too, and that its threads can be killed. So real disks were [capped on separate machines](../docs/failure-model.md#the-last-run) as well.
+calls slow down too, and that its threads can be killed. So real disks were [capped on separate machines](../docs/failure-model.md#the-fifth-run) as well.
 
 The episodes can fail: before the fixes, 4 violations came of 18 such faults. Two of them were a *slow* disk.
 
@@ -77,7 +77,8 @@ Their history was read independently of the code's writing. Only what was commit
 | Gangs with unequal shares are held to `min_nodes_peak_bytes` (40f4eb1) | A narrower promise, and documented as one: a new deal can pass `peak_node_bytes`. The check of the cap is unchanged. |
 | The fault tests run over TLS (3880b23) | As strict: no limit, timing, workload or seed changed, and a failed handshake counts as no reply, like any broken connection. But TLS now meets damaged bytes first, so the soak no longer shows that the checksums would catch them without it. |
 | A burst of up to 1,000 jobs became 200 (cc9c5e1) | Cut to save time, not after a failure, but not as strict: `bench/run burst` is in no suite, and checks no cap. It is up to 1,000 again, and at least 200 on a small machine. It passes, in 58 s at a load of over 500. |
-| A second owner, throttled nodes and drains join the soak | Three new checks and eight new episodes; no old one changed, and the fixed trials keep their clients. The new episodes take about a tenth of the faults. Not read by anyone else. |
+| A second owner, throttled nodes and drains join the soak | Three new checks and eight new episodes; no old one changed, and the fixed trials keep their clients. The new episodes take about a tenth of the faults. Read independently: additions only. |
+| The simulator gains 1,000 schedules with drains (49148b8) | Additions only. |
 
 From 3168571 to fe319d9, the fault tests outside `tests/faults` and `src` only gained cases.
 Up to 983cf0f, the store's tests only gained cases. So did `tests/test_failing_nodes.py`, except that its
