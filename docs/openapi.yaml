@@ -457,7 +457,10 @@ components:
         steps_done: {type: integer, description: Never goes back either.}
         steps_total: {type: integer}
         coordinator: {type: [string, "null"], description: Its node.}
-        gangs: {type: array, items: {$ref: "#/components/schemas/Gang"}}
+        gangs:
+          description: One that has lost a member is no longer listed.
+          type: array
+          items: {$ref: "#/components/schemas/Gang"}
         duplicates:
           description: >-
             Gangs that run a range a second time, because its gang in `gangs` lags. Only the first to finish

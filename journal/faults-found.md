@@ -229,6 +229,15 @@ the wait on to a bystander; an existing test caught that.
 In the same run `test_a_member_whose_disk_crawls_is_left_out` got its right answer in time, but no coordinator had
 logged dropping the slow member. Its logs were not kept, and the cause is unknown.
 
+## A status showed a gang that had ended
+
+Soak seed 10402, at 758ce42: a job's coordinator lost its lease while too few nodes were alive for the job, so it got no successor.
+Only a coordinator writes the list of gangs, and the status went on naming a drained node that was by then called safe to stop.
+
+Having the allocator delete the list would be simplest, but a successor counts its recoveries from it, and holders keep
+a checkpoint while its gang is listed. So the list stays, and a status, which reads the loan at the same revision,
+leaves out any gang with a member that the job no longer has. That is the very test that a drain applies.
+
 ## Looked for, and not found
 
 By reading only: a missing sync of a file or folder in the store; collection racing with acceptance or

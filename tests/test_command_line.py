@@ -89,6 +89,22 @@ def test_down_leaves_nothing_behind_not_even_a_paused_node(tmp_path):
     assert not list(folder.glob("*"))
 
 
+def test_a_local_cluster_ends_with_a_process_that_removed_its_folder(tmp_path):
+    folder = tmp_path / "cluster"
+    script = (
+        f"import harrow, os; harrow.LocalCluster(directory='{folder}');"
+        f"os.remove('{folder}/cluster.json'); os._exit(7)"
+    )
+    assert subprocess.run([sys.executable, "-c", script], timeout=PATIENCE_SECONDS).returncode == 7
+    eventually(lambda: not processes_naming(folder))
+
+
+def test_a_folder_on_the_command_line_goes_before_the_environment(cluster, monkeypatch):
+    monkeypatch.setenv("HARROW_ADDRESS", "127.0.0.1:1")
+    monkeypatch.setenv("HARROW_TOKEN_FILE", "/nowhere")
+    assert len(report("nodes", "--dir", cluster.directory)["nodes"]) == len(cluster.addresses)
+
+
 def test_a_local_cluster_ends_with_the_process_that_started_it(tmp_path):
     script = f"import harrow, os; harrow.LocalCluster(directory='{tmp_path}'); os._exit(7)"
     done = subprocess.run([sys.executable, "-c", script], timeout=PATIENCE_SECONDS)

@@ -1,6 +1,7 @@
 #include "cli/arguments.h"
 
 #include <CLI/CLI.hpp>
+#include <boost/algorithm/string.hpp>
 
 #include "base/error.h"
 #include "base/version.h"
@@ -22,6 +23,24 @@ const CLI::Validator kPositive(
     [](const std::string& text) { return std::atof(text.c_str()) > 0 ? "" : "must be above 0"; },
     "");
 
+// What the command line says goes first, so that a forgotten variable cannot turn a command on
+// another cluster. That is why CLI11's own reading of variables, which precedes --config, is not
+// used.
+void complete_from_environment(ClusterAccess& access) {
+  if (!access.folder.empty()) return;
+  const auto variable = [](const char* name) -> std::string {
+    const char* value = std::getenv(name);
+    return value ? value : "";
+  };
+  access.folder = variable("HARROW_DIR");
+  if (const std::string list = variable("HARROW_ADDRESS");
+      access.addresses.empty() && !list.empty()) {
+    boost::split(access.addresses, list, boost::is_any_of(","));
+  }
+  if (access.token_file.empty()) access.token_file = variable("HARROW_TOKEN_FILE");
+  if (access.ca_file.empty()) access.ca_file = variable("HARROW_CA_FILE");
+}
+
 // One subcommand: the struct that its flags fill in, and the method that then runs.
 template <typename Command>
 std::pair<CLI::App&, Command&> add_command(CLI::App& app, const char* name, const char* summary,
@@ -29,7 +48,10 @@ std::pair<CLI::App&, Command&> add_command(CLI::App& app, const char* name, cons
                                            ExitCode (Command::*run)() const = &Command::run) {
   auto command = std::make_shared<Command>();
   CLI::App* flags = app.add_subcommand(name, summary);
-  flags->callback([command, run, &exit_code] { exit_code = std::invoke(run, *command); });
+  flags->callback([command, run, &exit_code] {
+    if constexpr (requires { command->access; }) complete_from_environment(command->access);
+    exit_code = std::invoke(run, *command);
+  });
   return {*flags, *command};
 }
 
@@ -93,15 +115,16 @@ void add_access(CLI::App& flags, ClusterAccess& access) {
                           {"admin-token-file", "--token-file"},
                           {"certificates", "--token-file", "/admin.token"},
                           {"certificates", "--ca-file", "/ca.pem"}});
-  flags.add_option("--dir", access.folder, "A local cluster's folder")->envname("HARROW_DIR");
-  flags.add_option("--address", access.addresses, "One or more nodes, as HOST:PORT,...")
+  flags.add_option("--dir", access.folder, "A local cluster's folder [$HARROW_DIR]");
+  flags
+      .add_option("--address", access.addresses,
+                  "One or more nodes, as HOST:PORT,... [$HARROW_ADDRESS]")
       ->delimiter(',')
-      ->allow_extra_args(false)
-      ->envname("HARROW_ADDRESS");
-  flags.add_option("--token-file", access.token_file, "The file that holds your token")
-      ->envname("HARROW_TOKEN_FILE");
-  flags.add_option("--ca-file", access.ca_file, "The cluster's ca.pem, if it speaks TLS")
-      ->envname("HARROW_CA_FILE");
+      ->allow_extra_args(false);
+  flags.add_option("--token-file", access.token_file,
+                   "The file that holds your token [$HARROW_TOKEN_FILE]");
+  flags.add_option("--ca-file", access.ca_file,
+                   "The cluster's ca.pem, if it speaks TLS [$HARROW_CA_FILE]");
   flags.add_option("--patience", access.patience_seconds, "Seconds to look for a node that serves");
 }
 

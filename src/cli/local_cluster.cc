@@ -213,10 +213,10 @@ bool works_in(const CommandLine& command, const Path& folder) {
          });
 }
 
-void stop_nodes(const ClusterFolder& folder) {
+void stop_nodes(const ClusterFolder& folder, const std::vector<LocalNode>& nodes) {
   // Founders go last, so that the others can still tell the ledger that they leave.
   std::vector<std::string> founders;
-  for (const LocalNode& node : folder.read_nodes()) {
+  for (const LocalNode& node : nodes) {
     if (node.voter) founders.push_back(node.data);
   }
   const auto is_ours = [&](const CommandLine& command) {
@@ -299,9 +299,11 @@ ExitCode UpCommand::run() const {
 
 ExitCode DownCommand::run() const {
   const ClusterFolder cluster(folder);
+  // Read before the wait, since the parent may take the folder with it.
+  const std::vector<LocalNode> nodes = cluster.read_nodes();
   if (after) wait_for_exit(*after);
-  stop_parent_watch(cluster);
-  stop_nodes(cluster);
+  stop_nodes(cluster, nodes);
+  stop_parent_watch(cluster);  // Last, so that it finishes the work if this is interrupted.
   if (!keep_data) cluster.remove();
   return ExitCode::kSuccess;
 }

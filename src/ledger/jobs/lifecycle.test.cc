@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "ledger/jobs/blobs.h"
+#include "ledger/jobs/keys.h"
 #include "ledger/jobs/status.h"
 #include "ledger/testing/test_ledger.h"
 
@@ -48,6 +49,25 @@ TEST_F(JobLifecycle, AJobEndsOnceAndThenNeedsOnlyItsResult) {
 
   EXPECT_TRUE(delete_job(ledger_, job));
   ledger_.scan("jobs/", [](Entry entry) { ADD_FAILURE() << entry.key << " is left"; });
+}
+
+TEST_F(JobLifecycle, AGangIsShownOnlyWhileTheJobHasAllItsMembers) {
+  const JobId job = create("job", "ann", "key");
+  const NodeRef first{NodeId{"first"}}, second{NodeId{"second"}};
+  const std::vector<GangStatus> gangs{{.members = {first.id, second.id}}};
+  const auto lend = [&](const Loan& loan) {
+    ledger_.commit_or_throw(
+        {.puts = {{job_keys::gangs(job), encode(gangs)}, {job_keys::loan(job), encode(loan)}}});
+  };
+
+  lend({.coordinator = first, .nodes = {{.node = first}}, .recalled = {second}});
+  EXPECT_EQ(read_job_status(ledger_, job)->gangs, gangs);
+  EXPECT_EQ(read_jobs_by_node(ledger_).size(), 2u);
+
+  // The coordinator has died, so nobody has rewritten the list.
+  lend({.nodes = {{.node = second}}});
+  EXPECT_TRUE(read_job_status(ledger_, job)->gangs.empty());
+  EXPECT_TRUE(read_jobs_by_node(ledger_).empty());
 }
 
 }  // namespace

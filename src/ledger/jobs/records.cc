@@ -16,6 +16,13 @@ void JobCosts::add(const JobCosts& more) {
   checkpointing += more.checkpointing;
 }
 
+std::set<NodeId> Loan::nodes_out() const {
+  std::set<NodeId> out;
+  for (const Borrowed& borrowed : nodes) out.insert(borrowed.node.id);
+  for (const NodeRef& node : recalled) out.insert(node.id);
+  return out;
+}
+
 std::string_view name_of(JobState state) {
   switch (state) {
     case JobState::kQueued:

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -225,6 +226,9 @@ struct Loan {
   WallTime stopped_at{};             // When it last ceased to run.
   Yield yield = Yield::kNone;        // Until it runs again.
   std::optional<JobId> yielding_to;  // Until that job runs.
+
+  // The nodes that may be computing for the job: those lent, and those not yet given back.
+  std::set<NodeId> nodes_out() const;
 
   bool operator==(const Loan&) const = default;
 };

@@ -22,10 +22,20 @@ void describe_ended(JobStatus& status, JobEnd end, Parts parts) {
   if (status.result) status.result->mantissa.blob = decode_entry<BlobRecord>(parts[kResultBlob]);
 }
 
+// A coordinator that dies leaves its list behind, for its successor. The loan is the newer word.
+std::vector<GangStatus> living_gangs(const Entry& listed, const Loan& loan) {
+  auto gangs = decode<std::vector<GangStatus>>(listed.value);
+  const std::set<NodeId> out = loan.nodes_out();
+  std::erase_if(gangs, [&](const GangStatus& gang) {
+    return !std::ranges::all_of(gang.members, [&](const NodeId& id) { return out.contains(id); });
+  });
+  return gangs;
+}
+
 void describe_unfinished(JobStatus& status, Parts parts) {
   const Loan loan = decode_entry<Loan>(parts[kLoan]).value_or(Loan{});
   if (loan.coordinator) status.coordinator = loan.coordinator->id;
-  if (parts[kGangs]) status.gangs = decode<std::vector<GangStatus>>(parts[kGangs]->value);
+  if (parts[kGangs]) status.gangs = living_gangs(*parts[kGangs], loan);
 
   const bool started = status.progress.started_at.has_value();
   if (loan.nodes.empty() && !loan.reason.empty()) {
@@ -71,6 +81,16 @@ std::vector<JobStatus> read_statuses(Ledger& ledger, std::span<const JobId> jobs
     if (parts[kRecord]) statuses.push_back(status_of(parts, outcome.revision));
   }
   return statuses;
+}
+
+void visit_unfinished(Ledger& ledger, std::span<const JobId> jobs,
+                      const std::function<void(JobStatus)>& visit) {
+  for (std::size_t first = 0; first < jobs.size(); first += kJobsPerRead) {
+    const auto batch = jobs.subspan(first, std::min(kJobsPerRead, jobs.size() - first));
+    for (JobStatus& status : read_statuses(ledger, batch)) {
+      if (!status.ended_at) visit(std::move(status));
+    }
+  }
 }
 
 }  // namespace
@@ -119,20 +139,18 @@ void list_jobs(Ledger& ledger, const std::function<bool(const JobRecord&)>& want
 void list_unfinished_jobs(Ledger& ledger, const std::function<void(JobStatus)>& visit) {
   std::vector<JobId> jobs;
   for (const auto& [job, owner] : read_unfinished_jobs(ledger)) jobs.push_back(job);
-  for (std::size_t first = 0; first < jobs.size(); first += kJobsPerRead) {
-    const auto batch = std::span(jobs).subspan(first, std::min(kJobsPerRead, jobs.size() - first));
-    for (JobStatus& status : read_statuses(ledger, batch)) {
-      if (!status.ended_at) visit(std::move(status));
-    }
-  }
+  visit_unfinished(ledger, jobs, visit);
 }
 
 std::map<NodeId, std::vector<JobId>> read_jobs_by_node(Ledger& ledger) {
-  std::map<NodeId, std::vector<JobId>> jobs;
+  std::vector<JobId> started;
   ledger.scan(job_keys::kGangs, [&](Entry entry) {
-    const JobId job = job_keys::job_in(entry.key, job_keys::kGangs);
-    for (const GangStatus& gang : decode<std::vector<GangStatus>>(entry.value)) {
-      for (const NodeId& member : gang.members) jobs[member].push_back(job);
+    started.push_back(job_keys::job_in(entry.key, job_keys::kGangs));
+  });
+  std::map<NodeId, std::vector<JobId>> jobs;
+  visit_unfinished(ledger, started, [&](const JobStatus& status) {
+    for (const GangStatus& gang : status.gangs) {
+      for (const NodeId& member : gang.members) jobs[member].push_back(status.record.id);
     }
   });
   return jobs;

@@ -16,7 +16,7 @@ struct JobStatus {
   std::string reason;
   std::optional<WallTime> expected_start;  // While it waits for its turn. It may have passed.
   Progress progress;
-  std::vector<GangStatus> gangs;
+  std::vector<GangStatus> gangs;  // Without those that have lost a member.
   std::optional<NodeId> coordinator;
   std::optional<WallTime> ended_at;
   std::optional<JobResult> result;  // When done. Its blob names the present holders.

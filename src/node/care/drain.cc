@@ -43,9 +43,7 @@ void add_loans(Ledger& ledger, const NodeId& node, Duties& duties) {
   ledger.scan(job_keys::kLoans, [&](Entry entry) {
     const auto loan = decode<Loan>(entry.value);
     const JobId job = job_keys::job_in(entry.key, job_keys::kLoans);
-    const auto is_it = [&](const Borrowed& borrowed) { return borrowed.node.id == node; };
-    if (std::ranges::any_of(loan.nodes, is_it) ||
-        std::ranges::count(loan.recalled, node, &NodeRef::id) > 0) {
+    if (loan.nodes_out().contains(node)) {
       duties.push_back(fmt::format("it computes for job {}", job));
     }
     if (loan.coordinator && loan.coordinator->id == node) {
