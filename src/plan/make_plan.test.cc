@@ -41,6 +41,14 @@ TEST(MakePlan, AJobWithASmallShareOfTheClusterWastesLessAndCanStillGrow) {
   EXPECT_GT(modest.gang_size, 8u);
 }
 
+TEST(MakePlan, ALatticeIsSentOnceForEachRow) {
+  const auto sent = [](std::size_t rows) {
+    const Plan plan = make_plan(peps_norm(Lattice::kSquare, 11, rows), kCluster, {.gang_size = 32});
+    return plan.prediction.bytes_sent / (std::exp2(plan.prediction.width) * sizeof(Complex));
+  };
+  EXPECT_LT(sent(80) - sent(40), 40);
+}
+
 TEST(MakePlan, HonoursWhatIsAskedOfAnyNetwork) {
   for (unsigned seed = 0; seed < 1000; ++seed) {
     SCOPED_TRACE(seed);

@@ -49,6 +49,7 @@ class Beam {
         in_start_(widths_.size()),
         place_(graph.size()),
         offered_(graph.size()),
+        ages_(widths_.size()),
         seen_(std::min(kSeenSlots, 16 * settings.states)) {
     for (std::size_t place = 0; place < order.size(); ++place) place_[order[place]] = place;
     trail_.reserve((order.size() - settings.kept) * settings.states);
@@ -102,6 +103,7 @@ class Beam {
   void offer_moves(std::uint32_t number) {
     const State& state = states_[number];
     const double width = width_of(state.boundary, widths_);
+    const double elements = std::exp2(width);
     ++offer_round_;
     const auto offer = [&](TensorId tensor) {
       if (state.absorbed[tensor] || offered_[tensor] == offer_round_) return;
@@ -109,11 +111,12 @@ class Beam {
       const Legs& legs = graph_.legs(tensor);
       const Overlap overlap = joiner_.overlap_held(legs, widths_);
       const double step = width + width_of(legs, widths_) - overlap.shared;
-      const double work = state.work + std::exp2(step);
+      const double work = state.work + std::exp2(step) + kAgeCharge * elements * oldest_of(legs);
       const double rank = work + settings_.horizon * std::exp2(step - overlap.summed);
       moves_.push_back({rank, work, place_[tensor], number});
     };
     joiner_.hold(state.boundary);
+    note_ages(state.boundary, width);
     offer(order_[state.cursor]);
     for (Leg leg : state.boundary) {
       // Such a leg leads to the far end. Closing it early would leave an island there.
@@ -122,6 +125,22 @@ class Beam {
       if (holders.size() <= kMostNeighbours) std::ranges::for_each(holders, offer);
     }
     joiner_.release(state.boundary);
+    for (Leg leg : state.boundary) ages_[leg.index] = 0;
+  }
+
+  // A leg's age is the share of the boundary's width that came with it or later.
+  void note_ages(const Legs& boundary, double width) {
+    double younger = width;
+    for (Leg leg : boundary) {
+      ages_[leg.index] = younger / width;
+      younger -= widths_[leg.index];
+    }
+  }
+
+  double oldest_of(const Legs& legs) const {
+    double age = 0;
+    for (Leg leg : legs) age = std::max(age, ages_[leg.index]);
+    return age;
   }
 
   void take_best_moves() {
@@ -153,6 +172,7 @@ class Beam {
   std::vector<bool> in_start_;          // By index.
   std::vector<std::uint32_t> place_;    // By tensor.
   std::vector<std::uint32_t> offered_;  // By tensor: the last round in which it was.
+  std::vector<double> ages_;            // By index, while one state's moves are offered.
   std::uint32_t offer_round_ = 0;
   std::vector<std::uint64_t> seen_;  // Keys of recent states, to drop a second way to one.
   std::vector<State> states_;        // Best first.

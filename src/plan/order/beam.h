@@ -1,4 +1,7 @@
 // Beam search for the rest of a sweep: the order in which one boundary tensor absorbs the others.
+//
+// Among orders of the same work it prefers those that use the boundary's newest legs first. So a
+// sweep of a lattice turns at the end of a row, and the far side's block modes last for two.
 #pragma once
 
 #include <cstddef>

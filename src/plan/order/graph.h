@@ -71,7 +71,7 @@ class Joiner {
 
   Overlap overlap(const Legs& left, const Legs& right, const Widths& widths);
 
-  // `result` must be neither operand.
+  // `result` must be neither operand. It has the left one's legs first, in their order.
   void join(const Legs& left, const Legs& right, Legs& result);
 
   // For comparing one tensor with many: hold() it, call overlap_held(), then release() it.

@@ -16,6 +16,8 @@ namespace {
 
 // Fewer tensors than this have no order that annealing would not find at once.
 constexpr std::size_t kShortestSwept = 5;
+// A row that only seems cheaper by so little may run the wrong way for its neighbours.
+constexpr double kRounding = 1 + 1e-9;
 
 // Multiply-adds of each step.
 std::vector<double> step_works(const Graph& graph, const Tensors& order) {
@@ -45,15 +47,16 @@ void adopt_cheaper_stretches(const Graph& graph, const Tensors& rival, Tensors& 
   const std::vector<double> rival_works = step_works(graph, rival);
   std::size_t begin = 0;
   std::uint64_t difference = 0;
-  double saving = 0;
+  double work = 0, rival_work = 0;
   for (std::size_t place = 0; place < order.size(); ++place) {
     difference ^= tensor_key(order[place]) ^ tensor_key(rival[place]);
-    saving += works[place] - rival_works[place];
+    work += works[place];
+    rival_work += rival_works[place];
     if (difference != 0) continue;
     const auto stretch = std::span(rival).subspan(begin, place + 1 - begin);
-    if (saving > 0) std::ranges::copy(stretch, order.begin() + begin);
+    if (rival_work * kRounding < work) std::ranges::copy(stretch, order.begin() + begin);
     begin = place + 1;
-    saving = 0;
+    work = rival_work = 0;
   }
 }
 

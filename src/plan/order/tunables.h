@@ -36,6 +36,8 @@ inline constexpr double kTwinShare = 0.6;
 inline constexpr double kCutWindowShare = 0.35;
 // A beam ranks its states by work so far plus this many multiply-adds for each boundary element.
 inline constexpr double kBeamHorizon = 256;
+// A step that reaches for the boundary's oldest leg is charged so many more for each element.
+inline constexpr double kAgeCharge = 0.5;
 inline constexpr std::size_t kFirstBeam = 8;
 // Bounds the beam's width times the number of tensors, at 8 bytes each.
 inline constexpr std::size_t kMostBeamTrail = 1 << 17;
