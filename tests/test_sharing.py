@@ -33,7 +33,7 @@ def test_a_queued_job_says_why_it_waits_and_when_it_should_start(cluster, flood)
     [waiting] = [job for job in flood if not job.status().gangs]
     status = waiting.status()
     assert status.state == "queued"
-    assert "waiting for its turn at 1 of the 5 live nodes" in status.reason
+    assert "waiting for its turn at 1 node" in status.reason
     assert status.starts_in_seconds > 120
     assert all(job.status().starts_in_seconds is None for job in flood if job is not waiting)
 

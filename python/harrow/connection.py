@@ -4,6 +4,7 @@ Every request is safe to repeat, so any doubt about a node is settled by asking 
 """
 
 import concurrent.futures
+import dataclasses
 import math
 import random
 import ssl
@@ -54,6 +55,13 @@ class _Untrusted(Unavailable):
     """What answered is no node of our cluster, as far as we can tell. It was told nothing."""
 
 
+@dataclasses.dataclass
+class Habit:
+    """Keeps a series of requests to one node, for as long as that serves them."""
+
+    address: str | None = None
+
+
 class Connection:
     """The nodes that we know of, and which of them to try first. For any number of threads."""
 
@@ -87,17 +95,27 @@ class Connection:
                 if not alive:
                     self._shunned_until[address] = time.monotonic() + SHUN_SECONDS
 
-    def call(self, method: str, path: str, patience: float | None = None, **params: Any) -> Any:
+    def call(
+        self,
+        method: str,
+        path: str,
+        patience: float | None = None,
+        habit: Habit | None = None,
+        **params: Any,
+    ) -> Any:
         """A request with no body, and its JSON. The node may take `params["wait"]` seconds more."""
 
         def attempt(address: str, timeout: float) -> Any:
             timeouts = httpx.Timeout(timeout, read=timeout + params.get("wait", 0))
             return self.send(method, address, path, timeout=timeouts, params=params).json()
 
-        return self.on_any_node(attempt, patience)
+        return self.on_any_node(attempt, patience, habit)
 
     def on_any_node(
-        self, attempt: Callable[[str, float], Answer], patience: float | None = None
+        self,
+        attempt: Callable[[str, float], Answer],
+        patience: float | None = None,
+        habit: Habit | None = None,
     ) -> Answer:
         """Calls `attempt(address, timeout)` until it does not raise Unavailable.
 
@@ -108,10 +126,11 @@ class Connection:
         deadline, timeout = math.inf, FIRST_TIMEOUT_SECONDS
         patience = self._patience if patience is None else min(patience, self._patience)
         untrusted = set()
+        habit = habit or Habit()
         attempts = 0
         while True:
             attempts += 1
-            address = self._choose()
+            address = habit.address = self._choose(habit.address if attempts == 1 else None)
             try:
                 return attempt(address, timeout)
             except _Busy:
@@ -166,10 +185,12 @@ class Connection:
                     raise
         return future.result()
 
-    def _choose(self) -> str:
-        """Any node that is not shunned, or else the one that failed longest ago."""
+    def _choose(self, usual: str | None) -> str:
+        """The usual node or any other that is not shunned, or else the one that failed longest ago."""
         now = time.monotonic()
         with self._lock:
+            if usual and self._shunned_until[usual] <= now:
+                return usual
             trusted = [address for address, until in self._shunned_until.items() if until <= now]
             if trusted:
                 return _RANDOM.choice(trusted)

@@ -11,7 +11,7 @@ from typing import Any
 import httpx
 import numpy as np
 
-from .connection import Connection
+from .connection import Connection, Habit
 from .errors import JobFailed, NotFound, Unavailable
 from .progress import ProgressBar, describe
 from .records import JobStatus
@@ -19,10 +19,17 @@ from .result import Result, checked_result
 
 # How long one node is left to wait for a job's end. Short, so that a paused one is soon noticed.
 POLL_SECONDS = 4
-# The same while a progress bar is shown. The cluster itself hears of progress once a second.
+# After a long wait a little delay matters less, and a night's clients load the ledger less.
+POLL_SHARE_OF_WAIT = 1 / 8
+LONGEST_POLL_SECONDS = 12
+# How long while a progress bar is shown. The cluster itself hears of progress once a second.
 REDRAW_SECONDS = 1
 # A node may have to fetch a result from its holders before it sends the first byte.
 SLOWEST_FETCH_BYTES_PER_SECOND = 10e6
+
+
+def _poll_period(waited: float) -> float:
+    return min(max(POLL_SECONDS, waited * POLL_SHARE_OF_WAIT), LONGEST_POLL_SECONDS)
 
 
 class Job:
@@ -91,11 +98,13 @@ class Job:
             bar.erase()
 
     def _poll(self, timeout: float | None, bar: ProgressBar) -> Any:
-        deadline = time.monotonic() + (math.inf if timeout is None else timeout)
-        period = REDRAW_SECONDS if bar.visible else POLL_SECONDS
+        began = time.monotonic()
+        deadline = began + (math.inf if timeout is None else timeout)
+        habit = Habit()  # Each new node would have to start a watch of the ledger.
         while True:
+            period = REDRAW_SECONDS if bar.visible else _poll_period(time.monotonic() - began)
             left = max(deadline - time.monotonic(), 0)
-            job = self._read(left, wait=round(min(left, period), 3))
+            job = self._read(left, habit, wait=round(min(left, period), 3))
             status = JobStatus.from_json(job)
             if status.ended:
                 return job
@@ -106,10 +115,10 @@ class Job:
                 raise TimeoutError(f"job {self.id} is {status.state} after {timeout} s{reason}")
             bar.show(status.fraction_done, describe(status))
 
-    def _read(self, timeout: float, **parameters: Any) -> Any:
+    def _read(self, timeout: float, habit: Habit | None = None, **parameters: Any) -> Any:
         deadline = time.monotonic() + timeout
         try:
-            return self._connection.call("GET", self._path, patience=timeout, **parameters)
+            return self._connection.call("GET", self._path, timeout, habit, **parameters)
         except Unavailable as error:
             if time.monotonic() < deadline:
                 raise

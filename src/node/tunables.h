@@ -140,6 +140,8 @@ inline constexpr Seconds kLongestCollectionGap{128};
 // A node's rounds are this far apart for each node of the cluster, so that however large that is,
 // the ledger sees at most 33 rounds a second.
 inline constexpr Seconds kCollectionGapPerNode{0.03};
+// A round asks about this many jobs in one read, which costs the ledger little more than one.
+inline constexpr std::size_t kJobsPerCollectionRead = 32;
 
 // Coordinators remove most checkpoints before they are this old, and a busy node holds shards of
 // many, so asking sooner would mostly load the ledger.

@@ -45,6 +45,10 @@ inline constexpr Seconds kTickInterval{0.05};
 // Rank 0 reports this often, so that status is fresh; other members only show that they live.
 inline constexpr Seconds kLeaderReportInterval{0.25};
 inline constexpr Seconds kMemberReportInterval{1};
+// The members of a larger gang report only this often. A small node cannot keep a TLS session for
+// each, so many of their reports cost it a handshake.
+inline constexpr std::size_t kLargestGangReportingOften = 128;
+inline constexpr Seconds kLargeGangReportInterval{2};
 // A job with more gangs than this hears from their ranks 0 no more often than from the others.
 inline constexpr std::size_t kCloselyFollowedGangs = 64;
 // A member that has not been heard for this long is given up.
@@ -56,6 +60,10 @@ inline constexpr Seconds kCallRetryInterval{0.1};
 inline constexpr Seconds kSummonsInterval{1};
 // Longer than kSilenceLimit, so that a silent member is named before its peers are suspected.
 inline constexpr Seconds kFormingTimeout{7};
+// Beyond this many nodes, the limits on silence, calls, summonses and forming grow with the
+// cluster, up to the second figure. Silence is then found about as soon as a lease ends.
+inline constexpr double kNodesAtLeastPatience = 128;
+inline constexpr double kMostPatience = 2;
 // A gang whose members have all waited this long for each other is stalled. The limit doubles, up
 // to twice, after a stall that no cut link explains, since a slow network looks the same.
 inline constexpr Seconds kStallLimit{8};

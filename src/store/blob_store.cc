@@ -110,6 +110,10 @@ StoredBlob BlobStore::put_bytes(const JobId& job, std::string_view content,
   return put(job, file.path(), live, std::move(stop));
 }
 
+std::optional<Path> BlobStore::find(const Blob& blob) {
+  return verify(blob) ? std::optional(path_of(blob)) : std::nullopt;
+}
+
 Path BlobStore::fetch(const Blob& blob, const std::vector<Peer>& holders,
                       const std::vector<Peer>& hints, std::stop_token stop) {
   if (verify(blob)) return path_of(blob);

@@ -6,6 +6,7 @@
 // For any number of threads.
 #pragma once
 
+#include <optional>
 #include <stop_token>
 #include <vector>
 
@@ -47,6 +48,9 @@ class BlobStore {
                  std::stop_token stop = {}, const WritersCheck& check = {});
   StoredBlob put_bytes(const JobId& job, std::string_view content, const std::vector<Peer>& live,
                        std::stop_token stop = {});
+
+  // The path of a checked local copy, if there is one.
+  std::optional<Path> find(const Blob& blob);
 
   // The path of a checked local copy, downloaded if need be. `hints` may have one (other members
   // of the gang, say) and are asked first, to spare the holders. Both are tried in a random order.

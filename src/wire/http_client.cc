@@ -127,13 +127,14 @@ class HttpBatch::Driver {
     curl_multi_wakeup(set_.get());
   }
 
+  std::size_t limit() const { return client_.options_.trust ? wire::kTlsCallsAtOnce : SIZE_MAX; }
+
   std::map<Tag, wire::CurlTransfer> transfers;
   std::deque<std::pair<Tag, HttpCall>> queued;
 
  private:
   void begin_queued() {
-    const std::size_t limit = client_.options_.trust ? wire::kTlsCallsAtOnce : SIZE_MAX;
-    for (; !queued.empty() && transfers.size() < limit; queued.pop_front()) {
+    for (; !queued.empty() && transfers.size() < limit(); queued.pop_front()) {
       auto& [tag, call] = queued.front();
       const auto [entry, is_new] = transfers.try_emplace(tag, client_.options_, std::move(call));
       HARROW_CHECK(is_new);
@@ -175,6 +176,10 @@ void HttpBatch::cancel(Tag tag) {
 
 std::size_t HttpBatch::in_flight() const {
   return driver_->transfers.size() + driver_->queued.size();
+}
+
+bool HttpBatch::has_room() const {
+  return in_flight() < driver_->limit();
 }
 
 Seconds HttpBatch::silence(Tag tag) const {

@@ -16,10 +16,20 @@ std::vector<BlobEntry> read_blobs_after(Ledger& ledger, const std::string& key, 
   return blobs;
 }
 
-BlobNeed read_blob_need(Ledger& ledger, const JobId& job) {
-  const auto entries = ledger.get_all(
-      {job_keys::accepting(job), job_keys::plan_hash(job), job_keys::result_blob(job)});
-  return {.all = entries[0] || entries[1], .result = decode_entry<BlobRecord>(entries[2])};
+std::vector<BlobNeed> read_blob_needs(Ledger& ledger, const std::vector<JobId>& jobs) {
+  enum Part { kAccepting, kPlanHash, kResultBlob, kParts };
+  std::vector<std::string> keys;
+  for (const JobId& job : jobs) {
+    keys.insert(keys.end(),
+                {job_keys::accepting(job), job_keys::plan_hash(job), job_keys::result_blob(job)});
+  }
+  const auto entries = ledger.get_all(std::move(keys));
+  std::vector<BlobNeed> needs;
+  for (auto parts = entries.begin(); parts != entries.end(); parts += kParts) {
+    needs.push_back({.all = parts[kAccepting] || parts[kPlanHash],
+                     .result = decode_entry<BlobRecord>(parts[kResultBlob])});
+  }
+  return needs;
 }
 
 bool replace_holders(Ledger& ledger, const BlobEntry& entry, std::vector<NodeId> holders,

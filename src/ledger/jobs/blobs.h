@@ -23,8 +23,8 @@ struct BlobNeed {
   std::optional<BlobRecord> result;
 };
 
-// For a job of which some blob has been seen.
-BlobNeed read_blob_need(Ledger& ledger, const JobId& job);
+// For jobs of which some blob has been seen, in their order and in one read.
+std::vector<BlobNeed> read_blob_needs(Ledger& ledger, const std::vector<JobId>& jobs);
 
 // False, with nothing changed, if the entry has changed or gone since it was read, or if the
 // `fence` does not hold: copies that a repair made before a long pause may have been collected.

@@ -164,10 +164,13 @@ std::map<JobId, std::string> read_unfinished_jobs(Ledger& ledger) {
   return owners;
 }
 
-void watch_job_ends(Ledger& ledger, Revision after, const std::function<void(const JobId&)>& ended,
+void watch_job_ends(Ledger& ledger, Revision after,
+                    const std::function<void(const JobId&, Revision)>& ended,
                     std::stop_token stop) {
   const auto visit = [&](const std::vector<Change>& changes) {
-    for (const Change& change : changes) ended(job_keys::job_in(change.entry.key, job_keys::kEnds));
+    for (const Change& change : changes) {
+      ended(job_keys::job_in(change.entry.key, job_keys::kEnds), change.entry.modified);
+    }
   };
   ledger.watch(job_keys::kEnds, after, visit, stop);
 }

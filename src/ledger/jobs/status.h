@@ -46,8 +46,8 @@ std::map<NodeId, std::vector<JobId>> read_jobs_by_node(Ledger& ledger);
 // The owner of each job that has not ended.
 std::map<JobId, std::string> read_unfinished_jobs(Ledger& ledger);
 
-// Tells of the jobs that end later than `after`. Returns as Ledger::watch does.
-void watch_job_ends(Ledger& ledger, Revision after, const std::function<void(const JobId&)>& ended,
-                    std::stop_token stop);
+// Tells of the jobs that end later than `after`, and when. Returns as Ledger::watch does.
+void watch_job_ends(Ledger& ledger, Revision after,
+                    const std::function<void(const JobId&, Revision)>& ended, std::stop_token stop);
 
 }  // namespace harrow

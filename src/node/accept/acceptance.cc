@@ -280,7 +280,7 @@ Acceptance::Census Acceptance::take_census() const {
   std::vector<NodeProfile> known, live;
   std::vector<Peer> unlisted;
   Bytes largest_disk = 0;
-  for (NodeStatus& node : staying_nodes(read_all_nodes(parts_.ledger), config_.id)) {
+  for (NodeStatus& node : staying_nodes(read_census(parts_.ledger), config_.id)) {
     if (!node.alive) unlisted.push_back(peer_of(node.profile));
     if (node.alive) live.push_back(node.profile);
     largest_disk = std::max(largest_disk, node.profile.disk_size);

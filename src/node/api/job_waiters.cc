@@ -31,9 +31,13 @@ JobWaiters::~JobWaiters() {
   thread_.stop();
 }
 
-void JobWaiters::wait(const JobId& job, Seconds patience, Answer answer) {
+void JobWaiters::wait(const JobId& job, Revision seen, Seconds patience, Answer answer) {
+  const Seconds recheck = paced(kWaitRecheck, cluster_size_());
   const std::lock_guard lock(mutex_);
-  waiters_.emplace(job, Waiter{from_now(patience), Clock::now(), std::move(answer)});
+  const Clock::time_point deadline = from_now(patience);
+  const Clock::time_point look =
+      seen < heard_up_to_ ? Clock::now() : std::min(deadline, from_now(recheck));
+  waiters_.emplace(job, Waiter{deadline, look, std::move(answer)});
   if (!std::exchange(serving_, true)) thread_.post([this] { serve(); });
   changed_.notify_one();
 }
@@ -47,9 +51,9 @@ void JobWaiters::follow_ends(std::stop_token stop) {
   do {
     try {
       const Revision start = ledger_.read_page({.prefix = job_keys::kEnds, .limit = 1}).revision;
-      look_now([](const JobId&) { return true; });  // For the ends that came before `start`.
-      const auto on_end = [this](const JobId& ended) {
-        look_now([&](const JobId& job) { return job == ended; });
+      look_now(start, [](const JobId&) { return true; });  // For the ends that came before `start`.
+      const auto on_end = [this](const JobId& ended, Revision revision) {
+        look_now(revision, [&](const JobId& job) { return job == ended; });
       };
       watch_job_ends(ledger_, start, on_end, stop);
     } catch (const Error&) {
@@ -58,8 +62,9 @@ void JobWaiters::follow_ends(std::stop_token stop) {
   } while (rest(kRetryInterval, stop));
 }
 
-void JobWaiters::look_now(const std::function<bool(const JobId&)>& concerned) {
+void JobWaiters::look_now(Revision news, const std::function<bool(const JobId&)>& concerned) {
   const std::lock_guard lock(mutex_);
+  heard_up_to_ = news;
   for (auto& [job, waiter] : waiters_) {
     if (concerned(job)) waiter.next_look = Clock::now();
   }

@@ -23,8 +23,9 @@ class JobWaiters {
   JobWaiters(Ledger& ledger, std::function<std::size_t()> cluster_size);
   ~JobWaiters();  // Drops the answers that are still owed.
 
-  // Answers once the job has ended, or `patience` has run out. The answer must not throw.
-  void wait(const JobId& job, Seconds patience, Answer answer);
+  // Answers once the job has ended, or `patience` has run out. The answer must not throw. The job
+  // was `seen` unfinished at that revision, which usually spares a read.
+  void wait(const JobId& job, Revision seen, Seconds patience, Answer answer);
 
  private:
   struct Waiter {
@@ -36,7 +37,7 @@ class JobWaiters {
 
   void serve();
   void follow_ends(std::stop_token stop);
-  void look_now(const std::function<bool(const JobId&)>& concerned);
+  void look_now(Revision news, const std::function<bool(const JobId&)>& concerned);
   std::optional<JobId> next_due();
   void look_at(const JobId& job);
   Answer take(Waiters::iterator waiter);
@@ -46,7 +47,8 @@ class JobWaiters {
   const std::function<std::size_t()> cluster_size_;
   std::mutex mutex_;
   std::condition_variable changed_;
-  Waiters waiters_;  // Only the serving thread removes any.
+  Waiters waiters_;           // Only the serving thread removes any.
+  Revision heard_up_to_ = 0;  // The watch will not tell of an end at or before this one.
   bool serving_ = false;
   bool stopping_ = false;
   wire::ThreadLane thread_{"waiters", 1};

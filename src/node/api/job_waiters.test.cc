@@ -28,9 +28,10 @@ class JobWaitersTest : public testing::Test {
  protected:
   JobId create(const std::string& id) { return create_job(ledger_, {.record = {.id = {id}}}); }
 
-  std::future<std::optional<JobStatus>> wait(const JobId& job, Seconds patience) {
+  std::future<std::optional<JobStatus>> wait(const JobId& job, Seconds patience,
+                                             Revision seen = 0) {
     auto promise = std::make_shared<std::promise<std::optional<JobStatus>>>();
-    waiters_.wait(job, patience, [promise](const JobWaiters::Reading& read) {
+    waiters_.wait(job, seen, patience, [promise](const JobWaiters::Reading& read) {
       try {
         promise->set_value(read());
       } catch (const Error&) {
@@ -52,6 +53,15 @@ TEST_F(JobWaitersTest, AnEndAnswersAllWhoWaitForThatJobAndNoOthers) {
   EXPECT_EQ(first.get()->state, JobState::kCancelled);
   EXPECT_EQ(second.get()->state, JobState::kCancelled);
   EXPECT_EQ(other.wait_for(Seconds(0.05)), std::future_status::timeout);
+}
+
+TEST_F(JobWaitersTest, AnEndThatTheWatchToldOfBeforeTheWaiterCameIsNotMissed) {
+  const JobId job = create("ending");
+  const Revision seen = read_job_status(ledger_, job)->revision;
+  auto early = wait(job, kForEver, seen);
+  cancel_job(ledger_, job);
+  early.get();
+  EXPECT_EQ(wait(job, kForEver, seen).get()->state, JobState::kCancelled);
 }
 
 TEST_F(JobWaitersTest, AnImpatientWaiterGetsTheJobAsItIs) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ledger/pace.h"
 #include "node/care/policy.h"
 #include "node/tunables.h"
 #include "schedule/scheduler.h"
@@ -17,25 +18,44 @@ void Collector::collect() {
   if (began - last_try_ < gap) return;
   last_try_ = began;
 
-  for (const JobId& job : parts_.blobs.jobs()) collect_blobs(job, elapsed);
+  collect_blobs(elapsed);
+  collect_checkpoints(elapsed);
+  last_round_ = began;
+}
+
+void Collector::collect_blobs(Seconds elapsed) {
+  Copies due;
+  for (const JobId& job : parts_.blobs.jobs()) {
+    std::vector<LocalBlob> copies = parts_.blobs.list(job);
+    // By the youngest, since a job that still adds files would otherwise always be asked about.
+    const auto youngest = std::ranges::min_element(copies, {}, &LocalBlob::age);
+    // A folder without copies has no age; the node's own clock spaces the questions then.
+    const Seconds age = copies.empty() ? Clock::now().time_since_epoch() : youngest->age;
+    if (collection_is_due(age, elapsed)) due[job] = std::move(copies);
+    if (due.size() == kJobsPerCollectionRead) ask_about(std::exchange(due, {}));
+  }
+  if (!due.empty()) ask_about(due);
+}
+
+void Collector::collect_checkpoints(Seconds elapsed) {
+  const Seconds least_age = paced(kCheckpointCollectionAge, parts_.cluster_size());
   for (const LocalCheckpoint& checkpoint : parts_.captures.list()) {
-    if (checkpoint.age >= kCheckpointCollectionAge && collection_is_due(checkpoint.age, elapsed) &&
+    if (checkpoint.age >= least_age && collection_is_due(checkpoint.age, elapsed) &&
         !checkpoint_is_needed(parts_.ledger, checkpoint.id)) {
       parts_.captures.remove(checkpoint.id);
     }
   }
-  last_round_ = began;
 }
 
-void Collector::collect_blobs(const JobId& job, Seconds elapsed) {
-  const std::vector<LocalBlob> copies = parts_.blobs.list(job);
-  // By the youngest, since a job that still adds files would otherwise be asked about all the time.
-  const auto youngest = std::ranges::min_element(copies, {}, &LocalBlob::age);
-  // A folder without copies has no age; the node's own clock spaces the questions then.
-  const Seconds age = copies.empty() ? Clock::now().time_since_epoch() : youngest->age;
-  if (!collection_is_due(age, elapsed)) return;
+void Collector::ask_about(const Copies& due) {
+  std::vector<JobId> jobs;
+  for (const auto& [job, copies] : due) jobs.push_back(job);
+  const std::vector<BlobNeed> needs = read_blob_needs(parts_.ledger, jobs);
+  for (std::size_t i = 0; i < jobs.size(); ++i) remove_unneeded(jobs[i], due.at(jobs[i]), needs[i]);
+}
 
-  const BlobNeed need = read_blob_need(parts_.ledger, job);
+void Collector::remove_unneeded(const JobId& job, const std::vector<LocalBlob>& copies,
+                                const BlobNeed& need) {
   if (!need.all && !need.result) return parts_.blobs.remove_job(job);
   for (const LocalBlob& copy : copies) {
     if (!is_garbage(copy, need, self_)) continue;

@@ -5,6 +5,9 @@
 // for any file already seen, however long either side pauses.
 #pragma once
 
+#include <map>
+
+#include "ledger/jobs/blobs.h"
 #include "schedule/node_parts.h"
 
 namespace harrow {
@@ -18,7 +21,13 @@ class Collector {
   void collect();
 
  private:
-  void collect_blobs(const JobId& job, Seconds elapsed);
+  using Copies = std::map<JobId, std::vector<LocalBlob>>;
+
+  void collect_blobs(Seconds elapsed);
+  void collect_checkpoints(Seconds elapsed);
+  void ask_about(const Copies& due);
+  void remove_unneeded(const JobId& job, const std::vector<LocalBlob>& copies,
+                       const BlobNeed& need);
 
   const NodeParts& parts_;
   const NodeId self_;

@@ -248,7 +248,7 @@ TEST_F(Allocate, NodesWithFullDisksGoOnlyToAJobThatCannotDoWithoutThem) {
   settle();
   EXPECT_EQ(held("b"), 6u);
   EXPECT_EQ(full_in("a") + full_in("b"), 0);
-  EXPECT_THAT(loan("c").reason, HasSubstr("of which 2 have full disks"));
+  EXPECT_THAT(loan("c").reason, HasSubstr("while 2 have full disks"));
 
   queue_.clear();
   submit("wide", "ann", 8, 8);

@@ -106,13 +106,14 @@ class Admission {
     return !reservation_ || reservation_->let_pass(job) ? "" : turn(job);
   }
 
+  // It does not count the nodes, or each that came or went would change every waiting job's loan.
   std::string turn(const Applicant& job) const {
     const std::size_t closed = job.takes_full_nodes ? 0 : capacity_.set_aside();
     return fmt::format(
-        "{}waiting for its turn at {} of the {} live nodes{}",
+        "{}waiting for its turn at {} node{}{}",
         job.loan.yield == Yield::kNone ? "" : "it has made way for another job, and is ",
-        job.need(), capacity_.live(),
-        closed > 0 ? fmt::format(", of which {} have full disks", closed) : "");
+        job.need(), job.need() == 1 ? "" : "s",
+        closed > 0 ? fmt::format(", while {} have full disks", closed) : "");
   }
 
   std::size_t busy_limit_for(const Applicant& job) const {

@@ -135,6 +135,7 @@ void Coordinator::note_step(Gang& gang, std::uint64_t step) {
   last_trouble_.clear();
   if (!gang.duplicate && interrupted_.erase(gang.assignment.task) > 0) {
     gang.resumed_time = wall_time();
+    spdlog::info("job {}: gang {} has resumed from step {}", job_, gang.epoch, gang.first_step);
     write_within({});
   }
 }
@@ -204,11 +205,13 @@ Order Coordinator::order_for(const Gang& gang, const Report& report) const {
   const bool hurry = gang.retiring && gang.time_left(now_) > checkpoints_.regroup_time();
   // With many gangs, their finished ranges show progress well enough.
   const bool followed_closely = report.rank == 0 && gangs_.size() <= kCloselyFollowedGangs;
+  const Seconds usual_interval =
+      gang.size() > kLargestGangReportingOften ? kLargeGangReportInterval : kMemberReportInterval;
   Order order{
       .dismissed = false,
       .checkpoint_interval =
           hurry ? Seconds{0} : checkpoints_.interval(gang_time, progress_.recoveries),
-      .report_interval = followed_closely ? kLeaderReportInterval : kMemberReportInterval,
+      .report_interval = followed_closely ? kLeaderReportInterval : usual_interval,
   };
   if (gang.duplicate) order.checkpoint_interval = Seconds::max();
   if (!report.briefed) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "schedule/eviction.h"
+#include "schedule/patience.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -14,7 +15,7 @@ Courier::Courier(const NodeParts& parts, std::function<void(const Letter&)> on_f
 void Courier::post(std::vector<Letter> letters) {
   if (letters.empty()) return;
   std::lock_guard lock(mutex_);
-  std::ranges::move(letters, std::back_inserter(letters_));
+  for (Letter& letter : letters) outbox_.add(std::move(letter));
   batch_.wake();
   if (!deliverer_.joinable()) deliverer_ = std::jthread([this](auto stop) { deliver(stop); });
 }
@@ -34,13 +35,11 @@ void Courier::deliver(std::stop_token stop) {
   HttpBatch::Tag next_tag = 0;
   while (!stop.stop_requested()) {
     try {
-      std::unique_lock lock(mutex_);
-      std::vector<Letter> letters = std::exchange(letters_, {});
-      lock.unlock();
-      for (Letter& letter : letters) {
-        const Address address = Address::parse(letter.to.address);
-        batch_.start(next_tag, make_call(address, letter.summons, kCallTimeout));
-        under_way[next_tag++] = std::move(letter);
+      const Seconds timeout = patient(kCallTimeout, parts_.cluster_size());
+      while (std::optional<Letter> letter = next_letter()) {
+        const Address address = Address::parse(letter->to.address);
+        batch_.start(next_tag, make_call(address, letter->summons, timeout));
+        under_way[next_tag++] = std::move(*letter);
       }
       const auto finished = batch_.next(std::chrono::minutes(1));
       if (!finished) continue;
@@ -50,6 +49,13 @@ void Courier::deliver(std::stop_token stop) {
       spdlog::debug("delivering letters: {}", error.what());
     }
   }
+}
+
+// Only if it would leave at once: in the outbox it can still be passed or replaced.
+std::optional<Letter> Courier::next_letter() {
+  std::lock_guard lock(mutex_);
+  if (outbox_.empty() || !batch_.has_room()) return std::nullopt;
+  return outbox_.take();
 }
 
 void Courier::failed(const Letter& letter, const HttpResult& result) {

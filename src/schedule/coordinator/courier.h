@@ -1,5 +1,5 @@
 // Carries out what coordinators need not wait for: letters, evictions, and the removal of old
-// checkpoints. A peer that does not answer holds up no letter to another.
+// checkpoints. Many letters are under way at once, so a peer that does not answer holds up none.
 #pragma once
 
 #include <condition_variable>
@@ -7,7 +7,7 @@
 #include <mutex>
 #include <thread>
 
-#include "schedule/coordinator/coordinator.h"
+#include "schedule/coordinator/outbox.h"
 #include "schedule/node_parts.h"
 
 namespace harrow::schedule {
@@ -22,6 +22,7 @@ class Courier {
 
  private:
   void deliver(std::stop_token stop);
+  std::optional<Letter> next_letter();
   void failed(const Letter& letter, const HttpResult& result);
   void add_chore(std::function<void()> chore);
   void do_chores(std::stop_token stop);
@@ -30,7 +31,7 @@ class Courier {
   const std::function<void(const Letter&)> on_failure_;
   std::mutex mutex_;
   std::condition_variable_any chore_added_;
-  std::vector<Letter> letters_;
+  Outbox outbox_;
   std::deque<std::function<void()>> chores_;
   HttpBatch batch_;  // The deliverer's; others only wake it.
   std::jthread chore_thread_;

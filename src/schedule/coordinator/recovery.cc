@@ -7,6 +7,7 @@
 
 #include "base/counters.h"
 #include "schedule/coordinator/coordinator.h"
+#include "schedule/patience.h"
 #include "schedule/rooms.h"
 #include "schedule/tunables.h"
 
@@ -54,11 +55,13 @@ void Coordinator::check_gangs() {
 }
 
 void Coordinator::check_members(Gang& gang) {
-  const bool summon_again = now_ - gang.summoned_at >= kSummonsInterval;
+  const bool summon_again =
+      now_ - gang.summoned_at >= patient(kSummonsInterval, settings_.cluster_size);
+  const Seconds silence_limit = patient(kSilenceLimit, settings_.cluster_size);
   if (summon_again) gang.summoned_at = now_;
   for (Rank rank = 0; rank < gang.size(); ++rank) {
     Seat& seat = gang.seats[rank];
-    if (now_ - seat.heard_at >= kSilenceLimit) seat.lost = true;
+    if (now_ - seat.heard_at >= silence_limit) seat.lost = true;
     if (summon_again && !seat.nonce) summon(gang, rank, Summons::Purpose::kJoin);
   }
 }
@@ -180,7 +183,8 @@ void Coordinator::shun(const NodeRef& node) {
 void Coordinator::resign_if_cut_off(const std::vector<NodeRef>& lost) {
   bool too_many = false;
   for (const NodeRef& node : lost) too_many = tally(unheard_, node);
-  const bool hears_nobody = too_many && now_ - heard_another_at_ >= kCallTimeout;
+  const bool hears_nobody =
+      too_many && now_ - heard_another_at_ >= patient(kCallTimeout, settings_.cluster_size);
   if (!losing_members_since_) losing_members_since_ = now_;
   const bool gets_nowhere = now_ - *losing_members_since_ >= kResignAfter && gangs_.empty();
   if (!hears_nobody && !gets_nowhere) return;

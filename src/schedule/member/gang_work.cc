@@ -12,6 +12,7 @@
 #include "schedule/member/assembly.h"
 #include "schedule/member/gang_link.h"
 #include "schedule/member/overseer.h"
+#include "schedule/patience.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -69,7 +70,7 @@ class GangWork {
     for (const Borrowed& one : briefing_.members)
       spec.members.push_back(Address::parse(one.address));
     if (const auto self = parts_.self()) spec.memory_cap = self->profile.memory_cap;
-    return parts_.gang_port.form(spec, kFormingTimeout, stop_);
+    return parts_.gang_port.form(spec, patient(kFormingTimeout, parts_.cluster_size()), stop_);
   }
 
   Assignment next_assignment() {

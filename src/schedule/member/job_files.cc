@@ -105,15 +105,19 @@ std::vector<Path> JobFiles::fetch_all(const std::vector<std::string>& keys,
     const BlobRecord& record = records.emplace_back(decode<BlobRecord>(entry->value));
     ids.insert(record.holders.begin(), record.holders.end());
   }
-  std::vector<Peer> live = live_among(ids);
-  if (ids.size() - live.size() > kFaultyNodes) add_unlisted(ids, live);
+  std::optional<std::vector<Peer>> live;  // A member that was in an earlier gang need not ask.
   std::vector<Path> files;
   for (const BlobRecord& record : records) {
+    const Blob blob = stored_blob(job_, record).blob;
+    if (std::optional<Path> own = parts_.blobs.find(blob)) {
+      files.push_back(std::move(*own));
+      continue;
+    }
+    if (!live) live = reachable_among(ids);
     std::vector<Peer> holders;
-    std::ranges::copy_if(live, std::back_inserter(holders), [&](const Peer& peer) {
+    std::ranges::copy_if(*live, std::back_inserter(holders), [&](const Peer& peer) {
       return std::ranges::find(record.holders, peer.id) != record.holders.end();
     });
-    const Blob blob = stored_blob(job_, record).blob;
     files.push_back(relay ? parts_.blobs.fetch_through(peer_of(*relay), blob, holders, stop_)
                           : parts_.blobs.fetch(blob, holders, {}, stop_));
   }
@@ -150,6 +154,12 @@ std::unique_ptr<Checkpoint> JobFiles::open(const Manifest& first_placed) {
   }
   return std::make_unique<StoredCheckpoint>(parts_.captures, std::move(manifest), std::move(live),
                                             stop_);
+}
+
+std::vector<Peer> JobFiles::reachable_among(const std::set<NodeId>& holders) {
+  std::vector<Peer> live = live_among(holders);
+  if (holders.size() - live.size() > kFaultyNodes) add_unlisted(holders, live);
+  return live;
 }
 
 // A gang holds most of its own shards, so if each member asked the ledger about the others, the

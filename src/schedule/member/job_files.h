@@ -62,6 +62,7 @@ class JobFiles {
  private:
   std::vector<Path> fetch_all(const std::vector<std::string>& keys,
                               const std::optional<Borrowed>& relay = {});
+  std::vector<Peer> reachable_among(const std::set<NodeId>& holders);
   std::vector<Peer> live_among(std::set<NodeId> nodes);
   void add_unlisted(const std::set<NodeId>& holders, std::vector<Peer>& live);
 

@@ -6,6 +6,7 @@
 #include "ledger/rest.h"
 #include "schedule/eviction.h"
 #include "schedule/member/gang_work.h"
+#include "schedule/patience.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -57,18 +58,20 @@ void Member::report_until_dismissed(Enlistment& enlistment, std::jthread& worker
   Mailbox& mailbox = enlistment.mailbox;
   const std::stop_token stop = enlistment.end.get_token();
   const Address coordinator = Address::parse(enlistment.summons.address);
+  const Seconds timeout = patient(kCallTimeout, parts_.cluster_size());
+  const Seconds abandon_after = patient(kAbandonAfter, parts_.cluster_size());
   Clock::time_point answered_at = Clock::now();
   while (!stop.stop_requested()) {
     Report report = mailbox.outgoing();
     report.disk_crawls = parts_.disk_crawls();
     Order order;
     try {
-      order = call(parts_.client, coordinator, report, {kCallTimeout, stop});
+      order = call(parts_.client, coordinator, report, {timeout, stop});
     } catch (const ConnectionRefused&) {
       if (report.briefed) evict_dead(parts_.ledger, enlistment.summons.coordinator);
       throw;
     } catch (const Error&) {
-      if (Clock::now() - answered_at >= kAbandonAfter && !stop.stop_requested()) throw;
+      if (Clock::now() - answered_at >= abandon_after && !stop.stop_requested()) throw;
       rest(kCallRetryInterval, stop);
       continue;
     }
