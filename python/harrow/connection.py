@@ -186,7 +186,7 @@ class Connection:
         return future.result()
 
     def _choose(self, usual: str | None) -> str:
-        """The usual node or any other that is not shunned, or else the one that failed longest ago."""
+        """A node that is not shunned, the usual one first; or else that which failed longest ago."""
         now = time.monotonic()
         with self._lock:
             if usual and self._shunned_until[usual] <= now:

@@ -24,5 +24,22 @@ TEST(Coordinator, AGangIsNotRetiredOntoACheckpointThatWasLongDelayed) {
   EXPECT_TRUE(dismissed_by(2, 900, Seconds{7})) << "that is what checkpoints cost here";
 }
 
+bool is_given_up_after(Seconds silence, std::size_t cluster_size) {
+  const NodeRef node{{"n0"}};
+  Coordinator coordinator({.epoch = {1}, .entry = {.shape = {.slice_steps = 10'000}}},
+                          {.self = node, .cluster_size = cluster_size}, {});
+  coordinator.on_loan({.nodes = {{node}}}, 1, {});
+  const Report report{.gang = coordinator.take_actions().letters.at(0).summons.gang, .serial = 1};
+  coordinator.on_report(report, {});
+  for (Seconds now{}; now <= silence; now += Seconds{1}) coordinator.on_tick(now);
+  return coordinator.on_report(report, silence).dismissed;
+}
+
+TEST(Coordinator, AMemberOfALargeClusterMayBeSilentForLongerButNotForEver) {
+  EXPECT_TRUE(is_given_up_after(Seconds{7}, 32));
+  EXPECT_FALSE(is_given_up_after(Seconds{7}, 1000));
+  EXPECT_TRUE(is_given_up_after(Seconds{11}, 1000));
+}
+
 }  // namespace
 }  // namespace harrow::schedule
