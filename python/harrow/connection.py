@@ -186,7 +186,7 @@ class Connection:
         return future.result()
 
     def _choose(self, usual: str | None) -> str:
-        """A node that is not shunned, the usual one first; or else that which failed longest ago."""
+        """A node that is not shunned, the usual one first; or else the longest shunned."""
         now = time.monotonic()
         with self._lock:
             if usual and self._shunned_until[usual] <= now:
