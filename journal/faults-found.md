@@ -213,8 +213,9 @@ Soak seed 10304, at 5cade80: two nodes were cut from the others but kept their l
 a successor, and only the *last* such node was avoided, so the office went from the first to the second and back.
 
 The job's demand now remembers the last two, and the office goes to neither, even if that means a node outside the
-job's loan. Two such nodes can thus still cost about 42 s. Giving up sooner on an input whose holders are all silent
-would shorten that, and was not tried.
+job's loan. Two such nodes could thus still cost about 42 s. Asking the next holder sooner would not have helped: all three
+were asked within 2 s, and all were out of reach. So after 5 s of silence a fetch now calls their roll, and gives up if none
+answers. It takes 8.1 s instead of 17. Holders that answer, and whose disks are only busy, still get the whole wait.
 
 ## A struck job waited for the end of those that took its nodes
 
@@ -227,7 +228,7 @@ are predicted to end. A simulator test failed before the change. Our first versi
 the wait on to a bystander; an existing test caught that.
 
 In the same run `test_a_member_whose_disk_crawls_is_left_out` got its right answer in time, but no coordinator had
-logged dropping the slow member. Its logs were not kept, and the cause is unknown.
+logged dropping the slow member. Its logs were not kept. We later found [two ways to that](hangs.md#left-out-for-another-reason).
 
 ## A status showed a gang that had ended
 

@@ -5,6 +5,8 @@
 #include <thread>
 
 #include "store/folders.h"
+#include "store/lag.h"
+#include "store/roll_call.h"
 #include "store/tunables.h"
 #include "wire/call.h"
 
@@ -54,16 +56,14 @@ class Download {
         blob_(blob),
         sources_(sources.in_order),
         has_relay_(sources.first_is_relay),
+        stop_(stop),
         batch_(client, stop) {}
 
   void run(const Path& path) {
     while (true) {
-      if (next_source_ < sources_.size() && silence() > kReadPatience) start(next_source_++);
-      if (silence() > kGiveUpAfter) {
-        throw Unavailable("none of {} nodes gave a good copy of the {} file {:.12} of job {} ({})",
-                          sources_.size(), format_bytes(blob_.size), blob_.digest.hex(), blob_.job,
-                          arrivals_.empty() ? last_error_ : "some are silent");
-      }
+      if (next_source_ < sources_.size() && least_lag() > kReadPatience) start(next_source_++);
+      if (silence() > kGiveUpAfter) fail(arrivals_.empty() ? last_error_ : "some are silent");
+      if (silence() > kOutOfReachAfter && !roll_called_) check_reach();
       const auto finished = batch_.next(kSilenceCheckInterval);
       if (finished && settle(*finished, path)) return;
     }
@@ -74,6 +74,24 @@ class Download {
     Seconds least = Seconds::max();
     for (const auto& [source, arrival] : arrivals_) least = std::min(least, batch_.silence(source));
     return least;
+  }
+
+  Seconds least_lag() const {
+    Seconds least = Seconds::max();
+    for (const auto& [source, arrival] : arrivals_) least = std::min(least, lag(batch_, source));
+    return least;
+  }
+
+  // Holders with busy disks are worth the whole wait. Being cut off from all of them is not.
+  void check_reach() {
+    roll_called_ = true;
+    if (call_roll(client_, sources_, stop_).present.empty()) fail("none answers a roll call");
+  }
+
+  [[noreturn]] void fail(std::string_view cause) const {
+    throw Unavailable("none of {} nodes gave a good copy of the {} file {:.12} of job {} ({})",
+                      sources_.size(), format_bytes(blob_.size), blob_.digest.hex(), blob_.job,
+                      cause);
   }
 
   void start(std::size_t source) {
@@ -119,8 +137,10 @@ class Download {
   const Blob& blob_;
   const std::vector<Peer>& sources_;
   const bool has_relay_;
+  const std::stop_token stop_;
   const Clock::time_point began_ = Clock::now();
   std::size_t next_source_ = 0;
+  bool roll_called_ = false;
   std::map<std::size_t, Arrival> arrivals_;  // By source.
   HttpBatch batch_;
   std::string last_error_ = "no holder is live";

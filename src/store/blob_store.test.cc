@@ -2,10 +2,12 @@
 
 #include <gmock/gmock.h>
 
+#include <future>
 #include <set>
 
 #include "store/blob_download.h"
 #include "store/testing/local_stores.h"
+#include "store/testing/trickle.h"
 
 namespace harrow {
 namespace {
@@ -93,6 +95,39 @@ TEST(Blobs, FetchGoesPastPausedAndDamagedCopiesAndTheDamagedOneIsDropped) {
       reader.blobs.fetch(stored.blob, {nodes[2].peer}, {nodes[0].peer, nodes[1].peer});
   EXPECT_TRUE(read_file(path) == kContent);
   EXPECT_TRUE(nodes[1].blobs.list(kJob).empty());
+}
+
+TEST(Blobs, PutGoesPastANodeThatTrickles) {
+  LocalStores nodes(2);
+  // On a host of its own, it is the first choice.
+  const Trickle trickle(nodes.add("second").peer.address, 1200 * KiB);
+  nodes[2].peer.address = trickle.address();
+  nodes.add("third");
+  const StoredBlob stored = put(nodes, std::string(48 * MiB, 'x'));
+  EXPECT_THAT(stored.holders, UnorderedElementsAre(NodeId{"n0"}, NodeId{"n1"}, NodeId{"n3"}));
+}
+
+TEST(Blobs, FetchGoesPastAHolderThatTrickles) {
+  LocalStores nodes(3);
+  const StoredBlob stored = put(nodes);
+  const Trickle trickle(nodes[0].peer.address, 2 * KiB);  // Nine minutes.
+  Peer first = nodes[0].peer;
+  first.address = trickle.address();
+  std::stop_source stop;
+  auto fetching = std::async([&] {
+    return nodes.add().blobs.fetch_through(first, stored.blob, {nodes[1].peer}, stop.get_token());
+  });
+  fetching.wait_for(Seconds{60});
+  stop.request_stop();
+  EXPECT_TRUE(read_file(fetching.get()) == kContent);
+}
+
+TEST(Blobs, ANodeThatReachesNoHolderSaysSo) {
+  LocalStores nodes(3);
+  const StoredBlob stored = put(nodes);
+  for (int i = 0; i < 3; ++i) nodes[i].pause();
+  EXPECT_THAT([&] { nodes.add().blobs.fetch(stored.blob, nodes.peers(stored.holders)); },
+              testing::ThrowsMessage<Unavailable>(HasSubstr("none answers a roll call")));
 }
 
 TEST(Blobs, ADamagedLocalCopyIsFetchedAgainOrIsAnError) {

@@ -2,10 +2,12 @@
 
 #include <gmock/gmock.h>
 
+#include <future>
 #include <thread>
 
 #include "store/shard_names.h"
 #include "store/testing/local_stores.h"
+#include "store/testing/trickle.h"
 
 namespace harrow {
 namespace {
@@ -120,6 +122,22 @@ TEST(Captures, ReadsGoAroundHoldersThatFailUnannounced) {
     (nodes[placement.holders[4 + i]].*faults[(i + 1) % 4])();
     EXPECT_TRUE(read_all(nodes, placement) == kContent);
   }
+}
+
+TEST(Captures, ReadsGoAroundHoldersThatTrickle) {
+  LocalStores nodes(8);
+  const CapturePlacement placement = protect(nodes);
+  StoreNode &one = nodes[placement.holders[0]], &other = nodes[placement.holders[3]];
+  const Trickle first(one.peer.address, 2 * KiB), second(other.peer.address, 2 * KiB);
+  one.peer.address = first.address();  // Its shard would take four minutes.
+  other.peer.address = second.address();
+  std::stop_source stop;
+  const auto reader =
+      nodes.add().captures.open(kCheckpoint, {placement}, nodes.peers(), stop.get_token());
+  auto reading = std::async([&] { return read(*reader, 0, placement.size); });
+  reading.wait_for(Seconds{60});
+  stop.request_stop();
+  EXPECT_TRUE(reading.get() == kContent);
 }
 
 TEST(Captures, ThreeLossesAreAnErrorAndNeverWrongBytes) {

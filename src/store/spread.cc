@@ -4,6 +4,7 @@
 #include <random>
 #include <ranges>
 
+#include "store/lag.h"
 #include "store/tunables.h"
 
 namespace harrow::store {
@@ -48,10 +49,16 @@ class Spreader {
     return least;
   }
 
+  Seconds least_lag(const Part& part) const {
+    Seconds least = Seconds::max();
+    for (const Candidate candidate : part.trying) least = std::min(least, lag(batch_, candidate));
+    return least;
+  }
+
   void attend(Part& part) {
     if (part.holder || unused_.empty()) return;
     const Seconds patience = task_.patience * ((1 << part.trying.size()) / 2);
-    if (silence(part) < patience) return;
+    if (least_lag(part) < patience) return;
 
     auto crowding = crowding_apart_from(part);
     const auto crowd = [&](Candidate candidate) {
@@ -60,7 +67,7 @@ class Spreader {
     const Candidate chosen = std::ranges::min(unused_, {}, crowd);
     if (!part.trying.empty()) {
       const bool worse_host = crowd(chosen) > crowd(part.trying.back());
-      if (worse_host && silence(part) < patience * kPatienceForAHost) return;
+      if (worse_host && least_lag(part) < patience * kPatienceForAHost) return;
       ++silences_[peer(part.trying.back()).host];
     }
     std::erase(unused_, chosen);

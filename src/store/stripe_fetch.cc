@@ -4,6 +4,7 @@
 #include <cstring>
 #include <deque>
 
+#include "store/lag.h"
 #include "store/shard_names.h"
 #include "store/tunables.h"
 
@@ -73,6 +74,7 @@ class StripeFetch {
         settle(finished->tag, finished->result);
       } else {
         replace_silent();
+        replace_trickling();
       }
     }
     std::vector<std::size_t> sources;
@@ -89,14 +91,22 @@ class StripeFetch {
 
   const NodeId& holder(std::size_t shard) const { return request_.placement.holders[shard]; }
 
+  // The lower the better.
+  int standing(std::size_t shard) const {
+    return holders_.suspect.contains(holder(shard)) ? 2 : holders_.slow.contains(holder(shard));
+  }
+
   void start_all() {
     for (std::size_t shard = 0; shard < code_.shards(); ++shard) {
       if (holders_.live.contains(holder(shard))) spares_.push_back(shard);
     }
+    std::ranges::stable_sort(spares_, {}, [&](std::size_t shard) { return standing(shard); });
+    if (spares_.size() < columns_.size()) fail();
+    // A column's own shard needs no decoding, so it is taken if it is as good as another would be.
+    const int worst_needed = standing(spares_[columns_.size() - 1]);
     const auto trusted = [&](std::size_t shard) {
-      return !holders_.suspect.contains(holder(shard));
+      return standing(shard) <= std::min(worst_needed, 1);
     };
-    std::ranges::stable_partition(spares_, trusted);
     for (std::size_t column = 0; column < columns_.size(); ++column) {
       if (trusted(column) && std::erase(spares_, column) > 0) start(column, column);
     }
@@ -114,6 +124,7 @@ class StripeFetch {
   void start(std::size_t column, std::size_t shard) {
     ColumnWriter& writer = columns_[column].writer.emplace(request_, column, shard);
     columns_[column].in_flight = true;
+    holders_.slow.erase(holder(shard));  // Until it trickles again.
     const std::uint64_t stripes = request_.into.size() / code_.stripe_size();
     batch_.start(column, {.to = holders_.live.at(holder(shard)),
                           .target = shard_target(holder(shard), code_.name(shard)),
@@ -142,11 +153,26 @@ class StripeFetch {
       blame(column.writer->shard(), "it is silent");
       if (2 * column.patience > kGiveUpAfter) fail();
       column.patience *= 2;
-      if (spares_.empty()) continue;
-      batch_.cancel(i);
-      spares_.push_back(column.writer->shard());
-      start_spare(i);
+      if (!spares_.empty()) replace(i);
     }
+  }
+
+  // Later reads avoid a slow holder at no cost. This one starts again, so only for a far slower
+  // one.
+  void replace_trickling() {
+    for (std::size_t i = 0; i < columns_.size(); ++i) {
+      const Column& column = columns_[i];
+      if (!column.in_flight || batch_.behind(i, kTrickleRate) < kSlowReadLoss) continue;
+      holders_.slow.insert(holder(column.writer->shard()));
+      const bool has_better = !spares_.empty() && standing(spares_.front()) == 0;
+      if (has_better && lag(batch_, i) >= column.patience) replace(i);
+    }
+  }
+
+  void replace(std::size_t column) {
+    batch_.cancel(column);
+    spares_.push_back(columns_[column].writer->shard());
+    start_spare(column);
   }
 
   void blame(std::size_t shard, std::string_view cause) {

@@ -14,6 +14,7 @@ namespace harrow::store {
 struct Holders {
   std::map<NodeId, Address> live;
   std::set<NodeId> suspect;  // Failed or fell silent earlier, so they are asked last.
+  std::set<NodeId> slow;     // Trickled, so they are asked just before those.
 };
 
 struct StripeRequest {

@@ -20,8 +20,18 @@ inline constexpr Seconds kShardPatience{4};
 // That many times longer, if the second node would put two parts on one host.
 inline constexpr int kPatienceForAHost = 3;
 
+// A transfer under this rate (bytes/s) trickles. The time that it loses counts like silence, after
+// a grace for busy hosts.
+inline constexpr double kTrickleRate = 4e6;
+inline constexpr Seconds kTrickleGrace{3};
+// A reader of shards prefers other holders to one that has lost this much in one small read.
+inline constexpr Seconds kSlowReadLoss{0.1};
+
 // After this much silence from every node that could serve, the operation fails.
 inline constexpr Seconds kGiveUpAfter{15};
+// A fetch fails after this much if none of them answers a roll call either. A gang's member is
+// given up after as long.
+inline constexpr Seconds kOutOfReachAfter{5};
 
 // A node is silent while it checks and syncs a file, so it gets extra time at this rate (bytes/s).
 inline constexpr double kSlowDiskRate = 20e6;
@@ -30,7 +40,7 @@ inline Seconds disk_time(Bytes size) {
   return Seconds(size / kSlowDiskRate);
 }
 
-// Transfers are judged by their silence, not their length.
+// Transfers are judged by their lag, not their length.
 inline constexpr Seconds kLongestTransfer{24 * 3600};
 inline constexpr Seconds kSilenceCheckInterval{0.1};
 

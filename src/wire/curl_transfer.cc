@@ -145,6 +145,7 @@ std::size_t CurlTransfer::on_write(char* from, std::size_t, std::size_t size, vo
     transfer.result_.failure = std::current_exception();
     return CURL_WRITEFUNC_ERROR;
   }
+  transfer.received_ += size;
   transfer.last_progress_ = Clock::now();
   return size;
 }

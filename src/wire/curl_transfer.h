@@ -16,6 +16,9 @@ class CurlTransfer {
 
   CURL* handle() const { return handle_.get(); }
   Seconds silence() const { return Clock::now() - last_progress_; }
+  Seconds behind(double rate) const {
+    return Clock::now() - began_ - Seconds((sent_ + received_) / rate);
+  }
   HttpResult finish(CURLcode code);
 
  private:
@@ -38,7 +41,9 @@ class CurlTransfer {
   HttpCall call_;
   HttpResult result_;
   Bytes sent_ = 0;
-  Clock::time_point last_progress_ = Clock::now();
+  Bytes received_ = 0;
+  const Clock::time_point began_ = Clock::now();
+  Clock::time_point last_progress_ = began_;
   std::unique_ptr<curl_slist, void (*)(curl_slist*)> headers_{nullptr, curl_slist_free_all};
   std::unique_ptr<CURL, void (*)(CURL*)> handle_{curl_easy_init(), curl_easy_cleanup};
 };

@@ -187,6 +187,11 @@ Seconds HttpBatch::silence(Tag tag) const {
   return begun == driver_->transfers.end() ? Seconds(0) : begun->second.silence();
 }
 
+Seconds HttpBatch::behind(Tag tag, double rate) const {
+  const auto begun = driver_->transfers.find(tag);
+  return begun == driver_->transfers.end() ? Seconds(0) : begun->second.behind(rate);
+}
+
 std::optional<HttpBatch::Finished> HttpBatch::next(Seconds patience) {
   return driver_->next(patience);
 }

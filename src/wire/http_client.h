@@ -122,6 +122,8 @@ class HttpBatch {
   bool has_room() const;
   // Since this request last moved a byte.
   Seconds silence(Tag tag) const;
+  // How much longer it has taken so far than it would have at `rate` bytes a second.
+  Seconds behind(Tag tag, double rate) const;
 
   // The next to finish, or nothing after `patience`. Throws Unavailable when stopped.
   std::optional<Finished> next(Seconds patience);
