@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import os
+import platform
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -20,6 +21,9 @@ from .support import PATIENCE_SECONDS, assert_right, eventually, request, solve,
 PROMISED_SECONDS = 60
 LIBC = ctypes.CDLL(None, use_errno=True)
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT, WAIT_FOR_THREADS = 17, 0x4206, 0x4207, 0x40000000
+PTRACE_CONT, PTRACE_GETREGS, PTRACE_SETREGS = 7, 12, 13
+# On x86-64: the registers, two of their places, and a jump to itself.
+REGISTERS, CALL_NUMBER, INSTRUCTION, ENDLESS_LOOP = ctypes.c_int64 * 27, 15, 16, b"\xeb\xfe"
 FAN_CLOEXEC, FAN_CLASS_CONTENT, FAN_MARK_ADD, AT_FDCWD = 1, 4, 1, -100
 FAN_OPEN_PERM, FAN_EVENT_ON_CHILD = 0x10000, 0x8000000
 
@@ -37,17 +41,70 @@ def skip_if_refused(result: int, what: str) -> int:
 
 
 @contextlib.contextmanager
-def stopped_thread(node: harrow.Node, name: str) -> Iterator[None]:
+def stopped_thread(node: harrow.Node, name: str) -> Iterator[int]:
     """The oldest of that name: threads inherit the name of the one that starts them."""
     names = Path(f"/proc/{node.pid}/task").glob("*/comm")
     thread = next(int(file.parent.name) for file in names if file.read_text().strip() == name)
     skip_if_refused(LIBC.ptrace(PTRACE_SEIZE, thread, None, None), "ptrace")
     try:
-        LIBC.ptrace(PTRACE_INTERRUPT, thread, None, None)
-        os.waitpid(thread, WAIT_FOR_THREADS)
-        yield
+        interrupt(thread)
+        yield thread
     finally:
         LIBC.ptrace(PTRACE_DETACH, thread, None, None)
+
+
+def interrupt(thread: int) -> None:
+    LIBC.ptrace(PTRACE_INTERRUPT, thread, None, None)
+    os.waitpid(thread, WAIT_FOR_THREADS)
+
+
+def endless_loop_in(pid: int) -> int:
+    """Any large program has those two bytes somewhere."""
+    lines = Path(f"/proc/{pid}/maps").read_text().splitlines()
+    with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
+        for addresses in (line.split()[0] for line in lines if " r-xp " in line):
+            start, end = (int(address, 16) for address in addresses.split("-"))
+            if (place := os.pread(memory.fileno(), end - start, start).find(ENDLESS_LOOP)) >= 0:
+                return start + place
+    raise AssertionError("no endless loop was found")
+
+
+@contextlib.contextmanager
+def spinning_thread(node: harrow.Node, name: str) -> Iterator[int]:
+    """It is sent into an endless loop, and afterwards put back where it was."""
+    if platform.machine() != "x86_64":
+        pytest.skip("this knows the registers of x86-64 alone")
+    before, in_the_loop = REGISTERS(), REGISTERS()
+    with stopped_thread(node, name) as thread:
+        LIBC.ptrace(PTRACE_GETREGS, thread, None, before)
+        in_the_loop[:] = before
+        in_the_loop[CALL_NUMBER], in_the_loop[INSTRUCTION] = -1, endless_loop_in(node.pid)
+        LIBC.ptrace(PTRACE_SETREGS, thread, None, in_the_loop)
+        LIBC.ptrace(PTRACE_CONT, thread, None, None)
+        # The test waits for it to use up a processor, which on a busy host could take very long.
+        with contextlib.suppress(PermissionError):
+            os.setpriority(os.PRIO_PROCESS, thread, -10)
+        try:
+            yield thread
+        finally:
+            interrupt(thread)
+            LIBC.ptrace(PTRACE_SETREGS, thread, None, before)
+
+
+def processor_seconds(node: harrow.Node, thread: int) -> float:
+    return int(Path(f"/proc/{node.pid}/task/{thread}/schedstat").read_text().split()[0]) / 1e9
+
+
+@contextlib.contextmanager
+def slow_disk(folder: Path, node: harrow.Node, seconds: float) -> Iterator[None]:
+    tracer = trace("--disk", folder, "--seconds", seconds, node.pid)
+    if not tracer:
+        pytest.skip("ptrace is refused here")
+    try:
+        yield
+    finally:
+        tracer.kill()
+        tracer.communicate()
 
 
 @contextlib.contextmanager
@@ -77,7 +134,7 @@ def gang_with_a_checkpoint(client: harrow.Client, job: harrow.Job) -> list[harro
     return [node for node in client.nodes() if node.id in gang.nodes]
 
 
-def assert_resumes_without(job: harrow.Job, *hung: harrow.Node) -> None:
+def assert_resumes_without(job: harrow.Job, *hung: harrow.Node, clock=time.monotonic) -> None:
     def resumed() -> bool:
         status = job.status()
         assert not status.ended, "the job is too short for this test"
@@ -88,11 +145,11 @@ def assert_resumes_without(job: harrow.Job, *hung: harrow.Node) -> None:
             for gang in status.gangs
         )
 
-    began = time.monotonic()
+    began = clock()
     while not resumed():
-        assert time.monotonic() - began < PROMISED_SECONDS, "the job stands still"
+        assert clock() - began < PROMISED_SECONDS, "the job stands still"
         time.sleep(0.05)
-    print(f"resumed after {time.monotonic() - began:.1f} s")
+    print(f"resumed after {clock() - began:.1f} s")
 
 
 def absent(client: harrow.Client) -> set[str]:
@@ -137,6 +194,31 @@ def test_a_hung_disk_holds_up_neither_its_gang_nor_a_submission(cluster, client)
         solve(client, small)
         assert_right(problem, job.result(PATIENCE_SECONDS))
     eventually(lambda: not absent(client))
+
+
+def test_a_member_whose_compute_thread_spins_is_left_out_and_withdraws(cluster, client):
+    problem = strip(10, 100)
+    job = submit(client, problem, gang_size=4)
+    victim = gang_with_a_checkpoint(client, job)[-1]
+    with spinning_thread(victim, "compute") as thread:
+        assert_resumes_without(job, victim, clock=lambda: processor_seconds(victim, thread))
+        assert logged(cluster, f"node {victim.id}: its compute thread spins")
+        eventually(lambda: absent(client) == {victim.id})
+    assert_right(problem, job.result(PATIENCE_SECONDS))
+    eventually(lambda: not absent(client))
+
+
+@pytest.mark.parametrize("seconds", [0.5, 3])
+def test_steps_between_slow_calls_do_not_keep_a_member_in_its_gang(cluster, client, seconds):
+    """Each leaf that it reads is followed by a step, so it is never long without one."""
+    problem = strip(10, 100)
+    job = submit(client, problem, gang_size=4)
+    victim = gang_with_a_checkpoint(client, job)[-1]
+    # Only the job's input is slow, or else writing a checkpoint might give the disk away.
+    with slow_disk(Path(layout_of(cluster, victim)["data"], "store", "blobs"), victim, seconds):
+        assert_resumes_without(job, victim)
+        assert logged(cluster, f"node {victim.id}: its disk is too slow")
+        assert_right(problem, job.result(PATIENCE_SECONDS))
 
 
 def test_a_member_whose_disk_crawls_is_left_out(cluster, client):

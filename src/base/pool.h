@@ -51,6 +51,7 @@ class Pool {
   ~Pool();
 
   std::span<Complex> planned() const { return {mapping_, planned_elements_}; }
+  std::uint64_t elements() const { return mapped_bytes_ / sizeof(Complex); }
   std::uint64_t free_elements() const { return free_elements_; }
 
   // Throws Bug if fewer are free: the plan's bound was wrong.

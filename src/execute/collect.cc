@@ -34,6 +34,16 @@ std::vector<Part> fetch_block(Context& context, Share& share, std::uint64_t bloc
   return parts;
 }
 
+// A chunk at a time, so that a dismissed member is soon free for its next gang, even on a slow
+// disk.
+void add_to_sum(Context& context, const SumLayout& layout, RangeSum& sum, std::uint64_t chunk,
+                const Part& term, std::uint64_t elements) {
+  for (std::uint64_t done = 0; done < elements; done += layout.chunk_elements) {
+    sum.add(chunk++, {term.data + done, term.magnitude}, layout.chunk_elements);
+    context.supervisor.check_alive();
+  }
+}
+
 }  // namespace
 
 void collect_result(Context& context, const SumLayout& layout, std::uint64_t slice, RangeSum* sum) {
@@ -41,7 +51,9 @@ void collect_result(Context& context, const SumLayout& layout, std::uint64_t sli
   const Value& value = context.program.values[result];
   std::uint64_t chunk = layout.first_chunk(slice);
   if (!value.blocked()) {
-    if (sum) sum->add(chunk, context.values.replicated(result), volume(value.modes));
+    if (sum)
+      add_to_sum(context, layout, *sum, chunk, context.values.replicated(result),
+                 volume(value.modes));
     return;
   }
 
@@ -51,10 +63,9 @@ void collect_result(Context& context, const SumLayout& layout, std::uint64_t sli
   for (std::uint64_t block = 0; sum && block < blocks; ++block) {
     const Rank owner = context.deal.owner(block, blocks);
     for (const Part& part : fetch_block(context, share, block, owner)) {
-      sum->add(chunk, part, share.piece_elements);
+      add_to_sum(context, layout, *sum, chunk, part, share.piece_elements);
       chunk += share.piece_elements / layout.chunk_elements;
     }
-    context.supervisor.check_alive();
   }
   context.values.release(result);
 }

@@ -4,6 +4,8 @@
 
 #include <unordered_map>
 
+#include "base/vitals/duty.h"
+#include "execute/allowance.h"
 #include "execute/capture.h"
 #include "execute/collect.h"
 #include "execute/load.h"
@@ -22,6 +24,8 @@ class Executor::Member {
 
   void run(const RangeTask& task) {
     HARROW_CHECK(task.slices.begin < task.slices.end && task.slices.end <= context_.plan.slices);
+    // Kernels have their own. Whatever lies between them passes over the pool, or through a file.
+    const vitals::Allowance allowance(allowance_for(0, context_.values.pool().elements()));
     counted_until_ = Clock::now();
     if (context_.rank == 0) sum_.emplace(sum_layout_, task.slices, File::create(task.sum_file));
 

@@ -2,7 +2,10 @@
 
 #include <deque>
 
+#include "base/vitals/duty.h"
+#include "execute/allowance.h"
 #include "execute/transfers.h"
+#include "plan/cost_model.h"
 #include "plan/multiply_geometry.h"
 #include "plan/tunables.h"
 
@@ -133,6 +136,9 @@ class Summa {
 
   void add_block_product(const Piece& left, const Piece& right, Piece& sum) {
     const ProductShape& shape = geometry_.product();
+    const double elements =
+        result_.piece_elements + shape.batch * shape.inner * (shape.rows + shape.columns);
+    const vitals::Allowance allowance(allowance_for(weighted_multiply_adds(shape), elements));
     Complex* left_staging = context_.values.workspace().data();
     Complex* right_staging = left_staging + shape.batch * shape.rows * shape.inner;
     Complex* sum_staging = right_staging + shape.batch * shape.inner * shape.columns;

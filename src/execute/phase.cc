@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/vitals/duty.h"
+#include "execute/allowance.h"
 #include "execute/exchange.h"
 #include "execute/transfers.h"
 
@@ -12,10 +14,16 @@ CompiledPhase::CompiledPhase(Context& context, const Phase& phase)
 
 // Runs are compiled for the plan's threads, since that is what the workspace was sized for.
 CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShape& shape)
+    : CompiledPhase(context, phase, shape, run_cost(shape, context.program.threads)) {}
+
+CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShape& shape,
+                             const RunCost& cost)
     : context_(context),
       phase_(phase),
       run_(shape, context.program.threads),
-      flops_per_block_(8 * run_cost(shape, context.program.threads).multiply_adds),
+      flops_per_block_(8 * cost.multiply_adds),
+      allowance_per_block_(
+          allowance_for(cost.weighted_multiply_adds, cost.elements_moved + volume(shape.input))),
       input_elements_(volume(shape.input)),
       operands_(phase.steps.size()) {
   if (phase.block_modes.empty()) return;
@@ -45,6 +53,7 @@ void CompiledPhase::execute() {
 }
 
 void CompiledPhase::execute_replicated() {
+  const vitals::Allowance allowance(allowance_per_block_);
   Values& values = context_.values;
   for (std::size_t i = 0; i < operands_.size(); ++i) {
     operands_[i] = values.replicated(phase_.steps[i].operand);
@@ -134,6 +143,7 @@ std::vector<Piece> CompiledPhase::compute_pieces(std::uint64_t block, const Exch
 
 void CompiledPhase::run_block(std::uint64_t block, std::span<Part> output,
                               const std::function<void()>& before_writing) {
+  const vitals::Allowance allowance(allowance_per_block_);
   Values& values = context_.values;
   find_input(block);
   for (std::size_t i = 0; i < operands_.size(); ++i) {

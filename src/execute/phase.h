@@ -22,6 +22,7 @@ class CompiledPhase {
 
  private:
   CompiledPhase(Context& context, const Phase& phase, const RunShape& shape);
+  CompiledPhase(Context& context, const Phase& phase, const RunShape& shape, const RunCost& cost);
 
   void execute_replicated();
   void execute_and_gather();
@@ -39,6 +40,7 @@ class CompiledPhase {
   const Phase& phase_;
   Run run_;
   double flops_per_block_;
+  Seconds allowance_per_block_;
   std::uint64_t input_elements_;  // Of one block.
 
   // From a block's number to where its part of a replicated value starts.

@@ -1,4 +1,5 @@
-// The executor's memory outside the pool. The plan's memory bound allows for all of it.
+// The executor's memory outside the pool, all of which the plan's memory bound allows for; and the
+// processor time after which its work counts as spinning.
 #pragma once
 
 #include "base/units.h"
@@ -26,5 +27,12 @@ inline constexpr std::uint64_t kResultRowElements = 128;
 
 // A leaf is read in rows of up to this many elements: one page of the leaf file.
 inline constexpr std::uint64_t kLeafRowElements = 512;
+
+// A piece of work may take this long, and this much more for each multiply-add and for each element
+// that it moves. Those are about a thousand times what a core needs, which leaves room for
+// sanitizers, a build without optimisation, and subnormal numbers.
+inline constexpr Seconds kLeastAllowance{15};
+inline constexpr Seconds kAllowancePerMultiplyAdd{0.25e-6};
+inline constexpr Seconds kAllowancePerElement{2e-6};
 
 }  // namespace harrow

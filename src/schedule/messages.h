@@ -106,6 +106,7 @@ struct Failure {
     kOwn,            // This node's disk, or what it could not reach. Another node may do better.
     kCheckpoint,     // The checkpoint to resume from is gone, on its holders' word.
     kRestore,        // This member could not read it, but another may.
+    kSpinning,       // Its work is far past the processor time that the plan allows for.
     kDeterministic,  // Any node would fail in the same way.
   };
 

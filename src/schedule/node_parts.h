@@ -29,6 +29,7 @@ struct NodeParts {
   // The cluster's `checkpoint_seconds`. Without it the interval follows from cost and failures.
   std::optional<Seconds> checkpoint_interval;
   std::function<bool()> disk_crawls;  // HangWatch::disk_crawls
+  std::function<bool()> work_spins;   // HangWatch::work_spins
   std::vector<unsigned> bound_cores;  // For its work in gangs. Empty for any.
   std::function<std::size_t()> cluster_size = [] { return 0; };  // LedgerService::cluster_size
 };

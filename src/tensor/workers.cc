@@ -28,11 +28,16 @@ struct Workers::State {
     }
   }
 
+  void help(std::unique_lock<std::mutex>& lock, unsigned thread) {
+    const vitals::Allowance like_the_callers(allowance);
+    drain(lock, thread);
+  }
+
   void serve(unsigned thread) {
     const vitals::Duty duty;
     std::unique_lock lock(mutex);
     while (!stopping) {
-      drain(lock, thread);
+      help(lock, thread);
       const vitals::Waiting for_tasks;
       if (!stopping) posted.wait(lock);
     }
@@ -42,6 +47,7 @@ struct Workers::State {
   std::condition_variable posted, finished;
   const std::function<void(std::uint64_t, unsigned)>* work = nullptr;
   std::uint64_t tasks = 0, next_task = 0, finished_tasks = 0;
+  Seconds allowance{};
   std::exception_ptr failure;
   bool stopping = false;
   std::vector<std::jthread> helpers;  // Last, so that they are joined first.
@@ -73,6 +79,7 @@ void Workers::for_each(std::uint64_t tasks,
   std::unique_lock lock(state.mutex);
   state.work = &work;
   state.tasks = tasks;
+  state.allowance = vitals::Allowance::current();
   state.next_task = state.finished_tasks = 0;
   state.posted.notify_all();
   state.drain(lock, 0);

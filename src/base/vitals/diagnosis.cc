@@ -6,8 +6,6 @@
 #include <ranges>
 #include <utility>
 
-#include "base/vitals/tunables.h"
-
 namespace harrow::vitals {
 namespace {
 
@@ -43,9 +41,8 @@ void Diagnosis::look(const std::vector<ThreadSample>& threads, Seconds now) {
   std::map<pid_t, History> histories;
   for (const ThreadSample& thread : threads) {
     const auto known = histories_.find(thread.id);
-    histories[thread.id] = known == histories_.end()
-                               ? History{.last = thread, .cpu_at_beat = thread.cpu}
-                               : continued(known->second, thread, elapsed);
+    histories[thread.id] = known == histories_.end() ? History{.last = thread}
+                                                     : continued(known->second, thread, elapsed);
   }
   histories_ = std::move(histories);
   conclude(find_hang(), now);
@@ -53,29 +50,47 @@ void Diagnosis::look(const std::vector<ThreadSample>& threads, Seconds now) {
 
 bool Diagnosis::disk_crawls() const {
   return std::ranges::any_of(std::views::values(histories_),
-                             [](const History& one) { return one.crawl.time == kHungAfter; });
+                             [](const History& one) { return one.crawl.time >= kCrawlsAfter; });
 }
 
-void Diagnosis::Arrears::add(const ThreadSample& before, const ThreadSample& after, Seconds elapsed,
-                             Bytes enough) {
-  const Bytes file_bytes = after.pulse ? after.pulse->file_bytes : 0;
-  // The count starts again with each duty.
-  if (has_advanced(before, after) || file_bytes < file_bytes_then ||
-      file_bytes - file_bytes_then >= enough) {
-    time = {};
-  } else {
-    // A thread that crawls is now and then seen at something else, which must not acquit it.
-    time = std::clamp(time + (is_stuck(before, after) ? elapsed : -elapsed), Seconds{}, kHungAfter);
+bool Diagnosis::work_spins() const {
+  return std::ranges::any_of(std::views::values(histories_), [](const History& one) {
+    return one.computes() && one.excess_cpu() > Seconds{};
+  });
+}
+
+void Diagnosis::Arrears::add(Seconds change, Bytes file_bytes) {
+  time = std::clamp(time + change, Seconds{}, most);
+  // The count of bytes starts again with each duty.
+  if (time == Seconds{} || file_bytes < file_bytes_then || file_bytes - file_bytes_then >= enough) {
+    clear(file_bytes);
   }
-  if (time == Seconds{}) file_bytes_then = file_bytes;
+}
+
+void Diagnosis::Arrears::clear(Bytes file_bytes) {
+  time = {};
+  file_bytes_then = file_bytes;
+}
+
+Seconds Diagnosis::History::excess_cpu() const {
+  return spin.time - last.pulse.value_or(Pulse{}).most_cpu_per_beat;
 }
 
 Diagnosis::History Diagnosis::continued(History history, const ThreadSample& thread,
                                         Seconds elapsed) {
-  if (has_advanced(history.last, thread)) history.cpu_at_beat = thread.cpu;
-  history.hang.add(history.last, thread, elapsed, kLeastBytes);
-  history.crawl.add(history.last, thread, elapsed, kLeastBytesOfASoundDisk);
-  history.last = thread;
+  const ThreadSample before = std::exchange(history.last, thread);
+  const Bytes file_bytes = thread.pulse.value_or(Pulse{}).file_bytes;
+  // A thread that crawls is now and then seen at something else, which must not acquit it.
+  const Seconds lost = is_stuck(before, thread) ? elapsed : -elapsed;
+  history.hang.add(lost, file_bytes);
+  history.crawl.add(lost, file_bytes);
+  // A virtual machine may charge a pause of its own to the thread that was running.
+  history.spin.add(std::min(thread.cpu - before.cpu, elapsed), file_bytes);
+  if (has_advanced(before, thread)) {
+    history.hang.clear(file_bytes);
+    history.spin.clear(file_bytes);
+    if (!history.computes()) history.crawl.clear(file_bytes);
+  }
   return history;
 }
 
@@ -83,9 +98,8 @@ std::string Diagnosis::find_hang() const {
   const auto histories = std::views::values(histories_);
   bool hung = false;
   for (const History& one : histories) {
-    const Seconds spent = one.last.cpu - one.cpu_at_beat;
-    if (one.last.pulse && spent > one.last.pulse->most_cpu_per_beat) {
-      return describe(one.last, "ran without getting anywhere", spent);
+    if (one.excess_cpu() > (one.computes() ? kHungAfter : Seconds{})) {
+      return describe(one.last, "ran without getting anywhere", one.spin.time);
     }
     hung |= one.hang.time == kHungAfter;
   }

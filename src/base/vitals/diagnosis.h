@@ -5,9 +5,13 @@
 //
 // So is one that has spent more processor time without a beat than its duty allows. A thread that
 // could run is never hung for want of a processor, and a long step is never hung for its length.
+//
+// A thread that computes for a gang has two lesser troubles, on which the coordinator acts: its
+// disk *crawls*, or it *spins*.
 #pragma once
 
 #include "base/vitals/threads.h"
+#include "base/vitals/tunables.h"
 
 namespace harrow::vitals {
 
@@ -19,23 +23,34 @@ class Diagnosis {
   // Empty if the process is fit. It stays unfit for a while after a hang has ended.
   const std::string& ailment() const { return ailment_; }
 
-  // Whether a thread on duty would be hung, were its disk held to the pace of a sound one.
+  // Whether a thread on duty would be hung, were its disk held to the pace of a sound one. Beats
+  // do not excuse one that computes: with a step between any two slow calls, its job still crawls.
   bool disk_crawls() const;
 
+  // Whether a thread that computes is past its Allowance. It is hung only kHungAfter later, so that
+  // its job hears the cause before the node withdraws.
+  bool work_spins() const;
+
  private:
-  // How long a thread has been stuck, on balance, since it last got somewhere.
+  // The time that a thread has lost, on balance, since it last got somewhere.
   struct Arrears {
+    Bytes enough = 0;  // Moving this much to or from files clears them.
+    Seconds most = kHungAfter;
     Seconds time{};
     Bytes file_bytes_then = 0;
 
-    void add(const ThreadSample& before, const ThreadSample& after, Seconds elapsed, Bytes enough);
+    void add(Seconds change, Bytes file_bytes);
+    void clear(Bytes file_bytes);
   };
 
   struct History {
     ThreadSample last;
-    Seconds cpu_at_beat{};
-    Arrears hang;
-    Arrears crawl;
+    Arrears hang{kLeastBytes};
+    Arrears crawl{kLeastBytesOfASoundDisk};
+    Arrears spin{kLeastBytes, Seconds::max()};
+
+    bool computes() const { return last.pulse && last.pulse->computes; }
+    Seconds excess_cpu() const;  // Over what its duty allows. Negative if it is within that.
   };
 
   static History continued(History history, const ThreadSample& thread, Seconds elapsed);

@@ -88,6 +88,63 @@ TEST_F(Vitals, ASlowDiskCrawlsButIsNotHung) {
   EXPECT_TRUE(diagnosis_.disk_crawls());
 }
 
+TEST_F(Vitals, AtAnyDelayADiskThatHoldsUpTheWorkCrawlsBeforeItIsHung) {
+  thread_.state = State::kHeld;
+  thread_.pulse->computes = true;
+  for (const double delay : {0.01, 0.1, 0.3, 1.0, 3.0, 10.0, 14.0, 1e6}) {
+    for (const bool step_after_each_call : {false, true}) {
+      diagnosis_ = {};
+      const auto call_the_disk = [&, began = now_] {
+        const std::uint64_t calls = (now_ - began).count() / delay;
+        thread_.pulse->file_bytes = calls * 64 * KiB;
+        if (step_after_each_call) thread_.pulse->beats = calls;
+      };
+      call_the_disk();
+      EXPECT_EQ(after(kCrawlsAfter + 2 * kLookInterval, call_the_disk), "") << delay;
+      EXPECT_TRUE(diagnosis_.disk_crawls()) << delay << " s, " << step_after_each_call;
+    }
+  }
+}
+
+TEST_F(Vitals, WorkThatIsStarvedAndOftenAtTheDiskDoesNotCrawl) {
+  thread_.pulse->computes = true;
+  for (int looks = 0; looks < 10'000; ++looks) {
+    thread_.state = looks % 14 < 7 ? State::kHeld : State::kRunnable;
+    ASSERT_EQ(after(kLookInterval), "");
+    ASSERT_FALSE(diagnosis_.disk_crawls());
+  }
+}
+
+TEST_F(Vitals, WorkSpinsOncePastItsAllowanceAndIsHungOnlyLater) {
+  thread_.pulse = {.most_cpu_per_beat = kHour, .computes = true};
+  const auto run = [&] { thread_.cpu += kLookInterval; };
+  after(10 * kHour);  // Starved.
+  after(10 * kHour, [&] { run(), thread_.pulse->file_bytes += MiB; });
+  ++thread_.pulse->beats;
+  after(kLookInterval);
+  thread_.cpu += 10 * kHour;  // Its machine was paused.
+  after(kHour - 2 * kLookInterval, run);
+  EXPECT_FALSE(diagnosis_.work_spins());
+  EXPECT_EQ(after(4 * kLookInterval, run), "");
+  EXPECT_TRUE(diagnosis_.work_spins());
+  EXPECT_THAT(after(kHungAfter, run), HasSubstr("without getting anywhere"));
+}
+
+TEST_F(Vitals, TheInnermostAllowanceHolds) {
+  const Duty duty;
+  const auto pulse = [] { return read_pulses().at(::gettid()); };
+  {
+    const Allowance outer(kHour);
+    {
+      const Allowance inner(kSoon);
+      EXPECT_EQ(pulse().most_cpu_per_beat, kSoon);
+    }
+    EXPECT_EQ(pulse().most_cpu_per_beat, kHour);
+    EXPECT_TRUE(pulse().computes);
+  }
+  EXPECT_FALSE(pulse().computes);
+}
+
 TEST_F(Vitals, ALoopThatSpinsIsHung) {
   thread_.pulse->most_cpu_per_beat = kHungAfter;
   const auto run = [&] { thread_.cpu += kLookInterval; };

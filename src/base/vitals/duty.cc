@@ -44,8 +44,29 @@ Waiting::~Waiting() {
   if (own_duty) own_duty->waiting_.store(false, std::memory_order_relaxed);
 }
 
+Allowance::Allowance(Seconds most_cpu_per_beat) : outer_(current()) {
+  change_to(most_cpu_per_beat);
+}
+
+Allowance::~Allowance() {
+  change_to(outer_);
+}
+
+Seconds Allowance::current() {
+  return own_duty ? own_duty->allowance_.load(std::memory_order_relaxed) : Duty::kNoAllowance;
+}
+
+// Whoever sees the new allowance sees the beat too, and does not charge the old work to it.
+void Allowance::change_to(Seconds allowance) {
+  beat();
+  if (own_duty) own_duty->allowance_.store(allowance, std::memory_order_release);
+}
+
+// No other thread writes the count, and a locked addition would show in the smallest steps.
 void beat() {
-  if (own_duty) own_duty->beats_.fetch_add(1, std::memory_order_relaxed);
+  if (!own_duty) return;
+  const std::uint64_t beats = own_duty->beats_.load(std::memory_order_relaxed);
+  own_duty->beats_.store(beats + 1, std::memory_order_relaxed);
 }
 
 void count_file_bytes(Bytes moved) {
@@ -56,7 +77,10 @@ std::map<pid_t, Pulse> read_pulses() {
   std::map<pid_t, Pulse> pulses;
   const std::lock_guard lock(roll().mutex);
   for (const auto& [thread, duty] : roll().duties) {
-    pulses[thread] = {duty->beats_, duty->file_bytes_, duty->waiting_, duty->most_cpu_per_beat_};
+    const Seconds allowance = duty->allowance_;  // Before the beats.
+    const bool computes = allowance != Duty::kNoAllowance;
+    pulses[thread] = {duty->beats_, duty->file_bytes_, duty->waiting_,
+                      computes ? allowance : duty->most_cpu_per_beat_, computes};
   }
   return pulses;
 }

@@ -16,6 +16,7 @@ struct Pulse {
   Bytes file_bytes = 0;
   bool waiting = false;
   Seconds most_cpu_per_beat = Seconds::max();
+  bool computes = false;  // It has an Allowance.
 };
 
 // While this lives, others depend on its thread. The thread promises never to sleep on a lock or a
@@ -28,12 +29,16 @@ class Duty {
   ~Duty();
 
  private:
+  friend class Allowance;
   friend class Waiting;
   friend void beat();
   friend void count_file_bytes(Bytes);
   friend std::map<pid_t, Pulse> read_pulses();
 
+  static constexpr Seconds kNoAllowance{0};
+
   const Seconds most_cpu_per_beat_;
+  std::atomic<Seconds> allowance_ = kNoAllowance;
   std::atomic<std::uint64_t> beats_ = 0;
   std::atomic<bool> waiting_ = false;
   std::atomic<Bytes> file_bytes_ = 0;
@@ -47,6 +52,23 @@ class Waiting {
   Waiting();
   Waiting(const Waiting&) = delete;
   ~Waiting();
+};
+
+// A piece of a gang's work, which needs nowhere near this much processor time between two beats. It
+// begins and ends with one. Allowances nest, and the innermost holds.
+class Allowance {
+ public:
+  explicit Allowance(Seconds most_cpu_per_beat);
+  Allowance(const Allowance&) = delete;
+  ~Allowance();
+
+  // The one that holds for the calling thread, so that its helpers can take the same.
+  static Seconds current();
+
+ private:
+  static void change_to(Seconds allowance);
+
+  const Seconds outer_;
 };
 
 // The calling thread has got somewhere.

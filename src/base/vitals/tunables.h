@@ -8,13 +8,16 @@ namespace harrow::vitals {
 // Longer than a busy disk keeps a sync waiting, and than any timed wait of a thread on duty. Short
 // enough to leave about 40 of the promised 60 s for a restore.
 inline constexpr Seconds kHungAfter{15};
+// A disk crawls two looks before it would be hung. Were both found at once, it would be luck
+// whether the coordinator heard of the one before the node withdrew for the other.
+inline constexpr Seconds kCrawlsAfter{12};
 // A thread is hung only if at least ten looks find it stuck.
 inline constexpr Seconds kLookInterval{1.5};
 
-// Moving this much to or from files in that time is as good as a beat. A disk under 280 kB/s is
+// Moving this much to or from files in those times is as good as a beat. A disk under 280 kB/s is
 // hung. One under 18 MB/s only crawls: that may be a fault, or a disk that many nodes share.
 inline constexpr Bytes kLeastBytes = 4 * MiB;
-inline constexpr Bytes kLeastBytesOfASoundDisk = 256 * MiB;
+inline constexpr Bytes kLeastBytesOfASoundDisk = 205 * MiB;
 
 // A node stays away this long after a hang, doubled for each repeat up to the second time, so that
 // a crawling disk does not stall one gang after another. The third time forgives all repeats.

@@ -109,7 +109,8 @@ struct Progress {
   std::uint64_t recoveries = 0;
   JobCosts costs;
   std::optional<WallTime> started_at;
-  std::string trouble;  // Why a job that has its nodes cannot go on; otherwise empty.
+  std::string trouble;      // Why a job that has its nodes cannot go on; otherwise empty.
+  std::uint64_t spins = 0;  // Members found spinning. Their nodes withdraw, so coordinators change.
 
   bool operator==(const Progress&) const = default;
 };

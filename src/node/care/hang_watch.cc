@@ -28,6 +28,7 @@ void HangWatch::watch(std::stop_token stop) {
     threads = vitals::sample_threads(threads);
     diagnosis.look(threads, Clock::now().time_since_epoch());
     disk_crawls_ = diagnosis.disk_crawls();
+    work_spins_ = diagnosis.work_spins();
     std::unique_lock lock(mutex_);
     looked_at_ = Clock::now();
     if (found_ == diagnosis.ailment()) continue;

@@ -20,11 +20,14 @@ class HangWatch {
   std::string ailment() const;
   // Too slow for a sound disk, though not slow enough to withdraw for.
   bool disk_crawls() const { return disk_crawls_; }
+  // As of the last look. The node withdraws if that goes on.
+  bool work_spins() const { return work_spins_; }
 
  private:
   void watch(std::stop_token stop);
 
   std::atomic<bool> disk_crawls_ = false;
+  std::atomic<bool> work_spins_ = false;
   mutable std::mutex mutex_;  // Never held during a look, or a write to the log.
   std::string found_;
   Clock::time_point looked_at_ = Clock::now();

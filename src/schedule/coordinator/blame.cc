@@ -73,6 +73,7 @@ Finding cut_links(const Gang& gang, const NodeId& coordinator, LinkRecord& recor
 
 Finding examine(const Gang& gang, const NodeId& coordinator, LinkRecord& record) {
   for (Finding finding : {
+           failures_of(gang, Failure::Kind::kSpinning, Cause::kSpinning),
            failures_of(gang, Failure::Kind::kDeterministic, Cause::kDeterministic),
            lost_members(gang),
            failures_of(gang, Failure::Kind::kOwn, Cause::kOwnTrouble),

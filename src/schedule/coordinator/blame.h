@@ -10,6 +10,7 @@ namespace harrow::schedule {
 
 struct Finding {
   enum class Cause {
+    kSpinning,
     kDeterministic,
     kLostMembers,
     kOwnTrouble,

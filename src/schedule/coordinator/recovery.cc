@@ -121,6 +121,11 @@ void Coordinator::act_on(const Finding& finding, const Gang& gang) {
   const Assignment& assignment = gang.assignment;
   const std::optional<Manifest>& checkpoint = assignment.resume_from;
   switch (finding.cause) {
+    case Finding::Cause::kSpinning:
+      // A thread that spins cannot be ended, so each further try could cost the cluster a gang.
+      progress_.spins += finding.culprits.size();
+      if (progress_.spins <= kFaultyNodes) return;
+      return end_job(JobState::kFailed, finding.message, std::nullopt);
     case Finding::Cause::kDeterministic:
       if (++deterministic_failures_[assignment.task] < kAttempts) return;
       return end_job(JobState::kFailed, finding.message, std::nullopt);

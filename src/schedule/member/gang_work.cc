@@ -183,6 +183,7 @@ void work_in_gang(const NodeParts& parts, const Summons& summons, const Briefing
   std::optional<GangWork> work(std::in_place, parts, summons, briefing, mailbox, stop);
   try {
     const vitals::Duty duty;
+    const vitals::Allowance allowance(kMostCpuBesideSteps);
     work->run();
   } catch (...) {
     const Failure failure = current_failure();

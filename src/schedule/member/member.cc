@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/vitals/duty.h"
+#include "base/vitals/tunables.h"
 #include "ledger/rest.h"
 #include "schedule/eviction.h"
 #include "schedule/member/gang_work.h"
@@ -10,6 +11,18 @@
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
+namespace {
+
+// What the node has found wrong with the work, whose own thread cannot say.
+void add_findings(const NodeParts& parts, Report& report) {
+  report.disk_crawls = parts.disk_crawls();
+  if (!parts.work_spins()) return;
+  report.failure = Failure{Failure::Kind::kSpinning,
+                           "its compute thread spins: a piece of the work has taken far more "
+                           "processor time than it can need"};
+}
+
+}  // namespace
 
 Member::Member(const NodeParts& parts)
     : parts_(parts), thread_([this](std::stop_token stop) { serve_gangs(stop); }) {
@@ -60,10 +73,12 @@ void Member::report_until_dismissed(Enlistment& enlistment, std::jthread& worker
   const Address coordinator = Address::parse(enlistment.summons.address);
   const Seconds timeout = patient(kCallTimeout, parts_.cluster_size());
   const Seconds abandon_after = patient(kAbandonAfter, parts_.cluster_size());
-  Clock::time_point answered_at = Clock::now();
+  const Clock::time_point joined_at = Clock::now();
+  Clock::time_point answered_at = joined_at;
   while (!stop.stop_requested()) {
     Report report = mailbox.outgoing();
-    report.disk_crawls = parts_.disk_crawls();
+    // Until the node has looked again, its findings are about the work of the gang before.
+    if (Clock::now() - joined_at >= 2 * vitals::kLookInterval) add_findings(parts_, report);
     Order order;
     try {
       order = call(parts_.client, coordinator, report, {timeout, stop});

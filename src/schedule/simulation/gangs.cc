@@ -180,7 +180,8 @@ void Members::compute(Gang& gang, Enlistment& leader) {
   gang.working = false;
   gang.holds_invariants = true;
   if (nature.poisoned && task == shape.tasks() - 1) {
-    return fail(gang, world_.below(gang.members.size()), Failure::Kind::kDeterministic);
+    const auto kind = nature.spins ? Failure::Kind::kSpinning : Failure::Kind::kDeterministic;
+    return fail(gang, world_.below(gang.members.size()), kind);
   }
   if (world_.machines[gang.members[0]].disk_full_until > world_.now()) {
     return fail(gang, 0, Failure::Kind::kOwn);

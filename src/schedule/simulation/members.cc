@@ -34,7 +34,7 @@ void Members::report(MachineNumber machine) {
   if (world_.now() - enlistment.answered_at >= kAbandonAfter) return on_death(machine);
   report_after(machine, kCallTimeout);
   enlistment.report.disk_crawls =
-      world_.disk_crawls(machine) && world_.now() - enlistment.joined_at >= vitals::kHungAfter;
+      world_.disk_crawls(machine) && world_.now() - enlistment.joined_at >= vitals::kCrawlsAfter;
   const MachineNumber coordinator = world_.number_of(enlistment.summons.address);
   if (world_.refuses(machine, coordinator)) return leave_dead_coordinator(machine);
   world_.send(machine, coordinator, [=, this, round = enlistment.round, sent = enlistment.report] {

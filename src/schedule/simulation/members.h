@@ -12,6 +12,7 @@ namespace harrow::simulation {
 struct Nature {
   double steps_per_node_second = 1;
   bool poisoned = false;  // Its last task always fails.
+  bool spins = false;     // It does so by spinning, on one member.
 };
 
 class Members {

@@ -90,6 +90,19 @@ TEST_F(Recovery, AMemberWhoseDiskCrawlsIsLeftOut) {
   EXPECT_EQ(status().state, JobState::kDone);
 }
 
+TEST_F(Recovery, AJobThatSpinsWhereverItGoesFailsAtTheThirdNodeWhoeverCoordinates) {
+  cluster_.emplace(ClusterSettings{.nodes = 7});
+  job_ = cluster_->submit("ann", {.slice_steps = 100, .min_nodes = 1, .gang_size = 1},
+                          {.steps_per_node_second = 10, .poisoned = true, .spins = true});
+  watch(Seconds{15});
+  ASSERT_EQ(status().progress.spins, 1u);
+  const NodeId first = status().coordinator.value();
+  strike(*cluster_, Fault::kHangRoles, cluster_->world().number_of(first.value), 0, kForEver);
+  watch(Seconds{120});
+  EXPECT_EQ(status().state, JobState::kFailed);
+  EXPECT_EQ(status().progress.spins, 3u);
+}
+
 TEST_F(Recovery, AJobPutsUpWithSlowDisksIfItCanGetNoBetter) {
   for (const auto& [nodes, slow] : {std::pair{7u, 7u}, {4u, 1u}}) {
     start(nodes, {.slice_steps = 500, .min_nodes = 4, .gang_size = 4});
