@@ -137,7 +137,9 @@ list is no sample; each node is listed again under its hashed name.
 | 146 | 606 | 17.4 | 122 | 114 | 7.5 | 8.9 |
 
 The database follows the busiest two minutes, and the stores the rate of jobs. **The largest node still grew**, by 0.6 MiB in the
-last 1,700 jobs; ten minutes cannot tell a leak from a heap that is settling. A node's log is set aside at 16 MiB, and etcd's is emptied.
+last 1,700 jobs. To tell a leak from a heap that is settling, we ran six nodes and asked `malloc` for the bytes in use. Between the
+1,000th job and the 2,700th, the four nodes that were idle at both moments changed by +0.2, −0.4, 0.0 and 0.0 MB, while their resident
+memory rose by up to 0.8 MiB. So it is free space in the heap, and no leak was seen. A node's log is set aside at 16 MiB, and etcd's is emptied.
 
 A database never shrinks by itself, and a new member copies the leader's file, free pages and all. So the steward
 defragments it.
