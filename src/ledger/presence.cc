@@ -6,6 +6,7 @@
 #include <cmath>
 #include <set>
 
+#include "base/priority.h"
 #include "base/random.h"
 #include "base/version.h"
 #include "ledger/ledger_format.h"
@@ -71,6 +72,7 @@ void Presence::run(std::stop_token stop) {
 }
 
 void Presence::look_after_ledger(std::stop_token stop) {
+  step_back_to(Priority::kService);
   while (rest(roster_read_at_ ? kRenewalInterval : kRetryInterval, stop)) {
     try {
       check_witness();

@@ -78,8 +78,4 @@ void release_free_memory() {
   ::malloc_trim(0);
 }
 
-void lower_thread_priority() {
-  ::setpriority(PRIO_PROCESS, ::gettid(), kPlanningNiceness);
-}
-
 }  // namespace harrow

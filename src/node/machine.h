@@ -26,7 +26,4 @@ void tame_allocator();
 // Gives back what a burst of small allocations left in the heap.
 void release_free_memory();
 
-// Lets leases, etcd and requests come before the calling thread, and any that it starts.
-void lower_thread_priority();
-
 }  // namespace harrow

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/priority.h"
 #include "ledger/ledger_service.h"
 #include "ledger/rest.h"
 #include "node/api/client_api.h"
@@ -89,6 +90,12 @@ void do_chores(const NodeParts& parts, const NodeId& self, std::stop_token stop)
   }
 }
 
+// The threads of the parts before this keep the node's lease, and its etcd. All later ones give
+// way.
+struct StepBack {
+  StepBack() { step_back_to(Priority::kService); }
+};
+
 }  // namespace
 
 // Each part uses only those before it.
@@ -99,6 +106,7 @@ struct Node::Parts {
   HttpClient client{client_options(config)};
   HangWatch hang_watch;
   LedgerService ledger_service{ledger_config(config, hang_watch), server};
+  StepBack step_back{};
   Callers callers{ledger_service.ledger(),
                   {.admin_token = config.admin_token,
                    .cluster_secret = config.secret,

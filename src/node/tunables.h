@@ -24,9 +24,6 @@ inline constexpr Bytes kAmpleTlsMemory = 19 * MiB;
 // A session takes 13 KiB. The rest is for the node's own calls.
 inline constexpr Bytes kTlsMemoryPerPeer = 19 * KiB;
 
-// Behind leases and requests (0), but ahead of computing, since a user is waiting.
-inline constexpr int kPlanningNiceness = 5;
-
 // Too long to guess, if it is random.
 inline constexpr std::size_t kMinSecretLength = 16;
 

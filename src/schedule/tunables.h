@@ -157,8 +157,6 @@ inline constexpr std::size_t kFetchersPerRelay = 8;
 inline constexpr Seconds kLedgerStallLimit{20};
 // Reading a plan or adding up sums for this much processor time, with no file moving, never ends.
 inline constexpr Seconds kMostCpuBesideSteps{600};
-// Computing yields to leases, reports and etcd.
-inline constexpr int kComputeNiceness = 10;
 // How often the compute thread turns its position into a step.
 inline constexpr Seconds kStepSampleInterval{0.02};
 

@@ -17,7 +17,8 @@ namespace {
 
 using Strings = std::vector<std::string>;
 
-// Leases end if etcd is starved, so it runs ahead of the nodes where the system permits that.
+// Leases end if etcd is starved. The nodes give way to it anyway (base/priority.h); where the
+// system permits, other programs must too.
 constexpr int kNiceness = -10;
 
 Strings identity_flags(const EtcdLaunch& launch) {

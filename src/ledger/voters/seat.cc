@@ -59,8 +59,9 @@ void Seat::start(const StartMember& order) {
     write_file_durably(era_file(config_.folder), encode(order.era));
   }
   failed_at_ = Clock::now();  // Stands if the disk is full, so that another is chosen next time.
-  exchange_process(std::make_unique<EtcdProcess>(
-      EtcdLaunch{order.mode, config_.folder, config_.node, order.members}, gateway_.credentials()));
+  const EtcdLaunch launch{order.mode, config_.folder, config_.node, order.members};
+  launcher_.run(
+      [&] { exchange_process(std::make_unique<EtcdProcess>(launch, gateway_.credentials())); });
   failed_at_.reset();
   spdlog::info("started etcd as process {}", process_->pid());
   era_ = order.era;

@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 
+#include "base/priority.h"
 #include "ledger/etcd/member_client.h"
 #include "ledger/voters/calls.h"
 
@@ -65,6 +66,7 @@ class Seat {
   const SeatConfig config_;
   Gateway& gateway_;
   RosterKeeper& rosters_;
+  PriorityKeeper launcher_;  // etcd would inherit the low priority of the thread that is ordered.
 
   std::mutex mutex_;
   std::condition_variable_any started_;

@@ -4,6 +4,7 @@
 
 #include <charconv>
 
+#include "base/priority.h"
 #include "base/vitals/duty.h"
 #include "ledger/full_disks.h"
 #include "ledger/host_rates.h"
@@ -153,7 +154,7 @@ void ClientApi::submit(const HttpRequest& request, const HttpReply& reply) {
     throw busy();
   }
   planner_.post([this, upload, reply, may_queue] {
-    lower_thread_priority();
+    step_back_to(Priority::kPlanning);
     const vitals::Duty duty;
     const auto accept = [&] {
       const JobId id = acceptance_.accept(upload, stop_.get_token());

@@ -5,6 +5,7 @@
 #include <bit>
 #include <cmath>
 
+#include "base/priority.h"
 #include "ledger/rest.h"
 #include "node/machine.h"
 #include "node/survey/kernel_probe.h"
@@ -102,7 +103,7 @@ Rates Probes::take_part(const Survey& survey, std::stop_token stop) const {
   const GangMemory::Hold memory = parts_.gang_memory.borrow(end);
   if (!memory) throw Unavailable("it is busy");
   pthread_setname_np(pthread_self(), "survey");
-  lower_thread_priority();
+  step_back_to(Priority::kPlanning);
   return time_kernels_and_links(survey, config_, *transport, end.get_token());
 }
 

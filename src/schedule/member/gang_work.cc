@@ -2,10 +2,9 @@
 
 #include <malloc.h>
 #include <pthread.h>
-#include <sys/resource.h>
-#include <unistd.h>
 
 #include "base/cores.h"
+#include "base/priority.h"
 #include "base/vitals/duty.h"
 #include "execute/sum_file.h"
 #include "plan/memory_bound.h"
@@ -54,7 +53,7 @@ class GangWork {
       link_->gather({});
     }
     // Threads inherit this, so the transport's own keeps the node's usual priority.
-    ::setpriority(PRIO_PROCESS, ::gettid(), kComputeNiceness);
+    step_back_to(Priority::kComputing);
     while (true) {
       const Assignment assignment = next_assignment();
       Finished finished = assignment.kind == Assignment::Kind::kAssembly ? run_assembly(assignment)

@@ -1,0 +1,39 @@
+// Who gets a busy processor first. Any thread may give way, but only root may take precedence or
+// take it back, and a new thread or process starts where its maker stands. So etcd and the threads
+// that keep a node's lease stay where the process started, and all others step back from there.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <future>
+#include <mutex>
+#include <thread>
+
+namespace harrow {
+
+// The niceness added to the process's first. Five more are worth a third as much of a processor.
+enum class Priority {
+  kService = 9,    // Whatever loads etcd must not outrun it.
+  kPlanning = 14,  // Ahead of computing, since a user is waiting.
+  kComputing = 19,
+};
+
+// For the calling thread, and any that it starts. This only tunes, so it may fail.
+void step_back_to(Priority priority);
+
+// Does work at the priority of the thread that made it, for threads that have since stepped back.
+class PriorityKeeper {
+ public:
+  // Returns when `work` has, and throws what it throws. For one thread at a time.
+  void run(std::function<void()> work);
+
+ private:
+  void serve(std::stop_token stop);
+
+  std::mutex mutex_;
+  std::condition_variable_any posted_;
+  std::packaged_task<void()> task_;
+  std::jthread thread_{[this](std::stop_token stop) { serve(stop); }};
+};
+
+}  // namespace harrow
