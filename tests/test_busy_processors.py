@@ -34,7 +34,6 @@ def drop_privilege(pids: list[int]) -> None:
             os.setpriority(os.PRIO_PROCESS, thread, os.getpriority(os.PRIO_PROCESS, 0))
 
 
-@pytest.mark.unmet
 @pytest.mark.skipif(SANITIZED, reason="a sanitizer leaves too little of a core for so many nodes")
 def test_nodes_that_all_start_computing_on_few_cores_keep_their_leases():
     allowed = sorted(os.sched_getaffinity(0))

@@ -56,17 +56,15 @@ void Presence::run(std::stop_token stop) {
   do {
     try {
       follow_roster();
-      pause = kRenewalInterval;
-      require_witness();
-      pause = kRetryInterval;
       ails() ? withdraw() : stay_registered(stop);
-      set_trouble("");
+      set_trouble(missing_witness());
       pause = kRenewalInterval;
     } catch (const Incompatible& error) {
       set_trouble(error.what());
       return turned_away_(error.what());
     } catch (const std::exception& error) {
       ask_the_way(error.what(), stop);
+      pause = self() || missing_witness().empty() ? kRetryInterval : kRenewalInterval;
     }
   } while (rest(pause, stop));
 }
@@ -104,20 +102,25 @@ void Presence::refresh_roster() {
   failovers_seen_ = failovers;
 }
 
-// A node that reaches one member alone can do no work, so it lets its lease end.
-void Presence::require_witness() const {
+std::string Presence::missing_witness() const {
   std::lock_guard lock(mutex_);
-  if (!no_witness_.empty() && context_.witnessed.lacks_witness()) {
-    throw Unavailable("{}", no_witness_);
-  }
+  return context_.witnessed.lacks_witness() ? no_witness_ : "";
+}
+
+// A node that reaches one member alone can do no work, so its lease should end. But a busy ledger
+// also leaves reads unconfirmed, and then renewals still get through two members in turn.
+bool Presence::renew(LeaseId lease) {
+  return missing_witness().empty() ? context_.ledger.renew_lease(lease)
+                                   : context_.ledger.renew_lease_elsewhere(lease);
 }
 
 void Presence::stay_registered(std::stop_token stop) {
   if (const auto node = self()) {
-    if (context_.ledger.renew_lease(node->lease) || stop.stop_requested()) return;
+    if (renew(node->lease) || stop.stop_requested()) return;
     spdlog::warn("this node's lease has ended; it registers again");
     set_self(std::nullopt);
   }
+  if (const std::string why = missing_witness(); !why.empty()) throw Unavailable("{}", why);
   agree_on_format(context_.ledger);
   if (!context_.node.is_loopback()) let_crowd_pass(stop);
   if (stop.stop_requested()) return;

@@ -40,7 +40,8 @@ class Presence {
   void look_after_ledger(std::stop_token stop);
   void check_witness();
   void refresh_roster();
-  void require_witness() const;
+  std::string missing_witness() const;
+  bool renew(LeaseId lease);
   void follow_roster();
   void ask_for_audit(std::stop_token stop);
   void ask_the_way(const std::string& failure, std::stop_token stop);

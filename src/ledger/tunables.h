@@ -31,8 +31,13 @@ inline constexpr double kLeniencyGrowth = 1.5;
 inline constexpr double kMostLeniency = 4;
 inline constexpr Seconds kLeniencyHalfLife{15};
 
-// A renewal that is given up loses its connection, and a busy ledger is slow to give it another.
+// A renewal that is given up needs a connection to another member, and a busy one is slow to give
+// it.
 inline constexpr Seconds kRenewalTimeout{2.5};
+
+// A read or a renewal that is given up keeps its connection until it is this old. Then the link may
+// have been cut, and a new connection would notice the repair sooner.
+inline constexpr Seconds kLongestUnheard{8};
 
 // The pause before work that failed is tried again.
 inline constexpr Seconds kRetryInterval{0.25};

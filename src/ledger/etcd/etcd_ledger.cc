@@ -185,6 +185,17 @@ bool EtcdLedger::renew_lease(LeaseId lease) {
     if (leniency_.strained(Clock::now())) route.first = renewed_at_;
     route.second = second_for_renewals_;
   }
+  return renew_lease(lease, route);
+}
+
+bool EtcdLedger::renew_lease_elsewhere(LeaseId lease) {
+  std::unique_lock lock(mutex_);
+  Route route{.except = renewed_at_};
+  lock.unlock();
+  return renew_lease(lease, route);
+}
+
+bool EtcdLedger::renew_lease(LeaseId lease, Route& route) {
   bool renewed = false;
   const GatewayReply reply = send(
       "/v3/lease/keepalive",
@@ -207,6 +218,7 @@ GatewayReply EtcdLedger::send(std::string_view path, GatewayRequest request, con
   const Seconds least_timeout =
       request.repeat == Repeat::kNever ? kWriteTimeout * leniency_.least() : request.timeout;
   request.stop = shutdown_.get_token();
+  if (request.repeat == Repeat::kHarmless) request.if_late = IfLate::kLeave;
   for (std::size_t attempts = 1;; ++attempts) {
     Choice choice = choose(route ? route->except : std::nullopt);
     if (route && route->first && attempts == 1) choice.voter = *route->first;

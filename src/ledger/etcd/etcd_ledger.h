@@ -55,6 +55,9 @@ class EtcdLedger : public Ledger {
   // The keys as they were at `revision`.
   Reads read_at(const std::vector<std::string>& keys, Revision revision, Route& route);
 
+  // Through another member than the last renewal's.
+  bool renew_lease_elsewhere(LeaseId lease);
+
   Outcome commit(const Transaction& transaction) override;
   Page read_page(const PageRequest& request) override;
   void watch(const std::string& prefix, Revision after, const ChangeVisitor& visit,
@@ -75,6 +78,7 @@ class EtcdLedger : public Ledger {
   using Reader = std::function<void(std::string_view body)>;
   GatewayReply send(std::string_view path, GatewayRequest request, const Reader& read = {},
                     Route* route = nullptr);
+  bool renew_lease(LeaseId lease, Route& route);
   GatewayReply send_once(GatewayRequest& request, Seconds least_timeout);
   template <typename Read>
   auto ask(std::string_view path, std::string body, Read read, Route* route = nullptr);

@@ -59,6 +59,30 @@ TEST_F(EtcdTest, AWriteThatAMemberMayHaveTakenIsUnknownAndOneThatNoneTookIsNot) 
   EXPECT_EQ(ledger_.commit({.puts = {{"never"}}}).verdict, Verdict::kNotSent);
 }
 
+TEST_F(EtcdTest, ARequestThatIsLeftIsStillServedAndTheNextWaitsForIt) {
+  using Fate = GatewayReply::Fate;
+  const auto put = [&](const std::string& key, Seconds timeout) {
+    return gateway_.send({.url = client_url(node_) + "/v3/kv/txn",
+                          .body = etcd::transaction_request({.puts = {{key}}}),
+                          .timeout = timeout,
+                          .if_late = IfLate::kLeave});
+  };
+  ASSERT_TRUE(put("connected", Seconds(30)).ok());
+  pause();
+  EXPECT_EQ(put("left", Seconds(0.1)).fate, Fate::kUnanswered);
+  const GatewayReply behind = put("behind", Seconds(0.1));
+  EXPECT_EQ(behind.fate, Fate::kNotSent);
+  EXPECT_TRUE(behind.timed_out);
+  kill(process_->pid(), SIGCONT);
+
+  // It gets its own reply, not the one that was left.
+  const GatewayReply next = put("next", Seconds(30));
+  ASSERT_TRUE(next.ok());
+  EXPECT_EQ(etcd::read_outcome(next.body, 0).revision, ledger_.get("next").value().modified);
+  EXPECT_TRUE(ledger_.get("left"));
+  EXPECT_FALSE(ledger_.get("behind"));
+}
+
 TEST_F(EtcdTest, AnEntryThatRotsInARunningMemberIsNeverHandedOut) {
   ledger_.commit({.puts = {{"first", "a rotting value"}, {"a rotting key", "second"}}});
   const Path database = data_ / "member" / "snap" / "db";

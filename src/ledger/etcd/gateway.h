@@ -23,6 +23,9 @@ enum class Needs { kLeader, kOnlyThisMember };
 // The reserved connections serve renewals alone, so no other call can occupy or lose them.
 enum class Line { kShared, kReserved };
 
+// What becomes of a request whose time is up. Only a harmless one may be left to finish unheard.
+enum class IfLate { kHangUp, kLeave };
+
 struct GatewayRequest {
   std::string url;
   std::string body;
@@ -30,6 +33,7 @@ struct GatewayRequest {
   Seconds connect_timeout = kConnectTimeout;
   Line line = Line::kShared;
   Repeat repeat = Repeat::kHarmless;
+  IfLate if_late = IfLate::kHangUp;
   Needs needs = Needs::kLeader;
   std::string method = "POST";
   // Takes a streamed reply line by line, instead of GatewayReply::body, until it returns false.
@@ -53,6 +57,8 @@ struct GatewayReply {
   bool ok() const { return fate == Fate::kAnswered && status == 200; }
 };
 
+class Switchboard;
+
 // For any number of threads.
 class Gateway {
  public:
@@ -64,12 +70,10 @@ class Gateway {
   const Credentials& credentials() const { return credentials_; }
 
  private:
-  class Connection;
-
   const Credentials credentials_;
   std::mutex mutex_;
-  std::vector<std::unique_ptr<Connection>> idle_;
-  std::vector<std::unique_ptr<Connection>> reserved_;
+  std::vector<std::unique_ptr<Switchboard>> idle_;
+  std::vector<std::unique_ptr<Switchboard>> reserved_;
 };
 
 }  // namespace harrow

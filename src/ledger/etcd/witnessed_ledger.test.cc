@@ -86,6 +86,15 @@ TEST_F(WitnessTest, KeysThatKeepChangingRaiseNoDoubt) {
   EXPECT_FALSE(members_.take_doubt());
 }
 
+TEST_F(WitnessTest, RenewalsInTurnNeedTwoMembers) {
+  const LeaseId lease = members_.grant_lease(std::chrono::seconds(300));
+  EXPECT_TRUE(members_.renew_lease_elsewhere(lease));
+  EXPECT_TRUE(members_.renew_lease_elsewhere(lease));
+  members_.set_voters({nodes_[0], random_loopback_addresses(1)[0]});
+  EXPECT_TRUE(members_.renew_lease(lease));
+  EXPECT_THROW(members_.renew_lease_elsewhere(lease), Unavailable);
+}
+
 TEST_F(WitnessTest, OneMembersWordIsNoAnswerUnlessItIsTheOnlyMember) {
   members_.set_voters({nodes_[0], random_loopback_addresses(1)[0]});
   EXPECT_EQ(ledger_.commit({.puts = {{"key"}}}).verdict, Verdict::kUnknown);

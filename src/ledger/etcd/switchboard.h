@@ -1,0 +1,42 @@
+// One thread's connections to the ledger's members, at most a few to each, through libcurl.
+//
+// Hanging up on a request loses its connection, and the member drops the work that it has done.
+// The next request then costs a handshake, several times its own price, just when the member has
+// no time. So a request may be left to finish unheard. The next of that kind to the same member
+// waits for it, which also keeps a node from piling requests on a member that is behind.
+#pragma once
+
+#include <curl/curl.h>
+
+#include <list>
+#include <memory>
+
+#include "ledger/etcd/gateway.h"
+
+namespace harrow {
+
+class Switchboard {
+ public:
+  explicit Switchboard(const Credentials& credentials);
+  ~Switchboard();
+
+  GatewayReply send(const GatewayRequest& request);
+
+ private:
+  class Transfer;
+
+  // False if the member has not finished the earlier request in the time allowed for this one.
+  bool await_turn(const GatewayRequest& request);
+  // Moves all transfers on. It comes before any look at the clock: the reply may have come in time
+  // to a thread that was kept from the processor.
+  void advance();
+  // False if the time is up, or the request was stopped.
+  bool wait_until(Clock::time_point deadline, const std::stop_token& stop);
+
+  const Credentials& credentials_;
+  const std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi_;
+  std::unique_ptr<Transfer> current_;
+  std::list<std::unique_ptr<Transfer>> unheard_;
+};
+
+}  // namespace harrow
