@@ -9,10 +9,12 @@
 namespace harrow {
 namespace {
 
+std::unique_ptr<BIO, decltype(&BIO_free)> reader_of(const std::string& text) {
+  return {BIO_new_mem_buf(text.data(), text.size()), BIO_free};
+}
+
 std::unique_ptr<X509, decltype(&X509_free)> read_certificate(const std::string& pem) {
-  const std::unique_ptr<BIO, decltype(&BIO_free)> text(BIO_new_mem_buf(pem.data(), pem.size()),
-                                                       BIO_free);
-  X509* certificate = PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr);
+  X509* certificate = PEM_read_bio_X509(reader_of(pem).get(), nullptr, nullptr, nullptr);
   ERR_clear_error();
   if (!certificate) throw Refused("the authority's file holds no certificate; it is called ca.pem");
   return {certificate, X509_free};
@@ -35,6 +37,21 @@ bool Trust::vouches_for(const Credentials& credentials) const {
 void Trust::apply_to(SSL_CTX* context) const {
   SSL_CTX_set1_cert_store(context, store_.get());
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+}
+
+ClientIdentity::ClientIdentity(const Credentials& credentials)
+    : ip_(credentials.ip),
+      trust_(credentials.authority),
+      certificate_(read_certificate(credentials.certificate)),
+      key_(PEM_read_bio_PrivateKey(reader_of(credentials.key).get(), nullptr, nullptr, nullptr),
+           EVP_PKEY_free) {
+  HARROW_CHECK(key_ != nullptr);
+}
+
+bool ClientIdentity::apply_to(SSL_CTX* context) const {
+  trust_.apply_to(context);
+  return SSL_CTX_use_certificate(context, certificate_.get()) == 1 &&
+         SSL_CTX_use_PrivateKey(context, key_.get()) == 1;
 }
 
 }  // namespace harrow

@@ -6,7 +6,9 @@
 
 #include "wire/credentials.h"
 
+struct evp_pkey_st;
 struct ssl_ctx_st;
+struct x509_st;
 struct x509_store_st;
 
 namespace harrow {
@@ -24,6 +26,24 @@ class Trust {
 
  private:
   std::unique_ptr<x509_store_st, void (*)(x509_store_st*)> store_;
+};
+
+// What a client shows and whom it believes. Reading its keys takes longer than a handshake, so that
+// too is done once.
+class ClientIdentity {
+ public:
+  explicit ClientIdentity(const Credentials& credentials);
+
+  const std::string& ip() const { return ip_; }
+
+  // Sets up the context that libcurl makes for one connection. False if that fails.
+  bool apply_to(ssl_ctx_st* context) const;
+
+ private:
+  std::string ip_;
+  Trust trust_;
+  std::unique_ptr<x509_st, void (*)(x509_st*)> certificate_;
+  std::unique_ptr<evp_pkey_st, void (*)(evp_pkey_st*)> key_;
 };
 
 }  // namespace harrow

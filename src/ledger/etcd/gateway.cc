@@ -19,7 +19,7 @@ GatewayReply Gateway::send(const GatewayRequest& request) {
     board = std::move(idle.back());
     idle.pop_back();
   }
-  if (!board) board = std::make_unique<Switchboard>(credentials_);
+  if (!board) board = std::make_unique<Switchboard>(identity_);
   GatewayReply reply = board->send(request);
   if (std::lock_guard lock(mutex_); idle.size() < kIdleConnections) {
     idle.push_back(std::move(board));

@@ -12,6 +12,7 @@
 #include "base/units.h"
 #include "ledger/tunables.h"
 #include "wire/credentials.h"
+#include "wire/trust.h"
 
 namespace harrow {
 
@@ -71,6 +72,7 @@ class Gateway {
 
  private:
   const Credentials credentials_;
+  const ClientIdentity identity_{credentials_};
   std::mutex mutex_;
   std::vector<std::unique_ptr<Switchboard>> idle_;
   std::vector<std::unique_ptr<Switchboard>> reserved_;

@@ -21,6 +21,10 @@ Headers headers_for(Needs needs) {
   return {headers, curl_slist_free_all};
 }
 
+CURLcode apply_identity(CURL*, ssl_ctx_st* context, const ClientIdentity* identity) {
+  return identity->apply_to(context) ? CURLE_OK : CURLE_SSL_CERTPROBLEM;
+}
+
 std::string_view member_in(std::string_view url) {
   return url.substr(0, url.find('/', std::string_view("https://").size()));
 }
@@ -42,12 +46,12 @@ CURLcode reason_to_give_up(const GatewayRequest& request) {
 // One request after another. Connections outlive it, in the multi handle.
 class Switchboard::Transfer {
  public:
-  Transfer(CURLM* multi, const Credentials& credentials) : multi_(multi) {
+  Transfer(CURLM* multi, const ClientIdentity& identity) : multi_(multi) {
     HARROW_CHECK(easy_ != nullptr);
     set(CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
     set(CURLOPT_NOSIGNAL, 1L);
     set(CURLOPT_PROXY, "");
-    set(CURLOPT_INTERFACE, ("host!" + credentials.ip).c_str());
+    set(CURLOPT_INTERFACE, ("host!" + identity.ip()).c_str());
     set(CURLOPT_PRIVATE, this);
     set(CURLOPT_WRITEFUNCTION, on_bytes);
     set(CURLOPT_WRITEDATA, this);
@@ -55,9 +59,8 @@ class Switchboard::Transfer {
     set(CURLOPT_PREREQDATA, this);
     set(CURLOPT_CAINFO, nullptr);
     set(CURLOPT_CAPATH, nullptr);
-    set_blob(CURLOPT_CAINFO_BLOB, credentials.authority);
-    set_blob(CURLOPT_SSLCERT_BLOB, credentials.certificate);
-    set_blob(CURLOPT_SSLKEY_BLOB, credentials.key);
+    set(CURLOPT_SSL_CTX_FUNCTION, apply_identity);
+    set(CURLOPT_SSL_CTX_DATA, &identity);
   }
 
   ~Transfer() {
@@ -155,11 +158,6 @@ class Switchboard::Transfer {
     HARROW_CHECK(curl_easy_setopt(easy_, option, value) == CURLE_OK);
   }
 
-  void set_blob(CURLoption option, const std::string& text) {
-    curl_blob blob{const_cast<char*>(text.data()), text.size(), CURL_BLOB_COPY};
-    set(option, &blob);
-  }
-
   long info(CURLINFO what) const {
     long value = 0;
     curl_easy_getinfo(easy_, what, &value);
@@ -172,8 +170,8 @@ class Switchboard::Transfer {
   Progress now_;
 };
 
-Switchboard::Switchboard(const Credentials& credentials)
-    : credentials_(credentials), multi_(curl_multi_init(), curl_multi_cleanup) {
+Switchboard::Switchboard(const ClientIdentity& identity)
+    : identity_(identity), multi_(curl_multi_init(), curl_multi_cleanup) {
   HARROW_CHECK(multi_ != nullptr);
   curl_multi_setopt(multi_.get(), CURLMOPT_MAXCONNECTS, 6L);  // Five voters and a learner.
 }
@@ -187,7 +185,7 @@ GatewayReply Switchboard::send(const GatewayRequest& request) {
   if (may_leave && !await_turn(request)) {
     return unanswered(Fate::kNotSent, reason_to_give_up(request));
   }
-  if (!current_) current_ = std::make_unique<Transfer>(multi_.get(), credentials_);
+  if (!current_) current_ = std::make_unique<Transfer>(multi_.get(), identity_);
   Transfer& transfer = *current_;
   transfer.begin(request);
   do {

@@ -17,7 +17,7 @@ namespace harrow {
 
 class Switchboard {
  public:
-  explicit Switchboard(const Credentials& credentials);
+  explicit Switchboard(const ClientIdentity& identity);
   ~Switchboard();
 
   GatewayReply send(const GatewayRequest& request);
@@ -33,7 +33,7 @@ class Switchboard {
   // False if the time is up, or the request was stopped.
   bool wait_until(Clock::time_point deadline, const std::stop_token& stop);
 
-  const Credentials& credentials_;
+  const ClientIdentity& identity_;
   const std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi_;
   std::unique_ptr<Transfer> current_;
   std::list<std::unique_ptr<Transfer>> unheard_;
