@@ -1,6 +1,6 @@
 // Who gets a busy processor first. Any thread may give way, but only root may take precedence or
-// take it back, and a new thread or process starts where its maker stands. So etcd and the threads
-// that keep a node's lease stay where the process started, and all others step back from there.
+// take it back, and a new thread or process starts where its maker stands. So etcd, and the
+// threads that tend it, stay where the process started, and all others step back from there.
 #pragma once
 
 #include <condition_variable>
@@ -13,8 +13,9 @@ namespace harrow {
 
 // The niceness added to the process's first. Five more are worth a third as much of a processor.
 enum class Priority {
-  kService = 9,    // Whatever loads etcd must not outrun it.
-  kPlanning = 14,  // Ahead of computing, since a user is waiting.
+  kLiveness = 9,  // Renewals, and the watch for hangs. Hundreds of them must not outrun etcd.
+  kService = 15,
+  kPlanning = 17,  // Ahead of computing, since a user is waiting.
   kComputing = 19,
 };
 

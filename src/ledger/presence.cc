@@ -50,6 +50,7 @@ void Presence::leave() {
 }
 
 void Presence::run(std::stop_token stop) {
+  step_back_to(Priority::kLiveness);
   // A node that starts may have been away for long, and asking is quicker than failing.
   ask_the_way(trouble(), stop);
   Seconds pause = kRetryInterval;

@@ -90,8 +90,7 @@ void do_chores(const NodeParts& parts, const NodeId& self, std::stop_token stop)
   }
 }
 
-// The threads of the parts before this keep the node's lease, and its etcd. All later ones give
-// way.
+// The parts before this keep the node's lease and its etcd. Threads of all later ones give way.
 struct StepBack {
   StepBack() { step_back_to(Priority::kService); }
 };

@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
+#include "base/priority.h"
 #include "base/vitals/diagnosis.h"
 #include "base/vitals/tunables.h"
 #include "ledger/rest.h"
@@ -22,6 +23,7 @@ std::string HangWatch::ailment() const {
 
 void HangWatch::watch(std::stop_token stop) {
   pthread_setname_np(pthread_self(), "hang-watch");
+  step_back_to(Priority::kLiveness);
   vitals::Diagnosis diagnosis;
   std::vector<vitals::ThreadSample> threads;
   while (rest(vitals::kLookInterval, stop)) {
