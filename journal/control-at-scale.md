@@ -53,7 +53,9 @@ dies, letting all pass would bring the stall back, so lots are drawn.
 The queue has a limit because the allocator holds it in memory: its node peaked at 15 MiB with 2,017 jobs and
 10 MiB with 1,000, against 5 or 6 for the others. The first default, 2,000, left too little beside a gang.
 
-## What still gives way
+## What gave way
+
+This is how it stood before [the nodes gave way to etcd](leases-on-busy-processors.md).
 
 We told 1,000 nodes that their host of 32 cores had 1,000 (`--cores`), so that `slices` was given all of them at
 once (quiet). The answer was right and no node withdrew, but **782 leases ended**, 497 gangs were formed again, and it took
@@ -77,7 +79,7 @@ feeds itself. Renewals shared those connections, and waited on their thread behi
 | A thread and a connection for renewals alone | Kept. A node that reaches only one member now lets its lease end one failed check later. |
 | Each node takes another follower as its witness | Kept; not measured by itself. All had taken the same one. |
 | `SCHED_IDLE` for computing | Not tried: computing already got next to nothing. |
-| The whole node behind etcd in niceness | Not tried. It needs no privilege, but puts renewals behind other programs. |
+| The whole node behind etcd in niceness | Not tried then. It turned out to be the main remedy. |
 
 One run each, side by side, of 200 nodes on four cores (`harrow up --cores 200`), at a load of about 130:
 
@@ -98,11 +100,9 @@ was at a load of 500, so the cluster got about 14 cores before and 7 after. "Aft
 | members replaced; restarts of the whole ledger, the start included | 2; 1 | none |
 
 That none ended during the job "before" says little: the ledger was out of reach, and each election starts every lease afresh.
-**It is better, and not cured.** Reads still timed out and gangs broke. With 300 nodes on four cores that other work shared,
+**It was better, and not cured.** Reads still timed out and gangs broke. With 300 nodes on four cores that other work shared,
 three versions of the remedy lost leases (47, 205 and, in its final form at a load of 500, all 300). etcd's threads then
 waited for a core 30 to 90 times as long as they ran: without privilege it has no more claim than a node's thread.
-The quiet run that lost 782 has not been repeated. The 300-node test is `tests/test_busy_processors.py`. It is a known failure,
-so `make test` leaves it out: run `pytest -m unmet`.
 
 ## A job's inputs
 

@@ -1,0 +1,67 @@
+# Leases on busy processors
+
+**300 nodes that all compute on four cores keep their leases, with no privilege, and so do 1,000 on 32. The limit is
+now about one core for 300 nodes, which is little more than they need at rest. Below that, leases still end.**
+
+[Growing timeouts](control-at-scale.md#what-gave-way) had left `tests/test_busy_processors.py` failing. All figures
+here are from a shared 32-core host at a load of 130 to 1,000, one run each. We read every thread's `schedstat`.
+
+## Three causes
+
+1. **etcd had no more claim to a core than any of 3,000 threads that load it.** Only root could put it ahead.
+2. **Giving up cost more than the request.** A renewal on an open connection takes the node 0.1 ms and etcd 0.7 to 0.9. On
+   a new one it took 4.0 to 4.3 ms and 3.1 to 3.5. And the member dropped the request on which the node had hung up.
+3. **Nodes gave their leases up.** One whose reads no second member confirms stopped renewing, since it might
+   be cut off. A busy ledger looks the same. This we found by reading the code.
+
+## What we changed
+
+- **Everything steps back from etcd** (`base/priority.h`). Anyone may lower a priority. Renewals and the watch for hangs add 9
+  to their niceness, the node's services 15, planning 17 and computing 19. A child inherits its maker's, so each node keeps one
+  sleeping thread at the first priority, to start etcd.
+- **A late read or renewal is left to finish** (`etcd/switchboard.h`), and the next to that member waits for it. The lease
+  is renewed even if nobody hears the answer. A thread also reads its socket before it looks at the clock.
+- **Without a witness, renewals go through two members in turn.** A node that reaches only one still loses its lease.
+- **Keys are parsed once.** A new connection now takes the node 3.0 ms.
+
+## Measured
+
+300 nodes were confined to four cores and given an endless job for 20 s, with etcd at niceness 0. Linux shares cores
+between sessions first, so spinning processes in sessions of their own took a set part away.
+
+| version | niceness of renewals, services | cores that the cluster got | leases lost |
+|---|---|---|---|
+| before | 0, 0 | about 1.1 | 59; the ledger restarted, and the submission took 89 s |
+| priorities alone | 0, 9 | 2.2 | 0; 65 handshakes abandoned |
+| and all but the keys | 0, 9 | 3.5 | 0 |
+| the same | 0, 9 | 0.8 | 256 |
+| all | 0, 9 | 1.0 | 97 |
+| all | 6, 13 | 1.2 | 4 |
+| all | 6, 13 | 1.05 | 117 |
+| **all** | **9, 15** | 1.2 | **0**; some gangs broke |
+| priorities alone; all but the keys | 0, 9 | under 0.5 (eight spinners; not measured) | 305; 299, before the job began |
+
+The shares differ from run to run, so these show a direction, and no more. Apart from the keys, the changes were not
+measured one by one. With the job running steadily, everything but computing took 0.8 of a core, half of it in etcd.
+
+**Our wrong guess was that renewals should come first.** Once they time out, 300 threads at etcd's priority make
+handshakes: in 7 s they took 2.5 s of processor time, and the five members together 0.9 s. With 9 and 15 it was 0.5 to
+0.8 s, against 3.3 to 3.5 s.
+
+`slices` on 1,000 nodes told that they had 1,000 cores had lost 782 leases, and taken 55 s. Now it lost **none** and took
+28.3 s, with two gangs broken, although etcd was at niceness 0 and the host was not quiet. That build (`d587e2b1`) also has
+other work on the coordinator's traffic. Status took 1.3 s at the 99th percentile.
+
+## The price
+
+- A node's services now outweigh a computing thread 2.4 times, not 9 times. There is no more room in the range.
+- Where nodes share a session or a control group with other programs, those now come first. `harrow up` and the
+  systemd unit give them their own.
+- After a cut link heals, a request that was left on it can hold up the next to that member for up to 8 s.
+
+| only reasoned about | why not |
+|---|---|
+| A session for etcd | It would leave its node's process group, through which both are paused or killed together. |
+| `SCHED_IDLE` for computing | It would widen the range, but every packet would interrupt the computing again. |
+| The leader's node renews all leases while its etcd starves | The only way to go far below a core. But dead nodes would be kept too, on just the hosts where the 60 s have least slack. |
+| A node takes its old place again after its lease has ended | Its roles and gangs have been given away by then. |
