@@ -36,6 +36,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--small", action="store_true", help="the same widths, a tenth of the work")
     parser.add_argument("--times", type=float, default=1, help="a multiple or fraction of its jobs")
     parser.add_argument("--kills", type=int, help="kill this many busy nodes, evenly spaced")
+    parser.add_argument("--whole-tensors", action="store_true", help="split no gate of low rank")
     parser.add_argument("--timeout", type=float, default=7200, help="seconds for all the jobs")
     parser.add_argument("--jobs-file", type=Path, help="write each job's figures here, as JSON")
     parser.add_argument("--limit", type=float, help="the cluster's zgemm limit in GFlop/s")
@@ -103,7 +104,8 @@ def main() -> int:
     ):
         nodes = [node for node in client.nodes() if node.alive]
         status = StatusWatch(cluster.addresses, cluster.token)
-        driver = Driver(client, entries, arguments.timeout, status)
+        options = {"whole_tensors": True} if arguments.whole_tensors else {}
+        driver = Driver(client, entries, arguments.timeout, status, **options)
         run = driver.run(kill_times(arguments, workload), arguments.seed)
 
     for failure in run.failures():
@@ -115,6 +117,7 @@ def main() -> int:
         "seed": arguments.seed,
         "small": arguments.small,
         "times": arguments.times,
+        "whole_tensors": arguments.whole_tensors,
         "nodes": len(nodes),
         "cap_bytes": max(node.memory for node in nodes),
         "threads": max(node.threads for node in nodes),

@@ -9,6 +9,7 @@ import sys
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
 from dataclasses import dataclass, field
+from typing import Any
 
 import harrow
 
@@ -69,8 +70,10 @@ class Driver:
         entries: list[Entry],
         timeout: float,
         status: StatusWatch | None = None,
+        **options: Any,
     ):
-        self._client = client
+        """`options` are submitted with every job."""
+        self._client, self._options = client, options
         self._run = Run(entries, MemoryWatch(client.nodes()), status)
         self._timeout = timeout
 
@@ -127,6 +130,7 @@ class Driver:
             owner=recipe.owner,
             reuse_plan=False,
             min_slices=recipe.min_slices,
+            **self._options,
         )
 
     def _share_done(self) -> float:

@@ -420,6 +420,7 @@ components:
         priority: {type: integer, default: 0, description: "Among an owner's jobs, higher runs sooner. Only administrators may go above 0."}
         tolerance: {type: number, minimum: 0, default: 1.0e-10, description: A result whose error estimate exceeds it is inexact.}
         verify: {type: boolean, default: false, description: "Runs the job twice, with different rounding. Small or suspect jobs always are (accuracy.md)."}
+        whole_tensors: {type: boolean, default: false, description: "Never splits tensors of low rank in two (accuracy.md)."}
         path:
           description: Your own order, as an SSA path.
           type: array

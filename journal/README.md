@@ -6,7 +6,7 @@ figures were taken on a shared, busy machine, and say so; trust their ratios.
 | | |
 |---|---|
 | **Measuring** | [the baseline](baseline.md); [the peers at their best](peers.md); [the night on separate machines](night-on-machines.md); [the forecast](forecast.md); [the night, against the baseline](night.md); [references for workloads](workload-references.md); [separate machines](separate-machines.md) |
-| **Planning** | [order search](order-search.md); [layouts](layouts.md); [the memory bound](memory-bound.md); [measured rates](rates.md); [resuming at production scale](resume-time.md) |
+| **Planning** | [order search](order-search.md); [layouts](layouts.md); [cheaper plans](cheaper-plans.md); [splitting gates](splitting.md); [the memory bound](memory-bound.md); [measured rates](rates.md); [resuming at production scale](resume-time.md) |
 | **Computing** | [kernels](kernels.md); [the cost around them](tiles.md); [reuse between slices](reuse.md); [exchanges in place](exchanges.md); [moving less, and waiting less](moving-less.md); [the distributed multiply](distributed-multiply.md) |
 | **Accuracy** | [error estimates](error-estimates.md); [thinly spread loss](thinly-spread-loss.md); [hidden symmetry](hidden-symmetry.md) |
 | **Moving and keeping bytes** | [transport](transport.md); [HTTP](http-server.md); [TLS, and sealing gang traffic](security.md); [checkpoint redundancy](checkpoint-redundancy.md) |

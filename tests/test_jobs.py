@@ -66,7 +66,7 @@ def test_nodes_are_separate_processes_and_five_of_them_vote(client):
 def test_intermediates_larger_than_a_node_are_contracted_within_the_cap(client, shape):
     problem = Recipe("large", shape, opened=2).make(seed=0)
     assert 16 * problem.cost.largest >= 64 << 20
-    peak = solve(client, problem).stats.peak_node_bytes
+    peak = solve(client, problem, whole_tensors=True).stats.peak_node_bytes
     assert SANITIZED or 0 < peak <= 64 << 20
 
 

@@ -89,6 +89,7 @@ class Client:
                     priority above 0.
                 tolerance: The relative error beyond which `result` raises Inexact (1e-10).
                 verify: Run twice with different rounding, to measure the error.
+                whole_tensors: Never split tensors of low rank, such as CZ gates, in two.
                 min_slices, max_width, sliced_indices: Slice at least this much.
                 gang_size: Distribute each slice over this many nodes.
                 planning_seconds, seed, objective, reuse_plan: For the planner.

@@ -108,6 +108,7 @@ void add_search(CLI::App& flags, SearchResources& search) {
 void add_accuracy(CLI::App& flags, Submission& submission) {
   flags.add_option("--tolerance", submission.tolerance, "The relative error that you accept");
   flags.add_flag("--verify", submission.verify, "Run twice, with other rounding, and compare");
+  flags.add_flag("--whole-tensors", submission.whole_tensors, "Split no tensor of low rank");
 }
 
 void add_access(CLI::App& flags, ClusterAccess& access) {

@@ -12,6 +12,7 @@
 #include "network/network_file.h"
 #include "node/accept/cluster_rates.h"
 #include "node/accept/profile.h"
+#include "node/accept/splitting.h"
 #include "node/api/json_forms.h"
 #include "node/machine.h"
 #include "tensor/blas.h"
@@ -55,7 +56,7 @@ JobStatus run_plan(const RunCommand& command, const Plan& plan, const ClusterPro
     const Path other = mantissa.string() + "-perturbed";
     const double difference =
         relative_difference(summary, mantissa, run_pass(other, Rounding::kPerturbed), other);
-    job.result->error_estimate = std::max(summary.error_estimate, difference);
+    job.result->error_estimate = plan.checks.error_estimate(summary.error_estimate, difference);
   }
   job.ended_at = wall_now();
   return job;
@@ -74,9 +75,11 @@ ExitCode RunCommand::run() const {
   const TemporaryFolder scratch = scratch_beside(output.npy_file);
   const Path leaves = scratch.path() / "leaves";
   const Path mantissa = scratch.path() / "mantissa";
+  ChosenNetwork chosen =
+      split_if_cheaper(unpack_network(network, leaves), leaves, submission, *resources.memory);
   auto [plan, planning_time] =
-      plan_network(unpack_network(network, leaves), profile, submission.plan, resources);
-  plan.checks = submission.checks_for(plan, leaves);
+      plan_network(std::exchange(chosen.network, {}), profile, submission.plan, resources);
+  plan.checks = submission.checks_for(plan, leaves, chosen.error_factor);
   release_free_memory();
 
   JobStatus job = run_plan(*this, plan, profile, leaves, mantissa);

@@ -19,4 +19,16 @@ inline constexpr Bytes kBytesPerAxis = 12;
 // A label's entries in a hash table and in lists. Its text comes on top, twice.
 inline constexpr Bytes kBytesPerLabel = 224;
 
+// ---- Splitting tensors of low rank (journal/splitting.md)
+
+// Gates on three qubits or two qutrits. Trying every way to part larger ones would take too long.
+inline constexpr std::uint64_t kLargestSplitTensor = 81;
+inline constexpr std::size_t kMostSplitAxes = 6;
+// Splitting copies the leaf file, which must cost next to no time or disk.
+inline constexpr Bytes kLargestSplitFile = 64 * MiB;
+// It is given up once this share of the tensors with four axes or more has stayed whole.
+inline constexpr double kMostWholeShare = 0.75;
+// An entry's terms may be this much larger than it. Random gates seldom need more.
+inline constexpr double kMostCancellation = 128;
+
 }  // namespace harrow

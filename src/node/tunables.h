@@ -52,6 +52,10 @@ inline constexpr Bytes kOptionsExpansion = 32;
 inline constexpr std::size_t kMaxListedValues = 4096;
 inline constexpr Bytes kOptionsTokenMemory = 1 * MiB;
 
+// A network is split if a rough order then has so many times fewer flops: enough for a second run,
+// and for the luck of those orders.
+inline constexpr double kLeastSplitGain = 8;
+
 // What planning holds. On lattices it was measured at 1.4 KiB for a tensor of four axes.
 inline constexpr Bytes kPlanningBytesPerTensor = 1 * KiB;
 inline constexpr Bytes kPlanningBytesPerAxis = 192;

@@ -242,6 +242,15 @@ Plan make_plan(const Network& network, const ClusterProfile& profile, const Plan
   return Planner(network, profile, options, stop).plan();
 }
 
+double rough_flops(const Network& network, std::stop_token stop) {
+  const PlanOptions options{.objective = Objective::kFlops, .budget = Seconds()};
+  const Simplified simplified = simplify(Graph(network));
+  const std::vector<Candidate> finalists =
+      search_orders({simplified.core(), Scoring({}, options), {}, options},
+                    Deadline(longest_search(options), stop));
+  return finalists.empty() ? INFINITY : 8 * finalists.front().totals.work;
+}
+
 void keep_resume_promise(Plan& plan, const ClusterProfile& profile) {
   layout::leave_time_to_resume(plan, CostModel(plan.program, profile), profile, profile.nodes);
   plan.gang_size = std::max(plan.gang_size, plan.min_nodes);

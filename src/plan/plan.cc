@@ -1,15 +1,23 @@
 #include "plan/plan.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
 #include "plan/check_plan.h"
+#include "plan/tunables.h"
 
 namespace harrow {
 namespace {
 
 // The first byte of an encoded plan. See docs/formats/plan.md.
-constexpr char kPlanVersion = 6;
+constexpr char kPlanVersion = 7;
 
 }  // namespace
+
+double Checks::error_estimate(double running, double difference) const {
+  const double seen = std::max(running, difference);
+  return error_factor > 1 ? seen * (error_factor + seen / kErrorOfOneHalf) : seen;
+}
 
 std::string encode_plan(const Plan& plan) {
   return kPlanVersion + encode(plan);

@@ -76,6 +76,11 @@ struct Prediction {
 struct Checks {
   bool complex_step = false;  // The leaves are real, and imaginary parts carry the error.
   bool second_run = false;    // Every range is run again, with perturbed rounding.
+  // Above 1 if splitting has rounded the leaves. There is then a second run.
+  double error_factor = 1;
+
+  // Of a job with a second run, from the first run's own estimate and the two results' difference.
+  double error_estimate(double running, double difference) const;
 };
 
 struct Plan {
@@ -99,6 +104,10 @@ struct Plan {
 // Once stopped, or near the ceiling, it returns the best plan so far.
 Plan make_plan(const Network& network, const ClusterProfile& profile, const PlanOptions& options,
                std::stop_token stop = {});
+
+// Of the first order that a search finds, unsliced, in some hundredths of a second. A good order
+// may have ten times fewer. Infinite if it is hopeless.
+double rough_flops(const Network& network, std::stop_token stop = {});
 
 // Predicts the plan's times again, as a job on a running cluster, whose rates need not be
 // those that it was made with. Nothing else changes.

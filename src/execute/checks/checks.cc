@@ -1,6 +1,7 @@
 #include "execute/checks/checks.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "execute/checks/probe.h"
 #include "execute/checks/rehearsal.h"
@@ -44,6 +45,19 @@ Checks choose_checks(const Plan& plan, const Path& leaf_file, Verify verify) {
   return {.complex_step = real,
           .second_run = verify == Verify::kAlways || cheap_to_verify(plan) ||
                         (!real && looks_ill_conditioned(plan, leaves))};
+}
+
+bool may_round_leaves(const Network& network, const Path& leaf_file) {
+  LeafReader leaves(leaf_file);
+  return !all_real(leaves) &&
+         probe_amplification(network, leaves, kLeastProbeWork) <= kSuspectAmplification &&
+         !hides_symmetry(network, leaves, kLeastProbeWork);
+}
+
+// A second run moves the halves at random, so its moves add in quadrature. Equal tensors are
+// changed alike by splitting, so those changes may simply add.
+double error_factor_for(std::size_t tensors_split, double total_change) {
+  return 1 + total_change / (kPerturbationSeen * std::sqrt(2.0 * tensors_split));
 }
 
 }  // namespace harrow

@@ -12,6 +12,8 @@ inline constexpr std::uint64_t kCheapSlices = 64;
 // A second run moves each number of a leaf by up to this share of itself, and the complex step is
 // read as if it did. Each is one random sample, so it is meant to be about seven times the error.
 inline constexpr double kPerturbation = 0x1p-49;
+// What that comes to for a whole leaf, whose entries' moves partly cancel.
+inline constexpr double kPerturbationSeen = kPerturbation / 4;
 
 // The complex step is up to this share of each number. It is too small to change a real part, and
 // no smaller, because its square underflows before the real part's does.

@@ -17,6 +17,7 @@
 #include "node/accept/pooling.h"
 #include "node/accept/profile.h"
 #include "node/accept/rivals.h"
+#include "node/accept/splitting.h"
 #include "node/accept/upload.h"
 #include "node/tunables.h"
 #include "plan/memory_bound.h"
@@ -211,12 +212,14 @@ NewJob Acceptance::prepare(const Upload& upload, const Submission& submission, c
                            std::stop_token stop) {
   const Census census = take_census();
   PlanningMemory memory(config_, parts_.gang_memory, stop);
-  const Network network = unpack(upload, folder / kLeafFile, census, memory);
-  require_disk_for_result(network, census.largest_disk);
+  Network given = unpack(upload, folder / kLeafFile, census, memory);
+  require_disk_for_result(given, census.largest_disk);
 
   const auto began = Clock::now();
+  const auto [network, error_factor] = split_if_cheaper(std::move(given), folder / kLeafFile,
+                                                        submission, memory.size(), memory.stop());
   Plan plan = plan_job(network, submission, census, memory);
-  plan.checks = submission.checks_for(plan, folder / kLeafFile);
+  plan.checks = submission.checks_for(plan, folder / kLeafFile, error_factor);
   ClusterProfile measured = profile_with(plan.gang_size, census.live, census.known);
   measured.rates = census.rates.of_gang(plan.gang_size);
   if (census.rates.known() && !submission.plan.gang_size) {

@@ -137,6 +137,8 @@ void set_option(Submission& submission, const Option& option) {
     submission.verify = option.flag();
   } else if (option.name == "reuse_plan") {
     submission.reuse_plan = option.flag();
+  } else if (option.name == "whole_tensors") {
+    submission.whole_tensors = option.flag();
   } else {
     set_plan_option(submission.plan, option);
   }
@@ -189,6 +191,7 @@ std::string format_submission(const Submission& submission) {
                      {"tolerance", submission.tolerance},
                      {"verify", submission.verify},
                      {"reuse_plan", submission.reuse_plan},
+                     {"whole_tensors", submission.whole_tensors},
                      {"objective", plan.objective == Objective::kTime ? "time" : "flops"},
                      {"planning_seconds", or_null(plan.planning_seconds)},
                      {"seed", plan.seed},

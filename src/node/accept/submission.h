@@ -30,9 +30,11 @@ struct Submission {
   double tolerance = 1e-10;
   bool verify = false;
   bool reuse_plan = true;
+  bool whole_tensors = false;  // Those of low rank are not to be split.
   PlanRequest plan;
 
-  Checks checks_for(const Plan& made, const Path& leaf_file) const {
+  Checks checks_for(const Plan& made, const Path& leaf_file, double error_factor) const {
+    if (error_factor > 1) return {.second_run = true, .error_factor = error_factor};
     return choose_checks(made, leaf_file, verify ? Verify::kAlways : Verify::kIfAdvisable);
   }
 };

@@ -21,6 +21,7 @@ TEST(Submission, EveryOptionSurvivesItsJson) {
                         .tolerance = 1e-6,
                         .verify = true,
                         .reuse_plan = false,
+                        .whole_tensors = true,
                         .plan = {.objective = Objective::kFlops,
                                  .planning_seconds = 2.5,
                                  .seed = UINT64_MAX,

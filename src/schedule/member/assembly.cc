@@ -62,7 +62,7 @@ JobResult assemble(const NodeParts& parts, JobFiles& files, const JobId& job, co
     const double difference =
         relative_difference(summary, mantissa.path(), second, perturbed.path());
     check_result_file(second, perturbed.path());
-    summary.error_estimate = std::max(summary.error_estimate, difference);
+    summary.error_estimate = plan.checks.error_estimate(summary.error_estimate, difference);
   }
   const auto check = [&](const File& file) { check_result_file(summary, file.path()); };
   return {summary.shape, summary.exp2, summary.error_estimate, files.keep(mantissa, check)};

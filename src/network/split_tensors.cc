@@ -1,0 +1,157 @@
+#include "network/split_tensors.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "network/leaf_file.h"
+#include "network/low_rank.h"
+#include "network/tunables.h"
+
+namespace harrow {
+namespace {
+
+// A half with one axis would leave the graph as it was.
+constexpr std::size_t kLeastSideAxes = 2;
+
+// A tensor as a matrix.
+struct Unfolding {
+  Indices row_axes, column_axes;
+  std::size_t rows = 1;
+  std::vector<Complex> matrix;
+};
+
+struct Split {
+  Indices left_axes, right_axes;  // Without the new index, which comes last and first.
+  Factors factors;
+
+  std::size_t elements() const { return factors.left.size() + factors.right.size(); }
+};
+
+// Bit k of `in_rows` is for axis k.
+Unfolding unfold(const Network& network, const Indices& axes, std::span<const Complex> values,
+                 unsigned in_rows) {
+  Unfolding unfolding{.matrix = std::vector<Complex>(values.size())};
+  for (std::size_t axis = 0; axis < axes.size(); ++axis) {
+    (in_rows >> axis & 1 ? unfolding.row_axes : unfolding.column_axes).push_back(axes[axis]);
+    if (in_rows >> axis & 1) unfolding.rows *= network.sizes[axes[axis]];
+  }
+  for (std::size_t place = 0; place < values.size(); ++place) {
+    std::size_t row_stride = values.size() / unfolding.rows, column_stride = 1, target = 0;
+    for (std::size_t axis = axes.size(), rest = place; axis-- > 0;) {
+      const std::uint64_t size = network.sizes[axes[axis]];
+      std::size_t& stride = in_rows >> axis & 1 ? row_stride : column_stride;
+      target += rest % size * stride;
+      stride *= size;
+      rest /= size;
+    }
+    unfolding.matrix[target] = values[place];
+  }
+  return unfolding;
+}
+
+// Of all the ways to part the axes, the one with the smallest halves.
+std::optional<Split> best_split(const Network& network, const Indices& axes,
+                                std::span<const Complex> values, double most_change) {
+  std::optional<Split> best;
+  for (unsigned in_rows = 1; in_rows < 1u << axes.size(); in_rows += 2) {
+    const std::size_t row_axes = std::popcount(in_rows);
+    if (std::min(row_axes, axes.size() - row_axes) < kLeastSideAxes) continue;
+    Unfolding unfolding = unfold(network, axes, values, in_rows);
+    std::optional<Factors> factors = factor_low_rank(unfolding.matrix, unfolding.rows, most_change);
+    if (!factors) continue;
+    Split split{std::move(unfolding.row_axes), std::move(unfolding.column_axes),
+                std::move(*factors)};
+    if (!best || split.elements() < best->elements()) best = std::move(split);
+  }
+  return best;
+}
+
+bool is_junction(const Indices& axes) {
+  return axes.size() >= 2 * kLeastSideAxes;
+}
+
+class Splitter {
+ public:
+  Splitter(const Network& network, const Path& leaf_file, const Path& split_file)
+      : network_(network),
+        reader_(leaf_file),
+        writer_(split_file),
+        result_{{.output = network.output, .sizes = network.sizes, .labels = network.labels}} {}
+
+  // Returns whether the tensor was split.
+  bool add(std::size_t tensor, double most_change) {
+    const Indices& axes = network_.inputs[tensor];
+    std::optional<Split> split;
+    if (is_junction(axes) && axes.size() <= kMostSplitAxes &&
+        reader_.elements(tensor) <= kLargestSplitTensor) {
+      std::vector<Complex> values;
+      read(tensor, [&](auto part) { values.insert(values.end(), part.begin(), part.end()); });
+      split = best_split(network_, axes, values, most_change);
+    }
+    if (split) {
+      add_halves(*split);
+    } else {
+      read(tensor, [&](auto part) { writer_.append(part); });
+      end_tensor(axes);
+    }
+    return split.has_value();
+  }
+
+  SplitNetwork finish() {
+    writer_.finish();
+    return std::move(result_);
+  }
+
+ private:
+  template <typename Take>
+  void read(std::size_t tensor, Take take) {
+    for (std::uint64_t done = 0; done < reader_.elements(tensor);) {
+      const std::span<const Complex> part = reader_.read(tensor, done);
+      take(part);
+      done += part.size();
+    }
+  }
+
+  void add_halves(Split& split) {
+    const auto bond = static_cast<IndexId>(result_.network.sizes.size());
+    result_.network.sizes.push_back(split.factors.rank);
+    result_.network.labels.emplace_back();
+    split.left_axes.push_back(bond);
+    split.right_axes.insert(split.right_axes.begin(), bond);
+    writer_.append(split.factors.left);
+    end_tensor(split.left_axes);
+    writer_.append(split.factors.right);
+    end_tensor(split.right_axes);
+    ++result_.tensors_split;
+    result_.total_change += split.factors.change;
+  }
+
+  void end_tensor(const Indices& axes) {
+    writer_.end_tensor();
+    result_.network.inputs.push_back(axes);
+  }
+
+  const Network& network_;
+  LeafReader reader_;
+  LeafWriter writer_;
+  SplitNetwork result_;
+};
+
+}  // namespace
+
+std::optional<SplitNetwork> split_tensors(const Network& network, const Path& leaf_file,
+                                          const Path& split_file, double most_change) {
+  const double junctions = std::ranges::count_if(network.inputs, is_junction);
+  if (junctions == 0 || std::filesystem::file_size(leaf_file) > kLargestSplitFile) {
+    return std::nullopt;
+  }
+  Splitter splitter(network, leaf_file, split_file);
+  std::size_t whole = 0;
+  for (std::size_t tensor = 0; tensor < network.inputs.size(); ++tensor) {
+    whole += !splitter.add(tensor, most_change) && is_junction(network.inputs[tensor]);
+    if (whole > kMostWholeShare * junctions) return std::nullopt;
+  }
+  return splitter.finish();
+}
+
+}  // namespace harrow
