@@ -27,7 +27,7 @@ of the input. We hesitated over that, since Harrow truncates nothing, and kept i
 
 - **Entry by entry, not by singular values**, which would drop the 1e-20 of diag(1, 1e-20). Elimination in long double proposes
   factors, and a separate test judges them as rounded. One factor is made of the tensor's own rows, so CZ, CNOT and controlled
-  phases come out exact. We feared that this gauge, which is not unitary, would cost digits; the eight jobs are right to 1e-14 or so.
+  phases come out exact. We feared that this gauge, which is not unitary, would cost digits; the eight jobs are right to 2.2e-14.
 - **A second run, always,** if any split was rounded. The job is far cheaper anyway.
 - **Equal gates are rounded alike**, so their errors add, while the second run's random moves add in quadrature. The estimate is
   multiplied by the ratio of the two: 14 on the night's circuits.
@@ -49,7 +49,7 @@ Narrow complex networks against long double, each beside a wide circuit of CZ ga
 
 No error above 1e-10 had an estimate below it.
 
-**The price is a higher estimate:** 5e-13 to 1e-12 on the night's circuits, where whole tensors give about 1e-14. An amplitude about
+**The price is a higher estimate:** 5e-13 to 1.1e-12 on the night's circuits, where whole tensors give about 1e-14. An amplitude about
 40 times smaller than is typical may so raise `Inexact` though it is right (calculated). Running such a job again with whole
 tensors, unasked, would be better, and is not built.
 

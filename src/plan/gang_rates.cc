@@ -104,6 +104,13 @@ double GangRates::overlapped(double computing, double traffic, double turns) con
   return std::max(computing + profile_.rates.network_load * traffic, computing / turns + traffic);
 }
 
+double GangRates::mark_interval(double elements) const {
+  const double held = elements / gang_size_;
+  // However fast the disk, one thread writes the capture and another then sends it.
+  const double streaming = 2 * held * sizeof(Complex) / kMostRestoreRate;
+  return std::max({kMarkInterval.count(), disk(held), streaming});
+}
+
 double GangRates::forming() const {
   return (gang_size_ - 1) * kFormingTimePerMember.count();
 }

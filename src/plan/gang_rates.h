@@ -48,6 +48,9 @@ class GangRates {
 
   double forming() const;
 
+  // Between places for a checkpoint, if the gang holds so many elements: about what one takes.
+  double mark_interval(double elements) const;
+
  private:
   ClusterProfile profile_;
   Rank gang_size_ = 1;

@@ -40,6 +40,9 @@ inline constexpr Seconds kFailureNoticeTime{15};
 // many bytes a second. From store_capture_store_perf.
 inline constexpr double kMostRestoreRate = 1e9;
 
+// Places for a checkpoint are about this far apart, unless writing one takes longer.
+inline constexpr Seconds kMarkInterval{0.2};
+
 // Calls into the kernel and wake-ups at both ends.
 inline constexpr Seconds kMessageTime{20e-6};
 // So an exchange gathers pieces from several blocks into messages of up to this size (128 KiB). But

@@ -12,6 +12,7 @@
 #include "plan/layout/reuse.h"
 #include "plan/layout/tunables.h"
 #include "plan/memory_bound.h"
+#include "plan/tunables.h"
 
 namespace harrow {
 namespace layout {
@@ -137,6 +138,12 @@ class Search {
 
   double spare() const { return kSpareShareOfMemory * pool_ * gang_size_; }
 
+  bool restores_slowly() const {
+    const double rate = std::min(profile_.rates.disk_bytes_per_node, kMostRestoreRate);
+    return !profile_.embedded &&
+           Seconds(std::min(widest_, pool_) * sizeof(Complex) / rate) > kSlowRestore;
+  }
+
   Limits limits_for(double block, double kept) const {
     Limits limits{.block = block,
                   .whole = gang_size_ == 1 || forced() ? block : kWholeShareOfBlock * block,
@@ -145,7 +152,8 @@ class Search {
                   .window = kWindowBlocks * block,
                   .pieces = widest_ / kSmallPieceElements,
                   .spare = std::min(widest_, spare()),
-                  .kept = kept};
+                  .kept = kept,
+                  .valleys = restores_slowly()};
     if (gang_size_ > 1) {
       limits.blocks =
           std::clamp<double>(widest_ / block, gang_size_, kBlocksPerMember * gang_size_);

@@ -127,10 +127,7 @@ Rank best_gang_size(const CostModel& model, const ClusterProfile& profile, Rank 
 
 void mark_checkpoints(Program& program, const CostModel& model, const GangRates& rates) {
   Timeline timeline{.live = live_elements(program)};
-  const double most_held = std::ranges::max(timeline.live) / rates.gang_size();
-  // However fast the disk, one thread writes the capture and another then sends it.
-  const Seconds streaming{2 * most_held * sizeof(Complex) / kMostRestoreRate};
-  timeline.interval = std::max({kMarkInterval, Seconds(rates.disk(most_held)), streaming});
+  timeline.interval = Seconds(rates.mark_interval(std::ranges::max(timeline.live)));
   Seconds elapsed{};
   for (std::size_t i = 0; i < program.operations.size(); ++i) {
     timeline.done.push_back(elapsed += model.operation(i, rates).time);

@@ -72,16 +72,38 @@ class PhaseSearch {
         leave_place();
       }
     }
-    // Holding one link at a time frees the chain without recursion.
+    return trace_back();
+  }
+
+ private:
+  std::vector<Segment> trace_back() {
+    // Half, so that the marking of checkpoints finds a valley in each of its intervals.
+    const double spacing = rates_.mark_interval(std::ranges::max(sizes_)) / 2;
+    double later_valley = INFINITY;
     std::vector<Segment> segments;
+    // Holding one link at a time frees the chain without recursion.
     for (way_ = std::exchange(ways_.back(), {}).front(); way_->before; way_ = way_->before) {
       segments.push_back(way_->last);
+      if (!limits_.valleys || way_->seconds > later_valley - spacing) continue;
+      if (const std::optional<std::uint32_t> valley = valley_in(*way_)) {
+        segments.back().begin = *valley;
+        segments.push_back({way_->last.begin, *valley, way_->last.block_modes});
+        later_valley = way_->seconds;
+      }
     }
     std::ranges::reverse(segments);
     return segments;
   }
 
- private:
+  // A sweep that turns at the end of a row has its narrowest tensors in the middle of its phases.
+  std::optional<std::uint32_t> valley_in(const Way& way) const {
+    const auto& [begin, end, block_modes] = way.last;
+    if (way.before->last.block_modes.empty()) return std::nullopt;  // They may come only later.
+    const auto lowest = std::min_element(sizes_.begin() + begin, sizes_.begin() + end);
+    if (*lowest > kValleyShare * std::min(sizes_[begin], sizes_[end])) return std::nullopt;
+    return lowest - sizes_.begin();
+  }
+
   void leave_place() {
     Blocking previous;
     for (Mode mode : way_->last.block_modes) previous.push_back(cursor_.lifetime(mode));

@@ -116,8 +116,10 @@ inline constexpr double kWorkOfElement = 4, kWorkOfCutElement = 12, kWorkOfOpera
 inline constexpr double kWorthwhileReuse = 0.004;
 inline constexpr std::uint64_t kMostPeriod = 256;
 
-// Places for a checkpoint are about this far apart, unless writing one takes longer.
-inline constexpr Seconds kMarkInterval{0.2};
+// If a full node takes this long to read its part back, checkpoints get places of their own, inside
+// phases, where the tensor is at most this share of what it is at their ends. Each costs a pass.
+inline constexpr Seconds kSlowRestore{5};
+inline constexpr double kValleyShare = 0.5;
 
 // A range is what a failure can cost, and each is a commit in the ledger.
 inline constexpr Seconds kLongRange{2};
