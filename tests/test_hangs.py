@@ -221,22 +221,16 @@ def test_steps_between_slow_calls_do_not_keep_a_member_in_its_gang(cluster, clie
         assert_right(problem, job.result(PATIENCE_SECONDS))
 
 
-def test_a_member_whose_disk_crawls_is_left_out(cluster, client):
-    """It moves too much to be hung, so it is the coordinator that must act."""
+@pytest.mark.parametrize("seconds", [0.1, 3])
+def test_a_member_whose_disk_crawls_is_left_out(cluster, client, seconds):
+    """The coordinator acts, and for that reason, before the node is found hung or silent."""
     vector = np.arange(1.0, 2001)
     client.submit([vector, vector], ["a", "b"], "ab").result(PATIENCE_SECONDS)
     first_lent = logged(cluster, "coordinating")
     store = Path(layout_of(cluster, first_lent)["data"], "store")
     other = next(node for node in client.nodes() if node.id != first_lent.id)
-    with cluster.client(other.id) as elsewhere:
-        tracer = trace("--disk", store, "--seconds", 0.1, first_lent.pid)
-        if not tracer:
-            pytest.skip("ptrace is refused here")
-        try:
-            job = elsewhere.submit([vector, vector], ["a", "b"], "ab")
-            result = job.result(PROMISED_SECONDS)
-        finally:
-            tracer.kill()
-            tracer.communicate()
+    with cluster.client(other.id) as elsewhere, slow_disk(store, first_lent, seconds):
+        job = elsewhere.submit([vector, vector], ["a", "b"], "ab")
+        result = job.result(PROMISED_SECONDS)
     np.testing.assert_array_equal(result.value, np.outer(vector, vector))
     assert logged(cluster, f"node {first_lent.id}: its disk is too slow")

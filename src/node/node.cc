@@ -126,8 +126,7 @@ struct Node::Parts {
                          .self = [this] { return ledger_service.self(); },
                          .may_allocate = [this] { return ledger_service.is_voter(); },
                          .checkpoint_interval = config.checkpoint_interval,
-                         .disk_crawls = [this] { return hang_watch.disk_crawls(); },
-                         .work_spins = [this] { return hang_watch.work_spins(); },
+                         .symptoms = [this] { return hang_watch.symptoms(); },
                          .bound_cores = config.bound_cores,
                          .cluster_size = [this] { return ledger_service.cluster_size(); }};
   Scheduler scheduler{shared};

@@ -155,6 +155,8 @@ inline constexpr std::size_t kFetchersPerRelay = 8;
 // A member that needs the ledger tries for this long. Longer than a lease, which ends the wait of a
 // node that alone is cut off.
 inline constexpr Seconds kLedgerStallLimit{20};
+// A new gang waits this long for a slow disk to release the last one's work. Under kSilenceLimit.
+inline constexpr Seconds kWindDownLimit{3};
 // Reading a plan or adding up sums for this much processor time, with no file moving, never ends.
 inline constexpr Seconds kMostCpuBesideSteps{600};
 // How often the compute thread turns its position into a step.

@@ -48,15 +48,14 @@ void Diagnosis::look(const std::vector<ThreadSample>& threads, Seconds now) {
   conclude(find_hang(), now);
 }
 
-bool Diagnosis::disk_crawls() const {
-  return std::ranges::any_of(std::views::values(histories_),
-                             [](const History& one) { return one.crawl.time >= kCrawlsAfter; });
-}
-
-bool Diagnosis::work_spins() const {
-  return std::ranges::any_of(std::views::values(histories_), [](const History& one) {
-    return one.computes() && one.excess_cpu() > Seconds{};
-  });
+Symptoms Diagnosis::symptoms() const {
+  Symptoms found;
+  for (const History& one : std::views::values(histories_)) {
+    found.disk_delays_work |= one.computes() && one.crawl.time > Seconds{};
+    found.disk_crawls |= one.crawl.time >= kCrawlsAfter;
+    found.work_spins |= one.computes() && one.excess_cpu() > Seconds{};
+  }
+  return found;
 }
 
 void Diagnosis::Arrears::add(Seconds change, Bytes file_bytes) {

@@ -5,11 +5,9 @@
 //
 // So is one that has spent more processor time without a beat than its duty allows. A thread that
 // could run is never hung for want of a processor, and a long step is never hung for its length.
-//
-// A thread that computes for a gang has two lesser troubles, on which the coordinator acts: its
-// disk *crawls*, or it *spins*.
 #pragma once
 
+#include "base/vitals/symptoms.h"
 #include "base/vitals/threads.h"
 #include "base/vitals/tunables.h"
 
@@ -23,13 +21,7 @@ class Diagnosis {
   // Empty if the process is fit. It stays unfit for a while after a hang has ended.
   const std::string& ailment() const { return ailment_; }
 
-  // Whether a thread on duty would be hung, were its disk held to the pace of a sound one. Beats
-  // do not excuse one that computes: with a step between any two slow calls, its job still crawls.
-  bool disk_crawls() const;
-
-  // Whether a thread that computes is past its Allowance. It is hung only kHungAfter later, so that
-  // its job hears the cause before the node withdraws.
-  bool work_spins() const;
+  Symptoms symptoms() const;
 
  private:
   // The time that a thread has lost, on balance, since it last got somewhere.

@@ -82,10 +82,10 @@ TEST_F(Vitals, TheDiskIsNamedRatherThanTheThreadThatWaitsBehindIt) {
 TEST_F(Vitals, ASlowDiskCrawlsButIsNotHung) {
   thread_.state = State::kHeld;
   EXPECT_EQ(after(kHour, [&] { thread_.pulse->file_bytes += 40 * MiB; }), "");
-  EXPECT_FALSE(diagnosis_.disk_crawls());
+  EXPECT_FALSE(diagnosis_.symptoms().disk_crawls);
   ++thread_.pulse->beats;
   EXPECT_EQ(after(2 * kSoon, [&] { thread_.pulse->file_bytes += 1 * MiB; }), "");
-  EXPECT_TRUE(diagnosis_.disk_crawls());
+  EXPECT_TRUE(diagnosis_.symptoms().disk_crawls);
 }
 
 TEST_F(Vitals, AtAnyDelayADiskThatHoldsUpTheWorkCrawlsBeforeItIsHung) {
@@ -101,7 +101,7 @@ TEST_F(Vitals, AtAnyDelayADiskThatHoldsUpTheWorkCrawlsBeforeItIsHung) {
       };
       call_the_disk();
       EXPECT_EQ(after(kCrawlsAfter + 2 * kLookInterval, call_the_disk), "") << delay;
-      EXPECT_TRUE(diagnosis_.disk_crawls()) << delay << " s, " << step_after_each_call;
+      EXPECT_TRUE(diagnosis_.symptoms().disk_crawls) << delay << " s, " << step_after_each_call;
     }
   }
 }
@@ -111,7 +111,7 @@ TEST_F(Vitals, WorkThatIsStarvedAndOftenAtTheDiskDoesNotCrawl) {
   for (int looks = 0; looks < 10'000; ++looks) {
     thread_.state = looks % 14 < 7 ? State::kHeld : State::kRunnable;
     ASSERT_EQ(after(kLookInterval), "");
-    ASSERT_FALSE(diagnosis_.disk_crawls());
+    ASSERT_FALSE(diagnosis_.symptoms().disk_crawls);
   }
 }
 
@@ -124,9 +124,9 @@ TEST_F(Vitals, WorkSpinsOncePastItsAllowanceAndIsHungOnlyLater) {
   after(kLookInterval);
   thread_.cpu += 10 * kHour;  // Its machine was paused.
   after(kHour - 2 * kLookInterval, run);
-  EXPECT_FALSE(diagnosis_.work_spins());
+  EXPECT_FALSE(diagnosis_.symptoms().work_spins);
   EXPECT_EQ(after(4 * kLookInterval, run), "");
-  EXPECT_TRUE(diagnosis_.work_spins());
+  EXPECT_TRUE(diagnosis_.symptoms().work_spins);
   EXPECT_THAT(after(kHungAfter, run), HasSubstr("without getting anywhere"));
 }
 

@@ -21,6 +21,11 @@ std::string HangWatch::ailment() const {
                      found_.empty() ? "its watch for hangs stood still" : found_);
 }
 
+vitals::Symptoms HangWatch::symptoms() const {
+  const std::lock_guard lock(mutex_);
+  return symptoms_;
+}
+
 void HangWatch::watch(std::stop_token stop) {
   pthread_setname_np(pthread_self(), "hang-watch");
   step_back_to(Priority::kLiveness);
@@ -29,10 +34,9 @@ void HangWatch::watch(std::stop_token stop) {
   while (rest(vitals::kLookInterval, stop)) {
     threads = vitals::sample_threads(threads);
     diagnosis.look(threads, Clock::now().time_since_epoch());
-    disk_crawls_ = diagnosis.disk_crawls();
-    work_spins_ = diagnosis.work_spins();
     std::unique_lock lock(mutex_);
     looked_at_ = Clock::now();
+    symptoms_ = diagnosis.symptoms();
     if (found_ == diagnosis.ailment()) continue;
     found_ = diagnosis.ailment();
     lock.unlock();

@@ -3,12 +3,12 @@
 // node. It returns by itself when the thread does.
 #pragma once
 
-#include <atomic>
 #include <mutex>
 #include <string>
 #include <thread>
 
 #include "base/units.h"
+#include "base/vitals/symptoms.h"
 
 namespace harrow {
 
@@ -18,18 +18,15 @@ class HangWatch {
 
   // Empty while the node is fit for work. Otherwise a sentence for clients. For any thread.
   std::string ailment() const;
-  // Too slow for a sound disk, though not slow enough to withdraw for.
-  bool disk_crawls() const { return disk_crawls_; }
-  // As of the last look. The node withdraws if that goes on.
-  bool work_spins() const { return work_spins_; }
+  // As of the last look. For any thread.
+  vitals::Symptoms symptoms() const;
 
  private:
   void watch(std::stop_token stop);
 
-  std::atomic<bool> disk_crawls_ = false;
-  std::atomic<bool> work_spins_ = false;
   mutable std::mutex mutex_;  // Never held during a look, or a write to the log.
   std::string found_;
+  vitals::Symptoms symptoms_;
   Clock::time_point looked_at_ = Clock::now();
   std::jthread thread_;
 };

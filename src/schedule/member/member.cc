@@ -14,9 +14,9 @@ namespace harrow::schedule {
 namespace {
 
 // What the node has found wrong with the work, whose own thread cannot say.
-void add_findings(const NodeParts& parts, Report& report) {
-  report.disk_crawls = parts.disk_crawls();
-  if (!parts.work_spins()) return;
+void add_symptoms(const vitals::Symptoms& symptoms, Report& report) {
+  report.disk_crawls = symptoms.disk_crawls;
+  if (!symptoms.work_spins) return;
   report.failure = Failure{Failure::Kind::kSpinning,
                            "its compute thread spins: a piece of the work has taken far more "
                            "processor time than it can need"};
@@ -47,15 +47,16 @@ void Member::on_summons(const Summons& summons) {
 }
 
 void Member::serve_gangs(std::stop_token stop) {
+  std::future<void> work;  // May outlast its gang for a while.
   std::unique_lock lock(mutex_);
   while (summoned_.wait(lock, stop, [&] { return newest_ != nullptr; }) && !stop.stop_requested()) {
     const std::shared_ptr<Enlistment> enlistment = newest_;
     lock.unlock();
     {
       const std::stop_callback on_stop(stop, [&] { enlistment->end.request_stop(); });
-      std::jthread worker;
       try {
-        report_until_dismissed(*enlistment, worker);
+        await_last_work(work, enlistment->mailbox);
+        report_until_dismissed(enlistment, work);
       } catch (const std::exception& error) {
         spdlog::warn("job {}: leaving its gang: {}", enlistment->summons.job, error.what());
       }
@@ -66,11 +67,25 @@ void Member::serve_gangs(std::stop_token stop) {
   }
 }
 
-void Member::report_until_dismissed(Enlistment& enlistment, std::jthread& worker) {
+// Meanwhile the new coordinator hears nothing, and will take this node for lost. If the disk is the
+// cause, it is told so instead, and `work` stays as it is.
+void Member::await_last_work(std::future<void>& work, Mailbox& mailbox) const {
+  if (!work.valid()) return;
+  const Seconds limit = patient(kWindDownLimit, parts_.cluster_size());
+  if (work.wait_for(limit) == std::future_status::ready || !parts_.symptoms().disk_delays_work) {
+    return work.get();
+  }
+  mailbox.update(Mailbox::Urgency::kUrgent, [](Report& report) {
+    report.failure = Failure{Failure::Kind::kOwn, "its disk is too slow for its last work to end"};
+  });
+}
+
+void Member::report_until_dismissed(const std::shared_ptr<Enlistment>& enlistment,
+                                    std::future<void>& work) {
   const vitals::Duty duty;
-  Mailbox& mailbox = enlistment.mailbox;
-  const std::stop_token stop = enlistment.end.get_token();
-  const Address coordinator = Address::parse(enlistment.summons.address);
+  Mailbox& mailbox = enlistment->mailbox;
+  const std::stop_token stop = enlistment->end.get_token();
+  const Address coordinator = Address::parse(enlistment->summons.address);
   const Seconds timeout = patient(kCallTimeout, parts_.cluster_size());
   const Seconds abandon_after = patient(kAbandonAfter, parts_.cluster_size());
   const Clock::time_point joined_at = Clock::now();
@@ -78,12 +93,13 @@ void Member::report_until_dismissed(Enlistment& enlistment, std::jthread& worker
   while (!stop.stop_requested()) {
     Report report = mailbox.outgoing();
     // Until the node has looked again, its findings are about the work of the gang before.
-    if (Clock::now() - joined_at >= 2 * vitals::kLookInterval) add_findings(parts_, report);
+    if (Clock::now() - joined_at >= 2 * vitals::kLookInterval)
+      add_symptoms(parts_.symptoms(), report);
     Order order;
     try {
       order = call(parts_.client, coordinator, report, {timeout, stop});
     } catch (const ConnectionRefused&) {
-      if (report.briefed) evict_dead(parts_.ledger, enlistment.summons.coordinator);
+      if (report.briefed) evict_dead(parts_.ledger, enlistment->summons.coordinator);
       throw;
     } catch (const Error&) {
       if (Clock::now() - answered_at >= abandon_after && !stop.stop_requested()) throw;
@@ -93,9 +109,9 @@ void Member::report_until_dismissed(Enlistment& enlistment, std::jthread& worker
     if (order.dismissed) return;
     answered_at = Clock::now();
     mailbox.delivered(report, order);
-    if (order.briefing && !worker.joinable()) {
-      worker = std::jthread([&, stop, briefing = *order.briefing] {
-        work_in_gang(parts_, enlistment.summons, briefing, enlistment.mailbox, stop);
+    if (order.briefing && !work.valid()) {
+      work = std::async(std::launch::async, [this, enlistment, stop, briefing = *order.briefing] {
+        work_in_gang(parts_, enlistment->summons, briefing, enlistment->mailbox, stop);
       });
     }
     mailbox.wait_to_report(order.report_interval, stop);

@@ -3,6 +3,7 @@
 // one's begins.
 #pragma once
 
+#include <future>
 #include <thread>
 
 #include "schedule/member/mailbox.h"
@@ -26,7 +27,9 @@ class Member {
 
   void on_summons(const Summons& summons);
   void serve_gangs(std::stop_token stop);
-  void report_until_dismissed(Enlistment& enlistment, std::jthread& worker);
+  void await_last_work(std::future<void>& work, Mailbox& mailbox) const;
+  void report_until_dismissed(const std::shared_ptr<Enlistment>& enlistment,
+                              std::future<void>& work);
 
   const NodeParts& parts_;
   std::mutex mutex_;
