@@ -31,25 +31,73 @@ says that its disk crawls, and the coordinator leaves it out unless more than tw
 A first version also named the first hung thread that it found. That was often the compute thread, asleep on a lock
 behind the one that waited for the disk.
 
+## A step between two slow calls
+
+In soak seed 10302 a disk took 3 s a call, and its job made 54 steps in 92 s. The compute thread was at the disk nearly all of
+that time, reading leaves. But each leaf ends an operation, each operation is a beat, and a beat cleared the thread's arrears.
+We had asked "does it get anywhere?", which is the question for a hang. For a crawl it is "where does its time go?".
+So beats no longer excuse a thread that computes. Its disk crawls once it has waited for it 12 s longer than it has done
+anything else, starving included, unless the bytes that it moved account for that. The delay of one call no longer matters.
+
+| option (the losers were only reasoned about) | |
+|---|---|
+| Time each call on a file | On an overloaded host that measures the wait for a core. |
+| Let beats excuse no thread | The caretaker could then cost a gang a member, though no job waits for it. |
+| Count only processor time in the thread's favour | A starved thread on a busy disk would drift into arrears. |
+
+A slow *holder* had the same hole. Another is asked after a second of silence, and a slow disk is never silent: it trickles.
+Now falling behind 4 MB/s counts as silence too, after a grace of 3 s (`store/lag.h`). That only brings in a rival, and
+fails nothing. A reader of shards also remembers who was slow, since each of its reads is too short to reach the grace.
+
+## Left out for another reason
+
+`test_a_member_whose_disk_crawls_is_left_out` once found no word of the slow disk in the logs, which were lost. Repeating its
+scenario at loads of 240 to 580 showed two ways to that. In both the member *is* left out.
+
+1. A sum is written 16 KiB at a time, so at 0.1 s a call the disk was hung as well as crawling, and both were found at the same
+   look, in 4 runs of 4. The report had to outrun the end of the lease. A crawl is now found two looks earlier.
+2. Another gang ran the range again and won, and the slow node was given the assembly. It does not report to a new gang until
+   its last work has ended, which the disk held up, so it "stopped answering": 2 runs of 4 at 0.3 s a call. We first made that
+   work stop sooner, and still saw it in 2 runs of 3. Now the member says after 3 s that its disk is the cause: 0 runs of 4.
+
+## A thread that spins
+
+Processor time tells a spin from starvation, and the plan tells it from a long step. Each block gets 15 s, and about a thousand
+times its predicted time. What lies between blocks gets as much for a pass over the pool, and moving 4 MiB of a file starts the count
+again. We kept so wide a margin because subnormal numbers alone can cost a factor of a hundred or more (not measured here).
+
+Simply withdrawing would let one job's bug take every node in turn, and a false alarm repeat for ever. So the member first tells
+its coordinator, and the job fails at the third such member. The count is in the ledger, since the coordinator is often on the
+node that withdraws. Trying again with a larger allowance was the alternative: it spares a job that is falsely accused, but a real bug then
+costs a gang at each try, and a spinning thread cannot be ended.
+
 ## Figures
 
-The host was busy throughout, at loads of 60 to 480 on 32 cores.
+The host was busy throughout, at loads of 60 to 1,500 on 32 cores.
 
 | | without | with |
 |---|---|---|
 | Compute and gang threads stopped, on two members | over 60 s | 14 to 17 s to resume |
 | A coordinator's and the allocator's threads stopped | over 60 s | 16 to 19 s |
 | A member's store hung | over 60 s | 16 to 17 s |
+| A member's leaves at 0.5 or 3 s a call | over 60 s | 11 to 13 s |
+| A compute thread that spins, in its processor time | over 60 s | 21 s with small blocks, 41 to 43 s with those of 64 MiB nodes |
+| A fetch or a restore from holders at 2 KiB/s | over 60 s | 4.1 and 4.4 s |
 | Simulated schedules with a lasting hang that break a check | 74 of 200 | 0 of 2,000 |
 
 Looking costs each node 0.03% of a core. On 200 nodes that shared one disk, 24 jobs with a checkpoint every second
-brought no false alarm, at a load of 164, nor again at 348.
+brought no false alarm, at a load of 164, nor again at 348. With the later rules for crawls and spins, 48 nodes ran three halves of
+a small night, with a checkpoint every second, at loads of 160 to 1,540. No gang broke. In the one whose logs we kept, no look found
+a computing thread in arrears, or 0.2 s of processor time past a beat, and no transfer trickled. A soak of 24 faults, 15 of them slow disks, had no violation.
 
 ## What it does not see
 
-- A compute thread that spins for ever. Only a bug does that, and it would do so on the next node too.
+- A spin that keeps beating, or keeps moving files. And any spin is seen late where its allowance is large: on a node of 256 GB,
+  hours if it is between two blocks.
 - A deadlock among threads that are not on duty, such as the watches on the ledger, until one on duty joins it.
 - Anything, where `/proc/self/task` is hidden.
-- A disk that is slow but lets a step through every 15 s. The job then advances, slowly.
+- A disk for which the work waits less than half of the time, or that moves more than 18 MB/s; a holder that moves more than 4 MB/s.
+- A client's own upload or download through a node with a slow disk. It stays slow, unless the disk is hung.
+- A node forgets a crawl when its gang ends, so each job that is lent it loses 12 s to find that out again.
 
 If a shared disk stalls for 15 s, all of its nodes withdraw. Their jobs go back to their checkpoints.
