@@ -1,7 +1,7 @@
 # Leases on busy processors
 
 **300 nodes that all compute on four cores keep their leases, with no privilege, and so do 1,000 on 32. The limit is
-now about one core for 300 nodes, which is little more than they need at rest. Below that, leases still end.**
+now about one core for 300 nodes, little more than they need besides computing. Below that, leases still end.**
 
 [Growing timeouts](control-at-scale.md#what-gave-way) had left `tests/test_busy_processors.py` failing. All figures
 here are from a shared 32-core host at a load of 130 to 1,000, one run each. We read every thread's `schedstat`.
@@ -38,11 +38,13 @@ between sessions first, so spinning processes in sessions of their own took a se
 | all | 0, 9 | 1.0 | 97 |
 | all | 6, 13 | 1.2 | 4 |
 | all | 6, 13 | 1.05 | 117 |
-| **all** | **9, 15** | 1.2 | **0**; some gangs broke |
-| priorities alone; all but the keys | 0, 9 | under 0.5 (eight spinners; not measured) | 305; 299, before the job began |
+| all | 9, 15 | 1.2 | 0; some gangs broke |
+| **final** (`d587e2b1`) | **9, 15** | 1.1 | **0**; every member lost touch with its coordinator |
+| final | 9, 15 | 0.9 | 20 |
+| priorities alone; all but the keys | 0, 9 | under 0.5 (eight spinners; not measured) | 300; 298, before the job began |
 
 The shares differ from run to run, so these show a direction, and no more. Apart from the keys, the changes were not
-measured one by one. With the job running steadily, everything but computing took 0.8 of a core, half of it in etcd.
+measured one by one. With the job running steadily, everything but computing took 0.8 of a core, over half of it in etcd.
 
 **Our wrong guess was that renewals should come first.** Once they time out, 300 threads at etcd's priority make
 handshakes: in 7 s they took 2.5 s of processor time, and the five members together 0.9 s. With 9 and 15 it was 0.5 to
@@ -55,6 +57,7 @@ other work on the coordinator's traffic. Status took 1.3 s at the 99th percentil
 ## The price
 
 - A node's services now outweigh a computing thread 2.4 times, not 9 times. There is no more room in the range.
+  What that does to the night's throughput has not been measured.
 - Where nodes share a session or a control group with other programs, those now come first. `harrow up` and the
   systemd unit give them their own.
 - After a cut link heals, a request that was left on it can hold up the next to that member for up to 8 s.

@@ -66,7 +66,7 @@ every rank struck in turn, and restoring taken as free.
 
 The aim of 10 s is missed for a paused coordinator, which waits for its lease, and for the last two rows.
 The run at a load near 350 resumed, but had not finished a minute later, when we ended it and kept no logs.
-Computing runs at niceness 10, so starvation by the other load is the likely cause, but it is not shown.
+Computing then ran at niceness 10, so starvation by the other load is the likely cause, but it is not shown.
 
 ## What we got wrong
 
