@@ -49,10 +49,13 @@ void Diagnosis::look(const std::vector<ThreadSample>& threads, Seconds now) {
 }
 
 Symptoms Diagnosis::symptoms() const {
+  const auto histories = std::views::values(histories_);
+  // A wait for a lock is the disk's doing only if some thread waits for the disk.
+  const bool at_disk = std::ranges::any_of(histories, is_held_up, &History::last);
   Symptoms found;
-  for (const History& one : std::views::values(histories_)) {
-    found.disk_delays_work |= one.computes() && one.crawl.time > Seconds{};
-    found.disk_crawls |= one.crawl.time >= kCrawlsAfter;
+  for (const History& one : histories) {
+    found.disk_delays_work |= at_disk && one.computes() && one.crawl.time > Seconds{};
+    found.disk_crawls |= at_disk && one.crawl.time >= kCrawlsAfter;
     found.work_spins |= one.computes() && one.excess_cpu() > Seconds{};
   }
   return found;

@@ -106,6 +106,12 @@ TEST_F(Vitals, AtAnyDelayADiskThatHoldsUpTheWorkCrawlsBeforeItIsHung) {
   }
 }
 
+TEST_F(Vitals, ADeadlockIsNotBlamedOnTheDisk) {
+  thread_.state = State::kAsleep;
+  EXPECT_THAT(after(kSoon), HasSubstr("waited for a lock"));
+  EXPECT_FALSE(diagnosis_.symptoms().disk_crawls);
+}
+
 TEST_F(Vitals, WorkThatIsStarvedAndOftenAtTheDiskDoesNotCrawl) {
   thread_.pulse->computes = true;
   for (int looks = 0; looks < 10'000; ++looks) {
