@@ -71,6 +71,9 @@ its coordinator, and the job fails at the third such member. The count is in the
 node that withdraws. Trying again with a larger allowance was the alternative: it spares a job that is falsely accused, but a real bug then
 costs a gang at each try, and a spinning thread cannot be ended.
 
+The first test of this failed once: it had sent the thread into its loop in the middle of a wait for peers. The rule for a stalled gang
+then left that member out first, in 14 s, as it did in 2 runs of 2 that we aimed there. The test now waits until the thread computes.
+
 ## Figures
 
 The host was busy throughout, at loads of 60 to 1,500 on 32 cores.

@@ -58,15 +58,26 @@ def interrupt(thread: int) -> None:
     os.waitpid(thread, WAIT_FOR_THREADS)
 
 
+def code_of(pid: int, file: str = "") -> Iterator[range]:
+    for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
+        if " r-xp " in line and file in line:
+            yield range(*(int(address, 16) for address in line.split()[0].split("-")))
+
+
 def endless_loop_in(pid: int) -> int:
     """Any large program has those two bytes somewhere."""
-    lines = Path(f"/proc/{pid}/maps").read_text().splitlines()
     with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
-        for addresses in (line.split()[0] for line in lines if " r-xp " in line):
-            start, end = (int(address, 16) for address in addresses.split("-"))
-            if (place := os.pread(memory.fileno(), end - start, start).find(ENDLESS_LOOP)) >= 0:
-                return start + place
+        for code in code_of(pid):
+            if (place := os.pread(memory.fileno(), len(code), code.start).find(ENDLESS_LOOP)) >= 0:
+                return code[place]
     raise AssertionError("no endless loop was found")
+
+
+def is_computing(thread: int, registers: ctypes.Array) -> bool:
+    """Reads them. It is then neither in a call, nor in the C library, which has the locks."""
+    LIBC.ptrace(PTRACE_GETREGS, thread, None, registers)
+    in_libc = any(registers[INSTRUCTION] in code for code in code_of(thread, "/libc.so"))
+    return registers[CALL_NUMBER] == -1 and not in_libc
 
 
 @contextlib.contextmanager
@@ -76,9 +87,13 @@ def spinning_thread(node: harrow.Node, name: str) -> Iterator[int]:
         pytest.skip("this knows the registers of x86-64 alone")
     before, in_the_loop = REGISTERS(), REGISTERS()
     with stopped_thread(node, name) as thread:
-        LIBC.ptrace(PTRACE_GETREGS, thread, None, before)
+        # In a wait for its peers, it would be found sooner, by the rule for a stalled gang.
+        while not is_computing(thread, before):
+            LIBC.ptrace(PTRACE_CONT, thread, None, None)
+            time.sleep(0.01)
+            interrupt(thread)
         in_the_loop[:] = before
-        in_the_loop[CALL_NUMBER], in_the_loop[INSTRUCTION] = -1, endless_loop_in(node.pid)
+        in_the_loop[INSTRUCTION] = endless_loop_in(node.pid)
         LIBC.ptrace(PTRACE_SETREGS, thread, None, in_the_loop)
         LIBC.ptrace(PTRACE_CONT, thread, None, None)
         # The test waits for it to use up a processor, which on a busy host could take very long.
