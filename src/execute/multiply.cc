@@ -118,6 +118,7 @@ class Summa {
       const Round::Product& product = round.products[i];
       needed_now_ = std::max(product.left, product.right) + 1;
       request_while_there_is_room();
+      transfers_.poll();
       add_block_product(await(product.left), await(product.right),
                         result_.block(product.result_block).front());
       for (std::size_t place : {product.left, product.right}) {

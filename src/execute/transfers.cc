@@ -28,7 +28,9 @@ void Transfers::wait() {
 }
 
 void Transfers::finish() {
+  g_waiting_for_all = true;
   while (!pending_.empty()) wait();
+  g_waiting_for_all = false;
 }
 
 Transport::Ticket Transfers::enrol(Done done) {

@@ -28,6 +28,7 @@ class GangBroken : public Unavailable {
   bool damaged = false;
 };
 
+inline thread_local bool g_waiting_for_all = false;
 class Transport {
  public:
   using Ticket = std::uint64_t;  // The caller's name for a transfer.

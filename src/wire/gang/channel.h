@@ -19,6 +19,7 @@ class Channel {
   Channel(Direction direction, const SealKey& key) : direction_(direction), seal_(key) {}
 
   bool idle() const { return queue_.empty(); }
+  Bytes next_size() const { return queue_.front().content_size; }  // Unless idle.
   void post(Transport::Buffers buffers, Transport::Ticket ticket);
 
   // Moves about one turn's bytes, or as many as the socket allows. Adds the tickets of finished

@@ -3,13 +3,14 @@
 #include <pthread.h>
 #include <sched.h>
 
-#include <boost/asio/executor_work_guard.hpp>
-#include <condition_variable>
+#include <atomic>
+#include <mutex>
 #include <thread>
 
 #include "base/vitals/duty.h"
 #include "wire/gang/channel.h"
-#include "wire/watcher.h"
+#include "wire/gang/readiness.h"
+#include "wire/tunables.h"
 
 namespace harrow::wire {
 namespace {
@@ -22,22 +23,30 @@ void wake_without_interrupting() {
   pthread_setschedparam(pthread_self(), SCHED_BATCH, &no_priority);
 }
 
+long knob(const char* n, long d) { const char* v = getenv(n); return v ? atol(v) : d; }
+const Bytes kSmallMessage = knob("K_SMALL", 256) * KiB;
+const long kOne = knob("K_ONE", 0);
+
 struct Link {
-  Link(boost::asio::io_context& loop, ProvenLink proven)
-      : socket(std::move(proven.socket)),
-        watcher(loop, socket),
+  explicit Link(ProvenLink proven)
+      : descriptor(proven.socket.descriptor()),
+        socket(std::move(proven.socket)),
         in(Direction::kIn, proven.receive_key),
         out(Direction::kOut, proven.send_key) {}
 
-  Channel& channel(Direction direction) { return direction == Direction::kIn ? in : out; }
+  bool closed() const { return socket.descriptor() < 0; }
 
-  // Guards the rest, and is held whenever the caller's buffers are touched. A channel that is not
-  // idle always has a wait pending on the loop.
+  const int descriptor;
+  // Whether the next message to come is small, and so left for the caller to read.
+  std::atomic<bool> callers_to_read = false;
+
+  // Guards the rest, and is held whenever the caller's buffers are touched. Each channel that is
+  // not idle is either the caller's to read, or watched by the sentry.
   std::mutex mutex;
   Socket socket;
-  Watcher watcher;
   Channel in;
   Channel out;
+  Sentry::Interest watched;
 };
 
 class TcpTransport : public Transport {
@@ -45,21 +54,15 @@ class TcpTransport : public Transport {
   TcpTransport(const GangSpec& spec, std::vector<ProvenLink> links, std::stop_token stop)
       : spec_(spec), links_(links.size()) {
     for (Rank peer = 0; peer < size(); ++peer) {
-      if (peer != rank()) links_[peer] = std::make_unique<Link>(loop_, std::move(links[peer]));
+      if (peer != rank()) links_[peer] = std::make_unique<Link>(std::move(links[peer]));
     }
-    thread_ = std::thread([this] {
-      pthread_setname_np(pthread_self(), "gang");
-      wake_without_interrupting();
-      const vitals::Duty duty;
-      const auto keep_running = boost::asio::make_work_guard(loop_);
-      loop_.run();
-    });
+    thread_ = std::thread([this] { move_in_background(); });
     on_stop_.emplace(std::move(stop), [this] { abort(); });
   }
 
   ~TcpTransport() override {
     on_stop_.reset();
-    loop_.stop();
+    sentry_.dismiss();
     thread_.join();
   }
 
@@ -67,48 +70,101 @@ class TcpTransport : public Transport {
   Rank size() const override { return spec_.members.size(); }
 
   void send(Rank to, Buffers buffers, Ticket ticket) override {
-    advance(to, Direction::kOut, Posting{std::move(buffers), ticket});
+    attend(to, [&](Link& link, std::vector<Ticket>& completed) {
+      const bool first_in_line = link.out.idle();
+      link.out.post(std::move(buffers), ticket);
+      if (first_in_line) link.out.advance(link.socket, completed);
+    });
   }
 
   void receive(Rank from, Buffers buffers, Ticket ticket) override {
-    advance(from, Direction::kIn, Posting{std::move(buffers), ticket});
+    attend(from, [&](Link& link, std::vector<Ticket>&) {
+      link.in.post(std::move(buffers), ticket);
+    });
   }
 
   std::vector<Ticket> poll() override {
+    read_small_messages(Glance::Patience::kNone);
     const std::lock_guard lock(mutex_);
     return take_completed();
   }
 
   std::vector<Ticket> wait() override {
-    std::unique_lock lock(mutex_);
-    changed_.wait(lock, [this] { return broken_ || !completed_.empty(); });
-    return take_completed();
+    for (std::unique_lock lock(mutex_);; lock.lock()) {
+      if (broken_ || !completed_.empty()) return take_completed();
+      caller_sleeps_ = true;
+      lock.unlock();
+      if (kOne && g_waiting_for_all) {
+        read_small_messages(Glance::Patience::kNone);
+        lock.lock();
+        if (broken_ || !completed_.empty()) return take_completed();
+        caller_sleeps_ = true;
+        lock.unlock();
+        std::vector<Rank> all;
+        for (Rank peer = 0; peer < size(); ++peer) {
+          if (links_[peer] && links_[peer]->callers_to_read) all.push_back(peer);
+        }
+        if (!all.empty()) {
+          const Rank peer = all[(turn_ = turn_ * 1103515245 + 12345 + rank()) / 65536 % all.size()];
+          glance_.add(peer, links_[peer]->descriptor);
+        }
+        glance_.take_ready(Glance::Patience::kUntilReady);
+        read_small_messages(Glance::Patience::kNone);
+      } else
+      read_small_messages(Glance::Patience::kUntilReady);
+    }
   }
+  unsigned turn_ = 1;
 
   void abort() override { break_up(GangBroken("the gang was aborted")); }
 
  private:
-  struct Posting {
-    Buffers buffers;
-    Ticket ticket;
-  };
+  void read_small_messages(Glance::Patience patience) {
+    for (Rank peer = 0; peer < size(); ++peer) {
+      const Link* link = links_[peer].get();
+      if (link && link->callers_to_read) glance_.add(peer, link->descriptor);
+    }
+    const std::vector<Rank> ready = glance_.take_ready(patience);
+    caller_sleeps_ = false;
+    for (const Rank peer : ready) {
+      attend(peer, [](Link& link, std::vector<Ticket>& completed) {
+        link.in.advance(link.socket, completed);
+      });
+    }
+  }
 
-  // Without a posting, this is the pending wait's turn.
-  void advance(Rank peer, Direction direction, std::optional<Posting> posting) {
+  void move_in_background() {
+    pthread_setname_np(pthread_self(), "gang");
+    wake_without_interrupting();
+    const vitals::Duty duty;
+    for (std::vector<Rank> ready; !(ready = sentry_.sleep()).empty();) {
+      for (const Rank peer : ready) {
+        attend(peer, [](Link& link, std::vector<Ticket>& completed) {
+          const Sentry::Interest interest = std::exchange(link.watched, {});
+          if (interest.in) link.in.advance(link.socket, completed);
+          if (interest.out) link.out.advance(link.socket, completed);
+        });
+      }
+    }
+  }
+
+  // Acts on a link, and then decides who moves what is left.
+  template <typename Action>
+  void attend(Rank peer, Action action) {
     HARROW_CHECK(peer < size() && peer != rank());
-    std::vector<Ticket> completed;
     try {
       Link& link = *links_[peer];
       const std::lock_guard lock(link.mutex);
-      if (!link.watcher.watching()) return;
-      Channel& channel = link.channel(direction);
-      const bool waits_in_line = posting && !channel.idle();
-      if (posting) channel.post(std::move(posting->buffers), posting->ticket);
-      if (waits_in_line) return;
-      channel.advance(link.socket, completed);
+      if (link.closed()) return;
+      std::vector<Ticket> completed;
+      action(link, completed);
+      link.callers_to_read = !link.in.idle() && link.in.next_size() <= kSmallMessage;
+      const Sentry::Interest interest{.in = !link.in.idle() && !link.callers_to_read,
+                                      .out = !link.out.idle()};
+      if (std::exchange(link.watched, interest) != interest) {
+        sentry_.watch(peer, link.descriptor, interest);
+      }
       report(completed);
-      if (channel.idle()) return;
-      link.watcher.when_ready(direction, [=, this] { advance(peer, direction, std::nullopt); });
     } catch (const std::exception& error) {
       GangBroken reason = lost_link(peer, spec_.members[peer], error.what());
       reason.damaged = dynamic_cast<const Corrupt*>(&error) != nullptr;
@@ -118,11 +174,9 @@ class TcpTransport : public Transport {
 
   void report(const std::vector<Ticket>& tickets) {
     if (tickets.empty()) return;
-    {
-      const std::lock_guard lock(mutex_);
-      completed_.insert(completed_.end(), tickets.begin(), tickets.end());
-    }
-    changed_.notify_all();
+    const std::lock_guard lock(mutex_);
+    completed_.insert(completed_.end(), tickets.begin(), tickets.end());
+    if (caller_sleeps_.exchange(false)) glance_.interrupt();
   }
 
   // Closing every link tells the others at once. It comes before the caller hears of the failure,
@@ -132,14 +186,14 @@ class TcpTransport : public Transport {
     for (const auto& link : links_) {
       if (!link) continue;
       const std::lock_guard lock(link->mutex);
-      link->watcher.stop();
+      link->callers_to_read = false;
       link->socket = {};
       link->in.clear();
       link->out.clear();
     }
     const std::lock_guard lock(mutex_);
     if (!broken_) broken_ = reason;
-    changed_.notify_all();
+    glance_.interrupt();
   }
 
   std::vector<Ticket> take_completed() {
@@ -148,15 +202,16 @@ class TcpTransport : public Transport {
   }
 
   const GangSpec spec_;
-  boost::asio::io_context loop_{1};
   std::vector<std::unique_ptr<Link>> links_;  // By rank.
+  Glance glance_;                             // The caller's.
+  Sentry sentry_;                             // The thread's.
 
   // Locks are taken in this order: breaking_, a link's, mutex_.
   std::mutex breaking_;
   std::mutex mutex_;
-  std::condition_variable changed_;
   std::vector<Ticket> completed_;
   std::optional<GangBroken> broken_;
+  std::atomic<bool> caller_sleeps_ = false;  // Set under mutex_, so that no completion is missed.
 
   std::thread thread_;
   std::optional<std::stop_callback<std::function<void()>>> on_stop_;

@@ -1,0 +1,95 @@
+#include "wire/gang/readiness.h"
+
+#include <sys/eventfd.h>
+#include <unistd.h>
+
+#include <array>
+#include <system_error>
+
+#include "base/error.h"
+
+namespace harrow::wire {
+namespace {
+
+constexpr Rank kNoPeer = ~Rank{0};
+
+int checked(int result, std::string_view action) {
+  if (result >= 0) return result;
+  throw Unavailable("cannot {}: {}", action, std::generic_category().message(errno));
+}
+
+}  // namespace
+
+Bell::Bell() : descriptor_(checked(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an event")) {}
+
+Bell::~Bell() {
+  ::close(descriptor_);
+}
+
+void Bell::ring() {
+  ::eventfd_write(descriptor_, 1);
+}
+
+void Bell::silence() {
+  eventfd_t rings = 0;
+  ::eventfd_read(descriptor_, &rings);
+}
+
+void Glance::add(Rank peer, int descriptor) {
+  peers_.push_back(peer);
+  entries_.push_back({.fd = descriptor, .events = POLLIN});
+}
+
+std::vector<Rank> Glance::take_ready(Patience patience) {
+  std::vector<Rank> ready;
+  if (patience == Patience::kNone && peers_.empty()) return ready;
+  entries_.push_back({.fd = bell_.descriptor(), .events = POLLIN});
+  const int found = ::poll(entries_.data(), entries_.size(), patience == Patience::kNone ? 0 : -1);
+  HARROW_CHECK(found >= 0 || errno == EINTR);
+  if (entries_.back().revents != 0) bell_.silence();
+  for (std::size_t i = 0; i < peers_.size(); ++i) {
+    if (entries_[i].revents != 0) ready.push_back(peers_[i]);
+  }
+  peers_.clear();
+  entries_.clear();
+  return ready;
+}
+
+Sentry::Sentry() : epoll_(checked(::epoll_create1(EPOLL_CLOEXEC), "make a set of sockets")) {
+  try {
+    watch(kNoPeer, bell_.descriptor(), {.in = true});
+  } catch (const Unavailable&) {
+    ::close(epoll_);
+    throw;
+  }
+}
+
+Sentry::~Sentry() {
+  ::close(epoll_);
+}
+
+// A link joins the set only when it is first needed, since every packet costs more from then on.
+void Sentry::watch(Rank peer, int descriptor, Interest interest) {
+  epoll_event event{.events = EPOLLONESHOT, .data = {.u32 = peer}};
+  if (interest.in) event.events |= EPOLLIN;
+  if (interest.out) event.events |= EPOLLOUT;
+  if (::epoll_ctl(epoll_, EPOLL_CTL_MOD, descriptor, &event) == 0) return;
+  checked(::epoll_ctl(epoll_, EPOLL_CTL_ADD, descriptor, &event), "watch a socket");
+}
+
+std::vector<Rank> Sentry::sleep() {
+  std::array<epoll_event, 64> events;
+  int count = 0;
+  while ((count = ::epoll_wait(epoll_, events.data(), events.size(), -1)) < 0) {
+    HARROW_CHECK(errno == EINTR);
+  }
+  std::vector<Rank> ready;
+  for (const epoll_event& event : std::span(events).first(count)) {
+    const Rank peer = event.data.u32;
+    if (peer == kNoPeer) return {};
+    ready.push_back(peer);
+  }
+  return ready;
+}
+
+}  // namespace harrow::wire
