@@ -54,8 +54,6 @@ void Exchange::deliver(std::uint64_t block, std::vector<Piece> pieces) {
     first = end;
   }
   --blocks_to_compute_;
-  static const bool kOrder = getenv("K_ORDER");
-  if (kOrder) transfers_.poll();
   if (++blocks_gathered_ == blocks_per_message_ || blocks_to_compute_ == 0) send_gathered();
   transfers_.poll();
   receive_while_there_is_room();

@@ -28,9 +28,7 @@ void Transfers::wait() {
 }
 
 void Transfers::finish() {
-  g_waiting_for_all = true;
   while (!pending_.empty()) wait();
-  g_waiting_for_all = false;
 }
 
 Transport::Ticket Transfers::enrol(Done done) {

@@ -40,10 +40,7 @@ double share_sent(std::span<const Mode> from, std::span<const Mode> to, Rank gan
 }
 
 std::uint64_t blocks_per_message(double block, double part, double blocks) {
-  static const double kMessageElements = getenv("K_MSG") ? atof(getenv("K_MSG")) * 64 : 8192;
-  static const double kLeastMessages = getenv("K_LEAST") ? atof(getenv("K_LEAST")) : 2;
-  static const double kB = getenv("K_BLOCKS") ? atof(getenv("K_BLOCKS")) : 1;
-  const double most = std::min(std::min(block, kMessageElements) / part, blocks / kLeastMessages);(void)kB;
+  const double most = std::min(std::min(block, kMessageElements) / part, blocks / kLeastMessages);
   return static_cast<std::uint64_t>(std::max(most, 1.0));
 }
 

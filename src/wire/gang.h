@@ -14,13 +14,15 @@ namespace wire {
 class Lobby;
 }
 
-// The same on every member, but for `rank` and the cap. No two gangs may share a job and an epoch.
+// The same on every member, but for `rank`, the cap and the threads. No two gangs may share a job
+// and an epoch.
 struct GangSpec {
   JobId job;
   Epoch epoch;
   Rank rank = 0;
   std::vector<Address> members;  // Their HTTP addresses, by rank.
   Bytes memory_cap = 0;          // Of this member's node, if known. It sizes the links' buffers.
+  unsigned threads = 1;          // That compute on it. One alone reads its own small messages.
 };
 
 // The time for forming ran out.

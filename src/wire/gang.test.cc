@@ -9,6 +9,7 @@
 #include "wire/gang/formation.h"
 #include "wire/http_client.h"
 #include "wire/testing/local_gang.h"
+#include "wire/tunables.h"
 
 namespace harrow {
 namespace {
@@ -94,7 +95,39 @@ Socket send_raw(const Address& to, std::span<const std::byte> bytes) {
 
 TEST(Gang, MessagesArriveInOrderHoweverTheyAreCut) {
   LocalGang gang(5);
-  exchange_everywhere(gang, {1, 8, 16 * KiB, 256 * KiB, 256 * KiB + 9, 3, 4 * MiB + 1, 100});
+  for (const unsigned threads : {1, 2}) {
+    gang.set_threads(threads);
+    exchange_everywhere(gang, {1, 8, 16 * KiB, 256 * KiB, 256 * KiB + 9, 3, 4 * MiB + 1, 100});
+  }
+}
+
+TEST(Gang, ALinkPassesBetweenItsTwoReadersWithoutLosingAMessage) {
+  LocalGang gang(3);
+  std::minstd_rand random(1);
+  std::vector<Bytes> sizes(60);
+  for (Bytes& size : sizes) size = random() % 3 ? wire::kSmallMessage + random() % 2 : 8;
+  exchange_everywhere(gang, sizes);
+}
+
+TEST(Gang, ALargeMessageMovesWhileItsReceiverComputes) {
+  LocalGang gang(2);
+  Message out = random_message(1, 32 * MiB), in(out.size());
+  const auto members = gang.form();
+  members[1]->receive(0, {in}, 0);
+  members[0]->send(1, {out}, 0);
+  wait_for(*members[0], 1);
+  wait_for(*members[1], 1);
+  EXPECT_TRUE(in == out);
+}
+
+TEST(Gang, PollingIsEnoughToReceiveASmallMessage) {
+  LocalGang gang(2);
+  Message out = random_message(1, 100), in(out.size());
+  const auto members = gang.form();
+  members[1]->receive(0, {in}, 0);
+  members[0]->send(1, {out}, 0);
+  while (members[1]->poll().empty()) std::this_thread::yield();
+  EXPECT_EQ(in, out);
 }
 
 TEST(Gang, AGangOfOneOrOfManyForms) {

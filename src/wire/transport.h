@@ -1,8 +1,9 @@
 // One member's links to the rest of its gang. This is the seam where RDMA would come in.
 //
 // Messages between two members arrive in the order sent, and the receiver knows each one's length.
-// They move in the background, straight from and into the caller's memory. A message waits at its
-// sender until a receive is posted for it, without holding up other peers or the other direction.
+// They move straight from and into the caller's memory: large ones in the background, while a small
+// one may be read only when its receiver next polls or waits. A message waits at its sender until a
+// receive is posted for it, without holding up other peers or the other direction.
 // A message that completes is intact and comes from this gang's epoch; otherwise the gang breaks.
 #pragma once
 
@@ -28,7 +29,6 @@ class GangBroken : public Unavailable {
   bool damaged = false;
 };
 
-inline thread_local bool g_waiting_for_all = false;
 class Transport {
  public:
   using Ticket = std::uint64_t;  // The caller's name for a transfer.

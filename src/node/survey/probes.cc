@@ -98,7 +98,8 @@ Rates Probes::take_part(const Survey& survey, std::stop_token stop) const {
     if (rest(kMemberTimeout, done)) end.request_stop();
   });
   // Forming comes first, so that the others learn at once if this member declines.
-  const GangSpec spec{{survey.name}, {}, survey.rank, survey.members, config_.memory_cap};
+  const GangSpec spec{{survey.name},  {}, survey.rank, survey.members, config_.memory_cap,
+                      config_.threads};
   const auto transport = parts_.gang_port.form(spec, kFormingTimeout, end.get_token());
   const GangMemory::Hold memory = parts_.gang_memory.borrow(end);
   if (!memory) throw Unavailable("it is busy");

@@ -68,7 +68,10 @@ class GangWork {
     GangSpec spec{summons_.job, summons_.gang, summons_.rank};
     for (const Borrowed& one : briefing_.members)
       spec.members.push_back(Address::parse(one.address));
-    if (const auto self = parts_.self()) spec.memory_cap = self->profile.memory_cap;
+    if (const auto self = parts_.self()) {
+      spec.memory_cap = self->profile.memory_cap;
+      spec.threads = self->profile.threads;
+    }
     return parts_.gang_port.form(spec, patient(kFormingTimeout, parts_.cluster_size()), stop_);
   }
 

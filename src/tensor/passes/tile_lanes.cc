@@ -13,8 +13,7 @@ TileLanes::TileLanes(Odometer& spectator, std::size_t count) {
 
 // A line is named by its last lane: the first line of an unaligned row came with the tile before.
 void Lookahead::move_to(const LaneLocations& tile) {
-  static const bool kNone = getenv("K_NOLOOK");
-  if (kNone || chunks_.lines.empty()) return;
+  if (chunks_.lines.empty()) return;
   lanes_.clear();
   for (const Location lane : tile | std::views::reverse) {
     if (lanes_.empty() || lanes_.back() - lane >= kLineElements) lanes_.push_back(lane);
@@ -32,16 +31,6 @@ LinesAhead Lookahead::lines_of(std::size_t chunk) {
 
 void Lookahead::find_addresses(std::uint64_t part) {
   const Complex** address = addresses_.data();
-  static const bool kFast = getenv("K_FAST");
-  if (kFast && lanes_.size() == 2 && part_of(lanes_[0]) == part_of(lanes_[1])) {
-    const Part* const parts = &parts_[part + part_of(lanes_[0])];
-    const std::uint64_t first = offset_of(lanes_[0]), second = offset_of(lanes_[1]);
-    for (const Location row : chunks_.lines | std::views::take(kMostLinesAhead / 2)) {
-      const Complex* const start = parts[part_of(row)].data + offset_of(row);
-      *address++ = start + first;
-      *address++ = start + second;
-    }
-  } else
   for (const Location row : chunks_.lines | std::views::take(kMostLinesAhead / lanes_.size())) {
     for (const Location lane : lanes_) {
       *address++ = parts_[part + part_of(row + lane)].data + offset_of(row + lane);

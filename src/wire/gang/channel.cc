@@ -2,34 +2,12 @@
 
 #include <boost/container/static_vector.hpp>
 #include <climits>
-#include <fcntl.h>
-#include <unistd.h>
-#include <csignal>
-#include <cstring>
 
 #include "wire/tunables.h"
 
 namespace harrow::wire {
 namespace {
 
-const bool kZero = getenv("K_ZERO"), kNoSeal = getenv("K_NOSEAL");
-Bytes lend(Socket& socket, std::span<iovec> parts) {
-  thread_local int p[2] = {-1, -1};
-  thread_local std::vector<char> ring(4 << 20);
-  thread_local size_t at = 0;
-  static int null = open("/dev/null", O_WRONLY);
-  if (p[0] < 0) { if (pipe(p)) abort(); fcntl(p[0], F_SETPIPE_SZ, 1 << 20); signal(SIGPIPE, SIG_IGN); }
-  for (iovec& v : parts) if (v.iov_len < 256) {
-    if (at + 256 > ring.size()) at = 0;
-    memcpy(&ring[at], v.iov_base, v.iov_len); v.iov_base = &ring[at]; at += v.iov_len;
-  }
-  ssize_t n = vmsplice(p[1], parts.data(), parts.size(), SPLICE_F_NONBLOCK);
-  ssize_t m = splice(p[0], 0, socket.descriptor(), 0, n, SPLICE_F_NONBLOCK);
-  if (m < 0 && errno != EAGAIN) throw Unavailable("splice");
-  m = std::max<ssize_t>(m, 0);
-  if (m < n) splice(p[0], 0, null, 0, n - m, 0);
-  return m;
-}
 constexpr Bytes kFieldSize = sizeof(std::uint64_t);
 
 std::span<std::byte> bytes_of_field(std::uint64_t& field) {
@@ -94,7 +72,7 @@ Bytes Channel::move_some(Socket& socket) {
 
   const std::span<const iovec> offered(parts.data(), parts.size());
   if (direction_ == Direction::kOut) sum_up_to(end);
-  const Bytes count = direction_ == Direction::kOut ? (kZero && left > 8192 ? lend(socket, {parts.data(), parts.size()}) : socket.write(offered)) : socket.read(offered);
+  const Bytes count = direction_ == Direction::kOut ? socket.write(offered) : socket.read(offered);
   moved_.walk(message.frame, moved_.offset + count, [](std::span<std::byte>) {});
   if (direction_ == Direction::kIn) {
     sum_up_to(moved_.offset);
@@ -108,7 +86,7 @@ void Channel::sum_up_to(Bytes offset) {
   const Bytes covered = kFieldSize + message.content_size;
   if (summed_.offset == covered) return;
   summed_.walk(message.frame, std::min(offset, covered),
-               [this](std::span<std::byte> piece) { if (!kNoSeal) seal_.add(piece); });
+               [this](std::span<std::byte> piece) { seal_.add(piece); });
   if (summed_.offset < covered) return;
   (direction_ == Direction::kOut ? seal_field_ : expected_seal_) = seal_.finish();
 }
@@ -118,7 +96,7 @@ void Channel::check_received() const {
   if (moved_.offset >= kFieldSize && length_field_ != expected) {
     throw Corrupt("a message has {} bytes where {} were expected", length_field_, expected);
   }
-  if (!kZero && moved_.offset == expected + 2 * kFieldSize && seal_field_ != expected_seal_) {
+  if (moved_.offset == expected + 2 * kFieldSize && seal_field_ != expected_seal_) {
     throw Corrupt("a message of {} bytes arrived damaged", expected);
   }
 }

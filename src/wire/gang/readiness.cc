@@ -1,9 +1,11 @@
 #include "wire/gang/readiness.h"
 
+#include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <unistd.h>
 
 #include <array>
+#include <span>
 #include <system_error>
 
 #include "base/error.h"
@@ -69,27 +71,27 @@ Sentry::~Sentry() {
 }
 
 // A link joins the set only when it is first needed, since every packet costs more from then on.
-void Sentry::watch(Rank peer, int descriptor, Interest interest) {
+void Sentry::watch(Rank peer, int descriptor, Directions wanted) {
   epoll_event event{.events = EPOLLONESHOT, .data = {.u32 = peer}};
-  if (interest.in) event.events |= EPOLLIN;
-  if (interest.out) event.events |= EPOLLOUT;
+  if (wanted.in) event.events |= EPOLLIN;
+  if (wanted.out) event.events |= EPOLLOUT;
   if (::epoll_ctl(epoll_, EPOLL_CTL_MOD, descriptor, &event) == 0) return;
   checked(::epoll_ctl(epoll_, EPOLL_CTL_ADD, descriptor, &event), "watch a socket");
 }
 
-std::vector<Rank> Sentry::sleep() {
+std::optional<std::vector<Sentry::Alert>> Sentry::sleep() {
   std::array<epoll_event, 64> events;
   int count = 0;
   while ((count = ::epoll_wait(epoll_, events.data(), events.size(), -1)) < 0) {
     HARROW_CHECK(errno == EINTR);
   }
-  std::vector<Rank> ready;
+  std::vector<Alert> alerts;
   for (const epoll_event& event : std::span(events).first(count)) {
-    const Rank peer = event.data.u32;
-    if (peer == kNoPeer) return {};
-    ready.push_back(peer);
+    if (event.data.u32 == kNoPeer) return std::nullopt;
+    const bool in = event.events & ~EPOLLOUT, out = event.events & ~EPOLLIN;
+    alerts.push_back({event.data.u32, {in, out}});
   }
-  return ready;
+  return alerts;
 }
 
 }  // namespace harrow::wire

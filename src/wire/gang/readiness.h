@@ -3,9 +3,8 @@
 #pragma once
 
 #include <poll.h>
-#include <sys/epoll.h>
 
-#include <span>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -44,24 +43,30 @@ class Glance {
   std::vector<pollfd> entries_;
 };
 
+struct Directions {
+  bool in = false;
+  bool out = false;
+
+  bool operator==(const Directions&) const = default;
+};
+
 // Watches links for one thread, which sleeps. Any thread may call the rest.
 class Sentry {
  public:
-  struct Interest {
-    bool in = false;
-    bool out = false;
-
-    bool operator==(const Interest&) const = default;
+  struct Alert {
+    Rank peer = 0;
+    Directions ready;  // Both, if the link has failed.
   };
 
   Sentry();  // Throws Unavailable.
   Sentry(const Sentry&) = delete;
   ~Sentry();
 
-  // Reports the link once, when it is ready in either way or has failed. Throws Unavailable.
-  void watch(Rank peer, int descriptor, Interest interest);
-  // Returns some ready links, and none once dismissed.
-  std::vector<Rank> sleep();
+  // Reports the link once, when it is ready in one of those directions or has failed. Throws
+  // Unavailable.
+  void watch(Rank peer, int descriptor, Directions wanted);
+  // Returns nothing once dismissed.
+  std::optional<std::vector<Alert>> sleep();
   void dismiss() { bell_.ring(); }
 
  private:

@@ -23,10 +23,6 @@ void wake_without_interrupting() {
   pthread_setschedparam(pthread_self(), SCHED_BATCH, &no_priority);
 }
 
-long knob(const char* n, long d) { const char* v = getenv(n); return v ? atol(v) : d; }
-const Bytes kSmallMessage = knob("K_SMALL", 256) * KiB;
-const long kOne = knob("K_ONE", 0);
-
 struct Link {
   explicit Link(ProvenLink proven)
       : descriptor(proven.socket.descriptor()),
@@ -34,19 +30,16 @@ struct Link {
         in(Direction::kIn, proven.receive_key),
         out(Direction::kOut, proven.send_key) {}
 
-  bool closed() const { return socket.descriptor() < 0; }
+  const int descriptor;  // The socket's, for a glance without the lock.
+  std::atomic<bool> caller_reads = false;
 
-  const int descriptor;
-  // Whether the next message to come is small, and so left for the caller to read.
-  std::atomic<bool> callers_to_read = false;
-
-  // Guards the rest, and is held whenever the caller's buffers are touched. Each channel that is
-  // not idle is either the caller's to read, or watched by the sentry.
+  // Guards the rest, and is held whenever the caller's buffers are touched. A channel that is not
+  // idle is watched by the sentry, unless the caller reads it.
   std::mutex mutex;
   Socket socket;
   Channel in;
   Channel out;
-  Sentry::Interest watched;
+  Directions watched;
 };
 
 class TcpTransport : public Transport {
@@ -78,8 +71,10 @@ class TcpTransport : public Transport {
   }
 
   void receive(Rank from, Buffers buffers, Ticket ticket) override {
-    attend(from, [&](Link& link, std::vector<Ticket>&) {
+    attend(from, [&](Link& link, std::vector<Ticket>& completed) {
+      const bool first_in_line = link.in.idle();
       link.in.post(std::move(buffers), ticket);
+      if (first_in_line && !is_for_caller(link.in)) link.in.advance(link.socket, completed);
     });
   }
 
@@ -94,35 +89,22 @@ class TcpTransport : public Transport {
       if (broken_ || !completed_.empty()) return take_completed();
       caller_sleeps_ = true;
       lock.unlock();
-      if (kOne && g_waiting_for_all) {
-        read_small_messages(Glance::Patience::kNone);
-        lock.lock();
-        if (broken_ || !completed_.empty()) return take_completed();
-        caller_sleeps_ = true;
-        lock.unlock();
-        std::vector<Rank> all;
-        for (Rank peer = 0; peer < size(); ++peer) {
-          if (links_[peer] && links_[peer]->callers_to_read) all.push_back(peer);
-        }
-        if (!all.empty()) {
-          const Rank peer = all[(turn_ = turn_ * 1103515245 + 12345 + rank()) / 65536 % all.size()];
-          glance_.add(peer, links_[peer]->descriptor);
-        }
-        glance_.take_ready(Glance::Patience::kUntilReady);
-        read_small_messages(Glance::Patience::kNone);
-      } else
       read_small_messages(Glance::Patience::kUntilReady);
     }
   }
-  unsigned turn_ = 1;
 
   void abort() override { break_up(GangBroken("the gang was aborted")); }
 
  private:
+  // Where several threads compute, all would wait while the caller reads.
+  bool is_for_caller(const Channel& in) const {
+    return spec_.threads == 1 && !in.idle() && in.next_size() <= kSmallMessage;
+  }
+
   void read_small_messages(Glance::Patience patience) {
     for (Rank peer = 0; peer < size(); ++peer) {
       const Link* link = links_[peer].get();
-      if (link && link->callers_to_read) glance_.add(peer, link->descriptor);
+      if (link && link->caller_reads) glance_.add(peer, link->descriptor);
     }
     const std::vector<Rank> ready = glance_.take_ready(patience);
     caller_sleeps_ = false;
@@ -137,12 +119,12 @@ class TcpTransport : public Transport {
     pthread_setname_np(pthread_self(), "gang");
     wake_without_interrupting();
     const vitals::Duty duty;
-    for (std::vector<Rank> ready; !(ready = sentry_.sleep()).empty();) {
-      for (const Rank peer : ready) {
-        attend(peer, [](Link& link, std::vector<Ticket>& completed) {
-          const Sentry::Interest interest = std::exchange(link.watched, {});
-          if (interest.in) link.in.advance(link.socket, completed);
-          if (interest.out) link.out.advance(link.socket, completed);
+    while (const auto alerts = sentry_.sleep()) {
+      for (const Sentry::Alert& alert : *alerts) {
+        attend(alert.peer, [&](Link& link, std::vector<Ticket>& completed) {
+          const Directions watched = std::exchange(link.watched, {});
+          if (watched.in && alert.ready.in) link.in.advance(link.socket, completed);
+          if (watched.out && alert.ready.out) link.out.advance(link.socket, completed);
         });
       }
     }
@@ -155,15 +137,13 @@ class TcpTransport : public Transport {
     try {
       Link& link = *links_[peer];
       const std::lock_guard lock(link.mutex);
-      if (link.closed()) return;
+      if (link.socket.descriptor() < 0) return;
       std::vector<Ticket> completed;
       action(link, completed);
-      link.callers_to_read = !link.in.idle() && link.in.next_size() <= kSmallMessage;
-      const Sentry::Interest interest{.in = !link.in.idle() && !link.callers_to_read,
-                                      .out = !link.out.idle()};
-      if (std::exchange(link.watched, interest) != interest) {
-        sentry_.watch(peer, link.descriptor, interest);
-      }
+      link.caller_reads = is_for_caller(link.in);
+      const Directions wanted{.in = !link.in.idle() && !link.caller_reads, .out = !link.out.idle()};
+      if (std::exchange(link.watched, wanted) != wanted)
+        sentry_.watch(peer, link.descriptor, wanted);
       report(completed);
     } catch (const std::exception& error) {
       GangBroken reason = lost_link(peer, spec_.members[peer], error.what());
@@ -172,6 +152,7 @@ class TcpTransport : public Transport {
     }
   }
 
+  // Only a completion can hand a link to a caller that sleeps, so this also makes it look again.
   void report(const std::vector<Ticket>& tickets) {
     if (tickets.empty()) return;
     const std::lock_guard lock(mutex_);
@@ -186,7 +167,7 @@ class TcpTransport : public Transport {
     for (const auto& link : links_) {
       if (!link) continue;
       const std::lock_guard lock(link->mutex);
-      link->callers_to_read = false;
+      link->caller_reads = false;
       link->socket = {};
       link->in.clear();
       link->out.clear();

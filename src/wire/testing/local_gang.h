@@ -18,7 +18,11 @@ class LocalGang {
     }
   }
 
-  GangSpec spec(Rank rank, Epoch epoch) const { return {JobId{"job"}, epoch, rank, addresses_}; }
+  GangSpec spec(Rank rank, Epoch epoch) const {
+    return {JobId{"job"}, epoch, rank, addresses_, 0, threads_};
+  }
+  // What the members of later gangs say that they compute with.
+  void set_threads(unsigned threads) { threads_ = threads; }
   GangPort& port(Rank rank) { return nodes_[rank].port; }
   void kill(Rank rank) { nodes_[rank].server.stop(); }
 
@@ -52,6 +56,7 @@ class LocalGang {
   std::deque<Node> nodes_;
   std::vector<Address> addresses_;
   Epoch epoch_;
+  unsigned threads_ = 1;
 };
 
 }  // namespace harrow
