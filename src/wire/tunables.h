@@ -91,9 +91,8 @@ inline constexpr Bytes kAmpleLinkBuffer = 4 * MiB;
 // links, and the compute thread that posted it, soon get their turn.
 inline constexpr Bytes kLinkTurn = 256 * KiB;
 
-// A message of up to this size waits in the kernel until the computing thread reads it, which saves
-// waking another. It holds an exchange's gathered 128 KiB, and fits the least buffer with room
-// over.
+// On loopback, a message of up to this size waits for the computing thread to read it, which saves
+// waking another. It holds an exchange's gathered 128 KiB, and fits the least buffer.
 inline constexpr Bytes kSmallMessage = 160 * KiB;
 
 // Links that arrived before their gang's member asked for them: two gangs of the largest size.

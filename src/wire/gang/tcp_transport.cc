@@ -23,14 +23,25 @@ void wake_without_interrupting() {
   pthread_setschedparam(pthread_self(), SCHED_BATCH, &no_priority);
 }
 
+// The largest message that is left for the caller to read. Where several threads compute, all would
+// wait while it does. And TCP acknowledges unread bytes late, which stalls a link that has a queue
+// or small packets on its way.
+Bytes callers_limit(const GangSpec& spec, Rank peer) {
+  return spec.threads == 1 && spec.members[peer].is_loopback() ? kSmallMessage : 0;
+}
+
 struct Link {
-  explicit Link(ProvenLink proven)
+  Link(ProvenLink proven, Bytes callers_limit)
       : descriptor(proven.socket.descriptor()),
+        callers_limit(callers_limit),
         socket(std::move(proven.socket)),
         in(Direction::kIn, proven.receive_key),
         out(Direction::kOut, proven.send_key) {}
 
+  bool next_is_callers() const { return !in.idle() && in.next_size() <= callers_limit; }
+
   const int descriptor;  // The socket's, for a glance without the lock.
+  const Bytes callers_limit;
   std::atomic<bool> caller_reads = false;
 
   // Guards the rest, and is held whenever the caller's buffers are touched. A channel that is not
@@ -47,7 +58,8 @@ class TcpTransport : public Transport {
   TcpTransport(const GangSpec& spec, std::vector<ProvenLink> links, std::stop_token stop)
       : spec_(spec), links_(links.size()) {
     for (Rank peer = 0; peer < size(); ++peer) {
-      if (peer != rank()) links_[peer] = std::make_unique<Link>(std::move(links[peer]));
+      if (peer == rank()) continue;
+      links_[peer] = std::make_unique<Link>(std::move(links[peer]), callers_limit(spec, peer));
     }
     thread_ = std::thread([this] { move_in_background(); });
     on_stop_.emplace(std::move(stop), [this] { abort(); });
@@ -74,7 +86,7 @@ class TcpTransport : public Transport {
     attend(from, [&](Link& link, std::vector<Ticket>& completed) {
       const bool first_in_line = link.in.idle();
       link.in.post(std::move(buffers), ticket);
-      if (first_in_line && !is_for_caller(link.in)) link.in.advance(link.socket, completed);
+      if (first_in_line && !link.next_is_callers()) link.in.advance(link.socket, completed);
     });
   }
 
@@ -96,11 +108,6 @@ class TcpTransport : public Transport {
   void abort() override { break_up(GangBroken("the gang was aborted")); }
 
  private:
-  // Where several threads compute, all would wait while the caller reads.
-  bool is_for_caller(const Channel& in) const {
-    return spec_.threads == 1 && !in.idle() && in.next_size() <= kSmallMessage;
-  }
-
   void read_small_messages(Glance::Patience patience) {
     for (Rank peer = 0; peer < size(); ++peer) {
       const Link* link = links_[peer].get();
@@ -140,7 +147,7 @@ class TcpTransport : public Transport {
       if (link.socket.descriptor() < 0) return;
       std::vector<Ticket> completed;
       action(link, completed);
-      link.caller_reads = is_for_caller(link.in);
+      link.caller_reads = link.next_is_callers();
       const Directions wanted{.in = !link.in.idle() && !link.caller_reads, .out = !link.out.idle()};
       if (std::exchange(link.watched, wanted) != wanted)
         sentry_.watch(peer, link.descriptor, wanted);

@@ -1,8 +1,8 @@
 // The gang's transport over TCP: one connection for each pair, and one thread for each member.
 //
 // Posting a send moves at once whatever the socket will take, while the data is still in the
-// poster's cache. The caller also reads small messages, when it polls or waits, so that their
-// arrival wakes nobody. The thread moves the rest.
+// poster's cache. On loopback the caller also reads small messages, when it polls or waits, so that
+// their arrival wakes nobody. The thread moves the rest.
 //
 // A link's failure shows only when a transfer needs that link, so a member that has finished may
 // leave before the others.
