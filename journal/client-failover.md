@@ -18,3 +18,8 @@ Timeouts start at 3 s and grow by one with each failed attempt, to 12 s: on a ho
 short timeout could fail at every node in turn. A node that is planning (429) is well, so it does not use up the
 client's patience. Nodes are chosen with the system's random numbers, or forty notebooks that all call
 `random.seed(0)` would choose the same one.
+
+**A dead machine has many nodes.** With two of 64 destroyed, the 99th percentile of a status request was the 3 s of the first timeout,
+for the rest of [the night](ledger-under-load.md#the-fourfold-night): each of their 32 nodes was tried again every 30 s. So after a timeout
+the client avoids that host for five minutes, as long as half of the nodes are elsewhere. Asking for the list of nodes instead
+would move 583 kB for each client; that was only reasoned about.

@@ -25,6 +25,9 @@ FIRST_TIMEOUT_SECONDS = 3
 LONGEST_TIMEOUT_SECONDS = 12
 # How long a node that failed us is tried last.
 SHUN_SECONDS = 30
+# How long the other nodes of its host are avoided, if it was silent and most nodes are elsewhere.
+# Each node of a dead machine would otherwise cost a timeout of its own, again and again.
+SILENT_HOST_SECONDS = 300
 # Attempts made one after the other, before the first pause between them.
 EAGER_ATTEMPTS = 4
 LONGEST_PAUSE_SECONDS = 0.5
@@ -49,6 +52,10 @@ Answer = TypeVar("Answer")
 
 class _Busy(Unavailable):
     """The node is well, but it or the cluster is busy with other submissions."""
+
+
+class _Silent(Unavailable):
+    """The node did not answer in time."""
 
 
 class _Untrusted(Unavailable):
@@ -82,6 +89,7 @@ class Connection:
         )
         self._lock = threading.Lock()
         self._shunned_until = dict.fromkeys(addresses, 0.0)  # By address.
+        self._avoided_until: dict[str, float] = {}  # By host.
         if not ca_file:
             require_loopback(self._shunned_until)
 
@@ -143,6 +151,8 @@ class Connection:
                         raise Unauthorized(f"{error}; check ca_file") from None
                 deadline = min(deadline, time.monotonic() + patience, latest)
                 self.learn({address: False})
+                if isinstance(error, _Silent):
+                    self._avoided_until[_host_of(address)] = time.monotonic() + SILENT_HOST_SECONDS
                 timeout = min(timeout + 1, LONGEST_TIMEOUT_SECONDS)
                 if time.monotonic() >= deadline:
                     raise Unavailable(f"no node served in {patience:.0f} s; {error}") from None
@@ -155,8 +165,7 @@ class Connection:
         try:
             response = self._http.request(method, base + path, **arguments)
         except (httpx.TransportError, ssl.SSLError) as error:
-            failure = _Untrusted if is_untrusted(error) else Unavailable
-            raise failure(f"{address}: {error or type(error).__name__}") from None
+            raise _kind_of(error)(f"{address}: {error or type(error).__name__}") from None
         if response.is_success:
             return response
         if response.status_code == httpx.codes.TOO_MANY_REQUESTS:
@@ -193,8 +202,22 @@ class Connection:
                 return usual
             trusted = [address for address, until in self._shunned_until.items() if until <= now]
             if trusted:
-                return _RANDOM.choice(trusted)
+                return _RANDOM.choice(self._on_sound_hosts(trusted, now))
             return min(self._shunned_until, key=self._shunned_until.__getitem__)
+
+    def _on_sound_hosts(self, addresses: list[str], now: float) -> list[str]:
+        sound = [one for one in addresses if self._avoided_until.get(_host_of(one), 0) <= now]
+        return sound if 2 * len(sound) >= len(addresses) else addresses
+
+
+def _host_of(address: str) -> str:
+    return address.rpartition(":")[0]
+
+
+def _kind_of(error: Exception) -> type[Unavailable]:
+    if isinstance(error, httpx.TimeoutException):
+        return _Silent
+    return _Untrusted if is_untrusted(error) else Unavailable
 
 
 def _sentence(response: httpx.Response) -> str:
