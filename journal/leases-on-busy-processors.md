@@ -57,7 +57,10 @@ other work on the coordinator's traffic. Status took 1.3 s at the 99th percentil
 ## The price
 
 - A node's services now outweigh a computing thread 2.4 times, not 9 times. There is no more room in the range.
-  What that does to the night's throughput has not been measured.
+  **That may slow the night.** In six pairs of `night --small --seed 5` on 256 nodes, on the busy host, it took 30.7, 43.8, 31.3,
+  25.1, 25.5 and 33.2 s, against 30.4, 30.8, 26.0, 22.3, 26.9 and 19.4 with the old niceness (0, 0, 5 and 10). Status at the
+  99th percentile took 102 to 327 ms, against 57 to 147. It has not been measured on a quiet host. We tried 6, 9, 14 and 19, which has the old
+  ratio, once: at a load of 500 the test had not ended when we stopped it after 80 s.
 - Where nodes share a session or a control group with other programs, those now come first. `harrow up` and the
   systemd unit give them their own.
 - After a cut link heals, a request that was left on it can hold up the next to that member for up to 8 s.
