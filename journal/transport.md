@@ -38,6 +38,8 @@ two are close, as the first measurements said. Speed did not decide this; the ab
 
 ## Choices inside ours
 
+Asio now only forms the gang. Who moves the bytes after that, and why, is in [bytes.md](bytes.md#who-reads).
+
 - **Flow control is TCP's.** A link is not read until a receive is posted, so there are no credits,
   no announcements and no staging buffer. The price: a dead peer shows only when a transfer needs it.
   That also lets a member that has finished leave first.
