@@ -1,6 +1,6 @@
 # Checkpoints: three copies, or Reed-Solomon
 
-**Chosen: Reed-Solomon, up to 6+2** (`src/store/shard_code.h`), over each member's capture.
+**Chosen: Reed-Solomon, up to 6+2** (`src/store/shards/shard_code.h`), over each member's capture.
 
 A capture must survive any two losses, and the standard workloads take one every 5 s. Both schemes
 were built as one mechanism, since a Reed-Solomon code with one data shard *is* three plain copies.

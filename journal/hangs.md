@@ -46,7 +46,7 @@ anything else, starving included, unless the bytes that it moved account for tha
 | Count only processor time in the thread's favour | A starved thread on a busy disk would drift into arrears. |
 
 A slow *holder* had the same hole. Another is asked after a second of silence, and a slow disk is never silent: it trickles.
-Now falling behind 4 MB/s counts as silence too, after a grace of 3 s (`store/lag.h`). That only brings in a rival, and
+Now falling behind 4 MB/s counts as silence too, after a grace of 3 s (`store/transfer/lag.h`). That only brings in a rival, and
 fails nothing. A reader of shards also remembers who was slow, since each of its reads is too short to reach the grace.
 
 ## Left out for another reason

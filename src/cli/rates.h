@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "cli/cluster_commands.h"
-#include "ledger/host_rates.h"
+#include "ledger/nodes/host_rates.h"
 
 namespace harrow {
 

@@ -4,7 +4,7 @@
 
 #include "plan/cost_model.h"
 #include "plan/liveness.h"
-#include "store/shard_code.h"
+#include "store/shards/shard_code.h"
 #include "store/tunables.h"
 
 namespace harrow::forecast {

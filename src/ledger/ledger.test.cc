@@ -5,9 +5,9 @@
 
 #include <thread>
 
-#include "ledger/election.h"
-#include "ledger/live_nodes.h"
 #include "ledger/memory_ledger.h"
+#include "ledger/nodes/live_nodes.h"
+#include "ledger/roles/election.h"
 #include "ledger/testing/eventually.h"
 #include "ledger/testing/test_ledger.h"
 #include "ledger/tunables.h"

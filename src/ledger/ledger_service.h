@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "base/file.h"
-#include "ledger/membership.h"
-#include "wire/trust.h"
+#include "ledger/nodes/membership.h"
+#include "wire/tls/trust.h"
 
 namespace harrow {
 

@@ -8,10 +8,10 @@
 
 #include "base/priority.h"
 #include "base/random.h"
+#include "base/rest.h"
 #include "base/version.h"
 #include "ledger/ledger_format.h"
-#include "ledger/node_keys.h"
-#include "ledger/rest.h"
+#include "ledger/nodes/keys.h"
 #include "ledger/tunables.h"
 #include "ledger/voters/calls.h"
 

@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "ledger/context.h"
-#include "ledger/membership.h"
+#include "ledger/nodes/membership.h"
 #include "ledger/tunables.h"
 
 namespace harrow {

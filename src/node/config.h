@@ -10,7 +10,7 @@
 #include "base/ids.h"
 #include "plan/rates.h"
 #include "wire/address.h"
-#include "wire/trust.h"
+#include "wire/tls/trust.h"
 
 namespace harrow {
 

@@ -5,8 +5,8 @@
 #include <thread>
 
 #include "base/priority.h"
+#include "base/rest.h"
 #include "ledger/ledger_service.h"
-#include "ledger/rest.h"
 #include "node/api/client_api.h"
 #include "node/api/usage_api.h"
 #include "node/care/caretaker.h"

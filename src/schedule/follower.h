@@ -8,9 +8,9 @@
 #include <map>
 #include <thread>
 
+#include "base/rest.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/ledger.h"
-#include "ledger/rest.h"
 #include "ledger/tunables.h"
 
 namespace harrow::schedule {

@@ -5,7 +5,7 @@
 #include <atomic>
 #include <thread>
 
-#include "ledger/rest.h"
+#include "base/rest.h"
 
 namespace harrow {
 namespace {

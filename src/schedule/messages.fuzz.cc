@@ -2,7 +2,7 @@
 #include "schedule/messages.h"
 
 #include "base/fuzz/target.h"
-#include "ledger/election.h"
+#include "ledger/roles/election.h"
 #include "ledger/voters/calls.h"
 
 namespace harrow::fuzz {

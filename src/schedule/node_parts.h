@@ -6,7 +6,7 @@
 
 #include "base/vitals/symptoms.h"
 #include "ledger/ledger.h"
-#include "ledger/membership.h"
+#include "ledger/nodes/membership.h"
 #include "schedule/gang_memory.h"
 #include "schedule/peers.h"
 #include "store/blob_store.h"

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "ledger/jobs/records.h"
-#include "ledger/membership.h"
+#include "ledger/nodes/membership.h"
 #include "store/blob_store.h"
 
 namespace harrow {

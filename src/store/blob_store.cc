@@ -4,11 +4,11 @@
 #include <sys/stat.h>
 
 #include "base/file_chunks.h"
-#include "store/blob_download.h"
 #include "store/folders.h"
 #include "store/roll_call.h"
-#include "store/routes.h"
-#include "store/spread.h"
+#include "store/transfer/blob_download.h"
+#include "store/transfer/routes.h"
+#include "store/transfer/spread.h"
 #include "store/tunables.h"
 #include "wire/call.h"
 

@@ -5,9 +5,9 @@
 #include <future>
 #include <set>
 
-#include "store/blob_download.h"
 #include "store/testing/local_stores.h"
 #include "store/testing/trickle.h"
+#include "store/transfer/blob_download.h"
 
 namespace harrow {
 namespace {

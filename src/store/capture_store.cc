@@ -5,11 +5,11 @@
 
 #include "store/folders.h"
 #include "store/roll_call.h"
-#include "store/routes.h"
-#include "store/shard_names.h"
-#include "store/shard_reader.h"
-#include "store/shard_source.h"
-#include "store/spread.h"
+#include "store/shards/shard_maker.h"
+#include "store/shards/shard_names.h"
+#include "store/shards/shard_reader.h"
+#include "store/transfer/routes.h"
+#include "store/transfer/spread.h"
 #include "store/tunables.h"
 #include "wire/call.h"
 

@@ -5,7 +5,7 @@
 #include <future>
 #include <thread>
 
-#include "store/shard_names.h"
+#include "store/shards/shard_names.h"
 #include "store/testing/local_stores.h"
 #include "store/testing/trickle.h"
 

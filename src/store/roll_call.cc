@@ -1,6 +1,6 @@
 #include "store/roll_call.h"
 
-#include "store/routes.h"
+#include "store/transfer/routes.h"
 #include "store/tunables.h"
 #include "wire/call.h"
 

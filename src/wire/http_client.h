@@ -16,7 +16,7 @@
 #include "base/file.h"
 #include "wire/address.h"
 #include "wire/http.h"
-#include "wire/trust.h"
+#include "wire/tls/trust.h"
 
 namespace harrow {
 

@@ -10,9 +10,9 @@
 #include "base/checksum.h"
 #include "base/file.h"
 #include "wire/address.h"
-#include "wire/credentials.h"
 #include "wire/http.h"
 #include "wire/socket.h"
+#include "wire/tls/credentials.h"
 
 namespace harrow {
 

@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/rest.h"
 #include "ledger/etcd/messages.h"
-#include "ledger/rest.h"
 #include "ledger/tunables.h"
 
 namespace harrow {

@@ -10,7 +10,7 @@
 
 #include "base/file.h"
 #include "ledger/etcd/member.h"
-#include "wire/credentials.h"
+#include "wire/tls/credentials.h"
 
 namespace harrow {
 

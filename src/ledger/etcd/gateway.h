@@ -11,8 +11,8 @@
 
 #include "base/units.h"
 #include "ledger/tunables.h"
-#include "wire/credentials.h"
-#include "wire/trust.h"
+#include "wire/tls/credentials.h"
+#include "wire/tls/trust.h"
 
 namespace harrow {
 

@@ -11,7 +11,7 @@
 #include "base/checksum.h"
 #include "base/ids.h"
 #include "base/units.h"
-#include "ledger/membership.h"
+#include "ledger/nodes/membership.h"
 
 namespace harrow {
 

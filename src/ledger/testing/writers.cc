@@ -1,6 +1,6 @@
 #include "ledger/testing/writers.h"
 
-#include "ledger/rest.h"
+#include "base/rest.h"
 #include "ledger/testing/eventually.h"
 
 namespace harrow {

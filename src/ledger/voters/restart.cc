@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "ledger/rest.h"
+#include "base/rest.h"
 #include "ledger/tunables.h"
 
 namespace harrow {

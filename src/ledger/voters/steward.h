@@ -4,7 +4,7 @@
 #pragma once
 
 #include "ledger/context.h"
-#include "ledger/live_nodes.h"
+#include "ledger/nodes/live_nodes.h"
 #include "ledger/tunables.h"
 #include "ledger/voters/checkup.h"
 #include "ledger/voters/seat.h"

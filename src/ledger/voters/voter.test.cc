@@ -6,7 +6,7 @@
 
 #include "ledger/etcd/member_client.h"
 #include "ledger/etcd/wal.h"
-#include "ledger/membership.h"
+#include "ledger/nodes/membership.h"
 #include "ledger/testing/eventually.h"
 #include "ledger/testing/test_cluster.h"
 #include "ledger/testing/writers.h"

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "ledger/node_keys.h"
-#include "ledger/rest.h"
+#include "base/rest.h"
+#include "ledger/nodes/keys.h"
 #include "ledger/tunables.h"
 
 namespace harrow {

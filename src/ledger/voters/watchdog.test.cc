@@ -5,7 +5,7 @@
 #include <list>
 
 #include "ledger/etcd/member_client.h"
-#include "ledger/membership.h"
+#include "ledger/nodes/membership.h"
 #include "ledger/testing/eventually.h"
 #include "ledger/testing/slow_disk.h"
 #include "ledger/testing/test_cluster.h"

@@ -7,7 +7,7 @@
 
 #include <vector>
 
-#include "ledger/host_rates.h"
+#include "ledger/nodes/host_rates.h"
 
 namespace harrow {
 

@@ -6,7 +6,7 @@
 #include <map>
 
 #include "base/codec.h"
-#include "ledger/membership.h"
+#include "ledger/nodes/membership.h"
 #include "node/tunables.h"
 
 namespace harrow {

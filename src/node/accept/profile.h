@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "ledger/membership.h"
+#include "ledger/nodes/membership.h"
 #include "plan/plan.h"
 #include "wire/http_client.h"
 

@@ -7,7 +7,7 @@
 
 #include <optional>
 
-#include "ledger/membership.h"
+#include "ledger/nodes/membership.h"
 
 namespace harrow {
 

@@ -6,8 +6,8 @@
 
 #include "base/priority.h"
 #include "base/vitals/duty.h"
-#include "ledger/full_disks.h"
-#include "ledger/host_rates.h"
+#include "ledger/nodes/full_disks.h"
+#include "ledger/nodes/host_rates.h"
 #include "node/api/drain_api.h"
 #include "node/api/json_forms.h"
 #include "node/api/json_list.h"

@@ -4,9 +4,9 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/rest.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/pace.h"
-#include "ledger/rest.h"
 #include "ledger/tunables.h"
 #include "node/tunables.h"
 

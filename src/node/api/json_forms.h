@@ -5,7 +5,7 @@
 #include <string>
 
 #include "ledger/jobs/status.h"
-#include "ledger/membership.h"
+#include "ledger/nodes/membership.h"
 
 namespace harrow {
 

@@ -1,7 +1,7 @@
 #include "node/api/turnstile.h"
 
 #include "base/random.h"
-#include "ledger/census.h"
+#include "ledger/nodes/census.h"
 #include "node/tunables.h"
 #include "wire/call.h"
 

@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "base/vitals/duty.h"
-#include "ledger/census.h"
+#include "ledger/nodes/census.h"
 #include "node/care/placement.h"
 #include "node/care/policy.h"
 #include "node/tunables.h"

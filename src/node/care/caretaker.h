@@ -10,8 +10,8 @@
 #include <set>
 
 #include "ledger/jobs/blobs.h"
-#include "ledger/live_nodes.h"
-#include "ledger/office.h"
+#include "ledger/nodes/live_nodes.h"
+#include "ledger/roles/office.h"
 #include "node/care/checkpoint_care.h"
 #include "node/survey/surveyor.h"
 

@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/rest.h"
 #include "base/vitals/duty.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/pace.h"
-#include "ledger/rest.h"
 #include "node/care/placement.h"
 #include "node/care/policy.h"
 #include "node/tunables.h"

@@ -9,7 +9,7 @@
 #include <atomic>
 #include <thread>
 
-#include "ledger/live_nodes.h"
+#include "ledger/nodes/live_nodes.h"
 #include "schedule/messages.h"
 #include "schedule/node_parts.h"
 

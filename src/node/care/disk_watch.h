@@ -1,7 +1,7 @@
 // Tells the allocator, through the ledger, when this node's disk fills and when it has room again.
 #pragma once
 
-#include "ledger/full_disks.h"
+#include "ledger/nodes/full_disks.h"
 #include "schedule/node_parts.h"
 
 namespace harrow {

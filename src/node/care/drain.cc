@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "ledger/election.h"
 #include "ledger/jobs/keys.h"
+#include "ledger/roles/election.h"
 #include "ledger/roster.h"
 #include "node/care/checkpoint_care.h"
 #include "node/config.h"

@@ -4,7 +4,7 @@
 // Safety never rests on this: stopping a node too soon is one more failure. All throw Unavailable.
 #pragma once
 
-#include "ledger/membership.h"
+#include "ledger/nodes/membership.h"
 
 namespace harrow {
 

@@ -4,9 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/priority.h"
+#include "base/rest.h"
 #include "base/vitals/diagnosis.h"
 #include "base/vitals/tunables.h"
-#include "ledger/rest.h"
 
 namespace harrow {
 

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "store/blob_store.h"
-#include "store/shard_code.h"
+#include "store/shards/shard_code.h"
 
 namespace harrow {
 

@@ -2,7 +2,7 @@
 // or apart, since there are now more hosts. Pure. The store then chooses the new places.
 #pragma once
 
-#include "ledger/live_nodes.h"
+#include "ledger/nodes/live_nodes.h"
 
 namespace harrow {
 

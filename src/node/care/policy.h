@@ -2,7 +2,7 @@
 #pragma once
 
 #include "ledger/jobs/blobs.h"
-#include "ledger/live_nodes.h"
+#include "ledger/nodes/live_nodes.h"
 #include "store/blob_store.h"
 
 namespace harrow {

@@ -4,9 +4,9 @@
 
 #include "base/counters.h"
 #include "base/version.h"
-#include "ledger/election.h"
-#include "ledger/full_disks.h"
 #include "ledger/jobs/status.h"
+#include "ledger/nodes/full_disks.h"
+#include "ledger/roles/election.h"
 #include "node/api/json_forms.h"
 #include "node/api/json_list.h"
 #include "node/care/caretaker.h"

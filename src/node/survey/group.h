@@ -4,8 +4,8 @@
 #include <set>
 #include <vector>
 
-#include "ledger/host_rates.h"
-#include "ledger/live_nodes.h"
+#include "ledger/nodes/host_rates.h"
+#include "ledger/nodes/live_nodes.h"
 
 namespace harrow::survey {
 

@@ -6,7 +6,7 @@
 #include <cmath>
 
 #include "base/priority.h"
-#include "ledger/rest.h"
+#include "base/rest.h"
 #include "node/machine.h"
 #include "node/survey/kernel_probe.h"
 #include "node/survey/link_probe.h"

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/random.h"
+#include "base/rest.h"
 #include "ledger/jobs/status.h"
-#include "ledger/rest.h"
 #include "node/survey/probes.h"
 #include "node/survey/tunables.h"
 #include "wire/tunables.h"

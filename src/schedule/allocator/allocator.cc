@@ -3,8 +3,8 @@
 #include <pthread.h>
 
 #include "base/vitals/duty.h"
-#include "ledger/full_disks.h"
-#include "ledger/live_nodes.h"
+#include "ledger/nodes/full_disks.h"
+#include "ledger/nodes/live_nodes.h"
 #include "schedule/allocator/loan_book.h"
 #include "schedule/allocator/voters_hosts.h"
 #include "schedule/follower.h"

@@ -5,7 +5,7 @@
 
 #include <thread>
 
-#include "ledger/office.h"
+#include "ledger/roles/office.h"
 
 namespace harrow::schedule {
 

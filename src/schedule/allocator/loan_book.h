@@ -6,7 +6,7 @@
 
 #include <optional>
 
-#include "ledger/election.h"
+#include "ledger/roles/election.h"
 #include "schedule/allocator/allocate.h"
 
 namespace harrow::schedule {

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "base/rest.h"
 #include "base/vitals/duty.h"
 #include "ledger/jobs/keys.h"
-#include "ledger/rest.h"
 #include "schedule/tunables.h"
 #include "store/roll_call.h"
 

@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/rest.h"
 #include "base/vitals/duty.h"
 #include "base/vitals/tunables.h"
-#include "ledger/rest.h"
 #include "schedule/eviction.h"
 #include "schedule/member/gang_work.h"
 #include "schedule/patience.h"

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "base/vitals/diagnosis.h"
-#include "ledger/full_disks.h"
+#include "ledger/nodes/full_disks.h"
 #include "schedule/allocator/loan_book.h"
 #include "schedule/coordinator/coordinator.h"
 #include "schedule/simulation/members.h"

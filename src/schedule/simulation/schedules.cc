@@ -1,7 +1,7 @@
 #include "schedule/simulation/schedules.h"
 
 #include "ledger/jobs/keys.h"
-#include "ledger/membership.h"
+#include "ledger/nodes/membership.h"
 #include "schedule/rooms.h"
 
 namespace harrow::simulation {

@@ -6,8 +6,8 @@
 #include <span>
 #include <string>
 
-#include "wire/credentials.h"
 #include "wire/socket.h"
+#include "wire/tls/credentials.h"
 #include "wire/tls/hello_guard.h"
 
 struct bio_st;

@@ -1,0 +1,20 @@
+// Where the records of nodes lie in the ledger. For this folder; others use
+// ledger/nodes/membership.h.
+#pragma once
+
+#include "base/codec.h"
+#include "ledger/nodes/membership.h"
+
+namespace harrow {
+
+inline const std::string kLivePrefix = "nodes/live/";    // NodeProfile, under the node's lease.
+inline const std::string kKnownPrefix = "nodes/known/";  // NodeProfile, for good.
+inline const std::string kRatesPrefix = "hosts/rates/";  // HostRecord, for good.
+// The live nodes again, in the order of their hashed names, so that a page is a random sample.
+inline const std::string kShuffledPrefix = "shuffled-nodes/";
+
+inline LiveNode live_node_of(const Entry& entry) {
+  return {decode<NodeProfile>(entry.value), Incarnation{entry.created}, entry.lease};
+}
+
+}  // namespace harrow

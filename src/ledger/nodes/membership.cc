@@ -1,0 +1,166 @@
+#include "ledger/nodes/membership.h"
+
+#include <map>
+
+#include "base/random.h"
+#include "ledger/nodes/keys.h"
+#include "ledger/tunables.h"
+
+namespace harrow {
+namespace {
+
+std::string shuffled_key(const NodeId& id) {
+  return fmt::format("{}{:016x}-{}", kShuffledPrefix, checksum(bytes_of(id.value)), id);
+}
+
+// In the shuffled order, from where a node of this name would be, and round its end.
+std::vector<NodeProfile> nodes_following(Ledger& ledger, const std::string& name,
+                                         std::size_t count) {
+  const std::string start = shuffled_key({name});
+  std::vector<Entry> entries = ledger.read_page({kShuffledPrefix, start, count}).entries;
+  if (entries.size() < count) {
+    for (Entry& entry : ledger.read_page({kShuffledPrefix, "", count - entries.size()}).entries) {
+      if (entry.key < start) entries.push_back(std::move(entry));
+    }
+  }
+  std::vector<NodeProfile> nodes;
+  for (const Entry& entry : entries) nodes.push_back(decode<NodeProfile>(entry.value));
+  return nodes;
+}
+
+// One node's records, at one revision.
+struct Listing {
+  Listing(Ledger& ledger, const NodeId& id) {
+    const Reads reads = ledger.get_all({kKnownPrefix + id.value, kLivePrefix + id.value});
+    known = reads[0];
+    live = reads[1];
+  }
+
+  // Unless another has done so since. Only with a lease is the node listed as live.
+  Transaction rewrite(const NodeProfile& profile, std::optional<LeaseId> lease) const {
+    const std::string key = kKnownPrefix + profile.id.value, record = encode(profile);
+    Transaction change{.conditions = {modified_at(key, known ? known->modified : 0)},
+                       .puts = {{key, record}}};
+    if (!lease) return change;
+    change.puts.push_back({kLivePrefix + profile.id.value, record, *lease});
+    change.puts.push_back({shuffled_key(profile.id), record, *lease});
+    return change;
+  }
+
+  std::optional<Entry> known;
+  std::optional<Entry> live;
+};
+
+// A put under a lease that has ended is rejected, so this never revives a node.
+void amend(Ledger& ledger, const NodeId& id, const std::function<void(NodeProfile&)>& change) {
+  const Listing listing(ledger, id);
+  if (!listing.known) throw Refused("there is no node {}", id);
+  auto profile = decode<NodeProfile>(listing.known->value);
+  change(profile);
+  const auto lease = listing.live ? std::optional(listing.live->lease) : std::nullopt;
+  if (!ledger.commit_or_throw(listing.rewrite(profile, lease)).committed()) {
+    throw Unavailable("node {} came or went meanwhile; try again", id);
+  }
+}
+
+}  // namespace
+
+std::optional<LiveNode> find_live_node(Ledger& ledger, const NodeId& id) {
+  const auto entry = ledger.get(kLivePrefix + id.value);
+  return entry ? std::optional(live_node_of(*entry)) : std::nullopt;
+}
+
+std::vector<LiveNode> find_live_nodes(Ledger& ledger, const std::set<NodeId>& ids) {
+  std::vector<std::string> keys;
+  for (const NodeId& id : ids) keys.push_back(kLivePrefix + id.value);
+  std::vector<LiveNode> nodes;
+  for (const auto& entry : ledger.get_all(std::move(keys))) {
+    if (entry) nodes.push_back(live_node_of(*entry));
+  }
+  return nodes;
+}
+
+std::vector<LiveNode> read_live_nodes(Ledger& ledger) {
+  std::vector<LiveNode> nodes;
+  ledger.scan(kLivePrefix, [&](Entry entry) { nodes.push_back(live_node_of(entry)); });
+  return nodes;
+}
+
+std::vector<NodeStatus> read_all_nodes(Ledger& ledger) {
+  std::map<std::string, NodeStatus> by_id;
+  const auto visit = [&](Entry entry) {
+    if (entry.key.starts_with(kKnownPrefix)) {
+      by_id[entry.key.substr(kKnownPrefix.size())].profile = decode<NodeProfile>(entry.value);
+    } else if (entry.key.starts_with(kLivePrefix)) {
+      by_id[entry.key.substr(kLivePrefix.size())].alive = true;
+    } else if (entry.key.starts_with(kVoterPrefix)) {
+      NodeStatus& node = by_id[entry.key.substr(kVoterPrefix.size())];
+      node.voter = true;
+      node.etcd_pid = decode<std::uint32_t>(entry.value);
+    }
+  };
+  ledger.scan("nodes/", visit, kNodesPerPage);
+  std::vector<NodeStatus> nodes;
+  for (auto& [id, node] : by_id) nodes.push_back(std::move(node));
+  return nodes;
+}
+
+std::vector<NodeProfile> find_known_nodes(Ledger& ledger, const std::set<NodeId>& ids) {
+  std::vector<std::string> keys;
+  for (const NodeId& id : ids) keys.push_back(kKnownPrefix + id.value);
+  std::vector<NodeProfile> nodes;
+  for (const auto& entry : ledger.get_all(std::move(keys))) {
+    if (entry) nodes.push_back(decode<NodeProfile>(entry->value));
+  }
+  return nodes;
+}
+
+std::optional<NodeProfile> find_known_node(Ledger& ledger, const NodeId& id) {
+  const auto entry = ledger.get(kKnownPrefix + id.value);
+  return entry ? std::optional(decode<NodeProfile>(entry->value)) : std::nullopt;
+}
+
+std::vector<NodeProfile> sample_live_nodes(Ledger& ledger) {
+  return nodes_following(ledger, random_hex(8), kSampledNodes);
+}
+
+std::optional<NodeProfile> live_node_for(Ledger& ledger, const std::string& name) {
+  const std::vector<NodeProfile> nodes = nodes_following(ledger, name, 1);
+  return nodes.empty() ? std::nullopt : std::optional(nodes.front());
+}
+
+void mark_as_draining(Ledger& ledger, const NodeId& id) {
+  amend(ledger, id, [](NodeProfile& profile) { profile.draining = true; });
+}
+
+void mark_as_staying(Ledger& ledger, const NodeId& id) {
+  amend(ledger, id, [](NodeProfile& profile) { profile.draining = false; });
+}
+
+LiveNode register_node(Ledger& ledger, NodeProfile profile, LeaseId lease) {
+  const Listing listing(ledger, profile.id);
+  if (listing.live) {
+    const LiveNode earlier = live_node_of(*listing.live);
+    if (earlier.lease == lease) return earlier;
+    evict(ledger, earlier);
+  }
+  profile.draining = listing.known && decode<NodeProfile>(listing.known->value).draining;
+  Transaction change = listing.rewrite(profile, lease);
+  change.conditions.push_back(absent(kLivePrefix + profile.id.value));
+  const Outcome outcome = ledger.commit_or_throw(change);
+  if (!outcome.committed()) {
+    throw Unavailable("node {} could not register: its lease ended, or another took its name",
+                      profile.id);
+  }
+  return {profile, Incarnation{outcome.revision}, lease};
+}
+
+void evict(Ledger& ledger, const LiveNode& node) {
+  ledger.revoke_lease(node.lease);
+}
+
+Condition still_live(const LiveNode& node) {
+  return created_at(kLivePrefix + node.profile.id.value, node.incarnation.value);
+}
+
+}  // namespace harrow

@@ -1,0 +1,85 @@
+// Who is in the cluster. A live node holds a key under a lease; a second, lasting key remembers it
+// after it has gone. Being listed is a hint for placing work and copies: safety never rests on it.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "ledger/ledger.h"
+#include "plan/rates.h"
+
+namespace harrow {
+
+// What a node says about itself.
+struct NodeProfile {
+  NodeId id;
+  std::string disk;     // Random, and kept in the node's folder: it changes when that is wiped.
+  std::string host;     // Nodes with the same one fail together.
+  std::string address;  // Of its HTTP server, as "ip:port".
+  std::uint32_t pid = 0;
+  Bytes memory_cap = 0;
+  std::uint32_t threads = 0;
+  std::uint32_t host_cores = 0;
+  Bytes disk_size = 0;    // What it could hold if it were empty.
+  Rates pinned;           // By its operator. For the others, see ledger/nodes/host_rates.h.
+  bool draining = false;  // Set in the ledger, by its operator. The node itself does not know.
+
+  bool operator==(const NodeProfile&) const = default;
+};
+
+// One unbroken stay in the cluster. A node that restarts, or outlives its lease in a pause,
+// registers again under a greater incarnation.
+using Incarnation = Id<struct IncarnationTag, Revision>;
+
+struct LiveNode {
+  NodeProfile profile;
+  Incarnation incarnation;
+  LeaseId lease;
+
+  bool operator==(const LiveNode&) const = default;
+};
+
+inline const std::string kVoterPrefix = "nodes/voter/";  // etcd's pid, under the node's lease.
+
+// A row of `harrow nodes`.
+struct NodeStatus {
+  NodeProfile profile;  // As it last registered.
+  bool alive = false;
+  bool voter = false;          // Its etcd member has caught up and votes.
+  std::uint32_t etcd_pid = 0;  // Of a voter.
+};
+
+// Each reads the ledger, and sorts by id. To follow the live nodes, hold a LiveNodes instead.
+std::optional<LiveNode> find_live_node(Ledger& ledger, const NodeId& id);
+std::vector<LiveNode> find_live_nodes(Ledger& ledger, const std::set<NodeId>& ids);
+std::vector<LiveNode> read_live_nodes(Ledger& ledger);
+std::vector<NodeStatus> read_all_nodes(Ledger& ledger);
+std::vector<NodeProfile> find_known_nodes(Ledger& ledger, const std::set<NodeId>& ids);
+std::optional<NodeProfile> find_known_node(Ledger& ledger, const NodeId& id);
+
+// Up to kSampledNodes of the live nodes, drawn at random: for choosing a few, at a cost that does
+// not grow with the cluster.
+std::vector<NodeProfile> sample_live_nodes(Ledger& ledger);
+
+// The one that `name` hashes to. A node that comes or goes moves only its own share of the names.
+std::optional<NodeProfile> live_node_for(Ledger& ledger, const std::string& name);
+
+// The mark outlasts restarts, and does not change the incarnation. See node/care/drain.h.
+void mark_as_draining(Ledger& ledger, const NodeId& id);
+void mark_as_staying(Ledger& ledger, const NodeId& id);
+
+// Makes `profile` live under `lease`, and ends any earlier incarnation with the roles that it held.
+LiveNode register_node(Ledger& ledger, NodeProfile profile, LeaseId lease);
+
+// Ends this incarnation and its roles without waiting for its lease, as when its port refuses
+// connections. A mistake costs only time: the node registers again.
+void evict(Ledger& ledger, const LiveNode& node);
+
+// Holds while this incarnation is live.
+Condition still_live(const LiveNode& node);
+
+}  // namespace harrow

@@ -1,0 +1,34 @@
+// Roles that one node holds at a time, such as the allocator's. A role is a key under its holder's
+// lease, so it falls vacant with that incarnation. A deposed holder may not know it yet: only
+// writes that carry its fence are safe.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "ledger/nodes/membership.h"
+
+namespace harrow {
+
+struct Tenure {
+  std::string role;
+  Epoch epoch;  // Greater than that of every earlier holder.
+  NodeId holder;
+  Incarnation incarnation;
+  std::string address;
+};
+
+// Takes the role if it is vacant, and returns whoever holds it now. It is one read when the role is
+// taken, so a few candidates (the voters, say) can call it every second, and again after a failure.
+// A node that is being drained takes none, and gets Unavailable.
+Tenure campaign(Ledger& ledger, const std::string& role, const LiveNode& candidate);
+
+std::optional<Tenure> find_tenure(Ledger& ledger, const std::string& role);
+std::vector<Tenure> read_tenures(Ledger& ledger);
+
+void resign(Ledger& ledger, const Tenure& tenure);
+
+// Holds until the tenure ends, and never again.
+Condition fence(const Tenure& tenure);
+
+}  // namespace harrow

@@ -1,0 +1,45 @@
+// A role, from one candidate's side. A holder that keeps its lease may still be unfit, with a full
+// disk or a bad link, so one whose work fails lets another try.
+#pragma once
+
+#include <functional>
+
+#include "ledger/roles/election.h"
+
+namespace harrow {
+
+// For one thread. Whatever asks the ledger throws Unavailable.
+class Office {
+ public:
+  // `self` is this node while it is registered. It stands only while it is `eligible`.
+  Office(Ledger& ledger, std::string role, std::function<std::optional<LiveNode>()> self,
+         std::function<bool()> eligible)
+      : ledger_(ledger),
+        role_(std::move(role)),
+        self_(std::move(self)),
+        eligible_(std::move(eligible)) {}
+
+  // Stands for the role if it is vacant. Returns whether this node has it.
+  bool hold();
+
+  // Whether the tenure that `hold` last found is this node's still, as far as it knows itself.
+  bool held() const;
+
+  // Resigns, and does not stand for a while. If it has done so lately, the others did no better,
+  // and it stays. Returns whether it resigned.
+  bool step_aside();
+
+  const Tenure& tenure() const { return tenure_.value(); }
+  // Holds in the ledger as long as that tenure.
+  Condition fence() const { return harrow::fence(tenure()); }
+
+ private:
+  Ledger& ledger_;
+  const std::string role_;
+  const std::function<std::optional<LiveNode>()> self_;
+  const std::function<bool()> eligible_;
+  std::optional<Tenure> tenure_;
+  std::optional<Clock::time_point> resigned_at_;
+};
+
+}  // namespace harrow

@@ -1,0 +1,159 @@
+#include "store/transfer/spread.h"
+
+#include <algorithm>
+#include <random>
+#include <ranges>
+
+#include "store/transfer/lag.h"
+#include "store/tunables.h"
+
+namespace harrow::store {
+namespace {
+
+// One silent node is that node's fault; two suggest that their host is gone.
+constexpr int kSilencesOfALostHost = 2;
+
+class Spreader {
+ public:
+  Spreader(HttpClient& client, const SpreadTask& task, std::stop_token stop)
+      : task_(task), batch_(client, std::move(stop)), parts_(task.parts) {
+    for (Candidate each = 0; each < task.candidates.size(); ++each) unused_.push_back(each);
+  }
+
+  SpreadResult run() {
+    while (true) {
+      for (Part& part : parts_) attend(part);
+      if (std::ranges::all_of(parts_, [](const Part& part) { return part.holder.has_value(); })) {
+        for (const Part& part : parts_) result_.holders.push_back(peer(*part.holder).id);
+        return result_;
+      }
+      if (batch_.in_flight() == 0 || give_up_on_silence()) return result_;
+      if (const auto finished = batch_.next(kSilenceCheckInterval)) settle(*finished);
+    }
+  }
+
+ private:
+  using Candidate = std::size_t;  // Also the tag of its request.
+
+  struct Part {
+    std::optional<Candidate> holder;
+    std::vector<Candidate> trying;
+  };
+
+  const Peer& peer(Candidate candidate) const { return task_.candidates[candidate]; }
+
+  Seconds silence(const Part& part) const {
+    Seconds least = Seconds::max();
+    for (const Candidate candidate : part.trying)
+      least = std::min(least, batch_.silence(candidate));
+    return least;
+  }
+
+  Seconds least_lag(const Part& part) const {
+    Seconds least = Seconds::max();
+    for (const Candidate candidate : part.trying) least = std::min(least, lag(batch_, candidate));
+    return least;
+  }
+
+  void attend(Part& part) {
+    if (part.holder || unused_.empty()) return;
+    const Seconds patience = task_.patience * ((1 << part.trying.size()) / 2);
+    if (least_lag(part) < patience) return;
+
+    auto crowding = crowding_apart_from(part);
+    const auto crowd = [&](Candidate candidate) {
+      return std::pair(peer(candidate).draining, crowding[peer(candidate).host]);
+    };
+    const Candidate chosen = std::ranges::min(unused_, {}, crowd);
+    if (!part.trying.empty()) {
+      const bool worse_host = crowd(chosen) > crowd(part.trying.back());
+      if (worse_host && least_lag(part) < patience * kPatienceForAHost) return;
+      ++silences_[peer(part.trying.back()).host];
+    }
+    std::erase(unused_, chosen);
+    start(part, chosen);
+  }
+
+  void start(Part& part, Candidate candidate) {
+    std::optional<HttpCall> call = task_.request(&part - parts_.data(), peer(candidate));
+    if (!call) return award(part, candidate);
+    call->timeout = kLongestTransfer;
+    batch_.start(candidate, std::move(*call));
+    part.trying.push_back(candidate);
+  }
+
+  // By host: how much it should be avoided.
+  std::map<std::string_view, std::size_t> crowding_apart_from(const Part& part) const {
+    std::map<std::string_view, std::size_t> crowding;
+    for (const Part& other : parts_) {
+      if (&other == &part) continue;
+      if (other.holder) ++crowding[peer(*other.holder).host];
+      for (const Candidate candidate : other.trying) ++crowding[peer(candidate).host];
+    }
+    auto silences = silences_;
+    if (!part.trying.empty()) ++silences[peer(part.trying.back()).host];
+    for (const auto& [host, count] : silences) {
+      if (count >= kSilencesOfALostHost) crowding[host] += parts_.size();
+    }
+    return crowding;
+  }
+
+  void settle(const HttpBatch::Finished& finished) {
+    for (Part& part : parts_) {
+      if (std::erase(part.trying, finished.tag) == 0) continue;
+      if (finished.result.ok()) return award(part, finished.tag);
+      note_failure(finished.tag, finished.result.error_message());
+    }
+  }
+
+  void award(Part& part, Candidate winner) {
+    part.holder = winner;
+    for (const Candidate loser : std::exchange(part.trying, {})) {
+      batch_.cancel(loser);
+      unused_.push_back(loser);  // It may only have been slow, and another part may need it.
+    }
+  }
+
+  bool give_up_on_silence() {
+    bool hopeless = false;
+    for (const Part& part : parts_) {
+      if (part.trying.empty() || silence(part) < task_.give_up_after) continue;
+      hopeless = true;
+      for (const Candidate candidate : part.trying) {
+        note_failure(candidate, fmt::format("silent for {:.3g} s", task_.give_up_after.count()));
+      }
+    }
+    return hopeless;
+  }
+
+  void note_failure(Candidate candidate, std::string_view cause) {
+    result_.failed.insert(peer(candidate).id);
+    result_.last_error = fmt::format("node {}: {}", peer(candidate).id, cause);
+  }
+
+  const SpreadTask& task_;
+  HttpBatch batch_;
+  std::vector<Part> parts_;
+  std::vector<Candidate> unused_;
+  std::map<std::string_view, int> silences_;  // By host.
+  SpreadResult result_;
+};
+
+}  // namespace
+
+SpreadResult spread(HttpClient& client, const SpreadTask& task, std::stop_token stop) {
+  return Spreader(client, task, std::move(stop)).run();
+}
+
+std::vector<Peer> in_random_order(std::vector<Peer> peers, const std::vector<Peer>& first) {
+  std::ranges::shuffle(peers, std::minstd_rand(std::random_device()()));
+  peers.insert(peers.begin(), first.begin(), first.end());
+  std::set<NodeId> ids;
+  std::set<Address> addresses;
+  std::erase_if(peers, [&](const Peer& peer) {
+    return !ids.insert(peer.id).second || !addresses.insert(peer.address).second;
+  });
+  return peers;
+}
+
+}  // namespace harrow::store

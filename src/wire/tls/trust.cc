@@ -1,0 +1,57 @@
+#include "wire/tls/trust.h"
+
+#include <openssl/err.h>
+#include <openssl/pem.h>
+#include <openssl/ssl.h>
+
+#include "base/error.h"
+
+namespace harrow {
+namespace {
+
+std::unique_ptr<BIO, decltype(&BIO_free)> reader_of(const std::string& text) {
+  return {BIO_new_mem_buf(text.data(), text.size()), BIO_free};
+}
+
+std::unique_ptr<X509, decltype(&X509_free)> read_certificate(const std::string& pem) {
+  X509* certificate = PEM_read_bio_X509(reader_of(pem).get(), nullptr, nullptr, nullptr);
+  ERR_clear_error();
+  if (!certificate) throw Refused("the authority's file holds no certificate; it is called ca.pem");
+  return {certificate, X509_free};
+}
+
+}  // namespace
+
+Trust::Trust(const std::string& authority) : store_(X509_STORE_new(), X509_STORE_free) {
+  HARROW_CHECK(X509_STORE_add_cert(store_.get(), read_certificate(authority).get()) == 1);
+}
+
+bool Trust::vouches_for(const Credentials& credentials) const {
+  const auto certificate = read_certificate(credentials.certificate);
+  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> check(X509_STORE_CTX_new(),
+                                                                              X509_STORE_CTX_free);
+  return X509_STORE_CTX_init(check.get(), store_.get(), certificate.get(), nullptr) == 1 &&
+         X509_verify_cert(check.get()) == 1;
+}
+
+void Trust::apply_to(SSL_CTX* context) const {
+  SSL_CTX_set1_cert_store(context, store_.get());
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+}
+
+ClientIdentity::ClientIdentity(const Credentials& credentials)
+    : ip_(credentials.ip),
+      trust_(credentials.authority),
+      certificate_(read_certificate(credentials.certificate)),
+      key_(PEM_read_bio_PrivateKey(reader_of(credentials.key).get(), nullptr, nullptr, nullptr),
+           EVP_PKEY_free) {
+  HARROW_CHECK(key_ != nullptr);
+}
+
+bool ClientIdentity::apply_to(SSL_CTX* context) const {
+  trust_.apply_to(context);
+  return SSL_CTX_use_certificate(context, certificate_.get()) == 1 &&
+         SSL_CTX_use_PrivateKey(context, key_.get()) == 1;
+}
+
+}  // namespace harrow
