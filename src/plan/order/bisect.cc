@@ -157,12 +157,12 @@ TensorId join_part(std::span<TensorId> part, double share, Cutter& cutter, PathB
 
 }  // namespace
 
-SsaPath bisection_path(const Graph& graph, double least_share, Random& random, Effort& effort) {
+SsaPath bisection_path(const Graph& graph, Random& random, Effort& effort) {
   Cutter cutter(graph, random);
   PathBuilder builder(graph);
   Tensors all(graph.size());
   std::iota(all.begin(), all.end(), 0);
-  join_part(all, random.between(least_share, 0.5), cutter, builder);
+  join_part(all, random.between(kLeastSideShare, 0.5), cutter, builder);
   effort.spend(kRotationsPerCutMove * cutter.moves());
   return builder.path();
 }

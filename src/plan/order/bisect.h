@@ -11,7 +11,6 @@
 
 namespace harrow::order {
 
-// The least share of a side is drawn from between `least_share` and a half.
-SsaPath bisection_path(const Graph& graph, double least_share, Random& random, Effort& effort);
+SsaPath bisection_path(const Graph& graph, Random& random, Effort& effort);
 
 }  // namespace harrow::order

@@ -90,8 +90,6 @@ class Scoring {
   // never whole.
   bool might_fit(const Totals& totals) const;
 
-  Seconds core_time(double work) const { return Seconds(work / multiply_adds_per_core_); }
-
   double cores() const { return cores_; }
 
   double min_slices() const { return min_slices_; }

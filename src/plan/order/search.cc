@@ -8,7 +8,6 @@
 #include "base/error.h"
 #include "plan/order/anneal.h"
 #include "plan/order/bisect.h"
-#include "plan/order/ends.h"
 #include "plan/order/greedy.h"
 #include "plan/order/path.h"
 #include "plan/order/reroot.h"
@@ -60,24 +59,6 @@ class Searcher {
     }
   }
 
-  // Fat steps are estimated too roughly to replace `leader`, so the layout gets both.
-  std::optional<Candidate> rival_of(const Candidate& leader) {
-    const Scoring& scoring = problem_.scoring;
-    if (problem_.options.objective != Objective::kTime || !leader.slicing.empty() ||
-        !leader.totals.is_long() || scoring.core_time(leader.totals.work) < kLeastWorkForEnds) {
-      return std::nullopt;
-    }
-    Effort effort(budget_);
-    const std::optional<SsaPath> path =
-        with_better_ends(Tree(problem_.graph, scoring, leader.path, {}), random_, effort);
-    if (!path) return std::nullopt;
-    Tree tree(problem_.graph, scoring, *path, {});
-    reroot(tree);
-    Candidate rival = leader;
-    rival.path = tree.path();
-    return rival;
-  }
-
   bool worth_more_threads() {
     effort_.heed_budget();
     return !done() && budget_.amount() > kLeastThreadedBudget;
@@ -94,8 +75,7 @@ class Searcher {
   SsaPath first_path(Start start, std::size_t passes) {
     effort_.spend(kRotationsPerStartTensor * problem_.graph.size());
     if (start == Start::kGreedy) return greedy_path(problem_.graph, random_);
-    if (start == Start::kBisection)
-      return bisection_path(problem_.graph, kLeastSideShare, random_, effort_);
+    if (start == Start::kBisection) return bisection_path(problem_.graph, random_, effort_);
     if (!sweep_) sweep_.emplace(problem_.graph, random_);
     sweep_->improve(std::min(kFirstBeam * passes / kFirstPasses, kWidestBeam), random_, effort_);
     return sweep_->path();
@@ -168,7 +148,7 @@ class Searcher {
   }
 
   const Problem& problem_;
-  Budget& budget_;
+  const Budget& budget_;
   Contest& contest_;
   Effort effort_;
   Random random_;
@@ -201,13 +181,7 @@ std::vector<Candidate> search_orders(const Problem& problem, const Deadline& dea
   }
   searcher.run_rounds();
   for (std::future<void>& other : others) other.get();
-
-  std::vector<Candidate> finalists = contest.finalists();
-  if (finalists.empty()) return finalists;
-  if (std::optional<Candidate> rival = searcher.rival_of(finalists.front())) {
-    finalists.insert(finalists.begin() + 1, std::move(*rival));
-  }
-  return finalists;
+  return contest.finalists();
 }
 
 std::vector<Candidate> search_slicings(const Problem& problem, const SsaPath& path,

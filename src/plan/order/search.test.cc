@@ -38,7 +38,7 @@ TEST(Search, EveryStartJoinsAllTheTensorsOfAnyNetwork) {
     sweep.improve(3, random, effort);
     check_path(sweep.path(), graph.size());
     check_path(greedy_path(graph, random), graph.size());
-    check_path(bisection_path(graph, kLeastSideShare, random, effort), graph.size());
+    check_path(bisection_path(graph, random, effort), graph.size());
     const Simplified simplified = simplify(graph);
     check_path(simplified.expand(greedy_path(simplified.core(), random)), graph.size());
   }

@@ -45,20 +45,6 @@ inline constexpr std::size_t kWidestBeam = 512;
 // Each bisection draws the least share of a side from between this and a half.
 inline constexpr double kLeastSideShare = 0.05;
 
-// ---- The ends of a long tree
-
-// They are searched again if the job takes this long on one core: 50 times what that search and
-// one more layout take.
-inline constexpr Seconds kLeastWorkForEnds{20};
-// An end is replaced if that spares this share of the whole tree's cost.
-inline constexpr double kLeastEndSaving = 0.01;
-// Each end that is tried costs so many times the last, and has at most so many tensors.
-inline constexpr double kEndGrowth = 1.15;
-inline constexpr std::size_t kMostEndTensors = 512;
-// It is bisected so often, with at least this share on each side, and annealed for so many passes.
-inline constexpr std::size_t kEndAttempts = 8, kEndPasses = 32;
-inline constexpr double kLeastHalfShare = 0.35;
-
 // ---- Scoring
 
 // Multiply-adds that moving one element of a step costs: inside a tile, in a pass over memory, and
