@@ -1,10 +1,9 @@
 #include "plan/layout/light_cones.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <limits>
-
-#include "plan/layout/tunables.h"
 
 namespace harrow::layout {
 namespace {
@@ -13,22 +12,26 @@ constexpr std::size_t kMostModes = std::numeric_limits<std::uint64_t>::digits;
 
 }  // namespace
 
-LightCones::LightCones(std::span<const Bundle> bundles, const std::vector<bool>& done,
-                       double capacity)
-    : capacity_(capacity), first_(std::ranges::find(done, false) - done.begin()) {
-  double size = 1;
-  for (BundleId id = 0; id < bundles.size(); ++id) size *= done[id] ? bundles[id].growth : 1;
+void Progress::advance(std::span<const Bundle> bundles, std::span<const BundleId> stretch) {
+  for (BundleId id : stretch) {
+    ahead_.set(id - first_);
+    size_ *= bundles[id].growth;
+  }
+  for (; ahead_[0]; ahead_ >>= 1) ++first_;
+}
 
+LightCones::LightCones(std::span<const Bundle> bundles, const Progress& progress, double capacity)
+    : capacity_(capacity), first_(progress.first_pending()) {
   std::vector<std::optional<ModeSet>> cones(std::min(bundles.size() - first_, kConeWindow));
   const auto cone_of = [&](const Bundle& bundle) -> std::optional<ModeSet> {
     ModeSet cone = 0;
     for (BundleId earlier : bundle.earlier) {
-      if (done[earlier]) continue;
+      if (progress.is_done(earlier)) continue;
       if (!cones[earlier - first_]) return std::nullopt;
       cone |= *cones[earlier - first_];
     }
     for (const auto& [mode, adder] : bundle.touched) {
-      if (adder && !done[*adder]) continue;
+      if (adder && !progress.is_done(*adder)) continue;
       const std::optional<ModeSet> bit = bit_of(mode);
       if (!bit) return std::nullopt;
       cone |= *bit;
@@ -36,9 +39,10 @@ LightCones::LightCones(std::span<const Bundle> bundles, const std::vector<bool>&
     return cone;
   };
   for (BundleId id = first_; id < first_ + cones.size(); ++id) {
-    const std::optional<ModeSet> cone = done[id] ? std::nullopt : cone_of(bundles[id]);
-    const double rise = std::max(1.0, bundles[id].widest / size);
-    if (!cone || elements_in(*cone) * rise > capacity_) continue;
+    const std::optional<ModeSet> cone = progress.is_done(id) ? std::nullopt : cone_of(bundles[id]);
+    if (!cone) continue;
+    const double rise = std::max(1.0, bundles[id].widest / progress.size());
+    if (elements_in(*cone) * rise > capacity_) continue;
     cones[id - first_] = cone;
     reachable_.push_back({id, *cone, rise});
   }
