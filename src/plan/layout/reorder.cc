@@ -1,83 +1,212 @@
 #include "plan/layout/reorder.h"
 
 #include <algorithm>
+#include <optional>
+#include <random>
+#include <ranges>
+#include <unordered_map>
 
-#include "plan/layout/light_cones.h"
 #include "plan/layout/tunables.h"
 
 namespace harrow::layout {
 namespace {
 
-using Stretch = std::vector<BundleId>;
+constexpr double kRounding = 1 + 1e-9;
 
-// A beam search for the fewest stretches. The longest one now may leave only short ones next.
+// Consecutive steps that move together. Sizes are relative to the tensor before the first step.
+struct Bundle {
+  std::size_t begin = 0;
+  std::size_t end = 0;
+  double size_before = 1;
+  double growth = 1;
+  double rise = 1;                       // Its widest tensor over the one before it.
+  Modes touched;                         // Older modes that it sums.
+  std::vector<std::uint32_t> followers;  // Bundles that must come after it.
+  std::uint32_t waiting_for = 0;
+};
+
+// A step that widens the tensor would make the steps that it overtakes dearer. With the next few it
+// may leave the width as it was, and then they can move as one.
+std::size_t bundle_end(std::span<const StemStep> steps, std::size_t begin) {
+  double growth = 1;
+  for (std::size_t i = begin; i < std::min(steps.size(), begin + kMostBundledSteps); ++i) {
+    growth *= steps[i].growth();
+    if (growth <= kRounding) return i + 1;
+  }
+  return begin + 1;
+}
+
+std::vector<Bundle> make_bundles(std::span<const StemStep> steps) {
+  std::vector<Bundle> bundles;
+  double size = 1;
+  for (std::size_t begin = 0; begin < steps.size(); begin = bundles.back().end) {
+    Bundle bundle{.begin = begin, .end = bundle_end(steps, begin), .size_before = size};
+    Modes added;
+    for (const StemStep& step : steps.subspan(begin, bundle.end - begin)) {
+      for (Mode mode : step.summed) {
+        if (std::ranges::find(added, mode) == added.end()) bundle.touched.push_back(mode);
+      }
+      added.insert(added.end(), step.added.begin(), step.added.end());
+      bundle.growth *= step.growth();
+      bundle.rise = std::max(bundle.rise, bundle.growth);
+    }
+    size *= bundle.growth;
+    bundles.push_back(std::move(bundle));
+  }
+  return bundles;
+}
+
+// A mode's adder comes first and its summer last. The steps that only keep it commute.
+void link(std::vector<Bundle>& bundles, std::span<const StemStep> steps) {
+  struct Users {
+    std::optional<std::uint32_t> adder;
+    std::vector<std::uint32_t> keepers;
+  };
+  std::unordered_map<std::uint32_t, Users> users;
+  for (std::uint32_t id = 0; id < bundles.size(); ++id) {
+    const auto follow = [&](std::optional<std::uint32_t> earlier) {
+      if (!earlier || *earlier == id) return;
+      bundles[*earlier].followers.push_back(id);
+      ++bundles[id].waiting_for;
+    };
+    for (std::size_t i = bundles[id].begin; i < bundles[id].end; ++i) {
+      for (Mode mode : steps[i].added) users[mode.id].adder = id;
+      for (Mode mode : steps[i].kept) {
+        follow(users[mode.id].adder);
+        users[mode.id].keepers.push_back(id);
+      }
+      for (Mode mode : steps[i].summed) {
+        follow(users[mode.id].adder);
+        for (std::uint32_t keeper : users[mode.id].keepers) follow(keeper);
+        users.erase(mode.id);
+      }
+    }
+  }
+}
+
+// Bundles that touch little together, as they are being gathered.
+struct Stretch {
+  std::vector<std::uint32_t> taken;
+  std::vector<std::uint32_t> ready;  // Ascending, so the first is the earliest bundle left.
+  double size = 1;                   // Of the running tensor after it.
+  Modes local;                       // The live modes that it has added.
+  double widest = 1;                 // Of its tensors, without their spectators.
+
+  // By what factor the bundle enlarges the part of the tensor that the stretch touches.
+  double price(const Bundle& bundle) const {
+    double factor = 1;
+    for (Mode mode : bundle.touched) factor *= contains(local, mode) ? 1 : mode.size;
+    return factor;
+  }
+
+  double widest_with(const Bundle& bundle) const {
+    return price(bundle) * std::max(widest, elements_of(local) * bundle.rise);
+  }
+
+  bool may_take(std::uint32_t id, const Bundle& bundle) const {
+    const bool may_overtake = bundle.growth <= kRounding && size <= bundle.size_before * kRounding;
+    return may_overtake || id == ready.front();
+  }
+};
+
+// Grows each stretch several times over, breaking ties at random, and keeps the longest.
 class Scheduler {
  public:
-  Scheduler(std::span<const Bundle> bundles, double capacity)
-      : bundles_(bundles), capacity_(capacity) {}
+  Scheduler(std::span<const StemStep> steps, double capacity)
+      : steps_(steps), capacity_(capacity), bundles_(make_bundles(steps)) {
+    link(bundles_, steps);
+  }
 
-  std::vector<Stretch> stretches() {
-    while (beam_.front().progress.count() < bundles_.size()) extend();
-    std::vector<Stretch> stretches;
-    for (std::size_t link = beam_.front().link; link != 0; link = trail_[link].before) {
-      stretches.push_back(std::move(trail_[link].stretch));
+  // The steps of each stretch, by their old numbers.
+  std::vector<std::vector<std::size_t>> stretches() {
+    Stretch start;
+    for (std::uint32_t id = 0; id < bundles_.size(); ++id) {
+      if (bundles_[id].waiting_for == 0) start.ready.push_back(id);
     }
-    std::ranges::reverse(stretches);
+    std::vector<std::vector<std::size_t>> stretches;
+    while (!start.ready.empty()) {
+      Stretch longest = longest_from(start);
+      std::vector<std::size_t>& order = stretches.emplace_back();
+      for (std::uint32_t id : longest.taken) {
+        for (std::uint32_t follower : bundles_[id].followers) --bundles_[follower].waiting_for;
+        for (std::size_t i = bundles_[id].begin; i < bundles_[id].end; ++i) order.push_back(i);
+      }
+      start = {.ready = std::move(longest.ready), .size = longest.size};
+    }
     return stretches;
   }
 
  private:
-  struct Link {
-    std::size_t before = 0;
-    Stretch stretch;
-  };
-
-  struct Schedule {
-    Progress progress;
-    std::size_t link = 0;  // Of its last stretch.
-  };
-
-  // Keeps the schedules with one stretch more that have come farthest, the farthest first.
-  void extend() {
-    std::vector<std::pair<Progress, Link>> moves;
-    for (const Schedule& schedule : beam_) {
-      for (Stretch& stretch : LightCones(bundles_, schedule.progress, capacity_).stretches()) {
-        Progress after = schedule.progress;
-        after.advance(bundles_, stretch);
-        moves.emplace_back(after, Link{schedule.link, std::move(stretch)});
-      }
+  Stretch longest_from(const Stretch& start) {
+    had_choice_ = false;
+    Stretch longest = grow(start, 0);
+    for (int attempt = 1; attempt < kStretchAttempts && had_choice_; ++attempt) {
+      Stretch stretch = grow(start, kStretchNoise);
+      if (stretch.taken.size() > longest.taken.size()) longest = std::move(stretch);
     }
-    std::ranges::stable_sort(moves, std::greater(),
-                             [](const auto& move) { return move.first.count(); });
-    beam_.clear();
-    for (auto& [progress, link] : moves) {
-      if (beam_.size() == kScheduleBeam) break;
-      if (std::ranges::count(beam_, progress, &Schedule::progress) > 0) continue;
-      beam_.push_back({progress, trail_.size()});
-      trail_.push_back(std::move(link));
+    return longest;
+  }
+
+  // Leaves the bundles as they were.
+  Stretch grow(Stretch stretch, double noise) {
+    while (const std::optional<std::uint32_t> id = cheapest(stretch, noise)) take(stretch, *id);
+    if (stretch.taken.empty()) take(stretch, stretch.ready.front());
+    for (std::uint32_t id : stretch.taken) {
+      for (std::uint32_t follower : bundles_[id].followers) ++bundles_[follower].waiting_for;
+    }
+    return stretch;
+  }
+
+  std::optional<std::uint32_t> cheapest(const Stretch& stretch, double noise) {
+    std::optional<std::uint32_t> best;
+    double best_price = 0;
+    for (std::uint32_t id : stretch.ready | std::views::take(kMostReadySteps)) {
+      const Bundle& bundle = bundles_[id];
+      if (!stretch.may_take(id, bundle) || stretch.widest_with(bundle) > capacity_) continue;
+      double price = stretch.price(bundle);
+      if (price == 1) return id;
+      price *= 1 + noise * random_() / random_.max();
+      if (best) had_choice_ = true;
+      if (best && price >= best_price) continue;
+      best = id;
+      best_price = price;
+    }
+    return best;
+  }
+
+  void take(Stretch& stretch, std::uint32_t id) {
+    const Bundle& bundle = bundles_[id];
+    stretch.taken.push_back(id);
+    stretch.widest = stretch.widest_with(bundle);
+    stretch.size *= bundle.growth;
+    for (const StemStep& step : steps_.subspan(bundle.begin, bundle.end - bundle.begin)) {
+      for (Mode mode : step.summed) std::erase(stretch.local, mode);
+      stretch.local.insert(stretch.local.end(), step.added.begin(), step.added.end());
+    }
+    std::erase(stretch.ready, id);
+    for (std::uint32_t follower : bundle.followers) {
+      if (--bundles_[follower].waiting_for > 0) continue;
+      stretch.ready.insert(std::ranges::lower_bound(stretch.ready, follower), follower);
     }
   }
 
-  std::span<const Bundle> bundles_;
+  std::span<const StemStep> steps_;
   double capacity_ = 0;
-  std::vector<Schedule> beam_ = {Schedule()};
-  std::vector<Link> trail_ = {Link()};
+  std::vector<Bundle> bundles_;
+  std::minstd_rand random_;  // Always the same seed: a layout is a function of its inputs.
+  bool had_choice_ = false;
 };
 
 }  // namespace
 
 void gather_local_steps(std::span<StemStep> steps, std::span<const double> capacities) {
   if (steps.size() < 3 || capacities.empty()) return;
-  const std::vector<Bundle> bundles = make_bundles(steps);
+  const auto stretches = Scheduler(steps, capacities.front()).stretches();
   std::vector<StemStep> ordered;
   ordered.reserve(steps.size());
-  for (const Stretch& stretch : Scheduler(bundles, capacities.front()).stretches()) {
-    const std::size_t begin = ordered.size();
-    for (BundleId id : stretch) {
-      std::move(steps.begin() + bundles[id].begin, steps.begin() + bundles[id].end,
-                std::back_inserter(ordered));
-    }
-    gather_local_steps(std::span(ordered).subspan(begin), capacities.subspan(1));
+  for (const std::vector<std::size_t>& stretch : stretches) {
+    for (std::size_t i : stretch) ordered.push_back(std::move(steps[i]));
+    gather_local_steps(std::span(ordered).last(stretch.size()), capacities.subspan(1));
   }
   std::ranges::move(ordered, steps.begin());
 }

@@ -65,9 +65,11 @@ inline constexpr double kPhaseOperandElements = 0x1p15;
 inline constexpr double kTileElements = 0x1p11;
 // Steps that widen a tensor are moved only with those that narrow it again, up to so many in all.
 inline constexpr std::size_t kMostBundledSteps = 6;
-// So many ways to cut commuting steps into stretches are followed, each looking so far ahead.
-inline constexpr std::size_t kScheduleBeam = 8;
-inline constexpr std::size_t kConeWindow = 512;
+// Each stretch of commuting steps is grown so many times, with prices raised by up to this factor,
+// from among so many of the earliest steps that are ready.
+inline constexpr int kStretchAttempts = 12;
+inline constexpr double kStretchNoise = 4;
+inline constexpr std::size_t kMostReadySteps = 32;
 
 // Up to this size, which of two tensors absorbs the other matters less than a long stem.
 inline constexpr double kTinyElements = 256;
