@@ -5,7 +5,7 @@ import ctypes
 import os
 import platform
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -80,20 +80,25 @@ def is_computing(thread: int, registers: ctypes.Array) -> bool:
     return registers[CALL_NUMBER] == -1 and not in_libc
 
 
+def is_waiting(thread: int, registers: ctypes.Array) -> bool:
+    """Reads them. It is in a call, and so may hold a lock or have said that it waits for peers."""
+    LIBC.ptrace(PTRACE_GETREGS, thread, None, registers)
+    return registers[CALL_NUMBER] != -1
+
+
 @contextlib.contextmanager
-def spinning_thread(node: harrow.Node, name: str) -> Iterator[int]:
+def spinning_thread(node: harrow.Node, name: str, when: Callable[..., bool]) -> Iterator[int]:
     """It is sent into an endless loop, and afterwards put back where it was."""
     if platform.machine() != "x86_64":
         pytest.skip("this knows the registers of x86-64 alone")
     before, in_the_loop = REGISTERS(), REGISTERS()
     with stopped_thread(node, name) as thread:
-        # In a wait for its peers, it would be found sooner, by the rule for a stalled gang.
-        while not is_computing(thread, before):
+        while not when(thread, before):
             LIBC.ptrace(PTRACE_CONT, thread, None, None)
             time.sleep(0.01)
             interrupt(thread)
         in_the_loop[:] = before
-        in_the_loop[INSTRUCTION] = endless_loop_in(node.pid)
+        in_the_loop[CALL_NUMBER], in_the_loop[INSTRUCTION] = -1, endless_loop_in(node.pid)
         LIBC.ptrace(PTRACE_SETREGS, thread, None, in_the_loop)
         LIBC.ptrace(PTRACE_CONT, thread, None, None)
         # The test waits for it to use up a processor, which on a busy host could take very long.
@@ -215,9 +220,21 @@ def test_a_member_whose_compute_thread_spins_is_left_out_and_withdraws(cluster, 
     problem = strip(10, 100)
     job = submit(client, problem, gang_size=4)
     victim = gang_with_a_checkpoint(client, job)[-1]
-    with spinning_thread(victim, "compute") as thread:
+    with spinning_thread(victim, "compute", is_computing) as thread:
         assert_resumes_without(job, victim, clock=lambda: processor_seconds(victim, thread))
         assert logged(cluster, f"node {victim.id}: its compute thread spins")
+        eventually(lambda: absent(client) == {victim.id})
+    assert_right(problem, job.result(PATIENCE_SECONDS))
+    eventually(lambda: not absent(client))
+
+
+def test_a_member_that_spins_in_a_wait_is_left_out_and_withdraws(cluster, client):
+    """The rule for a stalled gang may find it first, so no reason is demanded."""
+    problem = strip(10, 100)
+    job = submit(client, problem, gang_size=4)
+    victim = gang_with_a_checkpoint(client, job)[-1]
+    with spinning_thread(victim, "compute", is_waiting) as thread:
+        assert_resumes_without(job, victim, clock=lambda: processor_seconds(victim, thread))
         eventually(lambda: absent(client) == {victim.id})
     assert_right(problem, job.result(PATIENCE_SECONDS))
     eventually(lambda: not absent(client))
