@@ -53,6 +53,20 @@ No error above 1e-10 had an estimate below it.
 40 times smaller than is typical may so raise `Inexact` though it is right (calculated). Running such a job again with whole
 tensors, unasked, would be better, and is not built.
 
+## What an independent check found
+
+- **A wrong answer with no alarm.** Let both halves of a gate give nothing to one term of a sum, and weigh that term by 1e12 later. The
+  error was 1.9e-5 and the estimate 5e-14: moving the halves shows only in second order, and the running estimate does not follow
+  single entries. Whole tensors raised `Inexact`, through the rehearsal, the one look that we had left out for want of a path. It now
+  runs on the rough order of the whole network. The looks also come after the search now, so deep circuits skip them.
+- **"Exact" meant within 2^-62**, so an entry could have lost a term of 1e-25 that its factors still had, even with `verify=True`.
+  We got no wrong answer from that without an alarm. Now exact means that no product or sum was rounded.
+- **A tolerance of 1e-13 raised a false alarm** on a plain circuit, at 3.5e-13 where whole tensors give 1e-14. Below the usual
+  tolerance, splits must now be exact.
+
+Nothing came of 200 random networks against long double, with repeated, shared and open indices, sizes of 1 and 3, zero tensors, nearly
+low ranks and scales from 2^-1060 to 2^1015: no false alarm, and errors of at most 3e-15.
+
 ## When to split
 
 Planning both networks in full would never choose wrongly, but doubles the planning of the deep circuits for nothing. The

@@ -89,6 +89,17 @@ def cancelling_on_both_sides(field: Field, digits: float) -> Problem:
     return between(rows[:, :2] @ columns[:2], mix @ rows.conj().T, columns.conj().T @ mix)
 
 
+def cancelling_and_picked_out_later(field: Field, weight: float) -> Problem:
+    """Both halves give nothing to the first of two terms, so no change to either shows in it."""
+    rows, columns = field.unitary(4), field.unitary(4)
+    gate, weights = rows[:, :2] @ columns[:2], np.diag([weight, 1])
+    left, right = rows.conj().T[[2, 0]], columns.conj()[[2, 0]]
+    value = np.asarray((left.astype(np.clongdouble) @ gate @ right.T * weights).sum(), complex)
+    arrays = [gate.reshape(2, 2, 2, 2), left.reshape(2, 2, 2), right.reshape(2, 2, 2), weights]
+    inputs = [tuple("abcd"), tuple("sab"), tuple("tcd"), tuple("st")]
+    return Problem(arrays, inputs, (), Scaled(value), Cost(0, 0))
+
+
 def test_a_circuit_is_split_on_a_cluster_unless_the_user_says_otherwise(client):
     assert was_split(solve(client, WIDE))
     assert not was_split(solve(client, WIDE, whole_tensors=True))
@@ -103,6 +114,10 @@ def test_a_network_stays_whole_on_request_or_if_the_user_shapes_the_plan(option)
 
 def test_a_verified_job_is_split_only_where_that_is_exact():
     assert not was_split(contract(WIDE, verify=True))
+
+
+def test_a_tight_tolerance_that_whole_tensors_meet_raises_no_alarm():
+    assert_right(WIDE, contract(WIDE, tolerance=1e-13))
 
 
 def test_a_real_circuit_of_cz_gates_is_split_and_stays_real():
@@ -152,3 +167,13 @@ def test_cancellation_that_each_half_shows_only_in_part_is_not_missed():
         assert error < 10 * result.error_estimate
 
     for_each_seed(check, range(4, 14, 2), CORES)
+
+
+def test_cancellation_that_neither_half_shows_is_not_missed():
+    def check(digits):
+        field = Field("complex", np.random.default_rng(digits))
+        problem = beside_wide(cancelling_and_picked_out_later(field, 10.0**digits))
+        error, result = error_and_result(problem)
+        assert error < 10 * result.error_estimate
+
+    for_each_seed(check, [8, 12], CORES)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "network/tunables.h"
 
@@ -73,24 +74,53 @@ class Elimination {
   std::vector<std::size_t> pivots_;
 };
 
+// Takes a * b from `rest`. False if that was rounded.
+bool subtract_exactly(long double& rest, long double a, long double b) {
+  const long double product = a * b, before = std::exchange(rest, rest - product);
+  return product == 0 ||
+         (before - rest == product && rest + product == before && std::fma(a, b, -product) == 0);
+}
+
+// Even a long double loses a term that is 1e-20 of the others, so a small error proves nothing.
+class Residual {
+ public:
+  explicit Residual(Complex entry) : real_(entry.real()), imag_(entry.imag()) {}
+
+  void subtract(Complex a, Complex b) {
+    exact_ &= subtract_exactly(real_, a.real(), b.real());
+    exact_ &= subtract_exactly(real_, -a.imag(), b.imag());
+    exact_ &= subtract_exactly(imag_, a.real(), b.imag());
+    exact_ &= subtract_exactly(imag_, a.imag(), b.real());
+    terms_ += modulus(Wide(a) * Wide(b));
+  }
+
+  long double terms() const { return terms_; }
+
+  // Over the terms' moduli. It is 0 only if the entry is exactly their sum.
+  long double change() const {
+    const long double size = modulus({real_, imag_});
+    return exact_ && size == 0 ? 0 : std::max(size / terms_, kWideRounding);
+  }
+
+ private:
+  long double real_, imag_, terms_ = 0;
+  bool exact_ = true;
+};
+
 // Judges the factors as they were rounded, so nothing rests on how they were found.
 std::optional<double> change_of(std::span<const Complex> matrix, const Factors& factors,
                                 double most_change) {
   const std::size_t columns = factors.right.size() / factors.rank;
   long double change = 0;
   for (std::size_t place = 0; place < matrix.size(); ++place) {
-    Wide error = matrix[place];
-    long double terms = 0;
+    Residual residual(matrix[place]);
     for (std::size_t k = 0; k < factors.rank; ++k) {
-      const Wide term = Wide(factors.left[place / columns * factors.rank + k]) *
-                        Wide(factors.right[k * columns + place % columns]);
-      error -= term;
-      terms += modulus(term);
+      residual.subtract(factors.left[place / columns * factors.rank + k],
+                        factors.right[k * columns + place % columns]);
     }
-    if (!(terms <= kMostCancellation * modulus(matrix[place]))) return std::nullopt;
-    if (modulus(error) <= kWideRounding * terms) continue;
-    if (!(modulus(error) <= most_change * terms)) return std::nullopt;
-    change = std::max(change, modulus(error) / terms);
+    if (!(residual.terms() <= kMostCancellation * modulus(matrix[place]))) return std::nullopt;
+    if (!(residual.change() <= most_change)) return std::nullopt;
+    change = std::max(change, residual.change());
   }
   return change;
 }

@@ -70,6 +70,12 @@ TEST(LowRank, NoEntryIsTooSmallToCount) {
   EXPECT_FALSE(factor_low_rank(Matrix(4), 2, kRounding));
 }
 
+TEST(LowRank, ATermThatAnEntryHasRoundedAwayMakesTheSplitInexact) {
+  const Matrix matrix{2, 2, 0, 0, 1, 0, 1, 0, 1, 1, 1e-25, 0, 0, 0, 0, 0};
+  EXPECT_FALSE(factor_low_rank(matrix, 4, 0));
+  EXPECT_GT(factor_low_rank(matrix, 4, kRounding).value().change, 0);
+}
+
 TEST(LowRank, AZeroIsNeverLeftToCancellation) {
   const Matrix matrix = product({2, 0, 0, 2, 1, 1, 1, -1}, {1, 1, 1, 2, -1, 1, 0.5, 0}, 2);
   EXPECT_FALSE(factor_low_rank(matrix, 4, kRounding));

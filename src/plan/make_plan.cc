@@ -242,13 +242,14 @@ Plan make_plan(const Network& network, const ClusterProfile& profile, const Plan
   return Planner(network, profile, options, stop).plan();
 }
 
-double rough_flops(const Network& network, std::stop_token stop) {
+RoughOrder rough_order(const Network& network, std::stop_token stop) {
   const PlanOptions options{.objective = Objective::kFlops, .budget = Seconds()};
   const Simplified simplified = simplify(Graph(network));
   const std::vector<Candidate> finalists =
       search_orders({simplified.core(), Scoring({}, options), {}, options},
                     Deadline(longest_search(options), stop));
-  return finalists.empty() ? INFINITY : 8 * finalists.front().totals.work;
+  if (finalists.empty()) return {{}, INFINITY};
+  return {linearize(simplified.expand(finalists.front().path)), 8 * finalists.front().totals.work};
 }
 
 void keep_resume_promise(Plan& plan, const ClusterProfile& profile) {

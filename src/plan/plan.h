@@ -105,9 +105,13 @@ struct Plan {
 Plan make_plan(const Network& network, const ClusterProfile& profile, const PlanOptions& options,
                std::stop_token stop = {});
 
-// Of the first order that a search finds, unsliced, in some hundredths of a second. A good order
-// may have ten times fewer. Infinite if it is hopeless.
-double rough_flops(const Network& network, std::stop_token stop = {});
+struct RoughOrder {
+  SsaPath path;  // Empty if the network is hopeless, and the flops are then infinite.
+  double flops;  // Unsliced. A good order may have ten times fewer.
+};
+
+// The first order that a search finds, in some hundredths of a second.
+RoughOrder rough_order(const Network& network, std::stop_token stop = {});
 
 // Predicts the plan's times again, as a job on a running cluster, whose rates need not be
 // those that it was made with. Nothing else changes.

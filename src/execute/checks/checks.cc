@@ -29,12 +29,11 @@ bool cheap_to_verify(const Plan& plan) {
   return plan.prediction.flops <= kCheapFlops && plan.slices <= kCheapSlices;
 }
 
-bool looks_ill_conditioned(const Plan& plan, LeafReader& leaves) {
-  const double budget =
-      std::max(kLeastProbeWork, kProbeWorkPerSecond * plan.prediction.time.count());
-  return probe_amplification(plan.network, leaves, budget) > kSuspectAmplification ||
-         rehearse(plan.network, plan.path, leaves, budget) > kSuspectAmplification ||
-         hides_symmetry(plan.network, leaves, budget);
+bool looks_ill_conditioned(const Network& network, const SsaPath& path, LeafReader& leaves,
+                           double budget) {
+  return probe_amplification(network, leaves, budget) > kSuspectAmplification ||
+         rehearse(network, path, leaves, budget) > kSuspectAmplification ||
+         hides_symmetry(network, leaves, budget);
 }
 
 }  // namespace
@@ -42,16 +41,16 @@ bool looks_ill_conditioned(const Plan& plan, LeafReader& leaves) {
 Checks choose_checks(const Plan& plan, const Path& leaf_file, Verify verify) {
   LeafReader leaves(leaf_file);
   const bool real = all_real(leaves);
+  const double budget =
+      std::max(kLeastProbeWork, kProbeWorkPerSecond * plan.prediction.time.count());
   return {.complex_step = real,
           .second_run = verify == Verify::kAlways || cheap_to_verify(plan) ||
-                        (!real && looks_ill_conditioned(plan, leaves))};
+                        (!real && looks_ill_conditioned(plan.network, plan.path, leaves, budget))};
 }
 
-bool may_round_leaves(const Network& network, const Path& leaf_file) {
+bool may_round_leaves(const Network& network, const SsaPath& path, const Path& leaf_file) {
   LeafReader leaves(leaf_file);
-  return !all_real(leaves) &&
-         probe_amplification(network, leaves, kLeastProbeWork) <= kSuspectAmplification &&
-         !hides_symmetry(network, leaves, kLeastProbeWork);
+  return !all_real(leaves) && !looks_ill_conditioned(network, path, leaves, kLeastProbeWork);
 }
 
 // A second run moves the halves at random, so its moves add in quadrature. Equal tensors are

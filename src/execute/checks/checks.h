@@ -12,8 +12,8 @@ enum class Verify { kIfAdvisable, kAlways };
 Checks choose_checks(const Plan& plan, const Path& leaf_file, Verify verify);
 
 // Whether moving the leaves by a rounding takes no promise away: the network is complex, so no
-// complex step sees all its losses, and it does not look suspect.
-bool may_round_leaves(const Network& network, const Path& leaf_file);
+// complex step sees all its losses, and it does not look suspect. `path` is any fair order of it.
+bool may_round_leaves(const Network& network, const SsaPath& path, const Path& leaf_file);
 
 // Checks::error_factor for a job in which so many tensors were split, with changes of this sum.
 double error_factor_for(std::size_t tensors_split, double total_change);

@@ -14,20 +14,28 @@ bool shapes_the_plan(const PlanRequest& request) {
          request.max_width || request.gang_size;
 }
 
+// A rounded split raises the estimate to about a hundredth of the usual tolerance.
+bool wants_every_digit(const Submission& submission) {
+  return submission.verify || submission.tolerance < Submission().tolerance;
+}
+
+bool is_far_cheaper(const Network& split, const RoughOrder& whole, std::stop_token stop) {
+  return whole.flops > kCheapFlops &&
+         kLeastSplitGain * rough_order(split, stop).flops < whole.flops;
+}
+
 // No second run can repeat what a split has rounded away. So where one is relied on to see every
 // loss of digits, or where much loss is suspected, splits must be exact.
 std::optional<SplitNetwork> split_safely(const Network& network, const Path& leaf_file,
-                                         const Path& split_file, const Submission& submission) {
-  std::optional<SplitNetwork> split =
-      split_tensors(network, leaf_file, split_file, submission.verify ? 0 : kPerturbation);
-  if (!split || split->total_change == 0 || may_round_leaves(network, leaf_file)) return split;
+                                         const Path& split_file, double most_change, Bytes memory,
+                                         std::stop_token stop) {
+  std::optional<SplitNetwork> split = split_tensors(network, leaf_file, split_file, most_change);
+  if (!split || planning_need(split->network) > memory) return std::nullopt;
+  const RoughOrder whole = rough_order(network, stop);
+  if (!is_far_cheaper(split->network, whole, stop)) return std::nullopt;
+  if (split->total_change == 0 || may_round_leaves(network, whole.path, leaf_file)) return split;
   split.reset();
-  return split_tensors(network, leaf_file, split_file, 0);
-}
-
-bool is_far_cheaper(const Network& split, const Network& whole, std::stop_token stop) {
-  const double flops = rough_flops(whole, stop);
-  return flops > kCheapFlops && kLeastSplitGain * rough_flops(split, stop) < flops;
+  return split_safely(network, leaf_file, split_file, 0, memory, stop);
 }
 
 }  // namespace
@@ -37,11 +45,10 @@ ChosenNetwork split_if_cheaper(Network network, const Path& leaf_file, const Sub
   if (submission.whole_tensors || shapes_the_plan(submission.plan)) return {std::move(network)};
   const TemporaryFolder scratch(leaf_file.parent_path());
   const Path split_file = scratch.path() / "split";
-  std::optional<SplitNetwork> split = split_safely(network, leaf_file, split_file, submission);
-  if (!split || planning_need(split->network) > memory ||
-      !is_far_cheaper(split->network, network, stop)) {
-    return {std::move(network)};
-  }
+  const double most_change = wants_every_digit(submission) ? 0 : kPerturbation;
+  std::optional<SplitNetwork> split =
+      split_safely(network, leaf_file, split_file, most_change, memory, stop);
+  if (!split) return {std::move(network)};
   std::filesystem::rename(split_file, leaf_file);
   return {std::move(split->network), error_factor_for(split->tensors_split, split->total_change)};
 }
