@@ -17,6 +17,7 @@ from harrow.command import find_program
 from .support import PATIENCE_SECONDS, eventually, run_command, solve, strip
 
 BUILD = Path(find_program()).resolve().parent
+LOG_LIMIT = 16 << 20
 NEXT_FORMAT = BUILD / "harrow_next"
 needs_next_format = pytest.mark.skipif(not NEXT_FORMAT.exists(), reason="`make test` builds it")
 
@@ -115,6 +116,39 @@ def test_a_node_joins_from_one_file_and_logs_json_with_node_and_job(five, config
     lines = [json.loads(line) for line in log.read_text().splitlines()]
     assert all(line["node"] == "sixth" and datetime.fromisoformat(line["time"]) for line in lines)
     assert any(line.get("job") == job["id"] and "accepted" in line["message"] for line in lines)
+
+
+def test_a_full_log_takes_the_place_of_the_previous_one_while_the_node_runs(configure, tmp_path):
+    log, previous = tmp_path / "log", tmp_path / "log.previous"
+    log.write_text("an earlier run\n")
+    previous.write_text("the oldest\n")
+    config = configure(id="talker", log=str(log))
+    with subprocess.Popen([find_program(), "node", "--config", config]) as process:
+        try:
+            eventually(lambda: "started at" in log.read_text())
+            eventually(lambda: run_command("drain", "talker", "--config", config).returncode == 0)
+            assert previous.read_text() == "the oldest\n"
+            with log.open("a") as file:
+                file.write("x" * LOG_LIMIT + "\n")
+            # The node looks once a minute, and whenever it is woken.
+            process.send_signal(signal.SIGSTOP)
+            os.waitpid(process.pid, os.WUNTRACED)
+            process.send_signal(signal.SIGCONT)
+            eventually(lambda: previous.stat().st_size > LOG_LIMIT)
+        finally:
+            process.send_signal(signal.SIGTERM)
+    assert process.returncode == 0
+    assert previous.read_text().startswith("an earlier run\n")
+    assert "started at" in previous.read_text()
+    assert "stopping" in log.read_text()
+    assert log.stat().st_size < LOG_LIMIT
+
+
+def test_a_full_log_of_etcd_is_emptied(five):
+    (log,) = Path(five.layout["nodes"][0]["log"]).parent.glob("**/etcd.log")
+    with log.open("a") as file:
+        file.write("x" * LOG_LIMIT + "\n")
+    eventually(lambda: log.stat().st_size < LOG_LIMIT)
 
 
 def test_a_misspelt_setting_is_refused_by_name(configure):
