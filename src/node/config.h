@@ -54,7 +54,7 @@ struct NodeConfig {
 // What the node spends on TLS, out of the memory that it holds back from gangs.
 Bytes tls_memory(const NodeConfig& config);
 
-// These throw Refused.
+// These throw Refused, or Unavailable if no name server answers.
 Address parse_node_address(const std::string& text, std::uint16_t default_port = kDefaultPort);
 std::vector<Address> parse_node_addresses(const std::vector<std::string>& texts);
 std::string read_secret(const Path& file);

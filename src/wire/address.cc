@@ -14,7 +14,11 @@ std::string resolve(const std::string& name) {
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   if (const int error = ::getaddrinfo(name.c_str(), nullptr, &hints, &found)) {
-    throw Refused("cannot resolve the host '{}': {}", name, ::gai_strerror(error));
+    const std::string failure =
+        fmt::format("cannot resolve the host '{}': {}", name, ::gai_strerror(error));
+    // After a power cut a node may start before the name server, and systemd retries no refusal.
+    if (error == EAI_AGAIN) throw Unavailable("{}", failure);
+    throw Refused("{}", failure);
   }
   const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(found, ::freeaddrinfo);
   char ip[NI_MAXHOST] = "";

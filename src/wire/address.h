@@ -17,7 +17,7 @@ struct Address {
 
   std::string text() const;  // "127.1.0.3:7400" or "[::1]:7400"
   bool is_loopback() const { return ip.starts_with("127.") || ip == "::1"; }
-  // Reads "host:port", resolving a name. Throws Refused.
+  // Reads "host:port", resolving a name. Throws Refused, or Unavailable without a name server.
   static Address parse(std::string_view text);
 
   auto operator<=>(const Address&) const = default;
