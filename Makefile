@@ -51,10 +51,11 @@ fuzz:
 	ninja -C build-fuzz -j$(JOBS) fuzz_programs
 	tools/fuzz build-fuzz $(FUZZ_SECONDS) $(JOBS)
 
-# Tries deploy/ on a real Slurm and a real Prometheus. Slurm's part needs root.
+# Tries deploy/ on a real systemd, Slurm and Prometheus. The first two need root.
 deployment: build .venv/tools.stamp
-	@tools/install-packages munge prometheus slurm-client slurmctld slurmd
-	.venv/bin/pytest tests/slurm/trial.py tests/test_metrics.py
+	@tools/install-packages debootstrap munge prometheus slurm-client slurmctld slurmd \
+	  systemd-container
+	.venv/bin/pytest tests/systemd/trial.py tests/slurm/trial.py tests/test_metrics.py
 
 demo: build
 	.venv/bin/python -m bench.demo
