@@ -71,7 +71,7 @@ TEST(LowRank, NoEntryIsTooSmallToCount) {
 }
 
 TEST(LowRank, ATermThatAnEntryHasRoundedAwayMakesTheSplitInexact) {
-  const Matrix matrix{2, 2, 0, 0, 1, 0, 1, 0, 1, 1, 1e-25, 0, 0, 0, 0, 0};
+  const Matrix matrix{4, 4, 0, 0, 1, 0, 2, 0, 1, 1, 1e-25, 0, 0, 0, 0, 0};
   EXPECT_FALSE(factor_low_rank(matrix, 4, 0));
   EXPECT_GT(factor_low_rank(matrix, 4, kRounding).value().change, 0);
 }
