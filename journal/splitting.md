@@ -59,8 +59,8 @@ tensors, unasked, would be better, and is not built.
   error was 1.9e-5 and the estimate 5e-14: moving the halves shows only in second order, and the running estimate does not follow
   single entries. Whole tensors raised `Inexact`, through the rehearsal, the one look that we had left out for want of a path. It now
   runs on the rough order of the whole network. The looks also come after the search now, so deep circuits skip them.
-- **"Exact" meant within 2^-62**, so an entry could have lost a term of 1e-25 that its factors still had, even with `verify=True`.
-  We got no wrong answer from that without an alarm. Now exact means that no product or sum was rounded.
+- **"Exact" meant within 2^-62**, so an entry could have lost a term of 1e-20 that its factors still had, even with `verify=True`.
+  A real network built on that was wrong by 1.9e-6, with an estimate of 3e-14. Now exact means that no product or sum was rounded.
 - **A tolerance of 1e-13 raised a false alarm** on a plain circuit, at 3.5e-13 where whole tensors give 1e-14. Below the usual
   tolerance, splits must now be exact.
 

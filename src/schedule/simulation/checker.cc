@@ -43,6 +43,8 @@ void Checker::see_put(const Put& put, Revision revision) {
     jobs_[id].shape = decode<JobRecord>(put.value).shape;
   } else if (put.key.starts_with(job_keys::kLoans)) {
     see_loan(id, decode<Loan>(put.value));
+  } else if (put.key == job_keys::gangs(id)) {
+    see_gangs(id, decode<std::vector<GangStatus>>(put.value));
   } else if (put.key.starts_with(job_keys::kEnds)) {
     see_end(id, decode<JobEnd>(put.value));
   } else if (put.key == job_keys::progress(id)) {
@@ -57,6 +59,8 @@ void Checker::see_work(const JobId& id, const Put& put, Revision revision) {
   require(!job.end, "{} was written after its job had ended", put.key);
   if (put.key == job_keys::epoch(id)) {
     job.epoch = revision;
+  } else if (put.key == job_keys::queue(id)) {
+    see_demand(id, decode<QueueEntry>(put.value).demand);
   } else if (put.key.starts_with(job_keys::sums(id))) {
     see_sum(id, put);
   } else if (put.key.starts_with(job_keys::checkpoints(id))) {
@@ -96,9 +100,27 @@ void Checker::see_end(const JobId& id, JobEnd end) {
 }
 
 void Checker::see_loan(const JobId& id, const Loan& loan) {
-  std::vector<NodeId>& lent = jobs_.at(id).lent = {};
-  for (const Borrowed& borrowed : loan.nodes) lent.push_back(borrowed.node.id);
-  for (const NodeRef& node : loan.recalled) lent.push_back(node.id);
+  Job& job = jobs_.at(id);
+  job.loan = loan;
+  for (const Borrowed& borrowed : loan.nodes) job.given_back.erase(borrowed.node.id);
+}
+
+void Checker::see_demand(const JobId& id, const Demand& demand) {
+  Job& job = jobs_.at(id);
+  if (demand.loan_number < job.loan.number) return;
+  for (const NodeRef& node : job.loan.recalled) {
+    if (std::ranges::count(demand.in_use, node.id) == 0) job.given_back.insert(node.id);
+  }
+}
+
+// A status leaves such a gang out, so no client's history can show this.
+void Checker::see_gangs(const JobId& id, const std::vector<GangStatus>& gangs) const {
+  for (const GangStatus& gang : gangs) {
+    for (const NodeId& member : gang.members) {
+      require(!jobs_.at(id).given_back.contains(member), "job {} uses {}, which it has given back",
+              id, member);
+    }
+  }
 }
 
 void Checker::check_totals(const JobId& id) const {
@@ -117,7 +139,11 @@ void Checker::check_loans() const {
   std::set<NodeId> lent;
   for (const auto& [id, job] : jobs_) {
     if (job.end) continue;
-    for (const NodeId& node : job.lent) require(lent.insert(node).second, "{} is lent twice", node);
+    const auto see = [&](const NodeRef& node) {
+      require(lent.insert(node.id).second, "{} is lent twice", node.id);
+    };
+    for (const Borrowed& borrowed : job.loan.nodes) see(borrowed.node);
+    std::ranges::for_each(job.loan.recalled, see);
   }
 }
 

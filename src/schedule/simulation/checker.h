@@ -26,7 +26,8 @@ class Checker {
     Revision epoch = 0;
     std::optional<JobEnd> end;
     std::map<std::string, CheckpointId> checkpoints;  // By key.
-    std::vector<NodeId> lent;
+    Loan loan;
+    std::set<NodeId> given_back;  // By its coordinator, and not lent again since.
   };
 
   void committed(const Transaction& transaction, Revision revision);
@@ -43,6 +44,8 @@ class Checker {
   void see_progress(const JobId& id, const Progress& progress);
   void see_end(const JobId& id, JobEnd end);
   void see_loan(const JobId& id, const Loan& loan);
+  void see_demand(const JobId& id, const Demand& demand);
+  void see_gangs(const JobId& id, const std::vector<GangStatus>& gangs) const;
   void check_totals(const JobId& id) const;
   void check_loans() const;
 
