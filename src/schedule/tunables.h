@@ -45,10 +45,10 @@ inline constexpr Seconds kTickInterval{0.05};
 // Rank 0 reports this often, so that status is fresh; other members only show that they live.
 inline constexpr Seconds kLeaderReportInterval{0.25};
 inline constexpr Seconds kMemberReportInterval{1};
-// The members of a larger gang report only this often. A small node cannot keep a TLS session for
-// each, so many of their reports cost it a handshake.
-inline constexpr std::size_t kLargestGangReportingOften = 128;
-inline constexpr Seconds kLargeGangReportInterval{2};
+// Those of a job with more nodes, in however many gangs, report only this often. A small node
+// cannot keep a TLS session for each, so many of their reports cost it a handshake.
+inline constexpr std::size_t kMostMembersReportingOften = 128;
+inline constexpr Seconds kCrowdReportInterval{2};
 // A job with more gangs than this hears from their ranks 0 no more often than from the others.
 inline constexpr std::size_t kCloselyFollowedGangs = 64;
 // A member that has not been heard for this long is given up.

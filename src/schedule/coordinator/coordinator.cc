@@ -205,8 +205,8 @@ Order Coordinator::order_for(const Gang& gang, const Report& report) const {
   const bool hurry = gang.retiring && gang.time_left(now_) > checkpoints_.regroup_time();
   // With many gangs, their finished ranges show progress well enough.
   const bool followed_closely = report.rank == 0 && gangs_.size() <= kCloselyFollowedGangs;
-  const Seconds usual_interval =
-      gang.size() > kLargestGangReportingOften ? kLargeGangReportInterval : kMemberReportInterval;
+  const bool crowd = loan_.nodes.size() + loan_.recalled.size() > kMostMembersReportingOften;
+  const Seconds usual_interval = crowd ? kCrowdReportInterval : kMemberReportInterval;
   Order order{
       .dismissed = false,
       .checkpoint_interval =
