@@ -15,6 +15,15 @@ We first split the structures by hand, and planned them for a busy cluster of 51
 
 So it is worth 70 to 200 times on a shallow circuit, and nothing on a deep one, whose narrowest cut crosses no gate.
 
+As built, by `harrow run` with two threads on a busy Xeon, in CPU seconds, one run each. Planning and the second run are included:
+
+| | `compact-05` | `-06` | `-07` |
+|---|---|---|---|
+| `--whole-tensors` | 17.6 | 17.6 | 15.5 |
+| split | 1.1 | 0.4 | 0.6 |
+
+All eight together now do 0.31 TFlop.
+
 **This changes what the benchmark's share of the limit means.** Its flop counts are frozen, and are those of whole tensors.
 `night` now counts about 15 TFlop of its 100 that are not done, and `compact` nearly all of its own. Jobs an hour are
 real, for these networks; generic gates have full rank and gain nothing. `bench/run --whole-tensors` measures without it.
@@ -49,7 +58,7 @@ Narrow complex networks against long double, each beside a wide circuit of CZ ga
 
 No error above 1e-10 had an estimate below it.
 
-**The price is a higher estimate:** 5e-13 to 1.1e-12 on the night's circuits, where whole tensors give about 1e-14. An amplitude about
+**The price is a higher estimate:** 5e-13 to 1.1e-12 on the night's circuits, where whole tensors give about 2e-14. An amplitude about
 40 times smaller than is typical may so raise `Inexact` though it is right (calculated). Running such a job again with whole
 tensors, unasked, would be better, and is not built.
 
