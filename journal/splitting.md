@@ -73,7 +73,7 @@ tensors, unasked, would be better, and is not built.
 - **A tolerance of 1e-13 raised a false alarm** on a plain circuit, at 3.5e-13 where whole tensors give 1e-14. Below the usual
   tolerance, splits must now be exact.
 
-Nothing came of 200 random networks against long double, with repeated, shared and open indices, sizes of 1 and 3, zero tensors, nearly
+Nothing came of 300 random networks against long double, with repeated, shared and open indices, sizes of 1 and 3, zero tensors, nearly
 low ranks and scales from 2^-1060 to 2^1015: no false alarm, and errors of at most 3e-15.
 
 ## When to split
