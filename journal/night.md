@@ -105,7 +105,7 @@ On a loaded Xeon, a job cost roughly its flops at 55 GFlop/s, and 2.3 CPU s for 
 about 16 cores, the last 4 s at most 7, and in between 3 to 5 are idle whether 64 nodes compute or 145. Our guess, not tested,
 is that Linux stops looking for an idle core at a wake-up once a cache's cores are about 85% busy. Five jobs, one run each,
 left 4 to 6 cores idle as it is (31.5 s), 3 to 5 with computing at niceness 0 (29.7 s), and 2 to 5 with five threads to a core (29.8 s).
-That settles nothing, and **it is the next thing to try**. Binding a gang to some of a host's cores was not tried.
+That settled nothing. The cause and its remedy were [found later](idle-cores.md).
 
 ## How many threads to a core
 

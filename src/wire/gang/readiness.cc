@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "base/error.h"
+#include "base/seats/seat.h"
 
 namespace harrow::wire {
 namespace {
@@ -18,6 +19,11 @@ constexpr Rank kNoPeer = ~Rank{0};
 int checked(int result, std::string_view action) {
   if (result >= 0) return result;
   throw Unavailable("cannot {}: {}", action, std::generic_category().message(errno));
+}
+
+int sleep_until_ready(std::span<pollfd> entries) {
+  const seats::Away asleep;
+  return ::poll(entries.data(), entries.size(), -1);
 }
 
 }  // namespace
@@ -46,7 +52,8 @@ std::vector<Rank> Glance::take_ready(Patience patience) {
   std::vector<Rank> ready;
   if (patience == Patience::kNone && peers_.empty()) return ready;
   entries_.push_back({.fd = bell_.descriptor(), .events = POLLIN});
-  const int found = ::poll(entries_.data(), entries_.size(), patience == Patience::kNone ? 0 : -1);
+  const int found = patience == Patience::kNone ? ::poll(entries_.data(), entries_.size(), 0)
+                                                : sleep_until_ready(entries_);
   HARROW_CHECK(found >= 0 || errno == EINTR);
   if (entries_.back().revents != 0) bell_.silence();
   for (std::size_t i = 0; i < peers_.size(); ++i) {
