@@ -51,8 +51,10 @@ void require_privacy(const HttpClientOptions& options, const std::vector<Address
 bool is_untrusted(const HttpResult& result) try {
   result.check();
   return false;
-} catch (const std::exception& error) {
-  return dynamic_cast<const Untrusted*>(&error) != nullptr;
+} catch (const Untrusted&) {
+  return true;
+} catch (const std::exception&) {
+  return false;
 }
 
 ExitCode CertificatesCommand::run() const {

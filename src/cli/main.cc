@@ -1,6 +1,6 @@
 // The `harrow` command (docs/command-line.md).
 #include "base/error.h"
-#include "cli/arguments.h"
+#include "cli/arguments/command_line.h"
 #include "node/machine.h"
 
 namespace harrow {

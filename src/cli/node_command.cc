@@ -13,9 +13,8 @@
 
 #include "base/error.h"
 #include "base/version.h"
-#include "cli/cluster_folder.h"
+#include "cli/certificates.h"
 #include "cli/tunables.h"
-#include "ledger/voters/recovery.h"
 #include "node/folder_format.h"
 #include "node/machine.h"
 #include "node/node.h"
@@ -74,7 +73,8 @@ void set_up_plain(const NodeCommand& command, NodeConfig& config) {
 }
 
 NodeConfig make_config(const NodeCommand& command) {
-  check_memory_cap(command.memory);
+  const NodeResources& resources = command.resources;
+  check_memory_cap(resources.memory);
   const Address address = parse_node_address(command.address);
   NodeConfig config{
       .id = {command.id},
@@ -85,14 +85,15 @@ NodeConfig make_config(const NodeCommand& command) {
       .contacts = parse_node_addresses(command.contacts),
       .may_found = !command.rejoin,
       .data = std::filesystem::absolute(command.data),
-      .disk_budget = command.disk.value_or(UINT64_MAX),
-      .memory_cap = command.memory,
-      .threads = command.threads,
+      .disk_budget = resources.disk.value_or(UINT64_MAX),
+      .memory_cap = resources.memory,
+      .threads = resources.threads,
       .host_cores = command.cores,
       .bound_cores = command.bind,
-      .pinned = command.pinned.rates()};
-  if (command.checkpoint_seconds) config.checkpoint_interval = Seconds(*command.checkpoint_seconds);
-  if (command.queue_limit) config.queue_limit = *command.queue_limit;
+      .pinned = resources.pinned.rates()};
+  if (resources.checkpoint_seconds)
+    config.checkpoint_interval = Seconds(*resources.checkpoint_seconds);
+  if (resources.queue_limit) config.queue_limit = *resources.queue_limit;
   check_reachable(config);
   command.certificates.empty() ? set_up_plain(command, config) : set_up_tls(command, config);
   return config;
@@ -141,6 +142,13 @@ sigset_t block_stop_signals() {
   return signals;
 }
 
+void tend_log_until(const sigset_t& signals, const Path& log) {
+  const timespec interval{.tv_sec = kLogCheckInterval.count()};
+  do {
+    if (!log.empty()) rotate_if_large(log);
+  } while (sigtimedwait(&signals, nullptr, &interval) < 0);
+}
+
 }  // namespace
 
 void NodeCommand::check() const {
@@ -165,43 +173,12 @@ ExitCode NodeCommand::run() const {
   };
   const Node node(config);
   spdlog::info("started at {} with {} and {} compute threads, as Harrow {}", config.address.text(),
-               format_bytes(memory), threads, own_version().text());
-  const timespec interval{.tv_sec = kLogCheckInterval.count()};
-  do {
-    if (!log.empty()) rotate_if_large(log);
-  } while (sigtimedwait(&stop_signals, nullptr, &interval) < 0);
-  if (refused.wait_for(Seconds::zero()) == std::future_status::ready)
+               format_bytes(config.memory_cap), config.threads, own_version().text());
+  tend_log_until(stop_signals, log);
+  if (refused.wait_for(Seconds::zero()) == std::future_status::ready) {
     throw Incompatible("{}", refused.get());
+  }
   spdlog::info("stopping");
-  return ExitCode::kSuccess;
-}
-
-ExitCode RecoverCommand::run() const {
-  std::vector<std::string> nodes;
-  for (const Address& address : parse_node_addresses(addresses)) nodes.push_back(address.text());
-  Path secret_path = secret_file;
-  HttpClientOptions access;
-  if (!certificates.empty()) {
-    secret_path = CertificateFolder{certificates}.secret_file();
-    access.trust = read_trust(CertificateFolder{certificates}.authority_file());
-  }
-  if (!folder.empty()) {
-    const ClusterFolder cluster(folder);
-    for (const LocalNode& node : cluster.read_nodes()) nodes.push_back(node.address);
-    secret_path = cluster.secret_file();
-    access.trust = cluster.trust();
-  }
-  if (nodes.empty() || secret_path.empty()) {
-    throw Refused("name a cluster with --dir, or with --address and --certificates");
-  }
-
-  access.token = read_secret(secret_path);
-  require_privacy(access, parse_node_addresses(nodes));
-  const RecoveryPlan plan = plan_recovery(nodes, access);
-  fmt::print("{}\n{}\n", plan.findings, plan.risk);
-  if (!accept_the_risk) throw Refused("nothing was changed; to go on, add --accept-the-risk");
-  force_recovery(plan, access);
-  fmt::print("The ledger continues from the log of {}.\n", plan.survivor);
   return ExitCode::kSuccess;
 }
 

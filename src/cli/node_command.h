@@ -1,12 +1,11 @@
-// The operator's commands for a cluster across hosts: node and recover.
+// `harrow node`: checks the settings, prepares the process, and runs one node until it is stopped.
 #pragma once
 
-#include <optional>
 #include <string>
 #include <vector>
 
 #include "cli/command.h"
-#include "cli/rates.h"
+#include "cli/node_resources.h"
 #include "node/log.h"
 
 namespace harrow {
@@ -20,14 +19,9 @@ struct NodeCommand {
   std::vector<std::string> contacts;
   bool rejoin = false;
   Path data;
-  std::optional<Bytes> disk;
-  Bytes memory = 0;
-  unsigned threads = 1;
+  NodeResources resources;
   unsigned cores = 1;
   std::vector<unsigned> bind;
-  std::optional<double> checkpoint_seconds;
-  std::optional<unsigned> queue_limit;
-  PinnedRates pinned;
   std::vector<std::string> aliases;
   Path certificates;  // Turns TLS on, and stands in for the next two.
   Path secret_file;
@@ -40,16 +34,6 @@ struct NodeCommand {
   void check() const;
 
   // Until SIGTERM or SIGINT, or until the cluster turns it away.
-  ExitCode run() const;
-};
-
-struct RecoverCommand {
-  Path folder;  // A local cluster's, in place of the next two.
-  std::vector<std::string> addresses;
-  Path secret_file;
-  Path certificates;  // In place of `secret_file`, for a cluster that speaks TLS.
-  bool accept_the_risk = false;
-
   ExitCode run() const;
 };
 

@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "cli/cluster_folder.h"
 #include "cli/doctor/host_checks.h"
 #include "cli/doctor/peer_checks.h"
+#include "cli/local/cluster_folder.h"
 #include "node/api/json_forms.h"
 #include "node/config.h"
 
@@ -55,9 +55,11 @@ Findings examine_settings_and_peers(const NodeCommand& node) try {
 
 Findings examine(const DoctorCommand& command) {
   const NodeCommand& node = command.node;
+  const NodeResources& resources = node.resources;
   Findings findings{check_vector_instructions(), check_blas(), check_descriptors(), check_etcd()};
-  if (node.memory > 0) findings.push_back(check_memory(node.memory));
-  if (!node.data.empty()) findings.push_back(check_disk(node.data, node.disk, node.memory));
+  if (resources.memory > 0) findings.push_back(check_memory(resources.memory));
+  if (!node.data.empty())
+    findings.push_back(check_disk(node.data, resources.disk, resources.memory));
   if (!node.voters.empty()) append(findings, examine_settings_and_peers(node));
   if (!command.folder.empty())
     append(findings, examine_local_cluster(ClusterFolder(command.folder)));

@@ -1,0 +1,49 @@
+#include "cli/arguments/config_file.h"
+
+#include <CLI/CLI.hpp>
+
+#include "base/error.h"
+#include "base/file.h"
+
+namespace harrow {
+namespace {
+
+using SettingReader = std::function<void(const CLI::ConfigItem&, const Path& file)>;
+
+// CLI11 reads a file by itself only for the main command. But it runs options in the order of their
+// definition, so the first can still fill in the others.
+void add_config_option(CLI::App& flags, SettingReader read_setting) {
+  const auto read = [read_setting](const Path& file) {
+    for (const CLI::ConfigItem& item : CLI::ConfigTOML().from_file(file)) read_setting(item, file);
+  };
+  flags.add_option_function<Path>("--config", read, "The cluster's configuration file")
+      ->check(CLI::ExistingFile);
+}
+
+void fill_in(CLI::Option& option, const CLI::ConfigItem& item, const std::string& suffix = "") {
+  if (!option.empty()) return;
+  for (const std::string& value : item.inputs) option.add_result(value + suffix);
+}
+
+}  // namespace
+
+void add_config_file(CLI::App& flags) {
+  add_config_option(flags, [&flags](const CLI::ConfigItem& item, const Path& file) {
+    CLI::Option* option = flags.get_option_no_throw("--" + item.fullname());
+    if (option) return fill_in(*option, item);
+    throw Refused(
+        "{} has the unknown setting '{}'; it takes the options of `harrow node --help`, in no "
+        "[section]",
+        file.string(), item.fullname());
+  });
+}
+
+void add_config_file(CLI::App& flags, std::vector<Borrowing> borrowings) {
+  add_config_option(flags, [&flags, borrowings](const CLI::ConfigItem& item, const Path&) {
+    for (const auto& [setting, option, suffix] : borrowings) {
+      if (setting == item.fullname()) fill_in(*flags.get_option(option), item, suffix);
+    }
+  });
+}
+
+}  // namespace harrow

@@ -1,0 +1,87 @@
+#include "cli/arguments/flags.h"
+
+#include <boost/algorithm/string.hpp>
+#include "cli/arguments/config_file.h"
+
+namespace harrow {
+
+void complete_from_environment(ClusterAccess& access) {
+  if (!access.folder.empty()) return;
+  const auto variable = [](const char* name) -> std::string {
+    const char* value = std::getenv(name);
+    return value ? value : "";
+  };
+  access.folder = variable("HARROW_DIR");
+  if (const std::string list = variable("HARROW_ADDRESS");
+      access.addresses.empty() && !list.empty()) {
+    boost::split(access.addresses, list, boost::is_any_of(","));
+  }
+  if (access.token_file.empty()) access.token_file = variable("HARROW_TOKEN_FILE");
+  if (access.ca_file.empty()) access.ca_file = variable("HARROW_CA_FILE");
+}
+
+void add_format(CLI::App& flags, Format& format) {
+  flags.add_flag_callback(
+      "--json", [&format] { format = Format::kJson; }, "Print JSON");
+}
+
+void add_output(CLI::App& flags, ResultOutput& output) {
+  add_format(flags, output.format);
+  flags.add_option("--out", output.npy_file, "Save the result's mantissa in this .npy file");
+}
+
+void add_network(CLI::App& flags, Path& network, const char* help) {
+  flags.add_option("network", network, help)->required()->check(CLI::ExistingFile);
+}
+
+void add_plan_request(CLI::App& flags, PlanRequest& request) {
+  const auto read_path = [&request](const Path& file) {
+    request.path = parse_path(read_file(file));
+  };
+  const auto set_objective = [&request](const std::string& name) {
+    request.objective = name == "time" ? Objective::kTime : Objective::kFlops;
+  };
+  flags.add_option_function<Path>("--path", read_path, "Follow the SSA path in this JSON file")
+      ->check(CLI::ExistingFile);
+  flags.add_option("--slice", request.sliced_indices, "Slice this index; may be repeated")
+      ->allow_extra_args(false);
+  add_positive(flags, "--min-slices", request.min_slices, "Make at least this many slices");
+  flags.add_option("--max-width", request.max_width, "log2 of the largest tensor in a slice");
+  add_positive(flags, "--gang-size", request.gang_size, "Give each slice this many nodes");
+  flags.add_option("--planning-seconds", request.planning_seconds, "The planner's budget");
+  flags.add_option("--seed", request.seed, "The planner's seed");
+  flags.add_option_function<std::string>("--objective", set_objective, "What plans are ranked by")
+      ->check(CLI::IsMember({"time", "flops"}));
+}
+
+void add_accuracy(CLI::App& flags, Submission& submission) {
+  flags.add_option("--tolerance", submission.tolerance, "The relative error that you accept");
+  flags.add_flag("--verify", submission.verify, "Run twice, with other rounding, and compare");
+  flags.add_flag("--whole-tensors", submission.whole_tensors, "Split no tensor of low rank");
+}
+
+void add_access(CLI::App& flags, ClusterAccess& access) {
+  add_config_file(flags, {{"voters", "--address"},
+                          {"admin-token-file", "--token-file"},
+                          {"certificates", "--token-file", "/admin.token"},
+                          {"certificates", "--ca-file", "/ca.pem"}});
+  flags.add_option("--dir", access.folder, "A local cluster's folder [$HARROW_DIR]");
+  flags
+      .add_option("--address", access.addresses,
+                  "One or more nodes, as HOST:PORT,... [$HARROW_ADDRESS]")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  flags.add_option("--token-file", access.token_file,
+                   "The file that holds your token [$HARROW_TOKEN_FILE]");
+  flags.add_option("--ca-file", access.ca_file,
+                   "The cluster's ca.pem, if it speaks TLS [$HARROW_CA_FILE]");
+  flags.add_option("--patience", access.patience_seconds, "Seconds to look for a node that serves");
+}
+
+void add_rates(CLI::App& flags, PinnedRates& pinned) {
+  add_positive(flags, "--core-flops", pinned.core_flops, "Pin a core's zgemm, in flops a second");
+  add_positive(flags, "--network-rate", pinned.network, "Pin a node's link, in bytes a second");
+  add_positive(flags, "--disk-rate", pinned.disk, "Pin a node's disk, in bytes a second");
+}
+
+}  // namespace harrow

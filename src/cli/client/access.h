@@ -1,0 +1,19 @@
+// How a command finds a running cluster, and proves who is asking.
+#pragma once
+
+#include <string>
+#include <vector>
+#include "base/file.h"
+
+namespace harrow {
+
+// Addresses and a token file, or a local cluster's folder in place of either.
+struct ClusterAccess {
+  Path folder;
+  std::vector<std::string> addresses;
+  Path token_file;
+  Path ca_file;  // With it, TLS. A folder needs none.
+  double patience_seconds = 60;
+};
+
+}  // namespace harrow

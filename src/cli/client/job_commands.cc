@@ -1,0 +1,222 @@
+#include "cli/client/job_commands.h"
+
+#include <fmt/ranges.h>
+
+#include "base/checksum.h"
+#include "base/error.h"
+#include "base/file_chunks.h"
+#include "base/random.h"
+#include "cli/client/cluster_client.h"
+#include "cli/client/table.h"
+#include "cli/client/waiting.h"
+#include "cli/result_output.h"
+#include "cli/tunables.h"
+
+namespace harrow {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::size_t kShortestJobId = 16;  // A 'j', then hexadecimal digits.
+
+std::string text(const json& object, const char* key) {
+  const json& value = object.at(key);
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+std::string fraction(const json& job, const char* done, const char* total) {
+  return text(job, done) + "/" + text(job, total);
+}
+
+std::string rate(const json& node, const char* name, double unit) {
+  const json& rates = node.at("rates");
+  return rates.contains(name) ? fmt::format("{:.0f}", rates.at(name).get<double>() / unit) : "-";
+}
+
+std::string roughly(const json& seconds) {
+  using std::chrono::hours, std::chrono::minutes;
+  const Seconds time{seconds.get<double>()};
+  if (time >= hours(2)) return fmt::format("about {:.0f} hours", time / hours(1));
+  if (time >= minutes(2)) return fmt::format("about {:.0f} minutes", time / minutes(1));
+  return fmt::format("about {:.0f} s", std::max(time.count(), 1.0));
+}
+
+double fraction_done(const json& job) {
+  return job.at("steps_done").get<double>() / std::max(job.at("steps_total").get<double>(), 1.0);
+}
+
+std::string reason_of(const json& job) {
+  const json& wait = job.at("starts_in_seconds");
+  if (wait.is_null()) return text(job, "reason");
+  return fmt::format("{}; it should start in {}", text(job, "reason"), roughly(wait));
+}
+
+std::string describe_job(const json& job, Format format) {
+  if (format == Format::kJson) return job.dump();
+  std::size_t nodes = 0;
+  for (const json& gang : job.at("gangs")) nodes += gang.at("nodes").size();
+  const std::string reason = reason_of(job);
+  const json& left = job.at("seconds_left");
+  return fmt::format(
+      "{} {}{}: {} slices, {} steps{}{}", text(job, "id"), text(job, "state"),
+      left.is_null() ? "" : fmt::format(", {} left", roughly(left)),
+      fraction(job, "slices_done", "slices_total"), fraction(job, "steps_done", "steps_total"),
+      nodes > 0 ? fmt::format(", on {} nodes", nodes) : "", reason.empty() ? "" : "; " + reason);
+}
+
+ExitCode print_job(const json& job, Format format) {
+  fmt::print("{}\n", describe_job(job, format));
+  return ExitCode::kSuccess;
+}
+
+std::string job_path(const std::string& id) {
+  return "/v1/jobs/" + url_escape(id);
+}
+
+// A name is looked up once, so that a request that is repeated cannot reach another job of it.
+std::string find_id(ClusterClient& client, const JobCommand& command) {
+  const std::string& name = command.job;
+  if (name.empty()) throw Refused("give a job's id or name");
+  if (name.size() >= kShortestJobId && name.front() == 'j' &&
+      name.find_first_not_of("0123456789abcdef", 1) == std::string::npos) {
+    return name;
+  }
+  const bool own = command.owner.empty();
+  const json reply =
+      client.request("GET", fmt::format("/v1/jobs?name={}&{}", url_escape(name),
+                                        own ? "mine=true" : "owner=" + url_escape(command.owner)));
+  if (reply.at("jobs").empty()) {
+    throw Error("there is no job named '{}' of {}", name, own ? "yours" : command.owner);
+  }
+  return reply.at("jobs").back().at("id");
+}
+
+// Shows the job each time that it has been read, and throws unless it ends as done.
+json await_done(ClusterClient& client, const std::string& id, Seconds period,
+                const std::function<void(const json&)>& show) {
+  const InterruptionNote note(fmt::format("the job goes on; `harrow result {}` picks it up", id));
+  for (Seconds wait{0};; wait = period) {
+    const json job = client.request("GET", fmt::format("{}?wait={}", job_path(id), wait.count()));
+    show(job);
+    const std::string state = job.at("state");
+    if (state == "done") return job;
+    if (state == "failed") throw Error("job {} failed: {}", id, text(job, "reason"));
+    if (state == "cancelled") throw Error("job {} was cancelled", id);
+  }
+}
+
+ExitCode await_result(ClusterClient& client, const std::string& id, const ResultOutput& output) {
+  const json summary = await_done(client, id, kLongPoll, [](const json&) {}).at("result");
+  const TemporaryFolder scratch = scratch_beside(output.npy_file);
+  const Path mantissa = scratch.path() / "mantissa";
+  const auto download = [&] {
+    return HttpCall{.target = job_path(id) + "/result", .sink = sink_to_file(mantissa)};
+  };
+  client.send(download, [&] {
+    if (digest_of(File::open(mantissa)).hex() != summary.at("sha256")) {
+      throw Corrupt("the result of job {} was damaged on its way", id);
+    }
+  });
+  return report_result(summary, mantissa, output);
+}
+
+// The line of options, then the file.
+BodySource submission_body(const std::string& options, const File& network) {
+  const auto read = [&](Bytes offset, std::span<std::byte> into) {
+    const auto head = bytes_of(options).subspan(std::min<Bytes>(offset, options.size()));
+    const std::size_t from_head = std::min(head.size(), into.size());
+    std::copy_n(head.begin(), from_head, into.begin());
+    if (from_head < into.size()) {
+      network.read(offset + from_head - options.size(), into.subspan(from_head));
+    }
+  };
+  return {options.size() + network.size(), read};
+}
+
+}  // namespace
+
+ExitCode SubmitCommand::run() const {
+  const std::string options = format_submission(submission) + "\n";
+  const File file = File::open(network);
+  const HttpCall call{.method = "POST",
+                      .target = "/v1/jobs",
+                      .headers = {{"idempotency-key", key.empty() ? random_hex(16) : key},
+                                  {"harrow-sha256", digest_of(file, options).hex()}},
+                      .source = submission_body(options, file)};
+  ClusterClient client(access);
+  client.discover_nodes();
+  const json job = json::parse(client.send([&] { return call; }).body);
+  if (const json& warning = job.at("plan").at("warning"); !warning.is_null()) {
+    fmt::print(stderr, "warning: {}\n", warning.get<std::string>());
+  }
+  if (wait) return await_result(client, job.at("id"), output);
+  fmt::print("{}\n", output.format == Format::kJson ? job.dump() : text(job, "id"));
+  return ExitCode::kSuccess;
+}
+
+ExitCode JobCommand::status() const {
+  ClusterClient client(access);
+  return print_job(client.request("GET", job_path(find_id(client, *this))), output.format);
+}
+
+ExitCode JobCommand::watch() const {
+  ClusterClient client(access);
+  client.discover_nodes();
+  ProgressLine line(output.format);
+  await_done(client, find_id(client, *this), kWatchPeriod, [&](const json& now) {
+    line.show(fraction_done(now), describe_job(now, output.format));
+  });
+  return ExitCode::kSuccess;
+}
+
+ExitCode JobCommand::result() const {
+  ClusterClient client(access);
+  client.discover_nodes();
+  return await_result(client, find_id(client, *this), output);
+}
+
+ExitCode JobCommand::cancel() const {
+  ClusterClient client(access);
+  const std::string path = job_path(find_id(client, *this));
+  return print_job(client.request("POST", path + "/cancel"), output.format);
+}
+
+ExitCode JobCommand::remove() const {
+  ClusterClient client(access);
+  client.request("DELETE", job_path(find_id(client, *this)));
+  return ExitCode::kSuccess;
+}
+
+ExitCode ListCommand::jobs() const {
+  const json reply = ClusterClient(access).request(
+      "GET", fmt::format("/v1/jobs?owner={}&name={}&state={}", url_escape(owner), url_escape(name),
+                         url_escape(state)));
+  std::vector<Row> rows{{"JOB", "NAME", "OWNER", "STATE", "SLICES", "STEPS", "REASON"}};
+  for (const json& job : reply.at("jobs")) {
+    rows.push_back({text(job, "id"), text(job, "name"), text(job, "owner"), text(job, "state"),
+                    fraction(job, "slices_done", "slices_total"),
+                    fraction(job, "steps_done", "steps_total"), reason_of(job)});
+  }
+  format == Format::kJson ? fmt::print("{}\n", reply.dump()) : print_table(rows);
+  return ExitCode::kSuccess;
+}
+
+ExitCode ListCommand::nodes() const {
+  const json reply = ClusterClient(access).request("GET", "/v1/nodes");
+  std::vector<Row> rows{{"NODE", "ADDRESS", "HOST", "PID", "STATE", "MEMORY", "THREADS", "GFLOP/S",
+                         "LINK MB/S", "DISK MB/S", "JOBS"}};
+  for (const json& node : reply.at("nodes")) {
+    std::string state = node.at("alive") != true ? "gone" : node.at("voter") ? "voter" : "alive";
+    if (node.at("draining") == true) state += ",draining";
+    rows.push_back({text(node, "id"), text(node, "address"), text(node, "host"), text(node, "pid"),
+                    state, format_bytes(node.at("memory")), text(node, "threads"),
+                    rate(node, "flops_per_core", 1e9 / node.at("threads").get<double>()),
+                    rate(node, "network_bytes_per_node", 1e6),
+                    rate(node, "disk_bytes_per_node", 1e6),
+                    fmt::format("{}", fmt::join(node.at("jobs").get<Row>(), ","))});
+  }
+  format == Format::kJson ? fmt::print("{}\n", reply.dump()) : print_table(rows);
+  return ExitCode::kSuccess;
+}
+
+}  // namespace harrow

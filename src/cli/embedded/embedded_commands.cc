@@ -1,0 +1,134 @@
+#include "cli/embedded/embedded_commands.h"
+
+#include <algorithm>
+#include <numeric>
+#include <thread>
+
+#include "cli/embedded/live_cluster.h"
+#include "cli/embedded/plan_picture.h"
+#include "cli/embedded/plan_report.h"
+#include "cli/result_output.h"
+#include "cli/tunables.h"
+#include "execute/embedded.h"
+#include "network/network_file.h"
+#include "node/accept/cluster_rates.h"
+#include "node/accept/profile.h"
+#include "node/accept/splitting.h"
+#include "node/api/json_forms.h"
+#include "node/machine.h"
+#include "tensor/blas.h"
+
+namespace harrow {
+namespace {
+
+using nlohmann::json;
+
+struct TimedPlan {
+  Plan plan;
+  Seconds planning_time;
+};
+
+TimedPlan plan_network(const Network& network, const ClusterProfile& profile,
+                       const PlanRequest& request, const SearchResources& search) {
+  PlanOptions options = plan_options(request, network);
+  options.search_threads = search.threads;
+  options.search_memory = search.memory;
+  const auto began = Clock::now();
+  Plan plan = make_plan(network, profile, options);
+  return {std::move(plan), Clock::now() - began};
+}
+
+// Runs the plan into `mantissa`, and describes that as a cluster would describe a job.
+JobStatus run_plan(const RunCommand& command, const Plan& plan, const ClusterProfile& profile,
+                   const Path& leaves, const Path& mantissa) {
+  JobStatus job{.record = {.tolerance = command.submission.tolerance, .accepted_at = wall_now()}};
+  job.progress.started_at = job.record.accepted_at;
+  const auto run_pass = [&](const Path& file, Rounding rounding) {
+    const EmbeddedResult pass = run_embedded(plan, profile, leaves, file, rounding);
+    job.progress.costs.add({.flops = pass.stats.flops,
+                            .peak_node_bytes = peak_private_memory(),
+                            .computing = pass.stats.computing});
+    return pass.summary;
+  };
+
+  const ResultSummary summary = run_pass(mantissa, Rounding::kPlain);
+  job.result = {summary.shape, summary.exp2, summary.error_estimate};
+  if (plan.checks.second_run) {
+    const Path other = mantissa.string() + "-perturbed";
+    const double difference =
+        relative_difference(summary, mantissa, run_pass(other, Rounding::kPerturbed), other);
+    job.result->error_estimate = plan.checks.error_estimate(summary.error_estimate, difference);
+  }
+  job.ended_at = wall_now();
+  return job;
+}
+
+}  // namespace
+
+ExitCode RunCommand::run() const {
+  tame_allocator();
+  const ClusterProfile profile{
+      .memory = memory ? *memory : static_cast<Bytes>(kEmbeddedMemoryShare * available_memory()),
+      .threads = threads,
+      .embedded = true};
+  const SearchResources resources{search.threads, search.memory.value_or(*profile.memory / 2)};
+
+  const TemporaryFolder scratch = scratch_beside(output.npy_file);
+  const Path leaves = scratch.path() / "leaves";
+  const Path mantissa = scratch.path() / "mantissa";
+  ChosenNetwork chosen =
+      split_if_cheaper(unpack_network(network, leaves), leaves, submission, *resources.memory);
+  auto [plan, planning_time] =
+      plan_network(std::exchange(chosen.network, {}), profile, submission.plan, resources);
+  plan.checks = submission.checks_for(plan, leaves, chosen.error_factor);
+  release_free_memory();
+
+  JobStatus job = run_plan(*this, plan, profile, leaves, mantissa);
+  job.record.planning_time = planning_time;
+  return report_result(result_json(job), mantissa, output);
+}
+
+ExitCode PlanCommand::run() const {
+  const Network structure = read_structure(network);
+  ClusterProfile profile = described;
+  profile.rates = completed(pinned.rates(), kNominalRates);
+  std::optional<ClusterRates> rates;
+  if (!access.folder.empty() || !access.addresses.empty()) {
+    LiveCluster cluster = read_live_cluster(access);
+    for (NodeProfile& node : cluster.nodes) node.pinned = completed(pinned.rates(), node.pinned);
+    profile = profile_of(cluster.nodes, rates.emplace(cluster.nodes, cluster.hosts).for_search());
+  }
+  auto [plan, planning_time] = plan_network(structure, profile, request, search);
+  if (rates) {
+    profile.rates = rates->of_gang(plan.gang_size);
+    retime(plan, profile);
+  }
+  if (!picture.empty()) File::create(picture).write(0, bytes_of(draw_plan(plan, profile)));
+  const PlanReport report{plan, structure, profile, planning_time};
+  fmt::print("{}", format == Format::kJson ? report.json() + "\n" : report.text());
+  return ExitCode::kSuccess;
+}
+
+ExitCode LimitCommand::run() const {
+  // All cores over the same seconds: one that ran alone for a while would read too high.
+  std::vector<double> rates(cores);
+  {
+    std::vector<std::jthread> threads;
+    for (double& rate : rates) {
+      threads.emplace_back([&rate, this] { rate = measure_zgemm_rate(Seconds(seconds)); });
+    }
+  }
+  const double total = std::reduce(rates.begin(), rates.end());
+  if (format == Format::kJson) {
+    fmt::print("{}\n", to_text({{"flops_per_second", total},
+                                {"cores", cores},
+                                {"seconds", seconds},
+                                {"kernel", blas_kernel_name()}}));
+  } else {
+    fmt::print("{:.0f} GFlop/s on {} cores, with OpenBLAS's {} kernel\n", total / 1e9, cores,
+               blas_kernel_name());
+  }
+  return ExitCode::kSuccess;
+}
+
+}  // namespace harrow

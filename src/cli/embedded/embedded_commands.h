@@ -1,0 +1,51 @@
+// The commands that need no cluster: run, plan and limit.
+#pragma once
+
+#include <optional>
+
+#include "cli/client/access.h"
+#include "cli/command.h"
+#include "cli/node_resources.h"
+#include "node/accept/submission.h"
+
+namespace harrow {
+
+// What the search for a plan may use of this machine.
+struct SearchResources {
+  unsigned threads = 1;
+  std::optional<Bytes> memory;
+};
+
+struct RunCommand {
+  Path network;
+  Submission submission;
+  SearchResources search;
+  std::optional<Bytes> memory;
+  unsigned threads = 1;
+  ResultOutput output;
+
+  ExitCode run() const;
+};
+
+struct PlanCommand {
+  Path network;
+  PlanRequest request;
+  SearchResources search;
+  ClusterProfile described;
+  PinnedRates pinned;
+  ClusterAccess access;  // If it names a cluster, that takes the place of `described`.
+  Path picture;          // Empty for none.
+  Format format = Format::kText;
+
+  ExitCode run() const;
+};
+
+struct LimitCommand {
+  double seconds = 3;
+  unsigned cores = 1;
+  Format format = Format::kText;
+
+  ExitCode run() const;
+};
+
+}  // namespace harrow

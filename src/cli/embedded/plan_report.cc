@@ -1,0 +1,177 @@
+#include "cli/embedded/plan_report.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "node/api/json_forms.h"
+#include "plan/memory_bound.h"
+#include "plan/resuming.h"
+#include "store/capture_store.h"
+#include "wire/gang.h"
+
+namespace harrow {
+namespace {
+
+struct Cause {
+  const char* key = "";
+  const char* meaning = "";
+  Bytes bytes = 0;
+};
+
+// They add up to the bound.
+std::vector<Cause> causes_of(const MemoryBound& bound) {
+  return {
+      {"blocks", "blocks of the step's own tensors", bound.blocked.worked},
+      {"waiting_blocks", "blocks of tensors that later steps use", bound.blocked.waiting},
+      {"in_transit", "blocks being exchanged", bound.blocked.in_transit},
+      {"replicated", "small tensors that every node has", bound.replicated},
+      {"workspace", "workspace and tiles", bound.workspace},
+      {"plan", "the plan", bound.plan},
+      {"piece_records", "records of pieces", bound.piece_records},
+      {"packing", "packed operands of matrix products", bound.packing},
+      {"process", "the process, its other duties, and checkpoint buffers", bound.process},
+  };
+}
+
+std::vector<Cause> causes_beside(const Plan& plan, const ClusterProfile& profile) {
+  const Bytes reserve = profile.memory ? *profile.memory - gang_allowance(*profile.memory) : 0;
+  return {
+      {"planning_reserve", "of the cap, held back for planning other jobs", reserve},
+      {"kernel_sockets", "at most in the kernel's socket buffers, outside the cap",
+       gang_socket_bytes(plan.gang_size, profile.memory.value_or(0))},
+  };
+}
+
+nlohmann::json causes_json(const std::vector<Cause>& causes) {
+  nlohmann::json by_key;
+  for (const Cause& cause : causes) by_key[cause.key] = cause.bytes;
+  return by_key;
+}
+
+std::string causes_text(const std::vector<Cause>& causes) {
+  std::string text;
+  for (const Cause& cause : causes) {
+    if (cause.bytes > 0)
+      text += fmt::format("{:>23}  {}\n", format_bytes(cause.bytes), cause.meaning);
+  }
+  return text;
+}
+
+// Counted as a job's status counts them: the steps done when that operation ends.
+std::uint64_t worst_step(const Plan& plan, const MemoryBound& bound) {
+  return count_steps(plan.program, 0, bound.worst_operation + 1);
+}
+
+Bytes disk_need(const Plan& plan, Rank gang_size) {
+  return checkpoint_disk_need(divide_up(plan.prediction.checkpoint_bytes, gang_size));
+}
+
+std::vector<std::string> sliced_labels(const Plan& plan, const Network& network) {
+  std::vector<std::string> labels;
+  for (const Mode& mode : plan.program.sliced) {
+    const std::string& label = network.labels[plan.program.origins[mode.id].index];
+    if (std::ranges::count(labels, label) == 0) labels.push_back(label);
+  }
+  return labels;
+}
+
+std::string line(std::string_view topic, std::string_view figures) {
+  return fmt::format("{:12} {}\n", fmt::format("{}:", topic), figures);
+}
+
+std::string work_text(const Plan& plan, const Network& network) {
+  const Prediction& predicted = plan.prediction;
+  const std::string slices =
+      plan.slices == 1 ? "1"
+                       : fmt::format("{}, for {:.3g} times the flops, over {}", plan.slices,
+                                     predicted.flops / predicted.unsliced_flops,
+                                     fmt::join(sliced_labels(plan, network), " "));
+  return line("tensors", fmt::format("{}; the largest in a slice has 2^{:.1f} elements, or {}",
+                                     network.inputs.size(), predicted.width,
+                                     format_bytes(std::exp2(predicted.width) * sizeof(Complex)))) +
+         line("flops", fmt::format("{:.3g}", predicted.flops)) + line("slices", slices) +
+         line("traffic", fmt::format("{} in all, with {} exchanges in a slice",
+                                     format_bytes(predicted.bytes_sent), predicted.exchanges));
+}
+
+std::string memory_text(const Plan& plan, const ClusterProfile& profile) {
+  const MemoryBound bound = bound_memory(plan.program, plan.gang_size);
+  const Bytes on_fewest = bound_memory(plan.program, plan.min_nodes).total();
+  std::string text =
+      line("gang", fmt::format("{}; the fewest nodes are {}, with {} on each", plan.gang_size,
+                               plan.min_nodes, format_bytes(on_fewest))) +
+      line("memory",
+           fmt::format("at most {} on a node, at step {} of {}", format_bytes(bound.total()),
+                       worst_step(plan, bound), plan.path.size())) +
+      causes_text(causes_of(bound));
+  const std::string beside = causes_text(causes_beside(plan, profile));
+  return beside.empty() ? text : text + "  and besides\n" + beside;
+}
+
+std::string recovery_text(const Plan& plan) {
+  const Prediction& predicted = plan.prediction;
+  return line("checkpoint", fmt::format("at most {}, restored in {:.1f} s",
+                                        format_bytes(predicted.checkpoint_bytes),
+                                        predicted.restore_time.count())) +
+         line("disk", fmt::format("{} on each member, or {} on the fewest nodes",
+                                  format_bytes(disk_need(plan, plan.gang_size)),
+                                  format_bytes(disk_need(plan, plan.min_nodes)))) +
+         line("resuming",
+              fmt::format("{:.0f} s after a failure, from the worst checkpoint on the fewest nodes",
+                          predicted.resume_time.count()));
+}
+
+std::string rates_text(const ClusterProfile& profile) {
+  return line(
+      "assuming",
+      fmt::format("{:.3g} GFlop/s a core, and a node's link at {:.3g} GB/s and disk at {:.3g} GB/s",
+                  profile.rates.flops_per_core / 1e9, profile.rates.network_bytes_per_node / 1e9,
+                  profile.rates.disk_bytes_per_node / 1e9));
+}
+
+std::optional<std::string> warning_of(const Plan& plan) {
+  return resume_warning(plan.prediction.resume_time, plan.min_nodes);
+}
+
+}  // namespace
+
+std::string PlanReport::text() const {
+  const std::optional<std::string> warning = warning_of(plan);
+  return work_text(plan, network) + memory_text(plan, profile) + recovery_text(plan) +
+         line("time", fmt::format("{:.4g} s predicted, after {:.2g} s of planning",
+                                  plan.prediction.time.count(), planning_time.count())) +
+         rates_text(profile) + (warning ? line("warning", *warning) : "");
+}
+
+std::string PlanReport::json() const {
+  const Prediction& predicted = plan.prediction;
+  const MemoryBound bound = bound_memory(plan.program, plan.gang_size);
+  const std::optional<std::string> warning = warning_of(plan);
+  return to_text({{"ssa_path", plan.path},
+                  {"sliced_indices", sliced_labels(plan, network)},
+                  {"slices", plan.slices},
+                  {"flops", predicted.flops},
+                  {"unsliced_flops", predicted.unsliced_flops},
+                  {"width", predicted.width},
+                  {"exchanges", predicted.exchanges},
+                  {"bytes_sent", predicted.bytes_sent},
+                  {"min_nodes", plan.min_nodes},
+                  {"gang_size", plan.gang_size},
+                  {"peak_node_bytes", bound.total()},
+                  {"min_nodes_peak_bytes", bound_memory(plan.program, plan.min_nodes).total()},
+                  {"worst_step", worst_step(plan, bound)},
+                  {"memory_by_cause", causes_json(causes_of(bound))},
+                  {"memory_besides", causes_json(causes_beside(plan, profile))},
+                  {"checkpoint_bytes", predicted.checkpoint_bytes},
+                  {"node_disk_bytes", disk_need(plan, plan.gang_size)},
+                  {"restore_seconds", predicted.restore_time.count()},
+                  {"resume_seconds", predicted.resume_time.count()},
+                  {"seconds", predicted.time.count()},
+                  {"planning_seconds", planning_time.count()},
+                  {"warning", warning ? nlohmann::json(*warning) : nlohmann::json()},
+                  {"explanation", text()}});
+}
+
+}  // namespace harrow

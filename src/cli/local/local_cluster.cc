@@ -1,0 +1,124 @@
+#include "cli/local/local_cluster.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "cli/local/cluster_folder.h"
+#include "cli/local/launch.h"
+#include "cli/local/new_nodes.h"
+#include "cli/tunables.h"
+#include "node/config.h"
+
+namespace harrow {
+namespace {
+
+bool has_word(const CommandLine& command, std::string_view word) {
+  return std::ranges::find(command, word) != command.end();
+}
+
+// A node or an etcd member whose data is in `folder`, and not an editor that has a log open.
+bool works_in(const CommandLine& command, const Path& folder) {
+  const bool is_node = command.size() > 1 && command[1] == "node" && has_word(command, "--data");
+  const bool is_etcd = Path(command[0]).filename() == "etcd";
+  const std::string inside = folder.string() + "/";
+  return (is_node || is_etcd) && std::ranges::any_of(command, [&](const std::string& word) {
+           return word.starts_with(inside) || word.starts_with("--data-dir=" + inside);
+         });
+}
+
+void stop_nodes(const ClusterFolder& folder, const std::vector<LocalNode>& nodes) {
+  // Founders go last, so that the others can still tell the ledger that they leave.
+  std::vector<std::string> founders;
+  for (const LocalNode& node : nodes) {
+    if (node.voter) founders.push_back(node.data);
+  }
+  const auto is_ours = [&](const CommandLine& command) {
+    return works_in(command, folder.nodes_folder());
+  };
+  const auto goes_first = [&](const CommandLine& command) {
+    return is_ours(command) && has_word(command, "node") &&
+           std::ranges::find_first_of(command, founders) == command.end();
+  };
+  end_processes(goes_first, kStopGrace);
+  end_processes(is_ours, kStopGrace);
+}
+
+void stop_parent_watch(const ClusterFolder& folder) {
+  const auto is_watch = [&](const CommandLine& command) {
+    return has_word(command, "down") && has_word(command, "--after") &&
+           has_word(command, folder.path().string());
+  };
+  end_processes(is_watch, kStopGrace);
+}
+
+void start_parent_watch(const ClusterFolder& folder, pid_t parent) {
+  start_detached({own_program(), "down", "--dir", folder.path(), "--after", std::to_string(parent)},
+                 "/dev/null");
+}
+
+std::vector<LocalNode> create_cluster(const UpCommand& up, const ClusterFolder& folder) {
+  if (folder.holds_cluster()) {
+    throw Refused("{} holds a cluster already; start it without --nodes, or take it down first",
+                  folder.path().string());
+  }
+  check_memory_cap(up.resources.memory);
+  std::vector<LocalNode> nodes = describe_nodes(up, folder);
+  folder.create(nodes, up.tls ? Scheme::kTls : Scheme::kPlain);
+  for (LocalNode& node : nodes) std::erase(node.command, kRejoinFlag);
+  return nodes;
+}
+
+std::vector<LocalNode> reopen_cluster(const ClusterFolder& folder) {
+  std::vector<LocalNode> nodes = folder.read_nodes();
+  for (const LocalNode& node : nodes) {
+    if (!is_free(Address::parse(node.address))) {
+      throw Refused("{} is in use, so node {} seems to be up already", node.address, node.id);
+    }
+  }
+  return nodes;
+}
+
+}  // namespace
+
+ExitCode UpCommand::run() const {
+  // One session for all nodes, apart from the terminal's. Linux shares the processors between
+  // sessions before it looks at niceness, so with a session each, computing would starve etcd.
+  continue_in_new_session();
+  const ClusterFolder cluster(folder);
+  const std::vector<LocalNode> members =
+      nodes ? create_cluster(*this, cluster) : reopen_cluster(cluster);
+  try {
+    if (parent) start_parent_watch(cluster, *parent);
+    Launch launch(cluster);
+    for (const LocalNode& node : members) launch.start(node);
+    launch.wait_until_ready();
+    if (members.size() >= kLeastNodes) launch.wait_for_rates();
+  } catch (const std::exception&) {
+    DownCommand{.folder = folder, .keep_data = !nodes}.run();
+    throw;
+  }
+
+  if (format == Format::kJson) {
+    fmt::print("{}", read_file(cluster.description_file()));
+  } else {
+    fmt::print("{} nodes are ready, the first at {}. To use them:\n  export HARROW_DIR={}\n",
+               members.size(), members.front().address, cluster.path().string());
+    fmt::print("To watch them, open {}://{}/ and paste the token from {}\n",
+               cluster.trust() ? "https" : "http", members.back().address,
+               cluster.token_file().string());
+  }
+  return ExitCode::kSuccess;
+}
+
+ExitCode DownCommand::run() const {
+  const ClusterFolder cluster(folder);
+  // Read before the wait, since the parent may take the folder with it.
+  const std::vector<LocalNode> nodes = cluster.read_nodes();
+  if (after) wait_for_exit(*after);
+  stop_nodes(cluster, nodes);
+  stop_parent_watch(cluster);  // Last, so that it finishes the work if this is interrupted.
+  if (!keep_data) cluster.remove();
+  return ExitCode::kSuccess;
+}
+
+}  // namespace harrow

@@ -1,0 +1,20 @@
+// The nodes of a new cluster on this host: their names, addresses, cores and command lines.
+#pragma once
+
+#include <vector>
+#include "cli/local/cluster_folder.h"
+#include "cli/local/local_cluster.h"
+#include "wire/address.h"
+
+namespace harrow {
+
+// Is in every command line that restarts a node, and must be left out of its first start.
+inline constexpr char kRejoinFlag[] = "--rejoin";
+
+// Whether a node could listen there.
+bool is_free(const Address& address);
+
+// As many as `up.nodes`. Creates and starts nothing. Throws Unavailable.
+std::vector<LocalNode> describe_nodes(const UpCommand& up, const ClusterFolder& folder);
+
+}  // namespace harrow

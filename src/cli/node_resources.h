@@ -1,0 +1,29 @@
+// What an operator gives a node: one with `harrow node`, or each of them with `harrow up`.
+#pragma once
+
+#include <optional>
+#include "base/units.h"
+#include "plan/rates.h"
+
+namespace harrow {
+
+// Rates that take the place of measured ones.
+struct PinnedRates {
+  std::optional<double> core_flops;
+  std::optional<double> network;
+  std::optional<double> disk;
+
+  // Each flag stands for all the rates of its kind, so that none of them is left to a measurement.
+  Rates rates() const;
+};
+
+struct NodeResources {
+  Bytes memory = 0;
+  unsigned threads = 1;
+  std::optional<Bytes> disk;
+  std::optional<double> checkpoint_seconds;
+  std::optional<unsigned> queue_limit;
+  PinnedRates pinned;
+};
+
+}  // namespace harrow

@@ -1,0 +1,39 @@
+#include "cli/recover_command.h"
+
+#include "base/error.h"
+#include "cli/local/cluster_folder.h"
+#include "ledger/voters/recovery.h"
+#include "node/config.h"
+
+namespace harrow {
+
+ExitCode RecoverCommand::run() const {
+  std::vector<std::string> nodes;
+  for (const Address& address : parse_node_addresses(addresses)) nodes.push_back(address.text());
+  Path secret_path = secret_file;
+  HttpClientOptions access;
+  if (!certificates.empty()) {
+    secret_path = CertificateFolder{certificates}.secret_file();
+    access.trust = read_trust(CertificateFolder{certificates}.authority_file());
+  }
+  if (!folder.empty()) {
+    const ClusterFolder cluster(folder);
+    for (const LocalNode& node : cluster.read_nodes()) nodes.push_back(node.address);
+    secret_path = cluster.secret_file();
+    access.trust = cluster.trust();
+  }
+  if (nodes.empty() || secret_path.empty()) {
+    throw Refused("name a cluster with --dir, or with --address and --certificates");
+  }
+
+  access.token = read_secret(secret_path);
+  require_privacy(access, parse_node_addresses(nodes));
+  const RecoveryPlan plan = plan_recovery(nodes, access);
+  fmt::print("{}\n{}\n", plan.findings, plan.risk);
+  if (!accept_the_risk) throw Refused("nothing was changed; to go on, add --accept-the-risk");
+  force_recovery(plan, access);
+  fmt::print("The ledger continues from the log of {}.\n", plan.survivor);
+  return ExitCode::kSuccess;
+}
+
+}  // namespace harrow
