@@ -1,4 +1,4 @@
-// Plans a scenario's jobs with the real planner, as node/accept/acceptance.cc would.
+// Plans a scenario's jobs with the real planner, as node/accept/job_planner.cc would.
 #pragma once
 
 #include "base/file.h"

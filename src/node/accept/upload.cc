@@ -17,6 +17,20 @@ void drop_front(File& file, Bytes count) {
 
 }  // namespace
 
+void check_as_it_arrived(const Upload& upload, std::string_view taken) {
+  if (checksum_of(*upload.body, taken) != upload.checksum) {
+    throw Corrupt("this node's disk has damaged the upload");
+  }
+}
+
+void check_as_it_was_sent(const Upload& upload) {
+  const bool matches = upload.sha256.empty() || digest_of(*upload.body).hex() == upload.sha256;
+  check_as_it_arrived(upload, "");  // So that the client is not blamed for our disk.
+  if (!matches) {
+    throw HttpError(422, "the upload does not match its Harrow-SHA256 header; send it again");
+  }
+}
+
 std::string take_options(File& body, Bytes limit) {
   const Bytes readable = std::min(limit, body.size());
   std::string line;
@@ -39,6 +53,22 @@ std::string take_options(File& body, Bytes limit) {
   drop_front(body, end + 1);
   line.resize(end);
   return line;
+}
+
+Submission read_submission(const Upload& upload, const std::string& options) {
+  Submission submission = parse_submission(options);
+  if (submission.owner.empty()) submission.owner = upload.caller.owner;
+  if (submission.owner != upload.caller.owner && !upload.caller.administrator) {
+    throw HttpError(403, "only an administrator may submit for '{}'", submission.owner);
+  }
+  // Priorities also break ties between owners.
+  if (submission.priority > 0 && !upload.caller.administrator) {
+    throw HttpError(403,
+                    "only an administrator may raise a priority above 0, here to {}; give your "
+                    "less urgent jobs a negative one",
+                    submission.priority);
+  }
+  return submission;
 }
 
 }  // namespace harrow

@@ -1,14 +1,37 @@
-// The body of a submission: perhaps one line of JSON options, then an .npz file.
+// A submission as it arrives. Its body is perhaps one line of JSON options, then an .npz file.
 #pragma once
 
+#include <memory>
 #include <string>
 
 #include "base/file.h"
+#include "ledger/jobs/records.h"
+#include "node/accept/submission.h"
+#include "wire/http_server.h"
 
 namespace harrow {
+
+struct Upload {
+  std::shared_ptr<File> body;
+  Checksum checksum = 0;  // Of the body as it arrived.
+  Caller caller;
+  std::string idempotency_key;  // Empty for none.
+  std::string sha256;           // Likewise.
+  WallTime arrived_at{};
+};
+
+// Throws Corrupt if this node's disk has damaged it. `taken` has been cut from the front of its
+// body.
+void check_as_it_arrived(const Upload& upload, std::string_view taken);
+
+// Likewise, and throws a 422 if it does not match the digest that its sender gave.
+void check_as_it_was_sent(const Upload& upload);
 
 // Returns the options ("{}" if there are none), and leaves the .npz alone in `body`.
 // Throws Refused if their line is longer than `limit`.
 std::string take_options(File& body, Bytes limit);
+
+// With its owner filled in. Throws Refused, or a 403 for what only an administrator may ask.
+Submission read_submission(const Upload& upload, const std::string& options);
 
 }  // namespace harrow

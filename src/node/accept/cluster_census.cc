@@ -1,0 +1,47 @@
+#include "node/accept/cluster_census.h"
+
+#include <algorithm>
+#include "ledger/nodes/census.h"
+#include "node/accept/profile.h"
+#include "node/config.h"
+#include "schedule/peers.h"
+
+namespace harrow {
+namespace {
+
+// Plans are for the nodes that are not being drained, and are made by them, unless too few live.
+std::vector<NodeStatus> nodes_to_plan_for(std::vector<NodeStatus> nodes, const NodeId& self) {
+  const auto drains = [](const NodeStatus& node) { return node.profile.draining; };
+  const auto stays = [&](const NodeStatus& node) { return node.alive && !drains(node); };
+  const auto is_self = [&](const NodeStatus& node) { return node.profile.id == self; };
+  if (std::cmp_less(std::ranges::count_if(nodes, stays), kLeastNodes)) return nodes;
+  if (const auto own = std::ranges::find_if(nodes, is_self); own != nodes.end() && drains(*own)) {
+    throw Unavailable("this node is being drained; try another");
+  }
+  std::erase_if(nodes, drains);
+  return nodes;
+}
+
+}  // namespace
+
+ClusterCensus take_census(const NodeParts& parts, const NodeId& self) {
+  std::vector<NodeProfile> known, live;
+  std::vector<Peer> unlisted;
+  Bytes largest_disk = 0;
+  for (NodeStatus& node : nodes_to_plan_for(read_census(parts.ledger), self)) {
+    if (!node.alive) unlisted.push_back(peer_of(node.profile));
+    if (node.alive) live.push_back(node.profile);
+    largest_disk = std::max(largest_disk, node.profile.disk_size);
+    known.push_back(std::move(node.profile));
+  }
+  require_settled(parts.client, live.size(), unlisted);
+  if (live.size() < kLeastNodes) {
+    throw Refused("a job must survive two failures, which takes {} live nodes, but there are {}",
+                  kLeastNodes, live.size());
+  }
+  ClusterRates rates(live, read_host_rates(parts.ledger));
+  return {view_of(live, rates.for_search()), view_of(known, rates.for_search()), std::move(rates),
+          largest_disk};
+}
+
+}  // namespace harrow

@@ -1,0 +1,21 @@
+// The nodes that a new job is planned for, as they are when it arrives.
+#pragma once
+
+#include "node/accept/cluster_rates.h"
+#include "node/accept/pooling.h"
+#include "schedule/node_parts.h"
+
+namespace harrow {
+
+struct ClusterCensus {
+  ClusterView live;
+  ClusterView known;  // With the nodes that have gone, and may return.
+  ClusterRates rates;
+  Bytes largest_disk = 0;  // A refusal is final, so it must hold for every node.
+};
+
+// Throws Refused if too few nodes live, and Unavailable if that may be about to change, or if
+// another node should plan in place of `self`.
+ClusterCensus take_census(const NodeParts& parts, const NodeId& self);
+
+}  // namespace harrow

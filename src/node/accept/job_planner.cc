@@ -1,0 +1,163 @@
+#include "node/accept/job_planner.h"
+
+#include <complex>
+#include "base/codec.h"
+#include "base/random.h"
+#include "base/vitals/duty.h"
+#include "network/network_file.h"
+#include "node/accept/profile.h"
+#include "node/accept/rivals.h"
+#include "node/accept/splitting.h"
+
+namespace harrow {
+namespace {
+
+// Begins with the time, so that the ledger lists the oldest job first.
+JobId new_job_id(WallTime now) {
+  return {fmt::format("j{:011x}{}", static_cast<std::uint64_t>(now.count() * 1000), random_hex(4))};
+}
+
+// One node assembles the result, beside the total that it is made from. A job for which no disk is
+// large enough would fill them all with its sums, and then be paused for ever.
+void require_disk_for_result(const Network& network, Bytes largest_disk) {
+  double result = sizeof(std::complex<double>);
+  for (const IndexId index : network.output) result *= network.sizes[index];
+  if (2 * result <= largest_disk) return;
+  throw Refused(
+      "the result would take {}, and twice that on one disk while it is assembled, but the largest "
+      "has {}; leave fewer indices open",
+      format_bytes(result), format_bytes(largest_disk));
+}
+
+// A search that was cut short may be off by orders of magnitude, so neither its plan nor its
+// refusal is final.
+Plan plan_in_full(const Network& network, const ClusterProfile& profile, const PlanOptions& options,
+                  std::stop_token stop) {
+  try {
+    const vitals::Waiting for_searchers;
+    Plan plan = make_plan(network, profile, options, stop);
+    if (!stop.stop_requested()) return plan;
+  } catch (const Refused&) {
+    if (!stop.stop_requested()) throw;
+  }
+  throw HttpError(429, "this node had to stop planning; try another node");
+}
+
+// Each owner has plans of their own: a quick acceptance would tell that another has this network.
+// A pooled plan is of no use to a cluster that only has the same even nodes.
+Digest key_for(const std::string& owner, const Network& network, const ClusterView& cluster,
+               const PlanOptions& options) {
+  const std::string even = plan_key(network, cluster.even, options).hex() + encode(owner);
+  return digest(bytes_of(cluster.pooled ? even + encode(cluster.caps) : even));
+}
+
+}  // namespace
+
+JobPlanner::JobPlanner(const NodeConfig& config, const NodeParts& parts)
+    : config_(config),
+      parts_(parts),
+      plans_(parts.ledger, parts.disk, parts.server, parts.client) {}
+
+NewJob JobPlanner::prepare(const Upload& upload, const Submission& submission, const Path& folder,
+                           std::stop_token stop) {
+  const ClusterCensus census = take_census(parts_, config_.id);
+  PlanningMemory memory(config_, parts_.gang_memory, stop);
+  Network given = unpack(upload, folder / kLeafFile, census, memory);
+  make_room_to_plan(given, census, memory);
+  require_disk_for_result(given, census.largest_disk);
+
+  const auto began = Clock::now();
+  const auto [network, error_factor] = split_if_cheaper(std::move(given), folder / kLeafFile,
+                                                        submission, memory.size(), memory.stop());
+  Plan plan = plan_job(network, submission, census, memory);
+  plan.checks = submission.checks_for(plan, folder / kLeafFile, error_factor);
+  ClusterProfile measured = profile_with(plan.gang_size, census.live, census.known);
+  measured.rates = census.rates.of_gang(plan.gang_size);
+  if (census.rates.known() && !submission.plan.gang_size) {
+    keep_resume_promise(plan, measured);
+  }
+  const std::string encoded = encode_plan(plan);
+  File::create(folder / kPlanFile).write(0, bytes_of(encoded));
+  JobRecord record{.id = new_job_id(upload.arrived_at),
+                   .owner = submission.owner,
+                   .name = submission.name,
+                   .priority = submission.priority,
+                   .tolerance = submission.tolerance,
+                   .shape = shape_on(plan, census.live, census.known),
+                   .submitted_at = upload.arrived_at,
+                   .planning_time = Clock::now() - began};
+  if (census.rates.known()) {
+    retime(plan, measured);
+    record.predicted_time = plan.prediction.time;
+    record.shape.work = plan.prediction.work;
+    record.shape.resume_time = plan.prediction.resume_time;
+  }
+  return {.record = std::move(record),
+          .plan = {digest(bytes_of(encoded))},
+          .idempotency_key = upload.idempotency_key};
+}
+
+Network JobPlanner::unpack(const Upload& upload, const Path& leaf_file, const ClusterCensus& census,
+                           PlanningMemory& memory) const {
+  const auto unpack_in_memory = [&] {
+    return unpack_network(upload.body->path(), leaf_file,
+                          {.memory = memory.size(),
+                           .value_bytes = census.largest_disk,
+                           .free_bytes = parts_.disk.available(),
+                           .quota_bytes = upload.caller.upload_quota});
+  };
+  try {
+    return unpack_in_memory();
+  } catch (const TooLarge&) {
+    memory.enlarge();
+    return unpack_in_memory();
+  }
+}
+
+// Throws TooLarge if only a larger node could plan it, and Refused if none could.
+void JobPlanner::make_room_to_plan(const Network& network, const ClusterCensus& census,
+                                   PlanningMemory& memory) const {
+  const Bytes need = planning_need(network);
+  if (need > memory.largest_size()) {
+    const Bytes cap = std::max(config_.memory_cap, census.known.caps.back());
+    const bool fits_another = need <= most_planning_memory(cap);
+    const Bytes compared = fits_another ? config_.memory_cap : cap;
+    const std::string figures = fmt::format(
+        "planning {} tensors takes about {}, but a node of {} has {} for it", network.inputs.size(),
+        format_bytes(need), format_bytes(compared), format_bytes(most_planning_memory(compared)));
+    if (fits_another) throw TooLarge("{}", figures);
+    throw Refused("{}", figures);
+  }
+  if (need > memory.size()) memory.enlarge();
+}
+
+// A plan for the live nodes runs now. Failing that, one for all known nodes waits for the others.
+Plan JobPlanner::plan_job(const Network& network, const Submission& submission,
+                          const ClusterCensus& census, const PlanningMemory& memory) {
+  PlanOptions options = plan_options(submission.plan, network);
+  const Rivals rivals(parts_.ledger, parts_.self());
+  options.share = expected_share(rivals.count());
+  const Digest key = key_for(submission.owner, network, census.live, options);
+  if (submission.reuse_plan) {
+    if (std::optional<Plan> plan = plans_.find(key)) return std::move(*plan);
+  }
+  // A whole gang waits for its slowest member, so planning takes only one core from it.
+  options.search_threads = parts_.gang_memory.has_gang() ? 1 : config_.threads;
+  options.search_memory = memory.size();
+  const bool some_absent = encode(census.known) != encode(census.live);
+  if (some_absent) options.ceiling /= 2;  // It may be planned twice.
+  if (census.known.pooled || census.live.pooled) options.ceiling /= 2;
+  const auto plan_for_profile = [&](const ClusterProfile& profile) {
+    return plan_in_full(network, profile, options, memory.stop());
+  };
+  try {
+    Plan plan = plan_for(census.live, options, plan_for_profile);
+    plans_.keep(key, plan);
+    return plan;
+  } catch (const Refused&) {
+    if (!some_absent) throw;
+    return plan_for(census.known, options, plan_for_profile);
+  }
+}
+
+}  // namespace harrow

@@ -1,0 +1,41 @@
+// From an upload to a job that is ready to be stored: unpacks the network and plans it, within
+// the memory that this node can spare. Nothing that it does commits the cluster to the job.
+#pragma once
+
+#include <stop_token>
+#include "ledger/jobs/lifecycle.h"
+#include "node/accept/cluster_census.h"
+#include "node/accept/plan_cache.h"
+#include "node/accept/planning_memory.h"
+#include "node/accept/upload.h"
+
+namespace harrow {
+
+// What `prepare` leaves in its folder.
+inline constexpr char kLeafFile[] = "leaves";
+inline constexpr char kPlanFile[] = "plan";
+
+// For one thread.
+class JobPlanner {
+ public:
+  // Adds the plan cache's routes, so before server.start().
+  JobPlanner(const NodeConfig& config, const NodeParts& parts);
+
+  // The upload's options must have been taken. The job's blobs have no holders yet.
+  NewJob prepare(const Upload& upload, const Submission& submission, const Path& folder,
+                 std::stop_token stop);
+
+ private:
+  Network unpack(const Upload& upload, const Path& leaf_file, const ClusterCensus& census,
+                 PlanningMemory& memory) const;
+  void make_room_to_plan(const Network& network, const ClusterCensus& census,
+                         PlanningMemory& memory) const;
+  Plan plan_job(const Network& network, const Submission& submission, const ClusterCensus& census,
+                const PlanningMemory& memory);
+
+  const NodeConfig& config_;
+  const NodeParts& parts_;
+  PlanCache plans_;
+};
+
+}  // namespace harrow
