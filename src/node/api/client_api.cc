@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <charconv>
-
 #include "base/priority.h"
 #include "base/vitals/duty.h"
 #include "ledger/nodes/full_disks.h"
@@ -11,19 +9,13 @@
 #include "node/api/drain_api.h"
 #include "node/api/json_forms.h"
 #include "node/api/json_list.h"
+#include "node/api/parameters.h"
 #include "node/api/users_api.h"
-#include "node/machine.h"
 #include "node/tunables.h"
 #include "schedule/peers.h"
 
 namespace harrow {
 namespace {
-
-// Empty if absent. Serves headers and parameters alike.
-std::string value_of(const HttpHeaders& fields, std::string_view name) {
-  const auto found = fields.find(name);
-  return found == fields.end() ? "" : found->second;
-}
 
 HttpError no_such_job(const JobId& job) {
   return HttpError(404, "there is no job {:.64}", job.value);
@@ -35,18 +27,7 @@ HttpError busy() {
 
 HttpResponse job_response(const JobId& id, const std::optional<JobStatus>& job) {
   if (!job) throw no_such_job(id);
-  return {.body = to_text(job_json(*job)) + "\n"};
-}
-
-// Zero if absent.
-Seconds seconds_in(const HttpRequest& request, std::string_view parameter) {
-  const std::string text = value_of(request.parameters, parameter);
-  double seconds = 0;
-  const char* end = text.data() + text.size();
-  if (std::from_chars(text.data(), end, seconds).ptr != end || !(seconds >= 0)) {
-    throw Refused("{} must be a number of seconds, not '{:.20}'", parameter, text);
-  }
-  return Seconds(seconds);
+  return json_response(job_json(*job));
 }
 
 }  // namespace
@@ -61,6 +42,14 @@ ClientApi::ClientApi(const NodeConfig& config, const NodeParts& parts,
       waiters_(parts.ledger, parts.cluster_size),
       planner_("planner", 1),
       fetchers_("results", kResultFetches) {
+  add_routes(config.disk_budget);
+}
+
+ClientApi::~ClientApi() {
+  stop_.request_stop();
+}
+
+void ClientApi::add_routes(Bytes largest_upload) {
   const auto add = [this](Route route, auto handler) {
     route.access = Access::kUser;
     route.lane = Lane::kSlow;
@@ -75,7 +64,7 @@ ClientApi::ClientApi(const NodeConfig& config, const NodeParts& parts,
   };
   add({.method = "POST",
        .path = "/v1/jobs",
-       .body_limit = config.disk_budget,
+       .body_limit = largest_upload,
        .open_upload = [this](const HttpRequest& request) { return open_upload(request); },
        .status_beyond_limit = 503},
       &ClientApi::submit);
@@ -86,7 +75,7 @@ ClientApi::ClientApi(const NodeConfig& config, const NodeParts& parts,
   add({"DELETE", "/v1/jobs/{id}"}, &ClientApi::remove);
   add({"GET", "/v1/nodes"}, &ClientApi::list_nodes);
   for (const char* method : {"GET", "POST", "DELETE"}) {
-    add({method, "/v1/nodes/{id}/drain"}, &ClientApi::drain);
+    add({method, "/v1/nodes/{id}/drain"}, &ClientApi::at_once<answer_drain_request>);
   }
   add({"POST", "/v1/tokens"}, &ClientApi::at_once<answer_issue_token>);
   add({"GET", "/v1/tokens"}, &ClientApi::at_once<answer_list_tokens>);
@@ -95,10 +84,6 @@ ClientApi::ClientApi(const NodeConfig& config, const NodeParts& parts,
   add({"PUT", "/v1/quotas/{user}"}, &ClientApi::at_once<answer_quota_request>);
   add({"GET", "/v1"}, &ClientApi::list_routes);
   add({"GET", "/v1/health"}, &ClientApi::health);
-}
-
-ClientApi::~ClientApi() {
-  stop_.request_stop();
 }
 
 HttpResponse ClientApi::failure(const std::exception& error) const {
@@ -133,7 +118,7 @@ JobStatus ClientApi::visible_job(const HttpRequest& request) const {
 }
 
 File ClientApi::open_upload(const HttpRequest& request) const {
-  if (value_of(request.headers, "idempotency-key").size() > kMaxNameLength) {
+  if (header_or_empty(request, "idempotency-key").size() > kMaxNameLength) {
     throw Refused("an idempotency key may have at most {} characters", kMaxNameLength);
   }
   require_ledger();
@@ -145,8 +130,8 @@ void ClientApi::submit(const HttpRequest& request, const HttpReply& reply) {
   const Upload upload{.body = request.upload,
                       .checksum = request.upload_checksum,
                       .caller = request.caller,
-                      .idempotency_key = value_of(request.headers, "idempotency-key"),
-                      .sha256 = value_of(request.headers, "harrow-sha256"),
+                      .idempotency_key = header_or_empty(request, "idempotency-key"),
+                      .sha256 = header_or_empty(request, "harrow-sha256"),
                       .arrived_at = wall_now()};
   const bool may_queue = upload.body->size() >= kQueuedUploadBytes;
   if (submissions_++ > 0 && !may_queue) {
@@ -167,7 +152,7 @@ void ClientApi::submit(const HttpRequest& request, const HttpReply& reply) {
 }
 
 void ClientApi::get_job(const HttpRequest& request, const HttpReply& reply) {
-  const Seconds wait = std::min(seconds_in(request, "wait"), kMaxWait);
+  const Seconds wait = std::min(seconds_or_zero(request, "wait"), kMaxWait);
   const JobStatus job = visible_job(request);
   const JobId id = job.record.id;
   if (job.ended_at || wait == Seconds::zero()) return reply(job_response(id, job));
@@ -217,16 +202,16 @@ void ClientApi::remove(const HttpRequest& request, const HttpReply& reply) {
   cancel_job(parts_.ledger, id);
   delete_job(parts_.ledger, id);
   spdlog::info("job {}: deleted by {}", id, request.caller.owner);
-  reply({.body = "{}\n"});
+  reply(json_response(nlohmann::json::object()));
 }
 
 void ClientApi::list_jobs(const HttpRequest& request, const HttpReply& reply) {
   const auto passes = [&](std::string_view filter, std::string_view value) {
-    const std::string wanted = value_of(request.parameters, filter);
+    const std::string wanted = parameter_or_empty(request, filter);
     return wanted.empty() || wanted == value;
   };
-  const bool only_own = value_of(request.parameters, "mine") == "true";
-  const WallTime since = seconds_in(request, "since");
+  const bool only_own = parameter_or_empty(request, "mine") == "true";
+  const WallTime since = seconds_or_zero(request, "since");
   std::map<JobId, std::string> unfinished;
   if (since > WallTime::zero()) unfinished = read_unfinished_jobs(parts_.ledger);
   const auto wanted = [&](const JobRecord& job) {
@@ -237,7 +222,7 @@ void ClientApi::list_jobs(const HttpRequest& request, const HttpReply& reply) {
   };
   JsonList list("jobs", parts_.disk);
   const JobDetail detail =
-      value_of(request.parameters, "brief") == "true" ? JobDetail::kBrief : JobDetail::kWithGangs;
+      parameter_or_empty(request, "brief") == "true" ? JobDetail::kBrief : JobDetail::kWithGangs;
   harrow::list_jobs(parts_.ledger, wanted, [&](const JobStatus& job) {
     if (passes("state", name_of(job.state))) list.add(to_text(job_json(job, detail)));
   });
@@ -269,11 +254,7 @@ HttpResponse ClientApi::node_list(const HttpRequest& request) const {
 }
 
 void ClientApi::list_routes(const HttpRequest&, const HttpReply& reply) {
-  reply({.body = to_text({{"routes", parts_.server.client_routes()}}) + "\n"});
-}
-
-void ClientApi::drain(const HttpRequest& request, const HttpReply& reply) {
-  reply(answer_drain_request(parts_.ledger, request));
+  reply(json_response({{"routes", parts_.server.client_routes()}}));
 }
 
 void ClientApi::health(const HttpRequest& request, const HttpReply& reply) {
@@ -281,7 +262,7 @@ void ClientApi::health(const HttpRequest& request, const HttpReply& reply) {
                               {"time", wall_now().count()},
                               {"user", request.caller.owner},
                               {"administrator", request.caller.administrator}};
-  reply({.body = to_text(health) + "\n"});
+  reply(json_response(health));
 }
 
 }  // namespace harrow

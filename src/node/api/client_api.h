@@ -22,6 +22,7 @@ class ClientApi {
   ~ClientApi();
 
  private:
+  void add_routes(Bytes largest_upload);
   HttpResponse failure(const std::exception& error) const;
   HttpResponse answer(const std::function<HttpResponse()>& work) const;
   void require_ledger() const;
@@ -37,13 +38,14 @@ class ClientApi {
   void list_jobs(const HttpRequest& request, const HttpReply& reply);
   void list_nodes(const HttpRequest& request, const HttpReply& reply);
   HttpResponse node_list(const HttpRequest& request) const;
-  void drain(const HttpRequest& request, const HttpReply& reply);
+  void list_routes(const HttpRequest& request, const HttpReply& reply);
+  void health(const HttpRequest& request, const HttpReply& reply);
+
+  // For a route that needs nothing of this object, and has its answer when it returns.
   template <HttpResponse (*kAnswer)(const NodeParts&, const HttpRequest&)>
   void at_once(const HttpRequest& request, const HttpReply& reply) {
     reply(kAnswer(parts_, request));
   }
-  void list_routes(const HttpRequest& request, const HttpReply& reply);
-  void health(const HttpRequest& request, const HttpReply& reply);
 
   const NodeParts& parts_;
   const LedgerService& ledger_service_;

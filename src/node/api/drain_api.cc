@@ -8,8 +8,9 @@
 
 namespace harrow {
 
-HttpResponse answer_drain_request(Ledger& ledger, const HttpRequest& request) {
+HttpResponse answer_drain_request(const NodeParts& parts, const HttpRequest& request) {
   require_administrator(request.caller, "drain nodes");
+  Ledger& ledger = parts.ledger;
   const NodeId node{request.parameter("id")};
   if (!find_known_node(ledger, node)) throw HttpError(404, "there is no node {:.64}", node.value);
   if (request.method == "POST") {
@@ -20,11 +21,10 @@ HttpResponse answer_drain_request(Ledger& ledger, const HttpRequest& request) {
     spdlog::info("node {} is in service again", node);
   }
   const Drain drain = read_drain(ledger, node).value();
-  return {.body = to_text({{"node", node.value},
-                           {"draining", drain.draining},
-                           {"safe_to_stop", drain.safe_to_stop()},
-                           {"duties", drain.duties}}) +
-                  "\n"};
+  return json_response({{"node", node.value},
+                        {"draining", drain.draining},
+                        {"safe_to_stop", drain.safe_to_stop()},
+                        {"duties", drain.duties}});
 }
 
 }  // namespace harrow

@@ -178,4 +178,8 @@ std::string to_text(const json& value) {
   return value.dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
+HttpResponse json_response(const json& value) {
+  return {.body = to_text(value) + "\n"};
+}
+
 }  // namespace harrow

@@ -6,6 +6,7 @@
 
 #include "ledger/jobs/status.h"
 #include "ledger/nodes/membership.h"
+#include "wire/http_server.h"
 
 namespace harrow {
 
@@ -26,5 +27,8 @@ nlohmann::json node_json(const NodeStatus& node, const Rates& rates, const NodeL
 
 // A reason may quote input that is not UTF-8, which this replaces.
 std::string to_text(const nlohmann::json& value);
+
+// One line.
+HttpResponse json_response(const nlohmann::json& value);
 
 }  // namespace harrow

@@ -14,7 +14,7 @@ class JsonList {
   JsonList(std::string_view name, Disk& disk);
   explicit JsonList(Disk& disk);  // The list alone: [...].
 
-  void add(std::string_view element);
+  void add(std::string_view element);  // As JSON text.
   HttpResponse finish();
 
  private:

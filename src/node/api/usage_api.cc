@@ -44,7 +44,7 @@ HttpResponse ask_nodes(const NodeParts& parts, const std::set<NodeId>& ids) {
                       {"disk_free", usage->disk_free}});
     }
   }
-  return {.body = to_text({{"usage", list}}) + "\n"};
+  return json_response({{"usage", list}});
 }
 
 }  // namespace

@@ -2,11 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include <charconv>
-
 #include "node/api/callers.h"
 #include "node/api/json_forms.h"
 #include "node/api/json_list.h"
+#include "node/api/parameters.h"
 #include "node/api/token_text.h"
 #include "node/tunables.h"
 
@@ -21,21 +20,6 @@ json token_json(const TokenRecord& token) {
           {"note", token.note},
           {"issued_at", token.issued_at.count()},
           {"revoked_at", token.revoked_at ? json(token.revoked_at->count()) : json()}};
-}
-
-std::string text_or_empty(const HttpRequest& request, std::string_view name) {
-  return request.parameters.contains(name) ? request.parameter(name) : "";
-}
-
-std::optional<std::uint64_t> count_if_given(const HttpRequest& request, std::string_view name) {
-  if (!request.parameters.contains(name)) return std::nullopt;
-  const std::string& text = request.parameter(name);
-  std::uint64_t count = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), count);
-  if (error != std::errc{} || end != text.data() + text.size()) {
-    throw Refused("{} must be a whole number that is not negative, not '{:.20}'", name, text);
-  }
-  return count;
 }
 
 Quota set_quota(Ledger& ledger, const std::string& user, const HttpRequest& request) {
@@ -56,7 +40,7 @@ HttpResponse answer_issue_token(const NodeParts& parts, const HttpRequest& reque
   require_administrator(request.caller, "issue tokens");
   const std::string& user = request.parameter("user");
   check_user_name(user);
-  const std::string note = text_or_empty(request, "note");
+  const std::string note = parameter_or_empty(request, "note");
   if (note.size() > kMaxNameLength) {
     throw Refused("a note may have at most {} bytes, not {}", kMaxNameLength, note.size());
   }
@@ -66,7 +50,9 @@ HttpResponse answer_issue_token(const NodeParts& parts, const HttpRequest& reque
   spdlog::info("token {} was issued to {}", record.id(), user);
   json reply = token_json(record);
   reply["token"] = token;
-  return {.body = to_text(reply) + "\n", .headers = {{"cache-control", "no-store"}}};
+  HttpResponse response = json_response(reply);
+  response.headers = {{"cache-control", "no-store"}};
+  return response;
 }
 
 HttpResponse answer_revoke_token(const NodeParts& parts, const HttpRequest& request) {
@@ -75,12 +61,12 @@ HttpResponse answer_revoke_token(const NodeParts& parts, const HttpRequest& requ
   // It is not quoted, in case it is the token itself.
   if (!token) throw HttpError(404, "no token has that id; the list of tokens shows their ids");
   spdlog::info("token {} of {} is revoked", token->id(), token->user);
-  return {.body = to_text(token_json(*token)) + "\n"};
+  return json_response(token_json(*token));
 }
 
 HttpResponse answer_list_tokens(const NodeParts& parts, const HttpRequest& request) {
   require_administrator(request.caller, "list tokens");
-  const std::string user = text_or_empty(request, "user");
+  const std::string user = parameter_or_empty(request, "user");
   JsonList list("tokens", parts.disk);
   list_tokens(parts.ledger, [&](const TokenRecord& token) {
     if (user.empty() || token.user == user) list.add(to_text(token_json(token)));
@@ -96,11 +82,10 @@ HttpResponse answer_quota_request(const NodeParts& parts, const HttpRequest& req
   check_user_name(user);
   const Quota quota =
       sets ? set_quota(parts.ledger, user, request) : read_quota(parts.ledger, user);
-  return {.body = to_text({{"user", user},
-                           {"upload_bytes", quota.upload_bytes},
-                           {"jobs", quota.jobs},
-                           {"unfinished_jobs", count_unfinished_jobs_of(parts.ledger, user)}}) +
-                  "\n"};
+  return json_response({{"user", user},
+                        {"upload_bytes", quota.upload_bytes},
+                        {"jobs", quota.jobs},
+                        {"unfinished_jobs", count_unfinished_jobs_of(parts.ledger, user)}});
 }
 
 }  // namespace harrow
