@@ -101,7 +101,7 @@ struct StepBack {
 struct Node::Parts {
   const NodeConfig config;
   const Peer self{config.id, config.host, config.address};
-  HttpServer server{server_options(config, callers)};  // It asks them only once started.
+  HttpServer server{server_options(config, callers)};  // Asks `callers` only once started.
   HttpClient client{client_options(config)};
   HangWatch hang_watch;
   LedgerService ledger_service{ledger_config(config, hang_watch), server};

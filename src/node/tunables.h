@@ -5,6 +5,8 @@
 
 namespace harrow {
 
+// --- The process
+
 // Below this, the process and one planning leave a gang nothing.
 inline constexpr Bytes kMinMemoryCap = 32 * MiB;
 
@@ -27,18 +29,7 @@ inline constexpr Bytes kTlsMemoryPerPeer = 19 * KiB;
 // Too long to guess, if it is random.
 inline constexpr std::size_t kMinSecretLength = 16;
 
-// Of names, owners and idempotency keys, which lie in the ledger.
-inline constexpr std::size_t kMaxNameLength = 200;
-inline constexpr std::size_t kMaxUserNameLength = 64;
-
-// How long a node relies on a token and its upload quota after reading them. The documents promise
-// that a revoked token has stopped working everywhere after this time.
-inline constexpr Seconds kTokenTrust{3};
-// On routes that tolerate it, while the ledger cannot be read: long enough to watch it being
-// mended.
-inline constexpr Seconds kTokenTrustInOutage{900};
-// Tokens that a node remembers, at about 300 bytes each.
-inline constexpr std::size_t kKnownTokens = 512;
+// --- Accepting jobs (accept/)
 
 // A node plans one job at a time, so nobody may hold it for ever.
 inline constexpr Seconds kMaxPlanningTime{3600};
@@ -62,14 +53,38 @@ inline constexpr Bytes kPlanningBytesPerAxis = 192;
 // For each of an axis's modes beyond the second. Measured at about 65 on axes of 4,096.
 inline constexpr Bytes kPlanningBytesPerFurtherMode = 96;
 
-// A smaller upload that finds the node planning is sent elsewhere; a larger one waits its turn,
-// since sending it again would cost more.
-inline constexpr Bytes kQueuedUploadBytes = 64 * MiB;
-
 // With so many unfinished jobs, a new one is shaped for this part of the cluster's cores. Less
 // would save little more, and leave a job that ends the night unable to use the rest.
 inline constexpr std::size_t kSeveralJobs = 2, kManyJobs = 6;
 inline constexpr double kShareAmongSeveral = 1.0 / 4, kShareAmongMany = 1.0 / 16;
+
+// Plans that one node keeps for others, and how long they wait for it before planning themselves.
+inline constexpr std::size_t kCachedPlans = 32;
+inline constexpr Bytes kMaxCachedPlanBytes = 64 * MiB;
+inline constexpr Seconds kPlanCachePatience{1};
+
+// A measured rate shapes plans only if it is this many times off the nominal one. Less would gain
+// little (journal/rates.md), and is within what a busy machine does to a measurement.
+inline constexpr double kRateDeadBand = 3;
+
+// --- Answering clients (api/)
+
+// Of names, owners and idempotency keys, which lie in the ledger.
+inline constexpr std::size_t kMaxNameLength = 200;
+inline constexpr std::size_t kMaxUserNameLength = 64;
+
+// How long a node relies on a token and its upload quota after reading them. The documents promise
+// that a revoked token has stopped working everywhere after this time.
+inline constexpr Seconds kTokenTrust{3};
+// On routes that tolerate it, while the ledger cannot be read: long enough to watch it being
+// mended.
+inline constexpr Seconds kTokenTrustInOutage{900};
+// Tokens that a node remembers, at about 300 bytes each.
+inline constexpr std::size_t kKnownTokens = 512;
+
+// A smaller upload that finds the node planning is sent elsewhere; a larger one waits its turn,
+// since sending it again would cost more.
+inline constexpr Bytes kQueuedUploadBytes = 64 * MiB;
 
 // Submissions and lists of nodes that a large cluster begins at once. A pass lapses, since a
 // submission that takes longer is being planned, and does not load the ledger meanwhile.
@@ -80,15 +95,6 @@ inline constexpr Seconds kPassTimeout{2};
 inline constexpr Seconds kKeeperMemory{60};
 // While that node is silent, one attempt in this many passes. A client makes a few each second.
 inline constexpr std::uint64_t kOddsWithoutKeeper = 16;
-
-// Plans that one node keeps for others, and how long they wait for it before planning themselves.
-inline constexpr std::size_t kCachedPlans = 32;
-inline constexpr Bytes kMaxCachedPlanBytes = 64 * MiB;
-inline constexpr Seconds kPlanCachePatience{1};
-
-// A measured rate shapes plans only if it is this many times off the nominal one. Less would gain
-// little (journal/rates.md), and is within what a busy machine does to a measurement.
-inline constexpr double kRateDeadBand = 3;
 
 // The longest wait for a job's end in one request. Proxies tend to cut longer ones.
 inline constexpr Seconds kMaxWait{60};
@@ -109,16 +115,24 @@ inline constexpr Bytes kListBytesInMemory = 64 * KiB;
 // Large results that one node fetches for its clients at once.
 inline constexpr unsigned kResultFetches = 2;
 
+// In estimating a job's time left, its plan weighs as much as having seen this share of its steps.
+// The first steps are often unlike the rest (journal/python-client.md).
+inline constexpr double kPlanWeightInTimeLeft = 0.2;
+
+// --- Background care (care/)
+
 // The caretaker looks for missing copies this often, and has sound-looking ones read through at
 // most this often. On a large store each takes at most the given share of its time.
 inline constexpr Seconds kRepairPeriod{1};
+inline constexpr Seconds kScrubPeriod{10};
+inline constexpr double kCareTimeShare = 0.1;
+// Read from the ledger at once.
+inline constexpr std::size_t kBlobsPerPage = 128;
+
 // A disk is full once it has room neither for the node's memory nor for one such share of itself.
 inline constexpr Bytes kFullDiskShare = 8;
 // It stays so until it has this many times that room, so that the ledger seldom hears of it.
 inline constexpr Bytes kRoomAgainFactor = 2;
-inline constexpr Seconds kScrubPeriod{10};
-inline constexpr double kCareTimeShare = 0.1;
-inline constexpr std::size_t kBlobsPerPage = 128;
 
 // The list of fewer nodes is a single page of the ledger, and as quick to read as their census.
 inline constexpr std::size_t kNodesForACensus = 64;
@@ -151,9 +165,5 @@ inline constexpr Seconds kCheckpointCollectionAge{16};
 // A copy of a result that the ledger does not list may be a repair on its way there, or may be
 // being downloaded. After this long it is neither.
 inline constexpr Seconds kSurplusCopyAge{600};
-
-// In estimating a job's time left, its plan weighs as much as having seen this share of its steps.
-// The first steps are often unlike the rest (journal/python-client.md).
-inline constexpr double kPlanWeightInTimeLeft = 0.2;
 
 }  // namespace harrow

@@ -1,4 +1,4 @@
-// The cluster as the planner should see it.
+// The cluster as the planner should see it: one size of node, and a share of the processors.
 #pragma once
 
 #include <vector>

@@ -1,6 +1,6 @@
 // Keeps three good copies of every blob in the ledger, and every checkpoint whole, so that two more
 // failures can be survived, or the loss of a host. Since it follows the live nodes, it also keeps
-// their census. It also has the hosts surveyed.
+// their census, and has their hosts surveyed.
 //
 // One voter is elected for this. Two caretakers at once would only waste work: holders change by
 // compare-and-swap, and only to nodes that have just checked and synced their copy.

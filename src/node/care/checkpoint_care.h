@@ -15,6 +15,7 @@
 
 namespace harrow {
 
+// The unfinished jobs that have had a gang, and so may have checkpoints.
 std::vector<JobId> started_jobs(Ledger& ledger);
 
 class CheckpointCare {

@@ -60,9 +60,11 @@ void Collector::remove_unneeded(const JobId& job, const std::vector<LocalBlob>& 
   for (const LocalBlob& copy : copies) {
     if (!is_garbage(copy, need, self_)) continue;
     // A repair may have made this node a holder of the result since the ledger was read.
-    const bool is_result = copy.blob.digest == need.result->digest;
-    is_result ? parts_.blobs.remove_if_older(copy.blob, kSurplusCopyAge)
-              : parts_.blobs.remove(copy.blob);
+    if (copy.blob.digest == need.result->digest) {
+      parts_.blobs.remove_if_older(copy.blob, kSurplusCopyAge);
+    } else {
+      parts_.blobs.remove(copy.blob);
+    }
   }
 }
 

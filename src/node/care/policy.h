@@ -24,6 +24,7 @@ bool collection_is_due(Seconds age, Seconds elapsed);
 // When work that took `spent` may be done again, to stay within its share of the time.
 Clock::time_point after_rest(Seconds spent, Seconds least = {});
 
+// Whether this node's copy may go, given what its job still needs.
 bool is_garbage(const LocalBlob& copy, const BlobNeed& need, const NodeId& self);
 
 }  // namespace harrow
