@@ -13,4 +13,4 @@ figures were taken on a shared, busy machine, and say so; trust their ratios.
 | **The cluster** | [ledger and voters](ledger-and-voters.md); [exactly once](exactly-once.md); [scheduling](scheduling.md); [sharing a full cluster](sharing.md); [idle cores on a crowded host](idle-cores.md); [control at scale](control-at-scale.md); [the ledger under 1,000 busy nodes](ledger-under-load.md); [why gangs broke on sound machines](busy-members.md); [leases on busy processors](leases-on-busy-processors.md); [uneven shares](uneven-shares.md); [hung threads and disks](hangs.md); [acceptance and collection](acceptance-and-collection.md); [a node's memory](node-memory.md); [the client's failover](client-failover.md); [tokens and quotas](tokens-and-quotas.md); [the status page](status-page.md) |
 | **Using** | [the Python client](python-client.md) |
 | **Operating** | [metrics, versions, Slurm, systemd and their cost](operating.md) |
-| **Checking** | [the history checker](history-checker.md); [checking the checker](checking-the-checker.md); [faults found](faults-found.md); [sanitizers and fuzzing](sanitizers-and-fuzzing.md) |
+| **Checking** | [the history checker](history-checker.md); [checking the checker](checking-the-checker.md); [every soak](soaks.md); [faults on separate machines](faults-on-machines.md); [faults found](faults-found.md); [sanitizers and fuzzing](sanitizers-and-fuzzing.md) |

@@ -46,7 +46,7 @@ been seen to fail only on made-up histories (`tests/faults/test_checker.py`).
 Threads and disks are held with ptrace (`tests/faults/host/tracer.py`), which costs nothing outside the fault and ends when the
 tracer is killed. Two other ways were only reasoned about: a frozen file system needs a real block device and leaves processes
 that cannot be killed; and a FUSE disk would change the timing of every other episode. The price is that a traced node's other
-calls slow down too, and that its threads can be killed. So real disks were [capped on separate machines](../docs/failure-model.md#the-fifth-run) as well.
+calls slow down too, and that its threads can be killed. So real disks were [capped on separate machines](faults-on-machines.md#the-fifth-run) as well.
 
 The episodes can fail: before the fixes, 4 violations came of 18 such faults. Two of them were a *slow* disk.
 

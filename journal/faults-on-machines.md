@@ -1,0 +1,119 @@
+# Faults on separate machines
+
+[A soak's](soaks.md) nodes share a clock, and their disks are in memory, so it cannot show a missing fsync or a trust in clocks.
+So the same recorder (`--load 2`) and checker ran on 9 two-core virtual machines, with the clients on a tenth.
+Each node had 64 MiB, one compute thread and a checkpoint every 0.7 s. A power loss there kills the node and
+drops its unsynced writes. These are all the runs, each on a fresh cluster.
+
+| commit | seed | minutes | faults | jobs | violations |
+|---|---|---|---|---|---|
+| 4933507 | 1 | 10 | 17 | 814 | none |
+| d0362d4 | 2 | 9 | 14 | 589 | none |
+| 88136ab | 3 | 5 | 7 | 188 | none |
+| 4bdef0a | 4 | 17 | 17 | 900 | none |
+| c74221f | 5 | 17 | 17 | 732 | none |
+| **758ce42** | **6** | **14** | **15** | **679** | **none** |
+
+## The sixth run
+
+This one was over TLS, and had the second owner. Most strikes waited up to 8 s for their victim to be in a gang with a
+checkpoint. No ledger was made to rot, no disk was slow or full, and *repaired* does not count copies.
+
+| fault | count | | to five voters, s |
+|---|---|---|---|
+| Power loss on all machines | 4 | Three came within 0.1 s of an acceptance, and one during the restart from the last. | 3 to 4, once power returned |
+| Two voters' disks wiped during such a loss | 1 | | 12 |
+| Power loss on voters | 2 | One for 75 s; and a pair for 18 s, which left five machines. | 4, 11 |
+| A voter cut off, unheard, or paused | 3 | For 77 s each. | 11 |
+| A node at a fifth of its speed | 1 | For 85 s, through a power loss on another. | |
+| A voter drained, and then wiped | 2 | It was safe to stop after 6 s. | |
+| Clocks 7 minutes ahead on three machines and behind on three | 1 | For 420 s, through eight of the other faults. | |
+| Two voters destroyed | 1 | For good. | 17 |
+
+Ten gangs were struck and replaced, all from a checkpoint, and none from before its job's last. The worst took 13.3 s to
+resume and 17.8 s to regain its progress. Every answer was within 1.4e-14, no node crashed, and none was seen above 59.8 MiB.
+The destroyed machines' last 15 s or so of memory samples went with them.
+
+## The fifth run
+
+c74221f has the same code as the soak at fe319d9. Most strikes waited up to 8 s for their victim to be in a gang with a
+checkpoint. No ledger was made to rot, and *repaired* does not count copies.
+
+| fault | count | | to five voters, s |
+|---|---|---|---|
+| Power loss on all machines | 4 | Three came at an acceptance, and one during the restart from the last. | 5 to 12, once power returned |
+| Two voters' disks wiped during such a loss | 1 | | 11 |
+| Power loss on voters | 3 | Two pairs, for 25 and 16 s. The second pair counts once, and left five machines. | 10, 12 |
+| A voter cut off, unheard, or paused | 3 | For 70 to 75 s each. | 10 to 12 |
+| A capped disk on one voter, and on two | 2 | 10 or 40 operations and 1 or 2 MiB a second, for 75 s. All three were replaced. | 17, 35 |
+| A hung compute thread | 1 | For 75 s. Its job resumed after 18 s. | |
+| Clocks 7 minutes ahead on three machines and behind on three | 1 | For 362 s, through seven of the other faults. | |
+| Full disk on two voters | 1 | For 71 s. Both went on voting. | |
+| Two voters destroyed | 1 | For good. | 16 |
+
+Twelve gangs were struck and replaced, eleven from a checkpoint, and none from before its job's last. The worst took 18.1 s to
+resume and to regain its progress. Every answer was within 1.4e-14, no node crashed, and none was seen above 55.2 MiB.
+The destroyed machines' last 20 s or so of memory samples went with them.
+
+## The fourth run
+
+At 4bdef0a most strikes waited up to 8 s for their victim to be in a gang with a checkpoint, and many faults
+were held for over 60 s. Nodes came back with `--rejoin`. No ledger was made to rot.
+
+| fault | count | | to five voters, s |
+|---|---|---|---|
+| Power loss on all machines | 5 | Four came just after an acceptance, and one during the restart from the last. | 4 to 12, once power returned |
+| Two voters' disks wiped during such a loss | 1 | | 4 |
+| Power loss on a voter | 3 | One for 78 s; two together for 21 s. | 5, 7 |
+| A voter cut off, unheard, or paused | 3 | For 78 s each. | 13 to 15 |
+| Two voters that hear nothing | 1 | For 45 s. | 21 |
+| Clocks 7 minutes ahead on three machines and behind on three | 1 | For 284 s, through six of the other faults. | |
+| Full disk on two voters | 1 | For 70 s. Both went on serving and voting. | |
+| Two voters destroyed | 2 | One pair was replaced by empty machines after two minutes, and the other never. | 29 |
+
+Twelve gangs were struck and replaced, ten from a checkpoint, and none from before its job's last. The worst took
+16.2 s to resume and 17.3 s to regain its progress. Every answer was within 1.5e-14, no node crashed, and none was
+seen above 54.1 MiB. The destroyed machines' last 10 s or so of memory samples went with them.
+
+Two things cost time without breaking a promise. A new job that needs seven nodes waited 83 s for its first turn,
+across three strikes. And the nodes with full disks kept being put into gangs, of which 93 broke for lack of room.
+Both have [since been fixed](faults-found.md#a-wide-job-starved-and-full-disks).
+As before, *repaired* does not count copies.
+
+## The first three runs
+
+| fault | count | |
+|---|---|---|
+| Power loss on all machines | 11 | Ten came within 0.7 s of an acceptance, and one during the restart from the last. |
+| Two disks wiped during such a loss | 3 | Five of the six were voters'. |
+| Power loss on a single machine | 6 | Two came together, and one behind a partition, so that its peers heard nothing. |
+| Partition | 2 | For 25 and 35 s. |
+| One-way partition, of one or two machines | 4 | For 25 to 68 s, in either direction. |
+| Pause, of one or two machines | 3 | For 22 to 35 s. |
+| Clocks 7 minutes ahead on three machines and behind on three | 3 | Held through power losses, pauses and changes of voters. |
+| Full disk, on one or two voters | 2 | For 30 and 65 s. |
+| Machines destroyed | 4 | Six in all, in pairs; five were voters. Four were replaced by empty ones. |
+
+Every answer was within 1.4e-14, and no node was seen above 53.5 MiB. No gang resumed from before its
+job's last checkpoint, even after a general power loss, where the checker would excuse it.
+
+| fault | recoveries | from a checkpoint | to resuming, s | to progress regained, s |
+|---|---|---|---|---|
+| power loss on all, including 2 to 9 s without power | 19 | 14 | 4.3 / 9.9 | 5.3 / 11.4 |
+| two at once | 8 | 6 | 11.9 / 13.6 | 12.4 / 15.6 |
+| power loss on one | 1 | 1 | 1.0 | 1.6 |
+| partition | 1 | 1 | 5.6 | 7.1 |
+| one-way partition | 1 | 1 | 10.7 | 11.5 |
+| pause | 1 | 0 | 9.2 | 10.1 |
+
+Five voters were back 2 to 4 s after a power loss on one or two machines, 3 to 16 s after power returned
+to all, and 11 to 28 s after one or two fell silent. Once, at d0362d4, two paused voters had no successors
+after 35 s; at 88136ab that took 24 s. The machines' speeds vary, and their links are tunnels.
+
+These runs show less than a soak in three ways. Faults came at set times, so few met a gang. Most were healed
+within 60 s, which could hide a job that never resumes. And the recorder could not see the disks, so
+*repaired* here does not count copies; the wiped and destroyed pairs stand in for that.
+
+The script that made the fault logs at first reported three missed repairs, where 0 or 1.6 s had passed
+before the next event. It was corrected, the correction was checked independently, and the same histories
+were judged again.

@@ -1,0 +1,122 @@
+# Every soak
+
+A soak (`make soak`) strikes clusters with at least 500 faults while clients run jobs, and checks what they saw against
+[the promises](../docs/promises.md). These are all the runs, the failed ones too. [The failure model](../docs/failure-model.md) quotes the latest.
+
+## The runs
+
+Each seed is a cluster of seven nodes. They ran side by side, on a 32-core host that other work overloaded as well.
+[Faults found](faults-found.md) explains each violation. *Load* is the host's load average.
+
+| commit | seeds | faults | jobs | load | violations |
+|---|---|---|---|---|---|
+| e3da524 | 500 to 507 | 507 | 3,156 | 30 to 300 | One: a result that rotted while it was being fetched reached the client. Fixed in c21b98e. |
+| b39ccf9 | 9100 to 9107 | 506 | 2,149 | 50 to 175 | One: a node with a nearly full disk refused a valid job with 400, instead of sending it on. Fixed in 0165921. |
+| 15a0a1c | 9200 to 9207 | 507 | 2,182 | 23 to 95 | Two: a node whose own disk had rotted answered a good upload with 422, instead of 503. Fixed in 67eb0de. |
+| 4e81c21 | 9300 to 9307 | 184 | 1,015 | 22 to 171 | None. Not a full soak: it was aimed at rotting and full disks. |
+| 4bdef0a | 9400 to 9407 | 483 | 2,422 | 76 to 122 | One: after two voters' databases rotted, one hung and the fifth voter was never replaced. That cluster stopped early, hence fewer than 500 faults. Fixed in 4d863a7, and for a leader in f83e33b. |
+| 4bdef0a | 9500 to 9507 | 32 | 837 | 28 to 86 | Two, of that same fault. Not a full soak: it rotted two voters' databases 16 times. |
+| 4d863a7 | 9700 to 9705 | 22 | 352 | 27 to 333 | Nine, of one fault, fixed in f83e33b: the leader's rotted etcd hung, and no node served for the remaining 450 s (seed 9702). Not a full soak: it rotted two voters' databases 22 times. |
+| 4d863a7 | 9502 and 9504, twice each | 16 | 219 | 9 to 336 | None. Not a full soak: 12 more such rots, four of them in the sequences that had failed. Those four did not hang, so they say nothing about the fix. |
+| 4d863a7 | 9600 to 9607 | 507 | 2,328 | 9 to 339 | One, [since fixed](faults-found.md#a-wide-job-starved-and-full-disks): a job that needs all seven nodes stayed queued for 67 s, around a fault that filled every store (seed 9607). Only one fault rotted ledgers. |
+| 5128416 | 9800 to 9803 | 18 | 298 | 11 to 138 | Four. Not a full soak: these were the first hangs, before any fix. A hung thread and a hung store each held a job for as long as they lasted, and a slow disk held two. Fixed in 246e1a0 and 7d200ad. |
+| 548e1cb | 9702 again | 2 | 54 | | None. Not a full soak: the two episodes that it had reached. |
+| 9455199 | 9801, 9804, 9805 | 41 | 556 | 99 to 431 | None. Not a full soak: slow and hung disks, and 16 threads in turn of coordinators and of allocators. |
+| 11f1f93 | 9607 and 9702 again | 68 | 333 | 164 to 342 | None. Not a full soak: the same episodes and seeds that had failed. |
+| 11f1f93 | 9900 to 9907 | 507 | 2,756 | 124 to 347 | One: a job that ran twice showed the same range in two gangs, which read as a checkpoint ignored (seed 9903). No work was redone. The status was fixed in c74221f, and the check left as it was. |
+| fe319d9 | 9702 and 9903 again | 69 | 366 | 128 to 289 | None. Not a full soak. |
+| **fe319d9** | **10000 to 10007** | **506** | **2,759** | 65 to 289 | **None.** It drew each of the 107 episodes, and 64 of its faults were hangs or slow disks. |
+| **cbda6cc** | **10100 to 10107** | **505** | **2,667** | 73 to 345 | **None.** Before TLS and users' tokens. |
+| bc424d6 | 10210 to 10212 | 88 | 386 | 261 to 664 | None. Not a full soak: drains, throttled nodes and a second owner, among older episodes. |
+| 5cade80 | 10300 to 10309 | 542 | 3,670 | 29 to 218 | One: with two nodes cut off, [a job stood still for 62 s](faults-found.md#two-cut-off-nodes-handed-a-coordinator-back-and-forth) (seed 10304). Fixed in a50d0c6. Another job crawled for 92 s, which no check forbids; [since fixed](hangs.md#a-step-between-two-slow-calls). |
+| 758ce42 | 10410 | 40 | 122 | | None. Not a full soak: 20 times the episode that had failed, 13 of them with two such nodes. |
+| 758ce42 | 10304 again | 53 | 284 | | None, but it was stopped for lack of time just *before* the episode that had failed, so it says nothing about the fix. It shared its cores at first, and was moved to its own. |
+| 758ce42 | 10400 to 10409 | 538 | 3,539 | 31 to 489 | One, in 69 replies: [a status named a node that was safe to stop](faults-found.md#a-status-showed-a-gang-that-had-ended) (seed 10402). Since fixed. Seed 10401 was stopped for lack of time after 51 of its 54 faults, with four jobs under way. |
+| **95c90a7** | **10300 to 10309 again** | **542** | **3,566** | 100 to 1,450 | **None.** These are the seeds that had failed at 5cade80, run to their end. |
+| **18f75079** | **11000 to 11009** | **547** | **3,404** | 118 to 671 | **None.** It drew 113 of the 115 episodes. Its largest error was 5e-14, and its highest peak 59.2 of 64 MiB. |
+
+Beside the full soak at 758ce42, a fixed trial found that a struck job for seven nodes waited 124 s for one that had taken
+its nodes; 08395bf mends that. That soak drew each of the 115 episodes. Its largest error was 5e-14, and its highest peak 61.7 of 64 MiB.
+No run has had a wrong number that a client could not detect, a lost job, or progress that went back.
+
+The first trial of the newest episodes is not in the table: it had 25 faults, and no violation.
+Nor are the shorter runs made with the fixes. Those for hangs had 37 faults and three violations, all of one slow disk
+(0.1 s a call) before 7d200ad, and none on that seed after it. Those for [rotting ledgers](ledger-and-voters.md) and
+[full disks](faults-found.md#a-wide-job-starved-and-full-disks) had 24 and 48 faults, and no violation.
+
+## Recovery times
+
+Each row is the jobs of one slice whose gang was struck and replaced. Times run from the strike to what a client saw, and include
+any wait for nodes that other jobs held. Figures are median / worst; the kinds are in `faults.py` and `hangs.py` of `tests/faults/driver`.
+
+### At 18f75079
+
+Over all 294 recoveries, **resuming took 7.4 / 53.0 s, and regaining progress 8.7 / 164.8 s**, on an overloaded host.
+Four took over 60 s to regain their progress.
+
+| fault | recoveries | from a checkpoint | to resuming, s | to progress regained, s | steps redone |
+|---|---|---|---|---|---|
+| corrupt | 8 | 6 | 2.6 / 6.9 | 2.8 / 12.3 | 12 / 79 |
+| cut_all_but_ledger | 12 | 9 | 8.4 / 44.9 | 10.2 / 44.9 | 50 / 180 |
+| cut_ledger | 7 | 5 | 10.8 / 22.3 | 19.9 / 62.5 | 22 / 140 |
+| cut_link | 6 | 5 | 8.5 / 18.5 | 10.4 / 20.5 | 29 / 290 |
+| damage_wire | 12 | 11 | 5.8 / 47.3 | 6.7 / 48.0 | 3 / 80 |
+| drain | 4 | 4 | 2.8 / 4.8 | 3.3 / 8.5 | 57 / 150 |
+| fill | 8 | 6 | 4.4 / 19.4 | 6.8 / 19.4 | 170 / 1140 |
+| hang_allocator | 1 | 0 | 12.2 / 12.2 | 12.2 / 12.2 | 0 / 0 |
+| hang_any_thread | 7 | 6 | 6.7 / 13.8 | 6.7 / 13.8 | 0 / 140 |
+| hang_busiest_thread | 1 | 1 | 14.6 / 14.6 | 15.3 / 15.3 | 40 / 40 |
+| hang_coordinator | 7 | 7 | 7.4 / 20.5 | 8.3 / 31.4 | 40 / 100 |
+| hang_disk | 8 | 7 | 17.9 / 38.2 | 20.7 / 41.2 | 154 / 540 |
+| hang_store | 5 | 5 | 20.4 / 33.5 | 23.9 / 36.4 | 100 / 216 |
+| isolate | 10 | 7 | 9.2 / 25.6 | 10.5 / 79.3 | 4 / 123 |
+| kill | 20 | 17 | 2.5 / 29.7 | 3.4 / 29.7 | 6 / 913 |
+| more than two | 26 | 19 | 7.4 / 26.6 | 7.8 / 26.6 | 12 / 1765 |
+| one_way | 7 | 6 | 14.7 / 25.1 | 14.7 / 29.9 | 3 / 160 |
+| one_way_calls | 8 | 8 | 10.2 / 16.6 | 10.9 / 17.5 | 30 / 480 |
+| pause | 10 | 10 | 9.7 / 27.5 | 12.1 / 27.5 | 6 / 120 |
+| roll_back | 11 | 7 | 2.4 / 10.2 | 3.5 / 10.2 | 40 / 400 |
+| rot | 9 | 7 | 3.1 / 11.9 | 3.1 / 11.9 | 1 / 173 |
+| slow_disk | 16 | 15 | 19.6 / 53.0 | 22.5 / 139.3 | 50 / 140 |
+| stop_etcd | 1 | 1 | 1.5 / 1.5 | 1.5 / 1.5 | 0 / 0 |
+| throttle | 5 | 5 | 4.0 / 12.7 | 8.4 / 12.7 | 2 / 90 |
+| two at once | 53 | 41 | 7.6 / 38.9 | 9.8 / 164.8 | 6 / 558 |
+| vanish | 15 | 14 | 6.9 / 22.3 | 7.0 / 27.9 | 3 / 120 |
+| wipe | 17 | 14 | 2.9 / 36.0 | 3.2 / 38.1 | 40 / 210 |
+
+### At 758ce42
+
+Over all 296 recoveries, **resuming took 5.9 / 44.7 s, and regaining progress 6.9 / 126.2 s**, on an overloaded host.
+
+| fault | recoveries | from a checkpoint | to resuming, s | to progress regained, s | steps redone |
+|---|---|---|---|---|---|
+| corrupt | 11 | 10 | 1.2 / 4.3 | 1.4 / 4.3 | 40 / 176 |
+| cut_all_but_ledger | 10 | 8 | 9.5 / 32.8 | 10.9 / 33.4 | 56 / 123 |
+| cut_ledger | 13 | 8 | 12.3 / 24.7 | 14.7 / 28.2 | 20 / 2160 |
+| cut_link | 9 | 7 | 6.3 / 21.5 | 6.8 / 26.9 | 46 / 234 |
+| damage_wire | 9 | 8 | 1.7 / 44.7 | 1.7 / 45.3 | 4 / 116 |
+| drain | 4 | 4 | 5.0 / 7.4 | 5.0 / 7.4 | 0 / 2 |
+| fill | 6 | 5 | 3.7 / 16.5 | 3.7 / 16.5 | 10 / 216 |
+| hang_allocator | 1 | 1 | 1.2 / 1.2 | 1.2 / 1.2 | 0 / 0 |
+| hang_any_thread | 4 | 4 | 3.8 / 6.1 | 3.8 / 6.1 | 0 / 0 |
+| hang_busiest_thread | 4 | 4 | 12.2 / 15.7 | 13.2 / 18.0 | 37 / 66 |
+| hang_coordinator | 2 | 2 | 8.0 / 13.5 | 8.8 / 13.5 | 11 / 22 |
+| hang_disk | 6 | 5 | 21.1 / 36.8 | 22.6 / 36.8 | 6 / 34 |
+| hang_store | 8 | 7 | 19.7 / 35.0 | 21.7 / 40.6 | 66 / 260 |
+| isolate | 10 | 9 | 10.7 / 22.7 | 11.2 / 25.0 | 30 / 176 |
+| kill | 22 | 20 | 1.3 / 15.1 | 1.4 / 15.1 | 4 / 80 |
+| more than two | 36 | 32 | 7.6 / 36.1 | 9.1 / 36.1 | 6 / 120 |
+| one_way | 6 | 5 | 10.3 / 13.3 | 12.4 / 13.4 | 7 / 60 |
+| one_way_calls | 9 | 8 | 6.2 / 33.0 | 9.4 / 35.2 | 26 / 240 |
+| pause | 11 | 8 | 10.1 / 24.4 | 10.1 / 26.4 | 4 / 112 |
+| roll_back | 8 | 6 | 2.0 / 9.8 | 2.0 / 13.3 | 3 / 626 |
+| rot | 11 | 9 | 1.0 / 5.6 | 1.0 / 5.6 | 6 / 71 |
+| slow_disk | 5 | 4 | 20.2 / 32.2 | 27.5 / 50.4 | 44 / 106 |
+| stop_etcd | 2 | 2 | 6.2 / 8.1 | 6.2 / 8.1 | 0 / 0 |
+| throttle | 2 | 2 | 3.1 / 4.8 | 3.1 / 4.8 | 0 / 0 |
+| two at once | 47 | 40 | 3.9 / 29.2 | 4.6 / 126.2 | 32 / 964 |
+| vanish | 19 | 15 | 9.9 / 28.2 | 11.7 / 28.2 | 6 / 320 |
+| wipe | 21 | 19 | 1.0 / 22.4 | 1.7 / 22.4 | 6 / 120 |
+
+The three slowest to regain their progress were jobs that need all seven nodes. While a node is away, the checker counts such
+a job's 60 s from the healing. A node that has hung may stay away for half a minute after it is well.
