@@ -99,6 +99,9 @@ inline constexpr std::size_t kSumsPerCommit = 256;
 inline constexpr std::size_t kSumsPerPage = 128;  // When they are read back.
 // With this many sums waiting for the ledger, no more work is handed out.
 inline constexpr std::size_t kMostWaitingSums = 1024;
+// A job's remaining work is written again once it has fallen to this share of the last figure,
+// since each change makes the allocator think again.
+inline constexpr double kRemainingWorkStep = 0.9;
 // A sum or a result up to this size goes into the ledger itself.
 inline constexpr Bytes kInlineBytes = 2 * KiB;
 

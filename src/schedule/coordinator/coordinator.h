@@ -1,13 +1,18 @@
 // One job's coordinator: it forms gangs from the nodes lent to it, hands them tasks, and commits
 // what they finish. It does no I/O and reads no clock: events go in, and actions come out.
 //
-// Each task is at any moment pending, assigned to one gang (and perhaps a duplicate), or finished.
-// A gang that breaks is never repaired: its task goes to a new gang, with a new epoch, from the
-// newest checkpoint.
+// A *task* is one range of slices, in one pass. Each is at any moment pending, assigned to one gang
+// (and perhaps a duplicate), or finished. A gang that breaks is never repaired: its task goes to a
+// new gang, with a new epoch, from the newest checkpoint.
 //
-// The methods are in five files: coordinator.cc (events and commits), staffing.cc (forming,
-// growing and retiring gangs), rebalancing.cc (slow members), duplicates.cc (gangs that lag at the
-// end) and recovery.cc (failures).
+// The methods are in six files:
+//   coordinator.cc  the other events, and what is committed when
+//   reports.cc      members' reports, and the orders in reply
+//   staffing.cc     forming, growing and retiring gangs
+//   rebalancing.cc  slow members
+//   duplicates.cc   gangs that lag at the end
+//   recovery.cc     failures
+// shell/ runs it on a node.
 #pragma once
 
 #include "schedule/coordinator/blame.h"
@@ -57,17 +62,20 @@ class Coordinator {
 
  private:
   // coordinator.cc
+  void end_job(JobState state, std::string reason, std::optional<JobResult> result);
+  void write_within(Seconds delay);
+  void write_if_due();
+  Snapshot snapshot();
+  GangStatus status_of(const Gang& gang) const;
+  std::uint64_t steps_done() const;
+  WallTime wall_time() const { return settings_.clock_origin + now_; }
+
+  // reports.cc
   void note_step(Gang& gang, std::uint64_t step);
   void note_capture(Gang& gang, Rank rank, const Capture& capture);
   void note_finished(Gang& gang, const Finished& finished);
   Order order_for(const Gang& gang, const Report& report) const;
   std::optional<Borrowed> relay_for(const Gang& gang, Rank rank) const;
-  void end_job(JobState state, std::string reason, std::optional<JobResult> result);
-  void write_within(Seconds delay);
-  void write_if_due();
-  Snapshot snapshot();
-  std::uint64_t steps_done() const;
-  WallTime wall_time() const { return settings_.clock_origin + now_; }
 
   // staffing.cc
   void staff();
@@ -78,8 +86,11 @@ class Coordinator {
   void drop_members_that_cannot_save();
   std::size_t members_worth_dropping(const Gang& gang) const;
   void disband(Epoch epoch);
+  void disband_all();
   void summon(const Gang& gang, Rank rank, Summons::Purpose purpose);
   void update_demand();
+  Rank nodes_wanted() const;
+  std::vector<NodeId> nodes_in_use() const;
   std::vector<Borrowed> idle_nodes() const;
   bool has_work_to_give() const;
   bool worth_growing(const Gang& gang, std::size_t size) const;
@@ -87,6 +98,7 @@ class Coordinator {
   bool is_recalled(const NodeRef& node) const;
   std::uint64_t invariant_slot(std::uint64_t task) const;
   const Manifest* resume_point(std::uint64_t task) const;
+  std::uint64_t saved_step(std::uint64_t task) const;  // Zero without a checkpoint.
 
   // rebalancing.cc
   void sort_by_fitness(std::vector<Borrowed>& nodes) const;
@@ -137,6 +149,7 @@ class Coordinator {
   Actions actions_;
   bool over_ = false;
 
+  // The nodes, and the work.
   Loan loan_;
   Revision loan_revision_ = 0;
   std::map<Epoch, Gang> gangs_;
@@ -145,11 +158,13 @@ class Coordinator {
   std::uint64_t slices_finished_ = 0;  // In all passes, committed or not.
   CheckpointPolicy checkpoints_;
 
+  // Slow members and gangs.
   Speeds speeds_;
   unsigned deals_changed_ = 0;
   std::deque<Seconds> paces_;  // For a step, in the latest ranges to finish.
   Seconds usual_pace_{};
 
+  // What goes to the ledger, and when.
   JobBook book_;
   Progress progress_;
   Demand demand_;
@@ -160,6 +175,7 @@ class Coordinator {
   Seconds write_not_before_{};
   bool writing_ = false;
 
+  // Failures.
   ShunList shunned_;
   Seconds form_not_before_{};
   std::string last_trouble_;             // Why nodes that are alive were shunned.

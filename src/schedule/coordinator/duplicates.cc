@@ -30,8 +30,7 @@ bool Coordinator::worth_duplicating(const Gang& gang, Seconds pace) const {
       std::min(gang.last_step, std::max(gang.step, shape_.invariant_steps) + shape_.slice_steps);
   if (spent < kLeastLag * usual_pace_ * (credited - gang.first_step) + kRegroupTime) return false;
 
-  const Manifest* saved = resume_point(gang.assignment.task);
-  const Seconds afresh = pace * (gang.last_step - (saved ? saved->step : 0));
+  const Seconds afresh = pace * (gang.last_step - saved_step(gang.assignment.task));
   const double done = std::max<std::uint64_t>(gang.step - gang.first_step, 1);
   const Seconds left = spent * ((gang.last_step - gang.step) / done);
   return left > kLeastLead * afresh + kRegroupTime;
@@ -114,8 +113,7 @@ void Coordinator::end_twin_of(const Gang& winner) {
 bool Coordinator::hand_over_to_duplicate(const Gang& ended) {
   Gang* heir = twin_of(ended);
   if (!heir) return false;
-  const Manifest* saved = resume_point(ended.assignment.task);
-  if (heir->broken_at || (saved && heir->step < saved->step)) {
+  if (heir->broken_at || heir->step < saved_step(ended.assignment.task)) {
     disband(heir->epoch);
     return false;
   }

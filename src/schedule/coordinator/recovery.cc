@@ -15,7 +15,7 @@ namespace harrow::schedule {
 namespace {
 
 // Adds a node, and returns whether there are now too many for the fault to be theirs.
-bool tally(std::set<NodeId>& nodes, const NodeRef& node) {
+bool too_many_with(std::set<NodeId>& nodes, const NodeRef& node) {
   nodes.insert(node.id);
   return nodes.size() > kFaultyNodes;
 }
@@ -86,7 +86,7 @@ void Coordinator::drop_crawling_member(Gang& gang, Seat& seat) {
   std::vector<Borrowed> others = gang.members();
   std::erase(others, seat.member);
   const bool needed = gang.size() > 1 && !Muster(shape_, others).holds_job();
-  if (tally(crawlers_, seat.member.node) || (repeat && needed) || gang.broken_at) return;
+  if (too_many_with(crawlers_, seat.member.node) || (repeat && needed) || gang.broken_at) return;
   seat.failure = Failure{Failure::Kind::kOwn, "its disk is too slow"};
   close_inquiry(gang.epoch);
 }
@@ -145,7 +145,7 @@ void Coordinator::act_on(const Finding& finding, const Gang& gang) {
     case Finding::Cause::kRestore:
       // Readers are left out one by one, until more have failed than could be at fault themselves.
       last_trouble_ = finding.message;
-      if (checkpoint && tally(failed_readers_[checkpoint->id], finding.culprits.front())) {
+      if (checkpoint && too_many_with(failed_readers_[checkpoint->id], finding.culprits.front())) {
         give_up_checkpoint(*checkpoint);
       }
       return;
@@ -166,7 +166,7 @@ void Coordinator::give_up_checkpoint(const Manifest& manifest) {
 // When node after node fails, the want is the cluster's: of disk, usually. Trying all the others
 // would only keep them from the jobs whose end will make room.
 void Coordinator::rest_if_all_fail(const NodeRef& troubled) {
-  if (!tally(troubled_, troubled) || resting()) return;
+  if (!too_many_with(troubled_, troubled) || resting()) return;
   rest_until_ = now_ + backed_off(kRestTime, rests_++);
 }
 
@@ -187,7 +187,7 @@ void Coordinator::shun(const NodeRef& node) {
 // us, only time tells.
 void Coordinator::resign_if_cut_off(const std::vector<NodeRef>& lost) {
   bool too_many = false;
-  for (const NodeRef& node : lost) too_many = tally(unheard_, node);
+  for (const NodeRef& node : lost) too_many = too_many_with(unheard_, node);
   const bool hears_nobody =
       too_many && now_ - heard_another_at_ >= patient(kCallTimeout, settings_.cluster_size);
   if (!losing_members_since_) losing_members_since_ = now_;

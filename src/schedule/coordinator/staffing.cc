@@ -125,8 +125,7 @@ std::size_t Coordinator::members_worth_dropping(const Gang& gang) const {
   const std::size_t count = std::ranges::count_if(gang.seats, &Seat::cannot_save);
   if (count == 0 || troubled_.size() + count > kFaultyNodes) return 0;
   if (!gang.has_task() || gang.broken_at) return 0;
-  const Manifest* saved = resume_point(gang.assignment.task);
-  const std::uint64_t unsaved = gang.step - std::min(gang.step, saved ? saved->step : 0);
+  const std::uint64_t unsaved = gang.step - std::min(gang.step, saved_step(gang.assignment.task));
   return unsaved < gang.last_step - gang.step ? count : 0;
 }
 
@@ -146,6 +145,10 @@ void Coordinator::disband(Epoch epoch) {
   actions_.discards.push_back(discard_of({job_, epoch, gang.checkpoints + 1}, unfinished));
 }
 
+void Coordinator::disband_all() {
+  while (!gangs_.empty()) disband(gangs_.begin()->first);
+}
+
 void Coordinator::summon(const Gang& gang, Rank rank, Summons::Purpose purpose) {
   const Seat& seat = gang.seats[rank];
   const Summons summons{purpose,   job_,           gang.epoch,       rank,
@@ -155,36 +158,47 @@ void Coordinator::summon(const Gang& gang, Rank rank, Summons::Purpose purpose) 
 
 void Coordinator::update_demand() {
   Demand next = demand_;
-  // Gangs that outlast the start of a rest need no further nodes.
-  std::uint64_t wanted = resting() && !gangs_.empty() ? 0 : pending_.size() * shape_.gang_size;
-  wanted += laggards(usual_pace_).size() * shape_.gang_size;
-  next.in_use.clear();
-  for (const auto& [epoch, gang] : gangs_) {
-    // Until its pace is known a gang keeps its claim, so that its nodes are not lent to and fro.
-    const bool may_grow = gang.step == gang.first_step || worth_growing(gang, shape_.gang_size);
-    wanted += gang.has_task() && may_grow ? std::max(shape_.gang_size, gang.size()) : gang.size();
-    wanted += members_worth_dropping(gang);
-    wanted += gang.dealing_again ? count_slow_members(gang) : spares_worth_asking_for(gang);
-    for (const Seat& seat : gang.seats) next.in_use.push_back(seat.member.node.id);
-  }
-  std::ranges::sort(next.in_use);
-  next.wanted = std::clamp<std::uint64_t>(wanted, 1, UINT32_MAX);
+  next.wanted = nodes_wanted();
+  next.in_use = nodes_in_use();
   next.started = progress_.started_at.has_value();
   next.resting = resting() && gangs_.empty();
   next.shunned = shunned_.nodes();
   if (!loan_.recalled.empty()) next.loan_number = loan_.number;
 
-  // In steps of a tenth, since each change makes the allocator think again.
   const double done =
       static_cast<double>(steps_done()) / std::max<std::uint64_t>(shape_.steps(), 1);
   const Seconds remaining = shape_.work * (1 - done);
-  if (remaining < 0.9 * next.remaining_work) next.remaining_work = remaining;
+  if (remaining < kRemainingWorkStep * next.remaining_work) next.remaining_work = remaining;
 
   const bool allocator_waits = next.shunned != demand_.shunned || next.resting != demand_.resting ||
                                next.loan_number != demand_.loan_number ||
                                (!loan_.recalled.empty() && next.in_use != demand_.in_use);
   if (next != demand_) write_within(allocator_waits ? Seconds{} : kCommitInterval);
   demand_ = std::move(next);
+}
+
+Rank Coordinator::nodes_wanted() const {
+  // Gangs that outlast the start of a rest need no further nodes.
+  std::uint64_t wanted = resting() && !gangs_.empty() ? 0 : pending_.size() * shape_.gang_size;
+  wanted += laggards(usual_pace_).size() * shape_.gang_size;
+  for (const auto& [epoch, gang] : gangs_) {
+    // Until its pace is known a gang keeps its claim, so that its nodes are not lent to and fro.
+    const bool may_grow = gang.step == gang.first_step || worth_growing(gang, shape_.gang_size);
+    wanted += gang.has_task() && may_grow ? std::max(shape_.gang_size, gang.size()) : gang.size();
+    wanted += members_worth_dropping(gang);
+    wanted += gang.dealing_again ? count_slow_members(gang) : spares_worth_asking_for(gang);
+  }
+  return std::clamp<std::uint64_t>(wanted, 1, UINT32_MAX);
+}
+
+// Sorted, for the allocator to search.
+std::vector<NodeId> Coordinator::nodes_in_use() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [epoch, gang] : gangs_) {
+    for (const Seat& seat : gang.seats) nodes.push_back(seat.member.node.id);
+  }
+  std::ranges::sort(nodes);
+  return nodes;
 }
 
 std::vector<Borrowed> Coordinator::idle_nodes() const {
@@ -226,6 +240,11 @@ std::uint64_t Coordinator::invariant_slot(std::uint64_t task) const {
 const Manifest* Coordinator::resume_point(std::uint64_t task) const {
   const Manifest* own = book_.checkpoint(task);
   return own ? own : book_.checkpoint(invariant_slot(task));
+}
+
+std::uint64_t Coordinator::saved_step(std::uint64_t task) const {
+  const Manifest* saved = resume_point(task);
+  return saved ? saved->step : 0;
 }
 
 }  // namespace harrow::schedule
