@@ -91,8 +91,9 @@ NodeConfig make_config(const NodeCommand& command) {
       .host_cores = command.cores,
       .bound_cores = command.bind,
       .pinned = resources.pinned.rates()};
-  if (resources.checkpoint_seconds)
+  if (resources.checkpoint_seconds) {
     config.checkpoint_interval = Seconds(*resources.checkpoint_seconds);
+  }
   if (resources.queue_limit) config.queue_limit = *resources.queue_limit;
   check_reachable(config);
   command.certificates.empty() ? set_up_plain(command, config) : set_up_tls(command, config);

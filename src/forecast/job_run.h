@@ -1,5 +1,5 @@
 // One job during a forecast: its real coordinator, writing to a ledger in memory, and its model
-// gangs. This is the shell that schedule/coordinator/post.cc is on a node.
+// gangs. This is the shell that schedule/coordinator/shell/post.cc is on a node.
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-// What scheduling uses of the node around it.
+// The parts of a node that its roles share: scheduling's, and those of src/node, which owns them.
 #pragma once
 
 #include <functional>
@@ -15,7 +15,7 @@
 
 namespace harrow {
 
-// All outlive the Scheduler.
+// All outlive whatever is given them.
 struct NodeParts {
   Ledger& ledger;
   HttpServer& server;

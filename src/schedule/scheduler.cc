@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "schedule/allocator/allocator.h"
-#include "schedule/coordinator/coordinators.h"
+#include "schedule/coordinator/shell/coordinators.h"
 #include "schedule/member/member.h"
 
 namespace harrow {
@@ -27,10 +27,11 @@ Scheduler::~Scheduler() = default;
 bool checkpoint_is_needed(Ledger& ledger, const CheckpointId& checkpoint) {
   const JobId& job = checkpoint.job;
   const auto entries = ledger.get_all({job_keys::epoch(job), job_keys::gangs(job)});
-  if (!entries[0]) return false;
-  if (schedule::coordinator_epoch_of(checkpoint.epoch).value == entries[0]->modified) {
+  const auto &epoch = entries[0], &listed = entries[1];
+  if (!epoch) return false;
+  if (schedule::coordinator_epoch_of(checkpoint.epoch).value == epoch->modified) {
     const auto gangs =
-        decode_entry<std::vector<GangStatus>>(entries[1]).value_or(std::vector<GangStatus>{});
+        decode_entry<std::vector<GangStatus>>(listed).value_or(std::vector<GangStatus>{});
     const auto later = std::ranges::lower_bound(gangs, checkpoint.epoch, {}, &GangStatus::epoch);
     if (later == gangs.end() || later->epoch == checkpoint.epoch) return true;
   }

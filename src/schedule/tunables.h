@@ -32,8 +32,8 @@ inline constexpr double kStintPerYieldTime = 10;
 // fails.
 inline constexpr std::size_t kNodesPerSpare = 128;
 // An expected start is revised once it is off by this share of the whole wait, and by this much.
-inline constexpr double kForecastSlack = 0.2;
-inline constexpr Seconds kLeastForecastSlack{3};
+inline constexpr double kExpectedStartSlack = 0.2;
+inline constexpr Seconds kLeastExpectedStartSlack{3};
 // Keeps the allocator's transactions within the ledger's limits in a burst of submissions.
 inline constexpr std::size_t kJobsPerRound = 256;
 // How often a voter looks whether the allocator's role is vacant, and the allocator reconsiders.

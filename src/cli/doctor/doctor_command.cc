@@ -58,11 +58,13 @@ Findings examine(const DoctorCommand& command) {
   const NodeResources& resources = node.resources;
   Findings findings{check_vector_instructions(), check_blas(), check_descriptors(), check_etcd()};
   if (resources.memory > 0) findings.push_back(check_memory(resources.memory));
-  if (!node.data.empty())
+  if (!node.data.empty()) {
     findings.push_back(check_disk(node.data, resources.disk, resources.memory));
+  }
   if (!node.voters.empty()) append(findings, examine_settings_and_peers(node));
-  if (!command.folder.empty())
+  if (!command.folder.empty()) {
     append(findings, examine_local_cluster(ClusterFolder(command.folder)));
+  }
   return findings;
 }
 

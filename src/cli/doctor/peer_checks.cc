@@ -38,8 +38,9 @@ Listing list_nodes(HttpClient& client, const std::vector<Address>& known) {
 }
 
 std::string remedy_for(const HttpResult& result, const Address& node) {
-  if (result.status == 401 || is_untrusted(result))
+  if (result.status == 401 || is_untrusted(result)) {
     return "give every host the same certificates and secret";
+  }
   if (is_format_complaint(result.error_message())) return "install releases of one format";
   return fmt::format(
       "start that node or see its log; open TCP port {} to it; if it is gone for "

@@ -53,8 +53,9 @@ nlohmann::json causes_json(const std::vector<Cause>& causes) {
 std::string causes_text(const std::vector<Cause>& causes) {
   std::string text;
   for (const Cause& cause : causes) {
-    if (cause.bytes > 0)
+    if (cause.bytes > 0) {
       text += fmt::format("{:>23}  {}\n", format_bytes(cause.bytes), cause.meaning);
+    }
   }
   return text;
 }

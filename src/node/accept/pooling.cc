@@ -77,8 +77,9 @@ ClusterView view_of(const std::vector<NodeProfile>& nodes, const Rates& rates) {
 
 Plan plan_for(const ClusterView& cluster, const PlanOptions& options,
               const PlanFor& plan_for_profile) {
-  if (!cluster.pooled || options.gang_size > cluster.caps.size())
+  if (!cluster.pooled || options.gang_size > cluster.caps.size()) {
     return plan_for_profile(cluster.even);
+  }
   std::string even;  // Encoded, since two plans are much memory.
   Seconds even_time{};
   try {
@@ -87,8 +88,9 @@ Plan plan_for(const ClusterView& cluster, const PlanOptions& options,
     even_time = plan.prediction.time;
     even = encode_plan(plan);
   } catch (const Refused& refusal) {
-    if (auto pooled = try_pooled(cluster, plan_for_profile, Seconds::max()))
+    if (auto pooled = try_pooled(cluster, plan_for_profile, Seconds::max())) {
       return *std::move(pooled);
+    }
     throw Refused("{}; nor does it help to pool the {} of all {} nodes", refusal.what(),
                   format_bytes(std::reduce(cluster.caps.begin(), cluster.caps.end())),
                   cluster.caps.size());

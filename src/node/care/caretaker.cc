@@ -131,8 +131,9 @@ Caretaker::Repair Caretaker::repair(const BlobEntry& entry, const LiveNodes::Sna
         parts_.blobs.repair(stored_blob(entry.job, entry.blob), peers_of(live), stop);
     const bool moved = !std::ranges::is_permutation(holders, entry.blob.holders);
     if (moved) {
-      if (!replace_holders(parts_.ledger, entry, holders, office_.fence()))
+      if (!replace_holders(parts_.ledger, entry, holders, office_.fence())) {
         return Repair::kUnchanged;
+      }
       spdlog::info("job {}: {} is now held by {}", entry.job, entry.key, fmt::join(holders, ", "));
     }
     failed_.erase(entry.key);

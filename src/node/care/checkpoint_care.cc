@@ -97,8 +97,9 @@ bool CheckpointCare::renew(Manifest& manifest, Rank rank, const LiveNodes::Snaps
   CapturePlacement& placement = manifest.captures[rank];
   const CaptureHealth health = parts_.captures.examine(manifest.id, rank, placement, live, stop);
   if (health == CaptureHealth::kLost) return false;
-  if (health == CaptureHealth::kWhole && !Placement(nodes).should_move_shards(placement.holders))
+  if (health == CaptureHealth::kWhole && !Placement(nodes).should_move_shards(placement.holders)) {
     return false;
+  }
   placement = parts_.captures.protect_again(manifest.id, rank, placement, live, stop);
   return true;
 }

@@ -53,8 +53,9 @@ bool Surveyor::survey_some(const LiveNodes::Snapshot& live, std::stop_token stop
 std::set<std::string> Surveyor::busy_hosts(const LiveNodes::Snapshot& live) const {
   std::set<std::string> hosts;
   for (const auto& [id, jobs] : read_jobs_by_node(parts_.ledger)) {
-    if (const auto node = live.find(id); node != live.end())
+    if (const auto node = live.find(id); node != live.end()) {
       hosts.insert(node->second.profile.host);
+    }
   }
   return hosts;
 }

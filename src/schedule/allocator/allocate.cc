@@ -1,7 +1,7 @@
 #include "schedule/allocator/allocate.h"
 
 #include "schedule/allocator/draining.h"
-#include "schedule/allocator/forecast.h"
+#include "schedule/allocator/expected_starts.h"
 #include "schedule/allocator/idle_nodes.h"
 #include "schedule/allocator/preemption.h"
 #include "schedule/allocator/shares.h"
@@ -131,7 +131,7 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& live, const
   for (Applicant& job : jobs) job.recall_down_to(nodes_are_scarce ? job.target : job.most());
   place_coordinators(jobs, nodes, allocator);
   note_stints(jobs, now);
-  forecast_starts(jobs, capacity, now);
+  estimate_starts(jobs, capacity, now);
 
   Loans after;
   for (Applicant& job : jobs) {

@@ -205,7 +205,7 @@ TEST_F(Allocate, AWaitingJobSaysWhenItShouldStartAndSeldomRevisesThat) {
     running.remaining_work = 4 * (WallTime{200} - now_);
     settle();
   }
-  EXPECT_NEAR(loan("next").expected_start->count(), 200, 200 * kForecastSlack);
+  EXPECT_NEAR(loan("next").expected_start->count(), 200, 200 * kExpectedStartSlack);
   EXPECT_LE(loan("next").number - writes, 4u);
 }
 
@@ -267,8 +267,9 @@ TEST_F(Allocate, WhenMostDisksAreFullAllNodesAreLent) {
 
 TEST_F(Allocate, OnASharedHostLargeJobsWaitForProcessorsButSmallOnesDoNot) {
   add_nodes(512, 64 * MiB, "host", 32);
-  for (int i = 0; i < 40; ++i)
+  for (int i = 0; i < 40; ++i) {
     submit(fmt::format("job{}", i), fmt::format("owner{}", i), 12, 32, 100 + i);
+  }
   settle();
   EXPECT_EQ(held("job0"), 12u);
   EXPECT_THAT(loan("job39").reason, HasSubstr("waiting for processors"));

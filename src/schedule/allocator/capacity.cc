@@ -74,8 +74,9 @@ bool Capacity::needs_full_nodes(const Applicant& job) const {
   if (most_are_full()) return true;
   Muster others(job.entry->shape);
   for (const LiveNode* node : by_cap_) {
-    if (job.can_use(*node) && !full_disks_.contains(node->profile.id))
+    if (job.can_use(*node) && !full_disks_.contains(node->profile.id)) {
       others.add(node->profile.memory_cap);
+    }
     if (job.is_served_by(others)) return false;
   }
   return true;

@@ -94,8 +94,9 @@ Finding examine(const Gang& gang, const NodeId& coordinator, LinkRecord& record)
 
 void ShunList::add(const NodeRef& node, Seconds now) {
   Grudge& grudge = grudges_[node];
-  if (!grudge.shunned)
+  if (!grudge.shunned) {
     grudge = {true, now + backed_off(kShunTime, grudge.strikes), grudge.strikes + 1};
+  }
 }
 
 bool ShunList::expire(Seconds now) {

@@ -139,8 +139,9 @@ void Coordinator::act_on(const Finding& finding, const Gang& gang) {
       last_trouble_ = finding.message;
       return;
     case Finding::Cause::kCheckpoint:
-      if (checkpoint && ++failed_restores_[checkpoint->id] >= kAttempts)
+      if (checkpoint && ++failed_restores_[checkpoint->id] >= kAttempts) {
         give_up_checkpoint(*checkpoint);
+      }
       return;
     case Finding::Cause::kRestore:
       // Readers are left out one by one, until more have failed than could be at fault themselves.

@@ -134,8 +134,9 @@ Order Coordinator::order_for(const Gang& gang, const Report& report) const {
   if (!report.briefed) {
     order.briefing = Briefing{plan_, gang.members(), gang.weights, relay_for(gang, report.rank)};
   }
-  if (report.rank == 0 && report.serial < gang.assignment.serial)
+  if (report.rank == 0 && report.serial < gang.assignment.serial) {
     order.assignment = gang.assignment;
+  }
   return order;
 }
 

@@ -1,6 +1,6 @@
 #include "schedule/member/gang_link.h"
-#include "base/vitals/duty.h"
 
+#include "base/vitals/duty.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {

@@ -1,20 +1,11 @@
 #include "schedule/member/mailbox.h"
 
-#include <random>
+#include "base/random.h"
 #include "base/vitals/duty.h"
 
 namespace harrow::schedule {
-namespace {
-
-std::uint64_t random_nonce() {
-  std::random_device source;
-  return std::uniform_int_distribution<std::uint64_t>()(source);
-}
-
-}  // namespace
-
 Mailbox::Mailbox(const Summons& summons)
-    : report_{summons.job, summons.gang, summons.rank, random_nonce()} {}
+    : report_{summons.job, summons.gang, summons.rank, random_word()} {}
 
 void Mailbox::update(Urgency urgency, const std::function<void(Report&)>& change) {
   std::lock_guard lock(mutex_);

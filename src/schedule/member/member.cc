@@ -93,8 +93,9 @@ void Member::report_until_dismissed(const std::shared_ptr<Enlistment>& enlistmen
   while (!stop.stop_requested()) {
     Report report = mailbox.outgoing();
     // Until the node has looked again, its findings are about the work of the gang before.
-    if (Clock::now() - joined_at >= 2 * vitals::kLookInterval)
+    if (Clock::now() - joined_at >= 2 * vitals::kLookInterval) {
       add_symptoms(parts_.symptoms(), report);
+    }
     Order order;
     try {
       order = call(parts_.client, coordinator, report, {timeout, stop});

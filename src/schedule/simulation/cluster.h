@@ -1,5 +1,6 @@
 // A simulated cluster: the real allocator, coordinator and ledger transactions, in shells that
-// follow schedule/allocator/allocator.cc and schedule/coordinator/post.cc, around model members.
+// follow schedule/allocator/allocator.cc and schedule/coordinator/shell/post.cc, around model
+// members.
 #pragma once
 
 #include <memory>

@@ -1,4 +1,4 @@
-#include "schedule/coordinator/coordinators.h"
+#include "schedule/coordinator/shell/coordinators.h"
 
 #include "schedule/tunables.h"
 

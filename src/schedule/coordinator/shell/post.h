@@ -1,5 +1,6 @@
-// One job's coordinator at work on this node. Events reach it under one lock, which is never held
-// during I/O. One thread keeps its time, and one speaks to the ledger.
+// A *post*, in the sense of an office: one job's coordinator at work on this node, with the clock
+// and the I/O that it lacks. Events reach it under one lock, which is never held during I/O. One
+// thread keeps its time, and one speaks to the ledger.
 #pragma once
 
 #include <atomic>
@@ -7,7 +8,7 @@
 #include <mutex>
 #include <thread>
 
-#include "schedule/coordinator/courier.h"
+#include "schedule/coordinator/shell/courier.h"
 #include "schedule/follower.h"
 
 namespace harrow::schedule {

@@ -1,4 +1,4 @@
-#include "schedule/coordinator/outbox.h"
+#include "schedule/coordinator/shell/outbox.h"
 
 namespace harrow::schedule {
 

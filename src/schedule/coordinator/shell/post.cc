@@ -1,4 +1,4 @@
-#include "schedule/coordinator/post.h"
+#include "schedule/coordinator/shell/post.h"
 
 #include <pthread.h>
 

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "schedule/coordinator/post.h"
+#include "schedule/coordinator/shell/post.h"
 
 namespace harrow::schedule {
 

@@ -1,4 +1,4 @@
-#include "schedule/coordinator/courier.h"
+#include "schedule/coordinator/shell/courier.h"
 
 #include <spdlog/spdlog.h>
 
@@ -63,8 +63,9 @@ void Courier::failed(const Letter& letter, const HttpResult& result) {
   try {
     result.check();
   } catch (const ConnectionRefused&) {
-    if (letter.has_reported)
+    if (letter.has_reported) {
       add_chore([this, node = letter.to.node] { evict_dead(parts_.ledger, node); });
+    }
   }
 }
 
@@ -72,8 +73,9 @@ void Courier::add_chore(std::function<void()> chore) {
   std::lock_guard lock(mutex_);
   chores_.push_back(std::move(chore));
   chore_added_.notify_one();
-  if (!chore_thread_.joinable())
+  if (!chore_thread_.joinable()) {
     chore_thread_ = std::jthread([this](auto stop) { do_chores(stop); });
+  }
 }
 
 // A chore that fails is dropped: leases and the collection of old data do the same, more slowly.

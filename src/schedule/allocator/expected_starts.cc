@@ -1,4 +1,4 @@
-#include "schedule/allocator/forecast.h"
+#include "schedule/allocator/expected_starts.h"
 
 #include <utility>
 
@@ -52,14 +52,14 @@ class Future {
 // The slack grows with the whole wait, so a job's estimate is written only a few times.
 void revise(Applicant& job, WallTime start) {
   const Seconds slack =
-      std::max(kLeastForecastSlack, kForecastSlack * (start - job.entry->accepted_at));
+      std::max(kLeastExpectedStartSlack, kExpectedStartSlack * (start - job.entry->accepted_at));
   std::optional<WallTime>& expected = job.loan.expected_start;
   if (!expected || std::chrono::abs(start - *expected) > slack) expected = start;
 }
 
 }  // namespace
 
-void forecast_starts(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime now) {
+void estimate_starts(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime now) {
   Future future(capacity);
   for (const Applicant& job : jobs) {
     if (job.target > 0) future.start(job, std::max(job.held(), job.need()));

@@ -7,7 +7,7 @@
 #include <mutex>
 #include <thread>
 
-#include "schedule/coordinator/outbox.h"
+#include "schedule/coordinator/shell/outbox.h"
 #include "schedule/node_parts.h"
 
 namespace harrow::schedule {
