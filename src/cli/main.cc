@@ -1,4 +1,10 @@
-// The `harrow` command (docs/command-line.md).
+// The `harrow` command (docs/command-line.md). Each subcommand is a struct that its flags fill in:
+//
+//   arguments/  the flags of all of them
+//   embedded/   run, plan and limit, which need no cluster
+//   local/      up and down: a cluster on this host
+//   client/     those that speak to a cluster's API
+//   doctor/     doctor; node, recover and certificates are in this folder
 #include "base/error.h"
 #include "cli/arguments/command_line.h"
 #include "node/machine.h"
