@@ -51,6 +51,15 @@ Digest key_for(const std::string& owner, const Network& network, const ClusterVi
   return digest(bytes_of(cluster.pooled ? even + encode(cluster.caps) : even));
 }
 
+// Only once the plan is encoded and its shape is taken: the times that this leaves in it count a
+// second run, which shape_of() would count again.
+void predict_from_measured_rates(Plan& plan, const ClusterProfile& measured, JobRecord& record) {
+  retime(plan, measured);
+  record.predicted_time = plan.prediction.time;
+  record.shape.work = plan.prediction.work;
+  record.shape.resume_time = plan.prediction.resume_time;
+}
+
 }  // namespace
 
 JobPlanner::JobPlanner(const NodeConfig& config, const NodeParts& parts)
@@ -86,12 +95,7 @@ NewJob JobPlanner::prepare(const Upload& upload, const Submission& submission, c
                    .shape = shape_on(plan, census.live, census.known),
                    .submitted_at = upload.arrived_at,
                    .planning_time = Clock::now() - began};
-  if (census.rates.known()) {
-    retime(plan, measured);
-    record.predicted_time = plan.prediction.time;
-    record.shape.work = plan.prediction.work;
-    record.shape.resume_time = plan.prediction.resume_time;
-  }
+  if (census.rates.known()) predict_from_measured_rates(plan, measured, record);
   return {.record = std::move(record),
           .plan = {digest(bytes_of(encoded))},
           .idempotency_key = upload.idempotency_key};
