@@ -65,6 +65,7 @@ lint: .venv/tools.stamp
 	.venv/bin/ruff format --check
 	.venv/bin/ruff check
 	.venv/bin/python tools/check_includes.py
+	.venv/bin/python tools/check_links.py
 
 format: .venv/tools.stamp
 	@clang-format -i $(CXX_FILES)
