@@ -17,6 +17,7 @@ import harrow
 
 from .driver import TOLERANCE
 from .idle import children_of
+from .sample_memory import private_bytes
 from .workloads.circuit import Grid
 from .workloads.lattice import Lattice
 from .workloads.problem import Problem
@@ -43,9 +44,7 @@ def size_of(folders: list[Path]) -> float:
 
 
 def private_memory(pid: int) -> float:
-    lines = Path(f"/proc/{pid}/status").read_text().splitlines()
-    fields = dict(line.split(":", 1) for line in lines)
-    return round(sum(int(fields[name].split()[0]) for name in ("RssAnon", "RssShmem")) / 1024, 1)
+    return round(private_bytes(str(pid), ended=set()) / MIB, 1)
 
 
 def holdings(cluster: harrow.LocalCluster, nodes: list[harrow.Node]) -> dict[str, float]:
