@@ -25,7 +25,7 @@ FOLDERS = (
 LINK = re.compile(r"\]\((?!https?:)([^)#]*)(?:#([^)]+))?\)")
 HEADING = re.compile(r"^#+ (.+)", re.MULTILINE)
 # A source file, by any tail of its path; or anything, by its path from the root.
-SOURCE = re.compile(rf"`([\w./-]+\.(?:h|cc|py)|(?:{'|'.join(FOLDERS)})/[\w./-]+)`")
+SOURCE = re.compile(rf"`(\w[\w./-]*\.(?:h|cc|py)|(?:{'|'.join(FOLDERS)})/[\w./-]+)`")
 
 
 def anchors(document: Path) -> set[str]:
