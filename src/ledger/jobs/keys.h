@@ -6,7 +6,7 @@
 
 #include "base/codec.h"
 #include "base/ids.h"
-#include "ledger/transaction.h"
+#include "ledger/entries.h"
 
 namespace harrow::job_keys {
 
@@ -131,13 +131,3 @@ inline JobId job_in(const std::string& key, const std::string& prefix) {
 }
 
 }  // namespace harrow::job_keys
-
-namespace harrow {
-
-template <typename T>
-std::optional<T> decode_entry(const std::optional<Entry>& entry) {
-  if (!entry) return std::nullopt;
-  return decode<T>(entry->value);
-}
-
-}  // namespace harrow

@@ -1,5 +1,4 @@
-// Where the records of nodes lie in the ledger. For this folder; others use
-// ledger/nodes/membership.h.
+// Where the records of nodes lie in the ledger: docs/ledger.md.
 #pragma once
 
 #include "base/codec.h"
@@ -9,6 +8,7 @@ namespace harrow {
 
 inline const std::string kLivePrefix = "nodes/live/";    // NodeProfile, under the node's lease.
 inline const std::string kKnownPrefix = "nodes/known/";  // NodeProfile, for good.
+inline const std::string kVoterPrefix = "nodes/voter/";  // etcd's pid, under the node's lease.
 inline const std::string kRatesPrefix = "hosts/rates/";  // HostRecord, for good.
 // The live nodes again, in the order of their hashed names, so that a page is a random sample.
 inline const std::string kShuffledPrefix = "shuffled-nodes/";

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/random.h"
+#include "ledger/entries.h"
 #include "ledger/nodes/keys.h"
 #include "ledger/tunables.h"
 
@@ -39,8 +40,7 @@ struct Listing {
   // Unless another has done so since. Only with a lease is the node listed as live.
   Transaction rewrite(const NodeProfile& profile, std::optional<LeaseId> lease) const {
     const std::string key = kKnownPrefix + profile.id.value, record = encode(profile);
-    Transaction change{.conditions = {modified_at(key, known ? known->modified : 0)},
-                       .puts = {{key, record}}};
+    Transaction change{.conditions = {unchanged(key, known)}, .puts = {{key, record}}};
     if (!lease) return change;
     change.puts.push_back({kLivePrefix + profile.id.value, record, *lease});
     change.puts.push_back({shuffled_key(profile.id), record, *lease});
@@ -116,8 +116,7 @@ std::vector<NodeProfile> find_known_nodes(Ledger& ledger, const std::set<NodeId>
 }
 
 std::optional<NodeProfile> find_known_node(Ledger& ledger, const NodeId& id) {
-  const auto entry = ledger.get(kKnownPrefix + id.value);
-  return entry ? std::optional(decode<NodeProfile>(entry->value)) : std::nullopt;
+  return decode_entry<NodeProfile>(ledger.get(kKnownPrefix + id.value));
 }
 
 std::vector<NodeProfile> sample_live_nodes(Ledger& ledger) {

@@ -43,8 +43,6 @@ struct LiveNode {
   bool operator==(const LiveNode&) const = default;
 };
 
-inline const std::string kVoterPrefix = "nodes/voter/";  // etcd's pid, under the node's lease.
-
 // A row of `harrow nodes`.
 struct NodeStatus {
   NodeProfile profile;  // As it last registered.

@@ -1,6 +1,7 @@
 #include "ledger/roles/election.h"
 
 #include "base/codec.h"
+#include "ledger/entries.h"
 #include "ledger/nodes/keys.h"
 
 namespace harrow {
@@ -29,8 +30,7 @@ Tenure campaign(Ledger& ledger, const std::string& role, const LiveNode& candida
   const Tenure claim{
       role, {}, candidate.profile.id, candidate.incarnation, candidate.profile.address};
   const Outcome outcome = ledger.commit_or_throw({
-      .conditions = {absent(key), still_live(candidate),
-                     modified_at(live_key, listed ? listed->modified : 0)},
+      .conditions = {absent(key), still_live(candidate), unchanged(live_key, listed)},
       .puts = {{key, encode(claim), candidate.lease}},
       .reads = {key},
   });

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ledger/entries.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/jobs/status.h"
 
@@ -11,10 +12,6 @@ namespace {
 // Written with each of the user's jobs. While it is unchanged, their number can only have fallen.
 std::string fence_key(const std::string& user) {
   return "users/fence/" + user;
-}
-
-Revision revision_of(const std::optional<Entry>& entry) {
-  return entry ? entry->modified : 0;
 }
 
 }  // namespace
@@ -38,7 +35,7 @@ Quota change_quota(Ledger& ledger, const std::string& user,
     const std::optional<Entry> entry = ledger.get(key);
     Quota quota = quota_in(entry);
     change(quota);
-    const Transaction update{.conditions = {modified_at(key, revision_of(entry))},
+    const Transaction update{.conditions = {unchanged(key, entry)},
                              .puts = {{key, encode(quota)}, {fence_key(user), ""}}};
     if (ledger.commit_or_throw(update).committed()) return quota;
   }
@@ -77,7 +74,7 @@ std::optional<JobId> create_users_job(Ledger& ledger, const NewJob& job, const T
 
     Transaction fenced = with;
     fenced.conditions.push_back(modified_at(fence, seen));
-    fenced.conditions.push_back(modified_at(token_key(token), revision_of(entries[1])));
+    fenced.conditions.push_back(unchanged(token_key(token), entries[1]));
     fenced.puts.push_back({fence, ""});
     if (auto created = try_to_create_job(ledger, job, std::move(fenced))) return created;
   }

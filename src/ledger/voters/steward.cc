@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "ledger/entries.h"
 #include "ledger/tunables.h"
 
 namespace harrow {
@@ -160,7 +161,7 @@ Roster Steward::publish_roster(const Nodes& nodes) {
     if (roster == stored) return *(published_ = roster);
     roster.index = index;
   }
-  const Transaction update{.conditions = {modified_at(kRosterKey, entry ? entry->modified : 0)},
+  const Transaction update{.conditions = {unchanged(kRosterKey, entry)},
                            .puts = {{kRosterKey, encode(roster)}}};
   if (!context_.ledger.commit(update).committed()) throw Unavailable("the roster was not written");
   context_.rosters.hear(roster);

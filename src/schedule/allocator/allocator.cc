@@ -4,6 +4,7 @@
 
 #include "base/vitals/duty.h"
 #include "ledger/nodes/full_disks.h"
+#include "ledger/nodes/keys.h"
 #include "ledger/nodes/live_nodes.h"
 #include "schedule/allocator/loan_book.h"
 #include "schedule/allocator/voters_hosts.h"
