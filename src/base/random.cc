@@ -15,4 +15,8 @@ std::string random_hex(std::size_t bytes) {
   return fmt::format("{:02x}", fmt::join(random, ""));
 }
 
+double random_fraction() {
+  return static_cast<double>(random_word()) * 0x1p-64;
+}
+
 }  // namespace harrow

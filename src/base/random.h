@@ -1,4 +1,5 @@
-// Randomness that nobody can guess, for secrets and for names that must never repeat.
+// Randomness that nobody can guess or replay: for secrets, for names that must never repeat, and
+// for spreading out a crowd.
 #pragma once
 
 #include <cstdint>
@@ -14,5 +15,8 @@ inline std::uint64_t random_word() {
   std::random_device random;
   return std::uniform_int_distribution<std::uint64_t>()(random);
 }
+
+// From 0 to 1, evenly.
+double random_fraction();
 
 }  // namespace harrow

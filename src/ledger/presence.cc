@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <cmath>
 #include <set>
 
 #include "base/priority.h"
@@ -139,7 +138,7 @@ void Presence::let_crowd_pass(std::stop_token stop) {
     --crowd_waits_left_;
     context_.ledger.set_cluster_size(kPresumedCrowd);
     count_at_ = Clock::now() + kFirstCountDelay;
-    if (!rest(kCrowdWait * std::ldexp(static_cast<double>(random_word()), -64), stop)) return;
+    if (!rest(kCrowdWait * random_fraction(), stop)) return;
     follow_roster();
   }
 }

@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
+#include "base/deadline.h"
 #include "base/vitals/duty.h"
 #include "wire/server/connection.h"
 
@@ -85,7 +86,7 @@ class HttpServer::Listener {
     } catch (const std::exception& error) {
       spdlog::warn("{}", error.what());
       for (std::size_t count = 0; count < wire::kFanOut; ++count) make_room();
-      pause_.expires_after(std::chrono::duration_cast<Clock::duration>(wire::kAcceptPause));
+      pause_.expires_at(deadline_after(wire::kAcceptPause));
       pause_.async_wait([this](boost::system::error_code) { await_connections(); });
     }
   }

@@ -22,8 +22,7 @@ bool Leniency::strained(Clock::time_point now) const {
 }
 
 Seconds Leniency::pause(Clock::time_point now) const {
-  const double chance = std::ldexp(static_cast<double>(random_word()), -64);
-  return kReadTimeout * std::max(0.0, factor(now) - kLeniencyGrowth) * chance;
+  return kReadTimeout * std::max(0.0, factor(now) - kLeniencyGrowth) * random_fraction();
 }
 
 void Leniency::note_timeout(double factor_used, Clock::time_point now) {

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <optional>
 
+#include "base/deadline.h"
 #include "base/error.h"
 #include "ledger/tunables.h"
 
@@ -27,10 +28,6 @@ CURLcode apply_identity(CURL*, ssl_ctx_st* context, const ClientIdentity* identi
 
 std::string_view member_in(std::string_view url) {
   return url.substr(0, url.find('/', std::string_view("https://").size()));
-}
-
-Clock::time_point after(Clock::time_point start, Seconds time) {
-  return start + std::chrono::duration_cast<Clock::duration>(time);
 }
 
 GatewayReply unanswered(Fate fate, CURLcode code) {
@@ -86,10 +83,10 @@ class Switchboard::Transfer {
 
   Clock::time_point deadline() const {
     const GatewayRequest* request = now_.request;
-    if (!request) return after(now_.began_at, kLongestUnheard);
+    if (!request) return deadline_after(kLongestUnheard, now_.began_at);
     const Seconds connecting = now_.times_sent > 0 ? request->timeout : request->connect_timeout;
-    return std::min(after(now_.began_at, std::min(request->timeout, connecting)),
-                    after(now_.heard_at, kLongestSilence));
+    return std::min(deadline_after(std::min(request->timeout, connecting), now_.began_at),
+                    deadline_after(kLongestSilence, now_.heard_at));
   }
 
   // Whatever comes after this is dropped.
@@ -197,7 +194,7 @@ GatewayReply Switchboard::send(const GatewayRequest& request) {
 
 bool Switchboard::await_turn(const GatewayRequest& request) {
   if (unheard_.empty()) return true;
-  const auto deadline = after(Clock::now(), request.timeout);
+  const auto deadline = deadline_after(request.timeout);
   while (true) {
     advance();
     const auto earlier =

@@ -3,16 +3,13 @@
 #include <array>
 
 #include "base/checksum.h"
+#include "base/deadline.h"
 
 namespace harrow::wire {
 namespace {
 
 // What a parser allocates for each byte of a head made of the shortest possible headers.
 constexpr Bytes kParserBlowUp = 16;
-
-Clock::time_point after(Seconds time) {
-  return Clock::now() + std::chrono::duration_cast<Clock::duration>(time);
-}
 
 template <std::size_t Size>
 std::string_view read_into(std::array<char, Size>& buffer, Stream& stream) {
@@ -125,7 +122,7 @@ void Connection::authenticate() {
 
 void Connection::admit() {
   // A body in memory holds part of the budget, so it may not trickle in for ever.
-  if (!body_lane()) fixed_deadline_ = after(kSilenceLimit);
+  if (!body_lane()) fixed_deadline_ = deadline_after(kSilenceLimit);
   run_in(body_lane(), &Connection::open_body);
 }
 
@@ -233,7 +230,7 @@ void Connection::wait(Direction direction, ThreadLane* lane, Step step) {
 }
 
 void Connection::watch_deadline() {
-  timer_.expires_at(fixed_deadline_.value_or(after(kSilenceLimit)));
+  timer_.expires_at(fixed_deadline_.value_or(deadline_after(kSilenceLimit)));
   timer_.async_wait([weak = weak_from_this()](boost::system::error_code error) {
     const auto self = weak.lock();
     if (!error && self && self->waiting_ && self->timer_.expiry() <= Clock::now()) self->close();
@@ -313,7 +310,7 @@ ThreadLane* Connection::body_lane() const {
 }
 
 void Connection::become_expendable(Seconds time_allowed) {
-  fixed_deadline_ = after(time_allowed);
+  fixed_deadline_ = deadline_after(time_allowed);
   expendable_entry_ = core_.expendable.insert(core_.expendable.end(), this);
 }
 

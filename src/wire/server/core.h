@@ -7,6 +7,7 @@
 #include <list>
 #include <unordered_map>
 
+#include "base/deadline.h"
 #include "wire/server/budget.h"
 #include "wire/server/doorway.h"
 #include "wire/server/router.h"
@@ -46,7 +47,7 @@ struct ServerCore {
   // Has the loop look at the doorway after `delay`, and on for as long as anyone waits there.
   void attend_doorway(Seconds delay = Seconds(0)) {
     if (!doorway.has_queue()) return;
-    doorway_timer.expires_after(std::chrono::duration_cast<Clock::duration>(delay));
+    doorway_timer.expires_at(deadline_after(delay));
     doorway_timer.async_wait([this](boost::system::error_code cancelled) {
       if (!cancelled) attend_doorway(doorway.admit_one(Clock::now()) ? Seconds(0) : kDoorwayPeriod);
     });

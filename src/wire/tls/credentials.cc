@@ -9,12 +9,13 @@
 #include "base/checksum.h"
 #include "base/error.h"
 #include "base/random.h"
+#include "wire/tls/pem.h"
 
 namespace harrow {
 namespace {
 
-using Key = std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)>;
-using Certificate = std::unique_ptr<X509, decltype(&X509_free)>;
+using wire::Certificate;
+using wire::Key;
 using Extensions = std::vector<std::pair<int, std::string>>;
 
 constexpr char kLedgerAuthorityName[] = "Harrow ledger authority";

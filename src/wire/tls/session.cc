@@ -1,19 +1,15 @@
 #include "wire/tls/session.h"
 
 #include <openssl/err.h>
-#include <openssl/pem.h>
 #include <openssl/ssl.h>
 
 #include "base/checksum.h"
 #include "base/error.h"
+#include "wire/tls/pem.h"
 #include "wire/tunables.h"
 
 namespace harrow::wire {
 namespace {
-
-std::unique_ptr<BIO, decltype(&BIO_free)> reader_of(const std::string& text) {
-  return {BIO_new_mem_buf(text.data(), text.size()), BIO_free};
-}
 
 // OpenSSL keeps errors by thread, and one left there would be blamed on another connection.
 [[noreturn]] void fail() {
@@ -26,12 +22,8 @@ std::unique_ptr<BIO, decltype(&BIO_free)> reader_of(const std::string& text) {
 TlsContext::TlsContext(const Credentials& credentials)
     : context_(SSL_CTX_new(TLS_server_method()), SSL_CTX_free) {
   SSL_CTX* context = context_.get();
-  const std::unique_ptr<X509, decltype(&X509_free)> certificate(
-      PEM_read_bio_X509(reader_of(credentials.certificate).get(), nullptr, nullptr, nullptr),
-      X509_free);
-  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
-      PEM_read_bio_PrivateKey(reader_of(credentials.key).get(), nullptr, nullptr, nullptr),
-      EVP_PKEY_free);
+  const Certificate certificate = read_certificate(credentials.certificate);
+  const Key key = read_key(credentials.key);
   HARROW_CHECK(SSL_CTX_use_cert_and_key(context, certificate.get(), key.get(), nullptr, 1) == 1);
   HARROW_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
   // Otherwise a stranger could choose a group that costs a hundred times as much.

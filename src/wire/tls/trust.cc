@@ -1,33 +1,27 @@
 #include "wire/tls/trust.h"
 
-#include <openssl/err.h>
-#include <openssl/pem.h>
 #include <openssl/ssl.h>
 
 #include "base/error.h"
+#include "wire/tls/pem.h"
 
 namespace harrow {
 namespace {
 
-std::unique_ptr<BIO, decltype(&BIO_free)> reader_of(const std::string& text) {
-  return {BIO_new_mem_buf(text.data(), text.size()), BIO_free};
-}
-
-std::unique_ptr<X509, decltype(&X509_free)> read_certificate(const std::string& pem) {
-  X509* certificate = PEM_read_bio_X509(reader_of(pem).get(), nullptr, nullptr, nullptr);
-  ERR_clear_error();
+wire::Certificate require_certificate(const std::string& pem) {
+  wire::Certificate certificate = wire::read_certificate(pem);
   if (!certificate) throw Refused("the authority's file holds no certificate; it is called ca.pem");
-  return {certificate, X509_free};
+  return certificate;
 }
 
 }  // namespace
 
 Trust::Trust(const std::string& authority) : store_(X509_STORE_new(), X509_STORE_free) {
-  HARROW_CHECK(X509_STORE_add_cert(store_.get(), read_certificate(authority).get()) == 1);
+  HARROW_CHECK(X509_STORE_add_cert(store_.get(), require_certificate(authority).get()) == 1);
 }
 
 bool Trust::vouches_for(const Credentials& credentials) const {
-  const auto certificate = read_certificate(credentials.certificate);
+  const auto certificate = require_certificate(credentials.certificate);
   const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> check(X509_STORE_CTX_new(),
                                                                               X509_STORE_CTX_free);
   return X509_STORE_CTX_init(check.get(), store_.get(), certificate.get(), nullptr) == 1 &&
@@ -42,9 +36,8 @@ void Trust::apply_to(SSL_CTX* context) const {
 ClientIdentity::ClientIdentity(const Credentials& credentials)
     : ip_(credentials.ip),
       trust_(credentials.authority),
-      certificate_(read_certificate(credentials.certificate)),
-      key_(PEM_read_bio_PrivateKey(reader_of(credentials.key).get(), nullptr, nullptr, nullptr),
-           EVP_PKEY_free) {
+      certificate_(require_certificate(credentials.certificate)),
+      key_(wire::read_key(credentials.key)) {
   HARROW_CHECK(key_ != nullptr);
 }
 
