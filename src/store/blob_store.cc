@@ -102,14 +102,6 @@ StoredBlob BlobStore::put(const JobId& job, const Path& path, const std::vector<
   return {blob, make_copies(client_, blob, same_content, confirmed, live, std::move(stop))};
 }
 
-StoredBlob BlobStore::put_bytes(const JobId& job, std::string_view content,
-                                const std::vector<Peer>& live, std::stop_token stop) {
-  File file = disk_.create_scratch(content.size());
-  const store::Discarder discarder(file.path());
-  file.write(0, bytes_of(content));
-  return put(job, file.path(), live, std::move(stop));
-}
-
 std::optional<Path> BlobStore::find(const Blob& blob) {
   return verify(blob) ? std::optional(path_of(blob)) : std::nullopt;
 }

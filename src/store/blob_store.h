@@ -46,8 +46,6 @@ class BlobStore {
   // have synced it, on three hosts if so many answer. Otherwise throws Unavailable.
   StoredBlob put(const JobId& job, const Path& file, const std::vector<Peer>& live,
                  std::stop_token stop = {}, const WritersCheck& check = {});
-  StoredBlob put_bytes(const JobId& job, std::string_view content, const std::vector<Peer>& live,
-                       std::stop_token stop = {});
 
   // The path of a checked local copy, if there is one.
   std::optional<Path> find(const Blob& blob);

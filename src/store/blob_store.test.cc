@@ -19,7 +19,7 @@ const JobId kJob{"job"};
 const std::string kContent = random_content(MiB + 5);
 
 StoredBlob put(LocalStores& nodes, std::string_view content = kContent) {
-  return nodes[0].blobs.put_bytes(kJob, content, nodes.peers());
+  return nodes[0].blobs.put(kJob, nodes[0].write_scratch(content), nodes.peers());
 }
 
 void expect_three_good_copies(LocalStores& nodes, const StoredBlob& stored) {
@@ -39,7 +39,7 @@ TEST(Blobs, ACopyWhoseNameIsDamagedOnItsWayDoesNotCount) {
   wire.start();
   std::vector<Peer> peers = nodes.peers();
   peers[2].address = wire.address();
-  EXPECT_THAT([&] { nodes[0].blobs.put_bytes(kJob, "content", peers); },
+  EXPECT_THAT([&] { nodes[0].blobs.put(kJob, nodes[0].write_scratch("content"), peers); },
               testing::ThrowsMessage<Unavailable>(HasSubstr("arrived damaged")));
 }
 
@@ -82,7 +82,7 @@ TEST(Blobs, ANodeAtAnothersAddressDoesNotCountAsIt) {
   LocalStores nodes(3);
   std::vector<Peer> live = nodes.peers();
   live[2].id = NodeId{"gone"};
-  EXPECT_THROW(nodes[0].blobs.put_bytes(kJob, kContent, live), Unavailable);
+  EXPECT_THROW(nodes[0].blobs.put(kJob, nodes[0].write_scratch(kContent), live), Unavailable);
 }
 
 TEST(Blobs, FetchGoesPastPausedAndDamagedCopiesAndTheDamagedOneIsDropped) {

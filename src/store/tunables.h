@@ -5,12 +5,16 @@
 
 namespace harrow::store {
 
+// ---- The disk ----
+
 // Of the file system, left for the ledger and the logs.
 inline constexpr Bytes kFileSystemReserve = 256 * MiB;
 // Of the budget, closed to checkpoints so that they cannot keep a result from being stored.
 inline constexpr Bytes kEssentialReserve = 64 * MiB;
 // How long a measurement of the disk is trusted.
 inline constexpr Seconds kMeasurementLife{10};
+
+// ---- When to try another node ----
 
 // After this much silence a second node is tried beside the first. Someone waits for a blob or a
 // read; nobody waits for a shard, and trying twice would only add to a busy disk's load.
@@ -48,19 +52,23 @@ inline constexpr Seconds kRollCallTimeout{1};
 // For requests whose answer is not needed.
 inline constexpr Seconds kCourtesyTimeout{1};
 
+// ---- Fetching blobs ----
+
 // Hints asked for a blob before its holders, and in all.
 inline constexpr std::size_t kHintsFirst = 3;
 inline constexpr std::size_t kHintsInAll = 16;
 
-// A relay that lacks a blob is asked again after a quarter of the time waited so far, within these
-// limits. It is given up after the third time, and this many times the blob's disk time: it may be
-// the third in a chain, in which each serves eight.
+// A relay that lacks a blob is asked again after a quarter of the time waited so far, within these.
 inline constexpr Seconds kLeastRelayPause{0.005};
 inline constexpr Seconds kLongestRelayPause{0.25};
+// It is given up after kRelayPatience, and kRelayDiskTimes the blob's disk_time: it may be the
+// third in a chain, in which each serves eight.
 inline constexpr Seconds kRelayPatience{2};
 inline constexpr double kRelayDiskTimes = 24;
 // The source of a blob of this size is logged.
 inline constexpr Bytes kLoggedDownload = 1 * MiB;
+
+// ---- Shards ----
 
 // 6+2 stores 1.33 times a capture. 12+2 would save 12% more, for twice the requests and syncs.
 inline constexpr std::size_t kMostDataShards = 6;

@@ -57,6 +57,9 @@ class ColumnWriter {
   Checksum checksum_ = 0;
 };
 
+// Of a holder, from best to worst.
+enum class Standing { kGood, kSlow, kSuspect };
+
 class StripeFetch {
  public:
   StripeFetch(HttpClient& client, Holders& holders, const StripeRequest& request,
@@ -91,9 +94,9 @@ class StripeFetch {
 
   const NodeId& holder(std::size_t shard) const { return request_.placement.holders[shard]; }
 
-  // The lower the better.
-  int standing(std::size_t shard) const {
-    return holders_.suspect.contains(holder(shard)) ? 2 : holders_.slow.contains(holder(shard));
+  Standing standing(std::size_t shard) const {
+    if (holders_.suspect.contains(holder(shard))) return Standing::kSuspect;
+    return holders_.slow.contains(holder(shard)) ? Standing::kSlow : Standing::kGood;
   }
 
   void start_all() {
@@ -103,9 +106,9 @@ class StripeFetch {
     std::ranges::stable_sort(spares_, {}, [&](std::size_t shard) { return standing(shard); });
     if (spares_.size() < columns_.size()) fail();
     // A column's own shard needs no decoding, so it is taken if it is as good as another would be.
-    const int worst_needed = standing(spares_[columns_.size() - 1]);
+    const Standing worst_needed = standing(spares_[columns_.size() - 1]);
     const auto trusted = [&](std::size_t shard) {
-      return standing(shard) <= std::min(worst_needed, 1);
+      return standing(shard) <= std::min(worst_needed, Standing::kSlow);
     };
     for (std::size_t column = 0; column < columns_.size(); ++column) {
       if (trusted(column) && std::erase(spares_, column) > 0) start(column, column);
@@ -157,14 +160,14 @@ class StripeFetch {
     }
   }
 
-  // Later reads avoid a slow holder at no cost. This one starts again, so only for a far slower
-  // one.
+  // Later reads avoid a slow holder at no cost. The read in hand would have to start again, so it
+  // changes holders only if its own is far slower.
   void replace_trickling() {
     for (std::size_t i = 0; i < columns_.size(); ++i) {
       const Column& column = columns_[i];
       if (!column.in_flight || batch_.behind(i, kTrickleRate) < kSlowReadLoss) continue;
       holders_.slow.insert(holder(column.writer->shard()));
-      const bool has_better = !spares_.empty() && standing(spares_.front()) == 0;
+      const bool has_better = !spares_.empty() && standing(spares_.front()) == Standing::kGood;
       if (has_better && lag(batch_, i) >= column.patience) replace(i);
     }
   }

@@ -61,7 +61,7 @@ class Download {
 
   void run(const Path& path) {
     while (true) {
-      if (next_source_ < sources_.size() && least_lag() > kReadPatience) start(next_source_++);
+      if (next_source_ < sources_.size() && lag() > kReadPatience) start(next_source_++);
       if (silence() > kGiveUpAfter) fail(arrivals_.empty() ? last_error_ : "some are silent");
       if (silence() > kOutOfReachAfter && !roll_called_) check_reach();
       const auto finished = batch_.next(kSilenceCheckInterval);
@@ -70,17 +70,8 @@ class Download {
   }
 
  private:
-  Seconds silence() const {
-    Seconds least = Seconds::max();
-    for (const auto& [source, arrival] : arrivals_) least = std::min(least, batch_.silence(source));
-    return least;
-  }
-
-  Seconds least_lag() const {
-    Seconds least = Seconds::max();
-    for (const auto& [source, arrival] : arrivals_) least = std::min(least, lag(batch_, source));
-    return least;
-  }
+  Seconds silence() const { return least_silence(batch_, std::views::keys(arrivals_)); }
+  Seconds lag() const { return least_lag(batch_, std::views::keys(arrivals_)); }
 
   // Holders with busy disks are worth the whole wait. Being cut off from all of them is not.
   void check_reach() {
@@ -110,6 +101,7 @@ class Download {
     next_source_ = 0;
   }
 
+  // Whether that has left a good copy at `path`.
   bool settle(const HttpBatch::Finished& finished, const Path& path) {
     const auto entry = arrivals_.extract(finished.tag);
     Arrival& arrival = entry.mapped();

@@ -42,23 +42,12 @@ class Spreader {
 
   const Peer& peer(Candidate candidate) const { return task_.candidates[candidate]; }
 
-  Seconds silence(const Part& part) const {
-    Seconds least = Seconds::max();
-    for (const Candidate candidate : part.trying)
-      least = std::min(least, batch_.silence(candidate));
-    return least;
-  }
-
-  Seconds least_lag(const Part& part) const {
-    Seconds least = Seconds::max();
-    for (const Candidate candidate : part.trying) least = std::min(least, lag(batch_, candidate));
-    return least;
-  }
-
+  // Starts a node on the part if none is trying, or a rival if those that are have lagged.
   void attend(Part& part) {
     if (part.holder || unused_.empty()) return;
+    // None, then once, twice and four times the task's, as more are trying.
     const Seconds patience = task_.patience * ((1 << part.trying.size()) / 2);
-    if (least_lag(part) < patience) return;
+    if (least_lag(batch_, part.trying) < patience) return;
 
     auto crowding = crowding_apart_from(part);
     const auto crowd = [&](Candidate candidate) {
@@ -67,7 +56,7 @@ class Spreader {
     const Candidate chosen = std::ranges::min(unused_, {}, crowd);
     if (!part.trying.empty()) {
       const bool worse_host = crowd(chosen) > crowd(part.trying.back());
-      if (worse_host && least_lag(part) < patience * kPatienceForAHost) return;
+      if (worse_host && least_lag(batch_, part.trying) < patience * kPatienceForAHost) return;
       ++silences_[peer(part.trying.back()).host];
     }
     std::erase(unused_, chosen);
@@ -117,7 +106,7 @@ class Spreader {
   bool give_up_on_silence() {
     bool hopeless = false;
     for (const Part& part : parts_) {
-      if (part.trying.empty() || silence(part) < task_.give_up_after) continue;
+      if (part.trying.empty() || least_silence(batch_, part.trying) < task_.give_up_after) continue;
       hopeless = true;
       for (const Candidate candidate : part.trying) {
         note_failure(candidate, fmt::format("silent for {:.3g} s", task_.give_up_after.count()));
