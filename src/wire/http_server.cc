@@ -77,7 +77,7 @@ class HttpServer::Listener {
 
   void accept_connections() {
     try {
-      for (std::size_t count = 0; count < wire::kFanOut; ++count) {
+      for (std::size_t count = 0; count < wire::kAcceptsPerTurn; ++count) {
         std::optional<Socket> socket = socket_.accept();
         if (!socket) break;
         add_connection(std::move(*socket));
@@ -85,7 +85,7 @@ class HttpServer::Listener {
       await_connections();
     } catch (const std::exception& error) {
       spdlog::warn("{}", error.what());
-      for (std::size_t count = 0; count < wire::kFanOut; ++count) make_room();
+      for (std::size_t count = 0; count < wire::kAcceptsPerTurn; ++count) make_room();
       pause_.expires_at(deadline_after(wire::kAcceptPause));
       pause_.async_wait([this](boost::system::error_code) { await_connections(); });
     }

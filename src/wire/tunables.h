@@ -5,6 +5,8 @@
 
 namespace harrow::wire {
 
+// ---- The server ----
+
 // Threads of the server's lanes. They start when needed and end when idle, since 1,000 nodes may
 // share one host's process table.
 inline constexpr unsigned kQuickThreads = 2;
@@ -64,8 +66,12 @@ inline constexpr Bytes kTransferTurn = 4 * MiB;
 // A transfer thread with nothing else to do waits this long for more, saving two thread switches.
 inline constexpr Seconds kTransferLinger{0.002};
 
+// Connections taken before the loop serves the others, and idle ones closed when accept() fails.
+inline constexpr std::size_t kAcceptsPerTurn = 64;
 // After accept() fails, for want of descriptors say.
 inline constexpr Seconds kAcceptPause{0.1};
+
+// ---- The client ----
 
 // Requests of one fan-out in flight at once: about 30 KiB each.
 inline constexpr std::size_t kFanOut = 64;
@@ -77,6 +83,8 @@ inline constexpr long kConnectionsPerSet = 64;
 // With TLS libcurl takes about 100 KiB for each connection, so a batch has fewer, and keeps fewer.
 inline constexpr std::size_t kTlsCallsAtOnce = 32;
 inline constexpr long kTlsConnectionsPerSet = 6;
+
+// ---- Gangs ----
 
 // Kernel memory for one member's links, shared equally by both directions of each. With 128 KiB
 // each way, a link on loopback moved a quarter less than with 256 KiB; more gained nothing.

@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/deadline.h"
+#include "wire/server/sending.h"
 
 namespace harrow::wire {
 namespace {
@@ -160,8 +161,9 @@ void Connection::dispatch() {
 void Connection::write_reply() {
   ThreadLane* const lane = reply_.file ? &core_.transfer : nullptr;
   const Bytes turn_end = reply_.offset + kTransferTurn;
-  while (text_sent_ < reply_.text.size() || reply_.offset < reply_.end || stream_.has_unsent()) {
-    if (reply_.offset < turn_end && (write_some() || linger(Direction::kOut, lane))) continue;
+  while (!is_sent(reply_, stream_)) {
+    const bool has_turn = reply_.offset < turn_end;
+    if (has_turn && (send_some(reply_, stream_) || linger(Direction::kOut, lane))) continue;
     // A slow reader may keep its reply in memory only within the budget. One reply is always let
     // through, however large.
     const Bytes limit = std::max<Bytes>(kMessageBudget, reply_.text.size() + kMessageBudget / 2);
@@ -178,7 +180,7 @@ void Connection::write_reply() {
 void Connection::finish_reply() {
   std::string().swap(reply_.text);
   reply_share_.set(0);
-  if (terms_.keep_alive && (!stream_.is_secure() || rest())) return await_head();
+  if (terms_.keep_alive && (!stream_.is_secure() || keep_session())) return await_head();
   stream_.finish_writing();
   become_expendable(kDrainTime);
   drain();
@@ -256,7 +258,6 @@ void Connection::begin_reply(HttpResponse response) {
   if (!watcher_.watching()) return;
   in_request_ = false;
   fixed_deadline_.reset();
-  text_sent_ = 0;
   try {
     reply_ = format_reply(std::move(response), terms_);
   } catch (const std::exception&) {
@@ -272,33 +273,6 @@ void Connection::refuse(HttpResponse response) {
   std::string().swap(unparsed_);
   terms_.keep_alive = false;
   begin_reply(std::move(response));
-}
-
-bool Connection::write_some() {
-  if (stream_.has_unsent()) return stream_.send_some();
-  const std::string_view text = std::string_view(reply_.text).substr(text_sent_);
-  if (text.empty() && reply_.expected) return write_some_checked();
-  const std::size_t count =
-      text.empty() ? stream_.write(*reply_.file, reply_.offset, reply_.end - reply_.offset)
-                   : stream_.write(bytes_of(text));
-  (text.empty() ? reply_.offset : text_sent_) += count;
-  return count > 0;
-}
-
-// The last byte waits for the verdict, and then goes as text so that it is not read again.
-bool Connection::write_some_checked() {
-  std::array<std::byte, kTransferBuffer> buffer;
-  const Bytes left = reply_.end - reply_.offset;
-  const auto part = std::span(buffer).first(std::clamp<Bytes>(left - 1, 1, buffer.size()));
-  reply_.file->read(reply_.offset, part);
-  const std::size_t count = left > 1 ? stream_.write(part) : 1;
-  reply_.sent->add(part.first(count));
-  reply_.offset += count;
-  if (left > 1) return count > 0;
-  if (reply_.sent->finish() != reply_.expected)
-    throw Corrupt("a file was damaged while being sent");
-  reply_.text += static_cast<char>(part[0]);
-  return true;
 }
 
 bool Connection::linger(Direction direction, ThreadLane* lane) {
@@ -325,8 +299,7 @@ void Connection::stop_being_expendable() {
   core_.attend_doorway();
 }
 
-// Whether there is room to keep this session.
-bool Connection::rest() {
+bool Connection::keep_session() {
   auto& resting = serves_peer_ ? core_.resting_peers : core_.resting_users;
   resting_since_ = Clock::now();
   if (resting.size() >= (serves_peer_ ? core_.options.peer_sessions : kUsersSessions)) {

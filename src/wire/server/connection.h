@@ -55,13 +55,14 @@ class Connection final : public std::enable_shared_from_this<Connection>, Doorwa
   void charge_unfinished_head();
   void begin_reply(HttpResponse response);
   void refuse(HttpResponse response);
-  bool write_some();
-  bool write_some_checked();
+  // Whether the socket became ready while a lane with nothing else to do waited a moment for it.
   bool linger(Direction direction, ThreadLane* lane);
   ThreadLane* body_lane() const;
+  // A connection that serves no request may be closed to make room: see ServerCore.
   void become_expendable(Seconds time_allowed);
   void stop_being_expendable();
-  bool rest();
+  // Keeps the TLS session for another request. False if there is no room for it.
+  bool keep_session();
 
   ServerCore& core_;
   Stream stream_;
@@ -83,7 +84,6 @@ class Connection final : public std::enable_shared_from_this<Connection>, Doorwa
 
   ReplyTerms terms_;
   OutgoingReply reply_;
-  std::size_t text_sent_ = 0;
 
   BudgetShare head_share_;
   BudgetShare reply_share_;

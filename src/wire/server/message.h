@@ -37,8 +37,9 @@ std::string percent_decode(std::string_view text);
 // A reply, ready to send: `text`, then the part [offset, end) of `file`.
 struct OutgoingReply {
   std::string text;
+  std::size_t text_sent = 0;
   std::shared_ptr<File> file;
-  Bytes offset = 0;
+  Bytes offset = 0;  // It advances as the file is sent.
   Bytes end = 0;
   std::optional<Digest> expected;    // Of the file, if it is checked on its way,
   std::optional<DigestStream> sent;  // and of as much as has gone.
