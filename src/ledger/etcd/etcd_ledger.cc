@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/rest.h"
+#include "ledger/etcd/member.h"
 #include "ledger/etcd/messages.h"
 #include "ledger/tunables.h"
 

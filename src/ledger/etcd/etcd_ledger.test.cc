@@ -10,6 +10,7 @@
 #include "ledger/etcd/etcd_process.h"
 #include "ledger/etcd/log_summary.h"
 #include "ledger/etcd/member_client.h"
+#include "ledger/etcd/messages.h"
 #include "ledger/etcd/wal.h"
 #include "ledger/testing/eventually.h"
 #include "ledger/testing/loopback.h"

@@ -5,7 +5,7 @@
 #include <ranges>
 
 #include "base/error.h"
-#include "ledger/etcd/messages.h"
+#include "ledger/etcd/member_messages.h"
 #include "ledger/etcd/protobuf.h"
 #include "ledger/etcd/wal.h"
 

@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "base/error.h"
+#include "ledger/etcd/messages.h"
 #include "ledger/tunables.h"
 
 namespace harrow {
@@ -42,12 +43,10 @@ Members MemberClient::members() {
 
 ContentHash MemberClient::hash(Revision revision) {
   // The gateway's own path for this is shadowed by another call's.
-  const auto [compacted, hash] =
-      etcd::read_hash(body_of(gateway_.send({.url = peer_url(node_) + "/members/hashkv",
-                                             .body = etcd::hash_request(revision),
-                                             .timeout = kOrderTimeout,
-                                             .method = "GET"})));
-  return {compacted, hash};
+  return etcd::read_hash(body_of(gateway_.send({.url = peer_url(node_) + "/members/hashkv",
+                                                .body = etcd::hash_request(revision),
+                                                .timeout = kOrderTimeout,
+                                                .method = "GET"})));
 }
 
 Members MemberClient::add_learner(const Member& learner) {

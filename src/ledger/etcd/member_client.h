@@ -3,21 +3,13 @@
 #pragma once
 
 #include "ledger/etcd/gateway.h"
-#include "ledger/etcd/messages.h"
+#include "ledger/etcd/member_messages.h"
 
 namespace harrow {
 
 struct Probe {
   std::optional<MemberStatus> status;
   bool refused = false;  // Nothing listens, which silence alone would not prove.
-};
-
-// Members whose contents agree at a revision have equal hashes if `compacted` is equal.
-struct ContentHash {
-  std::int64_t compacted = 0;
-  std::uint32_t hash = 0;
-
-  bool operator==(const ContentHash&) const = default;
 };
 
 // The syncs of a member's log since it started.

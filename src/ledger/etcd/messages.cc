@@ -3,15 +3,13 @@
 #include <openssl/evp.h>
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 
 #include "base/checksum.h"
 #include "base/error.h"
+#include "ledger/etcd/json.h"
 
 namespace harrow::etcd {
 namespace {
-
-using Json = nlohmann::json;
 
 auto* unsigned_bytes(std::string& text) {
   return reinterpret_cast<unsigned char*>(text.data());
@@ -32,25 +30,6 @@ std::string from_base64(const std::string& text) {
   if (size < 0) throw std::invalid_argument("bad base64");
   bytes.resize(size - text.ends_with("=") - text.ends_with("=="));
   return bytes;
-}
-
-// The gateway writes 64-bit numbers as strings, and leaves out whatever is zero or empty.
-std::uint64_t number(const Json& object, const char* name) {
-  return std::stoull(object.value(name, "0"));
-}
-
-const Json& list(const Json& object, const char* name) {
-  static const Json kEmpty = Json::array();
-  return object.contains(name) ? object[name] : kEmpty;
-}
-
-template <typename Failure = Unavailable, typename Read>
-auto parse(std::string_view text, Read read) {
-  try {
-    return read(Json::parse(text));
-  } catch (const std::exception& error) {
-    throw Failure("etcd's message '{:.200}' cannot be used: {}", text, error.what());
-  }
 }
 
 // To etcd, the key of one zero byte means "no bound".
@@ -107,17 +86,6 @@ Entry entry_of(const Json& pair) {
           .created = number(pair, "create_revision"),
           .modified = number(pair, "mod_revision"),
           .lease = LeaseId{static_cast<std::int64_t>(number(pair, "lease"))}};
-}
-
-Member member_of(MemberId id, const Json& attributes) {
-  Member member = member_at(id, attributes.at("peerURLs").at(0));
-  member.learner = attributes.value("isLearner", false);
-  return member;
-}
-
-Members by_id(Members members) {
-  std::ranges::sort(members, {}, &Member::id);
-  return members;
 }
 
 }  // namespace
@@ -220,76 +188,10 @@ bool read_renewal(std::string_view reply) {
   });
 }
 
-std::string learner_request(const Member& member) {
-  return Json{{"peerURLs", Json::array({tagged_peer_url(member)})}, {"isLearner", true}}.dump();
-}
-
-std::string update_request(const Member& member) {
-  return Json{{"ID", std::to_string(member.id.value)},
-              {"peerURLs", Json::array({tagged_peer_url(member)})}}
-      .dump();
-}
-
-Members read_members(std::string_view reply) {
-  return parse(reply, [](const Json& json) {
-    Members members;
-    for (const Json& each : json.at("members")) {
-      members.push_back(member_of(MemberId{number(each, "ID")}, each));
-    }
-    return by_id(members);
-  });
-}
-
-MemberStatus read_status(std::string_view reply) {
-  return parse(reply, [](const Json& json) {
-    return MemberStatus{.id = {number(json.at("header"), "member_id")},
-                        .leader = {number(json, "leader")},
-                        .applied = number(json, "raftAppliedIndex"),
-                        .revision = number(json.at("header"), "revision"),
-                        .learner = json.value("isLearner", false),
-                        .database_size = number(json, "dbSize"),
-                        .database_in_use = number(json, "dbSizeInUse")};
-  });
-}
-
-std::string successor_request(MemberId successor) {
-  return fmt::format(R"({{"targetID":"{}"}})", successor);
-}
-
-std::string hash_request(Revision revision) {
-  return Json{{"revision", revision}}.dump();
-}
-
-std::pair<std::int64_t, std::uint32_t> read_hash(std::string_view reply) {
-  return parse(reply, [](const Json& json) {
-    return std::pair(json.value("compact_revision", std::int64_t{0}),
-                     json.value("hash", std::uint32_t{0}));
-  });
-}
-
 std::string read_error(std::string_view reply) {
   const Json json = Json::parse(reply, nullptr, /*allow_exceptions=*/false);
   const bool usual = json.contains("error") && json["error"].is_string();
   return usual ? json["error"].get<std::string>() : std::string(reply.substr(0, 200));
-}
-
-std::optional<Member> read_added_member(std::string_view record) {
-  return parse<Corrupt>(record, [](const Json& json) {
-    const MemberId id{json.at("id").get<std::uint64_t>()};
-    return json.value("isPromote", false) ? std::nullopt : std::optional(member_of(id, json));
-  });
-}
-
-Members read_snapshot_members(std::string_view store) {
-  return parse<Corrupt>(store, [](const Json& json) {
-    Members members;
-    const Json& folder = json.at("/Root/Children/0/Children/members/Children"_json_pointer);
-    for (const auto& [hex_id, node] : folder.items()) {
-      const std::string attributes = node.at("/Children/raftAttributes/Value"_json_pointer);
-      members.push_back(member_of({std::stoull(hex_id, nullptr, 16)}, Json::parse(attributes)));
-    }
-    return by_id(members);
-  });
 }
 
 }  // namespace harrow::etcd

@@ -1,0 +1,53 @@
+// The JSON in which etcd speaks of its own members: through its gateway, and in its log. Readers of
+// replies throw Unavailable on what they cannot understand.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/units.h"
+#include "ledger/etcd/member.h"
+#include "ledger/transaction.h"
+
+namespace harrow {
+
+// What one member says of itself, without asking the others.
+struct MemberStatus {
+  MemberId id;
+  MemberId leader;  // The default if it knows of none.
+  LogIndex applied = 0;
+  Revision revision = 0;
+  bool learner = false;
+  Bytes database_size = 0;
+  Bytes database_in_use = 0;
+
+  bool has_leader() const { return leader != MemberId{}; }
+  bool leads() const { return leader == id; }
+};
+
+// Members whose contents agree at a revision have equal hashes if `compacted` is equal.
+struct ContentHash {
+  std::int64_t compacted = 0;
+  std::uint32_t hash = 0;
+
+  bool operator==(const ContentHash&) const = default;
+};
+
+namespace etcd {
+
+std::string learner_request(const Member& member);
+std::string update_request(const Member& member);
+std::string successor_request(MemberId successor);
+Members read_members(std::string_view reply);
+MemberStatus read_status(std::string_view reply);
+
+std::string hash_request(Revision revision);
+ContentHash read_hash(std::string_view reply);
+
+// The member that a log entry adds (none, for a promotion), and those in a snapshot. Throw Corrupt.
+std::optional<Member> read_added_member(std::string_view record);
+Members read_snapshot_members(std::string_view store);
+
+}  // namespace etcd
+}  // namespace harrow
