@@ -99,7 +99,7 @@ void EtcdLedger::shut_down() {
 }
 
 template <typename Read>
-auto EtcdLedger::ask(std::string_view path, std::string body, Read read, Route* route) {
+auto EtcdLedger::ask(std::string_view path, std::string body, Read read, Route& route) {
   decltype(read(std::string_view{})) answer{};
   const auto take = [&](std::string_view text) { answer = read(text); };
   const GatewayReply reply = send(path, {.body = std::move(body)}, take, route);
@@ -126,7 +126,7 @@ Outcome EtcdLedger::commit(const Transaction& transaction, Route& route) {
     outcome = etcd::read_outcome(body, transaction.reads.size());
   };
   try {
-    reply = send("/v3/kv/txn", std::move(request), take, &route);
+    reply = send("/v3/kv/txn", std::move(request), take, route);
   } catch (const OutcomeUnknown& error) {
     return {.verdict = Verdict::kUnknown, .reason = error.what()};
   } catch (const Unavailable& error) {
@@ -138,7 +138,7 @@ Outcome EtcdLedger::commit(const Transaction& transaction, Route& route) {
 }
 
 Page EtcdLedger::read_page(const PageRequest& request, Route& route) {
-  Page page = ask("/v3/kv/range", etcd::page_request(request), etcd::read_page, &route);
+  Page page = ask("/v3/kv/range", etcd::page_request(request), etcd::read_page, route);
   if (request.revision != 0) page.revision = request.revision;
   return page;
 }
@@ -147,7 +147,7 @@ Reads EtcdLedger::read_at(const std::vector<std::string>& keys, Revision revisio
   const auto read = [&](std::string_view body) {
     return etcd::read_outcome(body, keys.size()).reads;
   };
-  return ask("/v3/kv/txn", etcd::transaction_request({.reads = keys}, revision), read, &route);
+  return ask("/v3/kv/txn", etcd::transaction_request({.reads = keys}, revision), read, route);
 }
 
 void EtcdLedger::watch(const std::string& prefix, Revision after, const ChangeVisitor& visit,
@@ -174,7 +174,8 @@ void EtcdLedger::watch(const std::string& prefix, Revision after, const ChangeVi
 
 LeaseId EtcdLedger::grant_lease(std::chrono::seconds lifetime) {
   // Asking twice is harmless: the lease that nobody heard of expires.
-  return ask("/v3/lease/grant", etcd::grant_request(lifetime), etcd::read_grant);
+  Route any;
+  return ask("/v3/lease/grant", etcd::grant_request(lifetime), etcd::read_grant, any);
 }
 
 bool EtcdLedger::renew_lease(LeaseId lease) {
@@ -201,7 +202,7 @@ bool EtcdLedger::renew_lease(LeaseId lease, Route& route) {
   const GatewayReply reply = send(
       "/v3/lease/keepalive",
       {.body = etcd::id_request(lease), .timeout = kRenewalTimeout, .line = Line::kReserved},
-      [&](std::string_view body) { renewed = etcd::read_renewal(body); }, &route);
+      [&](std::string_view body) { renewed = etcd::read_renewal(body); }, route);
   if (!reply.ok()) throw Unavailable("the ledger declined: {}", etcd::read_error(reply.body));
   std::lock_guard lock(mutex_);
   renewed_at_ = route.answered;
@@ -209,41 +210,41 @@ bool EtcdLedger::renew_lease(LeaseId lease, Route& route) {
 }
 
 void EtcdLedger::revoke_lease(LeaseId lease) {
-  const GatewayReply reply = send("/v3/lease/revoke", {.body = etcd::id_request(lease)});
+  Route any;
+  const GatewayReply reply = send("/v3/lease/revoke", {.body = etcd::id_request(lease)}, {}, any);
   HARROW_CHECK(reply.ok() || lease_has_ended(reply));
 }
 
 GatewayReply EtcdLedger::send(std::string_view path, GatewayRequest request, const Reader& read,
-                              Route* route) {
+                              Route& route) {
   const auto deadline = Clock::now() + kLedgerPatience;
   const Seconds least_timeout =
       request.repeat == Repeat::kNever ? kWriteTimeout * leniency_.least() : request.timeout;
   request.stop = shutdown_.get_token();
   if (request.repeat == Repeat::kHarmless) request.if_late = IfLate::kLeave;
   for (std::size_t attempts = 1;; ++attempts) {
-    Choice choice = choose(route ? route->except : std::nullopt);
-    if (route && route->first && attempts == 1) choice.voter = *route->first;
-    if (route && route->second && attempts == 2 && route->second != route->answered) {
-      choice.voter = *route->second;
-    }
-    if (route) route->answered = choice.voter;
+    const Choice choice = choose_along(route, attempts);
+    route.answered = choice.voter;
     request.url = client_url(choice.voter).append(path);
     GatewayReply reply = send_once(request, least_timeout);
     const std::optional<std::string> fault = fault_of(reply, read);
     if (!fault) return reply;
     const bool unreadable = reply.ok() && is_final(reply);
-    unreadable || lacks_revision(reply) ? doubt(choice.voter) : leave(choice.voter);
-    const std::string& why = *fault;
+    if (unreadable || lacks_revision(reply)) {
+      doubt(choice.voter);
+    } else {
+      leave(choice.voter);
+    }
     if (request.repeat == Repeat::kNever && !had_no_effect(reply)) {
       throw OutcomeUnknown("the voter at {} did not confirm a write to the ledger: {}",
-                           choice.voter.text(), why);
+                           choice.voter.text(), *fault);
     }
     if (reply.timed_out && request.line == Line::kShared)
       rest(leniency_.pause(Clock::now()), request.stop);
     if (attempts % choice.among == 0) rest(kRetryInterval, request.stop);
     if (Clock::now() >= deadline || request.stop.stop_requested()) {
       throw Unavailable("none of the ledger's {} voters served in {} s; the last, at {}: {}",
-                        choice.among, kLedgerPatience.count(), choice.voter.text(), why);
+                        choice.among, kLedgerPatience.count(), choice.voter.text(), *fault);
     }
   }
 }
@@ -261,6 +262,13 @@ EtcdLedger::Choice EtcdLedger::choose(const std::optional<Address>& except) cons
   std::lock_guard lock(mutex_);
   const bool skip_first = voters_[0] == except && voters_.size() > 1;
   return {voters_[skip_first], chosen_.get_token(), voters_.size()};
+}
+
+EtcdLedger::Choice EtcdLedger::choose_along(const Route& route, std::size_t attempt) const {
+  Choice choice = choose(route.except);
+  if (attempt == 1 && route.first) choice.voter = *route.first;
+  if (attempt == 2 && route.second && route.second != route.answered) choice.voter = *route.second;
+  return choice;
 }
 
 void EtcdLedger::leave(const Address& voter) {

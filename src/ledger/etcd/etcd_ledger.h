@@ -73,16 +73,18 @@ class EtcdLedger : public Ledger {
     std::size_t among = 0;
   };
 
+  using Reader = std::function<void(std::string_view body)>;
+
   // Returns the first answer that settles the matter. Throws Unavailable if there is none. A
   // successful one goes through `read`; if that throws Unavailable, the member has failed the call.
-  using Reader = std::function<void(std::string_view body)>;
-  GatewayReply send(std::string_view path, GatewayRequest request, const Reader& read = {},
-                    Route* route = nullptr);
+  GatewayReply send(std::string_view path, GatewayRequest request, const Reader& read,
+                    Route& route);
   bool renew_lease(LeaseId lease, Route& route);
   GatewayReply send_once(GatewayRequest& request, Seconds least_timeout);
   template <typename Read>
-  auto ask(std::string_view path, std::string body, Read read, Route* route = nullptr);
+  auto ask(std::string_view path, std::string body, Read read, Route& route);
   Choice choose(const std::optional<Address>& except = {}) const;
+  Choice choose_along(const Route& route, std::size_t attempt) const;  // Attempts count from 1.
   void leave(const Address& voter);
 
   Gateway& gateway_;

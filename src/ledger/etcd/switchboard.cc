@@ -188,7 +188,11 @@ GatewayReply Switchboard::send(const GatewayRequest& request) {
   do {
     advance();
   } while (!transfer.ended() && wait_until(transfer.deadline(), request.stop));
-  may_leave && !transfer.ended() ? unheard_.push_back(std::move(current_)) : transfer.hang_up();
+  if (may_leave && !transfer.ended()) {
+    unheard_.push_back(std::move(current_));
+  } else {
+    transfer.hang_up();
+  }
   return transfer.take_reply();
 }
 

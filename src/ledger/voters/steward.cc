@@ -77,7 +77,8 @@ Seconds Steward::tend(std::stop_token stop) {
   }
   Move move = next_move(views, candidates(*nodes), context_.founders.size());
   if (move.defragment && !is_due(last_defragmentation_, kDefragmentationGap)) move = {};
-  make(move, members, *nodes, stop);
+  change_members(move, members, *nodes, stop);
+  adjust_members(move, members);
   if (move != Move{} || members != voters_among(members)) return kBusyVoterInterval;
   if (is_due(last_founder_call_, kFounderCallInterval)) call_absent_founders(*nodes, stop);
   return kVoterInterval;
@@ -96,8 +97,8 @@ std::vector<Candidate> Steward::candidates(const Nodes& nodes) {
   return candidates;
 }
 
-void Steward::make(const Move& move, const Members& members, const Nodes& nodes,
-                   std::stop_token stop) {
+void Steward::change_members(const Move& move, const Members& members, const Nodes& nodes,
+                             std::stop_token stop) {
   Report invited;
   try {
     if (move.add) invited = call(context_.peers, *move.add, AskReport{}, {kProbeTimeout, stop});
@@ -112,21 +113,26 @@ void Steward::make(const Move& move, const Members& members, const Nodes& nodes,
     if (leaving.learner) shun(leaving.node, nodes);
     own_.remove(leaving.id);
   }
-  if (move.add) {
-    spdlog::info("adding the node at {} to the ledger as a learner", move.add->text());
-    const Members joined = own_.add_learner({.node = *move.add, .tag = random_word()});
-    if (std::ranges::count(joined, *move.add, &Member::node) > 1) {
-      throw Unavailable("another steward has added {} meanwhile", move.add->text());
-    }
-    const StartMember order{invited.ballot, EtcdLaunch::Mode::kJoin, era_, joined,
-                            publish_roster(nodes)};
-    call(context_.peers, *move.add, order, {kOrderTimeout, stop});
-  }
+  if (move.add) add_learner(*move.add, invited.ballot, nodes, stop);
   if (move.promote) {
     own_.promote(*move.promote);
     last_audit_ = {};  // It may have copied our damage, and a third such copy would be a majority.
     spdlog::info("the node at {} now votes", find_member(members, *move.promote)->node.text());
   }
+}
+
+void Steward::add_learner(const Address& node, Ballot ballot, const Nodes& nodes,
+                          std::stop_token stop) {
+  spdlog::info("adding the node at {} to the ledger as a learner", node.text());
+  const Members joined = own_.add_learner({.node = node, .tag = random_word()});
+  if (std::ranges::count(joined, node, &Member::node) > 1) {
+    throw Unavailable("another steward has added {} meanwhile", node.text());
+  }
+  const StartMember order{ballot, EtcdLaunch::Mode::kJoin, era_, joined, publish_roster(nodes)};
+  call(context_.peers, node, order, {kOrderTimeout, stop});
+}
+
+void Steward::adjust_members(const Move& move, const Members& members) {
   if (move.update) {
     spdlog::info("{} the voter at {}", move.update->bypassed ? "bypassing" : "no longer bypassing",
                  move.update->node.text());

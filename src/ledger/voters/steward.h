@@ -24,7 +24,12 @@ class Steward {
   using Nodes = LiveNodes::Snapshot;
 
   std::vector<Candidate> candidates(const Nodes& nodes);
-  void make(const Move& move, const Members& members, const Nodes& nodes, std::stop_token stop);
+  // The two kinds of Move, which never come together: one changes who the members are, and the
+  // other only how they run.
+  void change_members(const Move& move, const Members& members, const Nodes& nodes,
+                      std::stop_token stop);
+  void adjust_members(const Move& move, const Members& members);
+  void add_learner(const Address& node, Ballot ballot, const Nodes& nodes, std::stop_token stop);
   void shun(const Address& node, const Nodes& nodes);
   Roster publish_roster(const Nodes& nodes);
   void call_absent_founders(const Nodes& nodes, std::stop_token stop);
