@@ -1,5 +1,5 @@
 // All that a node does about the ledger: it finds the voters, stays registered, and runs an etcd
-// member whenever it is a voter. It takes two threads. See docs/ledger.md.
+// member whenever it is a voter. It does so on threads of its own. See docs/ledger.md.
 #pragma once
 
 #include <functional>

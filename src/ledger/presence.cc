@@ -25,7 +25,7 @@ Presence::Presence(const LedgerContext& context, NodeProfile profile, std::vecto
       ailment_(std::move(ailment)),
       turned_away_(std::move(turned_away)),
       count_at_(Clock::now() + kFirstCountDelay),
-      thread_([this](std::stop_token stop) { run(stop); }),
+      renewer_([this](std::stop_token stop) { keep_renewing(stop); }),
       reader_([this](std::stop_token stop) { look_after_ledger(stop); }) {}
 
 std::optional<LiveNode> Presence::self() const {
@@ -39,7 +39,7 @@ std::string Presence::trouble() const {
 }
 
 void Presence::leave() {
-  thread_.request_stop();
+  renewer_.request_stop();
   reader_.request_stop();
   try {
     if (const auto node = self()) evict(context_.ledger, *node);
@@ -48,7 +48,7 @@ void Presence::leave() {
   }
 }
 
-void Presence::run(std::stop_token stop) {
+void Presence::keep_renewing(std::stop_token stop) {
   step_back_to(Priority::kLiveness);
   // A node that starts may have been away for long, and asking is quicker than failing.
   ask_the_way(trouble(), stop);
@@ -56,7 +56,11 @@ void Presence::run(std::stop_token stop) {
   do {
     try {
       follow_roster();
-      ails() ? withdraw() : stay_registered(stop);
+      if (ails()) {
+        withdraw();
+      } else {
+        stay_registered(stop);
+      }
       set_trouble(missing_witness());
       pause = kRenewalInterval;
     } catch (const Incompatible& error) {

@@ -32,12 +32,14 @@ class Presence {
   void leave();
 
  private:
-  void run(std::stop_token stop);
+  // The two threads.
+  void keep_renewing(std::stop_token stop);
+  void look_after_ledger(std::stop_token stop);
+
   void stay_registered(std::stop_token stop);
   void let_crowd_pass(std::stop_token stop);
   void count_nodes();
   void withdraw();
-  void look_after_ledger(std::stop_token stop);
   void check_witness();
   void refresh_roster();
   std::string missing_witness() const;
@@ -65,7 +67,7 @@ class Presence {
   std::optional<LiveNode> self_;
   std::string trouble_ = "this node has only just started, and has not reached the ledger yet";
   std::string no_witness_;  // Why the last check found none.
-  std::jthread thread_;
+  std::jthread renewer_;
   std::jthread reader_;
 };
 

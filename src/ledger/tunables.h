@@ -20,19 +20,20 @@ inline constexpr Seconds kConnectTimeout{1};
 inline constexpr Seconds kReadTimeout{1.2};
 inline constexpr Seconds kWriteTimeout{2.5};
 
-// A large cluster does not wait for the first timeout: for every so many nodes, the three times
-// above are added once more, up to the second figure in all.
+// A large cluster does not wait for the first timeout. Its leniency, by which the times above are
+// multiplied, is 1 and one more for every so many nodes,
 inline constexpr std::size_t kNodesPerLeniency = 400;
+// up to this.
 inline constexpr std::size_t kMostLeniencyForSize = 3;
 
-// Each timeout lengthens those of connecting and reading by the first, up to the second, which then
-// halves in the third. Three silent members in a row must not cost a lease.
+// Each timeout multiplies the leniency for connecting and reading by this.
 inline constexpr double kLeniencyGrowth = 1.5;
+// Three silent members in a row must not cost a lease.
 inline constexpr double kMostLeniency = 4;
+// It fades again, down to what the cluster's size calls for.
 inline constexpr Seconds kLeniencyHalfLife{15};
 
-// A renewal that is given up needs a connection to another member, and a busy one is slow to give
-// it.
+// Longer than a read's: moving on takes a new connection, which a busy member is slow to give.
 inline constexpr Seconds kRenewalTimeout{2.5};
 
 // A read or a renewal that is given up keeps its connection until it is this old. Then the link may
@@ -43,10 +44,10 @@ inline constexpr Seconds kLongestUnheard{8};
 inline constexpr Seconds kRetryInterval{0.25};
 
 // A watch on a quiet prefix gets an empty message this often; etcd leaves one out after a change.
-// It ends as soon as another call leaves its member, after the second time of silence, and after
-// the third in any case. Each new one costs a TLS handshake and a scan, and every node has one.
 inline constexpr Seconds kWatchHeartbeat{12};
+// A watch ends after this much silence, or as soon as another call leaves its member.
 inline constexpr Seconds kLongestSilence{30};
+// And after this long in any case. A new one costs a handshake and a scan, and every node has one.
 inline constexpr Seconds kWatchLifetime{600};
 
 // Each saves a TLS handshake, and costs about 100 KiB here and 60 KiB in etcd.
@@ -64,15 +65,15 @@ inline constexpr Seconds kRosterInterval{30};
 // A node counts the cluster once the others have had time to start, and then ever less often.
 inline constexpr std::chrono::seconds kFirstCountDelay{20}, kCountInterval{300};
 
-// Before it first registers, a node whose read takes as long as the first time waits for up to the
-// second, at random, and does so at most this often. Until it has counted, it then presumes a
-// cluster of this size.
+// A node that has not yet registered takes so slow a read to mean that a crowd is starting.
 inline constexpr Seconds kCrowdedRead{0.25};
+// It then waits for a random time up to this, but only so many times.
 inline constexpr Seconds kCrowdWait{15};
 inline constexpr int kMostCrowdWaits = 3;
+// Until it has counted the nodes, it presumes this many.
 inline constexpr std::size_t kPresumedCrowd = 1000;
 
-// Beyond this many nodes, routine intervals grow with the cluster, up to the second figure.
+// Beyond this many nodes, routine intervals grow with the cluster, by up to kSlowestPace.
 inline constexpr double kNodesAtFullPace = 300;
 inline constexpr double kSlowestPace = 3;
 
@@ -96,9 +97,9 @@ inline constexpr std::size_t kAskedAtOnce = 8;
 // How long a node that stops tries to say so. Its lease would expire anyway.
 inline constexpr Seconds kFarewellTimeout{0.5};
 
-// A role's holder whose work fails leaves the role to the others for the first time, and does so
-// at most once in the second.
+// A role's holder whose work fails leaves the role to the others for this long,
 inline constexpr Seconds kAbstentionTime{10};
+// and does so at most once in this time.
 inline constexpr Seconds kResignationGap{30};
 
 // ---- Voters ----
@@ -127,14 +128,14 @@ inline constexpr Seconds kFounderHeadStart{0.2};
 // A silent voter is replaced after this long. One whose port refuses is replaced at once.
 inline constexpr Seconds kVoterSilence{8};
 
-// A voter compares its member with the others this often. A longer round counts only for the
-// second time: the node may have been paused, and its member with it.
-inline constexpr Seconds kWatchInterval{1};
-inline constexpr Seconds kLongestWatchRound{2};
+// A voter's watchdog compares its member with the others this often.
+inline constexpr Seconds kWatchdogInterval{1};
+// A longer round counts only for this much: the node may have been paused, and its member with it.
+inline constexpr Seconds kLongestWatchdogRound{2};
 
-// It stops its member once that has been late, and the others not, for this long. A second in which
-// that is not so takes off this many, so a member must be late over a third of the time.
+// It stops its member once that has been late, and the others not, for this long.
 inline constexpr Seconds kArrearsAllowance{10};
+// Seconds taken off for each in which it is not: a member must be late over a third of the time.
 inline constexpr double kForgiveness = 0.5;
 
 // A leader is late too if its log's syncs take this long, and this many times as long as the
@@ -163,14 +164,17 @@ inline constexpr Seconds kFounderCallInterval{2};
 inline constexpr Seconds kLeastAuditInterval{1};
 
 // A member's database is rewritten once most of it, and at least this much, is free space. Less is
-// soon used again. The member stands still meanwhile, so one with more than the second in use is
-// left alone: it would be taken for hung. No two are rewritten within the gap.
+// soon used again.
 inline constexpr Bytes kLeastWasteToDefragment = 32 * MiB;
+// The member stands still meanwhile, so one with more in use is left alone: it would seem hung.
 inline constexpr Bytes kMostBytesToDefragment = 256 * MiB;
+// The least time between rewriting one member's and the next's.
 inline constexpr Seconds kDefragmentationGap{1};
 
 // etcd's own log is emptied at this size.
 inline constexpr Bytes kEtcdLogLimit = 16 * MiB;
+
+// ---- Users ----
 
 // A user's quota until an administrator sets one: five nights of jobs, a fifth of the default
 // queue; and far more data than any standard workload has, but less than a node's disk.

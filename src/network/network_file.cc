@@ -14,8 +14,8 @@ namespace harrow {
 namespace {
 
 constexpr std::uint64_t kBatchElements = 4096;
-constexpr std::size_t kMostAxes =
-    64;  // As in numpy, which writes the tensors and reads the result.
+// As in numpy, which writes the tensors and reads the result.
+constexpr std::size_t kMostAxes = 64;
 
 class Archive {
  public:

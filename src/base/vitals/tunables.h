@@ -19,10 +19,11 @@ inline constexpr Seconds kLookInterval{1.5};
 inline constexpr Bytes kLeastBytes = 4 * MiB;
 inline constexpr Bytes kLeastBytesOfASoundDisk = 205 * MiB;
 
-// A node stays away this long after a hang, doubled for each repeat up to the second time, so that
-// a crawling disk does not stall one gang after another. The third time forgives all repeats.
+// A node stays away this long after a hang. Each repeat doubles that, up to the longest, so that a
+// crawling disk does not stall one gang after another.
 inline constexpr Seconds kFirstProbation{4};
 inline constexpr Seconds kLongestProbation{32};
+// A hang this long after the last is no repeat.
 inline constexpr Seconds kForgiveAfter{300};
 
 }  // namespace harrow::vitals

@@ -55,10 +55,8 @@ RecoveryPlan plan_recovery(const std::vector<std::string>& addresses,
   plan.risk = fmt::format(
       "The ledger will go on from the log at {}, which ends at entry {}. Whatever only the other "
       "voters knew is lost for good: accepted jobs may vanish, progress may go back, and epochs "
-      "may "
-      "be given out twice, so restart every node that is computing first. If the voters that do "
-      "not "
-      "answer are only cut off, there will be two clusters: make sure that they are off.",
+      "may be given out twice, so restart every node that is computing first. If the voters that "
+      "do not answer are only cut off, there will be two clusters: make sure that they are off.",
       plan.survivor, reports.at(survivor).log->end.index);
   return plan;
 }

@@ -55,12 +55,11 @@ Restart decide_founding(const Reports& reports, const Addresses& founders) {
         "cluster, or restore their disks",
         founders.size());
   }
-  return {Restart::Kind::kFound,
-          "the ledger is being founded",
-          0,
-          *founders.begin(),
-          founders,
-          founders};
+  return {.kind = Restart::Kind::kFound,
+          .reason = "the ledger is being founded",
+          .convener = *founders.begin(),
+          .stopping = founders,
+          .starting = founders};
 }
 
 // The logs of the newest era, and what all reports together prove.
@@ -139,13 +138,12 @@ Restart choose_members(const Reports& reports, const Evidence& evidence, const A
         "{}",
         fit[0].text(), best.index, kWayOut);
   }
-  const Addresses starting(fit.begin(), fit.begin() + quorum);
-  return {Restart::Kind::kResume,
-          "the ledger is restarting from its voters' disks",
-          evidence.era,
-          *std::ranges::min_element(fit),
-          voters,
-          starting};
+  return {.kind = Restart::Kind::kResume,
+          .reason = "the ledger is restarting from its voters' disks",
+          .era = evidence.era,
+          .convener = *std::ranges::min_element(fit),
+          .stopping = voters,
+          .starting = Addresses(fit.begin(), fit.begin() + quorum)};
 }
 
 }  // namespace

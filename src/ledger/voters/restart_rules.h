@@ -18,7 +18,7 @@ struct Restart {
   Kind kind = Kind::kWait;
   std::string reason;  // For clients: why the ledger does not serve now.
   Era era = 0;
-  Address coordinator;         // The one node that should act, so that none gets in another's way.
+  Address convener;            // The one node that should act, so that none gets in another's way.
   std::set<Address> stopping;  // All of these must be stopped at one moment,
   std::set<Address> starting;  // and then these are started.
 };

@@ -77,7 +77,7 @@ void Voter::seek_quorum(std::stop_token stop) {
     if (report.roster) context_.rosters.hear(*report.roster);
   }
   const Restart restart = decide_restart(reports, context_.founders);
-  if (restart.kind != Restart::Kind::kWait && restart.coordinator == context_.node) {
+  if (restart.kind != Restart::Kind::kWait && restart.convener == context_.node) {
     try {
       carry_out(context_.peers, restart, reports, context_.founders, stop);
     } catch (const Unavailable& error) {

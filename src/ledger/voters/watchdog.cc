@@ -18,7 +18,7 @@ Watchdog::Watchdog(const LedgerContext& context, Seat& seat, const Presence& pre
 
 void Watchdog::run(std::stop_token stop) {
   std::optional<Watch> watch;
-  while (rest(kWatchInterval, stop)) {
+  while (rest(kWatchdogInterval, stop)) {
     if (!presence_.ails()) fit_at_ = Clock::now();
     const std::optional<pid_t> pid = seat_.running();
     const auto roster = context_.rosters.get();
@@ -33,7 +33,7 @@ void Watchdog::run(std::stop_token stop) {
 }
 
 void Watchdog::check(Watch& watch, const Members& members, std::stop_token stop) {
-  Pulse own{MemberClient(context_.gateway, context_.node).probe()};
+  Sighting own{MemberClient(context_.gateway, context_.node).probe()};
   const std::optional<MemberStatus>& status = own.probe.status;
   const Member* listed = find_member(members, context_.node);
   watch.votes |= status ? !status->learner : listed && !listed->learner;
@@ -56,19 +56,19 @@ void Watchdog::check(Watch& watch, const Members& members, std::stop_token stop)
                 kArrearsAllowance.count());
 }
 
-std::vector<Pulse> Watchdog::probe_other_voters(const Pulse& own, const Members& members,
-                                                std::stop_token stop) {
-  std::vector<Pulse> pulses;
+std::vector<Sighting> Watchdog::probe_other_voters(const Sighting& own, const Members& members,
+                                                   std::stop_token stop) {
+  std::vector<Sighting> sightings;
   for (const Member& member : members) {
     if (member.node == context_.node || stop.stop_requested()) continue;
     const Probe probe = MemberClient(context_.gateway, member.node).probe();
     // The roster may be older than a promotion.
     if (probe.status ? probe.status->learner : member.learner) continue;
-    pulses.push_back({probe});
+    sightings.push_back({probe});
     // The metrics are bulky, so the others' are read only when they could matter.
-    if (probe.status && own.sync >= kSlowSync) pulses.back().sync = recent_sync(member.node);
+    if (probe.status && own.sync >= kSlowSync) sightings.back().sync = recent_sync(member.node);
   }
-  return pulses;
+  return sightings;
 }
 
 // The mean since the last call for that node.

@@ -32,8 +32,8 @@ class Watchdog {
 
   void run(std::stop_token stop);
   void check(Watch& watch, const Members& members, std::stop_token stop);
-  std::vector<Pulse> probe_other_voters(const Pulse& own, const Members& members,
-                                        std::stop_token stop);
+  std::vector<Sighting> probe_other_voters(const Sighting& own, const Members& members,
+                                           std::stop_token stop);
   std::optional<Seconds> recent_sync(const Address& node);
   bool ails_alone();
   bool all_voters_answer(const Members& members, std::stop_token stop);

@@ -6,26 +6,26 @@
 
 namespace harrow {
 
-void Lateness::note(const Pulse& own, const std::vector<Pulse>& others, Seconds elapsed) {
-  const auto keeps_up = [this](const Pulse& member) {
+void Lateness::note(const Sighting& own, const std::vector<Sighting>& others, Seconds elapsed) {
+  const auto keeps_up = [this](const Sighting& member) {
     return member.probe.status && member.probe.status->applied >= most_applied_;
   };
   const bool slow_disk = keeps_up(own) && own.sync >= kSlowSync;
-  prompt_others_ = std::ranges::count_if(others, [&](const Pulse& other) {
+  prompt_others_ = std::ranges::count_if(others, [&](const Sighting& other) {
     return keeps_up(other) &&
            (!slow_disk || (other.sync && *other.sync * kSlowSyncRatio <= own.sync));
   });
   // A member that has ended is no sign of overload. Two have, after every restart of the ledger.
   const std::size_t ended =
-      std::ranges::count_if(others, [](const Pulse& other) { return other.probe.refused; });
+      std::ranges::count_if(others, [](const Sighting& other) { return other.probe.refused; });
   to_blame_ =
       (slow_disk || !keeps_up(own)) && prompt_others_ > 0 && prompt_others_ + ended >= quorum_;
 
-  const Seconds weight = std::min(elapsed, kLongestWatchRound);
+  const Seconds weight = std::min(elapsed, kLongestWatchdogRound);
   arrears_ = std::max(Seconds::zero(), arrears_ + (to_blame_ ? weight : -weight * kForgiveness));
 
   most_applied_ = own.probe.status ? own.probe.status->applied : 0;
-  for (const Pulse& other : others) {
+  for (const Sighting& other : others) {
     if (other.probe.status) most_applied_ = std::max(most_applied_, other.probe.status->applied);
   }
 }
