@@ -33,8 +33,9 @@ void Reader::expect_end() const {
 
 std::string_view checked_record(std::string_view bytes) {
   Checksum stored = 0;
-  if (bytes.size() < sizeof stored)
+  if (bytes.size() < sizeof stored) {
     throw Corrupt("a record of {} bytes is too short", bytes.size());
+  }
   const std::string_view record = bytes.substr(0, bytes.size() - sizeof stored);
   std::memcpy(&stored, record.data() + record.size(), sizeof stored);
   if (stored != checksum(bytes_of(record))) {

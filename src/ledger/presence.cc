@@ -175,8 +175,9 @@ void Presence::follow_roster() {
 // If the steward does not hear, the doubt will arise again, or its regular audit will come.
 void Presence::ask_for_audit(std::stop_token stop) {
   const auto roster = context_.rosters.get();
-  if (roster)
+  if (roster) {
     call_all(context_.peers, std::vector{roster->leader}, AskAudit{}, {kProbeTimeout, stop});
+  }
 }
 
 void Presence::ask_the_way(const std::string& failure, std::stop_token stop) {

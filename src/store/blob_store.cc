@@ -74,8 +74,9 @@ void BlobStore::add_routes(HttpServer& server) {
   // Whoever reads a copy checks it, so it can be sent as it lies.
   server.route({"GET", store::kBlobRoute}, [this](const HttpRequest& request) {
     const Path path = path_of(blob_named_by(request));
-    if (!std::filesystem::exists(path))
+    if (!std::filesystem::exists(path)) {
       return HttpResponse::error(store::kNotHere, "it has no copy");
+    }
     return HttpResponse::from_file(path);
   });
   serve<store::ConfirmBlob>(server, Lane::kDisk, [this](const store::ConfirmBlob& request) {

@@ -16,8 +16,9 @@ Bytes what_is_left(Bytes amount, Bytes taken) {
 
 WritersCheck has_checksum(Checksum expected) {
   return [expected](const File& file) {
-    if (checksum_of(file) != expected)
+    if (checksum_of(file) != expected) {
       throw Corrupt("the disk has damaged {}", file.path().string());
+    }
   };
 }
 

@@ -239,8 +239,9 @@ GatewayReply EtcdLedger::send(std::string_view path, GatewayRequest request, con
       throw OutcomeUnknown("the voter at {} did not confirm a write to the ledger: {}",
                            choice.voter.text(), *fault);
     }
-    if (reply.timed_out && request.line == Line::kShared)
+    if (reply.timed_out && request.line == Line::kShared) {
       rest(leniency_.pause(Clock::now()), request.stop);
+    }
     if (attempts % choice.among == 0) rest(kRetryInterval, request.stop);
     if (Clock::now() >= deadline || request.stop.stop_requested()) {
       throw Unavailable("none of the ledger's {} voters served in {} s; the last, at {}: {}",

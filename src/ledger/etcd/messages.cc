@@ -96,8 +96,9 @@ std::string transaction_request(const Transaction& transaction, Revision read_at
   const auto operation = [](const char* kind, const Json& request) {
     return Json{{kind, request}}.dump();
   };
-  for (const Condition& each : transaction.conditions)
+  for (const Condition& each : transaction.conditions) {
     conditions.push_back(comparison(each).dump());
+  }
   for (const std::string& key : transaction.deletes) {
     changes.push_back(operation("request_delete_range", one_key(key)));
   }

@@ -74,8 +74,9 @@ WalRecord Wal::check(std::string_view encoded) {
   const protobuf::Message message = protobuf::parse(encoded);
   const WalRecord record{message.number[kKindField], message.bytes[kDataField]};
   // Each file begins with the checksum so far, and earlier files may have been deleted.
-  if (record.kind == WalRecord::kChain && checksum_ == 0)
+  if (record.kind == WalRecord::kChain && checksum_ == 0) {
     checksum_ = message.number[kChecksumField];
+  }
   const std::uint32_t expected = etcd_checksum(record.data, checksum_);
   if (expected != message.number[kChecksumField]) {
     throw Corrupt("{} fails its checksum at byte {}", file_->path().string(), offset_);

@@ -64,8 +64,9 @@ Health Checkup::judge(const Member& member, const Probe& probe, History& history
 
 void Checkup::audit(const Members& members) {
   Revision common = std::numeric_limits<Revision>::max();
-  for (const auto& [id, history] : histories_)
+  for (const auto& [id, history] : histories_) {
     common = std::min(common, history.revision.value_or(common));
+  }
   std::map<MemberId, ContentHash> hashes;
   for (const Member& member : members) {
     if (!histories_[member.id].revision) continue;

@@ -31,8 +31,9 @@ std::map<Address, typename Request::Reply> order_all(HttpClient& client,
 // nobody meanwhile. Started together, each would wait a second for each of the others.
 void found(HttpClient& client, std::set<Address> founders, Ballot ballot, std::stop_token stop) {
   StartMember order{ballot, EtcdLaunch::Mode::kFound};
-  for (const Address& node : founders)
+  for (const Address& node : founders) {
     order.members.push_back({.node = node, .tag = random_word()});
+  }
   const Address first = std::ranges::min(order.members, {}, tagged_peer_url).node;
   order_all(client, {first}, order, stop);
   rest(kFounderHeadStart, stop);
