@@ -9,9 +9,11 @@
 namespace harrow::schedule {
 namespace {
 
-std::set<NodeId> named_in(const Loans& loans) {
+// Not those of an ended job, or a new voter's host would pass from each job to the next.
+std::set<NodeId> named_in(const Loans& loans, const Queue& queue) {
   std::set<NodeId> named;
   for (const auto& [job, loan] : loans) {
+    if (!queue.contains(job)) continue;
     if (loan.coordinator) named.insert(loan.coordinator->id);
     for (const Borrowed& borrowed : loan.nodes) named.insert(borrowed.node.id);
     for (const NodeRef& recalled : loan.recalled) named.insert(recalled.id);
@@ -48,7 +50,7 @@ std::optional<Nodes> without_voters_hosts(const Nodes& nodes, const std::set<Nod
   if (std::ranges::count_if(nodes, beside_voter) > kMostSparedForVoters * nodes.size()) {
     return std::nullopt;
   }
-  const std::set<NodeId> named = named_in(loans);
+  const std::set<NodeId> named = named_in(loans, queue);
   Nodes rest = nodes;
   std::erase_if(rest,
                 [&](const auto& one) { return beside_voter(one) && !named.contains(one.first); });

@@ -41,5 +41,11 @@ TEST(VotersHosts, KeepTheNodesThatAreAlreadyLent) {
   EXPECT_FALSE(rest.contains({"n100"}));
 }
 
+TEST(VotersHosts, DoNotPassFromAnEndedJobToTheNext) {
+  const Loans loans = {{JobId{"ended"}, {.nodes = {{.node = {.id = {"n50"}}}}}}};
+  const Nodes rest = without_voters_hosts(cluster(1000, 50), kVoters, job_of(4), loans).value();
+  EXPECT_FALSE(rest.contains({"n50"}));
+}
+
 }  // namespace
 }  // namespace harrow::schedule
