@@ -1,7 +1,7 @@
 # Why gangs broke on sound machines
 
 **The coordinator gave up members that it had not yet summoned. With the changes below, no gang broke on a sound machine
-in [the next runs](ledger-under-load.md); 13 had in the one before.**
+in [the next run](ledger-under-load.md#the-fourfold-night), against 13 in one of half the size. But nine did in the run after that.**
 
 We took "node n294 stopped answering" for a member that was starved of its processor. The logs of run C said otherwise. The 13
 had 39 to 256 nodes, and most came in pairs: a second gang broke 5 or 6 s after the first, and its coordinator then asked to be moved,
@@ -18,7 +18,7 @@ which it does when it hears nobody. So the trouble was at the coordinator. The r
 1. **An outbox.** A node has one letter waiting for a job, the newest, and summonses go before dismissals.
 2. **Patience grows with the cluster,** from 128 nodes to twice as much at 256: 10 s of silence, 4 s for a call, 14 s for forming.
    A paused node's lease ends after 8 to 10 s anyway. A killed one is still found at once, since its port refuses.
-3. **Members of a gang of over 128 report every 2 s.**
+3. **The members of a job with over 128 nodes report every 2 s.** At first this went by the gang, which missed a job with four of 64.
 
 They were not measured one by one, and the threads' priorities changed at the same time.
 

@@ -20,6 +20,6 @@ client's patience. Nodes are chosen with the system's random numbers, or forty n
 `random.seed(0)` would choose the same one.
 
 **A dead machine has many nodes.** With two of 64 destroyed, the 99th percentile of a status request was the 3 s of the first timeout,
-for the rest of [the night](ledger-under-load.md): each of their 32 nodes was tried again every 30 s. So after a timeout
+for the rest of [the night](ledger-under-load.md#the-fourfold-night): each of their 32 nodes was tried again every 30 s. So after a timeout
 the client avoids that host for five minutes, as long as half of the nodes are elsewhere. Asking for the list of nodes instead
 would move 583 kB for each client; that was only reasoned about.

@@ -1,10 +1,10 @@
 # The ledger under 1,000 busy nodes
 
-**With two machines destroyed at peak load, a double night on 1,000 nodes gave 80 right answers of 80, and no healthy
-node lost its lease. The fourfold night, which had failed, has not been seen to its end.**
+**With two machines destroyed at peak load, [the fourfold night](#the-fourfold-night) on 1,000 nodes gave 160 right answers of 160,
+twice. No healthy node lost its lease, and every struck job resumed within 40 s. In the second run nine gangs still broke on sound machines.**
 
 1,000 nodes of 64 MiB ran on 64 two-core virtual machines, with TLS, whose links are tunnels on the same cores. Machines
-differ in speed by up to a factor of two. [Two earlier runs](night-on-machines.md#1000-nodes) had failed. These three
+differ in speed by up to a factor of two. [Two earlier runs](night-on-machines.md#1000-nodes) had failed. The first three here
 were made once each, with `bench/run night --seed 301`, and each followed a change of the code. Leases are counted in the logs
 of the machines that survived.
 
@@ -54,17 +54,66 @@ They were not measured one by one. No answer comes from a cache: every read is s
 | Renewals straight to the leader, all else to followers | 500 a second would take most of its core, and an idle node would not notice that its watch's member had died. |
 | gRPC instead of the JSON gateway | Perhaps the largest saving, but a new client and a new dependency. |
 
+In C two followers used 0.74 to 0.93 of a core, status took 3.1 s at the 99th percentile, and
+[13 gangs broke on sound machines](busy-members.md). We did not measure when each job resumed.
+
+## Fewer calls
+
+We then counted every node's calls by their first key, on one busy host. Each read is two requests, since a second member confirms it.
+
+7. **A waiting client keeps to one node.** Every 4 s it had gone to another, which read the job several times and opened a watch, with its
+   own handshake: 229 watches for 20 jobs. The node now also skips the read that follows the request's own, unless some job has ended
+   in between. After half a minute the client's period grows, up to 12 s.
+8. **A round of collection is one read** for 32 jobs, not one for each. Checkpoints are asked about later in a large cluster.
+9. **A submission reads the census.** It had gone back to reading every node's record.
+10. **A member that has a job's inputs** does not look up their holders.
+11. **A waiting job's reason no longer counts nodes.** It had called only those that may be lent "live", and each
+    node that came or went changed every waiting job's loan.
+
+A burst of 700 tiny jobs on 64 nodes, run once each, made 24,659 calls before and 20,565 after. Those of collection fell from 4,753
+to 455. We have no such pair for a night, since the host's load made one run twice as long as the other. A measurement of
+690 waiting clients did not finish in the time that we gave it. Dropping the second member's confirmation would halve the reads, but it
+guards against a damaged member, so it stays.
+
+## The fourfold night
+
+Each run was made once, on its own 64 machines. Both also have the changes to [summonses](busy-members.md) and to
+[priorities](leases-on-busy-processors.md). The destroyed machines' logs and peaks of memory went with them.
+
+| | D: d587e2b1 | E: bf7e34c5, which splits gates |
+|---|---|---|
+| machines destroyed, within 1 s | the leader's and another | the allocator's and another |
+| nodes busy; jobs running, queued | 887; 45, 80 | 916; 45, 71 |
+| right answers; largest error | **160 of 160**; 3e-14 | **160 of 160**; 3e-14 |
+| seconds; jobs an hour | 528; 1,091 | 869; 663 |
+| first and 150th job accepted, s | 18, 164 | 135, 278 |
+| healthy leases lost | 0 | 0 |
+| jobs struck | 15 | 14 |
+| from the loss to resuming, median and worst, s | 14, 40 | 16, 21 |
+| the same at most, as a client saw it every 3 s | 19, 41 | 18, 24 |
+| gangs broken by a silent member on a sound machine | 0 | **9** |
+| status with failing over: median, p99, worst, ms | 55, 3,048, 7,282 | 81, 634, 7,189 |
+| status from surviving nodes alone, ms | 63, 784, 2,645 | 89, 1,059, 6,289; 5 of 2,092 failed |
+| most that a follower used, of a core | 0.79 | 0.98 |
+| peak of memory, MiB | 58.1 | 56.9 |
+
+- **E was much slower, and we know only part of why.** Its client, one Python process with 160 threads, kept two cores busy for minutes
+  before the jobs arrived. But from the loss to the end also took 594 s against 379. The machines and the code both differed.
+- **The 40 s in D** were a job that waited 24 s for its turn at 74 nodes in the full cluster.
+- **The 3 s in D** match the client's timeout on dead nodes. In E it [avoided their hosts](client-failover.md).
+- **Four of the nine gangs** were one job's. Its coordinator, on a saturated machine, had 256 members that reported each second, since
+  no one gang had over 128. The interval now goes by the job's nodes.
+- **Three had their coordinator on the new voter's machine,** where etcd comes first. That should have had no new work, but an ended job's nodes
+  passed to the next. They no longer do.
+- **Two, of 147 and 54 nodes, are unexplained.** All nine gangs' ranges went on within 20 s of the break. A tenth gang broke because the
+  checkpoint that it was reading had just been superseded.
+
 ## What remains
 
-- **There is little room.** In C, with 43 jobs running, two followers that we sampled used 0.74 to 0.93 of a core.
-- The final code has not run the 160 jobs, nor lost two voters' machines at once.
-- **Status is slow at the tail.** In C, 2,223 requests took 66 ms at the median, 3.1 s at the 99th percentile and 8.6 s at worst.
-  They go to random nodes, and include failing over from the dead ones.
-- **Busy processors still break gangs.** In C, 13 gangs of 39 to 256 nodes broke because a node on a sound machine "stopped answering".
-  One more, formed after the loss, was found stalled 57 s after it. We did not look for the causes.
-- **We did not measure when each job resumed.** All that ran at the loss had passed their earlier step, or ended,
-  within 62 s, as seen every 6 s.
-- A waiting job's reason counts only the nodes that may be lent as "live": 902, where 968 were.
+- The two fixes that followed E have not run on the machines.
+- Status takes about 1 s at the 99th percentile, and 4 to 6 s for some ten seconds after a follower's machine is lost.
+- A follower can still reach a whole core. We have not lost two voters' machines at once.
+- While the cluster of E was idle, the steward's audit left members out ten times, for a revision that had been compacted.
 
 ## The status page
 

@@ -2,7 +2,7 @@
 
 **At 64 machines each gave 94% of the jobs per hour that it gave at 16; the aim was 80%. With 1,000 nodes on the 64 the
 ledger collapsed. After a fix it came through the loss of two machines, but that run was not seen to its end.**
-[Later runs](ledger-under-load.md) found what loaded it.
+[Later runs](ledger-under-load.md) found what loaded it, and gave 160 right answers of 160.
 
 Commit 323df50 ran on two-core virtual machines (AMD EPYC) whose links are tunnels on the same cores. Each had eight nodes of 64 MiB, so
 that tensors stay many times a node's memory. The three clusters ran side by side, once each, with clients of their own:
