@@ -3,8 +3,8 @@
 #include <optional>
 
 #include "base/error.h"
+#include "plan/layout/gang_size.h"
 #include "plan/layout/lay_out.h"
-#include "plan/layout/pacing.h"
 #include "plan/order/greedy.h"
 #include "plan/order/path.h"
 #include "plan/order/search.h"

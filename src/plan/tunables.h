@@ -1,9 +1,14 @@
-// Figures of the memory bound and the cost model that do not depend on the cluster's profile.
+// Figures of padding, the memory bound and the cost model that do not depend on the cluster.
 #pragma once
 
 #include "base/units.h"
 
 namespace harrow {
+
+// A larger prime factor is padded away: as a mode it would make blocks too coarse to fit or deal.
+inline constexpr std::uint64_t kLargestPrime = 64;
+// Padding aims at these primes, which costs at most 8% of an index.
+inline constexpr std::uint64_t kLargestPaddingPrime = 7;
 
 // Held back from a node's cap for one planning or upload at a time; but at least a 64th of the
 // cap, and at most a quarter.

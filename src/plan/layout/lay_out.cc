@@ -4,33 +4,19 @@
 #include <bit>
 #include <cmath>
 
-#include "base/error.h"
 #include "plan/geometry.h"
 #include "plan/layout/build_program.h"
-#include "plan/layout/pacing.h"
+#include "plan/layout/finish.h"
+#include "plan/layout/gang_size.h"
+#include "plan/layout/nearest_miss.h"
 #include "plan/layout/placement.h"
 #include "plan/layout/reuse.h"
 #include "plan/layout/tunables.h"
 #include "plan/memory_bound.h"
-#include "plan/tunables.h"
 
 namespace harrow {
 namespace layout {
 namespace {
-
-// The largest gang that a refusal will suggest.
-constexpr Rank kMostNodes = 1 << 24;
-
-// Roughly what the pool of one node can be.
-double pool_elements(const ClusterProfile& profile) {
-  const std::optional<Bytes> limit = allowance(profile);
-  if (!limit) return INFINITY;
-  const Bytes fixed = fixed_overhead(profile.threads) + kTypicalPlanBytes;
-  return std::max<double>(*limit - std::min(*limit, fixed), kLeastPoolBytes) / sizeof(Complex);
-}
-
-// From fitting: the nodes that would be needed, and then the bytes that no number of them saves.
-using Distance = std::pair<Rank, Bytes>;
 
 struct Candidate {
   Limits limits;
@@ -38,36 +24,51 @@ struct Candidate {
   double score = 0;
 };
 
+// Lower is better: the time of a program shaped for `gang_size`, charged for the nodes that it
+// holds.
+//
+// Judges by two neighbouring gangs, since one size may divide the blocks evenly by luck. A
+// multiply sends far less on a gang that matches its grid, so there the best gang counts as much.
+double score(const Problem& problem, const Program& program, Rank gang_size, Rank min_nodes) {
+  const ClusterProfile& profile = problem.profile;
+  const CostModel model(program, profile);
+  const Rank expected = std::clamp(gang_size, min_nodes, problem.most_nodes);
+  Rank neighbour = expected > min_nodes ? expected - 1 : expected + 1;
+  if (expected == 1) neighbour = 1;
+  const auto seconds = [&](Rank size) {
+    return job_time(model, profile, size, problem.table.slices()).count();
+  };
+  double time = (seconds(expected) + seconds(neighbour)) / 2;
+  double held = min_nodes;
+  if (has_multiply(program) && !problem.fixed_gang && expected > 1) {
+    const Rank best = best_gang_size(model, profile, min_nodes, problem.table.slices());
+    time = (time + seconds(best)) / 2;
+    held = (held + best) / 2;
+  }
+  const double share = held / profile.nodes;
+  const Rank spares =
+      min_nodes == 1 ? kSpareNodes : std::min(kSpareNodes, profile.nodes - min_nodes);
+  const double exponent = has_multiply(program) ? kMultiplyNodesExponent : kNodesExponent;
+  return time * std::pow(share + kNegligibleShare, exponent) *
+         std::pow(kMissingSparePenalty, kSpareNodes - spares);
+}
+
+void assign_memory(Program& program) {
+  program.workspace_elements = needed_workspace(program);
+  place_replicated_values(program);
+}
+
 class Search {
  public:
-  Search(const Network& network, const SsaPath& path, const Slicing& slicing,
-         const ClusterProfile& profile, const PlanOptions& options, const Deadline& deadline)
-      : deadline_(deadline),
-        network_(network),
-        path_(path),
-        profile_(profile),
-        fixed_gang_(options.gang_size),
-        share_(options.share),
-        table_(network, slicing),
-        tree_(network, path, table_),
-        widest_(tree_[tree_.widest()].elements),
-        pool_(pool_elements(profile)) {
-    profile_.nodes = std::max(profile.nodes, fixed_gang_.value_or(1));
-    most_nodes_ = fixed_gang_.value_or(profile.nodes);
-    shortfall_ = {.step = std::max<std::size_t>(tree_.widest(), network.inputs.size()) -
-                          network.inputs.size(),
-                  .tensor_bytes = widest_ * sizeof(Complex),
-                  .node_bytes = INFINITY,
-                  .allowance = allowance(profile).value_or(0)};
-  }
+  Search(const Problem& problem, const Deadline& deadline)
+      : problem_(problem), deadline_(deadline), miss_(problem) {}
 
   LayoutOutcome run() {
-    if (tree_.hopeless() || table_.slices() > kMostElements) {
-      shortfall_.node_bytes = shortfall_.tensor_bytes / most_nodes_;
-      return {.shortfall = shortfall_};
+    if (problem_.tree.hopeless() || problem_.table.slices() > kMostElements) {
+      return {.shortfall = miss_.hopeless()};
     }
     try_gangs();
-    if (!best_) return {.shortfall = shortfall_};
+    if (!best_) return {.shortfall = miss_.shortfall()};
     reshape_for_multiplies();
     if (gang_size_ > 1 && !hurried()) {
       Limits thorough = best_->limits;
@@ -85,19 +86,22 @@ class Search {
   // is last shaped for the gang that its memory asks for, so that the advice to use so many nodes
   // holds when it is followed.
   void try_gangs() {
-    if (fixed_gang_) return try_gang(*fixed_gang_);
-    const TreeNode& root = tree_[tree_.root()];
+    if (problem_.fixed_gang) return try_gang(*problem_.fixed_gang);
+    const TreeNode& root = problem_.tree[problem_.tree.root()];
     const auto for_memory = static_cast<Rank>(
-        std::clamp<double>(std::ceil(kMemorySlack * root.peak / pool_), 1, kMostNodes));
-    const double work = GangRates(profile_, 1).arithmetic(root.multiply_adds);
-    const double nodes = std::min<double>(profile_.nodes, concurrent_nodes(profile_));
+        std::clamp<double>(std::ceil(kMemorySlack * root.peak / problem_.pool), 1, kMostNodes));
+    const double work = GangRates(problem_.profile, 1).arithmetic(root.multiply_adds);
+    const double nodes =
+        std::min<double>(problem_.profile.nodes, concurrent_nodes(problem_.profile));
     const auto for_speed =
-        static_cast<Rank>(std::min(nodes / table_.slices(), work / kWorkPerMember.count()));
+        static_cast<Rank>(std::min(nodes / problem_.table.slices(), work / kWorkPerMember.count()));
 
-    const Rank expected = std::min(std::max(for_memory, for_speed), most_nodes_);
-    if (expected != for_memory && root.peak / pool_ <= most_nodes_) try_gang(expected);
+    const Rank expected = std::min(std::max(for_memory, for_speed), problem_.most_nodes);
+    if (expected != for_memory && root.peak / problem_.pool <= problem_.most_nodes) {
+      try_gang(expected);
+    }
     if (best_) return;
-    closest_.reset();
+    miss_.start_again();
     try_gang(for_memory);
   }
 
@@ -109,13 +113,13 @@ class Search {
     Candidate first = *best_;
     const Rank first_size = gang_size_;
     if (const Program program = build(first.limits); has_multiply(program)) {
-      gang_size_ = std::min(most_nodes_, std::bit_ceil(first.min_nodes));
-      first.score = score(program, first.min_nodes);
+      gang_size_ = std::min(problem_.most_nodes, std::bit_ceil(first.min_nodes));
+      first.score = score(problem_, program, gang_size_, first.min_nodes);
     } else {
       return;
     }
     best_.reset();
-    closest_.reset();
+    miss_.start_again();
     try_gang(gang_size_);
     if (best_ && best_->score < first.score) return;
     best_ = first;
@@ -125,59 +129,23 @@ class Search {
   // Keeps fewer slice-invariant values only if they would make the gang larger.
   void try_gang(Rank size) {
     gang_size_ = size;
-    for (double kept : {pool_ * size / 2, pool_ / 8, 0.0}) {
+    for (double kept : {problem_.pool * size / 2, problem_.pool / 8, 0.0}) {
       try_block_sizes(kept);
-      if (table_.slices() == 1 || (best_ && best_->min_nodes <= size)) break;
+      if (problem_.table.slices() == 1 || (best_ && best_->min_nodes <= size)) break;
     }
   }
 
   bool hurried() const { return best_ && deadline_.passed(); }
 
-  // Whether even tiny tensors are to be distributed.
-  bool forced() const { return fixed_gang_ > 1u; }
-
-  double spare() const { return kSpareShareOfMemory * pool_ * gang_size_; }
-
-  bool restores_slowly() const {
-    const double rate = std::min(profile_.rates.disk_bytes_per_node, kMostRestoreRate);
-    return !profile_.embedded &&
-           Seconds(std::min(widest_, pool_) * sizeof(Complex) / rate) > kSlowRestore;
-  }
-
-  Limits limits_for(double block, double kept) const {
-    Limits limits{.block = block,
-                  .whole = gang_size_ == 1 || forced() ? block : kWholeShareOfBlock * block,
-                  .small_block = std::min(block, kSmallBlockElements),
-                  .operand = std::min(kOperandBlocks * block, std::max(block, pool_ / 4)),
-                  .window = kWindowBlocks * block,
-                  .pieces = widest_ / kSmallPieceElements,
-                  .spare = std::min(widest_, spare()),
-                  .kept = kept,
-                  .valleys = restores_slowly()};
-    if (gang_size_ > 1) {
-      limits.blocks =
-          std::clamp<double>(widest_ / block, gang_size_, kBlocksPerMember * gang_size_);
-    }
-    if (forced()) limits.operand = std::min(limits.operand, std::cbrt(widest_ * widest_));
-    return limits;
-  }
-
-  double largest_block() const {
-    const double lone =
-        std::max(kLoneBlockElementsPerThread * profile_.threads, widest_ / kMostBlocks);
-    const double useful =
-        gang_size_ == 1 ? std::min(2 * widest_, lone) : widest_ / (2 * gang_size_);
-    const double least = forced() ? 1 : kSmallBlockElements;
-    return std::exp2(std::floor(std::log2(std::max(least, std::min(useful, pool_ / 4)))));
-  }
-
   // Large blocks make long phases, and small ones fit and balance. Goes down until it gets worse.
   void try_block_sizes(double kept) {
     int failures = 0;
-    for (double block = largest_block(); block >= 1 && failures < kBlockSizeFailures; block /= 2) {
-      failures = try_multiplies(limits_for(block, kept)) ? 0 : failures + 1;
+    for (double block = largest_block(problem_, gang_size_);
+         block >= 1 && failures < kBlockSizeFailures; block /= 2) {
+      failures = try_multiplies(limits_for(problem_, gang_size_, block, kept)) ? 0 : failures + 1;
       if (block <= (best_ ? kSmallBlockElements : kLeastBlockElements)) break;
-      if (best_ && gang_size_ == 1 && best_->min_nodes == 1 && widest_ <= kCacheElements) break;
+      if (best_ && gang_size_ == 1 && best_->min_nodes == 1 && problem_.widest <= kCacheElements)
+        break;
     }
   }
 
@@ -189,7 +157,9 @@ class Search {
     if (!has_multiply(program) || gang_size_ == 1 || hurried()) return improved;
     program = {};
     improved |= try_thinner_windows(limits);
-    while ((limits.spare *= 2) <= std::min(spare(), widest_ * std::cbrt(gang_size_))) {
+    const double most_spare =
+        std::min(spare_elements(problem_, gang_size_), problem_.widest * std::cbrt(gang_size_));
+    while ((limits.spare *= 2) <= most_spare) {
       improved |= try_program(build(limits), limits);
       improved |= try_thinner_windows(limits);
     }
@@ -206,71 +176,31 @@ class Search {
 
   // Returns whether this is the best so far, or while none fits, the closest.
   bool try_program(const Program& program, const Limits& limits) {
-    const std::optional<Rank> min_nodes = fewest_nodes(program, profile_, most_nodes_);
-    if (!min_nodes) return !best_ && note_shortfall(program);
-    const Candidate candidate{limits, *min_nodes, score(program, *min_nodes)};
+    const std::optional<Rank> min_nodes =
+        fewest_nodes(program, problem_.profile, problem_.most_nodes);
+    if (!min_nodes) return !best_ && miss_.note(program);
+    const Candidate candidate{limits, *min_nodes, score(problem_, program, gang_size_, *min_nodes)};
     if (best_ && best_->score <= candidate.score * kWorthwhileGain) return false;
     best_ = candidate;
     return true;
   }
 
-  // What counts as closer does not depend on the nodes at hand, so more nodes see the same search.
-  bool note_shortfall(const Program& program) {
-    shortfall_.node_bytes =
-        std::min<double>(shortfall_.node_bytes, bound_memory(program, most_nodes_).total());
-    const std::optional<Rank> nodes = fewest_nodes(program, profile_, kMostNodes);
-    const Distance distance{nodes.value_or(kMostNodes), bound_memory(program, kMostNodes).total()};
-    if (closest_ && *closest_ <= distance) return false;
-    closest_ = distance;
-    shortfall_.nodes = nodes;
-    return true;
-  }
-
-  // Judges by two neighbouring gangs, since one size may divide the blocks evenly by luck. A
-  // multiply sends far less on a gang that matches its grid, so there the best gang counts as much.
-  double score(const Program& program, Rank min_nodes) const {
-    const CostModel model(program, profile_);
-    const Rank expected = std::clamp(gang_size_, min_nodes, most_nodes_);
-    Rank neighbour = expected > min_nodes ? expected - 1 : expected + 1;
-    if (expected == 1) neighbour = 1;
-    const auto seconds = [&](Rank size) {
-      return job_time(model, profile_, size, table_.slices()).count();
-    };
-    double time = (seconds(expected) + seconds(neighbour)) / 2;
-    double held = min_nodes;
-    if (has_multiply(program) && !fixed_gang_ && expected > 1) {
-      const Rank best = best_gang_size(model, profile_, min_nodes, table_.slices());
-      time = (time + seconds(best)) / 2;
-      held = (held + best) / 2;
-    }
-    const double share = held / profile_.nodes;
-    const Rank spares =
-        min_nodes == 1 ? kSpareNodes : std::min(kSpareNodes, profile_.nodes - min_nodes);
-    const double exponent = has_multiply(program) ? kMultiplyNodesExponent : kNodesExponent;
-    return time * std::pow(share + kNegligibleShare, exponent) *
-           std::pow(kMissingSparePenalty, kSpareNodes - spares);
-  }
-
   Program build(const Limits& limits) const {
     const Rank size = gang_size_;
-    const GangRates rates(profile_, size, count_gangs(profile_, size, table_.slices()));
-    Program program = build_program(table_, tree_, limits, rates);
-    program.threads = profile_.threads;
+    const GangRates rates(problem_.profile, size,
+                          count_gangs(problem_.profile, size, problem_.table.slices()));
+    Program program = build_program(problem_.table, problem_.tree, limits, rates);
+    program.threads = problem_.profile.threads;
     assign_memory(program);
     return program;
-  }
-
-  static void assign_memory(Program& program) {
-    program.workspace_elements = needed_workspace(program);
-    place_replicated_values(program);
   }
 
   // Periods are no longer than the ranges would have been anyway, and must cost no node more.
   Plan with_reuse(Plan plan) const {
     const Seconds plain_time = plan.prediction.time;
-    if (!reuse_between_slices(plan.program, network_, plan.slices_per_range)) return plan;
+    if (!reuse_between_slices(plan.program, problem_.network, plan.slices_per_range)) return plan;
     assign_memory(plan.program);
-    if (fewest_nodes(plan.program, profile_, best_->min_nodes)) {
+    if (fewest_nodes(plan.program, problem_.profile, best_->min_nodes)) {
       plan = finish(std::move(plan.program));
       if (plan.prediction.time < plain_time) return plan;
     }
@@ -279,44 +209,14 @@ class Search {
   }
 
   Plan finish(Program program) const {
-    Plan plan{.program = std::move(program),
-              .slices = volume(table_.sliced()),
-              .min_nodes = best_->min_nodes};
-    plan.network = {network_.inputs, network_.output, network_.sizes};
-    plan.path = path_;
-    const CostModel model(plan.program, profile_);
-    const auto choose_gang = [&] {
-      return fixed_gang_ ? *fixed_gang_
-                         : best_gang_size(model, profile_, plan.min_nodes, table_.slices());
-    };
-    mark_checkpoints(plan.program, model, GangRates(profile_, choose_gang()));
-    // On only its share of the cores, no larger gang would seem to resume any sooner.
-    ClusterProfile whole = profile_;
-    whole.cores /= share_;
-    leave_time_to_resume(plan, model, whole, most_nodes_);
-    plan.gang_size = choose_gang();
-    widen_windows(plan, profile_);
-    pace(plan, model, table_, profile_);
-    plan.prediction.width = std::log2(widest_);
-    plan.prediction.flops = 8 * multiply_adds(tree_, table_.slices());
-    return plan;
+    return finish_plan(problem_, std::move(program), best_->min_nodes);
   }
 
+  const Problem& problem_;
   const Deadline& deadline_;
-  const Network& network_;
-  const SsaPath& path_;
-  ClusterProfile profile_;
-  std::optional<Rank> fixed_gang_;
-  const double share_;  // Of the cluster's cores, which is all that `profile_` has.
-  ModeTable table_;
-  ModeTree tree_;
-  double widest_ = 1;
-  double pool_ = 0;
-  Rank most_nodes_ = 1;
-  Rank gang_size_ = 1;
+  Rank gang_size_ = 1;  // That programs are being shaped for.
   std::optional<Candidate> best_;
-  std::optional<Distance> closest_;
-  Shortfall shortfall_;
+  NearestMiss miss_;
 };
 
 }  // namespace
@@ -325,7 +225,7 @@ class Search {
 LayoutOutcome lay_out(const Network& network, const SsaPath& path, const Slicing& slicing,
                       const ClusterProfile& profile, const PlanOptions& options,
                       const Deadline& deadline) {
-  LayoutOutcome result = layout::Search(network, path, slicing, profile, options, deadline).run();
+  LayoutOutcome result = layout::Search({network, path, slicing, profile, options}, deadline).run();
   if (!result.plan) return result;
   Prediction& prediction = result.plan->prediction;
   prediction.unsliced_flops = prediction.flops;
@@ -334,23 +234,6 @@ LayoutOutcome lay_out(const Network& network, const SsaPath& path, const Slicing
     prediction.unsliced_flops = 8 * whole[whole.root()].multiply_adds;
   }
   return result;
-}
-
-std::string describe(const Shortfall& shortfall, const ClusterProfile& profile) {
-  const std::string need = fmt::format("step {} makes a tensor of {}", shortfall.step,
-                                       format_bytes(shortfall.tensor_bytes));
-  if (!profile.memory) return need + ", which no machine could hold";
-  const std::string remedy = shortfall.nodes
-                                 ? fmt::format("{} such nodes would fit it", *shortfall.nodes)
-                                 : "no number of such nodes would fit it";
-  return fmt::format("{}, so on {} node{} of {} each would need {} but can give a job {}; {}", need,
-                     profile.nodes, profile.nodes == 1 ? "" : "s", format_bytes(*profile.memory),
-                     format_bytes(shortfall.node_bytes), format_bytes(shortfall.allowance), remedy);
-}
-
-double widest_fitting(const ClusterProfile& profile, Rank nodes) {
-  const double elements = layout::pool_elements(profile) * nodes / layout::kMemorySlack;
-  return std::log2(elements);
 }
 
 }  // namespace harrow

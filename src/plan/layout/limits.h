@@ -1,6 +1,8 @@
 // The sizes that shape one candidate program. lay_out() tries several and keeps the fastest.
 #pragma once
 
+#include "plan/layout/problem.h"
+
 namespace harrow::layout {
 
 // All in elements, or counts. They are aims: a step that cannot meet them still gets a correct
@@ -18,5 +20,14 @@ struct Limits {
   unsigned ways = 1;       // That the search for phases remembers to each place.
   bool valleys = false;    // Whether phases stop where the tensor is narrow, for checkpoints.
 };
+
+// Those to try first with blocks of this size.
+Limits limits_for(const Problem& problem, Rank gang_size, double block, double kept);
+
+// The block size to start from: a power of 2.
+double largest_block(const Problem& problem, Rank gang_size);
+
+// The most that Limits::spare may be.
+double spare_elements(const Problem& problem, Rank gang_size);
 
 }  // namespace harrow::layout

@@ -3,7 +3,8 @@
 
 #include <vector>
 
-#include "plan/layout/lay_out.h"
+#include "plan/index_factors.h"
+#include "plan/plan.h"
 
 namespace harrow::layout {
 

@@ -8,11 +8,6 @@
 
 namespace harrow::layout {
 
-// A larger prime factor is padded away: as a mode it would make blocks too coarse to fit or deal.
-inline constexpr std::uint64_t kLargestPrime = 64;
-// Padding aims at these primes, which costs at most 8% of an index.
-inline constexpr std::uint64_t kLargestPaddingPrime = 7;
-
 // Counts of elements and slices are 64-bit, with room for bytes and sums.
 inline constexpr double kMostElements = 0x1p56;
 
@@ -77,6 +72,9 @@ inline constexpr double kTinyElements = 256;
 inline constexpr double kSmallLeafElements = 4096;
 // Replicated values below this size have their own region, so that they fragment only that.
 inline constexpr std::uint64_t kSmallValueElements = 1024;
+
+// The largest gang that a refusal will suggest.
+inline constexpr std::uint32_t kMostNodes = 1 << 24;
 
 // For a first guess at a node's pool: the decoded plan of 4,000 tensors, and a floor.
 inline constexpr Bytes kTypicalPlanBytes = 2 * MiB;

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "plan/layout/lay_out.h"
+#include "plan/index_factors.h"
 
 namespace harrow::order {
 namespace {

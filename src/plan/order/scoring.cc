@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "plan/layout/lay_out.h"
+#include "plan/layout/fit.h"
 
 namespace harrow::order {
 namespace {

@@ -8,7 +8,7 @@
 #include <cstddef>
 #include <vector>
 
-#include "plan/layout/lay_out.h"
+#include "plan/index_factors.h"
 #include "plan/order/graph.h"
 #include "plan/order/scoring.h"
 

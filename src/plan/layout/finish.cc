@@ -1,0 +1,131 @@
+#include "plan/layout/finish.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "plan/geometry.h"
+#include "plan/layout/fit.h"
+#include "plan/layout/gang_size.h"
+#include "plan/layout/tunables.h"
+#include "plan/liveness.h"
+
+namespace harrow::layout {
+namespace {
+
+struct Timeline {
+  std::vector<double> live;   // Elements after each operation.
+  std::vector<Seconds> done;  // When each operation ends.
+  Seconds interval{};         // Between places for a checkpoint.
+};
+
+// Marks the operation in [begin, end) that leaves the least live data, among those that end between
+// half an interval from now and an interval after the first such; and so on from there. The last
+// operation is always marked.
+void mark_stretch(Program& program, const Timeline& timeline, std::size_t begin, std::size_t end) {
+  const auto start_of = [&](std::size_t i) { return i == 0 ? Seconds() : timeline.done[i - 1]; };
+  const Seconds interval = timeline.interval;
+  while (begin < end) {
+    std::size_t best = begin;
+    while (best + 1 < end && timeline.done[best] - start_of(begin) < interval / 2) ++best;
+    const Seconds latest = timeline.done[best] + interval;
+    for (std::size_t i = best + 1; i < end && timeline.done[i] <= latest; ++i) {
+      if (timeline.live[i] < timeline.live[best]) best = i;
+    }
+    for (; begin <= best; ++begin) program.operations[begin].checkpoint_after = begin == best;
+  }
+}
+
+// Marks places where live data is small, about as far apart as writing a checkpoint takes.
+void mark_checkpoints(Program& program, const CostModel& model, const GangRates& rates) {
+  Timeline timeline{.live = live_elements(program)};
+  timeline.interval = Seconds(rates.mark_interval(std::ranges::max(timeline.live)));
+  Seconds elapsed{};
+  for (std::size_t i = 0; i < program.operations.size(); ++i) {
+    timeline.done.push_back(elapsed += model.operation(i, rates).time);
+  }
+  mark_stretch(program, timeline, 0, program.invariant_operations);
+  mark_stretch(program, timeline, program.invariant_operations, program.operations.size());
+}
+
+std::uint64_t slices_per_range(const Plan& plan, const ModeTable& table,
+                               const ClusterProfile& profile) {
+  // The embedded mode may give each thread ranges of its own.
+  const double executors = profile.embedded ? profile.threads : 1;
+  const double gangs = executors * std::max(1u, profile.nodes / plan.gang_size);
+  const Value& result = plan.program.values[plan.program.result];
+  const double sum_bytes =
+      elements_of(result.block_modes) * elements_of(result.modes) * sizeof(Complex);
+  const Seconds total = executors * plan.slices * plan.prediction.slice_time;
+  const double for_balance =
+      std::min(kRangesPerGang * gangs, std::max(kRangesAlwaysAllowed, total / kShortRange));
+  // Sums of different open slices are all part of the output, so they cost nothing extra.
+  const double most =
+      std::min(kMostRanges, std::max(table.open_slices(), kMostSumBytes / sum_bytes));
+  const double ranges = std::clamp(std::max(for_balance, total / kLongRange), 1.0, most);
+  const std::uint64_t period = plan.program.operations[plan.program.invariant_operations].period;
+  return round_up(divide_up(plan.slices, static_cast<std::uint64_t>(ranges)), period);
+}
+
+std::vector<Multiply*> multiplies_of(Program& program) {
+  std::vector<Multiply*> multiplies;
+  for (Operation& operation : program.operations) {
+    if (auto* multiply = std::get_if<Multiply>(&operation.action)) multiplies.push_back(multiply);
+  }
+  return multiplies;
+}
+
+// Spends memory that the plan's gang would leave idle on its multiplies' windows, so that more
+// links are busy at once.
+void widen_windows(Plan& plan, const ClusterProfile& profile) {
+  if (!profile.memory || plan.gang_size == 1 || !has_multiply(plan.program)) return;
+  const Rank most = std::max<Rank>(plan.min_nodes, kWidenedShareOfGang * plan.gang_size);
+  const std::vector<Multiply*> multiplies = multiplies_of(plan.program);
+  const auto elements = [&](ValueId id) {
+    return volume(plan.program.values[id].block_modes) * volume(plan.program.values[id].modes);
+  };
+  for (int doubling = 0; doubling < kWindowDoublings; ++doubling) {
+    std::vector<std::uint64_t> before;
+    for (Multiply* multiply : multiplies) {
+      before.push_back(multiply->window_elements);
+      multiply->window_elements =
+          std::min(2 * before.back(), elements(multiply->left) + elements(multiply->right));
+    }
+    const std::optional<Rank> fewest = fewest_nodes(plan.program, profile, most);
+    if (!fewest) {
+      for (std::size_t i = 0; i < before.size(); ++i) multiplies[i]->window_elements = before[i];
+      return;
+    }
+    plan.min_nodes = std::max(plan.min_nodes, *fewest);
+  }
+}
+
+}  // namespace
+
+Plan finish_plan(const Problem& problem, Program program, Rank min_nodes) {
+  const ClusterProfile& profile = problem.profile;
+  Plan plan{.program = std::move(program),
+            .slices = volume(problem.table.sliced()),
+            .min_nodes = min_nodes};
+  plan.network = {problem.network.inputs, problem.network.output, problem.network.sizes};
+  plan.path = problem.path;
+  const CostModel model(plan.program, profile);
+  const auto choose_gang = [&] {
+    return problem.fixed_gang
+               ? *problem.fixed_gang
+               : best_gang_size(model, profile, plan.min_nodes, problem.table.slices());
+  };
+  mark_checkpoints(plan.program, model, GangRates(profile, choose_gang()));
+  // On only its share of the cores, no larger gang would seem to resume any sooner.
+  ClusterProfile whole = profile;
+  whole.cores /= problem.share;
+  leave_time_to_resume(plan, model, whole, problem.most_nodes);
+  plan.gang_size = choose_gang();
+  widen_windows(plan, profile);
+  predict_all(plan, model, profile);
+  plan.slices_per_range = slices_per_range(plan, problem.table, profile);
+  plan.prediction.width = std::log2(problem.widest);
+  plan.prediction.flops = 8 * multiply_adds(problem.tree, problem.table.slices());
+  return plan;
+}
+
+}  // namespace harrow::layout

@@ -1,0 +1,58 @@
+#include "plan/layout/limits.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "plan/layout/tunables.h"
+#include "plan/tunables.h"
+
+namespace harrow::layout {
+namespace {
+
+// A gang that the user asked for shares out even tiny tensors.
+bool distributes_all(const Problem& problem) {
+  return problem.fixed_gang > 1u;
+}
+
+bool restores_slowly(const Problem& problem) {
+  const double rate = std::min(problem.profile.rates.disk_bytes_per_node, kMostRestoreRate);
+  return !problem.profile.embedded &&
+         Seconds(std::min(problem.widest, problem.pool) * sizeof(Complex) / rate) > kSlowRestore;
+}
+
+}  // namespace
+
+Limits limits_for(const Problem& problem, Rank gang_size, double block, double kept) {
+  Limits limits{
+      .block = block,
+      .whole = gang_size == 1 || distributes_all(problem) ? block : kWholeShareOfBlock * block,
+      .small_block = std::min(block, kSmallBlockElements),
+      .operand = std::min(kOperandBlocks * block, std::max(block, problem.pool / 4)),
+      .window = kWindowBlocks * block,
+      .pieces = problem.widest / kSmallPieceElements,
+      .spare = std::min(problem.widest, spare_elements(problem, gang_size)),
+      .kept = kept,
+      .valleys = restores_slowly(problem)};
+  if (gang_size > 1) {
+    limits.blocks =
+        std::clamp<double>(problem.widest / block, gang_size, kBlocksPerMember * gang_size);
+  }
+  if (distributes_all(problem))
+    limits.operand = std::min(limits.operand, std::cbrt(problem.widest * problem.widest));
+  return limits;
+}
+
+double largest_block(const Problem& problem, Rank gang_size) {
+  const double lone =
+      std::max(kLoneBlockElementsPerThread * problem.profile.threads, problem.widest / kMostBlocks);
+  const double useful =
+      gang_size == 1 ? std::min(2 * problem.widest, lone) : problem.widest / (2 * gang_size);
+  const double least = distributes_all(problem) ? 1 : kSmallBlockElements;
+  return std::exp2(std::floor(std::log2(std::max(least, std::min(useful, problem.pool / 4)))));
+}
+
+double spare_elements(const Problem& problem, Rank gang_size) {
+  return kSpareShareOfMemory * problem.pool * gang_size;
+}
+
+}  // namespace harrow::layout

@@ -1,0 +1,24 @@
+#include "plan/layout/problem.h"
+
+#include <algorithm>
+
+#include "plan/layout/fit.h"
+
+namespace harrow::layout {
+
+Problem::Problem(const Network& network, const SsaPath& path, const Slicing& slicing,
+                 const ClusterProfile& cluster, const PlanOptions& options)
+    : network(network),
+      path(path),
+      profile(cluster),
+      share(options.share),
+      fixed_gang(options.gang_size),
+      most_nodes(fixed_gang.value_or(cluster.nodes)),
+      table(network, slicing),
+      tree(network, path, table),
+      widest(tree[tree.widest()].elements),
+      pool(pool_elements(cluster)) {
+  profile.nodes = std::max(cluster.nodes, fixed_gang.value_or(1));
+}
+
+}  // namespace harrow::layout

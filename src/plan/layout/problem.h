@@ -1,0 +1,28 @@
+// What one call of lay_out() is given, and what follows from that before any program is built.
+#pragma once
+
+#include <optional>
+
+#include "plan/layout/mode_tree.h"
+
+namespace harrow::layout {
+
+struct Problem {
+  // The network and the path must outlive it.
+  Problem(const Network& network, const SsaPath& path, const Slicing& slicing,
+          const ClusterProfile& cluster, const PlanOptions& options);
+
+  const Network& network;
+  const SsaPath& path;
+  ClusterProfile profile;  // Has at least the nodes of a fixed gang.
+  double share;            // Of the cluster's cores, which is all that `profile` has.
+  std::optional<Rank> fixed_gang;
+  Rank most_nodes;  // That a gang may have.
+
+  ModeTable table;
+  ModeTree tree;
+  double widest;  // Elements of a slice's largest tensor,
+  double pool;    // and roughly of one node's pool.
+};
+
+}  // namespace harrow::layout
