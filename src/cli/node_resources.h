@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+
 #include "base/units.h"
 #include "plan/rates.h"
 

@@ -3,6 +3,7 @@
 
 #include <string>
 #include <vector>
+
 #include "cli/command.h"
 
 namespace harrow {

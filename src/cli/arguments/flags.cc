@@ -1,6 +1,7 @@
 #include "cli/arguments/flags.h"
 
 #include <boost/algorithm/string.hpp>
+
 #include "cli/arguments/config_file.h"
 
 namespace harrow {

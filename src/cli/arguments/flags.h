@@ -2,6 +2,7 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+
 #include "cli/client/access.h"
 #include "cli/command.h"
 #include "cli/node_resources.h"

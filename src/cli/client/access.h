@@ -3,6 +3,7 @@
 
 #include <string>
 #include <vector>
+
 #include "base/file.h"
 
 namespace harrow {

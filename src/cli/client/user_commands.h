@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+
 #include "cli/client/access.h"
 #include "cli/command.h"
 

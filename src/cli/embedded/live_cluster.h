@@ -2,6 +2,7 @@
 #pragma once
 
 #include <vector>
+
 #include "cli/client/access.h"
 #include "ledger/nodes/host_rates.h"
 

@@ -1,10 +1,12 @@
 #include "cli/local/launch.h"
 
 #include <sys/wait.h>
+
 #include <algorithm>
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <thread>
+
 #include "base/error.h"
 #include "cli/tunables.h"
 #include "node/config.h"

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+
 #include "cli/local/cluster_folder.h"
 #include "wire/http_client.h"
 

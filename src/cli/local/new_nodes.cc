@@ -1,8 +1,10 @@
 #include "cli/local/new_nodes.h"
 
 #include <fmt/ranges.h>
+
 #include <algorithm>
 #include <random>
+
 #include "base/cores.h"
 #include "base/error.h"
 #include "cli/tunables.h"

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <vector>
+
 #include "cli/local/cluster_folder.h"
 #include "cli/local/local_cluster.h"
 #include "wire/address.h"

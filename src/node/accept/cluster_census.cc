@@ -1,6 +1,7 @@
 #include "node/accept/cluster_census.h"
 
 #include <algorithm>
+
 #include "ledger/nodes/census.h"
 #include "node/accept/profile.h"
 #include "node/config.h"

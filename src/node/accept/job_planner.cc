@@ -1,6 +1,7 @@
 #include "node/accept/job_planner.h"
 
 #include <complex>
+
 #include "base/codec.h"
 #include "base/random.h"
 #include "base/vitals/duty.h"

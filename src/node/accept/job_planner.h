@@ -3,6 +3,7 @@
 #pragma once
 
 #include <stop_token>
+
 #include "ledger/jobs/lifecycle.h"
 #include "node/accept/cluster_census.h"
 #include "node/accept/plan_cache.h"

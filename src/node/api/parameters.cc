@@ -1,6 +1,7 @@
 #include "node/api/parameters.h"
 
 #include <charconv>
+
 #include "base/error.h"
 
 namespace harrow {

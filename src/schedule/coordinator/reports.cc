@@ -1,6 +1,8 @@
 // What the coordinator learns from a member's report, and the order that it gives in reply.
 #include <spdlog/spdlog.h>
+
 #include <algorithm>
+
 #include "schedule/coordinator/coordinator.h"
 #include "schedule/tunables.h"
 
