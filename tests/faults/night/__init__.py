@@ -1,0 +1,1 @@
+"""The recorder, the driver and the checker, under the `night` workload on its full cluster."""
