@@ -1,7 +1,7 @@
 # Resuming within 60 s at production scale
 
 Small tests restore in a fraction of a second, so they cannot show that promise 4 breaks at 2 TB. All
-figures here are predictions of the cost model (`src/plan/resuming.cc`).
+figures here are predictions of the cost model (`src/plan/cost/resuming.cc`).
 
 ## What counts
 

@@ -3,7 +3,7 @@
 
 #include "execute/executor.h"
 #include "execute/testing/problem.h"
-#include "plan/layout/testing.h"
+#include "plan/testing/examples.h"
 #include "tensor/testing/count_allocations.h"
 
 namespace harrow {

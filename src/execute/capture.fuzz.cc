@@ -2,7 +2,7 @@
 #include "base/fuzz/target.h"
 #include "execute/testing/file_checkpoint.h"
 #include "execute/testing/problem.h"
-#include "plan/layout/testing.h"
+#include "plan/testing/examples.h"
 
 namespace harrow::fuzz {
 namespace {

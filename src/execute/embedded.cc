@@ -5,7 +5,7 @@
 #include <future>
 
 #include "execute/tunables.h"
-#include "plan/cost_model.h"
+#include "plan/cost/cost_model.h"
 #include "plan/memory_bound.h"
 
 namespace harrow {

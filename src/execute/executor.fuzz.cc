@@ -3,8 +3,8 @@
 #include "base/fuzz/target.h"
 #include "execute/embedded.h"
 #include "execute/testing/problem.h"
-#include "plan/layout/testing.h"
 #include "plan/memory_bound.h"
+#include "plan/testing/examples.h"
 
 namespace harrow::fuzz {
 namespace {

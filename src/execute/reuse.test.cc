@@ -4,7 +4,7 @@
 #include "execute/embedded.h"
 #include "execute/testing/file_checkpoint.h"
 #include "execute/testing/problem.h"
-#include "plan/layout/testing.h"
+#include "plan/testing/examples.h"
 
 namespace harrow {
 namespace {

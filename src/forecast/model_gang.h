@@ -30,7 +30,7 @@ class ModelGang {
   double demand() const;
 
   // Works for one stride, on processors that are so many times overbooked. Returns whether it
-  // completed a step that counts as resuming: see plan/resuming.cc.
+  // completed a step that counts as resuming: see plan/cost/resuming.cc.
   bool advance(Seconds stride, double crowding);
 
   schedule::Report report(const JobId& job, Epoch epoch, Rank rank) const;

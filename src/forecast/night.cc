@@ -7,7 +7,7 @@
 #include "ledger/jobs/lifecycle.h"
 #include "ledger/memory_ledger.h"
 #include "ledger/tunables.h"
-#include "plan/gang_rates.h"
+#include "plan/cost/gang_rates.h"
 #include "schedule/allocator/allocate.h"
 
 namespace harrow::forecast {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "plan/layout/testing.h"
+#include "plan/testing/examples.h"
 #include "plan/tunables.h"
 
 namespace harrow::forecast {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "plan/cost_model.h"
+#include "plan/cost/cost_model.h"
 #include "plan/liveness.h"
 #include "store/shards/shard_code.h"
 #include "store/tunables.h"

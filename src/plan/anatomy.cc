@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "plan/cost_model.h"
+#include "plan/cost/cost_model.h"
 #include "plan/layout/mode_tree.h"
 
 namespace harrow {

@@ -2,8 +2,8 @@
 #include <gtest/gtest.h>
 
 #include "base/error.h"
-#include "plan/order/test_networks.h"
 #include "plan/plan.h"
+#include "plan/testing/networks.h"
 
 namespace harrow {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
-#include "plan/check_plan.h"
+#include "plan/check/check_plan.h"
 #include "plan/tunables.h"
 
 namespace harrow {

@@ -6,8 +6,8 @@
 #include <cmath>
 
 #include "node/api/json_forms.h"
+#include "plan/cost/resuming.h"
 #include "plan/memory_bound.h"
-#include "plan/resuming.h"
 #include "store/capture_store.h"
 #include "wire/gang.h"
 

@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "node/api/time_left.h"
-#include "plan/resuming.h"
+#include "plan/cost/resuming.h"
 
 namespace harrow {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "base/error.h"
 #include "node/survey/tunables.h"
-#include "plan/cost_model.h"
+#include "plan/cost/cost_model.h"
 #include "tensor/loops.h"
 #include "tensor/matrix_product.h"
 #include "tensor/simd/product.h"

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "plan/gang_rates.h"
+#include "plan/cost/gang_rates.h"
 #include "plan/geometry.h"
 #include "plan/layout/tunables.h"
 

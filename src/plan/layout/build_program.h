@@ -2,7 +2,7 @@
 // must be cut, and the stem that makes it ends with whatever exchange delivers that.
 #pragma once
 
-#include "plan/gang_rates.h"
+#include "plan/cost/gang_rates.h"
 #include "plan/layout/limits.h"
 #include "plan/layout/mode_tree.h"
 

@@ -4,9 +4,9 @@
 #include <cmath>
 #include <map>
 
+#include "plan/cost/resuming.h"
 #include "plan/layout/tunables.h"
 #include "plan/memory_bound.h"
-#include "plan/resuming.h"
 
 namespace harrow::layout {
 

@@ -1,7 +1,7 @@
 // What size of gang should run a program, and what the job is then predicted to cost.
 #pragma once
 
-#include "plan/cost_model.h"
+#include "plan/cost/cost_model.h"
 
 namespace harrow::layout {
 

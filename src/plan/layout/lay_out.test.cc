@@ -5,10 +5,10 @@
 #include <map>
 
 #include "base/error.h"
-#include "plan/cost_model.h"
+#include "plan/cost/cost_model.h"
 #include "plan/geometry.h"
-#include "plan/layout/testing.h"
 #include "plan/memory_bound.h"
+#include "plan/testing/examples.h"
 
 namespace harrow {
 namespace {

@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "plan/gang_rates.h"
+#include "plan/cost/gang_rates.h"
 #include "plan/layout/limits.h"
 #include "plan/layout/stem.h"
 

@@ -6,7 +6,7 @@
 #include "plan/order/greedy.h"
 #include "plan/order/simplify.h"
 #include "plan/order/sweep.h"
-#include "plan/order/test_networks.h"
+#include "plan/testing/networks.h"
 
 namespace harrow::order {
 namespace {

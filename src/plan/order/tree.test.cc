@@ -6,7 +6,7 @@
 #include "plan/order/path.h"
 #include "plan/order/reroot.h"
 #include "plan/order/slicing.h"
-#include "plan/order/test_networks.h"
+#include "plan/testing/networks.h"
 
 namespace harrow::order {
 namespace {

@@ -5,8 +5,8 @@
 
 #include "tensor/loops.h"
 #include "tensor/passes/panel_pass.h"
+#include "tensor/passes/tile_fit.h"
 #include "tensor/passes/tile_pass.h"
-#include "tensor/tile_fit.h"
 #include "tensor/tunables.h"
 
 namespace harrow {

@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "tensor/tile_fit.h"
+#include "tensor/passes/tile_fit.h"
 
 namespace harrow {
 namespace {

@@ -1,11 +1,11 @@
-#include "plan/check_plan.h"
+#include "plan/check/check_plan.h"
 
 #include <gmock/gmock.h>
 
 #include "base/codec.h"
 #include "plan/geometry.h"
-#include "plan/layout/testing.h"
 #include "plan/memory_bound.h"
+#include "plan/testing/examples.h"
 
 namespace harrow {
 namespace {

@@ -1,4 +1,4 @@
-#include "execute/load.h"
+#include "execute/operations/load.h"
 
 #include <algorithm>
 #include <cmath>

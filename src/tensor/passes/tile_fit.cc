@@ -1,4 +1,4 @@
-#include "tensor/tile_fit.h"
+#include "tensor/passes/tile_fit.h"
 
 #include <algorithm>
 

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "plan/gang_rates.h"
+#include "plan/cost/gang_rates.h"
 #include "plan/plan.h"
 #include "tensor/matrix_product.h"
 

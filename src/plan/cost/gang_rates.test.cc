@@ -1,4 +1,4 @@
-#include "plan/gang_rates.h"
+#include "plan/cost/gang_rates.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "execute/leaf_cache.h"
+#include "execute/operations/leaf_cache.h"
 
 #include <algorithm>
 

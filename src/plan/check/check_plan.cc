@@ -1,4 +1,4 @@
-#include "plan/check_plan.h"
+#include "plan/check/check_plan.h"
 
 #include <algorithm>
 #include <cmath>
@@ -6,7 +6,7 @@
 #include <ranges>
 
 #include "base/pool.h"
-#include "plan/check_rule.h"
+#include "plan/check/rules.h"
 #include "plan/geometry.h"
 #include "plan/liveness.h"
 #include "plan/memory_bound.h"

@@ -1,10 +1,10 @@
-#include "execute/phase.h"
+#include "execute/operations/phase.h"
 
 #include <algorithm>
 
 #include "base/vitals/duty.h"
 #include "execute/allowance.h"
-#include "execute/exchange.h"
+#include "execute/operations/exchange.h"
 #include "execute/transfers.h"
 
 namespace harrow {

@@ -1,4 +1,4 @@
-#include "execute/collect.h"
+#include "execute/operations/collect.h"
 
 #include "execute/transfers.h"
 

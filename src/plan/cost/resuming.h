@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "plan/cost_model.h"
+#include "plan/cost/cost_model.h"
 
 namespace harrow {
 

@@ -1,4 +1,4 @@
-#include "plan/resuming.h"
+#include "plan/cost/resuming.h"
 
 #include <fmt/format.h>
 

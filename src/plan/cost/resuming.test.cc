@@ -1,10 +1,10 @@
-#include "plan/resuming.h"
+#include "plan/cost/resuming.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "plan/layout/testing.h"
 #include "plan/memory_bound.h"
+#include "plan/testing/examples.h"
 #include "plan/tunables.h"
 
 namespace harrow {

@@ -1,4 +1,4 @@
-#include "plan/cost_model.h"
+#include "plan/cost/cost_model.h"
 
 #include <algorithm>
 #include <set>

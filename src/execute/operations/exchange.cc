@@ -1,9 +1,9 @@
-#include "execute/exchange.h"
+#include "execute/operations/exchange.h"
 
 #include <algorithm>
 #include <ranges>
 
-#include "plan/gang_rates.h"
+#include "plan/cost/gang_rates.h"
 
 namespace harrow {
 

@@ -1,11 +1,11 @@
-#include "execute/multiply.h"
+#include "execute/operations/multiply.h"
 
 #include <deque>
 
 #include "base/vitals/duty.h"
 #include "execute/allowance.h"
 #include "execute/transfers.h"
-#include "plan/cost_model.h"
+#include "plan/cost/cost_model.h"
 #include "plan/multiply_geometry.h"
 #include "plan/tunables.h"
 

@@ -1,6 +1,6 @@
 #include <algorithm>
 
-#include "plan/check_rule.h"
+#include "plan/check/rules.h"
 #include "plan/geometry.h"
 
 namespace harrow::plan_check {

@@ -3,7 +3,7 @@
 
 #include "execute/array_map.h"
 #include "execute/context.h"
-#include "execute/leaf_cache.h"
+#include "execute/operations/leaf_cache.h"
 #include "network/leaf_file.h"
 
 namespace harrow {
