@@ -78,3 +78,36 @@ The rule with the fewest moves was kept. What makes it safe to have, by reasonin
   and a thread of niceness 19 would starve there.
 - **Moves stay under one last cache**, and so near the node's memory.
 - **Nodes with several computing threads take no part**, nor does one ever move that is alone on its core.
+
+### On 8 cores
+
+Few cores idle there in any case: we think because the same jobs then give more threads to a core. Fourteen machines switched
+between three settings within a run of twelve jobs on 100 nodes, about 570 spells each. Another 24 ran five jobs on 80 nodes whole,
+twice with each setting, in rotation. All answers were right.
+
+| | cores idle | work in a spell | whole runs, against the first row | status p99, ms |
+|---|---|---|---|---|
+| no moves | 0.13 | −1.7 ± 0.5% | 1 | 50 |
+| **moves** | 0.07 | −0.3 ± 0.3% | 0.99 (0.92 to 1.08) | 55 |
+| moves, and the earlier niceness: services 0 or 1, computing 10 | 0.06 | +2.0 ± 0.4% | 0.99 (0.92 to 1.07) | 40 |
+
+**We expect the moves to give a night on 32 cores about 4%, but whole nights with and without them were not compared.** They win
+back 8% of the processor time, and a hardware thread whose sibling idles is faster than one whose sibling works.
+
+**[Stepping back from etcd](leases-on-busy-processors.md#the-price) costs 0 to 2% here**, and 15 ms of a slow status request. It was
+kept. A node with the privilege could have the earlier ratio again, but it would then run a second ladder, which the test of leases on
+busy processors does not hold for: that test takes etcd's privilege away only after the nodes have started.
+
+## What the kills cost
+
+This is an estimate from the three jobs that were struck in one night (seed 301, 102 TFlop and 755 GiB in all).
+
+| | TFlop, GiB | without a kill |
+|---|---|---|
+| `deep-05` | 3.3, 20 | 1.9, 10 to 13: its four twins that night |
+| `lattice-15` | 3.2, 37 | 2.5, 28: an earlier plan's prediction |
+| `lattice-00` | 10.6, 142 | 10.5, 121 to 140: likewise |
+
+So about 2% of the flops and at most 5% of the bytes were done twice. Other jobs use the cores while a gang forms anew. With
+`checkpoint_seconds` at 30, a kill can cost at most about 30 s of that job's share of the host; three of those on jobs with a third
+each would be 15% of a night, and half of that is to be expected. Nothing was changed for this.

@@ -59,7 +59,7 @@ other work on the coordinator's traffic. Status took 1.3 s at the 99th percentil
 - A node's services now outweigh a computing thread 2.4 times, not 9 times. There is no more room in the range.
   **That may slow the night.** In six pairs of `night --small --seed 5` on 256 nodes, on the busy host, it took 30.7, 43.8, 31.3,
   25.1, 25.5 and 33.2 s, against 30.4, 30.8, 26.0, 22.3, 26.9 and 19.4 with the old niceness (0, 0, 5 and 10). Status at the
-  99th percentile took 102 to 327 ms, against 57 to 147. It has not been measured on a quiet host. We tried 6, 9, 14 and 19, which has the old
+  99th percentile took 102 to 327 ms, against 57 to 147. On quiet hosts of 8 cores it [cost 0 to 2%](idle-cores.md#on-8-cores). We tried 6, 9, 14 and 19, which has the old
   ratio, once: at a load of 500 the test had not ended when we stopped it after 80 s.
 - Where nodes share a session or a control group with other programs, those now come first. `harrow up` and the
   systemd unit give them their own.
