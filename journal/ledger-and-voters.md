@@ -81,6 +81,11 @@ as median / worst:
   16 s, which fits that loss happening never, once or twice.
 - **The audit did nothing at first.** We had guessed the path of etcd's hash call wrongly, and logged the failure
   too quietly. The test that changes a byte in a member's database found it.
+- **And it was blind on an idle ledger.** The log of a resting cluster showed all five members left out of each audit:
+  compaction had reached the present revision, which etcd will not hash. Nobody was condemned wrongly, and reads were
+  still witnessed, but a damaged member stayed until the next write. When no member gives a hash, the steward now rewrites the
+  roster and tries once more. `Steward.FindsOutADamagedMemberOfAnIdleLedger` failed after 60 s before, and takes 3.5 s now.
+  Writing at every audit would be simpler, but would also change a busy ledger's timing under faults (reasoned).
 - **Founding took 4.3 to 4.7 s**, since five new members each wait a second for each other. Starting one of them
   0.2 s early made it 0.5 to 1.1 s (five alternating runs).
 - **One run of seed 3 stopped**, and is not in the table: an unrelated package script killed every etcd on the

@@ -62,7 +62,7 @@ Health Checkup::judge(const Member& member, const Probe& probe, History& history
   return Clock::now() >= history.last_sound + allowance ? Health::kLost : Health::kDoubtful;
 }
 
-void Checkup::audit(const Members& members) {
+bool Checkup::audit(const Members& members) {
   Revision common = std::numeric_limits<Revision>::max();
   for (const auto& [id, history] : histories_) {
     common = std::min(common, history.revision.value_or(common));
@@ -73,7 +73,10 @@ void Checkup::audit(const Members& members) {
     try {
       hashes[member.id] = MemberClient(gateway_, member.node).hash(common);
     } catch (const Unavailable& error) {
-      spdlog::warn("left out of the ledger's audit: {}", error.what());
+      // An idle ledger does this routinely: see Steward::audit.
+      const bool compacted = std::string_view(error.what()).ends_with("has been compacted");
+      spdlog::log(compacted ? spdlog::level::debug : spdlog::level::warn,
+                  "left out of the ledger's audit: {}", error.what());
     }
   }
   for (const MemberId id : dissenters(hashes)) {
@@ -81,6 +84,7 @@ void Checkup::audit(const Members& members) {
                   find_member(members, id)->node.text(), common);
     histories_[id].diverged = true;
   }
+  return !hashes.empty();
 }
 
 }  // namespace harrow

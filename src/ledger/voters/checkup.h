@@ -15,8 +15,8 @@ class Checkup {
   std::vector<MemberView> examine(const Members& members);
 
   // Compares the content of those that answered last time: etcd's database has no checksums. Those
-  // who differ are kDiverged from the next examination on.
-  void audit(const Members& members);
+  // who differ are kDiverged from the next examination on. False if none gave its hash.
+  bool audit(const Members& members);
 
  private:
   struct History {

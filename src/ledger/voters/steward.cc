@@ -57,9 +57,7 @@ Seconds Steward::tend(std::stop_token stop) {
 
   std::vector<MemberView> views = checkup_.examine(members);
   if (is_due(last_audit_, audit_interval_)) {
-    audit_interval_ = kAuditInterval;
-    // Before any move, because a new member copies the leader.
-    checkup_.audit(members);
+    audit(members);  // Before any move, because a new member copies the leader.
     publish_roster(*nodes);
     return kBusyVoterInterval;
   }
@@ -82,6 +80,22 @@ Seconds Steward::tend(std::stop_token stop) {
   if (move != Move{} || members != voters_among(members)) return kBusyVoterInterval;
   if (is_due(last_founder_call_, kFounderCallInterval)) call_absent_founders(*nodes, stop);
   return kVoterInterval;
+}
+
+// An idle ledger is compacted right up to its present revision, and etcd will not hash that one. So
+// the roster is written again as it is, to make a newer one, and the audit is repeated once.
+void Steward::audit(const Members& members) {
+  audit_interval_ = kAuditInterval;
+  const bool is_repeat = std::exchange(repeats_audit_, false);
+  if (checkup_.audit(members)) return;
+  if (is_repeat) return spdlog::warn("no member of the ledger could be audited");
+
+  const auto entry = context_.ledger.get(kRosterKey);
+  if (!entry) return;
+  context_.ledger.commit_or_throw(
+      {.conditions = {unchanged(kRosterKey, entry)}, .puts = {{kRosterKey, entry->value}}});
+  repeats_audit_ = true;
+  audit_soon();
 }
 
 std::vector<Candidate> Steward::candidates(const Nodes& nodes) {

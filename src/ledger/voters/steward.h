@@ -23,6 +23,7 @@ class Steward {
  private:
   using Nodes = LiveNodes::Snapshot;
 
+  void audit(const Members& members);
   std::vector<Candidate> candidates(const Nodes& nodes);
   // The two kinds of Move, which never come together: one changes who the members are, and the
   // other only how they run.
@@ -44,6 +45,7 @@ class Steward {
   std::map<Incarnation, Clock::time_point> shunned_;  // Since when.
   Clock::time_point last_audit_;
   Seconds audit_interval_ = kAuditInterval;
+  bool repeats_audit_ = false;  // The next is the second try.
   Clock::time_point last_founder_call_;
   Clock::time_point last_defragmentation_;
 };
