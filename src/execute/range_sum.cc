@@ -56,13 +56,11 @@ RangeSum::RangeSum(const SumLayout& layout, SliceRange range, File file)
       elements_(layout.chunk_elements),
       part_{elements_.data()} {}
 
-void RangeSum::add(std::uint64_t chunk, const Part& term, std::uint64_t elements) {
-  for (std::uint64_t done = 0; done < elements; done += elements_.size(), ++chunk) {
-    if (chunk == end_chunk_) start(chunk);
-    read(chunk);
-    add_to(part_, {term.data + done, term.magnitude}, elements_.size());
-    changed_ = true;
-  }
+void RangeSum::add(std::uint64_t chunk, const Part& term) {
+  if (chunk == end_chunk_) start(chunk);
+  read(chunk);
+  add_to(part_, term, elements_.size());
+  changed_ = true;
 }
 
 const Part& RangeSum::read(std::uint64_t chunk) {

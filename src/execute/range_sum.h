@@ -43,8 +43,8 @@ class RangeSum {
 
   std::uint64_t first_chunk() const { return first_chunk_; }
 
-  // Adds consecutive chunks that share a magnitude. No chunk may be skipped on first use.
-  void add(std::uint64_t chunk, const Part& term, std::uint64_t elements);
+  // Adds to one chunk. No chunk may be skipped on first use.
+  void add(std::uint64_t chunk, const Part& term);
 
   // Valid until the next call. Throws Corrupt if the file does not hold it intact.
   const Part& read(std::uint64_t chunk);

@@ -18,7 +18,7 @@ void add_ranges(const Plan& plan, const SumLayout& layout, const SumFiles& sums,
     const SliceRange range = plan.range(number);
     RangeSum sum(layout, range, File::open(sums(number)));
     for (auto chunk = sum.first_chunk(); chunk < layout.chunks_before(range.end); ++chunk) {
-      total.add(chunk, sum.read(chunk), layout.chunk_elements);
+      total.add(chunk, sum.read(chunk));
     }
   }
 }

@@ -22,7 +22,7 @@ void Piece::update(const Part& part) {
 Share share_shape(const Value& value, Rank rank, const Deal& deal) {
   const auto first_inner = value.modes.begin() + value.piece_modes;
   return {.blocks = deal.owned(rank, volume(value.block_modes)),
-          .pieces_per_block = volume({value.modes.begin(), first_inner}),
+          .pieces_per_block = count_block_pieces(value),
           .piece_elements = volume({first_inner, value.modes.end()})};
 }
 

@@ -27,6 +27,10 @@ std::uint64_t count_block_pieces(const Value& value) {
   return pieces;
 }
 
+std::uint64_t whole_elements(const Value& value) {
+  return volume(value.block_modes) * volume(value.modes);
+}
+
 std::uint64_t stored_elements(const Value& value) {
   const std::uint64_t pieces = count_block_pieces(value);
   return pieces * round_up(volume(value.modes) / pieces, Pool::kGrain);
@@ -34,9 +38,7 @@ std::uint64_t stored_elements(const Value& value) {
 
 std::vector<double> live_elements(const Program& program) {
   const std::vector<bool> kept = kept_values(program);
-  const auto elements = [&](ValueId id) {
-    return volume(program.values[id].block_modes) * volume(program.values[id].modes);
-  };
+  const auto elements = [&](ValueId id) { return whole_elements(program.values[id]); };
   std::vector<double> after;
   after.reserve(program.operations.size());
   std::uint64_t live = 0;

@@ -12,6 +12,9 @@ namespace harrow {
 // lives for ever; any other ends with the operation that reads it.
 std::vector<bool> kept_values(const Program& program);
 
+// Of all its blocks together, with no rounding.
+std::uint64_t whole_elements(const Value& value);
+
 // The elements of a replicated value, or of one block with each piece rounded up for the pool.
 std::uint64_t stored_elements(const Value& value);
 

@@ -13,6 +13,7 @@
 #include "plan/order/tunables.h"
 #include "plan/plan.h"
 #include "plan/tunables.h"
+#include "tensor/matrix_product.h"
 
 namespace harrow {
 namespace {
@@ -249,7 +250,8 @@ RoughOrder rough_order(const Network& network, std::stop_token stop) {
       search_orders({simplified.core(), Scoring({}, options), {}, options},
                     Deadline(longest_search(options), stop));
   if (finalists.empty()) return {{}, INFINITY};
-  return {linearize(simplified.expand(finalists.front().path)), 8 * finalists.front().totals.work};
+  return {linearize(simplified.expand(finalists.front().path)),
+          kFlopsPerMultiplyAdd * finalists.front().totals.work};
 }
 
 void keep_resume_promise(Plan& plan, const ClusterProfile& profile) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "tensor/matrix_product.h"
 
 namespace harrow {
 namespace {
@@ -97,7 +98,8 @@ double measure_zgemm_rate(Seconds duration, std::uint64_t size) {
     multiply();
     ++products;
   } while (Clock::now() - start < duration);
-  return 8 * products * size * size * size / Seconds(Clock::now() - start).count();
+  return kFlopsPerMultiplyAdd * products * size * size * size /
+         Seconds(Clock::now() - start).count();
 }
 
 }  // namespace harrow

@@ -1,5 +1,6 @@
 // OpenBLAS, with the kernel that this processor's features call for. It is our yardstick, the zgemm
-// limit; no job uses it, and it is loaded on first use. Safe to call from several threads.
+// limit; no job uses it, and it is loaded on first use. Safe to call from several threads, as
+// `harrow limit` does on every core.
 #pragma once
 
 #include <cstdint>
@@ -22,9 +23,8 @@ void zgemm(double scale, const MatrixView& left, const MatrixView& right, double
 // Such as "SkylakeX". OPENBLAS_CORETYPE in the environment overrides our choice.
 std::string blas_kernel_name();
 
-// The flops a second of this thread, multiplying square matrices for about `duration`. A complex
-// multiply-add is 8 flops. Allocates 48 * size^2 bytes: the zgemm limit is defined with 1024, and
-// 192 reads about the same in 1.7 MiB.
+// The flops a second of this thread, multiplying square matrices for about `duration`. Allocates
+// 48 * size^2 bytes: the zgemm limit is defined with 1024, and 192 reads about the same in 1.7 MiB.
 double measure_zgemm_rate(Seconds duration, std::uint64_t size = 1024);
 
 }  // namespace harrow

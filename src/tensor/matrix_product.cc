@@ -40,9 +40,8 @@ void add_product(const ProductShape& shape, const Part& left, const Part& right,
   const std::int64_t stored_exp2 = left.magnitude.exp2 + right.magnitude.exp2;
   const double scale = product.largest == 0 ? 0 : power_of_two(stored_exp2 - total.exp2);
 
-  const double work = static_cast<double>(shape.batch) * shape.rows * shape.inner * shape.columns;
   const std::uint64_t threads =
-      std::clamp<double>(work / kMultiplyAddsPerThread, 1, workers.threads());
+      std::clamp<double>(shape.multiply_adds() / kMultiplyAddsPerThread, 1, workers.threads());
   const std::uint64_t strips = divide_up(threads, shape.batch);
   const Tally tally = tally_tasks<Tally>(workers, shape.batch * strips, [&](std::uint64_t task) {
     const std::uint64_t batch = task / strips, strip = task % strips;

@@ -8,8 +8,13 @@
 
 namespace harrow {
 
+// Work is counted in complex multiply-adds, and reported in real flops.
+inline constexpr double kFlopsPerMultiplyAdd = 8;
+
 struct ProductShape {
   std::uint64_t batch = 1, rows = 1, inner = 1, columns = 1;
+
+  double multiply_adds() const { return static_cast<double>(batch) * rows * inner * columns; }
 };
 
 // sum[batch, rows, columns] += left[batch, rows, inner] * right[batch, inner, columns].

@@ -53,7 +53,7 @@ TEST(Blas, ThreadsNeverShareAPackingBuffer) {
   constexpr std::uint64_t kSize = 12;
   Workers workers(8);
   std::atomic<int> wrong = 0;
-  workers.for_each(8, [&](std::uint64_t task, unsigned) {
+  workers.for_each(8, [&](std::uint64_t task) {
     std::vector<Complex> factor(kSize * kSize, task + 1), product(kSize * kSize);
     const MatrixView square{factor.data(), kSize, kSize, kSize};
     for (int i = 0; i < 50'000; ++i) {

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "tensor/blas.h"
+#include "tensor/matrix_product.h"
 #include "tensor/testing/reference.h"
 
 namespace harrow::testing {
@@ -100,7 +101,7 @@ void report(std::string_view name, const RunShape& shape, unsigned threads) {
   for (int i = 0; i < 10; ++i) {
     zgemm_rate = std::max(zgemm_rate, threads * measure_zgemm_rate(Seconds(0.005), 384));
   }
-  const double rate = 8 * cost.multiply_adds / seconds;
+  const double rate = kFlopsPerMultiplyAdd * cost.multiply_adds / seconds;
   fmt::print("{:<18}{:>6}{:>7.1f}{:>11.2f}{:>9.1f}{:>9.0f}%{:>9.0f}%{:>11.1f}{:>8.1f}\n", name,
              shape.steps.size(), cost.elements_moved / 2 / volume(shape.input), seconds * 1e6,
              rate / 1e9, 100 * rate / zgemm_rate,

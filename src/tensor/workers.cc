@@ -12,13 +12,13 @@ namespace harrow {
 
 struct Workers::State {
   // Takes tasks until none is left. The lock is held except while one runs.
-  void drain(std::unique_lock<std::mutex>& lock, unsigned thread) {
+  void drain(std::unique_lock<std::mutex>& lock) {
     while (next_task < tasks) {
       const std::uint64_t task = next_task++;
       lock.unlock();
       std::exception_ptr thrown;
       try {
-        (*work)(task, thread);
+        (*work)(task);
       } catch (...) {
         thrown = std::current_exception();
       }
@@ -28,16 +28,16 @@ struct Workers::State {
     }
   }
 
-  void help(std::unique_lock<std::mutex>& lock, unsigned thread) {
+  void help(std::unique_lock<std::mutex>& lock) {
     const vitals::Allowance like_the_callers(allowance);
-    drain(lock, thread);
+    drain(lock);
   }
 
-  void serve(unsigned thread) {
+  void serve() {
     const vitals::Duty duty;
     std::unique_lock lock(mutex);
     while (!stopping) {
-      help(lock, thread);
+      help(lock);
       const vitals::Waiting for_tasks;
       if (!stopping) posted.wait(lock);
     }
@@ -45,7 +45,7 @@ struct Workers::State {
 
   std::mutex mutex;
   std::condition_variable posted, finished;
-  const std::function<void(std::uint64_t, unsigned)>* work = nullptr;
+  const std::function<void(std::uint64_t)>* work = nullptr;
   std::uint64_t tasks = 0, next_task = 0, finished_tasks = 0;
   Seconds allowance{};
   std::exception_ptr failure;
@@ -55,7 +55,7 @@ struct Workers::State {
 
 Workers::Workers(unsigned threads) : state_(std::make_unique<State>()) {
   for (unsigned thread = 1; thread < threads; ++thread) {
-    state_->helpers.emplace_back([state = state_.get(), thread] { state->serve(thread); });
+    state_->helpers.emplace_back([state = state_.get()] { state->serve(); });
   }
 }
 
@@ -69,10 +69,9 @@ unsigned Workers::threads() const {
   return state_->helpers.size() + 1;
 }
 
-void Workers::for_each(std::uint64_t tasks,
-                       const std::function<void(std::uint64_t, unsigned)>& work) {
+void Workers::for_each(std::uint64_t tasks, const std::function<void(std::uint64_t)>& work) {
   if (tasks <= 1 || threads() == 1) {
-    for (std::uint64_t task = 0; task < tasks; ++task) work(task, 0);
+    for (std::uint64_t task = 0; task < tasks; ++task) work(task);
     return;
   }
   State& state = *state_;
@@ -82,7 +81,7 @@ void Workers::for_each(std::uint64_t tasks,
   state.allowance = vitals::Allowance::current();
   state.next_task = state.finished_tasks = 0;
   state.posted.notify_all();
-  state.drain(lock, 0);
+  state.drain(lock);
   const vitals::Waiting for_helpers;
   state.finished.wait(lock, [&] { return state.finished_tasks == tasks; });
   if (state.failure) std::rethrow_exception(std::exchange(state.failure, nullptr));

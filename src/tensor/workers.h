@@ -15,8 +15,8 @@ class Workers {
 
   unsigned threads() const;
 
-  // Calls work(task, thread) for each task below `tasks`, and returns when all are done.
-  void for_each(std::uint64_t tasks, const std::function<void(std::uint64_t, unsigned)>& work);
+  // Calls work(task) for each task below `tasks`, and returns when all are done.
+  void for_each(std::uint64_t tasks, const std::function<void(std::uint64_t)>& work);
 
  private:
   struct State;
@@ -29,7 +29,7 @@ Tally tally_tasks(Workers& workers, std::uint64_t tasks, const Task& task) {
   if (tasks == 1) return task(0);
   Tally total;
   std::mutex mutex;
-  const auto run = [&](std::uint64_t index, unsigned) {
+  const auto run = [&](std::uint64_t index) {
     const Tally tally = task(index);
     const std::lock_guard lock(mutex);
     total.include(tally);

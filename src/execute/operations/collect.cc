@@ -39,7 +39,7 @@ std::vector<Part> fetch_block(Context& context, Share& share, std::uint64_t bloc
 void add_to_sum(Context& context, const SumLayout& layout, RangeSum& sum, std::uint64_t chunk,
                 const Part& term, std::uint64_t elements) {
   for (std::uint64_t done = 0; done < elements; done += layout.chunk_elements) {
-    sum.add(chunk++, {term.data + done, term.magnitude}, layout.chunk_elements);
+    sum.add(chunk++, {term.data + done, term.magnitude});
     context.supervisor.check_alive();
   }
 }
@@ -51,9 +51,8 @@ void collect_result(Context& context, const SumLayout& layout, std::uint64_t sli
   const Value& value = context.program.values[result];
   std::uint64_t chunk = layout.first_chunk(slice);
   if (!value.blocked()) {
-    if (sum)
-      add_to_sum(context, layout, *sum, chunk, context.values.replicated(result),
-                 volume(value.modes));
+    const Part& whole = context.values.replicated(result);
+    if (sum) add_to_sum(context, layout, *sum, chunk, whole, volume(value.modes));
     return;
   }
 

@@ -8,6 +8,7 @@
 #include "plan/cost/cost_model.h"
 #include "plan/multiply_geometry.h"
 #include "plan/tunables.h"
+#include "tensor/matrix_product.h"
 
 namespace harrow {
 namespace {
@@ -147,7 +148,7 @@ class Summa {
     add_product(shape, left.contiguous(left_staging), right.contiguous(right_staging), total,
                 context_.workers);
     sum.update(total);
-    context_.stats.flops += 8.0 * result_.piece_elements * shape.inner;
+    context_.stats.flops += kFlopsPerMultiplyAdd * result_.piece_elements * shape.inner;
   }
 
   Context& context_;

@@ -6,6 +6,7 @@
 #include "execute/allowance.h"
 #include "execute/operations/exchange.h"
 #include "execute/transfers.h"
+#include "tensor/matrix_product.h"
 
 namespace harrow {
 
@@ -21,7 +22,7 @@ CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShap
     : context_(context),
       phase_(phase),
       run_(shape, context.program.threads),
-      flops_per_block_(8 * cost.multiply_adds),
+      flops_per_block_(kFlopsPerMultiplyAdd * cost.multiply_adds),
       allowance_per_block_(
           allowance_for(cost.weighted_multiply_adds, cost.elements_moved + volume(shape.input))),
       input_elements_(volume(shape.input)),

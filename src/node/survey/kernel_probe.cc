@@ -78,14 +78,15 @@ KernelProbe::KernelProbe(Bytes block_bytes, unsigned threads, std::stop_token st
 
 Rates KernelProbe::measure() {
   const double threads = workers_.threads();
-  const double product = 8 * weighted_multiply_adds({1, side_, side_, side_});
+  const double product = kFlopsPerMultiplyAdd * weighted_multiply_adds({1, side_, side_, side_});
   const double copied = 2.0 * block_elements_ * sizeof(Complex);
   Rates rates{.flops_per_core = product / threads / median_seconds([&] { multiply_blocks(); }),
               .memory_bytes_per_core = copied / threads / median_seconds([&] { copy_block(); })};
   run_time_ = Seconds(median_seconds([&] { run_block(); }));
   const double run = run_time_.count() * threads;
   const double moving = cost_.elements_moved * sizeof(Complex) / rates.memory_bytes_per_core;
-  rates.run_flops_per_core = 8 * cost_.weighted_multiply_adds / std::max(run - moving, run / 2);
+  rates.run_flops_per_core =
+      kFlopsPerMultiplyAdd * cost_.weighted_multiply_adds / std::max(run - moving, run / 2);
   return rates;
 }
 
@@ -114,7 +115,7 @@ void KernelProbe::multiply_blocks() {
 void KernelProbe::copy_block() {
   const Part input = next_input();
   const std::uint64_t share = block_elements_ / workers_.threads();
-  workers_.for_each(workers_.threads(), [&](std::uint64_t task, unsigned) {
+  workers_.for_each(workers_.threads(), [&](std::uint64_t task) {
     std::copy_n(input.data + task * share, share, output_for(input).data + task * share);
   });
 }

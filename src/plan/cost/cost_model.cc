@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "plan/liveness.h"
 #include "plan/multiply_geometry.h"
 #include "plan/tunables.h"
 
@@ -83,8 +84,7 @@ const Modes& worked_blocks(const Program& program, const Operation& operation) {
 }  // namespace
 
 double weighted_multiply_adds(const ProductShape& shape) {
-  const double work = static_cast<double>(shape.batch) * shape.rows * shape.inner * shape.columns;
-  return work *
+  return shape.multiply_adds() *
          (1 + kRampRows / shape.rows + kRampInner / shape.inner + kRampColumns / shape.columns);
 }
 
@@ -126,7 +126,7 @@ Cost CostModel::cost_of(const Phase& phase, const GangRates& rates) const {
   const Value& result = program_.values[phase.result];
   const Modes& from = phase.block_modes;
   if (from == result.block_modes) return {};
-  const double elements = volume(result.block_modes) * volume(result.modes);
+  const double elements = whole_elements(result);
   const double share = share_sent(from, result.block_modes, rates.gang_size());
   return {.time = Seconds(rates.exchange(from, result.block_modes, elements)),
           .bytes_sent = share * elements * sizeof(Complex),
@@ -156,12 +156,6 @@ Cost CostModel::cost_of(const Multiply& multiply, const GangRates& rates) const 
   const double seconds = rates.network(mean.elements, mean.messages, kBusyShareOfOwners * owners);
   return {.time = Seconds(rates.replicated_turns() * seconds),
           .bytes_sent = std::min<double>(gang_size, blocks) * mean.elements * sizeof(Complex)};
-}
-
-Seconds predict(const Plan& plan, const ClusterProfile& profile, Rank gang_size) {
-  const GangRates rates(profile, gang_size);
-  const ProgramCost cost = CostModel(plan.program, profile).program(rates);
-  return Seconds(rates.forming()) + cost.invariant.time + plan.slices * cost.slice.time;
 }
 
 }  // namespace harrow

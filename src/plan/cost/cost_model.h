@@ -9,10 +9,6 @@
 
 namespace harrow {
 
-// The time that one gang of `gang_size`, at least plan.min_nodes, needs for all of the plan's
-// slices. It walks the program, which takes milliseconds: keep the answer.
-Seconds predict(const Plan& plan, const ClusterProfile& profile, Rank gang_size);
-
 // How many multiply-adds zgemm does, at its best, in the time of this product.
 double weighted_multiply_adds(const ProductShape& shape);
 

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "plan/tunables.h"
+#include "tensor/matrix_product.h"
 
 namespace harrow {
 
@@ -59,11 +60,12 @@ double GangRates::turns(double blocks) const {
 }
 
 double GangRates::arithmetic(double multiply_adds) const {
-  return 8 * multiply_adds / (profile_.rates.run_flops_per_core * profile_.threads);
+  return kFlopsPerMultiplyAdd * multiply_adds /
+         (profile_.rates.run_flops_per_core * profile_.threads);
 }
 
 double GangRates::product(double multiply_adds) const {
-  return 8 * multiply_adds / (profile_.rates.flops_per_core * profile_.threads);
+  return kFlopsPerMultiplyAdd * multiply_adds / (profile_.rates.flops_per_core * profile_.threads);
 }
 
 double GangRates::memory(double elements_moved) const {

@@ -8,6 +8,7 @@
 #include "plan/layout/gang_size.h"
 #include "plan/layout/tunables.h"
 #include "plan/liveness.h"
+#include "tensor/matrix_product.h"
 
 namespace harrow::layout {
 namespace {
@@ -80,9 +81,7 @@ void widen_windows(Plan& plan, const ClusterProfile& profile) {
   if (!profile.memory || plan.gang_size == 1 || !has_multiply(plan.program)) return;
   const Rank most = std::max<Rank>(plan.min_nodes, kWidenedShareOfGang * plan.gang_size);
   const std::vector<Multiply*> multiplies = multiplies_of(plan.program);
-  const auto elements = [&](ValueId id) {
-    return volume(plan.program.values[id].block_modes) * volume(plan.program.values[id].modes);
-  };
+  const auto elements = [&](ValueId id) { return whole_elements(plan.program.values[id]); };
   for (int doubling = 0; doubling < kWindowDoublings; ++doubling) {
     std::vector<std::uint64_t> before;
     for (Multiply* multiply : multiplies) {
@@ -124,7 +123,8 @@ Plan finish_plan(const Problem& problem, Program program, Rank min_nodes) {
   predict_all(plan, model, profile);
   plan.slices_per_range = slices_per_range(plan, problem.table, profile);
   plan.prediction.width = std::log2(problem.widest);
-  plan.prediction.flops = 8 * multiply_adds(problem.tree, problem.table.slices());
+  plan.prediction.flops =
+      kFlopsPerMultiplyAdd * multiply_adds(problem.tree, problem.table.slices());
   return plan;
 }
 

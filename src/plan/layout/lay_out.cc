@@ -13,6 +13,7 @@
 #include "plan/layout/reuse.h"
 #include "plan/layout/tunables.h"
 #include "plan/memory_bound.h"
+#include "tensor/matrix_product.h"
 
 namespace harrow {
 namespace layout {
@@ -231,7 +232,7 @@ LayoutOutcome lay_out(const Network& network, const SsaPath& path, const Slicing
   prediction.unsliced_flops = prediction.flops;
   if (result.plan->slices > 1) {
     const layout::ModeTree whole(network, path, layout::ModeTable(network, {}));
-    prediction.unsliced_flops = 8 * whole[whole.root()].multiply_adds;
+    prediction.unsliced_flops = kFlopsPerMultiplyAdd * whole[whole.root()].multiply_adds;
   }
   return result;
 }

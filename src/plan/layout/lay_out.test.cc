@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "plan/cost/cost_model.h"
 #include "plan/geometry.h"
+#include "plan/layout/gang_size.h"
 #include "plan/memory_bound.h"
 #include "plan/testing/examples.h"
 
@@ -105,7 +106,9 @@ TEST(LayOut, AStripSendsLittleAndSparesNodes) {
   EXPECT_LE(plan.prediction.bytes_sent, 200.0 * GiB);
   EXPECT_LE(plan.min_nodes, 16);
   EXPECT_EQ(plan.gang_size, 32);
-  EXPECT_LT(predict(plan, profile, 31), 1.15 * predict(plan, profile, 32));
+  const CostModel model(plan.program, profile);
+  EXPECT_LT(layout::job_time(model, profile, 31, plan.slices),
+            1.15 * layout::job_time(model, profile, 32, plan.slices));
 }
 
 TEST(LayOut, CommutingGatesShareAPhase) {

@@ -3,11 +3,10 @@
 #include <cmath>
 
 #include "plan/layout/fit.h"
+#include "tensor/matrix_product.h"
 
 namespace harrow::order {
 namespace {
-
-constexpr double kFlopsPerMultiplyAdd = 8;
 
 // The search's count of bytes is rough. Weighed by a slower link than this, it chose orders that
 // were slower on that very link: see journal/rates.md.

@@ -23,10 +23,6 @@ ProductShape shape_of(const Modes& input, const RunStep& step) {
   return shape;
 }
 
-double multiply_adds(const ProductShape& shape) {
-  return static_cast<double>(shape.batch) * shape.rows * shape.inner * shape.columns;
-}
-
 void apply(const RunStep& step, Modes& modes) {
   for (Mode mode : step.operand) {
     if (!contains(modes, mode)) modes.push_back(mode);
@@ -35,16 +31,16 @@ void apply(const RunStep& step, Modes& modes) {
 }
 
 PassKind kind_of(const ProductShape& shape, const TileFit& first_step) {
-  if (multiply_adds(shape) < kDirectMultiplyAdds) return PassKind::kDirect;
+  if (shape.multiply_adds() < kDirectMultiplyAdds) return PassKind::kDirect;
   const bool wide = shape.rows < 2 * kLanes && shape.columns > 2 * shape.rows;
   if (first_step.fits() && !wide) return PassKind::kTile;
   const bool fills_lanes = std::max(shape.rows, shape.columns) >= kLanes / 2 &&
-                           multiply_adds(shape) / shape.batch >= kDirectMultiplyAdds;
+                           shape.multiply_adds() / shape.batch >= kDirectMultiplyAdds;
   return fills_lanes ? PassKind::kPanel : PassKind::kDirect;
 }
 
 double weighted_cost(PassKind kind, const ProductShape& shape, const TileFit& tile) {
-  const double work = multiply_adds(shape);
+  const double work = shape.multiply_adds();
   const double tensors = work / shape.columns + work / shape.inner;
   const double operand = work / shape.rows;
   switch (kind) {
@@ -162,7 +158,7 @@ void RunPlan::add_pass(std::span<const RunStep> steps) {
   cost_.elements_moved += volume(modes_);
   for (const RunStep& step : pass.steps) {
     const ProductShape shape = shape_of(modes_, step);
-    cost_.multiply_adds += multiply_adds(shape);
+    cost_.multiply_adds += shape.multiply_adds();
     weighted += kCostOfStep + weighted_cost(pass.kind, shape, tile);
     apply(step, modes_);
   }
