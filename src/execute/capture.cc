@@ -12,7 +12,8 @@ namespace {
 constexpr std::uint64_t kCaptureFormat = 1;
 constexpr std::uint64_t kSumRecord = UINT64_MAX;  // Stands for a value's id.
 
-struct Moment {
+// What every checksum in a capture is seeded with.
+struct CaptureIdentity {
   std::uint64_t format = 0;
   Position position;
   SliceRange range;
@@ -41,8 +42,8 @@ class Contents {
  public:
   Contents(const CaptureScope& scope, const Position& position) : program_(scope.context.program) {
     const SliceRange range = position.invariant() ? SliceRange{} : scope.task.slices;
-    seed_ =
-        checksum(bytes_of(encode(Moment{kCaptureFormat, position, range, scope.task.rounding})));
+    seed_ = checksum(
+        bytes_of(encode(CaptureIdentity{kCaptureFormat, position, range, scope.task.rounding})));
     for (ValueId value : scope.context.values.live_before(position.operation)) {
       (program_.values[value].blocked() ? blocked : replicated).push_back(value);
     }

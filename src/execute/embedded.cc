@@ -74,8 +74,9 @@ unsigned count_executors(const Plan& plan, const ClusterProfile& profile) {
     ClusterProfile share = profile;
     share.threads /= count;
     const Plan narrower = for_threads(plan, share.threads);
-    if (profile.memory && count * bound_memory(narrower.program, 1).total() > *profile.memory)
+    if (profile.memory && count * bound_memory(narrower.program, 1).total() > *profile.memory) {
       break;
+    }
     if (const Seconds time = predict_time(narrower, share, count); time < least) {
       least = time;
       best = count;

@@ -18,8 +18,9 @@ Density Density::on_axis(std::span<const Complex> weighted, std::span<const Comp
   Density result{axis.size, overlap(weighted, tensor, axis)};
   for (std::size_t row = 0; row < axis.size; ++row) {
     result.values[row * axis.size + row].imag(0);
-    for (std::size_t i = 0; i < row; ++i)
+    for (std::size_t i = 0; i < row; ++i) {
       result.values[row * axis.size + i] = conj(result.at(i, row));
+    }
   }
   result.level();
   return result;

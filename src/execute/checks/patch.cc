@@ -25,8 +25,9 @@ Port absorb_matrices(const BondGraph& graph, const ReadTensor& read, Port port, 
     }
     const Port next = graph.opposite(port.reversed());
     const Axis axis = axis_of(network, tensor, port.index);
-    if (network.sizes[next.index] != axis.size || std::ranges::count(tensor.axes, next.index))
+    if (network.sizes[next.index] != axis.size || std::ranges::count(tensor.axes, next.index)) {
       break;
+    }
 
     SmallTensor matrix = read(port.far);
     for (std::size_t row = 0; row < axis.size && matrix.axes[0] != port.index; ++row) {
@@ -114,8 +115,9 @@ Patch cut_patch(const BondGraph& graph, const ReadTensor& read, Vertex centre) {
     const Vertex vertex = take_best_joined(candidates);
     if (!taken.insert(vertex).second) continue;
     if (!graph.is_tensor(vertex)) {
-      for (const Port& port : graph.ports(vertex) | std::views::take(kPatchTensors))
+      for (const Port& port : graph.ports(vertex) | std::views::take(kPatchTensors)) {
         candidates.push_back(port.far);
+      }
       continue;
     }
     SmallTensor tensor = read(vertex);

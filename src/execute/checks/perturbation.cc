@@ -10,9 +10,9 @@ namespace harrow {
 namespace {
 
 // Uniform in [-1, 1). The standard library's would take longer than loading the leaf does.
-class Shares {
+class Draws {
  public:
-  explicit Shares(std::uint64_t seed) : state_(seed) {}
+  explicit Draws(std::uint64_t seed) : state_(seed) {}
 
   double next() {
     state_ = state_ * 6364136223846793005 + 1442695040888963407;  // Knuth's, for MMIX.
@@ -31,15 +31,15 @@ std::uint64_t seed_of(std::uint32_t leaf, std::uint64_t offset, std::uint64_t bl
 }
 
 void perturb(std::span<Complex> values, std::uint64_t seed) {
-  Shares shares(seed);
+  Draws draws(seed);
   for (Complex& value : values) {
-    value += Complex{value.real() * shares.next(), value.imag() * shares.next()} * kPerturbation;
+    value += Complex{value.real() * draws.next(), value.imag() * draws.next()} * kPerturbation;
   }
 }
 
 void take_complex_step(std::span<Complex> values, std::uint64_t seed) {
-  Shares shares(~seed);  // Independent of the perturbation, so that the two are two samples.
-  for (Complex& value : values) value.imag(value.real() * (kComplexStep * shares.next()));
+  Draws draws(~seed);  // Independent of the perturbation, so that the two are two samples.
+  for (Complex& value : values) value.imag(value.real() * (kComplexStep * draws.next()));
 }
 
 void ComplexStepReader::take(std::span<Complex> values) {

@@ -35,9 +35,10 @@ double unaffordable_work(std::vector<double> work, double budget) {
 }
 
 // A mean field without noise, and one with.
-class Twins {
+class FieldPair {
  public:
-  explicit Twins(const Network& network) : plain_(network, 0), noisy_(network, kProbeVariance) {}
+  explicit FieldPair(const Network& network)
+      : plain_(network, 0), noisy_(network, kProbeVariance) {}
 
   // Returns how far apart they are at this leaf, as a relative variance.
   double absorb(const SmallTensor& leaf) {
@@ -69,9 +70,9 @@ double probe_amplification(const Network& network, LeafReader& leaves, double mu
 
   double amplification = 0;
   for (const SweepOrder& order : sweep_orders(network)) {
-    Twins twins(network);
+    FieldPair fields(network);
     for (std::uint32_t tensor : order) {
-      const double drift = twins.absorb(load(tensor));
+      const double drift = fields.absorb(load(tensor));
       amplification = std::max(amplification, std::sqrt(drift / kProbeVariance));
       if (amplification > kSuspectAmplification) return amplification;
     }

@@ -39,8 +39,9 @@ void project_out(const Vector& direction, Vector& vector) {
 Vector image(const Density& matrix, const Vector& vector) {
   Vector result(matrix.size);
   for (std::size_t row = 0; row < matrix.size; ++row) {
-    for (std::size_t i = 0; i < matrix.size; ++i)
+    for (std::size_t i = 0; i < matrix.size; ++i) {
       result[row] += times(matrix.at(row, i), vector[i]);
+    }
   }
   return result;
 }

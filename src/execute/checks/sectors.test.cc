@@ -46,8 +46,9 @@ class Operators {
 
   Sectors sectors() const {
     std::vector<Density> all;
-    for (const auto& tensor : tensors_)
+    for (const auto& tensor : tensors_) {
       all.push_back(Density::on_axis(tensor, tensor, {size_, size_}));
+    }
     return find_sectors(all);
   }
 

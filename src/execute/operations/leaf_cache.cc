@@ -13,8 +13,9 @@ void LeafCache::admit(std::uint32_t leaf, const Modes& sliced, const Modes& own,
   const double bytes =
       static_cast<double>(forms) * (elements * sizeof(Complex) + sizeof(std::optional<Magnitude>)) +
       kPerLeaf + kPerMode * sliced.size();
-  if (bytes > kLargestCachedLeaf || bytes_ + bytes > kLeafCacheBytes || leaves_.contains(leaf))
+  if (bytes > kLargestCachedLeaf || bytes_ + bytes > kLeafCacheBytes || leaves_.contains(leaf)) {
     return;
+  }
   bytes_ += static_cast<Bytes>(bytes);
   leaves_[leaf] = {Projection(sliced, own), elements, std::vector<Complex>(forms * elements),
                    std::vector<std::optional<Magnitude>>(forms)};

@@ -136,6 +136,28 @@ class LeafScan {
   std::uint64_t at_hand_from_ = 0;
 };
 
+// Gives each of this member's blocks its memory. They are listed in the file's order.
+std::vector<Target> make_targets(Context& context, ValueId result, const ArrayMap& map,
+                                 const Place& slice_start) {
+  const Value& value = context.program.values[result];
+  const std::uint64_t elements = volume(value.modes);
+  Values& values = context.values;
+  std::vector<Target> targets;
+  if (!value.blocked()) {
+    targets.push_back({slice_start, {{values.replicated(result).data, elements}}});
+    return targets;
+  }
+  Share& share = values.start_share(result);
+  const ArrayMap::Locator block_start = map.locator(value.block_modes);
+  for (std::uint64_t block = share.blocks.begin; block < share.blocks.end; ++block) {
+    Allocation& allocation = share.block(block).front().elements;
+    allocation = values.pool().allocate(elements);
+    targets.push_back({slice_start + block_start(block), allocation.stretches()});
+  }
+  std::ranges::sort(targets, {}, [](const Target& target) { return target.start.offset; });
+  return targets;
+}
+
 }  // namespace
 
 Loader::Loader(Context& context, const Path& leaf_file)
@@ -168,19 +190,7 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, Ro
   const Place slice_start = map.locator(sliced)(slice);
   Values& values = context_.values;
 
-  std::vector<Target> targets;
-  if (value.blocked()) {
-    Share& share = values.start_share(load.result);
-    const ArrayMap::Locator block_start = map.locator(value.block_modes);
-    for (std::uint64_t block = share.blocks.begin; block < share.blocks.end; ++block) {
-      Allocation& allocation = share.block(block).front().elements;
-      allocation = values.pool().allocate(elements);
-      targets.push_back({slice_start + block_start(block), allocation.stretches()});
-    }
-    std::ranges::sort(targets, {}, [](const Target& target) { return target.start.offset; });
-  } else {
-    targets.push_back({slice_start, {{values.replicated(load.result).data, elements}}});
-  }
+  const std::vector<Target> targets = make_targets(context_, load.result, map, slice_start);
 
   const Modes summed =
       without(without(without(map.modes(), value.modes), value.block_modes), sliced);

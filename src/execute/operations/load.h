@@ -1,4 +1,5 @@
-// Reads leaves into values.
+// One member's part of a Load: reads a leaf into a value, and gives it its exponent. Here alone are
+// values perturbed for the checks on rounding, alike on any gang.
 #pragma once
 
 #include "execute/array_map.h"

@@ -93,8 +93,9 @@ struct Problem {
   Plan plan(Rank gang_size) {
     PlanOptions options{.seed = random(), .min_slices = below(2) == 0 ? 1 + below(12) : 1};
     std::uint64_t most_slices = 1;
-    for (std::uint64_t size : network.sizes)
+    for (std::uint64_t size : network.sizes) {
       most_slices = std::min(most_slices * size, options.min_slices);
+    }
     options.min_slices = most_slices;
     if (gang_size > 1 || below(2) == 0) options.gang_size = std::max<Rank>(gang_size, 2);
     const ClusterProfile profile{.nodes = std::max<Rank>(gang_size, 2), .memory = 256 * MiB};

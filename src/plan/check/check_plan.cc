@@ -35,7 +35,7 @@ void check_network(const Network& network) {
   }
 }
 
-void check_path(const SsaPath& path, std::size_t leaves) {
+void check_tree(const SsaPath& path, std::size_t leaves) {
   require(path.size() + 1 == leaves, "the path does not join all the tensors");
   std::vector<bool> used(leaves);
   for (const auto& [first, second] : path) {
@@ -139,8 +139,9 @@ void check_places(const Program& program) {
       live[value.offset] = end;
     }
     for (ValueId input : inputs_of(operation)) {
-      if (!program.values[input].blocked() && !kept[input])
+      if (!program.values[input].blocked() && !kept[input]) {
         live.erase(program.values[input].offset);
+      }
     }
   }
 }
@@ -172,7 +173,7 @@ void check_plan(const Plan& plan) {
   using namespace plan_check;
   const Program& program = plan.program;
   check_network(plan.network);
-  check_path(plan.path, plan.network.inputs.size());
+  check_tree(plan.path, plan.network.inputs.size());
   check_origins(plan.network, program);
   check_slices(plan);
   check_values(program);

@@ -1,4 +1,4 @@
-// What the two halves of check_plan() share.
+// What the two halves of check_plan() share: check_plan.cc, and operations.cc.
 #pragma once
 
 #include <string_view>

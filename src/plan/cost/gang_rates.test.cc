@@ -29,8 +29,9 @@ TEST(GangRates, TheShareSentIsCloseToTheCountedOne) {
     Modes from(8);
     for (Mode& mode : from) mode = new_mode();
     Modes to = from;
-    for (int changes = 1 + random() % 4; changes > 0; --changes)
+    for (int changes = 1 + random() % 4; changes > 0; --changes) {
       to[random() % to.size()] = new_mode();
+    }
     const Rank gang_size = 2 + random() % 40;
     total_error +=
         std::abs(share_sent(from, to, gang_size) - count_share_sent(from, to, gang_size));

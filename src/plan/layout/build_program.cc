@@ -31,6 +31,9 @@ struct Foot {
 using Task = std::variant<Request, Operation>;
 using Tasks = std::deque<Task>;
 
+// By step of a stem: its operand, if that is made before the stem begins.
+using EarlyOperands = std::vector<std::optional<ValueId>>;
+
 class Builder {
  public:
   Builder(const ModeTable& table, const ModeTree& tree, const Limits& limits,
@@ -80,15 +83,16 @@ class Builder {
 
   // Appends the tasks for one stem to `expansion_`, in the order in which they are to be done.
   void expand(const Request& request) {
-    if (tree_[request.node].is_leaf() && !needs_file_order(request.node))
+    if (tree_[request.node].is_leaf() && !needs_file_order(request.node)) {
       return load_as_asked(request);
+    }
     const Foot foot = find_foot(request.node);
     Stem stem = stem_between(foot, request.node);
     const Value& asked = program_.values[request.value];
     Route route = find_route(stem, foot.block_modes, {request.kind, asked.block_modes, asked.modes},
                              limits_, rates_);
 
-    const std::vector<std::optional<ValueId>> early = request_early_operands(stem);
+    const EarlyOperands early = request_early_operands(stem);
     const ValueId input = route.segments.empty() ? request.value : add_value({});
     program_.values[input].block_modes = route.start_block_modes;
     if (foot.grid) {
@@ -98,7 +102,7 @@ class Builder {
     } else {
       expansion_.push_back(Request{foot.node, input, Demand::Kind::kBlockModes});
     }
-    follow(stem, std::move(route), early, {input, request.value});
+    add_phases(stem, std::move(route), early, input, request.value);
   }
 
   Foot find_foot(TreeId id) const {
@@ -173,8 +177,8 @@ class Builder {
   double excess(TreeId id) const { return tree_[id].peak - tree_[id].elements; }
 
   // An operand is made just before its phase, unless making it takes so much memory that it is
-  // better done while the running tensor does not yet exist. Returns those operands, by step.
-  std::vector<std::optional<ValueId>> request_early_operands(const Stem& stem) {
+  // better done while the running tensor does not yet exist.
+  EarlyOperands request_early_operands(const Stem& stem) {
     const std::vector<double> sizes = sizes_along(elements_of(stem.start), stem.steps);
     const double widest = std::ranges::max(sizes);
     std::vector<std::size_t> heavy;
@@ -188,7 +192,7 @@ class Builder {
       return sizes[i] + excess(stem.steps[i].operand);
     });
 
-    std::vector<std::optional<ValueId>> early(stem.steps.size());
+    EarlyOperands early(stem.steps.size());
     double held = 0;
     for (std::size_t i : heavy) {
       if (held >= limits_.operand) break;
@@ -204,9 +208,10 @@ class Builder {
     return value;
   }
 
-  void follow(Stem& stem, Route route, const std::vector<std::optional<ValueId>>& early,
-              std::pair<ValueId, ValueId> from_to) {
-    ValueId running = from_to.first;
+  // Adds the route's phases, each after the requests for its operands.
+  void add_phases(Stem& stem, Route route, const EarlyOperands& early, ValueId input,
+                  ValueId output) {
+    ValueId running = input;
     for (std::size_t i = 0; i < route.segments.size(); ++i) {
       Segment& segment = route.segments[i];
       Phase phase{.input = running, .block_modes = std::move(segment.block_modes)};
@@ -220,7 +225,7 @@ class Builder {
           phase.steps.push_back({operand, std::move(step.summed)});
         }
       }
-      running = phase.result = i + 1 < route.segments.size() ? add_value({}) : from_to.second;
+      running = phase.result = i + 1 < route.segments.size() ? add_value({}) : output;
       program_.values[running] = std::move(route.results[i]);
       const auto steps = static_cast<std::uint32_t>(phase.steps.size());
       expansion_.push_back(Operation{std::move(phase), steps});

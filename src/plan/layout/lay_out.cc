@@ -145,8 +145,9 @@ class Search {
          block >= 1 && failures < kBlockSizeFailures; block /= 2) {
       failures = try_multiplies(limits_for(problem_, gang_size_, block, kept)) ? 0 : failures + 1;
       if (block <= (best_ ? kSmallBlockElements : kLeastBlockElements)) break;
-      if (best_ && gang_size_ == 1 && best_->min_nodes == 1 && problem_.widest <= kCacheElements)
+      if (best_ && gang_size_ == 1 && best_->min_nodes == 1 && problem_.widest <= kCacheElements) {
         break;
+      }
     }
   }
 

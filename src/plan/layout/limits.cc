@@ -37,8 +37,9 @@ Limits limits_for(const Problem& problem, Rank gang_size, double block, double k
     limits.blocks =
         std::clamp<double>(problem.widest / block, gang_size, kBlocksPerMember * gang_size);
   }
-  if (distributes_all(problem))
+  if (distributes_all(problem)) {
     limits.operand = std::min(limits.operand, std::cbrt(problem.widest * problem.widest));
+  }
   return limits;
 }
 

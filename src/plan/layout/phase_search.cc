@@ -185,21 +185,17 @@ class PhaseSearch {
     tried_.push_back(modes);
 
     const double entry =
-        way_->seconds + moving(way_->last.block_modes, view(modes), sizes_[place_]);
+        way_->seconds + moving_seconds(way_->last.block_modes, view(modes), sizes_[place_]);
     // Stopping early is of use only where the tensor is narrower than at every later place.
     double narrowest = INFINITY;
     for (std::uint32_t end = last; end > place_; --end) {
       if (sizes_[end] >= narrowest) continue;
       narrowest = sizes_[end];
-      double seconds = entry + running(end, blocks);
+      double seconds = entry + running_seconds(end, blocks);
       if (end == stem_.steps.size() && ends_.finish) {
-        seconds += moving(view(modes), *ends_.finish, sizes_[end]);
+        seconds += moving_seconds(view(modes), *ends_.finish, sizes_[end]);
       }
-      Ways& known = ways_[end];
-      if (known.size() < limits_.ways || seconds < known.back()->seconds) {
-        offer(known, {seconds, {place_, end, Modes(modes.begin(), modes.end())}, way_},
-              limits_.ways);
-      }
+      arrive(end, view(modes), seconds);
     }
   }
 
@@ -232,23 +228,32 @@ class PhaseSearch {
 
     const double per_block = rates_.arithmetic(work) + rates_.memory(first + last) +
                              rates_.run_overhead(horizon_ - place_);
-    const double seconds = way_->seconds + moving(way_->last.block_modes, finish, sizes_[place_]) +
+    const double seconds = way_->seconds +
+                           moving_seconds(way_->last.block_modes, finish, sizes_[place_]) +
                            kOperationTime.count() + rates_.turns(blocks) * per_block;
-    Ways& known = ways_[horizon_];
+    arrive(horizon_, finish, seconds);
+  }
+
+  // Offers `end` a way that takes `seconds` in all, and whose last phase starts at this place.
+  void arrive(std::uint32_t end, std::span<const Mode> block_modes, double seconds) {
+    Ways& known = ways_[end];
     if (known.size() < limits_.ways || seconds < known.back()->seconds) {
-      offer(known, {seconds, {place_, horizon_, finish}, way_}, limits_.ways);
+      Segment phase{place_, end, Modes(block_modes.begin(), block_modes.end())};
+      offer(known, {seconds, std::move(phase), way_}, limits_.ways);
     }
   }
 
-  double moving(std::span<const Mode> from, std::span<const Mode> to, double elements) const {
+  double moving_seconds(std::span<const Mode> from, std::span<const Mode> to,
+                        double elements) const {
     const double seconds = rates_.exchange(from, to, elements);
     const double blocks = count_pieces(from, {});
-    if (count_pieces(from, to) <= most_pieces(blocks, count_pieces(to, {}), limits_))
+    if (count_pieces(from, to) <= most_pieces(blocks, count_pieces(to, {}), limits_)) {
       return seconds;
+    }
     return seconds + rates_.turns(blocks) * rates_.memory(2 * elements / blocks);  // For a hop.
   }
 
-  double running(std::uint32_t end, double blocks) const {
+  double running_seconds(std::uint32_t end, double blocks) const {
     const double whole = rates_.arithmetic(work_before_[end] - work_before_[place_]) +
                          rates_.memory(sizes_[place_] + sizes_[end]);
     const double turns = blocks > 1 ? rates_.turns(blocks) : rates_.replicated_turns();

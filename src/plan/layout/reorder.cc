@@ -11,7 +11,8 @@
 namespace harrow::layout {
 namespace {
 
-constexpr double kRounding = 1 + 1e-9;
+// Sizes are products of ratios, so equal ones may differ by up to this factor.
+constexpr double kNearlyOne = 1 + 1e-9;
 
 // Consecutive steps that move together. Sizes are relative to the tensor before the first step.
 struct Bundle {
@@ -31,7 +32,7 @@ std::size_t bundle_end(std::span<const StemStep> steps, std::size_t begin) {
   double growth = 1;
   for (std::size_t i = begin; i < std::min(steps.size(), begin + kMostBundledSteps); ++i) {
     growth *= steps[i].growth();
-    if (growth <= kRounding) return i + 1;
+    if (growth <= kNearlyOne) return i + 1;
   }
   return begin + 1;
 }
@@ -104,7 +105,8 @@ struct Stretch {
   }
 
   bool may_take(std::uint32_t id, const Bundle& bundle) const {
-    const bool may_overtake = bundle.growth <= kRounding && size <= bundle.size_before * kRounding;
+    const bool may_overtake =
+        bundle.growth <= kNearlyOne && size <= bundle.size_before * kNearlyOne;
     return may_overtake || id == ready.front();
   }
 };

@@ -198,8 +198,9 @@ class Rewriter {
 
 bool reuse_between_slices(Program& program, const Network& network, std::uint64_t most_period) {
   const auto replicated = std::bind_front(is_replicated, std::cref(program));
-  if (most_period < 2 || !std::ranges::all_of(varying_operations(program), replicated))
+  if (most_period < 2 || !std::ranges::all_of(varying_operations(program), replicated)) {
     return false;
+  }
   const Dependence dependence(program, network);
   const FastModes fast(program, network, dependence, std::min(most_period, kMostPeriod));
   if (fast.empty()) return false;

@@ -193,8 +193,9 @@ std::optional<Tensors> beam_search(const Graph& graph, const Legs& start, const 
   Beam beam(graph, order, settings);
   beam.begin(start);
   for (std::size_t place = settings.kept; place < order.size(); ++place) {
-    if (place % kStepsPerCount == 0 && !effort.spend(kRotationsPerBeamMove * beam.count_moves()))
+    if (place % kStepsPerCount == 0 && !effort.spend(kRotationsPerBeamMove * beam.count_moves())) {
       return std::nullopt;
+    }
     if (beam.best_width() > kHopelessWidth) return std::nullopt;
     beam.advance();
   }

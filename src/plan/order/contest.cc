@@ -33,7 +33,7 @@ void rank(std::vector<Candidate>& ranking, Candidate entrant, const Tree& tree) 
 }
 
 // The most that a search may take by its share of the run's core-seconds.
-Seconds allowance(const Totals& best, const Budget& budget) {
+Seconds longest_by_core_share(const Totals& best, const Budget& budget) {
   if (budget.cluster_share() < 1) return kBusyClusterBudget;
   return best.is_long() ? Seconds() : kCompactBudget;
 }
@@ -42,7 +42,7 @@ Seconds default_budget(const Candidate& best, const Scoring& scoring, const Budg
   const Seconds run_time(best.score.seconds);
   const Seconds if_alone = budget.cluster_share() * run_time;
   return std::max(kBudgetShare * if_alone, std::min(kCompactCoreShare * scoring.cores() * run_time,
-                                                    allowance(best.totals, budget)));
+                                                    longest_by_core_share(best.totals, budget)));
 }
 
 }  // namespace

@@ -36,8 +36,7 @@ struct Totals {
 };
 
 struct Score {
-  double excess =
-      0;  // Bits by which the tree is too wide. It must fit before anything else counts.
+  double excess = 0;   // Bits by which the tree is too wide. Fitting comes before all else.
   double seconds = 0;  // When ranking by flops, as if all cores ran at the speed of zgemm.
 
   auto operator<=>(const Score&) const = default;

@@ -17,7 +17,7 @@ namespace {
 // Fewer tensors than this have no order that annealing would not find at once.
 constexpr std::size_t kShortestSwept = 5;
 // A row that only seems cheaper by so little may run the wrong way for its neighbours.
-constexpr double kRounding = 1 + 1e-9;
+constexpr double kNearlyOne = 1 + 1e-9;
 
 // Multiply-adds of each step.
 std::vector<double> step_works(const Graph& graph, const Tensors& order) {
@@ -54,7 +54,7 @@ void adopt_cheaper_stretches(const Graph& graph, const Tensors& rival, Tensors& 
     rival_work += rival_works[place];
     if (difference != 0) continue;
     const auto stretch = std::span(rival).subspan(begin, place + 1 - begin);
-    if (rival_work * kRounding < work) std::ranges::copy(stretch, order.begin() + begin);
+    if (rival_work * kNearlyOne < work) std::ranges::copy(stretch, order.begin() + begin);
     begin = place + 1;
     work = rival_work = 0;
   }

@@ -108,8 +108,7 @@ inline constexpr double kBudgetShare = 0.1;  // Of the predicted run time.
 // Shares of the ceiling for searching and for laying out. The rest finishes the plan.
 inline constexpr double kSearchShare = 0.75;
 inline constexpr double kLayoutShare = 0.125;
-// However busy the machine, a budget that the user gave buys this share of itself in counted
-// effort.
+// However busy the machine, the user's own budget buys this share of itself in counted effort.
 inline constexpr double kLeastBoughtShare = 0.25;
 // A shorter search is over before more threads would help.
 inline constexpr Seconds kLeastThreadedBudget{0.02};

@@ -1,5 +1,4 @@
-// Which consecutive steps share one pass over memory. Cheap enough to order commuting steps with:
-// among the steps that are ready, take one that still fits.
+// Whether consecutive steps fit one tile, and so can share a pass over memory. From sizes alone.
 #pragma once
 
 #include <boost/container/small_vector.hpp>

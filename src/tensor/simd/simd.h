@@ -65,8 +65,8 @@ struct LinesAhead {
   std::uint64_t offset = 0;
 };
 
-// output[group_rows[g] + column_rows[c]] = sum over k of input[g * inner + k] * matrix[c * inner +
-// k]
+// output[group_rows[g] + column_rows[c]] =
+//     sum over k of input[g * inner + k] * matrix[c * inner + k]
 struct RowProduct {
   const Row* input = nullptr;
   const Factor* matrix = nullptr;

@@ -56,7 +56,7 @@ void Channel::advance(Socket& socket, std::vector<Transport::Ticket>& completed)
 void Channel::begin_message() {
   begun_ = true;
   seal_.begin_message();
-  moved_ = summed_ = {};
+  moved_ = sealed_ = {};
   length_field_ = queue_.front().content_size;
 }
 
@@ -71,23 +71,23 @@ Bytes Channel::move_some(Socket& socket) {
   });
 
   const std::span<const iovec> offered(parts.data(), parts.size());
-  if (direction_ == Direction::kOut) sum_up_to(end);
+  if (direction_ == Direction::kOut) seal_up_to(end);
   const Bytes count = direction_ == Direction::kOut ? socket.write(offered) : socket.read(offered);
   moved_.walk(message.frame, moved_.offset + count, [](std::span<std::byte>) {});
   if (direction_ == Direction::kIn) {
-    sum_up_to(moved_.offset);
+    seal_up_to(moved_.offset);
     check_received();
   }
   return count;
 }
 
-void Channel::sum_up_to(Bytes offset) {
+void Channel::seal_up_to(Bytes offset) {
   const Message& message = queue_.front();
   const Bytes covered = kFieldSize + message.content_size;
-  if (summed_.offset == covered) return;
-  summed_.walk(message.frame, std::min(offset, covered),
+  if (sealed_.offset == covered) return;
+  sealed_.walk(message.frame, std::min(offset, covered),
                [this](std::span<std::byte> piece) { seal_.add(piece); });
-  if (summed_.offset < covered) return;
+  if (sealed_.offset < covered) return;
   (direction_ == Direction::kOut ? seal_field_ : expected_seal_) = seal_.finish();
 }
 

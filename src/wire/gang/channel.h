@@ -1,8 +1,8 @@
 // One direction of a link: a queue of messages, moved between the caller's memory and the socket.
 //
 // On the wire a message is its length (8 bytes), its content, and a seal (8 bytes) on both.
-// Nothing is read until a receive is posted, so TCP's
-// own window holds the sender back, and nothing is ever written outside the posted buffers.
+// Nothing is read until a receive is posted, so TCP's own window holds the sender back, and nothing
+// is ever written outside the posted buffers.
 #pragma once
 
 #include <deque>
@@ -48,7 +48,7 @@ class Channel {
 
   void begin_message();
   Bytes move_some(Socket& socket);
-  void sum_up_to(Bytes offset);
+  void seal_up_to(Bytes offset);
   void check_received() const;
 
   const Direction direction_;
@@ -57,8 +57,8 @@ class Channel {
 
   // Of the front message, once begun.
   bool begun_ = false;
-  Cursor moved_;
-  Cursor summed_;
+  Cursor moved_;   // Through the socket.
+  Cursor sealed_;  // Into the seal.
   std::uint64_t length_field_ = 0;
   std::uint64_t seal_field_ = 0;
   std::uint64_t expected_seal_ = 0;  // When receiving.

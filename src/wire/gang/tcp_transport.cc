@@ -149,8 +149,9 @@ class TcpTransport : public Transport {
       action(link, completed);
       link.caller_reads = link.next_is_callers();
       const Directions wanted{.in = !link.in.idle() && !link.caller_reads, .out = !link.out.idle()};
-      if (std::exchange(link.watched, wanted) != wanted)
+      if (std::exchange(link.watched, wanted) != wanted) {
         sentry_.watch(peer, link.descriptor, wanted);
+      }
       report(completed);
     } catch (const std::exception& error) {
       GangBroken reason = lost_link(peer, spec_.members[peer], error.what());
