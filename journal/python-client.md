@@ -41,6 +41,20 @@ It will be poor where a few steps hold nearly all the work; none of these jobs w
 
 The node computes it (`seconds_left`), so that Python and the command agree.
 
+## Threads take turns to pack
+
+In [a night of 160 jobs](ledger-under-load.md#the-fourfold-night), submitted by as many threads, the first reached the cluster after 135 s.
+`np.savez` makes several system calls for each tensor, and gives up the interpreter's lock at each. So a client now packs one
+network at a time. 40 threads each packed 4,000 small tensors, twice each way in turn, on a busy host:
+
+| | first done, s | last done, s | processor seconds |
+|---|---|---|---|
+| all at once | 39, 30 | 42, 35 | 57, 46 |
+| **in turn** | 0.7, 0.7 | 5.9, 5.7 | 5.8, 5.6 |
+
+A small network may now wait while a huge one is written. Uploads still overlap. Packing in memory would avoid the calls,
+but holds a second copy of a large network; that was only reasoned about.
+
 ## Reasoned, not measured
 
 - **Names are resolved by the client, once.** A name in place of the id in each route would spare curl a request, but every

@@ -6,6 +6,7 @@ import os
 import re
 import sys
 import tempfile
+import threading
 import time
 import uuid
 import warnings
@@ -49,6 +50,9 @@ class Client:
     ):
         self._connection = Connection(addresses, token, patience, ca_file)
         self._pinned = pinned
+        # Packing gives up the interpreter's lock several times a tensor. Threads that pack at
+        # once spend most of their time passing it around, and all finish late.
+        self._packing = threading.Lock()
         self._nodes_listed_at = time.monotonic()
 
     def __enter__(self) -> "Client":
@@ -102,7 +106,8 @@ class Client:
             self._nodes_listed_at = time.monotonic()  # At once, or every thread would ask.
             self.nodes()
         with tempfile.TemporaryFile() as file:
-            network.write(file)
+            with self._packing:
+                network.write(file)
             file.flush()
             try:
                 return self._upload(options, file, idempotency_key or uuid.uuid4().hex)
