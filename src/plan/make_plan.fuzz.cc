@@ -3,6 +3,7 @@
 #include "base/fuzz/target.h"
 #include "plan/memory_bound.h"
 #include "plan/plan.h"
+#include "plan/testing/networks.h"
 
 namespace harrow::fuzz {
 namespace {
@@ -56,12 +57,6 @@ PlanOptions choose_options(Choices& choices) {
   return options;
 }
 
-SsaPath sweep(std::uint32_t leaves) {
-  SsaPath path;
-  for (std::uint32_t i = 1; i < leaves; ++i) path.emplace_back(i == 1 ? 0 : leaves + i - 2, i);
-  return path;
-}
-
 }  // namespace
 
 // A product of three matrices of each of a few sizes, on eight nodes.
@@ -79,7 +74,7 @@ bool run(std::string_view input) {
   const ClusterProfile cluster = choose_cluster(choices);
   PlanOptions options = choose_options(choices);
   const Network network = choose_network(choices);
-  if (options.path) options.path = sweep(network.inputs.size());
+  if (options.path) options.path = order::testing::path_in_given_order(network);
   try {
     const Plan plan = decode_plan(encode_plan(make_plan(network, cluster, options)));
     HARROW_CHECK(plan.gang_size <= cluster.nodes);

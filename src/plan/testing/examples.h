@@ -6,6 +6,7 @@
 #include <random>
 
 #include "plan/layout/lay_out.h"
+#include "plan/testing/networks.h"
 
 namespace harrow::layout {
 
@@ -20,10 +21,7 @@ struct Example {
   }
 
   // The first tensor absorbs the others in turn.
-  void sweep() {
-    const auto leaves = static_cast<std::uint32_t>(network.inputs.size());
-    for (std::uint32_t i = 1; i < leaves; ++i) path.emplace_back(i == 1 ? 0 : leaves + i - 2, i);
-  }
+  void sweep() { path = order::testing::path_in_given_order(network); }
 };
 
 // A square lattice, row by row.
