@@ -1,16 +1,101 @@
 # The journal
 
-One file for each key decision: the problem, the options with their numbers, and what failed. Most
-figures were taken on a shared, busy machine, and say so; trust their ratios.
+One file for each design decision: the problem, the options with their numbers, and what failed. An entry describes
+the commit that it names, and [docs/](../docs/architecture.md) describes today's program. Most figures were taken on a shared, busy
+machine, and say so; trust their ratios. *Load* is that machine's load average, on 32 cores. Names such as `strip`, `fat` and
+`night` are [the standard workloads](../bench/README.md), and *the limit* is the flop rate of zgemm on all cores.
 
-| | |
+**Start with the ten in bold.** The others refine them.
+
+## Planning
+
+| | what was decided |
 |---|---|
-| **Measuring** | [the baseline](baseline.md); [the peers at their best](peers.md); [the night on separate machines](night-on-machines.md); [the forecast](forecast.md); [the night, against the baseline](night.md); [references for workloads](workload-references.md); [separate machines](separate-machines.md) |
-| **Planning** | [order search](order-search.md); [layouts](layouts.md); [cheaper plans](cheaper-plans.md); [splitting gates](splitting.md); [the memory bound](memory-bound.md); [measured rates](rates.md); [resuming at production scale](resume-time.md) |
-| **Computing** | [kernels](kernels.md); [the cost around them](tiles.md); [reuse between slices](reuse.md); [exchanges in place](exchanges.md); [moving less, and waiting less](moving-less.md); [what a byte costs, again](bytes.md); [the distributed multiply](distributed-multiply.md) |
-| **Accuracy** | [error estimates](error-estimates.md); [thinly spread loss](thinly-spread-loss.md); [hidden symmetry](hidden-symmetry.md) |
-| **Moving and keeping bytes** | [transport](transport.md); [HTTP](http-server.md); [TLS, and sealing gang traffic](security.md); [checkpoint redundancy](checkpoint-redundancy.md) |
-| **The cluster** | [ledger and voters](ledger-and-voters.md); [exactly once](exactly-once.md); [scheduling](scheduling.md); [sharing a full cluster](sharing.md); [idle cores on a crowded host](idle-cores.md); [control at scale](control-at-scale.md); [the ledger under 1,000 busy nodes](ledger-under-load.md); [why gangs broke on sound machines](busy-members.md); [leases on busy processors](leases-on-busy-processors.md); [uneven shares](uneven-shares.md); [hung threads and disks](hangs.md); [acceptance and collection](acceptance-and-collection.md); [a node's memory](node-memory.md); [the client's failover](client-failover.md); [tokens and quotas](tokens-and-quotas.md); [the status page](status-page.md) |
-| **Using** | [the Python client](python-client.md) |
-| **Operating** | [metrics, versions, Slurm, systemd and their cost](operating.md) |
-| **Checking** | [the history checker](history-checker.md); [checking the checker](checking-the-checker.md); [every soak](soaks.md); [faults on separate machines](faults-on-machines.md); [faults found](faults-found.md); [sanitizers and fuzzing](sanitizers-and-fuzzing.md) |
+| **[Order search](order-search.md)** | Make trees by sweeps, by bisection and greedily; anneal and slice each; keep the one predicted to be fastest. |
+| **[Layouts](layouts.md)** | Reorder steps that commute, and place the exchanges by a shortest path. Cheap exchanges beat few. |
+| [Cheaper plans](cheaper-plans.md) | Sweeps turn at the end of a row. Light cones and separate ends were built, and removed. |
+| [Splitting gates](splitting.md) | Split small tensors of low rank, where that is no more than a rounding and saves 8 times the flops. |
+| [The memory bound](memory-bound.md) | Report two bounds: for the plan's own gang, and for the smallest. |
+| [Measured rates](rates.md) | Time each idle host with the engine's own kernels and transport, and predict from that. |
+| [Resuming at production scale](resume-time.md) | Give a job enough nodes to resume within 60 s, or warn that it cannot. |
+
+## Computing
+
+| | what was decided |
+|---|---|
+| **[Kernels](kernels.md)** | Fuse several steps on a tile that stays in cache, with three real multiplications for a complex one. |
+| [Tiles](tiles.md) | Copy tiles a chunk at a time, and write pieces where their input was. |
+| [Reuse between slices](reuse.md) | Work that a sliced index does not touch is done once for all its values. |
+| [Exchanges in place](exchanges.md) | Computing never waits, and a member receives whenever it has room. |
+| [Moving less](moving-less.md) | The longest-lived indices choose a block's owner, and small pieces share a message. |
+| [What a byte costs](bytes.md) | On loopback the computing thread reads small messages itself. No larger saving was found. |
+| **[The distributed multiply](distributed-multiply.md)** | SUMMA with one panel streamed and the inner extent split, which sends 1.09 times COSMA's bytes. |
+| [Idle cores](idle-cores.md) | On a crowded host, computing threads move themselves to shorter queues. Binding them lost. |
+
+## Accuracy
+
+| | what was decided |
+|---|---|
+| **[Error estimates](error-estimates.md)** | Always follow the cancellation in each step; run a job twice if that is cheap, or asked for. |
+| [Thinly spread loss](thinly-spread-loss.md) | Real networks carry a perturbation in their imaginary parts. Complex ones are probed, and run twice if suspect. |
+| [Hidden symmetry](hidden-symmetry.md) | Run a complex job twice if it has a symmetry that no exact zeros enforce. |
+
+## Moving and keeping bytes
+
+| | what was decided |
+|---|---|
+| **[Transport](transport.md)** | Our own, on the node's one port. With Gloo, one unexpected message aborted every receiver. |
+| **[Checkpoint redundancy](checkpoint-redundancy.md)** | Reed-Solomon, up to 6+2: it stores 1.34 times the bytes, where copies store 3 times. |
+| [HTTP in 64 MiB](http-server.md) | Handlers run in three lanes of threads, and a waiting connection has no buffer. |
+| [TLS](security.md) | Nodes sign their own certificates from the cluster's secret. Gang messages get a MAC. |
+| [Acceptance and collection](acceptance-and-collection.md) | Each file belongs to one job, so a node can delete its own with no clock. |
+| [A node's memory](node-memory.md) | Keep glibc's malloc, with two arenas, and trim it every second. |
+
+## The cluster
+
+| | what was decided |
+|---|---|
+| **[Ledger and voters](ledger-and-voters.md)** | Five etcd members that never trust their own disks. After a power loss, only the three newest logs start. |
+| **[Exactly-once commits](exactly-once.md)** | Each range's sum has a key of its own, which one coordinator writes under four conditions. |
+| **[Scheduling](scheduling.md)** | One allocator lends nodes through the ledger, least work first, and each job has a coordinator. |
+| [Sharing a full cluster](sharing.md) | Plan for a share of the cores, let long jobs yield at a checkpoint, and keep two nodes spare. |
+| [Uneven shares](uneven-shares.md) | Deal blocks by each member's memory and speed, and run the last ranges twice. |
+| [Control on 1,000 nodes](control-at-scale.md) | Members relay a job's inputs, and a large cluster begins only so many submissions at once. |
+| [The ledger under load](ledger-under-load.md) | In a large cluster, followers serve the nodes, and the voters' hosts do not compute. |
+| [Gangs that broke on sound machines](busy-members.md) | A coordinator summons a new gang before it dismisses the old, and is more patient in a large cluster. |
+| [Leases on busy processors](leases-on-busy-processors.md) | All threads give way to etcd, and a late renewal is left to finish. |
+| [Hung threads and disks](hangs.md) | A node asks the kernel about its own threads, and gives up its lease if one hangs. |
+
+## Using and operating
+
+| | what was decided |
+|---|---|
+| [The Python client](python-client.md) | Simplify a circuit before fixing its bits, so that all its amplitudes share one plan. |
+| [The client's failover](client-failover.md) | While a node plans a submission, ask it every 2 s whether it is still there. |
+| [Tokens and quotas](tokens-and-quotas.md) | Trust a token for 3 s. A job's quota is checked by the transaction that creates it. |
+| [The status page](status-page.md) | It is a client of the API, and asks at most 16 nodes for their memory at a time. |
+| [Operating](operating.md) | One node serves the cluster's metrics, and one number covers all formats. Tried on real Slurm and systemd. |
+
+## Checking
+
+| | what was decided, or found |
+|---|---|
+| [The history checker](history-checker.md) | The recorder, the fault driver and the checker meet only in two files. |
+| [Checking the checker](checking-the-checker.md) | Builds that lack a safeguard must be caught, and each change to a fault test is reviewed. |
+| [Every soak](soaks.md) | All the runs, failed ones too, and the recovery times for each kind of fault. |
+| [Faults on separate machines](faults-on-machines.md) | All the runs with real power losses, skewed clocks and destroyed machines. |
+| [Faults found](faults-found.md) | Each bug that those runs or a review found, and its fix. |
+| [Sanitizers and fuzzing](sanitizers-and-fuzzing.md) | A parser pays for memory before it takes it; a hostile upload had taken 306 MiB. |
+| [References for workloads](workload-references.md) | Answers are known by construction: isometries, Clifford gates and Kronecker products. |
+
+## Measuring
+
+| | what was decided, or found |
+|---|---|
+| [The baseline](baseline.md) | Speed is measured against `fbad079`, where the workloads were frozen. |
+| [The night](night.md) | Every run against the baseline, a profile, and why two threads share a core. |
+| [One job](one-job.md) | Every run of the single workloads against their targets. |
+| [The peers at their best](peers.md) | How cotengra + numpy and Cyclops were tuned for the comparison. |
+| [One job on separate machines](separate-machines.md) | `strip` and `fat` scale, and the network sets their pace. |
+| [The night on separate machines](night-on-machines.md) | Each of 64 machines gave 94% of what each of 16 did. 1,000 nodes overwhelmed the ledger at first. |
+| [The forecast](forecast.md) | Predict production with the real scheduler and model gangs. That showed five bad decisions. |

@@ -53,4 +53,5 @@ Restores are rare, and checkpoints are not.
 - A reader puts a parity cell where the missing cell belongs and decodes in place. Reading around a
   loss moves no extra bytes. A holder that is silent for 1 s is replaced, and asked last from then on.
 - The code narrows to the nodes that take a shard, and so that no host has more than two.
-- Lost shards are not made again: the next checkpoint replaces them.
+- At first lost shards were not made again, since the next checkpoint replaces them. Now the caretaker
+  [rebuilds them](../docs/node.md#background-care-care), so that a checkpoint survives two more losses.

@@ -19,7 +19,7 @@ Only the coordinator writes, with one transaction in flight (`coordinator/job_bo
 | each range's key is absent | a second sum |
 | the progress record is at the revision last seen | a late copy of the coordinator's *own* earlier transaction |
 
-The fourth is not in the starting design. It is needed because a transaction that carries only progress
+The fourth was not in our first design. It is needed because a transaction that carries only progress
 or a checkpoint has no done mark to guard it: sent twice, its first copy can land after a later one, and
 take progress back or name a checkpoint whose shards are gone.
 
@@ -30,7 +30,7 @@ deposed". Claims and the allocator's writes are chained in the same way.
 ## Options (the rejected ones were reasoned about, not built)
 
 - *Gangs commit for themselves.* One hop fewer, but a transaction for each range, and etcd gave 5,500 a
-  second at best (the starting measurements). Progress would have many writers. Through the coordinator,
+  second at best (measured before Harrow was begun). Progress would have many writers. Through the coordinator,
   1,000 simulated gangs of one commit 8,192 ranges in fewer than a twentieth as many transactions (a test
   holds it to that), and no gang waits for the ledger.
 - *A running total in the ledger.* Less to store, but it depends on the order of arrival unless the

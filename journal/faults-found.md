@@ -247,7 +247,7 @@ with a job's end; a late transaction of unknown outcome; any use of the wall clo
 ## Left as it is
 
 - After a general power loss, a job whose checkpoint has more than two holders still down goes back to the
-  leaves rather than wait for them, even if they return seconds later. Waiting is against the design. Starting again
+  leaves rather than wait for them, even if they return seconds later. We never wait for data that can be recomputed. Starting again
   *and* keeping the checkpoint would need a second manifest for the slot, and a coordinator that follows the holders.
 - A gang that cannot do without a member whose disk is full takes no checkpoints, and goes on computing.
 - A holder that is cut from the other nodes but keeps its lease is replaced only as the scrub meets its blobs.

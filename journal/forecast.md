@@ -45,6 +45,24 @@ with a failure every 20 minutes:
 The search is bounded by time, so these are other plans than those above. On the slow links with a failure every five
 minutes, 40 of 443 resumes were late, and the worst took 280 s. So stopping another job was not built.
 
+## The night with earlier plans
+
+The guide's first table of nights, from before [sweeps turned at the end of a row](cheaper-plans.md). Each row is the median (and range) of 4 to 30 nights.
+
+| nodes | a failure every | minutes | median turnaround | working | checkpointing | redone | idle |
+|---|---|---|---|---|---|---|---|
+| 512 | 3 h | 85 (85 to 87) | 19 min | 85% | 1.3% | 0.7% | 13% |
+| 512 | 20 min | 86 (84 to 92) | 19 min | 83% | 1.4% | 3.2% | 12% |
+| 4,096 | 3 h, so none | 21 | 10 min | 48% | 0.8% | 1.3% | 49% |
+| 512, disks of 0.5 GB/s | 20 min | 94 (89 to 110) | 16 min | 79% | 1.2% | 4.0% | 15% |
+| 512, links of 2.5 GB/s | 20 min | 200 (192 to 211) | 50 min | 84% | 2.9% | 6.1% | 6% |
+| 512, cores twice as fast | 20 min | 61 (60 to 66) | 15 min | 85% | 1.8% | 2.2% | 11% |
+
+At 1f2a86ef the nights on 512 nodes are as long, to within 4%, but the median turnaround is 34 minutes, not 19. We did not look for the cause.
+In five nights each, no resume was late at the nominal rates (of 14) or on slow disks (of 19). On slow links 9 of 46 were, and the worst
+took 325 s. The 17.6 TB strip now needs 175 nodes, not 164, and on disks of 0.5 GB/s 284, not 274. On 4,096 nodes the allocator's longest
+round took 39 ms, and had taken 23 to 31.
+
 ## Not done
 
 - Our first guess does happen, rarely. In the resume of 334 s one spare had failed, and the other was still with a

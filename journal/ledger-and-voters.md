@@ -168,4 +168,4 @@ node. Making a node read before it repeats a failed renewal gave 9.2 to 11.3 s, 
 ## Night after night
 
 etcd compacts its history every minute. Under about 40 writes of 15 kB a second to 50 keys, the database grew
-for three minutes and then stayed at 71 MiB to the end of the run, a minute later. Longer runs have not been made.
+for three minutes and then stayed at 71 MiB to the end of the run, a minute later. [A longer run](control-at-scale.md#night-after-night) came later.

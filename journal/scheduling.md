@@ -1,6 +1,6 @@
 # Scheduling
 
-docs/scheduling.md says what it does. This says why. Every timing here was taken on a 32-core machine
+[docs/scheduling.md](../docs/scheduling.md) says what it does. This says why. Every timing here was taken on a 32-core machine
 that other work kept at a load of 40 to 350.
 
 ## Through the ledger, or by messages?
@@ -20,7 +20,7 @@ accounted for.
 
 ## How many jobs at once
 
-The starting design has 512 nodes run all 40 jobs together. That is right when each node has its own
+Our first design had 512 nodes run all 40 jobs together. That is right when each node has its own
 processors. With 512 nodes on 32 cores it cannot raise throughput, and each job lasts longer, and so takes
 more checkpoints. We admit jobs, least work first, until there are three computing threads to a core.
 
@@ -83,4 +83,5 @@ Computing then ran at niceness 10, so starvation by the other load is the likely
 
 ## Since then
 
-See [sharing a full cluster](sharing.md) and [uneven shares](uneven-shares.md).
+See [sharing a full cluster](sharing.md), [uneven shares](uneven-shares.md), [idle cores](idle-cores.md) and
+[why gangs broke on sound machines](busy-members.md).

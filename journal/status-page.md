@@ -43,6 +43,7 @@ without a page.
 The page has not been seen on a real cluster of 1,000. In the one attempt, on an overloaded machine,
 submissions hung before the page was opened. The drawing alone was looked at, by giving the browser a
 made-up list of 1,000 nodes on 1, 32 and 1,000 hosts. The first and last fit a screen; 32 hosts need scrolling.
+It was later [drawn from a real cluster's replies](ledger-under-load.md#the-status-page).
 
 ## Drawing
 

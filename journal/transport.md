@@ -1,6 +1,6 @@
-# The gang's transport: Gloo, or our own on Asio
+# The gang's transport: Gloo, or our own
 
-**Chosen: our own** (`src/wire/gang/`), on the node's one port. The design named Gloo, unless it
+**Chosen: our own** (`src/wire/gang/`), on the node's one port. We meant to use Gloo, unless it
 could not meet a requirement. It cannot meet four, and one of them kills nodes.
 
 Reading Gloo's headers showed that it cannot poll or scatter, so both transports were written
@@ -34,7 +34,7 @@ All-to-all on loopback, with every message checksummed. Medians of three alterna
 A round of 64-byte messages among 32 takes 6.1 ms on Gloo and 1.1 ms on ours. A gang of 32 forms in
 0.32 s and 0.008 s; ours forms one of 256 in 0.19 s. Much of Gloo's loss on small messages is likely
 my adapter's (its threads, and a second message for the checksum). On large contiguous messages the
-two are close, as the first measurements said. Speed did not decide this; the abort did.
+two are close, as we had measured beforehand. Speed did not decide this; the abort did.
 
 ## Choices inside ours
 

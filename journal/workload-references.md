@@ -1,7 +1,7 @@
 # References for workloads that numpy cannot afford
 
 **The problem.** Every benchmark run checks every answer, for any seed. Checking `strip` with a plain sweep
-is 14 TFlop, about half an hour of cotengra and numpy at the 8.4 GFlop/s measured for the design, and
+is 14 TFlop, about half an hour of cotengra and numpy at the 8.4 GFlop/s that we measured beforehand, and
 the night is 100 TFlop. A reference has to be cheap, share nothing with the engine, and still move by far
 more than 1e-10 if one block of one step is wrong. [bench/README.md](../bench/README.md) says what was built.
 
@@ -31,7 +31,7 @@ cotengra (25 s of search and 25 s of annealing) on twelve patterns. Cost is log1
 
 | pattern, staggered | `deep` | `compact` |
 |---|---|---|
-| recorded for the design | 11.13 / 25 | 10.16 / 27 |
+| recorded beforehand | 11.13 / 25 | 10.16 / 27 |
 | ABCDCDAB, A and B parallel | 11.05 / 25 | 10.53 / 28 |
 | ABCDCDAB, A and C parallel | 11.03 / 25 | 6.79 / 16 |
 | ABCD, A and B parallel | 11.14 / 25 | 10.63 / 28 |
@@ -55,7 +55,7 @@ have flattered `slices`. So that workload uses circuits on which the two agree w
 built from small tensors, the planner sliced it 256 ways for 0.5% more flops, and a chain of two 2,304 ways for
 3% more. From three multiplies on, the 2^25.1 tensors have to be distributed.
 
-## What does not match the specification exactly
+## Where the workloads differ from what we first set out
 
 - `slices` is 14.3 TFlop for "about 10". The other shape on which the planners agreed, 7 × 7 with 11 cycles, was 6.2.
 - `night --small` is 13.2 TFlop for "about a tenth". A lattice shorter than it is wide would be swept the other way.
