@@ -26,7 +26,7 @@ all weigh the same.
 
 ## Wrong guesses
 
-**The couplers.** We assumed Sycamore's order, ABCDCDAB. The design's recorded costs did not come out, so we ran
+**The couplers.** We assumed Sycamore's order, ABCDCDAB. The costs that we had recorded beforehand did not come out, so we ran
 cotengra (25 s of search and 25 s of annealing) on twelve patterns. Cost is log10 multiply-adds / width.
 
 | pattern, staggered | `deep` | `compact` |
