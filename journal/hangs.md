@@ -60,6 +60,11 @@ scenario at loads of 240 to 580 showed two ways to that. In both the member *is*
    its last work has ended, which the disk held up, so it "stopped answering": 2 runs of 4 at 0.3 s a call. We first made that
    work stop sooner, and still saw it in 2 runs of 3. Now the member says after 3 s that its disk is the cause: 0 runs of 4.
 
+The case of 3 s a call then failed on a fresh Debian root, and in 4 of 90 repeats, with "stopped answering" again. We had the slow
+disk log which thread it held, and once it was the HTTP server's event loop, asking the size of a file that it was to send. For
+those 3 s the node answered nobody, and a summons timed out. Such replies are now begun on a transfer thread, which also
+removes an upload that has timed out.
+
 ## A thread that spins
 
 Processor time tells a spin from starvation, and the plan tells it from a long step. Each block gets 15 s, and about a thousand

@@ -196,7 +196,7 @@ void Connection::run(Step step) {
   try {
     (this->*step)();
   } catch (const std::exception& error) {
-    intake_.reset();
+    drop_files();
     core_.mailbox->post([self = shared_from_this(), response = HttpResponse::error(error)] {
       self->in_request_ ? self->refuse(response) : self->close();
     });
@@ -235,8 +235,18 @@ void Connection::watch_deadline() {
   timer_.expires_at(fixed_deadline_.value_or(deadline_after(kSilenceLimit)));
   timer_.async_wait([weak = weak_from_this()](boost::system::error_code error) {
     const auto self = weak.lock();
-    if (!error && self && self->waiting_ && self->timer_.expiry() <= Clock::now()) self->close();
+    if (error || !self || !self->waiting_ || self->timer_.expiry() > Clock::now()) return;
+    self->close();
+    if (self->intake_ || self->reply_.file) {
+      self->run_in(&self->core_.transfer, &Connection::drop_files);
+    }
   });
+}
+
+// This may wait for the disk.
+void Connection::drop_files() {
+  intake_.reset();
+  reply_.file.reset();
 }
 
 void Connection::parse(std::string_view bytes) {
@@ -258,12 +268,15 @@ void Connection::begin_reply(HttpResponse response) {
   if (!watcher_.watching()) return;
   in_request_ = false;
   fixed_deadline_.reset();
-  try {
-    reply_ = format_reply(std::move(response), terms_);
-  } catch (const std::exception&) {
-    return close();
-  }
-  run_in(reply_.file ? &core_.transfer : nullptr, &Connection::write_reply);
+  response_ = std::move(response);
+  // Even asking a file's size can wait for the disk, which the loop must never do.
+  run_in(response_.file ? &core_.transfer : nullptr, &Connection::format_response);
+}
+
+void Connection::format_response() {
+  const bool left_loop = response_.file != nullptr;
+  reply_ = format_reply(std::exchange(response_, {}), terms_);
+  left_loop && !reply_.file ? run_on_loop(&Connection::write_reply) : write_reply();
 }
 
 // The rest of the request is unread, so the connection cannot serve another.

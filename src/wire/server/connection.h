@@ -39,6 +39,7 @@ class Connection final : public std::enable_shared_from_this<Connection>, Doorwa
   void open_body();
   void read_body();
   void dispatch();
+  void format_response();
   void write_reply();
   void finish_reply();
   void drain();
@@ -50,6 +51,7 @@ class Connection final : public std::enable_shared_from_this<Connection>, Doorwa
   void run_when_ready(Direction direction, ThreadLane* lane, Step step);
   void wait(Direction direction, ThreadLane* lane, Step step);
   void watch_deadline();
+  void drop_files();
 
   void parse(std::string_view bytes);
   void charge_unfinished_head();
@@ -83,6 +85,7 @@ class Connection final : public std::enable_shared_from_this<Connection>, Doorwa
   bool in_request_ = false;  // A failure can still be answered.
 
   ReplyTerms terms_;
+  HttpResponse response_;  // Until it is formatted.
   OutgoingReply reply_;
 
   BudgetShare head_share_;
