@@ -89,6 +89,9 @@ def nodes_seen_only_in_full_gangs(job: harrow.Job, gang_size: int) -> set[str]:
 @pytest.fixture(scope="module", params=[1, 3], ids="{} threads".format)
 def small_cluster(request):
     with harrow.LocalCluster(NODES, "96MiB", threads=request.param, checkpoint_seconds=0.1) as one:
+        # The survey's buffers are within the cap, but no part of a job's bound.
+        with one.client() as client:
+            eventually(lambda: all(node.rates for node in client.nodes()))
         yield one
 
 
