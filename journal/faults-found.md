@@ -6,7 +6,7 @@ against the promises. Times are from a busy machine.
 
 ## Damage that was stored as good
 
-The design said "everything is checksummed", and everything was: by whoever read it next. These five
+We meant everything to be checksummed, and everything was: by whoever read it next. These five
 were only found damaged after they had counted.
 
 | found by | what happened | fix | test |
