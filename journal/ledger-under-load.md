@@ -97,8 +97,7 @@ Each run was made once, on its own 64 machines. Both also have the changes to [s
 | most that a follower used, of a core | 0.79 | 0.98 |
 | peak of memory, MiB | 58.1 | 56.9 |
 
-- **E was much slower, and we know only part of why.** Its client, one Python process with 160 threads, kept two cores busy for minutes
-  before the jobs arrived. But from the loss to the end also took 594 s against 379. The machines and the code both differed.
+- **E was much slower,** mostly through [its machines and its client](#was-e-a-regression).
 - **The 40 s in D** were a job that waited 24 s for its turn at 74 nodes in the full cluster.
 - **The 3 s in D** match the client's timeout on dead nodes. In E it [avoided their hosts](client-failover.md).
 - **Four of the nine gangs** were one job's. Its coordinator, on a saturated machine, had 256 members that reported each second, since
@@ -107,6 +106,29 @@ Each run was made once, on its own 64 machines. Both also have the changes to [s
   passed to the next. They no longer do.
 - **Two, of 147 and 54 nodes, are unexplained.** All nine gangs' ranges went on within 20 s of the break. A tenth gang broke because the
   checkpoint that it was reading had just been superseded.
+
+## Was E a regression?
+
+Not of that size. Between D and E we had changed the gangs' transport, the places of checkpoints and the search for crawling members.
+
+- **E's machines were slower.** At the start its nodes measured 89 GFlop/s a core against D's 126, and links of 83 MB/s against 111.
+  The lattices, the deep circuits and the chains together sent the same bytes, within 1%. Checkpoints go by the clock, so E wrote half as much again.
+- **117 s were the client's.** Its 160 threads packed their networks at once, and fought over the interpreter's lock. More cores
+  would not have helped: it had eight. [They now take turns](python-client.md#threads-take-turns-to-pack).
+
+We then ran 14 of the night's jobs four times on the same 16 two-core machines, with 250 nodes and whole tensors. All answers were right.
+
+| in this order | d587e2b1 | 29dcdf40 | d587e2b1 | 29dcdf40 |
+|---|---|---|---|---|
+| seconds | 175 | 182 | 188 | 208 |
+| processor seconds of the 16 machines | 3,576 | 3,688 | 3,478 | 3,911 |
+| sent; in checkpoints, GB | 171; 18 | 180; 17 | 178; 16 | 167; 23 |
+| measured at the start: GFlop/s a core; a link, MB/s | 94; 81 | 84; 103 | 86; 85 | 83; 76 |
+| gangs broken | 0 | 0 | 18 | 0 |
+
+The newer code was slower in both pairs, by 4% and 11%. But each run was slower than the one before, and one version differs from itself
+by 7 and 14%. So **a loss of up to about a tenth is not ruled out**; we should have reversed the second pair. The 18 gangs were single nodes of one job,
+given up before their first step by a coordinator on a voter's machine. We know of no change since then that would prevent it.
 
 ## What remains
 
