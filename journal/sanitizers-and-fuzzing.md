@@ -68,6 +68,10 @@ quarter of its later coverage. `make test` therefore requires every seed to be t
 These runs are short. Not fuzzed: etcd's JSON replies, the gang's handshake and frames, and what the
 scheduler does with a message that decodes but makes no sense (only holders of the secret can send one).
 
+A later run, at 4c881ef, found a wrong answer: a plan that calls its leaves real, given complex ones, dropped their imaginary parts.
+A node sets that flag from each job's own leaves, and binds both by digest, so we know of no way there. The executor now checks it all the same,
+and the target gives such a plan real leaves, so that the complex step is fuzzed too.
+
 ## Sanitizers
 
 They reported nothing in our code, with no suppressions.

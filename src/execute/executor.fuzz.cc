@@ -60,7 +60,9 @@ bool run(std::string_view input) {
   const Bytes pool = bound_memory(plan->program, 1).pool();
   if (!is_small(plan->network) || pool > kLargestPool || plan->ranges() > kMostRanges) return true;
 
-  const Problem problem(plan->network);
+  // The leaves are those that the plan was made for.
+  const Problem problem(
+      plan->network, plan->checks.complex_step ? Problem::Field::kReal : Problem::Field::kComplex);
   const Path result_file = problem.folder.path() / "result";
   const EmbeddedResult result = run_embedded(*plan, {}, problem.leaf_file, result_file);
   HARROW_CHECK(problem.error_of(result.summary, result_file) < 1e-8);

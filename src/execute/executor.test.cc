@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <future>
 
+#include "execute/embedded.h"
 #include "execute/sum_file.h"
 #include "execute/testing/file_checkpoint.h"
 #include "execute/testing/problem.h"
@@ -243,6 +244,13 @@ TEST_F(ExecutorTest, NeverTakesOneRangesSumForAnothers) {
   run_gang(problem, plan, 1, tasks);
   const auto first_twice = [&](std::uint64_t range) { return tasks[range / 2].sum_file; };
   EXPECT_THROW(assemble_result(plan, first_twice, problem.folder.path() / "result"), Corrupt);
+}
+
+TEST(Embedded, APlanForRealLeavesGivesNoNumberForComplexOnes) {
+  Problem problem(3002);
+  Plan plan = problem.plan(1);
+  plan.checks.complex_step = true;
+  EXPECT_THROW(run_embedded(plan, {}, problem.leaf_file, problem.folder.path() / "result"), Bug);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/checksum.h"
+#include "base/error.h"
 #include "execute/checks/tunables.h"
 
 namespace harrow {
@@ -39,7 +40,10 @@ void perturb(std::span<Complex> values, std::uint64_t seed) {
 
 void take_complex_step(std::span<Complex> values, std::uint64_t seed) {
   Draws draws(~seed);  // Independent of the perturbation, so that the two are two samples.
-  for (Complex& value : values) value.imag(value.real() * (kComplexStep * draws.next()));
+  for (Complex& value : values) {
+    HARROW_CHECK(value.imag() == 0);  // It would be dropped without a trace.
+    value.imag(value.real() * (kComplexStep * draws.next()));
+  }
 }
 
 void ComplexStepReader::take(std::span<Complex> values) {

@@ -29,7 +29,11 @@ struct Problem {
     write_leaves();
   }
 
-  explicit Problem(Network given) : network(std::move(given)) { write_leaves(); }
+  enum class Field { kComplex, kReal };
+
+  explicit Problem(Network given, Field field = Field::kComplex) : network(std::move(given)) {
+    write_leaves(field);
+  }
 
   std::uint64_t below(std::uint64_t limit) { return random() % limit; }
 
@@ -46,12 +50,13 @@ struct Problem {
     axes.insert(axes.begin() + below(axes.size() + 1), index);
   }
 
-  void write_leaves() {
+  void write_leaves(Field field = Field::kComplex) {
     std::normal_distribution<double> normal;
     LeafWriter writer(leaf_file);
     for (const Indices& axes : network.inputs) {
       std::vector<Complex>& leaf = leaves.emplace_back(elements(axes));
-      for (Complex& value : leaf) value = {normal(random), normal(random)};
+      for (Complex& value : leaf)
+        value = {normal(random), field == Field::kReal ? 0 : normal(random)};
       writer.append(leaf);
       writer.end_tensor();
     }
