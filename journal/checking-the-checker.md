@@ -83,7 +83,8 @@ Their history was read independently of the code's writing. Only what was commit
 | A new test of spins was aimed at computing, after it failed once (18f7507) | It hid no fault, but dropped the case that had failed: a spin inside a wait. That is a test of its own now, with the same limits but no demand for the reason. The job resumes, in 11 s of the thread's time, and the node withdraws. Both tests count the 60 s in that time, so on a busy host a spin may cost more. |
 | The test of leases on few cores loses its mark as unmet | Stricter: nothing else changed. |
 | A status hides gangs that have lost a member (c3412c1) | It weakens `drained_nodes_are_left_alone`: a drain and a status now apply one test, so the check still sees a node that is lent again, but not a coordinator that uses one it has given back. The simulator now checks that on the list itself, and catches a coordinator that was changed to do so. The checks of liveness can only get stricter, since a hidden gang neither advances nor excuses. |
-| Gates of low rank are split (6ffef0d) | No fault test got easier: each of their circuits names slices or a gang, and so stays whole. The test of intermediates larger than a node asks for whole tensors, to stay as it was. So no fault test runs a split job; two were run by hand with a member killed, and were right. |
+| Gates of low rank are split (6ffef0d) | No fault test got easier: each of their circuits names slices or a gang, and so stays whole. The test of intermediates larger than a node asks for whole tensors, to stay as it was. So no fault test runs a split job; two were run by hand with a member killed, and were right. [The night's check](soaks.md#under-the-night) now has them. |
+| The test of memory bounds waits for the survey of rates (4c881ef) | The test was wrong: on a busy host it counted the survey's buffers, from before the job, against the job's bound. Its bounds, plans and seeds are kept, and where the survey ends within the 10 s that `harrow up` waits, nothing changes. Lost is a case that it met only by chance: a gang that interrupts a survey, and must then be within its bound. No test aims at that. |
 
 From 3168571 to fe319d9, the fault tests outside `tests/faults` and `src` only gained cases.
 Up to 983cf0f, the store's tests only gained cases. So did `tests/test_failing_nodes.py`, except that its

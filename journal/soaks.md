@@ -44,6 +44,29 @@ Nor are the shorter runs made with the fixes. Those for hangs had 37 faults and 
 (0.1 s a call) before 7d200ad, and none on that seed after it. Those for [rotting ledgers](ledger-and-voters.md) and
 [full disks](faults-found.md#a-wide-job-starved-and-full-disks) had 24 and 48 faults, and no violation.
 
+## Under the night
+
+`python -m tests.faults.night` makes the same checks while the whole night runs on 512 nodes, on loopback and a real disk.
+Both runs were at 4c881ef, and were checked independently of the code. Times are from a strike on a running job's member or coordinator
+until it went on, median / worst.
+
+| seed | a checkpoint every | the night took | faults | jobs | split, and of those struck | times a job was struck | resumed, s | violations |
+|---|---|---|---|---|---|---|---|---|
+| 8001 | 30 s, the night's own | 175 s | 25 | 122 | 17, 4 | 13 | 1.1 / 11.5 | None. |
+| 8002 | 4 s | 190 s | 27 | 120 | 19, 2 | 16 | 1.7 / 12.0 | None. |
+
+Of the 52 faults, 18 were empty disks, 10 old disks, 12 kills and 12 pauses, nearly all in pairs. Every answer was within 6.5e-14, and no node
+was seen above 55.9 MiB. Two trials of the tool before that, on a quarter of the small night, had 17 and 33 faults and no violation.
+
+The first run showed less than was meant. Hardly any gang lasted 30 s, so none that was struck had a checkpoint, and eight strikes
+that found no target went to a node at random. Hence the second, in which seven of nine measured recoveries began from a checkpoint.
+
+Two things had to differ from a soak. Its check of promise 4 starts every job's 60 s afresh at any strike, and here one comes every
+15 s, so that check could never fail: each struck job now has its own clock as well. The same gap means that these runs do not judge
+how long a queued job waits. And a poller for each of 512 nodes would be the main load, so three roam, and one stays with each victim.
+
+Each resume of 10 s or so followed a pause, or a fault that came with one on the leader or the allocator.
+
 ## Recovery times
 
 Each row is the jobs of one slice whose gang was struck and replaced. Times run from the strike to what a client saw, and include

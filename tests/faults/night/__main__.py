@@ -37,6 +37,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--small", action="store_true", help="the same widths, a tenth of the work")
     parser.add_argument("--times", type=float, default=1, help="a multiple or fraction of its jobs")
     parser.add_argument("--nodes", type=int, help="by default the night's own 512")
+    parser.add_argument("--checkpoint-seconds", type=float, help="by default its own 30")
     parser.add_argument("--timeout", type=float, default=3600, help="seconds of faults, at most")
     return parser.parse_args()
 
@@ -91,7 +92,7 @@ def main() -> int:
         harrow.LocalCluster(
             arguments.nodes or workload.nodes,
             workload.memory,
-            checkpoint_seconds=workload.checkpoint_seconds,
+            checkpoint_seconds=arguments.checkpoint_seconds or workload.checkpoint_seconds,
             directory=disks,
         ) as local,
         NightCluster(local, out, log) as cluster,
