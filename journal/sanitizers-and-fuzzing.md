@@ -71,6 +71,7 @@ scheduler does with a message that decodes but makes no sense (only holders of t
 A later run, at 4c881ef, found a wrong answer: a plan that calls its leaves real, given complex ones, dropped their imaginary parts.
 A node sets that flag from each job's own leaves, and binds both by digest, so we know of no way there. The executor now checks it all the same,
 and the target gives such a plan real leaves, so that the complex step is fuzzed too.
+It next found a pointer made from a blocked value's offset, which means nothing and is not checked. The pointer was never used.
 
 ## Sanitizers
 

@@ -35,7 +35,8 @@ Values::Values(const Program& program, Rank rank, const Deal& deal)
       replicated_(program.values.size()),
       kept_(kept_values(program)) {
   for (ValueId value = 0; value < program.values.size(); ++value) {
-    replicated_[value].data = pool_.planned().data() + program.values[value].offset;
+    const Value& planned = program.values[value];
+    replicated_[value].data = pool_.planned().data() + (planned.blocked() ? 0 : planned.offset);
   }
 }
 

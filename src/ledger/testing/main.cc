@@ -1,4 +1,5 @@
 // A node with nothing but its ledger: ledger_test_node FOLDER HOST ADDRESS FOUNDER...
+#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
@@ -13,6 +14,7 @@ int main(int count, char** words) {
   HARROW_CHECK(count >= 5);
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   const std::string address = words[3];
+  spdlog::info("starting at {}", address);  // As a node does, before it has other threads.
   HttpServer server({.address = Address::parse(address), .cluster_secret = kTestSecret});
   const LedgerService service({.self = {.id = {address}, .host = words[2], .address = address},
                                .folder = words[1],

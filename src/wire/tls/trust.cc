@@ -1,6 +1,7 @@
 #include "wire/tls/trust.h"
 
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include "base/error.h"
 #include "wire/tls/pem.h"
@@ -11,6 +12,8 @@ namespace {
 wire::Certificate require_certificate(const std::string& pem) {
   wire::Certificate certificate = wire::read_certificate(pem);
   if (!certificate) throw Refused("the authority's file holds no certificate; it is called ca.pem");
+  // OpenSSL would decode the extensions at their first use, when threads already share them.
+  X509_get_extension_flags(certificate.get());
   return certificate;
 }
 

@@ -28,7 +28,7 @@ class Workshop:
     def __init__(self, tree: Path, jobs: int):
         self._tree = tree
         self._jobs = jobs
-        for folder in ("src", "cmake"):
+        for folder in ("src", "cmake", "deploy"):
             shutil.copytree(REPOSITORY / folder, tree / folder)
         shutil.copy(REPOSITORY / "CMakeLists.txt", tree)
         self._run("cmake", "-S", ".", "-B", "build", "-G", "Ninja")
