@@ -3,7 +3,7 @@
 [A soak's](soaks.md) nodes share a clock, and their disks are in memory, so it cannot show a missing fsync or a trust in clocks.
 So the same recorder (`--load 2`) and checker ran on 9 two-core virtual machines, with the clients on a tenth.
 Each node had 64 MiB, one compute thread and a checkpoint every 0.7 s. A power loss there kills the node and
-drops its unsynced writes. These are all the runs, each on a fresh cluster.
+drops its unsynced writes. These are all the runs, each on a fresh cluster; the seventh was larger.
 
 | commit | seed | minutes | faults | jobs | violations |
 |---|---|---|---|---|---|
@@ -12,7 +12,36 @@ drops its unsynced writes. These are all the runs, each on a fresh cluster.
 | 88136ab | 3 | 5 | 7 | 188 | none |
 | 4bdef0a | 4 | 17 | 17 | 900 | none |
 | c74221f | 5 | 17 | 17 | 732 | none |
-| **758ce42** | **6** | **14** | **15** | **679** | **none** |
+| 758ce42 | 6 | 14 | 15 | 679 | none |
+| **4c881ef** | **7** | **14** | **13** | **798** | **one, with 14 machines away** |
+
+## The seventh run
+
+This one had 32 machines, TLS and a checkpoint every 2 s, and was checked independently of the code. Beside the recorder's usual
+clients (`--load 1`, with the second owner), two took turns through the 16 jobs of `night --small` that fit, and one through the full night's
+compact circuits: 229 and 151 jobs. The pollers and the two further checks were [the night's](soaks.md#under-the-night). Most strikes waited up to 6 s
+for a victim to be in a gang with a checkpoint. *Repaired* does not count copies.
+
+| fault | count | | to five voters, s |
+|---|---|---|---|
+| Power loss on all machines | 3 | Two came within 0.2 s of an acceptance, and one during the restart from the first. | 6 to 9, once power returned |
+| Two voters' disks wiped during such a loss | 1 | | 9 |
+| Power loss on one or two machines | 3 | A voter for 88 s, another node for 74 s of those, and two voters for 36 s. | 5, 12 |
+| A voter and another node cut off, unheard, or paused | 3 | For 77 s each. | 12 to 13 |
+| 14 machines cut from the other 18, which had the voters | 1 | For 71 s. | |
+| Clocks 7 minutes ahead on 11 machines and behind on 11 | 1 | For 476 s, through seven of the other faults. | |
+| Two voters destroyed | 1 | For good. | 21 |
+
+Within the model, a strike met a running job eight times, and it resumed in 6.4 s at the median and 13.3 s at worst. At least 123 circuits were split,
+but none of those was among the eight. Every answer was within 2.1e-14, no node crashed, and none was seen above 59.2 MiB.
+The destroyed machines' last 20 s or so of memory samples went with them.
+
+**The checker reported one violation: a job stood still for 84 s while the 14 machines were cut off.** It had committed all its 16
+slices, and was adding their sums of 2 MiB. No holder of one sum was on its side. It paused, said so, and ended with the right
+answer 13 s after the healing. The model covers two failures, and the checker applied it to 14 only because the fault log, which cannot
+see copies, called the cluster repaired. Without that mark nothing is reported; the record is kept as it was. Still, it shows a limit:
+a committed sum is waited for and not computed again, so losing its three holders for good would stop the job. And the reason for the pause begins
+"it needs 1 nodes", and only then names the file. Another job lost its checkpoint to the same partition, and began again after 30 s.
 
 ## The sixth run
 

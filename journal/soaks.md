@@ -52,8 +52,8 @@ until it went on, median / worst.
 
 | seed | a checkpoint every | the night took | faults | jobs | split, and of those struck | times a job was struck | resumed, s | violations |
 |---|---|---|---|---|---|---|---|---|
-| 8001 | 30 s, the night's own | 175 s | 25 | 122 | 17, 4 | 13 | 1.1 / 11.5 | None. |
-| 8002 | 4 s | 190 s | 27 | 120 | 19, 2 | 16 | 1.7 / 12.0 | None. |
+| 8001 | 30 s, the night's own | 175 s | 25 | 122 | 14, 3 | 13 | 1.1 / 11.5 | None. |
+| 8002 | 4 s | 190 s | 27 | 120 | 16, 2 | 16 | 1.7 / 12.0 | None. |
 
 Of the 52 faults, 18 were empty disks, 10 old disks, 12 kills and 12 pauses, nearly all in pairs. Every answer was within 6.5e-14, and no node
 was seen above 55.9 MiB. Two trials of the tool before that, on a quarter of the small night, had 17 and 33 faults and no violation.
@@ -65,6 +65,7 @@ Two things had to differ from a soak. Its check of promise 4 starts every job's 
 15 s, so that check could never fail: each struck job now has its own clock as well. The same gap means that these runs do not judge
 how long a queued job waits. And a poller for each of 512 nodes would be the main load, so three roam, and one stays with each victim.
 
+A circuit counts as split if it took under half the flops of its best whole order. In each run, here and on machines, one of the eight did not.
 Each resume of 10 s or so followed a pause, or a fault that came with one on the leader or the allocator.
 
 ## Recovery times

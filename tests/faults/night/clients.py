@@ -40,12 +40,13 @@ def see_through(
         shared.watched.add(job)
         client.collect(job, submission)
         shared.watched.discard(job)
-        _record_work(client, job, entry)
+        if entry.recipe.name.startswith("compact"):
+            _record_work(client, job, entry)
         shared.ended.put((time.monotonic(), job, submission))
 
 
 def _record_work(client: Client, job: str, entry: Entry) -> None:
-    """Only its flops show that a job was split."""
+    """Only its flops show that a circuit was split."""
     api, history = client.shared.api, client.shared.history
     reply = api.send(client.any_node(), "GET", f"/v1/jobs/{job}", timeout=READ_SECONDS)
     if reply.ok:
