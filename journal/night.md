@@ -1,6 +1,139 @@
 # The night, against the baseline
 
-This first part is about an earlier commit. [Later nights](#where-the-time-goes) follow it, and [the latest comparison](#against-the-baseline-again) is last.
+The latest comparison comes first. Then, oldest first: [the first comparison](#the-first-comparison),
+[a profile](#where-the-time-goes) and [the second comparison](#against-the-baseline-again).
+
+**The median night took 145.9 s at `4c881ef`, against the baseline's 274.4 s: a ratio of 0.53, or 987 jobs an hour against 525.
+That gain, 129 s, exceeds the spread of the baseline's own runs, 66 s.** So does the gain on each of the three small workloads.
+On all four, the newer commit's slowest run beat the baseline's fastest.
+
+| seconds, median (range) | baseline | `4c881ef` | ratio of medians | gain | the baseline's spread |
+|---|---|---|---|---|---|
+| `night` | 274.4 (240.4–306.4) | 145.9 (142.8–162.8) | 0.53 | 128.5 | 66.0 |
+| `night --small` | 47.0 (40.6–54.1) | 28.9 (24.3–30.3) | 0.61 | 18.2 | 13.5 |
+| `strip --small` | 4.86 (4.63–5.29) | 3.73 (3.62–3.73) | 0.77 | 1.13 | 0.66 |
+| `fat --small` | 8.89 (7.99–9.93) | 5.84 (5.49–6.60) | 0.66 | 3.05 | 1.94 |
+
+**Part of the night's gain is work no longer done.** `4c881ef` [splits gates of low rank](splitting.md), which removes nearly all the
+flops of the eight compact circuits. The benchmark's counts are frozen, so its share of the limit, 58%, counts 99.8 TFlop where 84.4
+were done. **By the flops really done the share is 49%,** against the baseline's 31%. Circuits of generic gates would gain nothing
+from splitting. No night was timed with `--whole-tensors`, so these runs do not say how many seconds it saves.
+
+| % of the limit, median (range) | baseline, as counted | baseline, by flops done | `4c881ef`, as counted | `4c881ef`, by flops done |
+|---|---|---|---|---|
+| `night` | 33.2 (31.8–34.6) | 31.4 (31.4–34.9) | 58.3 (53.6–58.4) | 49.4 (45.0–49.7) |
+| `night --small` | 26.8 (23.2–27.2) | 32.4 (31.5–33.2) | 36.5 (36.3–41.4) | 40.9 (38.7–43.7) |
+| `strip --small` | 25.2 (24.3–28.2) | 26.9 (25.8–30.0) | 32.6 (29.3–36.0) | 34.8 (31.2–38.4) |
+| `fat --small` | 54.3 (53.5–59.1) | 54.3 (53.5–59.2) | 73.3 (72.8–81.2) | 73.4 (73.0–81.4) |
+
+*As counted* is `share_of_limit`. *By flops done* is `engine_flops` over the seconds and the limit. That includes work done twice, or in a
+worse order than the best known, which is why it is the higher of the two on the small workloads.
+
+| `night`, median (range) | baseline | `4c881ef` | ratio of medians |
+|---|---|---|---|
+| jobs an hour | 525 (470–599) | 987 (885–1,008) | 1.88 |
+| median turnaround, s | 76.6 (76.0–81.5) | 37.8 (32.5–45.3) | 0.49 |
+| p95 turnaround, s | 250.2 (217.2–289.2) | 123.3 (113.3–136.8) | 0.49 |
+| sent, GiB | 929 (927–938) | 645 (644–674) | 0.69 |
+| TFlop done | 98.7 (94.5–100.5) | 84.4 (83.8–85.1) | 0.86 |
+| planning, s | 31.3 (22.7–33.1) | 69.6 (60.9–78.3) | 2.22 |
+
+- **The host was busy during the baseline's seed 73101,** its slowest on every workload. Without that seed the night's gains are 78 s and
+  132 s, against 34 s between the other two baseline runs.
+- **The limit is a poor yardstick.** It read from 962 to 1,314 GFlop/s in this one sitting, and its median was 5 to 23% higher before
+  the newer commit's runs. If the machine really was faster then, the seconds flatter that commit. But on seed 73102 the limit read
+  16% *lower* for it, and its night still took 32% less time.
+- **Turnaround halved** on the night, by more than the baseline's spread in both the median and the p95. On `night --small` the
+  median's gain, 6.6 s, is within the spread of 15.6 s, and on seed 73101 it was slightly worse.
+- **Worse:** planning took 2 to 3 times as long, by the medians, on every workload. The median peak of memory was 0.4 to 1.6 MiB higher.
+- **Status requests** stayed under 250 ms at the 99th percentile in every run, but the worst single one took 3.0 s. We have not looked into why.
+- **Not measured:** a night without kills, so that kills add at most 10% is still not shown; a night on 1,000 nodes; any later commit.
+
+## The commands
+
+The baseline is `fbad079` ([why that one](baseline.md)). The machine had 32 virtual cores of an AMD EPYC and 125 GiB, and ran nothing
+else, on a shared host. Each commit had its own checkout, and there was no warm-up. For each of the new seeds S = 73101, 73102 and 73103,
+first all four in the baseline's checkout, and then all four in the other:
+
+    make build    # once
+    bench/run night --small --seed S
+    bench/run strip --small --seed S
+    bench/run fat   --small --seed S
+    bench/run night         --seed S
+
+## All 24 runs
+
+These are all that were made. None failed or reached its time limit, and no node was seen above its cap. Every night, small or full, had
+three kills. [bench/README.md](../bench/README.md#the-figures) defines the figures. The baseline does not measure status requests or readiness.
+
+| workload | seed | commit | s | jobs an hour | % of limit, as counted | by flops done | limit, GFlop/s | turnaround, median / p95, s | sent, GiB | TFlop done |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `night` | 73101 | baseline | 306.41 | 470 | 31.8 | 31.4 | 1,025 | 76.0 / 289.2 | 927.2 | 98.67 |
+| `night` | 73101 | `4c881ef` | 145.88 | 987 | 58.3 | 49.4 | 1,173 | 37.8 / 123.3 | 673.8 | 84.44 |
+| `night` | 73102 | baseline | 240.42 | 599 | 33.2 | 31.4 | 1,252 | 76.6 / 217.2 | 938.5 | 94.49 |
+| `night` | 73102 | `4c881ef` | 162.79 | 885 | 58.4 | 49.7 | 1,051 | 45.3 / 136.8 | 645.0 | 85.08 |
+| `night` | 73103 | baseline | 274.40 | 525 | 34.6 | 34.9 | 1,050 | 81.5 / 250.2 | 929.0 | 100.45 |
+| `night` | 73103 | `4c881ef` | 142.79 | 1,008 | 53.6 | 45.0 | 1,304 | 32.5 / 113.3 | 644.1 | 83.79 |
+| `night --small` | 73101 | baseline | 54.09 | 2,662 | 23.2 | 32.4 | 1,049 | 18.2 / 49.4 | 164.6 | 18.37 |
+| `night --small` | 73101 | `4c881ef` | 30.28 | 4,755 | 36.5 | 40.9 | 1,192 | 18.8 / 28.0 | 99.8 | 14.78 |
+| `night --small` | 73102 | baseline | 40.64 | 3,544 | 26.8 | 31.5 | 1,211 | 13.2 / 38.9 | 130.0 | 15.51 |
+| `night --small` | 73102 | `4c881ef` | 28.85 | 4,991 | 36.3 | 38.7 | 1,259 | 8.4 / 26.7 | 94.5 | 14.07 |
+| `night --small` | 73103 | baseline | 47.05 | 3,060 | 27.2 | 33.2 | 1,030 | 28.8 / 45.1 | 152.2 | 16.11 |
+| `night --small` | 73103 | `4c881ef` | 24.28 | 5,932 | 41.4 | 43.7 | 1,314 | 11.6 / 22.6 | 93.9 | 13.95 |
+| `strip --small` | 73101 | baseline | 5.29 | 681 | 24.3 | 25.8 | 1,114 |  | 18.2 | 1.52 |
+| `strip --small` | 73101 | `4c881ef` | 3.73 | 964 | 32.6 | 34.8 | 1,175 |  | 16.5 | 1.52 |
+| `strip --small` | 73102 | baseline | 4.63 | 778 | 25.2 | 26.9 | 1,224 |  | 18.2 | 1.52 |
+| `strip --small` | 73102 | `4c881ef` | 3.62 | 994 | 36.0 | 38.4 | 1,095 |  | 16.5 | 1.52 |
+| `strip --small` | 73103 | baseline | 4.86 | 741 | 28.2 | 30.0 | 1,043 |  | 18.2 | 1.52 |
+| `strip --small` | 73103 | `4c881ef` | 3.73 | 965 | 29.3 | 31.2 | 1,308 |  | 16.6 | 1.52 |
+| `fat --small` | 73101 | baseline | 9.93 | 363 | 54.3 | 54.3 | 962 |  | 48.0 | 5.19 |
+| `fat --small` | 73101 | `4c881ef` | 5.84 | 616 | 72.8 | 73.0 | 1,218 |  | 22.4 | 5.19 |
+| `fat --small` | 73102 | baseline | 7.99 | 451 | 53.5 | 53.5 | 1,214 |  | 48.0 | 5.19 |
+| `fat --small` | 73102 | `4c881ef` | 6.60 | 545 | 81.2 | 81.4 | 967 |  | 22.4 | 5.19 |
+| `fat --small` | 73103 | baseline | 8.89 | 405 | 59.1 | 59.2 | 987 |  | 47.8 | 5.19 |
+| `fat --small` | 73103 | `4c881ef` | 5.49 | 656 | 73.3 | 73.4 | 1,288 |  | 22.4 | 5.19 |
+
+| workload | seed | commit | right | largest error | peak, MiB | recoveries | planning, s | checkpoints, GiB | status, p99 / worst, ms | ready, s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `night` | 73101 | baseline | 40 of 40 | 2.6e-14 | 51.4 | 3 | 33.1 | 6.2 |  |  |
+| `night` | 73101 | `4c881ef` | 40 of 40 | 2.3e-14 | 53.2 | 3 | 69.6 | 1.2 | 66 / 188 | 3.9 |
+| `night` | 73102 | baseline | 40 of 40 | 2.7e-14 | 52.9 | 3 | 22.7 | 2.8 |  |  |
+| `night` | 73102 | `4c881ef` | 40 of 40 | 2.5e-14 | 52.6 | 2 | 78.3 | 5.9 | 102 / 3,026 | 4.9 |
+| `night` | 73103 | baseline | 40 of 40 | 2.6e-14 | 51.7 | 3 | 31.3 | 9.0 |  |  |
+| `night` | 73103 | `4c881ef` | 40 of 40 | 2.8e-14 | 51.9 | 3 | 60.9 | 4.5 | 68 / 958 | 3.7 |
+| `night --small` | 73101 | baseline | 40 of 40 | 1.4e-14 | 50.0 | 3 | 17.0 | 0.0 |  |  |
+| `night --small` | 73101 | `4c881ef` | 40 of 40 | 1.1e-14 | 51.5 | 3 | 33.4 | 0.0 | 124 / 212 | 4.5 |
+| `night --small` | 73102 | baseline | 40 of 40 | 1.4e-14 | 50.5 | 3 | 12.9 | 0.0 |  |  |
+| `night --small` | 73102 | `4c881ef` | 40 of 40 | 1.2e-14 | 50.9 | 3 | 42.5 | 0.0 | 134 / 386 | 3.6 |
+| `night --small` | 73103 | baseline | 40 of 40 | 1.0e-14 | 48.7 | 3 | 16.7 | 0.0 |  |  |
+| `night --small` | 73103 | `4c881ef` | 40 of 40 | 1.1e-14 | 52.3 | 3 | 23.8 | 0.1 | 73 / 115 | 4.3 |
+| `strip --small` | 73101 | baseline | 1 of 1 | 4.5e-15 | 50.5 | 0 | 0.08 | 0.0 |  |  |
+| `strip --small` | 73101 | `4c881ef` | 1 of 1 | 4.3e-15 | 52.3 | 0 | 0.17 | 0.0 | 26 / 33 | 2.3 |
+| `strip --small` | 73102 | baseline | 1 of 1 | 7.0e-15 | 50.7 | 0 | 0.08 | 0.0 |  |  |
+| `strip --small` | 73102 | `4c881ef` | 1 of 1 | 6.7e-15 | 51.5 | 0 | 0.20 | 0.0 | 44 / 47 | 2.5 |
+| `strip --small` | 73103 | baseline | 1 of 1 | 3.3e-15 | 50.5 | 0 | 0.14 | 0.0 |  |  |
+| `strip --small` | 73103 | `4c881ef` | 1 of 1 | 2.8e-15 | 51.9 | 0 | 0.18 | 0.0 | 34 / 41 | 2.4 |
+| `fat --small` | 73101 | baseline | 1 of 1 | 1.8e-15 | 46.5 | 0 | 0.02 | 0.0 |  |  |
+| `fat --small` | 73101 | `4c881ef` | 1 of 1 | 1.5e-15 | 47.0 | 0 | 0.08 | 0.0 | 27 / 28 | 2.4 |
+| `fat --small` | 73102 | baseline | 1 of 1 | 2.9e-15 | 46.2 | 0 | 0.03 | 0.0 |  |  |
+| `fat --small` | 73102 | `4c881ef` | 1 of 1 | 3.9e-15 | 46.9 | 0 | 0.11 | 0.0 | 52 / 68 | 2.4 |
+| `fat --small` | 73103 | baseline | 1 of 1 | 2.3e-15 | 47.0 | 0 | 0.01 | 0.0 |  |  |
+| `fat --small` | 73103 | `4c881ef` | 1 of 1 | 2.0e-15 | 45.9 | 0 | 0.07 | 0.0 | 46 / 48 | 2.4 |
+
+The host measured these, over each set of four commands:
+
+| seed | commit | s | CPU, s | virtual cores waiting for real ones, s |
+|---|---|---|---|---|
+| 73101 | baseline | 407 | 11,237 | **256.1** |
+| 73101 | `4c881ef` | 226 | 6,401 | 2.2 |
+| 73102 | baseline | 324 | 9,185 | 1.9 |
+| 73102 | `4c881ef` | 244 | 6,979 | 3.5 |
+| 73103 | baseline | 367 | 10,581 | 5.5 |
+| 73103 | `4c881ef` | 217 | 6,070 | 8.7 |
+
+# The first comparison
+
+This part is about an earlier commit, `4e81c21`.
 
 **The median night took 225.3 s, against the baseline's 256.6 s: a ratio of 0.878. That gain, 31 s, does
 not exceed the spread of the baseline's own runs, 113 s, so these runs do not establish it.** The newer

@@ -1,7 +1,7 @@
 # The peers at their best
 
 A comparison with a badly used library says nothing. This is how the settings in
-[docs/performance.md](../docs/performance.md) were chosen. All figures are single runs on the 32-core Xeon, in
+[docs/performance.md](../docs/performance.md#beside-the-peers) were chosen. All figures are single runs on the 32-core Xeon, in
 useful GFlop/s, on 4 rows of `strip`, 16 cycles of `deep` and one multiply of `fat`, unless said otherwise.
 Every answer was right.
 
@@ -47,7 +47,7 @@ change of layout between multiplies besides.
 
 ## On all 32 cores, quiet
 
-One short run of each setting chose those of [the table](../docs/performance.md). GFlop/s:
+One short run of each setting chose those of [the table](../docs/performance.md#beside-the-peers). GFlop/s:
 
 | | tried | `strip` | `deep` | `fat` |
 |---|---|---|---|---|
