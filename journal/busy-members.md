@@ -1,7 +1,7 @@
 # Why gangs broke on sound machines
 
 **The coordinator gave up members that it had not yet summoned. With the changes below, no gang broke on a sound machine
-in [the next run](ledger-under-load.md#the-fourfold-night), against 13 in one of half the size. But nine did in the run after that.**
+in [the next run](ledger-under-load.md#the-fourfold-night), against 13 in one of half the size. But 9 and 23 did in the two runs after that, on slower machines.**
 
 We took "node n294 stopped answering" for a member that was starved of its processor. The logs of run C said otherwise. The 13
 had 39 to 256 nodes, and most came in pairs: a second gang broke 5 or 6 s after the first, and its coordinator then asked to be moved,

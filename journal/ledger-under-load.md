@@ -1,7 +1,7 @@
 # The ledger under 1,000 busy nodes
 
 **With two machines destroyed at peak load, [the fourfold night](#the-fourfold-night) on 1,000 nodes gave 160 right answers of 160,
-twice. No healthy node lost its lease, and every struck job resumed within 40 s. In the second run nine gangs still broke on sound machines.**
+three times. No healthy node lost its lease, and every struck job resumed within 40 s. But gangs still break on sound machines: 9 in the second run, and 23 in the third.**
 
 1,000 nodes of 64 MiB ran on 64 two-core virtual machines, with TLS, whose links are tunnels on the same cores. Machines
 differ in speed by up to a factor of two. [Two earlier runs](night-on-machines.md#1000-nodes) had failed. The first three here
@@ -77,25 +77,26 @@ guards against a damaged member, so it stays.
 
 ## The fourfold night
 
-Each run was made once, on its own 64 machines. Both also have the changes to [summonses](busy-members.md) and to
+Each run was made once, on its own 64 machines. All also have the changes to [summonses](busy-members.md) and to
 [priorities](leases-on-busy-processors.md). The destroyed machines' logs and peaks of memory went with them.
 
-| | D: d587e2b1 | E: bf7e34c5, which splits gates |
-|---|---|---|
-| machines destroyed, within 1 s | the leader's and another | the allocator's and another |
-| nodes busy; jobs running, queued | 887; 45, 80 | 916; 45, 71 |
-| right answers; largest error | **160 of 160**; 3e-14 | **160 of 160**; 3e-14 |
-| seconds; jobs an hour | 528; 1,091 | 869; 663 |
-| first and 150th job accepted, s | 18, 164 | 135, 278 |
-| healthy leases lost | 0 | 0 |
-| jobs struck | 15 | 14 |
-| from the loss to resuming, median and worst, s | 14, 40 | 16, 21 |
-| the same at most, as a client saw it every 3 s | 19, 41 | 18, 24 |
-| gangs broken by a silent member on a sound machine | 0 | **9** |
-| status with failing over: median, p99, worst, ms | 55, 3,048, 7,282 | 81, 634, 7,189 |
-| status from surviving nodes alone, ms | 63, 784, 2,645 | 89, 1,059, 6,289; 5 of 2,092 failed |
-| most that a follower used, of a core | 0.79 | 0.98 |
-| peak of memory, MiB | 58.1 | 56.9 |
+| | D: d587e2b1 | E: bf7e34c5, which splits gates | F: 173d5f5f |
+|---|---|---|---|
+| machines destroyed, within 1 s | the leader's and another | the allocator's and another | the leader's, which was the allocator's, and another |
+| measured at the start: GFlop/s a core; a link, MB/s | 126; 111 | 89; 83 | 88; 78 |
+| nodes busy; jobs running, queued | 887; 45, 80 | 916; 45, 71 | 915; 62, 57 |
+| right answers; largest error | **160 of 160**; 3e-14 | **160 of 160**; 3e-14 | **160 of 160**; 3e-14 |
+| seconds; jobs an hour | 528; 1,091 | 869; 663 | 786; 733 |
+| first and 150th job accepted, s | 18, 164 | 135, 278 | 3, 66 |
+| healthy leases lost | 0 | 0 | 0 |
+| jobs struck | 15 | 14 | 12 |
+| from the loss to resuming, median and worst, s | 14, 40 | 16, 21 | 18, 30 |
+| the same at most, as a client saw it every 3 s | 19, 41 | 18, 24 | 19, 33 |
+| gangs broken by a silent member on a sound machine | 0 | **9** | **19**, and 4 stalled |
+| status with failing over: median, p99, worst, ms | 55, 3,048, 7,282 | 81, 634, 7,189 | 76, 626, 3,157 |
+| status from surviving nodes alone, ms | 63, 784, 2,645 | 89, 1,059, 6,289; 5 of 2,092 failed | 85, 1,082, 6,023; 3 of 2,217 failed |
+| most that a follower used, of a core | 0.79 | 0.98 | 0.84, the new voter not sampled |
+| peak of memory, MiB | 58.1 | 56.9 | 60.0 |
 
 - **E was much slower,** mostly through [its machines and its client](#was-e-a-regression).
 - **The 40 s in D** were a job that waited 24 s for its turn at 74 nodes in the full cluster.
@@ -103,18 +104,35 @@ Each run was made once, on its own 64 machines. Both also have the changes to [s
 - **Four of the nine gangs** were one job's. Its coordinator, on a saturated machine, had 256 members that reported each second, since
   no one gang had over 128. The interval now goes by the job's nodes.
 - **Three had their coordinator on the new voter's machine,** where etcd comes first. That should have had no new work, but an ended job's nodes
-  passed to the next. They no longer do.
+  passed to the next. We changed that, but see F.
 - **Two, of 147 and 54 nodes, are unexplained.** All nine gangs' ranges went on within 20 s of the break. A tenth gang broke because the
   checkpoint that it was reading had just been superseded.
 
+### F, with a paused machine too
+
+65 s after the loss, a machine with 15 nodes was paused for 70 s, while about 900 nodes were busy. It struck 15 jobs. They resumed after
+14 s at the median and 29 s at worst (31 s as the client saw it). Its nodes were all counted alive again within 9 s of waking.
+
+**23 gangs broke on sound machines, and that is not fixed.** Each job went on within 36 s of a break.
+
+- **Twelve were of the widest job,** whose gang has 147 nodes: three of its four copies, one of them six times. That copy went back
+  to step 0 twice, and ended the night. Its coordinator was on the machine that had been paused; the other two's were not.
+  Each time a member "stopped answering".
+- **Six had their coordinator on the new voter's machine.** The fix after E was not enough: that machine began to coordinate seven more jobs.
+- One had 256 nodes and had not begun. Four, of 3 to 13 nodes, were taken for stalled.
+- In 18 of the 19 silences the coordinator's machine was at most 8% idle, and the hypervisor took about a fifth of its time. The blamed
+  member's was up to 45% idle. So we suspect the coordinator again, but have not shown it.
+
+Such breaks numbered 0, 9 and 23 in D, E and F. Only D had fast machines, so these runs cannot tell slow machines from worse code.
+
 ## Was E a regression?
 
-Not of that size. Between D and E we had changed the gangs' transport, the places of checkpoints and the search for crawling members.
+Probably not of that size. Between D and E we had changed the gangs' transport, the places of checkpoints and the search for crawling members.
 
 - **E's machines were slower.** At the start its nodes measured 89 GFlop/s a core against D's 126, and links of 83 MB/s against 111.
   The lattices, the deep circuits and the chains together sent the same bytes, within 1%. Checkpoints go by the clock, so E wrote half as much again.
 - **117 s were the client's.** Its 160 threads packed their networks at once, and fought over the interpreter's lock. More cores
-  would not have helped: it had eight. [They now take turns](python-client.md#threads-take-turns-to-pack).
+  would not have helped: it had eight. [They now take turns](python-client.md#threads-take-turns-to-pack), and F's first job came after 3 s.
 
 We then ran 14 of the night's jobs four times on the same 16 two-core machines, with 250 nodes and whole tensors. All answers were right.
 
@@ -132,7 +150,7 @@ given up before their first step by a coordinator on a voter's machine. We know 
 
 ## What remains
 
-- The two fixes that followed E have not run on the machines.
+- Wide gangs break on saturated machines, and a new voter's machine still gets work. The two fixes that followed E cured neither.
 - Status takes about 1 s at the 99th percentile, and 4 to 6 s for some ten seconds after a follower's machine is lost.
 - A follower can still reach a whole core. We have not lost two voters' machines at once.
 - While the cluster of E was idle, the steward's audit left members out ten times, for a revision that had been compacted.
