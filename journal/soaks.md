@@ -34,6 +34,8 @@ Each seed is a cluster of seven nodes. They ran side by side, on a 32-core host 
 | 758ce42 | 10400 to 10409 | 538 | 3,539 | 31 to 489 | One, in 69 replies: [a status named a node that was safe to stop](faults-found.md#a-status-showed-a-gang-that-had-ended) (seed 10402). Since fixed. Seed 10401 was stopped for lack of time after 51 of its 54 faults, with four jobs under way. |
 | **95c90a7** | **10300 to 10309 again** | **542** | **3,566** | 100 to 1,450 | **None.** These are the seeds that had failed at 5cade80, run to their end. |
 | **18f75079** | **11000 to 11009** | **547** | **3,404** | 118 to 671 | **None.** It drew 113 of the 115 episodes. Its largest error was 5e-14, and its highest peak 59.2 of 64 MiB. |
+| **173d5f5** | **12000 to 12009** | **545** | **3,712** | 106 to 237 | **None.** It drew 114 of the 115 episodes. Over 282 recoveries, resuming took 6.9 s at the median and 41.7 s at worst, and regaining progress 7.7 and 95.9 s. |
+| **ea2b036** | **13000 to 13009** | **542** | **3,265** | 33 to 273 | **None.** It drew 114 of the 115 episodes. Its largest error was 5e-14, and its highest peak 60.1 of 64 MiB. |
 
 Beside the full soak at 758ce42, a fixed trial found that a struck job for seven nodes waited 124 s for one that had taken
 its nodes; 08395bf mends that. That soak drew each of the 115 episodes. Its largest error was 5e-14, and its highest peak 61.7 of 64 MiB.
@@ -72,6 +74,39 @@ Each resume of 10 s or so followed a pause, or a fault that came with one on the
 
 Each row is the jobs of one slice whose gang was struck and replaced. Times run from the strike to what a client saw, and include
 any wait for nodes that other jobs held. Figures are median / worst; the kinds are in `faults.py` and `hangs.py` of `tests/faults/driver`.
+
+### At ea2b036
+
+Over all 277 recoveries, **resuming took 7.0 / 44.0 s, and regaining progress 8.2 / 146.3 s**, on an overloaded host.
+
+| fault | recoveries | from a checkpoint | to resuming, s | to progress regained, s | steps redone |
+|---|---|---|---|---|---|
+| corrupt | 10 | 9 | 2.1 / 14.4 | 4.5 / 14.4 | 6 / 144 |
+| cut_all_but_ledger | 10 | 10 | 8.7 / 16.6 | 11.1 / 18.4 | 21 / 100 |
+| cut_ledger | 9 | 7 | 9.7 / 23.9 | 9.7 / 27.3 | 0 / 80 |
+| cut_link | 7 | 7 | 9.5 / 28.7 | 10.0 / 28.7 | 8 / 120 |
+| damage_wire | 7 | 7 | 2.0 / 18.2 | 2.0 / 18.2 | 1 / 252 |
+| drain | 4 | 4 | 2.6 / 4.2 | 2.8 / 5.1 | 12 / 40 |
+| fill | 11 | 11 | 3.4 / 9.9 | 4.6 / 12.7 | 100 / 260 |
+| hang_any_thread | 8 | 7 | 4.5 / 25.8 | 7.8 / 26.6 | 10 / 270 |
+| hang_busiest_thread | 3 | 3 | 14.4 / 14.8 | 16.8 / 18.5 | 40 / 80 |
+| hang_coordinator | 3 | 2 | 7.6 / 11.1 | 8.2 / 11.1 | 40 / 101 |
+| hang_disk | 11 | 10 | 14.7 / 19.3 | 16.1 / 21.8 | 11 / 260 |
+| hang_store | 8 | 8 | 19.8 / 44.0 | 22.2 / 47.8 | 116 / 180 |
+| isolate | 8 | 6 | 10.3 / 23.4 | 11.1 / 24.9 | 2 / 135 |
+| kill | 17 | 15 | 3.0 / 13.9 | 4.5 / 146.3 | 38 / 1560 |
+| more than two | 26 | 20 | 8.8 / 21.1 | 9.7 / 31.7 | 19 / 342 |
+| one_way | 11 | 10 | 7.6 / 19.7 | 9.7 / 20.6 | 60 / 162 |
+| one_way_calls | 6 | 5 | 9.0 / 15.6 | 9.5 / 15.6 | 30 / 540 |
+| pause | 12 | 11 | 10.4 / 14.3 | 12.3 / 20.2 | 50 / 120 |
+| roll_back | 13 | 12 | 3.0 / 14.3 | 4.6 / 14.8 | 0 / 140 |
+| rot | 11 | 10 | 2.0 / 8.8 | 2.0 / 13.9 | 0 / 216 |
+| slow_disk | 4 | 2 | 16.3 / 21.7 | 16.7 / 25.2 | 65 / 314 |
+| stop_etcd | 2 | 2 | 5.6 / 6.8 | 7.7 / 11.0 | 22 / 44 |
+| throttle | 2 | 2 | 6.0 / 7.6 | 6.4 / 8.3 | 10 / 20 |
+| two at once | 43 | 35 | 7.0 / 21.6 | 7.4 / 22.9 | 20 / 240 |
+| vanish | 16 | 13 | 8.7 / 18.1 | 10.3 / 18.9 | 10 / 120 |
+| wipe | 15 | 15 | 2.9 / 16.5 | 3.4 / 80.0 | 3 / 120 |
 
 ### At 18f75079
 
