@@ -88,7 +88,7 @@ suites of `tensor`, `execute`, `wire` and `node`, which changed after that, were
 
 At 83721e3 the thread sanitizer made two reports, both inside libraries whose own atomics it cannot see: OpenSSL decoding a shared
 certificate's extensions at their first use, and spdlog making its logger in a test's node. Both now happen before other threads start,
-so there is still no suppression. At 158e50c it reported nothing, in the 26 C++ suites and 111 tests on clusters.
+so there is still no suppression. At 158e50c both builds reported nothing, in the 26 C++ suites and 111 tests on clusters.
 
 Memory caps are not asserted there: nodes held up to 750 MB. The checker's only complaints were of that.
 Five large contractions in `test_jobs.py` are left out for their time, as are the other test files.
