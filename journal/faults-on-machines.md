@@ -3,7 +3,7 @@
 [A soak's](soaks.md) nodes share a clock, and their disks are in memory, so it cannot show a missing fsync or a trust in clocks.
 So the same recorder (`--load 2`) and checker ran on 9 two-core virtual machines, with the clients on a tenth.
 Each node had 64 MiB, one compute thread and a checkpoint every 0.7 s. A power loss there kills the node and
-drops its unsynced writes. These are all the runs, each on a fresh cluster; the seventh was larger.
+drops its unsynced writes. These are all the runs, each on a fresh cluster; the last two were larger.
 
 | commit | seed | minutes | faults | jobs | violations |
 |---|---|---|---|---|---|
@@ -13,7 +13,38 @@ drops its unsynced writes. These are all the runs, each on a fresh cluster; the 
 | 4bdef0a | 4 | 17 | 17 | 900 | none |
 | c74221f | 5 | 17 | 17 | 732 | none |
 | 758ce42 | 6 | 14 | 15 | 679 | none |
-| **4c881ef** | **7** | **14** | **13** | **798** | **one, with 14 machines away** |
+| 4c881ef | 7 | 14 | 13 | 798 | one, with 14 machines away |
+| **ea2b036** | **8** | **13** | **13** | **704** | **one, with 14 machines away** |
+
+## The eighth run
+
+This repeated the seventh after the last fixes, and was checked independently of the code. The machines, clients, checks and order of faults were
+the same. The seed and three of the victims were new, and the faults came closer together. Of the jobs, 325 were the night's.
+
+| fault | count | | to five voters, s |
+|---|---|---|---|
+| Power loss on all machines | 3 | Two came within 0.2 s of an acceptance, and one during the restart from the first. | 11 to 12, once power returned |
+| Two voters' disks wiped during such a loss | 1 | | 12 |
+| Power loss on one or two machines | 3 | A voter for 89 s, another node for 74 s of those, and two voters for 37 s. | 6, 12 |
+| A voter and another node cut off, unheard, or paused | 3 | For 76 or 77 s each. | 11 to 20 |
+| 14 machines cut from the other 18, which had the voters | 1 | For 71 s. | |
+| Clocks 7 minutes ahead on 11 machines and behind on 11 | 1 | For 414 s, through seven of the other faults. | |
+| Two voters destroyed | 1 | For good. | 22 |
+
+Within the model, a strike met a running job six times, and it resumed in 6.2 s at the median and 13.8 s at worst. None of the six met one of the
+119 split circuits. Every answer was within 2.4e-14, no node crashed, and none was seen above 57.8 MiB.
+The destroyed machines' last 30 s or so of memory samples went with them.
+
+**The checker again reported one violation: a job stood still for 76 s while the 14 machines were cut off.** One of those had accepted it 1.5 s before,
+and no node on the voters' side had its leaves. It paused, said so, and ended with the right answer 5 s after the healing. Another job lost
+its checkpoint to the partition, and began again.
+
+Judged afresh, neither this report nor the seventh run's breaks a promise. Those hold for two failures, and beyond that the cluster may wait as long as what
+it says is true. The checker applies the 60 s only because the fault log calls the cluster repaired with 14 away, against
+[the rule for such logs](../docs/promises.md#on-other-machines). Neither the log's script nor any check was changed, so both reports stand.
+It is no rare accident, though: three holders drawn at random are all among 14 of 32 for 7% of files, and it happened in both runs.
+Here nothing could have been computed again, since the file was the job's input. The seventh run's sum could have been, so that wait was avoidable.
+The reason for the pause still begins "it needs 1 nodes", which points away from the cause.
 
 ## The seventh run
 
