@@ -47,7 +47,7 @@ worse order than the best known, which is why it is the higher of the two on the
   median's gain, 6.6 s, is within the spread of 15.6 s, and on seed 73101 it was slightly worse.
 - **Worse:** planning took 2 to 3 times as long, by the medians, on every workload. The median peak of memory was 0.4 to 1.6 MiB higher.
 - **Status requests** stayed under 250 ms at the 99th percentile in every run, but the worst single one took 3.0 s. We have not looked into why.
-- **Not measured:** a night without kills, so that kills add at most 10% is still not shown; a night on 1,000 nodes; any later commit.
+- **Not measured:** a night on 1,000 nodes. A night without kills was [timed afterwards](#what-the-kills-cost), on another machine.
 
 ## The commands
 
@@ -130,6 +130,24 @@ The host measured these, over each set of four commands:
 | 73102 | `4c881ef` | 244 | 6,979 | 3.5 |
 | 73103 | baseline | 367 | 10,581 | 5.5 |
 | 73103 | `4c881ef` | 217 | 6,070 | 8.7 |
+
+## What the kills cost
+
+**They added 8%, 16% and 20%, so the target of 10% is missed.** These are all the runs of `bench/run night --seed S --kills K`
+at dea9403, in the order made, on 32 virtual cores of a Xeon with no other work of ours. Each gave 40 right answers.
+
+| seed | kills | s | limit, GFlop/s | TFlop done | sent, GiB | status, p99 / worst, ms |
+|---|---|---|---|---|---|---|
+| 74101 | 3 | 130.2 | 1,434 | 78.0 | 613 | 71 / 155 |
+| 74101 | 0 | 120.6 | 1,470 | 75.7 | 604 | 68 / 173 |
+| 74102 | 0 | 128.7 | 1,797 | 76.6 | 600 | 66 / 418 |
+| 74102 | 3 | 149.9 | 1,299 | 78.8 | 623 | 144 / 1,330 |
+| 74103 | 3 | 189.4 | 1,161 | 83.8 | 687 | 91 / 2,542 |
+| 74103 | 0 | 157.5 | 1,094 | 76.6 | 614 | 114 / 8,172 |
+
+The machine grew slower as the runs went on, which inflates the second pair. But 3%, 3% and 9% more flops were done, and that is no noise of timing.
+Most gangs live for less than the night's 30 s between checkpoints, so a struck one starts from nothing. The next thing to try is an
+earlier first checkpoint for the widest gangs, which are the likeliest to be struck and lose the most. We did not look into the status of 8 s.
 
 # The first comparison
 
