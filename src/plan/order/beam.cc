@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "plan/order/arrangement.h"
 #include "plan/order/random.h"
 #include "plan/order/tunables.h"
 
@@ -11,6 +12,12 @@ namespace {
 
 constexpr std::size_t kSeenSlots = 16 * kWidestBeam;
 constexpr std::size_t kStepsPerCount = 16;
+constexpr double kLeastLead = 16;
+
+// Identifies a set of tensors: the exclusive or of its members' keys.
+std::uint64_t tensor_key(TensorId tensor) {
+  return Random(tensor).bits();
+}
 
 // All states of a beam have absorbed the same number of tensors.
 struct State {
@@ -38,30 +45,32 @@ struct Footprint {
   TensorId tensor = 0;
 };
 
+// `order` with the tensors after the first `kept` sorted by their distance from those.
+Tensors nearest_first(const Graph& graph, const Shortcuts& shortcuts, const Tensors& order, std::size_t kept) {
+  return completed(breadth_first(graph, {order.begin(), order.begin() + kept}, shortcuts), order);
+}
+
 class Beam {
  public:
-  Beam(const Graph& graph, const Tensors& order, const BeamSettings& settings)
+  Beam(const Graph& graph, const Shortcuts& shortcuts, const Tensors& order, const BeamSettings& settings)
       : graph_(graph),
+        shortcuts_(shortcuts),
         widths_(graph.indices().widths),
         order_(order),
         settings_(settings),
         joiner_(graph.indices()),
-        in_start_(widths_.size()),
         place_(graph.size()),
         offered_(graph.size()),
         ages_(widths_.size()),
         seen_(std::min(kSeenSlots, 16 * settings.states)) {
     for (std::size_t place = 0; place < order.size(); ++place) place_[order[place]] = place;
     trail_.reserve((order.size() - settings.kept) * settings.states);
-  }
-
-  void begin(const Legs& start) {
-    State state{.boundary = start, .absorbed = std::vector<bool>(graph_.size())};
-    State next;
-    for (Leg leg : start) in_start_[leg.index] = true;
-    for (std::size_t place = 0; place < settings_.kept; ++place) {
-      absorb(state, order_[place], next);
-      std::swap(state, next);
+    State state{.absorbed = std::vector<bool>(graph_.size()), .cursor = settings.kept};
+    Legs next;
+    for (TensorId tensor : std::span(order).first(settings.kept)) {
+      joiner_.join(state.boundary, graph_.legs(tensor), next);
+      std::swap(state.boundary, next);
+      state.absorbed[tensor] = true;
     }
     states_ = {state};
   }
@@ -78,12 +87,13 @@ class Beam {
 
   double best_width() const { return width_of(states_.front().boundary, widths_); }
 
+  // Those that the best state has absorbed since the start.
   Tensors best_order() const {
-    Tensors order = order_;
+    Tensors order(trail_.size() / settings_.states);
     std::size_t state = 0;
-    for (std::size_t place = order.size(); place-- > settings_.kept;) {
-      const Footprint footprint = trail_[(place - settings_.kept) * settings_.states + state];
-      order[place] = footprint.tensor;
+    for (std::size_t step = order.size(); step-- > 0;) {
+      const Footprint footprint = trail_[step * settings_.states + state];
+      order[step] = footprint.tensor;
       state = footprint.state;
     }
     return order;
@@ -105,24 +115,24 @@ class Beam {
     const double width = width_of(state.boundary, widths_);
     const double elements = std::exp2(width);
     ++offer_round_;
-    const auto offer = [&](TensorId tensor) {
+    const auto offer = [&](TensorId tensor, bool may_widen) {
       if (state.absorbed[tensor] || offered_[tensor] == offer_round_) return;
-      offered_[tensor] = offer_round_;
       const Legs& legs = graph_.legs(tensor);
       const Overlap overlap = joiner_.overlap_held(legs, widths_);
       const double step = width + width_of(legs, widths_) - overlap.shared;
+      if (!may_widen && step - overlap.summed > width + kWidthTolerance) return;
+      offered_[tensor] = offer_round_;
       const double work = state.work + std::exp2(step) + kAgeCharge * elements * oldest_of(legs);
       const double rank = work + settings_.horizon * std::exp2(step - overlap.summed);
       moves_.push_back({rank, work, place_[tensor], number});
     };
     joiner_.hold(state.boundary);
     note_ages(state.boundary, width);
-    offer(order_[state.cursor]);
+    offer(order_[state.cursor], true);
     for (Leg leg : state.boundary) {
-      // Such a leg leads to the far end. Closing it early would leave an island there.
-      if (in_start_[leg.index] && leg.pins == 1) continue;
       const auto holders = graph_.holders(leg.index);
-      if (holders.size() <= kMostNeighbours) std::ranges::for_each(holders, offer);
+      if (holders.size() > kMostNeighbours) continue;
+      for (TensorId holder : holders) offer(holder, !shortcuts_[leg.index]);
     }
     joiner_.release(state.boundary);
     for (Leg leg : state.boundary) ages_[leg.index] = 0;
@@ -165,11 +175,11 @@ class Beam {
   }
 
   const Graph& graph_;
+  const Shortcuts& shortcuts_;
   const Widths& widths_;
   const Tensors& order_;
   const BeamSettings settings_;
   Joiner joiner_;
-  std::vector<bool> in_start_;          // By index.
   std::vector<std::uint32_t> place_;    // By tensor.
   std::vector<std::uint32_t> offered_;  // By tensor: the last round in which it was.
   std::vector<double> ages_;            // By index, while one state's moves are offered.
@@ -184,20 +194,25 @@ class Beam {
 
 }  // namespace
 
-std::uint64_t tensor_key(TensorId tensor) {
-  return Random(tensor).bits();
-}
-
-std::optional<Tensors> beam_search(const Graph& graph, const Legs& start, const Tensors& order,
-                                   const BeamSettings& settings, Effort& effort) {
-  Beam beam(graph, order, settings);
-  beam.begin(start);
-  for (std::size_t place = settings.kept; place < order.size(); ++place) {
+Tensors beam_search(const Graph& graph, const Shortcuts& shortcuts, const Tensors& order, const BeamSettings& settings,
+                    Effort& effort) {
+  const std::vector<double> old_widths = cut_widths(graph, order);
+  // Ties go to the tensors nearest to the cut, so that the front keeps the cut's shape.
+  const Tensors nearest = nearest_first(graph, shortcuts, order, settings.kept);
+  Beam beam(graph, shortcuts, nearest, settings);
+  double lead = 0;  // Over the old order, in bits summed over the steps.
+  double most_lead = 0;
+  std::size_t end = settings.kept + settings.patience;
+  for (std::size_t place = settings.kept; place < std::min(end, order.size()); ++place) {
     if (place % kStepsPerCount == 0 && !effort.spend(kRotationsPerBeamMove * beam.count_moves())) {
-      return std::nullopt;
+      break;
     }
-    if (beam.best_width() > kHopelessWidth) return std::nullopt;
+    if (beam.best_width() > kHopelessWidth) break;
     beam.advance();
+    lead += old_widths[place] - beam.best_width();
+    if (lead < most_lead + kLeastLead) continue;
+    most_lead = lead;
+    end = place + settings.patience;
   }
   return beam.best_order();
 }

@@ -5,10 +5,9 @@
 #pragma once
 
 #include <cstddef>
-#include <optional>
 
 #include "plan/order/effort.h"
-#include "plan/order/graph.h"
+#include "plan/order/shortcuts.h"
 
 namespace harrow::order {
 
@@ -16,14 +15,12 @@ struct BeamSettings {
   std::size_t kept = 0;    // Tensors at the start of the order that stay in place.
   std::size_t states = 1;  // The beam's width.
   double horizon = 0;      // See kBeamHorizon.
+  // It stops after so many steps in which its boundaries were no narrower than the old order's.
+  std::size_t patience = 0;
 };
 
-// Identifies a set of tensors: the exclusive or of its members' keys.
-std::uint64_t tensor_key(TensorId tensor);
-
-// Rearranges `order`, which also breaks ties. The boundary has the legs `start` before the first
-// tensor. Returns none if the effort runs out, or if the boundary becomes hopelessly wide.
-std::optional<Tensors> beam_search(const Graph& graph, const Legs& start, const Tensors& order,
-                                   const BeamSettings& settings, Effort& effort);
+// The tensors that should follow the first `settings.kept` of `order`, as far as the search went.
+Tensors beam_search(const Graph& graph, const Shortcuts& shortcuts, const Tensors& order, const BeamSettings& settings,
+                    Effort& effort);
 
 }  // namespace harrow::order

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
-#include <map>
 #include <numeric>
+#include <fmt/format.h>
 
-#include "plan/order/beam.h"
+#include "plan/order/arrangement.h"
+#include "plan/order/drawing.h"
 #include "plan/order/min_cut.h"
-#include "plan/order/path.h"
 #include "plan/order/tunables.h"
 #include "plan/order/twins.h"
 
@@ -18,115 +18,178 @@ namespace {
 constexpr std::size_t kShortestSwept = 5;
 // A row that only seems cheaper by so little may run the wrong way for its neighbours.
 constexpr double kNearlyOne = 1 + 1e-9;
+constexpr std::size_t kHandovers = 12;
+constexpr std::size_t kStretch = 32;
+double env(const char* name, double value) { const char* text = getenv(name); return text ? atof(text) : value; }
 
-// Multiply-adds of each step.
-std::vector<double> step_works(const Graph& graph, const Tensors& order) {
-  const Widths& widths = graph.indices().widths;
-  Joiner joiner(graph.indices());
-  std::vector<double> works;
-  Legs boundary;
-  Legs next;
-  for (TensorId tensor : order) {
-    const Legs& legs = graph.legs(tensor);
-    const double shared = joiner.overlap(boundary, legs, widths).shared;
-    works.push_back(std::exp2(width_of(boundary, widths) + width_of(legs, widths) - shared));
-    joiner.join(boundary, legs, next);
-    std::swap(boundary, next);
-  }
-  return works;
+void dump(const Graph& g, const Tensors& order) {
+  if (!getenv("DUMP")) return;
+  auto w = step_works(g, order);
+  size_t k = order.size() / 50 + 1;
+  for (size_t i = 0; i < w.size(); i += k) fmt::print(stderr, "{:2.0f} ", std::log2(*std::max_element(w.begin() + i, w.begin() + std::min(w.size(), i + k))));
+  fmt::print(stderr, " total {:.2f}\n", std::log2(total_work(g, order)));
 }
 
-double total_work(const Graph& graph, const Tensors& order) {
-  const std::vector<double> works = step_works(graph, order);
-  return std::accumulate(works.begin(), works.end(), 0.0);
+Tensors first_order(const Graph& graph, const Graph& closed, const Shortcuts& shortcuts, Random& random) {
+  Tensors order;
+  for (Tensors& component : components(graph)) {
+    component = breadth_first(graph, {component[random.below(component.size())]}, shortcuts);
+    component = breadth_first(graph, {component.back()}, shortcuts);
+    order.insert(order.end(), component.rbegin(), component.rend());
+  }
+  std::vector<std::size_t> places(order.size());
+  for (std::size_t place = 0; place < order.size(); ++place) places[order[place]] = 2 * place;
+  for (TensorId output = graph.size(); output < closed.size(); ++output) {
+    std::vector<std::size_t> near;
+    for (Leg leg : closed.legs(output)) near.push_back(places[graph.holders(leg.index)[0]]);
+    std::ranges::sort(near);
+    places.push_back(near[near.size() / 2] + 1);
+    order.push_back(output);
+  }
+  std::ranges::sort(order, {}, [&](TensorId tensor) { return places[tensor]; });
+  return order;
 }
 
-// Wherever both orders have absorbed the same set, either can take over from the other.
-void adopt_cheaper_stretches(const Graph& graph, const Tensors& rival, Tensors& order) {
-  const std::vector<double> works = step_works(graph, order);
-  const std::vector<double> rival_works = step_works(graph, rival);
-  std::size_t begin = 0;
-  std::uint64_t difference = 0;
-  double work = 0, rival_work = 0;
-  for (std::size_t place = 0; place < order.size(); ++place) {
-    difference ^= tensor_key(order[place]) ^ tensor_key(rival[place]);
-    work += works[place];
-    rival_work += rival_works[place];
-    if (difference != 0) continue;
-    const auto stretch = std::span(rival).subspan(begin, place + 1 - begin);
-    if (rival_work * kNearlyOne < work) std::ranges::copy(stretch, order.begin() + begin);
-    begin = place + 1;
-    work = rival_work = 0;
-  }
+Tensors reversed(Tensors order) {
+  std::ranges::reverse(order);
+  return order;
 }
 
-// The output's pins. A sweep run backwards starts with these, and then has the same boundaries.
-Legs open_legs(const Graph& graph, const Tensors& component) {
-  std::map<IndexId, std::uint32_t> inside;
-  for (TensorId tensor : component) {
-    for (Leg leg : graph.legs(tensor)) inside[leg.index] += leg.pins;
+// The order that follows `grown` from place `kept` as far as that pays, and `order` from there on.
+// `cost` is the work of an order.
+template <typename Cost>
+Tensors hand_over(const Graph& graph, const Tensors& order, std::size_t kept, const Tensors& grown,
+                  Cost cost, Effort& effort) {
+  Tensors start(order.begin(), order.begin() + kept);
+  start.insert(start.end(), grown.begin(), grown.end());
+  const std::vector<double> widths = cut_widths(graph, start);
+  Tensors best = order;
+  double least = cost(order);
+  const std::size_t stride = std::max(kStretch / 4, grown.size() / kHandovers);
+  for (std::size_t end = start.size(); end > kept;) {
+    const std::size_t begin = end - std::min(stride, end - kept);
+    std::size_t valley = end;
+    for (std::size_t place = end; place > begin; --place) {
+      if (widths[place - 1] < widths[valley - 1] - kWidthTolerance) valley = place;
+    }
+    Tensors spliced = completed({start.begin(), start.begin() + valley}, order);
+    effort.spend(0.5 * order.size());
+    if (const double work = cost(spliced); work * kNearlyOne < least) {
+      best = std::move(spliced);
+      least = work;
+    }
+    end = begin;
   }
-  Legs legs;
-  for (auto [index, pins] : inside) {
-    if (pins < graph.indices().pins[index]) legs.push_back({index, 1});
-  }
-  return legs;
-}
-
-// From the place `settings.kept` to the end, and from there back to the start.
-bool search_both_ways(const Graph& graph, BeamSettings settings, Tensors& order, Effort& effort) {
-  for (const Legs& start : {Legs(), open_legs(graph, order)}) {
-    // Ties go to the tensors nearest to the cut, so that the front keeps the cut's shape.
-    order = breadth_first(graph, {order.begin(), order.begin() + settings.kept});
-    const std::optional<Tensors> found = beam_search(graph, start, order, settings, effort);
-    if (!found) return false;
-    order.assign(found->rbegin(), found->rend());
-    settings.kept = order.size() - settings.kept;
-  }
-  return true;
-}
-
-void turn_if_cheaper(const Graph& graph, Tensors& order) {
-  Tensors reversed(order.rbegin(), order.rend());
-  if (total_work(graph, reversed) < total_work(graph, order)) order = std::move(reversed);
+  return best;
 }
 
 }  // namespace
 
 Sweep::Sweep(const Graph& graph, Random& random)
-    : merged_(merge_twins(graph)), graph_(merged_.core()), orders_(components(graph_)) {
-  for (Tensors& order : orders_) {
-    if (order.size() < kShortestSwept) continue;
-    order = breadth_first(graph_, {order[random.below(order.size())]});
-    order = breadth_first(graph_, {order.back()});
+    : merged_(merge_twins(graph)),
+      closed_(with_outputs(merged_.core())),
+      shortcuts_(find_shortcuts(closed_)),
+      order_(first_order(merged_.core(), closed_, shortcuts_, random)),
+      promise_(order_.size(), 1) {}
+
+std::size_t Sweep::dearest_place() const {
+  const std::vector<double> works = step_works(closed_, order_);
+  std::size_t dearest = 0;
+  double most = 0;
+  for (std::size_t begin = 0; begin < order_.size(); begin += kStretch) {
+    const std::size_t end = std::min(order_.size(), begin + kStretch);
+    double work = 0;
+    for (std::size_t place = begin; place < end; ++place) work += works[place] * promise_[order_[place]];
+    if (work <= most) continue;
+    most = work;
+    dearest = std::max_element(works.begin() + begin, works.begin() + end) - works.begin();
   }
+  return dearest;
+}
+
+Tensors Sweep::redrawn(std::size_t begin, std::size_t end, Random& random, Effort& effort) const {
+  const auto region = std::span(order_).subspan(begin, end - begin);
+  const std::vector<Point> points = draw(closed_, shortcuts_, region, random, effort);
+  std::vector<double> heights(order_.size());
+  Tensors best;
+  double least = INFINITY;
+  for (int attempt = 0; attempt < env("ANGLES", 6); ++attempt) {
+    const Point turn = std::polar(1.0, random.between(0, 2 * M_PI));
+    for (std::size_t i = 0; i < region.size(); ++i) heights[region[i]] = (points[i] * turn).real();
+    Tensors order = order_;
+    std::ranges::stable_sort(std::span(order).subspan(begin, end - begin), {}, [&](TensorId tensor) { return heights[tensor]; });
+    const std::vector<double> widths = cut_widths(closed_, order);
+    const double sum = std::accumulate(widths.begin(), widths.end(), 0.0);
+    if (sum >= least) continue;
+    least = sum;
+    best = std::move(order);
+  }
+  return best;
+}
+
+void Sweep::search_from_a_cut(Tensors order, std::size_t begin, std::size_t end, BeamSettings settings,
+                              Effort& effort) {
+  settings.kept = move_to_narrowest_cut(closed_, order, begin, end, effort);
+  if (getenv("DUMP")) fmt::print(stderr, "window {} {} cut at {} width {:.1f} patience {} states {} spent {:.3f}\n", begin, end, settings.kept, cut_widths(closed_, order)[settings.kept - 1], settings.patience, settings.states, effort.spent().count());
+  const auto forwards = [&](const Tensors& list) { return total_work(closed_, list); };
+  const auto backwards = [&](const Tensors& list) { return total_work(closed_, reversed(list)); };
+  order = hand_over(closed_, order, settings.kept, beam_search(closed_, shortcuts_, order, settings, effort), forwards, effort);
+  order = reversed(order);
+  settings.kept = order.size() - settings.kept;
+  order = hand_over(closed_, order, settings.kept, beam_search(closed_, shortcuts_, order, settings, effort), backwards, effort);
+  if (backwards(order) < forwards(order) * kNearlyOne) order = reversed(order);
+  if (forwards(order) * kNearlyOne < forwards(order_)) order_ = order;
+  dump(closed_, order_);
 }
 
 void Sweep::improve(std::size_t beam_states, Random& random, Effort& effort) {
-  for (Tensors& order : orders_) {
-    if (order.size() < kShortestSwept) continue;
-    BeamSettings settings{
-        .states = std::clamp<std::size_t>(kMostBeamTrail / order.size(), 1, beam_states),
-        .horizon = kBeamHorizon * std::exp2(random.between(-3, 3))};
-    Tensors rival = order;
-    const std::size_t begin = 1 + random.between(0.1, 0.5) * order.size();
-    const std::size_t end = begin + kCutWindowShare * order.size();
-    settings.kept = move_to_narrowest_cut(graph_, rival, begin, end, effort);
-    if (search_both_ways(graph_, settings, rival, effort)) {
-      adopt_cheaper_stretches(graph_, rival, order);
+  const std::size_t size = order_.size();
+  if (size < kShortestSwept) return;
+  BeamSettings settings{.states = std::clamp<std::size_t>(kMostBeamTrail / size, 1, beam_states)};
+  const auto draw_horizon = [&] { return kBeamHorizon * std::exp2(random.between(-3, 3)); };
+  dump(closed_, order_);
+  {
+    settings.horizon = draw_horizon();
+    settings.patience = size;
+    const std::size_t begin = 1 + random.between(0.1, 0.5) * size;
+    search_from_a_cut(order_, begin, begin + kCutWindowShare * size, settings, effort);
+  }
+  std::ranges::fill(promise_, 1);
+  for (std::size_t failures = 0, attempts = 0; failures < env("FAILS", 6) && attempts < 64 && !effort.exhausted(); ++attempts) {
+    const double before = total_work(closed_, order_);
+    const double place = dearest_place();
+    const double length = size * std::exp2(random.between(-6, -2));
+    const double lead = std::clamp(random.between(-1, 2), 0.0, 1.0);
+    const std::size_t begin = std::clamp<double>(place - lead * length, 1, size - 1);
+    const std::size_t end = std::clamp<double>(place + (1 - lead) * length, begin, size - 1);
+    settings.horizon = draw_horizon();
+    settings.patience = length + 64 * std::exp2(random.between(0, 2));
+    const Tensors near(order_.begin() + std::max(0.0, place - 128), order_.begin() + std::min<double>(size, place + 128));
+    if (random.fraction() < env("DRAW", 0.5)) {
+      const std::vector<double> widths = cut_widths(closed_, order_);
+      const double reach = std::exp2(random.between(6, 10.5));
+      const auto valley = [&](double from, double to) -> std::size_t {
+        if (from < 0) return 0;
+        if (to >= size) return size;
+        return std::min_element(widths.begin() + std::size_t(from), widths.begin() + std::size_t(to) + 1) - widths.begin() + 1;
+      };
+      const std::size_t first = valley(place - reach, place - 1), last = valley(place, place + reach);
+      if (getenv("DUMP")) fmt::print(stderr, "draw {} {} for {}: ", first, last, place);
+      const std::size_t third = (last - first) / 3;
+      settings.patience = last - first;
+      if (third > 0) search_from_a_cut(redrawn(first, last, random, effort), first + third, last - third, settings, effort);
+    } else search_from_a_cut(order_, begin, end, settings, effort);
+    if (total_work(closed_, order_) * 1.01 < before) {
+      failures = 0;
+      continue;
     }
-    turn_if_cheaper(graph_, order);
+    ++failures;
+    for (TensorId tensor : near) promise_[tensor] /= 2;
   }
 }
 
 SsaPath Sweep::path() const {
-  PathBuilder builder(graph_);
-  for (const Tensors& order : orders_) {
-    TensorId boundary = order.front();
-    for (TensorId tensor : std::span(order).subspan(1)) boundary = builder.join(boundary, tensor);
-  }
-  builder.finish();
-  return merged_.expand(builder.path());
+  return merged_.expand(arranged_path(merged_.core(), closed_, order_));
 }
 
 }  // namespace harrow::order

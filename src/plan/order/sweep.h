@@ -7,6 +7,7 @@
 
 #include <vector>
 
+#include "plan/order/beam.h"
 #include "plan/order/effort.h"
 #include "plan/order/graph.h"
 #include "plan/order/random.h"
@@ -24,9 +25,17 @@ class Sweep {
   SsaPath path() const;
 
  private:
+  std::size_t dearest_place() const;
+  Tensors redrawn(std::size_t begin, std::size_t end, Random& random, Effort& effort) const;
+  void search_from_a_cut(Tensors order, std::size_t begin, std::size_t end, BeamSettings settings, Effort& effort);
+  void search_onwards(Tensors& order, const BeamSettings& settings, Effort& effort) const;
+
   const Simplified merged_;
-  const Graph& graph_;           // Its core.
-  std::vector<Tensors> orders_;  // By component.
+  const Graph closed_;  // Its core, with the outputs.
+  const Shortcuts shortcuts_;
+  Tensors order_;
+  std::vector<float> promise_;  // By tensor: falls whenever a search near it fails.
+  bool searched_ = false;
 };
 
 }  // namespace harrow::order

@@ -32,6 +32,14 @@ inline constexpr double kNegligibleStep = 12;
 inline constexpr std::size_t kMostNeighbours = 24;
 // Twins are chance, not kets and bras, unless this share of the tensors has one.
 inline constexpr double kTwinShare = 0.6;
+// A bond is a shortcut if a search of so many tensors finds no other way between its ends.
+inline constexpr std::size_t kDetourTensors = 128;
+// In a drawing, such a bond pulls its ends together only so much as any other.
+inline constexpr double kShortcutConductance = 0.02;
+// On a square of n sites the two slowest modes decay by 2.5 / n in a step, and the next by twice
+// that. A drawing damps those that decay by over the first figure / n, in the second times sqrt(n)
+// steps, which also leaves the third mode at a fiftieth of the first two.
+inline constexpr double kSlowModeGap = 20, kDiffusionSteps = 10;
 // A sweep starts from the narrowest cut in a window with this share of the tensors.
 inline constexpr double kCutWindowShare = 0.35;
 // A beam ranks its states by work so far plus this many multiply-adds for each boundary element.
@@ -99,6 +107,7 @@ inline constexpr std::size_t kPassesPerTrade = 16;
 // What trying one rotation takes on one core, and what other work takes in rotations.
 inline constexpr Seconds kRotationTime{70e-9};
 inline constexpr double kRotationsPerBeamMove = 1;
+inline constexpr double kRotationsPerDiffusedPin = 0.04;
 inline constexpr double kRotationsPerArc = 0.05;
 inline constexpr double kRotationsPerCutMove = 8;
 inline constexpr double kRotationsPerStartTensor = 25;

@@ -1,0 +1,172 @@
+#include "plan/order/arrangement.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <numeric>
+#include <ranges>
+
+#include "plan/order/path.h"
+
+namespace harrow::order {
+namespace {
+
+// Far beyond what any cluster holds, and still a number that can be summed and compared.
+constexpr double kWidestCounted = 900;
+
+// The partial results of a list so far, each named by the last tensor that it took in.
+class Forest {
+ public:
+  explicit Forest(const Graph& graph)
+      : graph_(graph),
+        taken_by_(graph.size()),
+        widths_(graph.size()),
+        last_holder_(graph.indices().pins.size()),
+        pins_(last_holder_.size()) {}
+
+  // Returns the width of all the indices that the step involves.
+  double take(TensorId tensor) {
+    const IndexTable& indices = graph_.indices();
+    taken_by_[tensor] = tensor;
+    joined_.clear();
+    double involved = 0;
+    double summed = 0;
+    for (auto [index, pins] : graph_.legs(tensor)) {
+      if (pins_[index] == 0) {
+        involved += indices.widths[index];
+      } else if (const TensorId part = part_with(last_holder_[index]); part != tensor) {
+        involved += widths_[part];
+        taken_by_[part] = tensor;
+        joined_.push_back(part);
+      }
+      last_holder_[index] = tensor;
+      pins_[index] += pins;
+      if (pins_[index] == indices.pins[index]) summed += indices.widths[index];
+    }
+    widths_[tensor] = involved - summed;
+    return involved;
+  }
+
+  // Those that the last tensor was joined with, narrowest first.
+  const Tensors& joined() {
+    std::ranges::sort(joined_, {}, [&](TensorId part) { return std::pair(widths_[part], part); });
+    return joined_;
+  }
+
+  bool is_partial_result(TensorId tensor) const { return taken_by_[tensor] == tensor; }
+
+ private:
+  TensorId part_with(TensorId tensor) {
+    while (!is_partial_result(tensor)) tensor = taken_by_[tensor] = taken_by_[taken_by_[tensor]];
+    return tensor;
+  }
+
+  const Graph& graph_;
+  Tensors taken_by_;            // By tensor: a later one of its partial result, or itself.
+  std::vector<double> widths_;  // By partial result.
+  Tensors last_holder_;         // By index.
+  std::vector<std::uint32_t> pins_;  // By index: those taken in.
+  Tensors joined_;
+};
+
+// A partial result as it is written to a path. One that has the output in it is not contracted,
+// since the output is to come last: it only lists what it has met, to be contracted backwards.
+struct Part {
+  Tensors tensors;  // Just one, unless it has the output.
+  bool has_output = false;
+};
+
+Part join(Part left, Part right, PathBuilder& builder) {
+  if (right.has_output) std::swap(left, right);
+  if (!left.has_output) return {{builder.join(left.tensors[0], right.tensors[0])}};
+  left.tensors.push_back(right.tensors[0]);
+  return left;
+}
+
+Legs open_legs(const Graph& graph, const Tensors& component) {
+  std::map<IndexId, std::uint32_t> inside;
+  for (TensorId tensor : component) {
+    for (Leg leg : graph.legs(tensor)) inside[leg.index] += leg.pins;
+  }
+  Legs legs;
+  for (auto [index, pins] : inside) {
+    if (pins < graph.indices().pins[index]) legs.push_back({index, 1});
+  }
+  return legs;
+}
+
+}  // namespace
+
+Graph with_outputs(const Graph& graph) {
+  std::vector<Legs> tensors;
+  for (TensorId tensor = 0; tensor < graph.size(); ++tensor) tensors.push_back(graph.legs(tensor));
+  for (const Tensors& component : components(graph)) {
+    if (Legs open = open_legs(graph, component); !open.empty()) tensors.push_back(std::move(open));
+  }
+  return Graph(graph.indices(), std::move(tensors));
+}
+
+std::vector<double> step_works(const Graph& closed, const Tensors& order) {
+  Forest forest(closed);
+  std::vector<double> works;
+  works.reserve(order.size());
+  for (TensorId tensor : order) {
+    works.push_back(std::exp2(std::min(forest.take(tensor), kWidestCounted)));
+  }
+  return works;
+}
+
+double total_work(const Graph& closed, const Tensors& order) {
+  const std::vector<double> works = step_works(closed, order);
+  return std::accumulate(works.begin(), works.end(), 0.0);
+}
+
+std::vector<double> cut_widths(const Graph& closed, const Tensors& order) {
+  const IndexTable& indices = closed.indices();
+  std::vector<std::uint32_t> taken(indices.pins.size());
+  std::vector<double> widths;
+  widths.reserve(order.size());
+  double width = 0;
+  for (TensorId tensor : order) {
+    for (auto [index, pins] : closed.legs(tensor)) {
+      if (taken[index] == 0) width += indices.widths[index];
+      taken[index] += pins;
+      if (taken[index] == indices.pins[index]) width -= indices.widths[index];
+    }
+    widths.push_back(width);
+  }
+  return widths;
+}
+
+Tensors completed(Tensors start, const Tensors& order) {
+  std::vector<bool> listed(order.size());
+  for (TensorId tensor : start) listed[tensor] = true;
+  std::ranges::copy_if(order, std::back_inserter(start), [&](TensorId t) { return !listed[t]; });
+  return start;
+}
+
+SsaPath arranged_path(const Graph& graph, const Graph& closed, const Tensors& order) {
+  Forest forest(closed);
+  PathBuilder builder(graph);
+  std::vector<Part> parts(closed.size());
+  for (TensorId tensor : order) {
+    Part part = tensor < graph.size() ? Part{{tensor}} : Part{.has_output = true};
+    forest.take(tensor);
+    for (TensorId other : forest.joined()) {
+      part = join(std::move(parts[other]), std::move(part), builder);
+    }
+    parts[tensor] = std::move(part);
+  }
+  for (TensorId tensor : order) {
+    if (!forest.is_partial_result(tensor)) continue;
+    const Tensors& met = parts[tensor].tensors;
+    TensorId running = met.back();
+    for (TensorId other : met | std::views::reverse | std::views::drop(1)) {
+      running = builder.join(running, other);
+    }
+  }
+  builder.finish();
+  return builder.path();
+}
+
+}  // namespace harrow::order
