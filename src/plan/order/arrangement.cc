@@ -1,18 +1,14 @@
 #include "plan/order/arrangement.h"
 
 #include <algorithm>
-#include <cmath>
 #include <map>
-#include <numeric>
 #include <ranges>
+#include <tuple>
 
 #include "plan/order/path.h"
 
 namespace harrow::order {
 namespace {
-
-// Far beyond what any cluster holds, and still a number that can be summed and compared.
-constexpr double kWidestCounted = 900;
 
 // The partial results of a list so far, each named by the last tensor that it took in.
 class Forest {
@@ -52,6 +48,8 @@ class Forest {
     std::ranges::sort(joined_, {}, [&](TensorId part) { return std::pair(widths_[part], part); });
     return joined_;
   }
+
+  double width(TensorId part) const { return widths_[part]; }
 
   bool is_partial_result(TensorId tensor) const { return taken_by_[tensor] == tensor; }
 
@@ -106,19 +104,15 @@ Graph with_outputs(const Graph& graph) {
   return Graph(graph.indices(), std::move(tensors));
 }
 
-std::vector<double> step_works(const Graph& closed, const Tensors& order) {
+std::vector<double> step_costs(const Graph& closed, const Tensors& order, double fitting) {
   Forest forest(closed);
-  std::vector<double> works;
-  works.reserve(order.size());
+  std::vector<double> costs;
+  costs.reserve(order.size());
   for (TensorId tensor : order) {
-    works.push_back(std::exp2(std::min(forest.take(tensor), kWidestCounted)));
+    const double involved = forest.take(tensor);
+    costs.push_back(step_cost(involved, forest.width(tensor), fitting));
   }
-  return works;
-}
-
-double total_work(const Graph& closed, const Tensors& order) {
-  const std::vector<double> works = step_works(closed, order);
-  return std::accumulate(works.begin(), works.end(), 0.0);
+  return costs;
 }
 
 std::vector<double> cut_widths(const Graph& closed, const Tensors& order) {
@@ -143,6 +137,32 @@ Tensors completed(Tensors start, const Tensors& order) {
   for (TensorId tensor : start) listed[tensor] = true;
   std::ranges::copy_if(order, std::back_inserter(start), [&](TensorId t) { return !listed[t]; });
   return start;
+}
+
+Tensors arms_from_their_tips(const Graph& closed, const Tensors& order) {
+  // Backwards, an arm is a partial result of its own until its junction joins it to an older one.
+  Forest forest(closed);
+  std::vector<Tensors> members(closed.size());  // By partial result, the oldest first.
+  std::vector<std::size_t> places(closed.size());
+  std::vector<std::size_t> junctions(closed.size());  // By tensor: the place that it is to follow.
+  for (std::size_t place = order.size(); place-- > 0;) {
+    const TensorId tensor = order[place];
+    places[tensor] = junctions[tensor] = place;
+    forest.take(tensor);
+    Tensors& joint = members[tensor];
+    for (TensorId part : forest.joined()) {
+      Tensors arm = std::move(members[part]);
+      if (joint.empty() || places[arm[0]] > places[joint[0]]) std::swap(joint, arm);
+      for (TensorId member : arm) junctions[member] = place;
+      joint.insert(joint.end(), arm.begin(), arm.end());
+    }
+    joint.push_back(tensor);
+  }
+  Tensors turned = order;
+  std::ranges::sort(turned, {}, [&](TensorId tensor) {
+    return std::tuple(junctions[tensor], junctions[tensor] != places[tensor], ~places[tensor]);
+  });
+  return turned;
 }
 
 SsaPath arranged_path(const Graph& graph, const Graph& closed, const Tensors& order) {

@@ -10,25 +10,38 @@
 // come from both ends and meet at the open indices.
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <vector>
 
 #include "plan/order/graph.h"
+#include "plan/order/tunables.h"
 
 namespace harrow::order {
 
 // `graph`, followed by one output tensor for each of its components that has open indices.
 Graph with_outputs(const Graph& graph);
 
-// By place in `order`: the multiply-adds of taking in its tensor. `closed` is from with_outputs().
-std::vector<double> step_works(const Graph& closed, const Tensors& order);
+// What a step counts for: its multiply-adds, and far more if its result is wider than `fitting`.
+// The arguments are widths.
+inline double step_cost(double involved, double result, double fitting) {
+  constexpr double kMostCounted = 900;  // Sums of such costs must stay finite.
+  const double excess = std::max(0.0, result - fitting);
+  return std::exp2(std::min(involved + kExcessPenalty * excess, kMostCounted));
+}
 
-double total_work(const Graph& closed, const Tensors& order);
+// By place in `order`: the cost of taking in its tensor. `closed` is from with_outputs().
+std::vector<double> step_costs(const Graph& closed, const Tensors& order, double fitting);
 
 // By place: the width of the cut after it.
 std::vector<double> cut_widths(const Graph& closed, const Tensors& order);
 
 // `start`, and then the other tensors of `order`, as they come there.
 Tensors completed(Tensors start, const Tensors& order);
+
+// Where a step cuts the rest of the list in two, as at a junction, the part that does not hold the
+// list's end is turned round and put next. It is then swept from its tip, on its own.
+Tensors arms_from_their_tips(const Graph& closed, const Tensors& order);
 
 // The tree of an order of with_outputs(graph), over the tensors of `graph`.
 SsaPath arranged_path(const Graph& graph, const Graph& closed, const Tensors& order);

@@ -12,7 +12,6 @@ namespace {
 
 constexpr std::size_t kSeenSlots = 16 * kWidestBeam;
 constexpr std::size_t kStepsPerCount = 16;
-constexpr double kLeastLead = 16;
 
 // Identifies a set of tensors: the exclusive or of its members' keys.
 std::uint64_t tensor_key(TensorId tensor) {
@@ -113,17 +112,18 @@ class Beam {
   void offer_moves(std::uint32_t number) {
     const State& state = states_[number];
     const double width = width_of(state.boundary, widths_);
-    const double elements = std::exp2(width);
+    const double age_charge = kAgeCharge * step_cost(width, width, settings_.fitting);
     ++offer_round_;
     const auto offer = [&](TensorId tensor, bool may_widen) {
       if (state.absorbed[tensor] || offered_[tensor] == offer_round_) return;
       const Legs& legs = graph_.legs(tensor);
       const Overlap overlap = joiner_.overlap_held(legs, widths_);
       const double step = width + width_of(legs, widths_) - overlap.shared;
-      if (!may_widen && step - overlap.summed > width + kWidthTolerance) return;
+      const double result = step - overlap.summed;
+      if (!may_widen && result > width + kWidthTolerance) return;
       offered_[tensor] = offer_round_;
-      const double work = state.work + std::exp2(step) + kAgeCharge * elements * oldest_of(legs);
-      const double rank = work + settings_.horizon * std::exp2(step - overlap.summed);
+      const double work = state.work + step_cost(step, result, settings_.fitting) + age_charge * oldest_of(legs);
+      const double rank = work + settings_.horizon * step_cost(result, result, settings_.fitting);
       moves_.push_back({rank, work, place_[tensor], number});
     };
     joiner_.hold(state.boundary);

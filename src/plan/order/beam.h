@@ -15,6 +15,7 @@ struct BeamSettings {
   std::size_t kept = 0;    // Tensors at the start of the order that stay in place.
   std::size_t states = 1;  // The beam's width.
   double horizon = 0;      // See kBeamHorizon.
+  double fitting = 0;      // See step_cost().
   // It stops after so many steps in which its boundaries were no narrower than the old order's.
   std::size_t patience = 0;
 };

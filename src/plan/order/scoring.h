@@ -89,6 +89,9 @@ class Scoring {
   // never whole.
   bool might_fit(const Totals& totals) const;
 
+  // log2 of the most elements that surely fit the whole cluster.
+  double cluster_width() const { return cluster_width_; }
+
   double cores() const { return cores_; }
 
   double min_slices() const { return min_slices_; }

@@ -76,8 +76,8 @@ class Searcher {
     effort_.spend(kRotationsPerStartTensor * problem_.graph.size());
     if (start == Start::kGreedy) return greedy_path(problem_.graph, random_);
     if (start == Start::kBisection) return bisection_path(problem_.graph, random_, effort_);
-    if (!sweep_) sweep_.emplace(problem_.graph, random_);
-    sweep_->improve(std::min(kFirstBeam * passes / kFirstPasses, kWidestBeam), random_, effort_);
+    if (!sweep_) sweep_.emplace(problem_.graph, problem_.scoring.cluster_width(), random_, effort_);
+    sweep_->improve(passes / kFirstPasses);
     return sweep_->path();
   }
 

@@ -40,8 +40,23 @@ inline constexpr double kShortcutConductance = 0.02;
 // that. A drawing damps those that decay by over the first figure / n, in the second times sqrt(n)
 // steps, which also leaves the third mode at a fiftieth of the first two.
 inline constexpr double kSlowModeGap = 20, kDiffusionSteps = 10;
-// A sweep starts from the narrowest cut in a window with this share of the tensors.
+// A search of a whole sweep starts from the narrowest cut in a window with this share of it.
 inline constexpr double kCutWindowShare = 0.35;
+// A place in a sweep is a valley if no narrower cut follows within so many steps.
+inline constexpr std::size_t kValleySteps = 32;
+// A region that was drawn is swept in the best of so many random directions.
+inline constexpr std::size_t kDirections = 8;
+// A beam goes on for so many steps beyond the region that it is to repair, and for as many more
+// each time that it gains the second figure on the old order, in bits summed over the steps.
+inline constexpr std::size_t kBeamOverrun = 48;
+inline constexpr double kLeastLead = 16;
+// So many places are tried for going back from a beam's order to the old one.
+inline constexpr std::size_t kHandovers = 8;
+// A repair has failed unless it lowers the sweep's cost by this ratio. The first round ends after
+// so many failures in a row, or so much effort for each tensor, and later ones in proportion.
+inline constexpr double kRepairGain = 1.01;
+inline constexpr std::size_t kFirstFailures = 6;
+inline constexpr Seconds kFirstRepairTimePerTensor{200e-6};
 // A beam ranks its states by work so far plus this many multiply-adds for each boundary element.
 inline constexpr double kBeamHorizon = 256;
 // A step that reaches for the boundary's oldest leg is charged so many more for each element.
@@ -108,6 +123,7 @@ inline constexpr std::size_t kPassesPerTrade = 16;
 inline constexpr Seconds kRotationTime{70e-9};
 inline constexpr double kRotationsPerBeamMove = 1;
 inline constexpr double kRotationsPerDiffusedPin = 0.04;
+inline constexpr double kRotationsPerListedTensor = 0.5;
 inline constexpr double kRotationsPerArc = 0.05;
 inline constexpr double kRotationsPerCutMove = 8;
 inline constexpr double kRotationsPerStartTensor = 25;
