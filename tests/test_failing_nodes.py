@@ -14,6 +14,7 @@ from bench.memory import MemoryWatch
 from bench.workloads.circuit import Grid
 from bench.workloads.standard import Recipe
 
+from .holding import held_job
 from .networks import random_network
 from .support import (
     PATIENCE_SECONDS,
@@ -34,18 +35,21 @@ def cluster():
         assert_within_caps(watch)
 
 
-def busy_node(client: harrow.Client, job: harrow.Job) -> harrow.Node:
-    eventually(lambda: job.status().steps_done)
-    assert not job.status().ended, "the job is too short for this test"
-    return eventually(lambda: [node for node in client.nodes() if job.id in node.jobs])[0]
+def strike_member(nodes: list[harrow.Node], job: harrow.Job, fault: int) -> harrow.Node:
+    """Once the job has shown progress, and while it is held."""
+    with held_job(nodes) as hold:
+        hold.advance_until(lambda: job.status().steps_done)
+        assert not job.status().ended
+        os.killpg(hold.member.pid, fault)
+    return hold.member
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=lambda fault: fault.name)
 def test_a_long_job_outlives_a_member_of_its_gang(client, fault):
     problem = strip(10, 100)
+    nodes = client.nodes()
     job = submit(client, problem, gang_size=4)
-    victim = busy_node(client, job)
-    os.killpg(victim.pid, fault)
+    victim = strike_member(nodes, job, fault)
 
     result = job.result(PATIENCE_SECONDS)
     assert_right(problem, result)
@@ -55,8 +59,9 @@ def test_a_long_job_outlives_a_member_of_its_gang(client, fault):
 
 def test_each_slice_counts_once_when_a_node_is_killed(client):
     problem = Recipe("sliced", Grid(7, 7, 10)).make(seed=0)
+    nodes = client.nodes()
     job = submit(client, problem, min_slices=1024)
-    os.killpg(busy_node(client, job).pid, signal.SIGKILL)
+    strike_member(nodes, job, signal.SIGKILL)
     assert_right(problem, job.result(PATIENCE_SECONDS))
 
 

@@ -15,13 +15,12 @@ import pytest
 import harrow
 
 from .faults.host.processes import trace
+from .holding import LIBC, PTRACE_CONT, interrupt, skip_if_refused, stopped_thread
 from .networks import random_network
 from .support import PATIENCE_SECONDS, assert_right, eventually, request, solve, strip, submit
 
 PROMISED_SECONDS = 60
-LIBC = ctypes.CDLL(None, use_errno=True)
-PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT, WAIT_FOR_THREADS = 17, 0x4206, 0x4207, 0x40000000
-PTRACE_CONT, PTRACE_GETREGS, PTRACE_SETREGS = 7, 12, 13
+PTRACE_GETREGS, PTRACE_SETREGS = 12, 13
 # On x86-64: the registers, two of their places, and a jump to itself.
 REGISTERS, CALL_NUMBER, INSTRUCTION, ENDLESS_LOOP = ctypes.c_int64 * 27, 15, 16, b"\xeb\xfe"
 FAN_CLOEXEC, FAN_CLASS_CONTENT, FAN_MARK_ADD, AT_FDCWD = 1, 4, 1, -100
@@ -32,30 +31,6 @@ FAN_OPEN_PERM, FAN_EVENT_ON_CHILD = 0x10000, 0x8000000
 def cluster():
     with harrow.LocalCluster(nodes=7, memory="64MiB", checkpoint_seconds=0.5) as cluster:
         yield cluster
-
-
-def skip_if_refused(result: int, what: str) -> int:
-    if result < 0:
-        pytest.skip(f"{what} is refused here: {os.strerror(ctypes.get_errno())}")
-    return result
-
-
-@contextlib.contextmanager
-def stopped_thread(node: harrow.Node, name: str) -> Iterator[int]:
-    """The oldest of that name: threads inherit the name of the one that starts them."""
-    names = Path(f"/proc/{node.pid}/task").glob("*/comm")
-    thread = next(int(file.parent.name) for file in names if file.read_text().strip() == name)
-    skip_if_refused(LIBC.ptrace(PTRACE_SEIZE, thread, None, None), "ptrace")
-    try:
-        interrupt(thread)
-        yield thread
-    finally:
-        LIBC.ptrace(PTRACE_DETACH, thread, None, None)
-
-
-def interrupt(thread: int) -> None:
-    LIBC.ptrace(PTRACE_INTERRUPT, thread, None, None)
-    os.waitpid(thread, WAIT_FOR_THREADS)
 
 
 def code_of(pid: int, file: str = "") -> Iterator[range]:

@@ -7,12 +7,14 @@ import os
 import re
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 
 import harrow
 
+from .holding import find_thread, held_job
 from .support import (
     PATIENCE_SECONDS,
     assert_right,
@@ -60,6 +62,10 @@ def assert_still_stored(client: harrow.Client, job: harrow.Job) -> None:
     np.testing.assert_array_equal(value, np.outer(VECTOR, VECTOR))
 
 
+def logs_of(cluster: harrow.LocalCluster) -> str:
+    return "".join(Path(node["log"]).read_text() for node in cluster.layout["nodes"])
+
+
 def checkpoint_step(job: harrow.Job) -> int:
     return max((gang.checkpoint_step for gang in job.status().gangs), default=0)
 
@@ -102,14 +108,19 @@ def test_drained_nodes_can_be_killed_at_no_cost_and_stay_drained_until_told():
         client = cluster.client()
         done = stored_result(client)
         problem = strip(10, 100)
+        nodes = client.nodes()
+        eventually(lambda: not any(find_thread(node.pid, "compute") for node in nodes))
         job = submit(client, problem, gang_size=3)
-        eventually(lambda: job.status().steps_done)
+        with ThreadPoolExecutor() as pool, held_job(nodes) as hold:
+            hold.advance_until(lambda: job.status().steps_done)
 
-        # All the voters, so also the leader and both offices; and the job's coordinator.
-        coordinator = request(cluster, "GET", f"/v1/jobs/{job.id}").json()["coordinator"]
-        leaving = [node for node in client.nodes() if node.voter or node.id == coordinator]
-        ids = [node.id for node in leaving]
-        drained = run_command("drain", "--dir", cluster.directory, *ids)
+            # All the voters, so also the leader and both offices; and the job's coordinator.
+            coordinator = request(cluster, "GET", f"/v1/jobs/{job.id}").json()["coordinator"]
+            leaving = [node for node in client.nodes() if node.voter or node.id == coordinator]
+            ids = [node.id for node in leaving]
+            draining = pool.submit(run_command, "drain", "--dir", cluster.directory, *ids)
+            hold.wait_until(lambda: "will stop after a checkpoint" in logs_of(cluster))
+        drained = draining.result()
         assert re.findall(r"(\w+) is safe to stop", drained.stdout) == ids, drained.stderr
         assert {node.id for node in client.nodes() if node.draining} == set(ids)
         for node in leaving:

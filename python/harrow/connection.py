@@ -34,16 +34,6 @@ LONGEST_PAUSE_SECONDS = 0.5
 # While a node plans a submission, it is asked this often whether it is still there.
 PROBE_SECONDS = 2
 
-_ERROR_BY_STATUS = {
-    400: Refused,
-    401: Unauthorized,
-    403: Unauthorized,
-    404: NotFound,
-    413: Refused,
-    422: Unavailable,
-    503: Unavailable,
-}
-
 # Our own, so that a user's seeded sequence is neither disturbed nor followed.
 _RANDOM = random.SystemRandom()
 
@@ -60,6 +50,18 @@ class _Silent(Unavailable):
 
 class _Untrusted(Unavailable):
     """What answered is no node of our cluster, as far as we can tell. It was told nothing."""
+
+
+_ERROR_BY_STATUS = {
+    400: Refused,
+    401: Unauthorized,
+    403: Unauthorized,
+    404: NotFound,
+    413: Refused,
+    422: Unavailable,
+    429: _Busy,
+    503: Unavailable,
+}
 
 
 @dataclasses.dataclass
@@ -141,8 +143,6 @@ class Connection:
             address = habit.address = self._choose(habit.address if attempts == 1 else None)
             try:
                 return attempt(address, timeout)
-            except _Busy:
-                deadline = math.inf
             except Unavailable as error:
                 # One impostor is no reason to give up. If all seem so, the mistake is ours.
                 if isinstance(error, _Untrusted):
@@ -150,10 +150,11 @@ class Connection:
                     if len(untrusted) == len(self._shunned_until):
                         raise Unauthorized(f"{error}; check ca_file") from None
                 deadline = min(deadline, time.monotonic() + patience, latest)
-                self.learn({address: False})
+                if not isinstance(error, _Busy):
+                    self.learn({address: False})
+                    timeout = min(timeout + 1, LONGEST_TIMEOUT_SECONDS)
                 if isinstance(error, _Silent):
                     self._avoided_until[_host_of(address)] = time.monotonic() + SILENT_HOST_SECONDS
-                timeout = min(timeout + 1, LONGEST_TIMEOUT_SECONDS)
                 if time.monotonic() >= deadline:
                     raise Unavailable(f"no node served in {patience:.0f} s; {error}") from None
             if attempts >= EAGER_ATTEMPTS:
@@ -168,11 +169,10 @@ class Connection:
             raise _kind_of(error)(f"{address}: {error or type(error).__name__}") from None
         if response.is_success:
             return response
-        if response.status_code == httpx.codes.TOO_MANY_REQUESTS:
-            raise _Busy
         kind = _ERROR_BY_STATUS.get(response.status_code, HarrowError)
         sentence = _sentence(response)
-        raise kind(f"{address}: {sentence}" if kind in (Unavailable, HarrowError) else sentence)
+        names_node = kind in (Unavailable, _Busy, HarrowError)
+        raise kind(f"{address}: {sentence}" if names_node else sentence)
 
     def while_healthy(self, address: str, timeout: float, request: Callable[[], Answer]) -> Answer:
         """Waits for a request that may rightly take long, but only while its node shows life."""

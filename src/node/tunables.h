@@ -33,6 +33,8 @@ inline constexpr std::size_t kMinSecretLength = 16;
 
 // A node plans one job at a time, so nobody may hold it for ever.
 inline constexpr Seconds kMaxPlanningTime{3600};
+// One node in so many is kept for planning the jobs of users who have none being planned.
+inline constexpr std::size_t kNodesPerReservedPlanner = 4;
 // Where caps differ, a shorter job is not worth a second search with their memory pooled.
 inline constexpr Seconds kLeastTimeToPool{1};
 

@@ -50,22 +50,38 @@ File Disk::create_scratch(Bytes size, Need need) {
   return file;
 }
 
+File Disk::create_upload(Bytes announced) {
+  const Path path = scratch_path();
+  const std::lock_guard lock(mutex_);
+  require_room(announced, announced);
+  return File::create(path);
+}
+
+void Disk::grow_upload(Bytes written, Bytes more) {
+  const std::lock_guard lock(mutex_);
+  require_room(more, written + more);
+  room_ -= more;
+}
+
 void Disk::take_room(Bytes size, Need need) {
-  const Bytes reserve =
-      need == Need::kEssential ? 0 : std::min(store::kEssentialReserve, budget_ / 8);
+  require_room(size,
+               need == Need::kEssential ? 0 : std::min(store::kEssentialReserve, budget_ / 8));
+  room_ -= size;
+}
+
+void Disk::require_room(Bytes size, Bytes reserve) {
   // Removals are not counted, only found by measuring again.
   if (size > what_is_left(room_, reserve) ||
       Clock::now() - measured_at_ > store::kMeasurementLife) {
     room_ = available();
     measured_at_ = Clock::now();
   }
-  if (size > what_is_left(room_, reserve)) {
-    const bool unlimited = budget_ == std::numeric_limits<Bytes>::max();
-    throw Unavailable("the disk has no room for {}: {} is free{}", format_bytes(size),
-                      format_bytes(what_is_left(room_, reserve)),
-                      unlimited ? "" : " within its budget of " + format_bytes(budget_));
-  }
-  room_ -= size;
+  if (size <= what_is_left(room_, reserve)) return;
+  const bool unlimited = budget_ == std::numeric_limits<Bytes>::max();
+  throw Unavailable("the disk has no room for {}: {} is free{}{}", format_bytes(size),
+                    format_bytes(room_),
+                    unlimited ? "" : " within its budget of " + format_bytes(budget_),
+                    reserve == 0 ? "" : ", and " + format_bytes(reserve) + " must stay so");
 }
 
 Bytes Disk::available() const {

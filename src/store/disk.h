@@ -38,13 +38,21 @@ class Disk {
   Path reserve_scratch(Bytes size, Need need = Need::kEssential);
   File create_scratch(Bytes size, Need need = Need::kEssential);
 
+  // For a file whose sender cannot be trusted to finish it: room is taken only as the bytes arrive,
+  // and never more than it leaves free for others. Both throw Unavailable, with the figures.
+  File create_upload(Bytes announced);
+  void grow_upload(Bytes written, Bytes more);
+
   // What is left of the budget, or of the file system if that is less. Walks the folder.
   Bytes available() const;
   // The same, or nothing if that is at least `enough`. A disk that plainly has room is not walked.
   std::optional<Bytes> available_if_below(Bytes enough);
 
  private:
-  void take_room(Bytes size, Need need);  // Under the lock.
+  // Under the lock.
+  void take_room(Bytes size, Need need);
+  void require_room(Bytes size, Bytes reserve);
+
   Bytes free_on_file_system() const;
 
   const Path folder_;

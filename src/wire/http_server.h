@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <stop_token>
 
 #include "base/checksum.h"
 #include "base/file.h"
@@ -37,6 +38,8 @@ struct HttpRequest {
   // the last copy of this pointer, so rename it to keep it.
   std::shared_ptr<File> upload;
   Checksum upload_checksum = 0;  // Of the bytes as they arrived, before the disk had them.
+  // On a route that `watches_client`: stops once the client has hung up, or its token is revoked.
+  std::stop_token abandoned;
 
   // Throws Refused if there is none.
   const std::string& parameter(std::string_view name) const;
@@ -82,13 +85,17 @@ struct Route {
   Lane lane = Lane::kQuick;
   Bytes body_limit = 256 * KiB;
   // Streams the body to the file that this creates. Called after authentication and before the
-  // body is read; may throw to turn it away.
+  // body is read; may throw to turn it away. A user may send a server one such body at a time.
   std::function<File(const HttpRequest&)> open_upload;
+  // Called before each part of such a body is written. May throw to end it.
+  std::function<void(Bytes written, Bytes more)> grow_upload;
   int status_beyond_limit = 413;  // Or 503, if another node's limit may be higher.
   // For `authenticate`: a token that was valid lately will do while it cannot be checked.
   bool tolerates_outage = false;
   // Likewise: the handler finds out for itself whether the token is revoked, before it answers.
   bool confirms_token = false;
+  // For a handler that may work for long: see HttpRequest::abandoned.
+  bool watches_client = false;
 };
 
 struct HttpServerOptions {

@@ -148,6 +148,11 @@ bool Socket::wait(Direction direction, Seconds patience) const {
   return ::poll(&entry, 1, std::ceil(std::max(patience.count(), 0.0) * 1000)) > 0;
 }
 
+bool Socket::peer_has_closed() const {
+  pollfd entry{.fd = descriptor_, .events = POLLRDHUP};
+  return ::poll(&entry, 1, 0) > 0;
+}
+
 void Socket::finish_writing() {
   ::shutdown(descriptor_, SHUT_WR);
 }

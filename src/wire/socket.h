@@ -43,6 +43,9 @@ class Socket {
   // Whether it became ready, or failed, within `patience`.
   bool wait(Direction direction, Seconds patience) const;
 
+  // Whether the other end has closed or reset the connection, even if data is still unread.
+  bool peer_has_closed() const;
+
   void finish_writing();
   // For when no reply will soon carry the acknowledgement, and the other end may be waiting for it.
   void acknowledge();

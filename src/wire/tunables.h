@@ -56,6 +56,9 @@ inline constexpr Bytes kRequestOverhead = 1 * KiB;  // Its structures, roughly.
 inline constexpr Seconds kSilenceLimit{30};
 inline constexpr Seconds kReuseLimit{20};
 
+// How often a request that may take long is checked for a client that has gone.
+inline constexpr Seconds kClientCheckPeriod{1};
+
 // How long a refused body is read and discarded. Closing at once would reset the connection, and
 // the client would lose the reason.
 inline constexpr Seconds kDrainTime{10};

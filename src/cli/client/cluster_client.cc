@@ -14,7 +14,6 @@ namespace {
 
 using nlohmann::json;
 
-constexpr int kBusy = 429;
 constexpr Seconds kNoTimeout = std::chrono::days(7);
 
 std::string token_of(const ClusterAccess& access) {
@@ -104,8 +103,7 @@ HttpResult ClusterClient::send(const std::function<HttpCall()>& make_call,
     untrusted = is_untrusted(result) ? untrusted + 1 : 0;
     if (untrusted == nodes_.size()) throw Refused("{}; check --ca-file", result.error_message());
 
-    // A busy node is a healthy one: our turn will come.
-    if (!failing_since || result.status == kBusy) failing_since = Clock::now();
+    if (!failing_since) failing_since = Clock::now();
     if (Clock::now() - *failing_since > patience_) {
       throw Unavailable("no node served the request in {} s; the last one tried, {}: {}",
                         patience_.count(), nodes_.front().text(), result.error_message());

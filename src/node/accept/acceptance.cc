@@ -10,7 +10,7 @@
 #include "ledger/nodes/census.h"
 #include "ledger/users/quotas.h"
 #include "network/leaf_file.h"
-#include "node/accept/rivals.h"
+#include "node/accept/planning_mark.h"
 #include "node/tunables.h"
 #include "plan/memory_bound.h"
 #include "schedule/peers.h"

@@ -7,7 +7,7 @@
 #include "base/vitals/duty.h"
 #include "network/network_file.h"
 #include "node/accept/profile.h"
-#include "node/accept/rivals.h"
+#include "node/accept/planning_mark.h"
 #include "node/accept/splitting.h"
 
 namespace harrow {
@@ -71,6 +71,8 @@ JobPlanner::JobPlanner(const NodeConfig& config, const NodeParts& parts)
 NewJob JobPlanner::prepare(const Upload& upload, const Submission& submission, const Path& folder,
                            std::stop_token stop) {
   const ClusterCensus census = take_census(parts_, config_.id);
+  const PlanningMark mark(parts_.ledger, parts_.self(), upload.caller);
+  mark.require_fair_share(census.live.caps.size());
   PlanningMemory memory(config_, parts_.gang_memory, stop);
   Network given = unpack(upload, folder / kLeafFile, census, memory);
   make_room_to_plan(given, census, memory);
@@ -140,8 +142,7 @@ void JobPlanner::make_room_to_plan(const Network& network, const ClusterCensus& 
 Plan JobPlanner::plan_job(const Network& network, const Submission& submission,
                           const ClusterCensus& census, const PlanningMemory& memory) {
   PlanOptions options = plan_options(submission.plan, network);
-  const Rivals rivals(parts_.ledger, parts_.self());
-  options.share = expected_share(rivals.count());
+  options.share = expected_share(count_rivals(parts_.ledger));
   const Digest key = key_for(submission.owner, network, census.live, options);
   if (submission.reuse_plan) {
     if (std::optional<Plan> plan = plans_.find(key)) return std::move(*plan);

@@ -66,7 +66,9 @@ void ClientApi::add_routes(Bytes largest_upload) {
        .path = "/v1/jobs",
        .body_limit = largest_upload,
        .open_upload = [this](const HttpRequest& request) { return open_upload(request); },
-       .status_beyond_limit = 503},
+       .grow_upload = std::bind_front(&Disk::grow_upload, &parts_.disk),
+       .status_beyond_limit = 503,
+       .watches_client = true},
       &ClientApi::submit);
   add({"GET", "/v1/jobs"}, &ClientApi::list_jobs);
   add({.method = "GET", .path = "/v1/jobs/{id}", .confirms_token = true}, &ClientApi::get_job);
@@ -123,7 +125,7 @@ File ClientApi::open_upload(const HttpRequest& request) const {
   }
   require_ledger();
   if (submissions_ > 0) throw busy();
-  return parts_.disk.create_scratch(request.content_length.value_or(0));
+  return parts_.disk.create_upload(request.content_length.value_or(0));
 }
 
 void ClientApi::submit(const HttpRequest& request, const HttpReply& reply) {
@@ -138,11 +140,15 @@ void ClientApi::submit(const HttpRequest& request, const HttpReply& reply) {
     --submissions_;
     throw busy();
   }
-  planner_.post([this, upload, reply, may_queue] {
+  planner_.post([this, upload, reply, may_queue, abandoned = request.abandoned] {
     step_back_to(Priority::kPlanning);
     const vitals::Duty duty;
     const auto accept = [&] {
-      const JobId id = acceptance_.accept(upload, stop_.get_token());
+      std::stop_source stop;
+      const auto request_stop = [&] { stop.request_stop(); };
+      const std::stop_callback at_shutdown(stop_.get_token(), request_stop);
+      const std::stop_callback when_abandoned(abandoned, request_stop);
+      const JobId id = acceptance_.accept(upload, stop.get_token());
       return job_response(id, read_job_status(parts_.ledger, id));
     };
     HttpResponse response = answer([&] { return may_queue ? accept() : turnstile_.pass(accept); });

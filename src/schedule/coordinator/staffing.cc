@@ -1,4 +1,6 @@
 // The coordinator's use of its loan: forming, growing and retiring gangs, and what it asks for.
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "schedule/coordinator/coordinator.h"
@@ -94,7 +96,9 @@ void Coordinator::mark_retiring(std::span<const Borrowed> idle) {
     if (dealt_again) idle = idle.subspan(std::min(idle.size(), count_slow_members(gang)));
     const bool was_retiring =
         std::exchange(gang.retiring, grows || dealt_again || has_recalled_member(gang));
-    if (gang.retiring && !was_retiring) summon(gang, 0, Summons::Purpose::kReport);
+    if (!gang.retiring || was_retiring) continue;
+    spdlog::info("job {}: gang {} will stop after a checkpoint or its range", job_, epoch);
+    summon(gang, 0, Summons::Purpose::kReport);
   }
 }
 

@@ -150,6 +150,13 @@ void Connection::read_body() {
 
 void Connection::dispatch() {
   parser_.reset();
+  if (intake_->route().watches_client) {
+    const std::stop_source abandoned;
+    core_.mailbox->post([self = shared_from_this(), abandoned,
+                         check_token = intake_->watch_token(abandoned)] {
+      self->watch_client(abandoned, check_token);
+    });
+  }
   Intake::dispatch(std::move(intake_),
                    [mailbox = core_.mailbox, weak = weak_from_this()](HttpResponse response) {
                      mailbox->post([weak, response = std::move(response)]() mutable {
@@ -243,6 +250,17 @@ void Connection::watch_deadline() {
   });
 }
 
+void Connection::watch_client(std::stop_source abandoned, std::function<void()> check_token) {
+  timer_.expires_at(deadline_after(kClientCheckPeriod));
+  timer_.async_wait([=, weak = weak_from_this()](boost::system::error_code error) mutable {
+    const auto self = weak.lock();
+    if (error || !self || !self->watcher_.watching() || self->timer_.expiry() > Clock::now()) return;
+    if (self->stream_.socket().peer_has_closed()) return void(abandoned.request_stop());
+    if (!self->core_.slow.has_backlog()) self->core_.slow.post(check_token);
+    self->watch_client(abandoned, check_token);
+  });
+}
+
 // This may wait for the disk.
 void Connection::drop_files() {
   intake_.reset();
@@ -267,6 +285,7 @@ void Connection::charge_unfinished_head() {
 void Connection::begin_reply(HttpResponse response) {
   if (!watcher_.watching()) return;
   in_request_ = false;
+  timer_.expires_at(Clock::time_point::max());  // Ends watch_client(), even if it is due.
   fixed_deadline_.reset();
   response_ = std::move(response);
   // Even asking a file's size can wait for the disk, which the loop must never do.

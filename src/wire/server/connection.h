@@ -52,6 +52,8 @@ class Connection final : public std::enable_shared_from_this<Connection>, Doorwa
   void wait(Direction direction, ThreadLane* lane, Step step);
   void watch_deadline();
   void drop_files();
+  // Runs beside the handler, until the reply begins.
+  void watch_client(std::stop_source abandoned, std::function<void()> check_token);
 
   void parse(std::string_view bytes);
   void charge_unfinished_head();

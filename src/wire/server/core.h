@@ -12,6 +12,7 @@
 #include "wire/server/doorway.h"
 #include "wire/server/router.h"
 #include "wire/server/thread_lane.h"
+#include "wire/server/uploaders.h"
 #include "wire/tls/session.h"
 #include "wire/tunables.h"
 
@@ -63,6 +64,8 @@ struct ServerCore {
   // Parts of the last.
   BudgetShare::Total users_bytes = std::make_shared<std::atomic<Bytes>>();
   BudgetShare::Total calls_bytes = std::make_shared<std::atomic<Bytes>>();
+
+  Uploaders uploaders;
 
   boost::asio::io_context loop{1};
   std::shared_ptr<Mailbox> mailbox = std::make_shared<Mailbox>(loop);

@@ -79,17 +79,27 @@ void Intake::open_body() {
   check_body_size(announced);
   if (core_.tls && (announced > 0 || !request_.content_length)) charge(kTlsRecord);
   if (route().open_upload) {
-    request_.upload.reset(new File(route().open_upload(request_)), discard_upload);
-    upload_checksum_.emplace();
+    open_upload();
   } else {
     charge(announced);
     request_.body.reserve(announced);
   }
 }
 
+void Intake::open_upload() {
+  const Caller& caller = request_.caller;
+  if (!caller.administrator && !(upload_place_ = core_.uploaders.enter(caller.owner))) {
+    throw HttpError(429, "this node is receiving another upload from {}; try another node",
+                    caller.owner);
+  }
+  request_.upload.reset(new File(route().open_upload(request_)), discard_upload);
+  upload_checksum_.emplace();
+}
+
 void Intake::add_body(std::string_view bytes) {
   check_body_size(body_size_ + bytes.size());
   if (request_.upload) {
+    if (route().grow_upload) route().grow_upload(body_size_, bytes.size());
     request_.upload->write(body_size_, bytes_of(bytes));
     upload_checksum_->add(bytes_of(bytes));
   } else {
@@ -99,7 +109,20 @@ void Intake::add_body(std::string_view bytes) {
   body_size_ += bytes.size();
 }
 
+std::function<void()> Intake::watch_token(std::stop_source abandoned) {
+  request_.abandoned = abandoned.get_token();
+  if (request_.caller.administrator) return [] {};
+  return [&core = core_, &route = route(), token = std::string(token()), abandoned]() mutable {
+    try {
+      if (!core.options.authenticate(token, route)) abandoned.request_stop();
+    } catch (const std::exception&) {
+      // A ledger that cannot be read is no reason to drop the work.
+    }
+  };
+}
+
 void Intake::dispatch(std::shared_ptr<Intake> self, HttpReply reply) {
+  self->upload_place_.reset();
   if (self->upload_checksum_) self->request_.upload_checksum = self->upload_checksum_->finish();
   ThreadLane& lane = self->core_.lane(self->route().lane);
   lane.post([self = std::move(self), reply = std::move(reply)] {

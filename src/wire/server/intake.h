@@ -20,11 +20,16 @@ class Intake {
   void open_body();
   void add_body(std::string_view bytes);
 
+  // For a route that `watches_client`; call it before dispatch(). The check that it returns may
+  // outlive the request, and blocks as authenticate() does.
+  std::function<void()> watch_token(std::stop_source abandoned);
+
   // Runs the handler in its lane. The reply keeps `self`, and so the request, alive.
   static void dispatch(std::shared_ptr<Intake> self, HttpReply reply);
 
  private:
   std::string_view token() const;
+  void open_upload();
   void charge(Bytes amount);
   void check_body_size(Bytes size) const;
 
@@ -34,6 +39,7 @@ class Intake {
   BudgetShare share_;
   BudgetShare share_of_its_kind_;  // Among users' requests, or the cluster's calls.
   bool authenticated_ = false;
+  Uploaders::Place upload_place_;
   Bytes body_size_ = 0;
   std::optional<ChecksumStream> upload_checksum_;
 };

@@ -1,0 +1,144 @@
+"""No user can keep the planners or the disks from the others, by malice or by accident."""
+
+import contextlib
+import io
+import json
+import socket
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import harrow
+from harrow.network import as_network
+
+from . import hostile
+from .support import PATIENCE_SECONDS, eventually, request, run_command, strip
+
+NODES = 5
+DISK_BYTES = 64 << 20
+MIB = 1 << 20
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with harrow.LocalCluster(NODES, memory="64MiB", disk=DISK_BYTES) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def hour_of_planning() -> bytes:
+    problem = strip(6, 40)
+    as_network(problem.arrays, problem.inputs, problem.output, None).write(npz := io.BytesIO())
+    return hostile.with_options({"planning_seconds": 3600}, npz.getvalue())
+
+
+@contextlib.contextmanager
+def upload(
+    cluster: harrow.LocalCluster, node: int, token: str, sent: bytes, announced: int | None = None
+) -> Iterator[socket.socket]:
+    """Holds a submission open, and hangs up at the end."""
+    host, port = cluster.addresses[node].split(":")
+    head = (
+        f"POST /v1/jobs HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {token}\r\n"
+        f"Content-Length: {announced or len(sent)}\r\n\r\n"
+    )
+    with socket.create_connection((host, int(port)), PATIENCE_SECONDS) as connection:
+        connection.sendall(head.encode() + sent)
+        yield connection
+
+
+def status_of(connection: socket.socket) -> int:
+    return int(connection.recv(4096).split()[1])
+
+
+def scratch_of(cluster: harrow.LocalCluster, node: int) -> Path:
+    return Path(cluster.layout["nodes"][node]["data"], "store", "scratch")
+
+
+def is_planning(cluster: harrow.LocalCluster, node: int) -> bool:
+    return any(scratch_of(cluster, node).glob("harrow-*/leaves"))
+
+
+def occupy(
+    held: contextlib.ExitStack, cluster: harrow.LocalCluster, node: int, token: str, body: bytes
+) -> socket.socket:
+    eventually(lambda: not is_planning(cluster, node))
+    connection = held.enter_context(upload(cluster, node, token, body))
+    eventually(lambda: is_planning(cluster, node))
+    return connection
+
+
+def assert_serves(cluster: harrow.LocalCluster, addresses: list[str]) -> None:
+    token = cluster.client().issue_token("modest").token
+    with harrow.connect(addresses, token, pinned=True) as client:
+        assert client.submit([np.ones(2)], ["a"], "").result(PATIENCE_SECONDS).value == 2
+
+
+def test_planning_stops_when_its_client_hangs_up(cluster, hour_of_planning):
+    with contextlib.ExitStack() as held:
+        occupy(held, cluster, 0, cluster.token, hour_of_planning)
+    eventually(lambda: not is_planning(cluster, 0))
+    assert_serves(cluster, cluster.addresses[:1])
+
+
+def test_planning_stops_when_its_token_is_revoked(cluster, client, hour_of_planning):
+    token = client.issue_token("revoked")
+    with contextlib.ExitStack() as held:
+        occupy(held, cluster, 1, token.token, hour_of_planning)
+        client.revoke_token(token.id)
+        eventually(lambda: not is_planning(cluster, 1))
+    assert not client.jobs(owner="revoked")
+
+
+def test_a_user_who_stays_connected_cannot_take_every_planner(cluster, client, hour_of_planning):
+    token = client.issue_token("greedy").token
+    eventually(lambda: not any(is_planning(cluster, node) for node in range(NODES)))
+    with contextlib.ExitStack() as held:
+        for node in range(3):
+            occupy(held, cluster, node, token, hour_of_planning)
+        for node in range(3, NODES):
+            assert status_of(held.enter_context(upload(cluster, node, token, hour_of_planning))) == 429
+        assert_serves(cluster, cluster.addresses)
+
+
+def test_patience_runs_out_while_every_node_is_busy(cluster, hour_of_planning, tmp_path):
+    (network := tmp_path / "ring.npz").write_bytes(hostile.ring())
+    with contextlib.ExitStack() as held:
+        occupy(held, cluster, 2, cluster.token, hour_of_planning)
+        with (
+            harrow.connect(cluster.addresses[2], cluster.token, patience=1, pinned=True) as client,
+            pytest.raises(harrow.Unavailable, match="in 1 s.*planning another job"),
+        ):
+            client.submit([np.ones(2)], ["a"], "")
+        for node in (0, 1, 3, 4):
+            occupy(held, cluster, node, cluster.token, hour_of_planning)
+        done = run_command("submit", network, "--dir", cluster.directory, "--patience", 1)
+        assert done.returncode == 3 and "planning another job" in done.stderr
+
+
+def test_uploads_that_announce_much_and_trickle_hold_only_what_they_have_sent(cluster, client):
+    token = client.issue_token("slow").token
+    eventually(lambda: not any(is_planning(cluster, node) for node in range(NODES)))
+    vector = np.arange(1.0, 601.0)  # Its square is too large for the ledger.
+    with contextlib.ExitStack() as held:
+        for node in range(NODES):
+            held.enter_context(upload(cluster, node, token, b"PK", announced=DISK_BYTES * 3 // 8))
+        for node in range(NODES):
+            [file] = eventually(lambda node=node: list(scratch_of(cluster, node).glob("[0-9]*")))
+            assert file.stat().st_size <= 2
+            with upload(cluster, node, token, b"PK", announced=MIB) as second:
+                assert status_of(second) == 429
+        job = client.submit([vector, vector], ["a", "b"], "ab")
+        assert job.result(PATIENCE_SECONDS).value.sum() == vector.sum() ** 2
+        job.delete()
+
+
+def test_an_upload_may_take_at_most_half_of_the_free_disk(cluster):
+    eventually(lambda: not is_planning(cluster, 0))
+    with upload(cluster, 0, cluster.token, b"", announced=DISK_BYTES * 3 // 4) as announced:
+        assert status_of(announced) == 503
+    in_chunks = request(cluster, "POST", "/v1/jobs", content=(bytes(MIB) for _ in range(48)))
+    assert in_chunks.status_code == 503
+    assert "no room" in json.loads(in_chunks.text)["error"]
