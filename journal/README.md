@@ -87,6 +87,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Faults found](faults-found.md) | Each bug that those runs or a review found, and its fix. |
 | [Sanitizers and fuzzing](sanitizers-and-fuzzing.md) | A parser pays for memory before it takes it; a hostile upload had taken 306 MiB. |
 | [References for workloads](workload-references.md) | Answers are known by construction: isometries, Clifford gates and Kronecker products. |
+| [Scratch files without a cluster](embedded-scratch-files.md) | Refuse what cannot fit the disk. Files have no names, or a second process removes them. |
 
 ## Measuring
 

@@ -1,6 +1,12 @@
 """Contracting and planning with no cluster."""
 
+import contextlib
 import math
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -8,7 +14,7 @@ import pytest
 import harrow
 
 from .networks import Family, random_network
-from .support import assert_right, contract, strip
+from .support import assert_right, contract, eventually, processes_naming, strip
 
 
 def test_a_norm_far_beyond_a_float_comes_out_right():
@@ -63,3 +69,53 @@ def test_the_shuffled_strip_is_planned_as_a_sweep_within_the_cap():
     assert plan.peak_node_bytes <= 128 << 20
     assert plan.bytes_sent > 0
     assert plan.seconds > 0
+
+
+# Each script runs in a process of its own, whose temporary files go to a folder that we watch.
+ENDLESS_CONTRACTION = """
+from tests.support import contract, strip
+contract(strip(8, 100), min_slices=1 << 16, planning_seconds=0.1, threads=1)
+"""
+OUTER_PRODUCT = """
+import numpy as np, resource, harrow
+resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))  # In case it is not refused.
+harrow.contract([np.ones(2)] * 50, [(i,) for i in range(50)], range(50), memory="1GiB")
+"""
+
+
+def start_script(script: str, folder: Path, **options) -> subprocess.Popen:
+    environment = os.environ | {"TMPDIR": str(folder)}
+    root = Path(__file__).parents[1]
+    return subprocess.Popen([sys.executable, "-c", script], cwd=root, env=environment, **options)
+
+
+def test_a_result_that_cannot_fit_the_disk_is_refused_with_the_figures(tmp_path):
+    _, complaint = start_script(OUTER_PRODUCT, tmp_path, stderr=subprocess.PIPE).communicate()
+    assert b"Refused: the result would take 16 PiB" in complaint
+    assert f"{tmp_path} has".encode() in complaint
+    assert not any(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("kill", [os.kill, os.killpg], ids=["alone", "with its children"])
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL], ids=repr)
+def test_no_file_or_process_is_left_behind_when_the_caller_is_ended(tmp_path, kill, number):
+    caller = start_script(ENDLESS_CONTRACTION, tmp_path, process_group=0)
+    try:
+        eventually(lambda: any(tmp_path.rglob("0")))  # The sum of the first range.
+        kill(caller.pid, number)
+        caller.wait()
+        eventually(lambda: not any(tmp_path.iterdir()))
+        eventually(lambda: not processes_naming(tmp_path) and not running_in_group(caller.pid))
+    finally:
+        for process in running_in_group(caller.pid):
+            os.kill(process, signal.SIGKILL)
+
+
+def running_in_group(group: int) -> list[int]:
+    found = []
+    for file in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError):
+            state, _, its_group = file.read_text().rpartition(")")[2].split()[:3]
+            if int(its_group) == group and state != "Z":
+                found.append(int(file.parent.name))
+    return found

@@ -1,4 +1,4 @@
-"""Nodes whose caps and speeds differ. What is asserted is who does what, never how fast."""
+"""Nodes whose caps, threads and speeds differ. What is asserted is who does what, never how fast."""
 
 import json
 import os
@@ -13,12 +13,14 @@ import harrow
 from bench.memory import MemoryWatch
 from bench.throttle import throttled
 
+from .networks import BULKY, random_network
 from .support import (
     PATIENCE_SECONDS,
     assert_right,
     assert_within_caps,
     eventually,
     request,
+    solve,
     strip,
     submit,
 )
@@ -27,7 +29,7 @@ MIB = 1 << 20
 SMALL, LARGE = 64 * MIB, 256 * MIB
 
 
-def restart_with_cap(cluster: harrow.LocalCluster, node: dict, cap: int) -> None:
+def restart_with(cluster: harrow.LocalCluster, node: dict, cap: int, threads: int = 1) -> None:
     client = cluster.client()
 
     def listed() -> harrow.Node:
@@ -37,15 +39,16 @@ def restart_with_cap(cluster: harrow.LocalCluster, node: dict, cap: int) -> None
     eventually(lambda: not listed().alive)
     command = list(node["command"])
     command[command.index("--memory") + 1] = str(cap)
+    command[command.index("--threads") + 1] = str(threads)
     subprocess.Popen(command, process_group=0, stdout=subprocess.DEVNULL)
-    eventually(lambda: listed().alive and listed().memory == cap)
+    eventually(lambda: listed().alive and (listed().memory, listed().threads) == (cap, threads))
 
 
 @pytest.fixture(scope="module")
 def mixed():
     """Five small nodes and a large one."""
     with harrow.LocalCluster(6, SMALL, threads=1, checkpoint_seconds=1) as cluster:
-        restart_with_cap(cluster, cluster.layout["nodes"][-1], LARGE)
+        restart_with(cluster, cluster.layout["nodes"][-1], LARGE)
         yield cluster
 
 
@@ -84,6 +87,20 @@ def test_a_network_too_large_for_a_small_node_to_plan_is_passed_on_and_not_refus
     inputs = [(i, (i + 1) % count) for i in range(count)]
     job = mixed.client().submit([np.eye(2)] * count, inputs, (), planning_seconds=0.1)
     assert job.result(PATIENCE_SECONDS).value == pytest.approx(2)
+
+
+def test_nodes_of_different_threads_and_caps_form_gangs_and_give_right_answers():
+    with harrow.LocalCluster(6, SMALL, threads=1) as cluster:
+        for node, (cap, threads) in zip(
+            cluster.layout["nodes"][3:], [(SMALL, 2), (96 * MIB, 3), (LARGE, 2)], strict=True
+        ):
+            restart_with(cluster, node, cap, threads)
+        client = cluster.client()
+        with MemoryWatch(client.nodes()) as watch:
+            for problem in [strip(10, 12), *(random_network(seed, BULKY) for seed in range(4))]:
+                result = solve(client, problem, gang_size=6, planning_seconds=0.2)
+                assert result.stats["recoveries"] == 0
+        assert_within_caps(watch)
 
 
 @pytest.mark.parametrize("spares", [0, 1])

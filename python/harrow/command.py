@@ -5,7 +5,7 @@ import os
 import shutil
 import subprocess
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 from .errors import HarrowError, Refused, Unavailable
 
@@ -36,10 +36,18 @@ def flags(**options: Any) -> list[str]:
     return arguments
 
 
-def run(*arguments: str | Path) -> str:
-    """Returns what the command printed, or raises its complaint."""
+def run(*arguments: str | Path | IO[bytes]) -> str:
+    """Returns what the command printed, or raises its complaint.
+
+    An open file, which need not have a name, is handed to the command as /dev/fd/N.
+    """
+    files = [one for one in arguments if not isinstance(one, str | Path)]
+    for file in files:
+        file.flush()
+    words = [f"/dev/fd/{one.fileno()}" if one in files else one for one in arguments]
     done = subprocess.run(
-        [find_program(), *arguments],
+        [find_program(), *words],
+        pass_fds=[file.fileno() for file in files],
         stdin=subprocess.DEVNULL,
         capture_output=True,
         encoding="utf-8",
@@ -53,6 +61,6 @@ def run(*arguments: str | Path) -> str:
     raise _ERROR_BY_EXIT_CODE.get(done.returncode, HarrowError)(sentence.strip())
 
 
-def report(*arguments: str | Path) -> Any:
+def report(*arguments: str | Path | IO[bytes]) -> Any:
     """Runs a command that reports, and returns its JSON."""
     return json.loads(run(*arguments, "--json"))

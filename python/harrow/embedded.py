@@ -1,12 +1,16 @@
-"""Contracting and planning without a cluster: the same engine, as a child process."""
+"""Contracting and planning without a cluster: the same engine, as a child process.
+
+Nothing is left behind however Python ends: the files given to the child have no names, and the child
+ends with its parent and removes its own scratch files.
+"""
 
 import bisect
 import json
-import tempfile
+import os
 from collections.abc import Hashable, Iterable, Mapping
 from dataclasses import dataclass, field
-from pathlib import Path
-from typing import Any, Literal
+from tempfile import TemporaryFile
+from typing import IO, Any, Literal
 
 import numpy as np
 
@@ -87,11 +91,9 @@ def contract(
 
     network = as_network(arrays, inputs, output, optimize)
     options = engine_options(network.structure, optimize, options, len(network.factors))
-    with tempfile.TemporaryDirectory(prefix="harrow-") as folder:
-        source, target = Path(folder, "network.npz"), Path(folder, "mantissa.npy")
-        with source.open("wb") as file:
-            network.write(file)
-        summary = command.report("run", source, "--out", target, *_flags(options, folder))
+    with TemporaryFile() as source, TemporaryFile() as target:
+        network.write(source)
+        summary = _report("run", source, "--out", target, options=options)
         return checked_result(summary, np.load(target))
 
 
@@ -118,10 +120,9 @@ def plan(
     options |= {"nodes": nodes, "memory": memory, "objective": objective}
     options.setdefault("planning_seconds", seconds)
     options = engine_options(structure, optimize, options)
-    with tempfile.TemporaryDirectory(prefix="harrow-") as folder:
-        source = Path(folder, "network.json")
-        source.write_bytes(structure.to_json())
-        report = command.report("plan", source, *_flags(options, folder))
+    with TemporaryFile() as source:
+        source.write(structure.to_json())
+        report = _report("plan", source, options=options)
 
     labels = {name: label for label, name in structure.names.items()}
     report["sliced_indices"] = [labels[name] for name in report["sliced_indices"]]
@@ -129,12 +130,12 @@ def plan(
     return from_json(Plan, report)
 
 
-def _flags(options: dict[str, Any], folder: str) -> list[str]:
-    """The command takes its path in a file, which is written to `folder`."""
-    options = dict(options)
-    sliced = [f"--slice={name}" for name in options.pop("sliced_indices", [])]
-    if "path" in options:
-        file = Path(folder, "path.json")
-        file.write_text(json.dumps(options["path"]))
-        options["path"] = file
-    return sliced + command.flags(**options)
+def _report(*arguments: str | IO[bytes], options: dict[str, Any]) -> Any:
+    """Runs a command with `options` as its flags. It takes a path in a file."""
+    options = options | {"parent": os.getpid()}
+    flags: list[Any] = [f"--slice={name}" for name in options.pop("sliced_indices", [])]
+    with TemporaryFile() as path_file:
+        if "path" in options:
+            path_file.write(json.dumps(options.pop("path")).encode())
+            flags += ["--path", path_file]
+        return command.report(*arguments, *flags, *command.flags(**options))

@@ -57,11 +57,6 @@ void print_text(const json& summary, const std::vector<Complex>& elements) {
 
 }  // namespace
 
-TemporaryFolder scratch_beside(const Path& npy_file) {
-  if (npy_file.empty()) return TemporaryFolder();
-  return TemporaryFolder(std::filesystem::absolute(npy_file).parent_path());
-}
-
 ExitCode report_result(json summary, const Path& mantissa_file, const ResultOutput& output) {
   const File mantissa = File::open(mantissa_file);
   if (!output.npy_file.empty()) write_npy(mantissa, summary.at("shape"), output.npy_file);

@@ -9,9 +9,6 @@
 
 namespace harrow {
 
-// On the disk that the user chose for a result that may be large; else among temporary files.
-TemporaryFolder scratch_beside(const Path& npy_file);
-
 // `summary` is a job's "result" in the API, and `mantissa_file` holds raw complex doubles.
 ExitCode report_result(nlohmann::json summary, const Path& mantissa_file,
                        const ResultOutput& output);

@@ -11,6 +11,10 @@ void add_search(CLI::App& flags, SearchResources& search) {
   add_size(flags, "--search-memory", search.memory, "Memory to plan in");
 }
 
+void add_parent(CLI::App& flags, std::optional<pid_t>& parent) {
+  add_positive(flags, "--parent", parent, "Give up when this process ends");
+}
+
 void add_run(CLI::App& app, ExitCode& exit_code) {
   auto [flags, run] = add_command<RunCommand>(app, "run", "Contract a network here", exit_code);
   run.threads = usable_cores();
@@ -21,6 +25,7 @@ void add_run(CLI::App& app, ExitCode& exit_code) {
   add_plan_request(flags, run.submission.plan);
   add_search(flags, run.search);
   add_output(flags, run.output);
+  add_parent(flags, run.parent);
 }
 
 void add_plan(CLI::App& app, ExitCode& exit_code) {
@@ -42,6 +47,7 @@ void add_plan(CLI::App& app, ExitCode& exit_code) {
   add_plan_request(flags, plan.request);
   add_search(flags, plan.search);
   add_format(flags, plan.format);
+  add_parent(flags, plan.parent);
 }
 
 void add_limit(CLI::App& app, ExitCode& exit_code) {

@@ -10,6 +10,7 @@
 #include "cli/client/table.h"
 #include "cli/client/waiting.h"
 #include "cli/result_output.h"
+#include "cli/scratch.h"
 #include "cli/tunables.h"
 
 namespace harrow {
@@ -107,7 +108,7 @@ json await_done(ClusterClient& client, const std::string& id, Seconds period,
 
 ExitCode await_result(ClusterClient& client, const std::string& id, const ResultOutput& output) {
   const json summary = await_done(client, id, kLongPoll, [](const json&) {}).at("result");
-  const TemporaryFolder scratch = scratch_beside(output.npy_file);
+  const ScratchFolder scratch(output.npy_file);
   const Path mantissa = scratch.path() / "mantissa";
   const auto download = [&] {
     return HttpCall{.target = job_path(id) + "/result", .sink = sink_to_file(mantissa)};

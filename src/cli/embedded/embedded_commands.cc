@@ -7,7 +7,9 @@
 #include "cli/embedded/live_cluster.h"
 #include "cli/embedded/plan_picture.h"
 #include "cli/embedded/plan_report.h"
+#include "cli/local/processes.h"
 #include "cli/result_output.h"
+#include "cli/scratch.h"
 #include "cli/tunables.h"
 #include "execute/embedded.h"
 #include "network/network_file.h"
@@ -38,6 +40,18 @@ TimedPlan plan_network(const Network& network, const ClusterProfile& profile,
   return {std::move(plan), Clock::now() - began};
 }
 
+// At its fullest the disk holds the ranges' sums, their total, and the results of two runs.
+void require_disk(const ScratchFolder& scratch, const Network& network, double sums) {
+  const double result = result_size(network);
+  const double needed = sums + 3 * result;
+  if (needed <= scratch.free_bytes()) return;
+  throw Refused(
+      "the result would take {}, and {} of disk while it is assembled, but {} has {} free; leave "
+      "fewer indices open, or choose a larger disk with TMPDIR or --out",
+      format_bytes(result), format_bytes(needed), scratch.path().parent_path().string(),
+      format_bytes(scratch.free_bytes()));
+}
+
 // Runs the plan into `mantissa`, and describes that as a cluster would describe a job.
 JobStatus run_plan(const RunCommand& command, const Plan& plan, const ClusterProfile& profile,
                    const Path& leaves, const Path& mantissa) {
@@ -66,6 +80,7 @@ JobStatus run_plan(const RunCommand& command, const Plan& plan, const ClusterPro
 }  // namespace
 
 ExitCode RunCommand::run() const {
+  if (parent) exit_with(*parent);
   tame_allocator();
   const ClusterProfile profile{
       .memory = memory ? *memory : static_cast<Bytes>(kEmbeddedMemoryShare * available_memory()),
@@ -73,14 +88,16 @@ ExitCode RunCommand::run() const {
       .embedded = true};
   const SearchResources resources{search.threads, search.memory.value_or(*profile.memory / 2)};
 
-  const TemporaryFolder scratch = scratch_beside(output.npy_file);
+  const ScratchFolder scratch(output.npy_file);
   const Path leaves = scratch.path() / "leaves";
   const Path mantissa = scratch.path() / "mantissa";
-  ChosenNetwork chosen =
-      split_if_cheaper(unpack_network(network, leaves), leaves, submission, *resources.memory);
+  Network given = unpack_network(network, leaves, {.value_bytes = scratch.free_bytes()});
+  require_disk(scratch, given, 0);  // Before planning, which takes long for a hopeless network.
+  ChosenNetwork chosen = split_if_cheaper(std::move(given), leaves, submission, *resources.memory);
   auto [plan, planning_time] =
       plan_network(std::exchange(chosen.network, {}), profile, submission.plan, resources);
   plan.checks = submission.checks_for(plan, leaves, chosen.error_factor);
+  require_disk(scratch, plan.network, all_sums_size(plan));
   release_free_memory();
 
   JobStatus job = run_plan(*this, plan, profile, leaves, mantissa);
@@ -89,6 +106,7 @@ ExitCode RunCommand::run() const {
 }
 
 ExitCode PlanCommand::run() const {
+  if (parent) exit_with(*parent);
   const Network structure = read_structure(network);
   ClusterProfile profile = described;
   profile.rates = completed(pinned.rates(), kNominalRates);

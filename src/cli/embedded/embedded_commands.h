@@ -1,6 +1,8 @@
 // The commands that need no cluster: run, plan and limit.
 #pragma once
 
+#include <sys/types.h>
+
 #include <optional>
 
 #include "cli/client/access.h"
@@ -23,6 +25,7 @@ struct RunCommand {
   std::optional<Bytes> memory;
   unsigned threads = 1;
   ResultOutput output;
+  std::optional<pid_t> parent;  // The command ends when this process does.
 
   ExitCode run() const;
 };
@@ -36,6 +39,7 @@ struct PlanCommand {
   ClusterAccess access;  // If it names a cluster, that takes the place of `described`.
   Path picture;          // Empty for none.
   Format format = Format::kText;
+  std::optional<pid_t> parent;
 
   ExitCode run() const;
 };

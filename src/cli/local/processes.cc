@@ -120,4 +120,11 @@ void wait_for_exit(pid_t process) {
   while (is_running(process)) std::this_thread::sleep_for(kParentPollPeriod);
 }
 
+void exit_with(pid_t process) {
+  std::thread([process] {
+    wait_for_exit(process);
+    std::_Exit(EXIT_FAILURE);
+  }).detach();
+}
+
 }  // namespace harrow

@@ -30,4 +30,7 @@ void end_processes(const std::function<bool(const CommandLine&)>& selects, Secon
 // Returns once the process has ended. It need not be our child.
 void wait_for_exit(pid_t process);
 
+// Returns at once. When `process` has ended, this one ends too, with no destructor run.
+void exit_with(pid_t process);
+
 }  // namespace harrow

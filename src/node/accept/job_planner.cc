@@ -1,10 +1,9 @@
 #include "node/accept/job_planner.h"
 
-#include <complex>
-
 #include "base/codec.h"
 #include "base/random.h"
 #include "base/vitals/duty.h"
+#include "execute/sum_file.h"
 #include "network/network_file.h"
 #include "node/accept/profile.h"
 #include "node/accept/rivals.h"
@@ -21,8 +20,7 @@ JobId new_job_id(WallTime now) {
 // One node assembles the result, beside the total that it is made from. A job for which no disk is
 // large enough would fill them all with its sums, and then be paused for ever.
 void require_disk_for_result(const Network& network, Bytes largest_disk) {
-  double result = sizeof(std::complex<double>);
-  for (const IndexId index : network.output) result *= network.sizes[index];
+  const double result = result_size(network);
   if (2 * result <= largest_disk) return;
   throw Refused(
       "the result would take {}, and twice that on one disk while it is assembled, but the largest "

@@ -25,10 +25,7 @@ bool same(const Digest& left, const Digest& right) {
 }  // namespace
 
 Digest name_of(const GangSpec& spec) {
-  GangSpec common = spec;
-  common.rank = 0;
-  common.memory_cap = 0;
-  return digest(bytes_of(encode(common)));
+  return digest(bytes_of(encode(spec.job) + encode(spec.epoch) + encode(spec.members)));
 }
 
 Hello Signer::hello(const Digest& gang, Rank dialler, Rank listener) const {
