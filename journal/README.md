@@ -75,6 +75,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Tokens and quotas](tokens-and-quotas.md) | Trust a token for 3 s. A job's quota is checked by the transaction that creates it. |
 | [The status page](status-page.md) | It is a client of the API, and asks at most 16 nodes for their memory at a time. |
 | [Operating](operating.md) | One node serves the cluster's metrics, and one number covers all formats. Tried on real Slurm and systemd. |
+| [Scratch files without a cluster](embedded-scratch-files.md) | Refuse what cannot fit the disk. Files have no names, or a second process removes them. |
 
 ## Checking
 
@@ -87,7 +88,6 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Faults found](faults-found.md) | Each bug that those runs or a review found, and its fix. |
 | [Sanitizers and fuzzing](sanitizers-and-fuzzing.md) | A parser pays for memory before it takes it; a hostile upload had taken 306 MiB. |
 | [References for workloads](workload-references.md) | Answers are known by construction: isometries, Clifford gates and Kronecker products. |
-| [Scratch files without a cluster](embedded-scratch-files.md) | Refuse what cannot fit the disk. Files have no names, or a second process removes them. |
 
 ## Measuring
 

@@ -1,4 +1,4 @@
-"""Nodes whose caps, threads and speeds differ. What is asserted is who does what, never how fast."""
+"""Nodes whose caps, threads and speeds differ. We assert who does what, never how fast."""
 
 import json
 import os

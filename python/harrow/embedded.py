@@ -1,7 +1,7 @@
 """Contracting and planning without a cluster: the same engine, as a child process.
 
-Nothing is left behind however Python ends: the files given to the child have no names, and the child
-ends with its parent and removes its own scratch files.
+Nothing is left behind however Python ends: the files given to the child have no names, and the
+child ends with its parent and removes its own scratch files.
 """
 
 import bisect
