@@ -7,8 +7,9 @@ from dataclasses import dataclass, replace
 import numpy as np
 from numpy.random import Generator
 
+from bench.accuracy.plain_numpy import sweep_path
 from bench.workloads.disguise import gaussian, shuffle
-from bench.workloads.problem import Cost, Problem, Scaled, SsaPath
+from bench.workloads.problem import Cost, Problem, Scaled
 
 RARE_SIZES = [8, 9, 11, 12, 13, 17, 30, 31, 64, 97, 101, 257, 1009]
 MOST_LIVE_INDICES = 20
@@ -29,10 +30,6 @@ SMALL = Family()
 WIDE = Family(width=1 << 18, tensors=30)
 # Leaves and intermediates that a node of 64 MiB feels, with long and awkward indices.
 BULKY = Family(1 << 23, 12, 1 << 19, (1, 2, 3, 5, 6, 7, 8, 10, 12, 13, 16, 17, 23, 30, 37))
-
-
-def sweep_path(tensors: int) -> SsaPath:
-    return [(tensors + tensor - 2 if tensor > 1 else 0, tensor) for tensor in range(1, tensors)]
 
 
 def contract_with_numpy(

@@ -1,0 +1,1 @@
+"""Trials of Harrow's accuracy and of its alarms, against long double."""

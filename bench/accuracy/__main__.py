@@ -1,0 +1,81 @@
+"""Tries Harrow's accuracy and alarms against long double: python -m bench.accuracy
+
+The exit code is 1 if an error above 1e-10 raised no alarm, if more than 1% of the errors below
+1e-12 raised one, or if a family loses over 3 times as much as numpy on the same path, in the
+median. A run of all families at the default size must also be hard enough. See bench/README.md.
+"""
+
+import argparse
+import json
+import multiprocessing
+import os
+import re
+import sys
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import asdict
+from pathlib import Path
+
+import harrow
+
+from . import verdict
+from .trials import FAMILIES, Outcome, Setting, run_trial
+
+TRIALS = 44  # Of each family: four times through the ways of submitting.
+NODES = 12
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python -m bench.accuracy", description=__doc__)
+    parser.add_argument("--families", default="", help="a regular expression for their names")
+    parser.add_argument("--trials", type=int, default=TRIALS, help="of each family")
+    parser.add_argument("--only", type=int, nargs="+", help="the numbers of the trials to make")
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--verify", choices=["yes", "no"], help="in place of the default")
+    parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--trials-file", type=Path, help="write each trial's figures here, as JSON")
+    cache = Path(__file__).parents[2] / "build" / "accuracy-references"
+    parser.add_argument("--cache", type=Path, default=cache, help="the folder for the references")
+    return parser.parse_args()
+
+
+def run_trials(arguments: argparse.Namespace, setting: Setting) -> list[Outcome]:
+    """Prints each family's row as it is finished."""
+    os.environ |= dict.fromkeys(["OPENBLAS_NUM_THREADS", "NUMBA_NUM_THREADS"], "1")
+    numbers, outcomes = arguments.only or range(arguments.trials), []
+    pool = ProcessPoolExecutor(arguments.processes, multiprocessing.get_context("spawn"))
+    try:
+        futures = {
+            family: [pool.submit(run_trial, setting, family, number) for number in numbers]
+            for family in filter(re.compile(arguments.families).search, FAMILIES)
+        }
+        for family, its_futures in futures.items():
+            its_outcomes = [future.result() for future in its_futures]
+            print(verdict.row(family, its_outcomes), flush=True)
+            outcomes += its_outcomes
+    finally:
+        pool.shutdown(cancel_futures=True)
+    return outcomes
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    verify = {"yes": True, "no": False}.get(arguments.verify)
+    print(verdict.HEADING)
+    with harrow.LocalCluster(NODES, "128MiB", threads=1) as cluster:
+        where = tuple(cluster.addresses), cluster.token
+        setting = Setting(arguments.trials, arguments.seed, arguments.cache, *where, verify)
+        outcomes = run_trials(arguments, setting)
+    if arguments.trials_file:
+        arguments.trials_file.write_text(json.dumps(list(map(asdict, outcomes)), indent=1))
+
+    print(verdict.row("all", outcomes), f"\n\nSubmitted: {verdict.ways(outcomes)}.")
+    failures = verdict.failures(outcomes)
+    if not arguments.families and not arguments.only and arguments.trials >= TRIALS:
+        failures += verdict.shortfalls(outcomes)
+    for failure in failures:
+        print(f"FAILED: {failure}")
+    return 1 if failures else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

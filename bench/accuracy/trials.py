@@ -1,0 +1,180 @@
+"""One trial: a network from a family, contracted by Harrow, by numpy and in long double."""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from functools import cache, partial
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.random import Generator
+
+import harrow
+
+from ..workloads import lossy, sectors
+from ..workloads.disguise import shuffle
+from ..workloads.problem import Labels, Problem
+from . import circuits, classical, dynamics, states
+from .plain_numpy import in_double, in_long_double, sweep_path
+
+# The share of a family's trials that aims to lose at most so many digits. Losing 4.5 to 6.5 gives
+# an error near the tolerance, where an alarm is hardest to get right.
+SHARES, DIGITS = [0, 0.4, 0.9, 1], [0, 3.5, 7, 9]
+SLICED_INDICES = 3
+GANG_SIZE = 3
+WIDENED_FLOPS = 4e9
+
+
+class Way(NamedTuple):
+    """How a network is submitted. No way touches an option of accuracy."""
+
+    own_order: bool = False  # The sweep in which the family wrote it, and not the planner's order.
+    sliced: bool = False
+    distributed: bool = False
+    widened: bool = False  # By an idle wire: a large job whose reference is as cheap as before.
+
+    def __str__(self) -> str:
+        words = (name.replace("_", " ") for name, on in self._asdict().items() if on)
+        return ", ".join(words) or "plain"
+
+
+# Taken in turn. Their number is odd, so that real and complex trials each meet all of them.
+WAYS = [
+    Way(),
+    Way(own_order=True),
+    Way(sliced=True),
+    Way(),
+    Way(distributed=True),
+    Way(),
+    Way(own_order=True, widened=True),
+    Way(),
+    Way(own_order=True, sliced=True),
+    Way(),
+    Way(own_order=True, distributed=True, sliced=True),
+]
+
+
+class Family(NamedTuple):
+    make: Callable
+    fields: tuple[str, ...]  # Taken in turn. None at all for a circuit.
+
+
+def _families() -> dict[str, Family]:
+    both = dynamics.FAMILIES_OF_BOTH_FIELDS | states.FAMILIES_OF_BOTH_FIELDS
+    both |= classical.FAMILIES_OF_BOTH_FIELDS
+    by_field = {
+        "complex": dynamics.COMPLEX_FAMILIES | classical.COMPLEX_FAMILIES | both,
+        "real": classical.REAL_FAMILIES | both,
+    }
+    physical = {
+        f"{name} ({field})": Family(make, (field,))
+        for field, families in by_field.items()
+        for name, make in families.items()
+    }
+    physical |= {name: Family(make, ()) for name, make in circuits.FAMILIES.items()}
+    return dict(sorted(physical.items())) | {
+        f"contrived: {name}": Family(make, ("real", "complex"))
+        for name, make in (lossy.FAMILIES | sectors.FAMILIES).items()
+    }
+
+
+FAMILIES = _families()
+
+
+@dataclass(frozen=True)
+class Setting:
+    trials: int  # Of each family.
+    seed: int
+    cache: Path  # For the references.
+    addresses: tuple[str, ...]  # Of the cluster for distributed trials.
+    token: str
+    verify: bool | None = None
+
+
+@dataclass(frozen=True)
+class Outcome:
+    family: str
+    number: int
+    way: str
+    digits: float
+    error: float
+    numpy_error: float  # On the same path, with the same slices.
+    estimate: float
+    alarm: bool
+    bytes_sent: float
+
+
+def run_trial(setting: Setting, family: str, number: int) -> Outcome:
+    rng = np.random.default_rng([setting.seed, number, *family.encode()])
+    digits = float(np.interp((number + rng.random()) / setting.trials, SHARES, DIGITS))
+    way, (make, fields) = WAYS[(number + len(family)) % len(WAYS)], FAMILIES[family]
+    if fields:
+        problem = make(lossy.Field(fields[number % len(fields)], rng), digits)
+        problem, sliced, contract = _as_network(problem, way, rng)
+    else:
+        amplitude, way, sliced = make(rng, digits), Way(distributed=way.distributed), ()
+        circuit = amplitude.circuit()
+        problem = amplitude.problem(circuit)
+        contract = partial(harrow.amplitude, circuit, amplitude.bits)
+
+    result, alarm = _result_and_alarm(contract, setting, way)
+    path = problem.ssa_path or _plan(problem, sliced_indices=sliced).ssa_path
+    reference, by_numpy = (
+        in_long_double(problem, path, setting.cache),
+        in_double(problem, path, sliced),
+    )
+    return Outcome(
+        family,
+        number,
+        str(way),
+        digits,
+        error=reference.error_of(result.mantissa, result.exp2),
+        numpy_error=reference.error_of(by_numpy.mantissa, by_numpy.exp2),
+        estimate=result.error_estimate,
+        alarm=alarm,
+        bytes_sent=result.stats.bytes_sent,
+    )
+
+
+def _as_network(problem: Problem, way: Way, rng: Generator) -> tuple[Problem, Labels, Callable]:
+    """Returns the problem for numpy, its sliced indices, and the call that gives it to Harrow."""
+    if way.own_order:
+        problem = replace(problem, ssa_path=sweep_path(len(problem.arrays)))
+    if way.widened:
+        doublings = math.log2(WIDENED_FLOPS / _plan(problem, optimize=problem.ssa_path).flops)
+        given = lossy.widen(problem, 2 ** min(max(round(doublings), 1), 12))
+    else:
+        given = problem = shuffle(problem, rng)
+    closed = [label for label in problem.size_dict if label not in problem.output]
+    sliced = _some_to_slice(closed, problem, rng) if way.sliced else ()
+    network = given.arrays, given.inputs, given.output
+    options = {"optimize": given.ssa_path, "sliced_indices": sliced}
+    return problem, sliced, partial(harrow.contract, *network, **options)
+
+
+def _some_to_slice(labels: list, problem: Problem, rng: Generator) -> Labels:
+    """A few at random, but for long ones, which would make the trial slow."""
+    sizes = problem.size_dict
+    short = [label for label in labels if sizes[label] <= 3] or labels[:1]
+    return tuple(short[place] for place in rng.permutation(len(short))[:SLICED_INDICES])
+
+
+def _plan(problem: Problem, **options: Any) -> harrow.Plan:
+    return harrow.plan(problem.inputs, problem.output, problem.size_dict, threads=1, **options)
+
+
+def _result_and_alarm(contract: Callable, setting: Setting, way: Way) -> tuple[harrow.Result, bool]:
+    if way.distributed:
+        where = {"client": _client(setting.addresses, setting.token), "gang_size": GANG_SIZE}
+    else:
+        where = {"threads": 2 if way.widened else 1}
+    try:
+        return contract(verify=setting.verify, progress=False, **where), False
+    except harrow.Inexact as alarm:
+        return alarm.result, True
+
+
+@cache
+def _client(addresses: tuple[str, ...], token: str) -> harrow.Client:
+    return harrow.connect(list(addresses), token)

@@ -1,0 +1,63 @@
+"""A sample of the trials of `bench.accuracy`, and checks that their verdict can fail."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from bench.accuracy import verdict
+from bench.accuracy.plain_numpy import in_double, in_long_double, sweep_path, unsolved
+from bench.accuracy.trials import FAMILIES, WAYS, Outcome, Setting, run_trial
+from bench.workloads.lattice import Lattice
+from bench.workloads.peps import peps_norm
+
+from .support import CORES, for_each_seed
+
+SOUND = Outcome("f", 0, "plain", 0, 1e-14, 1e-14, estimate=1e-13, alarm=False, bytes_sent=0)
+# quimb's circuits take long to load, and the widest families long to judge.
+SAMPLED = [name for name in FAMILIES if not name.startswith(("amplitude", "contrived", "wide"))]
+
+
+def test_a_sample_of_ordinary_physics_has_no_wrong_number_without_an_alarm(cluster, tmp_path):
+    setting = Setting(len(WAYS), 0, tmp_path, tuple(cluster.addresses), cluster.token)
+
+    def try_family(place):
+        near_the_tolerance = 7 + place % 3
+        return run_trial(setting, SAMPLED[place], near_the_tolerance)
+
+    outcomes = for_each_seed(try_family, range(len(SAMPLED)), CORES)
+    assert not verdict.misses(outcomes)
+    assert verdict.borderline(outcomes) >= 5
+    assert verdict.times_numpy(outcomes) <= verdict.MOST_TIMES_NUMPY
+
+
+def test_the_judge_finds_a_known_value_whatever_is_sliced(tmp_path):
+    problem = peps_norm(Lattice("square", 2, 3), np.random.default_rng(0), open_sites=1)
+    path = sweep_path(len(problem.arrays))
+    sliced = in_double(problem, path, sliced=problem.inputs[3][:2])
+    for value in (in_long_double(problem, path, tmp_path), sliced):
+        assert problem.reference.error_of(value.mantissa, value.exp2) < 1e-14
+
+
+def test_the_judge_keeps_digits_that_doubles_lose_and_so_does_its_cache(tmp_path):
+    problem = unsolved([(np.array([1, 2.0**-60]), ("i",)), (np.ones(2), ("i",))])
+    for _ in ("computed", "cached"):
+        value = in_long_double(problem, [(0, 1)], tmp_path)
+        assert np.ldexp(value.mantissa, value.exp2) - 1 == 2.0**-60
+
+
+@pytest.mark.parametrize(
+    ("change", "count", "words"),
+    [
+        ({"error": 1.1e-10}, 1, "no alarm"),
+        ({"alarm": True}, 2, "false alarms"),
+        ({"error": 3.1e-14}, 51, "times numpy's error"),
+    ],
+)
+def test_the_verdict_fails_at_each_of_its_limits(change, count, words):
+    def failures(changed):
+        return verdict.failures([replace(SOUND, **change)] * changed + [SOUND] * (100 - changed))
+
+    [failure] = failures(count)
+    assert words in failure
+    assert not failures(count - 1)
