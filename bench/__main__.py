@@ -20,7 +20,7 @@ from .figures import job_figures, run_figures, zgemm_limit
 from .multiples import multiplied
 from .status import StatusWatch
 from .throttle import throttled
-from .workloads.standard import NAMES, Workload, standard_workload
+from .workloads.standard import NAMES, Workload, all_at_once, made_plain, standard_workload
 
 
 class Cluster(NamedTuple):
@@ -34,6 +34,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("name", choices=NAMES)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--small", action="store_true", help="the same widths, a tenth of the work")
+    parser.add_argument("--plain", action="store_true", help="as a physicist would write it")
+    parser.add_argument("--real", action="store_true", help="plain, and with every lattice real")
+    parser.add_argument("--verify", choices=["yes", "no"], help="submit with verify=True or False")
+    parser.add_argument("--at-once", action="store_true", help="submit all jobs at the start")
     parser.add_argument("--times", type=float, default=1, help="a multiple or fraction of its jobs")
     parser.add_argument("--kills", type=int, help="kill this many busy nodes, evenly spaced")
     parser.add_argument("--whole-tensors", action="store_true", help="split no gate of low rank")
@@ -91,10 +95,23 @@ def kill_times(arguments: argparse.Namespace, workload: Workload) -> tuple[float
     return () if arguments.dir or arguments.address else workload.kill_at
 
 
+def chosen_workload(arguments: argparse.Namespace) -> Workload:
+    workload = standard_workload(arguments.name, arguments.seed, arguments.small)
+    if arguments.plain or arguments.real:
+        workload = made_plain(workload, all_real=arguments.real)
+    workload = multiplied(workload, arguments.times)
+    return all_at_once(workload) if arguments.at_once else workload
+
+
+def job_options(arguments: argparse.Namespace) -> dict[str, bool]:
+    """Only those that were asked for, so that any commit runs with its own defaults."""
+    options = {"whole_tensors": True} if arguments.whole_tensors else {}
+    return options | ({"verify": arguments.verify == "yes"} if arguments.verify else {})
+
+
 def main() -> int:
     arguments = parse_arguments()
-    workload = standard_workload(arguments.name, arguments.seed, arguments.small)
-    workload = multiplied(workload, arguments.times)
+    workload = chosen_workload(arguments)
     entries = generate(workload, arguments.seed)
     limit = arguments.limit * 1e9 if arguments.limit else zgemm_limit()
     # Closing the client ends the driver's threads, should the run be interrupted.
@@ -104,8 +121,7 @@ def main() -> int:
     ):
         nodes = [node for node in client.nodes() if node.alive]
         status = StatusWatch(cluster.addresses, cluster.token)
-        options = {"whole_tensors": True} if arguments.whole_tensors else {}
-        driver = Driver(client, entries, arguments.timeout, status, **options)
+        driver = Driver(client, entries, arguments.timeout, status, **job_options(arguments))
         run = driver.run(kill_times(arguments, workload), arguments.seed)
 
     for failure in run.failures():
@@ -116,6 +132,10 @@ def main() -> int:
         "workload": arguments.name,
         "seed": arguments.seed,
         "small": arguments.small,
+        "plain": arguments.plain or arguments.real,
+        "real": arguments.real,
+        "verify": arguments.verify,
+        "at_once": arguments.at_once,
         "times": arguments.times,
         "whole_tensors": arguments.whole_tensors,
         "nodes": len(nodes),

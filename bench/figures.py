@@ -1,11 +1,12 @@
 """What a run measured. README.md says what each figure means."""
 
 import math
+from collections import Counter
 from typing import Any
 
 import numpy as np
 
-from harrow import command
+from harrow import Result, command
 
 from .driver import Entry, Run
 
@@ -26,6 +27,7 @@ def job_figures(entry: Entry) -> dict[str, Any]:
         "best_known_flops": entry.problem.cost.flops,
         "error": _finite(entry.error),
         "error_estimate": entry.result and _finite(entry.result.error_estimate),
+        "assurance": entry.result and _assurance(entry.result),
         "predicted_seconds": entry.plan and entry.plan.seconds,
         "stats": entry.result and entry.result.stats,
     }
@@ -37,6 +39,7 @@ def run_figures(run: Run, limit: float) -> dict[str, Any]:
     results = [entry.result for entry in entries if entry.result]
     seconds = max(e.answered for e in entries) - min(e.submitted for e in entries)
     flops = sum(entry.problem.cost.flops for entry in correct)
+    engine_flops = sum(entry.result.stats.flops for entry in correct)
     turnarounds = [entry.answered - entry.submitted for entry in entries]
     return {
         "ok": not run.failures(),
@@ -47,10 +50,12 @@ def run_figures(run: Run, limit: float) -> dict[str, Any]:
         "flops": flops,
         "gflops_per_second": round(flops / seconds / 1e9, 1),
         "zgemm_limit_gflops_per_second": round(limit / 1e9, 1),
-        "share_of_limit": round(flops / seconds / limit, 4),
+        "share_of_limit": round(engine_flops / seconds / limit, 4),
+        "workload_share_of_limit": round(flops / seconds / limit, 4),
         "median_turnaround_seconds": round(np.median(turnarounds), 2),
         "p95_turnaround_seconds": round(np.percentile(turnarounds, 95), 2),
-        "engine_flops": sum(result.stats.flops for result in results),
+        "engine_flops": engine_flops,
+        "assurances": Counter(map(_assurance, results)),
         **{name: sum(result.stats[name] for result in results) for name in _SUMMED_STATS},
         **status_figures(run.status.seconds if run.status else []),
         **_time_figures(entries),
@@ -87,6 +92,11 @@ def _time_figures(entries: list[Entry]) -> dict[str, float | None]:
         "predicted_seconds": round(sum(predicted), 2) if all(predicted) else None,
         **{f"share_{use}": round(seconds / whole, 3) for use, seconds in spent.items()},
     }
+
+
+def _assurance(result: Result) -> str:
+    """This folder also drives older commits, to compare with them. Theirs is not stated."""
+    return getattr(result, "assurance", "not stated")
 
 
 def _finite(number: float | None) -> float | None:

@@ -6,6 +6,8 @@ import sys
 from dataclasses import replace
 from pathlib import Path
 
+import pytest
+
 from bench.driver import Driver, Entry
 from bench.memory import MemoryWatch
 from bench.workloads.lattice import Lattice
@@ -16,11 +18,14 @@ from .support import PATIENCE_SECONDS, solve, strip
 
 def test_a_run_ends_with_its_figures_as_json(cluster):
     arguments = ["compact", "--small", "--seed", "7", "--limit", "100", "--dir", cluster.directory]
+    arguments += ["--plain", "--verify", "no", "--at-once"]
     printed = subprocess.check_output(
         [sys.executable, "-m", "bench", *arguments], cwd=Path(__file__).parents[1], text=True
     )
     figures = json.loads(printed.splitlines()[-1])
     assert (figures["ok"], figures["correct"], figures["nodes_sampled"]) == (True, 1, 13)
+    done = figures["engine_flops"] / figures["seconds"] / 100e9
+    assert figures["share_of_limit"] == pytest.approx(done, rel=0.1, abs=1e-4)
     assert 0 < figures["median_status_ms"] <= figures["p99_status_ms"]
     assert 0 < figures["peak_node_bytes"] <= figures["cap_bytes"]
 

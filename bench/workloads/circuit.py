@@ -12,7 +12,7 @@ import numpy as np
 from numpy.random import Generator
 
 from .counting import Tally
-from .disguise import apply_to_axis, gauge, haar_unitary, rescale
+from .disguise import apply_to_axis, gauge, haar_unitary, pad, rescale
 from .gauss_sum import QuadraticForm, gauss_sum
 from .problem import Cost, Labels, Problem, Scaled
 from .recorded import RECORDED_CIRCUITS
@@ -24,6 +24,8 @@ COUPLERS = [((1, 0), 0), ((0, 1), 0), ((1, 0), 1), ((0, 1), 1)]
 ROOT_HALF = (1 + 1j) / 2
 HADAMARD = np.array([[1, 1], [1, -1]]) * ROOT_HALF
 ISWAP = np.array([[1, 0, 0, 0], [0, 0, 1j, 0], [0, 1j, 0, 0], [0, 0, 0, 1]]).reshape(2, 2, 2, 2)
+# Of a plain circuit. Each doubles the terms that its reference adds up.
+MOST_TURNED_QUBITS = 20
 
 
 @dataclass(frozen=True)
@@ -73,6 +75,7 @@ class _Circuit:
         self.wire_count = qubits
         self.form = QuadraticForm()
         self.bits = []  # By qubit: the bit of the sum that its last wire carries.
+        self.last_angles = {}  # By qubit: a phase of any angle on its closing state.
         for wire, turns in enumerate(rng.integers(4, size=qubits).tolist()):
             self.add(_phases(turns) * ROOT_HALF, (wire,))
             self.bits.append(self.form.add_bit(turns))
@@ -98,7 +101,8 @@ class _Circuit:
         form = self.form.copy()
         for bit, turns in zip(self.bits, closing, strict=True):
             form.linear[bit] += turns
-        return gauss_sum(form, root_halves=len(form.linear) + len(closing))
+        angles = {self.bits[qubit]: angle for qubit, angle in self.last_angles.items()}
+        return gauss_sum(form, len(form.linear) + len(closing), dict(sorted(angles.items())))
 
     def _add_gate(self, array: np.ndarray, qubits: list[int]) -> None:
         before = [self.wires[qubit] for qubit in qubits]
@@ -110,6 +114,27 @@ class _Circuit:
 
 def circuit_amplitude(grid: Grid, rng: Generator, open_qubits: int = 0) -> Problem:
     """With `open_qubits`, the batch of amplitudes over that many qubits of the first row."""
+    problem, wires = _amplitude(grid, rng, open_qubits, turned_qubits=0)
+    return rescale(gauge(problem, wires, rng, haar_unitary), rng, typical=1)
+
+
+def plain_circuit_amplitude(
+    grid: Grid, rng: Generator, open_qubits: int = 0, tensors: int = 0
+) -> Problem:
+    """The same with every gate in its own basis, and padded to `tensors` with phase gates.
+
+    In that basis, about four in ten of the blocks of a Clifford circuit add exactly nothing to an
+    amplitude, and could be lost unnoticed. So some qubits are measured along random axes.
+    """
+    turned_qubits = min(grid.qubits - open_qubits, MOST_TURNED_QUBITS)
+    problem, _ = _amplitude(grid, rng, open_qubits, turned_qubits)
+    return pad(problem, tensors, rng, lambda rng, _: np.diag(_phases(rng.integers(1, 4))), 2)
+
+
+def _amplitude(
+    grid: Grid, rng: Generator, open_qubits: int, turned_qubits: int
+) -> tuple[Problem, range]:
+    """Also returns the labels of the wires."""
     circuit = _Circuit(grid.qubits, rng)
     for cycle in range(grid.cycles):
         for qubit, (before, after) in enumerate(rng.integers(4, size=(grid.qubits, 2)).tolist()):
@@ -117,9 +142,14 @@ def circuit_amplitude(grid: Grid, rng: Generator, open_qubits: int = 0) -> Probl
         for pair in grid.pairs(cycle):
             circuit.iswap(*pair)
 
+    for qubit in np.linspace(open_qubits, grid.qubits - 1, turned_qubits).round().tolist():
+        circuit.last_angles[int(qubit)] = np.pi * rng.uniform(0.15, 0.35)
     closing, amplitudes = _nonzero_amplitudes(circuit, open_qubits, rng)
-    for wire, turns in zip(circuit.wires[open_qubits:], closing, strict=True):
-        circuit.add(_phases(turns) * ROOT_HALF, (wire,))
+    for qubit, turns in enumerate(closing, start=open_qubits):
+        state = _phases(turns) * ROOT_HALF
+        if qubit in circuit.last_angles:
+            state[1] *= np.exp(1j * circuit.last_angles[qubit])
+        circuit.add(state, (circuit.wires[qubit],))
     output = tuple(("open", qubit) for qubit in range(open_qubits))
     for qubit, label in enumerate(output):
         basis = haar_unitary(rng, 2)
@@ -127,7 +157,7 @@ def circuit_amplitude(grid: Grid, rng: Generator, open_qubits: int = 0) -> Probl
         amplitudes = apply_to_axis(amplitudes, qubit, basis)
 
     problem = Problem(circuit.arrays, circuit.inputs, output, Scaled(amplitudes), best_cost(grid))
-    return rescale(gauge(problem, range(circuit.wire_count), rng, haar_unitary), rng, typical=1)
+    return problem, range(circuit.wire_count)
 
 
 def _nonzero_amplitudes(

@@ -1,6 +1,7 @@
 """Changes to a problem that hide how it was built, and keep its reference right."""
 
 import itertools
+import math
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable
 from dataclasses import replace
@@ -18,16 +19,17 @@ def gaussian(rng: Generator, *shape: int) -> np.ndarray:
     return rng.standard_normal(shape) + 1j * rng.standard_normal(shape)
 
 
-def haar_isometry(rng: Generator, rows: int, columns: int) -> np.ndarray:
+def haar_isometry(rng: Generator, rows: int, columns: int, real: bool = False) -> np.ndarray:
     """A uniformly random matrix with orthonormal rows."""
-    q, r = np.linalg.qr(gaussian(rng, columns, rows))
+    entries = gaussian(rng, columns, rows)
+    q, r = np.linalg.qr(entries.real if real else entries)
     q = (q * (r.diagonal() / np.abs(r.diagonal()))).T
     # QR's rounding is biased, which would show in a product of thousands. A Newton step removes it.
     return q + (np.eye(rows) - q @ q.conj().T) @ q / 2
 
 
-def haar_unitary(rng: Generator, size: int) -> np.ndarray:
-    return haar_isometry(rng, size, size)
+def haar_unitary(rng: Generator, size: int, real: bool = False) -> np.ndarray:
+    return haar_isometry(rng, size, size, real)
 
 
 def flat_unitary(rng: Generator, size: int) -> np.ndarray:
@@ -48,7 +50,7 @@ def gauge(
     rng: Generator,
     draw: Callable[[Generator, int], np.ndarray],
 ) -> Problem:
-    """Multiplies one end of each bond by a unitary from `draw`, and the other by its inverse."""
+    """Multiplies one end of each bond by a matrix from `draw`, and the other by its inverse."""
     ends = defaultdict(list)
     for tensor, labels in enumerate(problem.inputs):
         for axis, label in enumerate(labels):
@@ -57,9 +59,10 @@ def gauge(
     arrays = list(problem.arrays)
     for bond in bonds:
         (first, first_axis), (second, second_axis) = ends[bond]
-        unitary = draw(rng, arrays[first].shape[first_axis])
-        inverse = np.linalg.inv(unitary)  # Its adjoint would be off by a rounding, always one way.
-        arrays[first] = apply_to_axis(arrays[first], first_axis, unitary)
+        matrix = draw(rng, arrays[first].shape[first_axis])
+        # A unitary's adjoint would be off by a rounding, always one way.
+        inverse = np.linalg.inv(matrix)
+        arrays[first] = apply_to_axis(arrays[first], first_axis, matrix)
         arrays[second] = apply_to_axis(arrays[second], second_axis, inverse.T)
     return replace(problem, arrays=arrays)
 
@@ -74,8 +77,14 @@ def rescale(problem: Problem, rng: Generator, typical: float) -> Problem:
     return replace(problem, arrays=arrays, reference=reference)
 
 
-def pad(problem: Problem, tensors: int, rng: Generator) -> Problem:
-    """Splits unitary matrices off the tensors until there are `tensors` in all.
+def pad(
+    problem: Problem,
+    tensors: int,
+    rng: Generator,
+    draw: Callable[[Generator, int], np.ndarray] = haar_unitary,
+    most_axes: float = math.inf,
+) -> Problem:
+    """Splits unitary matrices off the tensors of `most_axes`, until there are `tensors` in all.
 
     They are what bond weights are to a lattice, or more one-qubit gates to a circuit. A given path
     is made to start by putting them back.
@@ -85,14 +94,14 @@ def pad(problem: Problem, tensors: int, rng: Generator) -> Problem:
         (tensor, axis)
         for tensor, array in enumerate(arrays)
         for axis, size in enumerate(array.shape)
-        if size <= LONGEST_PADDED_AXIS
+        if size <= LONGEST_PADDED_AXIS and array.ndim <= most_axes
     ]
     places = itertools.cycle(rng.permutation(places).tolist())
     hosts = []
     while len(arrays) < tensors:
         tensor, axis = next(places)
         labels, inner = inputs[tensor], ("pad", len(arrays))
-        unitary = haar_unitary(rng, arrays[tensor].shape[axis])
+        unitary = draw(rng, arrays[tensor].shape[axis])
         arrays[tensor] = apply_to_axis(arrays[tensor], axis, unitary)
         inputs[tensor] = (*labels[:axis], inner, *labels[axis + 1 :])
         arrays.append(np.linalg.inv(unitary))

@@ -7,6 +7,8 @@ sum of the same form, times a power of sqrt(2) and an eighth root of unity: all 
 import cmath
 from dataclasses import dataclass, field
 
+import numpy as np
+
 
 @dataclass
 class QuadraticForm:
@@ -45,11 +47,15 @@ class QuadraticForm:
         return QuadraticForm(list(self.linear), [set(bits) for bits in self.neighbours])
 
 
-def gauss_sum(form: QuadraticForm, root_halves: int) -> complex:
-    """The sum, times ((1 + i) / 2)^`root_halves`. Uses `form` up."""
-    root_twos, eighths, substituted = -root_halves, root_halves, set()
+def gauss_sum(form: QuadraticForm, root_halves: int, angles: dict[int, float]) -> complex:
+    """The sum, times ((1 + i) / 2)^`root_halves`. Uses `form` up.
+
+    Each bit x among the `angles` also brings a factor exp(i angle x). Those bits are left to the
+    end and summed term by term, so there can be only about twenty.
+    """
+    root_twos, eighths, skipped, conditions = -root_halves, root_halves, set(angles), []
     for bit in range(len(form.linear)):
-        if bit in substituted:
+        if bit in skipped:
             continue
         linear, neighbours = form.remove(bit)
         if linear % 2:
@@ -57,17 +63,32 @@ def gauss_sum(form: QuadraticForm, root_halves: int) -> complex:
             root_twos += 1
             eighths += 2 - linear
             form.add_parity(neighbours, -linear)
-        elif neighbours:
-            # The sum is 2 if p = a / 2, and otherwise 0: that determines one of the neighbours.
-            root_twos += 2
-            pivot = min(neighbours)
+            continue
+        # The sum is 2 if p = a / 2, and otherwise 0: that determines one of the neighbours.
+        root_twos += 2
+        if pivots := neighbours.difference(angles):
+            pivot = min(pivots)
             eighths += _substitute(form, pivot, linear // 2, neighbours - {pivot})
-            substituted.add(pivot)
-        elif linear == 0:
-            root_twos += 2
+            skipped.add(pivot)
         else:
-            return 0j
-    return 2 ** (root_twos / 2) * cmath.exp(0.25j * cmath.pi * (eighths % 8))
+            conditions.append((neighbours, linear // 2))
+    rest = _sum_term_by_term(form, angles, conditions)
+    return 2 ** (root_twos / 2) * cmath.exp(0.25j * cmath.pi * (eighths % 8)) * rest
+
+
+def _sum_term_by_term(
+    form: QuadraticForm, angles: dict[int, float], conditions: list[tuple[set[int], int]]
+) -> complex:
+    """Over the bits that have `angles`. A condition is a set of them, and the parity it needs."""
+    values = dict(zip(angles, np.indices([2] * len(angles), np.int8, sparse=True), strict=True))
+    terms = np.ones((), complex)
+    for bit, angle in angles.items():
+        earlier = sum(values[other] for other in form.neighbours[bit] if other < bit)
+        phase = (1, 1j, -1, -1j)[form.linear[bit] % 4] * cmath.exp(1j * angle)
+        terms = terms * np.where(values[bit], np.where(earlier % 2, -phase, phase), 1)
+    for bits, parity in conditions:
+        terms = terms * (sum(values[bit] for bit in bits) % 2 == parity)
+    return complex(terms.sum())
 
 
 def _substitute(form: QuadraticForm, bit: int, constant: int, others: set[int]) -> int:

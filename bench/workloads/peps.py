@@ -7,18 +7,21 @@ the norm is exactly 1, however entangled the state is.
 
 import math
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 from numpy.random import Generator
 
 from .counting import Indices, Tally
-from .disguise import apply_to_axis, flat_unitary, gauge, haar_isometry, rescale
+from .disguise import apply_to_axis, flat_unitary, gauge, haar_isometry, haar_unitary, pad, rescale
 from .lattice import Bond, Lattice, Site
 from .problem import Cost, Labels, Problem, Scaled
 
 PHYSICAL_SIZE = 2
 # Makes the entries about 1, as Gaussian ones are, and the norm of `strip` about 2^5800.
 TENSOR_SCALE = 2.75
+# Of the plain norm's gauges. More would give lost blocks more weight, but cancel more digits.
+SKEW = 0.35
 
 
 def peps_norm(lattice: Lattice, rng: Generator, open_sites: int = 0) -> Problem:
@@ -41,6 +44,50 @@ def peps_norm(lattice: Lattice, rng: Generator, open_sites: int = 0) -> Problem:
     return rescale(problem, rng, TENSOR_SCALE)
 
 
+def plain_peps_norm(
+    lattice: Lattice, rng: Generator, open_sites: int = 0, tensors: int = 0, real: bool = False
+) -> Problem:
+    """The same as a physicist would write it: each bra is exactly its ket's conjugate.
+
+    The ket alone is gauged, scaled, and padded to half of `tensors`. Then it is mirrored.
+    """
+    kets, opened = _isometric_kets(lattice, rng, real), lattice.sites[:open_sites]
+    inputs = [_labels(lattice, site, "ket", opened) for site in lattice.sites]
+    reference = Scaled(_density_matrix(kets[:open_sites], inputs[:open_sites]))
+    scales = TENSOR_SCALE * np.exp(rng.uniform(-0.25, 0.25, len(kets)))
+    for scale in scales:
+        reference = reference.times(scale * scale)
+    kets = [ket * scale for ket, scale in zip(kets, scales, strict=True)]
+
+    ket = Problem(kets, inputs, (), reference, sweep_cost(lattice))
+    ket = gauge(ket, [("ket", bond) for bond in lattice.sizes], rng, partial(_skew, real=real))
+    ket = pad(ket, tensors // 2, rng, partial(haar_unitary, real=real))
+
+    def mirrored(labels: Labels) -> Labels:
+        return tuple(label if label[0] == "physical" else ("bra", label) for label in labels)
+
+    output = tuple(("ket", site) for site in opened)
+    return replace(
+        ket,
+        arrays=[*ket.arrays, *(array.conj() for array in ket.arrays)],
+        inputs=[*ket.inputs, *map(mirrored, ket.inputs)],
+        output=output + mirrored(output),
+    )
+
+
+def _skew(rng: Generator, size: int, real: bool) -> np.ndarray:
+    """A gauge that is not unitary, for the earlier end of a bond.
+
+    The later sites then add up to a matrix `metric` between ket and bra, and not to the identity.
+    No entry of it is small, in its real or its imaginary part, so every block has some weight.
+    """
+    signs = rng.choice([-1, 1], (2, size, size)) * rng.uniform(0.7, 1, (2, size, size))
+    entries = signs[0] if real else (signs[0] + 1j * signs[1]) / math.sqrt(2)
+    upper = np.triu(entries, 1) * SKEW / math.sqrt(max(size - 1, 1))
+    metric = np.diag(rng.uniform(0.9, 1.1, size)) + upper + upper.conj().T
+    return np.linalg.inv(np.linalg.cholesky(metric))
+
+
 def _labels(lattice: Lattice, site: Site, layer: str, opened: list[Site]) -> Labels:
     physical = (layer if site in opened else "physical", site)
     return (*((layer, bond) for bond in lattice.bonds_at[site]), physical)
@@ -59,17 +106,19 @@ def _ranks(lattice: Lattice) -> dict[Bond, int]:
     return ranks
 
 
-def _isometric_kets(lattice: Lattice, rng: Generator) -> list[np.ndarray]:
+def _isometric_kets(lattice: Lattice, rng: Generator, real: bool = False) -> list[np.ndarray]:
     ranks = _ranks(lattice)
     # Orthonormal rows that spread the part in use over the whole bond, so that no entry is zero.
-    spread = {bond: haar_isometry(rng, ranks[bond], size) for bond, size in lattice.sizes.items()}
+    spread = {
+        bond: haar_isometry(rng, ranks[bond], size, real) for bond, size in lattice.sizes.items()
+    }
 
     kets = []
     for site in lattice.sites:
         bonds = lattice.bonds_at[site]
         shape = [*(ranks[bond] for bond in bonds), PHYSICAL_SIZE]
         incoming = math.prod(ranks[bond] for bond in bonds if bond[1] == site)
-        ket = haar_isometry(rng, incoming, math.prod(shape) // incoming).reshape(shape)
+        ket = haar_isometry(rng, incoming, math.prod(shape) // incoming, real).reshape(shape)
         for axis, bond in enumerate(bonds):
             ket = apply_to_axis(ket, axis, spread[bond] if bond[0] == site else spread[bond].conj())
         kets.append(ket)

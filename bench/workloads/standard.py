@@ -5,10 +5,10 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from .chain import Chain, matrix_chain
-from .circuit import Grid, best_cost, circuit_amplitude
+from .circuit import Grid, best_cost, circuit_amplitude, plain_circuit_amplitude
 from .disguise import pad, shuffle
 from .lattice import Lattice
-from .peps import peps_norm, sweep_cost
+from .peps import peps_norm, plain_peps_norm, sweep_cost
 from .problem import Cost, Problem
 
 Shape = Lattice | Grid | Chain
@@ -24,6 +24,8 @@ class Recipe:
     tensors: int = 0  # If the network has fewer, it is padded to this many.
     owner: str | None = None
     arrival_seconds: float = 0
+    plain: bool = False  # As a physicist would write it, and not disguised.
+    real: bool = False  # Only for a plain lattice.
 
     @property
     def min_slices(self) -> int:
@@ -41,6 +43,10 @@ class Recipe:
     def make(self, seed: int) -> Problem:
         rng = np.random.default_rng([seed, *self.name.encode()])
         match self.shape:
+            case Lattice() if self.plain:
+                problem = plain_peps_norm(self.shape, rng, self.opened, self.tensors, self.real)
+            case Grid() if self.plain:
+                problem = plain_circuit_amplitude(self.shape, rng, self.opened, self.tensors)
             case Lattice():
                 problem = peps_norm(self.shape, rng, self.opened)
             case Grid():
@@ -171,3 +177,15 @@ def standard_workload(name: str, seed: int, small: bool) -> Workload:
         return night(seed, small)
     *shapes, nodes, memory = SINGLE_JOBS[name]
     return Workload([Recipe(name, shapes[small])], nodes, memory)
+
+
+def made_plain(workload: Workload, all_real: bool = False) -> Workload:
+    """The same shapes without their disguises. Every second lattice is real, or all are."""
+    lattices = [recipe for recipe in workload.recipes if isinstance(recipe.shape, Lattice)]
+    real = lattices if all_real else lattices[1::2]
+    recipes = [replace(recipe, plain=True, real=recipe in real) for recipe in workload.recipes]
+    return replace(workload, recipes=recipes)
+
+
+def all_at_once(workload: Workload) -> Workload:
+    return replace(workload, recipes=[replace(r, arrival_seconds=0) for r in workload.recipes])
