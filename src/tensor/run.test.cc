@@ -237,6 +237,26 @@ TEST(Run, ABoostForAFaintTileDoesNotOverflowAnother) {
             1e-14);
 }
 
+// With three real multiplications for each complex one, the rounded sum of the gate's two parts
+// would be wrong in the same way at every step, and the errors would add up.
+TEST(Run, ARepeatedGateDoesNotRepeatItsRoundingError) {
+  constexpr int kSteps = 4000;
+  const Mode spectator{0, 256}, qubit{1, 2};
+  RunShape shape{.input = {spectator, qubit}, .output = {spectator, qubit}};
+  Random random(1);
+  std::vector<std::vector<Complex>> tensors{random_values(volume(shape.input), random)};
+  const std::vector<Complex> gate{std::polar(1.0, 0.002), std::polar(1.0, -0.003)};
+  std::vector<Precise> expected(tensors[0].begin(), tensors[0].end());
+  for (int step = 0; step < kSteps; ++step) {
+    shape.steps.push_back(dense_step({qubit}, {}));
+    tensors.push_back(gate);
+    for (std::size_t i = 0; i < expected.size(); ++i) expected[i] *= Precise(gate[i % 2]);
+  }
+  WholeRun run(shape, tensors);
+  const Part result = run.execute();
+  EXPECT_LT(difference(true_values({&result, 1}, expected.size()), expected), 2e-14);
+}
+
 TEST(Run, AShapeThatLosesAModeIsABug) {
   EXPECT_THROW(harrow::Run({.input = {{0, 2}, {1, 2}}, .output = {{0, 2}}}, 1), Bug);
 }

@@ -53,8 +53,14 @@ inline constexpr std::uint64_t kElementsPerThread = 8192;
 // elements. At 24 bytes each, a panel stays in the L2 cache and six rows of the left in the L1.
 inline constexpr std::uint64_t kProductDepth = 192, kProductPanelElements = 24576;
 
+// A matrix product takes three real multiplications for a complex one only in sums of at least this
+// many terms, and only if the numbers are this evenly spread: see simd/product.h. Normally
+// distributed numbers have a spread of 0.64, and the proof needs more than a half.
+inline constexpr std::uint64_t kLeastTermsForThree = 48;
+inline constexpr double kLeastSpread = 0.53;
+
 // The cost model, in multiply-adds at zgemm's speed. Fitted to tensor_run_perf with AVX-512.
-inline constexpr double kCostOfRowTerm = 0.85;      // One multiply-add, in three multiplications.
+inline constexpr double kCostOfRowTerm = 1;  // One multiply-add.
 inline constexpr double kCostOfTileElement = 1.5;   // Reading or writing it in one step.
 inline constexpr double kCostOfPackedElement = 12;  // Copying it into or out of a panel.
 inline constexpr double kCostOfPassElement = 20;  // Writing it after a pass, and reading it again.

@@ -56,7 +56,7 @@ class PanelPass::Panel {
     groups_ = divide_up(rows_, kLanes);
     sums_ = scratch;
     packed_rows_ = sums_ + groups_ * columns_;
-    packed_columns_ = reinterpret_cast<Factor*>(packed_rows_ + groups_ * panel.inner);
+    packed_columns_ = reinterpret_cast<Complex*>(packed_rows_ + groups_ * panel.inner);
     locate(Odometer(pass.batch_, number / across / down));
   }
 
@@ -108,7 +108,7 @@ class PanelPass::Panel {
     return {&locations[group * kLanes], std::min<std::uint64_t>(kLanes, rows_ - group * kLanes)};
   }
 
-  void pack_column(const Source& factor, Location column, Factor* packed) {
+  void pack_column(const Source& factor, Location column, Complex* packed) {
     const std::span terms = std::span(column_terms_).first(inner_);
     if (terms_in_one_part_) {
       const Part& part = factor.parts[part_of(column)];
@@ -118,13 +118,13 @@ class PanelPass::Panel {
     for (std::uint64_t k = 0; k < inner_; ++k) {
       const Complex value = factor[column + terms[k]];
       weights_[k] += square_of(value);
-      packed[k] = Factor::of(value);
+      packed[k] = value;
     }
   }
 
   void pack_columns(const Source& factor) {
     std::fill_n(weights_.begin(), inner_, 0);
-    Factor* packed = packed_columns_;
+    Complex* packed = packed_columns_;
     for (const Location column : std::span(factor_columns_).first(columns_)) {
       pack_column(factor, column, packed);
       packed += inner_;
@@ -149,7 +149,7 @@ class PanelPass::Panel {
   std::uint64_t first_row_, first_column_, rows_, columns_, groups_, inner_ = 0;
   bool terms_in_one_part_ = true;  // No summed mode chooses a part of the factor with the columns.
   Row *sums_, *packed_rows_;
-  Factor* packed_columns_;
+  Complex* packed_columns_;
   RowLocations factor_lanes_, output_lanes_;
   std::array<Location, kPanelColumns> factor_columns_;
   std::array<RowPlace, kPanelColumns> output_columns_;
@@ -163,7 +163,7 @@ class PanelPass::Panel {
 std::uint64_t PanelPass::scratch_rows(const ProductShape& shape, unsigned threads) {
   const ProductShape panel = panel_of(shape, threads);
   return panel.rows / kLanes * (panel.columns + panel.inner) +
-         divide_up(panel.columns * panel.inner * sizeof(Factor), sizeof(Row));
+         divide_up(panel.columns * panel.inner * sizeof(Complex), sizeof(Row));
 }
 
 PanelPass::PanelPass(const PassPlan& plan, Layout& layout, const Layout* output)

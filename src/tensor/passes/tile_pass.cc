@@ -18,7 +18,7 @@ constexpr std::int64_t kLargestBoostLog2 = 1000;
 // An operand as the kernel reads it.
 struct Matrix {
   Magnitude magnitude;
-  Factor* elements = nullptr;
+  Complex* elements = nullptr;
   double* weights = nullptr;  // For each batch and inner index, the squares of its columns.
   double squares = 0;
   std::int64_t boost_log2 = 0;
@@ -29,7 +29,7 @@ void pack(const TileStep& step, const Part& operand, Matrix& matrix) {
   const double scale = scale_for(operand.magnitude, matrix.magnitude.exp2);
   const auto pack_column = simd().pack;
   Odometer from(step.operand);
-  Factor* to = matrix.elements;
+  Complex* to = matrix.elements;
   for (std::size_t batch = 0; batch < step.batch_rows.size(); ++batch) {
     const std::span weights(matrix.weights + batch * step.inner, step.inner);
     std::ranges::fill(weights, 0);
@@ -48,9 +48,9 @@ Matrices pack_all(const std::vector<TileStep>& steps, std::span<const Part> oper
   for (std::size_t i = 0; i < steps.size(); ++i) {
     const std::size_t weights = steps[i].batch_rows.size() * steps[i].inner;
     matrices.push_back({.magnitude = levelled(operands[i].magnitude),
-                        .elements = reinterpret_cast<Factor*>(free + weights),
+                        .elements = reinterpret_cast<Complex*>(free + weights),
                         .weights = free});
-    free += weights * (1 + 3 * steps[i].column_rows.size());
+    free += weights * (1 + 2 * steps[i].column_rows.size());
     pack(steps[i], operands[i], matrices.back());
   }
   return matrices;
@@ -246,8 +246,8 @@ Magnitude magnitude_after(Magnitude magnitude, const std::vector<TileStep>& step
 }  // namespace
 
 std::uint64_t TilePass::scratch_rows(const PassPlan& plan, std::uint64_t operand_elements) {
-  // An element of an operand takes three numbers, and at most one more for a weight.
-  return 2 * plan.tile_rows * plan.threads + divide_up(4 * operand_elements, 2 * kLanes);
+  // An element of an operand takes two numbers, and at most one more for a weight.
+  return 2 * plan.tile_rows * plan.threads + divide_up(3 * operand_elements, 2 * kLanes);
 }
 
 TilePass::TilePass(const PassPlan& plan, Layout& layout, const Layout* output)

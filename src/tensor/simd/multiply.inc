@@ -2,7 +2,7 @@
 
 enum class Output { kReplace, kAdd };
 
-// A block has three sums for each of two vectors and some columns. They fill the registers: 32 with
+// A block has two sums for each of two vectors and some columns. They stay in the registers: 32 with
 // AVX-512, and otherwise 16. The two vectors come from one row if it is that long, and otherwise
 // from two groups. With only one, each multiply-add would need a load of its own.
 constexpr std::size_t kBlockGroups = kWidth == kLanes ? 2 : 1;
@@ -53,23 +53,6 @@ HWY_INLINE void write(Vector sum, double* target) {
   hn::Store(sum, kTag, target);
 }
 
-enum class Sign { kPlus, kMinus };
-
-template <Sign kSign, std::size_t kVectors, std::size_t kColumns>
-HWY_INLINE void accumulate(const Vector (&values)[kVectors], const Factor* factors,
-                           std::size_t inner, double Factor::*part,
-                           Vector (&sums)[kColumns][kVectors]) {
-#pragma GCC unroll 4
-  for (std::size_t c = 0; c < kColumns; ++c) {
-    const Vector factor = hn::Set(kTag, factors[c * inner].*part);
-#pragma GCC unroll 2
-    for (std::size_t v = 0; v < kVectors; ++v) {
-      sums[c][v] = kSign == Sign::kPlus ? hn::MulAdd(values[v], factor, sums[c][v])
-                                        : hn::NegMulAdd(values[v], factor, sums[c][v]);
-    }
-  }
-}
-
 template <Output kOutput, std::size_t kGroups, std::size_t kColumns>
 HWY_INLINE void multiply_block(const RowProduct& product, std::size_t group, std::size_t column,
                                std::size_t lane) {
@@ -77,32 +60,33 @@ HWY_INLINE void multiply_block(const RowProduct& product, std::size_t group, std
   const auto lane_of = [lane](std::size_t v) { return lane + v / kGroups * kWidth; };
   const std::size_t inner = product.inner;
   const Row* rows = product.input + group * inner;
-  const Factor* factors = product.matrix + column * inner;
-  Vector shared[kColumns][kVectors], real[kColumns][kVectors], imaginary[kColumns][kVectors];
+  const Complex* factors = product.matrix + column * inner;
+  Vector real[kColumns][kVectors], imaginary[kColumns][kVectors];
 #pragma GCC unroll 8
   for (std::size_t i = 0; i < kColumns * kVectors; ++i) {
     const std::size_t c = i / kVectors, v = i % kVectors;
-    shared[c][v] = real[c][v] = imaginary[c][v] = hn::Zero(kTag);
+    real[c][v] = imaginary[c][v] = hn::Zero(kTag);
   }
 
   const Row* const end = rows + inner;
   const auto row_of = [&](std::size_t v) { return rows + v % kGroups * inner; };
   do {
-    Vector values[kVectors], reals[kVectors];
+    Vector a[kVectors], b[kVectors];
 #pragma GCC unroll 2
     for (std::size_t v = 0; v < kVectors; ++v) {
-      values[v] = load_once(row_of(v)->imaginary + lane_of(v));
+      a[v] = load_once(row_of(v)->real + lane_of(v));
+      b[v] = load_once(row_of(v)->imaginary + lane_of(v));
     }
-    accumulate<Sign::kPlus>(values, factors, inner, &Factor::for_imaginary, imaginary);
-    reals[0] = load_once(row_of(0)->real + lane_of(0));
-    values[0] -= reals[0];
-    if constexpr (kVectors > 1) values[1] -= hn::Load(kTag, row_of(1)->real + lane_of(1));
-    accumulate<Sign::kMinus>(values, factors, inner, &Factor::shared, shared);
-    // Sixteen registers can hold only one real part meanwhile: loading the other again beats a
-    // spill.
-    if constexpr (kWidth < kLanes) HWY_FENCE;
-    if constexpr (kVectors > 1) reals[1] = load_once(row_of(1)->real + lane_of(1));
-    accumulate<Sign::kPlus>(reals, factors, inner, &Factor::for_real, real);
+#pragma GCC unroll 4
+    for (std::size_t column = 0; column < kColumns; ++column) {
+      const Vector c = hn::Set(kTag, factors[column * inner].real());
+      const Vector d = hn::Set(kTag, factors[column * inner].imag());
+#pragma GCC unroll 2
+      for (std::size_t v = 0; v < kVectors; ++v) {
+        real[column][v] = hn::NegMulAdd(b[v], d, hn::MulAdd(a[v], c, real[column][v]));
+        imaginary[column][v] = hn::MulAdd(a[v], d, hn::MulAdd(b[v], c, imaginary[column][v]));
+      }
+    }
     ++factors;
   } while (++rows != end);
 
@@ -114,8 +98,8 @@ HWY_INLINE void multiply_block(const RowProduct& product, std::size_t group, std
 #pragma GCC unroll 2
     for (std::size_t v = 0; v < kVectors; ++v) {
       Row& row = output[group_rows[v]];
-      write<kOutput>(shared[c][v] + real[c][v], row.real + lane_of(v));
-      write<kOutput>(shared[c][v] + imaginary[c][v], row.imaginary + lane_of(v));
+      write<kOutput>(real[c][v], row.real + lane_of(v));
+      write<kOutput>(imaginary[c][v], row.imaginary + lane_of(v));
     }
   }
 }

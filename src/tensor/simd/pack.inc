@@ -14,7 +14,7 @@ HWY_INLINE hn::Vec<D> load_alternate(D tag, const Complex* start, const Location
 
 // The elements from `k` on, in vectors of kCount and then in shorter ones.
 template <std::size_t kCount>
-HWY_INLINE void pack_from(std::size_t k, const Column& column, Factor* factors, double* weights) {
+HWY_INLINE void pack_from(std::size_t k, const Column& column, Complex* factors, double* weights) {
   const hn::CappedTag<double, kCount> tag;
   const auto scale = hn::Set(tag, column.scale);
   for (; k + kCount <= column.offsets.size(); k += kCount) {
@@ -28,13 +28,13 @@ HWY_INLINE void pack_from(std::size_t k, const Column& column, Factor* factors, 
       real = InterleaveLower(tag, even, odd);
       imaginary = InterleaveUpper(tag, even, odd);
     }
-    hn::StoreInterleaved3(imaginary, real - imaginary, real + imaginary, tag, &factors[k].shared);
+    hn::StoreInterleaved2(real, imaginary, tag, reinterpret_cast<double*>(factors + k));
     hn::StoreU(hn::LoadU(tag, weights + k) + squared(real, imaginary), tag, weights + k);
   }
   if constexpr (kCount > 1) pack_from<kCount / 2>(k, column, factors, weights);
 }
 
-void pack(const Column& given, Factor* factors, double* weights) {
+void pack(const Column& given, Complex* factors, double* weights) {
   const Column column = given;  // So that the compiler knows that no store changes it.
   pack_from<kWidth>(0, column, factors, weights);
 }

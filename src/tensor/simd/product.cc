@@ -28,13 +28,20 @@ constexpr std::size_t kWidth = hn::MaxLanes(kTag);
 
 // A strip of the left operand stays in the L1 cache while the panel streams past it from the L2.
 Extent multiply_panel(const MatrixProduct& product, const Panel& panel, Packed& packed) {
-  pack_panel(product, panel, packed.panel);
+  using enum Multiplications;
+  const bool even = panel.depth >= kLeastTermsForThree &&
+                    pack_panel<kThree>(product, panel, packed.panel);
+  Multiplications kind = even ? kThree : kFour;
+  if (kind == kFour) pack_panel<kFour>(product, panel, packed.panel);
   SumExtent written;
   const double sum_scale = panel.first_inner == 0 ? product.sum_scale : 1;
   for (std::size_t row = 0; row < product.rows; row += kPatchRows) {
     const std::size_t rows = std::min(kPatchRows, product.rows - row);
     const Complex* left = product.left + row * product.inner + panel.first_inner;
-    pack_strip(left, product.inner, rows, panel.depth, packed.strip);
+    if (!pack_strip(left, product.inner, rows, panel.depth, packed.strip) && kind == kThree) {
+      kind = kFour;
+      pack_panel<kFour>(product, panel, packed.panel);
+    }
 
     const std::size_t next_rows = std::min(kPatchRows, product.rows - row - rows);
     Lookahead next_strip(left + rows * product.inner, product.inner, next_rows, panel.depth);
@@ -45,7 +52,7 @@ Extent multiply_panel(const MatrixProduct& product, const Panel& panel, Packed& 
                         .columns = std::min(kPatchColumns, panel.columns - column),
                         .scale = product.scale,
                         .sum_scale = sum_scale};
-      multiply_patch(packed.strip, packed.panel + kParts * column * panel.depth, panel.depth, patch,
+      multiply_patch(kind, packed.strip, packed.panel + kParts * column * panel.depth, panel.depth, patch,
                      next_strip, written);
     }
   }
@@ -87,7 +94,8 @@ Extent multiply_in_panels(const MatrixProduct& product) {
   static thread_local const Pool memory(kPackingBytesPerThread / sizeof(Complex), 0);
   Packed* const packed = new (memory.planned().data()) Packed;
   const std::size_t depth = divide_up(product.inner, divide_up(product.inner, kProductDepth));
-  const std::size_t width = kProductPanelElements / depth / kPatchColumns * kPatchColumns;
+  const std::size_t width = kProductPanelElements / std::max(depth, kLeastTermsForThree) /
+                            kPatchColumns * kPatchColumns;
   Extent extent;
   for (std::size_t column = 0; column < product.columns; column += width) {
     for (std::size_t k = 0; k < product.inner; k += depth) {

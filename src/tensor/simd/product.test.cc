@@ -50,6 +50,37 @@ TEST(Product, MatchesPlainLoopsAtEveryEdgeOnEveryInstructionSet) {
   hwy::SetSupportedTargetsForTest(0);
 }
 
+// Each part of each sum is compared with the sizes of the products that go into it.
+TEST(Product, ASmallPartBesideALargeOneKeepsItsDigits) {
+  constexpr std::uint64_t kSize = 100;
+  Random random(1);
+  const auto matrix = [&](double real, double imaginary, double diagonal) {
+    std::vector<Complex> values = random_values(kSize * kSize, random);
+    for (Complex& value : values) value = {real * value.real(), imaginary * value.imag()};
+    for (std::uint64_t i = 0; i < kSize; ++i) values[i * kSize + i] += diagonal;
+    return values;
+  };
+  const std::vector<Complex> factors[] = {matrix(1, 1, 0), matrix(1, 1e-9, 0), matrix(1e-9, 1, 0),
+                                          matrix(1e-9, 1e-9, 1)};
+  std::vector<Complex> sum(kSize * kSize);
+  for (const auto& left : factors) {
+    for (const auto& right : factors) {
+      multiply_matrices({left.data(), right.data(), sum.data(), kSize, kSize, kSize});
+      for (std::uint64_t i = 0; i < sum.size(); ++i) {
+        Precise expected = 0, sizes = 0;
+        for (std::uint64_t k = 0; k < kSize; ++k) {
+          const Precise x = left[i / kSize * kSize + k], y = right[k * kSize + i % kSize];
+          expected += x * y;
+          sizes += Precise(std::abs(x.real() * y.real()) + std::abs(x.imag() * y.imag()),
+                           std::abs(x.real() * y.imag()) + std::abs(x.imag() * y.real()));
+        }
+        ASSERT_LT(std::abs(sum[i].real() - expected.real()), 4e-15 * sizes.real());
+        ASSERT_LT(std::abs(sum[i].imag() - expected.imag()), 4e-15 * sizes.imag());
+      }
+    }
+  }
+}
+
 TEST(Product, ASumTooSmallToSquareIsNoUnderflow) {
   const std::vector<Complex> left(4, 0x1p-300), right(4, 0x1p-300);
   std::vector<Complex> sum(4);

@@ -1,10 +1,14 @@
-// Part of product.cc: the operands, rewritten as the three pairs of real matrices to multiply.
+// Part of product.cc: the operands, rewritten as the real matrices to multiply.
 
 // A patch of the sum fills the registers: 24 of 32 with AVX-512, and otherwise 12 of 16.
 constexpr std::size_t kPatchRows = 6;
 constexpr std::size_t kPatchVectors = kWidth == kLanes ? 4 : 2;
 constexpr std::size_t kPatchColumns = kPatchVectors * kWidth;
 
+enum class Multiplications { kThree, kFour };
+
+// The left factor a + bi is packed as a - b, a and b. The right factor c + di is packed as d,
+// c - d and c + d for three multiplications, and as d and c for four.
 enum RealProduct : std::size_t { kShared, kReal, kImaginary, kParts };
 
 // Of the left operand. One line of padding keeps its rows out of each other's cache sets.
@@ -68,13 +72,39 @@ HWY_INLINE Split load_split(const Complex* values, std::size_t count) {
       2 * count > kWidth ? load_some(numbers + kWidth, 2 * count - kWidth) : hn::Zero(kTag));
 }
 
-// Rows that are missing count as zeros.
-HWY_INLINE void pack_strip(const Complex* left, std::size_t row_stride, std::size_t rows,
+// The sums from which the spread of some numbers follows, lane by lane.
+struct Spread {
+  // With this start no square underflows, and numbers too small to square count as uneven.
+  HWY_INLINE Spread() : sizes(hn::Zero(kTag)), squares(hn::Set(kTag, 0x1p-1000)) {}
+
+  HWY_INLINE void include(Vector real, Vector imaginary) {
+    sizes += hn::Abs(real) + hn::Abs(imaginary);
+    squares = hn::MulAdd(imaginary, imaginary, hn::MulAdd(real, real, squares));
+  }
+
+  // Of `count` complex numbers in each lane. Zeros alone are multiplied exactly either way.
+  HWY_INLINE bool is_even(std::size_t count) const {
+    const Vector least = hn::Sqrt(squares * hn::Set(kTag, 2 * count * kLeastSpread));
+    return hn::AllFalse(kTag, hn::And(sizes < least, sizes > hn::Zero(kTag)));
+  }
+
+  HWY_INLINE void join_lanes() {
+    sizes = hn::SumOfLanes(kTag, sizes);
+    squares = hn::SumOfLanes(kTag, squares);
+  }
+
+  Vector sizes, squares;
+};
+
+// Rows that are missing count as zeros. Returns whether every row is evenly spread.
+HWY_INLINE bool pack_strip(const Complex* left, std::size_t row_stride, std::size_t rows,
                            std::size_t depth, StripPart (&strip)[kParts]) {
   alignas(64) std::int64_t order[kWidth];
   for (std::size_t lane = 0; lane < kWidth; ++lane) order[element_in(lane)] = lane;
   const auto in_order = hn::SetTableIndices(kTag, order);
+  bool even = true;
   for (std::size_t row = 0; row < kPatchRows; ++row) {
+    Spread spread;
     for (std::size_t k = 0; k < depth; k += kWidth) {
       const Split split = row < rows ? load_split(left + row * row_stride + k, depth - k)
                                      : Split{hn::Zero(kTag), hn::Zero(kTag)};
@@ -83,11 +113,18 @@ HWY_INLINE void pack_strip(const Complex* left, std::size_t row_stride, std::siz
       hn::Store(a - b, kTag, &strip[kShared][row][k]);
       hn::Store(a, kTag, &strip[kReal][row][k]);
       hn::Store(b, kTag, &strip[kImaginary][row][k]);
+      spread.include(a, b);
     }
+    spread.join_lanes();
+    even &= spread.is_even(depth);
   }
+  return even;
 }
 
-void pack_panel(const MatrixProduct& product, const Panel& panel, double* packed) {
+// Returns whether the columns allow the kind of product that they were packed for.
+template <Multiplications kKind>
+bool pack_panel(const MatrixProduct& product, const Panel& panel, double* packed) {
+  Spread spreads[kProductPanelElements / kLeastTermsForThree / kWidth];
   for (std::size_t k = 0; k < panel.depth; ++k) {
     const Complex* row =
         product.right + (panel.first_inner + k) * product.columns + panel.first_column;
@@ -99,9 +136,17 @@ void pack_panel(const MatrixProduct& product, const Panel& panel, double* packed
       for (std::size_t column = 0; column < columns; column += kWidth) {
         const auto [c, d] = load_split(row + first + column, columns - column);
         hn::Store(d, kTag, target + kShared * part + column);
-        hn::Store(c - d, kTag, target + kReal * part + column);
-        hn::Store(c + d, kTag, target + kImaginary * part + column);
+        if constexpr (kKind == Multiplications::kThree) {
+          hn::Store(c - d, kTag, target + kReal * part + column);
+          hn::Store(c + d, kTag, target + kImaginary * part + column);
+          spreads[(first + column) / kWidth].include(c, d);
+        } else {
+          hn::Store(c, kTag, target + kReal * part + column);
+        }
       }
     }
   }
+  bool even = true;
+  for (const Spread& spread : spreads) even &= spread.is_even(panel.depth);
+  return even;
 }

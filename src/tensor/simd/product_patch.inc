@@ -1,4 +1,4 @@
-// Part of product.cc: one patch of the sum, as three real products that each run in registers.
+// Part of product.cc: one patch of the sum, as real products that each run in registers.
 
 struct Patch {
   Complex* sum = nullptr;
@@ -109,15 +109,14 @@ HWY_INLINE Vector add_to_sum(Vector product, const Patch& patch, double* numbers
   return sum;
 }
 
-template <std::size_t kVectors>
-HWY_INLINE void write_patch(const Sums<kVectors> (&sums)[kParts], const Patch patch,
-                            SumExtent& extent) {
+// `sum_at(row, v)` gives a Split.
+template <std::size_t kVectors, class SumAt>
+HWY_INLINE void write_patch(const SumAt& sum_at, const Patch patch, SumExtent& extent) {
   SumExtent seen = extent;  // So that the compiler knows that no store changes it.
   for (std::size_t row = 0; row < patch.rows; ++row) {
     for (std::size_t v = 0; v < kVectors; ++v) {
-      const Vector shared = sums[kShared][row][v];
-      const auto [first, second] =
-          transposed(shared + sums[kReal][row][v], shared + sums[kImaginary][row][v]);
+      const auto [real, imaginary] = sum_at(row, v);
+      const auto [first, second] = transposed(real, imaginary);
       double* numbers = reinterpret_cast<double*>(patch.sum + row * patch.row_stride + v * kWidth);
       const std::size_t count = 2 * (patch.columns - v * kWidth);
       seen.include(add_to_sum(first, patch, numbers, count));
@@ -128,19 +127,35 @@ HWY_INLINE void write_patch(const Sums<kVectors> (&sums)[kParts], const Patch pa
 }
 
 template <std::size_t kVectors = kPatchVectors>
-HWY_INLINE void multiply_patch(const StripPart (&strip)[kParts], const double* right,
+HWY_INLINE void multiply_patch(Multiplications kind, const StripPart (&strip)[kParts], const double* right,
                                std::size_t depth, const Patch& patch, Lookahead& next_strip,
                                SumExtent& extent) {
   if constexpr (kVectors > 1) {
     if (patch.columns <= (kVectors - 1) * kWidth) {
-      return multiply_patch<kVectors - 1>(strip, right, depth, patch, next_strip, extent);
+      return multiply_patch<kVectors - 1>(kind, strip, right, depth, patch, next_strip, extent);
     }
   }
   Lookahead own_sum(patch.sum, patch.row_stride, patch.rows, patch.columns);
-  Sums<kVectors> sums[kParts];
-  for (std::size_t part = 0; part < kParts; ++part) {
-    multiply_real<kVectors>(strip[part], right + part * depth * kVectors * kWidth, depth,
-                            sums[part], own_sum, next_strip);
+  Sums<kVectors> sums[4];
+  const auto multiply = [&](RealProduct left_part, RealProduct right_part, Sums<kVectors>& result) {
+    multiply_real<kVectors>(strip[left_part], right + right_part * depth * kVectors * kWidth, depth,
+                            result, own_sum, next_strip);
+  };
+  if (kind == Multiplications::kThree) {
+    for (const RealProduct part : {kShared, kReal, kImaginary}) multiply(part, part, sums[part]);
+    const auto sum_at = [&](std::size_t row, std::size_t v) {
+      const Vector shared = sums[kShared][row][v];
+      return Split{shared + sums[kReal][row][v], shared + sums[kImaginary][row][v]};
+    };
+    return write_patch<kVectors>(sum_at, patch, extent);
   }
-  write_patch<kVectors>(sums, patch, extent);
+  Sums<kVectors> &ac = sums[0], &bc = sums[1], &ad = sums[2], &bd = sums[3];
+  multiply(kReal, kReal, ac);
+  multiply(kImaginary, kReal, bc);
+  multiply(kReal, kShared, ad);
+  multiply(kImaginary, kShared, bd);
+  const auto sum_at = [&](std::size_t row, std::size_t v) {
+    return Split{ac[row][v] - bd[row][v], ad[row][v] + bc[row][v]};
+  };
+  write_patch<kVectors>(sum_at, patch, extent);
 }

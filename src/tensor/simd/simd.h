@@ -18,17 +18,6 @@ struct alignas(64) Row {
   double imaginary[kLanes];
 };
 
-// An element c + di of an operand, ready for a product in three multiplications:
-//   (a + bi)(c + di) = (d(a - b) + a(c - d)) + (d(a - b) + b(c + d))i.
-// Of the ways to do so, this one rounds as the usual four do when the operand is real.
-struct Factor {
-  static Factor of(Complex value) {
-    return {value.imag(), value.real() - value.imag(), value.real() + value.imag()};
-  }
-
-  double shared, for_real, for_imaginary;
-};
-
 // Some elements of an operand, each to be multiplied by `scale`.
 struct Column {
   const Complex* start = nullptr;
@@ -69,7 +58,7 @@ struct LinesAhead {
 //     sum over k of input[g * inner + k] * matrix[c * inner + k]
 struct RowProduct {
   const Row* input = nullptr;
-  const Factor* matrix = nullptr;
+  const Complex* matrix = nullptr;
   Row* output = nullptr;
   std::size_t inner = 0;
   std::span<const std::uint16_t> group_rows;
@@ -88,7 +77,7 @@ struct SimdKernels {
   double (*gather)(const Source& source, const TilePlaces& places, Row* tile);
   Extent (*scatter)(const Row* tile, const TilePlaces& places, std::span<const Part> target);
   // Adds each element's square to its weight.
-  void (*pack)(const Column& column, Factor* factors, double* weights);
+  void (*pack)(const Column& column, Complex* factors, double* weights);
   void (*multiply)(const RowProduct& product);
   void (*multiply_add)(const RowProduct& product);  // Requests no lines.
   // Each group has a row for each weight.
