@@ -54,10 +54,10 @@ inline constexpr std::uint64_t kElementsPerThread = 8192;
 inline constexpr std::uint64_t kProductDepth = 192, kProductPanelElements = 24576;
 
 // A matrix product takes three real multiplications for a complex one only in sums of at least this
-// many terms, and only if the numbers are this evenly spread: see simd/product.h. Normally
-// distributed numbers have a spread of 0.64, and the proof needs more than a half.
+// many terms, and only if the smaller parts of the numbers add up to this share of the larger
+// parts: see simd/product.h. With random phases the share is 0.41.
 inline constexpr std::uint64_t kLeastTermsForThree = 48;
-inline constexpr double kLeastSpread = 0.53;
+inline constexpr double kLeastMixing = 0.125;
 
 // The cost model, in multiply-adds at zgemm's speed. Fitted to tensor_run_perf with AVX-512.
 inline constexpr double kCostOfRowTerm = 1;  // One multiply-add.

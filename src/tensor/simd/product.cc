@@ -29,9 +29,9 @@ constexpr std::size_t kWidth = hn::MaxLanes(kTag);
 // A strip of the left operand stays in the L1 cache while the panel streams past it from the L2.
 Extent multiply_panel(const MatrixProduct& product, const Panel& panel, Packed& packed) {
   using enum Multiplications;
-  const bool even = panel.depth >= kLeastTermsForThree &&
+  const bool mixed = panel.depth >= kLeastTermsForThree &&
                     pack_panel<kThree>(product, panel, packed.panel);
-  Multiplications kind = even ? kThree : kFour;
+  Multiplications kind = mixed ? kThree : kFour;
   if (kind == kFour) pack_panel<kFour>(product, panel, packed.panel);
   SumExtent written;
   const double sum_scale = panel.first_inner == 0 ? product.sum_scale : 1;

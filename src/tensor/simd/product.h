@@ -5,15 +5,15 @@
 //   (a + bi)(c + di) = (d(a - b) + a(c - d)) + (d(a - b) + b(c + d))i.
 // Three are faster, but each part of the result then has the rounding errors of the larger one, and
 // a small d beside a large c loses its digits in c - d. So three are used only where the numbers
-// show that no part can be much smaller than another.
+// show that no part is small by its nature: where every row of the left factor and every column of
+// the right is *well mixed*. That means that the smaller parts of its numbers add up to at least an
+// eighth of what the larger parts do, and to more than any one number. Matrices that are nearly
+// real, nearly imaginary, a patchwork of the two, nearly diagonal or sparse all fail this.
 //
-// Let x be the 2n absolute values of the real and imaginary parts in a row of the left factor, and
-// y those in a column of the right. The *spread* of x is mean(x)^2 / mean(x^2): 1 if all are equal,
-// at most 1/2 if the row is real, and near 0 if a few numbers dominate. It is the squared cosine of
-// the angle between x and (1, ..., 1). So if both spreads are at least s > 1/2, then x . y is at
-// least (2s - 1)|x||y|, however the numbers are paired. With four multiplications, the error bound
-// of either part is proportional to such an x . y, and with three to at most 3|x||y|. Hence the
-// bounds differ by a constant factor at worst, and the errors by about 1.4 for random numbers.
+// Why that suffices: with three multiplications, a term adds about |a + bi||c + di| roundings to
+// either part of the sum. With four it adds at least |a + bi| min(|c|, |d|), and likewise with the
+// factors exchanged. So over a well-mixed column the two differ by a small factor, unless the row is
+// large only where both it and the column are lopsided.
 #pragma once
 
 #include <cstdint>

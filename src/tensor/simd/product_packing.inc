@@ -72,39 +72,43 @@ HWY_INLINE Split load_split(const Complex* values, std::size_t count) {
       2 * count > kWidth ? load_some(numbers + kWidth, 2 * count - kWidth) : hn::Zero(kTag));
 }
 
-// The sums from which the spread of some numbers follows, lane by lane.
-struct Spread {
-  // With this start no square underflows, and numbers too small to square count as uneven.
-  HWY_INLINE Spread() : sizes(hn::Zero(kTag)), squares(hn::Set(kTag, 0x1p-1000)) {}
+// Tells whether some numbers are well mixed, in the sense of product.h, lane by lane.
+class Mixing {
+ public:
+  HWY_INLINE Mixing() : smaller_(hn::Zero(kTag)), larger_(smaller_), largest_(smaller_) {}
 
   HWY_INLINE void include(Vector real, Vector imaginary) {
-    sizes += hn::Abs(real) + hn::Abs(imaginary);
-    squares = hn::MulAdd(imaginary, imaginary, hn::MulAdd(real, real, squares));
-  }
-
-  // Of `count` complex numbers in each lane. Zeros alone are multiplied exactly either way.
-  HWY_INLINE bool is_even(std::size_t count) const {
-    const Vector least = hn::Sqrt(squares * hn::Set(kTag, 2 * count * kLeastSpread));
-    return hn::AllFalse(kTag, hn::And(sizes < least, sizes > hn::Zero(kTag)));
+    const Vector larger = hn::Max(hn::Abs(real), hn::Abs(imaginary));
+    smaller_ += hn::Min(hn::Abs(real), hn::Abs(imaginary));
+    larger_ += larger;
+    largest_ = hn::Max(largest_, larger);
   }
 
   HWY_INLINE void join_lanes() {
-    sizes = hn::SumOfLanes(kTag, sizes);
-    squares = hn::SumOfLanes(kTag, squares);
+    smaller_ = hn::SumOfLanes(kTag, smaller_);
+    larger_ = hn::SumOfLanes(kTag, larger_);
+    largest_ = hn::MaxOfLanes(kTag, largest_);
   }
 
-  Vector sizes, squares;
+  // Zeros alone pass, being multiplied exactly either way.
+  HWY_INLINE bool is_good() const {
+    const Vector most = smaller_ * hn::Set(kTag, 1 / kLeastMixing);
+    return hn::AllTrue(kTag, hn::And(larger_ <= most, largest_ <= smaller_));
+  }
+
+ private:
+  Vector smaller_, larger_, largest_;
 };
 
-// Rows that are missing count as zeros. Returns whether every row is evenly spread.
+// Rows that are missing count as zeros. Returns whether every row is well mixed.
 HWY_INLINE bool pack_strip(const Complex* left, std::size_t row_stride, std::size_t rows,
                            std::size_t depth, StripPart (&strip)[kParts]) {
   alignas(64) std::int64_t order[kWidth];
   for (std::size_t lane = 0; lane < kWidth; ++lane) order[element_in(lane)] = lane;
   const auto in_order = hn::SetTableIndices(kTag, order);
-  bool even = true;
+  bool mixed = true;
   for (std::size_t row = 0; row < kPatchRows; ++row) {
-    Spread spread;
+    Mixing mixing;
     for (std::size_t k = 0; k < depth; k += kWidth) {
       const Split split = row < rows ? load_split(left + row * row_stride + k, depth - k)
                                      : Split{hn::Zero(kTag), hn::Zero(kTag)};
@@ -113,18 +117,18 @@ HWY_INLINE bool pack_strip(const Complex* left, std::size_t row_stride, std::siz
       hn::Store(a - b, kTag, &strip[kShared][row][k]);
       hn::Store(a, kTag, &strip[kReal][row][k]);
       hn::Store(b, kTag, &strip[kImaginary][row][k]);
-      spread.include(a, b);
+      mixing.include(a, b);
     }
-    spread.join_lanes();
-    even &= spread.is_even(depth);
+    mixing.join_lanes();
+    mixed &= mixing.is_good();
   }
-  return even;
+  return mixed;
 }
 
 // Returns whether the columns allow the kind of product that they were packed for.
 template <Multiplications kKind>
 bool pack_panel(const MatrixProduct& product, const Panel& panel, double* packed) {
-  Spread spreads[kProductPanelElements / kLeastTermsForThree / kWidth];
+  Mixing mixings[kProductPanelElements / kLeastTermsForThree / kWidth];
   for (std::size_t k = 0; k < panel.depth; ++k) {
     const Complex* row =
         product.right + (panel.first_inner + k) * product.columns + panel.first_column;
@@ -139,14 +143,14 @@ bool pack_panel(const MatrixProduct& product, const Panel& panel, double* packed
         if constexpr (kKind == Multiplications::kThree) {
           hn::Store(c - d, kTag, target + kReal * part + column);
           hn::Store(c + d, kTag, target + kImaginary * part + column);
-          spreads[(first + column) / kWidth].include(c, d);
+          mixings[(first + column) / kWidth].include(c, d);
         } else {
           hn::Store(c, kTag, target + kReal * part + column);
         }
       }
     }
   }
-  bool even = true;
-  for (const Spread& spread : spreads) even &= spread.is_even(panel.depth);
-  return even;
+  bool mixed = true;
+  for (const Mixing& mixing : mixings) mixed &= mixing.is_good();
+  return mixed;
 }
