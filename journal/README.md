@@ -23,7 +23,8 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 
 | | what was decided |
 |---|---|
-| **[Kernels](kernels.md)** | Fuse several steps on a tile that stays in cache, with three real multiplications for a complex one. |
+| **[Kernels](kernels.md)** | Fuse several steps on a tile that stays in cache. |
+| [Complex products](complex-products.md) | Four real multiplications, since three lost up to 55 times more on a quench. Large well-mixed matrices keep three. |
 | [Tiles](tiles.md) | Copy tiles a chunk at a time, and write pieces where their input was. |
 | [Reuse between slices](reuse.md) | Work that a sliced index does not touch is done once for all its values. |
 | [Exchanges in place](exchanges.md) | Computing never waits, and a member receives whenever it has room. |

@@ -240,7 +240,7 @@ TEST(Run, ABoostForAFaintTileDoesNotOverflowAnother) {
 // With three real multiplications for each complex one, the rounded sum of the gate's two parts
 // would be wrong in the same way at every step, and the errors would add up.
 TEST(Run, ARepeatedGateDoesNotRepeatItsRoundingError) {
-  constexpr int kSteps = 4000;
+  constexpr int kSteps = 20000;
   const Mode spectator{0, 256}, qubit{1, 2};
   RunShape shape{.input = {spectator, qubit}, .output = {spectator, qubit}};
   Random random(1);
@@ -254,7 +254,7 @@ TEST(Run, ARepeatedGateDoesNotRepeatItsRoundingError) {
   }
   WholeRun run(shape, tensors);
   const Part result = run.execute();
-  EXPECT_LT(difference(true_values({&result, 1}, expected.size()), expected), 2e-14);
+  EXPECT_LT(difference(true_values({&result, 1}, expected.size()), expected), 7e-14);
 }
 
 TEST(Run, AShapeThatLosesAModeIsABug) {
