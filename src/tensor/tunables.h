@@ -60,7 +60,7 @@ inline constexpr std::uint64_t kLeastTermsForThree = 48;
 inline constexpr double kLeastMixing = 0.125;
 
 // The cost model, in multiply-adds at zgemm's speed. Fitted to tensor_run_perf with AVX-512.
-inline constexpr double kCostOfRowTerm = 1;  // One multiply-add.
+inline constexpr double kCostOfRowTerm = 1;         // One multiply-add.
 inline constexpr double kCostOfTileElement = 1.5;   // Reading or writing it in one step.
 inline constexpr double kCostOfPackedElement = 12;  // Copying it into or out of a panel.
 inline constexpr double kCostOfPassElement = 20;  // Writing it after a pass, and reading it again.

@@ -29,8 +29,8 @@ constexpr std::size_t kWidth = hn::MaxLanes(kTag);
 // A strip of the left operand stays in the L1 cache while the panel streams past it from the L2.
 Extent multiply_panel(const MatrixProduct& product, const Panel& panel, Packed& packed) {
   using enum Multiplications;
-  const bool mixed = panel.depth >= kLeastTermsForThree &&
-                    pack_panel<kThree>(product, panel, packed.panel);
+  const bool mixed =
+      panel.depth >= kLeastTermsForThree && pack_panel<kThree>(product, panel, packed.panel);
   Multiplications kind = mixed ? kThree : kFour;
   if (kind == kFour) pack_panel<kFour>(product, panel, packed.panel);
   SumExtent written;
@@ -52,8 +52,8 @@ Extent multiply_panel(const MatrixProduct& product, const Panel& panel, Packed& 
                         .columns = std::min(kPatchColumns, panel.columns - column),
                         .scale = product.scale,
                         .sum_scale = sum_scale};
-      multiply_patch(kind, packed.strip, packed.panel + kParts * column * panel.depth, panel.depth, patch,
-                     next_strip, written);
+      multiply_patch(kind, packed.strip, packed.panel + kParts * column * panel.depth, panel.depth,
+                     patch, next_strip, written);
     }
   }
   return written.extent();
@@ -94,8 +94,8 @@ Extent multiply_in_panels(const MatrixProduct& product) {
   static thread_local const Pool memory(kPackingBytesPerThread / sizeof(Complex), 0);
   Packed* const packed = new (memory.planned().data()) Packed;
   const std::size_t depth = divide_up(product.inner, divide_up(product.inner, kProductDepth));
-  const std::size_t width = kProductPanelElements / std::max(depth, kLeastTermsForThree) /
-                            kPatchColumns * kPatchColumns;
+  const std::size_t width =
+      kProductPanelElements / std::max(depth, kLeastTermsForThree) / kPatchColumns * kPatchColumns;
   Extent extent;
   for (std::size_t column = 0; column < product.columns; column += width) {
     for (std::size_t k = 0; k < product.inner; k += depth) {

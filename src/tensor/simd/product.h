@@ -12,8 +12,8 @@
 //
 // Why that suffices: with three multiplications, a term adds about |a + bi||c + di| roundings to
 // either part of the sum. With four it adds at least |a + bi| min(|c|, |d|), and likewise with the
-// factors exchanged. So over a well-mixed column the two differ by a small factor, unless the row is
-// large only where both it and the column are lopsided.
+// factors exchanged. So over a well-mixed column the two differ by a small factor, unless the row
+// is large only where both it and the column are lopsided.
 #pragma once
 
 #include <cstdint>
