@@ -27,7 +27,7 @@ numbers as it packs them, and takes three only where no part can be small by its
 | rule for taking three | outcome |
 |---|---|
 | Always. | A matrix whose imaginary parts are 1e-9 of its real parts loses seven of their digits. |
-| The absolute values in each row and column are within 43° of (1, ..., 1) (`93a5632`). | It has a complete proof, since two such vectors cannot be orthogonal. But it refuses numbers with heavy tails, and products of tensors have those: it fails most rows of a sum of two Kronecker products. |
+| The absolute values in each row and column are within 43° of (1, ..., 1) (`93a5632`). | It has a complete proof, since two such vectors cannot be orthogonal. But it refuses numbers with heavy tails, and products of tensors have those: it fails half the rows of a sum of two Kronecker products. |
 | **In each row and column the smaller parts add up to an eighth of the larger, and to more than any one number.** | It passes those, and refuses matrices that are nearly real, nearly imaginary, nearly diagonal or sparse. |
 
 The last rule's proof has a gap. A row and a column could each be well mixed in places where the other is tiny, and both be nearly real where
