@@ -99,7 +99,9 @@ def test_a_user_who_stays_connected_cannot_take_every_planner(cluster, client, h
         for node in range(3):
             occupy(held, cluster, node, token, hour_of_planning)
         for node in range(3, NODES):
-            assert status_of(held.enter_context(upload(cluster, node, token, hour_of_planning))) == 429
+            assert (
+                status_of(held.enter_context(upload(cluster, node, token, hour_of_planning))) == 429
+            )
         assert_serves(cluster, cluster.addresses)
 
 

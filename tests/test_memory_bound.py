@@ -4,10 +4,14 @@ The cluster is so small that a gang's members are also the voters, the allocator
 and the holders of each other's checkpoints. HARROW_BOUND_PLANS asks for more random plans.
 """
 
+import contextlib
 import os
 import random
 import re
+import resource
 import signal
+import socket
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -20,8 +24,9 @@ from bench.workloads.lattice import Lattice
 from bench.workloads.problem import Problem
 from bench.workloads.standard import Recipe
 
+from .holding import held_job
 from .networks import BULKY, random_network
-from .support import PATIENCE_SECONDS, assert_right, eventually, strip, submit
+from .support import PATIENCE_SECONDS, SANITIZED, assert_right, eventually, strip, submit
 
 NODES = 7
 PLANS = int(os.environ.get("HARROW_BOUND_PLANS", 20))
@@ -130,3 +135,28 @@ def test_a_smaller_gang_that_restores_a_checkpoint_stays_within_its_bound():
         assert_right(problem, result)
         assert result.stats.recoveries > 0
         assert not nodes_above(watch, job.status().plan.min_nodes_peak_bytes)
+
+
+def test_the_smallest_node_holds_its_cap_while_it_computes_and_plans_for_a_crowd():
+    """The gang takes all that it may, and so does the network that is planned."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    large = strip(8, 255)
+    with harrow.LocalCluster(6, "32MiB", checkpoint_seconds=0.2) as cluster:
+        client = cluster.client()
+        eventually(lambda: all(node.rates for node in client.nodes()))
+        nodes = client.nodes()
+        job = submit(client, strip(10, 200), gang_size=6, planning_seconds=0.5)
+        with held_job(nodes) as hold, PeakWatch(nodes) as watch, ThreadPoolExecutor() as pool:
+            hold.advance_until(lambda: any(gang.checkpoint_step for gang in job.status().gangs))
+            pinned = cluster.client(hold.member.id)
+            host, port = hold.member.address.split(":")
+            for seed in range(2):
+                with contextlib.ExitStack() as crowd:
+                    for _ in range(3000):
+                        crowd.enter_context(socket.create_connection((host, int(port))))
+                    planned = pool.submit(submit, pinned, large, planning_seconds=1, seed=seed)
+                    hold.wait_until(planned.done)
+                    # The peak passes the cap only now and then, but its cause always shows.
+                    assert len(os.listdir(f"/proc/{hold.member.pid}/fd")) < 400
+                planned.result().cancel()
+        assert SANITIZED or not nodes_above(watch, 32 << 20)

@@ -228,6 +228,7 @@ def connect(
             that `harrow up` started in $HARROW_DIR, with its token and ca.pem.
         token: By default, what the file $HARROW_TOKEN_FILE holds.
         patience: For how many seconds a request tries node after node before raising Unavailable.
+            Nodes that are busy planning other jobs count as tried.
         pinned: Use only the given addresses. Otherwise the client learns of all nodes, spreads its
             requests over them, and moves on by itself when one fails.
         ca_file: The cluster's ca.pem, which turns TLS on. By default, $HARROW_CA_FILE. Only a

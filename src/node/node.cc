@@ -34,7 +34,8 @@ HttpServerOptions server_options(const NodeConfig& config, Callers& callers) {
           .cluster_secret = config.secret,
           .authenticate = std::bind_front(&Callers::identify, &callers),
           .credentials = config.credentials,
-          .peer_sessions = tls_memory(config) / kTlsMemoryPerPeer};
+          .peer_sessions = tls_memory(config) / kTlsMemoryPerPeer,
+          .connections = (config.memory_cap - kCapWithoutConnections) / kCapPerConnection};
 }
 
 // Traffic leaves from the node's own address, so that a firewall can tell a host's nodes apart.

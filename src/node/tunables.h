@@ -10,6 +10,12 @@ namespace harrow {
 // Below this, the process and one planning leave a gang nothing.
 inline constexpr Bytes kMinMemoryCap = 32 * MiB;
 
+// Idle connections take up to 2 KiB each, and no plan counts them. They live on the margins of the
+// gang's and the planner's estimates, which shrink with the cap. So a node of the least cap keeps
+// 256, and one of 64 MiB enough for every node of a cluster of 1,000.
+inline constexpr Bytes kCapWithoutConnections = 24 * MiB;
+inline constexpr Bytes kCapPerConnection = 32 * KiB;
+
 // Each arena keeps its own free memory, and glibc would make eight for each core.
 inline constexpr int kMallocArenas = 2;
 // Larger blocks get a mapping of their own, which `free` gives back at once.

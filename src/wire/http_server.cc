@@ -92,7 +92,8 @@ class HttpServer::Listener {
   }
 
   void add_connection(Socket socket) {
-    const std::size_t limit = core.tls ? wire::kMaxTlsConnections : wire::kMaxConnections;
+    const std::size_t limit = std::min(core.options.connections,
+                                       core.tls ? wire::kMaxTlsConnections : wire::kMaxConnections);
     if (core.connections.size() >= limit && !make_room()) return;
     const auto connection = std::make_shared<wire::Connection>(core, std::move(socket));
     core.connections.emplace(connection.get(), connection);

@@ -107,6 +107,8 @@ struct HttpServerOptions {
   std::optional<Credentials> credentials;
   // Other nodes' TLS sessions that are kept between their requests, at 13 KiB each.
   std::size_t peer_sessions = 64;
+  // Open at once. The server has a limit of its own too, in wire/tunables.h.
+  std::size_t connections = SIZE_MAX;
 };
 
 class HttpServer {

@@ -5,8 +5,8 @@
 #include "base/vitals/duty.h"
 #include "execute/sum_file.h"
 #include "network/network_file.h"
-#include "node/accept/profile.h"
 #include "node/accept/planning_mark.h"
+#include "node/accept/profile.h"
 #include "node/accept/splitting.h"
 
 namespace harrow {

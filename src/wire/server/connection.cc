@@ -152,10 +152,10 @@ void Connection::dispatch() {
   parser_.reset();
   if (intake_->route().watches_client) {
     const std::stop_source abandoned;
-    core_.mailbox->post([self = shared_from_this(), abandoned,
-                         check_token = intake_->watch_token(abandoned)] {
-      self->watch_client(abandoned, check_token);
-    });
+    core_.mailbox->post(
+        [self = shared_from_this(), abandoned, check_token = intake_->watch_token(abandoned)] {
+          self->watch_client(abandoned, check_token);
+        });
   }
   Intake::dispatch(std::move(intake_),
                    [mailbox = core_.mailbox, weak = weak_from_this()](HttpResponse response) {
@@ -254,7 +254,8 @@ void Connection::watch_client(std::stop_source abandoned, std::function<void()> 
   timer_.expires_at(deadline_after(kClientCheckPeriod));
   timer_.async_wait([=, weak = weak_from_this()](boost::system::error_code error) mutable {
     const auto self = weak.lock();
-    if (error || !self || !self->watcher_.watching() || self->timer_.expiry() > Clock::now()) return;
+    if (error || !self || !self->watcher_.watching() || self->timer_.expiry() > Clock::now())
+      return;
     if (self->stream_.socket().peer_has_closed()) return void(abandoned.request_stop());
     if (!self->core_.slow.has_backlog()) self->core_.slow.post(check_token);
     self->watch_client(abandoned, check_token);
