@@ -25,7 +25,15 @@ find_package(fmt REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(GTest REQUIRED)
+pkg_check_modules(OPENBLAS REQUIRED openblas)
 enable_testing()
+
+# What is built for a wheel differs in these.
+set(HARROW_SPDLOG spdlog::spdlog)
+set(HARROW_OPENBLAS ${OPENBLAS_LIBDIR}/libopenblas.so.0)
+if(SKBUILD)
+  include(deploy/wheel/Wheel.cmake)
+endif()
 
 # A folder includes only from folders listed before it.
 foreach(layer base network tensor plan wire ledger store execute schedule node cli forecast)

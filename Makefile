@@ -1,4 +1,4 @@
-# Every target works on a fresh Debian 12: it first installs whatever is missing.
+# Every target works on a fresh Debian 12 or 13: it first installs whatever is missing.
 
 # A compiler can take 2 GiB, so memory may allow fewer at once than there are cores.
 JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { fit = int($$2 / 2097152); \
@@ -14,11 +14,19 @@ SANITIZERS_thread = thread
 SANITIZED_TESTS = $(patsubst %,tests/test_%.py,restarting_nodes jobs care bad_input hostile_input \
                     command_line) -k 'not intermediates_larger_than_a_node'
 
-.PHONY: build test deployment soak mutants sanitize fuzz demo lint format packages clean
+.PHONY: build wheel test deployment soak mutants sanitize fuzz demo lint format packages clean
 
 build: build/build.ninja .venv/package.stamp
 	ninja -C build -j$(JOBS) harrow
 	ln -sf ../../build/harrow .venv/bin/harrow
+
+# dist/harrow_tn-*.whl holds all of Harrow, and installs without root.
+wheel: .venv/wheel.stamp
+	rm -rf build-wheel/plain dist/harrow_tn-*.whl
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) .venv/bin/pip wheel . --no-deps --verbose \
+	  --wheel-dir build-wheel/plain --config-settings wheel.cmake=true \
+	  --config-settings build-dir=build-wheel/cmake
+	.venv/bin/python deploy/wheel/finish.py build-wheel/plain/*.whl dist
 
 test: build .venv/tools.stamp
 	@tools/install-packages chromium chromium-driver
@@ -51,11 +59,12 @@ fuzz:
 	ninja -C build-fuzz -j$(JOBS) fuzz_programs
 	tools/fuzz build-fuzz $(FUZZ_SECONDS) $(JOBS)
 
-# Tries deploy/ on a real systemd, Slurm and Prometheus. The first two need root.
-deployment: build .venv/tools.stamp
+# Tries deploy/ on a real systemd, Slurm and Prometheus, and the wheel on bare systems. Needs root.
+deployment: build wheel .venv/tools.stamp
 	@tools/install-packages debootstrap munge prometheus slurm-client slurmctld slurmd \
 	  systemd-container
-	.venv/bin/pytest tests/systemd/trial.py tests/slurm/trial.py tests/test_metrics.py
+	.venv/bin/pytest tests/systemd/trial.py tests/slurm/trial.py tests/wheel/trial.py \
+	  tests/test_metrics.py
 
 demo: build
 	.venv/bin/python -m bench.demo
@@ -73,7 +82,7 @@ format: .venv/tools.stamp
 	.venv/bin/ruff format
 
 clean:
-	rm -rf build build-address build-thread build-fuzz .venv
+	rm -rf build build-address build-thread build-fuzz build-wheel dist .venv
 
 packages:
 	@tools/install-packages
@@ -88,4 +97,8 @@ build/build.ninja: | packages
 
 .venv/tools.stamp: .venv/package.stamp
 	.venv/bin/pip install --quiet --editable '.[dev]'
+	touch $@
+
+.venv/wheel.stamp: .venv/package.stamp
+	.venv/bin/pip install --quiet --editable '.[wheel]'
 	touch $@

@@ -75,6 +75,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Tokens and quotas](tokens-and-quotas.md) | Trust a token for 3 s. A job's quota is checked by the transaction that creates it. |
 | [The status page](status-page.md) | It is a client of the API, and asks at most 16 nodes for their memory at a time. |
 | [Operating](operating.md) | One node serves the cluster's metrics, and one number covers all formats. Tried on real Slurm and systemd. |
+| [The wheel](wheel.md) | One file with the engine and etcd, built from Debian's packages. One C++ symbol stood between it and RHEL 9. |
 
 ## Checking
 

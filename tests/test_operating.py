@@ -157,6 +157,22 @@ def test_a_misspelt_setting_is_refused_by_name(configure):
     assert "unknown setting 'memroy'" in done.stderr
 
 
+def test_a_node_refuses_a_version_of_etcd_that_was_not_tested(configure, tmp_path):
+    etcd = tmp_path / "etcd"
+    etcd.write_text("#!/bin/sh\necho 'etcd Version: 3.6.4'\n")
+    etcd.chmod(0o755)
+    environment = os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    done = run(find_program(), "node", "--config", configure(), env=environment)
+    assert done.returncode == 3
+    assert "is etcd 3.6.4" in done.stderr and "3.4.23" in done.stderr
+    assert not (tmp_path / "data").exists()
+
+    [fault] = faults(
+        run(find_program(), "doctor", "--config", configure(), "--json", env=environment)
+    )
+    assert "is etcd 3.6.4" in fault
+
+
 def test_the_doctor_finds_no_fault_in_a_sound_cluster_and_leaves_nothing(five, configure, tmp_path):
     assert not diagnose(configure())
     assert not faults(run_command("doctor", "--dir", five.directory, "--json"))

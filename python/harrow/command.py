@@ -14,12 +14,14 @@ _EXIT_INEXACT = 4  # The JSON says so too.
 
 
 def find_program() -> str:
-    """$HARROW_PROGRAM; or the one built in the checkout that holds this file; or on the PATH."""
-    built = Path(__file__).resolve().parents[2] / "build" / "harrow"
-    program = os.environ.get("HARROW_PROGRAM") or shutil.which(built) or shutil.which("harrow")
+    """$HARROW_PROGRAM; or the one in the wheel or the checkout with this file; or on the PATH."""
+    package = Path(__file__).resolve().parent
+    places = [package / "engine" / "harrow", package.parents[1] / "build" / "harrow", "harrow"]
+    program = os.environ.get("HARROW_PROGRAM") or next(filter(None, map(shutil.which, places)), "")
     if not program:
         raise HarrowError(
-            "the `harrow` program is missing: run `make build`, or set HARROW_PROGRAM"
+            "the `harrow` program is missing: install the wheel that `make wheel` builds, run "
+            "`make build`, or set HARROW_PROGRAM"
         )
     return str(program)
 

@@ -1,7 +1,7 @@
 pkg_check_modules(XXHASH REQUIRED IMPORTED_TARGET libxxhash)
 find_package(OpenSSL REQUIRED)
 
-harrow_layer(base Boost::headers fmt::fmt spdlog::spdlog Threads::Threads PkgConfig::XXHASH
+harrow_layer(base Boost::headers fmt::fmt ${HARROW_SPDLOG} Threads::Threads PkgConfig::XXHASH
              OpenSSL::Crypto)
 set_source_files_properties(
   version.cc PROPERTIES COMPILE_DEFINITIONS

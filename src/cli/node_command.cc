@@ -15,6 +15,7 @@
 #include "base/version.h"
 #include "cli/certificates.h"
 #include "cli/tunables.h"
+#include "ledger/etcd/etcd_process.h"
 #include "node/folder_format.h"
 #include "node/machine.h"
 #include "node/node.h"
@@ -75,6 +76,7 @@ void set_up_plain(const NodeCommand& command, NodeConfig& config) {
 NodeConfig make_config(const NodeCommand& command) {
   const NodeResources& resources = command.resources;
   check_memory_cap(resources.memory);
+  find_etcd();  // Any node may be made a voter, and by then a refusal would harm the cluster.
   const Address address = parse_node_address(command.address);
   NodeConfig config{
       .id = {command.id},

@@ -1,11 +1,10 @@
 find_package(hwy REQUIRED)
-pkg_check_modules(OPENBLAS REQUIRED openblas)
 
 harrow_layer(tensor harrow_base hwy::hwy ${CMAKE_DL_LIBS})
 
 # OpenBLAS is loaded on first use, and must find our locked allocator: see blas.cc.
 set_source_files_properties(
-  blas.cc PROPERTIES COMPILE_DEFINITIONS HARROW_OPENBLAS="${OPENBLAS_LIBDIR}/libopenblas.so.0")
+  blas.cc PROPERTIES COMPILE_DEFINITIONS HARROW_OPENBLAS="${HARROW_OPENBLAS}")
 target_link_options(harrow_tensor PUBLIC "LINKER:--export-dynamic-symbol=blas_memory_alloc"
                     "LINKER:--export-dynamic-symbol=blas_memory_free")
 target_compile_options(harrow_tensor PRIVATE -fno-math-errno)

@@ -113,7 +113,7 @@ ExitCode await_result(ClusterClient& client, const std::string& id, const Result
     return HttpCall{.target = job_path(id) + "/result", .sink = sink_to_file(mantissa)};
   };
   client.send(download, [&] {
-    if (digest_of(File::open(mantissa)).hex() != summary.at("sha256")) {
+    if (digest_of(File::open(mantissa)).hex() != summary.at("sha256").get<std::string>()) {
       throw Corrupt("the result of job {} was damaged on its way", id);
     }
   });

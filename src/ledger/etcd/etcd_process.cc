@@ -6,6 +6,9 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
+#include <cstring>
 #include <future>
 #include <sstream>
 
@@ -20,6 +23,9 @@ using Strings = std::vector<std::string>;
 // Leases end if etcd is starved. The nodes give way to it anyway (base/priority.h); where the
 // system permits, other programs must too.
 constexpr int kNiceness = -10;
+
+// Those of Debian 12 and 13. docs/formats/ledger.md says what to run before adding another.
+constexpr std::array kTestedEtcdVersions = {"3.4.23", "3.5.16"};
 
 Strings identity_flags(const EtcdLaunch& launch) {
   using Mode = EtcdLaunch::Mode;
@@ -123,16 +129,52 @@ pid_t spawn(Strings words, int log) {
   return child;
 }
 
-}  // namespace
-
-Path find_etcd() {
+Path locate_etcd() {
+  const Path beside = std::filesystem::read_symlink("/proc/self/exe").parent_path();
   const char* path = std::getenv("PATH");
-  std::istringstream folders(fmt::format("{}:/usr/bin", path ? path : ""));
+  std::istringstream folders(fmt::format("{}:{}:/usr/bin", beside.string(), path ? path : ""));
   for (std::string folder; std::getline(folders, folder, ':');) {
     const Path candidate = Path(folder) / "etcd";
     if (access(candidate.c_str(), X_OK) == 0) return candidate;
   }
   throw Unavailable("etcd is not on the PATH; install the package etcd-server");
+}
+
+// The first line that `etcd --version` prints is "etcd Version: 3.4.23".
+std::string version_of(const Path& etcd) {
+  int ends[2];
+  if (pipe2(ends, O_CLOEXEC) != 0) throw Unavailable("cannot open a pipe: {}", strerror(errno));
+  const pid_t child = spawn({etcd, "--version"}, ends[1]);
+  close(ends[1]);
+  std::string printed;
+  char buffer[256];
+  for (ssize_t size; (size = TEMP_FAILURE_RETRY(read(ends[0], buffer, sizeof buffer))) > 0;) {
+    printed.append(buffer, size);
+  }
+  close(ends[0]);
+  if (child < 0) throw Unavailable("the system has no room to start etcd as another process");
+  TEMP_FAILURE_RETRY(waitpid(child, nullptr, 0));
+
+  constexpr std::string_view kPrefix = "etcd Version: ";
+  const std::string line = printed.substr(0, printed.find('\n'));
+  if (!line.starts_with(kPrefix)) {
+    throw Unavailable("{} does not tell its version; it printed \"{}\"", etcd.string(), line);
+  }
+  return line.substr(kPrefix.size());
+}
+
+}  // namespace
+
+Path find_etcd() {
+  const Path etcd = locate_etcd();
+  const std::string version = version_of(etcd);
+  if (std::ranges::find(kTestedEtcdVersions, version) == kTestedEtcdVersions.end()) {
+    throw Unavailable(
+        "{} is etcd {}, but Harrow reads etcd's log files and was tested only with {}; put one of "
+        "those first on the PATH, or install Harrow's wheel, which holds one",
+        etcd.string(), version, fmt::join(kTestedEtcdVersions, " and "));
+  }
+  return etcd;
 }
 
 EtcdProcess::EtcdProcess(const EtcdLaunch& launch, const Credentials& credentials)

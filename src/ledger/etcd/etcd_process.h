@@ -32,12 +32,13 @@ inline Path etcd_data_in(const Path& folder) {
   return folder / "data";
 }
 
-// The program. Throws Unavailable.
+// The program: the one beside ours, as in the wheel, or else the first on the PATH. Throws
+// Unavailable if there is none, or if Harrow was not tested with its version.
 Path find_etcd();
 
 class EtcdProcess {
  public:
-  // Throws Unavailable if etcd is not installed or cannot be started.
+  // Throws Unavailable as `find_etcd` does, or if etcd cannot be started.
   EtcdProcess(const EtcdLaunch& launch, const Credentials& credentials);
   // Kills it, which loses nothing that it has acknowledged, and waits until it is gone.
   ~EtcdProcess();
