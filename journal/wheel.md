@@ -1,1 +1,53 @@
 # The wheel
+
+Installing Harrow needed root and Debian 12, and pip gave only the client. Most physicists have an account on somebody else's
+cluster, often with RHEL 9, and no root. On Debian 13 the build stopped twice: at a package's name, and at a comparison of a
+string with a JSON value that the newer library does not accept.
+
+## What was chosen
+
+`make wheel` builds the engine with scikit-build-core, adds Debian's etcd and OpenBLAS, lets auditwheel copy in the shared
+libraries (36 of them), and adds every licence. The wheel has 30 MB, and 88 MB once installed.
+
+| question | chosen | not chosen, and why |
+|---|---|---|
+| Where do etcd and the libraries come from? | Debian's packages, which are what all our tests run on. | Building them in a manylinux image would reach an older glibc, but with versions that we have never tested. |
+| What does a plain `pip install .` give? | Only the client, as before. `make wheel` turns CMake on. | Building the engine too would make `make build` compile everything twice, and a laptop that only submits jobs would need a compiler. |
+| How does the `harrow` command get on the `PATH`? | A small Python launcher finds the package, and becomes the program in it. | An entry point would also be installed by `make build`, where `.venv/bin/harrow` is a link to the built program, and it would import numpy for every command. |
+| Which etcd does a node run? | The one beside its own program, or else the first on the `PATH`. | A setting for it: one more thing to get wrong on 512 hosts. |
+
+etcd is a Go program, linked statically with 57 other packages whose licences are not installed with it. `deploy/wheel/finish.py`
+reads their names from Debian's record of the build, and takes each licence from its package.
+
+## One symbol stood between us and RHEL 9
+
+We expected Debian 12's C++ runtime to rule out glibc 2.34, since that runtime itself needs 2.36. But a wheel does not carry the
+runtime: it uses the system's, and RHEL 9 has that of GCC 11. `objdump -T` showed that the program, etcd and all the libraries need
+nothing newer than glibc 2.34, and just one symbol newer than GCC 11: `std::condition_variable::wait`, which both our code and Debian's
+spdlog call. The wheel's build links to the old version of that symbol, and compiles spdlog from its headers. auditwheel then
+confirms `manylinux_2_34_x86_64`. No system with glibc 2.34 was at hand, so that rests on auditwheel's word.
+
+## The version of etcd matters more than we thought
+
+Debian 13 has etcd 3.5.16, where Debian 12 has 3.4.23. We feared for the format of its log, which Harrow reads; that had not changed.
+But two of the ledger's tests failed, each for a real difference. Neither test was changed.
+
+**Damage went unseen** (`Steward.FindsOutADamagedMemberOfAnIdleLedger`). The audit compares the voters' hashes at one revision. An idle ledger is compacted right up to its present revision. etcd 3.4 refuses to
+hash that one, and Harrow then writes a new revision and asks again. etcd 3.5 answers, but with the hash that it remembered when it compacted.
+So all five voters agreed, however damaged one's disk had become since, for as long as the ledger stayed idle. Now the audit also reads the revision before
+the one that it hashed, which fails on both versions exactly when the hash may be a remembered one.
+
+**Space was not given back** (`VoterTest.SpaceThatTheLedgerNoLongerNeedsGoesBackToEveryDisk`, in 3 of 6 runs). A voter's database is rewritten once
+32 MiB of it are free, going by the size that etcd reports. Our first guess was that 3.5 reports the free space late. Watching the files showed something else:
+3.4's file had exactly the size of its pages (41.2 MiB), while 3.5 grows it in steps of 16 MiB (48.2 MiB for 34.2 MiB of pages). The test failed just when a voter had 33.2 MiB of pages,
+of which not quite 32 were free. Harrow now counts that step.
+
+So a node accepts only the exact versions that were tested, and not a whole series. It asks `etcd --version` when it starts, and again each time
+that it starts etcd, since a package may be upgraded under a running node.
+
+## What was tried
+
+- `tests/wheel/trial.py`, on Debian 12 and 13 systems made by debootstrap with only Python, as the user `nobody`: `einsum`, `plan`,
+  `harrow limit`, and a `LocalCluster` with TLS that loses a voter between two jobs.
+- By hand on Debian 12, as `nobody`, with only the wheel: its Slurm script on a real Slurm, with six nodes on three Slurm hosts of one machine.
+- On Debian 13, from a system with only Python and make: `make demo`, with 7 of 7 answers right.

@@ -54,7 +54,7 @@ def smallest_package_of_each_source() -> dict[str, str]:
     for stanza in run("apt-cache", "dumpavail").strip().split("\n\n"):
         fields = dict(re.findall(r"^(Package|Source|Size): (\S+)", stanza, re.MULTILINE))
         name = fields["Package"]
-        known.append((int(fields["Size"]), fields.get("Source", name), name))
+        known.append((int(fields.get("Size", sys.maxsize)), fields.get("Source", name), name))
     return {source: name for _, source, name in sorted(known, reverse=True)}
 
 

@@ -76,7 +76,6 @@ void set_up_plain(const NodeCommand& command, NodeConfig& config) {
 NodeConfig make_config(const NodeCommand& command) {
   const NodeResources& resources = command.resources;
   check_memory_cap(resources.memory);
-  find_etcd();  // Any node may be made a voter, and by then a refusal would harm the cluster.
   const Address address = parse_node_address(command.address);
   NodeConfig config{
       .id = {command.id},
@@ -162,6 +161,7 @@ ExitCode NodeCommand::run() const {
   tame_allocator();
   const sigset_t stop_signals = block_stop_signals();
   NodeConfig config = make_config(*this);
+  find_etcd();  // Any node may be made a voter, and by then a refusal would harm the cluster.
   const File lock = lock_folder(config.data);
   if (!log.empty()) redirect_output(log);
   if (!pid_file.empty()) std::ofstream(pid_file) << ::getpid() << '\n';

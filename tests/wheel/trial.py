@@ -1,4 +1,4 @@
-"""The wheel, for a user without root, on systems that have only Python. `make deployment` runs this.
+"""The wheel, without root, on systems that have only Python. `make deployment` runs this.
 
 Making those systems needs root. They are kept in build-wheel/roots.
 """

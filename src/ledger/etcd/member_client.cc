@@ -43,10 +43,18 @@ Members MemberClient::members() {
 
 ContentHash MemberClient::hash(Revision revision) {
   // The gateway's own path for this is shadowed by another call's.
-  return etcd::read_hash(body_of(gateway_.send({.url = peer_url(node_) + "/members/hashkv",
-                                                .body = etcd::hash_request(revision),
-                                                .timeout = kOrderTimeout,
-                                                .method = "GET"})));
+  const std::string reply = body_of(gateway_.send({.url = peer_url(node_) + "/members/hashkv",
+                                                   .body = etcd::hash_request(revision),
+                                                   .timeout = kOrderTimeout,
+                                                   .method = "GET"}));
+  // For a revision at which it has compacted, etcd 3.5 repeats the hash that it took then, which
+  // misses any damage since. Reading the revision before fails in just that case, as 3.4's hash
+  // does.
+  body_of(gateway_.send({.url = client_url(node_) + "/v3/kv/range",
+                         .body = etcd::local_read_request(revision - 1),
+                         .timeout = kOrderTimeout,
+                         .needs = Needs::kOnlyThisMember}));
+  return etcd::read_hash(reply);
 }
 
 Members MemberClient::add_learner(const Member& learner) {

@@ -25,6 +25,7 @@ class MemberClient {
   Probe probe();
   std::optional<LogSyncs> log_syncs();
   Members members();
+  // Of what is on its disk now. Throws Unavailable if it has compacted up to `revision`.
   ContentHash hash(Revision revision);
 
   // Returns the members, with the new one. `learner.id` is ignored.

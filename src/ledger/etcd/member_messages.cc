@@ -46,14 +46,20 @@ Members read_members(std::string_view reply) {
 
 MemberStatus read_status(std::string_view reply) {
   return parse(reply, [](const Json& json) {
+    // From version 3.5 on, etcd grows its file up to this far beyond the size that it reports.
+    const Bytes unreported = json.value("version", "").starts_with("3.4.") ? 0 : 16 * MiB;
     return MemberStatus{.id = {number(json.at("header"), "member_id")},
                         .leader = {number(json, "leader")},
                         .applied = number(json, "raftAppliedIndex"),
                         .revision = number(json.at("header"), "revision"),
                         .learner = json.value("isLearner", false),
-                        .database_size = number(json, "dbSize"),
+                        .database_size = number(json, "dbSize") + unreported,
                         .database_in_use = number(json, "dbSizeInUse")};
   });
+}
+
+std::string local_read_request(Revision revision) {
+  return Json{{"key", "AA=="}, {"revision", revision}, {"serializable", true}}.dump();
 }
 
 std::string hash_request(Revision revision) {

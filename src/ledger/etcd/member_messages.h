@@ -19,7 +19,7 @@ struct MemberStatus {
   LogIndex applied = 0;
   Revision revision = 0;
   bool learner = false;
-  Bytes database_size = 0;
+  Bytes database_size = 0;  // Of its file, at most.
   Bytes database_in_use = 0;
 
   bool has_leader() const { return leader != MemberId{}; }
@@ -43,6 +43,8 @@ Members read_members(std::string_view reply);
 MemberStatus read_status(std::string_view reply);
 
 std::string hash_request(Revision revision);
+// Reads no key, from the member's own copy, as of `revision`.
+std::string local_read_request(Revision revision);
 ContentHash read_hash(std::string_view reply);
 
 // The member that a log entry adds (none, for a promotion), and those in a snapshot. Throw Corrupt.
