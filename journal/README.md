@@ -77,6 +77,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Greedy users](greedy-users.md) | Planning stops when its client has gone, and a quarter of the planners is kept for others. Uploads take disk only as they arrive. |
 | [The status page](status-page.md) | It is a client of the API, and asks at most 16 nodes for their memory at a time. |
 | [Operating](operating.md) | One node serves the cluster's metrics, and one number covers all formats. Tried on real Slurm and systemd. |
+| [The wheel](wheel.md) | One file with the engine and etcd, built from Debian's packages. One C++ symbol stood between it and RHEL 9. |
 | [Scratch files without a cluster](embedded-scratch-files.md) | Refuse what cannot fit the disk. Files have no names, or a second process removes them. |
 
 ## Checking
