@@ -1,7 +1,7 @@
 """Holds a running job still, so that a fault lands in the middle of it however fast the engine is.
 
-The thread that computes on one member is stopped with ptrace, and its gang then waits for it. All
-the nodes' other threads run on, so the cluster reports, schedules and repairs as usual.
+Every thread that computes is stopped with ptrace, as soon as it appears. All the nodes' other
+threads run on, so the cluster reports, schedules and repairs as usual.
 """
 
 import contextlib
@@ -49,52 +49,75 @@ def stopped_thread(node: harrow.Node, name: str) -> Iterator[int]:
         interrupt(thread)
         yield thread
     finally:
-        # Were the death of a traced thread not collected here, its parent would never hear of it.
-        if LIBC.ptrace(PTRACE_DETACH, thread, None, None) < 0:
-            with contextlib.suppress(ChildProcessError):
-                os.waitpid(thread, WAIT_FOR_THREADS)
+        LIBC.ptrace(PTRACE_DETACH, thread, None, None)
 
 
-def interrupt(thread: int) -> None:
+def interrupt(thread: int) -> bool:
+    """False if the thread has ended instead."""
     LIBC.ptrace(PTRACE_INTERRUPT, thread, None, None)
-    os.waitpid(thread, WAIT_FOR_THREADS)
+    return os.WIFSTOPPED(os.waitpid(thread, WAIT_FOR_THREADS)[1])
 
 
 class Hold:
-    """A job that is being held, by the thread of `member`."""
+    def __init__(self, nodes: list[harrow.Node]):
+        self._nodes = nodes
+        self._held: dict[int, harrow.Node] = {}  # By thread.
 
-    def __init__(self, member: harrow.Node, thread: int):
-        self.member = member
-        self._thread = thread
+    @property
+    def members(self) -> list[harrow.Node]:
+        return list(self._held.values())
 
     def advance_until(self, condition: Callable[[], Any]) -> Any:
         """For what needs the job to move: it does so in small steps, with a look after each."""
         return self._step_until(condition, pause=0.05)
 
     def wait_until(self, condition: Callable[[], Any]) -> Any:
-        """For what does not. The thread only stirs now and then, or it would be found hung."""
+        """For what does not. The threads only stir now and then, or they would be found hung."""
         return self._step_until(condition, pause=2)
+
+    def release(self) -> None:
+        for thread in self._held:
+            # Were the death of a killed thread not collected, its parent would never hear of it.
+            if LIBC.ptrace(PTRACE_DETACH, thread, None, None) < 0:
+                os.waitpid(thread, WAIT_FOR_THREADS)
 
     def _step_until(self, condition: Callable[[], Any], pause: float) -> Any:
         stepped_at = time.monotonic()
         deadline = stepped_at + PATIENCE_SECONDS
-        while not (found := condition()):
+        while True:
+            self._stop_new_threads()
+            if found := condition():
+                return found
             assert time.monotonic() < deadline, f"still false after {PATIENCE_SECONDS} s"
-            time.sleep(0.05)
+            time.sleep(0.01)
             if time.monotonic() - stepped_at >= pause:
-                LIBC.ptrace(PTRACE_CONT, self._thread, None, None)
-                time.sleep(STEP_SECONDS)
-                interrupt(self._thread)
+                self._step()
                 stepped_at = time.monotonic()
-        return found
+
+    def _stop_new_threads(self) -> None:
+        for node in self._nodes:
+            if node in self.members or not (thread := find_thread(node.pid, "compute")):
+                continue
+            seized = LIBC.ptrace(PTRACE_SEIZE, thread, None, None)
+            if seized < 0 and find_thread(node.pid, "compute") != thread:
+                continue
+            skip_if_refused(seized, "ptrace")
+            if interrupt(thread):
+                self._held[thread] = node
+
+    def _step(self) -> None:
+        for thread in self._held:
+            LIBC.ptrace(PTRACE_CONT, thread, None, None)
+        time.sleep(STEP_SECONDS)
+        self._held = {thread: node for thread, node in self._held.items() if interrupt(thread)}
 
 
 @contextlib.contextmanager
 def held_job(nodes: list[harrow.Node]) -> Iterator[Hold]:
-    """Holds the only job of these nodes, from the moment that one of them begins to compute."""
-    deadline = time.monotonic() + PATIENCE_SECONDS
-    while not (members := [node for node in nodes if find_thread(node.pid, "compute")]):
-        assert time.monotonic() < deadline, "no node began to compute"
-        time.sleep(0.001)
-    with stopped_thread(members[0], "compute") as thread:
-        yield Hold(members[0], thread)
+    """Holds the only job of these nodes, from the moment that they begin to compute."""
+    hold = Hold(nodes)
+    try:
+        hold.wait_until(lambda: hold.members)
+        yield hold
+    finally:
+        hold.release()

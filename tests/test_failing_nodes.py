@@ -35,13 +35,16 @@ def cluster():
         assert_within_caps(watch)
 
 
-def strike_member(nodes: list[harrow.Node], job: harrow.Job, fault: int) -> harrow.Node:
+def strike_member(
+    client: harrow.Client, nodes: list[harrow.Node], job: harrow.Job, fault: int
+) -> harrow.Node:
     """Once the job has shown progress, and while it is held."""
     with held_job(nodes) as hold:
         hold.advance_until(lambda: job.status().steps_done)
+        victim, *_ = hold.wait_until(lambda: [n for n in client.nodes() if job.id in n.jobs])
         assert not job.status().ended
-        os.killpg(hold.member.pid, fault)
-    return hold.member
+        os.killpg(victim.pid, fault)
+    return victim
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=lambda fault: fault.name)
@@ -49,7 +52,7 @@ def test_a_long_job_outlives_a_member_of_its_gang(client, fault):
     problem = strip(10, 100)
     nodes = client.nodes()
     job = submit(client, problem, gang_size=4)
-    victim = strike_member(nodes, job, fault)
+    victim = strike_member(client, nodes, job, fault)
 
     result = job.result(PATIENCE_SECONDS)
     assert_right(problem, result)
@@ -61,7 +64,7 @@ def test_each_slice_counts_once_when_a_node_is_killed(client):
     problem = Recipe("sliced", Grid(7, 7, 10)).make(seed=0)
     nodes = client.nodes()
     job = submit(client, problem, min_slices=1024)
-    strike_member(nodes, job, signal.SIGKILL)
+    strike_member(client, nodes, job, signal.SIGKILL)
     assert_right(problem, job.result(PATIENCE_SECONDS))
 
 

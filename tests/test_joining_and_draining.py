@@ -119,7 +119,7 @@ def test_drained_nodes_can_be_killed_at_no_cost_and_stay_drained_until_told():
             leaving = [node for node in client.nodes() if node.voter or node.id == coordinator]
             ids = [node.id for node in leaving]
             draining = pool.submit(run_command, "drain", "--dir", cluster.directory, *ids)
-            hold.wait_until(lambda: "will stop after a checkpoint" in logs_of(cluster))
+            hold.wait_until(lambda: "since a member is recalled" in logs_of(cluster))
         drained = draining.result()
         assert re.findall(r"(\w+) is safe to stop", drained.stdout) == ids, drained.stderr
         assert {node.id for node in client.nodes() if node.draining} == set(ids)

@@ -148,8 +148,9 @@ def test_the_smallest_node_holds_its_cap_while_it_computes_and_plans_for_a_crowd
         job = submit(client, strip(10, 200), gang_size=6, planning_seconds=0.5)
         with held_job(nodes) as hold, PeakWatch(nodes) as watch, ThreadPoolExecutor() as pool:
             hold.advance_until(lambda: any(gang.checkpoint_step for gang in job.status().gangs))
-            pinned = cluster.client(hold.member.id)
-            host, port = hold.member.address.split(":")
+            member = nodes[0]
+            pinned = cluster.client(member.id)
+            host, port = member.address.split(":")
             for seed in range(2):
                 with contextlib.ExitStack() as crowd:
                     for _ in range(3000):
@@ -157,6 +158,6 @@ def test_the_smallest_node_holds_its_cap_while_it_computes_and_plans_for_a_crowd
                     planned = pool.submit(submit, pinned, large, planning_seconds=1, seed=seed)
                     hold.wait_until(planned.done)
                     # The peak passes the cap only now and then, but its cause always shows.
-                    assert len(os.listdir(f"/proc/{hold.member.pid}/fd")) < 400
+                    assert len(os.listdir(f"/proc/{member.pid}/fd")) < 400
                 planned.result().cancel()
         assert SANITIZED or not nodes_above(watch, 32 << 20)

@@ -97,7 +97,9 @@ void Coordinator::mark_retiring(std::span<const Borrowed> idle) {
     const bool was_retiring =
         std::exchange(gang.retiring, grows || dealt_again || has_recalled_member(gang));
     if (!gang.retiring || was_retiring) continue;
-    spdlog::info("job {}: gang {} will stop after a checkpoint or its range", job_, epoch);
+    if (has_recalled_member(gang)) {
+      spdlog::info("job {}: gang {} will stop, since a member is recalled", job_, epoch);
+    }
     summon(gang, 0, Summons::Purpose::kReport);
   }
 }
