@@ -52,7 +52,7 @@ void print_text(const json& summary, const std::vector<Complex>& elements) {
   }
   if (elements.empty()) fmt::print("value: the mantissa, which --out saves, times 2^{}\n", exp2);
   const json& error = summary.at("error_estimate");
-  fmt::print("error estimate: {:.1e}\n", error.is_null() ? INFINITY : error.get<double>());
+  fmt::print("error estimate: {:.1e} ({})\n", error.is_null() ? INFINITY : error.get<double>(), summary.at("assurance").get<std::string>());
 }
 
 }  // namespace
@@ -76,7 +76,7 @@ ExitCode report_result(json summary, const Path& mantissa_file, const ResultOutp
   }
 
   if (!summary.at("inexact").get<bool>()) return ExitCode::kSuccess;
-  print_failure("the result's estimated rounding error exceeds the tolerance");
+  print_failure(summary.at("inexact_reason").get<std::string>());
   return ExitCode::kInexact;
 }
 

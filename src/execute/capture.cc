@@ -17,7 +17,7 @@ struct CaptureIdentity {
   std::uint64_t format = 0;
   Position position;
   SliceRange range;
-  Rounding rounding = Rounding::kPlain;
+  std::uint32_t run = 0;
 };
 
 Bytes record_bytes(std::uint64_t elements) {
@@ -43,7 +43,7 @@ class Contents {
   Contents(const CaptureScope& scope, const Position& position) : program_(scope.context.program) {
     const SliceRange range = position.invariant() ? SliceRange{} : scope.task.slices;
     seed_ = checksum(
-        bytes_of(encode(CaptureIdentity{kCaptureFormat, position, range, scope.task.rounding})));
+        bytes_of(encode(CaptureIdentity{kCaptureFormat, position, range, scope.task.run})));
     for (ValueId value : scope.context.values.live_before(position.operation)) {
       (program_.values[value].blocked() ? blocked : replicated).push_back(value);
     }

@@ -36,14 +36,14 @@ struct Teamwork : Supervisor {
 
 // Writes each range's sum to its file, with several executors at once.
 ExecutionStats run_side_by_side(const Plan& plan, const Path& leaf_file, const SumFiles& sums,
-                                unsigned executors, Rounding rounding) {
+                                unsigned executors, std::uint32_t run) {
   Teamwork team;
   std::atomic<std::uint64_t> next = 0;
   const auto run_ranges = [&]() -> ExecutionStats {
     try {
       Executor executor({plan, leaf_file, nullptr, team, plan.program.threads});
       for (std::uint64_t range = next++; range < plan.ranges(); range = next++) {
-        executor.run({.slices = plan.range(range), .sum_file = sums(range), .rounding = rounding});
+        executor.run({.slices = plan.range(range), .sum_file = sums(range), .run = run});
       }
       return executor.stats();
     } catch (...) {
@@ -86,15 +86,26 @@ unsigned count_executors(const Plan& plan, const ClusterProfile& profile) {
 }
 
 EmbeddedResult run_embedded(const Plan& plan, const ClusterProfile& profile, const Path& leaf_file,
-                            const Path& result_file, Rounding rounding) {
+                            const Path& result_file) {
   const TemporaryFolder scratch(std::filesystem::absolute(result_file).parent_path());
-  const SumFiles sums = [&](std::uint64_t range) { return scratch.path() / std::to_string(range); };
+  const RunSums sums = [&](std::uint32_t run) -> SumFiles {
+    return [&, run](std::uint64_t range) { return scratch.path() / fmt::format("{}-{}", run, range); };
+  };
   const unsigned executors = count_executors(plan, profile);
   std::optional<Plan> narrower;
   if (executors > 1) narrower = for_threads(plan, profile.threads / executors);
-  const ExecutionStats stats =
-      run_side_by_side(narrower ? *narrower : plan, leaf_file, sums, executors, rounding);
-  return {assemble_result(plan, sums, result_file), stats};
+
+  ExecutionStats total;
+  for (std::uint32_t run = 0;; ++run) {
+    const ExecutionStats stats =
+        run_side_by_side(narrower ? *narrower : plan, leaf_file, sums(run), executors, run);
+    total.flops += stats.flops;
+    total.computing += stats.computing;
+    if (run + 1 < plan.checks.first_runs) continue;
+    if (const auto result = conclude(plan, run + 1, sums, result_file, scratch.path() / "check")) {
+      return {result->summary, result->accuracy, total};
+    }
+  }
 }
 
 }  // namespace harrow

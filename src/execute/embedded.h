@@ -4,21 +4,22 @@
 // threads and a pool of its own. They take ranges in turn, which are still added in a fixed order.
 #pragma once
 
+#include "execute/accuracy/accuracy.h"
 #include "execute/executor.h"
-#include "execute/sum_file.h"
 
 namespace harrow {
 
 struct EmbeddedResult {
   ResultSummary summary;
-  ExecutionStats stats;  // Flops are summed over the executors, and the time is the longest's.
+  Accuracy accuracy;
+  ExecutionStats stats;  // Of all runs. The time of each is that of its slowest executor.
 };
 
 // How many executors share the profile's threads and memory. It divides the threads.
 unsigned count_executors(const Plan& plan, const ClusterProfile& profile);
 
-// Writes the mantissa to `result_file`, and scratch files beside it.
+// Makes as many runs as the plan's checks need. Writes the mantissa to `result_file`, and scratch files beside it.
 EmbeddedResult run_embedded(const Plan& plan, const ClusterProfile& profile, const Path& leaf_file,
-                            const Path& result_file, Rounding rounding = Rounding::kPlain);
+                            const Path& result_file);
 
 }  // namespace harrow

@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "base/vitals/duty.h"
+#include "execute/accuracy/rounding_mode.h"
 #include "execute/allowance.h"
 #include "execute/capture.h"
 #include "execute/operations/collect.h"
@@ -26,6 +27,7 @@ class Executor::Member {
     HARROW_CHECK(task.slices.begin < task.slices.end && task.slices.end <= context_.plan.slices);
     // Kernels have their own. Whatever lies between them passes over the pool, or through a file.
     const vitals::Allowance allowance(allowance_for(0, context_.values.pool().elements()));
+    const RoundingMode mode(context_.plan.checks.runs.at(task.run));
     counted_until_ = Clock::now();
     if (context_.rank == 0) sum_.emplace(sum_layout_, task.slices, File::create(task.sum_file));
 
@@ -35,7 +37,7 @@ class Executor::Member {
       advance(task, position, first_varying);
       position.slice = task.slices.begin;
     }
-    invariants_ = task.rounding;
+    invariants_ = task.run;
     for (std::uint64_t slice = *position.slice; slice < task.slices.end; ++slice) {
       position.slice = slice;
       advance(task, position, context_.program.operations.size());
@@ -55,11 +57,6 @@ class Executor::Member {
   const ExecutionStats& stats() const { return context_.stats; }
 
  private:
-  // Only plain invariant values are ever checkpointed, so that any range can use the checkpoint.
-  static bool can_checkpoint(const RangeTask& task, const Position& position) {
-    return !position.invariant() || task.rounding == Rounding::kPlain;
-  }
-
   // Of a slice that follows another: the values of the operations before it are still good.
   std::uint32_t first_operation(std::uint64_t slice) const {
     std::uint32_t first = context_.program.invariant_operations;
@@ -69,9 +66,8 @@ class Executor::Member {
 
   Position starting_position(const RangeTask& task) {
     Checkpoint* checkpoint = task.resume_from;
-    if (checkpoint && !can_checkpoint(task, checkpoint->position())) checkpoint = nullptr;
     const Position saved = checkpoint ? checkpoint->position() : Position{};
-    if (saved.invariant() && invariants_ == task.rounding) {
+    if (saved.invariant() && invariants_ == task.run) {
       return {.operation = context_.program.invariant_operations};
     }
     context_.values.release_all();
@@ -110,7 +106,7 @@ class Executor::Member {
 
       const bool last = position.operation == end;
       const bool range_done = last && position.slice == task.slices.end - 1;
-      if ((operation.checkpoint_after || last) && !range_done && can_checkpoint(task, position)) {
+      if ((operation.checkpoint_after || last) && !range_done) {
         offer_checkpoint(task, position);
       }
     }
@@ -118,7 +114,7 @@ class Executor::Member {
 
   void execute(const Operation& operation, const RangeTask& task, const Position& position) {
     if (const auto* load = std::get_if<Load>(&operation.action)) {
-      loader_.load(*load, position.slice.value_or(0), task.rounding);
+      loader_.load(*load, position.slice.value_or(0), task.run);
     } else if (const auto* multiply = std::get_if<Multiply>(&operation.action)) {
       execute_multiply(context_, *multiply);
     } else {
@@ -195,7 +191,7 @@ class Executor::Member {
   Loader loader_;
   const SumLayout sum_layout_;
   std::optional<RangeSum> sum_;
-  std::optional<Rounding> invariants_;  // How the invariant values that we hold were made.
+  std::optional<std::uint32_t> invariants_;  // The run whose invariant values we hold.
   std::unordered_map<std::uint32_t, CompiledPhase> phases_;
   Bytes phase_bytes_ = 0;
   Seconds busy_{};

@@ -64,15 +64,12 @@ struct ExecutorSetup {
   Weights weights;  // The same on every member. None: an even deal.
 };
 
-// A second run with other rounding, for `verify`: it differs from the first by about its error.
-enum class Rounding { kPlain, kPerturbed };
-
 struct RangeTask {
   SliceRange slices;
   Path sum_file;  // Rank 0 writes it: see execute/sum_file.h.
-  // A checkpoint of this range, or of the invariant values alone, taken by any gang.
+  // A checkpoint of this run, at this range or of the invariant values alone, taken by any gang.
   Checkpoint* resume_from = nullptr;
-  Rounding rounding = Rounding::kPlain;
+  std::uint32_t run = 0;  // Its place in Checks::runs.
 };
 
 class Executor {

@@ -77,7 +77,7 @@ void benchmark(std::span<char*> arguments) {
   Complex first;
   File::open(result).read(0, std::as_writable_bytes(std::span(&first, 1)));
   fmt::print("({:.15g}, {:.15g}) * 2^{}, error estimate {:.2g}\n", first.real(), first.imag(),
-             summary.exp2, summary.error_estimate);
+             summary.exp2, summary.running.rounding / summary.largest);
 }
 
 }  // namespace

@@ -224,16 +224,25 @@ TEST_F(ExecutorTest, NeverResumesFromADamagedCapture) {
   }
 }
 
-TEST_F(ExecutorTest, PerturbedRoundingChangesOnlyTheLastDigits) {
+TEST_F(ExecutorTest, APerturbedRunDiffersFromTheAnswerOnlyInTheLastDigits) {
   Problem problem(3000);
-  const Plan plan = problem.plan(3);
+  Plan plan = problem.plan(3);
+  plan.checks = choose_checks(plan, problem.leaf_file, {.tolerance = 1});
   std::vector<RangeTask> tasks = all_ranges(problem, plan);
   run_gang(problem, plan, 3, tasks);
-  const std::string plain = read_file(tasks[0].sum_file);
-  for (RangeTask& task : tasks) task.rounding = Rounding::kPerturbed;
-  run_gang(problem, plan, 3, tasks);
-  EXPECT_NE(read_file(tasks[0].sum_file), plain);
-  expect_right(problem, plan, tasks);
+  std::vector<RangeTask> again = tasks;
+  for (RangeTask& task : again) {
+    task.run = 1;
+    task.sum_file += "-again";
+  }
+  run_gang(problem, plan, 3, again);
+  const RunSums sums = [&](std::uint32_t run) -> SumFiles {
+    return [&, run](std::uint64_t range) { return (run == 0 ? tasks : again)[range].sum_file; };
+  };
+  const Path folder = problem.folder.path();
+  const Accuracy accuracy = conclude(plan, 2, sums, folder / "result", folder / "check")->accuracy;
+  EXPECT_GT(accuracy.error_estimate, 1e-14);
+  EXPECT_LT(accuracy.error_estimate, 1e-11);
 }
 
 TEST_F(ExecutorTest, NeverTakesOneRangesSumForAnothers) {
@@ -244,13 +253,6 @@ TEST_F(ExecutorTest, NeverTakesOneRangesSumForAnothers) {
   run_gang(problem, plan, 1, tasks);
   const auto first_twice = [&](std::uint64_t range) { return tasks[range / 2].sum_file; };
   EXPECT_THROW(assemble_result(plan, first_twice, problem.folder.path() / "result"), Corrupt);
-}
-
-TEST(Embedded, APlanForRealLeavesGivesNoNumberForComplexOnes) {
-  Problem problem(3002);
-  Plan plan = problem.plan(1);
-  plan.checks.complex_step = true;
-  EXPECT_THROW(run_embedded(plan, {}, problem.leaf_file, problem.folder.path() / "result"), Bug);
 }
 
 }  // namespace

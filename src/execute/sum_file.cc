@@ -2,11 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
-#include <optional>
+#include <limits>
 
 #include "base/error.h"
 #include "execute/array_map.h"
-#include "execute/checks/perturbation.h"
 #include "execute/range_sum.h"
 #include "execute/tunables.h"
 
@@ -43,10 +42,9 @@ std::uint64_t fingerprint_of(std::span<const Complex> elements, std::uint64_t fi
 }
 
 // A transpose on disk: reads whole chunks and writes whole rows, through a tile that has both.
-// Returns the fingerprint.
-std::uint64_t write_result(const SumLayout& layout, RangeSum& total, const Magnitude& whole,
-                           const ArrayMap& map, std::optional<ComplexStepReader>& step,
-                           File& result) {
+// Notes the fingerprint and the largest modulus in `summary`.
+void write_result(const SumLayout& layout, RangeSum& total, const Magnitude& whole,
+                  const ArrayMap& map, File& result, ResultSummary& summary) {
   const Modes row = row_modes(map);
   const Modes tile_chunks = without(row, layout.chunk);
   const Modes tile_rows = without(layout.chunk, row);
@@ -60,7 +58,6 @@ std::uint64_t write_result(const SumLayout& layout, RangeSum& total, const Magni
 
   std::vector<Complex> tile(volume(tile_layout));
   std::vector<Complex> elements;
-  std::uint64_t fingerprint = 0;
   for (std::uint64_t number = 0; number < volume(tiles); ++number) {
     for (std::uint64_t i = 0; i < volume(tile_chunks); ++i) {
       const Part& chunk = total.read(first_chunk(number) + next_chunk(i));
@@ -75,12 +72,11 @@ std::uint64_t write_result(const SumLayout& layout, RangeSum& total, const Magni
       elements.resize(length);
       const Complex* source = &tile[row_in_tile(i)];
       for (std::uint64_t j = 0; j < length; ++j) elements[j] = source[element_in_tile(j)];
-      if (step) step->take(elements);
+      for (Complex element : elements) summary.largest = std::max(summary.largest, std::abs(element));
       result.write(start.offset * sizeof(Complex), std::as_bytes(std::span(elements)));
-      fingerprint += fingerprint_of(elements, start.offset);
+      summary.fingerprint += fingerprint_of(elements, start.offset);
     }
   }
-  return fingerprint;
 }
 
 }  // namespace
@@ -127,27 +123,22 @@ ResultSummary assemble_result(const Plan& plan, const SumFiles& sums, const Path
 
   File result = File::create(result_file);
   const ArrayMap map(plan, ModesByIndex(plan.program), plan.network.output);
-  std::optional<ComplexStepReader> step;
-  if (plan.checks.complex_step) step.emplace();
-  const std::uint64_t fingerprint = write_result(layout, total, whole, map, step, result);
-
-  ResultSummary summary{.exp2 = whole.largest == 0 ? 0 : whole.exp2,
-                        .error_estimate = relative_error(whole),
-                        .fingerprint = fingerprint};
-  if (step) summary.error_estimate = std::max(summary.error_estimate, step->relative_error());
+  ResultSummary summary{.exp2 = whole.largest == 0 ? 0 : whole.exp2};
+  write_result(layout, total, whole, map, result, summary);
+  summary.running = running_errors(whole, summary.largest);
   for (IndexId index : plan.network.output) summary.shape.push_back(plan.network.sizes[index]);
   return summary;
 }
 
-double relative_difference(const ResultSummary& first, const Path& first_file,
-                           const ResultSummary& second, const Path& second_file) {
+double largest_difference(const Path& first_file, const Path& second_file, WideFactor factor) {
+  using Wide = std::complex<long double>;
   const File files[] = {File::open(first_file), File::open(second_file)};
   // Beyond this the second is zero or infinite beside the first, which is all that matters.
   constexpr std::int64_t kWidestShift = 4096;
-  const int shift = std::clamp(second.exp2 - first.exp2, -kWidestShift, kWidestShift);
+  const long double scale =
+      std::ldexp(factor.mantissa, std::clamp(factor.exp2, -kWidestShift, kWidestShift));
 
-  double largest = 0;
-  double difference = 0;
+  long double square = 0;
   std::vector<Complex> ours, theirs;
   const std::uint64_t elements = files[0].size() / sizeof(Complex);
   for (std::uint64_t done = 0; done < elements; done += ours.size()) {
@@ -156,12 +147,11 @@ double relative_difference(const ResultSummary& first, const Path& first_file,
     files[0].read(done * sizeof(Complex), std::as_writable_bytes(std::span(ours)));
     files[1].read(done * sizeof(Complex), std::as_writable_bytes(std::span(theirs)));
     for (std::size_t i = 0; i < ours.size(); ++i) {
-      const Complex other(std::ldexp(theirs[i].real(), shift), std::ldexp(theirs[i].imag(), shift));
-      largest = std::max(largest, std::abs(ours[i]));
-      difference = std::max(difference, std::abs(ours[i] - other));
+      const Wide difference = Wide(ours[i]) - scale * Wide(theirs[i]);
+      square = std::max(square, difference.real() * difference.real() + difference.imag() * difference.imag());
     }
   }
-  return difference == 0 ? 0 : difference / largest;
+  return square == 0 ? 0 : std::max<double>(std::sqrt(square), std::numeric_limits<double>::min());
 }
 
 }  // namespace harrow

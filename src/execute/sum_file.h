@@ -9,13 +9,15 @@
 
 #include "base/file.h"
 #include "plan/plan.h"
+#include "tensor/magnitude.h"
 
 namespace harrow {
 
 struct ResultSummary {
   std::vector<std::uint64_t> shape;
   std::int64_t exp2 = 0;
-  double error_estimate = 0;      // Relative to the largest element; may be infinite.
+  double largest = 0;  // Of the mantissa's moduli.
+  RunningErrors running;
   std::uint64_t fingerprint = 0;  // Of the elements, as they left memory.
 };
 
@@ -34,8 +36,14 @@ using SumFiles = std::function<Path(std::uint64_t range)>;
 // Throws Corrupt if a sum file is damaged or is not that of its range.
 ResultSummary assemble_result(const Plan& plan, const SumFiles& sums, const Path& result_file);
 
-// The largest difference between two results of one plan, over the largest element of the first.
-double relative_difference(const ResultSummary& first, const Path& first_file,
-                           const ResultSummary& second, const Path& second_file);
+// mantissa * 2^exp2, with more digits than a result has.
+struct WideFactor {
+  long double mantissa = 1;
+  std::int64_t exp2 = 0;
+};
+
+// The largest modulus of first - factor * second, for two mantissas of one plan. It is zero only if
+// they are equal.
+double largest_difference(const Path& first_file, const Path& second_file, WideFactor factor);
 
 }  // namespace harrow

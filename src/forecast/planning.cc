@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/random.h"
 #include "node/accept/plan_cache.h"
+#include "node/accept/prepare_job.h"
 #include "node/accept/profile.h"
 #include "schedule/job_shape.h"
 
@@ -28,13 +29,12 @@ PlannedJob plan_job(const Arrival& arrival, std::size_t earlier_jobs, const Site
                     const std::optional<Path>& cache) try {
   PlanOptions options = arrival.options;
   options.share = expected_share(earlier_jobs);
-  Plan plan = find_or_make_plan(arrival.network, site.for_search(), options, cache);
-  const ClusterProfile measured = site.for_gang(plan.gang_size);
-  keep_resume_promise(plan, measured);
-  JobShape shape = shape_of(plan, {site.hardware().memory});
-  retime(plan, measured);
-  shape.work = plan.prediction.work;
-  shape.resume_time = plan.prediction.resume_time;
+  const Planning planning{
+      .search = [&](const Network& network) { return find_or_make_plan(network, site.for_search(), options, cache); },
+      .profile_for = [&](Rank gang_size) { return site.for_gang(gang_size); },
+      .rates_measured = true};
+  Plan plan = prepare_job(arrival.network, std::nullopt, {.accuracy = arrival.accuracy}, planning);
+  const JobShape shape = shape_of(plan, {site.hardware().memory});
   return {.plan = std::move(plan), .shape = shape};
 } catch (const Refused& refusal) {
   return {.refusal = refusal.what()};

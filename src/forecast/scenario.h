@@ -34,6 +34,7 @@ struct Arrival {
   Seconds at{};
   Network network;
   PlanOptions options;
+  AccuracyGoal accuracy;
 };
 
 struct Scenario {

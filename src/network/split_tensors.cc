@@ -76,7 +76,7 @@ class Splitter {
       : network_(network),
         reader_(leaf_file),
         writer_(split_file),
-        result_{{.output = network.output, .sizes = network.sizes, .labels = network.labels}} {}
+        result_{.output = network.output, .sizes = network.sizes, .labels = network.labels} {}
 
   // Returns whether the tensor was split.
   bool add(std::size_t tensor, double most_change) {
@@ -97,7 +97,7 @@ class Splitter {
     return split.has_value();
   }
 
-  SplitNetwork finish() {
+  Network finish() {
     writer_.finish();
     return std::move(result_);
   }
@@ -113,33 +113,31 @@ class Splitter {
   }
 
   void add_halves(Split& split) {
-    const auto bond = static_cast<IndexId>(result_.network.sizes.size());
-    result_.network.sizes.push_back(split.factors.rank);
-    result_.network.labels.emplace_back();
+    const auto bond = static_cast<IndexId>(result_.sizes.size());
+    result_.sizes.push_back(split.factors.rank);
+    result_.labels.emplace_back();
     split.left_axes.push_back(bond);
     split.right_axes.insert(split.right_axes.begin(), bond);
     writer_.append(split.factors.left);
     end_tensor(split.left_axes);
     writer_.append(split.factors.right);
     end_tensor(split.right_axes);
-    ++result_.tensors_split;
-    result_.total_change += split.factors.change;
   }
 
   void end_tensor(const Indices& axes) {
     writer_.end_tensor();
-    result_.network.inputs.push_back(axes);
+    result_.inputs.push_back(axes);
   }
 
   const Network& network_;
   LeafReader reader_;
   LeafWriter writer_;
-  SplitNetwork result_;
+  Network result_;
 };
 
 }  // namespace
 
-std::optional<SplitNetwork> split_tensors(const Network& network, const Path& leaf_file,
+std::optional<Network> split_tensors(const Network& network, const Path& leaf_file,
                                           const Path& split_file, double most_change) {
   const double junctions = std::ranges::count_if(network.inputs, is_junction);
   if (junctions == 0 || std::filesystem::file_size(leaf_file) > kLargestSplitFile) {

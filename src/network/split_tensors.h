@@ -9,14 +9,9 @@
 
 namespace harrow {
 
-struct SplitNetwork {
-  Network network;  // The old indices keep their numbers, and the tensors their order.
-  std::size_t tensors_split = 0;
-  double total_change = 0;  // Of their Factors::change.
-};
-
-// Writes the new network's values to `split_file`. None if too few tensors split to matter.
-std::optional<SplitNetwork> split_tensors(const Network& network, const Path& leaf_file,
-                                          const Path& split_file, double most_change);
+// Writes the new network's values to `split_file`. None if too few tensors split to matter. The old
+// indices keep their numbers, and the tensors their order. For `most_change` see low_rank.h.
+std::optional<Network> split_tensors(const Network& network, const Path& leaf_file,
+                                     const Path& split_file, double most_change);
 
 }  // namespace harrow

@@ -43,9 +43,12 @@ inline constexpr Bytes kOptionsExpansion = 32;
 inline constexpr std::size_t kMaxListedValues = 4096;
 inline constexpr Bytes kOptionsTokenMemory = 1 * MiB;
 
-// A network is split if a rough order then has so many times fewer flops: enough for a second run,
-// and for the luck of those orders.
+// A network is split if a rough order then has so many times fewer flops, which is more than the
+// luck of those orders, and if it would otherwise take over half a second of one core.
 inline constexpr double kLeastSplitGain = 8;
+inline constexpr double kLeastFlopsToSplit = 2e10;
+// In an unchecked job, a split may change an entry by this share of its terms: a few roundings.
+inline constexpr double kMostSplitChange = 0x1p-49;
 
 // What planning holds. On lattices it was measured at 1.4 KiB for a tensor of four axes.
 inline constexpr Bytes kPlanningBytesPerTensor = 1 * KiB;

@@ -260,7 +260,7 @@ void keep_resume_promise(Plan& plan, const ClusterProfile& profile) {
 }
 
 void retime(Plan& plan, const ClusterProfile& profile) {
-  const double slices_run = plan.slices * (plan.checks.second_run ? 2.0 : 1.0);
+  const double slices_run = static_cast<double>(plan.slices) * plan.checks.first_runs;
   layout::predict_times(plan, CostModel(plan.program, profile), profile, slices_run);
   plan.prediction.time += kJobTime;
 }

@@ -1,10 +1,7 @@
 #include "plan/plan.h"
 
-#include <algorithm>
-
 #include "base/codec.h"
 #include "plan/check/check_plan.h"
-#include "plan/tunables.h"
 
 namespace harrow {
 namespace {
@@ -13,11 +10,6 @@ namespace {
 constexpr char kPlanVersion = 7;
 
 }  // namespace
-
-double Checks::error_estimate(double running, double difference) const {
-  const double seen = std::max(running, difference);
-  return error_factor > 1 ? seen * (error_factor + seen / kErrorOfOneHalf) : seen;
-}
 
 std::string encode_plan(const Plan& plan) {
   return kPlanVersion + encode(plan);

@@ -12,6 +12,7 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "network/network.h"
+#include "plan/checks.h"
 #include "plan/program.h"
 #include "plan/rates.h"
 
@@ -71,18 +72,6 @@ struct Prediction {
   Seconds resume_time{};   // From a failure to the next step done, on a gang of `min_nodes`.
 };
 
-// How rounding errors are measured, besides the running estimate. This alone depends on the leaves'
-// values, so it is set for each job after planning: see execute/checks/checks.h.
-struct Checks {
-  bool complex_step = false;  // The leaves are real, and imaginary parts carry the error.
-  bool second_run = false;    // Every range is run again, with perturbed rounding.
-  // Above 1 if splitting has rounded the leaves. There is then a second run.
-  double error_factor = 1;
-
-  // Of a job with a second run, from the first run's own estimate and the two results' difference.
-  double error_estimate(double running, double difference) const;
-};
-
 struct Plan {
   Network network;  // Without its labels, which only cost memory on a node.
   SsaPath path;
@@ -114,7 +103,7 @@ struct RoughOrder {
 RoughOrder rough_order(const Network& network, std::stop_token stop = {});
 
 // Predicts the plan's times again, as a job on a running cluster, whose rates need not be
-// those that it was made with. Nothing else changes.
+// those that it was made with. They then count all of its first runs. Nothing else changes.
 void retime(Plan& plan, const ClusterProfile& profile);
 
 // Raises `min_nodes` if it would resume too late at the profile's rates. The search has seen those

@@ -33,10 +33,6 @@ inline constexpr std::uint64_t kMostBlocksAhead = 256;
 // A multiply's records of one result block, its product and its two needs are as much as so many.
 inline constexpr std::uint64_t kRecordsPerProduct = 8;
 
-// What a split has rounded away is amplified by the cancellation on both of its sides, but a run
-// sees only the larger. So an estimate beyond this is taken to be repeated on the other side.
-inline constexpr double kErrorOfOneHalf = 3e-14;
-
 // After a failure, a job has this long to complete a step from its checkpoint (promise 4).
 inline constexpr Seconds kPromisedResumeTime{60};
 // Of that, what passes before a new gang forms: a paused coordinator's lease, and a new loan.

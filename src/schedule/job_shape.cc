@@ -77,18 +77,17 @@ Rank fewest_nodes(JobShape shape, const std::vector<Bytes>& caps) {
 
 JobShape shape_of(const Plan& plan, std::vector<Bytes> caps) {
   const Program& program = plan.program;
-  const std::uint32_t passes = plan.checks.second_run ? 2 : 1;
   const Rank gang_size = std::max(plan.gang_size, plan.min_nodes);
   JobShape shape{
       .slices = plan.slices,
       .slices_per_range = plan.slices_per_range,
       .invariant_steps = count_steps(program, 0, program.invariant_operations),
       .slice_steps = count_steps(program, program.invariant_operations, program.operations.size()),
-      .passes = passes,
+      .runs = plan.checks.first_runs,
       .min_nodes = plan.min_nodes,
       .gang_size = gang_size,
       .member_bytes = bound_memory(program, plan.min_nodes).total(),
-      .work = passes * plan.prediction.work,
+      .work = plan.prediction.work,
       .checkpoint_bytes = plan.prediction.checkpoint_bytes,
       .peak_node_bytes = plan.prediction.peak_node_bytes,
       .resume_time = plan.prediction.resume_time,

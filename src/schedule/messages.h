@@ -68,10 +68,10 @@ struct Assignment {
   std::uint64_t serial = 0;  // Among this gang's, from 1.
   Kind kind = Kind::kNone;
   std::uint64_t task = 0;  // See JobShape::tasks.
-  std::uint32_t passes = 1;
+  std::uint32_t runs = 1;  // For the assembly: how many have been made.
   std::optional<Manifest> resume_from;
   std::optional<std::uint64_t> resumed_at;  // Its first step, if a failure had cut the task short.
-  bool saves_invariants = false;  // All gangs compute them, but one checkpoint serves all.
+  bool saves_invariants = false;  // All gangs compute them, but one checkpoint serves a run.
 };
 
 struct Order {
@@ -96,7 +96,7 @@ struct Capture {
 struct Finished {
   std::uint64_t serial = 0;
   Content sum;                      // Of a task.
-  std::optional<JobResult> result;  // Of the assembly.
+  std::optional<JobResult> result;  // Of the assembly. None if it needs another run.
   std::vector<JobCosts> costs;      // By rank, since the gang began.
 };
 

@@ -54,4 +54,14 @@ void rescale(const Part& part, std::uint64_t elements, const Magnitude& whole);
 // The estimated largest error of an element, over the largest element.
 double relative_error(const Magnitude& magnitude);
 
+// The same estimate by its two causes, and not relative: in units of 2^exp2.
+struct RunningErrors {
+  std::int64_t exp2 = 0;
+  double rounding = 0;
+  double underflow = 0;  // Zero only if nothing has underflowed.
+};
+
+// `largest` is the largest modulus among the stored elements.
+RunningErrors running_errors(const Magnitude& magnitude, double largest);
+
 }  // namespace harrow

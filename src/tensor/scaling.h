@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cfenv>
 #include <cmath>
 #include <cstdint>
 #include <span>
@@ -12,9 +13,11 @@
 
 namespace harrow {
 
-// 2^exponent. Zero below the normal doubles, and no more than the largest power above them.
+// 2^exponent, and no more than the largest power. Below the normal doubles it is zero, except in a
+// run that rounds upward: that must give an upper bound, and so may drop nothing.
 inline double power_of_two(std::int64_t exponent) {
-  const std::int64_t biased = std::clamp<std::int64_t>(exponent + 1023, 0, 2046);
+  const std::int64_t least = exponent < -1022 && std::fegetround() == FE_UPWARD ? 1 : 0;
+  const std::int64_t biased = std::clamp<std::int64_t>(exponent + 1023, least, 2046);
   return std::bit_cast<double>(biased << 52);
 }
 

@@ -1,5 +1,6 @@
 #include "tensor/workers.h"
 
+#include <cfenv>
 #include <condition_variable>
 #include <exception>
 #include <mutex>
@@ -30,6 +31,7 @@ struct Workers::State {
 
   void help(std::unique_lock<std::mutex>& lock) {
     const vitals::Allowance like_the_callers(allowance);
+    std::fesetround(rounding_mode);
     drain(lock);
   }
 
@@ -48,6 +50,7 @@ struct Workers::State {
   const std::function<void(std::uint64_t)>* work = nullptr;
   std::uint64_t tasks = 0, next_task = 0, finished_tasks = 0;
   Seconds allowance{};
+  int rounding_mode = FE_TONEAREST;  // The caller's, like the allowance.
   std::exception_ptr failure;
   bool stopping = false;
   std::vector<std::jthread> helpers;  // Last, so that they are joined first.
@@ -79,6 +82,7 @@ void Workers::for_each(std::uint64_t tasks, const std::function<void(std::uint64
   state.work = &work;
   state.tasks = tasks;
   state.allowance = vitals::Allowance::current();
+  state.rounding_mode = std::fegetround();
   state.next_task = state.finished_tasks = 0;
   state.posted.notify_all();
   state.drain(lock);

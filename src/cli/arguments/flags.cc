@@ -55,9 +55,20 @@ void add_plan_request(CLI::App& flags, PlanRequest& request) {
       ->check(CLI::IsMember({"time", "flops"}));
 }
 
+void add_verify(CLI::App& flags, AccuracyGoal& goal) {
+  flags.add_flag_callback("--verify", [&goal] { goal.verify = true; },
+                          "Always measure the error by a second run in doubles");
+  flags.add_flag_callback("--no-verify", [&goal] { goal.verify = false; },
+                          "Run once, and leave the result unchecked")->excludes("--verify");
+}
+
 void add_accuracy(CLI::App& flags, Submission& submission) {
-  flags.add_option("--tolerance", submission.tolerance, "The relative error that you accept");
-  flags.add_flag("--verify", submission.verify, "Run twice, with other rounding, and compare");
+  AccuracyGoal& goal = submission.accuracy;
+  flags.add_option("--tolerance", goal.tolerance, "The relative error that you accept");
+  flags.add_option("--atol", goal.atol, "An absolute error that you accept too")
+      ->check(CLI::NonNegativeNumber);
+  flags.add_option("--atol-exp2", goal.atol_exp2, "Multiply --atol by this power of two");
+  add_verify(flags, goal);
   flags.add_flag("--whole-tensors", submission.whole_tensors, "Split no tensor of low rank");
 }
 

@@ -45,6 +45,16 @@ double fraction_done(const json& job) {
   return job.at("steps_done").get<double>() / std::max(job.at("steps_total").get<double>(), 1.0);
 }
 
+// With what a reader must know before trusting its result.
+std::string state_of(const json& job) {
+  std::string state = text(job, "state");
+  const json& result = job.at("result");
+  if (result.is_null()) return state;
+  if (result.at("inexact") == true) state += ",inexact";
+  if (result.at("assurance") == "unchecked") state += ",unchecked";
+  return state;
+}
+
 std::string reason_of(const json& job) {
   const json& wait = job.at("starts_in_seconds");
   if (wait.is_null()) return text(job, "reason");
@@ -58,7 +68,7 @@ std::string describe_job(const json& job, Format format) {
   const std::string reason = reason_of(job);
   const json& left = job.at("seconds_left");
   return fmt::format(
-      "{} {}{}: {} slices, {} steps{}{}", text(job, "id"), text(job, "state"),
+      "{} {}{}: {} slices, {} steps{}{}", text(job, "id"), state_of(job),
       left.is_null() ? "" : fmt::format(", {} left", roughly(left)),
       fraction(job, "slices_done", "slices_total"), fraction(job, "steps_done", "steps_total"),
       nodes > 0 ? fmt::format(", on {} nodes", nodes) : "", reason.empty() ? "" : "; " + reason);
@@ -193,7 +203,7 @@ ExitCode ListCommand::jobs() const {
                          url_escape(state)));
   std::vector<Row> rows{{"JOB", "NAME", "OWNER", "STATE", "SLICES", "STEPS", "REASON"}};
   for (const json& job : reply.at("jobs")) {
-    rows.push_back({text(job, "id"), text(job, "name"), text(job, "owner"), text(job, "state"),
+    rows.push_back({text(job, "id"), text(job, "name"), text(job, "owner"), state_of(job),
                     fraction(job, "slices_done", "slices_total"),
                     fraction(job, "steps_done", "steps_total"), reason_of(job)});
   }

@@ -29,7 +29,7 @@ struct RunCommand {
 
 struct PlanCommand {
   Path network;
-  PlanRequest request;
+  Submission submission;
   SearchResources search;
   ClusterProfile described;
   PinnedRates pinned;

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <utility>
 
-#include "execute/checks/perturbation.h"
+#include "execute/accuracy/perturbation.h"
 #include "execute/tunables.h"
 
 namespace harrow {
@@ -168,13 +168,13 @@ Loader::Loader(Context& context, const Path& leaf_file)
   }
 }
 
-void Loader::load(const Load& load, std::uint64_t slice, Rounding rounding) {
-  if (std::exchange(cached_rounding_, rounding) != rounding) cache_ = {};
+void Loader::load(const Load& load, std::uint64_t slice, std::uint32_t run) {
+  if (std::exchange(cached_run_, run) != run) cache_ = {};
   Part& part = context_.values.replicated(load.result);
   if (cache_.fetch(load.leaf, slice, part)) return;
 
   const ArrayMap map(context_.plan, modes_by_index_, context_.plan.network.inputs[load.leaf]);
-  read(load, map, slice, rounding);
+  read(load, map, slice, run);
   const Value& value = context_.program.values[load.result];
   const Modes own = shared_with(context_.program.sliced, map.modes());
   if (value.blocked() || own.empty()) return;
@@ -182,7 +182,7 @@ void Loader::load(const Load& load, std::uint64_t slice, Rounding rounding) {
   cache_.store(load.leaf, slice, part);
 }
 
-void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, Rounding rounding) {
+void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, std::uint32_t run) {
   const Value& value = context_.program.values[load.result];
   const Modes& sliced = context_.program.sliced;
   HARROW_CHECK(map.elements() == reader_.elements(load.leaf));
@@ -202,9 +202,11 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, Ro
   const auto finish = [&](Part& part, std::uint64_t block) {
     part.magnitude = normalize({part.data, elements});
     part.magnitude.exp2 += shift;
-    const std::uint64_t seed = seed_of(load.leaf, slice_start.offset, block);
-    if (rounding == Rounding::kPerturbed) perturb({part.data, elements}, seed);
-    if (context_.plan.checks.complex_step) take_complex_step({part.data, elements}, seed);
+    if (context_.plan.checks.runs[run] != Rounding::kPerturbed) return;
+    perturb({part.data, elements}, run, {load.leaf, slice_start.offset, block});
+    const std::int64_t exp2 = part.magnitude.exp2;
+    part.magnitude = normalize({part.data, elements});
+    part.magnitude.exp2 += exp2;
   };
   if (!value.blocked()) return finish(values.replicated(load.result), 0);
   Share& share = values.share(load.result);

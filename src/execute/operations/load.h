@@ -13,16 +13,16 @@ class Loader {
  public:
   Loader(Context& context, const Path& leaf_file);
 
-  void load(const Load& load, std::uint64_t slice, Rounding rounding);
+  void load(const Load& load, std::uint64_t slice, std::uint32_t run);
 
  private:
-  void read(const Load& load, const ArrayMap& map, std::uint64_t slice, Rounding rounding);
+  void read(const Load& load, const ArrayMap& map, std::uint64_t slice, std::uint32_t run);
 
   Context& context_;
   LeafReader reader_;
   ModesByIndex modes_by_index_;
   LeafCache cache_;
-  Rounding cached_rounding_ = Rounding::kPlain;
+  std::uint32_t cached_run_ = 0;
 };
 
 }  // namespace harrow

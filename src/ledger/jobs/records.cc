@@ -6,6 +6,13 @@
 
 namespace harrow {
 
+JobShape JobShape::with_further_runs(std::uint32_t further) const {
+  JobShape longer = *this;
+  longer.runs += further;
+  longer.work *= static_cast<double>(longer.runs) / runs;
+  return longer;
+}
+
 void JobCosts::add(const JobCosts& more) {
   flops += more.flops;
   bytes_sent += more.bytes_sent;

@@ -12,6 +12,7 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "ledger/nodes/membership.h"
+#include "plan/checks.h"
 
 namespace harrow {
 
@@ -52,20 +53,23 @@ struct JobShape {
   std::uint64_t slices_per_range = 1;
   std::uint64_t invariant_steps = 0;
   std::uint64_t slice_steps = 0;
-  std::uint32_t passes = 1;  // 2 with a second run: every range again, with perturbed rounding.
+  std::uint32_t runs = 1;  // Of the whole network: the answer, and those that check it.
   Rank min_nodes = 1;        // Where caps differ, of the largest nodes.
   Rank gang_size = 1;
   Bytes member_bytes = 0;  // The most that a member of any of its gangs needs.
-  Seconds work{};          // Predicted, if one node did all passes.
+  Seconds work{};          // Predicted, if one node did all runs.
   Bytes checkpoint_bytes = 0;
   Bytes peak_node_bytes = 0;  // The memory bound for an even gang of `gang_size`.
   Seconds resume_time{};      // Predicted, for a gang of `min_nodes`.
   Rooms rooms;
 
   std::uint64_t ranges() const { return divide_up(slices, slices_per_range); }
-  // A task is one range in one pass: pass * ranges() + range.
-  std::uint64_t tasks() const { return ranges() * passes; }
-  std::uint64_t steps() const { return invariant_steps + passes * slices * slice_steps; }
+  // A task is one range in one run: run * ranges() + range.
+  std::uint64_t tasks() const { return ranges() * runs; }
+  std::uint64_t steps() const { return runs * (invariant_steps + slices * slice_steps); }
+
+  // Once the first runs have left a doubt about the answer's accuracy.
+  JobShape with_further_runs(std::uint32_t further) const;
 
   bool operator==(const JobShape&) const = default;
 };
@@ -106,6 +110,7 @@ struct Progress {
   std::uint64_t sequence = 0;  // Of this write, among that coordinator's.
   std::uint64_t slices_done = 0;
   std::uint64_t steps_done = 0;
+  std::uint32_t further_runs = 0;  // Beyond those of the job's shape.
   std::uint64_t recoveries = 0;
   JobCosts costs;
   std::optional<WallTime> started_at;
@@ -131,7 +136,7 @@ struct Waits {
 struct GangStatus {
   Epoch epoch;
   std::vector<NodeId> members;
-  std::uint64_t range = 0;  // Its task: a second run's ranges are numbered after the first's.
+  std::uint64_t range = 0;  // Its task: each run's ranges are numbered after those of the last.
   std::uint64_t current_step = 0;
   std::uint64_t checkpoint_step = 0;  // Where a successor would start.
   // If it took up work that a failure had cut short: the step that it started from, and when it
@@ -153,7 +158,7 @@ std::string_view name_of(JobState state);
 struct JobResult {
   std::vector<std::uint64_t> shape;
   std::int64_t exp2 = 0;
-  double error_estimate = 0;
+  Accuracy accuracy;
   Content mantissa;  // Row-major complex doubles.
 };
 

@@ -11,7 +11,7 @@
 namespace harrow {
 
 struct JobStatus {
-  JobRecord record;  // Totals are record.shape.slices and record.shape.steps().
+  JobRecord record;
   JobState state = JobState::kQueued;
   std::string reason;
   std::optional<WallTime> expected_start;  // While it waits for its turn. It may have passed.
@@ -21,6 +21,9 @@ struct JobStatus {
   std::optional<WallTime> ended_at;
   std::optional<JobResult> result;  // When done. Its blob names the present holders.
   Revision revision = 0;
+
+  // With the runs that have been added since its acceptance, so its totals can grow.
+  JobShape shape() const { return record.shape.with_further_runs(progress.further_runs); }
 
   // Up to `now`, if they are not over yet.
   Seconds queued_time(WallTime now) const;

@@ -6,9 +6,9 @@
 #include "base/random.h"
 #include "base/vitals/duty.h"
 #include "network/network_file.h"
+#include "node/accept/prepare_job.h"
 #include "node/accept/profile.h"
 #include "node/accept/rivals.h"
-#include "node/accept/splitting.h"
 
 namespace harrow {
 namespace {
@@ -52,13 +52,10 @@ Digest key_for(const std::string& owner, const Network& network, const ClusterVi
   return digest(bytes_of(cluster.pooled ? even + encode(cluster.caps) : even));
 }
 
-// Only once the plan is encoded and its shape is taken: the times that this leaves in it count a
-// second run, which shape_of() would count again.
-void predict_from_measured_rates(Plan& plan, const ClusterProfile& measured, JobRecord& record) {
-  retime(plan, measured);
-  record.predicted_time = plan.prediction.time;
-  record.shape.work = plan.prediction.work;
-  record.shape.resume_time = plan.prediction.resume_time;
+ClusterProfile gang_profile(const ClusterCensus& census, Rank gang_size) {
+  ClusterProfile profile = profile_with(gang_size, census.live, census.known);
+  profile.rates = census.rates.of_gang(gang_size);
+  return profile;
 }
 
 }  // namespace
@@ -77,26 +74,24 @@ NewJob JobPlanner::prepare(const Upload& upload, const Submission& submission, c
   require_disk_for_result(given, census.largest_disk);
 
   const auto began = Clock::now();
-  const auto [network, error_factor] = split_if_cheaper(std::move(given), folder / kLeafFile,
-                                                        submission, memory.size(), memory.stop());
-  Plan plan = plan_job(network, submission, census, memory);
-  plan.checks = submission.checks_for(plan, folder / kLeafFile, error_factor);
-  ClusterProfile measured = profile_with(plan.gang_size, census.live, census.known);
-  measured.rates = census.rates.of_gang(plan.gang_size);
-  if (census.rates.known() && !submission.plan.gang_size) {
-    keep_resume_promise(plan, measured);
-  }
+  const Planning planning{
+      .search = [&](const Network& network) { return plan_job(network, submission, census, memory); },
+      .profile_for = [&](Rank gang_size) { return gang_profile(census, gang_size); },
+      .rates_measured = census.rates.known(),
+      .memory = memory.size(),
+      .stop = memory.stop()};
+  const Plan plan = prepare_job(std::move(given), folder / kLeafFile, submission, planning);
   const std::string encoded = encode_plan(plan);
   File::create(folder / kPlanFile).write(0, bytes_of(encoded));
   JobRecord record{.id = new_job_id(upload.arrived_at),
                    .owner = submission.owner,
                    .name = submission.name,
                    .priority = submission.priority,
-                   .tolerance = submission.tolerance,
+                   .tolerance = submission.accuracy.tolerance,
                    .shape = shape_on(plan, census.live, census.known),
                    .submitted_at = upload.arrived_at,
                    .planning_time = Clock::now() - began};
-  if (census.rates.known()) predict_from_measured_rates(plan, measured, record);
+  if (census.rates.known()) record.predicted_time = plan.prediction.time;
   return {.record = std::move(record),
           .plan = {digest(bytes_of(encoded))},
           .idempotency_key = upload.idempotency_key};

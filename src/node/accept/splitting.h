@@ -8,14 +8,9 @@
 
 namespace harrow {
 
-// The network to plan and to run.
-struct ChosenNetwork {
-  Network network;
-  double error_factor = 1;  // See Checks.
-};
-
-// Replaces `leaf_file` if it splits. The result can be planned in `memory` if `network` can.
-ChosenNetwork split_if_cheaper(Network network, const Path& leaf_file, const Submission& submission,
-                               Bytes memory, std::stop_token stop = {});
+// Returns the network to plan and to run, and replaces `leaf_file` if it splits. The result can be
+// planned in `memory` if `network` can.
+Network split_if_cheaper(Network network, const Path& leaf_file, const Submission& submission,
+                         Bytes memory, std::stop_token stop = {});
 
 }  // namespace harrow

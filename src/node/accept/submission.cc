@@ -132,9 +132,13 @@ void set_option(Submission& submission, const Option& option) {
   } else if (option.name == "priority") {
     submission.priority = option.integer<std::int32_t>();
   } else if (option.name == "tolerance") {
-    submission.tolerance = option.number();
+    submission.accuracy.tolerance = option.number();
   } else if (option.name == "verify") {
-    submission.verify = option.flag();
+    submission.accuracy.verify = option.flag();
+  } else if (option.name == "atol") {
+    submission.accuracy.atol = option.number();
+  } else if (option.name == "atol_exp2") {
+    submission.accuracy.atol_exp2 = option.integer<std::int64_t>();
   } else if (option.name == "reuse_plan") {
     submission.reuse_plan = option.flag();
   } else if (option.name == "whole_tensors") {
@@ -188,8 +192,10 @@ std::string format_submission(const Submission& submission) {
   const json options{{"name", submission.name},
                      {"owner", submission.owner},
                      {"priority", submission.priority},
-                     {"tolerance", submission.tolerance},
-                     {"verify", submission.verify},
+                     {"tolerance", submission.accuracy.tolerance},
+                     {"atol", submission.accuracy.atol},
+{"atol_exp2", submission.accuracy.atol_exp2},
+{"verify", or_null(submission.accuracy.verify)},
                      {"reuse_plan", submission.reuse_plan},
                      {"whole_tensors", submission.whole_tensors},
                      {"objective", plan.objective == Objective::kTime ? "time" : "flops"},

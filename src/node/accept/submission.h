@@ -6,7 +6,6 @@
 #include <string_view>
 #include <vector>
 
-#include "execute/checks/checks.h"
 #include "plan/plan.h"
 
 namespace harrow {
@@ -27,16 +26,10 @@ struct Submission {
   std::string name;
   std::string owner;  // Empty for the token's own.
   std::int32_t priority = 0;
-  double tolerance = 1e-10;
-  bool verify = false;
+  AccuracyGoal accuracy;
   bool reuse_plan = true;
   bool whole_tensors = false;  // Those of low rank are not to be split.
   PlanRequest plan;
-
-  Checks checks_for(const Plan& made, const Path& leaf_file, double error_factor) const {
-    if (error_factor > 1) return {.second_run = true, .error_factor = error_factor};
-    return choose_checks(made, leaf_file, verify ? Verify::kAlways : Verify::kIfAdvisable);
-  }
 };
 
 // These throw Refused, naming the option at fault.

@@ -1,5 +1,6 @@
 #include "node/api/json_forms.h"
 
+#include "execute/accuracy/wording.h"
 #include <cmath>
 
 #include "node/api/time_left.h"
@@ -135,7 +136,7 @@ json job_json(const JobStatus& job, JobDetail detail) {
           {"slices_done", job.progress.slices_done},
           {"slices_total", record.shape.slices},
           {"steps_done", job.progress.steps_done},
-          {"steps_total", record.shape.steps()},
+          {"steps_total", job.shape().steps()},
           {"coordinator", job.coordinator ? json(job.coordinator->value) : json()},
           {"gangs", gangs_json(gangs, [](const GangStatus& gang) { return !gang.duplicate; })},
           {"duplicates", gangs_json(gangs, [](const GangStatus& gang) { return gang.duplicate; })},
@@ -146,10 +147,16 @@ json job_json(const JobStatus& job, JobDetail detail) {
 
 json result_json(const JobStatus& job) {
   const JobResult& result = *job.result;
+  const Accuracy& accuracy = result.accuracy;
+  const bool inexact = accuracy.inexactness != Inexactness::kNone;
   return {{"shape", result.shape},
           {"exp2", result.exp2},
-          {"error_estimate", result.error_estimate},
-          {"inexact", !(result.error_estimate <= job.record.tolerance)},
+          {"error_estimate", accuracy.error_estimate},
+          {"log2_error", accuracy.log2_error},
+          {"assurance", name_of(accuracy.assurance)},
+          {"inexact", inexact},
+          {"inexact_cause", inexact ? json(name_of(accuracy.inexactness)) : json()},
+          {"inexact_reason", inexact ? json(explain_inexact(accuracy)) : json()},
           {"stats", stats_json(job)}};
 }
 

@@ -11,7 +11,7 @@ std::optional<Seconds> time_left(const JobStatus& job) {
   for (const GangStatus& gang : job.gangs) nodes += gang.members.size();
   if (job.state != JobState::kRunning || nodes == 0) return std::nullopt;
 
-  const double steps = std::max<double>(job.record.shape.steps(), 1);
+  const double steps = std::max<double>(job.shape().steps(), 1);
   const double done = std::min(job.progress.steps_done / steps, 1.0);
   const std::optional<Seconds>& predicted = job.record.predicted_time;
   const double weight = predicted ? kPlanWeightInTimeLeft : 0;

@@ -181,7 +181,7 @@ void check_plan(const Plan& plan) {
           "the number of threads is wrong");
   require(1 <= plan.min_nodes && plan.min_nodes <= plan.gang_size, "the gang's size is wrong");
   check_prediction(plan.prediction);
-  require(plan.checks.error_factor >= 1, "the error's factor is below 1");
+  check_runs(plan.checks);
   check_operations(plan.network, program);
   check_periods(plan.network, program);
   check_places(program);

@@ -10,8 +10,9 @@
 
 namespace harrow::schedule {
 
-// Checkpoints are kept by *slot*: a task's number, or for the invariant values of a pass, the
-// number of tasks plus the pass.
+// Checkpoints are kept by *slot*: a task's number, or for the invariant values of a run, this
+// number plus the run.
+inline constexpr std::uint64_t kFirstInvariantSlot = std::uint64_t{1} << 63;
 using Manifests = std::map<std::uint64_t, Manifest>;
 
 struct Claim {

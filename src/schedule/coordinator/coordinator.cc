@@ -14,7 +14,7 @@ Coordinator::Coordinator(const Claim& claim, CoordinatorSettings settings, Secon
     : job_(claim.job),
       epoch_(claim.epoch),
       plan_(claim.plan),
-      shape_(claim.entry.shape),
+      shape_(claim.entry.shape.with_further_runs(claim.progress.further_runs)),
       settings_(std::move(settings)),
       now_(now),
       ticked_at_(now),
@@ -28,6 +28,11 @@ Coordinator::Coordinator(const Claim& claim, CoordinatorSettings settings, Secon
       formed_at_(now),
       heard_another_at_(now) {
   for (const NodeRef& node : demand_.shunned) shunned_.add(node, now);
+  for (const auto& [begin, end] : claim.done.runs) {
+    for (auto run = begin / shape_.ranges(); run * shape_.ranges() < end; ++run) {
+      invariant_steps_done_[run] = shape_.invariant_steps;
+    }
+  }
   if (claim.gangs_cut_short > 0) ++progress_.recoveries;
   // Tasks are handed out in order, so those that were running are the first pending ones. One was
   // cut short even if the last coordinator had lost its gang before its own end.
@@ -143,17 +148,15 @@ GangStatus Coordinator::status_of(const Gang& gang) const {
   return status;
 }
 
-// Every gang runs the invariant steps, but they count once.
+// Every gang does the invariant steps, but they count once in each run.
 std::uint64_t Coordinator::steps_done() const {
-  std::uint64_t invariant = slices_finished_ > 0 ? shape_.invariant_steps : 0;
-  std::uint64_t others = slices_finished_ * shape_.slice_steps;
+  std::uint64_t steps = slices_finished_ * shape_.slice_steps;
+  for (const auto& [run, invariant] : invariant_steps_done_) steps += invariant;
   for (const auto& [epoch, gang] : gangs_) {
     if (!gang.has_task() || gang.duplicate) continue;
-    const std::uint64_t own_invariant = std::min(gang.step, shape_.invariant_steps);
-    invariant = std::max(invariant, own_invariant);
-    others += gang.step - own_invariant;
+    steps += gang.step - std::min(gang.step, shape_.invariant_steps);
   }
-  return invariant + others;
+  return steps;
 }
 
 }  // namespace harrow::schedule

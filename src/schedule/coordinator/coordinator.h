@@ -1,7 +1,7 @@
 // One job's coordinator: it forms gangs from the nodes lent to it, hands them tasks, and commits
 // what they finish. It does no I/O and reads no clock: events go in, and actions come out.
 //
-// A *task* is one range of slices, in one pass. Each is at any moment pending, assigned to one gang
+// A *task* is one range of slices, in one run. Each is at any moment pending, assigned to one gang
 // (and perhaps a duplicate), or finished. A gang that breaks is never repaired: its task goes to a
 // new gang, with a new epoch, from the newest checkpoint.
 //
@@ -74,6 +74,7 @@ class Coordinator {
   void note_step(Gang& gang, std::uint64_t step);
   void note_capture(Gang& gang, Rank rank, const Capture& capture);
   void note_finished(Gang& gang, const Finished& finished);
+  void add_run();
   Order order_for(const Gang& gang, const Report& report) const;
   std::optional<Borrowed> relay_for(const Gang& gang, Rank rank) const;
 
@@ -93,6 +94,7 @@ class Coordinator {
   std::vector<NodeId> nodes_in_use() const;
   std::vector<Borrowed> idle_nodes() const;
   bool has_work_to_give() const;
+  bool all_committed() const { return book_.all_committed(shape_.tasks()); }
   bool worth_growing(const Gang& gang, std::size_t size) const;
   bool has_recalled_member(const Gang& gang) const;
   bool is_recalled(const NodeRef& node) const;
@@ -142,7 +144,7 @@ class Coordinator {
   const JobId job_;
   const Epoch epoch_;
   const Digest plan_;
-  const JobShape shape_;
+  JobShape shape_;  // With the further runs so far.
   const CoordinatorSettings settings_;
   Seconds now_;
   Seconds ticked_at_;
@@ -155,7 +157,8 @@ class Coordinator {
   std::map<Epoch, Gang> gangs_;
   std::uint64_t gangs_formed_ = 0;
   TaskSet pending_;
-  std::uint64_t slices_finished_ = 0;  // In all passes, committed or not.
+  std::uint64_t slices_finished_ = 0;  // In all runs, committed or not.
+  std::map<std::uint64_t, std::uint64_t> invariant_steps_done_;  // By run: the most of any gang.
   CheckpointPolicy checkpoints_;
 
   // Slow members and gangs.

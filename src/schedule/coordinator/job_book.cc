@@ -48,8 +48,8 @@ void JobBook::add_sum(std::uint64_t task, Content sum) {
   waiting_sums_.emplace_back(task, std::move(sum));
 }
 
-bool JobBook::all_committed() const {
-  return sums_in_flight_ == 0 && done_.size() == entry_.shape.tasks();
+bool JobBook::all_committed(std::uint64_t tasks) const {
+  return sums_in_flight_ == 0 && done_.size() == tasks;
 }
 
 const Manifest* JobBook::checkpoint(std::uint64_t slot) const {
@@ -84,7 +84,7 @@ const std::optional<Transaction>& JobBook::write(Snapshot snapshot) {
 
   snapshot.progress.epoch = epoch_;
   snapshot.progress.sequence = written_.progress.sequence;
-  snapshot.progress.slices_done = slices_run_ / entry_.shape.passes;
+  snapshot.progress.slices_done = std::min(slices_run_ / entry_.shape.runs, entry_.shape.slices);
   if (transaction.puts.empty() && transaction.deletes.empty() && !is_news(snapshot)) {
     return in_flight_;
   }

@@ -35,7 +35,7 @@ class JobBook {
 
   void add_sum(std::uint64_t task, Content sum);
   std::size_t waiting_sums() const { return waiting_sums_.size(); }
-  bool all_committed() const;
+  bool all_committed(std::uint64_t tasks) const;
 
   const Manifest* checkpoint(std::uint64_t slot) const;
   void set_checkpoint(std::uint64_t slot, Manifest manifest);
@@ -66,7 +66,7 @@ class JobBook {
 
   // These include the transaction in flight: it either applies, or ends this coordinator.
   TaskSet done_;
-  std::uint64_t slices_run_ = 0;  // In all passes.
+  std::uint64_t slices_run_ = 0;  // In all runs.
   Snapshot written_;
   std::optional<Transaction> in_flight_;
   std::size_t sums_in_flight_ = 0;

@@ -47,7 +47,10 @@ Order Coordinator::on_report(const Report& report, Seconds now) {
 }
 
 void Coordinator::note_step(Gang& gang, std::uint64_t step) {
-  if (!gang.has_task() || step <= gang.step) return;
+  if (!gang.has_task()) return;
+  std::uint64_t& invariant = invariant_steps_done_[gang.assignment.task / shape_.ranges()];
+  invariant = std::max(invariant, std::min(step, shape_.invariant_steps));
+  if (step <= gang.step) return;
   step = std::min(step, gang.last_step);
   gang.steps_worked += step - std::exchange(gang.step, step);
   losing_members_since_.reset();
@@ -95,7 +98,11 @@ void Coordinator::note_finished(Gang& gang, const Finished& finished) {
   for (Rank rank = 0; rank < std::min<std::size_t>(gang.size(), finished.costs.size()); ++rank) {
     progress_.costs.add(gang.seats[rank].account(finished.costs[rank]));
   }
-  if (!gang.has_task()) return end_job(JobState::kDone, "", finished.result);
+  if (!gang.has_task()) {
+    if (finished.result) return end_job(JobState::kDone, "", finished.result);
+    disband(gang.epoch);
+    return add_run();
+  }
 
   const std::uint64_t task = gang.assignment.task;
   note_step(gang, gang.last_step);
@@ -115,6 +122,19 @@ void Coordinator::note_finished(Gang& gang, const Finished& finished) {
   if (pending_.empty() && gangs_.size() == 1) write_within({});
   if (gang.broken_at) return close_inquiry(gang.epoch);
   disband(gang.epoch);
+  staff();
+}
+
+// The ledger learns of it no later than of the run's first sum or checkpoint. A successor that
+// has not learnt of it assembles again, and comes to the same doubt.
+void Coordinator::add_run() {
+  const std::uint64_t first_task = shape_.tasks();
+  shape_ = shape_.with_further_runs(1);
+  ++progress_.further_runs;
+  for (auto task = first_task; task < shape_.tasks(); ++task) pending_.insert(task);
+  demand_.remaining_work = shape_.work / shape_.runs;
+  spdlog::info("job {}: its accuracy is in doubt, so it is run again", job_);
+  write_within({});
   staff();
 }
 

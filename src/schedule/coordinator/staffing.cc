@@ -24,7 +24,7 @@ void Coordinator::staff() {
     left = left.subspan(size);
   }
   left = form_duplicates(left);
-  if (!resting() && book_.all_committed() && gangs_.empty() && !left.empty()) {
+  if (!resting() && all_committed() && gangs_.empty() && !left.empty()) {
     assign(form_gang(left.first(1)));
   }
   mark_retiring(left.first(std::ranges::count_if(
@@ -46,7 +46,7 @@ Gang& Coordinator::form_gang(std::span<const Borrowed> members) {
   for (Rank rank = 0; rank < gang.size(); ++rank) summon(gang, rank, Summons::Purpose::kJoin);
   if (!progress_.started_at) progress_.started_at = wall_time();
   formed_at_ = now_;
-  if (!book_.all_committed()) write_within({});
+  if (!all_committed()) write_within({});
   return gang;
 }
 
@@ -54,7 +54,7 @@ void Coordinator::assign(Gang& gang) {
   if (!pending_.empty()) return assign_task(gang, pending_.take_first());
   gang.assignment = {.serial = gang.assignment.serial + 1,
                      .kind = Assignment::Kind::kAssembly,
-                     .passes = shape_.passes};
+                     .runs = shape_.runs};
 }
 
 void Coordinator::assign_task(Gang& gang, std::uint64_t task) {
@@ -62,13 +62,14 @@ void Coordinator::assign_task(Gang& gang, std::uint64_t task) {
   Assignment& next = gang.assignment;
   next = {.serial = last.serial + 1,
           .kind = Assignment::Kind::kTask,
-          .task = task,
-          .passes = shape_.passes};
-  next.saves_invariants = last.saves_invariants || std::ranges::none_of(gangs_, [](auto& other) {
-                            return other.second.assignment.saves_invariants;
-                          });
-  const bool holds_invariants =
-      last.serial > 0 && invariant_slot(last.task) == invariant_slot(next.task);
+          .task = task};
+  const auto of_this_run = [&](const Assignment& one) {
+    return one.kind == Assignment::Kind::kTask && invariant_slot(one.task) == invariant_slot(task);
+  };
+  const bool holds_invariants = of_this_run(last);
+  next.saves_invariants = !holds_invariants && std::ranges::none_of(gangs_, [&](const auto& other) {
+    return other.second.assignment.saves_invariants && of_this_run(other.second.assignment);
+  });
   gang.first_step = holds_invariants ? shape_.invariant_steps : 0;
   const Manifest* saved = resume_point(next.task);
   if (saved && !(holds_invariants && saved->position.invariant())) {
@@ -234,7 +235,7 @@ bool Coordinator::is_recalled(const NodeRef& node) const {
 }
 
 std::uint64_t Coordinator::invariant_slot(std::uint64_t task) const {
-  return shape_.tasks() + task / shape_.ranges();
+  return kFirstInvariantSlot + task / shape_.ranges();
 }
 
 const Manifest* Coordinator::resume_point(std::uint64_t task) const {

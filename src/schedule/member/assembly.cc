@@ -1,6 +1,6 @@
 #include "schedule/member/assembly.h"
 
-#include "execute/sum_file.h"
+#include "execute/accuracy/accuracy.h"
 #include "ledger/jobs/keys.h"
 #include "schedule/tunables.h"
 
@@ -43,29 +43,20 @@ class CommittedSums {
 
 }  // namespace
 
-JobResult assemble(const NodeParts& parts, JobFiles& files, const JobId& job, const Plan& plan,
-                   std::uint32_t passes) {
-  CommittedSums sums(parts, files, job);
-  const auto add_pass = [&](std::uint32_t pass, const ScratchFile& into) {
-    const auto file_of = [&](std::uint64_t range) {
-      return sums.file_of(pass * plan.ranges() + range);
-    };
-    return assemble_result(plan, file_of, into.path());
+std::optional<JobResult> assemble(const NodeParts& parts, JobFiles& files, const JobId& job,
+                                  const Plan& plan, std::uint32_t runs) {
+  CommittedSums committed(parts, files, job);
+  const RunSums sums = [&](std::uint32_t run) -> SumFiles {
+    return [&, run](std::uint64_t range) { return committed.file_of(run * plan.ranges() + range); };
   };
-
   const Bytes size = sum_file_size(plan, {0, plan.slices});
   const ScratchFile mantissa(parts.disk, 2 * size);  // With the total that it is made from.
-  ResultSummary summary = add_pass(0, mantissa);
-  if (passes > 1) {
-    const ScratchFile perturbed(parts.disk, 2 * size);
-    const ResultSummary second = add_pass(1, perturbed);
-    const double difference =
-        relative_difference(summary, mantissa.path(), second, perturbed.path());
-    check_result_file(second, perturbed.path());
-    summary.error_estimate = plan.checks.error_estimate(summary.error_estimate, difference);
-  }
+  const ScratchFile other_run(parts.disk, runs > 1 ? size : 0);
+  const auto result = conclude(plan, runs, sums, mantissa.path(), other_run.path());
+  if (!result) return std::nullopt;
+  const ResultSummary& summary = result->summary;
   const auto check = [&](const File& file) { check_result_file(summary, file.path()); };
-  return {summary.shape, summary.exp2, summary.error_estimate, files.keep(mantissa, check)};
+  return JobResult{summary.shape, summary.exp2, result->accuracy, files.keep(mantissa, check)};
 }
 
 }  // namespace harrow::schedule

@@ -6,8 +6,9 @@
 
 namespace harrow::schedule {
 
-// With two passes, the result is that of the first, and their difference enters its error estimate.
-JobResult assemble(const NodeParts& parts, JobFiles& files, const JobId& job, const Plan& plan,
-                   std::uint32_t passes);
+// The result is that of the first run, and the others tell its accuracy. None if they leave a doubt
+// that the plan's next run may settle.
+std::optional<JobResult> assemble(const NodeParts& parts, JobFiles& files, const JobId& job,
+                                  const Plan& plan, std::uint32_t runs);
 
 }  // namespace harrow::schedule

@@ -92,7 +92,7 @@ class GangWork {
   Finished run_assembly(const Assignment& assignment) {
     const Plan plan = files_.fetch_plan(briefing_.plan);
     return {.serial = assignment.serial,
-            .result = assemble(parts_, files_, summons_.job, plan, assignment.passes)};
+            .result = assemble(parts_, files_, summons_.job, plan, assignment.runs)};
   }
 
   Finished run_task(const Assignment& assignment) {
@@ -136,7 +136,7 @@ class GangWork {
         .slices = slices,
         .sum_file = sum_file,
         .resume_from = checkpoint.get(),
-        .rounding = assignment.task < plan.ranges() ? Rounding::kPlain : Rounding::kPerturbed,
+        .run = static_cast<std::uint32_t>(assignment.task / plan.ranges()),
     });
   }
 

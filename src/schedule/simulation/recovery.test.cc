@@ -196,7 +196,7 @@ TEST_F(Recovery, AJobStopsChangingMembersWhenNoneHasRoomForCheckpoints) {
 }
 
 TEST_F(Recovery, TheRangesOfASecondRunAreToldFromThoseOfTheFirst) {
-  start(4, {.slices = 2, .slice_steps = 100'000, .passes = 2});
+  start(4, {.slices = 2, .slice_steps = 100'000, .runs = 2});
   std::vector<std::uint64_t> ranges;
   for (const GangStatus& gang : status().gangs) ranges.push_back(gang.range);
   EXPECT_THAT(ranges, testing::UnorderedElementsAre(0, 1, 2, 3));

@@ -16,7 +16,7 @@ JobShape random_shape(World& world, std::size_t nodes) {
   JobShape shape{.slices = world.chance(0.4) ? 1 : 2 + world.below(30),
                  .slices_per_range = 1 + world.below(5),
                  .slice_steps = 1 + world.below(200),
-                 .passes = world.chance(0.2) ? 2u : 1u,
+                 .runs = world.chance(0.2) ? 2u : 1u,
                  .min_nodes = static_cast<Rank>(1 + world.below(world.chance(0.2) ? nodes : 3)),
                  .work = Seconds{world.uniform(0.1, 40)}};
   if (shape.slices > 1) shape.invariant_steps = world.below(300);

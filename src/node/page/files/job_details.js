@@ -25,6 +25,8 @@ function runFacts(job) {
     ["Checkpoints", stats.checkpoint_bytes && bytes(stats.checkpoint_bytes)],
     ["Peak memory", stats.peak_node_bytes && `${bytes(stats.peak_node_bytes)} a node`],
     ["Error estimate", result && (result.error_estimate?.toExponential(1) ?? "infinite")],
+    ["Assurance", result?.assurance],
+    ["Inexact", result?.inexact_reason],
   ]);
 }
 

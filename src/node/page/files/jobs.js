@@ -42,6 +42,7 @@ function marks(job, nodes) {
     job.state === "running" && nodes && element("span", { class: "quiet" }, count(nodes, "node")),
     job.state !== "running" && mark(job.state, job.state),
     job.result?.inexact && mark("warn", "inexact"),
+    job.result?.assurance === "unchecked" && mark("warn", "unchecked"),
     recoveries && mark("warn", count(recoveries, "recovery", "recoveries")),
   ];
 }

@@ -1,0 +1,53 @@
+#include "execute/accuracy/bound.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "network/leaf_file.h"
+#include "plan/multiply_geometry.h"
+
+namespace harrow {
+namespace {
+
+constexpr double kUnitRoundoff = 0x1p-53;
+
+// A term of a sum of K products is rounded once as a product, and in at most K - 1 additions.
+double roundings_in(const Program& program, const Operation& operation) {
+  if (const auto* phase = std::get_if<Phase>(&operation.action)) {
+    double roundings = volume(phase->summed_first);
+    for (const Absorb& step : phase->steps) roundings += volume(step.summed) + 1;
+    return roundings;
+  }
+  if (const auto* multiply = std::get_if<Multiply>(&operation.action)) {
+    const MultiplyGeometry geometry(program, *multiply);
+    return (geometry.product().inner + 1.0) * geometry.terms();
+  }
+  return 2;  // A Load takes its traces in extended precision.
+}
+
+}  // namespace
+
+bool all_non_negative(const Path& leaf_file) {
+  LeafReader leaves(leaf_file);
+  const auto non_negative = [](Complex value) { return value.real() >= 0 && value.imag() == 0; };
+  for (std::size_t tensor = 0; tensor < leaves.tensors(); ++tensor) {
+    for (std::uint64_t done = 0; done < leaves.elements(tensor);) {
+      const std::span<const Complex> values = leaves.read(tensor, done);
+      if (!std::ranges::all_of(values, non_negative)) return false;
+      done += values.size();
+    }
+  }
+  return true;
+}
+
+double rounding_bound(const Plan& plan) {
+  double roundings = plan.slices_per_range + plan.ranges();
+  for (const Operation& operation : plan.program.operations) {
+    roundings += roundings_in(plan.program, operation);
+  }
+  // The second n u below the line makes it relative to the computed value, not the exact one.
+  const double total = roundings * kUnitRoundoff;
+  return 2 * total < 1 ? total / (1 - 2 * total) : INFINITY;
+}
+
+}  // namespace harrow

@@ -1,0 +1,28 @@
+// How the leaves are changed for a run that measures the rounding error.
+//
+// Each leaf is multiplied by a random factor between 1 and 2, and the result is later divided by
+// all the factors. The network's value stays, but every intermediate number has other digits, and so
+// every rounding is drawn afresh, also between tensors that were equal. Each number is moved by a
+// few units in its last place besides, so that terms which cancelled exactly no longer do.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "base/units.h"
+
+namespace harrow {
+
+// Which numbers of which leaf. They are changed alike, whichever node loads them.
+struct LeafPlace {
+  std::uint64_t leaf = 0;
+  std::uint64_t offset = 0;  // Of the slice.
+  std::uint64_t block = 0;
+};
+
+double leaf_factor(std::uint32_t run, std::uint64_t leaf);
+
+// The values must be far from overflowing.
+void perturb(std::span<Complex> values, std::uint32_t run, const LeafPlace& place);
+
+}  // namespace harrow

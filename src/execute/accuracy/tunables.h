@@ -1,0 +1,23 @@
+// The tunables of the checks on rounding. journal/checked-by-default.md has the measurements.
+#pragma once
+
+#include <array>
+#include <cstddef>
+
+namespace harrow {
+
+// A perturbed run moves each number of a leaf by up to this share of itself: two to four units in
+// the last place. Less would leave too many as they were, and more would overstate the error.
+inline constexpr double kPerturbation = 0x1p-51;
+
+// After n perturbed runs, the error is taken to be kMargins[n - 1] times the root mean square of
+// their distances from the answer. That is too low with a chance of at most 0.5 / margin^n: 1 in
+// 2,000 for the first, and under 1 in 5,000 for the others. The first cannot be much wider, since
+// sound networks of 4,000 tensors differ by 1e-14 and should pass a tolerance of 1e-10 at once.
+inline constexpr std::array<double, 6> kMargins{1024, 64, 16, 8, 5, 4};
+
+// The running estimate can be thousands of times too high, so measurements overrule it, but only
+// this many together. Where terms cancel to the last bit, one run in ten gives the same zero again.
+inline constexpr std::size_t kRunsToOverruleEstimate = 4;
+
+}  // namespace harrow

@@ -1,0 +1,26 @@
+#include "node/accept/prepare_job.h"
+
+#include <limits>
+#include <utility>
+
+#include "execute/accuracy/accuracy.h"
+#include "node/accept/splitting.h"
+
+namespace harrow {
+
+Plan prepare_job(Network network, const std::optional<Path>& leaf_file,
+                 const Submission& submission, const Planning& planning) {
+  if (leaf_file) {
+    const Bytes memory = planning.memory.value_or(std::numeric_limits<Bytes>::max());
+    network = split_if_cheaper(std::move(network), *leaf_file, submission, memory, planning.stop);
+  }
+  Plan plan = planning.search(std::exchange(network, {}));
+  plan.checks = choose_checks(plan, leaf_file, submission.accuracy);
+
+  const ClusterProfile profile = planning.profile_for(plan.gang_size);
+  if (planning.rates_measured && !submission.plan.gang_size) keep_resume_promise(plan, profile);
+  retime(plan, profile);
+  return plan;
+}
+
+}  // namespace harrow

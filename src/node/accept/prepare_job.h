@@ -1,0 +1,33 @@
+// The one way from a network to the plan that is stored and run: for a node, for `harrow run` and
+// `harrow plan`, and for the forecast. The plan holds every run that the job may need, and its times
+// count those that are certain. Nobody changes it afterwards.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <stop_token>
+
+#include "base/file.h"
+#include "node/accept/submission.h"
+#include "plan/plan.h"
+
+namespace harrow {
+
+// What differs between the callers.
+struct Planning {
+  // Finds a plan for a network's structure: by make_plan(), or in a cache.
+  std::function<Plan(const Network&)> search;
+  // The machines on which a gang of this size would run, with the best rates that are known.
+  std::function<ClusterProfile(Rank gang_size)> profile_for;
+  // Whether those rates were measured, and so can tell if the job would resume in time.
+  bool rates_measured = false;
+  std::optional<Bytes> memory;  // What planning itself may hold.
+  std::stop_token stop;
+};
+
+// May replace `leaf_file` with the leaves of a cheaper network of the same value, which is then the
+// plan's. With no leaf file only the structure is known, and the plan is a prediction.
+Plan prepare_job(Network network, const std::optional<Path>& leaf_file,
+                 const Submission& submission, const Planning& planning);
+
+}  // namespace harrow

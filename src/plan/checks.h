@@ -1,0 +1,59 @@
+// How a job's rounding error is to be bounded or measured, and what is known of it afterwards.
+// These are only the values; execute/accuracy/accuracy.h chooses and applies them.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <vector>
+
+namespace harrow {
+
+// What the user asks for. A result passes if its error is within either of the two limits.
+struct AccuracyGoal {
+  // None takes the cheapest way to a bounded or measured error, true always measures it in doubles,
+  // and false runs the job once with no check.
+  std::optional<bool> verify;
+  double tolerance = 1e-10;  // Relative to the result's largest element.
+  // The absolute limit is atol * 2^atol_exp2, since results can be far beyond the doubles' range.
+  double atol = 0;
+  std::int64_t atol_exp2 = 0;
+};
+
+enum class Assurance {
+  kUnchecked,  // There is only the running estimate of tensor/noise.h, which can be far too low.
+  kMeasured,   // By further runs with other roundings, with a margin.
+  kBounded,    // By a proof that holds in the worst case.
+};
+
+// How one *run*, a contraction of the whole network, rounds its numbers.
+enum class Rounding {
+  kPlain,      // To the nearest. The first run, which gives the answer, is the only one.
+  kPerturbed,  // To the nearest, from leaves that were changed so that every rounding differs.
+  kUpward,     // These two enclose the exact value of a network without negative numbers.
+  kDownward,
+};
+
+// The part of a plan that depends on the leaves' values and on the user's goal.
+struct Checks {
+  AccuracyGoal goal;
+  Assurance assurance = Assurance::kUnchecked;
+  // Every run that may be needed, in order. The first `first_runs` are always made, and each of
+  // the others only if those before it leave a doubt.
+  std::vector<Rounding> runs{Rounding::kPlain};
+  std::uint32_t first_runs = 1;
+  double rounding_bound = 0;  // If it is bounded: relative, and provided that nothing underflows.
+};
+
+// Why a result is inexact.
+enum class Inexactness { kNone, kCancellation, kUnderflow };
+
+// What a finished job knows of its largest error in any element.
+struct Accuracy {
+  Assurance assurance = Assurance::kUnchecked;
+  double error_estimate = 0;  // Over the largest element. Infinite for a zero that may be wrong.
+  double log2_error = -std::numeric_limits<double>::infinity();  // The same error, not relative.
+  Inexactness inexactness = Inexactness::kNone;
+};
+
+}  // namespace harrow
