@@ -419,7 +419,9 @@ components:
         owner: {type: string, maxLength: 200, description: By default the token's. Only administrators may name another.}
         priority: {type: integer, default: 0, description: "Among an owner's jobs, higher runs sooner. Only administrators may go above 0."}
         tolerance: {type: number, minimum: 0, default: 1.0e-10, description: A result whose error estimate exceeds it is inexact.}
-        verify: {type: boolean, default: false, description: "Runs the job twice, with different rounding. Small or suspect jobs always are (accuracy.md)."}
+        atol: {type: number, minimum: 0, default: 0, description: "Unless its absolute error is within atol * 2^atol_exp2."}
+        atol_exp2: {type: integer, default: 0}
+        verify: {type: boolean, description: "Left out, the error is bounded or measured, whichever is cheaper. True always measures it in doubles; false runs once, unchecked (accuracy.md)."}
         whole_tensors: {type: boolean, default: false, description: "Never splits tensors of low rank in two (accuracy.md)."}
         path:
           description: Your own order, as an SSA path.
@@ -456,7 +458,7 @@ components:
         slices_done: {type: integer, description: "Never goes back, whichever nodes you ask."}
         slices_total: {type: integer}
         steps_done: {type: integer, description: Never goes back either.}
-        steps_total: {type: integer}
+        steps_total: {type: integer, description: "Of all its runs. It grows if a doubt about the accuracy adds one."}
         coordinator: {type: [string, "null"], description: Its node.}
         gangs:
           description: One that has lost a member is no longer listed.
@@ -531,12 +533,17 @@ components:
     Result:
       description: The value is the mantissa, which has a route of its own, times 2^exp2.
       type: object
-      required: [shape, exp2, error_estimate, inexact, bytes, sha256, stats]
+      required: [shape, exp2, error_estimate, log2_error, assurance, inexact, inexact_cause, inexact_reason,
+                 bytes, sha256, stats]
       properties:
         shape: {type: array, items: {type: integer}}
         exp2: {type: integer}
         error_estimate: {type: [number, "null"], description: Relative. Null if it is infinite.}
-        inexact: {type: boolean, description: The estimate exceeds the job's tolerance.}
+        log2_error: {type: [number, "null"], description: "log2 of the same error, not relative. Null if that is 0, or if both are infinite."}
+        assurance: {enum: [bounded, measured, unchecked], description: How the estimate was found (accuracy.md).}
+        inexact: {type: boolean, description: "The estimate exceeds both the job's tolerance and its atol."}
+        inexact_cause: {enum: [cancellation, underflow, null]}
+        inexact_reason: {type: [string, "null"], description: "The cause and what to do, as a sentence."}
         bytes: {type: integer, description: Of the mantissa.}
         sha256: {$ref: "#/components/schemas/Sha256"}
         stats: {$ref: "#/components/schemas/Stats"}

@@ -1,4 +1,4 @@
-"""Jobs that lose digits say so, though they are too large to be run twice as a matter of course."""
+"""Every result's error is bounded or measured, and jobs that lose digits say so."""
 
 import numpy as np
 import pytest
@@ -11,9 +11,18 @@ from bench.workloads.problem import Cost, Problem, Scaled
 from bench.workloads.standard import SINGLE_JOBS, Recipe
 
 from .networks import random_network
-from .support import CORES, PATIENCE_SECONDS, assert_right, contract, for_each_seed, solve, submit
+from .support import (
+    CORES,
+    PATIENCE_SECONDS,
+    assert_right,
+    contract,
+    for_each_seed,
+    run_command,
+    solve,
+    strip,
+    submit,
+)
 
-CHEAP_FLOPS = 2e10  # docs/accuracy.md
 FIELDS = ["real", "complex"]
 SPREAD_LOSSES = [
     lossy.second_eigenvector,
@@ -37,18 +46,42 @@ def field_of(name: str) -> lossy.Field:
     return lossy.Field(name, np.random.default_rng(0))
 
 
-def beyond_cheap(problem: Problem) -> Problem:
-    size = 1024
-    while True:
-        wide = lossy.widen(problem, size)
-        if planned_flops(wide) > CHEAP_FLOPS:
-            return wide
-        size *= 2
+def widened(problem: Problem) -> Problem:
+    """Wide enough for a gang to share."""
+    return lossy.widen(problem, 1024)
 
 
-def planned_flops(problem: Problem) -> float:
-    structure = problem.inputs, problem.output, problem.size_dict
-    return harrow.plan(*structure, optimize=problem.ssa_path).flops
+def runs_of(problem: Problem, result: harrow.Result, **options) -> int:
+    once = contract(problem, verify=False, tolerance=1e300, **options)
+    return round(result.stats.flops / once.stats.flops)
+
+
+def spin_glass(beta: float, width: int, length: int) -> Problem:
+    """A partition function with couplings of +-1, whose reference sums logarithms."""
+    rng = np.random.default_rng(0)
+    arrays, inputs = [], []
+    logs = np.zeros([2] * width, np.longdouble)
+
+    def bond(first: tuple[int, int], second: tuple[int, int]) -> np.ndarray:
+        arrays.append(np.exp(beta * rng.choice([-1, 1]) * np.array([[1, -1], [-1, 1]])))
+        inputs.append((first, second))
+        return np.log(arrays[-1].astype(np.longdouble))
+
+    for row in range(length):
+        for site in range(width if row else 0):
+            step = bond((row - 1, site), (row, site))
+            terms = np.moveaxis(logs, site, -1)[..., None] + step
+            logs = np.moveaxis(np.logaddexp.reduce(terms, axis=-2), -1, site)
+        for site in range(width - 1):
+            logs += bond((row, site), (row, site + 1)).reshape(2, 2, *[1] * (width - site - 2))
+    exp2, rest = divmod(np.logaddexp.reduce(logs, axis=None) / np.log(np.longdouble(2)), 1)
+    return Problem(arrays, inputs, (), Scaled(np.asarray(2**rest, complex), int(exp2)), Cost(0, 0))
+
+
+def comeback() -> tuple[list[np.ndarray], list[str], str]:
+    """An entry falls to 1e-600 of the other, and then decides the answer."""
+    falling, rising = np.array([1, 1e-200]), np.array([1e-250, 1])
+    return [falling] * 3 + [rising] * 3, ["i"] * 6, ""
 
 
 def nearly_orthogonal(field: lossy.Field, size: int) -> Problem:
@@ -71,7 +104,7 @@ def assert_wrong_and_says_so(problem: Problem, job: harrow.Job) -> None:
 @pytest.mark.parametrize("field", FIELDS)
 @pytest.mark.parametrize("family", SPREAD_LOSSES)
 def test_loss_spread_over_a_large_job_on_a_gang_raises_inexact(client, family, field):
-    problem = beyond_cheap(family(field_of(field), 10))
+    problem = widened(family(field_of(field), 10))
     assert_wrong_and_says_so(problem, submit(client, problem, gang_size=5))
 
 
@@ -80,33 +113,32 @@ def test_a_lossy_chain_woven_into_a_shuffled_peps_raises_inexact(client, kind):
     field = field_of("complex")
     problem = lossy.woven_into_peps(field, 10, Lattice(kind, 8, 60), column=3)
     problem = shuffle(problem, field.rng)
-    assert planned_flops(problem) > CHEAP_FLOPS
     assert_wrong_and_says_so(problem, submit(client, problem, gang_size=5))
 
 
 def test_a_real_sector_that_no_single_bond_shows_raises_inexact(client):
-    problem = beyond_cheap(sectors.odd_parity(field_of("real"), 10))
+    problem = widened(sectors.odd_parity(field_of("real"), 10))
     assert_wrong_and_says_so(problem, submit(client, problem, gang_size=5))
 
 
 @pytest.mark.parametrize("family", HIDDEN_SECTORS)
 def test_a_wide_complex_network_in_a_hidden_global_sector_raises_inexact(client, family):
-    problem = beyond_cheap(sectors.FAMILIES[family](field_of("complex"), 12))
+    problem = widened(sectors.FAMILIES[family](field_of("complex"), 12))
     assert_wrong_and_says_so(problem, submit(client, problem, gang_size=5))
 
 
-def test_a_sector_that_exact_zeros_enforce_is_right_and_runs_once():
+def test_a_sector_that_exact_zeros_enforce_is_right_after_one_check():
     field = field_of("complex")
     field.unitary = lambda size: np.diag(np.exp(1j * field.rng.random(size)))
-    problem = beyond_cheap(sectors.odd_parity(field, 12))
+    problem = widened(sectors.odd_parity(field, 12))
     result = contract(problem)
     assert_right(problem, result)
-    assert result.stats.flops < 1.5 * planned_flops(problem)
+    assert runs_of(problem, result) == 2
 
 
 @pytest.mark.parametrize("field", FIELDS)
 def test_cancellation_in_one_step_of_a_large_job_raises_inexact(client, field):
-    problem = beyond_cheap(lossy.second_eigenvector(field_of(field), 10, rows=1, calm_rows=40))
+    problem = widened(lossy.second_eigenvector(field_of(field), 10, rows=1, calm_rows=40))
     assert_wrong_and_says_so(problem, submit(client, problem, gang_size=5))
 
 
@@ -127,33 +159,80 @@ def test_loss_spread_over_a_job_of_65536_slices_raises_inexact(client, field):
     assert_wrong_and_says_so(problem, job)
 
 
-@pytest.mark.parametrize(("field", "runs"), [("real", 1), ("complex", 2)])
-def test_a_large_job_that_loses_little_in_a_hidden_sector_is_right(client, field, runs):
-    problem = beyond_cheap(lossy.second_eigenvector(field_of(field), 1))
-    result = solve(client, problem, gang_size=5)
-    assert round(result.stats.flops / planned_flops(problem)) == runs
-
-
 @pytest.mark.parametrize("field", FIELDS)
-def test_a_large_job_that_loses_little_is_right_and_runs_once(client, field):
-    problem = beyond_cheap(sectors.odd_parity(field_of(field), 12, breaking=0.05))
-    result = solve(client, problem, gang_size=5)
-    assert result.stats.flops < 1.5 * planned_flops(problem)
+def test_a_doubt_is_settled_by_further_runs_whose_steps_are_counted(client, field):
+    problem = widened(lossy.second_eigenvector(field_of(field), 3))
+    job = submit(client, problem, gang_size=5)
+    steps_of_a_run = len(problem.arrays) - 1
+    assert_right(problem, job.result(PATIENCE_SECONDS))
+    status = job.status()
+    assert status.steps_done == status.steps_total >= 3 * steps_of_a_run
+    assert (status.assurance, status.inexact) == ("measured", False)
 
 
-def test_a_suspicion_that_the_second_run_does_not_bear_out_raises_nothing():
-    problem = beyond_cheap(lossy.second_eigenvector(field_of("complex"), 3.7))
-    result = contract(problem)
-    assert_right(problem, result)
-    assert result.stats.flops > 1.5 * planned_flops(problem)
-
-
-@pytest.mark.parametrize("shape", [Lattice("square", 9, 40), SINGLE_JOBS["deep"][1]], ids=str)
-def test_standard_networks_run_once(shape):
+@pytest.mark.parametrize("shape", [Lattice("square", 7, 280), SINGLE_JOBS["deep"][1]], ids=str)
+def test_standard_networks_pass_after_one_check(shape):
     problem = Recipe("once", shape).make(seed=0)
     result = contract(problem)
     assert_right(problem, result)
-    assert CHEAP_FLOPS < result.stats.flops < 1.8 * problem.cost.flops
+    assert runs_of(problem, result) == 2
+
+
+def test_an_unchecked_result_says_so_wherever_it_is_shown(cluster, client):
+    job = submit(client, strip(3, 5), verify=False)
+    result = job.result(PATIENCE_SECONDS)
+    assert result.assurance == job.status().assurance == "unchecked"
+    assert "unchecked" in repr(result)
+    assert "unchecked" in repr(contract(strip(3, 5), verify=False))
+    for command in (["result", job.id], ["status", job.id], ["jobs"]):
+        assert "unchecked" in run_command(*command, "--dir", cluster.directory).stdout
+
+
+def test_a_zero_by_symmetry_passes_with_atol_and_is_otherwise_marked_inexact(cluster, client):
+    z, one = np.diag([1.0, -1]), np.eye(2)
+    job = client.submit([z, one], ["ab", "ba"], "", name="trace of Z")
+    with pytest.raises(harrow.Inexact, match="cancellation.*atol") as alarm:
+        job.result(PATIENCE_SECONDS)
+    assert alarm.value.cause == "cancellation"
+    assert [status.inexact for status in client.jobs(name="trace of Z")] == [True]
+    assert (
+        "inexact" in run_command("jobs", "--name", "trace of Z", "--dir", cluster.directory).stdout
+    )
+    assert harrow.einsum("ab,ba", z, one, atol=1e-12, client=client) == 0
+
+
+def test_atol_may_be_a_result_beyond_the_range_of_floats():
+    huge = [np.array(1e300)] * 3
+    arrays, inputs = [np.diag([1.0, -1]), np.eye(2), *huge], ["ab", "ba", "", "", ""]
+    loose, tight = (harrow.contract([*huge, size], [""] * 4, "") for size in (1e-12, 1e-20))
+    assert harrow.contract(arrays, inputs, "", atol=loose).value == 0
+    with pytest.raises(harrow.Inexact):
+        harrow.contract(arrays, inputs, "", atol=tight)
+
+
+def test_a_network_without_negative_numbers_is_bounded_after_one_run():
+    problem = spin_glass(1, 8, 20)
+    result = contract(problem)
+    assert problem.reference.error_of(result.mantissa, result.exp2) < result.error_estimate < 1e-12
+    assert (result.assurance, runs_of(problem, result)) == ("bounded", 1)
+    assert contract(problem, verify=True).assurance == "measured"
+
+
+@pytest.mark.parametrize("options", [{}, {"verify": True}, {"min_slices": 4}], ids=str)
+def test_a_cold_spin_glass_whose_underflows_do_not_matter_raises_nothing(client, options):
+    problem = spin_glass(25, 14, 30)
+    assert_right(problem, contract(problem, threads=3, **options))
+    solve(client, problem, gang_size=3, **options)
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+@pytest.mark.parametrize("verify", [None, True])
+def test_an_underflow_that_decides_the_answer_is_named_as_the_cause(sign, verify):
+    arrays, inputs, output = comeback()
+    path = [(0, 1), (6, 2), (7, 3), (8, 4), (9, 5)]
+    with pytest.raises(harrow.Inexact, match="underflow") as alarm:
+        harrow.contract([sign * a for a in arrays], inputs, output, optimize=path, verify=verify)
+    assert alarm.value.cause == "underflow"
 
 
 def test_a_complex_sector_that_no_single_bond_shows_raises_inexact_if_it_is_narrow(client):

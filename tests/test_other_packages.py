@@ -145,3 +145,26 @@ assert harrow.einsum("a,a", [1, 2], [3, 4]) == 11
 assert harrow.Optimizer()(["a", "a"], "", {"a": 2}) == [(0, 1)]
 """
     subprocess.run([sys.executable, "-c", script], check=True)
+
+
+def test_an_amplitude_that_cancels_is_not_rounded_before_it_is_checked():
+    gates = [("RY", 0.7, 0), ("RY", -0.7 + 1e-12, 0), ("CX", 0, 1)]
+    with pytest.raises(harrow.Inexact):
+        harrow.amplitude(quimb_tensor.Circuit.from_gates(gates), "11")
+
+
+def test_a_weak_coupling_is_not_dropped_from_a_circuit():
+    circuit = quimb_tensor.Circuit.from_gates([("RXX", 2e-15, 0, 1)])
+    assert harrow.amplitude(circuit, "11").value / -1e-15j == pytest.approx(1)
+
+
+@pytest.mark.parametrize("gate_contract", ["auto-split-gate", False, True])
+def test_amplitudes_follow_an_initial_state_controls_and_later_gates(gate_contract):
+    start = quimb_tensor.MPS_rand_state(4, 2, seed=0, dtype=complex)
+    circuit = quimb_tensor.Circuit(psi0=start, gate_contract=gate_contract)
+    circuit.apply_gates([("SWAP", 0, 2), ("RY", 0.3, 1), ("ISWAP", 0, 3), ("IDEN", 1)])
+    for controls in ([1], [3, 0, 1]):
+        if gate_contract is not True:
+            circuit.apply_gate("RX", 0.4, 2, controls=controls)
+        state = circuit.psi.to_dense(optimize="greedy").reshape([2] * 4)
+        assert np.allclose(harrow.amplitude(circuit, "****").value, state)

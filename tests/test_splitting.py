@@ -30,13 +30,14 @@ def cz_circuit() -> Problem:
         wires[first], wires[second] = c, d
     arrays += list(field.gaussian(grid.qubits, 2))
     inputs += [(wire,) for wire in wires]
-    whole = harrow.contract(arrays, inputs, (), whole_tensors=True)
+    whole = harrow.contract(arrays, inputs, (), whole_tensors=True, verify=False)
     reference = Scaled(whole.mantissa, whole.exp2)
     return Problem(arrays, inputs, (), reference, Cost(whole.stats.flops, 0))
 
 
 def was_split(result: harrow.Result) -> bool:
-    return result.stats.flops < 0.5 * WIDE.cost.flops
+    runs = 1 if result.assurance == "unchecked" else 2
+    return result.stats.flops < 0.5 * runs * WIDE.cost.flops
 
 
 def beside_wide(narrow: Problem) -> Problem:
@@ -101,19 +102,19 @@ def cancelling_and_picked_out_later(field: Field, weight: float) -> Problem:
 
 
 def test_a_circuit_is_split_on_a_cluster_unless_the_user_says_otherwise(client):
-    assert was_split(solve(client, WIDE))
-    assert not was_split(solve(client, WIDE, whole_tensors=True))
+    assert was_split(solve(client, WIDE, verify=False))
+    assert not was_split(solve(client, WIDE, verify=False, whole_tensors=True))
 
 
 @pytest.mark.parametrize(
     "option", [{"whole_tensors": True}, {"min_slices": 2}, {"max_width": 26}], ids=str
 )
 def test_a_network_stays_whole_on_request_or_if_the_user_shapes_the_plan(option):
-    assert not was_split(contract(WIDE, **option))
+    assert not was_split(contract(WIDE, verify=False, **option))
 
 
-def test_a_verified_job_is_split_only_where_that_is_exact():
-    assert not was_split(contract(WIDE, verify=True))
+def test_a_checked_job_is_split_only_where_that_is_exact():
+    assert not was_split(contract(WIDE))
 
 
 def test_a_tight_tolerance_that_whole_tensors_meet_raises_no_alarm():
@@ -130,17 +131,16 @@ def test_a_real_circuit_of_cz_gates_is_split_and_stays_real():
 
 def test_a_deep_circuit_gains_nothing_and_stays_whole():
     problem = Recipe("deep", Grid(2, 11, 100)).make(seed=0)
-    result = contract(problem)
+    result = contract(problem, verify=False)
     assert_right(problem, result)
     assert result.stats.flops < 1.5 * problem.cost.flops
 
 
-def test_the_estimate_covers_the_same_rounding_in_4000_gates():
+def test_the_estimate_covers_4000_equal_gates_that_would_not_split_exactly():
     def check(seed):
         field = Field("complex", np.random.default_rng(seed))
         error, result = error_and_result(beside_wide(equal_gates(field, 4000)))
-        assert was_split(result)
-        assert error < result.error_estimate < 1e-10
+        assert error < result.error_estimate < 1e-9
 
     for_each_seed(check, range(3), CORES)
 
@@ -164,7 +164,7 @@ def test_cancellation_that_each_half_shows_only_in_part_is_not_missed():
     def check(digits):
         field = Field("complex", np.random.default_rng(digits))
         error, result = error_and_result(beside_wide(cancelling_on_both_sides(field, digits)))
-        assert error < 10 * result.error_estimate
+        assert error < result.error_estimate
 
     for_each_seed(check, range(4, 14, 2), CORES)
 
@@ -174,6 +174,6 @@ def test_cancellation_that_neither_half_shows_is_not_missed():
         field = Field("complex", np.random.default_rng(digits))
         problem = beside_wide(cancelling_and_picked_out_later(field, 10.0**digits))
         error, result = error_and_result(problem)
-        assert error < 10 * result.error_estimate
+        assert error < result.error_estimate
 
     for_each_seed(check, [8, 12], CORES)

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
+from .circuit_state import exact_state
 from .embedded import contract
 from .errors import Refused
 from .network import Network, as_network
@@ -14,10 +15,6 @@ from .result import Result
 Bits = str | Sequence[int | str]
 
 _OPEN = "*"
-# quimb's antidiagonal, diagonal, column and rank simplifications; not its splits, which truncate.
-_SIMPLIFICATIONS = "ADCR"
-# An entry of a gate that is smaller than this is a zero, but for rounding.
-_ZERO = 1e-14
 
 
 def amplitude(circuit: Any, bits: Bits, **options: Any) -> Result:
@@ -31,7 +28,7 @@ def amplitude(circuit: Any, bits: Bits, **options: Any) -> Result:
 def amplitude_network(circuit: Any, bits: Bits) -> Network:
     """The network of <bits|circuit|0...0>, for `Client.submit`.
 
-    The circuit is simplified before its bits are fixed, so its amplitudes share one structure, and
+    The circuit is simplified, with no arithmetic, before its bits are fixed, so its amplitudes share one structure, and
     a cluster plans only the first.
 
     Args:
@@ -44,18 +41,11 @@ def amplitude_network(circuit: Any, bits: Bits) -> Network:
     values = [str(bit) for bit in bits]
     if len(values) != circuit.N or not set(values) <= {"0", "1", _OPEN}:
         raise Refused(f"give 0, 1 or * for each of {circuit.N} qubits, not {bits!r:.80}")
-    state = _state(circuit)
-    by_label = {state.site_ind(qubit): value for qubit, value in enumerate(values)}
+    state = exact_state(circuit)
+    by_label = {f"k{qubit}": value for qubit, value in enumerate(values)}
     fixed = {label: int(value) for label, value in by_label.items() if value != _OPEN}
     output = [label for label in by_label if label not in fixed]
     return as_network(state.isel(fixed), None, output)
-
-
-def _state(circuit: Any) -> Any:
-    """Diagonal gates become indices on many tensors, which can save a factor of 10^4 in flops."""
-    if hasattr(circuit, "get_psi_simplified"):
-        return circuit.get_psi_simplified(seq=_SIMPLIFICATIONS, atol=_ZERO)  # quimb caches it.
-    return circuit.psi
 
 
 def _read_circuit(file: Path) -> Any:

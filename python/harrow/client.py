@@ -92,7 +92,10 @@ class Client:
                 owner, priority: Only an administrator may name another owner, or raise a
                     priority above 0.
                 tolerance: The relative error beyond which `result` raises Inexact (1e-10).
-                verify: Run twice with different rounding, to measure the error.
+                atol: An absolute error that passes too, for a value that may be zero: a number,
+                    or a Result such as `1e-12 * norm`.
+                verify: By default the error is bounded or measured, whichever is cheaper. True
+                    always measures it in doubles. False runs once, and leaves it unchecked.
                 whole_tensors: Never split tensors of low rank, such as CZ gates, in two.
                 min_slices, max_width, sliced_indices: Slice at least this much.
                 gang_size: Distribute each slice over this many nodes.

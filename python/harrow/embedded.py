@@ -133,6 +133,8 @@ def _flags(options: dict[str, Any], folder: str) -> list[str]:
     """The command takes its path in a file, which is written to `folder`."""
     options = dict(options)
     sliced = [f"--slice={name}" for name in options.pop("sliced_indices", [])]
+    if options.get("verify") is False:
+        options["no_verify"] = True
     if "path" in options:
         file = Path(folder, "path.json")
         file.write_text(json.dumps(options["path"]))

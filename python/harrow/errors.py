@@ -41,14 +41,14 @@ class JobFailed(HarrowError):
 
 
 class Inexact(HarrowError, ArithmeticError):
-    """Rounding may have spoilt the result by more than the tolerance. It is in `result`."""
+    """Rounding may have spoilt the result by more than the tolerance. It is in `result`.
 
-    def __init__(self, result: "Result"):
-        super().__init__(result)
-        self.result = result
+    `cause` is "cancellation" or "underflow".
+    """
+
+    def __init__(self, result: "Result", cause: str, reason: str):
+        super().__init__(result, cause, reason)
+        self.result, self.cause, self.reason = result, cause, reason
 
     def __str__(self) -> str:
-        return (
-            f"the estimated relative error, {self.result.error_estimate:.1e}, exceeds the "
-            "tolerance; raise `tolerance`, or take this exception's `result`"
-        )
+        return f"{self.reason}. The value is in this exception's `result`."

@@ -7,6 +7,7 @@ from typing import Any
 
 from .errors import Refused
 from .network import Labels, Structure, is_tree, labels_from_tree
+from .result import Result
 
 
 def engine_options(
@@ -14,6 +15,9 @@ def engine_options(
 ) -> dict[str, Any]:
     """`extra_scalars` tensors follow the user's, who knows nothing of them."""
     options = {name: _plain(value) for name, value in options.items() if value is not None}
+    if isinstance(options.get("atol"), Result):
+        atol = options["atol"]
+        options |= {"atol": float(abs(atol.mantissa).max()), "atol_exp2": atol.exp2}
     sliced = list(options.pop("sliced_indices", []))
     if hasattr(optimize, "search"):  # One of cotengra's optimizers.
         optimize = optimize.search(structure.inputs, structure.output, structure.sizes)
@@ -34,7 +38,8 @@ def engine_options(
 
 def _plain(value: Any) -> Any:
     """numpy's scalars are not JSON."""
-    return value.item() if getattr(value, "ndim", None) == 0 else value
+    is_scalar = getattr(value, "ndim", None) == 0 and not isinstance(value, Result)
+    return value.item() if is_scalar else value
 
 
 def _sliced_by_tree(tree: Any, structure: Structure) -> Labels:

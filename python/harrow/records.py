@@ -41,7 +41,10 @@ class JobPlan:
 
 @dataclass(frozen=True)
 class JobStatus:
-    """A job at one moment. `slices_done` and `steps_done` never go back."""
+    """A job at one moment. `slices_done` and `steps_done` never go back.
+
+    `steps_total` grows if the first runs leave the accuracy in doubt, and another is added.
+    """
 
     id: str
     name: str
@@ -59,6 +62,8 @@ class JobStatus:
     plan: JobPlan
     submitted_at: float
     ended_at: float | None
+    inexact: bool  # It is done, and `result` raises Inexact.
+    assurance: str | None  # Of its result, once it is done.
 
     @property
     def fraction_done(self) -> float:
@@ -75,7 +80,9 @@ class JobStatus:
         """From the API's JOB."""
         lists = ("gangs", "duplicates")
         gangs = {key: [from_json(GangStatus, gang) for gang in json[key]] for key in lists}
-        return from_json(cls, json | gangs | {"plan": from_json(JobPlan, json["plan"])})
+        result = json["result"] or {"inexact": False, "assurance": None}
+        accuracy = {key: result[key] for key in ("inexact", "assurance")}
+        return from_json(cls, json | gangs | accuracy | {"plan": from_json(JobPlan, json["plan"])})
 
 
 @dataclass(frozen=True)

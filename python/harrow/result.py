@@ -38,6 +38,7 @@ class Result:
     exp2: int
     error_estimate: float  # Of the largest error, relative to the largest entry.
     stats: Stats
+    assurance: str = "unchecked"
 
     @property
     def value(self) -> Any:
@@ -82,7 +83,7 @@ class Result:
 
     def __repr__(self) -> str:
         text = self._text(_DEFAULT_FORMAT, prefix="Result(")
-        return f"Result({text}, error_estimate={self.error_estimate:.1e})"
+        return f"Result({text}, error_estimate={self.error_estimate:.1e}, {self.assurance})"
 
     def __str__(self) -> str:
         return self._text(_DEFAULT_FORMAT)
@@ -119,7 +120,9 @@ class Result:
 def checked_result(summary: dict[str, Any], mantissa: np.ndarray) -> Result:
     """From the JSON that the API and the command share. Raises Inexact."""
     estimate = math.inf if summary["error_estimate"] is None else summary["error_estimate"]
-    result = Result(mantissa, summary["exp2"], estimate, Stats(summary["stats"]))
+    result = Result(
+        mantissa, summary["exp2"], estimate, Stats(summary["stats"]), summary["assurance"]
+    )
     if summary["inexact"]:
-        raise Inexact(result)
+        raise Inexact(result, summary["inexact_cause"], summary["inexact_reason"])
     return result

@@ -52,7 +52,8 @@ void print_text(const json& summary, const std::vector<Complex>& elements) {
   }
   if (elements.empty()) fmt::print("value: the mantissa, which --out saves, times 2^{}\n", exp2);
   const json& error = summary.at("error_estimate");
-  fmt::print("error estimate: {:.1e} ({})\n", error.is_null() ? INFINITY : error.get<double>(), summary.at("assurance").get<std::string>());
+  fmt::print("error estimate: {:.1e} ({})\n", error.is_null() ? INFINITY : error.get<double>(),
+             summary.at("assurance").get<std::string>());
 }
 
 }  // namespace

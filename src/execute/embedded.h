@@ -18,7 +18,8 @@ struct EmbeddedResult {
 // How many executors share the profile's threads and memory. It divides the threads.
 unsigned count_executors(const Plan& plan, const ClusterProfile& profile);
 
-// Makes as many runs as the plan's checks need. Writes the mantissa to `result_file`, and scratch files beside it.
+// Makes as many runs as the plan's checks need. Writes the mantissa to `result_file`, and scratch
+// files beside it.
 EmbeddedResult run_embedded(const Plan& plan, const ClusterProfile& profile, const Path& leaf_file,
                             const Path& result_file);
 

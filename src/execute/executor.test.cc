@@ -245,6 +245,30 @@ TEST_F(ExecutorTest, APerturbedRunDiffersFromTheAnswerOnlyInTheLastDigits) {
   EXPECT_LT(accuracy.error_estimate, 1e-11);
 }
 
+TEST_F(ExecutorTest, ASecondRunCheckpointsTheWorkThatSlicesShareAndResumesOnlyFromItsOwn) {
+  int resumed = 0;
+  for (std::uint64_t seed = 3100; seed < 3200; ++seed) {
+    SCOPED_TRACE(seed);
+    Problem problem(seed);
+    Plan plan = problem.plan(2);
+    plan.checks = choose_checks(plan, std::nullopt, {});
+    RangeTask task = all_ranges(problem, plan)[0];
+    const std::size_t in_first_run = take_checkpoints(problem, plan, 2, task).size();
+    task.run = 1;
+    std::vector<FileCheckpoint> checkpoints = take_checkpoints(problem, plan, 2, task);
+    ASSERT_EQ(checkpoints.size(), in_first_run);
+    if (checkpoints.empty() || !checkpoints[0].at.invariant()) continue;
+    ++resumed;
+    const std::string sum = read_file(task.sum_file);
+    task.resume_from = &checkpoints[0];
+    run_gang(problem, plan, 2, {task});
+    EXPECT_EQ(read_file(task.sum_file), sum);
+    task.run = 0;
+    EXPECT_THROW(run_gang(problem, plan, 2, {task}), Corrupt);
+  }
+  EXPECT_GT(resumed, 5);
+}
+
 TEST_F(ExecutorTest, NeverTakesOneRangesSumForAnothers) {
   Problem problem(3001);
   Plan plan = make_plan(problem.network, {}, {.min_slices = 4});

@@ -72,7 +72,8 @@ void write_result(const SumLayout& layout, RangeSum& total, const Magnitude& who
       elements.resize(length);
       const Complex* source = &tile[row_in_tile(i)];
       for (std::uint64_t j = 0; j < length; ++j) elements[j] = source[element_in_tile(j)];
-      for (Complex element : elements) summary.largest = std::max(summary.largest, std::abs(element));
+      for (Complex element : elements)
+        summary.largest = std::max(summary.largest, std::abs(element));
       result.write(start.offset * sizeof(Complex), std::as_bytes(std::span(elements)));
       summary.fingerprint += fingerprint_of(elements, start.offset);
     }
@@ -148,7 +149,8 @@ double largest_difference(const Path& first_file, const Path& second_file, WideF
     files[1].read(done * sizeof(Complex), std::as_writable_bytes(std::span(theirs)));
     for (std::size_t i = 0; i < ours.size(); ++i) {
       const Wide difference = Wide(ours[i]) - scale * Wide(theirs[i]);
-      square = std::max(square, difference.real() * difference.real() + difference.imag() * difference.imag());
+      square = std::max(
+          square, difference.real() * difference.real() + difference.imag() * difference.imag());
     }
   }
   return square == 0 ? 0 : std::max<double>(std::sqrt(square), std::numeric_limits<double>::min());

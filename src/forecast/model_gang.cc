@@ -84,7 +84,8 @@ void ModelGang::disband() {
 }
 
 void ModelGang::begin(const Assignment& assignment) {
-  if (assignment.task / plan_.ranges() != assignment_.task / plan_.ranges()) holds_invariants_ = false;
+  if (assignment.task / plan_.ranges() != assignment_.task / plan_.ranges())
+    holds_invariants_ = false;
   assignment_ = assignment;
   if (assignment.kind == Assignment::Kind::kAssembly) {
     finished_ = true;

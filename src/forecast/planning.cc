@@ -29,10 +29,13 @@ PlannedJob plan_job(const Arrival& arrival, std::size_t earlier_jobs, const Site
                     const std::optional<Path>& cache) try {
   PlanOptions options = arrival.options;
   options.share = expected_share(earlier_jobs);
-  const Planning planning{
-      .search = [&](const Network& network) { return find_or_make_plan(network, site.for_search(), options, cache); },
-      .profile_for = [&](Rank gang_size) { return site.for_gang(gang_size); },
-      .rates_measured = true};
+  const Planning planning{.search =
+                              [&](const Network& network) {
+                                return find_or_make_plan(network, site.for_search(), options,
+                                                         cache);
+                              },
+                          .profile_for = [&](Rank gang_size) { return site.for_gang(gang_size); },
+                          .rates_measured = true};
   Plan plan = prepare_job(arrival.network, std::nullopt, {.accuracy = arrival.accuracy}, planning);
   const JobShape shape = shape_of(plan, {site.hardware().memory});
   return {.plan = std::move(plan), .shape = shape};

@@ -138,7 +138,7 @@ class Splitter {
 }  // namespace
 
 std::optional<Network> split_tensors(const Network& network, const Path& leaf_file,
-                                          const Path& split_file, double most_change) {
+                                     const Path& split_file, double most_change) {
   const double junctions = std::ranges::count_if(network.inputs, is_junction);
   if (junctions == 0 || std::filesystem::file_size(leaf_file) > kLargestSplitFile) {
     return std::nullopt;

@@ -56,10 +56,14 @@ void add_plan_request(CLI::App& flags, PlanRequest& request) {
 }
 
 void add_verify(CLI::App& flags, AccuracyGoal& goal) {
-  flags.add_flag_callback("--verify", [&goal] { goal.verify = true; },
-                          "Always measure the error by a second run in doubles");
-  flags.add_flag_callback("--no-verify", [&goal] { goal.verify = false; },
-                          "Run once, and leave the result unchecked")->excludes("--verify");
+  flags.add_flag_callback(
+      "--verify", [&goal] { goal.verify = true; },
+      "Always measure the error by a second run in doubles");
+  flags
+      .add_flag_callback(
+          "--no-verify", [&goal] { goal.verify = false; },
+          "Run once, and leave the result unchecked")
+      ->excludes("--verify");
 }
 
 void add_accuracy(CLI::App& flags, Submission& submission) {

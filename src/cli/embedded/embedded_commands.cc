@@ -12,8 +12,8 @@
 #include "execute/embedded.h"
 #include "network/network_file.h"
 #include "node/accept/cluster_rates.h"
+#include "node/accept/prepare_job.h"
 #include "node/accept/profile.h"
-#include "node/accept/splitting.h"
 #include "node/api/json_forms.h"
 #include "node/machine.h"
 #include "tensor/blas.h"
@@ -23,42 +23,29 @@ namespace {
 
 using nlohmann::json;
 
-struct TimedPlan {
-  Plan plan;
-  Seconds planning_time;
-};
-
-TimedPlan plan_network(const Network& network, const ClusterProfile& profile,
-                       const PlanRequest& request, const SearchResources& search) {
-  PlanOptions options = plan_options(request, network);
-  options.search_threads = search.threads;
-  options.search_memory = search.memory;
-  const auto began = Clock::now();
-  Plan plan = make_plan(network, profile, options);
-  return {std::move(plan), Clock::now() - began};
+Planning planning_for(const ClusterProfile& profile, const PlanRequest& request,
+                      const SearchResources& resources) {
+  const auto search = [&profile, &request, resources](const Network& network) {
+    PlanOptions options = plan_options(request, network);
+    options.search_threads = resources.threads;
+    options.search_memory = resources.memory;
+    return make_plan(network, profile, options);
+  };
+  return {.search = search,
+          .profile_for = [&profile](Rank) { return profile; },
+          .memory = resources.memory};
 }
 
 // Runs the plan into `mantissa`, and describes that as a cluster would describe a job.
-JobStatus run_plan(const RunCommand& command, const Plan& plan, const ClusterProfile& profile,
-                   const Path& leaves, const Path& mantissa) {
-  JobStatus job{.record = {.tolerance = command.submission.tolerance, .accepted_at = wall_now()}};
+JobStatus run_plan(const Plan& plan, const ClusterProfile& profile, const Path& leaves,
+                   const Path& mantissa) {
+  JobStatus job{.record = {.accepted_at = wall_now()}};
   job.progress.started_at = job.record.accepted_at;
-  const auto run_pass = [&](const Path& file, Rounding rounding) {
-    const EmbeddedResult pass = run_embedded(plan, profile, leaves, file, rounding);
-    job.progress.costs.add({.flops = pass.stats.flops,
-                            .peak_node_bytes = peak_private_memory(),
-                            .computing = pass.stats.computing});
-    return pass.summary;
-  };
-
-  const ResultSummary summary = run_pass(mantissa, Rounding::kPlain);
-  job.result = {summary.shape, summary.exp2, summary.error_estimate};
-  if (plan.checks.second_run) {
-    const Path other = mantissa.string() + "-perturbed";
-    const double difference =
-        relative_difference(summary, mantissa, run_pass(other, Rounding::kPerturbed), other);
-    job.result->error_estimate = plan.checks.error_estimate(summary.error_estimate, difference);
-  }
+  const EmbeddedResult result = run_embedded(plan, profile, leaves, mantissa);
+  job.progress.costs = {.flops = result.stats.flops,
+                        .peak_node_bytes = peak_private_memory(),
+                        .computing = result.stats.computing};
+  job.result = {result.summary.shape, result.summary.exp2, result.accuracy};
   job.ended_at = wall_now();
   return job;
 }
@@ -76,14 +63,14 @@ ExitCode RunCommand::run() const {
   const TemporaryFolder scratch = scratch_beside(output.npy_file);
   const Path leaves = scratch.path() / "leaves";
   const Path mantissa = scratch.path() / "mantissa";
-  ChosenNetwork chosen =
-      split_if_cheaper(unpack_network(network, leaves), leaves, submission, *resources.memory);
-  auto [plan, planning_time] =
-      plan_network(std::exchange(chosen.network, {}), profile, submission.plan, resources);
-  plan.checks = submission.checks_for(plan, leaves, chosen.error_factor);
+  Network given = unpack_network(network, leaves);
+  const auto began = Clock::now();
+  const Plan plan = prepare_job(std::move(given), leaves, submission,
+                                planning_for(profile, submission.plan, resources));
+  const Seconds planning_time = Clock::now() - began;
   release_free_memory();
 
-  JobStatus job = run_plan(*this, plan, profile, leaves, mantissa);
+  JobStatus job = run_plan(plan, profile, leaves, mantissa);
   job.record.planning_time = planning_time;
   return report_result(result_json(job), mantissa, output);
 }
@@ -98,11 +85,17 @@ ExitCode PlanCommand::run() const {
     for (NodeProfile& node : cluster.nodes) node.pinned = completed(pinned.rates(), node.pinned);
     profile = profile_of(cluster.nodes, rates.emplace(cluster.nodes, cluster.hosts).for_search());
   }
-  auto [plan, planning_time] = plan_network(structure, profile, request, search);
+  Planning planning = planning_for(profile, submission.plan, search);
   if (rates) {
-    profile.rates = rates->of_gang(plan.gang_size);
-    retime(plan, profile);
+    planning.profile_for = [&](Rank gang_size) {
+      profile.rates = rates->of_gang(gang_size);
+      return profile;
+    };
+    planning.rates_measured = rates->known();
   }
+  const auto began = Clock::now();
+  const Plan plan = prepare_job(structure, std::nullopt, submission, planning);
+  const Seconds planning_time = Clock::now() - began;
   if (!picture.empty()) File::create(picture).write(0, bytes_of(draw_plan(plan, profile)));
   const PlanReport report{plan, structure, profile, planning_time};
   fmt::print("{}", format == Format::kJson ? report.json() + "\n" : report.text());

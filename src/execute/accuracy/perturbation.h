@@ -1,9 +1,9 @@
 // How the leaves are changed for a run that measures the rounding error.
 //
 // Each leaf is multiplied by a random factor between 1 and 2, and the result is later divided by
-// all the factors. The network's value stays, but every intermediate number has other digits, and so
-// every rounding is drawn afresh, also between tensors that were equal. Each number is moved by a
-// few units in its last place besides, so that terms which cancelled exactly no longer do.
+// all the factors. The network's value stays, but every intermediate number has other digits, and
+// so every rounding is drawn afresh, also between tensors that were equal. Each number is moved by
+// a few units in its last place besides, so that terms which cancelled exactly no longer do.
 #pragma once
 
 #include <cstdint>

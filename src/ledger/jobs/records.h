@@ -54,7 +54,7 @@ struct JobShape {
   std::uint64_t invariant_steps = 0;
   std::uint64_t slice_steps = 0;
   std::uint32_t runs = 1;  // Of the whole network: the answer, and those that check it.
-  Rank min_nodes = 1;        // Where caps differ, of the largest nodes.
+  Rank min_nodes = 1;      // Where caps differ, of the largest nodes.
   Rank gang_size = 1;
   Bytes member_bytes = 0;  // The most that a member of any of its gangs needs.
   Seconds work{};          // Predicted, if one node did all runs.

@@ -75,7 +75,8 @@ NewJob JobPlanner::prepare(const Upload& upload, const Submission& submission, c
 
   const auto began = Clock::now();
   const Planning planning{
-      .search = [&](const Network& network) { return plan_job(network, submission, census, memory); },
+      .search =
+          [&](const Network& network) { return plan_job(network, submission, census, memory); },
       .profile_for = [&](Rank gang_size) { return gang_profile(census, gang_size); },
       .rates_measured = census.rates.known(),
       .memory = memory.size(),

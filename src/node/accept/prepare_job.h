@@ -1,6 +1,6 @@
 // The one way from a network to the plan that is stored and run: for a node, for `harrow run` and
-// `harrow plan`, and for the forecast. The plan holds every run that the job may need, and its times
-// count those that are certain. Nobody changes it afterwards.
+// `harrow plan`, and for the forecast. The plan holds every run that the job may need, and its
+// times count those that are certain. Nobody changes it afterwards.
 #pragma once
 
 #include <functional>

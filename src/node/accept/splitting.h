@@ -4,6 +4,7 @@
 
 #include <stop_token>
 
+#include "base/file.h"
 #include "node/accept/submission.h"
 
 namespace harrow {

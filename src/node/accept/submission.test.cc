@@ -15,20 +15,21 @@ void expect_refused(const std::string& options, const std::string& reason) {
 }
 
 TEST(Submission, EveryOptionSurvivesItsJson) {
-  const Submission sent{.name = "scan\n7",
-                        .owner = "lattice",
-                        .priority = -3,
-                        .accuracy = {.verify = false, .tolerance = 1e-6, .atol = 3, .atol_exp2 = -5000},
-                        .reuse_plan = false,
-                        .whole_tensors = true,
-                        .plan = {.objective = Objective::kFlops,
-                                 .planning_seconds = 2.5,
-                                 .seed = UINT64_MAX,
-                                 .path = SsaPath{{0, 1}, {2, 3}},
-                                 .sliced_indices = {"a", "7"},
-                                 .min_slices = 64,
-                                 .max_width = 20,
-                                 .gang_size = 5}};
+  const Submission sent{
+      .name = "scan\n7",
+      .owner = "lattice",
+      .priority = -3,
+      .accuracy = {.verify = false, .tolerance = 1e-6, .atol = 3, .atol_exp2 = -5000},
+      .reuse_plan = false,
+      .whole_tensors = true,
+      .plan = {.objective = Objective::kFlops,
+               .planning_seconds = 2.5,
+               .seed = UINT64_MAX,
+               .path = SsaPath{{0, 1}, {2, 3}},
+               .sliced_indices = {"a", "7"},
+               .min_slices = 64,
+               .max_width = 20,
+               .gang_size = 5}};
   const std::string line = format_submission(sent);
   EXPECT_EQ(line.find('\n'), std::string::npos);
   EXPECT_EQ(encode(parse_submission(line)), encode(sent));

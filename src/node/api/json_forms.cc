@@ -1,7 +1,7 @@
 #include "node/api/json_forms.h"
 
-#include "execute/accuracy/wording.h"
 #include <cmath>
+#include "execute/accuracy/wording.h"
 
 #include "node/api/time_left.h"
 #include "plan/cost/resuming.h"

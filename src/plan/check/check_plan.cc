@@ -167,6 +167,13 @@ void check_modes(const Program& program, const Modes& modes) {
   }
 }
 
+void check_runs(const Checks& checks) {
+  const std::uint32_t first_runs = checks.assurance == Assurance::kMeasured ? 2 : 1;
+  require(checks.first_runs == first_runs && first_runs <= checks.runs.size(), "runs are missing");
+  require(checks.runs[0] == Rounding::kPlain, "the first run is not the plain one");
+  require(first_runs == 1 || checks.runs[1] == Rounding::kPerturbed, "no run measures the error");
+}
+
 }  // namespace plan_check
 
 void check_plan(const Plan& plan) {

@@ -157,7 +157,7 @@ class Coordinator {
   std::map<Epoch, Gang> gangs_;
   std::uint64_t gangs_formed_ = 0;
   TaskSet pending_;
-  std::uint64_t slices_finished_ = 0;  // In all runs, committed or not.
+  std::uint64_t slices_finished_ = 0;                            // In all runs, committed or not.
   std::map<std::uint64_t, std::uint64_t> invariant_steps_done_;  // By run: the most of any gang.
   CheckpointPolicy checkpoints_;
 

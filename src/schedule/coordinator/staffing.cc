@@ -60,9 +60,7 @@ void Coordinator::assign(Gang& gang) {
 void Coordinator::assign_task(Gang& gang, std::uint64_t task) {
   const Assignment last = std::exchange(gang.assignment, {});
   Assignment& next = gang.assignment;
-  next = {.serial = last.serial + 1,
-          .kind = Assignment::Kind::kTask,
-          .task = task};
+  next = {.serial = last.serial + 1, .kind = Assignment::Kind::kTask, .task = task};
   const auto of_this_run = [&](const Assignment& one) {
     return one.kind == Assignment::Kind::kTask && invariant_slot(one.task) == invariant_slot(task);
   };

@@ -41,6 +41,7 @@ void Checker::see_put(const Put& put, Revision revision) {
   const JobId id = job_of(put.key);
   if (put.key.starts_with(job_keys::kRecords)) {
     jobs_[id].shape = decode<JobRecord>(put.value).shape;
+    jobs_[id].first_runs = jobs_[id].shape.runs;
   } else if (put.key.starts_with(job_keys::kLoans)) {
     see_loan(id, decode<Loan>(put.value));
   } else if (put.key == job_keys::gangs(id)) {
@@ -87,6 +88,8 @@ void Checker::see_progress(const JobId& id, const Progress& progress) {
               progress.steps_done >= job.progress.steps_done,
           "job {} went back from {} slices and {} steps to {} and {}", id, job.progress.slices_done,
           job.progress.steps_done, progress.slices_done, progress.steps_done);
+  require(progress.further_runs >= job.progress.further_runs, "job {} took back a run", id);
+  job.shape.runs = job.first_runs + progress.further_runs;
   job.progress = progress;
 }
 
@@ -126,9 +129,11 @@ void Checker::see_gangs(const JobId& id, const std::vector<GangStatus>& gangs) c
 void Checker::check_totals(const JobId& id) const {
   const Job& job = jobs_.at(id);
   const Progress& progress = job.progress;
-  require(progress.slices_done == job.slices_committed / job.shape.passes,
-          "job {} shows {} slices, with {} committed in {} passes", id, progress.slices_done,
-          job.slices_committed, job.shape.passes);
+  require(progress.slices_done == std::min(job.shape.slices, job.slices_committed / job.first_runs),
+          "job {} shows {} slices, with {} committed in {} runs", id, progress.slices_done,
+          job.slices_committed, job.shape.runs);
+  require(job.committed.empty() || *job.committed.rbegin() < job.shape.tasks(),
+          "job {} has a sum of a run that the ledger does not know", id);
   const bool done = job.end && job.end->state == JobState::kDone;
   require(
       done ? progress.steps_done == job.shape.steps() : progress.steps_done <= job.shape.steps(),

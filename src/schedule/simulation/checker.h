@@ -19,7 +19,8 @@ struct SimulatedSum {
 class Checker {
  public:
   struct Job {
-    JobShape shape;
+    JobShape shape;  // With its further runs so far.
+    std::uint32_t first_runs = 1;
     std::set<std::uint64_t> committed;
     std::uint64_t slices_committed = 0;
     Progress progress;

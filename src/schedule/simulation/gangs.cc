@@ -110,7 +110,11 @@ void Members::begin(Gang& gang, Enlistment& leader) {
   gang.serial = assignment.serial;
   if (assignment.kind == Assignment::Kind::kAssembly) {
     require(job.committed.size() == job.shape.tasks(), "assembling with sums uncommitted");
-    leader.report.finished = Finished{.serial = gang.serial, .result = JobResult{}};
+    require(assignment.runs == job.shape.runs, "assembling the wrong number of runs");
+    leader.report.finished = Finished{.serial = gang.serial};
+    if (job.progress.further_runs == natures_.at(leader.report.job).further_runs) {
+      leader.report.finished->result = JobResult{};
+    }
     return report_after(gang.members[0], {});
   }
   require(gang.members.size() >= job.shape.min_nodes, "a gang is too small for its job");

@@ -11,8 +11,9 @@ namespace harrow::simulation {
 // How a simulated job behaves, beside its shape.
 struct Nature {
   double steps_per_node_second = 1;
-  bool poisoned = false;  // Its last task always fails.
-  bool spins = false;     // It does so by spinning, on one member.
+  bool poisoned = false;           // Its last task always fails.
+  bool spins = false;              // It does so by spinning, on one member.
+  std::uint32_t further_runs = 0;  // That its accuracy needs.
 };
 
 class Members {

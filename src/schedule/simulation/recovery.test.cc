@@ -202,6 +202,15 @@ TEST_F(Recovery, TheRangesOfASecondRunAreToldFromThoseOfTheFirst) {
   EXPECT_THAT(ranges, testing::UnorderedElementsAre(0, 1, 2, 3));
 }
 
+TEST_F(Recovery, TheWorkThatSlicesShareShowsProgressInEachRun) {
+  start(4,
+        {.slices = 2, .slices_per_range = 2, .invariant_steps = 1000, .slice_steps = 1, .runs = 2});
+  ASSERT_EQ(status().gangs.size(), 2u);
+  EXPECT_EQ(status().shape().steps(), 2004u);
+  EXPECT_EQ(status().progress.steps_done,
+            status().gangs[0].current_step + status().gangs[1].current_step);
+}
+
 TEST_F(Recovery, NodesWithFullDisksAreNotPutIntoGangs) {
   cluster_.emplace(ClusterSettings{.nodes = 9});
   for (const MachineNumber full : {3, 4}) strike(*cluster_, Fault::kFillDisk, full, 0, kForEver);

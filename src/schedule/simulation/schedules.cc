@@ -40,10 +40,10 @@ JobShape random_shape_for_caps(World& world, std::size_t nodes) {
   return shape;
 }
 
-void plan_job(Cluster& cluster, const JobShape& shape,
+void plan_job(Cluster& cluster, const JobShape& shape, std::uint32_t further_runs,
               std::map<JobId, std::set<JobState>>& allowed_ends) {
   World& world = cluster.world();
-  const Nature nature{shape.steps() / shape.work.count(), world.chance(0.05)};
+  const Nature nature{shape.steps() / shape.work.count(), world.chance(0.05), false, further_runs};
   const JobId job = cluster.submit(world.chance(0.5) ? "one" : "another", shape, nature);
   allowed_ends[job] = {nature.poisoned ? JobState::kFailed : JobState::kDone};
   if (!world.chance(0.1)) return;
@@ -85,13 +85,15 @@ ClusterSettings settings_for(std::uint64_t seed, std::function<void(Transaction&
 
 // No job needs more than `lasting_nodes`.
 Checksum run_storm(Cluster& cluster, std::size_t lasting_nodes,
-                   JobShape (*draw_shape)(World&, std::size_t) = random_shape) {
+                   JobShape (*draw_shape)(World&, std::size_t) = random_shape,
+                   std::uint32_t further_runs = 0) {
   World& world = cluster.world();
   world.weather = random_weather(world);
   std::map<JobId, std::set<JobState>> allowed_ends;
   for (auto jobs = 1 + world.below(4); jobs > 0; --jobs) {
-    world.after(Seconds{world.uniform(0, 8)},
-                [&] { plan_job(cluster, draw_shape(world, lasting_nodes), allowed_ends); });
+    world.after(Seconds{world.uniform(0, 8)}, [&] {
+      plan_job(cluster, draw_shape(world, lasting_nodes), further_runs, allowed_ends);
+    });
   }
   for (auto faults = 1 + world.below(8); faults > 0; --faults) {
     world.after(Seconds{world.uniform(0, kStormSeconds)}, [&] { strike_at_random(cluster); });
@@ -171,6 +173,11 @@ void strike(Cluster& cluster, Fault fault, MachineNumber victim, MachineNumber o
 Checksum run_schedule(std::uint64_t seed, std::function<void(Transaction&)> sabotage) {
   Cluster cluster(settings_for(seed, std::move(sabotage)));
   return run_storm(cluster, cluster.world().machines.size());
+}
+
+Checksum run_schedule_with_further_runs(std::uint64_t seed) {
+  Cluster cluster(settings_for(seed, {}));
+  return run_storm(cluster, cluster.world().machines.size(), random_shape, 1 + seed % 3);
 }
 
 Checksum run_schedule_with_hangs(std::uint64_t seed) {

@@ -29,6 +29,8 @@ void strike(Cluster& cluster, Fault fault, MachineNumber victim, MachineNumber o
 // Runs the schedule of `seed`. Throws Bug if a promise is broken, or if a job does not end as it
 // should once the faults have stopped. Returns a checksum of all that the ledger saw.
 Checksum run_schedule(std::uint64_t seed, std::function<void(Transaction&)> sabotage = {});
+// The same, with jobs whose first runs leave their accuracy in doubt.
+Checksum run_schedule_with_further_runs(std::uint64_t seed);
 // The same, with threads that hang for a while, and one that hangs for good.
 Checksum run_schedule_with_hangs(std::uint64_t seed);
 // The same, on nodes of different caps, whose speeds change.

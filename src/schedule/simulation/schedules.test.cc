@@ -44,6 +44,10 @@ TEST_F(Simulation, TenThousandFaultSchedulesKeepEveryPromiseAndFinishEveryJob) {
   for_each_seed(10'000, [](std::uint64_t seed) { run_schedule(seed); });
 }
 
+TEST_F(Simulation, FurtherRunsCommitEachRangeOnceAndNeverTakeProgressBack) {
+  for_each_seed(1000, run_schedule_with_further_runs);
+}
+
 TEST_F(Simulation, SchedulesWithAThreadThatHangsForGoodFinishEveryJob) {
   for_each_seed(2'000, run_schedule_with_hangs);
 }

@@ -1,0 +1,81 @@
+#include "execute/accuracy/verdict.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "execute/accuracy/accuracy.h"
+
+namespace harrow {
+namespace {
+
+Checks measured(const AccuracyGoal& goal = {}) {
+  return choose_checks({}, std::nullopt, goal);
+}
+
+// Makes runs until there is a verdict. `distance` gives that of each.
+std::pair<Accuracy, std::size_t> verdict_and_runs(const Checks& checks, Evidence evidence,
+                                                  const std::function<double()>& distance) {
+  while (true) {
+    evidence.distances.push_back(distance());
+    if (const auto accuracy = weigh(checks, evidence)) {
+      return {*accuracy, evidence.distances.size() + 1};
+    }
+  }
+}
+
+TEST(Verdict, OnlyADoubtCostsFurtherRuns) {
+  const auto outcome = [](double distance) {
+    const auto [accuracy, runs] =
+        verdict_and_runs(measured(), {.largest = 1}, [&] { return distance; });
+    return std::pair(accuracy.inexactness, runs);
+  };
+  EXPECT_EQ(outcome(1e-14), std::pair(Inexactness::kNone, std::size_t{2}));
+  EXPECT_EQ(outcome(2e-12), std::pair(Inexactness::kNone, std::size_t{4}));
+  EXPECT_EQ(outcome(1e-9), std::pair(Inexactness::kCancellation, std::size_t{2}));
+}
+
+// The worst case: a real result that is just beyond the tolerance, with noise of any size.
+TEST(Verdict, AWrongResultPassesLessThanOnceInAThousandTimes) {
+  constexpr int kTrials = 200'000;
+  const Checks checks = measured();
+  std::mt19937_64 random(1);
+  for (const double noise : {0.3e-10, 0.7e-10, 1e-10, 1.5e-10, 3e-10}) {
+    std::normal_distribution<double> run(1.001e-10, noise);
+    int passed = 0;
+    for (int trial = 0; trial < kTrials; ++trial) {
+      const auto distance = [&] { return std::abs(run(random)); };
+      passed += verdict_and_runs(checks, {.largest = 1}, distance).first.inexactness ==
+                Inexactness::kNone;
+    }
+    EXPECT_LT(passed, kTrials / 1000) << noise;
+  }
+}
+
+TEST(Verdict, OneLuckyRunDoesNotOverruleTheRunningEstimateButSeveralDo) {
+  const auto [accuracy, runs] = verdict_and_runs(
+      measured(), {.largest = 1, .running = {.rounding = 1e-8}}, [] { return 1e-15; });
+  EXPECT_EQ(accuracy.inexactness, Inexactness::kNone);
+  EXPECT_EQ(runs, 5u);
+}
+
+TEST(Verdict, RunsThatAgreeDoNotExcuseAnUnderflow) {
+  const auto [accuracy, runs] = verdict_and_runs(
+      measured(), {.largest = 1, .running = {.underflow = 1e-8}}, [] { return 0; });
+  EXPECT_EQ(accuracy.inexactness, Inexactness::kUnderflow);
+  EXPECT_EQ(runs, 2u);
+}
+
+TEST(Verdict, AnAbsoluteToleranceHoldsBeyondTheRangeOfDoubles) {
+  const auto passes = [](std::int64_t atol_exp2) {
+    const Checks checks = measured({.atol = 1e-12, .atol_exp2 = atol_exp2});
+    return verdict_and_runs(checks, {.running = {.exp2 = 5000}}, [] {
+             return 1e-16;
+           }).first.inexactness == Inexactness::kNone;
+  };
+  EXPECT_TRUE(passes(5000));
+  EXPECT_FALSE(passes(4980));
+}
+
+}  // namespace
+}  // namespace harrow
