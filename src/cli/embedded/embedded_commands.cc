@@ -7,7 +7,9 @@
 #include "cli/embedded/live_cluster.h"
 #include "cli/embedded/plan_picture.h"
 #include "cli/embedded/plan_report.h"
+#include "cli/local/processes.h"
 #include "cli/result_output.h"
+#include "cli/scratch.h"
 #include "cli/tunables.h"
 #include "execute/embedded.h"
 #include "network/network_file.h"
@@ -36,6 +38,18 @@ Planning planning_for(const ClusterProfile& profile, const PlanRequest& request,
           .memory = resources.memory};
 }
 
+// At its fullest the disk holds the ranges' sums, their total, and the results of two runs.
+void require_disk(const ScratchFolder& scratch, const Network& network, double sums) {
+  const double result = result_size(network);
+  const double needed = sums + 3 * result;
+  if (needed <= scratch.free_bytes()) return;
+  throw Refused(
+      "the result would take {}, and {} of disk while it is assembled, but {} has {} free; leave "
+      "fewer indices open, or choose a larger disk with TMPDIR or --out",
+      format_bytes(result), format_bytes(needed), scratch.path().parent_path().string(),
+      format_bytes(scratch.free_bytes()));
+}
+
 // Runs the plan into `mantissa`, and describes that as a cluster would describe a job.
 JobStatus run_plan(const Plan& plan, const ClusterProfile& profile, const Path& leaves,
                    const Path& mantissa) {
@@ -53,6 +67,7 @@ JobStatus run_plan(const Plan& plan, const ClusterProfile& profile, const Path& 
 }  // namespace
 
 ExitCode RunCommand::run() const {
+  if (parent) exit_with(*parent);
   tame_allocator();
   const ClusterProfile profile{
       .memory = memory ? *memory : static_cast<Bytes>(kEmbeddedMemoryShare * available_memory()),
@@ -60,14 +75,16 @@ ExitCode RunCommand::run() const {
       .embedded = true};
   const SearchResources resources{search.threads, search.memory.value_or(*profile.memory / 2)};
 
-  const TemporaryFolder scratch = scratch_beside(output.npy_file);
+  const ScratchFolder scratch(output.npy_file);
   const Path leaves = scratch.path() / "leaves";
   const Path mantissa = scratch.path() / "mantissa";
-  Network given = unpack_network(network, leaves);
+  Network given = unpack_network(network, leaves, {.value_bytes = scratch.free_bytes()});
+  require_disk(scratch, given, 0);  // Before planning, which takes long for a hopeless network.
   const auto began = Clock::now();
   const Plan plan = prepare_job(std::move(given), leaves, submission,
                                 planning_for(profile, submission.plan, resources));
   const Seconds planning_time = Clock::now() - began;
+  require_disk(scratch, plan.network, plan.checks.first_runs * all_sums_size(plan));
   release_free_memory();
 
   JobStatus job = run_plan(plan, profile, leaves, mantissa);
@@ -76,6 +93,7 @@ ExitCode RunCommand::run() const {
 }
 
 ExitCode PlanCommand::run() const {
+  if (parent) exit_with(*parent);
   const Network structure = read_structure(network);
   ClusterProfile profile = described;
   profile.rates = completed(pinned.rates(), kNominalRates);

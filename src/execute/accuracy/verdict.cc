@@ -50,7 +50,8 @@ class Judge {
   }
 
   double measured_rounding() const {
-    const double measured = kMargins[samples_ - 1] * sample_norm_ / std::sqrt(samples_);
+    const double margin = kMargins[std::min(samples_, kMargins.size()) - 1];
+    const double measured = margin * sample_norm_ / std::sqrt(samples_);
     if (samples_ >= kRunsToOverruleEstimate) return measured;
     return std::max(measured, evidence_.running.rounding);
   }

@@ -172,6 +172,10 @@ void check_runs(const Checks& checks) {
   require(checks.first_runs == first_runs && first_runs <= checks.runs.size(), "runs are missing");
   require(checks.runs[0] == Rounding::kPlain, "the first run is not the plain one");
   require(first_runs == 1 || checks.runs[1] == Rounding::kPerturbed, "no run measures the error");
+  const std::vector enclosing{Rounding::kPlain, Rounding::kUpward, Rounding::kDownward};
+  require(checks.assurance != Assurance::kBounded || checks.runs == enclosing,
+          "no runs enclose an underflow");
+  require(checks.assurance <= Assurance::kBounded, "the assurance is unknown");
 }
 
 }  // namespace plan_check
