@@ -164,7 +164,7 @@ def test_amplitudes_follow_an_initial_state_controls_and_later_gates(gate_contra
     circuit = quimb_tensor.Circuit(psi0=start, gate_contract=gate_contract)
     circuit.apply_gates([("SWAP", 0, 2), ("RY", 0.3, 1), ("ISWAP", 0, 3), ("IDEN", 1)])
     for controls in ([1], [3, 0, 1]):
-        if gate_contract is not True:
+        if gate_contract == "auto-split-gate":  # The others take no controls.
             circuit.apply_gate("RX", 0.4, 2, controls=controls)
         state = circuit.psi.to_dense(optimize="greedy").reshape([2] * 4)
         assert np.allclose(harrow.amplitude(circuit, "****").value, state)

@@ -109,10 +109,12 @@ void Members::begin(Gang& gang, Enlistment& leader) {
   const Checker::Job& job = checker_.jobs().at(leader.report.job);
   gang.serial = assignment.serial;
   if (assignment.kind == Assignment::Kind::kAssembly) {
-    require(job.committed.size() == job.shape.tasks(), "assembling with sums uncommitted");
-    require(assignment.runs == job.shape.runs, "assembling the wrong number of runs");
+    // A late order may be for fewer runs than the job has by now. Only their sums are read.
+    const std::uint64_t tasks = assignment.runs * job.shape.ranges();
+    require(std::distance(job.committed.begin(), job.committed.lower_bound(tasks)) == std::int64_t(tasks),
+            "assembling with sums uncommitted");
     leader.report.finished = Finished{.serial = gang.serial};
-    if (job.progress.further_runs == natures_.at(leader.report.job).further_runs) {
+    if (assignment.runs == job.first_runs + natures_.at(leader.report.job).further_runs) {
       leader.report.finished->result = JobResult{};
     }
     return report_after(gang.members[0], {});

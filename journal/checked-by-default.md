@@ -1,0 +1,59 @@
+# Every result is checked by default
+
+## The problem
+
+The amplitude <0|U|0> of a weakly coupled quench on 4 × 5 qubits came back wrong by 3e-7, with an
+estimate of 2e-14. Until then a large complex job ran once, unless one of three cheap tests found it
+suspect: a mean-field probe, a rehearsal of the narrow steps, and a search for hidden symmetries
+([thinly spread loss](thinly-spread-loss.md), [hidden symmetry](hidden-symmetry.md)). Each had been built against the
+last counterexample, and the next one went past them all. They were deleted, with the complex step
+for real networks; commit fe8854a has them, in `src/execute/checks/`.
+
+A second run saw the quench, but it was one sample with no margin. It missed 12 of 112 wrong
+quenches, by up to 20 times.
+
+## Why the test is sequential
+
+A second result is the exact value plus random noise, so its distance from the answer is below 1/m
+of the answer's error about once in 2m times, if the result is real. No single margin m serves. With
+m = 10, one in twenty of the errors just above the tolerance passes. With m = 1,000, every result
+whose error is above 1e-13 raises an alarm.
+
+With n samples the chance is at most 0.5 / m^n, whatever the size of the error and of the noise: it
+is the volume of a ball times the Gaussian's density, at its worst. So the margins are 1,024, 64, 16,
+8, 5 and 4, and a job stops as soon as it passes, or could not pass even if all the remaining runs
+agreed with it exactly. A sound job pays for one check, and only a job whose error is between about
+1e-13 and 1e-10 pays for more. The decision is made on the whole job's sums, since slices may cancel.
+
+The distances are taken from the answer, and not among the checks. Equal gates in a Trotter circuit
+round alike, so that the answer's errors add up in proportion to their number, while those of the
+checks add as a square root. The spread of the checks would miss that. Their distance from the answer
+contains it.
+
+## How a check differs from the answer
+
+- **A large perturbation, scaled back,** measures only how the value depends on the leaves. In the quench the
+  result is a product of twenty small overlaps. Moving one leaf changes one factor, but rounding the
+  state vector is an error in all twenty at once. So the check must draw the roundings themselves again. (Reasoned.)
+- **Moving each entry by some units in the last place,** as before, leaves both results on one grid of
+  doubles. After a final cancellation they are then exactly equal one time in ten to thirty, and no margin helps. (Reasoned.)
+- **A random factor between 1 and 2 on each leaf,** divided out in long double, puts the check on another
+  grid. This was chosen, with a small move of each entry besides, so that terms which cancelled to exactly zero no longer do.
+
+The running estimate no longer overrules the measurements, since it was up to 6,000 times too high for
+badly gauged networks. It keeps a job in doubt until four checks agree.
+
+## The bound
+
+Without negative numbers, n roundings change a result by at most n × 2^-53, so one run is enough.
+The proof fails if anything underflows, and the running bound on what underflow has taken grows
+exponentially in a frustrated lattice: it raised `Inexact` for a spin glass whose error was 3e-14. Now
+any underflow calls for two more runs, with the processor rounding upward and downward. Every
+operation is monotonic, so these enclose the exact value. One upward run would not do, because rounding to the
+nearest can round an underflow up as well.
+
+## Splitting
+
+No further run can see what a rounded split has dropped, so a checked job splits only exactly. For the
+same reason `harrow.amplitude` builds its network from the gates' matrices: quimb's own state has
+them split by singular values, and its simplification multiplied them together.
