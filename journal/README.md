@@ -37,9 +37,10 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 
 | | what was decided |
 |---|---|
-| **[Error estimates](error-estimates.md)** | Always follow the cancellation in each step; run a job twice if that is cheap, or asked for. |
-| [Thinly spread loss](thinly-spread-loss.md) | Real networks carry a perturbation in their imaginary parts. Complex ones are probed, and run twice if suspect. |
-| [Hidden symmetry](hidden-symmetry.md) | Run a complex job twice if it has a symmetry that no exact zeros enforce. |
+| **[Checked by default](checked-by-default.md)** | Bound every error by a proof, or measure it by further runs, with a margin that narrows as they agree. |
+| [Error estimates](error-estimates.md) | Always follow the cancellation in each step. That running estimate is all that an unchecked job has. |
+| [Thinly spread loss](thinly-spread-loss.md) | Since replaced: real networks carried a perturbation in their imaginary parts, and complex ones were probed. |
+| [Hidden symmetry](hidden-symmetry.md) | Since replaced: a complex job ran twice if it had a symmetry that no exact zeros enforced. |
 
 ## Moving and keeping bytes
 

@@ -7,7 +7,7 @@ namespace harrow {
 namespace {
 
 // The first byte of an encoded plan. See docs/formats/plan.md.
-constexpr char kPlanVersion = 7;
+constexpr char kPlanVersion = 8;
 
 }  // namespace
 

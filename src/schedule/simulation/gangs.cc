@@ -111,7 +111,8 @@ void Members::begin(Gang& gang, Enlistment& leader) {
   if (assignment.kind == Assignment::Kind::kAssembly) {
     // A late order may be for fewer runs than the job has by now. Only their sums are read.
     const std::uint64_t tasks = assignment.runs * job.shape.ranges();
-    require(std::distance(job.committed.begin(), job.committed.lower_bound(tasks)) == std::int64_t(tasks),
+    require(std::distance(job.committed.begin(), job.committed.lower_bound(tasks)) ==
+                std::int64_t(tasks),
             "assembling with sums uncommitted");
     leader.report.finished = Finished{.serial = gang.serial};
     if (assignment.runs == job.first_runs + natures_.at(leader.report.job).further_runs) {
