@@ -10,6 +10,12 @@ namespace harrow {
 // Below this, the process and one planning leave a gang nothing.
 inline constexpr Bytes kMinMemoryCap = 32 * MiB;
 
+// Idle connections take up to 2 KiB each, and no plan counts them. They live on the margins of the
+// gang's and the planner's estimates, which shrink with the cap. So a node of the least cap keeps
+// 256, and one of 64 MiB enough for every node of a cluster of 1,000.
+inline constexpr Bytes kCapWithoutConnections = 24 * MiB;
+inline constexpr Bytes kCapPerConnection = 32 * KiB;
+
 // Each arena keeps its own free memory, and glibc would make eight for each core.
 inline constexpr int kMallocArenas = 2;
 // Larger blocks get a mapping of their own, which `free` gives back at once.
@@ -33,6 +39,8 @@ inline constexpr std::size_t kMinSecretLength = 16;
 
 // A node plans one job at a time, so nobody may hold it for ever.
 inline constexpr Seconds kMaxPlanningTime{3600};
+// One node in so many is kept for planning the jobs of users who have none being planned.
+inline constexpr std::size_t kNodesPerReservedPlanner = 4;
 // Where caps differ, a shorter job is not worth a second search with their memory pooled.
 inline constexpr Seconds kLeastTimeToPool{1};
 
