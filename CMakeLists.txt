@@ -2,7 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(harrow VERSION 0.1.0 LANGUAGES C CXX)
 
 # Raise it with any change to what nodes store or send to each other: docs/formats/versions.md.
-set(HARROW_FORMAT 2)
+set(HARROW_FORMAT 3)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -25,7 +25,15 @@ find_package(fmt REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(GTest REQUIRED)
+pkg_check_modules(OPENBLAS REQUIRED openblas)
 enable_testing()
+
+# What is built for a wheel differs in these.
+set(HARROW_SPDLOG spdlog::spdlog)
+set(HARROW_OPENBLAS ${OPENBLAS_LIBDIR}/libopenblas.so.0)
+if(SKBUILD)
+  include(deploy/wheel/Wheel.cmake)
+endif()
 
 # A folder includes only from folders listed before it.
 foreach(layer base network tensor plan wire ledger store execute schedule node cli forecast)

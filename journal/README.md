@@ -23,7 +23,8 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 
 | | what was decided |
 |---|---|
-| **[Kernels](kernels.md)** | Fuse several steps on a tile that stays in cache, with three real multiplications for a complex one. |
+| **[Kernels](kernels.md)** | Fuse several steps on a tile that stays in cache. |
+| [Complex products](complex-products.md) | Four real multiplications, since three lost up to 55 times more on a quench. Large well-mixed matrices keep three. |
 | [Tiles](tiles.md) | Copy tiles a chunk at a time, and write pieces where their input was. |
 | [Reuse between slices](reuse.md) | Work that a sliced index does not touch is done once for all its values. |
 | [Exchanges in place](exchanges.md) | Computing never waits, and a member receives whenever it has room. |
@@ -36,9 +37,10 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 
 | | what was decided |
 |---|---|
-| **[Error estimates](error-estimates.md)** | Always follow the cancellation in each step; run a job twice if that is cheap, or asked for. |
-| [Thinly spread loss](thinly-spread-loss.md) | Real networks carry a perturbation in their imaginary parts. Complex ones are probed, and run twice if suspect. |
-| [Hidden symmetry](hidden-symmetry.md) | Run a complex job twice if it has a symmetry that no exact zeros enforce. |
+| **[Checked by default](checked-by-default.md)** | Bound every error by a proof, or measure it by further runs, with a margin that narrows as they agree. |
+| [Error estimates](error-estimates.md) | Always follow the cancellation in each step. That running estimate is all that an unchecked job has. |
+| [Thinly spread loss](thinly-spread-loss.md) | Since replaced: real networks carried a perturbation in their imaginary parts, and complex ones were probed. |
+| [Hidden symmetry](hidden-symmetry.md) | Since replaced: a complex job ran twice if it had a symmetry that no exact zeros enforced. |
 
 ## Moving and keeping bytes
 
@@ -73,8 +75,11 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [The Python client](python-client.md) | Simplify a circuit before fixing its bits, so that all its amplitudes share one plan. |
 | [The client's failover](client-failover.md) | While a node plans a submission, ask it every 2 s whether it is still there. |
 | [Tokens and quotas](tokens-and-quotas.md) | Trust a token for 3 s. A job's quota is checked by the transaction that creates it. |
+| [Greedy users](greedy-users.md) | Planning stops when its client has gone, and a quarter of the planners is kept for others. Uploads take disk only as they arrive. |
 | [The status page](status-page.md) | It is a client of the API, and asks at most 16 nodes for their memory at a time. |
 | [Operating](operating.md) | One node serves the cluster's metrics, and one number covers all formats. Tried on real Slurm and systemd. |
+| [The wheel](wheel.md) | One file with the engine and etcd, built from Debian's packages. One C++ symbol stood between it and RHEL 9. |
+| [Scratch files without a cluster](embedded-scratch-files.md) | Refuse what cannot fit the disk. Files have no names, or a second process removes them. |
 
 ## Checking
 

@@ -5,7 +5,7 @@ import os
 import shutil
 import subprocess
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 from .errors import HarrowError, Refused, Unavailable
 
@@ -14,12 +14,14 @@ _EXIT_INEXACT = 4  # The JSON says so too.
 
 
 def find_program() -> str:
-    """$HARROW_PROGRAM; or the one built in the checkout that holds this file; or on the PATH."""
-    built = Path(__file__).resolve().parents[2] / "build" / "harrow"
-    program = os.environ.get("HARROW_PROGRAM") or shutil.which(built) or shutil.which("harrow")
+    """$HARROW_PROGRAM; or the one in the wheel or the checkout with this file; or on the PATH."""
+    package = Path(__file__).resolve().parent
+    places = [package / "engine" / "harrow", package.parents[1] / "build" / "harrow", "harrow"]
+    program = os.environ.get("HARROW_PROGRAM") or next(filter(None, map(shutil.which, places)), "")
     if not program:
         raise HarrowError(
-            "the `harrow` program is missing: run `make build`, or set HARROW_PROGRAM"
+            "the `harrow` program is missing: install the wheel that `make wheel` builds, run "
+            "`make build`, or set HARROW_PROGRAM"
         )
     return str(program)
 
@@ -36,10 +38,18 @@ def flags(**options: Any) -> list[str]:
     return arguments
 
 
-def run(*arguments: str | Path) -> str:
-    """Returns what the command printed, or raises its complaint."""
+def run(*arguments: str | Path | IO[bytes]) -> str:
+    """Returns what the command printed, or raises its complaint.
+
+    An open file, which need not have a name, is handed to the command as /dev/fd/N.
+    """
+    files = [one for one in arguments if not isinstance(one, str | Path)]
+    for file in files:
+        file.flush()
+    words = [f"/dev/fd/{one.fileno()}" if one in files else one for one in arguments]
     done = subprocess.run(
-        [find_program(), *arguments],
+        [find_program(), *words],
+        pass_fds=[file.fileno() for file in files],
         stdin=subprocess.DEVNULL,
         capture_output=True,
         encoding="utf-8",
@@ -53,6 +63,6 @@ def run(*arguments: str | Path) -> str:
     raise _ERROR_BY_EXIT_CODE.get(done.returncode, HarrowError)(sentence.strip())
 
 
-def report(*arguments: str | Path) -> Any:
+def report(*arguments: str | Path | IO[bytes]) -> Any:
     """Runs a command that reports, and returns its JSON."""
     return json.loads(run(*arguments, "--json"))

@@ -1,6 +1,8 @@
 // The commands that need no cluster: run, plan and limit.
 #pragma once
 
+#include <sys/types.h>
+
 #include <optional>
 
 #include "cli/client/access.h"
@@ -23,19 +25,21 @@ struct RunCommand {
   std::optional<Bytes> memory;
   unsigned threads = 1;
   ResultOutput output;
+  std::optional<pid_t> parent;  // The command ends when this process does.
 
   ExitCode run() const;
 };
 
 struct PlanCommand {
   Path network;
-  PlanRequest request;
+  Submission submission;
   SearchResources search;
   ClusterProfile described;
   PinnedRates pinned;
   ClusterAccess access;  // If it names a cluster, that takes the place of `described`.
   Path picture;          // Empty for none.
   Format format = Format::kText;
+  std::optional<pid_t> parent;
 
   ExitCode run() const;
 };

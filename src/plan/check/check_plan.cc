@@ -167,6 +167,17 @@ void check_modes(const Program& program, const Modes& modes) {
   }
 }
 
+void check_runs(const Checks& checks) {
+  const std::uint32_t first_runs = checks.assurance == Assurance::kMeasured ? 2 : 1;
+  require(checks.first_runs == first_runs && first_runs <= checks.runs.size(), "runs are missing");
+  require(checks.runs[0] == Rounding::kPlain, "the first run is not the plain one");
+  require(first_runs == 1 || checks.runs[1] == Rounding::kPerturbed, "no run measures the error");
+  const std::vector enclosing{Rounding::kPlain, Rounding::kUpward, Rounding::kDownward};
+  require(checks.assurance != Assurance::kBounded || checks.runs == enclosing,
+          "no runs enclose an underflow");
+  require(checks.assurance <= Assurance::kBounded, "the assurance is unknown");
+}
+
 }  // namespace plan_check
 
 void check_plan(const Plan& plan) {
@@ -181,7 +192,7 @@ void check_plan(const Plan& plan) {
           "the number of threads is wrong");
   require(1 <= plan.min_nodes && plan.min_nodes <= plan.gang_size, "the gang's size is wrong");
   check_prediction(plan.prediction);
-  require(plan.checks.error_factor >= 1, "the error's factor is below 1");
+  check_runs(plan.checks);
   check_operations(plan.network, program);
   check_periods(plan.network, program);
   check_places(program);
