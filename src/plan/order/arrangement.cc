@@ -1,7 +1,6 @@
 #include "plan/order/arrangement.h"
 
 #include <algorithm>
-#include <map>
 #include <ranges>
 #include <tuple>
 
@@ -81,26 +80,19 @@ Part join(Part left, Part right, PathBuilder& builder) {
   return left;
 }
 
-Legs open_legs(const Graph& graph, const Tensors& component) {
-  std::map<IndexId, std::uint32_t> inside;
-  for (TensorId tensor : component) {
-    for (Leg leg : graph.legs(tensor)) inside[leg.index] += leg.pins;
-  }
-  Legs legs;
-  for (auto [index, pins] : inside) {
-    if (pins < graph.indices().pins[index]) legs.push_back({index, 1});
-  }
-  return legs;
-}
-
 }  // namespace
 
-Graph with_outputs(const Graph& graph) {
+Graph with_output(const Graph& graph) {
   std::vector<Legs> tensors;
   for (TensorId tensor = 0; tensor < graph.size(); ++tensor) tensors.push_back(graph.legs(tensor));
-  for (const Tensors& component : components(graph)) {
-    if (Legs open = open_legs(graph, component); !open.empty()) tensors.push_back(std::move(open));
+  std::vector<std::uint32_t> inside(graph.indices().pins.size());
+  for (Leg leg : tensors | std::views::join) inside[leg.index] += leg.pins;
+  Legs open;
+  for (IndexId index = 0; index < inside.size(); ++index) {
+    const std::uint32_t outside = graph.indices().pins[index] - inside[index];
+    if (inside[index] > 0 && outside > 0) open.push_back({index, outside});
   }
+  tensors.push_back(std::move(open));
   return Graph(graph.indices(), std::move(tensors));
 }
 
@@ -180,6 +172,7 @@ SsaPath arranged_path(const Graph& graph, const Graph& closed, const Tensors& or
   for (TensorId tensor : order) {
     if (!forest.is_partial_result(tensor)) continue;
     const Tensors& met = parts[tensor].tensors;
+    if (met.empty()) continue;  // The output has no legs.
     TensorId running = met.back();
     for (TensorId other : met | std::views::reverse | std::views::drop(1)) {
       running = builder.join(running, other);

@@ -19,8 +19,8 @@
 
 namespace harrow::order {
 
-// `graph`, followed by one output tensor for each of its components that has open indices.
-Graph with_outputs(const Graph& graph);
+// `graph`, and then one more tensor that has the missing pins of its open indices.
+Graph with_output(const Graph& graph);
 
 // What a step counts for: its multiply-adds, and far more if its result is wider than `fitting`.
 // The arguments are widths.
@@ -30,7 +30,7 @@ inline double step_cost(double involved, double result, double fitting) {
   return std::exp2(std::min(involved + kExcessPenalty * excess, kMostCounted));
 }
 
-// By place in `order`: the cost of taking in its tensor. `closed` is from with_outputs().
+// By place in `order`: the cost of taking in its tensor. `closed` is from with_output().
 std::vector<double> step_costs(const Graph& closed, const Tensors& order, double fitting);
 
 // By place: the width of the cut after it.
@@ -43,7 +43,7 @@ Tensors completed(Tensors start, const Tensors& order);
 // list's end is turned round and put next. It is then swept from its tip, on its own.
 Tensors arms_from_their_tips(const Graph& closed, const Tensors& order);
 
-// The tree of an order of with_outputs(graph), over the tensors of `graph`.
+// The tree of an order of with_output(graph), over the tensors of `graph`.
 SsaPath arranged_path(const Graph& graph, const Graph& closed, const Tensors& order);
 
 }  // namespace harrow::order

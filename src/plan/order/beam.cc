@@ -44,11 +44,6 @@ struct Footprint {
   TensorId tensor = 0;
 };
 
-// `order` with the tensors after the first `kept` sorted by their distance from those.
-Tensors nearest_first(const Graph& graph, const Shortcuts& shortcuts, const Tensors& order, std::size_t kept) {
-  return completed(breadth_first(graph, {order.begin(), order.begin() + kept}, shortcuts), order);
-}
-
 class Beam {
  public:
   Beam(const Graph& graph, const Shortcuts& shortcuts, const Tensors& order, const BeamSettings& settings)
@@ -86,13 +81,12 @@ class Beam {
 
   double best_width() const { return width_of(states_.front().boundary, widths_); }
 
-  // Those that the best state has absorbed since the start.
   Tensors best_order() const {
-    Tensors order(trail_.size() / settings_.states);
+    Tensors order(order_.begin(), order_.begin() + settings_.kept + trail_.size() / settings_.states);
     std::size_t state = 0;
-    for (std::size_t step = order.size(); step-- > 0;) {
-      const Footprint footprint = trail_[step * settings_.states + state];
-      order[step] = footprint.tensor;
+    for (std::size_t place = order.size(); place-- > settings_.kept;) {
+      const Footprint footprint = trail_[(place - settings_.kept) * settings_.states + state];
+      order[place] = footprint.tensor;
       state = footprint.state;
     }
     return order;
@@ -196,23 +190,16 @@ class Beam {
 
 Tensors beam_search(const Graph& graph, const Shortcuts& shortcuts, const Tensors& order, const BeamSettings& settings,
                     Effort& effort) {
-  const std::vector<double> old_widths = cut_widths(graph, order);
   // Ties go to the tensors nearest to the cut, so that the front keeps the cut's shape.
-  const Tensors nearest = nearest_first(graph, shortcuts, order, settings.kept);
+  const Tensors start(order.begin(), order.begin() + settings.kept);
+  const Tensors nearest = completed(breadth_first(graph, start, shortcuts), order);
   Beam beam(graph, shortcuts, nearest, settings);
-  double lead = 0;  // Over the old order, in bits summed over the steps.
-  double most_lead = 0;
-  std::size_t end = settings.kept + settings.patience;
-  for (std::size_t place = settings.kept; place < std::min(end, order.size()); ++place) {
+  for (std::size_t place = settings.kept; place < order.size(); ++place) {
     if (place % kStepsPerCount == 0 && !effort.spend(kRotationsPerBeamMove * beam.count_moves())) {
       break;
     }
     if (beam.best_width() > kHopelessWidth) break;
     beam.advance();
-    lead += old_widths[place] - beam.best_width();
-    if (lead < most_lead + kLeastLead) continue;
-    most_lead = lead;
-    end = place + settings.patience;
   }
   return beam.best_order();
 }

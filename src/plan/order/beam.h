@@ -16,11 +16,10 @@ struct BeamSettings {
   std::size_t states = 1;  // The beam's width.
   double horizon = 0;      // See kBeamHorizon.
   double fitting = 0;      // See step_cost().
-  // It stops after so many steps in which its boundaries were no narrower than the old order's.
-  std::size_t patience = 0;
 };
 
-// The tensors that should follow the first `settings.kept` of `order`, as far as the search went.
+// The first `settings.kept` tensors of `order`, and then those that should follow. It ends early if
+// the effort runs out, or if the boundary becomes hopelessly wide.
 Tensors beam_search(const Graph& graph, const Shortcuts& shortcuts, const Tensors& order, const BeamSettings& settings,
                     Effort& effort);
 

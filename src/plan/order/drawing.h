@@ -1,4 +1,4 @@
-// A spectral drawing: coordinates in the plane for a region of a network, from its graph alone.
+// A spectral drawing: coordinates in the plane for a part of a network, from its graph alone.
 //
 // The two slowest modes of diffusion on a rectangular patch of any lattice are cos(x) and cos(y),
 // so they recover its rows and columns, whatever holes it has and wherever its exits are. They are
@@ -6,7 +6,6 @@
 #pragma once
 
 #include <complex>
-#include <span>
 #include <vector>
 
 #include "plan/order/effort.h"
@@ -17,8 +16,7 @@ namespace harrow::order {
 
 using Point = std::complex<double>;
 
-// A point for each tensor of `region`. They are centred, and spread equally in every direction.
-std::vector<Point> draw(const Graph& graph, const Shortcuts& shortcuts,
-                        std::span<const TensorId> region, Random& random, Effort& effort);
+// By tensor. The points are centred, and spread equally in every direction.
+std::vector<Point> draw(const Graph& graph, const Shortcuts& shortcuts, Random& random, Effort& effort);
 
 }  // namespace harrow::order

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
-#include <queue>
 
 #include "plan/index_factors.h"
 
@@ -38,24 +37,16 @@ struct Visited {
   std::vector<bool> indices;
 };
 
-Tensors visit_from(const Graph& graph, Tensors reached, const std::vector<bool>& last_resorts,
-                   Visited& visited) {
-  const auto follow = [&](IndexId index) {
-    for (TensorId neighbour : graph.holders(index)) {
-      if (!visited.tensors[neighbour]) reached.push_back(neighbour);
-      visited.tensors[neighbour] = true;
-    }
-  };
+Tensors visit_from(const Graph& graph, Tensors reached, Visited& visited) {
   for (TensorId start : reached) visited.tensors[start] = true;
-  std::queue<IndexId> postponed;
   for (std::size_t next = 0; next < reached.size(); ++next) {
     for (Leg leg : graph.legs(reached[next])) {
       if (visited.indices[leg.index]) continue;
       visited.indices[leg.index] = true;
-      last_resorts[leg.index] ? postponed.push(leg.index) : follow(leg.index);
-    }
-    for (; next + 1 == reached.size() && !postponed.empty(); postponed.pop()) {
-      follow(postponed.front());
+      for (TensorId neighbour : graph.holders(leg.index)) {
+        if (!visited.tensors[neighbour]) reached.push_back(neighbour);
+        visited.tensors[neighbour] = true;
+      }
     }
   }
   return reached;
@@ -142,17 +133,17 @@ void Joiner::join(const Legs& left, const Legs& right, Legs& result) {
   result.resize(count);
 }
 
-Tensors breadth_first(const Graph& graph, Tensors starts, const std::vector<bool>& last_resorts) {
+Tensors breadth_first(const Graph& graph, Tensors starts, const std::vector<bool>& ignored) {
   Visited visited(graph);
-  return visit_from(graph, std::move(starts), last_resorts, visited);
+  visited.indices = ignored;
+  return visit_from(graph, std::move(starts), visited);
 }
 
 std::vector<Tensors> components(const Graph& graph) {
   Visited visited(graph);
-  const std::vector<bool> none(visited.indices.size());
   std::vector<Tensors> found;
   for (TensorId tensor = 0; tensor < graph.size(); ++tensor) {
-    if (!visited.tensors[tensor]) found.push_back(visit_from(graph, {tensor}, none, visited));
+    if (!visited.tensors[tensor]) found.push_back(visit_from(graph, {tensor}, visited));
   }
   return found;
 }

@@ -84,9 +84,9 @@ class Joiner {
   std::vector<std::uint32_t> held_;  // By index: the held tensor's pins.
 };
 
-// `starts`, and then the tensors that can be reached from them, nearest first. The indices that are
-// marked in `last_resorts` are followed only when no other leads on.
-Tensors breadth_first(const Graph& graph, Tensors starts, const std::vector<bool>& last_resorts);
+// `starts`, and then the tensors that can be reached from them without the indices that are marked
+// in `ignored`, nearest first.
+Tensors breadth_first(const Graph& graph, Tensors starts, const std::vector<bool>& ignored);
 
 std::vector<Tensors> components(const Graph& graph);
 

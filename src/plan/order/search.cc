@@ -76,7 +76,7 @@ class Searcher {
     effort_.spend(kRotationsPerStartTensor * problem_.graph.size());
     if (start == Start::kGreedy) return greedy_path(problem_.graph, random_);
     if (start == Start::kBisection) return bisection_path(problem_.graph, random_, effort_);
-    if (!sweep_) sweep_.emplace(problem_.graph, problem_.scoring.cluster_width(), random_, effort_);
+    if (!sweep_) sweep_.emplace(problem_.graph, problem_.scoring, random_, effort_);
     sweep_->improve(passes / kFirstPasses);
     return sweep_->path();
   }

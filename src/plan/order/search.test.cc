@@ -34,7 +34,8 @@ TEST(Search, EveryStartJoinsAllTheTensorsOfAnyNetwork) {
     const Graph graph(perverse_network(seed));
     Random random(seed);
     Effort effort(budget);
-    Sweep sweep(graph, 4, random, effort);
+    const Scoring scoring({}, {});
+    Sweep sweep(graph, scoring, random, effort);
     sweep.improve(1);
     check_path(sweep.path(), graph.size());
     check_path(greedy_path(graph, random), graph.size());

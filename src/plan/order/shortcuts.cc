@@ -1,6 +1,7 @@
 #include "plan/order/shortcuts.h"
 
 #include <algorithm>
+#include <boost/pending/disjoint_sets.hpp>
 
 #include "plan/order/tunables.h"
 
@@ -64,6 +65,22 @@ Shortcuts find_shortcuts(const Graph& graph) {
     shortcuts[index] =
         holders.size() > kMostNeighbours ||
         !std::ranges::all_of(holders, [&](TensorId one) { return search.has_detour(one, index); });
+  }
+  return shortcuts;
+}
+
+Shortcuts without_bridges(const Graph& graph, Shortcuts shortcuts) {
+  boost::disjoint_sets_with_storage<> parts(graph.size());
+  for (bool is_shortcut : {false, true}) {
+    for (IndexId index = 0; index < shortcuts.size(); ++index) {
+      if (shortcuts[index] != is_shortcut) continue;
+      for (TensorId holder : graph.holders(index)) {
+        const TensorId first = graph.holders(index).front();
+        if (parts.find_set(holder) == parts.find_set(first)) continue;
+        parts.union_set(holder, first);
+        shortcuts[index] = false;
+      }
+    }
   }
   return shortcuts;
 }

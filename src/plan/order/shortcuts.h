@@ -12,9 +12,13 @@
 
 namespace harrow::order {
 
-// By index. A bond that alone holds two parts together counts too, so these may be the only way on.
+// By index.
 using Shortcuts = std::vector<bool>;
 
+// A bond that alone holds two parts together is on no cycle either, and so is among them.
 Shortcuts find_shortcuts(const Graph& graph);
+
+// Leaves out as few as it takes for the other indices to hold each component together.
+Shortcuts without_bridges(const Graph& graph, Shortcuts shortcuts);
 
 }  // namespace harrow::order

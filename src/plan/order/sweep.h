@@ -1,73 +1,45 @@
-// Sweeps, found from the graph alone: a list of the tensors whose cuts are all narrow.
-// arrangement.h says which contraction tree a list stands for.
+// Sweeps, found from the graph alone: trees in which one large tensor absorbs small ones, with a
+// branch for each side arm, and which meet at the open indices.
 //
-// A beam search (beam.h) carries a front forward, but sees only a few steps ahead. It does well
-// where the network keeps its width or narrows. Where it widens, behind a neck or a hole, the front
-// spreads as an arc, which is up to twice as long as a row. So the search works outwards from cuts:
+// 1. Kets are merged with their bras, and the tensors are listed breadth first from a far end.
+//    That has the right direction, but a slanting front.
+// 2. The list is improved from a narrow cut near its middle (arranger.h), and made into a tree.
+// 3. The dearest step is repaired, again and again. The hill around it (hill.h) is improved as a
+//    list of its own, and takes the place of the old steps if it is cheaper.
 //
-// 1. Kets are merged with their bras, and the first list is breadth first from a far end.
-// 2. The narrowest cut near its middle is found by maximum flow, and beams go from it to both ends.
-// 3. The dearest step is repaired, again and again. A cut is chosen on the hill around it, beams
-//    go outwards from that cut, and the list keeps as much of each as makes it cheaper.
-//
-//        width    ____/\__________              A strip with a neck, swept from the left. A cut
-//                     |  \                      at x is a row. The beam that goes left from there
-//        ______   ___/    x                     runs downhill into the neck, and the arc is gone.
-//              \_/
-//
-// In a wide room between two necks the list may have no good cut at all. So every other repair
-// first draws the room (drawing.h), and lists its tensors along a straight line.
+// Nothing here knows of holes, necks or junctions. Each shows as a dear step, and is repaired as one.
 #pragma once
 
-#include <vector>
-
-#include "plan/order/beam.h"
-#include "plan/order/effort.h"
-#include "plan/order/random.h"
+#include "plan/order/arranger.h"
+#include "plan/order/hill.h"
 #include "plan/order/simplify.h"
 
 namespace harrow::order {
 
 class Sweep {
  public:
-  // Tensors wider than `fitting` are avoided even at the cost of work. `random` and `effort` must
-  // outlive the sweep.
-  Sweep(const Graph& graph, double fitting, Random& random, Effort& effort);
+  // Stages 1 and 2. Tensors that would not fit the cluster are avoided even at the cost of work.
+  // `scoring`, `random` and `effort` must outlive the sweep.
+  Sweep(const Graph& graph, const Scoring& scoring, Random& random, Effort& effort);
 
-  // Stages 2 and 3. `scale` is 1 at first, and multiplies the beams' widths and the repairs.
+  // Stage 3, until repairs fail. `scale` is 1 at first, and widens the beams and adds attempts.
   void improve(std::size_t scale);
 
-  SsaPath path() const;
+  SsaPath path() const { return merged_.expand(path_); }
 
  private:
-  // Places [begin, end) of the list.
-  struct Stretch {
-    std::size_t begin = 0;
-    std::size_t end = 0;
-
-    std::size_t size() const { return end - begin; }
-    // Between these shares of it.
-    Stretch part(double from, double to) const;
-  };
-
-  void repair_dearest_steps(std::size_t scale);
-  void repair(std::size_t place);
-  Stretch hill_around(std::size_t place);
-  Tensors drawn_order(Stretch region);
-  void search_outwards(Tensors order, Stretch window, std::size_t patience);
-  Tensors search_onwards(const Tensors& order, const BeamSettings& settings, bool backwards);
-  double cost_of(const Tensors& order, bool backwards = false);
-  void keep_if_cheaper(Tensors order);
+  SsaPath first_path();
+  // Returns by how much the tree's cost fell.
+  double repair(Tree& tree, const Hill& hill, std::size_t states);
+  double cost_of(const Tree::Node& step) const;
 
   const Simplified merged_;
-  const Graph closed_;  // Its core, with the outputs.
+  const Graph& graph_;  // Its core.
+  const Scoring& scoring_;
   const Shortcuts shortcuts_;
-  const double fitting_;
   Random& random_;
   Effort& effort_;
-  std::size_t beam_states_ = 1;
-  Tensors order_;
-  double cost_;  // Of `order_`.
+  SsaPath path_;
 };
 
 }  // namespace harrow::order

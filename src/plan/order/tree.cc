@@ -48,12 +48,24 @@ void Tree::reslice(Slicing slicing) {
   for (const SlicedIndex& sliced : slicing_) {
     for (TensorId leaf : graph_->holders(sliced.index)) nodes_[leaf].figures.varies = true;
   }
-  for (TensorId step : steps_bottom_up()) {
-    Node& node = nodes_[step];
-    const Node& left = nodes_[node.children[0]];
-    const Node& right = nodes_[node.children[1]];
-    node.figures = step_figures(left.figures, right.figures, width_of(node.legs, widths_),
-                                joiner_.overlap(left.legs, right.legs, widths_).summed);
+  for (TensorId step : steps_bottom_up()) work_out_figures(nodes_[step]);
+}
+
+void Tree::work_out_figures(Node& node) {
+  const Node& left = nodes_[node.children[0]];
+  const Node& right = nodes_[node.children[1]];
+  node.figures = step_figures(left.figures, right.figures, width_of(node.legs, widths_),
+                              joiner_.overlap(left.legs, right.legs, widths_).summed);
+}
+
+void Tree::replace_steps(const Tensors& steps, Tensors operands, const SsaPath& path) {
+  operands.insert(operands.end(), steps.begin(), steps.end());
+  for (std::size_t step = 0; step < steps.size(); ++step) {
+    Node& node = nodes_[steps[step]];
+    node.children = {operands[path[step].first], operands[path[step].second]};
+    joiner_.join(nodes_[node.children[0]].legs, nodes_[node.children[1]].legs, scratch_);
+    node.legs = scratch_;
+    work_out_figures(node);
   }
 }
 

@@ -61,12 +61,17 @@ class Tree {
   Rotation consider(TensorId parent, unsigned side, unsigned kept_side);
   void rotate(const Rotation& rotation);
 
+  // Joins `operands` by `path`, in place of the `steps` that now join them. The last of those must
+  // be the topmost.
+  void replace_steps(const Tensors& steps, Tensors operands, const SsaPath& path);
+
   Totals totals() const;
 
   SsaPath path() const;
 
  private:
   Tensors steps_bottom_up() const;
+  void work_out_figures(Node& node);
   double peak_elements(const Tensors& steps) const;
   Figures step_figures(const Figures& left, const Figures& right, double width,
                        double summed) const;

@@ -12,6 +12,9 @@ namespace harrow::order {
 // Widths are sums of logarithms, so equal ones may differ by rounding.
 inline constexpr double kWidthTolerance = 1e-6;
 
+// A row that only seems cheaper by so little may run the wrong way for its neighbours.
+inline constexpr double kNearlyOne = 1 + 1e-9;
+
 // ---- What is hopeless
 
 // No slicing saves a tree this wide, and merely holding its legs would take too much memory.
@@ -42,14 +45,11 @@ inline constexpr double kShortcutConductance = 0.02;
 inline constexpr double kSlowModeGap = 20, kDiffusionSteps = 10;
 // A search of a whole sweep starts from the narrowest cut in a window with this share of it.
 inline constexpr double kCutWindowShare = 0.35;
-// A place in a sweep is a valley if no narrower cut follows within so many steps.
-inline constexpr std::size_t kValleySteps = 32;
+// A hill ends at a cut that no narrower one follows for a while: for 2 to a random power between
+// these figures of steps. That is from a part of a row to a square room of a wide lattice.
+inline constexpr double kLeastLookAhead = 4, kMostLookAhead = 9;
 // A region that was drawn is swept in the best of so many random directions.
 inline constexpr std::size_t kDirections = 8;
-// A beam goes on for so many steps beyond the region that it is to repair, and for as many more
-// each time that it gains the second figure on the old order, in bits summed over the steps.
-inline constexpr std::size_t kBeamOverrun = 48;
-inline constexpr double kLeastLead = 16;
 // So many places are tried for going back from a beam's order to the old one.
 inline constexpr std::size_t kHandovers = 8;
 // A repair has failed unless it lowers the sweep's cost by this ratio. The first round ends after
@@ -124,6 +124,7 @@ inline constexpr Seconds kRotationTime{70e-9};
 inline constexpr double kRotationsPerBeamMove = 1;
 inline constexpr double kRotationsPerDiffusedPin = 0.04;
 inline constexpr double kRotationsPerListedTensor = 0.5;
+inline constexpr double kRotationsPerSortedTensor = 2;
 inline constexpr double kRotationsPerArc = 0.05;
 inline constexpr double kRotationsPerCutMove = 8;
 inline constexpr double kRotationsPerStartTensor = 25;
