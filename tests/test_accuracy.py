@@ -191,7 +191,7 @@ def test_an_unchecked_result_says_so_wherever_it_is_shown(cluster, client):
 def test_a_zero_by_symmetry_passes_with_atol_and_is_otherwise_marked_inexact(cluster, client):
     z, one = np.diag([1.0, -1]), np.eye(2)
     job = client.submit([z, one], ["ab", "ba"], "", name="trace of Z")
-    with pytest.raises(harrow.Inexact, match="cancellation.*atol") as alarm:
+    with pytest.raises(harrow.Inexact, match=r"cancellation.*atol") as alarm:
         job.result(PATIENCE_SECONDS)
     assert alarm.value.cause == "cancellation"
     assert [status.inexact for status in client.jobs(name="trace of Z")] == [True]

@@ -19,7 +19,7 @@ _INITIAL_TAG = "PSI0"
 _LAZY_CONTRACTIONS = (False, "auto-split-gate", "split-gate", "swap-split-gate")
 _AND = np.array([[[1, 0], [1, 0]], [[1, 0], [0, 1]]], float)
 
-# Simplifying takes longer than many an amplitude. By circuit: its gates at that time, and its state.
+# Simplifying takes longer than many an amplitude. By circuit: its gates then, and its state.
 _states: weakref.WeakKeyDictionary[Any, tuple[list[Any], Any]] = weakref.WeakKeyDictionary()
 
 

@@ -28,8 +28,10 @@ def amplitude(circuit: Any, bits: Bits, **options: Any) -> Result:
 def amplitude_network(circuit: Any, bits: Bits) -> Network:
     """The network of <bits|circuit|0...0>, for `Client.submit`.
 
-    The circuit is simplified, with no arithmetic, before its bits are fixed, so its amplitudes share one structure, and
-    a cluster plans only the first.
+    The circuit is simplified, with no arithmetic, before its bits are fixed, so its amplitudes
+    share one structure, and a cluster plans only the first. A circuit that quimb has already
+    contracted (`gate_contract=True`, or a CircuitMPS) is taken as quimb left it: no check covers
+    what quimb rounded or truncated.
 
     Args:
         circuit: A quimb Circuit, or the path of an OpenQASM 2, OpenQASM 3 or qsim file.

@@ -89,8 +89,9 @@ EmbeddedResult run_embedded(const Plan& plan, const ClusterProfile& profile, con
                             const Path& result_file) {
   const TemporaryFolder scratch(std::filesystem::absolute(result_file).parent_path());
   const RunSums sums = [&](std::uint32_t run) -> SumFiles {
-    return
-        [&, run](std::uint64_t range) { return scratch.path() / fmt::format("{}-{}", run, range); };
+    return [&, run](std::uint64_t range) {
+      return scratch.path() / std::to_string(run * plan.ranges() + range);
+    };
   };
   const unsigned executors = count_executors(plan, profile);
   std::optional<Plan> narrower;
