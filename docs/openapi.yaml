@@ -446,7 +446,7 @@ components:
         priority: {type: integer}
         tolerance: {type: number}
         state: {$ref: "#/components/schemas/State"}
-        reason: {type: string, description: "Why it waits, is paused or has failed."}
+        reason: {type: string, description: "Why it waits, is paused or has failed; or, while it runs, that its gangs keep breaking."}
         starts_in_seconds: {type: [number, "null"], description: "An estimate, while it waits for its turn; not while it is paused for want of nodes or disk."}
         seconds_left: {type: [number, "null"], description: "An estimate, while nodes compute for it, if it keeps as many."}
         submitted_at: {type: number}

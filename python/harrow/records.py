@@ -47,7 +47,7 @@ class JobStatus:
     name: str
     owner: str
     state: State
-    reason: str  # Why it is paused, has failed or waits.
+    reason: str  # Why it is paused, has failed or waits; or that its gangs keep breaking.
     starts_in_seconds: float | None  # An estimate, while it waits for its turn.
     seconds_left: float | None  # An estimate, while it runs.
     slices_done: int

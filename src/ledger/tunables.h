@@ -174,6 +174,11 @@ inline constexpr Seconds kDefragmentationGap{1};
 // etcd's own log is emptied at this size.
 inline constexpr Bytes kEtcdLogLimit = 16 * MiB;
 
+// ---- Jobs ----
+
+// A job's status mentions its broken gangs from this many on. Two nodes may fail at any time.
+inline constexpr std::uint64_t kBreaksWorthMentioning = 3;
+
 // ---- Users ----
 
 // A user's quota until an administrator sets one: five nights of jobs, a fifth of the default

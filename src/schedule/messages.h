@@ -128,7 +128,8 @@ struct Report {
   bool briefed = false;
   std::uint64_t serial = 0;  // Of the newest assignment that it has.
   std::uint64_t step = 0;    // Within that assignment.
-  Seconds waiting{};         // For its peers, without a break, up to now.
+  Seconds waiting{};         // For its peers, with no byte from any, up to now.
+  std::vector<Rank> heard;   // The peers from which bytes have come since its last report.
   JobCosts costs;            // Since the gang began.
   Waits waits;               // Likewise.
   BlockWork block_work;      // Likewise.

@@ -55,6 +55,8 @@ inline constexpr std::size_t kCloselyFollowedGangs = 64;
 inline constexpr Seconds kSilenceLimit{5};
 // A member that has not reached its coordinator for this long gives up. By then it was given up.
 inline constexpr Seconds kAbandonAfter{10};
+// Both limits are this much longer for a member that still exchanges bytes with its peers.
+inline constexpr Seconds kGraceWhilePeersHear{20};
 inline constexpr Seconds kCallTimeout{2};
 inline constexpr Seconds kCallRetryInterval{0.1};
 inline constexpr Seconds kSummonsInterval{1};
@@ -75,6 +77,8 @@ inline constexpr Seconds kReplacementWait{1};
 inline constexpr Seconds kShunTime{10};
 // For this long afterwards it is no reason to regroup a running gang, and a repeat counts.
 inline constexpr Seconds kGrudgeTime{300};
+// A job's broken gangs are forgotten when it saves work this long after the last of them.
+inline constexpr Seconds kSteadyTime{120};
 // A coordinator whose gangs have fallen silent on it for this long may itself be the one cut off.
 inline constexpr Seconds kResignAfter{10};
 // A round of the allocator or of a coordinator that takes this much of a processor will never end.

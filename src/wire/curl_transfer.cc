@@ -9,10 +9,6 @@
 namespace harrow::wire {
 namespace {
 
-curl_socket_t open_socket(void*, curlsocktype, curl_sockaddr* address) {
-  return ::socket(address->family, address->socktype | SOCK_CLOEXEC, address->protocol);
-}
-
 CURLcode apply_trust(CURL*, void* context, void* trust) {
   static_cast<const Trust*>(trust)->apply_to(static_cast<ssl_ctx_st*>(context));
   return CURLE_OK;
@@ -39,7 +35,8 @@ void CurlTransfer::set_connection(const HttpClientOptions& options) {
   set(CURLOPT_NOSIGNAL, 1L);
   set(CURLOPT_TIMEOUT_MS, timeout_ms);
   set(CURLOPT_MAXAGE_CONN, static_cast<long>(kReuseLimit.count()));
-  set(CURLOPT_OPENSOCKETFUNCTION, open_socket);
+  set(CURLOPT_OPENSOCKETFUNCTION, on_open);
+  set(CURLOPT_OPENSOCKETDATA, this);
   if (!options.source_ip.empty()) set(CURLOPT_INTERFACE, ("host!" + options.source_ip).c_str());
 }
 
@@ -78,6 +75,10 @@ void CurlTransfer::set_bodies() {
     set(CURLOPT_READDATA, this);
     set(CURLOPT_SEEKFUNCTION, on_seek);
     set(CURLOPT_SEEKDATA, this);
+    // Its bytes in flight must be limited, and libcurl shows only the socket of a new connection.
+    const long is_bulk = call_.source->size > kFirstSendWindow && !call_.to.is_loopback();
+    set(CURLOPT_FRESH_CONNECT, is_bulk);
+    set(CURLOPT_FORBID_REUSE, is_bulk);
   } else if (call_.method != "GET") {
     set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(call_.body.size()));
     set(CURLOPT_POSTFIELDS, call_.body.data());
@@ -86,6 +87,11 @@ void CurlTransfer::set_bodies() {
   if (call_.sink) set(CURLOPT_BUFFERSIZE, static_cast<long>(kTransferBuffer));
   set(CURLOPT_WRITEFUNCTION, on_write);
   set(CURLOPT_WRITEDATA, this);
+}
+
+void CurlTransfer::limit_bytes_in_flight() {
+  if (limiter_) return limiter_->adjust_if_due();
+  if (opened_ >= 0) limiter_.emplace(std::vector{opened_}, kLargestHttpSendWindow);
 }
 
 int CurlTransfer::status() const {
@@ -116,11 +122,19 @@ HttpResult CurlTransfer::finish(CURLcode code) {
   return std::move(result_);
 }
 
+curl_socket_t CurlTransfer::on_open(void* self, curlsocktype, curl_sockaddr* address) {
+  CurlTransfer& transfer = *static_cast<CurlTransfer*>(self);
+  transfer.limiter_.reset();
+  transfer.opened_ = ::socket(address->family, address->socktype | SOCK_CLOEXEC, address->protocol);
+  return transfer.opened_;
+}
+
 std::size_t CurlTransfer::on_read(char* into, std::size_t, std::size_t room, void* self) {
   CurlTransfer& transfer = *static_cast<CurlTransfer*>(self);
   const BodySource& source = *transfer.call_.source;
   const std::size_t count = std::min(room, source.size - transfer.sent_);
   try {
+    transfer.limit_bytes_in_flight();
     source.read(transfer.sent_, std::as_writable_bytes(std::span(into, count)));
   } catch (...) {
     transfer.result_.failure = std::current_exception();

@@ -4,6 +4,7 @@
 #include <curl/curl.h>
 
 #include "wire/http_client.h"
+#include "wire/pacing/send_limiter.h"
 
 namespace harrow::wire {
 
@@ -31,8 +32,10 @@ class CurlTransfer {
   void set_tls(const Trust& trust);
   void set_headers(const HttpClientOptions& options);
   void set_bodies();
+  void limit_bytes_in_flight();
   int status() const;
 
+  static curl_socket_t on_open(void* self, curlsocktype, curl_sockaddr* address);
   static std::size_t on_read(char* into, std::size_t, std::size_t room, void* self);
   static int on_seek(void* self, curl_off_t offset, int origin);
   static std::size_t on_write(char* from, std::size_t, std::size_t size, void* self);
@@ -40,6 +43,8 @@ class CurlTransfer {
 
   HttpCall call_;
   HttpResult result_;
+  int opened_ = -1;  // The descriptor of its connection, if it made a new one.
+  std::optional<SendLimiter> limiter_;
   Bytes sent_ = 0;
   Bytes received_ = 0;
   const Clock::time_point began_ = Clock::now();

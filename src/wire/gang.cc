@@ -7,12 +7,16 @@
 
 namespace harrow {
 
-Bytes gang_socket_bytes(Rank gang_size, Bytes memory_cap) {
+Bytes link_buffer_bytes(Rank gang_size, Bytes memory_cap) {
   if (gang_size <= 1) return 0;
   const Bytes buffers = 2 * (gang_size - 1);
   const Bytes each = std::clamp(memory_cap / wire::kCapPerSocketMemory / buffers,
                                 wire::kLeastLinkBuffer, wire::kAmpleLinkBuffer);
-  return std::max(wire::kGangSocketMemory, buffers * each);
+  return std::max(wire::kGangSocketMemory / buffers, each);
+}
+
+Bytes gang_socket_bytes(Rank gang_size, Bytes memory_cap) {
+  return 2 * (gang_size - 1) * link_buffer_bytes(gang_size, memory_cap);
 }
 
 GangPort::GangPort(HttpServer& server)

@@ -33,7 +33,9 @@ class GangNotFormed : public GangBroken {
   std::vector<Rank> missing;  // The members with which this one has no link.
 };
 
-// The most that the kernel buffers for one member's links. It lies outside the memory cap.
+// The most that the kernel buffers for one direction of a link, and for all of a member's links.
+// It lies outside the memory cap.
+Bytes link_buffer_bytes(Rank gang_size, Bytes memory_cap);
 Bytes gang_socket_bytes(Rank gang_size, Bytes memory_cap);
 
 // One for each node. Gangs share the server's port.

@@ -120,6 +120,19 @@ TEST(Gang, ALargeMessageMovesWhileItsReceiverComputes) {
   EXPECT_TRUE(in == out);
 }
 
+TEST(Gang, APeerIsHeardBeforeItsMessageIsWhole) {
+  LocalGang gang(3);
+  const auto members = gang.form();
+  const Clock::time_point began = Clock::now();
+  Message message(64 * MiB);
+  members[1]->send(0, {message}, 0);
+  members[1]->abort();  // What the kernel has taken still arrives.
+  members[0]->receive(1, {message}, 0);
+  EXPECT_THROW(members[0]->wait(), GangBroken);
+  EXPECT_GE(members[0]->heard_at(1), began);
+  EXPECT_LT(members[0]->heard_at(2), began);
+}
+
 TEST(Gang, PollingIsEnoughToReceiveASmallMessage) {
   LocalGang gang(2);
   Message out = random_message(1, 100), in(out.size());

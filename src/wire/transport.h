@@ -14,6 +14,7 @@
 
 #include "base/error.h"
 #include "base/ids.h"
+#include "base/units.h"
 
 namespace harrow {
 
@@ -48,6 +49,9 @@ class Transport {
   // GangBroken.
   virtual std::vector<Ticket> poll() = 0;
   virtual std::vector<Ticket> wait() = 0;
+
+  // When bytes last came from a peer, if any have. From any thread.
+  virtual Clock::time_point heard_at(Rank peer) const = 0;
 
   // From any thread, at any time. When it returns, no buffer will be touched again.
   virtual void abort() = 0;

@@ -84,6 +84,17 @@ inline constexpr long kConnectionsPerSet = 64;
 inline constexpr std::size_t kTlsCallsAtOnce = 32;
 inline constexpr long kTlsConnectionsPerSet = 6;
 
+// ---- Bulk traffic ----
+
+// Between machines, a sender has this much time's worth of traffic in flight: see
+// pacing/send_windows.h. It is many round trips of a busy network, but a new TLS connection, which
+// waits behind that traffic three times, still comes well within the shortest timeout of 1 s.
+inline constexpr Seconds kTimeInFlight{0.1};
+inline constexpr Seconds kSendWindowPeriod{0.25};  // How often its rate is measured.
+inline constexpr Bytes kFirstSendWindow = 128 * KiB;  // On each link, until then.
+inline constexpr Bytes kLeastSendWindow = 32 * KiB;
+inline constexpr Bytes kLargestHttpSendWindow = 4 * MiB;  // As the kernel would allow by itself.
+
 // ---- Gangs ----
 
 // Kernel memory for one member's links, shared equally by both directions of each. With 128 KiB

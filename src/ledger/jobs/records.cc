@@ -1,5 +1,7 @@
 #include "ledger/jobs/records.h"
 
+#include "ledger/tunables.h"
+
 #include <algorithm>
 
 #include "base/error.h"
@@ -21,6 +23,18 @@ std::set<NodeId> Loan::nodes_out() const {
   for (const Borrowed& borrowed : nodes) out.insert(borrowed.node.id);
   for (const NodeRef& node : recalled) out.insert(node.id);
   return out;
+}
+
+void Breaks::add(std::string cause, WallTime now) {
+  if (count++ == 0) first_at = now;
+  last_at = now;
+  last_cause = std::move(cause);
+}
+
+std::string Breaks::complaint() const {
+  if (count < kBreaksWorthMentioning) return {};
+  return fmt::format("its gangs keep breaking: {} broke within {:.0f} s, the last because {}", count,
+                     std::max(0.0, (last_at - first_at).count()), last_cause);
 }
 
 std::string_view name_of(JobState state) {

@@ -100,6 +100,20 @@ struct JobCosts {
   bool operator==(const JobCosts&) const = default;
 };
 
+// The gangs of a job that have broken since it last ran steadily.
+struct Breaks {
+  std::uint64_t count = 0;
+  WallTime first_at{};
+  WallTime last_at{};
+  std::string last_cause;
+
+  void add(std::string cause, WallTime now);
+  // A sentence for the job's status, or nothing while they could be plain bad luck.
+  std::string complaint() const;
+
+  bool operator==(const Breaks&) const = default;
+};
+
 // The high-water marks. Only the job's coordinator writes them.
 struct Progress {
   Epoch epoch;                 // Of that coordinator.
@@ -111,6 +125,7 @@ struct Progress {
   std::optional<WallTime> started_at;
   std::string trouble;      // Why a job that has its nodes cannot go on; otherwise empty.
   std::uint64_t spins = 0;  // Members found spinning. Their nodes withdraw, so coordinators change.
+  Breaks breaks;
 
   bool operator==(const Progress&) const = default;
 };

@@ -48,6 +48,7 @@ void describe_unfinished(JobStatus& status, Parts parts) {
     status.reason = status.progress.trouble;
   } else {
     status.state = started ? JobState::kRunning : JobState::kQueued;
+    status.reason = status.progress.breaks.complaint();
   }
 }
 

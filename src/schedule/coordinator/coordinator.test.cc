@@ -41,5 +41,26 @@ TEST(Coordinator, AMemberOfALargeClusterMayBeSilentForLongerButNotForEver) {
   EXPECT_TRUE(is_given_up_after(Seconds{11}, 1000));
 }
 
+// Rank 1 reports once. Rank 0 goes on reporting, and hears from it for `heard_for`.
+Seconds time_to_give_up(Seconds heard_for) {
+  const NodeRef node{{"n0"}}, other{{"n1"}};
+  const JobShape shape{.slice_steps = 10'000, .min_nodes = 2, .gang_size = 2};
+  Coordinator coordinator({.epoch = {1}, .entry = {.shape = shape}}, {node}, {});
+  coordinator.on_loan({.nodes = {{node}, {other}}}, 1, {});
+  Report report{.gang = coordinator.take_actions().letters.at(0).summons.gang, .serial = 1};
+  coordinator.on_report({.gang = report.gang, .rank = 1}, {});
+  for (Seconds now{};; now += Seconds{1}) {
+    report.heard = now <= heard_for ? std::vector<Rank>{1} : std::vector<Rank>{};
+    coordinator.on_tick(now);
+    if (coordinator.on_report(report, now).dismissed) return now;
+  }
+}
+
+TEST(Coordinator, ASilentMemberIsKeptWhileItsPeersHearFromItButNotForEver) {
+  EXPECT_EQ(time_to_give_up(Seconds{0}), Seconds{5});
+  EXPECT_EQ(time_to_give_up(Seconds{12}), Seconds{17});
+  EXPECT_EQ(time_to_give_up(Seconds{1000}), Seconds{25});
+}
+
 }  // namespace
 }  // namespace harrow::schedule

@@ -11,6 +11,7 @@ struct Seat {
   Borrowed member;
   std::optional<std::uint64_t> nonce;  // Once it has reported.
   Seconds heard_at{};
+  std::optional<Seconds> heard_by_peer_at;
   Seconds waiting{};
   Waits waits;
   JobCosts costs;  // As far as they have been added to the job's.

@@ -61,7 +61,8 @@ void Coordinator::check_members(Gang& gang) {
   if (summon_again) gang.summoned_at = now_;
   for (Rank rank = 0; rank < gang.size(); ++rank) {
     Seat& seat = gang.seats[rank];
-    if (now_ - seat.heard_at >= silence_limit) seat.lost = true;
+    const Seconds among_peers = now_ - seat.heard_by_peer_at.value_or(seat.heard_at);
+    if (is_given_up(now_ - seat.heard_at, among_peers, silence_limit)) seat.lost = true;
     if (summon_again && !seat.nonce) summon(gang, rank, Summons::Purpose::kJoin);
   }
 }
@@ -107,6 +108,7 @@ void Coordinator::close_inquiry(Epoch epoch) {
   counters.gangs_broken += 1;
   spdlog::warn("job {}: gang {} of {} nodes broke at step {}: {}", job_, epoch, gang.size(),
                gang.step, finding.message);
+  progress_.breaks.add(finding.message, wall_time());
   progress_.steps_done = std::max(progress_.steps_done, steps_done());
   disband(epoch);
   const bool cut_short = gang.has_task() && !gang.duplicate;
@@ -172,6 +174,7 @@ void Coordinator::rest_if_all_fail(const NodeRef& troubled) {
 }
 
 void Coordinator::note_work_saved() {
+  if (wall_time() - progress_.breaks.last_at >= kSteadyTime) progress_.breaks = {};
   unexplained_failures_ = 0;
   troubled_.clear();
   rests_ = 0;

@@ -22,6 +22,9 @@ Order Coordinator::on_report(const Report& report, Seconds now) {
   seat.nonce = report.nonce;
   seat.heard_at = now;
   seat.lost = false;
+  for (const Rank peer : report.heard) {
+    if (peer < gang.size()) gang.seats[peer].heard_by_peer_at = now;
+  }
   if (seat.member.node != settings_.self) {
     heard_another_at_ = now;
     unheard_.clear();

@@ -19,7 +19,13 @@ Transport::Buffers buffer_of(std::string& bytes) {
 }  // namespace
 
 GangLink::GangLink(std::unique_ptr<Transport> transport, Mailbox& mailbox)
-    : transport_(std::move(transport)), mailbox_(mailbox), tally_(transport_->size()) {}
+    : transport_(std::move(transport)), mailbox_(mailbox), tally_(transport_->size()) {
+  mailbox_.listen_to(transport_.get());
+}
+
+GangLink::~GangLink() {
+  mailbox_.listen_to(nullptr);
+}
 
 void GangLink::send(Rank to, Buffers buffers, Ticket ticket) {
   tally_.sending(to, ticket);

@@ -13,6 +13,7 @@ namespace harrow::schedule {
 class GangLink : public Transport {
  public:
   GangLink(std::unique_ptr<Transport> transport, Mailbox& mailbox);
+  ~GangLink() override;
 
   Rank rank() const override { return transport_->rank(); }
   Rank size() const override { return transport_->size(); }
@@ -20,6 +21,7 @@ class GangLink : public Transport {
   void receive(Rank from, Buffers buffers, Ticket ticket) override;
   std::vector<Ticket> poll() override;
   std::vector<Ticket> wait() override;
+  Clock::time_point heard_at(Rank peer) const override { return transport_->heard_at(peer); }
   void abort() override { transport_->abort(); }
 
   // These are for when the executor has no transfer under way.

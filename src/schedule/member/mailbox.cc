@@ -24,11 +24,24 @@ Assignment Mailbox::next_assignment(std::stop_token stop) {
   return *std::exchange(assignment_, std::nullopt);
 }
 
+void Mailbox::listen_to(const Transport* transport) {
+  std::lock_guard lock(mutex_);
+  transport_ = transport;
+}
+
 Report Mailbox::outgoing() {
   std::lock_guard lock(mutex_);
   urgent_ = false;
-  const Clock::time_point since = waiting_since_;
   const Clock::time_point now = Clock::now();
+  report_.heard.clear();
+  for (Rank peer = 0; transport_ && peer < transport_->size(); ++peer) {
+    const Clock::time_point heard_at = transport_->heard_at(peer);
+    if (heard_at > reported_at_) report_.heard.push_back(peer);
+    heard_a_peer_at_ = std::max(heard_a_peer_at_, heard_at);
+  }
+  reported_at_ = now;
+  // Large messages that share a slow link may all take longer than a stalled gang is given.
+  const Clock::time_point since = std::max(waiting_since_.load(), heard_a_peer_at_);
   report_.waiting = since < now ? Seconds(now - since) : Seconds{};
   return report_;
 }

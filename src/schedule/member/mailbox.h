@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "schedule/messages.h"
+#include "wire/transport.h"
 
 namespace harrow::schedule {
 
@@ -26,9 +27,13 @@ class Mailbox {
   void begin_capture() { capturing_ = true; }
   void begin_waiting() { waiting_since_ = Clock::now(); }
   void end_waiting() { waiting_since_ = Clock::time_point::max(); }
+  // Reports will say which peers it hears. Null before it is destroyed.
+  void listen_to(const Transport* transport);
 
   // For the link.
   Report outgoing();
+  // When bytes last came from any peer, as of the last report.
+  Clock::time_point heard_a_peer_at() const { return heard_a_peer_at_; }
   void delivered(const Report& report, const Order& order);
   // Returns early if there is urgent news, or when stopped.
   void wait_to_report(Seconds interval, std::stop_token stop);
@@ -37,6 +42,9 @@ class Mailbox {
   std::mutex mutex_;
   std::condition_variable_any changed_;
   Report report_;
+  const Transport* transport_ = nullptr;
+  Clock::time_point reported_at_;
+  Clock::time_point heard_a_peer_at_;
   bool urgent_ = false;
   std::optional<Assignment> assignment_;
   std::atomic<Seconds> checkpoint_interval_{Seconds::max()};

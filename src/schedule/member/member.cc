@@ -98,12 +98,18 @@ void Member::report_until_dismissed(const std::shared_ptr<Enlistment>& enlistmen
     }
     Order order;
     try {
-      order = call(parts_.client, coordinator, report, {timeout, stop});
+      // A call that timed out leaves a new connection to be made, so the next one gets longer.
+      const Seconds unanswered = Clock::now() - answered_at;
+      order = call(parts_.client, coordinator, report,
+                   {std::clamp(unanswered, timeout, 2 * timeout), stop});
     } catch (const ConnectionRefused&) {
       if (report.briefed) evict_dead(parts_.ledger, enlistment->summons.coordinator);
       throw;
     } catch (const Error&) {
-      if (Clock::now() - answered_at >= abandon_after && !stop.stop_requested()) throw;
+      const Clock::time_point now = Clock::now();
+      const bool given_up =
+          is_given_up(now - answered_at, now - mailbox.heard_a_peer_at(), abandon_after);
+      if (given_up && !stop.stop_requested()) throw;
       rest(kCallRetryInterval, stop);
       continue;
     }

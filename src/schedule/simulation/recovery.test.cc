@@ -64,6 +64,20 @@ TEST_F(Recovery, ALostCheckpointIsGivenUpAtOnceEvenWithNoNodeToSpare) {
   EXPECT_TRUE(status().gangs.at(0).resumed_time);
 }
 
+TEST_F(Recovery, AJobWhoseGangsKeepBreakingSaysSoUntilItRunsSteadily) {
+  start(8, {.slice_steps = 100'000, .min_nodes = 4, .gang_size = 4});
+  for (int breaks = 0; breaks < 3; ++breaks) {
+    EXPECT_EQ(status().reason, "");
+    const MachineNumber victim = member(status().gangs.at(0).members[1] == status().coordinator ? 2 : 1);
+    strike(*cluster_, Fault::kKill, victim, 0, Seconds{1});
+    watch(Seconds{20});
+  }
+  EXPECT_EQ(status().state, JobState::kRunning);
+  EXPECT_THAT(status().reason, testing::HasSubstr("its gangs keep breaking: 3 broke within 40 s"));
+  watch(Seconds{120});
+  EXPECT_EQ(status().reason, "");
+}
+
 TEST_F(Recovery, AJobThatHasSpareNodesIsNeverShownAsPaused) {
   start(8, {.slice_steps = 100'000, .min_nodes = 3, .gang_size = 3});
   strike(*cluster_, Fault::kCutLink, member(1), member(2), kForEver);

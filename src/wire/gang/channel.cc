@@ -44,6 +44,7 @@ void Channel::advance(Socket& socket, std::vector<Transport::Ticket>& completed)
     if (!begun_) begin_message();
     const Bytes count = move_some(socket);
     if (count == 0) return;
+    if (turn == 0) moved_at_.store(Clock::now(), std::memory_order_relaxed);
     turn += count;
     if (moved_.offset == queue_.front().content_size + 2 * kFieldSize) {
       completed.push_back(queue_.front().ticket);

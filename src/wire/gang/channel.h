@@ -5,6 +5,7 @@
 // is ever written outside the posted buffers.
 #pragma once
 
+#include <atomic>
 #include <deque>
 
 #include "wire/gang/seal.h"
@@ -25,6 +26,9 @@ class Channel {
   // Moves about one turn's bytes, or as many as the socket allows. Adds the tickets of finished
   // messages to `completed`. Throws Unavailable or Corrupt.
   void advance(Socket& socket, std::vector<Transport::Ticket>& completed);
+
+  // When bytes last moved. From any thread.
+  Clock::time_point moved_at() const { return moved_at_.load(std::memory_order_relaxed); }
 
   void clear() { queue_.clear(); }
 
@@ -54,6 +58,7 @@ class Channel {
   const Direction direction_;
   Seal seal_;
   std::deque<Message> queue_;
+  std::atomic<Clock::time_point> moved_at_{};
 
   // Of the front message, once begun.
   bool begun_ = false;

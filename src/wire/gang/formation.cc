@@ -124,8 +124,7 @@ class Formation {
   }
 
   Attempt& begin(Rank peer, Socket socket, const Hello& hello) {
-    socket.limit_buffers(gang_socket_bytes(links_.size(), spec_.memory_cap) /
-                         (2 * (links_.size() - 1)));
+    socket.limit_buffers(link_buffer_bytes(links_.size(), spec_.memory_cap));
     return attempts_.emplace_back(loop_, peer, std::move(socket), hello);
   }
 

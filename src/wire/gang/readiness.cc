@@ -86,10 +86,11 @@ void Sentry::watch(Rank peer, int descriptor, Directions wanted) {
   checked(::epoll_ctl(epoll_, EPOLL_CTL_ADD, descriptor, &event), "watch a socket");
 }
 
-std::optional<std::vector<Sentry::Alert>> Sentry::sleep() {
+std::optional<std::vector<Sentry::Alert>> Sentry::sleep(std::optional<Seconds> patience) {
+  const int milliseconds = patience ? patience->count() * 1000 : -1;
   std::array<epoll_event, 64> events;
   int count = 0;
-  while ((count = ::epoll_wait(epoll_, events.data(), events.size(), -1)) < 0) {
+  while ((count = ::epoll_wait(epoll_, events.data(), events.size(), milliseconds)) < 0) {
     HARROW_CHECK(errno == EINTR);
   }
   std::vector<Alert> alerts;

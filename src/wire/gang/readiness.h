@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/units.h"
 
 namespace harrow::wire {
 
@@ -65,8 +66,8 @@ class Sentry {
   // Reports the link once, when it is ready in one of those directions or has failed. Throws
   // Unavailable.
   void watch(Rank peer, int descriptor, Directions wanted);
-  // Returns nothing once dismissed.
-  std::optional<std::vector<Alert>> sleep();
+  // Returns nothing once dismissed, and no alerts if `patience` runs out.
+  std::optional<std::vector<Alert>> sleep(std::optional<Seconds> patience);
   void dismiss() { bell_.ring(); }
 
  private:

@@ -10,6 +10,7 @@
 #include "base/vitals/duty.h"
 #include "wire/gang/channel.h"
 #include "wire/gang/readiness.h"
+#include "wire/pacing/send_limiter.h"
 #include "wire/tunables.h"
 
 namespace harrow::wire {
@@ -28,6 +29,14 @@ void wake_without_interrupting() {
 // or small packets on its way.
 Bytes callers_limit(const GangSpec& spec, Rank peer) {
   return spec.threads == 1 && spec.members[peer].is_loopback() ? kSmallMessage : 0;
+}
+
+std::vector<int> descriptors_of(const std::vector<ProvenLink>& links) {
+  std::vector<int> descriptors;
+  for (const ProvenLink& link : links) {
+    if (link.socket.descriptor() >= 0) descriptors.push_back(link.socket.descriptor());
+  }
+  return descriptors;
 }
 
 struct Link {
@@ -56,7 +65,9 @@ struct Link {
 class TcpTransport : public Transport {
  public:
   TcpTransport(const GangSpec& spec, std::vector<ProvenLink> links, std::stop_token stop)
-      : spec_(spec), links_(links.size()) {
+      : spec_(spec),
+        links_(links.size()),
+        limiter_(descriptors_of(links), link_buffer_bytes(size(), spec.memory_cap)) {
     for (Rank peer = 0; peer < size(); ++peer) {
       if (peer == rank()) continue;
       links_[peer] = std::make_unique<Link>(std::move(links[peer]), callers_limit(spec, peer));
@@ -105,6 +116,10 @@ class TcpTransport : public Transport {
     }
   }
 
+  Clock::time_point heard_at(Rank peer) const override {
+    return peer == rank() ? Clock::time_point{} : links_[peer]->in.moved_at();
+  }
+
   void abort() override { break_up(GangBroken("the gang was aborted")); }
 
  private:
@@ -126,7 +141,9 @@ class TcpTransport : public Transport {
     pthread_setname_np(pthread_self(), "gang");
     wake_without_interrupting();
     const vitals::Duty duty;
-    while (const auto alerts = sentry_.sleep()) {
+    const auto patience = limiter_.has_connections() ? std::optional(kSendWindowPeriod) : std::nullopt;
+    while (const auto alerts = sentry_.sleep(patience)) {
+      if (patience) limit_bytes_in_flight();
       for (const Sentry::Alert& alert : *alerts) {
         attend(alert.peer, [&](Link& link, std::vector<Ticket>& completed) {
           const Directions watched = std::exchange(link.watched, {});
@@ -135,6 +152,11 @@ class TcpTransport : public Transport {
         });
       }
     }
+  }
+
+  void limit_bytes_in_flight() {
+    const std::lock_guard sockets_stay(breaking_);
+    if (!closed_) limiter_.adjust_if_due();
   }
 
   // Acts on a link, and then decides who moves what is left.
@@ -172,6 +194,7 @@ class TcpTransport : public Transport {
   // since the caller may then free its buffers.
   void break_up(const GangBroken& reason) {
     const std::lock_guard only_one(breaking_);
+    closed_ = true;
     for (const auto& link : links_) {
       if (!link) continue;
       const std::lock_guard lock(link->mutex);
@@ -194,9 +217,11 @@ class TcpTransport : public Transport {
   std::vector<std::unique_ptr<Link>> links_;  // By rank.
   Glance glance_;                             // The caller's.
   Sentry sentry_;                             // The thread's.
+  SendLimiter limiter_;  // Likewise.
 
   // Locks are taken in this order: breaking_, a link's, mutex_.
   std::mutex breaking_;
+  bool closed_ = false;
   std::mutex mutex_;
   std::vector<Ticket> completed_;
   std::optional<GangBroken> broken_;

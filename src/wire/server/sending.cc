@@ -45,6 +45,7 @@ bool is_sent(const OutgoingReply& reply, const Stream& stream) {
 bool send_some(OutgoingReply& reply, Stream& stream) {
   if (stream.has_unsent()) return stream.send_some();
   if (reply.text_sent < reply.text.size()) return send_text(reply, stream);
+  stream.limit_bytes_in_flight();
   return reply.expected ? send_checked_file(reply, stream) : send_file(reply, stream);
 }
 

@@ -24,6 +24,11 @@ std::size_t Stream::write(const File& file, Bytes offset, Bytes size) {
   return tls_->write(part);
 }
 
+void Stream::limit_bytes_in_flight() {
+  if (limiter_) return limiter_->adjust_if_due();
+  limiter_ = std::make_unique<SendLimiter>(std::vector{socket_.descriptor()}, kLargestHttpSendWindow);
+}
+
 void Stream::finish_writing() {
   if (tls_) tls_->say_goodbye();
   tls_.reset();
@@ -32,6 +37,7 @@ void Stream::finish_writing() {
 
 void Stream::close() {
   tls_.reset();
+  limiter_.reset();
   socket_ = {};
 }
 

@@ -1,6 +1,7 @@
 // A connection's bytes: those of its socket, or those inside TLS on it.
 #pragma once
 
+#include "wire/pacing/send_limiter.h"
 #include "wire/tls/session.h"
 
 namespace harrow::wire {
@@ -19,6 +20,9 @@ class Stream {
   std::size_t write(std::span<const std::byte> from);
   std::size_t write(const File& file, Bytes offset, Bytes size);
 
+  // Before each write of a bulky body.
+  void limit_bytes_in_flight();
+
   // See TlsSession. A plain stream has neither.
   bool has_unread() const { return tls_ && tls_->has_unread(); }
   bool has_unsent() const { return tls_ && tls_->has_unsent(); }
@@ -31,6 +35,7 @@ class Stream {
  private:
   Socket socket_;
   std::unique_ptr<TlsSession> tls_;
+  std::unique_ptr<SendLimiter> limiter_;
 };
 
 }  // namespace harrow::wire

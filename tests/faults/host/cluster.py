@@ -90,7 +90,8 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, folder: Path, size: int, log: EventLog):
+    def __init__(self, folder: Path, size: int, log: EventLog, memory_cap: int = MEMORY_CAP):
+        self._memory_cap = memory_cap
         names = [f"n{number}" for number in range(size)]
         self.network = Network(names)
         self._certificates = folder / "certificates"
@@ -121,7 +122,7 @@ class Cluster:
         self._stopped.set()
         self._watch.join()
         for node in self.nodes.values():
-            self._log.write("memory", node=node.name, peak=node.peak_bytes, cap=MEMORY_CAP)
+            self._log.write("memory", node=node.name, peak=node.peak_bytes, cap=self._memory_cap)
             node.kill()
 
     def _make_node(self, name: str, log: Path) -> Node:
@@ -132,7 +133,7 @@ class Cluster:
             address=self.api.addresses[name],
             voters=",".join(list(self.api.addresses.values())[:VOTERS]),
             data=disk.data,
-            memory=MEMORY_CAP,
+            memory=self._memory_cap,
             threads=1,
             checkpoint_seconds=CHECKPOINT_SECONDS,
             certificates=self._certificates,

@@ -4,7 +4,8 @@ Rules apply only between nodes. Clients reach even a node that is cut off, and s
 giving a stale answer.
 """
 
-from collections.abc import Iterable
+import contextlib
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from .namespaces import run
@@ -43,6 +44,27 @@ class Network:
         for rule in rules:
             self._rules.remove(rule)
         self._load()
+
+    @contextlib.contextmanager
+    def slowed(self, bytes_per_second: int) -> Iterator[None]:
+        """Caps what each node sends. The excess waits in one long queue, and nothing is dropped."""
+        for node in self.ips:
+            shaping = f"rate {bytes_per_second}bps burst 128kb limit 64mb".split()
+            run("tc", "-netns", node, "qdisc", "add", "dev", "eth0", "root", "tbf", *shaping)
+        yield
+        for node in self.ips:
+            run("tc", "-netns", node, "qdisc", "delete", "dev", "eth0", "root")
+
+    def use_congestion_control(self, name: str) -> None:
+        """For the connections that nodes make from now on, and the ports that they open."""
+        command = ["sh", "-c", f"echo {name} > /proc/sys/net/ipv4/tcp_congestion_control"]
+        for node in self.ips:
+            run(*self.inside(node, command))
+
+    def bytes_sent(self) -> int:
+        """By all nodes together."""
+        rows = [line.split() for line in Path("/proc/net/dev").read_text().splitlines()]
+        return sum(int(row[1]) for row in rows if row[0].startswith("to-"))
 
     def _load(self) -> None:
         chain = "\n".join(["type filter hook forward priority 0;", *self._rules])

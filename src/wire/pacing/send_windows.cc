@@ -1,0 +1,41 @@
+#include "wire/pacing/send_windows.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "wire/tunables.h"
+
+namespace harrow::wire {
+
+SendWindows::SendWindows(std::size_t links, Bytes largest)
+    : largest_(largest), capacity_(links * kFirstSendWindow / kTimeInFlight.count()), delivered_(links),
+ windows_(links, std::min(kFirstSendWindow, largest)) {}
+
+void SendWindows::update(std::span<const Delivery> totals, Seconds elapsed) {
+  std::vector<double> rates;
+  double all = 0;
+  double queued_bytes = 0;  // By Little's law.
+  for (std::size_t link = 0; link < totals.size(); ++link) {
+    const Bytes before = std::exchange(delivered_[link], totals[link].bytes);
+    const double rate = (std::max(totals[link].bytes, before) - before) / elapsed.count();
+    rates.push_back(rate);
+    all += rate;
+    queued_bytes += rate * (totals[link].round_trip - totals[link].least_round_trip).count();
+  }
+  const bool congested = queued_bytes > all * kTimeInFlight.count();
+  capacity_ = congested ? all : std::max(all, capacity_);
+  for (std::size_t link = 0; link < totals.size(); ++link) {
+    windows_[link] = window_for(rates[link], totals[link].least_round_trip);
+  }
+}
+
+// A link has its equal share of the sender's rate even while it is idle, so that it starts at once.
+// One that carries more has more, since some exchanges go to only a few peers. The time that the
+// distance itself takes is no queue, and comes on top.
+Bytes SendWindows::window_for(double link_rate, Seconds round_trip) const {
+  const double rate = std::max(link_rate, capacity_ / delivered_.size());
+  const Bytes window = rate * (kTimeInFlight + 2 * round_trip).count();
+  return std::min(std::max(window, kLeastSendWindow), largest_);
+}
+
+}  // namespace harrow::wire
