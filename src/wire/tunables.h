@@ -89,7 +89,7 @@ inline constexpr long kTlsConnectionsPerSet = 6;
 // Between machines, a sender has this much time's worth of traffic in flight: see
 // pacing/send_windows.h. It is many round trips of a busy network, but a new TLS connection, which
 // waits behind that traffic three times, still comes well within the shortest timeout of 1 s.
-inline constexpr Seconds kTimeInFlight{0.1};
+inline constexpr Seconds kTimeInFlight{0.05};
 inline constexpr Seconds kSendWindowPeriod{0.25};  // How often its rate is measured.
 inline constexpr Bytes kFirstSendWindow = 128 * KiB;  // On each link, until then.
 inline constexpr Bytes kLeastSendWindow = 32 * KiB;

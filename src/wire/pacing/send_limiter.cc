@@ -35,7 +35,8 @@ Delivery delivery_of(int descriptor) {
   using Microseconds = std::chrono::microseconds;
   return {.bytes = info.tcpi_bytes_acked,
           .round_trip = Microseconds(info.tcpi_rtt),
-          .least_round_trip = Microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt))};
+          .least_round_trip = Microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
+ .packets_lost = info.tcpi_total_retrans};
 }
 
 }  // namespace

@@ -8,24 +8,32 @@
 namespace harrow::wire {
 
 SendWindows::SendWindows(std::size_t links, Bytes largest)
-    : largest_(largest), capacity_(links * kFirstSendWindow / kTimeInFlight.count()), delivered_(links),
+    : largest_(largest), capacity_(links * kFirstSendWindow / kTimeInFlight.count()), last_(links),
  windows_(links, std::min(kFirstSendWindow, largest)) {}
 
 void SendWindows::update(std::span<const Delivery> totals, Seconds elapsed) {
   std::vector<double> rates;
   double all = 0;
   double queued_bytes = 0;  // By Little's law.
+  bool lost = false;
   for (std::size_t link = 0; link < totals.size(); ++link) {
-    const Bytes before = std::exchange(delivered_[link], totals[link].bytes);
-    const double rate = (std::max(totals[link].bytes, before) - before) / elapsed.count();
+    Delivery now = totals[link];
+    const Delivery& before = last_[link];
+    // A queue that has stood for minutes must not pass for distance, which would lengthen it.
+    if (before.least_round_trip > Seconds{0}) {
+      now.least_round_trip = std::min(now.least_round_trip, before.least_round_trip);
+    }
+    const double rate = (std::max(now.bytes, before.bytes) - before.bytes) / elapsed.count();
     rates.push_back(rate);
     all += rate;
-    queued_bytes += rate * (totals[link].round_trip - totals[link].least_round_trip).count();
+    queued_bytes += rate * (now.round_trip - now.least_round_trip).count();
+    lost |= now.packets_lost > before.packets_lost;
+    last_[link] = now;
   }
-  const bool congested = queued_bytes > all * kTimeInFlight.count();
+  const bool congested = lost || queued_bytes > all * kTimeInFlight.count();
   capacity_ = congested ? all : std::max(all, capacity_);
   for (std::size_t link = 0; link < totals.size(); ++link) {
-    windows_[link] = window_for(rates[link], totals[link].least_round_trip);
+    windows_[link] = window_for(rates[link], last_[link].least_round_trip);
   }
 }
 
@@ -33,7 +41,7 @@ void SendWindows::update(std::span<const Delivery> totals, Seconds elapsed) {
 // One that carries more has more, since some exchanges go to only a few peers. The time that the
 // distance itself takes is no queue, and comes on top.
 Bytes SendWindows::window_for(double link_rate, Seconds round_trip) const {
-  const double rate = std::max(link_rate, capacity_ / delivered_.size());
+  const double rate = std::max(link_rate, capacity_ / last_.size());
   const Bytes window = rate * (kTimeInFlight + 2 * round_trip).count();
   return std::min(std::max(window, kLeastSendWindow), largest_);
 }

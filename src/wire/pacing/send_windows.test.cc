@@ -44,7 +44,7 @@ TEST(SendWindows, FillALinkOfAnySpeedWithinASecondAndKeepItsQueueShort) {
     for (const std::size_t busy : {1, 3, 23}) {
       Sender sender(23, busy, Seconds{0.0002});
       EXPECT_EQ(sender.send_for(Seconds{1}, capacity), capacity) << busy;
-      EXPECT_LT(sender.in_flight() / capacity, 0.2) << busy;
+      EXPECT_LT(sender.in_flight() / capacity, 0.1) << busy;
     }
   }
 }
@@ -53,11 +53,23 @@ TEST(SendWindows, ShrinkWhenTheLinkBecomesSlower) {
   Sender sender(23, 23, Seconds{0.002});
   sender.send_for(Seconds{5}, 600e6);
   EXPECT_EQ(sender.send_for(kSendWindowPeriod, 50e6), 50e6);
-  EXPECT_LT(sender.in_flight() / 50e6, 0.2);
+  EXPECT_LT(sender.in_flight() / 50e6, 0.1);
+}
+
+TEST(SendWindows, ShrinkWhenAQueueThatIsTooShortToShowOverflows) {
+  Sender sender(23, 23, Seconds{0.002});
+  sender.send_for(Seconds{5}, 600e6);
+  for (Delivery& link : sender.totals) {
+    link.bytes += 50e6 / 23;
+    link.round_trip = Seconds{0.003};
+    link.packets_lost = 1;
+  }
+  sender.windows.update(sender.totals, Seconds{1});
+  EXPECT_LT(sender.in_flight() / 50e6, 0.1);
 }
 
 TEST(SendWindows, FillALinkWhoseRoundTripIsLongerThanTheTimeInFlight) {
-  Sender sender(23, 23, 2 * kTimeInFlight);
+  Sender sender(23, 23, 4 * kTimeInFlight);
   EXPECT_EQ(sender.send_for(Seconds{3}, 100e6), 100e6);
 }
 

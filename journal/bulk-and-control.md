@@ -1,0 +1,59 @@
+# Bulk data must not starve control
+
+**Chosen: every sender of bulk data keeps only 50 ms of its own measured rate in flight** (`src/wire/pacing/`). Besides, a member
+whose peers hear from it gets 20 s more to report, and a job whose gangs keep breaking says so.
+
+## The problem
+
+A norm of 2.47 TB on 100 machines lost all its work when a healthy member "stopped answering". We reproduced that on 24 two-core
+virtual machines with `--memory 6GiB --threads 2`, a norm of 15 × 20, and links capped at 400 Mbit/s after the survey of rates.
+A node that large had a send buffer of 4 MiB for each of its 23 peers, and an exchange fills them all at once. That is 1.9 s of
+traffic. Reports to the coordinator, leases and the ledger's votes use the same link, with timeouts of 1 to 2.5 s.
+
+We expected a long queue. On these machines the queue holds only about 0.1 s, and then drops packets. BBR, their congestion control,
+does not slow down for drops, so a report or a new connection lost its packet again and again, and TCP doubled its wait each time.
+With a deep queue and Reno, which is what the test in CI has, the same buffers give the long delay instead. One bound cures both.
+
+## The options
+
+| option | |
+|---|---|
+| Longer timeouts | They hide a queue but not repeated drops, and every real failure is found later. Not built. |
+| Small fixed buffers | 128 KiB cures this case. But a link carries one buffer in a round trip, so two machines 0.2 ms apart would stop at 0.65 GB/s. |
+| Buffers from the survey's rate | It is up to 15 minutes old. In the reproduction it is ten times too high. Not built. |
+| Marking bulk packets as low in priority | It needs switches that are configured for it, and we could not test it. Not built. |
+| Reports inside the gang's own links | They would wait behind unread tensors, and leases and votes would still starve. Not built. |
+| **Buffers from the rate that TCP is delivering now** | Four times a second, each link's buffer is set to its rate times 50 ms. `send_windows.h` explains the rule. |
+
+The rule covers a gang's links, uploads of shards and blobs, and files that a node serves. Loopback is left alone.
+
+## What it gave
+
+Each row is one run of the reproduction. The times are those of opening a TCP connection to a voter, about three times a second, on eight of the machines.
+
+| | watched for | gangs broken | voters removed | MB/s sent during an exchange, of 50 | connecting: 90th percentile, worst |
+|---|---|---|---|---|---|
+| before | 150 s | 4 | 1 | 40 to 65, with the repeats | 0.15 s, over 10 s |
+| 100 ms in flight | 300 s | 0 | 0 | 49 to 50 | 0.10 s, 1.1 s |
+RESULT
+
+On the same machines with no cap, `strip --small` on nodes of 512 MiB took 7.2 s before (6.6 to 8.5) and 7.0 s after (6.9 to 8.0), in six runs each.
+
+In `tests/faults/test_slow_links.py`, seven nodes have links of 2 MB/s with deep queues. Before the change a gang broke and a voter was removed.
+
+## Wrong guesses
+
+- **100 ms was too much.** It is just what these machines' queues hold, so 0.45% of the packets were still dropped, and the round trip never
+  grew enough to show the congestion. Lost packets now count as congestion too, and the time is halved.
+- **The kernel's least round trip is no measure of distance.** It forgets after five minutes, and then reports the standing queue. Since the
+  window allows for distance, the queue would have fed itself. Each sender now keeps its own minimum.
+- **Forgetting a rate with a half-life** was the first design. After a link became ten times slower it would have kept a long queue for
+  7 s, and after a long spell of computing it would have begun from nothing. Round trips tell the two cases apart.
+
+## Silent members
+
+Each report now lists the peers from which bytes have come since the last one. A member that is on such a list is alive and working, so its own
+silence counts only after 25 s, not 5. The member likewise stays with its gang for longer. The grace has an end because no checkpoint counts without
+every member's report, and because a job must resume within 60 s when only the link to the coordinator is cut.
+
+A gang used to count as stalled when no *message* had completed for 8 s. Many large messages that share a slow link can all take longer than that, so now any byte counts.
