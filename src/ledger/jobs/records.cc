@@ -33,8 +33,8 @@ void Breaks::add(std::string cause, WallTime now) {
 
 std::string Breaks::complaint() const {
   if (count < kBreaksWorthMentioning) return {};
-  return fmt::format("its gangs keep breaking: {} broke within {:.0f} s, the last because {}", count,
-                     std::max(0.0, (last_at - first_at).count()), last_cause);
+  return fmt::format("its gangs keep breaking: {} broke within {:.0f} s, the last because {}",
+                     count, std::max(0.0, (last_at - first_at).count()), last_cause);
 }
 
 std::string_view name_of(JobState state) {

@@ -68,7 +68,8 @@ TEST_F(Recovery, AJobWhoseGangsKeepBreakingSaysSoUntilItRunsSteadily) {
   start(8, {.slice_steps = 100'000, .min_nodes = 4, .gang_size = 4});
   for (int breaks = 0; breaks < 3; ++breaks) {
     EXPECT_EQ(status().reason, "");
-    const MachineNumber victim = member(status().gangs.at(0).members[1] == status().coordinator ? 2 : 1);
+    const MachineNumber victim =
+        member(status().gangs.at(0).members[1] == status().coordinator ? 2 : 1);
     strike(*cluster_, Fault::kKill, victim, 0, Seconds{1});
     watch(Seconds{20});
   }

@@ -1,7 +1,19 @@
-// The product of two complex matrices, in three real multiplications for each complex one:
+// The product of two complex matrices. One source serves every instruction set, and the best is
+// chosen at run time.
+//
+// A complex product takes four real multiplications, or three:
 //   (a + bi)(c + di) = (d(a - b) + a(c - d)) + (d(a - b) + b(c + d))i.
-// This is the form that runs use (simd.h), so the two round alike. One source serves every
-// instruction set, and the best is chosen at run time.
+// Three are faster, but each part of the result then has the rounding errors of the larger one, and
+// a small d beside a large c loses its digits in c - d. So three are used only where the numbers
+// show that no part is small by its nature: where every row of the left factor and every column of
+// the right is *well mixed*. That means that the smaller parts of its numbers add up to at least an
+// eighth of what the larger parts do, and to more than any one number. Matrices that are nearly
+// real, nearly imaginary, a patchwork of the two, nearly diagonal or sparse all fail this.
+//
+// Why that suffices: with three multiplications, a term adds about |a + bi||c + di| roundings to
+// either part of the sum. With four it adds at least |a + bi| min(|c|, |d|), and likewise with the
+// factors exchanged. So over a well-mixed column the two differ by a small factor, unless the row
+// is large only where both it and the column are lopsided.
 #pragma once
 
 #include <cstdint>

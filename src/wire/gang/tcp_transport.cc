@@ -141,7 +141,8 @@ class TcpTransport : public Transport {
     pthread_setname_np(pthread_self(), "gang");
     wake_without_interrupting();
     const vitals::Duty duty;
-    const auto patience = limiter_.has_connections() ? std::optional(kSendWindowPeriod) : std::nullopt;
+    const auto patience =
+        limiter_.has_connections() ? std::optional(kSendWindowPeriod) : std::nullopt;
     while (const auto alerts = sentry_.sleep(patience)) {
       if (patience) limit_bytes_in_flight();
       for (const Sentry::Alert& alert : *alerts) {
@@ -217,7 +218,7 @@ class TcpTransport : public Transport {
   std::vector<std::unique_ptr<Link>> links_;  // By rank.
   Glance glance_;                             // The caller's.
   Sentry sentry_;                             // The thread's.
-  SendLimiter limiter_;  // Likewise.
+  SendLimiter limiter_;                       // Likewise.
 
   // Locks are taken in this order: breaking_, a link's, mutex_.
   std::mutex breaking_;

@@ -8,8 +8,10 @@
 namespace harrow::wire {
 
 SendWindows::SendWindows(std::size_t links, Bytes largest)
-    : largest_(largest), capacity_(links * kFirstSendWindow / kTimeInFlight.count()), last_(links),
- windows_(links, std::min(kFirstSendWindow, largest)) {}
+    : largest_(largest),
+      capacity_(links * kFirstSendWindow / kTimeInFlight.count()),
+      last_(links),
+      windows_(links, std::min(kFirstSendWindow, largest)) {}
 
 void SendWindows::update(std::span<const Delivery> totals, Seconds elapsed) {
   std::vector<double> rates;

@@ -26,7 +26,8 @@ std::size_t Stream::write(const File& file, Bytes offset, Bytes size) {
 
 void Stream::limit_bytes_in_flight() {
   if (limiter_) return limiter_->adjust_if_due();
-  limiter_ = std::make_unique<SendLimiter>(std::vector{socket_.descriptor()}, kLargestHttpSendWindow);
+  limiter_ =
+      std::make_unique<SendLimiter>(std::vector{socket_.descriptor()}, kLargestHttpSendWindow);
 }
 
 void Stream::finish_writing() {
