@@ -35,7 +35,9 @@ Each row is one run of the reproduction. The times are those of opening a TCP co
 |---|---|---|---|---|---|
 | before | 150 s | 4 | 1 | 40 to 65, with the repeats | 0.15 s, over 10 s |
 | 100 ms in flight | 300 s | 0 | 0 | 49 to 50 | 0.10 s, 1.1 s |
-RESULT
+| **50 ms in flight**, and a checkpoint every 2 minutes | 360 s | 0 | 0 | 48 to 50 | 0.07 s, 2.1 s |
+
+The worst times are still one or two lost packets: the cap on these machines drops about one in 1,500 of them.
 
 On the same machines with no cap, `strip --small` on nodes of 512 MiB took 7.2 s before (6.6 to 8.5) and 7.0 s after (6.9 to 8.0), in six runs each.
 

@@ -20,6 +20,16 @@ bool too_many_with(std::set<NodeId>& nodes, const NodeRef& node) {
   return nodes.size() > kFaultyNodes;
 }
 
+// Many late members point at the coordinator or its link, and one at that member.
+void log_silence(const JobId& job, const Gang& gang, Seconds now) {
+  const Seat& lost = *std::ranges::find_if(gang.seats, &Seat::lost);
+  const auto is_late = [&](const Seat& seat) { return now - seat.heard_at > kSilenceLimit; };
+  spdlog::info("job {}: node {} {} {:.1f} s ago, and {} of the {} members are silent for over {} s",
+               job, lost.member.node.id, lost.nonce ? "last reported" : "was summoned",
+               (now - lost.heard_at).count(), std::ranges::count_if(gang.seats, is_late),
+               gang.size(), kSilenceLimit.count());
+}
+
 }  // namespace
 
 void Coordinator::on_unreachable(const Letter& letter, Seconds now) {
@@ -108,6 +118,7 @@ void Coordinator::close_inquiry(Epoch epoch) {
   counters.gangs_broken += 1;
   spdlog::warn("job {}: gang {} of {} nodes broke at step {}: {}", job_, epoch, gang.size(),
                gang.step, finding.message);
+  if (finding.cause == Finding::Cause::kLostMembers) log_silence(job_, gang, now_);
   progress_.breaks.add(finding.message, wall_time());
   progress_.steps_done = std::max(progress_.steps_done, steps_done());
   disband(epoch);

@@ -90,6 +90,7 @@ void Member::report_until_dismissed(const std::shared_ptr<Enlistment>& enlistmen
   const Seconds abandon_after = patient(kAbandonAfter, parts_.cluster_size());
   const Clock::time_point joined_at = Clock::now();
   Clock::time_point answered_at = joined_at;
+  bool failing = false;
   while (!stop.stop_requested()) {
     Report report = mailbox.outgoing();
     // Until the node has looked again, its findings are about the work of the gang before.
@@ -105,8 +106,11 @@ void Member::report_until_dismissed(const std::shared_ptr<Enlistment>& enlistmen
     } catch (const ConnectionRefused&) {
       if (report.briefed) evict_dead(parts_.ledger, enlistment->summons.coordinator);
       throw;
-    } catch (const Error&) {
+    } catch (const Error& error) {
       const Clock::time_point now = Clock::now();
+      if (!std::exchange(failing, true) && !stop.stop_requested()) {
+        spdlog::info("job {}: a report failed: {}", report.job, error.what());
+      }
       const bool given_up =
           is_given_up(now - answered_at, now - mailbox.heard_a_peer_at(), abandon_after);
       if (given_up && !stop.stop_requested()) throw;
@@ -115,6 +119,7 @@ void Member::report_until_dismissed(const std::shared_ptr<Enlistment>& enlistmen
     }
     if (order.dismissed) return;
     answered_at = Clock::now();
+    failing = false;
     mailbox.delivered(report, order);
     if (order.briefing && !work.valid()) {
       work = std::async(std::launch::async, [this, enlistment, stop, briefing = *order.briefing] {
