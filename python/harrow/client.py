@@ -92,7 +92,10 @@ class Client:
                 owner, priority: Only an administrator may name another owner, or raise a
                     priority above 0.
                 tolerance: The relative error beyond which `result` raises Inexact (1e-10).
-                verify: Run twice with different rounding, to measure the error.
+                atol: An absolute error that passes too, for a value that may be zero: a number,
+                    or a Result such as `1e-12 * norm`.
+                verify: By default the error is bounded or measured, whichever is cheaper. True
+                    always measures it in doubles. False runs once, and leaves it unchecked.
                 whole_tensors: Never split tensors of low rank, such as CZ gates, in two.
                 min_slices, max_width, sliced_indices: Slice at least this much.
                 gang_size: Distribute each slice over this many nodes.
@@ -228,6 +231,7 @@ def connect(
             that `harrow up` started in $HARROW_DIR, with its token and ca.pem.
         token: By default, what the file $HARROW_TOKEN_FILE holds.
         patience: For how many seconds a request tries node after node before raising Unavailable.
+            Nodes that are busy planning other jobs count as tried.
         pinned: Use only the given addresses. Otherwise the client learns of all nodes, spreads its
             requests over them, and moves on by itself when one fails.
         ca_file: The cluster's ca.pem, which turns TLS on. By default, $HARROW_CA_FILE. Only a
