@@ -90,6 +90,7 @@ void Member::report_until_dismissed(const std::shared_ptr<Enlistment>& enlistmen
   const Seconds abandon_after = patient(kAbandonAfter, parts_.cluster_size());
   const Clock::time_point joined_at = Clock::now();
   Clock::time_point answered_at = joined_at;
+  bool failing = false;
   while (!stop.stop_requested()) {
     Report report = mailbox.outgoing();
     // Until the node has looked again, its findings are about the work of the gang before.
@@ -98,17 +99,27 @@ void Member::report_until_dismissed(const std::shared_ptr<Enlistment>& enlistmen
     }
     Order order;
     try {
-      order = call(parts_.client, coordinator, report, {timeout, stop});
+      // A call that timed out leaves a new connection to be made, so the next one gets longer.
+      const Seconds unanswered = Clock::now() - answered_at;
+      order = call(parts_.client, coordinator, report,
+                   {std::clamp(unanswered, timeout, 2 * timeout), stop});
     } catch (const ConnectionRefused&) {
       if (report.briefed) evict_dead(parts_.ledger, enlistment->summons.coordinator);
       throw;
-    } catch (const Error&) {
-      if (Clock::now() - answered_at >= abandon_after && !stop.stop_requested()) throw;
+    } catch (const Error& error) {
+      const Clock::time_point now = Clock::now();
+      if (!std::exchange(failing, true) && !stop.stop_requested()) {
+        spdlog::info("job {}: a report failed: {}", report.job, error.what());
+      }
+      const bool given_up =
+          is_given_up(now - answered_at, now - mailbox.heard_a_peer_at(), abandon_after);
+      if (given_up && !stop.stop_requested()) throw;
       rest(kCallRetryInterval, stop);
       continue;
     }
     if (order.dismissed) return;
     answered_at = Clock::now();
+    failing = false;
     mailbox.delivered(report, order);
     if (order.briefing && !work.valid()) {
       work = std::async(std::launch::async, [this, enlistment, stop, briefing = *order.briefing] {
