@@ -240,7 +240,8 @@ TEST_F(ExecutorTest, APerturbedRunDiffersFromTheAnswerOnlyInTheLastDigits) {
     return [&, run](std::uint64_t range) { return (run == 0 ? tasks : again)[range].sum_file; };
   };
   const Path folder = problem.folder.path();
-  const Accuracy accuracy = conclude(plan, 2, sums, folder / "result", folder / "check")->accuracy;
+  const auto accuracy =
+      std::get<Accuracy>(conclude(plan, {}, sums, folder / "result", folder / "check").verdict);
   EXPECT_GT(accuracy.error_estimate, 1e-14);
   EXPECT_LT(accuracy.error_estimate, 1e-11);
 }

@@ -80,6 +80,12 @@ void write_result(const SumLayout& layout, RangeSum& total, const Magnitude& who
   }
 }
 
+// Beyond this shift a number is zero or infinite beside any double, which is all that matters.
+long double shifted(long double number, std::int64_t shift) {
+  constexpr std::int64_t kWidestShift = 4096;
+  return std::ldexp(number, std::clamp(shift, -kWidestShift, kWidestShift));
+}
+
 }  // namespace
 
 Bytes sum_file_size(const Plan& plan, SliceRange range) {
@@ -145,13 +151,15 @@ ResultSummary assemble_result(const Plan& plan, const SumFiles& sums, const Path
   return summary;
 }
 
+double WideFactor::in_units_of(std::int64_t unit_exp2) const {
+  if (mantissa == 0) return 0;
+  return std::max<double>(shifted(mantissa, exp2 - unit_exp2), std::numeric_limits<double>::min());
+}
+
 double largest_difference(const Path& first_file, const Path& second_file, WideFactor factor) {
   using Wide = std::complex<long double>;
   const File files[] = {File::open(first_file), File::open(second_file)};
-  // Beyond this the second is zero or infinite beside the first, which is all that matters.
-  constexpr std::int64_t kWidestShift = 4096;
-  const long double scale =
-      std::ldexp(factor.mantissa, std::clamp(factor.exp2, -kWidestShift, kWidestShift));
+  const long double scale = shifted(factor.mantissa, factor.exp2);
 
   long double square = 0;
   std::vector<Complex> ours, theirs;
@@ -167,7 +175,7 @@ double largest_difference(const Path& first_file, const Path& second_file, WideF
           square, difference.real() * difference.real() + difference.imag() * difference.imag());
     }
   }
-  return square == 0 ? 0 : std::max<double>(std::sqrt(square), std::numeric_limits<double>::min());
+  return WideFactor{std::sqrt(square)}.in_units_of(0);
 }
 
 }  // namespace harrow

@@ -44,6 +44,9 @@ ResultSummary assemble_result(const Plan& plan, const SumFiles& sums, const Path
 struct WideFactor {
   long double mantissa = 1;
   std::int64_t exp2 = 0;
+
+  // Over 2^unit_exp2. It is zero only if the mantissa is.
+  double in_units_of(std::int64_t unit_exp2) const;
 };
 
 // The largest modulus of first - factor * second, for two mantissas of one plan. It is zero only if

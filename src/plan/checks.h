@@ -30,7 +30,7 @@ enum class Assurance {
 enum class Rounding {
   kPlain,      // To the nearest. The first run, which gives the answer, is the only one.
   kPerturbed,  // To the nearest, from leaves that were changed so that every rounding differs.
-  kUpward,     // These two enclose the exact value of a network without negative numbers.
+  kUpward,     // These two take the leaves' moduli, and enclose the exact value of that network.
   kDownward,
 };
 
@@ -38,8 +38,8 @@ enum class Rounding {
 struct Checks {
   AccuracyGoal goal;
   Assurance assurance = Assurance::kUnchecked;
-  // Every run that may be needed, in order. The first `first_runs` are always made, and each of
-  // the others only if those before it leave a doubt.
+  // Every run that may be needed, numbered by its place here. The first `first_runs` are always
+  // made, and each of the others only if it may settle a doubt.
   std::vector<Rounding> runs{Rounding::kPlain};
   std::uint32_t first_runs = 1;
   double rounding_bound = 0;  // If it is bounded: relative, and provided that nothing underflows.

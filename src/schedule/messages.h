@@ -67,8 +67,8 @@ struct Assignment {
 
   std::uint64_t serial = 0;  // Among this gang's, from 1.
   Kind kind = Kind::kNone;
-  std::uint64_t task = 0;  // See JobShape::tasks.
-  std::uint32_t runs = 1;  // For the assembly: how many have been made.
+  std::uint64_t task = 0;                   // See JobShape::tasks.
+  std::vector<std::uint32_t> further_runs;  // For the assembly: see Progress.
   std::optional<Manifest> resume_from;
   std::optional<std::uint64_t> resumed_at;  // Its first step, if a failure had cut the task short.
   bool saves_invariants = false;  // All gangs compute them, but one checkpoint serves a run.
@@ -96,8 +96,9 @@ struct Capture {
 struct Finished {
   std::uint64_t serial = 0;
   Content sum;                      // Of a task.
-  std::optional<JobResult> result;  // Of the assembly. None if it needs another run.
+  std::optional<JobResult> result;  // Of the assembly.
   std::vector<JobCosts> costs;      // By rank, since the gang began.
+  std::uint32_t next_run = 0;       // Of an assembly with no result: the run that it needs.
 };
 
 struct Failure {

@@ -2,13 +2,13 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
+#include <ranges>
 
-#include "base/error.h"
 #include "execute/accuracy/bound.h"
 #include "execute/accuracy/perturbation.h"
 #include "execute/accuracy/rounding_mode.h"
 #include "execute/accuracy/tunables.h"
-#include "execute/accuracy/verdict.h"
 
 namespace harrow {
 namespace {
@@ -38,36 +38,62 @@ Checks choose_checks(const Plan& plan, const std::optional<Path>& leaf_file,
   Checks checks{.goal = goal};
   if (goal.verify == false) return checks;
 
-  const bool non_negative = leaf_file && all_non_negative(*leaf_file);
-  if (non_negative) checks.runs = {Rounding::kPlain, Rounding::kUpward, Rounding::kDownward};
-  const double bound = non_negative ? rounding_bound(plan) : INFINITY;
+  const double bound = leaf_file && all_non_negative(*leaf_file) ? rounding_bound(plan) : INFINITY;
   if (goal.verify != true && bound <= goal.tolerance) {
     checks.assurance = Assurance::kBounded;
     checks.rounding_bound = bound;
-    return checks;
+  } else {
+    checks.assurance = Assurance::kMeasured;
+    checks.first_runs = 2;
+    checks.runs.insert(checks.runs.end(), kMargins.size(), Rounding::kPerturbed);
   }
-  checks.assurance = Assurance::kMeasured;
-  checks.first_runs = 2;
-  checks.runs.insert(checks.runs.begin() + 1, Rounding::kPerturbed);
-  checks.runs.insert(checks.runs.end(), kMargins.size() - 1, Rounding::kPerturbed);
+  checks.runs.insert(checks.runs.end(), {Rounding::kUpward, Rounding::kDownward});
   return checks;
 }
 
-std::optional<CheckedResult> conclude(const Plan& plan, std::uint32_t runs, const RunSums& sums,
-                                      const Path& result_file, const Path& scratch_file) {
-  HARROW_CHECK(plan.checks.first_runs <= runs && runs <= plan.checks.runs.size());
-  const ResultSummary answer = add_up(plan, 0, sums, result_file);
-  Evidence evidence{.largest = answer.largest, .running = answer.running};
-  for (std::uint32_t run = 1; run < runs; ++run) {
-    const ResultSummary other = add_up(plan, run, sums, scratch_file);
+bool drop_least_useful_run(Checks& checks) {
+  if (checks.assurance != Assurance::kMeasured || checks.runs.size() == checks.first_runs)
+    return false;
+  const bool has_enclosure = checks.runs.back() == Rounding::kDownward;
+  checks.runs.resize(checks.runs.size() - (has_enclosure ? 2 : 1));
+  return true;
+}
+
+Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_runs,
+                    const RunSums& sums, const Path& result_file, const Path& scratch_file) {
+  const std::vector<Rounding>& roundings = plan.checks.runs;
+  Evidence evidence{.runs = std::vector<std::uint32_t>(plan.checks.first_runs)};
+  std::iota(evidence.runs.begin(), evidence.runs.end(), 0);
+  evidence.runs.insert(evidence.runs.end(), further_runs.begin(), further_runs.end());
+  const auto made = [&](Rounding rounding) {
+    return evidence.runs |
+           std::views::filter([&, rounding](auto run) { return roundings.at(run) == rounding; });
+  };
+  // From the result of `first`, which is in `result_file`, and in its units.
+  const auto distance = [&](const ResultSummary& first, std::uint32_t run) {
+    const ResultSummary second = add_up(plan, run, sums, scratch_file);
     WideFactor factor = inverse_of_leaf_factors(plan, run);
-    factor.exp2 += other.exp2 - answer.running.exp2;
-    evidence.distances.push_back(largest_difference(result_file, scratch_file, factor));
-    check_result_file(other, scratch_file);
+    factor.exp2 += second.exp2 - first.running.exp2;
+    const double difference = largest_difference(result_file, scratch_file, factor);
+    check_result_file(second, scratch_file);
+    return difference;
+  };
+
+  // The enclosure comes first, so that the answer is what stays in `result_file`.
+  std::optional<WideFactor> width;
+  if (auto downward = made(Rounding::kDownward); !downward.empty()) {
+    const ResultSummary upper = add_up(plan, made(Rounding::kUpward).front(), sums, result_file);
+    width = {distance(upper, downward.front()), upper.running.exp2};
+    check_result_file(upper, result_file);
   }
-  const std::optional<Accuracy> accuracy = weigh(plan.checks, evidence);
-  if (!accuracy) return std::nullopt;
-  return CheckedResult{answer, *accuracy};
+  const ResultSummary answer = add_up(plan, 0, sums, result_file);
+  evidence.largest = answer.largest;
+  evidence.running = answer.running;
+  if (width) evidence.enclosure = width->in_units_of(answer.running.exp2);
+  for (const std::uint32_t run : made(Rounding::kPerturbed)) {
+    evidence.distances.push_back(distance(answer, run));
+  }
+  return {answer, weigh(plan.checks, evidence)};
 }
 
 }  // namespace harrow

@@ -5,18 +5,21 @@
 // first of them are done, conclude() either gives the result with its error or asks for one more.
 //
 //   A network without negative or complex numbers cannot cancel, so the count of its roundings
-//   bounds its error, and one run is enough. If that run underflows anywhere, two more, which
-//   round upward and downward, enclose the exact value.
+//   bounds its error, and one run is enough (bound.h).
 //
 //   Any other network is run again with different roundings (perturbation.h). If the two agree a
 //   thousand times better than the tolerance asks, the answer passes. If not, further runs narrow
 //   that margin until it passes or no longer can (verdict.h).
+//
+//   All of these runs may lose the same numbers to underflow. Where that could matter, two more,
+//   which round upward and downward, enclose what was lost.
 #pragma once
 
 #include <functional>
 #include <optional>
 
 #include "base/file.h"
+#include "execute/accuracy/verdict.h"
 #include "execute/sum_file.h"
 #include "plan/plan.h"
 
@@ -26,18 +29,22 @@ namespace harrow {
 Checks choose_checks(const Plan& plan, const std::optional<Path>& leaf_file,
                      const AccuracyGoal& goal);
 
-struct CheckedResult {
+// For a job whose disks cannot hold the sums of all its runs: a doubt then ends sooner in an alarm.
+// False if no run can be spared.
+bool drop_least_useful_run(Checks& checks);
+
+struct Conclusion {
   ResultSummary summary;
-  Accuracy accuracy;
+  AccuracyVerdict verdict;
 };
 
-// The sum files of one run. Runs are asked for in order.
+// The sum files of one run.
 using RunSums = std::function<SumFiles(std::uint32_t run)>;
 
-// Adds up each of the first `runs` runs: the answer into `result_file`, and the others in turn into
-// `scratch_file`. Returns nothing if the plan's next run is needed. The same sums always give the
-// same outcome, so it may be repeated after a failure.
-std::optional<CheckedResult> conclude(const Plan& plan, std::uint32_t runs, const RunSums& sums,
-                                      const Path& result_file, const Path& scratch_file);
+// Adds up the plan's first runs and the `further_runs`: the answer into `result_file`, and the
+// others in turn into `scratch_file`. The same sums always give the same verdict, so it may be
+// repeated after a failure.
+Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_runs,
+                    const RunSums& sums, const Path& result_file, const Path& scratch_file);
 
 }  // namespace harrow

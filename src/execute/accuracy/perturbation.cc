@@ -29,7 +29,13 @@ double leaf_factor(std::uint32_t run, std::uint64_t leaf) {
   return 1.5 + Draws({run, leaf}).next() / 2;
 }
 
-void perturb(std::span<Complex> values, std::uint32_t run, const LeafPlace& place) {
+void change_leaf(std::span<Complex> values, Rounding rounding, std::uint32_t run,
+                 const LeafPlace& place) {
+  if (rounding != Rounding::kPerturbed) {
+    for (Complex& value : values)
+      value = value.imag() == 0 ? std::abs(value.real()) : std::abs(value);
+    return;
+  }
   const double factor = leaf_factor(run, place.leaf);
   Draws draws({run, place.leaf, place.offset, place.block});
   const auto moved = [&](double number) {

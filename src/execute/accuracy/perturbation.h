@@ -1,15 +1,17 @@
-// How the leaves are changed for a run that measures the rounding error.
+// How the leaves are changed for the runs that check the answer.
 //
-// Each leaf is multiplied by a random factor between 1 and 2, and the result is later divided by
-// all the factors. The network's value stays, but every intermediate number has other digits, and
-// so every rounding is drawn afresh, also between tensors that were equal. Each number is moved by
-// a few units in its last place besides, so that terms which cancelled exactly no longer do.
+// For a perturbed run, each leaf is multiplied by a random factor between 1 and 2, and the result
+// is later divided by all the factors. The network's value stays, but every intermediate number has
+// other digits, and so every rounding is drawn afresh, also between tensors that were equal. Each
+// number is moved by a few units in its last place besides, so that terms which cancelled exactly
+// no longer do.
 #pragma once
 
 #include <cstdint>
 #include <span>
 
 #include "base/units.h"
+#include "plan/checks.h"
 
 namespace harrow {
 
@@ -22,7 +24,9 @@ struct LeafPlace {
 
 double leaf_factor(std::uint32_t run, std::uint64_t leaf);
 
-// The values must be far from overflowing.
-void perturb(std::span<Complex> values, std::uint32_t run, const LeafPlace& place);
+// Perturbs the values, or for a run that rounds in one direction takes their moduli. They must be
+// far from overflowing.
+void change_leaf(std::span<Complex> values, Rounding rounding, std::uint32_t run,
+                 const LeafPlace& place);
 
 }  // namespace harrow

@@ -6,18 +6,19 @@
 
 namespace harrow {
 
-// A perturbed run moves each number of a leaf by up to this share of itself: two to four units in
+// A perturbed run moves each number of a leaf by up to this share of itself: one or two units in
 // the last place. Less would leave too many as they were, and more would overstate the error.
-inline constexpr double kPerturbation = 0x1p-51;
+inline constexpr double kPerturbation = 0x1p-52;
 
 // After n perturbed runs, the error is taken to be kMargins[n - 1] times the root mean square of
 // their distances from the answer. That is too low with a chance of at most 0.5 / margin^n: 1 in
 // 2,000 for the first, and under 1 in 5,000 for the others. The first cannot be much wider, since
 // sound networks of 4,000 tensors differ by 1e-14 and should pass a tolerance of 1e-10 at once.
-inline constexpr std::array<double, 6> kMargins{1024, 64, 16, 8, 5, 4};
+inline constexpr std::array<double, 8> kMargins{1024, 64, 16, 8, 5, 4, 3.2, 2.7};
 
 // The running estimate can be thousands of times too high, so measurements overrule it, but only
-// this many together. Where terms cancel to the last bit, one run in ten gives the same zero again.
-inline constexpr std::size_t kRunsToOverruleEstimate = 4;
+// this many together. Where terms cancel to the last bit, one run in four gives the same zero
+// again.
+inline constexpr std::size_t kRunsToOverruleEstimate = 6;
 
 }  // namespace harrow

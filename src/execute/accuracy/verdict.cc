@@ -10,38 +10,53 @@ namespace {
 
 class Judge {
  public:
-  Judge(const Checks& checks, const Evidence& evidence) : checks_(checks), evidence_(evidence) {
-    for (std::size_t run = 1; run <= evidence.distances.size(); ++run) {
-      const double distance = evidence.distances[run - 1];
-      if (checks.runs[run] == Rounding::kPerturbed) {
-        ++samples_;
-        sample_norm_ = std::hypot(sample_norm_, distance);
-      } else {
-        enclosure_width_ += distance;
-        enclosed_ = checks.runs[run] == Rounding::kDownward;  // The later of the two.
-      }
-    }
-  }
+  Judge(const Checks& checks, const Evidence& evidence) : checks_(checks), evidence_(evidence) {}
 
-  std::optional<Accuracy> verdict() const {
-    const double lost = evidence_.running.underflow;
-    switch (checks_.assurance) {
-      case Assurance::kUnchecked:
-        return accuracy(evidence_.running.rounding, lost);
-      case Assurance::kBounded:
-        // The watch tells for certain whether anything underflowed, but only roughly how much.
-        if (lost == 0) return accuracy(checks_.rounding_bound * evidence_.largest, 0);
-        return enclosed_ ? std::optional(accuracy(0, enclosure_width_)) : std::nullopt;
-      case Assurance::kMeasured:
-        break;
-    }
-    const Accuracy measured =
-        accuracy(measured_rounding(), enclosed_ ? std::min(lost, enclosure_width_) : lost);
-    const bool passes = measured.inexactness == Inexactness::kNone;
-    return passes || !may_yet_pass() ? std::optional(measured) : std::nullopt;
+  AccuracyVerdict verdict() const {
+    const RunningErrors& running = evidence_.running;
+    if (checks_.assurance == Assurance::kBounded) return bounded();
+    if (checks_.assurance == Assurance::kMeasured) return measured();
+    return accuracy(running.rounding, running.underflow);
   }
 
  private:
+  // The leaves are their own moduli, so the enclosure holds the answer and the exact value alike.
+  AccuracyVerdict bounded() const {
+    if (evidence_.running.underflow == 0)
+      return accuracy(checks_.rounding_bound * evidence_.largest, 0);
+    if (evidence_.enclosure) return accuracy(0, *evidence_.enclosure);
+    return enclosing_run().value();
+  }
+
+  AccuracyVerdict measured() const {
+    const double lost =
+        std::min(evidence_.running.underflow, evidence_.enclosure.value_or(INFINITY));
+    const Accuracy so_far = accuracy(measured_rounding(), lost);
+    if (so_far.inexactness == Inexactness::kNone) return so_far;
+
+    const double least = least_rounding();
+    std::optional<NextRun> next;
+    if (least + lost <= allowed_error()) {
+      next = unmade(Rounding::kPerturbed);
+    } else if (least <= allowed_error()) {
+      next = enclosing_run();
+    }
+    return next ? AccuracyVerdict(*next) : so_far;
+  }
+
+  std::optional<NextRun> unmade(Rounding rounding) const {
+    for (std::uint32_t run = 0; run < checks_.runs.size(); ++run) {
+      if (checks_.runs[run] == rounding && std::ranges::count(evidence_.runs, run) == 0)
+        return NextRun{run};
+    }
+    return std::nullopt;
+  }
+
+  std::optional<NextRun> enclosing_run() const {
+    const std::optional<NextRun> upward = unmade(Rounding::kUpward);
+    return upward ? upward : unmade(Rounding::kDownward);
+  }
+
   double allowed_error() const {
     const AccuracyGoal& goal = checks_.goal;
     const double shift = static_cast<double>(goal.atol_exp2) - evidence_.running.exp2;
@@ -49,21 +64,21 @@ class Judge {
     return std::max(goal.tolerance * evidence_.largest, absolute);
   }
 
-  double measured_rounding() const {
-    const double margin = kMargins[std::min(samples_, kMargins.size()) - 1];
-    const double measured = margin * sample_norm_ / std::sqrt(samples_);
-    if (samples_ >= kRunsToOverruleEstimate) return measured;
-    return std::max(measured, evidence_.running.rounding);
+  // If there were so many perturbed runs, and those not yet made agreed with the answer exactly.
+  double with_margin(std::size_t samples) const {
+    double norm = 0;
+    for (const double distance : evidence_.distances) norm = std::hypot(norm, distance);
+    return kMargins[std::min(samples, kMargins.size()) - 1] * norm / std::sqrt(samples);
   }
 
-  // If all the remaining runs agreed with the answer exactly.
-  bool may_yet_pass() const {
-    if (evidence_.distances.size() + 1 == checks_.runs.size()) return false;
-    double lost = evidence_.running.underflow;
-    if (std::ranges::count(checks_.runs, Rounding::kDownward) > 0) {
-      lost = std::min(lost, enclosure_width_);
-    }
-    return kMargins.back() * sample_norm_ / std::sqrt(kMargins.size()) + lost <= allowed_error();
+  double measured_rounding() const {
+    const std::size_t samples = evidence_.distances.size();
+    if (samples >= kRunsToOverruleEstimate) return with_margin(samples);
+    return std::max(with_margin(samples), evidence_.running.rounding);
+  }
+
+  double least_rounding() const {
+    return with_margin(std::ranges::count(checks_.runs, Rounding::kPerturbed));
   }
 
   Accuracy accuracy(double rounding, double underflow) const {
@@ -80,15 +95,11 @@ class Judge {
 
   const Checks& checks_;
   const Evidence& evidence_;
-  std::size_t samples_ = 0;  // The perturbed runs, and the 2-norm of their distances.
-  double sample_norm_ = 0;
-  double enclosure_width_ = 0;
-  bool enclosed_ = false;
 };
 
 }  // namespace
 
-std::optional<Accuracy> weigh(const Checks& checks, const Evidence& evidence) {
+AccuracyVerdict weigh(const Checks& checks, const Evidence& evidence) {
   return Judge(checks, evidence).verdict();
 }
 

@@ -12,10 +12,16 @@
 //   2e-12, 3e-12, 1e-12           16 * 2.2e-12      passes
 //   1e-9                        1024 * 1e-9         fails, since no further run could save it
 //
-// All runs may drop the same underflows, so the first run's watch on those is added to the error.
+// All of those runs may drop the same underflows, so what the first may have lost is added to the
+// error. Its own watch on that is certain about whether anything underflowed, but assumes the worst
+// about how the loss grows, which in a cold spin glass is exponentially too much. If that is not
+// good enough, the network of the leaves' moduli is contracted rounding upward and then downward.
+// Each number that underflows is then rounded once away from zero and once to it, and nothing can
+// cancel, so the gap between the two covers the loss.
 #pragma once
 
 #include <optional>
+#include <variant>
 #include <vector>
 
 #include "plan/checks.h"
@@ -23,14 +29,21 @@
 
 namespace harrow {
 
-// All in units of 2^running.exp2.
+// All errors are in units of 2^running.exp2, and are the most in any element.
 struct Evidence {
-  double largest = 0;  // The answer's largest modulus.
+  std::vector<std::uint32_t> runs;  // Those that have been made.
+  double largest = 0;               // The answer's largest modulus.
   RunningErrors running;
-  std::vector<double> distances;  // From the answer, of each later run: the most in any element.
+  std::vector<double> distances;    // From the answer, of each perturbed run.
+  std::optional<double> enclosure;  // Between the upward run and the downward one.
 };
 
-// None if the next run is needed, which is never so after the last.
-std::optional<Accuracy> weigh(const Checks& checks, const Evidence& evidence);
+struct NextRun {
+  std::uint32_t run = 0;  // One of the plan's that has not been made.
+};
+
+using AccuracyVerdict = std::variant<Accuracy, NextRun>;
+
+AccuracyVerdict weigh(const Checks& checks, const Evidence& evidence);
 
 }  // namespace harrow

@@ -13,15 +13,19 @@ Checks measured(const AccuracyGoal& goal = {}) {
   return choose_checks({}, std::nullopt, goal);
 }
 
-// Makes runs until there is a verdict. `distance` gives that of each.
+// Makes runs until there is a verdict. `distance` gives that of each perturbed one.
 std::pair<Accuracy, std::size_t> verdict_and_runs(const Checks& checks, Evidence evidence,
-                                                  const std::function<double()>& distance) {
-  while (true) {
-    evidence.distances.push_back(distance());
-    if (const auto accuracy = weigh(checks, evidence)) {
-      return {*accuracy, evidence.distances.size() + 1};
-    }
+                                                  const std::function<double()>& distance,
+                                                  double enclosure = 1) {
+  evidence.runs = {0};
+  AccuracyVerdict verdict = NextRun{1};
+  while (const auto* next = std::get_if<NextRun>(&verdict)) {
+    evidence.runs.push_back(next->run);
+    if (checks.runs[next->run] == Rounding::kPerturbed) evidence.distances.push_back(distance());
+    if (checks.runs[next->run] == Rounding::kDownward) evidence.enclosure = enclosure;
+    verdict = weigh(checks, evidence);
   }
+  return {std::get<Accuracy>(verdict), evidence.runs.size()};
 }
 
 TEST(Verdict, OnlyADoubtCostsFurtherRuns) {
@@ -59,10 +63,21 @@ TEST(Verdict, OneLuckyRunDoesNotOverruleTheRunningEstimateButSeveralDo) {
   EXPECT_EQ(runs, 5u);
 }
 
-TEST(Verdict, RunsThatAgreeDoNotExcuseAnUnderflow) {
-  const auto [accuracy, runs] = verdict_and_runs(
-      measured(), {.largest = 1, .running = {.underflow = 1e-8}}, [] { return 0; });
-  EXPECT_EQ(accuracy.inexactness, Inexactness::kUnderflow);
+TEST(Verdict, RunsThatAgreeDoNotExcuseAnUnderflowButANarrowEnclosureDoes) {
+  for (const double enclosure : {1e-9, 1e-12}) {
+    const auto [accuracy, runs] = verdict_and_runs(
+        measured(), {.largest = 1, .running = {.underflow = 1e-8}}, [] { return 0; }, enclosure);
+    EXPECT_EQ(accuracy.inexactness,
+              enclosure > 1e-10 ? Inexactness::kUnderflow : Inexactness::kNone);
+    EXPECT_EQ(runs, 4u);
+  }
+}
+
+TEST(Verdict, WithoutRoomForFurtherRunsADoubtIsAnAlarm) {
+  Checks checks = measured();
+  while (drop_least_useful_run(checks)) continue;
+  const auto [accuracy, runs] = verdict_and_runs(checks, {.largest = 1}, [] { return 2e-12; });
+  EXPECT_EQ(accuracy.inexactness, Inexactness::kCancellation);
   EXPECT_EQ(runs, 2u);
 }
 

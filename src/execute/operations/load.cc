@@ -202,11 +202,11 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, st
   const auto finish = [&](Part& part, std::uint64_t block) {
     part.magnitude = normalize({part.data, elements});
     part.magnitude.exp2 += shift;
-    if (context_.plan.checks.runs[run] != Rounding::kPerturbed) return;
-    perturb({part.data, elements}, run, {load.leaf, slice_start.offset, block});
-    const std::int64_t exp2 = part.magnitude.exp2;
-    part.magnitude = normalize({part.data, elements});
-    part.magnitude.exp2 += exp2;
+    if (run == 0) return;
+    const LeafPlace place{load.leaf, slice_start.offset, block};
+    change_leaf({part.data, elements}, context_.plan.checks.runs[run], run, place);
+    const Magnitude before = std::exchange(part.magnitude, normalize({part.data, elements}));
+    part.magnitude.exp2 += before.exp2;
   };
   if (!value.blocked()) return finish(values.replicated(load.result), 0);
   Share& share = values.share(load.result);

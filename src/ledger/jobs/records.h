@@ -64,7 +64,8 @@ struct JobShape {
   Rooms rooms;
 
   std::uint64_t ranges() const { return divide_up(slices, slices_per_range); }
-  // A task is one range in one run: run * ranges() + range.
+  // A task is one range in one run, and has the number run * ranges() + range. Runs keep their
+  // numbers in the plan, so those that were not needed leave gaps.
   std::uint64_t tasks() const { return ranges() * runs; }
   std::uint64_t steps() const { return runs * (invariant_steps + slices * slice_steps); }
 
@@ -124,7 +125,7 @@ struct Progress {
   std::uint64_t sequence = 0;  // Of this write, among that coordinator's.
   std::uint64_t slices_done = 0;
   std::uint64_t steps_done = 0;
-  std::uint32_t further_runs = 0;  // Beyond those of the job's shape.
+  std::vector<std::uint32_t> further_runs;  // Those of the plan that a doubt has called for.
   std::uint64_t recoveries = 0;
   JobCosts costs;
   std::optional<WallTime> started_at;

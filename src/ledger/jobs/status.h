@@ -23,7 +23,7 @@ struct JobStatus {
   Revision revision = 0;
 
   // With the runs that have been added since its acceptance, so its totals can grow.
-  JobShape shape() const { return record.shape.with_further_runs(progress.further_runs); }
+  JobShape shape() const { return record.shape.with_further_runs(progress.further_runs.size()); }
 
   // Up to `now`, if they are not over yet.
   Seconds queued_time(WallTime now) const;

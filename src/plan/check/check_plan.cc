@@ -172,9 +172,10 @@ void check_runs(const Checks& checks) {
   require(checks.first_runs == first_runs && first_runs <= checks.runs.size(), "runs are missing");
   require(checks.runs[0] == Rounding::kPlain, "the first run is not the plain one");
   require(first_runs == 1 || checks.runs[1] == Rounding::kPerturbed, "no run measures the error");
-  const std::vector enclosing{Rounding::kPlain, Rounding::kUpward, Rounding::kDownward};
-  require(checks.assurance != Assurance::kBounded || checks.runs == enclosing,
-          "no runs enclose an underflow");
+  const auto count = [&](Rounding rounding) { return std::ranges::count(checks.runs, rounding); };
+  require(count(Rounding::kUpward) == count(Rounding::kDownward) && count(Rounding::kUpward) <= 1 &&
+              (checks.assurance != Assurance::kBounded || count(Rounding::kUpward) == 1),
+          "the runs that enclose an underflow are not one pair");
   require(checks.assurance <= Assurance::kBounded, "the assurance is unknown");
 }
 

@@ -14,11 +14,11 @@ Coordinator::Coordinator(const Claim& claim, CoordinatorSettings settings, Secon
     : job_(claim.job),
       epoch_(claim.epoch),
       plan_(claim.plan),
-      shape_(claim.entry.shape.with_further_runs(claim.progress.further_runs)),
+      shape_(claim.entry.shape.with_further_runs(claim.progress.further_runs.size())),
       settings_(std::move(settings)),
       now_(now),
       ticked_at_(now),
-      pending_(claim.done.complement(shape_.tasks())),
+      pending_(claim.done.complement(claim.entry.shape.tasks())),
       slices_finished_(slices_in(shape_, claim.done)),
       checkpoints_(shape_, settings_.checkpoint_interval),
       book_(claim),
@@ -28,6 +28,7 @@ Coordinator::Coordinator(const Claim& claim, CoordinatorSettings settings, Secon
       formed_at_(now),
       heard_another_at_(now) {
   for (const NodeRef& node : demand_.shunned) shunned_.add(node, now);
+  for (const std::uint32_t run : progress_.further_runs) add_tasks(run, claim.done);
   for (const auto& [begin, end] : claim.done.runs) {
     for (auto run = begin / shape_.ranges(); run * shape_.ranges() < end; ++run) {
       invariant_steps_done_[run] = shape_.invariant_steps;

@@ -74,7 +74,8 @@ class Coordinator {
   void note_step(Gang& gang, std::uint64_t step);
   void note_capture(Gang& gang, Rank rank, const Capture& capture);
   void note_finished(Gang& gang, const Finished& finished);
-  void add_run();
+  void add_run(std::uint32_t run);
+  void add_tasks(std::uint32_t run, const TaskSet& done);
   Order order_for(const Gang& gang, const Report& report) const;
   std::optional<Borrowed> relay_for(const Gang& gang, Rank rank) const;
 

@@ -104,7 +104,7 @@ void Coordinator::note_finished(Gang& gang, const Finished& finished) {
   if (!gang.has_task()) {
     if (finished.result) return end_job(JobState::kDone, "", finished.result);
     disband(gang.epoch);
-    return add_run();
+    return add_run(finished.next_run);
   }
 
   const std::uint64_t task = gang.assignment.task;
@@ -130,15 +130,20 @@ void Coordinator::note_finished(Gang& gang, const Finished& finished) {
 
 // The ledger learns of it no later than of the run's first sum or checkpoint. A successor that
 // has not learnt of it assembles again, and comes to the same doubt.
-void Coordinator::add_run() {
-  const std::uint64_t first_task = shape_.tasks();
+void Coordinator::add_run(std::uint32_t run) {
   shape_ = shape_.with_further_runs(1);
-  ++progress_.further_runs;
-  for (auto task = first_task; task < shape_.tasks(); ++task) pending_.insert(task);
+  progress_.further_runs.push_back(run);
+  add_tasks(run, {});
   demand_.remaining_work = shape_.work / shape_.runs;
   spdlog::info("job {}: its accuracy is in doubt, so it is run again", job_);
   write_within({});
   staff();
+}
+
+void Coordinator::add_tasks(std::uint32_t run, const TaskSet& done) {
+  for (auto task = run * shape_.ranges(); task < (run + 1) * shape_.ranges(); ++task) {
+    if (!done.contains(task)) pending_.insert(task);
+  }
 }
 
 Order Coordinator::order_for(const Gang& gang, const Report& report) const {

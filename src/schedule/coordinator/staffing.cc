@@ -56,7 +56,7 @@ void Coordinator::assign(Gang& gang) {
   if (!pending_.empty()) return assign_task(gang, pending_.take_first());
   gang.assignment = {.serial = gang.assignment.serial + 1,
                      .kind = Assignment::Kind::kAssembly,
-                     .runs = shape_.runs};
+                     .further_runs = progress_.further_runs};
 }
 
 void Coordinator::assign_task(Gang& gang, std::uint64_t task) {

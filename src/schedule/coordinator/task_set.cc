@@ -19,6 +19,7 @@ TaskSet TaskSet::complement(std::uint64_t tasks) const {
   TaskSet others;
   std::uint64_t next = 0;
   for (const auto& [begin, end] : runs) {
+    if (begin >= tasks) break;
     if (next < begin) others.runs[next] = begin;
     next = end;
   }

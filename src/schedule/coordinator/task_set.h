@@ -13,7 +13,7 @@ struct TaskSet {
   bool empty() const { return runs.empty(); }
   std::uint64_t size() const;
   bool contains(std::uint64_t task) const;
-  TaskSet complement(std::uint64_t tasks) const;
+  TaskSet complement(std::uint64_t tasks) const;  // Among the first so many.
 
   // The task must not be in the set.
   void insert(std::uint64_t task);

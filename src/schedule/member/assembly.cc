@@ -7,7 +7,7 @@
 namespace harrow::schedule {
 namespace {
 
-// Hands out the sums in the order of their tasks, holding one page of the ledger at a time.
+// Hands out the sums of each run in their order, holding one page of the ledger at a time.
 class CommittedSums {
  public:
   CommittedSums(const NodeParts& parts, JobFiles& files, const JobId& job)
@@ -15,7 +15,7 @@ class CommittedSums {
 
   Path file_of(std::uint64_t task) {
     const std::string key = job_keys::sum(job_, task);
-    if (next_ == page_.size()) {
+    if (next_ == page_.size() || page_[next_].key != key) {
       page_ = ledger_.read_page({job_keys::sums(job_), key, kSumsPerPage}).entries;
       next_ = 0;
     }
@@ -43,20 +43,25 @@ class CommittedSums {
 
 }  // namespace
 
-std::optional<JobResult> assemble(const NodeParts& parts, JobFiles& files, const JobId& job,
-                                  const Plan& plan, std::uint32_t runs) {
+Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job, const Plan& plan,
+                  const Assignment& assignment) {
   CommittedSums committed(parts, files, job);
   const RunSums sums = [&](std::uint32_t run) -> SumFiles {
     return [&, run](std::uint64_t range) { return committed.file_of(run * plan.ranges() + range); };
   };
   const Bytes size = sum_file_size(plan, {0, plan.slices});
   const ScratchFile mantissa(parts.disk, 2 * size);  // With the total that it is made from.
-  const ScratchFile other_run(parts.disk, runs > 1 ? size : 0);
-  const auto result = conclude(plan, runs, sums, mantissa.path(), other_run.path());
-  if (!result) return std::nullopt;
-  const ResultSummary& summary = result->summary;
+  const ScratchFile other_run(parts.disk, plan.checks.runs.size() > 1 ? size : 0);
+  const Conclusion conclusion =
+      conclude(plan, assignment.further_runs, sums, mantissa.path(), other_run.path());
+  if (const auto* next = std::get_if<NextRun>(&conclusion.verdict)) {
+    return {.serial = assignment.serial, .next_run = next->run};
+  }
+  const ResultSummary& summary = conclusion.summary;
   const auto check = [&](const File& file) { check_result_file(summary, file.path()); };
-  return JobResult{summary.shape, summary.exp2, result->accuracy, files.keep(mantissa, check)};
+  return {.serial = assignment.serial,
+          .result = JobResult{summary.shape, summary.exp2, std::get<Accuracy>(conclusion.verdict),
+                              files.keep(mantissa, check)}};
 }
 
 }  // namespace harrow::schedule

@@ -6,9 +6,9 @@
 
 namespace harrow::schedule {
 
-// The result is that of the first run, and the others tell its accuracy. None if they leave a doubt
-// that the plan's next run may settle.
-std::optional<JobResult> assemble(const NodeParts& parts, JobFiles& files, const JobId& job,
-                                  const Plan& plan, std::uint32_t runs);
+// The result is that of the first run, and the others tell its accuracy. If they leave a doubt, it
+// names the run that is needed instead.
+Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job, const Plan& plan,
+                  const Assignment& assignment);
 
 }  // namespace harrow::schedule

@@ -91,8 +91,7 @@ class GangWork {
 
   Finished run_assembly(const Assignment& assignment) {
     const Plan plan = files_.fetch_plan(briefing_.plan);
-    return {.serial = assignment.serial,
-            .result = assemble(parts_, files_, summons_.job, plan, assignment.runs)};
+    return assemble(parts_, files_, summons_.job, plan, assignment);
   }
 
   Finished run_task(const Assignment& assignment) {

@@ -12,6 +12,13 @@ JobId job_of(const std::string& key) {
 
 }  // namespace
 
+std::uint64_t Checker::Job::committed_in(const std::vector<std::uint32_t>& further_runs) const {
+  return std::ranges::count_if(committed, [&](std::uint64_t task) {
+    const std::uint64_t run = task / shape.ranges();
+    return run < first_runs || std::ranges::count(further_runs, run) > 0;
+  });
+}
+
 void Checker::committed(const Transaction& transaction, Revision revision) {
   std::optional<JobId> progressed;
   bool lends = false;
@@ -88,8 +95,10 @@ void Checker::see_progress(const JobId& id, const Progress& progress) {
               progress.steps_done >= job.progress.steps_done,
           "job {} went back from {} slices and {} steps to {} and {}", id, job.progress.slices_done,
           job.progress.steps_done, progress.slices_done, progress.steps_done);
-  require(progress.further_runs >= job.progress.further_runs, "job {} took back a run", id);
-  job.shape.runs = job.first_runs + progress.further_runs;
+  const auto& before = job.progress.further_runs;
+  require(std::ranges::mismatch(before, progress.further_runs).in1 == before.end(),
+          "job {} took back a run", id);
+  job.shape.runs = job.first_runs + progress.further_runs.size();
   job.progress = progress;
 }
 
@@ -132,7 +141,7 @@ void Checker::check_totals(const JobId& id) const {
   require(progress.slices_done == std::min(job.shape.slices, job.slices_committed / job.first_runs),
           "job {} shows {} slices, with {} committed in {} runs", id, progress.slices_done,
           job.slices_committed, job.shape.runs);
-  require(job.committed.empty() || *job.committed.rbegin() < job.shape.tasks(),
+  require(job.committed.size() == job.committed_in(progress.further_runs),
           "job {} has a sum of a run that the ledger does not know", id);
   const bool done = job.end && job.end->state == JobState::kDone;
   require(

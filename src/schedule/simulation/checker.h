@@ -29,6 +29,9 @@ class Checker {
     std::map<std::string, CheckpointId> checkpoints;  // By key.
     Loan loan;
     std::set<NodeId> given_back;  // By its coordinator, and not lent again since.
+
+    // The sums of its first runs and of these.
+    std::uint64_t committed_in(const std::vector<std::uint32_t>& further_runs) const;
   };
 
   void committed(const Transaction& transaction, Revision revision);

@@ -110,12 +110,13 @@ void Members::begin(Gang& gang, Enlistment& leader) {
   gang.serial = assignment.serial;
   if (assignment.kind == Assignment::Kind::kAssembly) {
     // A late order may be for fewer runs than the job has by now. Only their sums are read.
-    const std::uint64_t tasks = assignment.runs * job.shape.ranges();
-    require(std::distance(job.committed.begin(), job.committed.lower_bound(tasks)) ==
-                std::int64_t(tasks),
+    const std::uint32_t further = assignment.further_runs.size();
+    require(job.committed_in(assignment.further_runs) ==
+                (job.first_runs + further) * job.shape.ranges(),
             "assembling with sums uncommitted");
-    leader.report.finished = Finished{.serial = gang.serial};
-    if (assignment.runs == job.first_runs + natures_.at(leader.report.job).further_runs) {
+    // As in a real plan, the runs that are needed leave gaps and come in any order.
+    leader.report.finished = Finished{.serial = gang.serial, .next_run = 9 - 2 * further};
+    if (further == natures_.at(leader.report.job).further_runs) {
       leader.report.finished->result = JobResult{};
     }
     return report_after(gang.members[0], {});
@@ -186,7 +187,7 @@ void Members::compute(Gang& gang, Enlistment& leader) {
   }
   gang.working = false;
   gang.holds_invariants = true;
-  if (nature.poisoned && task == shape.tasks() - 1) {
+  if (nature.poisoned && task == checker_.jobs().at(job).first_runs * shape.ranges() - 1) {
     const auto kind = nature.spins ? Failure::Kind::kSpinning : Failure::Kind::kDeterministic;
     return fail(gang, world_.below(gang.members.size()), kind);
   }
