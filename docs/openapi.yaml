@@ -438,7 +438,7 @@ components:
       type: object
       required: [id, name, owner, priority, tolerance, state, reason, starts_in_seconds, seconds_left, submitted_at,
                  accepted_at, started_at, ended_at, slices_done, slices_total, steps_done, steps_total, coordinator,
-                 gangs, duplicates, plan, stats, result]
+                 fraction_done, gangs, duplicates, plan, stats, result]
       properties:
         id: {type: string}
         name: {type: string}
@@ -446,9 +446,10 @@ components:
         priority: {type: integer}
         tolerance: {type: number}
         state: {$ref: "#/components/schemas/State"}
-        reason: {type: string, description: "Why it waits, is paused or has failed."}
+        reason: {type: string, description: "Why it waits, is paused or has failed. While it runs, empty unless something is amiss."}
         starts_in_seconds: {type: [number, "null"], description: "An estimate, while it waits for its turn; not while it is paused for want of nodes or disk."}
         seconds_left: {type: [number, "null"], description: "An estimate, while nodes compute for it, if it keeps as many."}
+        fraction_done: {type: number, description: "From 0 to 1, by predicted time, and finer than steps. It never goes back."}
         submitted_at: {type: number}
         accepted_at: {type: number}
         started_at: {type: [number, "null"]}
@@ -509,7 +510,7 @@ components:
         peak_node_bytes: {type: integer, description: Holds for a full gang with equal shares.}
         min_nodes_peak_bytes: {type: integer, description: Holds for every member of any gang.}
         resume_seconds: {type: number}
-        warning: {type: [string, "null"], description: Says so if the job cannot resume in 60 s.}
+        warning: {type: [string, "null"], description: "Says so if the job's checkpoints do not fit the disks, or else if it cannot resume in 60 s."}
 
     Stats:
       type: object
@@ -544,7 +545,7 @@ components:
     Node:
       type: object
       required: [id, address, host, pid, alive, draining, voter, etcd_pid, memory, threads, host_cores, rates, pinned,
-                 disk_size, disk_full, busy, jobs]
+                 disk_size, disk_room, disk_full, busy, jobs]
       properties:
         id: {type: string}
         address: {type: string}
@@ -560,6 +561,14 @@ components:
         rates: {type: object, additionalProperties: {type: number}, description: "Those of its rates (node.md) that are known, by name."}
         pinned: {type: object, additionalProperties: {type: number}, description: Those that its operator gave.}
         disk_size: {type: integer}
+        disk_room:
+          type: object
+          description: What its store had for checkpoints when it started, counting what it already held.
+          required: [own, file_system, device]
+          properties:
+            own: {type: integer, description: Within its budget.}
+            file_system: {type: integer, description: Without a budget.}
+            device: {type: integer, description: The nodes of a host that have the same one share that room.}
         disk_full: {type: boolean}
         busy: {type: boolean, description: It computes for anyone's job.}
         jobs: {type: array, items: {type: string}, description: "Those that it computes for, and that the token may see."}

@@ -42,11 +42,12 @@ class Plan:
     memory_besides: dict[str, int] = field(repr=False)
     checkpoint_bytes: int
     node_disk_bytes: int
+    checkpoints_fit: bool | None  # None unless `disk` was given.
     restore_seconds: float
     resume_seconds: float
     seconds: float
     planning_seconds: float
-    warning: str | None  # Says so if the job cannot resume within 60 s of a failure.
+    warning: str | None  # If its checkpoints do not fit `disk`, or it cannot resume within 60 s.
     explanation: str = field(repr=False)
 
     def __str__(self) -> str:

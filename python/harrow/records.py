@@ -41,29 +41,25 @@ class JobPlan:
 
 @dataclass(frozen=True)
 class JobStatus:
-    """A job at one moment. `slices_done` and `steps_done` never go back."""
+    """A job at one moment. `slices_done`, `steps_done` and `fraction_done` never go back."""
 
     id: str
     name: str
     owner: str
     state: State
-    reason: str  # Why it is paused, has failed or waits.
+    reason: str  # Why it is paused, has failed or waits; or what is amiss while it runs.
     starts_in_seconds: float | None  # An estimate, while it waits for its turn.
     seconds_left: float | None  # An estimate, while it runs.
     slices_done: int
     slices_total: int
     steps_done: int
     steps_total: int
+    fraction_done: float  # From 0 to 1, by predicted time.
     gangs: list[GangStatus]
     duplicates: list[GangStatus]  # Each runs the range of a gang that lags.
     plan: JobPlan
     submitted_at: float
     ended_at: float | None
-
-    @property
-    def fraction_done(self) -> float:
-        """Of its steps, from 0 to 1."""
-        return self.steps_done / self.steps_total if self.steps_total else float(self.ended)
 
     @property
     def ended(self) -> bool:

@@ -102,6 +102,15 @@ void File::resize(Bytes size) {
   if (::ftruncate(descriptor_, size) != 0) fail("resize", path_);
 }
 
+void File::allocate(Bytes offset, Bytes size) {
+  int result;
+  do {
+    result = ::fallocate(descriptor_, 0, offset, size);
+  } while (result != 0 && errno == EINTR);
+  if (result != 0 && errno == EOPNOTSUPP) return resize(std::max(this->size(), offset + size));
+  if (result != 0) fail("find room for", path_);
+}
+
 void File::sync() {
   write_back_in_pieces(*this);
   if (::fsync(descriptor_) != 0) fail("sync", path_);

@@ -25,6 +25,8 @@ class File {
   void read(Bytes offset, std::span<std::byte> into) const;
   void write(Bytes offset, std::span<const std::byte> from);
   void resize(Bytes size);
+  // Takes the room for these bytes from the file system now, and grows the file to hold them.
+  void allocate(Bytes offset, Bytes size);
   void sync();
   Bytes size() const;
 

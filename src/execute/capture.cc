@@ -84,8 +84,7 @@ class Contents {
 
 class RecordWriter {
  public:
-  RecordWriter(const Contents& contents, const Path& path)
-      : contents_(contents), file_(File::create(path)) {
+  RecordWriter(const Contents& contents, File& file) : contents_(contents), file_(file) {
     buffer_.reserve(kCaptureBufferBytes);
   }
 
@@ -118,7 +117,7 @@ class RecordWriter {
   }
 
   const Contents& contents_;
-  File file_;
+  File& file_;
   Bytes size_ = 0;
   ChecksumStream written_;
   std::vector<std::byte> buffer_;
@@ -215,10 +214,10 @@ Bytes capture_size(const CaptureScope& scope, const Position& position) {
   return size + contents.sum_chunks.size() * record_bytes(scope.sum_layout.chunk_elements);
 }
 
-Checksum write_capture(const CaptureScope& scope, const Position& position, const Path& path) {
+Checksum write_capture(const CaptureScope& scope, const Position& position, File& file) {
   Context& context = scope.context;
   const Contents contents(scope, position);
-  RecordWriter writer(contents, path);
+  RecordWriter writer(contents, file);
   for (ValueId value : contents.blocked) {
     Share& share = context.values.share(value);
     std::uint64_t number = share.blocks.begin * share.pieces_per_block;

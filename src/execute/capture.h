@@ -19,7 +19,7 @@ struct CaptureScope {
 Bytes capture_size(const CaptureScope& scope, const Position& position);
 
 // Returns the checksum of all that it wrote.
-Checksum write_capture(const CaptureScope& scope, const Position& position, const Path& path);
+Checksum write_capture(const CaptureScope& scope, const Position& position, File& file);
 
 // Fills the member's values, and its sum, which must both be empty. Throws Corrupt or Unavailable.
 void restore_capture(const CaptureScope& scope, Checkpoint& checkpoint);

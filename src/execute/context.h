@@ -31,6 +31,8 @@ struct Context {
   Workers workers;
   Values values;
   ExecutionStats stats;
+  // An operation calls this with each further share of itself that is done. They add up to 1.
+  std::function<void(double share)> count_done = [](double) {};
 };
 
 }  // namespace harrow

@@ -1,7 +1,5 @@
 #include "execute/executor.h"
 
-#include <spdlog/spdlog.h>
-
 #include <unordered_map>
 
 #include "base/vitals/duty.h"
@@ -20,7 +18,9 @@ namespace harrow {
 class Executor::Member {
  public:
   explicit Member(const ExecutorSetup& setup)
-      : context_(setup), loader_(context_, setup.leaf_file), sum_layout_(setup.plan) {}
+      : context_(setup), loader_(context_, setup.leaf_file), sum_layout_(setup.plan) {
+    context_.count_done = [this](double share) { count_done(share); };
+  }
 
   void run(const RangeTask& task) {
     HARROW_CHECK(task.slices.begin < task.slices.end && task.slices.end <= context_.plan.slices);
@@ -101,6 +101,7 @@ class Executor::Member {
     while (position.operation < end) {
       const Operation& operation = context_.program.operations[position.operation];
       const ExecutionStats before = context_.stats;
+      in_hand_ = {position};
       execute(operation, task, position);
       ++position.operation;
       count_time();
@@ -154,17 +155,15 @@ class Executor::Member {
   }
 
   std::optional<CaptureFile> try_capture(const CaptureScope& scope, const Position& position) {
-    CaptureFile file;
+    const Bytes size = capture_size(scope, position);
+    std::optional<File> file = context_.supervisor.capture_file(size);
+    if (or_across_gang(context_, !file)) return std::nullopt;
     try {
-      const Bytes size = capture_size(scope, position);
-      file.path = context_.supervisor.capture_path(size);
-      file.checksum = write_capture(scope, position, file.path);
+      const Checksum checksum = write_capture(scope, position, *file);
       context_.stats.checkpoint_bytes += size;
-      return file;
+      return CaptureFile{file->path(), checksum};
     } catch (const Unavailable& failure) {
-      spdlog::warn("skipping a checkpoint: {}", failure.what());
-      std::error_code ignored;
-      std::filesystem::remove(file.path, ignored);
+      context_.supervisor.cannot_write_capture(failure.what());
       return std::nullopt;
     }
   }
@@ -178,6 +177,12 @@ class Executor::Member {
     const Clock::time_point now = Clock::now();
     busy_ += now - std::exchange(counted_until_, now);
     context_.stats.computing = busy_ - context_.stats.waiting - context_.stats.checkpointing;
+  }
+
+  void count_done(double share) {
+    in_hand_.done = std::min(in_hand_.done + share, 1.0);
+    count_time();
+    context_.supervisor.part_way(in_hand_.position, in_hand_.done, context_.stats);
   }
 
   static bool works_on_blocks(const Operation& operation) {
@@ -198,6 +203,10 @@ class Executor::Member {
   std::optional<Rounding> invariants_;  // How the invariant values that we hold were made.
   std::unordered_map<std::uint32_t, CompiledPhase> phases_;
   Bytes phase_bytes_ = 0;
+  struct {
+    Position position;
+    double done = 0;
+  } in_hand_;  // The operation that is being executed.
   Seconds busy_{};
   Clock::time_point counted_until_;
 };

@@ -41,6 +41,10 @@ class Supervisor {
   // This member has done everything before `position`.
   virtual void reached(const Position& /*position*/, const ExecutionStats& /*so_far*/) {}
 
+  // It has done this share of the operation at `position`, which may take minutes.
+  virtual void part_way(const Position& /*position*/, double /*share*/,
+                        const ExecutionStats& /*so_far*/) {}
+
   // Throws to end the work at once. Asked after every block.
   virtual void check_alive() {}
 
@@ -49,9 +53,11 @@ class Supervisor {
   enum class Wish { kNone, kDue, kBusy };
   virtual Wish checkpoint_wish(const Position& /*position*/) { return Wish::kNone; }
 
-  // Where to write this member's capture, and then that it is written. A capture that fails, or for
-  // which `capture_path` throws Unavailable, is reported with no file, and the work goes on.
-  virtual Path capture_path(Bytes /*size*/) { return {}; }
+  // An empty file for this member's capture, or none if there is no room for it. Unless every
+  // member gets one, none is written.
+  virtual std::optional<File> capture_file(Bytes /*size*/) { return std::nullopt; }
+  virtual void cannot_write_capture(const std::string& /*reason*/) {}
+  // Follows each capture_file(), with no file if the capture was not written. The work goes on.
   virtual void captured(const Position& /*position*/, const std::optional<CaptureFile>& /*file*/) {}
 };
 

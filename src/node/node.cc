@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <thread>
 
@@ -19,6 +20,7 @@
 #include "node/survey/probes.h"
 #include "node/tunables.h"
 #include "schedule/scheduler.h"
+#include "store/folders.h"
 
 namespace harrow {
 namespace {
@@ -48,6 +50,19 @@ Bytes disk_size(const NodeConfig& config) {
   return std::min<Bytes>(config.disk_budget, std::filesystem::space(config.data).capacity);
 }
 
+// The store's folder may be a mount of its own.
+DiskRoom disk_room(const NodeConfig& config) {
+  const Path folder = config.data / "store";
+  store::make_folder(folder);
+  const Bytes room = free_on_file_system(folder) + store::size_of(folder);
+  struct stat status {};
+  ::stat(folder.c_str(), &status);
+  const Bytes own = std::min(room, config.disk_budget);
+  return {.own = own - std::min(own, essential_reserve(config.disk_budget)),
+          .file_system = room,
+          .device = status.st_dev};
+}
+
 LedgerConfig ledger_config(const NodeConfig& config, const HangWatch& hang_watch) {
   return {.self = {.id = config.id,
                    .host = config.host,
@@ -56,7 +71,8 @@ LedgerConfig ledger_config(const NodeConfig& config, const HangWatch& hang_watch
                    .threads = config.threads,
                    .host_cores = config.host_cores,
                    .disk_size = disk_size(config),
-                   .pinned = config.pinned},
+                   .pinned = config.pinned,
+                   .disk_room = disk_room(config)},
           .folder = config.data / "ledger",
           .secret = config.secret,
           .trust = config.trust,

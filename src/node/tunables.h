@@ -115,9 +115,14 @@ inline constexpr Bytes kListBytesInMemory = 64 * KiB;
 // Large results that one node fetches for its clients at once.
 inline constexpr unsigned kResultFetches = 2;
 
-// In estimating a job's time left, its plan weighs as much as having seen this share of its steps.
-// The first steps are often unlike the rest (journal/python-client.md).
-inline constexpr double kPlanWeightInTimeLeft = 0.2;
+// A node's first job waits this long for the cluster's rates to be measured, and looks this often.
+// A survey of 32 machines takes about 3 s.
+inline constexpr Seconds kSurveyPatience{8};
+inline constexpr Seconds kSurveyPollInterval{0.25};
+
+// A job's time left rests on its own pace alone once it has done this share of its work. Until then
+// the rest of that share is taken at the plan's pace, since the first steps are unlike the others.
+inline constexpr double kWorkToTrustPace = 0.1;
 
 // --- Background care (care/)
 

@@ -89,6 +89,8 @@ struct Operation {
   // Its result is the same for so many slices in a row, from each multiple of this number, and is
   // made once for those of them in a range. Each period in a slice divides the one before.
   std::uint32_t period = 1;
+  // Predicted, for one slice on the plan's gang. It spaces the checkpoints, and weighs progress.
+  float seconds = 0;
 };
 
 struct Program {

@@ -47,6 +47,10 @@ inline constexpr double kMostRestoreRate = 1e9;
 
 // Places for a checkpoint are about this far apart, unless writing one takes longer.
 inline constexpr Seconds kMarkInterval{0.2};
+// Where the disks are small, a job may go without a checkpoint for this share of its time, but for
+// no longer than this. Beyond that it gets more nodes, or a warning.
+inline constexpr double kMostUnsavedShare = 0.25;
+inline constexpr Seconds kMostUnsavedTime{600};
 
 // Calls into the kernel and wake-ups at both ends.
 inline constexpr Seconds kMessageTime{20e-6};

@@ -6,6 +6,7 @@
 #include "plan/geometry.h"
 #include "plan/memory_bound.h"
 #include "plan/tunables.h"
+#include "plan/work_scale.h"
 #include "schedule/rooms.h"
 #include "schedule/tunables.h"
 
@@ -92,6 +93,7 @@ JobShape shape_of(const Plan& plan, std::vector<Bytes> caps) {
       .checkpoint_bytes = plan.prediction.checkpoint_bytes,
       .peak_node_bytes = plan.prediction.peak_node_bytes,
       .resume_time = plan.prediction.resume_time,
+      .invariant_work = WorkScale(plan).invariant(),
   };
   std::ranges::sort(caps);
   // Nodes of one size keep to the plan's own bound, whatever their caps would allow.

@@ -72,6 +72,7 @@ struct Assignment {
   std::optional<Manifest> resume_from;
   std::optional<std::uint64_t> resumed_at;  // Its first step, if a failure had cut the task short.
   bool saves_invariants = false;  // All gangs compute them, but one checkpoint serves all.
+  bool holds_invariants = false;  // From its last assignment.
 };
 
 struct Order {
@@ -91,6 +92,15 @@ struct Capture {
   std::optional<CapturePlacement> placement;  // None if it could not be written or protected.
   Seconds cost{};
   bool unwritten = false;  // The member's own disk would not take it.
+  std::string trouble;     // Why it has no placement, unless that was another member's doing.
+};
+
+// How far a member is through a task, counting the part of an operation that it is in the middle
+// of.
+struct Headway {
+  std::uint64_t task = 0;
+  double steps = 0;
+  double work = 0;  // See plan/work_scale.h.
 };
 
 struct Finished {
@@ -136,6 +146,7 @@ struct Report {
   std::optional<Finished> finished;
   std::optional<Failure> failure;
   bool disk_crawls = false;  // Work has long been waiting for it, and got little done.
+  std::optional<Headway> headway;
 };
 
 }  // namespace harrow::schedule

@@ -164,5 +164,7 @@ inline constexpr Seconds kWindDownLimit{3};
 inline constexpr Seconds kMostCpuBesideSteps{600};
 // How often the compute thread turns its position into a step.
 inline constexpr Seconds kStepSampleInterval{0.02};
+// And how often it reports from inside a long operation.
+inline constexpr Seconds kHeadwaySampleInterval{0.1};
 
 }  // namespace harrow::schedule

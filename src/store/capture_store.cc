@@ -247,10 +247,20 @@ Path CaptureStore::folder_of(const CheckpointId& checkpoint) const {
   return disk_.folder() / "shards" / store::checkpoint_name(checkpoint);
 }
 
-Bytes checkpoint_disk_need(Bytes capture_size) {
+Bytes shard_bytes(Bytes capture_size) {
   const Bytes data =
       std::clamp<Bytes>(capture_size / store::kLeastShardSize, 1, store::kMostDataShards);
-  return capture_size + 2 * divide_up(capture_size, data) * (data + kParityShards);
+  return divide_up(capture_size, data) * (data + kParityShards);
+}
+
+Bytes checkpoint_disk_need(Bytes capture_size) {
+  return capture_size + 2 * shard_bytes(capture_size);
+}
+
+// Only captures of a few hundred kilobytes have a narrower code than this one.
+Bytes largest_capture(Bytes disk) {
+  constexpr Bytes kSample = store::kMostDataShards * store::kLeastShardSize;
+  return disk / checkpoint_disk_need(kSample) * kSample;
 }
 
 bool restorable(const std::vector<CapturePlacement>& placements, const std::vector<Peer>& live) {

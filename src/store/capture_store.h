@@ -97,9 +97,15 @@ class CaptureStore {
   HttpClient& client_;
 };
 
-// A member's share of the disk for captures of this size, with enough nodes to spread them on: the
-// capture being protected, its shards, and those of the checkpoint before.
+// What the shards of a capture take, with enough nodes to spread them on.
+Bytes shard_bytes(Bytes capture_size);
+
+// A member's share of the disk for captures of this size: the capture being protected, its shards,
+// and those of the checkpoint before.
 Bytes checkpoint_disk_need(Bytes capture_size);
+
+// The largest capture that needs no more than `disk`.
+Bytes largest_capture(Bytes disk);
 
 // Whether enough holders of every capture are in `live` for a restore to be worth trying.
 bool restorable(const std::vector<CapturePlacement>& placements, const std::vector<Peer>& live);

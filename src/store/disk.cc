@@ -43,16 +43,48 @@ Path Disk::reserve_scratch(Bytes size, Need need) {
 
 File Disk::create_scratch(Bytes size, Need need) {
   const Path path = scratch_path();
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   take_room(size, need);
   File file = File::create(path);
-  file.resize(size);  // So that the next measurement counts all of it.
+  try {
+    file.resize(size);  // So that the next measurement counts all of it.
+    lock.unlock();
+    allocate(file, size, need);
+  } catch (const Unavailable&) {
+    store::discard(path);
+    throw;
+  }
   return file;
 }
 
+std::optional<File> Disk::prove_room(Bytes size, std::size_t writers) {
+  if (!available_if_below(writers * size + store::kEssentialReserve)) return std::nullopt;
+  File file = create_scratch(size, Need::kRecomputable);
+  store::discard(file.path());  // Its room is given back when it is closed.
+  return file;
+}
+
+void Disk::allocate(File& file, Bytes size, Need need) const {
+  for (Bytes offset = 0; offset < size; offset += store::kAllocationStep) {
+    const Bytes free = what_is_left(free_on_file_system(folder_), kept_from(need));
+    if (size - offset > free) {
+      throw Unavailable("the disk has no room for {}: {} is free", format_bytes(size),
+                        format_bytes(free + offset));
+    }
+    file.allocate(offset, std::min(size - offset, store::kAllocationStep));
+  }
+}
+
+Bytes Disk::kept_from(Need need) const {
+  return need == Need::kEssential ? 0 : essential_reserve(budget_);
+}
+
+Bytes essential_reserve(Bytes budget) {
+  return std::min(store::kEssentialReserve, budget / 8);
+}
+
 void Disk::take_room(Bytes size, Need need) {
-  const Bytes reserve =
-      need == Need::kEssential ? 0 : std::min(store::kEssentialReserve, budget_ / 8);
+  const Bytes reserve = kept_from(need);
   // Removals are not counted, only found by measuring again.
   if (size > what_is_left(room_, reserve) ||
       Clock::now() - measured_at_ > store::kMeasurementLife) {
@@ -69,20 +101,21 @@ void Disk::take_room(Bytes size, Need need) {
 }
 
 Bytes Disk::available() const {
-  return std::min(what_is_left(budget_, store::size_of(folder_)), free_on_file_system());
+  return std::min(what_is_left(budget_, store::size_of(folder_)), free_on_file_system(folder_));
 }
 
 std::optional<Bytes> Disk::available_if_below(Bytes enough) {
-  if (const Bytes free = free_on_file_system(); free < enough) return std::min(free, budget_);
+  if (const Bytes free = free_on_file_system(folder_); free < enough)
+    return std::min(free, budget_);
   const std::lock_guard lock(mutex_);
   // `measured_at_` is left alone, so that merely looking never spares a writer its measurement.
   if (room_ < enough) room_ = available();
   return room_ < enough ? std::optional(room_) : std::nullopt;
 }
 
-Bytes Disk::free_on_file_system() const {
+Bytes free_on_file_system(const Path& folder) {
   std::error_code error;
-  const std::filesystem::space_info space = std::filesystem::space(folder_, error);
+  const std::filesystem::space_info space = std::filesystem::space(folder, error);
   if (error) return 0;
   const Bytes reserve = std::min<Bytes>(store::kFileSystemReserve, space.capacity / 20);
   return what_is_left(space.available, reserve);

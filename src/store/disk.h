@@ -18,6 +18,12 @@ using WritersCheck = std::function<void(const File&)>;
 
 WritersCheck has_checksum(Checksum expected);
 
+// What is free on the file system that holds `folder`, apart from the ledger's reserve.
+Bytes free_on_file_system(const Path& folder);
+
+// Of a disk with this budget, what is closed to files that can be recomputed.
+Bytes essential_reserve(Bytes budget);
+
 // For any number of threads.
 class Disk {
  public:
@@ -34,9 +40,14 @@ class Disk {
   enum class Need { kEssential, kRecomputable };
 
   // A name for a file of `size` bytes, or the file itself. Both throw Unavailable, with the
-  // figures, if there is no room.
+  // figures, if there is no room. Only the file holds its room against other processes.
   Path reserve_scratch(Bytes size, Need need = Need::kEssential);
   File create_scratch(Bytes size, Need need = Need::kEssential);
+
+  // Throws Unavailable unless a recomputable file of `size` bytes could be written now, even if
+  // `writers` nodes on this file system ask for as much. Where that is in doubt, returns a file
+  // that holds the room, so that each of them sees what the others have taken.
+  std::optional<File> prove_room(Bytes size, std::size_t writers);
 
   // What is left of the budget, or of the file system if that is less. Walks the folder.
   Bytes available() const;
@@ -45,7 +56,8 @@ class Disk {
 
  private:
   void take_room(Bytes size, Need need);  // Under the lock.
-  Bytes free_on_file_system() const;
+  void allocate(File& file, Bytes size, Need need) const;
+  Bytes kept_from(Need need) const;
 
   const Path folder_;
   const Bytes budget_;

@@ -31,6 +31,8 @@ class Discarder {
   Discarder& operator=(const Discarder&) = delete;
   ~Discarder() { discard(path_); }
 
+  void spare() { path_.clear(); }
+
  private:
   Path path_;
 };

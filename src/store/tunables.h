@@ -7,8 +7,11 @@ namespace harrow::store {
 
 // ---- The disk ----
 
-// Of the file system, left for the ledger and the logs.
-inline constexpr Bytes kFileSystemReserve = 256 * MiB;
+// Of the file system, left for the ledger and the logs; but at most a twentieth of it.
+inline constexpr Bytes kFileSystemReserve = 1 * GiB;
+// A file's room is taken this much at a time, with a look at the file system before each. So nodes
+// that share one, and all write at once, cannot go far into that reserve.
+inline constexpr Bytes kAllocationStep = 4 * MiB;
 // Of the budget, closed to checkpoints so that they cannot keep a result from being stored.
 inline constexpr Bytes kEssentialReserve = 64 * MiB;
 // How long a measurement of the disk is trusted.

@@ -31,6 +31,7 @@ void add_plan(CLI::App& app, ExitCode& exit_code) {
   add_size(flags, "--memory", plan.described.memory, "A node's memory cap; by default none");
   add_positive(flags, "--threads", plan.described.threads, "A node's compute threads");
   add_positive(flags, "--cores", plan.described.cores, "Cores in all, if nodes share them");
+  add_size(flags, "--disk", plan.disk, "A node's free disk, to see whether checkpoints fit");
   add_rates(flags, plan.pinned);
   add_access(flags, plan.access);
   // A plan needs no cluster, so it asks one only when told to in so many words.

@@ -41,10 +41,6 @@ std::string roughly(const json& seconds) {
   return fmt::format("about {:.0f} s", std::max(time.count(), 1.0));
 }
 
-double fraction_done(const json& job) {
-  return job.at("steps_done").get<double>() / std::max(job.at("steps_total").get<double>(), 1.0);
-}
-
 std::string reason_of(const json& job) {
   const json& wait = job.at("starts_in_seconds");
   if (wait.is_null()) return text(job, "reason");
@@ -164,7 +160,7 @@ ExitCode JobCommand::watch() const {
   client.discover_nodes();
   ProgressLine line(output.format);
   await_done(client, find_id(client, *this), kWatchPeriod, [&](const json& now) {
-    line.show(fraction_done(now), describe_job(now, output.format));
+    line.show(now.at("fraction_done").get<double>(), describe_job(now, output.format));
   });
   return ExitCode::kSuccess;
 }

@@ -93,18 +93,20 @@ ExitCode PlanCommand::run() const {
   ClusterProfile profile = described;
   profile.rates = completed(pinned.rates(), kNominalRates);
   std::optional<ClusterRates> rates;
+  std::optional<ClusterDisks> disks(disk);
   if (!access.folder.empty() || !access.addresses.empty()) {
     LiveCluster cluster = read_live_cluster(access);
     for (NodeProfile& node : cluster.nodes) node.pinned = completed(pinned.rates(), node.pinned);
     profile = profile_of(cluster.nodes, rates.emplace(cluster.nodes, cluster.hosts).for_search());
+    if (!disks) disks.emplace(cluster.nodes);
   }
   auto [plan, planning_time] = plan_network(structure, profile, request, search);
-  if (rates) {
-    profile.rates = rates->of_gang(plan.gang_size);
-    retime(plan, profile);
-  }
+  if (rates) profile.rates = rates->of_gang(plan.gang_size);
+  const std::string disk_warning =
+      disks ? disks->fit(plan, profile, request.gang_size.has_value()) : "";
+  if (rates || disks) retime(plan, profile);
   if (!picture.empty()) File::create(picture).write(0, bytes_of(draw_plan(plan, profile)));
-  const PlanReport report{plan, structure, profile, planning_time};
+  const PlanReport report{plan, structure, profile, planning_time, disks, disk_warning};
   fmt::print("{}", format == Format::kJson ? report.json() + "\n" : report.text());
   return ExitCode::kSuccess;
 }

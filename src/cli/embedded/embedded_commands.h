@@ -32,6 +32,7 @@ struct PlanCommand {
   PlanRequest request;
   SearchResources search;
   ClusterProfile described;
+  std::optional<Bytes> disk;  // Free on each of the described nodes.
   PinnedRates pinned;
   ClusterAccess access;  // If it names a cluster, that takes the place of `described`.
   Path picture;          // Empty for none.

@@ -19,11 +19,14 @@ LiveCluster read_live_cluster(const ClusterAccess& access) {
   LiveCluster cluster;
   for (const nlohmann::json& node : reply.at("nodes")) {
     if (node.at("alive") != true) continue;
-    cluster.nodes.push_back({.host = node.at("host"),
-                             .memory_cap = node.at("memory"),
-                             .threads = node.at("threads"),
-                             .host_cores = node.at("host_cores"),
-                             .pinned = parse_rates(node.at("pinned"))});
+    const nlohmann::json& room = node.at("disk_room");
+    cluster.nodes.push_back(
+        {.host = node.at("host"),
+         .memory_cap = node.at("memory"),
+         .threads = node.at("threads"),
+         .host_cores = node.at("host_cores"),
+         .pinned = parse_rates(node.at("pinned")),
+         .disk_room = {room.at("own"), room.at("file_system"), room.at("device")}});
     cluster.hosts[node.at("host")].rates = parse_rates(node.at("rates"));
   }
   if (cluster.nodes.empty()) throw Unavailable("the cluster lists no live node");

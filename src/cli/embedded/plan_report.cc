@@ -111,14 +111,23 @@ std::string memory_text(const Plan& plan, const ClusterProfile& profile) {
   return beside.empty() ? text : text + "  and besides\n" + beside;
 }
 
-std::string recovery_text(const Plan& plan) {
+std::string fit_text(const PlanReport& report) {
+  if (!report.disks) return "give --disk to see whether that fits";
+  return fmt::format("{} is free, so checkpoints {}",
+                     format_bytes(report.disks->room_of_member(report.plan.min_nodes)),
+                     report.disk_warning.empty() ? "fit" : "do not fit");
+}
+
+std::string recovery_text(const PlanReport& report) {
+  const Plan& plan = report.plan;
   const Prediction& predicted = plan.prediction;
   return line("checkpoint", fmt::format("at most {}, restored in {:.1f} s",
                                         format_bytes(predicted.checkpoint_bytes),
                                         predicted.restore_time.count())) +
-         line("disk", fmt::format("{} on each member, or {} on the fewest nodes",
-                                  format_bytes(disk_need(plan, plan.gang_size)),
-                                  format_bytes(disk_need(plan, plan.min_nodes)))) +
+         line("disk",
+              fmt::format("{} on each member, or {} on the fewest nodes; {}",
+                          format_bytes(disk_need(plan, plan.gang_size)),
+                          format_bytes(disk_need(plan, plan.min_nodes)), fit_text(report))) +
          line("resuming",
               fmt::format("{:.0f} s after a failure, from the worst checkpoint on the fewest nodes",
                           predicted.resume_time.count()));
@@ -132,15 +141,16 @@ std::string rates_text(const ClusterProfile& profile) {
                   profile.rates.disk_bytes_per_node / 1e9));
 }
 
-std::optional<std::string> warning_of(const Plan& plan) {
-  return resume_warning(plan.prediction.resume_time, plan.min_nodes);
+std::optional<std::string> warning_of(const PlanReport& report) {
+  if (!report.disk_warning.empty()) return report.disk_warning;
+  return resume_warning(report.plan.prediction.resume_time, report.plan.min_nodes);
 }
 
 }  // namespace
 
 std::string PlanReport::text() const {
-  const std::optional<std::string> warning = warning_of(plan);
-  return work_text(plan, network) + memory_text(plan, profile) + recovery_text(plan) +
+  const std::optional<std::string> warning = warning_of(*this);
+  return work_text(plan, network) + memory_text(plan, profile) + recovery_text(*this) +
          line("time", fmt::format("{:.4g} s predicted, after {:.2g} s of planning",
                                   plan.prediction.time.count(), planning_time.count())) +
          rates_text(profile) + (warning ? line("warning", *warning) : "");
@@ -149,30 +159,32 @@ std::string PlanReport::text() const {
 std::string PlanReport::json() const {
   const Prediction& predicted = plan.prediction;
   const MemoryBound bound = bound_memory(plan.program, plan.gang_size);
-  const std::optional<std::string> warning = warning_of(plan);
-  return to_text({{"ssa_path", plan.path},
-                  {"sliced_indices", sliced_labels(plan, network)},
-                  {"slices", plan.slices},
-                  {"flops", predicted.flops},
-                  {"unsliced_flops", predicted.unsliced_flops},
-                  {"width", predicted.width},
-                  {"exchanges", predicted.exchanges},
-                  {"bytes_sent", predicted.bytes_sent},
-                  {"min_nodes", plan.min_nodes},
-                  {"gang_size", plan.gang_size},
-                  {"peak_node_bytes", bound.total()},
-                  {"min_nodes_peak_bytes", bound_memory(plan.program, plan.min_nodes).total()},
-                  {"worst_step", worst_step(plan, bound)},
-                  {"memory_by_cause", causes_json(causes_of(bound))},
-                  {"memory_besides", causes_json(causes_beside(plan, profile))},
-                  {"checkpoint_bytes", predicted.checkpoint_bytes},
-                  {"node_disk_bytes", disk_need(plan, plan.gang_size)},
-                  {"restore_seconds", predicted.restore_time.count()},
-                  {"resume_seconds", predicted.resume_time.count()},
-                  {"seconds", predicted.time.count()},
-                  {"planning_seconds", planning_time.count()},
-                  {"warning", warning ? nlohmann::json(*warning) : nlohmann::json()},
-                  {"explanation", text()}});
+  const std::optional<std::string> warning = warning_of(*this);
+  return to_text(
+      {{"ssa_path", plan.path},
+       {"sliced_indices", sliced_labels(plan, network)},
+       {"slices", plan.slices},
+       {"flops", predicted.flops},
+       {"unsliced_flops", predicted.unsliced_flops},
+       {"width", predicted.width},
+       {"exchanges", predicted.exchanges},
+       {"bytes_sent", predicted.bytes_sent},
+       {"min_nodes", plan.min_nodes},
+       {"gang_size", plan.gang_size},
+       {"peak_node_bytes", bound.total()},
+       {"min_nodes_peak_bytes", bound_memory(plan.program, plan.min_nodes).total()},
+       {"worst_step", worst_step(plan, bound)},
+       {"memory_by_cause", causes_json(causes_of(bound))},
+       {"memory_besides", causes_json(causes_beside(plan, profile))},
+       {"checkpoint_bytes", predicted.checkpoint_bytes},
+       {"node_disk_bytes", disk_need(plan, plan.gang_size)},
+       {"checkpoints_fit", disks ? nlohmann::json(disk_warning.empty()) : nlohmann::json()},
+       {"restore_seconds", predicted.restore_time.count()},
+       {"resume_seconds", predicted.resume_time.count()},
+       {"seconds", predicted.time.count()},
+       {"planning_seconds", planning_time.count()},
+       {"warning", warning ? nlohmann::json(*warning) : nlohmann::json()},
+       {"explanation", text()}});
 }
 
 }  // namespace harrow

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "node/accept/cluster_disks.h"
 #include "plan/plan.h"
 
 namespace harrow {
@@ -12,6 +13,8 @@ struct PlanReport {
   const Network& network;  // With its labels.
   const ClusterProfile& profile;
   Seconds planning_time;
+  const std::optional<ClusterDisks>& disks;  // If they are known.
+  std::string disk_warning;
 
   std::string text() const;
   std::string json() const;

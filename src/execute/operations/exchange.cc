@@ -33,6 +33,7 @@ Exchange::Exchange(Context& context, const Phase& phase, std::uint64_t freed_per
 
   blocks_per_message_ = choose_blocks_per_message(shape, result);
   incoming_ = list_incoming();
+  share_per_block_ = (incoming_.empty() ? 1 : 0.5) / std::max<double>(blocks_to_compute_, 1);
   receive_while_there_is_room();
 }
 
@@ -54,6 +55,7 @@ void Exchange::deliver(std::uint64_t block, std::vector<Piece> pieces) {
     first = end;
   }
   --blocks_to_compute_;
+  context_.count_done(share_per_block_);
   if (++blocks_gathered_ == blocks_per_message_ || blocks_to_compute_ == 0) send_gathered();
   transfers_.poll();
   receive_while_there_is_room();
@@ -145,7 +147,8 @@ void Exchange::receive(const Message& message) {
       append_piece(buffers, piece);
     }
   }
-  transfers_.receive(context_.deal.owner(message.blocks.begin, phase_blocks_), std::move(buffers));
+  transfers_.receive(context_.deal.owner(message.blocks.begin, phase_blocks_), std::move(buffers),
+                     [this] { context_.count_done(0.5 / incoming_.size()); });
 }
 
 void Exchange::receive_while_there_is_room() {

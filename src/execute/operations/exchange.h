@@ -62,6 +62,8 @@ class Exchange {
   std::uint64_t held_for_output_ = 0;
 
   std::uint64_t blocks_to_compute_;
+  // Of the phase's progress. Either computing or receiving may set its pace, so each counts half.
+  double share_per_block_ = 0;
   std::uint64_t blocks_per_message_ = 1;
   std::uint64_t blocks_gathered_ = 0;
   std::map<Rank, std::vector<Piece>> gathered_;  // For the next message to each peer.

@@ -126,6 +126,7 @@ class Summa {
         if (round.needs[place].last_product == i) requested_[place] = {};
       }
       context_.supervisor.check_alive();
+      context_.count_done(1.0 / (result_.pieces.size() * geometry_.terms()));
     }
     for (std::size_t i = 0; i < round.needs.size(); ++i) requested_.pop_front();
   }

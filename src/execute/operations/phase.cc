@@ -82,6 +82,7 @@ void CompiledPhase::execute_and_gather() {
     Part output{result.data + block * elements};
     run_block(block, {&output, 1});
     magnitudes[block] = output.magnitude;
+    context_.count_done(1.0 / mine.size());
   }
 
   Transfers transfers(context_);

@@ -24,9 +24,9 @@ struct FileCheckpoint : Checkpoint {
 // Takes a checkpoint at every chance, though only one member asks for it.
 struct EagerSupervisor : Supervisor {
   Wish checkpoint_wish(const Position&) override { return asks ? Wish::kDue : Wish::kNone; }
-  Path capture_path(Bytes size) override {
+  std::optional<File> capture_file(Bytes size) override {
     announced = size;
-    return folder.path() / std::to_string(captures.size());
+    return File::create(folder.path() / std::to_string(captures.size()));
   }
   void captured(const Position& position, const std::optional<CaptureFile>& file) override {
     captures[position] = file.value().path;

@@ -14,6 +14,7 @@ void JobCosts::add(const JobCosts& more) {
   computing += more.computing;
   waiting += more.waiting;
   checkpointing += more.checkpointing;
+  work += more.work;
 }
 
 std::set<NodeId> Loan::nodes_out() const {

@@ -60,6 +60,7 @@ struct JobShape {
   Bytes checkpoint_bytes = 0;
   Bytes peak_node_bytes = 0;  // The memory bound for an even gang of `gang_size`.
   Seconds resume_time{};      // Predicted, for a gang of `min_nodes`.
+  double invariant_work = 0;  // As a share of one run: see plan/work_scale.h.
   Rooms rooms;
 
   std::uint64_t ranges() const { return divide_up(slices, slices_per_range); }
@@ -83,6 +84,7 @@ struct JobRecord {
   Seconds planning_time{};
   // To run, alone on the cluster and without failures. None if its rates were not yet known.
   std::optional<Seconds> predicted_time;
+  std::string disk_warning;  // Empty unless its checkpoints were not expected to fit the disks.
 };
 
 // Work that was lost to failures is counted too.
@@ -94,6 +96,7 @@ struct JobCosts {
   Seconds computing{};        // These three are summed over members.
   Seconds waiting{};
   Seconds checkpointing{};
+  double work = 0;  // What that time has bought, in runs of the job: see plan/work_scale.h.
 
   void add(const JobCosts& more);
 
@@ -111,6 +114,9 @@ struct Progress {
   std::optional<WallTime> started_at;
   std::string trouble;      // Why a job that has its nodes cannot go on; otherwise empty.
   std::uint64_t spins = 0;  // Members found spinning. Their nodes withdraw, so coordinators change.
+  std::string warning;      // What is amiss with a job that goes on all the same.
+  double fraction_done = 0;  // Of its predicted time.
+  double work_left = 0;      // In runs of the job. It is no mark: a failure raises it.
 
   bool operator==(const Progress&) const = default;
 };

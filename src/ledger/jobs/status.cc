@@ -48,6 +48,8 @@ void describe_unfinished(JobStatus& status, Parts parts) {
     status.reason = status.progress.trouble;
   } else {
     status.state = started ? JobState::kRunning : JobState::kQueued;
+    const std::string& warning = status.progress.warning;
+    status.reason = warning.empty() ? status.record.disk_warning : warning;
   }
 }
 

@@ -14,6 +14,15 @@
 
 namespace harrow {
 
+// What a node's store had for checkpoints when the node started, counting what it already held.
+struct DiskRoom {
+  Bytes own = 0;             // Within its budget.
+  Bytes file_system = 0;     // Without a budget. Other nodes of its host may share this,
+  std::uint64_t device = 0;  // if they have the same device.
+
+  bool operator==(const DiskRoom&) const = default;
+};
+
 // What a node says about itself.
 struct NodeProfile {
   NodeId id;
@@ -27,6 +36,7 @@ struct NodeProfile {
   Bytes disk_size = 0;    // What it could hold if it were empty.
   Rates pinned;           // By its operator. For the others, see ledger/nodes/host_rates.h.
   bool draining = false;  // Set in the ledger, by its operator. The node itself does not know.
+  DiskRoom disk_room;
 
   bool operator==(const NodeProfile&) const = default;
 };

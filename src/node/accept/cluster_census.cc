@@ -2,9 +2,13 @@
 
 #include <algorithm>
 
+#include "base/rest.h"
+#include "base/vitals/duty.h"
 #include "ledger/nodes/census.h"
 #include "node/accept/profile.h"
+#include "node/accept/rivals.h"
 #include "node/config.h"
+#include "node/tunables.h"
 #include "schedule/peers.h"
 
 namespace harrow {
@@ -42,7 +46,18 @@ ClusterCensus take_census(const NodeParts& parts, const NodeId& self) {
   }
   ClusterRates rates(live, read_host_rates(parts.ledger));
   return {view_of(live, rates.for_search()), view_of(known, rates.for_search()), std::move(rates),
-          largest_disk};
+          largest_disk, ClusterDisks(live)};
+}
+
+ClusterCensus take_measured_census(const NodeParts& parts, const NodeId& self,
+                                   std::stop_token stop) {
+  const auto deadline = Clock::now() + kSurveyPatience;
+  while (true) {
+    ClusterCensus census = take_census(parts, self);
+    if (census.rates.known() || count_unfinished_jobs(parts.ledger) > 0) return census;
+    if (Clock::now() >= deadline || !rest(kSurveyPollInterval, stop)) return census;
+    vitals::beat();
+  }
 }
 
 }  // namespace harrow

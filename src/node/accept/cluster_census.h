@@ -1,6 +1,7 @@
 // The nodes that a new job is planned for, as they are when it arrives.
 #pragma once
 
+#include "node/accept/cluster_disks.h"
 #include "node/accept/cluster_rates.h"
 #include "node/accept/pooling.h"
 #include "schedule/node_parts.h"
@@ -12,10 +13,16 @@ struct ClusterCensus {
   ClusterView known;  // With the nodes that have gone, and may return.
   ClusterRates rates;
   Bytes largest_disk = 0;  // A refusal is final, so it must hold for every node.
+  ClusterDisks disks;
 };
 
 // Throws Refused if too few nodes live, and Unavailable if that may be about to change, or if
 // another node should plan in place of `self`.
 ClusterCensus take_census(const NodeParts& parts, const NodeId& self);
+
+// An idle cluster measures its rates within seconds of starting, and a job that began before that
+// would put the survey off until it ended. So this waits for them, for at most kSurveyPatience.
+ClusterCensus take_measured_census(const NodeParts& parts, const NodeId& self,
+                                   std::stop_token stop);
 
 }  // namespace harrow

@@ -70,7 +70,9 @@ JobPlanner::JobPlanner(const NodeConfig& config, const NodeParts& parts)
 
 NewJob JobPlanner::prepare(const Upload& upload, const Submission& submission, const Path& folder,
                            std::stop_token stop) {
-  const ClusterCensus census = take_census(parts_, config_.id);
+  const ClusterCensus census = std::exchange(awaited_rates_, true)
+                                   ? take_census(parts_, config_.id)
+                                   : take_measured_census(parts_, config_.id, stop);
   PlanningMemory memory(config_, parts_.gang_memory, stop);
   Network given = unpack(upload, folder / kLeafFile, census, memory);
   make_room_to_plan(given, census, memory);
@@ -83,6 +85,8 @@ NewJob JobPlanner::prepare(const Upload& upload, const Submission& submission, c
   plan.checks = submission.checks_for(plan, folder / kLeafFile, error_factor);
   ClusterProfile measured = profile_with(plan.gang_size, census.live, census.known);
   measured.rates = census.rates.of_gang(plan.gang_size);
+  std::string disk_warning =
+      census.disks.fit(plan, measured, submission.plan.gang_size.has_value());
   if (census.rates.known() && !submission.plan.gang_size) {
     keep_resume_promise(plan, measured);
   }
@@ -95,7 +99,8 @@ NewJob JobPlanner::prepare(const Upload& upload, const Submission& submission, c
                    .tolerance = submission.tolerance,
                    .shape = shape_on(plan, census.live, census.known),
                    .submitted_at = upload.arrived_at,
-                   .planning_time = Clock::now() - began};
+                   .planning_time = Clock::now() - began,
+                   .disk_warning = std::move(disk_warning)};
   if (census.rates.known()) predict_from_measured_rates(plan, measured, record);
   return {.record = std::move(record),
           .plan = {digest(bytes_of(encoded))},

@@ -37,6 +37,7 @@ class JobPlanner {
   const NodeConfig& config_;
   const NodeParts& parts_;
   PlanCache plans_;
+  bool awaited_rates_ = false;  // Only once, since some clusters can never be measured.
 };
 
 }  // namespace harrow

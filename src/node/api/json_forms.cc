@@ -73,7 +73,9 @@ json stats_json(const JobStatus& job) {
 
 json plan_json(const JobRecord& job) {
   const JobShape& shape = job.shape;
-  const std::optional<std::string> warning = resume_warning(shape.resume_time, shape.min_nodes);
+  const std::optional<std::string> warning =
+      job.disk_warning.empty() ? resume_warning(shape.resume_time, shape.min_nodes)
+                               : job.disk_warning;
   return {{"min_nodes", shape.min_nodes},
           {"gang_size", shape.gang_size},
           {"seconds", job.predicted_time ? json(job.predicted_time->count()) : json()},
@@ -136,6 +138,7 @@ json job_json(const JobStatus& job, JobDetail detail) {
           {"slices_total", record.shape.slices},
           {"steps_done", job.progress.steps_done},
           {"steps_total", record.shape.steps()},
+          {"fraction_done", job.state == JobState::kDone ? 1 : job.progress.fraction_done},
           {"coordinator", job.coordinator ? json(job.coordinator->value) : json()},
           {"gangs", gangs_json(gangs, [](const GangStatus& gang) { return !gang.duplicate; })},
           {"duplicates", gangs_json(gangs, [](const GangStatus& gang) { return gang.duplicate; })},
@@ -165,6 +168,10 @@ json node_json(const NodeStatus& node, const Rates& rates, const NodeLoad& load)
           {"etcd_pid", node.voter ? json(node.etcd_pid) : json()},
           {"memory", profile.memory_cap},
           {"disk_size", profile.disk_size},
+          {"disk_room",
+           {{"own", profile.disk_room.own},
+            {"file_system", profile.disk_room.file_system},
+            {"device", profile.disk_room.device}}},
           {"disk_full", load.disk_full},
           {"threads", profile.threads},
           {"host_cores", profile.host_cores},

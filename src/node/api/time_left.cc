@@ -11,15 +11,15 @@ std::optional<Seconds> time_left(const JobStatus& job) {
   for (const GangStatus& gang : job.gangs) nodes += gang.members.size();
   if (job.state != JobState::kRunning || nodes == 0) return std::nullopt;
 
-  const double steps = std::max<double>(job.record.shape.steps(), 1);
-  const double done = std::min(job.progress.steps_done / steps, 1.0);
-  const std::optional<Seconds>& predicted = job.record.predicted_time;
-  const double weight = predicted ? kPlanWeightInTimeLeft : 0;
-  if (done + weight == 0) return std::nullopt;
-
   const JobCosts& costs = job.progress.costs;
+  const double runs = job.record.shape.passes;
+  const std::optional<Seconds>& predicted = job.record.predicted_time;
+  const double unseen = predicted ? std::max(kWorkToTrustPace * runs - costs.work, 0.0) : 0;
+  if (costs.work + unseen == 0) return std::nullopt;
+
   const Seconds spent = (costs.computing + costs.waiting + costs.checkpointing) / nodes;
-  return (1 - done) * (spent + weight * predicted.value_or(Seconds{0})) / (done + weight);
+  const Seconds assumed = unseen * predicted.value_or(Seconds{0}) / runs;
+  return job.progress.work_left * (spent + assumed) / (costs.work + unseen);
 }
 
 }  // namespace harrow

@@ -181,6 +181,9 @@ void check_plan(const Plan& plan) {
           "the number of threads is wrong");
   require(1 <= plan.min_nodes && plan.min_nodes <= plan.gang_size, "the gang's size is wrong");
   check_prediction(plan.prediction);
+  for (const Operation& operation : program.operations) {
+    require(operation.seconds >= 0 && std::isfinite(operation.seconds), "a time is not a number");
+  }
   require(plan.checks.error_factor >= 1, "the error's factor is below 1");
   check_operations(plan.network, program);
   check_periods(plan.network, program);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "plan/checkpoint_places.h"
 #include "plan/geometry.h"
 #include "plan/layout/fit.h"
 #include "plan/layout/gang_size.h"
@@ -12,41 +13,6 @@
 
 namespace harrow::layout {
 namespace {
-
-struct Timeline {
-  std::vector<double> live;   // Elements after each operation.
-  std::vector<Seconds> done;  // When each operation ends.
-  Seconds interval{};         // Between places for a checkpoint.
-};
-
-// Marks the operation in [begin, end) that leaves the least live data, among those that end between
-// half an interval from now and an interval after the first such; and so on from there. The last
-// operation is always marked.
-void mark_stretch(Program& program, const Timeline& timeline, std::size_t begin, std::size_t end) {
-  const auto start_of = [&](std::size_t i) { return i == 0 ? Seconds() : timeline.done[i - 1]; };
-  const Seconds interval = timeline.interval;
-  while (begin < end) {
-    std::size_t best = begin;
-    while (best + 1 < end && timeline.done[best] - start_of(begin) < interval / 2) ++best;
-    const Seconds latest = timeline.done[best] + interval;
-    for (std::size_t i = best + 1; i < end && timeline.done[i] <= latest; ++i) {
-      if (timeline.live[i] < timeline.live[best]) best = i;
-    }
-    for (; begin <= best; ++begin) program.operations[begin].checkpoint_after = begin == best;
-  }
-}
-
-// Marks places where live data is small, about as far apart as writing a checkpoint takes.
-void mark_checkpoints(Program& program, const CostModel& model, const GangRates& rates) {
-  Timeline timeline{.live = live_elements(program)};
-  timeline.interval = Seconds(rates.mark_interval(std::ranges::max(timeline.live)));
-  Seconds elapsed{};
-  for (std::size_t i = 0; i < program.operations.size(); ++i) {
-    timeline.done.push_back(elapsed += model.operation(i, rates).time);
-  }
-  mark_stretch(program, timeline, 0, program.invariant_operations);
-  mark_stretch(program, timeline, program.invariant_operations, program.operations.size());
-}
 
 std::uint64_t slices_per_range(const Plan& plan, const ModeTable& table,
                                const ClusterProfile& profile) {
@@ -113,7 +79,9 @@ Plan finish_plan(const Problem& problem, Program program, Rank min_nodes) {
                ? *problem.fixed_gang
                : best_gang_size(model, profile, plan.min_nodes, problem.table.slices());
   };
-  mark_checkpoints(plan.program, model, GangRates(profile, choose_gang()));
+  const GangRates rates(profile, choose_gang());
+  time_operations(plan.program, model, rates);
+  mark_checkpoints(plan.program, rates);
   // On only its share of the cores, no larger gang would seem to resume any sooner.
   ClusterProfile whole = profile;
   whole.cores /= problem.share;

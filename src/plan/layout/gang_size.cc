@@ -49,12 +49,16 @@ Rank best_gang_size(const CostModel& model, const ClusterProfile& profile, Rank 
   return least;
 }
 
+Rank nodes_without_spares(const ClusterProfile& profile) {
+  const Rank spares = std::max(kSpareNodes, profile.nodes / kNodesPerAbsentOne);
+  return profile.nodes - std::min(profile.nodes, spares);
+}
+
 void leave_time_to_resume(Plan& plan, const CostModel& model, const ClusterProfile& profile,
                           Rank most) {
   if (profile.embedded) return;
   const ResumeModel resuming(plan.program, model, profile);
-  const Rank spares = std::max(kSpareNodes, profile.nodes / kNodesPerAbsentOne);
-  most = std::min(most, profile.nodes - std::min(profile.nodes, spares));
+  most = std::min(most, nodes_without_spares(profile));
   plan.min_nodes = resuming.fewest_nodes(plan.min_nodes, most).value_or(plan.min_nodes);
 }
 

@@ -16,6 +16,9 @@ Seconds job_time(const CostModel& model, const ClusterProfile& profile, Rank gan
 Rank best_gang_size(const CostModel& model, const ClusterProfile& profile, Rank least,
                     double slices);
 
+// The most nodes that a job may insist on, so that the first failures do not pause it.
+Rank nodes_without_spares(const ClusterProfile& profile);
+
 // Raises `min_nodes` until a gang of that size resumes in the promised time, if `most` are enough
 // and leave some to spare. Otherwise more nodes would buy no promise, and the prediction says so.
 void leave_time_to_resume(Plan& plan, const CostModel& model, const ClusterProfile& profile,

@@ -115,6 +115,9 @@ void Coordinator::write_if_due() {
 
 Snapshot Coordinator::snapshot() {
   progress_.steps_done = std::max(progress_.steps_done, steps_done());
+  progress_.work_left = std::max(shape_.passes - work_done(), 0.0);
+  progress_.fraction_done =
+      std::max(progress_.fraction_done, 1 - progress_.work_left / shape_.passes);
   // A job that may at once get a node in place of a shunned one is not held up yet.
   const bool short_of_nodes =
       !demand_.shunned.empty() && (now_ >= form_not_before_ || loan_.paused);
@@ -143,15 +146,25 @@ GangStatus Coordinator::status_of(const Gang& gang) const {
   return status;
 }
 
-// Every gang runs the invariant steps, but they count once.
 std::uint64_t Coordinator::steps_done() const {
-  std::uint64_t invariant = slices_finished_ > 0 ? shape_.invariant_steps : 0;
-  std::uint64_t others = slices_finished_ * shape_.slice_steps;
+  return amount_done(shape_.invariant_steps, shape_.slice_steps, &Headway::steps);
+}
+
+double Coordinator::work_done() const {
+  const double slice_work = (1 - shape_.invariant_work) / shape_.slices;
+  return amount_done(shape_.invariant_work, slice_work, &Headway::work);
+}
+
+// Every gang runs the invariant steps, but they count once.
+double Coordinator::amount_done(double invariant_amount, double slice_amount,
+                                double Headway::*measure) const {
+  double invariant = slices_finished_ > 0 ? invariant_amount : 0;
+  double others = slices_finished_ * slice_amount;
   for (const auto& [epoch, gang] : gangs_) {
     if (!gang.has_task() || gang.duplicate) continue;
-    const std::uint64_t own_invariant = std::min(gang.step, shape_.invariant_steps);
-    invariant = std::max(invariant, own_invariant);
-    others += gang.step - own_invariant;
+    const double own = gang.headway().*measure;
+    invariant = std::max(invariant, std::min(own, invariant_amount));
+    others += own - std::min(own, invariant_amount);
   }
   return invariant + others;
 }

@@ -68,6 +68,8 @@ class Coordinator {
   Snapshot snapshot();
   GangStatus status_of(const Gang& gang) const;
   std::uint64_t steps_done() const;
+  double work_done() const;
+  double amount_done(double invariant_amount, double slice_amount, double Headway::*measure) const;
   WallTime wall_time() const { return settings_.clock_origin + now_; }
 
   // reports.cc

@@ -21,7 +21,8 @@ JobCosts Seat::account(const JobCosts& totals) {
           .peak_node_bytes = totals.peak_node_bytes,
           .computing = gain(costs.computing, totals.computing),
           .waiting = gain(costs.waiting, totals.waiting),
-          .checkpointing = gain(costs.checkpointing, totals.checkpointing)};
+          .checkpointing = gain(costs.checkpointing, totals.checkpointing),
+          .work = gain(costs.work, totals.work)};
 }
 
 std::vector<Borrowed> Gang::members() const {
@@ -40,6 +41,19 @@ std::vector<float> Gang::shares() const {
   const double total = std::reduce(weights.begin(), weights.end());
   for (const std::uint64_t weight : weights) shares.push_back(weight / total);
   return shares;
+}
+
+Headway Gang::headway() const {
+  Headway sum{assignment.task};
+  double members = 0;
+  for (const Seat& seat : seats) {
+    if (!seat.headway || seat.headway->task != assignment.task) continue;
+    sum.steps += seat.headway->steps;
+    sum.work += seat.headway->work;
+    ++members;
+  }
+  members = std::max(members, 1.0);
+  return {sum.task, std::clamp<double>(sum.steps / members, step, last_step), sum.work / members};
 }
 
 Seconds Gang::time_left(Seconds now) const {

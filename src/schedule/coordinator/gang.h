@@ -16,6 +16,7 @@ struct Seat {
   JobCosts costs;  // As far as they have been added to the job's.
   BlockWork block_work;
   BlockWork before_spell;  // See speeds.h.
+  std::optional<Headway> headway;
   std::optional<Capture> capture;
   std::optional<Failure> failure;
   bool cannot_save = false;  // Its disk would not take its part of the last checkpoint.
@@ -59,6 +60,10 @@ struct Gang {
   std::vector<Borrowed> members() const;
   bool is_even() const;
   std::vector<float> shares() const;  // None if it is even.
+
+  // The mean of its members' headway in its task, as far as they have reported any. So it moves as
+  // long as any of them works.
+  Headway headway() const;
 
   // For its assignment, at the pace so far. Zero until there is a pace.
   Seconds time_left(Seconds now) const;

@@ -7,6 +7,19 @@
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
+namespace {
+
+// Empty if no member had any trouble.
+std::string describe_unsaved(const Gang& gang, const std::vector<Capture>& captures) {
+  const auto troubled = [](const Capture& capture) { return !capture.trouble.empty(); };
+  const auto first = std::ranges::find_if(captures, troubled);
+  if (first == captures.end()) return "";
+  return fmt::format("its checkpoint at step {} could not be saved by {} of {} nodes (node {}: {})",
+                     first->step, std::ranges::count_if(captures, troubled), gang.size(),
+                     gang.seats[first - captures.begin()].member.node.id, first->trouble);
+}
+
+}  // namespace
 
 Order Coordinator::on_report(const Report& report, Seconds now) {
   const auto found = gangs_.find(report.gang);
@@ -28,6 +41,7 @@ Order Coordinator::on_report(const Report& report, Seconds now) {
   }
   seat.waiting = report.waiting;
   seat.waits = report.waits;
+  seat.headway = report.headway;
   if (report.block_work.time > seat.block_work.time) seat.block_work = report.block_work;
   progress_.costs.add(seat.account(report.costs));
   if (report.rank == 0 && report.serial == gang.assignment.serial) note_step(gang, report.step);
@@ -62,6 +76,7 @@ void Coordinator::note_step(Gang& gang, std::uint64_t step) {
 void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
   const std::vector<Capture> captures = gang.add_capture(rank, capture);
   if (captures.empty()) return;
+  progress_.warning = describe_unsaved(gang, captures);
   Manifest manifest{plan_, {job_, gang.epoch, capture.number}, capture.position, capture.step};
   manifest.weights = gang.weights;
   for (const Capture& one : captures) {

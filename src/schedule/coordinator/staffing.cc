@@ -69,6 +69,7 @@ void Coordinator::assign_task(Gang& gang, std::uint64_t task) {
                           });
   const bool holds_invariants =
       last.serial > 0 && invariant_slot(last.task) == invariant_slot(next.task);
+  next.holds_invariants = holds_invariants;
   gang.first_step = holds_invariants ? shape_.invariant_steps : 0;
   const Manifest* saved = resume_point(next.task);
   if (saved && !(holds_invariants && saved->position.invariant())) {

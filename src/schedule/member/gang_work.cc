@@ -102,6 +102,7 @@ class GangWork {
     // A want of room shows now, and not after the work. Only rank 0 writes the sum.
     const ScratchFile sum(parts_.disk, summons_.rank == 0 ? sum_file_size(plan, slices) : 0);
     execute(assignment, slices, sum.path());
+    overseer_->end();
     const JobCosts costs = overseer_->count_costs(executor_->stats());
     Finished finished{.serial = assignment.serial,
                       .costs = link_ ? link_->gather(costs) : std::vector{costs}};

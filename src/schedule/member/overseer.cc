@@ -33,7 +33,8 @@ Overseer::Overseer(const NodeParts& parts, const Summons& summons, const Briefin
       plan_(plan),
       mailbox_(mailbox),
       stop_(std::move(stop)),
-      invariant_steps_(count_steps(plan.program, 0, plan.program.invariant_operations)) {}
+      invariant_steps_(count_steps(plan.program, 0, plan.program.invariant_operations)),
+      work_(plan) {}
 
 void Overseer::begin(const Assignment& assignment) {
   task_ = assignment.task;
@@ -42,12 +43,27 @@ void Overseer::begin(const Assignment& assignment) {
   awaited_step_ = assignment.resumed_at;
   saved_at_ = Clock::now();
   has_captured_ = false;
+
+  const Position start = assignment.resume_from ? assignment.resume_from->position : Position{};
+  headway_ = {task_, static_cast<double>(step_at(start)), work_at(start)};
+  if (assignment.holds_invariants) headway_.work = std::max(headway_.work, work_.invariant());
+  mailbox_.update(Mailbox::Urgency::kRoutine, [&](Report& report) { report.headway = headway_; });
+}
+
+void Overseer::end() {
+  const std::uint64_t last_slice = plan_.range(task_ % plan_.ranges()).end - 1;
+  move_to({last_slice, static_cast<std::uint32_t>(plan_.program.operations.size())}, 0);
 }
 
 JobCosts Overseer::count_costs(const ExecutionStats& so_far) {
-  const JobCosts costs{so_far.flops,        so_far.bytes_sent, so_far.checkpoint_bytes,
-                       private_memory(),    so_far.computing,  so_far.waiting,
-                       so_far.checkpointing};
+  const JobCosts costs{so_far.flops,
+                       so_far.bytes_sent,
+                       so_far.checkpoint_bytes,
+                       private_memory(),
+                       so_far.computing,
+                       so_far.waiting,
+                       so_far.checkpointing,
+                       work_run_ / briefing_.members.size()};
   count_work(std::exchange(counted_, costs), costs);
   return costs;
 }
@@ -61,18 +77,45 @@ void Overseer::reached(const Position& position, const ExecutionStats& so_far) {
   const std::uint64_t step = step_at(position);
   const bool resumed = awaited_step_ && step > *awaited_step_;
   if (resumed) awaited_step_.reset();
-  const JobCosts costs = count_costs(so_far);
+  move_to(position, 0);
+  report_headway(so_far);
   BlockWork block_work = so_far.block_work;
   block_work.without_core = core_waits_.sample(so_far);
   const bool urgent = resumed && summons_.rank == 0;
   mailbox_.update(urgent ? Mailbox::Urgency::kUrgent : Mailbox::Urgency::kRoutine,
                   [&](Report& report) {
-                    const Bytes peak = report.costs.peak_node_bytes;
                     report.step = step;
-                    report.costs = costs;
                     report.block_work = block_work;
-                    report.costs.peak_node_bytes = std::max(peak, costs.peak_node_bytes);
                   });
+}
+
+void Overseer::part_way(const Position& position, double share, const ExecutionStats& so_far) {
+  if (Clock::now() - std::max(sampled_at_, headway_sampled_at_) < kHeadwaySampleInterval) return;
+  headway_sampled_at_ = Clock::now();
+  move_to(position, share);
+  report_headway(so_far);
+}
+
+// A phase takes each block through all of its steps, so none is complete until all are. They are
+// counted in proportion to the blocks that are done.
+void Overseer::move_to(const Position& position, double share_of_next) {
+  Headway now{task_, static_cast<double>(step_at(position)), work_at(position)};
+  if (share_of_next > 0) {
+    now.steps += share_of_next * plan_.program.operations[position.operation].steps;
+    now.work += share_of_next * work_.of(position.operation, position.operation + 1);
+  }
+  now.work = std::max(now.work, headway_.work);
+  work_run_ += now.work - std::exchange(headway_, now).work;
+}
+
+void Overseer::report_headway(const ExecutionStats& so_far) {
+  const JobCosts costs = count_costs(so_far);
+  mailbox_.update(Mailbox::Urgency::kRoutine, [&](Report& report) {
+    const Bytes peak = std::max(report.costs.peak_node_bytes, costs.peak_node_bytes);
+    report.headway = headway_;
+    report.costs = costs;
+    report.costs.peak_node_bytes = peak;
+  });
 }
 
 void Overseer::check_alive() {
@@ -89,23 +132,39 @@ Supervisor::Wish Overseer::checkpoint_wish(const Position& position) {
   if (interval == Seconds{0}) {
     return !has_captured_ || since >= kCheckpointRetryInterval ? Wish::kDue : Wish::kNone;
   }
+  // After a place that was too wide for the disks, the next narrow one must not be missed.
+  const Seconds wait = skipped_ ? std::min(interval, kCheckpointRetryInterval) : interval;
   const bool ours_to_save = !position.invariant() || saves_invariants_;
-  return ours_to_save && since >= interval ? Wish::kDue : Wish::kNone;
+  return ours_to_save && since >= wait ? Wish::kDue : Wish::kNone;
 }
 
-Path Overseer::capture_path(Bytes size) {
+// A member is sent about as many bytes of shards as it sends, so it needs room for those too.
+std::optional<File> Overseer::capture_file(Bytes size) {
   mailbox_.begin_capture();
   saved_at_ = Clock::now();
   has_captured_ = true;
-  return parts_.disk.reserve_scratch(size, Disk::Need::kRecomputable);
+  try {
+    File file = parts_.disk.create_scratch(size, Disk::Need::kRecomputable);
+    unwritten_file_.emplace(file.path());
+    room_for_shards_ = parts_.disk.prove_room(shard_bytes(size), 2 * briefing_.members.size());
+    return file;
+  } catch (const Unavailable& error) {
+    lack_of_room_ = error.what();
+    return std::nullopt;
+  }
 }
 
 void Overseer::captured(const Position& position, const std::optional<CaptureFile>& file) {
+  if (file) unwritten_file_->spare();
+  unwritten_file_.reset();
+  room_for_shards_.reset();
+  skipped_ = !file;
   const Capture capture{.number = ++captures_,
                         .task = task_,
                         .position = position,
                         .step = step_at(position),
-                        .unwritten = !file};
+                        .unwritten = !lack_of_room_.empty(),
+                        .trouble = std::exchange(lack_of_room_, {})};
   // The coordinator must never see a checkpoint ahead of the gang that took it.
   mailbox_.update(Mailbox::Urgency::kRoutine, [&](Report& report) { report.step = capture.step; });
   protector_ = std::jthread(&Overseer::protect, this, capture, file, saved_at_);
@@ -115,6 +174,13 @@ std::uint64_t Overseer::step_at(const Position& position) const {
   if (position.invariant()) return count_steps(plan_.program, 0, position.operation);
   const SliceRange slices = plan_.range(task_ % plan_.ranges());
   return invariant_steps_ + steps_before(plan_.program, slices, position);
+}
+
+double Overseer::work_at(const Position& position) const {
+  if (position.invariant()) return work_.of(0, position.operation);
+  const std::uint64_t slices = *position.slice - plan_.range(task_ % plan_.ranges()).begin;
+  return work_.invariant() + slices * work_.slice() +
+         work_.of(plan_.program.invariant_operations, position.operation);
 }
 
 void Overseer::protect(Capture capture, const std::optional<CaptureFile>& file,
@@ -130,8 +196,8 @@ void Overseer::protect(Capture capture, const std::optional<CaptureFile>& file,
     if (!stop_.stop_requested()) {
       spdlog::warn("job {}: going on without a checkpoint: {}", summons_.job, error.what());
     }
-    std::error_code ignored;
-    std::filesystem::remove(file->path, ignored);
+    capture.trouble = error.what();
+    store::discard(file->path);
   }
   capture.cost = Clock::now() - began;
   mailbox_.update(Mailbox::Urgency::kUrgent, [&](Report& report) { report.capture = capture; });

@@ -5,9 +5,11 @@
 #include <thread>
 
 #include "execute/executor.h"
+#include "plan/work_scale.h"
 #include "schedule/member/core_waits.h"
 #include "schedule/member/mailbox.h"
 #include "schedule/node_parts.h"
+#include "store/folders.h"
 
 namespace harrow::schedule {
 
@@ -20,17 +22,25 @@ class Overseer : public Supervisor {
   // Whether an operation has been completed since.
   bool has_advanced() const { return advanced_; }
 
+  // Counts the rest of the assignment as done.
+  void end();
+
   // Adds what is new in them to the node's counters. Their peak is what the process holds now.
   JobCosts count_costs(const ExecutionStats& so_far);
 
   void reached(const Position& position, const ExecutionStats& so_far) override;
+  void part_way(const Position& position, double share, const ExecutionStats& so_far) override;
   void check_alive() override;
   Wish checkpoint_wish(const Position& position) override;
-  Path capture_path(Bytes size) override;
+  std::optional<File> capture_file(Bytes size) override;
+  void cannot_write_capture(const std::string& reason) override { lack_of_room_ = reason; }
   void captured(const Position& position, const std::optional<CaptureFile>& file) override;
 
  private:
   std::uint64_t step_at(const Position& position) const;
+  double work_at(const Position& position) const;
+  void move_to(const Position& position, double share_of_next);
+  void report_headway(const ExecutionStats& so_far);
   void protect(Capture capture, const std::optional<CaptureFile>& file, Clock::time_point began);
   std::vector<Peer> shard_holders() const;
 
@@ -41,6 +51,7 @@ class Overseer : public Supervisor {
   Mailbox& mailbox_;
   const std::stop_token stop_;
   const std::uint64_t invariant_steps_;
+  const WorkScale work_;
 
   std::uint64_t task_ = 0;
   bool saves_invariants_ = false;
@@ -48,9 +59,17 @@ class Overseer : public Supervisor {
   // Completing the step after this one shows that the job has resumed, so it is reported at once.
   std::optional<std::uint64_t> awaited_step_;
   Clock::time_point sampled_at_;
+  Clock::time_point headway_sampled_at_;
+  Headway headway_;
+  double work_run_ = 0;         // By the gang, since it began.
   Clock::time_point saved_at_;  // When the assignment, or the last capture, began.
   bool has_captured_ = false;   // In this assignment.
   std::uint64_t captures_ = 0;
+  bool skipped_ = false;  // The last checkpoint that was due.
+  // From capture_file() to captured().
+  std::optional<store::Discarder> unwritten_file_;
+  std::optional<File> room_for_shards_;
+  std::string lack_of_room_;
   JobCosts counted_;
   CoreWaits core_waits_;
   std::jthread protector_;

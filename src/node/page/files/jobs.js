@@ -14,7 +14,6 @@ const LISTS = [
   { title: "Ended", states: ["done", "cancelled"], rank: (job) => -job.ended_at },
 ];
 
-const shareDone = (job) => (job.state === "done" ? 1 : job.steps_done / (job.steps_total || 1));
 
 function timing(job) {
   if (job.ended_at) return `${clock(job.ended_at)} · ran ${duration(job.stats.running_seconds)}`;
@@ -25,7 +24,7 @@ function timing(job) {
 }
 
 function progress(job) {
-  const share = shareDone(job);
+  const share = job.fraction_done;
   const whole = Math.floor(100 * share);
   const bar = element(
     "span",

@@ -1,0 +1,36 @@
+// Whether a job's checkpoints fit the cluster's disks. It goes by what the typical node had free
+// when it started. A gang looks again before each checkpoint, and skips one that does not fit.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "ledger/nodes/membership.h"
+#include "plan/plan.h"
+
+namespace harrow {
+
+class ClusterDisks {
+ public:
+  // There is at least one node.
+  explicit ClusterDisks(const std::vector<NodeProfile>& nodes);
+  // Each node has a disk of its own, with this much free.
+  explicit ClusterDisks(Bytes room);
+
+  // What each member of such a gang may fill.
+  Bytes room_of_member(Rank gang_size) const;
+
+  // Changes the plan so that its checkpoints fit: see plan/checkpoint_places.h. It gets more nodes
+  // only if its gang size is not `fixed`. Returns a warning for its user if they cannot be made to.
+  std::string fit(Plan& plan, const ClusterProfile& profile, bool fixed) const;
+
+ private:
+  struct SharedDisk {
+    DiskRoom room;
+    Rank sharers = 1;  // Of its file system.
+  };
+
+  std::vector<SharedDisk> disks_;
+};
+
+}  // namespace harrow

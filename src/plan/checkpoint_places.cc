@@ -1,0 +1,112 @@
+#include "plan/checkpoint_places.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "plan/cost/resuming.h"
+#include "plan/liveness.h"
+#include "plan/memory_bound.h"
+#include "plan/tunables.h"
+
+namespace harrow {
+namespace {
+
+// The moment after an operation.
+struct Place {
+  std::size_t operation = 0;
+  Bytes live = 0;
+  Seconds time{};  // Since the program began.
+};
+
+std::vector<Place> places_of(const Program& program) {
+  const std::vector<double> live = live_elements(program);
+  std::vector<Place> places;
+  Seconds time{};
+  for (std::size_t i = 0; i < live.size(); ++i) {
+    time += Seconds(program.operations[i].seconds);
+    places.push_back({i, static_cast<Bytes>(live[i]) * sizeof(Complex), time});
+  }
+  return places;
+}
+
+// Marks the place with the least live data, among those between half an interval after `start` and
+// an interval after the first such; and so on from there. The last place is always marked.
+void mark_stretch(Program& program, std::span<const Place> places, Seconds start,
+                  Seconds interval) {
+  while (!places.empty()) {
+    std::size_t best = 0;
+    while (best + 1 < places.size() && places[best].time - start < interval / 2) ++best;
+    const Seconds latest = places[best].time + interval;
+    for (std::size_t i = best + 1; i < places.size() && places[i].time <= latest; ++i) {
+      if (places[i].live < places[best].live) best = i;
+    }
+    program.operations[places[best].operation].checkpoint_after = true;
+    start = places[best].time;
+    places = places.subspan(best + 1);
+  }
+}
+
+// The longest time without a place of at most `room` bytes.
+Seconds longest_unsaved(const std::vector<Place>& places, Bytes room) {
+  Seconds longest{}, saved{};
+  for (const Place& place : places) {
+    longest = std::max(longest, place.time - saved);
+    if (place.live <= room) saved = place.time;
+  }
+  return longest;
+}
+
+}  // namespace
+
+void time_operations(Program& program, const CostModel& model, const GangRates& rates) {
+  for (std::size_t i = 0; i < program.operations.size(); ++i) {
+    program.operations[i].seconds = model.operation(i, rates).time.count();
+  }
+}
+
+void mark_checkpoints(Program& program, const GangRates& rates, Bytes most) {
+  for (Operation& operation : program.operations) operation.checkpoint_after = false;
+  std::vector<Place> places = places_of(program);
+  const std::size_t invariant = program.invariant_operations;
+  const Seconds slice_start = invariant == 0 ? Seconds{} : places[invariant - 1].time;
+  std::erase_if(places, [&](const Place& place) { return place.live > most; });
+  if (places.empty()) return;
+
+  const Bytes widest = std::ranges::max(places, {}, &Place::live).live;
+  const Seconds interval{rates.mark_interval(widest / sizeof(Complex))};
+  const auto slice = std::ranges::lower_bound(places, invariant, {}, &Place::operation);
+  mark_stretch(program, {places.begin(), slice}, {}, interval);
+  mark_stretch(program, {slice, places.end()}, slice_start, interval);
+}
+
+Bytes least_checkpoint_room(const Plan& plan) {
+  const std::vector<Place> places = places_of(plan.program);
+  const Seconds job_time = std::max(places.back().time, plan.prediction.time);
+  const Seconds tolerable = std::max(std::min(kMostUnsavedShare * job_time, kMostUnsavedTime),
+                                     2 * longest_unsaved(places, UINT64_MAX));
+  std::vector<Bytes> sizes{0};
+  for (const Place& place : places) sizes.push_back(place.live);
+  std::ranges::sort(sizes);
+  return *std::ranges::partition_point(
+      sizes, [&](Bytes room) { return longest_unsaved(places, room) > tolerable; });
+}
+
+bool fit_checkpoints(Plan& plan, const ClusterProfile& profile, const CheckpointRoom& room,
+                     Rank most_nodes) {
+  if (plan.prediction.checkpoint_bytes <= room(plan.min_nodes)) return true;
+  const Bytes least = std::min(least_checkpoint_room(plan), plan.prediction.checkpoint_bytes);
+  Rank nodes = plan.min_nodes;
+  while (room(nodes) < least) {
+    if (++nodes > most_nodes) return false;
+  }
+  plan.min_nodes = nodes;
+  plan.gang_size = std::max(plan.gang_size, nodes);
+  mark_checkpoints(plan.program, GangRates(profile, plan.gang_size), room(nodes));
+
+  const CostModel model(plan.program, profile);
+  plan.prediction.checkpoint_bytes = ResumeModel(plan.program, model, profile).largest_checkpoint();
+  plan.prediction.peak_node_bytes = bound_memory(plan.program, plan.gang_size).total();
+  return true;
+}
+
+}  // namespace harrow
