@@ -47,6 +47,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 |---|---|
 | **[Transport](transport.md)** | Our own, on the node's one port. With Gloo, one unexpected message aborted every receiver. |
 | **[Checkpoint redundancy](checkpoint-redundancy.md)** | Reed-Solomon, up to 6+2: it stores 1.34 times the bytes, where copies store 3 times. |
+| [Checkpoints that fit](checkpoints-that-fit.md) | Keep the narrow places, then add nodes, then warn. A gang writes nothing unless all have room. |
 | [HTTP in 64 MiB](http-server.md) | Handlers run in three lanes of threads, and a waiting connection has no buffer. |
 | [TLS](security.md) | Nodes sign their own certificates from the cluster's secret. Gang messages get a MAC. |
 | [Acceptance and collection](acceptance-and-collection.md) | Each file belongs to one job, so a node can delete its own with no clock. |
@@ -72,6 +73,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | | what was decided |
 |---|---|
 | [The Python client](python-client.md) | Simplify a circuit before fixing its bits, so that all its amplitudes share one plan. |
+| [Progress and time left](progress.md) | Weigh operations by predicted time, and report from inside them. |
 | [The client's failover](client-failover.md) | While a node plans a submission, ask it every 2 s whether it is still there. |
 | [Tokens and quotas](tokens-and-quotas.md) | Trust a token for 3 s. A job's quota is checked by the transaction that creates it. |
 | [The status page](status-page.md) | It is a client of the API, and asks at most 16 nodes for their memory at a time. |

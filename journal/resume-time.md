@@ -39,4 +39,3 @@ One of 4 TiB on 24 nodes with the slowest of those rates takes 324 s, and gets t
 - The table above is from before [the forecast](forecast.md), which added the limit of the one thread that restores.
 - One multiply of huge matrices is one step. If it takes over 45 s on the whole cluster, the plan warns,
   though the job is computing again much sooner.
-- The disk that checkpoints need is reported, but does not shape the plan.

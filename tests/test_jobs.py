@@ -86,6 +86,7 @@ def test_progress_never_goes_back_whichever_node_is_asked(cluster, client):
         now = view.status()
         assert now.slices_done >= before.slices_done
         assert now.steps_done >= before.steps_done
+        assert before.fraction_done <= now.fraction_done <= 1
         if now.ended:
             break
         before = now

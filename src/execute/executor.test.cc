@@ -30,7 +30,8 @@ class ExecutorTest : public testing::Test {
   };
 
   // Runs the tasks on a new gang. Rethrows the failure that broke it, if any.
-  void run_gang(const Problem& problem, const Plan& plan, std::span<EagerSupervisor> supervisors,
+  template <std::derived_from<Supervisor> Kind>
+  void run_gang(const Problem& problem, const Plan& plan, std::vector<Kind>& supervisors,
                 const std::vector<RangeTask>& tasks) {
     GangSpec spec{.job = {"job"}, .epoch = {++epochs_}};
     for (Rank rank = 0; rank < supervisors.size(); ++rank) {
@@ -205,6 +206,34 @@ TEST_F(ExecutorTest, ResumesFromAnyCheckpointOnAGangOfAnotherSize) {
     }
   }
   EXPECT_GT(resumed, 100u);
+}
+
+// Notes how each operation's share rises.
+struct ShareWatcher : Supervisor {
+  void part_way(const Position& position, double share, const ExecutionStats&) override {
+    shares[position].push_back(share);
+  }
+
+  std::map<Position, std::vector<double>> shares;
+};
+
+TEST_F(ExecutorTest, ReportsProgressBlockByBlockInsideAnOperation) {
+  std::size_t phases = 0, multiplies = 0;
+  for (std::uint64_t seed = 6000; seed < 6100; ++seed) {
+    SCOPED_TRACE(seed);
+    Problem problem(seed);
+    const Plan plan = problem.plan(2);
+    std::vector<ShareWatcher> watchers(2);
+    run_gang(problem, plan, watchers, {all_ranges(problem, plan)[0]});
+    for (const auto& [position, shares] : watchers[0].shares) {
+      EXPECT_TRUE(std::ranges::is_sorted(shares));
+      EXPECT_NEAR(shares.back(), 1, 1e-9);
+      const auto& action = plan.program.operations[position.operation].action;
+      (std::holds_alternative<Phase>(action) ? phases : multiplies) += shares.size() > 1;
+    }
+  }
+  EXPECT_GT(phases, 0u);
+  EXPECT_GT(multiplies, 0u);
 }
 
 TEST_F(ExecutorTest, NeverResumesFromADamagedCapture) {
