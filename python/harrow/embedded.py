@@ -135,6 +135,8 @@ def _report(*arguments: str | IO[bytes], options: dict[str, Any]) -> Any:
     """Runs a command with `options` as its flags. It takes a path in a file."""
     options = options | {"parent": os.getpid()}
     flags: list[Any] = [f"--slice={name}" for name in options.pop("sliced_indices", [])]
+    if options.get("verify") is False:
+        flags.append("--no-verify")
     with TemporaryFile() as path_file:
         if "path" in options:
             path_file.write(json.dumps(options.pop("path")).encode())

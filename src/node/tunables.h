@@ -10,6 +10,12 @@ namespace harrow {
 // Below this, the process and one planning leave a gang nothing.
 inline constexpr Bytes kMinMemoryCap = 32 * MiB;
 
+// Idle connections take up to 2 KiB each, and no plan counts them. They live on the margins of the
+// gang's and the planner's estimates, which shrink with the cap. So a node of the least cap keeps
+// 256, and one of 64 MiB enough for every node of a cluster of 1,000.
+inline constexpr Bytes kCapWithoutConnections = 24 * MiB;
+inline constexpr Bytes kCapPerConnection = 32 * KiB;
+
 // Each arena keeps its own free memory, and glibc would make eight for each core.
 inline constexpr int kMallocArenas = 2;
 // Larger blocks get a mapping of their own, which `free` gives back at once.
@@ -33,6 +39,8 @@ inline constexpr std::size_t kMinSecretLength = 16;
 
 // A node plans one job at a time, so nobody may hold it for ever.
 inline constexpr Seconds kMaxPlanningTime{3600};
+// One node in so many is kept for planning the jobs of users who have none being planned.
+inline constexpr std::size_t kNodesPerReservedPlanner = 4;
 // Where caps differ, a shorter job is not worth a second search with their memory pooled.
 inline constexpr Seconds kLeastTimeToPool{1};
 
@@ -43,9 +51,12 @@ inline constexpr Bytes kOptionsExpansion = 32;
 inline constexpr std::size_t kMaxListedValues = 4096;
 inline constexpr Bytes kOptionsTokenMemory = 1 * MiB;
 
-// A network is split if a rough order then has so many times fewer flops: enough for a second run,
-// and for the luck of those orders.
+// A network is split if a rough order then has so many times fewer flops, which is more than the
+// luck of those orders, and if it would otherwise take over half a second of one core.
 inline constexpr double kLeastSplitGain = 8;
+inline constexpr double kLeastFlopsToSplit = 2e10;
+// In an unchecked job, a split may change an entry by this share of its terms: a few roundings.
+inline constexpr double kMostSplitChange = 0x1p-49;
 
 // What planning holds. On lattices it was measured at 1.4 KiB for a tensor of four axes.
 inline constexpr Bytes kPlanningBytesPerTensor = 1 * KiB;
@@ -117,8 +128,8 @@ inline constexpr unsigned kResultFetches = 2;
 
 // A node's first job waits this long for the cluster's rates to be measured, and looks this often.
 // A survey of 32 machines takes about 3 s.
-inline constexpr Seconds kSurveyPatience{8};
-inline constexpr Seconds kSurveyPollInterval{0.25};
+inline constexpr Seconds kRatesPatience{8};
+inline constexpr Seconds kRatesPollInterval{0.25};
 
 // A job's time left rests on its own pace alone once it has done this share of its work. Until then
 // the rest of that share is taken at the plan's pace, since the first steps are unlike the others.

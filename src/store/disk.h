@@ -49,13 +49,21 @@ class Disk {
   // that holds the room, so that each of them sees what the others have taken.
   std::optional<File> prove_room(Bytes size, std::size_t writers);
 
+  // For a file whose sender cannot be trusted to finish it: room is taken only as the bytes arrive,
+  // and never more than it leaves free for others. Both throw Unavailable, with the figures.
+  File create_upload(Bytes announced);
+  void grow_upload(Bytes written, Bytes more);
+
   // What is left of the budget, or of the file system if that is less. Walks the folder.
   Bytes available() const;
   // The same, or nothing if that is at least `enough`. A disk that plainly has room is not walked.
   std::optional<Bytes> available_if_below(Bytes enough);
 
  private:
-  void take_room(Bytes size, Need need);  // Under the lock.
+  // Under the lock.
+  void take_room(Bytes size, Need need);
+  void require_room(Bytes size, Bytes reserve);
+
   void allocate(File& file, Bytes size, Need need) const;
   Bytes kept_from(Need need) const;
 

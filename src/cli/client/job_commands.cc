@@ -42,6 +42,16 @@ std::string roughly(const json& seconds) {
   return fmt::format("about {:.0f} s", std::max(time.count(), 1.0));
 }
 
+// With what a reader must know before trusting its result.
+std::string state_of(const json& job) {
+  std::string state = text(job, "state");
+  const json& result = job.at("result");
+  if (result.is_null()) return state;
+  if (result.at("inexact") == true) state += ",inexact";
+  if (result.at("assurance") == "unchecked") state += ",unchecked";
+  return state;
+}
+
 std::string reason_of(const json& job) {
   const json& wait = job.at("starts_in_seconds");
   if (wait.is_null()) return text(job, "reason");
@@ -55,7 +65,7 @@ std::string describe_job(const json& job, Format format) {
   const std::string reason = reason_of(job);
   const json& left = job.at("seconds_left");
   return fmt::format(
-      "{} {}{}: {} slices, {} steps{}{}", text(job, "id"), text(job, "state"),
+      "{} {}{}: {} slices, {} steps{}{}", text(job, "id"), state_of(job),
       left.is_null() ? "" : fmt::format(", {} left", roughly(left)),
       fraction(job, "slices_done", "slices_total"), fraction(job, "steps_done", "steps_total"),
       nodes > 0 ? fmt::format(", on {} nodes", nodes) : "", reason.empty() ? "" : "; " + reason);
@@ -190,7 +200,7 @@ ExitCode ListCommand::jobs() const {
                          url_escape(state)));
   std::vector<Row> rows{{"JOB", "NAME", "OWNER", "STATE", "SLICES", "STEPS", "REASON"}};
   for (const json& job : reply.at("jobs")) {
-    rows.push_back({text(job, "id"), text(job, "name"), text(job, "owner"), text(job, "state"),
+    rows.push_back({text(job, "id"), text(job, "name"), text(job, "owner"), state_of(job),
                     fraction(job, "slices_done", "slices_total"),
                     fraction(job, "steps_done", "steps_total"), reason_of(job)});
   }

@@ -115,7 +115,7 @@ std::string fit_text(const PlanReport& report) {
   if (!report.disks) return "give --disk to see whether that fits";
   return fmt::format("{} is free, so checkpoints {}",
                      format_bytes(report.disks->room_of_member(report.plan.min_nodes)),
-                     report.disk_warning.empty() ? "fit" : "do not fit");
+                     report.plan.prediction.disk_warning.empty() ? "fit" : "do not fit");
 }
 
 std::string recovery_text(const PlanReport& report) {
@@ -142,7 +142,7 @@ std::string rates_text(const ClusterProfile& profile) {
 }
 
 std::optional<std::string> warning_of(const PlanReport& report) {
-  if (!report.disk_warning.empty()) return report.disk_warning;
+  if (!report.plan.prediction.disk_warning.empty()) return report.plan.prediction.disk_warning;
   return resume_warning(report.plan.prediction.resume_time, report.plan.min_nodes);
 }
 
@@ -160,31 +160,31 @@ std::string PlanReport::json() const {
   const Prediction& predicted = plan.prediction;
   const MemoryBound bound = bound_memory(plan.program, plan.gang_size);
   const std::optional<std::string> warning = warning_of(*this);
-  return to_text(
-      {{"ssa_path", plan.path},
-       {"sliced_indices", sliced_labels(plan, network)},
-       {"slices", plan.slices},
-       {"flops", predicted.flops},
-       {"unsliced_flops", predicted.unsliced_flops},
-       {"width", predicted.width},
-       {"exchanges", predicted.exchanges},
-       {"bytes_sent", predicted.bytes_sent},
-       {"min_nodes", plan.min_nodes},
-       {"gang_size", plan.gang_size},
-       {"peak_node_bytes", bound.total()},
-       {"min_nodes_peak_bytes", bound_memory(plan.program, plan.min_nodes).total()},
-       {"worst_step", worst_step(plan, bound)},
-       {"memory_by_cause", causes_json(causes_of(bound))},
-       {"memory_besides", causes_json(causes_beside(plan, profile))},
-       {"checkpoint_bytes", predicted.checkpoint_bytes},
-       {"node_disk_bytes", disk_need(plan, plan.gang_size)},
-       {"checkpoints_fit", disks ? nlohmann::json(disk_warning.empty()) : nlohmann::json()},
-       {"restore_seconds", predicted.restore_time.count()},
-       {"resume_seconds", predicted.resume_time.count()},
-       {"seconds", predicted.time.count()},
-       {"planning_seconds", planning_time.count()},
-       {"warning", warning ? nlohmann::json(*warning) : nlohmann::json()},
-       {"explanation", text()}});
+  return to_text({{"ssa_path", plan.path},
+                  {"sliced_indices", sliced_labels(plan, network)},
+                  {"slices", plan.slices},
+                  {"flops", predicted.flops},
+                  {"unsliced_flops", predicted.unsliced_flops},
+                  {"width", predicted.width},
+                  {"exchanges", predicted.exchanges},
+                  {"bytes_sent", predicted.bytes_sent},
+                  {"min_nodes", plan.min_nodes},
+                  {"gang_size", plan.gang_size},
+                  {"peak_node_bytes", bound.total()},
+                  {"min_nodes_peak_bytes", bound_memory(plan.program, plan.min_nodes).total()},
+                  {"worst_step", worst_step(plan, bound)},
+                  {"memory_by_cause", causes_json(causes_of(bound))},
+                  {"memory_besides", causes_json(causes_beside(plan, profile))},
+                  {"checkpoint_bytes", predicted.checkpoint_bytes},
+                  {"node_disk_bytes", disk_need(plan, plan.gang_size)},
+                  {"checkpoints_fit",
+                   disks ? nlohmann::json(predicted.disk_warning.empty()) : nlohmann::json()},
+                  {"restore_seconds", predicted.restore_time.count()},
+                  {"resume_seconds", predicted.resume_time.count()},
+                  {"seconds", predicted.time.count()},
+                  {"planning_seconds", planning_time.count()},
+                  {"warning", warning ? nlohmann::json(*warning) : nlohmann::json()},
+                  {"explanation", text()}});
 }
 
 }  // namespace harrow

@@ -14,7 +14,6 @@ struct PlanReport {
   const ClusterProfile& profile;
   Seconds planning_time;
   const std::optional<ClusterDisks>& disks;  // If they are known.
-  std::string disk_warning;
 
   std::string text() const;
   std::string json() const;

@@ -5,8 +5,8 @@
 #include "base/rest.h"
 #include "base/vitals/duty.h"
 #include "ledger/nodes/census.h"
+#include "node/accept/planning_mark.h"
 #include "node/accept/profile.h"
-#include "node/accept/rivals.h"
 #include "node/config.h"
 #include "node/tunables.h"
 #include "schedule/peers.h"
@@ -51,11 +51,11 @@ ClusterCensus take_census(const NodeParts& parts, const NodeId& self) {
 
 ClusterCensus take_measured_census(const NodeParts& parts, const NodeId& self,
                                    std::stop_token stop) {
-  const auto deadline = Clock::now() + kSurveyPatience;
+  const auto deadline = Clock::now() + kRatesPatience;
   while (true) {
     ClusterCensus census = take_census(parts, self);
     if (census.rates.known() || count_unfinished_jobs(parts.ledger) > 0) return census;
-    if (Clock::now() >= deadline || !rest(kSurveyPollInterval, stop)) return census;
+    if (Clock::now() >= deadline || !rest(kRatesPollInterval, stop)) return census;
     vitals::beat();
   }
 }

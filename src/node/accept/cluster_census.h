@@ -21,7 +21,7 @@ struct ClusterCensus {
 ClusterCensus take_census(const NodeParts& parts, const NodeId& self);
 
 // An idle cluster measures its rates within seconds of starting, and a job that began before that
-// would put the survey off until it ended. So this waits for them, for at most kSurveyPatience.
+// would put the survey off until it ended. So this waits for them, for at most kRatesPatience.
 ClusterCensus take_measured_census(const NodeParts& parts, const NodeId& self,
                                    std::stop_token stop);
 

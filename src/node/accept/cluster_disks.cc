@@ -31,13 +31,13 @@ Bytes ClusterDisks::room_of_member(Rank gang_size) const {
   return *median;
 }
 
-std::string ClusterDisks::fit(Plan& plan, const ClusterProfile& profile, bool fixed) const {
+void ClusterDisks::fit(Plan& plan, const ClusterProfile& profile, bool fixed) const {
   const auto room = [&](Rank size) { return size * largest_capture(room_of_member(size)); };
   const Rank most =
       std::max(plan.min_nodes, fixed ? plan.gang_size : layout::nodes_without_spares(profile));
-  if (fit_checkpoints(plan, profile, room, most)) return "";
+  if (fit_checkpoints(plan, profile, room, most)) return;
   const Bytes needed = checkpoint_disk_need(divide_up(least_checkpoint_room(plan), most));
-  return fmt::format(
+  plan.prediction.disk_warning = fmt::format(
       "its checkpoints do not fit the disks: on {} nodes they need {} of each, but {} is free, so "
       "a failure may cost all its work; that takes larger disks, or more nodes",
       most, format_bytes(needed), format_bytes(room_of_member(most)));

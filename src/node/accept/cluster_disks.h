@@ -2,7 +2,6 @@
 // when it started. A gang looks again before each checkpoint, and skips one that does not fit.
 #pragma once
 
-#include <string>
 #include <vector>
 
 #include "ledger/nodes/membership.h"
@@ -21,8 +20,8 @@ class ClusterDisks {
   Bytes room_of_member(Rank gang_size) const;
 
   // Changes the plan so that its checkpoints fit: see plan/checkpoint_places.h. It gets more nodes
-  // only if its gang size is not `fixed`. Returns a warning for its user if they cannot be made to.
-  std::string fit(Plan& plan, const ClusterProfile& profile, bool fixed) const;
+  // only if its gang size is not `fixed`. If they cannot be made to, its prediction gets a warning.
+  void fit(Plan& plan, const ClusterProfile& profile, bool fixed) const;
 
  private:
   struct SharedDisk {

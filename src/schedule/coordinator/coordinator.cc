@@ -14,7 +14,7 @@ Coordinator::Coordinator(const Claim& claim, CoordinatorSettings settings, Secon
     : job_(claim.job),
       epoch_(claim.epoch),
       plan_(claim.plan),
-      shape_(claim.entry.shape),
+      shape_(claim.entry.shape.with_further_runs(claim.progress.further_runs)),
       settings_(std::move(settings)),
       now_(now),
       ticked_at_(now),
@@ -28,6 +28,11 @@ Coordinator::Coordinator(const Claim& claim, CoordinatorSettings settings, Secon
       formed_at_(now),
       heard_another_at_(now) {
   for (const NodeRef& node : demand_.shunned) shunned_.add(node, now);
+  for (const auto& [begin, end] : claim.done.runs) {
+    for (auto run = begin / shape_.ranges(); run * shape_.ranges() < end; ++run) {
+      invariant_steps_done_[run] = shape_.invariant_steps;
+    }
+  }
   if (claim.gangs_cut_short > 0) ++progress_.recoveries;
   // Tasks are handed out in order, so those that were running are the first pending ones. One was
   // cut short even if the last coordinator had lost its gang before its own end.
@@ -115,9 +120,9 @@ void Coordinator::write_if_due() {
 
 Snapshot Coordinator::snapshot() {
   progress_.steps_done = std::max(progress_.steps_done, steps_done());
-  progress_.work_left = std::max(shape_.passes - work_done(), 0.0);
+  progress_.work_left = std::max(shape_.runs - work_done(), 0.0);
   progress_.fraction_done =
-      std::max(progress_.fraction_done, 1 - progress_.work_left / shape_.passes);
+      std::max(progress_.fraction_done, 1 - progress_.work_left / shape_.runs);
   // A job that may at once get a node in place of a shunned one is not held up yet.
   const bool short_of_nodes =
       !demand_.shunned.empty() && (now_ >= form_not_before_ || loan_.paused);
@@ -155,18 +160,23 @@ double Coordinator::work_done() const {
   return amount_done(shape_.invariant_work, slice_work, &Headway::work);
 }
 
-// Every gang runs the invariant steps, but they count once.
+// Every gang does the invariant steps, but they count once in each run.
 double Coordinator::amount_done(double invariant_amount, double slice_amount,
                                 double Headway::*measure) const {
-  double invariant = slices_finished_ > 0 ? invariant_amount : 0;
-  double others = slices_finished_ * slice_amount;
+  std::map<std::uint64_t, double> invariant;  // By run.
+  for (const auto& [run, steps] : invariant_steps_done_) {
+    if (steps == shape_.invariant_steps) invariant[run] = invariant_amount;
+  }
+  double amount = slices_finished_ * slice_amount;
   for (const auto& [epoch, gang] : gangs_) {
     if (!gang.has_task() || gang.duplicate) continue;
     const double own = gang.headway().*measure;
-    invariant = std::max(invariant, std::min(own, invariant_amount));
-    others += own - std::min(own, invariant_amount);
+    double& of_run = invariant[gang.assignment.task / shape_.ranges()];
+    of_run = std::max(of_run, std::min(own, invariant_amount));
+    amount += own - std::min(own, invariant_amount);
   }
-  return invariant + others;
+  for (const auto& [run, done] : invariant) amount += done;
+  return amount;
 }
 
 }  // namespace harrow::schedule
