@@ -35,6 +35,9 @@ Order Coordinator::on_report(const Report& report, Seconds now) {
   seat.nonce = report.nonce;
   seat.heard_at = now;
   seat.lost = false;
+  for (const Rank peer : report.heard) {
+    if (peer < gang.size()) gang.seats[peer].heard_by_peer_at = now;
+  }
   if (seat.member.node != settings_.self) {
     heard_another_at_ = now;
     unheard_.clear();
@@ -79,7 +82,7 @@ void Coordinator::note_step(Gang& gang, std::uint64_t step) {
 void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
   const std::vector<Capture> captures = gang.add_capture(rank, capture);
   if (captures.empty()) return;
-  progress_.warning = describe_unsaved(gang, captures);
+  progress_.unsaved = describe_unsaved(gang, captures);
   Manifest manifest{plan_, {job_, gang.epoch, capture.number}, capture.position, capture.step};
   manifest.weights = gang.weights;
   for (const Capture& one : captures) {
