@@ -111,7 +111,7 @@ def test_patience_runs_out_while_every_node_is_busy(cluster, hour_of_planning, t
         occupy(held, cluster, 2, cluster.token, hour_of_planning)
         with (
             harrow.connect(cluster.addresses[2], cluster.token, patience=1, pinned=True) as client,
-            pytest.raises(harrow.Unavailable, match="in 1 s.*planning another job"),
+            pytest.raises(harrow.Unavailable, match=r"in 1 s.*planning another job"),
         ):
             client.submit([np.ones(2)], ["a"], "")
         for node in (0, 1, 3, 4):
