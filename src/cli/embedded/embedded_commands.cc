@@ -98,12 +98,15 @@ ExitCode PlanCommand::run() const {
   ClusterProfile profile = described;
   profile.rates = completed(pinned.rates(), kNominalRates);
   std::optional<ClusterRates> rates;
+  std::optional<ClusterDisks> disks(disk);
   if (!access.folder.empty() || !access.addresses.empty()) {
     LiveCluster cluster = read_live_cluster(access);
     for (NodeProfile& node : cluster.nodes) node.pinned = completed(pinned.rates(), node.pinned);
     profile = profile_of(cluster.nodes, rates.emplace(cluster.nodes, cluster.hosts).for_search());
+    if (!disks) disks.emplace(cluster.nodes);
   }
   Planning planning = planning_for(profile, submission.plan, search);
+  planning.disks = disks;
   if (rates) {
     planning.profile_for = [&](Rank gang_size) {
       profile.rates = rates->of_gang(gang_size);
@@ -115,7 +118,7 @@ ExitCode PlanCommand::run() const {
   const Plan plan = prepare_job(structure, std::nullopt, submission, planning);
   const Seconds planning_time = Clock::now() - began;
   if (!picture.empty()) File::create(picture).write(0, bytes_of(draw_plan(plan, profile)));
-  const PlanReport report{plan, structure, profile, planning_time};
+  const PlanReport report{plan, structure, profile, planning_time, disks};
   fmt::print("{}", format == Format::kJson ? report.json() + "\n" : report.text());
   return ExitCode::kSuccess;
 }

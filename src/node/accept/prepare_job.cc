@@ -18,6 +18,7 @@ Plan prepare_job(Network network, const std::optional<Path>& leaf_file,
   plan.checks = choose_checks(plan, leaf_file, submission.accuracy);
 
   const ClusterProfile profile = planning.profile_for(plan.gang_size);
+  if (planning.disks) planning.disks->fit(plan, profile, submission.plan.gang_size.has_value());
   if (planning.rates_measured && !submission.plan.gang_size) keep_resume_promise(plan, profile);
   retime(plan, profile);
   return plan;
