@@ -21,7 +21,7 @@ whose error is above 1e-13 raises an alarm.
 
 With n samples the chance is at most 0.5 / m^n, whatever the size of the error and of the noise: it
 is the volume of a ball times the Gaussian's density, at its worst. So the margins are 1,024, 64, 16,
-8, 5 and 4, and a job stops as soon as it passes, or could not pass even if all the remaining runs
+8, 5, 4, 3.2 and 2.7, and a job stops as soon as it passes, or could not pass even if all the remaining runs
 agreed with it exactly. A sound job pays for one check, and only a job whose error is between about
 1e-13 and 1e-10 pays for more. The decision is made on the whole job's sums, since slices may cancel.
 
@@ -41,7 +41,7 @@ contains it.
   grid. This was chosen, with a small move of each entry besides, so that terms which cancelled to exactly zero no longer do.
 
 The running estimate no longer overrules the measurements, since it was up to 6,000 times too high for
-badly gauged networks. It keeps a job in doubt until four checks agree.
+badly gauged networks. It keeps a job in doubt until six checks agree.
 
 ## The bound
 
@@ -51,6 +51,28 @@ exponentially in a frustrated lattice: it raised `Inexact` for a spin glass whos
 any underflow calls for two more runs, with the processor rounding upward and downward. Every
 operation is monotonic, so these enclose the exact value. One upward run would not do, because rounding to the
 nearest can round an underflow up as well.
+
+## What the trials showed
+
+`python -m bench.accuracy` makes 3,432 trials in 78 families, which were written independently of the checks.
+
+| design | errors above 1e-10 missed | alarms among errors below 1e-12 |
+|---|---|---|
+| entries moved by 2^-51, six checks, enclosure only without negative numbers (commit 488844e) | 0 of 677 | 36 of 1,938 |
+| **entries moved by 2^-52, eight checks, enclosure for any network** | 0 of 676 | 7 of 1,934 |
+
+The first design had too many false alarms, of two kinds.
+
+- Twelve were cold spin glasses, and eleven of those had a few negative numbers: a correlation has a sign on two
+  spins. We had thought of the enclosure as a part of the proof, and so not for them. But the gap between the
+  upward and the downward run of the leaves' *moduli* covers what the signed network can have lost, and is narrow when few signs
+  cancel. A job now chooses each further run by what is in doubt, and so the runs that it makes leave gaps in the plan's list.
+- The others depend far more on their leaves than on the later roundings, as a rare measurement outcome does. Moving the
+  leaves then overstates the error. Half the move, and two more checks, left six of 24. The move cannot be dropped:
+  a + b - a, with b below the last digit of a, would then be exactly zero in every run.
+
+Of 2,992 results with errors between 1e-15 and 1e-2, one had an estimate below its error (0.64 of it, at 6e-15). The next
+lowest was 2.8 times the error.
 
 ## Splitting
 

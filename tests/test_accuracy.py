@@ -252,3 +252,12 @@ def test_the_checks_take_any_network():
 def test_small_integers_come_out_exactly_with_their_zeros():
     a, b = np.random.default_rng(0).integers(-2, 3, (2, 60, 60))
     assert np.array_equal(harrow.contract([a, b], ["ab", "bc"], "ac").value, a @ b)
+
+
+def test_a_correlation_in_a_cold_spin_glass_raises_nothing_despite_its_signs():
+    problem = spin_glass(25, 14, 30)
+    signs = [np.array([1.0, -1])] * 2  # On one spin, so that the reference stays.
+    arrays, inputs = problem.arrays + signs, problem.inputs + [((15, 7),)] * 2
+    result = harrow.contract(arrays, inputs, ())
+    assert_right(problem, result)
+    assert result.assurance == "measured"

@@ -171,6 +171,7 @@ double largest_difference(const Path& first_file, const Path& second_file, WideF
     files[1].read(done * sizeof(Complex), std::as_writable_bytes(std::span(theirs)));
     for (std::size_t i = 0; i < ours.size(); ++i) {
       const Wide difference = Wide(ours[i]) - scale * Wide(theirs[i]);
+      if (std::isnan(difference.real() + difference.imag())) return INFINITY;
       square = std::max(
           square, difference.real() * difference.real() + difference.imag() * difference.imag());
     }

@@ -60,7 +60,7 @@ TEST(Verdict, OneLuckyRunDoesNotOverruleTheRunningEstimateButSeveralDo) {
   const auto [accuracy, runs] = verdict_and_runs(
       measured(), {.largest = 1, .running = {.rounding = 1e-8}}, [] { return 1e-15; });
   EXPECT_EQ(accuracy.inexactness, Inexactness::kNone);
-  EXPECT_EQ(runs, 5u);
+  EXPECT_EQ(runs, 7u);
 }
 
 TEST(Verdict, RunsThatAgreeDoNotExcuseAnUnderflowButANarrowEnclosureDoes) {
