@@ -1,5 +1,7 @@
 # Hidden symmetry
 
+*All of this has since been [replaced](checked-by-default.md) by checking every result. Commit fe8854a has the code, and the trials as they are described here.*
+
 ## The problem
 
 [thinly-spread-loss.md](thinly-spread-loss.md) left one known wrong answer. A wide complex network

@@ -1,5 +1,7 @@
 # Thinly spread loss in large jobs
 
+*All of this has since been [replaced](checked-by-default.md) by checking every result. Commit fe8854a has the code, and the trials as they are described here.*
+
 ## The problem
 
 [error-estimates.md](error-estimates.md) ended with a hole. Only a vector can remember the direction
