@@ -50,6 +50,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [TLS](security.md) | Nodes sign their own certificates from the cluster's secret. Gang messages get a MAC. |
 | [Acceptance and collection](acceptance-and-collection.md) | Each file belongs to one job, so a node can delete its own with no clock. |
 | [A node's memory](node-memory.md) | Keep glibc's malloc, with two arenas, and trim it every second. |
+| [Large results](large-results.md) | Sums are counted against the disks, and fetched one at a time. There is a range for each gang while that pays. |
 
 ## The cluster
 

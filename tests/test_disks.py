@@ -13,6 +13,7 @@ import numpy as np
 import pytest
 
 import harrow
+from bench.workloads.disguise import gaussian
 
 from .support import PATIENCE_SECONDS, assert_right, request, strip, submit
 
@@ -109,3 +110,19 @@ def test_a_result_that_no_disk_could_hold_is_refused_before_it_fills_them():
         assert not client.jobs()
         fitting = client.submit([np.ones(64)] * 3, "abc", "abc")
         assert fitting.result(PATIENCE_SECONDS).value.sum() == 64**3
+
+
+def test_a_result_is_refused_if_it_would_fit_the_disks_only_without_its_sums():
+    with harrow.LocalCluster(nodes=5, memory="64MiB", disk="160MiB") as small:
+        with pytest.raises(harrow.Refused, match=r"result .*64 MiB.*sums.*largest has 160 MiB"):
+            small.client().submit([1j * np.ones(2048)] * 2, "ab", "ab")
+        assert not small.client().jobs()
+
+
+def test_a_job_gets_fewer_ranges_if_their_sums_would_fill_the_disks():
+    """Each sum takes 4 MiB. Sixteen of them would fill the disk of the node that adds them up."""
+    left, right = gaussian(np.random.default_rng(0), 2, 512, 64)
+    with harrow.LocalCluster(nodes=5, memory="64MiB", disk="64MiB") as small:
+        job = small.client().submit([left, right], ["ak", "bk"], "ab", sliced_indices=["k"])
+        result = job.result(PATIENCE_SECONDS)
+    np.testing.assert_allclose(result.value, left @ right.T, atol=1e-10)

@@ -91,20 +91,6 @@ Bytes sum_file_size(const Plan& plan, SliceRange range) {
          layout.record_bytes();
 }
 
-double result_size(const Network& network) {
-  double bytes = sizeof(Complex);
-  for (const IndexId index : network.output) bytes *= network.sizes[index];
-  return bytes;
-}
-
-double all_sums_size(const Plan& plan) {
-  double bytes = 0;
-  for (std::uint64_t range = 0; range < plan.ranges(); ++range) {
-    bytes += sum_file_size(plan, plan.range(range));
-  }
-  return bytes;
-}
-
 void check_sum_file(const Plan& plan, SliceRange range, const Path& sum_file) {
   const SumLayout layout(plan);
   RangeSum sum(layout, range, File::open(sum_file));

@@ -21,10 +21,6 @@ struct ResultSummary {
 
 Bytes sum_file_size(const Plan& plan, SliceRange range);
 
-// In bytes, as doubles: a network with many open indices may ask for more than 2^64.
-double result_size(const Network& network);
-double all_sums_size(const Plan& plan);  // Of one run.
-
 // These read a file through, and throw Corrupt unless it is as it was written.
 void check_sum_file(const Plan& plan, SliceRange range, const Path& sum_file);
 void check_result_file(const ResultSummary& summary, const Path& result_file);

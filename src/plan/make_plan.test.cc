@@ -118,6 +118,13 @@ TEST(MakePlan, SlicesOpenIndicesOfAnOutputThatDoesNotFit) {
   EXPECT_GT(parts_of(plan, network.output[0]) * parts_of(plan, network.output[1]), 1);
 }
 
+TEST(MakePlan, ALongJobWithALargeResultHasARangeForEveryNode) {
+  const Network product{.inputs = {{0, 2}, {1, 2}}, .output = {0, 1}, .sizes = {2048, 2048, 65536}};
+  const Plan plan = make_plan(product, {.nodes = 16, .memory = 512 * MiB},
+                              {.path = SsaPath{{0, 1}}, .sliced = {2}, .gang_size = 1});
+  EXPECT_GE(plan.ranges(), 16u);
+}
+
 TEST(MakePlan, SlicesAChainOfLargeMatricesAlongTheGivenPath) {
   Network network;
   network.output = {add_index(network, 1536, {0}), add_index(network, 1536, {6})};

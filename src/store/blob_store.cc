@@ -121,6 +121,15 @@ Path BlobStore::fetch(const Blob& blob, const std::vector<Peer>& holders,
   return path_of(blob);
 }
 
+Path BlobStore::fetch_once(const Blob& blob, const std::vector<Peer>& holders, const Path& scratch,
+                           std::stop_token stop) {
+  store::discard(scratch);
+  if (verify(blob)) return path_of(blob);
+  store::download(client_, disk_, blob, {store::in_random_order(holders)}, scratch,
+                  std::move(stop));
+  return scratch;
+}
+
 Path BlobStore::fetch_through(const Peer& relay, const Blob& blob, const std::vector<Peer>& holders,
                               std::stop_token stop) {
   if (verify(blob)) return path_of(blob);

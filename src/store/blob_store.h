@@ -56,8 +56,13 @@ class BlobStore {
   Path fetch(const Blob& blob, const std::vector<Peer>& holders,
              const std::vector<Peer>& hints = {}, std::stop_token stop = {});
 
-  // The same, from a node that is fetching the blob too, so that many need not ask three holders.
-  // Those are asked if the relay is dead or silent, or is too long in getting its copy.
+  // The same, for a blob that is read once. A download goes to `scratch`, in place of whatever is
+  // there, and does not become a local copy.
+  Path fetch_once(const Blob& blob, const std::vector<Peer>& holders, const Path& scratch,
+                  std::stop_token stop = {});
+
+  // The same as `fetch`, from a node that is fetching the blob too, so that many need not ask three
+  // holders. Those are asked if the relay is dead or silent, or is too long in getting its copy.
   Path fetch_through(const Peer& relay, const Blob& blob, const std::vector<Peer>& holders,
                      std::stop_token stop = {});
 

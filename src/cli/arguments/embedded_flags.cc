@@ -38,9 +38,11 @@ void add_plan(CLI::App& app, ExitCode& exit_code) {
   add_positive(flags, "--cores", plan.described.cores, "Cores in all, if nodes share them");
   add_rates(flags, plan.pinned);
   add_access(flags, plan.access);
-  // A plan needs no cluster, so it asks one only when told to in so many words.
-  for (const char* name : {"--dir", "--address", "--config"}) {
-    flags.get_option(name)->excludes("--nodes", "--memory", "--threads", "--cores");
+  // A plan is either for a cluster that these flags describe, or for a running one.
+  for (const char* name : {"--nodes", "--memory", "--threads", "--cores"}) {
+    flags.get_option(name)
+        ->excludes("--dir", "--address", "--config")
+        ->each([&described = plan.is_described](const std::string&) { described = true; });
   }
   flags.add_option("--picture", plan.picture,
                    "Draw the tree and memory over time in this SVG file");

@@ -12,6 +12,7 @@
 #include "cli/scratch.h"
 #include "cli/tunables.h"
 #include "execute/embedded.h"
+#include "execute/sum_room.h"
 #include "network/network_file.h"
 #include "node/accept/cluster_rates.h"
 #include "node/accept/profile.h"
@@ -40,16 +41,10 @@ TimedPlan plan_network(const Network& network, const ClusterProfile& profile,
   return {std::move(plan), Clock::now() - began};
 }
 
-// At its fullest the disk holds the ranges' sums, their total, and the results of two runs.
-void require_disk(const ScratchFolder& scratch, const Network& network, double sums) {
-  const double result = result_size(network);
-  const double needed = sums + 3 * result;
-  if (needed <= scratch.free_bytes()) return;
-  throw Refused(
-      "the result would take {}, and {} of disk while it is assembled, but {} has {} free; leave "
-      "fewer indices open, or choose a larger disk with TMPDIR or --out",
-      format_bytes(result), format_bytes(needed), scratch.path().parent_path().string(),
-      format_bytes(scratch.free_bytes()));
+SumDisks disk_of(const ScratchFolder& scratch) {
+  return {.room = {scratch.free_bytes()},
+          .name = scratch.path().parent_path().string(),
+          .remedy = "choose a larger disk with TMPDIR or --out"};
 }
 
 // Runs the plan into `mantissa`, and describes that as a cluster would describe a job.
@@ -92,12 +87,12 @@ ExitCode RunCommand::run() const {
   const Path leaves = scratch.path() / "leaves";
   const Path mantissa = scratch.path() / "mantissa";
   Network given = unpack_network(network, leaves, {.value_bytes = scratch.free_bytes()});
-  require_disk(scratch, given, 0);  // Before planning, which takes long for a hopeless network.
+  require_room_for_result(given, disk_of(scratch));
   ChosenNetwork chosen = split_if_cheaper(std::move(given), leaves, submission, *resources.memory);
   auto [plan, planning_time] =
       plan_network(std::exchange(chosen.network, {}), profile, submission.plan, resources);
   plan.checks = submission.checks_for(plan, leaves, chosen.error_factor);
-  require_disk(scratch, plan.network, all_sums_size(plan));
+  fit_sums(plan, plan.checks.second_run ? 2 : 1, disk_of(scratch));
   release_free_memory();
 
   JobStatus job = run_plan(*this, plan, profile, leaves, mantissa);
@@ -111,7 +106,7 @@ ExitCode PlanCommand::run() const {
   ClusterProfile profile = described;
   profile.rates = completed(pinned.rates(), kNominalRates);
   std::optional<ClusterRates> rates;
-  if (!access.folder.empty() || !access.addresses.empty()) {
+  if (!is_described && (!access.folder.empty() || !access.addresses.empty())) {
     LiveCluster cluster = read_live_cluster(access);
     for (NodeProfile& node : cluster.nodes) node.pinned = completed(pinned.rates(), node.pinned);
     profile = profile_of(cluster.nodes, rates.emplace(cluster.nodes, cluster.hosts).for_search());

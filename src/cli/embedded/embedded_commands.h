@@ -35,6 +35,7 @@ struct PlanCommand {
   PlanRequest request;
   SearchResources search;
   ClusterProfile described;
+  bool is_described = false;  // By some flag. A cluster that the environment names is then ignored.
   PinnedRates pinned;
   ClusterAccess access;  // If it names a cluster, that takes the place of `described`.
   Path picture;          // Empty for none.

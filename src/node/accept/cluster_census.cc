@@ -25,14 +25,21 @@ std::vector<NodeStatus> nodes_to_plan_for(std::vector<NodeStatus> nodes, const N
 
 }  // namespace
 
+SumDisks ClusterCensus::disks_for_sums(Bytes leaves) const {
+  SumDisks disks{
+      .copies = kBlobCopies, .name = "the largest", .remedy = "give the nodes a larger --disk"};
+  for (const Bytes size : disk_sizes) disks.room.push_back(size - std::min(size, leaves));
+  return disks;
+}
+
 ClusterCensus take_census(const NodeParts& parts, const NodeId& self) {
   std::vector<NodeProfile> known, live;
   std::vector<Peer> unlisted;
-  Bytes largest_disk = 0;
+  std::vector<Bytes> disk_sizes;
   for (NodeStatus& node : nodes_to_plan_for(read_census(parts.ledger), self)) {
     if (!node.alive) unlisted.push_back(peer_of(node.profile));
     if (node.alive) live.push_back(node.profile);
-    largest_disk = std::max(largest_disk, node.profile.disk_size);
+    disk_sizes.push_back(node.profile.disk_size);
     known.push_back(std::move(node.profile));
   }
   require_settled(parts.client, live.size(), unlisted);
@@ -42,7 +49,7 @@ ClusterCensus take_census(const NodeParts& parts, const NodeId& self) {
   }
   ClusterRates rates(live, read_host_rates(parts.ledger));
   return {view_of(live, rates.for_search()), view_of(known, rates.for_search()), std::move(rates),
-          largest_disk};
+          std::move(disk_sizes)};
 }
 
 }  // namespace harrow

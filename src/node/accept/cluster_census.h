@@ -1,6 +1,7 @@
 // The nodes that a new job is planned for, as they are when it arrives.
 #pragma once
 
+#include "execute/sum_room.h"
 #include "node/accept/cluster_rates.h"
 #include "node/accept/pooling.h"
 #include "schedule/node_parts.h"
@@ -11,7 +12,10 @@ struct ClusterCensus {
   ClusterView live;
   ClusterView known;  // With the nodes that have gone, and may return.
   ClusterRates rates;
-  Bytes largest_disk = 0;  // A refusal is final, so it must hold for every node.
+  std::vector<Bytes> disk_sizes;  // A refusal is final, so it must hold even when they are empty.
+
+  // Each node that works on a job also holds its leaves.
+  SumDisks disks_for_sums(Bytes leaves) const;
 };
 
 // Throws Refused if too few nodes live, and Unavailable if that may be about to change, or if

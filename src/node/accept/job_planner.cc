@@ -3,7 +3,6 @@
 #include "base/codec.h"
 #include "base/random.h"
 #include "base/vitals/duty.h"
-#include "execute/sum_file.h"
 #include "network/network_file.h"
 #include "node/accept/profile.h"
 #include "node/accept/rivals.h"
@@ -15,17 +14,6 @@ namespace {
 // Begins with the time, so that the ledger lists the oldest job first.
 JobId new_job_id(WallTime now) {
   return {fmt::format("j{:011x}{}", static_cast<std::uint64_t>(now.count() * 1000), random_hex(4))};
-}
-
-// One node assembles the result, beside the total that it is made from. A job for which no disk is
-// large enough would fill them all with its sums, and then be paused for ever.
-void require_disk_for_result(const Network& network, Bytes largest_disk) {
-  const double result = result_size(network);
-  if (2 * result <= largest_disk) return;
-  throw Refused(
-      "the result would take {}, and twice that on one disk while it is assembled, but the largest "
-      "has {}; leave fewer indices open",
-      format_bytes(result), format_bytes(largest_disk));
 }
 
 // A search that was cut short may be off by orders of magnitude, so neither its plan nor its
@@ -72,13 +60,15 @@ NewJob JobPlanner::prepare(const Upload& upload, const Submission& submission, c
   PlanningMemory memory(config_, parts_.gang_memory, stop);
   Network given = unpack(upload, folder / kLeafFile, census, memory);
   make_room_to_plan(given, census, memory);
-  require_disk_for_result(given, census.largest_disk);
+  const SumDisks disks = census.disks_for_sums(std::filesystem::file_size(folder / kLeafFile));
+  require_room_for_result(given, disks);
 
   const auto began = Clock::now();
   const auto [network, error_factor] = split_if_cheaper(std::move(given), folder / kLeafFile,
                                                         submission, memory.size(), memory.stop());
   Plan plan = plan_job(network, submission, census, memory);
   plan.checks = submission.checks_for(plan, folder / kLeafFile, error_factor);
+  fit_sums(plan, plan.checks.second_run ? 2 : 1, disks);
   ClusterProfile measured = profile_with(plan.gang_size, census.live, census.known);
   measured.rates = census.rates.of_gang(plan.gang_size);
   if (census.rates.known() && !submission.plan.gang_size) {
@@ -105,7 +95,7 @@ Network JobPlanner::unpack(const Upload& upload, const Path& leaf_file, const Cl
   const auto unpack_in_memory = [&] {
     return unpack_network(upload.body->path(), leaf_file,
                           {.memory = memory.size(),
-                           .value_bytes = census.largest_disk,
+                           .value_bytes = std::ranges::max(census.disk_sizes),
                            .free_bytes = parts_.disk.available(),
                            .quota_bytes = upload.caller.upload_quota});
   };

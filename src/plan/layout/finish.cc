@@ -59,9 +59,14 @@ std::uint64_t slices_per_range(const Plan& plan, const ModeTable& table,
   const Seconds total = executors * plan.slices * plan.prediction.slice_time;
   const double for_balance =
       std::min(kRangesPerGang * gangs, std::max(kRangesAlwaysAllowed, total / kShortRange));
-  // Sums of different open slices are all part of the output, so they cost nothing extra.
-  const double most =
-      std::min(kMostRanges, std::max(table.open_slices(), kMostSumBytes / sum_bytes));
+  // Sums of different open slices are all part of the output, so they cost nothing extra. Others
+  // are added up by one node. With n of them on as many gangs the job takes total / n + n * adding,
+  // which is least at the root of total / adding.
+  const Seconds adding(sum_bytes / std::min(profile.rates.disk_bytes_per_node,
+                                            profile.rates.network_bytes_per_node));
+  const double worth_adding = std::min(gangs, std::sqrt(total / adding));
+  const double most = std::min(
+      kMostRanges, std::max({table.open_slices(), worth_adding, kCheapSumBytes / sum_bytes}));
   const double ranges = std::clamp(std::max(for_balance, total / kLongRange), 1.0, most);
   const std::uint64_t period = plan.program.operations[plan.program.invariant_operations].period;
   return round_up(divide_up(plan.slices, static_cast<std::uint64_t>(ranges)), period);

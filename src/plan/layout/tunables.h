@@ -125,7 +125,8 @@ inline constexpr Seconds kShortRange{0.05};
 inline constexpr double kRangesPerGang = 8;
 inline constexpr double kRangesAlwaysAllowed = 16;
 inline constexpr double kMostRanges = 4096;
-// All the ranges' sums are stored three times and added up by one node.
-inline constexpr Bytes kMostSumBytes = 256 * MiB;
+// All the ranges' sums are stored three times and added up by one node. Beyond this size in all,
+// there are only as many as it pays to have gangs.
+inline constexpr Bytes kCheapSumBytes = 256 * MiB;
 
 }  // namespace harrow::layout

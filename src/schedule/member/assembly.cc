@@ -11,7 +11,11 @@ namespace {
 class CommittedSums {
  public:
   CommittedSums(const NodeParts& parts, JobFiles& files, const JobId& job)
-      : ledger_(parts.ledger), files_(files), job_(job), scratch_(parts.disk, kInlineBytes) {}
+      : ledger_(parts.ledger),
+        files_(files),
+        job_(job),
+        scratch_(parts.disk, kInlineBytes),
+        fetched_(parts.disk, 0) {}
 
   Path file_of(std::uint64_t task) {
     const std::string key = job_keys::sum(job_, task);
@@ -23,7 +27,7 @@ class CommittedSums {
       throw Unavailable("the sum of task {} is not in the ledger: job {} has ended", task, job_);
     }
     const auto sum = decode<Content>(page_[next_++].value);
-    if (sum.blob) return files_.fetch(job_keys::sum_blob(job_, task));
+    if (sum.blob) return files_.fetch_once(job_keys::sum_blob(job_, task), fetched_);
     // One file serves all: making 65,536 would take longer than adding them.
     if (!inline_file_) inline_file_ = File::create(scratch_.path());
     inline_file_->write(0, bytes_of(sum.bytes));
@@ -36,6 +40,7 @@ class CommittedSums {
   JobFiles& files_;
   const JobId& job_;
   ScratchFile scratch_;
+  ScratchFile fetched_;  // A download takes its own room.
   std::optional<File> inline_file_;
   std::vector<Entry> page_;
   std::size_t next_ = 0;

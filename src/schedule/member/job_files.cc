@@ -89,22 +89,29 @@ JobFiles::Inputs JobFiles::fetch_inputs(const Digest& plan, const std::optional<
 }
 
 Plan JobFiles::fetch_plan(const Digest& plan) {
-  return read_plan(fetch(job_keys::plan_blob(job_)), plan);
+  return read_plan(fetch_all({job_keys::plan_blob(job_)}).front(), plan);
 }
 
-Path JobFiles::fetch(const std::string& key) {
-  return fetch_all({key}).front();
+Path JobFiles::fetch_once(const std::string& key, const ScratchFile& scratch) {
+  const BlobRecord record = read_records({key}).front();
+  const std::vector<Peer> holders = reachable_among({record.holders.begin(), record.holders.end()});
+  return parts_.blobs.fetch_once(stored_blob(job_, record).blob, holders, scratch.path(), stop_);
+}
+
+std::vector<BlobRecord> JobFiles::read_records(const std::vector<std::string>& keys) {
+  std::vector<BlobRecord> records;
+  for (const auto& entry : patiently(stop_, [&] { return parts_.ledger.get_all(keys); })) {
+    if (!entry) throw Unavailable("job {} has ended", job_);
+    records.push_back(decode<BlobRecord>(entry->value));
+  }
+  return records;
 }
 
 std::vector<Path> JobFiles::fetch_all(const std::vector<std::string>& keys,
                                       const std::optional<Borrowed>& relay) {
-  std::vector<BlobRecord> records;
+  const std::vector<BlobRecord> records = read_records(keys);
   std::set<NodeId> ids;
-  for (const auto& entry : patiently(stop_, [&] { return parts_.ledger.get_all(keys); })) {
-    if (!entry) throw Unavailable("job {} has ended", job_);
-    const BlobRecord& record = records.emplace_back(decode<BlobRecord>(entry->value));
-    ids.insert(record.holders.begin(), record.holders.end());
-  }
+  for (const BlobRecord& record : records) ids.insert(record.holders.begin(), record.holders.end());
   std::optional<std::vector<Peer>> live;  // A member that was in an earlier gang need not ask.
   std::vector<Path> files;
   for (const BlobRecord& record : records) {

@@ -47,8 +47,9 @@ class JobFiles {
   // The plan must be the one with this hash.
   Inputs fetch_inputs(const Digest& plan, const std::optional<Borrowed>& relay = {});
   Plan fetch_plan(const Digest& plan);
-  // The blob whose record is at `key` in the ledger.
-  Path fetch(const std::string& key);
+  // The blob whose record is at `key` in the ledger. Unless this node holds it, it is put in
+  // `scratch`, so that reading all of a job's sums takes the room of one.
+  Path fetch_once(const std::string& key, const ScratchFile& scratch);
 
   // Reads through the local copies of the job's blobs, and removes damaged ones. False if any was.
   bool verify_copies();
@@ -62,6 +63,7 @@ class JobFiles {
  private:
   std::vector<Path> fetch_all(const std::vector<std::string>& keys,
                               const std::optional<Borrowed>& relay = {});
+  std::vector<BlobRecord> read_records(const std::vector<std::string>& keys);
   std::vector<Peer> reachable_among(const std::set<NodeId>& holders);
   std::vector<Peer> live_among(std::set<NodeId> nodes);
   void add_unlisted(const std::set<NodeId>& holders, std::vector<Peer>& live);
