@@ -16,7 +16,7 @@ from typing import NamedTuple
 import harrow
 
 from .driver import Driver, generate, say
-from .figures import job_figures, run_figures, zgemm_limit
+from .figures import Limit, job_figures, run_figures, zgemm_limit
 from .multiples import multiplied
 from .status import StatusWatch
 from .throttle import throttled
@@ -113,7 +113,7 @@ def main() -> int:
     arguments = parse_arguments()
     workload = chosen_workload(arguments)
     entries = generate(workload, arguments.seed)
-    limit = arguments.limit * 1e9 if arguments.limit else zgemm_limit()
+    limit = Limit(arguments.limit * 1e9) if arguments.limit else zgemm_limit()
     # Closing the client ends the driver's threads, should the run be interrupted.
     with (
         open_cluster(arguments, workload) as cluster,

@@ -34,7 +34,7 @@ def small_night(scale: int, cores: int) -> Workload:
 
 def main() -> int:
     limit = zgemm_limit(seconds=1)
-    scale = max(1, min(round(limit / FLOPS_PER_SECOND_PER_UNIT), LARGEST_SCALE))
+    scale = max(1, min(round(limit.flops_per_second / FLOPS_PER_SECOND_PER_UNIT), LARGEST_SCALE))
     workload = small_night(scale, cores=len(os.sched_getaffinity(0)))
     entries = generate(workload, SEED)
     say("Networks whose values are known by construction:")

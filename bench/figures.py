@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
@@ -14,9 +15,27 @@ _SUMMED_STATS = ("bytes_sent", "checkpoint_bytes", "recoveries", "planning_secon
 _USES_OF_TIME = ("computing", "waiting", "checkpointing")
 
 
-def zgemm_limit(seconds: float = 3) -> float:
-    """Flops a second, over all of this machine's cores."""
-    return command.report("limit", *command.flags(seconds=seconds))["flops_per_second"]
+@dataclass(frozen=True)
+class Limit:
+    flops_per_second: float  # Over all of the machine's cores.
+    warning: str | None = None  # If it reads too low, because zgemm's kernel is too narrow.
+
+
+def zgemm_limit(seconds: float = 3) -> Limit:
+    report = command.report("limit", *command.flags(seconds=seconds))
+    return Limit(report["flops_per_second"], report.get("warning"))
+
+
+def limit_figures(engine_rate: float, workload_rate: float, limit: Limit) -> dict[str, Any]:
+    """A share of a limit that reads too low would flatter us, so it is left out."""
+    if limit.warning:
+        advice = "run this command with `env -u OPENBLAS_CORETYPE -u OPENBLAS_L2_SIZE`"
+        return {"limit_warning": f"no share of the limit is given ({limit.warning}); {advice}"}
+    return {
+        "zgemm_limit_gflops_per_second": round(limit.flops_per_second / 1e9, 1),
+        "share_of_limit": round(engine_rate / limit.flops_per_second, 4),
+        "workload_share_of_limit": round(workload_rate / limit.flops_per_second, 4),
+    }
 
 
 def job_figures(entry: Entry) -> dict[str, Any]:
@@ -33,7 +52,7 @@ def job_figures(entry: Entry) -> dict[str, Any]:
     }
 
 
-def run_figures(run: Run, limit: float) -> dict[str, Any]:
+def run_figures(run: Run, limit: Limit) -> dict[str, Any]:
     entries = run.entries
     correct = [entry for entry in entries if not entry.failure]
     results = [entry.result for entry in entries if entry.result]
@@ -49,9 +68,7 @@ def run_figures(run: Run, limit: float) -> dict[str, Any]:
         "jobs_per_hour": round(3600 * len(correct) / seconds, 1),
         "flops": flops,
         "gflops_per_second": round(flops / seconds / 1e9, 1),
-        "zgemm_limit_gflops_per_second": round(limit / 1e9, 1),
-        "share_of_limit": round(engine_flops / seconds / limit, 4),
-        "workload_share_of_limit": round(flops / seconds / limit, 4),
+        **limit_figures(engine_flops / seconds, flops / seconds, limit),
         "median_turnaround_seconds": round(np.median(turnarounds), 2),
         "p95_turnaround_seconds": round(np.percentile(turnarounds, 95), 2),
         "engine_flops": engine_flops,

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from bench.driver import Driver, Entry
+from bench.figures import Limit, limit_figures
 from bench.memory import MemoryWatch
 from bench.workloads.lattice import Lattice
 from bench.workloads.standard import Recipe
@@ -28,6 +29,13 @@ def test_a_run_ends_with_its_figures_as_json(cluster):
     assert figures["share_of_limit"] == pytest.approx(done, rel=0.1, abs=1e-4)
     assert 0 < figures["median_status_ms"] <= figures["p99_status_ms"]
     assert 0 < figures["peak_node_bytes"] <= figures["cap_bytes"]
+
+
+def test_no_share_is_given_of_a_limit_that_reads_too_low():
+    assert limit_figures(1.7e12, 1.7e12, Limit(2e12))["share_of_limit"] == 0.85
+    figures = limit_figures(1.7e12, 1.7e12, Limit(1.3e12, "the kernel is too narrow"))
+    assert list(figures) == ["limit_warning"]
+    assert "OPENBLAS_CORETYPE" in figures["limit_warning"]
 
 
 def test_an_answer_that_is_off_by_a_billionth_fails_the_run(client):

@@ -114,15 +114,6 @@ def test_a_described_cluster_goes_before_one_that_the_environment_names(
     assert run_command("plan", tmp_path / "strip.npz").returncode != 0  # It asks that cluster.
 
 
-def test_the_limit_is_measured_with_the_processors_own_kernel_whatever_the_environment_names(
-    monkeypatch,
-):
-    monkeypatch.delenv("OPENBLAS_CORETYPE", raising=False)
-    best = report("limit", "--seconds", 0.01, "--cores", 1)["kernel"]
-    monkeypatch.setenv("OPENBLAS_CORETYPE", "Prescott")
-    assert report("limit", "--seconds", 0.01, "--cores", 1)["kernel"] == best
-
-
 def test_a_local_cluster_ends_with_the_process_that_started_it(tmp_path):
     script = f"import harrow, os; harrow.LocalCluster(directory='{tmp_path}'); os._exit(7)"
     done = subprocess.run([sys.executable, "-c", script], timeout=PATIENCE_SECONDS)

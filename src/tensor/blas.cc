@@ -14,16 +14,15 @@ namespace harrow {
 namespace {
 
 // OpenBLAS goes by the processor's model number, and takes one newer than itself for a Pentium 4.
-// We tell it before main(), while no other thread can be reading the environment. The user's own
-// setting is meant for other programs, and an older kernel would make our yardstick too short.
+// We tell it before main(), while no other thread can be reading the environment.
 [[gnu::constructor]] void choose_kernel() {
 #if defined(__x86_64__)
   __builtin_cpu_init();
   if (__builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("avx512dq") &&
       __builtin_cpu_supports("avx512bw")) {
-    setenv("OPENBLAS_CORETYPE", "SkylakeX", /*overwrite=*/1);
+    setenv("OPENBLAS_CORETYPE", "SkylakeX", /*overwrite=*/0);
   } else if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma")) {
-    setenv("OPENBLAS_CORETYPE", __builtin_cpu_is("amd") ? "Zen" : "Haswell", /*overwrite=*/1);
+    setenv("OPENBLAS_CORETYPE", __builtin_cpu_is("amd") ? "Zen" : "Haswell", /*overwrite=*/0);
   }
 #endif
 }

@@ -20,7 +20,7 @@ struct MatrixView {
 void zgemm(double scale, const MatrixView& left, const MatrixView& right, double sum_scale,
            const MatrixView& sum);
 
-// Such as "SkylakeX". It does not depend on OPENBLAS_CORETYPE in the environment.
+// Such as "SkylakeX". OPENBLAS_CORETYPE in the environment overrides our choice.
 std::string blas_kernel_name();
 
 // The flops a second of this thread, multiplying square matrices for about `duration`. Allocates

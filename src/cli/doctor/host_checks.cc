@@ -62,11 +62,12 @@ Finding judge_blas(const std::string& kernel, std::size_t vector_width, double f
   const std::string found = fmt::format("OpenBLAS's {} kernel does {:.0f} GFlop/s on one core",
                                         kernel, flops_per_second / 1e9);
   if (used >= vector_width) return {"blas", Health::kOk, found};
-  return {"blas", Health::kWarning,
-          fmt::format("{}, on {} doubles at a time where the processor has room for {}", found,
-                      used, vector_width),
-          "install an OpenBLAS built with DYNAMIC_ARCH, or `harrow limit` reads too low; jobs use "
-          "Harrow's own kernels"};
+  return {
+      "blas", Health::kWarning,
+      fmt::format("{}, on {} doubles at a time where the processor has room for {}", found, used,
+                  vector_width),
+      "`harrow limit` reads too low unless OPENBLAS_CORETYPE is unset for that one command; jobs "
+      "use Harrow's own kernels"};
 }
 
 Finding check_blas() try {

@@ -19,7 +19,7 @@ TEST(Doctor, WarnsOfAProcessorWithoutVectorInstructions) {
 
 TEST(Doctor, WarnsOfABlasKernelThatIsOlderThanTheProcessor) {
   EXPECT_EQ(judge_blas("Prescott", 4, 10e9).health, Health::kWarning);
-  EXPECT_THAT(judge_blas("Haswell", 8, 40e9).remedy, HasSubstr("DYNAMIC_ARCH"));
+  EXPECT_THAT(judge_blas("Haswell", 8, 40e9).remedy, HasSubstr("OPENBLAS_CORETYPE"));
   EXPECT_EQ(judge_blas("Zen", 4, 40e9).health, Health::kOk);
   EXPECT_EQ(judge_blas("SkylakeX", 8, 70e9).health, Health::kOk);
 }

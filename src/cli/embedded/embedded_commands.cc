@@ -4,6 +4,7 @@
 #include <numeric>
 #include <thread>
 
+#include "cli/doctor/host_checks.h"
 #include "cli/embedded/live_cluster.h"
 #include "cli/embedded/plan_picture.h"
 #include "cli/embedded/plan_report.h"
@@ -20,6 +21,7 @@
 #include "node/api/json_forms.h"
 #include "node/machine.h"
 #include "tensor/blas.h"
+#include "tensor/simd/simd.h"
 
 namespace harrow {
 namespace {
@@ -132,14 +134,20 @@ ExitCode LimitCommand::run() const {
     }
   }
   const double total = std::reduce(rates.begin(), rates.end());
+  const doctor::Finding blas =
+      doctor::judge_blas(blas_kernel_name(), simd().vector_width, total / cores);
+  const bool too_low = blas.health != doctor::Health::kOk;
+  const std::string warning = fmt::format("{}; {}", blas.found, blas.remedy);
   if (format == Format::kJson) {
     fmt::print("{}\n", to_text({{"flops_per_second", total},
                                 {"cores", cores},
                                 {"seconds", seconds},
-                                {"kernel", blas_kernel_name()}}));
+                                {"kernel", blas_kernel_name()},
+ {"warning", too_low ? json(warning) : json()}}));
   } else {
     fmt::print("{:.0f} GFlop/s on {} cores, with OpenBLAS's {} kernel\n", total / 1e9, cores,
                blas_kernel_name());
+    if (too_low) fmt::print("warning: {}\n", warning);
   }
   return ExitCode::kSuccess;
 }
