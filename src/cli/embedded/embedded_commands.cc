@@ -143,7 +143,7 @@ ExitCode LimitCommand::run() const {
                                 {"cores", cores},
                                 {"seconds", seconds},
                                 {"kernel", blas_kernel_name()},
- {"warning", too_low ? json(warning) : json()}}));
+                                {"warning", too_low ? json(warning) : json()}}));
   } else {
     fmt::print("{:.0f} GFlop/s on {} cores, with OpenBLAS's {} kernel\n", total / 1e9, cores,
                blas_kernel_name());
