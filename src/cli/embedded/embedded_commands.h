@@ -32,7 +32,7 @@ struct RunCommand {
 
 struct PlanCommand {
   Path network;
-  PlanRequest request;
+  Submission submission;
   SearchResources search;
   ClusterProfile described;
   bool is_described = false;  // By some flag. A cluster that the environment names is then ignored.
