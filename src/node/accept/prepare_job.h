@@ -23,7 +23,7 @@ struct Planning {
   // Whether those rates were measured, and so can tell if the job would resume in time.
   bool rates_measured = false;
   std::optional<SumDisks> disks;  // None if the job is only predicted.
-  std::optional<Bytes> memory;  // What planning itself may hold.
+  std::optional<Bytes> memory;    // What planning itself may hold.
   std::stop_token stop;
 };
 
