@@ -56,6 +56,9 @@ inline constexpr Bytes kRequestOverhead = 1 * KiB;  // Its structures, roughly.
 inline constexpr Seconds kSilenceLimit{30};
 inline constexpr Seconds kReuseLimit{20};
 
+// How often a request that may take long is checked for a client that has gone.
+inline constexpr Seconds kClientCheckPeriod{1};
+
 // How long a refused body is read and discarded. Closing at once would reset the connection, and
 // the client would lose the reason.
 inline constexpr Seconds kDrainTime{10};
@@ -83,6 +86,17 @@ inline constexpr long kConnectionsPerSet = 64;
 // With TLS libcurl takes about 100 KiB for each connection, so a batch has fewer, and keeps fewer.
 inline constexpr std::size_t kTlsCallsAtOnce = 32;
 inline constexpr long kTlsConnectionsPerSet = 6;
+
+// ---- Bulk traffic ----
+
+// Between machines, a sender has this much time's worth of traffic in flight: see
+// pacing/send_windows.h. It is many round trips of a busy network, but a new TLS connection, which
+// waits behind that traffic three times, still comes well within the shortest timeout of 1 s.
+inline constexpr Seconds kTimeInFlight{0.05};
+inline constexpr Seconds kSendWindowPeriod{0.25};     // How often its rate is measured.
+inline constexpr Bytes kFirstSendWindow = 128 * KiB;  // On each link, until then.
+inline constexpr Bytes kLeastSendWindow = 32 * KiB;
+inline constexpr Bytes kLargestHttpSendWindow = 4 * MiB;  // As the kernel would allow by itself.
 
 // ---- Gangs ----
 
