@@ -101,7 +101,7 @@ def test_a_result_that_cannot_fit_the_disk_is_refused_with_the_figures(tmp_path)
 def test_no_file_or_process_is_left_behind_when_the_caller_is_ended(tmp_path, kill, number):
     caller = start_script(ENDLESS_CONTRACTION, tmp_path, process_group=0)
     try:
-        eventually(lambda: any(tmp_path.rglob("0")))  # The sum of the first range.
+        eventually(lambda: any(tmp_path.rglob("0-0")))  # The sum of the first range.
         kill(caller.pid, number)
         caller.wait()
         eventually(lambda: not any(tmp_path.iterdir()))
