@@ -42,10 +42,6 @@ std::string roughly(const json& seconds) {
   return fmt::format("about {:.0f} s", std::max(time.count(), 1.0));
 }
 
-double fraction_done(const json& job) {
-  return job.at("steps_done").get<double>() / std::max(job.at("steps_total").get<double>(), 1.0);
-}
-
 // With what a reader must know before trusting its result.
 std::string state_of(const json& job) {
   std::string state = text(job, "state");
@@ -175,7 +171,7 @@ ExitCode JobCommand::watch() const {
   client.discover_nodes();
   ProgressLine line(output.format);
   await_done(client, find_id(client, *this), kWatchPeriod, [&](const json& now) {
-    line.show(fraction_done(now), describe_job(now, output.format));
+    line.show(now.at("fraction_done").get<double>(), describe_job(now, output.format));
   });
   return ExitCode::kSuccess;
 }

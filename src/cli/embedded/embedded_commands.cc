@@ -76,7 +76,7 @@ ExitCode RunCommand::run() const {
   const Path mantissa = scratch.path() / "mantissa";
   Network given = unpack_network(network, leaves, {.value_bytes = scratch.free_bytes()});
   Planning planning = planning_for(profile, submission.plan, resources);
-  planning.disks = disk_of(scratch);
+  planning.sum_disks = disk_of(scratch);
   const auto began = Clock::now();
   const Plan plan = prepare_job(std::move(given), leaves, submission, planning);
   const Seconds planning_time = Clock::now() - began;
@@ -93,12 +93,15 @@ ExitCode PlanCommand::run() const {
   ClusterProfile profile = described;
   profile.rates = completed(pinned.rates(), kNominalRates);
   std::optional<ClusterRates> rates;
+  std::optional<ClusterDisks> disks(disk);
   if (!is_described && (!access.folder.empty() || !access.addresses.empty())) {
     LiveCluster cluster = read_live_cluster(access);
     for (NodeProfile& node : cluster.nodes) node.pinned = completed(pinned.rates(), node.pinned);
     profile = profile_of(cluster.nodes, rates.emplace(cluster.nodes, cluster.hosts).for_search());
+    if (!disks) disks.emplace(cluster.nodes);
   }
   Planning planning = planning_for(profile, submission.plan, search);
+  planning.disks = disks;
   if (rates) {
     planning.profile_for = [&](Rank gang_size) {
       profile.rates = rates->of_gang(gang_size);
@@ -110,7 +113,7 @@ ExitCode PlanCommand::run() const {
   const Plan plan = prepare_job(structure, std::nullopt, submission, planning);
   const Seconds planning_time = Clock::now() - began;
   if (!picture.empty()) File::create(picture).write(0, bytes_of(draw_plan(plan, profile)));
-  const PlanReport report{plan, structure, profile, planning_time};
+  const PlanReport report{plan, structure, profile, planning_time, disks};
   fmt::print("{}", format == Format::kJson ? report.json() + "\n" : report.text());
   return ExitCode::kSuccess;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "execute/sum_room.h"
+#include "node/accept/cluster_disks.h"
 #include "node/accept/cluster_rates.h"
 #include "node/accept/pooling.h"
 #include "schedule/node_parts.h"
@@ -13,6 +14,7 @@ struct ClusterCensus {
   ClusterView known;  // With the nodes that have gone, and may return.
   ClusterRates rates;
   std::vector<Bytes> disk_sizes;  // A refusal is final, so it must hold even when they are empty.
+  ClusterDisks disks;
 
   // Each node that works on a job also holds its leaves.
   SumDisks disks_for_sums(Bytes leaves) const;
@@ -21,5 +23,10 @@ struct ClusterCensus {
 // Throws Refused if too few nodes live, and Unavailable if that may be about to change, or if
 // another node should plan in place of `self`.
 ClusterCensus take_census(const NodeParts& parts, const NodeId& self);
+
+// An idle cluster measures its rates within seconds of starting, and a job that began before that
+// would put the survey off until it ended. So this waits for them, for at most kRatesPatience.
+ClusterCensus take_measured_census(const NodeParts& parts, const NodeId& self,
+                                   std::stop_token stop);
 
 }  // namespace harrow
