@@ -32,7 +32,7 @@ real, for these networks; generic gates have full rank and gain nothing. `bench/
 
 In the gates' own basis, yes. In the night's gauges the third singular value is 4e-16 of the first, so the split is a rounding
 of the input. We hesitated over that, since Harrow truncates nothing, and kept it under the rules of
-[docs/accuracy.md](../docs/accuracy.md#tensors-of-low-rank). Only the chosen options were built:
+[docs/accuracy.md](../docs/accuracy.md#circuits). Only the chosen options were built:
 
 - **Entry by entry, not by singular values**, which would drop the 1e-20 of diag(1, 1e-20). Elimination in long double proposes
   factors, and a separate test judges them as rounded. One factor is made of the tensor's own rows, so CZ, CNOT and controlled
