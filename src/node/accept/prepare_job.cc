@@ -10,12 +10,18 @@ namespace harrow {
 
 Plan prepare_job(Network network, const std::optional<Path>& leaf_file,
                  const Submission& submission, const Planning& planning) {
+  if (planning.sum_disks) require_room_for_result(network, *planning.sum_disks);
   if (leaf_file) {
     const Bytes memory = planning.memory.value_or(std::numeric_limits<Bytes>::max());
     network = split_if_cheaper(std::move(network), *leaf_file, submission, memory, planning.stop);
   }
   Plan plan = planning.search(std::exchange(network, {}));
-  plan.checks = choose_checks(plan, leaf_file, submission.accuracy);
+  // The runs decide how long the ranges must be, and longer sums may need other checks.
+  for (std::uint64_t checked = 0; checked != plan.slices_per_range;) {
+    checked = plan.slices_per_range;
+    plan.checks = choose_checks(plan, leaf_file, submission.accuracy);
+    if (planning.sum_disks) fit_sums(plan, plan.checks.runs.size(), *planning.sum_disks);
+  }
 
   const ClusterProfile profile = planning.profile_for(plan.gang_size);
   if (planning.disks) planning.disks->fit(plan, profile, submission.plan.gang_size.has_value());
