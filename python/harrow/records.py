@@ -41,7 +41,7 @@ class JobPlan:
 
 @dataclass(frozen=True)
 class JobStatus:
-    """A job at one moment. `slices_done` and `steps_done` never go back.
+    """A job at one moment. `slices_done`, `steps_done` and `fraction_done` never go back.
 
     `steps_total` grows if the first runs leave the accuracy in doubt, and another is added.
     """
@@ -50,13 +50,14 @@ class JobStatus:
     name: str
     owner: str
     state: State
-    reason: str  # Why it is paused, has failed or waits.
+    reason: str  # Why it is paused, has failed or waits; or what is amiss while it runs.
     starts_in_seconds: float | None  # An estimate, while it waits for its turn.
     seconds_left: float | None  # An estimate, while it runs.
     slices_done: int
     slices_total: int
     steps_done: int
     steps_total: int
+    fraction_done: float  # From 0 to 1, by predicted time.
     gangs: list[GangStatus]
     duplicates: list[GangStatus]  # Each runs the range of a gang that lags.
     plan: JobPlan
@@ -64,11 +65,6 @@ class JobStatus:
     ended_at: float | None
     inexact: bool  # It is done, and `result` raises Inexact.
     assurance: str | None  # Of its result, once it is done.
-
-    @property
-    def fraction_done(self) -> float:
-        """Of its steps, from 0 to 1."""
-        return self.steps_done / self.steps_total if self.steps_total else float(self.ended)
 
     @property
     def ended(self) -> bool:

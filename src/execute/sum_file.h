@@ -23,10 +23,6 @@ struct ResultSummary {
 
 Bytes sum_file_size(const Plan& plan, SliceRange range);
 
-// In bytes, as doubles: a network with many open indices may ask for more than 2^64.
-double result_size(const Network& network);
-double all_sums_size(const Plan& plan);  // Of one run.
-
 // These read a file through, and throw Corrupt unless it is as it was written.
 void check_sum_file(const Plan& plan, SliceRange range, const Path& sum_file);
 void check_result_file(const ResultSummary& summary, const Path& result_file);
@@ -44,6 +40,9 @@ ResultSummary assemble_result(const Plan& plan, const SumFiles& sums, const Path
 struct WideFactor {
   long double mantissa = 1;
   std::int64_t exp2 = 0;
+
+  // Over 2^unit_exp2. It is zero only if the mantissa is.
+  double in_units_of(std::int64_t unit_exp2) const;
 };
 
 // The largest modulus of first - factor * second, for two mantissas of one plan. It is zero only if

@@ -67,11 +67,12 @@ struct Assignment {
 
   std::uint64_t serial = 0;  // Among this gang's, from 1.
   Kind kind = Kind::kNone;
-  std::uint64_t task = 0;  // See JobShape::tasks.
-  std::uint32_t runs = 1;  // For the assembly: how many have been made.
+  std::uint64_t task = 0;                   // See JobShape::tasks.
+  std::vector<std::uint32_t> further_runs;  // For the assembly: see Progress.
   std::optional<Manifest> resume_from;
   std::optional<std::uint64_t> resumed_at;  // Its first step, if a failure had cut the task short.
   bool saves_invariants = false;  // All gangs compute them, but one checkpoint serves a run.
+  bool holds_invariants = false;  // From its last assignment.
 };
 
 struct Order {
@@ -91,13 +92,23 @@ struct Capture {
   std::optional<CapturePlacement> placement;  // None if it could not be written or protected.
   Seconds cost{};
   bool unwritten = false;  // The member's own disk would not take it.
+  std::string trouble;     // Why it has no placement, unless that was another member's doing.
+};
+
+// How far a member is through a task, counting the part of an operation that it is in the middle
+// of.
+struct Headway {
+  std::uint64_t task = 0;
+  double steps = 0;
+  double work = 0;  // See plan/work_scale.h.
 };
 
 struct Finished {
   std::uint64_t serial = 0;
   Content sum;                      // Of a task.
-  std::optional<JobResult> result;  // Of the assembly. None if it needs another run.
+  std::optional<JobResult> result;  // Of the assembly.
   std::vector<JobCosts> costs;      // By rank, since the gang began.
+  std::uint32_t next_run = 0;       // Of an assembly with no result: the run that it needs.
 };
 
 struct Failure {
@@ -128,7 +139,8 @@ struct Report {
   bool briefed = false;
   std::uint64_t serial = 0;  // Of the newest assignment that it has.
   std::uint64_t step = 0;    // Within that assignment.
-  Seconds waiting{};         // For its peers, without a break, up to now.
+  Seconds waiting{};         // For its peers, with no byte from any, up to now.
+  std::vector<Rank> heard;   // The peers from which bytes have come since its last report.
   JobCosts costs;            // Since the gang began.
   Waits waits;               // Likewise.
   BlockWork block_work;      // Likewise.
@@ -136,6 +148,7 @@ struct Report {
   std::optional<Finished> finished;
   std::optional<Failure> failure;
   bool disk_crawls = false;  // Work has long been waiting for it, and got little done.
+  std::optional<Headway> headway;
 };
 
 }  // namespace harrow::schedule

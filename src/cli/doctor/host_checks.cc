@@ -66,7 +66,8 @@ Finding judge_blas(const std::string& kernel, std::size_t vector_width, double f
       "blas", Health::kWarning,
       fmt::format("{}, on {} doubles at a time where the processor has room for {}", found, used,
                   vector_width),
-      "unset OPENBLAS_CORETYPE, or `harrow limit` reads too low; jobs use Harrow's own kernels"};
+      "`harrow limit` reads too low unless OPENBLAS_CORETYPE is unset for that one command; jobs "
+      "use Harrow's own kernels"};
 }
 
 Finding check_blas() try {

@@ -7,6 +7,19 @@
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
+namespace {
+
+// Empty if no member had any trouble.
+std::string describe_unsaved(const Gang& gang, const std::vector<Capture>& captures) {
+  const auto troubled = [](const Capture& capture) { return !capture.trouble.empty(); };
+  const auto first = std::ranges::find_if(captures, troubled);
+  if (first == captures.end()) return "";
+  return fmt::format("its checkpoint at step {} could not be saved by {} of {} nodes (node {}: {})",
+                     first->step, std::ranges::count_if(captures, troubled), gang.size(),
+                     gang.seats[first - captures.begin()].member.node.id, first->trouble);
+}
+
+}  // namespace
 
 Order Coordinator::on_report(const Report& report, Seconds now) {
   const auto found = gangs_.find(report.gang);
@@ -22,12 +35,16 @@ Order Coordinator::on_report(const Report& report, Seconds now) {
   seat.nonce = report.nonce;
   seat.heard_at = now;
   seat.lost = false;
+  for (const Rank peer : report.heard) {
+    if (peer < gang.size()) gang.seats[peer].heard_by_peer_at = now;
+  }
   if (seat.member.node != settings_.self) {
     heard_another_at_ = now;
     unheard_.clear();
   }
   seat.waiting = report.waiting;
   seat.waits = report.waits;
+  seat.headway = report.headway;
   if (report.block_work.time > seat.block_work.time) seat.block_work = report.block_work;
   progress_.costs.add(seat.account(report.costs));
   if (report.rank == 0 && report.serial == gang.assignment.serial) note_step(gang, report.step);
@@ -65,6 +82,7 @@ void Coordinator::note_step(Gang& gang, std::uint64_t step) {
 void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
   const std::vector<Capture> captures = gang.add_capture(rank, capture);
   if (captures.empty()) return;
+  progress_.unsaved = describe_unsaved(gang, captures);
   Manifest manifest{plan_, {job_, gang.epoch, capture.number}, capture.position, capture.step};
   manifest.weights = gang.weights;
   for (const Capture& one : captures) {
@@ -101,7 +119,7 @@ void Coordinator::note_finished(Gang& gang, const Finished& finished) {
   if (!gang.has_task()) {
     if (finished.result) return end_job(JobState::kDone, "", finished.result);
     disband(gang.epoch);
-    return add_run();
+    return add_run(finished.next_run);
   }
 
   const std::uint64_t task = gang.assignment.task;
@@ -127,15 +145,20 @@ void Coordinator::note_finished(Gang& gang, const Finished& finished) {
 
 // The ledger learns of it no later than of the run's first sum or checkpoint. A successor that
 // has not learnt of it assembles again, and comes to the same doubt.
-void Coordinator::add_run() {
-  const std::uint64_t first_task = shape_.tasks();
+void Coordinator::add_run(std::uint32_t run) {
   shape_ = shape_.with_further_runs(1);
-  ++progress_.further_runs;
-  for (auto task = first_task; task < shape_.tasks(); ++task) pending_.insert(task);
+  progress_.further_runs.push_back(run);
+  add_tasks(run, {});
   demand_.remaining_work = shape_.work / shape_.runs;
   spdlog::info("job {}: its accuracy is in doubt, so it is run again", job_);
   write_within({});
   staff();
+}
+
+void Coordinator::add_tasks(std::uint32_t run, const TaskSet& done) {
+  for (auto task = run * shape_.ranges(); task < (run + 1) * shape_.ranges(); ++task) {
+    if (!done.contains(task)) pending_.insert(task);
+  }
 }
 
 Order Coordinator::order_for(const Gang& gang, const Report& report) const {
