@@ -13,10 +13,18 @@ class Deadline {
   Deadline() = default;  // Never passes.
   Deadline(Seconds from_now, std::stop_token stop) : allowed_(from_now), stop_(std::move(stop)) {}
 
+  // With the same start and stop token.
+  Deadline moved_to(Seconds from_start) const {
+    Deadline moved = *this;
+    moved.allowed_ = from_start;
+    return moved;
+  }
+
   Seconds elapsed() const { return Clock::now() - began_; }
 
   // By the clock, or by the stop token.
-  bool passed() const { return stop_.stop_requested() || elapsed() >= allowed_; }
+  bool passed() const { return stopped() || elapsed() >= allowed_; }
+  bool stopped() const { return stop_.stop_requested(); }
 
  private:
   Clock::time_point began_ = Clock::now();

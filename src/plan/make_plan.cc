@@ -63,10 +63,6 @@ void check_request(const Network& network, const ClusterProfile& profile,
   if (options.path) check_path(*options.path, network.inputs.size());
 }
 
-Seconds longest_search(const PlanOptions& options) {
-  return std::max(kSearchShare * options.ceiling, options.budget.value_or(Seconds()));
-}
-
 // All of the nodes, for their memory, but only some of the cores.
 ClusterProfile share_of(ClusterProfile profile, double share) {
   if (share >= 1) return profile;
@@ -79,8 +75,7 @@ class Planner {
  public:
   Planner(const Network& network, const ClusterProfile& profile, const PlanOptions& options,
           const std::stop_token& stop)
-      : search_deadline_(longest_search(options), stop),
-        layout_deadline_(longest_search(options) + kLayoutShare * options.ceiling, stop),
+      : search_deadline_(ordinary_search_time(options), stop),
         network_(network),
         cluster_(profile),
         profile_(share_of(profile, options.share)),
@@ -91,60 +86,93 @@ class Planner {
         random_(options.seed) {}
 
   Plan plan() {
-    std::vector<Candidate> finalists = options_.path ? follow_path() : search();
-    if (finalists.empty()) refuse_hopeless(greedy_path(graph_, random_));
-    std::optional<Plan> plan = lay_out_best(finalists);
-    if (!plan) refuse_too_large(finalists.front().path);
-    if (plan->slices < options_.min_slices) {
+    std::size_t searches = 0;
+    do {
+      plan_.reset();
+      take_in(options_.path ? follow_path() : search(searches));
+      lay_out_finalists();
+    } while (!options_.path && ++searches < kMostSearches && worth_searching_again());
+    if (!found_.nearest) refuse_hopeless(greedy_path(graph_, random_));
+    Plan plan = best_plan();
+    if (plan.slices < options_.min_slices) {
       throw Refused("min_slices is {}, but the next number that the indices allow is over {:.3g}",
                     options_.min_slices, kMostSlices);
     }
-    if (options_.share < 1) size_for_whole_cluster(*plan);
-    check_not_absurd(*plan, finalists.front().path);
-    return std::move(*plan);
+    if (options_.share < 1) size_for_whole_cluster(plan);
+    check_not_absurd(plan);
+    return plan;
   }
 
  private:
-  std::vector<Candidate> follow_path() const {
+  Findings follow_path() const {
     const SsaPath& path = *options_.path;
     if (widest_step(graph_, path).width > kHopelessWidth) refuse_hopeless(path);
-    auto finalists =
-        search_slicings({graph_, scoring_, required_, options_}, path, search_deadline_);
-    for (Candidate& finalist : finalists) finalist.path = path;
-    return finalists;
+    Findings found = search_slicings({graph_, scoring_, required_, options_}, path, search_deadline_);
+    for (Candidate& finalist : found.finalists) finalist.path = path;
+    found.nearest->path = path;
+    return found;
   }
 
-  std::vector<Candidate> search() const {
+  Findings search(std::size_t attempt) const {
     const Simplified simplified = simplify(graph_);
-    auto finalists =
-        search_orders({simplified.core(), scoring_, required_, options_}, search_deadline_);
-    for (Candidate& finalist : finalists) {
-      finalist.path = linearize(simplified.expand(finalist.path));
+    Findings found =
+        search_orders({simplified.core(), scoring_, required_, options_}, search_deadline_, attempt);
+    const auto expand = [&](Candidate& one) { one.path = linearize(simplified.expand(one.path)); };
+    std::ranges::for_each(found.finalists, expand);
+    if (found.nearest) expand(*found.nearest);
+    return found;
+  }
+
+  void take_in(Findings latest) {
+    latest.include(std::move(found_));
+    found_ = std::move(latest);
+    const Seconds searched = std::max(search_deadline_.elapsed(), ordinary_search_time(options_));
+    layout_deadline_ =
+        search_deadline_.moved_to(searched + kLayoutShare * kOrdinaryShare * options_.ceiling);
+  }
+
+  // A slightly leaner order could spare a refusal, or the slicing of a long network. Only a layout
+  // tells whether one fits, so the search cannot know when it has to go on.
+  bool worth_searching_again() const {
+    if (found_.hopeless || search_deadline_.passed()) return false;
+    if (best_ && (!found_.nearest->totals.is_long() ||
+                  best_->score.seconds < kDisappointment * found_.least_seconds)) {
+      return false;
     }
-    return finalists;
+    if (options_.budget) return search_deadline_.elapsed() < *options_.budget;
+    const Seconds run_time((best_ ? best_ : found_.nearest)->score.seconds);
+    const Seconds budget = kBudgetShare * options_.share * run_time;
+    return found_.spent < (best_ ? budget : std::max(budget, kLeastBudgetToRefuse));
   }
 
   // Two plans are much memory, so only one exists at a time and the winner may be laid out twice.
-  std::optional<Plan> lay_out_best(std::vector<Candidate>& finalists) {
-    std::optional<Plan> plan;
-    const Candidate* best = nullptr;
-    double least_cost = 0;
-    for (Candidate& finalist : finalists) {
-      if (best && (layout_deadline_.passed() || !worth_trying(finalist, *best))) break;
-      plan.reset();
+  void lay_out_finalists() {
+    for (Candidate& finalist : found_.finalists) {
+      if (best_ && !worth_trying(finalist)) continue;
+      plan_.reset();
       // Slicing further than the search meant to is a last resort.
-      plan = best || finalist.gamble ? lay_out_as_it_is(finalist) : slice_until_it_fits(finalist);
-      if (!plan) continue;
-      const double cost = plan->prediction.time.count() * scoring_.holding_penalty(plan->min_nodes);
-      if (best && cost >= least_cost) {
-        plan.reset();
-        continue;
+      plan_ = best_ || finalist.gamble ? lay_out_as_it_is(finalist)
+                                       : slice_until_it_fits(finalist, kAbsurdOverhead);
+      if (plan_ && cost_of(*plan_) < least_cost_) {
+        best_ = finalist;
+        least_cost_ = cost_of(*plan_);
+      } else {
+        plan_.reset();
       }
-      best = &finalist;
-      least_cost = cost;
     }
-    if (plan || !best) return plan;
-    return lay_out(network_, best->path, best->slicing, profile_, options_, layout_deadline_).plan;
+  }
+
+  double cost_of(const Plan& plan) const {
+    if (options_.objective == Objective::kFlops) return plan.prediction.flops;
+    return plan.prediction.time.count() * scoring_.holding_penalty(plan.min_nodes);
+  }
+
+  Plan best_plan() {
+    if (best_ && !plan_) plan_ = lay_out_candidate(*best_).plan;
+    // Whoever ranks by flops gets a plan however long it would take.
+    if (!plan_ && !scoring_.limits_time()) plan_ = slice_until_it_fits(found_.finalists.back(), INFINITY);
+    if (!plan_) refuse_too_large();
+    return std::move(*plan_);
   }
 
   // The others may end, and the job then grows as far as its program allows.
@@ -156,22 +184,36 @@ class Planner {
     layout::predict_all(plan, model, cluster_);
   }
 
-  bool worth_trying(const Candidate& finalist, const Candidate& best) const {
-    const Seconds budget = options_.budget.value_or(kBudgetShare * Seconds(best.score.seconds));
-    return options_.objective == Objective::kTime &&
+  bool worth_trying(const Candidate& finalist) const {
+    const double ratio = finalist.score.seconds / best_->score.seconds;
+    if (layout_deadline_.passed()) return false;
+    if (ratio * kDisappointment < 1) return finalist.score.excess == 0;
+    const Seconds budget = options_.budget.value_or(kBudgetShare * Seconds(best_->score.seconds));
+    return options_.objective == Objective::kTime && ratio < kFinalistRatio &&
            budget > kLayoutTimePerTensor * graph_.size() &&
-           finalist.score.seconds < kFinalistRatio * best.score.seconds;
+           std::abs(finalist.totals.width - best_->totals.width) >= kDistinctWidth;
+  }
+
+  LayoutOutcome lay_out_candidate(const Candidate& candidate) const {
+    return lay_out(network_, candidate.path, candidate.slicing, profile_, options_, layout_deadline_);
   }
 
   std::optional<Plan> lay_out_as_it_is(Candidate& finalist) {
-    if (!slice_as_asked(finalist, 0)) return std::nullopt;
-    return lay_out(network_, finalist.path, finalist.slicing, profile_, options_, layout_deadline_)
-        .plan;
+    if (!slice_as_asked(finalist, 0) || !scoring_.might_fit(finalist.totals)) return std::nullopt;
+    std::optional<Plan> plan = lay_out_candidate(finalist).plan;
+    if (!plan) found_.spent += kFailedLayoutTimePerTensor * graph_.size();
+    return plan;
   }
 
-  // Each attempt takes a layout, so when time is short the strides double.
-  std::optional<Plan> slice_until_it_fits(Candidate& finalist) {
+  // Each attempt takes a layout, so when time is short the strides double. Gives up once slicing
+  // multiplies the work by over `most_overhead`, if the job is then long.
+  std::optional<Plan> slice_until_it_fits(Candidate& finalist, double most_overhead) {
+    if (finalist.score.excess > 0 && !slice_as_asked(finalist, 1)) return std::nullopt;
     for (double bits = 1;; bits *= layout_deadline_.passed() ? 2 : 1) {
+      if (finalist.totals.work / found_.least_work > most_overhead &&
+          Seconds(finalist.score.seconds) > kAbsurdOverheadTime) {
+        return std::nullopt;
+      }
       if (std::optional<Plan> plan = lay_out_as_it_is(finalist)) return plan;
       if (!slice_as_asked(finalist, bits)) return std::nullopt;
     }
@@ -185,47 +227,54 @@ class Planner {
         std::min(options_.max_width.value_or(kHopelessWidth), tree.totals().width - narrowing);
     const bool narrow = slice_to_width(tree, width, random_);
     finalist.slicing = tree.slicing();
-    finalist.score.seconds = scoring_.score(tree.totals()).seconds;
+    finalist.totals = tree.totals();
+    finalist.score.seconds = scoring_.score(finalist.totals).seconds;
     return narrow;
+  }
+
+  // A search proves nothing about the orders that it did not see, and a refusal says so.
+  std::string what_failed(std::string_view demand) const {
+    if (options_.path) return fmt::format("the given path does not {}", demand);
+    return fmt::format("a search of {:.2g} s found no order that would {}",
+                       search_deadline_.elapsed().count(), demand);
   }
 
   [[noreturn]] void refuse_hopeless(const SsaPath& path) const {
     const auto [step, width] = widest_step(graph_, path);
-    throw Refused(
-        "step {} of {} makes a tensor of 2^{:.0f} elements, which no cluster can hold{}", step,
-        options_.path ? "the path" : "a greedy order", width,
-        options_.path ? "" : fmt::format(", and no order was found below 2^{}", kHopelessWidth));
+    throw Refused("{}: step {} of {} makes a tensor of 2^{:.0f} elements, which no cluster can hold",
+                  what_failed("fit"), step, options_.path ? "it" : "a greedy order", width);
   }
 
-  // Says what the job would need without slicing.
-  [[noreturn]] void refuse_too_large(const SsaPath& path) const {
-    const LayoutOutcome whole =
-        lay_out(network_, path, required_, profile_, options_, layout_deadline_);
-    if (!whole.plan) throw Refused("{}", describe(whole.shortfall, profile_));
+  // Says what the nearest order would need without slicing, if that does not fit.
+  void refuse_unless_whole_fits(std::string_view cost_if_sliced) const {
+    const LayoutOutcome whole = lay_out_candidate({found_.nearest->path, required_});
+    if (whole.plan) return;
+    throw Refused("{}: {}{} ({})", what_failed("fit"), options_.path ? "" : "in the best one, ",
+                  describe(whole.shortfall, profile_), cost_if_sliced);
+  }
+
+  [[noreturn]] void refuse_too_large() const {
+    refuse_unless_whole_fits("slicing is no help");
     throw Refused("slicing this network from a width of {:.1f} to {:.1f} takes over {:.3g} slices",
-                  whole.plan->prediction.width, options_.max_width.value_or(0), kMostSlices);
+                  widest_step(graph_, found_.nearest->path).width, options_.max_width.value_or(0),
+                  kMostSlices);
   }
 
-  void check_not_absurd(const Plan& plan, const SsaPath& cheapest) const {
-    if (options_.objective == Objective::kFlops || !profile_.memory) return;
+  void check_not_absurd(const Plan& plan) const {
+    if (!scoring_.limits_time()) return;
     const Prediction& prediction = plan.prediction;
-    const double overhead = prediction.flops / prediction.unsliced_flops;
-    const bool oversliced = overhead > kAbsurdOverhead && prediction.time > kAbsurdOverheadTime;
-    if (!oversliced && prediction.time <= kAbsurdTime) return;
-
     const std::string cost = fmt::format(
         "{:.3g} flops in {} slices would take {:.3g} hours on {} nodes", prediction.flops,
         plan.slices, prediction.time / std::chrono::hours(1), profile_.nodes);
-    if (!oversliced) throw Refused("the job is too much work: {}", cost);
-    const LayoutOutcome whole =
-        lay_out(network_, cheapest, required_, profile_, options_, layout_deadline_);
-    if (!whole.plan) {
-      throw Refused("{} (slicing is no help: {})", describe(whole.shortfall, profile_), cost);
+    if (is_oversliced(prediction.flops / prediction.unsliced_flops, prediction.time)) {
+      refuse_unless_whole_fits("slicing is no help: " + cost);
+    } else if (prediction.time > kAbsurdTime) {
+      throw Refused("{}: it is too much work, since {}", what_failed("end within a year"), cost);
     }
   }
 
-  const Deadline search_deadline_;
-  const Deadline layout_deadline_;
+  const Deadline search_deadline_;  // For an ordinary job.
+  Deadline layout_deadline_;
   const Network& network_;
   const ClusterProfile& cluster_;
   const ClusterProfile profile_;  // The job's share of it.
@@ -234,6 +283,11 @@ class Planner {
   const Scoring scoring_;
   const Slicing required_;
   Random random_;
+
+  Findings found_;  // The last search's finalists, and the figures of all searches.
+  std::optional<Candidate> best_;  // Of those that were laid out and fit.
+  double least_cost_ = INFINITY;   // By cost_of().
+  std::optional<Plan> plan_;       // Its plan, or none.
 };
 
 }  // namespace
@@ -249,7 +303,7 @@ RoughOrder rough_order(const Network& network, std::stop_token stop) {
   const Simplified simplified = simplify(Graph(network));
   const std::vector<Candidate> finalists =
       search_orders({simplified.core(), Scoring({}, options), {}, options},
-                    Deadline(longest_search(options), stop));
+                    Deadline(ordinary_search_time(options), stop)).finalists;
   if (finalists.empty()) return {{}, INFINITY};
   return {linearize(simplified.expand(finalists.front().path)),
           kFlopsPerMultiplyAdd * finalists.front().totals.work};

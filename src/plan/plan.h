@@ -35,7 +35,9 @@ enum class Objective { kTime, kFlops };
 struct PlanOptions {
   Objective objective = Objective::kTime;
   std::optional<Seconds> budget;  // By default a tenth of the predicted run time, within limits.
-  Seconds ceiling{60};            // By the clock, on all of planning. A longer budget raises it.
+  // By the clock, on all of planning; a tenth of it unless the job would run for many times longer.
+  // A longer budget raises it.
+  Seconds ceiling{600};
   unsigned search_threads = 1;
   std::optional<Bytes> search_memory;  // What planning itself may hold.
   // The part of the cores that the job can expect, since others want them too. It is shaped to be

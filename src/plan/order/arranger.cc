@@ -60,7 +60,7 @@ Tensors Arranger::search_outwards(Tensors order, Window window, std::size_t stat
   BeamSettings settings{
       .kept = move_to_narrowest_cut(closed_, order, window.begin, window.end, effort_),
       .states = states,
-      .horizon = kBeamHorizon * std::exp2(random_.between(getenv("H1") ? atof(getenv("H1")) : -3, getenv("H2") ? atof(getenv("H2")) : 3)),
+      .horizon = kBeamHorizon * std::exp2(random_.between(-6, 2)),
       .fitting = fitting_};
   order = reversed(search_onwards(order, settings, Direction::kForwards));
   settings.kept = order.size() - settings.kept;

@@ -3,20 +3,29 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <ranges>
 
 #include "plan/order/tunables.h"
 
 namespace harrow::order {
 namespace {
 
-constexpr double kDistinctWidth = 0.5;
-
 bool is_progress(const Score& score, const Score& before) {
   return Score{score.excess, score.seconds * kProgress} < before;
 }
 
+double burden(const Candidate& candidate) {
+  return candidate.totals.peak_width + std::log2(candidate.totals.work);
+}
+
+Candidate with_tree(Candidate entrant, const Tree& tree) {
+  entrant.path = tree.path();
+  entrant.slicing = tree.slicing();
+  return entrant;
+}
+
 // Keeps the best few, and only the best of each width.
-void rank(std::vector<Candidate>& ranking, Candidate entrant, const Tree& tree) {
+void rank(std::vector<Candidate>& ranking, const Candidate& entrant, const Tree& tree) {
   const auto rival = std::ranges::find_if(ranking, [&](const Candidate& candidate) {
     return std::abs(candidate.totals.width - entrant.totals.width) < kDistinctWidth;
   });
@@ -26,10 +35,28 @@ void rank(std::vector<Candidate>& ranking, Candidate entrant, const Tree& tree) 
   }
   const auto place = std::ranges::upper_bound(ranking, entrant.score, {}, &Candidate::score);
   if (place == ranking.end() && ranking.size() == kFinalists) return;
-  entrant.path = tree.path();
-  entrant.slicing = tree.slicing();
-  ranking.insert(place, std::move(entrant));
+  ranking.insert(place, with_tree(entrant, tree));
   if (ranking.size() > kFinalists) ranking.pop_back();
+}
+
+// Only laying them out tells which will fit, so it keeps a range from the fastest to the leanest.
+void rank_gamble(std::vector<Candidate>& gambles, const Candidate& entrant, const Tree& tree) {
+  const auto outdoes = [](const Candidate& one, const Candidate& other) {
+    return one.score <= other.score &&
+           one.totals.peak_width < other.totals.peak_width + kDistinctPeak;
+  };
+  if (std::ranges::any_of(gambles, [&](const Candidate& old) { return outdoes(old, entrant); })) {
+    return;
+  }
+  std::erase_if(gambles, [&](const Candidate& old) { return outdoes(entrant, old); });
+  gambles.insert(std::ranges::upper_bound(gambles, entrant.score, {}, &Candidate::score),
+                 with_tree(entrant, tree));
+  if (gambles.size() <= kGambles) return;
+  const auto room_to_next = [&](std::size_t i) {
+    return gambles[i].totals.peak_width - gambles[i + 1].totals.peak_width;
+  };
+  gambles.erase(gambles.begin() +
+                std::ranges::min(std::views::iota(std::size_t{1}, kGambles), {}, room_to_next));
 }
 
 // The most that a search may take by its share of the run's core-seconds.
@@ -47,14 +74,28 @@ Seconds default_budget(const Candidate& best, const Scoring& scoring, const Budg
 
 }  // namespace
 
+void Findings::include(Findings earlier) {
+  if (earlier.nearest && (!nearest || burden(*earlier.nearest) < burden(*nearest))) {
+    nearest = std::move(earlier.nearest);
+  }
+  if (finalists.empty()) finalists = std::move(earlier.finalists);
+  least_work = std::min(least_work, earlier.least_work);
+  least_seconds = std::min(least_seconds, earlier.least_seconds);
+  hopeless &= earlier.hopeless;
+  spent += earlier.spent;
+}
+
 void Contest::enter(const Tree& tree, const Totals& totals, Start start, Seconds spent) {
   const Scoring& scoring = tree.scoring();
   const Score score = scoring.score(totals);
   const std::lock_guard lock(mutex_);
-  rank(candidates_, {.totals = totals, .score = score, .start = start}, tree);
+  const Candidate entrant{.totals = totals, .score = score, .start = start};
+  note(entrant, tree);
+  rank(candidates_, entrant, tree);
   if (score.excess > 0 && scoring.might_fit(totals)) {
-    rank(gambles_, {.totals = totals, .score = {0, score.seconds}, .start = start, .gamble = true},
-         tree);
+    rank_gamble(gambles_,
+                {.totals = totals, .score = {0, score.seconds}, .start = start, .gamble = true},
+                tree);
   }
 
   const Candidate& best = candidates_.front();
@@ -62,9 +103,38 @@ void Contest::enter(const Tree& tree, const Totals& totals, Start start, Seconds
     last_progress_ = best.score;
     spent_at_progress_ = std::max(spent_at_progress_, spent);
   }
-  // Where the whole tree only just fits, the best that surely fits may be sliced into hours.
+  set_budget(scoring);
+}
+
+void Contest::note(const Candidate& entrant, const Tree& tree) {
+  if (!findings_.nearest || burden(entrant) < burden(*findings_.nearest)) {
+    findings_.nearest = with_tree(entrant, tree);
+  }
+  if (tree.scoring().narrow_enough(entrant.totals)) {
+    findings_.least_work = std::min(findings_.least_work, entrant.totals.work);
+    findings_.least_seconds = std::min(findings_.least_seconds, entrant.score.seconds);
+  }
+  const Seconds time(tree.scoring().limits_time() ? entrant.score.seconds : 0);
+  if (std::max(std::exp2(entrant.score.excess), time / kAbsurdTime) < kHopelessRatio) {
+    findings_.hopeless = false;
+    budget_.set_hopeless(false);
+  }
+}
+
+// It follows the candidate that is likely to be run. Where the whole tree only just fits, or not at
+// all, the best that surely fits may be sliced into years.
+void Contest::set_budget(const Scoring& scoring) {
+  const Candidate& best = candidates_.front();
+  const Seconds time(best.score.seconds);
   const bool gamble_leads = !gambles_.empty() && gambles_.front().score < best.score;
-  budget_.set_default(default_budget(gamble_leads ? gambles_.front() : best, scoring, budget_));
+  const bool fits =
+      best.score.excess == 0 && !is_oversliced(best.totals.work / findings_.least_work, time);
+  const Candidate& likely = gamble_leads ? gambles_.front() : fits ? best : *findings_.nearest;
+  const Seconds run_time(likely.score.seconds);
+  const bool would_run = (gamble_leads || fits) && scoring.limits_time() && run_time < kAbsurdTime;
+  budget_.set_default(default_budget(likely, scoring, budget_), would_run);
+  const double share = likely.totals.is_long() ? kLongLeastShare : kLeastShareOfRun;
+  least_search_ = would_run ? share * budget_.cluster_share() * run_time : Seconds();
 }
 
 std::vector<Candidate> Contest::leaders() const {
@@ -79,14 +149,15 @@ std::vector<Candidate> Contest::leaders() const {
   return leaders;
 }
 
-std::vector<Candidate> Contest::finalists() const {
-  std::vector<Candidate> finalists = leaders();
+Findings Contest::findings() const {
+  const std::vector<Candidate> sure = leaders();
   const std::lock_guard lock(mutex_);
-  const auto faster = [&](const Candidate& gamble) {
+  Findings findings = findings_;
+  std::ranges::copy_if(gambles_, std::back_inserter(findings.finalists), [&](const auto& gamble) {
     return is_progress(gamble.score, candidates_.front().score);
-  };
-  finalists.insert(finalists.begin(), gambles_.begin(), std::ranges::find_if_not(gambles_, faster));
-  return finalists;
+  });
+  findings.finalists.insert(findings.finalists.end(), sure.begin(), sure.end());
+  return findings;
 }
 
 double Contest::best_seconds() const {
@@ -102,7 +173,8 @@ bool Contest::converged(Seconds spent) const {
   const double patience = budget_.given() ? kGivenBudgetPatience
                           : is_long       ? kLongPatience
                                           : kPatience;
-  return spent >= patience * spent_at_progress_;
+  return spent >= budget_.persistence() * patience * spent_at_progress_ &&
+         spent >= std::min(least_search_, kMostPatience * spent_at_progress_);
 }
 
 }  // namespace harrow::order

@@ -22,10 +22,27 @@ struct Candidate {
   bool gamble = false;  // Seems a little too wide, which its score leaves out.
 };
 
+struct Findings {
+  // In the order in which to lay them out. They may be too wide, and there is none if every tree
+  // was hopeless.
+  std::vector<Candidate> finalists;
+  // The one to describe in a refusal: of the least memory times work.
+  std::optional<Candidate> nearest;
+  // The least of any tree that is sliced as the user asked, whether it fits or not.
+  double least_work = INFINITY;
+  double least_seconds = INFINITY;
+  // Whether every tree was far beyond the cluster's memory, or beyond a year of its time.
+  bool hopeless = true;
+  Seconds spent{};  // By the first thread.
+
+  // Takes in the figures of an earlier search.
+  void include(Findings earlier);
+};
+
 // Thread-safe. Keeps the budget in step with the best candidate.
 class Contest {
  public:
-  explicit Contest(Budget& budget) : budget_(budget) {}
+  explicit Contest(Budget& budget) : budget_(budget) { budget.set_hopeless(true); }
 
   // `spent` is the effort of the thread that found the tree.
   void enter(const Tree& tree, const Totals& totals, Start start, Seconds spent);
@@ -33,8 +50,8 @@ class Contest {
   // Best first, of different widths, and all with a chance of being the fastest.
   std::vector<Candidate> leaders() const;
 
-  // The same, after those that would be faster still if they turned out to fit.
-  std::vector<Candidate> finalists() const;
+  // Its finalists are the leaders, after those that would be faster still if they turned out to fit.
+  Findings findings() const;
 
   // Infinite until some candidate fits.
   double best_seconds() const;
@@ -43,12 +60,17 @@ class Contest {
   bool converged(Seconds spent) const;
 
  private:
+  void note(const Candidate& entrant, const Tree& tree);
+  void set_budget(const Scoring& scoring);
+
   Budget& budget_;
   mutable std::mutex mutex_;
   std::vector<Candidate> candidates_;  // Best first.
-  std::vector<Candidate> gambles_;     // Likewise.
+  std::vector<Candidate> gambles_;     // Fastest first, and each needs less memory than the last.
+  Findings findings_;                  // But for the finalists.
   std::optional<Score> last_progress_;
   Seconds spent_at_progress_{};
+  Seconds least_search_{};  // That the job's length justifies, even without progress.
 };
 
 }  // namespace harrow::order

@@ -6,20 +6,38 @@
 
 namespace harrow::order {
 
-Budget::Budget(const PlanOptions& options, const Deadline& deadline)
-    : deadline_(deadline),
-      given_(options.budget.has_value()),
-      cluster_share_(options.share),
-      longest_(kSearchShare * options.ceiling),
-      amount_(options.budget.value_or(longest_)) {}
+Seconds ordinary_search_time(const PlanOptions& options) {
+  return std::max(kSearchShare * kOrdinaryShare * options.ceiling,
+                  options.budget.value_or(Seconds()));
+}
 
-void Budget::set_default(Seconds amount) {
-  if (!given_) amount_ = std::min(amount, longest_);
+Budget::Budget(const PlanOptions& options, const Deadline& deadline, double persistence)
+    : options_(options),
+      deadline_(deadline),
+      persistence_(persistence),
+      amount_(options.budget.value_or(ordinary_search_time(options))) {}
+
+void Budget::set_default(Seconds amount, bool would_run) {
+  if (given()) return;
+  const Seconds ordinary = std::min(persistence_ * amount, ordinary_search_time(options_));
+  const Seconds longest = would_run ? kSearchShare * options_.ceiling : Seconds();
+  amount_ = std::max(ordinary, std::min(amount, longest));
+}
+
+// On an overloaded machine seconds of the clock buy next to nothing, so they last until they have
+// bought a part of themselves.
+bool Budget::has_lasted(Seconds amount) const {
+  return deadline_.elapsed() >= amount && Seconds(counted_) >= kLeastBoughtShare * amount;
 }
 
 bool Budget::used_up(Seconds spent) const {
-  if (!given_) return spent >= amount();
-  return deadline_.elapsed() >= amount() && Seconds(counted_) >= kLeastBoughtShare * amount();
+  if (hopeless_ && has_lasted(kHopelessBudget)) return true;
+  return given() ? has_lasted(amount()) : spent >= amount();
+}
+
+bool Budget::stopped() const {
+  return deadline_.stopped() ||
+         deadline_.elapsed() >= std::max(amount(), ordinary_search_time(options_));
 }
 
 bool Effort::spend(double rotations) {

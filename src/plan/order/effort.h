@@ -11,32 +11,43 @@
 
 namespace harrow::order {
 
+// The longest that the search for an ordinary job may take, by the clock.
+Seconds ordinary_search_time(const PlanOptions& options);
+
 // Shared by the threads.
 class Budget {
  public:
-  Budget(const PlanOptions& options, const Deadline& deadline);
+  // Of `deadline` only the start and the stop token matter. `persistence` multiplies the default.
+  // `options` must outlive the budget.
+  Budget(const PlanOptions& options, const Deadline& deadline, double persistence = 1);
 
-  // Has no effect on a budget that the user gave.
-  void set_default(Seconds amount);
+  // Has no effect on a budget that the user gave. It goes beyond ordinary_search_time() only for a
+  // job that would really be run.
+  void set_default(Seconds amount, bool would_run);
 
-  double cluster_share() const { return cluster_share_; }
-  bool given() const { return given_; }
+  // While it is, the search has only kHopelessBudget.
+  void set_hopeless(bool hopeless) { hopeless_ = hopeless; }
+
+  double cluster_share() const { return options_.share; }
+  double persistence() const { return persistence_; }
+  bool given() const { return options_.budget.has_value(); }
   Seconds amount() const { return amount_.load(); }
 
   void count(Seconds effort) { counted_ += effort.count(); }
 
-  // For a thread that has spent so much. The user's budget is in seconds of the clock, but on an
-  // overloaded machine those buy next to nothing, so it lasts until it has bought a part of itself.
+  // For a thread that has spent so much.
   bool used_up(Seconds spent) const;
 
-  bool stopped() const { return deadline_.passed(); }
+  bool stopped() const;
 
  private:
+  bool has_lasted(Seconds amount) const;
+
+  const PlanOptions& options_;
   const Deadline deadline_;
-  const bool given_;
-  const double cluster_share_;
-  const Seconds longest_;
+  const double persistence_;
   std::atomic<Seconds> amount_;
+  std::atomic<bool> hopeless_ = false;
   std::atomic<double> counted_ = 0;  // Seconds, by all threads.
 };
 

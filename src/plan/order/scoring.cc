@@ -36,8 +36,10 @@ Scoring::Scoring(const ClusterProfile& profile, const PlanOptions& options)
 
 double Scoring::step_elements(const StepSizes& sizes) const {
   const auto [operand, running] = std::minmax(sizes.left, sizes.right);
-  return operand +
-         (operand <= replicated_ ? std::max(running, sizes.result) : running + sizes.result);
+  if (operand > replicated_) return operand + running + sizes.result;
+  const double widest = std::max(running, sizes.result);
+  const double members = std::max(1.0, widest / node_elements_);  // Each has the whole operand.
+  return widest + members * operand;
 }
 
 double Scoring::invariant_repeats(double slices) const {
@@ -83,8 +85,7 @@ double Scoring::holding_penalty(double least_gang) const {
 }
 
 bool Scoring::might_fit(const Totals& totals) const {
-  return totals.width <= max_width_ + kWidthTolerance &&
-         totals.peak_width <= cluster_width_ + kTransientWidth;
+  return narrow_enough(totals) && totals.peak_width <= cluster_width_ + kTransientWidth;
 }
 
 Score Scoring::score(const Totals& totals) const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <compare>
 
 #include "plan/order/tunables.h"
@@ -41,6 +42,11 @@ struct Score {
 
   auto operator<=>(const Score&) const = default;
 };
+
+// Whether slicing has multiplied the work beyond reason, to a job of this `time`.
+inline bool is_oversliced(double overhead, Seconds time) {
+  return overhead > kAbsurdOverhead && time > kAbsurdOverheadTime;
+}
 
 class Scoring {
  public:
@@ -88,6 +94,14 @@ class Scoring {
   // Whether lay_out() might fit the tree after all: a tensor that lives only inside a phase is
   // never whole.
   bool might_fit(const Totals& totals) const;
+
+  // Whether the tree is as narrow as the user asked.
+  bool narrow_enough(const Totals& totals) const {
+    return totals.width <= max_width_ + kWidthTolerance;
+  }
+
+  // Whether the plan is for real nodes, and so is refused if it takes absurdly long.
+  bool limits_time() const { return objective_ == Objective::kTime && std::isfinite(node_width_); }
 
   // log2 of the most elements that surely fit the whole cluster.
   double cluster_width() const { return cluster_width_; }

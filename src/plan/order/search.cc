@@ -4,6 +4,7 @@
 #include <future>
 #include <limits>
 #include <map>
+#include <ranges>
 
 #include "base/error.h"
 #include "plan/order/anneal.h"
@@ -30,7 +31,7 @@ class Searcher {
   void run_first_round() {
     try_start(Start::kSweep, kFirstPasses);
     try_start(Start::kGreedy, kFirstPasses);
-    if (contest_.best_seconds() == kNever) try_start(Start::kBisection, kFirstPasses);
+    if (contest_.leaders().empty()) try_start(Start::kBisection, kFirstPasses);
   }
 
   void run_rounds() {
@@ -64,12 +65,16 @@ class Searcher {
     return !done() && budget_.amount() > kLeastThreadedBudget;
   }
 
+  Seconds spent() const { return effort_.spent(); }
+
  private:
   bool done() const { return effort_.exhausted() || contest_.converged(effort_.spent()); }
 
   bool trails(Start start) const {
     const auto least = least_seconds_.find(start);
-    return least != least_seconds_.end() && least->second > kTrailing * contest_.best_seconds();
+    if (least == least_seconds_.end()) return false;
+    const double own_best = std::ranges::min(least_seconds_ | std::views::values);
+    return least->second > kTrailing * std::min(own_best, contest_.best_seconds());
   }
 
   SsaPath first_path(Start start, std::size_t passes) {
@@ -89,14 +94,25 @@ class Searcher {
     if (width > kHopelessWidth) return;
     Tree tree(problem_.graph, problem_.scoring, path, problem_.required);
     if (start == Start::kSweep) {
-      // First as narrow as it was found, and then free to part kets from bras.
-      anneal(tree, {kCold, passes / 2, width}, random_, effort_);
-      enter(tree, tree.totals(), start);
-      anneal(tree, {kCold, passes / 2, width + kWidening}, random_, effort_);
+      anneal_sweep(tree, passes);
     } else {
       anneal(tree, {kHot, passes, width}, random_, effort_);
     }
     least = std::min(least, develop(tree, start, passes));
+  }
+
+  // First as narrow as it was found, and then free to part kets from bras. Where memory is short its
+  // operands stay small, since every member holds them whole.
+  void anneal_sweep(Tree& tree, std::size_t passes) {
+    const Totals found = tree.totals();
+    Cooling cooling{kCold, passes / 2, found.width};
+    if (found.peak_width + kWidening > problem_.scoring.cluster_width()) {
+      cooling.operand_limit = std::log2(kFusedOperand);
+    }
+    anneal(tree, cooling, random_, effort_);
+    enter(tree, tree.totals(), Start::kSweep);
+    cooling.width_limit += kWidening;
+    anneal(tree, cooling, random_, effort_);
   }
 
   void reheat_leader(std::size_t passes) {
@@ -126,19 +142,26 @@ class Searcher {
 
   // Slices `tree` further and further, entering each stage, until no later one could win. `repair`
   // adapts the tree after each slice, and must not lower their number. Returns the least time of a
-  // stage that fits.
+  // stage, doubled for each bit by which that is too wide.
   double enter_slicings(Tree& tree, Start start, const std::function<void()>& repair) {
     const Scoring& scoring = problem_.scoring;
     double least = kNever;
-    for (bool sliced_out = false;;) {
+    double unsliced_work = kNever;  // Of the first stage that is as the user asked.
+    for (bool sliced_out = false, fitted = false;;) {
       effort_.spend(kRotationsPerSlicingTensor * problem_.graph.size());
       const Totals totals = tree.totals();
       const Score score = scoring.score(totals);
       const bool enough = sliced_out || totals.slices >= scoring.min_slices();
       if (enough) contest_.enter(tree, totals, start, effort_.spent());
-      if (enough && score.excess == 0) least = std::min(least, score.seconds);
+      if (enough) least = std::min(least, score.seconds * std::exp2(score.excess));
+      fitted |= enough && score.excess == 0;
+      if (enough && scoring.narrow_enough(totals)) unsliced_work = std::min(unsliced_work, totals.work);
+      // Each slice of a long tree doubles its work, and annealing wins none of that back.
+      if (totals.is_long() && is_oversliced(totals.work / unsliced_work, Seconds(score.seconds))) {
+        return least;
+      }
       // Until a stage fits, go on a little longer: that tells whether this start is promising.
-      const double to_beat = contest_.best_seconds() * (least == kNever ? kTrailing : 1);
+      const double to_beat = contest_.best_seconds() * (fitted ? 1 : kTrailing);
       if (sliced_out || scoring.least_seconds(totals) * kProgress >= to_beat) return least;
       sliced_out = !slice_further(tree, random_);
       if (sliced_out || budget_.stopped()) continue;
@@ -166,10 +189,10 @@ unsigned thread_count(const Problem& problem) {
 
 }  // namespace
 
-std::vector<Candidate> search_orders(const Problem& problem, const Deadline& deadline) {
-  Budget budget(problem.options, deadline);
+Findings search_orders(const Problem& problem, const Deadline& deadline, std::size_t attempt) {
+  Budget budget(problem.options, deadline, std::exp2(attempt));
   Contest contest(budget);
-  Random seeds(problem.options.seed);
+  Random seeds(problem.options.seed + (attempt << 32));
   Searcher searcher(problem, budget, contest, seeds.bits());
   searcher.run_first_round();
 
@@ -181,15 +204,17 @@ std::vector<Candidate> search_orders(const Problem& problem, const Deadline& dea
   }
   searcher.run_rounds();
   for (std::future<void>& other : others) other.get();
-  return contest.finalists();
+  Findings findings = contest.findings();
+  findings.spent = searcher.spent();
+  return findings;
 }
 
-std::vector<Candidate> search_slicings(const Problem& problem, const SsaPath& path,
+Findings search_slicings(const Problem& problem, const SsaPath& path,
                                        const Deadline& deadline) {
   Budget budget(problem.options, deadline);
   Contest contest(budget);
   Searcher(problem, budget, contest, problem.options.seed).slice_path(path);
-  return contest.finalists();
+  return contest.findings();
 }
 
 }  // namespace harrow::order

@@ -19,11 +19,10 @@ struct Problem {
   const PlanOptions& options;
 };
 
-// Best first. They may be too wide, and none is returned if every tree was hopeless.
-std::vector<Candidate> search_orders(const Problem& problem, const Deadline& deadline);
+// `attempt` counts the searches before this one. Each has other seeds, and twice the effort.
+Findings search_orders(const Problem& problem, const Deadline& deadline, std::size_t attempt = 0);
 
 // The same for a path that must stay as it is.
-std::vector<Candidate> search_slicings(const Problem& problem, const SsaPath& path,
-                                       const Deadline& deadline);
+Findings search_slicings(const Problem& problem, const SsaPath& path, const Deadline& deadline);
 
 }  // namespace harrow::order

@@ -88,7 +88,7 @@ void report_search(const Request& request) {
   const Scoring scoring(request.profile, request.options);
   const Scoring flops(request.profile, {.objective = Objective::kFlops});
   for (const Candidate& finalist :
-       search_orders({simplified.core(), scoring, {}, request.options}, {})) {
+       search_orders({simplified.core(), scoring, {}, request.options}, {}).finalists) {
     const Totals totals = Tree(simplified.core(), flops, finalist.path, finalist.slicing).totals();
     fmt::print("cost {:.3f} width {:.1f} peak {:.1f} slices {} estimate {:.3g} s start {}\n",
                std::log10(totals.work), totals.width, totals.peak_width, totals.slices,

@@ -16,7 +16,7 @@ using namespace testing;
 SsaPath best_path(const Network& network, const PlanOptions& options = {}) {
   const Simplified simplified = simplify(Graph(network));
   const Scoring scoring({.nodes = 32, .memory = 128 * MiB}, options);
-  return simplified.expand(search_orders({simplified.core(), scoring, {}, options}, {}).at(0).path);
+  return simplified.expand(search_orders({simplified.core(), scoring, {}, options}, {}).finalists.at(0).path);
 }
 
 // The search gets the network shuffled; the hand takes the tensors in their given order.
@@ -29,7 +29,8 @@ void expect_as_good_as_by_hand(const Network& network) {
 }
 
 TEST(Search, EveryStartJoinsAllTheTensorsOfAnyNetwork) {
-  Budget budget({}, {});
+  const PlanOptions options;
+  Budget budget(options, {});
   for (unsigned seed = 0; seed < 500; ++seed) {
     const Graph graph(perverse_network(seed));
     Random random(seed);

@@ -44,7 +44,7 @@ Graph network_of(const Tree& tree, const Hill& hill) {
 
 Window window_in_the_middle(std::size_t size, Random& random) {
   const double middle = random.between(0.3, 0.7);
-  const double reach = random.between(0.02, env("REACH", 0.2));
+  const double reach = random.between(0.02, 0.1);
   return Window{0, size}.part(middle - reach, middle + reach);
 }
 
@@ -120,11 +120,6 @@ double Sweep::repair(Tree& tree, const Hill& hill, std::size_t states) {
   if (random_.fraction() < env("DRAW", 0.65)) {
     if (getenv("DUMP")) fmt::print(stderr, "draw "); //DBG
     order = arranger.search_outwards(arranger.drawn_order(), window_in_the_middle(size, random_), states);
-    for (int again = 0; again < env("AGAIN", 0); ++again) {
-      auto costs = step_costs(closed, order, scoring_.cluster_width());
-      size_t summit = std::ranges::max_element(costs) - costs.begin();
-      order = arranger.search_outwards(order, random_.below(2) ? Window{summit / 2, summit} : Window{summit, (summit + size) / 2}, states);
-    }
   } else {
     const Window side = random_.below(2) ? Window{1, hill.summit} : Window{hill.summit, size - 1};
     order = arranger.search_outwards(hill.order, side, states);

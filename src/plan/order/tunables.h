@@ -26,6 +26,11 @@ inline constexpr Seconds kAbsurdTime{365 * 86400.0};
 // Slicing that multiplies the work by this much is absurd too, once it takes long enough to matter.
 inline constexpr double kAbsurdOverhead = 100;
 inline constexpr Seconds kAbsurdOverheadTime{3600};
+// No search makes up for this ratio of memory or of time, so it is given up after so long.
+inline constexpr double kHopelessRatio = 1e6;
+inline constexpr Seconds kHopelessBudget{4};
+// Any other refusal has had at least this long a search.
+inline constexpr Seconds kLeastBudgetToRefuse{3};
 
 // ---- Starts
 
@@ -131,7 +136,10 @@ inline constexpr double kRotationsPerStartTensor = 25;
 inline constexpr double kRotationsPerSlicingTensor = 6;
 
 inline constexpr double kBudgetShare = 0.1;  // Of the predicted run time.
-// Shares of the ceiling for searching and for laying out. The rest finishes the plan.
+// Only a job that a real cluster would accept, and that would run for long, may use more than this
+// share of the ceiling.
+inline constexpr double kOrdinaryShare = 0.1;
+// Shares of that time for searching and for laying out. The rest finishes the plan.
 inline constexpr double kSearchShare = 0.75;
 inline constexpr double kLayoutShare = 0.125;
 // However busy the machine, the user's own budget buys this share of itself in counted effort.
@@ -156,16 +164,32 @@ inline constexpr double kProgress = 1.03;
 inline constexpr double kLongPatience = 3;
 inline constexpr double kPatience = 16;
 inline constexpr double kGivenBudgetPatience = 256;
+// A gain that comes late still pays if the job is long. So it has not converged before this share
+// of the run time, on a long network and otherwise, unless it has waited so many times that effort.
+inline constexpr double kLongLeastShare = 0.002;
+inline constexpr double kLeastShareOfRun = 0.02;
+inline constexpr double kMostPatience = 1024;
+// If memory makes the plan slower by this ratio than the fastest tree seen, or leaves none, the
+// search begins again, up to so many times, each with twice the effort.
+inline constexpr double kDisappointment = 1.3;
+inline constexpr std::size_t kMostSearches = 12;
 // The user's own path has few good slicings, and so many attempts find one.
 inline constexpr std::size_t kSlicingAttempts = 16;
 // A method that trails the best by this ratio gets only this fraction of a round's effort.
 inline constexpr double kTrailing = 3;
 inline constexpr std::size_t kTrailingDivisor = 8;
-// So many candidates are laid out, if their scores are within this ratio of the best.
+// So many candidates are laid out, if their scores are within this ratio of the best and their
+// widths differ by so many bits.
 inline constexpr std::size_t kFinalists = 3;
 inline constexpr double kFinalistRatio = 1.6;
+inline constexpr double kDistinctWidth = 0.5;
+// So many are kept of those that may or may not fit, if their peaks differ by so many bits.
+inline constexpr std::size_t kGambles = 4;
+inline constexpr double kDistinctPeak = 0.02;
 // What laying out one takes. The others get their turn only if the budget has room for it.
 inline constexpr Seconds kLayoutTimePerTensor{20e-6};
+// And what it takes when every size of block has to be tried, because none fits.
+inline constexpr Seconds kFailedLayoutTimePerTensor{100e-6};
 // What one search thread holds for each tensor: a tree, or a beam.
 inline constexpr Bytes kThreadBytesPerTensor = 1 * KiB;
 
