@@ -201,6 +201,7 @@ class Planner {
   std::optional<Plan> lay_out_as_it_is(Candidate& finalist) {
     if (!slice_as_asked(finalist, 0) || !scoring_.might_fit(finalist.totals)) return std::nullopt;
     std::optional<Plan> plan = lay_out_candidate(finalist).plan;
+    if (getenv("LAY")) fmt::print(stderr, "at {:.2f}: start {} gamble {} width {:.2f} peak {:.3f} of {:.3f} slices {} est {:.3g}: {} nodes {} time {:.3g}\n", search_deadline_.elapsed().count(), int(finalist.start), finalist.gamble, finalist.totals.width, finalist.totals.peak_width, scoring_.cluster_width(), finalist.totals.slices, finalist.score.seconds, plan ? "fits" : describe(lay_out_candidate(finalist).shortfall, profile_), plan ? plan->min_nodes : 0, plan ? plan->prediction.time.count() : 0); //DBG
     if (!plan) found_.spent += kFailedLayoutTimePerTensor * graph_.size();
     return plan;
   }

@@ -4,7 +4,6 @@
 // whole tree. Cheap parts of the tree are thus kept as well ordered as dear ones.
 #pragma once
 
-#include <cmath>
 #include <cstddef>
 
 #include "plan/order/effort.h"
@@ -17,7 +16,6 @@ struct Cooling {
   double temperature = 0;  // At the start. It falls to kCold, and the last passes are at zero.
   std::size_t passes = 0;  // Each tries one rotation at every step.
   double width_limit = 0;
-  double operand_limit = INFINITY;  // A width too, for the smaller tensor of each step.
 };
 
 // Once the effort runs out it only descends to the nearest minimum.

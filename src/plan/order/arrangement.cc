@@ -19,27 +19,28 @@ class Forest {
         last_holder_(graph.indices().pins.size()),
         pins_(last_holder_.size()) {}
 
-  // Returns the width of all the indices that the step involves.
-  double take(TensorId tensor) {
+  // Where it joins several partial results, the figures are as if that took one step.
+  StepWidths take(TensorId tensor) {
     const IndexTable& indices = graph_.indices();
     taken_by_[tensor] = tensor;
     joined_.clear();
-    double involved = 0;
-    double summed = 0;
+    StepWidths step{.right = width_of(graph_.legs(tensor), indices.widths)};
     for (auto [index, pins] : graph_.legs(tensor)) {
       if (pins_[index] == 0) {
-        involved += indices.widths[index];
+        step.work += indices.widths[index];
       } else if (const TensorId part = part_with(last_holder_[index]); part != tensor) {
-        involved += widths_[part];
+        step.work += widths_[part];
+        step.right = std::max(step.right, std::min(step.left, widths_[part]));
+        step.left = std::max(step.left, widths_[part]);
         taken_by_[part] = tensor;
         joined_.push_back(part);
       }
       last_holder_[index] = tensor;
       pins_[index] += pins;
-      if (pins_[index] == indices.pins[index]) summed += indices.widths[index];
+      if (pins_[index] == indices.pins[index]) step.result -= indices.widths[index];
     }
-    widths_[tensor] = involved - summed;
-    return involved;
+    widths_[tensor] = step.result += step.work;
+    return step;
   }
 
   // Those that the last tensor was joined with, narrowest first.
@@ -47,8 +48,6 @@ class Forest {
     std::ranges::sort(joined_, {}, [&](TensorId part) { return std::pair(widths_[part], part); });
     return joined_;
   }
-
-  double width(TensorId part) const { return widths_[part]; }
 
   bool is_partial_result(TensorId tensor) const { return taken_by_[tensor] == tensor; }
 
@@ -85,12 +84,10 @@ Part join(Part left, Part right, PathBuilder& builder) {
 Graph with_output(const Graph& graph) {
   std::vector<Legs> tensors;
   for (TensorId tensor = 0; tensor < graph.size(); ++tensor) tensors.push_back(graph.legs(tensor));
-  std::vector<std::uint32_t> inside(graph.indices().pins.size());
-  for (Leg leg : tensors | std::views::join) inside[leg.index] += leg.pins;
   Legs open;
-  for (IndexId index = 0; index < inside.size(); ++index) {
-    const std::uint32_t outside = graph.indices().pins[index] - inside[index];
-    if (inside[index] > 0 && outside > 0) open.push_back({index, outside});
+  for (IndexId index = 0; index < graph.indices().pins.size(); ++index) {
+    if (graph.holders(index).empty()) continue;
+    if (const std::uint32_t pins = graph.pins_outside(index)) open.push_back({index, pins});
   }
   tensors.push_back(std::move(open));
   return Graph(graph.indices(), std::move(tensors));
@@ -100,10 +97,7 @@ std::vector<double> step_costs(const Graph& closed, const Tensors& order, double
   Forest forest(closed);
   std::vector<double> costs;
   costs.reserve(order.size());
-  for (TensorId tensor : order) {
-    const double involved = forest.take(tensor);
-    costs.push_back(step_cost(involved, forest.width(tensor), fitting));
-  }
+  for (TensorId tensor : order) costs.push_back(step_cost(forest.take(tensor), fitting));
   return costs;
 }
 

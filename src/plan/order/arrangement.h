@@ -22,12 +22,15 @@ namespace harrow::order {
 // `graph`, and then one more tensor that has the missing pins of its open indices.
 Graph with_output(const Graph& graph);
 
-// What a step counts for: its multiply-adds, and far more if its result is wider than `fitting`.
-// The arguments are widths.
-inline double step_cost(double involved, double result, double fitting) {
-  constexpr double kMostCounted = 900;  // Sums of such costs must stay finite.
-  const double excess = std::max(0.0, result - fitting);
-  return std::exp2(std::min(involved + kExcessPenalty * excess, kMostCounted));
+// What a step counts for: its multiply-adds, and far more if it holds more than a tensor of width
+// `fitting`.
+inline double step_cost(const StepWidths& step, double fitting) {
+  constexpr double kMostCounted = 1000;  // Sums of such costs must stay finite.
+  const auto [operand, running] = std::minmax(step.left, step.right);
+  const double heaviness = (operand - kLightOperand) / (kHeavyOperand - kLightOperand);
+  const double held = std::max(running, step.result) + std::clamp(heaviness, 0.0, 1.0);
+  const double excess = std::max(0.0, held - fitting);
+  return std::exp2(std::min(step.work + kSweepExcessPenalty * excess, kMostCounted));
 }
 
 // By place in `order`: the cost of taking in its tensor. `closed` is from with_output().

@@ -102,22 +102,28 @@ class Beam {
     while (next.cursor < order_.size() && next.absorbed[order_[next.cursor]]) ++next.cursor;
   }
 
+  // Its elements, with the same penalty as a step has.
+  double holding_cost(double width) const {
+    return step_cost({.result = width, .work = width}, settings_.fitting);
+  }
+
   // The boundary's neighbours, and the old order's next tensor so that there is always a move.
   void offer_moves(std::uint32_t number) {
     const State& state = states_[number];
     const double width = width_of(state.boundary, widths_);
-    const double age_charge = kAgeCharge * step_cost(width, width, settings_.fitting);
+    const double age_charge = kAgeCharge * holding_cost(width);
     ++offer_round_;
     const auto offer = [&](TensorId tensor, bool may_widen) {
       if (state.absorbed[tensor] || offered_[tensor] == offer_round_) return;
       const Legs& legs = graph_.legs(tensor);
       const Overlap overlap = joiner_.overlap_held(legs, widths_);
-      const double step = width + width_of(legs, widths_) - overlap.shared;
-      const double result = step - overlap.summed;
-      if (!may_widen && result > width + kWidthTolerance) return;
+      StepWidths step{.left = width, .right = width_of(legs, widths_)};
+      step.work = step.left + step.right - overlap.shared;
+      step.result = step.work - overlap.summed;
+      if (!may_widen && step.result > width + kWidthTolerance) return;
       offered_[tensor] = offer_round_;
-      const double work = state.work + step_cost(step, result, settings_.fitting) + age_charge * oldest_of(legs);
-      const double rank = work + settings_.horizon * step_cost(result, result, settings_.fitting);
+      const double work = state.work + step_cost(step, settings_.fitting) + age_charge * oldest_of(legs);
+      const double rank = work + settings_.horizon * holding_cost(step.result);
       moves_.push_back({rank, work, place_[tensor], number});
     };
     joiner_.hold(state.boundary);

@@ -42,7 +42,7 @@ void rank(std::vector<Candidate>& ranking, const Candidate& entrant, const Tree&
 // Only laying them out tells which will fit, so it keeps a range from the fastest to the leanest.
 void rank_gamble(std::vector<Candidate>& gambles, const Candidate& entrant, const Tree& tree) {
   const auto outdoes = [](const Candidate& one, const Candidate& other) {
-    return one.score <= other.score &&
+    return one.score <= other.score && (one.start == Start::kPlainSweep || other.start != Start::kPlainSweep) &&
            one.totals.peak_width < other.totals.peak_width + kDistinctPeak;
   };
   if (std::ranges::any_of(gambles, [&](const Candidate& old) { return outdoes(old, entrant); })) {
@@ -52,11 +52,12 @@ void rank_gamble(std::vector<Candidate>& gambles, const Candidate& entrant, cons
   gambles.insert(std::ranges::upper_bound(gambles, entrant.score, {}, &Candidate::score),
                  with_tree(entrant, tree));
   if (gambles.size() <= kGambles) return;
-  const auto room_to_next = [&](std::size_t i) {
-    return gambles[i].totals.peak_width - gambles[i + 1].totals.peak_width;
+  // The fastest stays, and so do plain sweeps, which are the likeliest to fit.
+  const auto worth = [&](std::size_t i) {
+    return std::pair(gambles[i].start == Start::kPlainSweep, -gambles[i].totals.peak_width);
   };
   gambles.erase(gambles.begin() +
-                std::ranges::min(std::views::iota(std::size_t{1}, kGambles), {}, room_to_next));
+                std::ranges::min(std::views::iota(std::size_t{1}, gambles.size()), {}, worth));
 }
 
 // The most that a search may take by its share of the run's core-seconds.

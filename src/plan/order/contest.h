@@ -10,8 +10,9 @@
 
 namespace harrow::order {
 
-// Where a tree came from, before annealing.
-enum class Start { kSweep, kGreedy, kBisection, kUser };
+// Where a tree came from, before annealing. A sweep is cut open at a seam (seam.h), and a plain one
+// has not been annealed at all.
+enum class Start { kSweep, kCutOpenSweep, kPlainSweep, kGreedy, kBisection, kUser };
 
 struct Candidate {
   SsaPath path;

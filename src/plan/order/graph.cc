@@ -83,6 +83,14 @@ void Graph::list_holders() {
   }
 }
 
+std::uint32_t Graph::pins_outside(IndexId index) const {
+  std::uint32_t pins = indices_.pins[index];
+  for (TensorId holder : holders(index)) {
+    pins -= std::ranges::find(legs(holder), index, &Leg::index)->pins;
+  }
+  return pins;
+}
+
 double width_of(const Legs& legs, const Widths& widths) {
   double width = 0;
   for (Leg leg : legs) width += widths[leg.index];
@@ -131,6 +139,18 @@ void Joiner::join(const Legs& left, const Legs& right, Legs& result) {
     count += std::exchange(held_[leg.index], 0) != 0;
   }
   result.resize(count);
+}
+
+Graph cut_open(const Graph& graph, const Indices& indices) {
+  std::vector<Legs> tensors;
+  for (TensorId tensor = 0; tensor < graph.size(); ++tensor) tensors.push_back(graph.legs(tensor));
+  for (IndexId index : indices) {
+    if (graph.pins_outside(index) > 0) continue;
+    for (TensorId holder : graph.holders(index)) {
+      std::erase_if(tensors[holder], [&](Leg leg) { return leg.index == index; });
+    }
+  }
+  return Graph(graph.indices(), std::move(tensors));
 }
 
 Tensors breadth_first(const Graph& graph, Tensors starts, const std::vector<bool>& ignored) {

@@ -43,6 +43,9 @@ class Graph {
   std::size_t size() const { return tensors_.size(); }
   const Legs& legs(TensorId tensor) const { return tensors_[tensor]; }
 
+  // Those of the index that none of these tensors has: it is open unless this is 0.
+  std::uint32_t pins_outside(IndexId index) const;
+
   std::span<const TensorId> holders(IndexId index) const {
     return {holders_.data() + first_holder_[index], holders_.data() + first_holder_[index + 1]};
   }
@@ -64,6 +67,14 @@ struct Overlap {
   double summed = 0;
 };
 
+// Of a step's three tensors.
+struct StepWidths {
+  double left = 0;
+  double right = 0;
+  double result = 0;
+  double work = 0;  // log2 of its multiply-adds.
+};
+
 // Works out steps in time linear in their legs. One thread's scratch space.
 class Joiner {
  public:
@@ -83,6 +94,9 @@ class Joiner {
   const std::vector<std::uint32_t>* pins_;
   std::vector<std::uint32_t> held_;  // By index: the held tensor's pins.
 };
+
+// The same tensors without their legs on `indices`. Open indices stay.
+Graph cut_open(const Graph& graph, const Indices& indices);
 
 // `starts`, and then the tensors that can be reached from them without the indices that are marked
 // in `ignored`, nearest first.

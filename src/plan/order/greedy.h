@@ -9,13 +9,6 @@
 
 namespace harrow::order {
 
-struct StepWidths {
-  double left = 0;
-  double right = 0;
-  double result = 0;
-  double work = 0;  // log2 of its multiply-adds.
-};
-
 // Lower goes first. None rules the step out.
 using StepRank = std::function<std::optional<double>(const StepWidths&)>;
 

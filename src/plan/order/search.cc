@@ -12,6 +12,7 @@
 #include "plan/order/greedy.h"
 #include "plan/order/path.h"
 #include "plan/order/reroot.h"
+#include "plan/order/seam.h"
 #include "plan/order/slicing.h"
 #include "plan/order/sweep.h"
 #include "plan/order/tunables.h"
@@ -20,6 +21,10 @@ namespace harrow::order {
 namespace {
 
 constexpr double kNever = std::numeric_limits<double>::infinity();
+
+bool is_sweep(Start start) {
+  return start == Start::kSweep || start == Start::kCutOpenSweep;
+}
 
 // One thread's part of the search.
 class Searcher {
@@ -30,6 +35,7 @@ class Searcher {
   // Needs little time, and a poor order costs much, so no budget cuts it short.
   void run_first_round() {
     try_start(Start::kSweep, kFirstPasses);
+    try_start(Start::kCutOpenSweep, kFirstPasses);
     try_start(Start::kGreedy, kFirstPasses);
     if (contest_.leaders().empty()) try_start(Start::kBisection, kFirstPasses);
   }
@@ -40,7 +46,7 @@ class Searcher {
     for (Seconds last_round{}; !done();) {
       if (last_round < kLongestRoundShare * budget_.amount()) passes *= 2;
       const Seconds before = effort_.spent();
-      for (Start start : {Start::kSweep, Start::kBisection, Start::kGreedy}) {
+      for (Start start : {Start::kSweep, Start::kCutOpenSweep, Start::kBisection, Start::kGreedy}) {
         if (!effort_.exhausted()) try_start(start, passes / (trails(start) ? kTrailingDivisor : 1));
       }
       if (!effort_.exhausted()) reheat_leader(passes);
@@ -81,38 +87,47 @@ class Searcher {
     effort_.spend(kRotationsPerStartTensor * problem_.graph.size());
     if (start == Start::kGreedy) return greedy_path(problem_.graph, random_);
     if (start == Start::kBisection) return bisection_path(problem_.graph, random_, effort_);
-    if (!sweep_) sweep_.emplace(problem_.graph, problem_.scoring, random_, effort_);
-    sweep_->improve(passes / kFirstPasses);
-    return sweep_->path();
+    std::optional<Sweep>& sweep = sweeps_[start];
+    if (!sweep) {
+      Indices cut = start == Start::kCutOpenSweep ? seam_ : Indices();
+      for (const SlicedIndex& sliced : problem_.required) cut.push_back(sliced.index);
+      sweep.emplace(cut_open(problem_.graph, cut), problem_.scoring, random_, effort_);
+    }
+    sweep->improve(passes / kFirstPasses);
+    return sweep->path();
   }
 
   void try_start(Start start, std::size_t passes) {
-    if (passes < kFirstPasses) return;
+    if (passes < kFirstPasses || (start == Start::kCutOpenSweep && seam_.empty())) return;
     const SsaPath path = first_path(start, passes);
     double& least = least_seconds_.try_emplace(start, kNever).first->second;
     const double width = widest_step(problem_.graph, path).width;
     if (width > kHopelessWidth) return;
     Tree tree(problem_.graph, problem_.scoring, path, problem_.required);
-    if (start == Start::kSweep) {
-      anneal_sweep(tree, passes);
+    if (start == Start::kSweep) seam_ = find_seam(tree);
+ if (getenv("LAY")) fmt::print(stderr, "at start {} passes {} long {} width {:.1f} work {:.3g} spent {:.2f}\n", int(start), passes, seam_.size(), width, tree.totals().work, effort_.spent().count()); //DBG
+    if (is_sweep(start)) {
+      anneal_sweep(tree, start, passes);
     } else {
       anneal(tree, {kHot, passes, width}, random_, effort_);
     }
     least = std::min(least, develop(tree, start, passes));
   }
 
-  // First as narrow as it was found, and then free to part kets from bras. Where memory is short its
-  // operands stay small, since every member holds them whole.
-  void anneal_sweep(Tree& tree, std::size_t passes) {
+  void anneal_sweep(Tree& tree, Start start, std::size_t passes) {
     const Totals found = tree.totals();
-    Cooling cooling{kCold, passes / 2, found.width};
+    // Annealing makes operands larger, which may cost more memory than the estimate shows.
     if (found.peak_width + kWidening > problem_.scoring.cluster_width()) {
-      cooling.operand_limit = std::log2(kFusedOperand);
+      enter(tree, found, Start::kPlainSweep);
+      if (const std::optional<SsaPath> path = sweeps_[start]->parted_path()) {
+        const Tree parted(problem_.graph, problem_.scoring, *path, problem_.required);
+        enter(parted, parted.totals(), Start::kPlainSweep);
+      }
     }
-    anneal(tree, cooling, random_, effort_);
-    enter(tree, tree.totals(), Start::kSweep);
-    cooling.width_limit += kWidening;
-    anneal(tree, cooling, random_, effort_);
+    // First as narrow as it was found, and then free to part kets from bras.
+    anneal(tree, {kCold, passes / 2, found.width}, random_, effort_);
+    enter(tree, tree.totals(), start);
+    anneal(tree, {kCold, passes / 2, found.width + kWidening}, random_, effort_);
   }
 
   void reheat_leader(std::size_t passes) {
@@ -123,7 +138,7 @@ class Searcher {
     const double slack = leader.slicing.empty() ? random_.below(3) - 1.0 : 0;
     const Cooling cooling{random_.between(kCold, kHot), passes, leader.totals.width + slack};
     anneal_with_slicing(tree, cooling, problem_.required.size(), random_, effort_);
-    develop(tree, leader.start, passes);
+    develop(tree, leader.start == Start::kPlainSweep ? Start::kSweep : leader.start, passes);
   }
 
   void enter(const Tree& tree, const Totals& totals, Start start) {
@@ -132,7 +147,7 @@ class Searcher {
   }
 
   double develop(Tree& tree, Start start, std::size_t passes) {
-    const double temperature = start == Start::kSweep ? kCold : kWarm;
+    const double temperature = is_sweep(start) ? kCold : kWarm;
     reroot(tree);
     return enter_slicings(tree, start, [&] {
       anneal(tree, {temperature, passes / kRepairDivisor, tree.totals().width}, random_, effort_);
@@ -175,7 +190,8 @@ class Searcher {
   Contest& contest_;
   Effort effort_;
   Random random_;
-  std::optional<Sweep> sweep_;
+  std::map<Start, std::optional<Sweep>> sweeps_;
+  Indices seam_;  // Of the last sweep.
   std::map<Start, double> least_seconds_;
 };
 

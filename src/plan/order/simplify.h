@@ -15,6 +15,8 @@ class Simplified {
 
   const Graph& core() const { return core_; }
 
+  std::size_t steps() const { return steps_.size(); }
+
   // A path over the original tensors, from one over the core.
   SsaPath expand(const SsaPath& core_path) const;
 

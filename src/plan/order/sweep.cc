@@ -74,9 +74,15 @@ SsaPath Sweep::first_path() {
   return arranged_path(graph_, closed, order);
 }
 
-double Sweep::cost_of(const Tree::Node& step) const {
-  const Tree::Figures& figures = step.figures;
-  return step_cost(figures.width + figures.summed, figures.width, scoring_.cluster_width());
+std::optional<SsaPath> Sweep::parted_path() const {
+  if (merged_.steps() == 0) return std::nullopt;
+  return part_twins(path(), merged_.steps());
+}
+
+double Sweep::cost_of(const Tree& tree, TensorId step) const {
+  const auto width = [&](TensorId node) { return tree.nodes()[node].figures.width; };
+  const Tree::Node& node = tree.nodes()[step];
+  return step_cost({width(node.children[0]), width(node.children[1]), width(step), width(step) + node.figures.summed}, scoring_.cluster_width());
 }
 
 void Sweep::improve(std::size_t scale) {
@@ -91,7 +97,7 @@ void Sweep::improve(std::size_t scale) {
     TensorId dearest = 0;
     double most = 0, total = 0;
     for (TensorId step = graph_.size(); step < promise.size(); ++step) {
-      const double cost = cost_of(tree.nodes()[step]);
+      const double cost = cost_of(tree, step);
       total += cost;
       const double appeal = cost * promise[step] * random_.between(1, kRepairGain);
       if (appeal >= most) std::tie(dearest, most) = std::pair(step, appeal);
@@ -100,7 +106,7 @@ void Sweep::improve(std::size_t scale) {
     const double look_ahead = std::exp2(random_.between(env("LO", 3), env("HI", 8.5) + std::log2(scale)));
     const Hill hill = hill_around(tree, dearest, look_ahead);
     double at_stake = 0;
-    for (TensorId step : hill.steps) at_stake += cost_of(tree.nodes()[step]) / total;
+    for (TensorId step : hill.steps) at_stake += cost_of(tree, step) / total;
     const double gain = repair(tree, hill, env("BEAM", kFirstBeam) * std::sqrt(scale));
     if (getenv("DUMP")) fmt::print(stderr, "hill {} summit {} look {:.0f} gain {:.2g} spent {:.3f}\n", hill.order.size(), hill.summit, look_ahead, gain / total, effort_.spent().count()); //DBG
     if (gain > 0) dump(tree); //DBG
@@ -126,7 +132,7 @@ double Sweep::repair(Tree& tree, const Hill& hill, std::size_t states) {
   }
 
   double old_cost = 0;
-  for (TensorId step : hill.steps) old_cost += cost_of(tree.nodes()[step]);
+  for (TensorId step : hill.steps) old_cost += cost_of(tree, step);
   const double new_cost = arranger.cost_of(order);
   if (new_cost * kNearlyOne >= old_cost) return 0;
   tree.replace_steps(hill.steps, hill.operands, arranged_path(network, closed, order));

@@ -10,6 +10,8 @@
 // Nothing here knows of holes, necks or junctions. Each shows as a dear step, and is repaired as one.
 #pragma once
 
+#include <optional>
+
 #include "plan/order/arranger.h"
 #include "plan/order/hill.h"
 #include "plan/order/simplify.h"
@@ -27,11 +29,14 @@ class Sweep {
 
   SsaPath path() const { return merged_.expand(path_); }
 
+  // The same with kets and bras apart, if it has any.
+  std::optional<SsaPath> parted_path() const;
+
  private:
   SsaPath first_path();
   // Returns by how much the tree's cost fell.
   double repair(Tree& tree, const Hill& hill, std::size_t states);
-  double cost_of(const Tree::Node& step) const;
+  double cost_of(const Tree& tree, TensorId step) const;
 
   const Simplified merged_;
   const Graph& graph_;  // Its core.

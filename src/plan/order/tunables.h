@@ -62,6 +62,15 @@ inline constexpr std::size_t kHandovers = 8;
 inline constexpr double kRepairGain = 1.01;
 inline constexpr std::size_t kFirstFailures = 6;
 inline constexpr Seconds kFirstRepairTimePerTensor{200e-6};
+// A sweep passes a narrow cut at least once in so many steps. Two legs of that cut are on the same
+// front if they are connected through the tensors nearest to it, so many for each leg.
+inline constexpr std::size_t kRowSteps = 64;
+inline constexpr std::size_t kBandTensorsPerLeg = 16;
+// In a sweep each bit that would not fit the cluster counts as so many doublings of a step's work,
+// so that one step too wide outweighs the rows of work that it might save.
+inline constexpr double kSweepExcessPenalty = 6;
+// An operand counts as up to one bit more, as its own width goes from the first to the second.
+inline constexpr double kLightOperand = 10, kHeavyOperand = 16;
 // A beam ranks its states by work so far plus this many multiply-adds for each boundary element.
 inline constexpr double kBeamHorizon = 256;
 // A step that reaches for the boundary's oldest leg is charged so many more for each element.
@@ -103,8 +112,8 @@ inline constexpr double kLeastShare = 1 << 17;
 // Nodes held are lost to other jobs, so each doubling of the least gang counts as this much time.
 inline constexpr double kGangDoublingPenalty = 0.12;
 // A job that needs nearly all the nodes pauses when one fails, which counts as this ratio of time.
-inline constexpr double kTightShare = 0.9;
-inline constexpr double kTightPenalty = 1.5;
+inline constexpr double kTightShare = 0.95;
+inline constexpr double kTightPenalty = 1.25;
 
 // ---- Annealing. At temperature T, a rotation that doubles its steps' work has odds 2^(-1/T).
 

@@ -63,4 +63,17 @@ Simplified merge_twins(const Graph& graph) {
   return Simplified(graph, builder);
 }
 
+SsaPath part_twins(SsaPath path, std::size_t pairs) {
+  const std::size_t leaves = path.size() + 1;
+  const auto is_pair = [&](TensorId tensor) { return tensor >= leaves && tensor < leaves + pairs; };
+  for (auto& [running, pair] : std::span(path).subspan(pairs)) {
+    if (!is_pair(pair)) std::swap(running, pair);
+    if (!is_pair(pair)) continue;
+    const auto [ket, bra] = path[pair - leaves];
+    path[pair - leaves] = {running, ket};
+    running = bra;
+  }
+  return linearize(path);
+}
+
 }  // namespace harrow::order

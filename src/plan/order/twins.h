@@ -11,4 +11,8 @@ namespace harrow::order {
 // Merges nothing unless most tensors have a twin.
 Simplified merge_twins(const Graph& graph);
 
+// Where `path`, which begins with the merging of so many `pairs`, takes in a merged pair, the new
+// path takes in first one twin and then the other.
+SsaPath part_twins(SsaPath path, std::size_t pairs);
+
 }  // namespace harrow::order
