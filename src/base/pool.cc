@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/vitals/duty.h"
 
 namespace harrow {
 
@@ -18,11 +19,14 @@ Allocation::Allocation(Allocation&& other) noexcept {
 Allocation& Allocation::operator=(Allocation&& other) noexcept {
   std::swap(pool_, other.pool_);
   stretches_.swap(other.stretches_);
+  std::swap(pin_, other.pin_);
   return *this;
 }
 
 Allocation::~Allocation() {
-  for (std::span<Complex> stretch : stretches_) pool_->give_back(stretch);
+  for (std::span<Complex> stretch : stretches_) {
+    pool_->is_pinned(pin_) ? pool_->park(stretch, pin_) : pool_->give_back(stretch);
+  }
 }
 
 void Allocation::copy_to(Complex* target) const {
@@ -54,15 +58,19 @@ Pool::Pool(std::uint64_t planned_elements, std::uint64_t allocated_elements)
 }
 
 Pool::~Pool() {
+  pins_->raise_urge(Pins::Urge::kGiveUp);
+  await_all_pins();
   ASAN_UNPOISON_MEMORY_REGION(mapping_, mapped_bytes_);
   ::munmap(mapping_, mapped_bytes_);
 }
 
 Allocation Pool::allocate(std::uint64_t elements) {
-  HARROW_CHECK(elements > 0 && round_up(elements, kGrain) <= free_elements_);
+  HARROW_CHECK(elements > 0 && round_up(elements, kGrain) <= free_elements());
   Allocation allocation;
   allocation.pool_ = this;
-  const auto whole = first_fit(elements);
+  while (!parked_.empty() && !is_pinned(parked_.front().pin)) unpark_first();
+  auto whole = first_fit(elements);
+  for (; whole == free_.end() && !parked_.empty(); whole = first_fit(elements)) unpark_first();
   if (whole != free_.end()) {
     allocation.stretches_.push_back(take(whole, elements));
     return allocation;
@@ -76,19 +84,59 @@ Allocation Pool::allocate(std::uint64_t elements) {
 }
 
 void Pool::compact(std::span<Allocation* const> allocations) {
-  std::vector<std::span<Complex>*> stretches;
+  while (!parked_.empty()) unpark_first();
+  std::vector<std::pair<std::span<Complex>*, std::uint64_t>> stretches;
   for (Allocation* allocation : allocations) {
-    for (std::span<Complex>& stretch : allocation->stretches_) stretches.push_back(&stretch);
+    for (auto& stretch : allocation->stretches_) stretches.emplace_back(&stretch, allocation->pin_);
   }
-  std::ranges::sort(stretches, {}, [](const auto* stretch) { return stretch->data(); });
-  for (std::span<Complex>* stretch : stretches) move_down(*stretch);
+  std::ranges::sort(stretches, {}, [](const auto& entry) { return entry.first->data(); });
+  for (const auto& [stretch, pin] : stretches) move_down(*stretch, pin);
 }
 
-void Pool::move_down(std::span<Complex>& stretch) {
+std::shared_ptr<Pins> Pool::pin(std::span<Allocation* const> allocations) {
+  await_all_pins();
+  first_pin_ += pins_->size();
+  pins_ = std::make_shared<Pins>(allocations.size());
+  for (std::size_t i = 0; i < allocations.size(); ++i) allocations[i]->pin_ = first_pin_ + i;
+  return pins_;
+}
+
+bool Pool::is_pinned(std::uint64_t pin) const {
+  return pin >= first_pin_ && !pins_->is_released(pin - first_pin_);
+}
+
+void Pool::await_release(std::uint64_t pin) {
+  if (!is_pinned(pin)) return;
+  const vitals::Waiting for_reader;
+  const Clock::time_point start = Clock::now();
+  pins_->raise_urge(Pins::Urge::kHurry);
+  pins_->await_release(pin - first_pin_);
+  time_waited_ += Clock::now() - start;
+}
+
+void Pool::await_all_pins() {
+  for (std::size_t i = 0; i < pins_->size(); ++i) await_release(first_pin_ + i);
+}
+
+void Pool::park(std::span<Complex> stretch, std::uint64_t pin) {
+  parked_.push_back({stretch, pin});
+  parked_elements_ += round_up(stretch.size(), kGrain);
+}
+
+void Pool::unpark_first() {
+  const auto [stretch, pin] = parked_.front();
+  await_release(pin);
+  parked_.pop_front();
+  parked_elements_ -= round_up(stretch.size(), kGrain);
+  give_back(stretch);
+}
+
+void Pool::move_down(std::span<Complex>& stretch, std::uint64_t pin) {
   const auto next = free_.lower_bound(stretch.data());
   if (next == free_.begin()) return;
   const auto [hole, length] = *std::prev(next);
   if (hole + length != stretch.data()) return;
+  await_release(pin);
 
   ASAN_UNPOISON_MEMORY_REGION(hole, length * sizeof(Complex));
   std::ranges::copy(stretch, hole);

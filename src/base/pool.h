@@ -3,10 +3,13 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <deque>
 #include <map>
+#include <memory>
 #include <optional>
 #include <span>
 
+#include "base/pins.h"
 #include "base/units.h"
 
 namespace harrow {
@@ -35,6 +38,7 @@ class Allocation {
 
   Pool* pool_ = nullptr;
   Stretches stretches_;
+  std::uint64_t pin_ = 0;  // Among all that its pool has made, from 1.
 };
 
 // The front of the mapping is laid out by the plan. The rest is allocated at run time. An
@@ -52,7 +56,8 @@ class Pool {
 
   std::span<Complex> planned() const { return {mapping_, planned_elements_}; }
   std::uint64_t elements() const { return mapped_bytes_ / sizeof(Complex); }
-  std::uint64_t free_elements() const { return free_elements_; }
+  // Counts those that are only pinned, since allocate() waits for them.
+  std::uint64_t free_elements() const { return free_elements_ + parked_elements_; }
 
   // Throws Bug if fewer are free: the plan's bound was wrong.
   Allocation allocate(std::uint64_t elements);
@@ -61,13 +66,29 @@ class Pool {
   // there are no others. Nothing may point into them.
   void compact(std::span<Allocation* const> allocations);
 
+  // Pins these, in order: see base/pins.h. First waits for any earlier pins.
+  std::shared_ptr<Pins> pin(std::span<Allocation* const> allocations);
+  // For pins to be released, in all.
+  Seconds time_waited() const { return time_waited_; }
+
  private:
   friend class Allocation;
   using FreeList = std::map<Complex*, std::uint64_t>;
 
+  // Given back by its owner, but still pinned.
+  struct Parked {
+    std::span<Complex> stretch;
+    std::uint64_t pin = 0;
+  };
+
+  bool is_pinned(std::uint64_t pin) const;
+  void await_release(std::uint64_t pin);
+  void await_all_pins();
+  void park(std::span<Complex> stretch, std::uint64_t pin);
+  void unpark_first();
   FreeList::iterator first_fit(std::uint64_t elements);
   std::span<Complex> take(FreeList::iterator stretch, std::uint64_t elements);
-  void move_down(std::span<Complex>& stretch);
+  void move_down(std::span<Complex>& stretch, std::uint64_t pin);
   void give_back(std::span<Complex> stretch);
 
   Complex* mapping_ = nullptr;
@@ -79,6 +100,12 @@ class Pool {
   // No free stretch that starts before `none_before_` has `sought_` elements.
   std::uint64_t sought_ = 0;
   Complex* none_before_ = nullptr;
+
+  std::shared_ptr<Pins> pins_ = std::make_shared<Pins>(0);
+  std::uint64_t first_pin_ = 1;  // Of those.
+  std::deque<Parked> parked_;
+  std::uint64_t parked_elements_ = 0;
+  Seconds time_waited_{};
 };
 
 }  // namespace harrow

@@ -1,15 +1,17 @@
 #include "execute/capture.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/codec.h"
+#include "base/vitals/duty.h"
 #include "execute/transfers.h"
 #include "execute/tunables.h"
 
 namespace harrow {
 namespace {
 
-constexpr std::uint64_t kCaptureFormat = 1;
+constexpr std::uint64_t kCaptureFormat = 2;
 constexpr std::uint64_t kSumRecord = UINT64_MAX;  // Stands for a value's id.
 
 // What every checksum in a capture is seeded with.
@@ -36,6 +38,18 @@ Transport::Buffers buffers_of(Piece& piece) {
   return buffers;
 }
 
+// Consecutive records of one size.
+struct RecordRun {
+  std::uint64_t count = 0;
+  Bytes size = 0;
+};
+
+Bytes total_bytes(std::span<const RecordRun> runs) {
+  Bytes bytes = 0;
+  for (const RecordRun& run : runs) bytes += run.count * run.size;
+  return bytes;
+}
+
 // Which records a checkpoint has. A record's checksum covers its identity as well as its bytes, so
 // that one from another place or another moment is detected like any other damage.
 class Contents {
@@ -51,6 +65,8 @@ class Contents {
       sum_chunks = {scope.sum_layout.first_chunk(range.begin),
                     scope.sum_layout.chunks_before(*position.slice)};
     }
+    for (ValueId value : replicated) head.push_back({1, record_bytes(elements_of(value))});
+    head.push_back({sum_chunks.size(), record_bytes(scope.sum_layout.chunk_elements)});
   }
 
   Checksum record_checksum(std::uint64_t value, std::uint64_t number,
@@ -62,77 +78,70 @@ class Contents {
     return stream.finish();
   }
 
-  // In a capture, the shares of blocked values come first. This is where one of them starts, or
-  // with `blocked.size()` where they end.
-  Bytes share_offset(std::size_t place, Rank rank, const Deal& deal) const {
-    Bytes offset = 0;
-    for (ValueId value : std::span(blocked).first(place)) {
+  std::uint64_t elements_of(ValueId value) const { return volume(program_.values[value].modes); }
+
+  // The records of a capture, up to its share of the first so many blocked values.
+  std::vector<RecordRun> records(Rank rank, const Deal& deal, std::size_t shares) const {
+    std::vector<RecordRun> runs;
+    if (rank == 0) runs = head;
+    for (ValueId value : std::span(blocked).first(shares)) {
       const Share share = share_shape(program_.values[value], rank, deal);
-      offset += share.blocks.size() * share.pieces_per_block * record_bytes(share.piece_elements);
+      runs.push_back(
+          {share.blocks.size() * share.pieces_per_block, record_bytes(share.piece_elements)});
     }
-    return offset;
+    return runs;
   }
 
   std::vector<ValueId> blocked;
-  std::vector<ValueId> replicated;  // These and the sum are in the capture of rank 0 alone.
+  std::vector<ValueId> replicated;
   BlockRange sum_chunks;
+  std::vector<RecordRun> head;  // Of those two, with which the capture of rank 0 begins.
 
  private:
   const Program& program_;
   Checksum seed_;
 };
 
-class RecordWriter {
- public:
-  RecordWriter(const Contents& contents, File& file) : contents_(contents), file_(file) {
-    buffer_.reserve(kCaptureBufferBytes);
+// Replicated values and the sum are changed in place, so they cannot be pinned.
+void write_head(const CaptureScope& scope, const Contents& contents, CaptureImage& image) {
+  const auto write = [&](std::uint64_t value, std::uint64_t number, Part part, std::uint64_t size) {
+    const Transport::Buffers buffers = buffers_of(part, size);
+    image.write(buffers, contents.record_checksum(value, number, buffers));
+  };
+  for (ValueId value : contents.replicated) {
+    write(value, 0, scope.context.values.replicated(value), contents.elements_of(value));
   }
-
-  void write(std::uint64_t value, std::uint64_t number, const Transport::Buffers& buffers) {
-    Checksum sum = contents_.record_checksum(value, number, buffers);
-    for (std::span<std::byte> buffer : buffers) append(buffer);
-    append(bytes_at(sum));
+  for (auto chunk = contents.sum_chunks.begin; chunk < contents.sum_chunks.end; ++chunk) {
+    write(kSumRecord, chunk, scope.sum->read(chunk), scope.sum_layout.chunk_elements);
   }
+}
 
-  Checksum finish() {
-    write_through(buffer_);
-    return written_.finish();
-  }
-
- private:
-  void append(std::span<const std::byte> bytes) {
-    const bool large = bytes.size() >= kCaptureBufferBytes / 8;
-    if (large || buffer_.size() + bytes.size() > kCaptureBufferBytes) {
-      write_through(buffer_);
-      buffer_.clear();
+// These are taken before the gang goes on. So if anything did change a pinned piece, the checkpoint
+// would be found damaged, and not lead to a wrong answer.
+std::vector<Checksum> checksums_of(Context& context, const Contents& contents, ValueId value) {
+  Share& share = context.values.share(value);
+  std::vector<Checksum> checksums(share.pieces.size());
+  context.workers.for_each(share.blocks.size(), [&](std::uint64_t block) {
+    const std::uint64_t first = share.blocks.begin * share.pieces_per_block;
+    for (auto i = block * share.pieces_per_block; i < (block + 1) * share.pieces_per_block; ++i) {
+      checksums[i] = contents.record_checksum(value, first + i, buffers_of(share.pieces[i]));
     }
-    if (large) return write_through(bytes);
-    buffer_.insert(buffer_.end(), bytes.begin(), bytes.end());
-  }
+  });
+  return checksums;
+}
 
-  void write_through(std::span<const std::byte> bytes) {
-    file_.write(size_, bytes);
-    written_.add(bytes);
-    size_ += bytes.size();
-  }
-
-  const Contents& contents_;
-  File& file_;
-  Bytes size_ = 0;
-  ChecksumStream written_;
-  std::vector<std::byte> buffer_;
-};
-
-// Reads consecutive records from one stretch of one capture.
+// Reads consecutive records from stretches of the captures. For one thread.
 class RecordReader {
  public:
-  RecordReader(const Contents& contents, Checkpoint& checkpoint, Rank rank, Bytes offset,
-               Bytes length)
-      : contents_(contents),
-        checkpoint_(checkpoint),
-        rank_(rank),
-        next_(offset),
-        end_(offset + length) {}
+  RecordReader(const Contents& contents, Checkpoint& checkpoint, Bytes buffer_size)
+      : contents_(contents), read_(checkpoint.open()), buffer_size_(buffer_size) {}
+
+  void seek(Rank rank, Bytes offset, Bytes length) {
+    rank_ = rank;
+    next_ = offset;
+    end_ = offset + length;
+    unread_ = {};
+  }
 
   void read(std::uint64_t value, std::uint64_t number, const Transport::Buffers& buffers) {
     for (std::span<std::byte> buffer : buffers) fill(buffer);
@@ -147,9 +156,9 @@ class RecordReader {
   void fill(std::span<std::byte> into) {
     while (!into.empty()) {
       if (unread_.empty()) {
-        if (into.size() >= kCaptureBufferBytes) return fetch(into);
+        if (into.size() >= buffer_size_) return fetch(into);
         HARROW_CHECK(next_ < end_);
-        buffer_.resize(std::min(kCaptureBufferBytes, end_ - next_));
+        buffer_.resize(std::min(buffer_size_, end_ - next_));
         fetch(buffer_);
         unread_ = buffer_;
       }
@@ -161,106 +170,154 @@ class RecordReader {
   }
 
   void fetch(std::span<std::byte> into) {
-    checkpoint_.read(rank_, next_, into);
+    read_(rank_, next_, into);
+    vitals::beat();
     next_ += into.size();
   }
 
   const Contents& contents_;
-  Checkpoint& checkpoint_;
-  Rank rank_;
-  Bytes next_;
-  Bytes end_;
+  const Checkpoint::Reader read_;
+  const Bytes buffer_size_;
+  Rank rank_ = 0;
+  Bytes next_ = 0;
+  Bytes end_ = 0;
   std::vector<std::byte> buffer_;
   std::span<std::byte> unread_;
 };
 
-void restore_share(Context& context, const Contents& contents, Checkpoint& checkpoint,
-                   std::size_t place) {
-  const ValueId value = contents.blocked[place];
-  const std::uint64_t blocks = volume(context.program.values[value].block_modes);
-  const Deal writers = checkpoint.deal();
-  Share& share = context.values.start_share(value);
-  const Bytes block_bytes = share.pieces_per_block * record_bytes(share.piece_elements);
+// Each of several streams reads its own part of every share. Those lie in different sections, so
+// they come from different holders.
+class Restore {
+ public:
+  Restore(const CaptureScope& scope, Checkpoint& checkpoint)
+      : scope_(scope),
+        context_(scope.context),
+        checkpoint_(checkpoint),
+        contents_(scope, checkpoint.position()),
+        writers_(checkpoint.deal()),
+        streams_(std::max(context_.bound.large_streams, 1u)) {}
 
-  for (std::uint64_t block = share.blocks.begin; block < share.blocks.end;) {
-    const Rank writer = writers.owner(block, blocks);
-    const BlockRange written = writers.owned(writer, blocks);
-    const std::uint64_t end = std::min(written.end, share.blocks.end);
-    const Bytes offset =
-        contents.share_offset(place, writer, writers) + (block - written.begin) * block_bytes;
-    RecordReader reader(contents, checkpoint, writer, offset, (end - block) * block_bytes);
-    for (; block < end; ++block) {
-      std::uint64_t number = block * share.pieces_per_block;
-      for (Piece& piece : share.block(block)) {
-        piece.elements = context.values.pool().allocate(share.piece_elements);
-        reader.read(value, number++, buffers_of(piece));
+  void run() {
+    for (ValueId value : contents_.blocked) {
+      Share& share = context_.values.start_share(value);
+      for (Piece& piece : share.pieces) {
+        piece.elements = context_.values.pool().allocate(share.piece_elements);
       }
-      context.supervisor.check_alive();
+    }
+    Workers(streams_).for_each(streams_, [this](std::uint64_t stream) {
+      try {
+        run_stream(stream);
+      } catch (...) {
+        failed_ = true;
+        throw;
+      }
+    });
+  }
+
+ private:
+  void run_stream(std::uint64_t stream) {
+    const bool large = context_.bound.large_streams > 0;
+    RecordReader reader(contents_, checkpoint_, large ? kStreamBufferBytes : kCaptureBufferBytes);
+    if (stream == 0) read_head(reader);
+    for (std::size_t place = 0; place < contents_.blocked.size(); ++place) {
+      read_share(reader, place, stream);
     }
   }
-}
+
+  void read_head(RecordReader& reader) {
+    const auto wanted = std::span(contents_.head).first(contents_.head.size() - !scope_.sum);
+    reader.seek(0, 0, total_bytes(wanted));
+    for (ValueId value : contents_.replicated) {
+      Part& part = context_.values.replicated(value);
+      reader.read(value, 0, buffers_of(part, contents_.elements_of(value)));
+    }
+    if (!scope_.sum) return;
+    std::vector<Complex> elements(scope_.sum_layout.chunk_elements);
+    for (auto chunk = contents_.sum_chunks.begin; chunk < contents_.sum_chunks.end; ++chunk) {
+      Part sum{elements.data()};
+      reader.read(kSumRecord, chunk, buffers_of(sum, elements.size()));
+      scope_.sum->restore(chunk, sum);
+    }
+  }
+
+  // Pieces are numbered through the whole value.
+  void read_share(RecordReader& reader, std::size_t place, std::uint64_t stream) {
+    const ValueId value = contents_.blocked[place];
+    const std::uint64_t blocks = volume(context_.program.values[value].block_modes);
+    Share& share = context_.values.share(value);
+    const Bytes size = record_bytes(share.piece_elements);
+    const std::uint64_t first = share.blocks.begin * share.pieces_per_block;
+    const std::uint64_t last = first + share.pieces.size() * (stream + 1) / streams_;
+
+    for (auto piece = first + share.pieces.size() * stream / streams_; piece < last && !failed_;) {
+      const Rank writer = writers_.owner(piece / share.pieces_per_block, blocks);
+      const BlockRange written = writers_.owned(writer, blocks);
+      const std::uint64_t end = std::min(written.end * share.pieces_per_block, last);
+      const Bytes offset = total_bytes(contents_.records(writer, writers_, place)) +
+                           (piece - written.begin * share.pieces_per_block) * size;
+      reader.seek(writer, offset, (end - piece) * size);
+      for (; piece < end && !failed_; ++piece) {
+        reader.read(value, piece, buffers_of(share.pieces[piece - first]));
+      }
+    }
+  }
+
+  const CaptureScope& scope_;
+  Context& context_;
+  Checkpoint& checkpoint_;
+  const Contents contents_;
+  const Deal writers_;
+  const unsigned streams_;
+  std::atomic<bool> failed_ = false;
+};
 
 }  // namespace
 
-Bytes capture_size(const CaptureScope& scope, const Position& position) {
+// Each section ends with the first record that reaches its even share.
+std::vector<Bytes> section_sizes(const CaptureScope& scope, const Position& position) {
   const Context& context = scope.context;
   const Contents contents(scope, position);
-  Bytes size = contents.share_offset(contents.blocked.size(), context.rank, context.deal);
-  if (context.rank != 0) return size;
-
-  for (ValueId value : contents.replicated) {
-    size += record_bytes(volume(context.program.values[value].modes));
+  const std::size_t shares = contents.blocked.size();
+  const Bytes whole = total_bytes(contents.records(0, Deal(1), shares));
+  std::vector<Bytes> sizes(context.supervisor.count_sections(whole));
+  const std::vector<RecordRun> runs = contents.records(context.rank, context.deal, shares);
+  const Bytes even = divide_up(total_bytes(runs), sizes.size());
+  Bytes offset = 0;
+  for (const RecordRun& run : runs) {
+    for (std::uint64_t i = 0; i < run.count; ++i, offset += run.size)
+      sizes[offset / even] += run.size;
   }
-  return size + contents.sum_chunks.size() * record_bytes(scope.sum_layout.chunk_elements);
+  return sizes;
 }
 
-Checksum write_capture(const CaptureScope& scope, const Position& position, File& file) {
+std::unique_ptr<CaptureImage> take_capture(const CaptureScope& scope, const Position& position,
+                                           std::vector<File> files) {
   Context& context = scope.context;
   const Contents contents(scope, position);
-  RecordWriter writer(contents, file);
-  for (ValueId value : contents.blocked) {
-    Share& share = context.values.share(value);
-    std::uint64_t number = share.blocks.begin * share.pieces_per_block;
-    for (Piece& piece : share.pieces) writer.write(value, number++, buffers_of(piece));
-  }
-  if (context.rank != 0) return writer.finish();
+  std::uint64_t left = 0;
+  for (ValueId value : contents.blocked) left += context.values.share(value).pieces.size();
+  const std::uint64_t to_pin = std::min(left, context.bound.pinned_pieces);
 
-  for (ValueId value : contents.replicated) {
-    const std::uint64_t elements = volume(context.program.values[value].modes);
-    writer.write(value, 0, buffers_of(context.values.replicated(value), elements));
+  auto image = std::make_unique<CaptureImage>(std::move(files), to_pin);
+  if (context.rank == 0) write_head(scope, contents, *image);
+  for (ValueId value : contents.blocked) {
+    const std::vector<Checksum> checksums = checksums_of(context, contents, value);
+    std::vector<Piece>& pieces = context.values.share(value).pieces;
+    for (std::size_t i = 0; i < pieces.size(); ++i, --left) {
+      if (left > to_pin) {
+        image->write(buffers_of(pieces[i]), checksums[i]);
+      } else {
+        image->refer_to(pieces[i], checksums[i]);
+      }
+    }
   }
-  for (auto chunk = contents.sum_chunks.begin; chunk < contents.sum_chunks.end; ++chunk) {
-    Part sum = scope.sum->read(chunk);
-    writer.write(kSumRecord, chunk, buffers_of(sum, scope.sum_layout.chunk_elements));
-  }
-  return writer.finish();
+  const unsigned streams = std::max(context.bound.large_streams, 1u);
+  image->start(context.values.pool(), divide_up(streams, kStreamsPerSpiller));
+  return image;
 }
 
 void restore_capture(const CaptureScope& scope, Checkpoint& checkpoint) {
-  Context& context = scope.context;
-  const Contents contents(scope, checkpoint.position());
-  for (std::size_t place = 0; place < contents.blocked.size(); ++place) {
-    restore_share(context, contents, checkpoint, place);
-  }
-
-  const auto elements_of = [&](ValueId value) {
-    return volume(context.program.values[value].modes);
-  };
-  std::vector<Complex> chunk_elements(scope.sum_layout.chunk_elements);
-  const BlockRange sum_chunks = scope.sum ? contents.sum_chunks : BlockRange{};
-  Bytes length = sum_chunks.size() * record_bytes(chunk_elements.size());
-  for (ValueId value : contents.replicated) length += record_bytes(elements_of(value));
-
-  const Bytes offset = contents.share_offset(contents.blocked.size(), 0, checkpoint.deal());
-  RecordReader reader(contents, checkpoint, 0, offset, length);
-  for (ValueId value : contents.replicated) {
-    reader.read(value, 0, buffers_of(context.values.replicated(value), elements_of(value)));
-  }
-  for (std::uint64_t chunk = sum_chunks.begin; chunk < sum_chunks.end; ++chunk) {
-    Part sum{chunk_elements.data()};
-    reader.read(kSumRecord, chunk, buffers_of(sum, chunk_elements.size()));
-    scope.sum->restore(chunk, sum);
-  }
+  Restore(scope, checkpoint).run();
 }
 
 }  // namespace harrow

@@ -1,4 +1,4 @@
-// Writes one member's capture, and restores a member from the captures of a gang of any size
+// Takes one member's capture, and restores a member from the captures of a gang of any size
 // (docs/formats/capture.md). Where each record lies follows from the plan and the position alone.
 #pragma once
 
@@ -16,10 +16,13 @@ struct CaptureScope {
   RangeSum* sum;  // Of rank 0 alone.
 };
 
-Bytes capture_size(const CaptureScope& scope, const Position& position);
+// Of this member's capture, cut as its supervisor wishes. Some may be empty.
+std::vector<Bytes> section_sizes(const CaptureScope& scope, const Position& position);
 
-// Returns the checksum of all that it wrote.
-Checksum write_capture(const CaptureScope& scope, const Position& position, File& file);
+// `files` have those sizes. No operation changes a piece that it takes as input, so the gang may go
+// on at once.
+std::unique_ptr<CaptureImage> take_capture(const CaptureScope& scope, const Position& position,
+                                           std::vector<File> files);
 
 // Fills the member's values, and its sum, which must both be empty. Throws Corrupt or Unavailable.
 void restore_capture(const CaptureScope& scope, Checkpoint& checkpoint);

@@ -1,9 +1,10 @@
-// A checkpoint is one file, a *capture*, from each member of a gang, all taken at one position.
+// A checkpoint is one *capture* from each member of a gang, all taken at one position.
 // The executor writes and reads them, and checks every byte; keeping them safe is the store's work.
 #pragma once
 
 #include <compare>
 #include <cstdint>
+#include <functional>
 #include <span>
 
 #include "base/checksum.h"
@@ -29,12 +30,6 @@ struct Position {
 // Steps of `range` that lie before `position`, not counting the invariant ones.
 std::uint64_t steps_before(const Program& program, SliceRange range, const Position& position);
 
-// Written, but not synced.
-struct CaptureFile {
-  Path path;
-  Checksum checksum = 0;  // Of the bytes as they left memory.
-};
-
 class Checkpoint {
  public:
   virtual ~Checkpoint() = default;
@@ -42,8 +37,10 @@ class Checkpoint {
   virtual Position position() const = 0;
   virtual Deal deal() const = 0;  // Of the gang that took it.
 
-  // Bytes of the capture that `rank` wrote. Throws Unavailable or Corrupt.
-  virtual void read(Rank rank, Bytes offset, std::span<std::byte> into) = 0;
+  // Reads bytes of the capture that `rank` wrote. Throws Unavailable or Corrupt.
+  using Reader = std::function<void(Rank rank, Bytes offset, std::span<std::byte> into)>;
+  // Each is for one thread, and several may read at once.
+  virtual Reader open() = 0;
 };
 
 }  // namespace harrow

@@ -3,6 +3,7 @@
 
 #include "execute/executor.h"
 #include "execute/values.h"
+#include "plan/memory_bound.h"
 #include "tensor/workers.h"
 
 namespace harrow {
@@ -29,6 +30,7 @@ struct Context {
   const Deal deal;
   Supervisor& supervisor;
   Workers workers;
+  const MemoryBound bound{bound_memory(program, deal.portion(rank))};
   Values values;
   ExecutionStats stats;
   // An operation calls this with each further share of itself that is done. They add up to 1.

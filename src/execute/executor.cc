@@ -145,23 +145,19 @@ class Executor::Member {
     if (or_across_gang(context_, flags) != kDue) return;
 
     const Clock::time_point start = Clock::now();
-    const std::optional<CaptureFile> file = try_capture(capture_scope(task), position);
-    context_.stats.checkpointing += Clock::now() - start;
-    supervisor.captured(position, file);
+    const Seconds waited = context_.stats.waiting;
+    supervisor.captured(position, try_capture(capture_scope(task), position));
+    context_.stats.checkpointing += Clock::now() - start - (context_.stats.waiting - waited);
   }
 
-  std::optional<CaptureFile> try_capture(const CaptureScope& scope, const Position& position) {
-    const Bytes size = capture_size(scope, position);
-    std::optional<File> file = context_.supervisor.capture_file(size);
-    if (or_across_gang(context_, !file)) return std::nullopt;
-    try {
-      const Checksum checksum = write_capture(scope, position, *file);
-      context_.stats.checkpoint_bytes += size;
-      return CaptureFile{file->path(), checksum};
-    } catch (const Unavailable& failure) {
-      context_.supervisor.cannot_write_capture(failure.what());
-      return std::nullopt;
-    }
+  std::unique_ptr<CaptureImage> try_capture(const CaptureScope& scope, const Position& position) {
+    const std::vector<Bytes> sizes = section_sizes(scope, position);
+    std::vector<File> files = context_.supervisor.capture_files(sizes);
+    if (or_across_gang(context_, files.empty())) return nullptr;
+    // Every multiply begins with this, and would then have to wait for the pieces that it moves.
+    if (has_multiply(context_.program)) context_.values.compact();
+    for (const Bytes size : sizes) context_.stats.checkpoint_bytes += size;
+    return take_capture(scope, position, std::move(files));
   }
 
   CaptureScope capture_scope(const RangeTask& task) { return {context_, task, sum_layout_, sum()}; }
@@ -172,6 +168,8 @@ class Executor::Member {
   void count_time() {
     const Clock::time_point now = Clock::now();
     busy_ += now - std::exchange(counted_until_, now);
+    const Seconds for_pins = context_.values.pool().time_waited();
+    context_.stats.checkpointing += for_pins - std::exchange(waited_for_pins_, for_pins);
     context_.stats.computing = busy_ - context_.stats.waiting - context_.stats.checkpointing;
   }
 
@@ -204,6 +202,7 @@ class Executor::Member {
     double done = 0;
   } in_hand_;  // The operation that is being executed.
   Seconds busy_{};
+  Seconds waited_for_pins_{};
   Clock::time_point counted_until_;
 };
 

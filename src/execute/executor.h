@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "base/file.h"
+#include "execute/capture_image.h"
 #include "execute/checkpoint.h"
 #include "plan/plan.h"
 #include "wire/transport.h"
@@ -53,12 +54,16 @@ class Supervisor {
   enum class Wish { kNone, kDue, kBusy };
   virtual Wish checkpoint_wish(const Position& /*position*/) { return Wish::kNone; }
 
-  // An empty file for this member's capture, or none if there is no room for it. Unless every
-  // member gets one, none is written.
-  virtual std::optional<File> capture_file(Bytes /*size*/) { return std::nullopt; }
-  virtual void cannot_write_capture(const std::string& /*reason*/) {}
-  // Follows each capture_file(), with no file if the capture was not written. The work goes on.
-  virtual void captured(const Position& /*position*/, const std::optional<CaptureFile>& /*file*/) {}
+  // Into how many sections each member cuts its capture, if all together have about this size. It
+  // must be the same on every member.
+  virtual std::size_t count_sections(Bytes /*checkpoint_size*/) { return 1; }
+
+  // A file of each of these sizes, or none if there is no room. Unless every member gets its files,
+  // no capture is taken.
+  virtual std::vector<File> capture_files(std::span<const Bytes> /*section_sizes*/) { return {}; }
+
+  // Follows each capture_files(), with no image if no capture was taken. The work goes on.
+  virtual void captured(const Position& /*position*/, std::unique_ptr<CaptureImage> /*image*/) {}
 };
 
 struct ExecutorSetup {

@@ -16,8 +16,14 @@ inline constexpr Bytes kLeafCacheBytes = 128 * KiB, kLargestCachedLeaf = 16 * Ki
 inline constexpr double kSharingLossExponent = 0.2;
 
 // Captures are written and read through this much. A read may be a request to another node, so it
-// must be large enough to hide a round trip.
+// must be large enough to hide a round trip. A member with several streams has the larger for each.
 inline constexpr Bytes kCaptureBufferBytes = 512 * KiB;
+inline constexpr Bytes kStreamBufferBytes = 4 * MiB;
+// Pinned pieces are given back to the pool each time that this much of them has been spilled.
+inline constexpr Bytes kSpillTurnBytes = 1 * MiB;
+// Copying to a file is several times faster than sending, so one spiller serves this many streams.
+// More would only share the disk, and delay the pieces that are needed first.
+inline constexpr unsigned kStreamsPerSpiller = 4;
 
 // A sum file is added to in chunks of at most this many elements. Part of its format.
 inline constexpr std::uint64_t kSumChunkElements = 1024;

@@ -61,7 +61,7 @@ Report ModelGang::report(const JobId& job, Epoch epoch, Rank rank) const {
                 .costs = {.computing = age_}};
   if (capture_ && protecting_ <= Seconds{} && !halted_) {
     report.capture = capture_;
-    report.capture->placement = {1, {members_[rank].id}};
+    report.capture->sections = {{1, {members_[rank].id}}};
   }
   if (finished_ && rank == 0) report.finished = {.serial = report.serial, .result = JobResult{}};
   return report;

@@ -19,6 +19,7 @@
 #include "node/page/page.h"
 #include "node/survey/probes.h"
 #include "node/tunables.h"
+#include "plan/memory_bound.h"
 #include "schedule/scheduler.h"
 #include "store/folders.h"
 
@@ -37,7 +38,8 @@ HttpServerOptions server_options(const NodeConfig& config, Callers& callers) {
           .authenticate = std::bind_front(&Callers::identify, &callers),
           .credentials = config.credentials,
           .peer_sessions = tls_memory(config) / kTlsMemoryPerPeer,
-          .connections = (config.memory_cap - kCapWithoutConnections) / kCapPerConnection};
+          .connections = (config.memory_cap - kCapWithoutConnections) / kCapPerConnection,
+          .more_disk_threads = count_large_streams(config.memory_cap, config.threads)};
 }
 
 // Traffic leaves from the node's own address, so that a firewall can tell a host's nodes apart.

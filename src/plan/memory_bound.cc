@@ -165,6 +165,10 @@ MemoryBound bound_memory(const Program& program, Portion portion) {
     bound.blocked = holdings.bytes();
     bound.worst_operation = number;
   });
+  bound.large_streams = count_large_streams(bound.blocked.total(), program.threads);
+  bound.pinned_pieces = std::min(divide_up(bound.blocked.total(), kBlockBytesPerPin),
+                                 bound.piece_records / kPieceRecordBytes);
+  bound.process += bound.large_streams * kStreamBytes + bound.pinned_pieces * kPinRecordBytes;
   return bound;
 }
 
@@ -178,6 +182,10 @@ std::vector<BlockedBytes> blocked_memory_over_time(const Program& program, Rank 
 
 Bytes fixed_overhead(unsigned threads) {
   return kProcessBytes + kRunTableBytes + kFileBufferBytes + threads * kThreadBytes;
+}
+
+unsigned count_large_streams(Bytes blocks, unsigned threads) {
+  return std::min<Bytes>({blocks / kBlockBytesPerStream, divide_up(threads, 2), kMostStreams});
 }
 
 std::uint64_t needed_workspace(const Program& program) {

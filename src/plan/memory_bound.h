@@ -41,6 +41,10 @@ struct MemoryBound {
   Bytes packing = 0;  // Of matrix products.
   Bytes process = 0;  // Threads, the node's other duties, tables and checkpoint buffers.
 
+  // What `process` allows a checkpoint: see execute/capture_image.h.
+  unsigned large_streams = 0;
+  std::uint64_t pinned_pieces = 0;
+
   std::uint64_t allocated_elements() const { return blocked.total() / sizeof(Complex); }
   Bytes pool() const { return blocked.total() + replicated + workspace; }
   Bytes total() const { return pool() + plan + piece_records + packing + process; }
@@ -59,6 +63,9 @@ std::vector<BlockedBytes> blocked_memory_over_time(const Program& program, Rank 
 
 // The part of MemoryBound::process that every program has.
 Bytes fixed_overhead(unsigned threads);
+
+// For a member with these blocks. Zero stands for one with small buffers.
+unsigned count_large_streams(Bytes blocks, unsigned threads);
 
 // The least workspace that serves a program on its `threads`.
 std::uint64_t needed_workspace(const Program& program);

@@ -5,6 +5,7 @@
 // only makes a member report now.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -29,9 +30,11 @@ struct Manifest {
   CheckpointId id;
   Position position;
   std::uint64_t step = 0;
-  std::vector<CapturePlacement> captures;  // By rank. Repair changes them, in the ledger alone.
-  std::uint64_t slot = 0;                  // See coordinator/claim.h.
-  Weights weights;                         // Of the gang that took it.
+  // By rank, and then by section, of which all have as many. Repair changes them, in the ledger
+  // alone.
+  std::vector<CapturePlacement> captures;
+  std::uint64_t slot = 0;  // See coordinator/claim.h.
+  Weights weights;         // Of the gang that took it.
 };
 
 struct Summons {
@@ -89,10 +92,16 @@ struct Capture {
   std::uint64_t task = 0;
   Position position;
   std::uint64_t step = 0;
-  std::optional<CapturePlacement> placement;  // None if it could not be written or protected.
+  // None if it was not taken. One that could not be protected has no holders.
+  std::vector<CapturePlacement> sections;
   Seconds cost{};
   bool unwritten = false;  // The member's own disk would not take it.
-  std::string trouble;     // Why it has no placement, unless that was another member's doing.
+  std::string trouble;     // Why it is not saved, unless that was another member's doing.
+
+  bool saved() const {
+    const auto lost = [](const CapturePlacement& section) { return section.holders.empty(); };
+    return !sections.empty() && std::ranges::none_of(sections, lost);
+  }
 };
 
 // How far a member is through a task, counting the part of an operation that it is in the middle

@@ -116,8 +116,15 @@ inline constexpr Seconds kAssumedFailureInterval{3600};
 // What a member protects in a second, until that is measured.
 inline constexpr double kAssumedCheckpointRate = 200e6;
 inline constexpr Seconds kLeastDefaultCheckpointInterval{10};
+// A checkpoint that takes this long is logged.
+inline constexpr Seconds kLoggedCheckpointTime{2};
 // The pause after a checkpoint that failed, so that a full disk is not tried at every phase.
 inline constexpr Seconds kCheckpointRetryInterval{2};
+// Captures are cut into sections of at least this size, so that several threads can send them, to
+// different holders. A manifest lists about 150 bytes for each, which bounds their number.
+inline constexpr Bytes kLeastSectionBytes = 128 * MiB;
+inline constexpr std::size_t kMostSectionsOfAMember = 64;
+inline constexpr std::size_t kMostSectionsOfAGang = 1024;
 // A gang of this size, on this many hosts, holds its own checkpoints' shards. Others borrow disks.
 inline constexpr std::size_t kSelfSufficientGang = 8;
 inline constexpr std::size_t kSelfSufficientHosts = 4;

@@ -56,7 +56,7 @@ void leave_out_silent(HttpClient& client, Bytes size, std::vector<Peer>& candida
   if (present.size() > kParityShards) candidates = std::move(present);
 }
 
-store::SpreadResult send_shards(HttpClient& client, const File& capture,
+store::SpreadResult send_shards(HttpClient& client, const BodySource& capture,
                                 const store::ShardCode& code, const std::vector<Peer>& candidates,
                                 std::stop_token stop) {
   store::ShardMaker maker(capture, code);
@@ -156,19 +156,23 @@ CapturePlacement CaptureStore::protect(const CheckpointId& checkpoint, Rank rank
                                        const std::vector<Peer>& live, std::stop_token stop,
                                        const WritersCheck& check) {
   const store::Discarder discarder(file);
-  const File capture = File::open(file);
+  CapturePlacement placement = protect(checkpoint, rank, BodySource::from_file(file), live, stop);
+  if (check) check(File::open(file));
+  return placement;
+}
+
+CapturePlacement CaptureStore::protect(const CheckpointId& checkpoint, Rank rank,
+                                       const BodySource& capture, const std::vector<Peer>& live,
+                                       std::stop_token stop) {
   std::vector<Peer> candidates = store::in_random_order(live, {self_});
-  leave_out_silent(client_, capture.size(), candidates, stop);
+  leave_out_silent(client_, capture.size, candidates, stop);
   // When too few of the nodes take a shard, those that do may still hold a narrower code.
   constexpr int kRounds = 3;
   for (int round = 1;; ++round) {
-    const store::ShardCode code(checkpoint, rank, capture.size(),
-                                choose_shard_count(capture.size(), candidates));
+    const store::ShardCode code(checkpoint, rank, capture.size,
+                                choose_shard_count(capture.size, candidates));
     store::SpreadResult result = send_shards(client_, capture, code, candidates, stop);
-    if (!result.holders.empty()) {
-      if (check) check(capture);
-      return {code.capture_size(), std::move(result.holders)};
-    }
+    if (!result.holders.empty()) return {code.capture_size(), std::move(result.holders)};
     std::erase_if(candidates, [&](const Peer& peer) { return result.failed.contains(peer.id); });
     if (candidates.size() <= kParityShards || round == kRounds) {
       throw Unavailable("cannot spread a capture of {} over {} nodes ({})",

@@ -1,5 +1,6 @@
-// Captures: the file that each member of a gang writes at a checkpoint. The store cuts one into
-// shards on several nodes, such that it survives the loss of any two, and reads it back anywhere.
+// Captures: what each member of a gang saves at a checkpoint. The store cuts one into shards on
+// several nodes, such that it survives the loss of any two, and reads it back anywhere. A large
+// member hands over several sections, and here each is a capture with a rank of its own.
 //
 // The caller keeps each capture's placement in the checkpoint's manifest. Lists of `live` nodes may
 // include this one, and may be out of date. All calls block, and throw Unavailable when stopped.
@@ -59,8 +60,11 @@ class CaptureStore {
   // Adds its routes, so before server.start(). Stop the server before destroying this.
   CaptureStore(Peer self, Disk& disk, HttpServer& server, HttpClient& client);
 
-  // Returns once every shard is synced; call it on a background thread. Removes `file` whatever
-  // happens. Throws Unavailable unless at least three nodes take a shard.
+  // Returns once every shard is synced; call it on a background thread. Throws Unavailable unless
+  // at least three nodes take a shard.
+  CapturePlacement protect(const CheckpointId& checkpoint, Rank rank, const BodySource& capture,
+                           const std::vector<Peer>& live, std::stop_token stop = {});
+  // The same for a file, which it removes whatever happens.
   CapturePlacement protect(const CheckpointId& checkpoint, Rank rank, const Path& file,
                            const std::vector<Peer>& live, std::stop_token stop = {},
                            const WritersCheck& check = {});

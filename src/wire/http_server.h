@@ -109,6 +109,9 @@ struct HttpServerOptions {
   std::size_t peer_sessions = 64;
   // Open at once. The server has a limit of its own too, in wire/tunables.h.
   std::size_t connections = SIZE_MAX;
+  // Further threads for moving files and for waiting on the disk, on a node that has cores for
+  // them.
+  unsigned more_disk_threads = 0;
 };
 
 class HttpServer {

@@ -12,8 +12,10 @@ namespace harrow {
 struct FileCheckpoint : Checkpoint {
   Position position() const override { return at; }
   Deal deal() const override { return weights.empty() ? Deal(captures.size()) : Deal(weights); }
-  void read(Rank rank, Bytes offset, std::span<std::byte> into) override {
-    File::open(captures[rank]).read(offset, into);
+  Reader open() override {
+    return [this](Rank rank, Bytes offset, std::span<std::byte> into) {
+      File::open(captures[rank]).read(offset, into);
+    };
   }
 
   Position at;
@@ -21,23 +23,46 @@ struct FileCheckpoint : Checkpoint {
   Weights weights;  // None: an even deal.
 };
 
-// Takes a checkpoint at every chance, though only one member asks for it.
+// Takes a checkpoint at every chance, though only one member asks for it. It reads each capture
+// only after the next operation, which has meanwhile given up the pieces, and may have had them
+// spilled.
 struct EagerSupervisor : Supervisor {
   Wish checkpoint_wish(const Position&) override { return asks ? Wish::kDue : Wish::kNone; }
-  std::optional<File> capture_file(Bytes size) override {
-    announced = size;
-    return File::create(folder.path() / std::to_string(captures.size()));
+  std::size_t count_sections(Bytes checkpoint_size) override { return 1 + checkpoint_size % 3; }
+
+  std::vector<File> capture_files(std::span<const Bytes> sizes) override {
+    std::vector<File> files;
+    for (const Bytes size : sizes) {
+      files.push_back(File::create(folder.path() / fmt::format("section{}", files.size())));
+      files.back().resize(size);
+    }
+    return files;
   }
-  void captured(const Position& position, const std::optional<CaptureFile>& file) override {
-    captures[position] = file.value().path;
-    const File written = File::open(file->path);
-    HARROW_CHECK(written.size() == announced && checksum_of(written) == file->checksum);
+
+  void captured(const Position& position, std::unique_ptr<CaptureImage> taken) override {
+    image = std::move(taken);
+    latest = captures[position] = folder.path() / std::to_string(captures.size());
+  }
+
+  void reached(const Position&, const ExecutionStats&) override {
+    if (!image) return;
+    File file = File::create(latest);
+    for (std::size_t section = 0; section < image->sections(); ++section) {
+      std::vector<std::byte> bytes(image->size(section));
+      const std::size_t half = bytes.size() / 2;
+      image->read(section, half, std::span(bytes).subspan(half));
+      image->read(section, 0, std::span(bytes).first(half));
+      image->finish(section);
+      file.write(file.size(), bytes);
+    }
+    image.reset();
   }
 
   bool asks = false;
-  Bytes announced = 0;
   TemporaryFolder folder;
   std::map<Position, Path> captures;
+  Path latest;
+  std::unique_ptr<CaptureImage> image;
 };
 
 }  // namespace harrow

@@ -16,7 +16,7 @@ TEST(Coordinator, AGangIsNotRetiredOntoACheckpointThatWasLongDelayed) {
   const auto dismissed_by = [&](std::uint64_t number, std::uint64_t step, Seconds cost) {
     report.step = step + 100 * cost.count();
     report.capture =
-        Capture{.number = number, .step = step, .placement = CapturePlacement{}, .cost = cost};
+        Capture{.number = number, .step = step, .sections = {{1, {{"holder"}}}}, .cost = cost};
     report.capture->position.operation = step;
     return coordinator.on_report(report, Seconds{report.step / 100.0}).dismissed;
   };

@@ -86,12 +86,12 @@ void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
   Manifest manifest{plan_, {job_, gang.epoch, capture.number}, capture.position, capture.step};
   manifest.weights = gang.weights;
   for (const Capture& one : captures) {
-    if (one.placement) manifest.captures.push_back(*one.placement);
+    std::ranges::copy(one.sections, std::back_inserter(manifest.captures));
   }
   const bool invariant = capture.position.invariant();
   const std::uint64_t slot = invariant ? invariant_slot(capture.task) : capture.task;
   const Manifest* older = book_.checkpoint(slot);
-  const bool useful = manifest.captures.size() == gang.size() && !gang.duplicate &&
+  const bool useful = std::ranges::all_of(captures, &Capture::saved) && !gang.duplicate &&
                       !duplicate_is_restoring(gang) &&
                       (invariant || capture.task == gang.assignment.task) &&
                       (!older || older->position < manifest.position);
@@ -103,6 +103,10 @@ void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
   const Seconds cost = std::ranges::max(captures, {}, &Capture::cost).cost;
   const bool fresh = cost <= 2 * checkpoints_.regroup_time();
   checkpoints_.measured(cost);
+  if (cost >= kLoggedCheckpointTime) {
+    spdlog::info("job {}: its checkpoint at step {} took {:.1f} s to save", job_, capture.step,
+                 cost.count());
+  }
   note_work_saved();
   write_within({});
   if (gang.retiring && fresh && !gang.broken_at) {

@@ -144,7 +144,7 @@ void Coordinator::disband(Epoch epoch) {
   std::vector<CapturePlacement> unfinished;
   for (Rank rank = 0; rank < gang.size(); ++rank) {
     const Seat& seat = gang.seats[rank];
-    if (seat.capture && seat.capture->placement) unfinished.push_back(*seat.capture->placement);
+    if (seat.capture) std::ranges::copy(seat.capture->sections, std::back_inserter(unfinished));
     summon(gang, rank, Summons::Purpose::kReport);
   }
   if (unfinished.empty()) return;

@@ -18,29 +18,49 @@ class StoredCheckpoint : public Checkpoint {
       : store_(store),
         manifest_(std::move(manifest)),
         holders_(std::move(holders)),
-        stop_(std::move(stop)),
-        reader_(store.open(manifest_.id, manifest_.captures, holders_, stop_)) {}
+        stop_(std::move(stop)) {}
 
   Position position() const override { return manifest_.position; }
   Deal deal() const override { return Deal(manifest_.weights); }
 
-  void read(Rank rank, Bytes offset, std::span<std::byte> into) override {
+  Reader open() override {
+    const std::shared_ptr reader = store_.open(manifest_.id, manifest_.captures, holders_, stop_);
+    return [this, reader](Rank rank, Bytes offset, std::span<std::byte> into) {
+      read(*reader, rank, offset, into);
+    };
+  }
+
+ private:
+  void read(CaptureReader& reader, Rank rank, Bytes offset, std::span<std::byte> into) const {
+    const std::size_t sections = manifest_.captures.size() / manifest_.weights.size();
+    for (Rank section = rank * sections; !into.empty(); ++section) {
+      if (section == (rank + 1) * sections)
+        throw Corrupt("the capture of rank {} is too short", rank);
+      const Bytes size = manifest_.captures[section].size;
+      const Bytes skipped = std::min(offset, size);
+      const Bytes count = std::min<Bytes>(size - skipped, into.size());
+      if (count > 0) read_section(reader, section, skipped, into.first(count));
+      offset -= skipped;
+      into = into.subspan(count);
+    }
+  }
+
+  void read_section(CaptureReader& reader, Rank section, Bytes offset,
+                    std::span<std::byte> into) const {
     try {
-      reader_->read(rank, offset, into);
+      reader.read(section, offset, into);
     } catch (const Unavailable& error) {
       const CaptureHealth health =
-          store_.examine(manifest_.id, rank, manifest_.captures[rank], holders_, stop_);
+          store_.examine(manifest_.id, section, manifest_.captures[section], holders_, stop_);
       if (health == CaptureHealth::kLost) throw CheckpointLost("{}", error.what());
       throw CheckpointOutOfReach("{}", error.what());
     }
   }
 
- private:
   CaptureStore& store_;
   const Manifest manifest_;
   const std::vector<Peer> holders_;
   const std::stop_token stop_;
-  const std::unique_ptr<CaptureReader> reader_;
 };
 
 // A ledger that stalls does so for every node, so breaking the gang would gain nothing. If this

@@ -7,7 +7,9 @@
 #include "base/counters.h"
 #include "base/seats/seat.h"
 #include "base/vitals/duty.h"
+#include "plan/memory_bound.h"
 #include "schedule/tunables.h"
+#include "tensor/workers.h"
 
 namespace harrow::schedule {
 namespace {
@@ -138,27 +140,38 @@ Supervisor::Wish Overseer::checkpoint_wish(const Position& position) {
   return ours_to_save && since >= wait ? Wish::kDue : Wish::kNone;
 }
 
+std::size_t Overseer::count_sections(Bytes checkpoint_size) {
+  const std::size_t members = briefing_.members.size();
+  const std::size_t most = std::min(kMostSectionsOfAMember, kMostSectionsOfAGang / members);
+  return std::max<std::size_t>(std::min(checkpoint_size / members / kLeastSectionBytes, most), 1);
+}
+
 // A member is sent about as many bytes of shards as it sends, so it needs room for those too.
-std::optional<File> Overseer::capture_file(Bytes size) {
+std::vector<File> Overseer::capture_files(std::span<const Bytes> section_sizes) {
   mailbox_.begin_capture();
   saved_at_ = Clock::now();
   has_captured_ = true;
   try {
-    File file = parts_.disk.create_scratch(size, Disk::Need::kRecomputable);
-    unwritten_file_.emplace(file.path());
-    room_for_shards_ = parts_.disk.prove_room(shard_bytes(size), 2 * briefing_.members.size());
-    return file;
+    std::vector<File> files;
+    Bytes shards = 0;
+    for (const Bytes size : section_sizes) {
+      files.push_back(parts_.disk.create_scratch(size, Disk::Need::kRecomputable));
+      unused_files_.emplace_back(files.back().path());
+      shards += shard_bytes(size);
+    }
+    room_for_shards_ = parts_.disk.prove_room(shards, 2 * briefing_.members.size());
+    return files;
   } catch (const Unavailable& error) {
     lack_of_room_ = error.what();
-    return std::nullopt;
+    return {};
   }
 }
 
-void Overseer::captured(const Position& position, const std::optional<CaptureFile>& file) {
-  if (file) unwritten_file_->spare();
-  unwritten_file_.reset();
+void Overseer::captured(const Position& position, std::unique_ptr<CaptureImage> image) {
+  if (image) std::ranges::for_each(unused_files_, &store::Discarder::spare);
+  unused_files_.clear();
   room_for_shards_.reset();
-  skipped_ = !file;
+  skipped_ = !image;
   const Capture capture{.number = ++captures_,
                         .task = task_,
                         .position = position,
@@ -167,7 +180,7 @@ void Overseer::captured(const Position& position, const std::optional<CaptureFil
                         .trouble = std::exchange(lack_of_room_, {})};
   // The coordinator must never see a checkpoint ahead of the gang that took it.
   mailbox_.update(Mailbox::Urgency::kRoutine, [&](Report& report) { report.step = capture.step; });
-  protector_ = std::jthread(&Overseer::protect, this, capture, file, saved_at_);
+  protector_ = std::jthread(&Overseer::protect, this, capture, std::move(image), saved_at_);
 }
 
 std::uint64_t Overseer::step_at(const Position& position) const {
@@ -183,24 +196,48 @@ double Overseer::work_at(const Position& position) const {
          work_.of(plan_.program.invariant_operations, position.operation);
 }
 
-void Overseer::protect(Capture capture, const std::optional<CaptureFile>& file,
+void Overseer::protect(Capture capture, std::unique_ptr<CaptureImage> image,
                        Clock::time_point began) {
   const vitals::Duty duty;
   try {
-    if (file) {
-      capture.placement =
-          parts_.captures.protect({summons_.job, summons_.gang, capture.number}, summons_.rank,
-                                  file->path, shard_holders(), stop_, has_checksum(file->checksum));
-    }
+    if (image) send_sections(capture, *image);
   } catch (const std::exception& error) {
+    const std::string own_failure = image->write_failure();
+    capture.unwritten = !own_failure.empty();
+    capture.trouble = capture.unwritten ? own_failure : error.what();
     if (!stop_.stop_requested()) {
-      spdlog::warn("job {}: going on without a checkpoint: {}", summons_.job, error.what());
+      spdlog::warn("job {}: going on without a checkpoint: {}", summons_.job, capture.trouble);
     }
-    capture.trouble = error.what();
-    store::discard(file->path);
   }
+  image.reset();
   capture.cost = Clock::now() - began;
   mailbox_.update(Mailbox::Urgency::kUrgent, [&](Report& report) { report.capture = capture; });
+}
+
+void Overseer::send_sections(Capture& capture, CaptureImage& image) const {
+  const std::size_t sections = image.sections();
+  capture.sections.resize(sections);
+  const std::vector<Peer> holders = shard_holders();
+  const Portion portion = Deal(briefing_.weights).portion(summons_.rank);
+  const unsigned streams = bound_memory(plan_.program, portion).large_streams;
+  std::atomic<bool> failed = false;
+  Workers(std::clamp<std::size_t>(streams, 1, sections))
+      .for_each(sections, [&](std::uint64_t turn) {
+        if (failed) return;
+        const std::size_t section = sections - 1 - turn;
+        const BodySource bytes{image.size(section),
+                               std::bind_front(&CaptureImage::read, &image, section)};
+        try {
+          CapturePlacement placement =
+              parts_.captures.protect({summons_.job, summons_.gang, capture.number},
+                                      summons_.rank * sections + section, bytes, holders, stop_);
+          image.finish(section);
+          capture.sections[section] = std::move(placement);
+        } catch (...) {
+          failed = true;
+          throw;
+        }
+      });
 }
 
 // Where it can, a gang keeps its checkpoints to itself, and disturbs no other job. One on few hosts

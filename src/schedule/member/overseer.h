@@ -1,7 +1,8 @@
 // The executor's supervisor on a node. It passes progress to the mailbox, says when a checkpoint
-// is due, and has each capture protected on another thread while computing goes on.
+// is due, and has each capture protected on other threads while computing goes on.
 #pragma once
 
+#include <deque>
 #include <thread>
 
 #include "execute/executor.h"
@@ -32,16 +33,17 @@ class Overseer : public Supervisor {
   void part_way(const Position& position, double share, const ExecutionStats& so_far) override;
   void check_alive() override;
   Wish checkpoint_wish(const Position& position) override;
-  std::optional<File> capture_file(Bytes size) override;
-  void cannot_write_capture(const std::string& reason) override { lack_of_room_ = reason; }
-  void captured(const Position& position, const std::optional<CaptureFile>& file) override;
+  std::size_t count_sections(Bytes checkpoint_size) override;
+  std::vector<File> capture_files(std::span<const Bytes> section_sizes) override;
+  void captured(const Position& position, std::unique_ptr<CaptureImage> image) override;
 
  private:
   std::uint64_t step_at(const Position& position) const;
   double work_at(const Position& position) const;
   void move_to(const Position& position, double share_of_next);
   void report_headway(const ExecutionStats& so_far);
-  void protect(Capture capture, const std::optional<CaptureFile>& file, Clock::time_point began);
+  void protect(Capture capture, std::unique_ptr<CaptureImage> image, Clock::time_point began);
+  void send_sections(Capture& capture, CaptureImage& image) const;
   std::vector<Peer> shard_holders() const;
 
   const NodeParts& parts_;
@@ -66,8 +68,8 @@ class Overseer : public Supervisor {
   bool has_captured_ = false;   // In this assignment.
   std::uint64_t captures_ = 0;
   bool skipped_ = false;  // The last checkpoint that was due.
-  // From capture_file() to captured().
-  std::optional<store::Discarder> unwritten_file_;
+  // From capture_files() to captured().
+  std::deque<store::Discarder> unused_files_;
   std::optional<File> room_for_shards_;
   std::string lack_of_room_;
   JobCosts counted_;

@@ -210,7 +210,7 @@ void Members::take_checkpoint(Gang& gang, const Enlistment& leader) {
     Capture capture{gang.checkpoints, task, position, report.step, {}, Seconds{0.2}};
     const Machine& machine = world_.machines[gang.members[rank]];
     capture.unwritten = machine.disk_full_until > world_.now();
-    if (!capture.unwritten) capture.placement = {1, {machine.self.profile.id}};
+    if (!capture.unwritten) capture.sections = {{1, {machine.self.profile.id}}};
     member(gang, rank)->report.capture = capture;
     report_after(gang.members[rank], Seconds{world_.uniform(0, 0.2)});
   }

@@ -1,4 +1,4 @@
-// Makes a capture's shards as they are sent, straight from its file. Each shard is independent of
+// Makes a capture's shards as they are sent, straight from its bytes. Each shard is independent of
 // the others, so a slow holder delays only its own, and one can be sent again elsewhere.
 #pragma once
 
@@ -9,7 +9,7 @@ namespace harrow::store {
 // For one thread. Must outlive the sources that it gives out.
 class ShardMaker {
  public:
-  ShardMaker(const File& capture, const ShardCode& code)
+  ShardMaker(const BodySource& capture, const ShardCode& code)
       : capture_(capture), code_(code), stripe_(code.stripe_size()) {}
 
   BodySource source(std::size_t shard);
@@ -18,7 +18,7 @@ class ShardMaker {
   void make_record(std::size_t shard, std::uint64_t stripe, std::span<std::byte> record);
   void read_padded(Bytes offset, std::span<std::byte> into) const;
 
-  const File& capture_;
+  const BodySource& capture_;
   const ShardCode& code_;
   std::vector<std::byte> stripe_;  // The last that parity was made of.
   std::optional<std::uint64_t> stripe_number_;

@@ -70,9 +70,9 @@ struct ServerCore {
   boost::asio::io_context loop{1};
   std::shared_ptr<Mailbox> mailbox = std::make_shared<Mailbox>(loop);
   ThreadLane quick{"http-quick", kQuickThreads};
-  ThreadLane disk{"http-disk", kDiskThreads};
+  ThreadLane disk{"http-disk", kDiskThreads + options.more_disk_threads};
   ThreadLane slow{"http-slow", kSlowThreads};
-  ThreadLane transfer{"http-transfer", kTransferThreads};
+  ThreadLane transfer{"http-transfer", kTransferThreads + options.more_disk_threads};
 
   // For the loop's thread alone. Connections that are serving no request may be closed to make
   // room, and are listed by how long they have waited.

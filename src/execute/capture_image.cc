@@ -1,0 +1,232 @@
+#include "execute/capture_image.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/error.h"
+#include "base/file_chunks.h"
+#include "base/vitals/duty.h"
+#include "execute/tunables.h"
+
+namespace harrow {
+namespace {
+
+void remove_file(const File& file) {
+  std::error_code ignored;
+  std::filesystem::remove(file.path(), ignored);
+}
+
+}  // namespace
+
+// Adds bytes to the spilled part of one section at a time, gathering the small ones.
+class CaptureImage::Appender {
+ public:
+  Appender() { buffer_.reserve(kCaptureBufferBytes); }
+
+  void append(Section& section, std::span<const std::byte> bytes) {
+    const bool large = bytes.size() >= kCaptureBufferBytes / 8;
+    if (large || buffer_.size() + bytes.size() > kCaptureBufferBytes) empty_buffer(section);
+    if (large) return write(section, bytes);
+    buffer_.insert(buffer_.end(), bytes.begin(), bytes.end());
+  }
+
+  // Returns what it has written since the last flush, which the caller must add to `spilled`.
+  Bytes flush(Section& section) {
+    empty_buffer(section);
+    return std::exchange(written_, 0);
+  }
+
+  void reset() {
+    buffer_.clear();
+    written_ = 0;
+  }
+
+ private:
+  void empty_buffer(Section& section) {
+    write(section, buffer_);
+    buffer_.clear();
+  }
+
+  void write(Section& section, std::span<const std::byte> bytes) {
+    section.file.write(section.spilled + written_, bytes);
+    section.spilled_checksum.add(bytes);
+    written_ += bytes.size();
+  }
+
+  std::vector<std::byte> buffer_;
+  Bytes written_ = 0;
+};
+
+void CaptureImage::Record::visit_bytes(
+    const std::function<void(std::span<const std::byte>)>& visit) const {
+  visit(std::as_bytes(std::span(&magnitude, 1)));
+  for (const auto stretch : stretches) visit(std::as_bytes(stretch));
+  visit(std::as_bytes(std::span(&checksum, 1)));
+}
+
+CaptureImage::CaptureImage(std::vector<File> files, std::size_t pieces_to_pin)
+    : appender_(std::make_unique<Appender>()) {
+  records_.reserve(pieces_to_pin);
+  to_pin_.reserve(pieces_to_pin);
+  for (File& file : files) sections_.emplace_back(std::move(file));
+}
+
+CaptureImage::~CaptureImage() {
+  if (pins_) pins_->raise_urge(Pins::Urge::kGiveUp);
+  spillers_.clear();
+  for (Section& section : sections_) {
+    if (pins_) release(section, section.end);
+    remove_file(section.file);
+  }
+}
+
+// A failure is kept for the readers, so that a checkpoint has only one way to fail.
+void CaptureImage::write(Buffers record, Checksum checksum) {
+  HARROW_CHECK(records_.empty());
+  Section& section = section_with_room();
+  for (const auto bytes : record) filled_ += bytes.size();
+  filled_ += sizeof checksum;
+  if (!section.failure.empty()) return;
+  try {
+    for (const auto bytes : record) appender_->append(section, bytes);
+    appender_->append(section, std::as_bytes(std::span(&checksum, 1)));
+  } catch (const Unavailable& error) {
+    section.failure = write_failure_ = error.what();
+    appender_->reset();
+  }
+}
+
+void CaptureImage::refer_to(Piece& piece, Checksum checksum) {
+  if (records_.empty()) flush_written();
+  Section& section = section_with_room();
+  if (section.next == section.end) section.next = records_.size();
+  records_.push_back({filled_, piece.magnitude, checksum, piece.elements.stretches()});
+  records_.back().visit_bytes([&](auto bytes) { filled_ += bytes.size(); });
+  section.end = records_.size();
+  to_pin_.push_back(&piece.elements);
+}
+
+void CaptureImage::start(Pool& pool, unsigned spillers) {
+  flush_written();
+  appender_.reset();
+  HARROW_CHECK(filled_ == sections_[filling_].size);
+  pins_ = pool.pin(std::exchange(to_pin_, {}));
+  for (unsigned i = 0; i < spillers; ++i) spillers_.emplace_back([this] { spill_when_urged(); });
+}
+
+CaptureImage::Section& CaptureImage::section_with_room() {
+  while (filled_ == sections_.at(filling_).size) {
+    flush_written();
+    ++filling_;
+    filled_ = 0;
+  }
+  HARROW_CHECK(filled_ < sections_[filling_].size);
+  return sections_[filling_];
+}
+
+void CaptureImage::flush_written() {
+  Section& section = sections_[filling_];
+  try {
+    section.spilled += appender_->flush(section);
+  } catch (const Unavailable& error) {
+    section.failure = write_failure_ = error.what();
+    appender_->reset();
+  }
+}
+
+void CaptureImage::spill_when_urged() {
+  pins_->await_urge();
+  // The gang waits for this thread, so a slow disk must show as it would under the gang's own work.
+  const vitals::Duty duty;
+  const vitals::Allowance allowance(kLeastAllowance);
+  Appender appender;
+  for (std::size_t i = next_to_spill_++; i < sections_.size(); i = next_to_spill_++) {
+    while (spill_some(sections_[i], appender)) vitals::beat();
+  }
+}
+
+// Returns whether there may be more.
+bool CaptureImage::spill_some(Section& section, Appender& appender) {
+  const std::lock_guard writing(section.writing);
+  if (section.next == section.end) return false;
+  if (pins_->urge() == Pins::Urge::kGiveUp) {
+    give_up(section, "its gang has ended");
+    return false;
+  }
+  try {
+    std::size_t end = section.next;
+    while (end < section.end && records_[end].offset < section.spilled + kSpillTurnBytes) {
+      records_[end++].visit_bytes([&](auto bytes) { appender.append(section, bytes); });
+    }
+    const Bytes written = appender.flush(section);
+    const std::lock_guard reading(section.reading);
+    section.spilled += written;
+    release(section, end);
+    return true;
+  } catch (const Unavailable& error) {
+    appender.reset();
+    give_up(section, error.what());
+    const std::lock_guard lock(failure_mutex_);
+    write_failure_ = error.what();
+    return false;
+  }
+}
+
+// Under both of its locks.
+void CaptureImage::release(Section& section, std::size_t end) {
+  for (; section.next < end; ++section.next) pins_->release(section.next);
+}
+
+// Under its lock for writing.
+void CaptureImage::give_up(Section& section, std::string reason) {
+  const std::lock_guard reading(section.reading);
+  section.failure = std::move(reason);
+  release(section, section.end);
+}
+
+void CaptureImage::read(std::size_t number, Bytes offset, std::span<std::byte> into) {
+  Section& section = sections_[number];
+  HARROW_CHECK(offset + into.size() <= section.size);
+  std::unique_lock reading(section.reading);
+  if (!section.failure.empty()) throw Unavailable("{}", section.failure);
+  const Bytes on_disk = std::min<Bytes>(into.size(), std::max(section.spilled, offset) - offset);
+  read_pinned(section, offset + on_disk, into.subspan(on_disk));
+  reading.unlock();
+  section.file.read(offset, into.first(on_disk));
+}
+
+void CaptureImage::read_pinned(const Section& section, Bytes offset,
+                               std::span<std::byte> into) const {
+  if (into.empty()) return;
+  const auto pinned = std::span(records_).subspan(section.next, section.end - section.next);
+  auto record = std::prev(std::ranges::upper_bound(pinned, offset, {}, &Record::offset));
+  Bytes to_skip = offset - record->offset;
+  const auto copy = [&](std::span<const std::byte> bytes) {
+    const Bytes skipped = std::min<Bytes>(to_skip, bytes.size());
+    const Bytes count = std::min(bytes.size() - skipped, into.size());
+    std::copy_n(bytes.begin() + skipped, count, into.begin());
+    to_skip -= skipped;
+    into = into.subspan(count);
+  };
+  for (; !into.empty(); ++record) record->visit_bytes(std::cref(copy));
+}
+
+void CaptureImage::finish(std::size_t number) {
+  Section& section = sections_[number];
+  std::unique_lock writing(section.writing);
+  // A spill may have failed after the last read. Its checksum then covers more than the file has.
+  if (!section.failure.empty()) throw Unavailable("{}", section.failure);
+  give_up(section, "it has been sent");
+  writing.unlock();
+  section.file.resize(section.spilled);
+  const bool intact = checksum_of(section.file) == section.spilled_checksum.finish();
+  section.file.resize(0);
+  if (!intact) throw Corrupt("the disk has damaged {}", section.file.path().string());
+}
+
+std::string CaptureImage::write_failure() {
+  const std::lock_guard lock(failure_mutex_);
+  return write_failure_;
+}
+
+}  // namespace harrow

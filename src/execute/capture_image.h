@@ -1,0 +1,101 @@
+// One member's capture while it is being sent to other disks. The gang computes on meanwhile.
+//
+// Its pieces are not copied, but pinned in the pool (base/pins.h), and read from there. A
+// checkpoint at a narrow place thus costs the gang no time, and this disk no write. Only if the
+// pool needs the room are the pieces that have not been sent yet *spilled* to local files, in the
+// order in which the next phase uses them, and read from those instead.
+//
+// It is cut into *sections*, which the store keeps apart. Each is sent by one thread, and frees its
+// memory and its file when it is done. Send the last first: the pool needs those last.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "base/checksum.h"
+#include "base/file.h"
+#include "execute/values.h"
+
+namespace harrow {
+
+class CaptureImage {
+ public:
+  using Buffers = std::span<const std::span<std::byte>>;
+
+  // A file for each section, already of its size. They are removed when they are no longer needed.
+  CaptureImage(std::vector<File> files, std::size_t pieces_to_pin);
+  ~CaptureImage();
+
+  // --- For the compute thread: all the records in order, then start(). None may span two sections.
+
+  // A record that is copied to its file at once. These come first.
+  void write(Buffers record, Checksum checksum);
+  // A record that stays where it is.
+  void refer_to(Piece& piece, Checksum checksum);
+  // Pins those. So many threads will spill them, if that is needed.
+  void start(Pool& pool, unsigned spillers);
+
+  // --- For any thread after that.
+
+  std::size_t sections() const { return sections_.size(); }
+  Bytes size(std::size_t section) const { return sections_[section].size; }
+  // Throws Unavailable if the section could not be spilled, or its pool has ended.
+  void read(std::size_t section, Bytes offset, std::span<std::byte> into);
+  // After its last read. Throws Corrupt if the disk has damaged what was spilled of it.
+  void finish(std::size_t section);
+  // Empty unless this node's own disk has failed to take a section.
+  std::string write_failure();
+
+ private:
+  struct Record {
+    Bytes offset = 0;  // In its section.
+    Magnitude magnitude;
+    Checksum checksum = 0;
+    Allocation::Stretches stretches;
+
+    void visit_bytes(const std::function<void(std::span<const std::byte>)>& visit) const;
+  };
+
+  // Its first `spilled` bytes are in the file, and the rest are the records [next, end).
+  struct Section {
+    explicit Section(File sized) : file(std::move(sized)), size(file.size()) {}
+
+    File file;
+    const Bytes size;
+    std::size_t next = 0;
+    std::size_t end = 0;
+    Bytes spilled = 0;
+    ChecksumStream spilled_checksum;
+    std::string failure;
+    // A spiller holds both to change anything, and `writing` alone while it waits for the disk.
+    std::mutex writing, reading;
+  };
+
+  class Appender;
+
+  Section& section_with_room();
+  void flush_written();
+  void spill_when_urged();
+  bool spill_some(Section& section, Appender& appender);
+  void release(Section& section, std::size_t end);
+  void give_up(Section& section, std::string reason);
+  void read_pinned(const Section& section, Bytes offset, std::span<std::byte> into) const;
+
+  std::deque<Section> sections_;
+  std::vector<Record> records_;  // By pin.
+  std::shared_ptr<Pins> pins_;
+  std::atomic<std::size_t> next_to_spill_ = 0;
+  std::mutex failure_mutex_;
+  std::string write_failure_;
+  std::vector<std::jthread> spillers_;
+
+  // Until start().
+  std::size_t filling_ = 0;
+  Bytes filled_ = 0;
+  std::unique_ptr<Appender> appender_;
+  std::vector<Allocation*> to_pin_;
+};
+
+}  // namespace harrow

@@ -1,0 +1,41 @@
+"""A member that is large enough to cut its captures into sections, and to move them in several streams."""
+
+import os
+import signal
+from pathlib import Path
+
+import harrow
+from bench.memory import MemoryWatch
+
+from .support import assert_within_caps, eventually, strip, submit
+
+
+def count_sections(cluster: harrow.LocalCluster) -> int:
+    stores = [Path(node["data"], "store") for node in cluster.layout["nodes"]]
+    return len({file.name.split("-")[0] for store in stores for file in store.glob("shards/*/*")})
+
+
+def test_a_large_member_resumes_from_a_capture_in_several_sections():
+    # Its tensor has 1 GiB, and it would run for minutes.
+    problem = strip(12, 400)
+    with harrow.LocalCluster(6, memory="2GiB", threads=4, checkpoint_seconds=1) as cluster:
+        client = cluster.client()
+        with MemoryWatch(client.nodes()) as watch:
+            job = submit(client, problem, gang_size=1, verify=False, planning_seconds=0.5)
+            eventually(lambda: count_sections(cluster) >= 2)
+            wide_step = job.status().steps_done
+            (gang,) = eventually(
+                lambda: [g for g in job.status().gangs if g.checkpoint_step >= wide_step]
+            )
+            (victim,) = [node for node in client.nodes() if node.id in gang.nodes]
+            os.killpg(victim.pid, signal.SIGKILL)
+            (successor,) = eventually(
+                lambda: [
+                    g
+                    for g in job.status().gangs
+                    if g.resumed_at is not None and g.current_step > g.resumed_at
+                ]
+            )
+            job.cancel()
+    assert successor.resumed_at >= gang.checkpoint_step
+    assert_within_caps(watch)
