@@ -10,9 +10,10 @@ from bench.memory import MemoryWatch
 from .support import assert_within_caps, eventually, strip, submit
 
 
-def count_sections(cluster: harrow.LocalCluster) -> int:
+def shard_names(cluster: harrow.LocalCluster) -> list[str]:
+    """Such as "3-0-of-6", for the first shard of the fourth section."""
     stores = [Path(node["data"], "store") for node in cluster.layout["nodes"]]
-    return len({file.name.split("-")[0] for store in stores for file in store.glob("shards/*/*")})
+    return [file.name for store in stores for file in store.glob("shards/*/*")]
 
 
 def test_a_large_member_resumes_from_a_capture_in_several_sections():
@@ -22,11 +23,12 @@ def test_a_large_member_resumes_from_a_capture_in_several_sections():
         client = cluster.client()
         with MemoryWatch(client.nodes()) as watch:
             job = submit(client, problem, gang_size=1, verify=False, planning_seconds=0.5)
-            eventually(lambda: count_sections(cluster) >= 2)
+            eventually(lambda: any(name.startswith("1-") for name in shard_names(cluster)))
             wide_step = job.status().steps_done
             (gang,) = eventually(
                 lambda: [g for g in job.status().gangs if g.checkpoint_step >= wide_step]
             )
+            assert all(name.endswith("-of-6") for name in shard_names(cluster))
             (victim,) = [node for node in client.nodes() if node.id in gang.nodes]
             os.killpg(victim.pid, signal.SIGKILL)
             (successor,) = eventually(

@@ -61,6 +61,7 @@ store::SpreadResult send_shards(HttpClient& client, const BodySource& capture,
                                 std::stop_token stop) {
   store::ShardMaker maker(capture, code);
   const auto request = [&](std::size_t shard, const Peer& peer) {
+    maker.check();
     return HttpCall{
         .to = peer.address,
         .method = "PUT",
@@ -69,10 +70,13 @@ store::SpreadResult send_shards(HttpClient& client, const BodySource& capture,
         .source = maker.source(shard)};
   };
   const Seconds syncing = store::disk_time(code.shard_size());
-  return store::spread(client,
-                       {code.shards(), candidates, request, store::kShardPatience + syncing,
-                        store::kGiveUpAfter + syncing},
-                       std::move(stop));
+  store::SpreadResult result =
+      store::spread(client,
+                    {code.shards(), candidates, request, store::kShardPatience + syncing,
+                     store::kGiveUpAfter + syncing},
+                    std::move(stop));
+  maker.check();
+  return result;
 }
 
 bool is_intact(const File& file, const store::ShardName& name, Bytes capture_size) {

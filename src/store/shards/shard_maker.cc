@@ -22,6 +22,10 @@ BodySource ShardMaker::source(std::size_t shard) {
   return {code_.shard_size(), std::move(read)};
 }
 
+void ShardMaker::check() const {
+  if (failure_) std::rethrow_exception(failure_);
+}
+
 void ShardMaker::make_record(std::size_t shard, std::uint64_t stripe, std::span<std::byte> record) {
   const std::span<std::byte> cell = record.first(code_.cell_size());
   if (shard < code_.data_shards()) {
@@ -37,10 +41,15 @@ void ShardMaker::make_record(std::size_t shard, std::uint64_t stripe, std::span<
   std::memcpy(&record[cell.size()], &sum, sizeof sum);
 }
 
-void ShardMaker::read_padded(Bytes offset, std::span<std::byte> into) const {
+void ShardMaker::read_padded(Bytes offset, std::span<std::byte> into) {
   const Bytes left = code_.capture_size() - std::min(offset, code_.capture_size());
   const Bytes count = std::min<Bytes>(into.size(), left);
-  capture_.read(offset, into.first(count));
+  try {
+    if (count > 0) capture_.read(offset, into.first(count));
+  } catch (...) {
+    failure_ = std::current_exception();
+    throw;
+  }
   std::ranges::fill(into.subspan(count), std::byte{0});
 }
 
