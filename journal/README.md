@@ -49,6 +49,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | **[Transport](transport.md)** | Our own, on the node's one port. With Gloo, one unexpected message aborted every receiver. |
 | [Bulk data and control](bulk-and-control.md) | A sender keeps 50 ms of its measured rate in flight, so that reports and votes never wait behind tensors. |
 | **[Checkpoint redundancy](checkpoint-redundancy.md)** | Reed-Solomon, up to 6+2: it stores 1.34 times the bytes, where copies store 3 times. |
+| [Checkpoints at the speed of the hardware](checkpoint-speed.md) | Send them from pinned memory while the gang computes, in sections, and spill only if the pool needs the room. |
 | [Checkpoints that fit](checkpoints-that-fit.md) | Keep the narrow places, then add nodes, then warn. A gang writes nothing unless all have room. |
 | [HTTP in 64 MiB](http-server.md) | Handlers run in three lanes of threads, and a waiting connection has no buffer. |
 | [TLS](security.md) | Nodes sign their own certificates from the cluster's secret. Gang messages get a MAC. |

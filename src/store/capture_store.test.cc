@@ -67,6 +67,13 @@ TEST(Captures, OneThatIsProtectedAgainSurvivesTwoMoreLosses) {
   EXPECT_TRUE(read_all(nodes, second) == kContent);
 }
 
+TEST(Captures, OneThatCannotBeReadIsNotBlamedOnItsHolders) {
+  LocalStores nodes(8);
+  const BodySource unreadable{2 * MiB,
+                              [](Bytes, std::span<std::byte>) { throw Corrupt("unreadable"); }};
+  EXPECT_THROW(nodes[0].captures.protect(kCheckpoint, 0, unreadable, nodes.peers()), Corrupt);
+}
+
 TEST(Captures, OneThatTheDiskDamagedBeforeItWasSentDoesNotCount) {
   LocalStores nodes(3);
   const Path file = nodes[0].write_scratch(kContent);

@@ -40,7 +40,7 @@ class Restoring : public testing::Test {
 
   std::string read() {
     std::string bytes(kContent.size(), '\0');
-    files_.open(manifest_)->read(0, 0, std::as_writable_bytes(std::span(bytes)));
+    files_.open(manifest_)->open()(0, 0, std::as_writable_bytes(std::span(bytes)));
     return bytes;
   }
 
@@ -53,9 +53,21 @@ class Restoring : public testing::Test {
   GangMemory memory_;
   const NodeParts parts_{ledger_, reader_.server, reader_.client, port_,
                          memory_, reader_.disk,   reader_.blobs,  reader_.captures};
-  Manifest manifest_{.id = {JobId{"job"}, Epoch{1}, 1}};
+  Manifest manifest_{.id = {JobId{"job"}, Epoch{1}, 1}, .weights = {1}};
   JobFiles files_{parts_, manifest_.id.job, {}, {}};
 };
+
+TEST_F(Restoring, ACaptureIsReadAcrossItsSections) {
+  ++manifest_.id.number;
+  manifest_.captures.clear();
+  for (const std::string& section :
+       {kContent.substr(0, 1000), std::string(), kContent.substr(1000)}) {
+    const Path file = nodes_[0].write_scratch(section);
+    const Rank number = manifest_.captures.size();
+    manifest_.captures.push_back(nodes_[0].captures.protect(manifest_.id, number, file, holders_));
+  }
+  EXPECT_TRUE(read() == kContent);
+}
 
 TEST_F(Restoring, HoldersThatHaveAllLostTheirLeasesStillServe) {
   for (const LiveNode& node : read_live_nodes(ledger_)) evict(ledger_, node);
