@@ -66,4 +66,9 @@ void fit_sums(Plan& plan, std::uint32_t runs, const SumDisks& disks) {
   }
 }
 
+std::uint32_t runs_that_fit(const Plan& plan, std::uint32_t most, const SumDisks& disks) {
+  while (most > 0 && room_needed(plan, most, disks) > std::ranges::max(disks.room)) --most;
+  return most;
+}
+
 }  // namespace harrow

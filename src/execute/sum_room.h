@@ -31,4 +31,7 @@ void require_room_for_result(const Network& network, const SumDisks& disks);
 // Lengthens the plan's ranges until the sums of so many runs fit. Throws Refused if they never do.
 void fit_sums(Plan& plan, std::uint32_t runs, const SumDisks& disks);
 
+// How many runs' sums fit with the plan's ranges as they are, up to `most`.
+std::uint32_t runs_that_fit(const Plan& plan, std::uint32_t most, const SumDisks& disks);
+
 }  // namespace harrow

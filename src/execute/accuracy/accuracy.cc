@@ -5,6 +5,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "base/error.h"
 #include "execute/accuracy/bound.h"
 #include "execute/accuracy/perturbation.h"
 #include "execute/accuracy/rounding_mode.h"
@@ -51,12 +52,15 @@ Checks choose_checks(const Plan& plan, const std::optional<Path>& leaf_file,
   return checks;
 }
 
-bool drop_least_useful_run(Checks& checks) {
-  if (checks.assurance != Assurance::kMeasured || checks.runs.size() == checks.first_runs)
-    return false;
-  const bool has_enclosure = checks.runs.back() == Rounding::kDownward;
-  checks.runs.resize(checks.runs.size() - (has_enclosure ? 2 : 1));
-  return true;
+std::uint32_t least_runs(const Checks& checks) {
+  return std::min<std::size_t>(checks.runs.size(), checks.first_runs + kLeastFurtherRuns);
+}
+
+void keep_runs(Checks& checks, std::uint32_t most) {
+  HARROW_CHECK(most >= least_runs(checks));
+  if (most >= checks.runs.size()) return;
+  checks.runs.resize(most);
+  if (checks.runs.back() == Rounding::kUpward) checks.runs.pop_back();
 }
 
 Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_runs,

@@ -29,9 +29,10 @@ namespace harrow {
 Checks choose_checks(const Plan& plan, const std::optional<Path>& leaf_file,
                      const AccuracyGoal& goal);
 
-// For a job whose disks cannot hold the sums of all its runs: a doubt then ends sooner in an alarm.
-// False if no run can be spared.
-bool drop_least_useful_run(Checks& checks);
+// For a job whose disks cannot hold the sums of all its runs. With fewer, a doubt ends sooner in an
+// alarm. At least least_runs() must be kept.
+std::uint32_t least_runs(const Checks& checks);
+void keep_runs(Checks& checks, std::uint32_t most);
 
 struct Conclusion {
   ResultSummary summary;

@@ -21,4 +21,8 @@ inline constexpr std::array<double, 8> kMargins{1024, 64, 16, 8, 5, 4, 3.2, 2.7}
 // again.
 inline constexpr std::size_t kRunsToOverruleEstimate = 6;
 
+// A job is accepted only with disk for this many further runs: the two that enclose an underflow,
+// or two that narrow the margin 16 times or more.
+inline constexpr std::uint32_t kLeastFurtherRuns = 2;
+
 }  // namespace harrow

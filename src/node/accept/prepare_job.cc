@@ -20,7 +20,10 @@ Plan prepare_job(Network network, const std::optional<Path>& leaf_file,
   for (std::uint64_t checked = 0; checked != plan.slices_per_range;) {
     checked = plan.slices_per_range;
     plan.checks = choose_checks(plan, leaf_file, submission.accuracy);
-    if (planning.sum_disks) fit_sums(plan, plan.checks.runs.size(), *planning.sum_disks);
+    if (planning.sum_disks) fit_sums(plan, least_runs(plan.checks), *planning.sum_disks);
+  }
+  if (planning.sum_disks) {
+    keep_runs(plan.checks, runs_that_fit(plan, plan.checks.runs.size(), *planning.sum_disks));
   }
 
   const ClusterProfile profile = planning.profile_for(plan.gang_size);
