@@ -74,7 +74,11 @@ The first design had too many false alarms, of two kinds.
 Of 2,992 results with errors between 1e-15 and 1e-2, one had an estimate below its error (0.64 of it, at 6e-15). The next
 lowest was 2.8 times the error.
 
-## Splitting
+## What every run has in common
+
+A leaf's traces are taken before it is perturbed, so a check repeats them. They were compensated sums
+in long double, good for 38 digits of cancellation: 1 + 1e-25 + 1e-50 - 1 - 1e-25 came out as an exact-looking
+zero. Perturbing the terms first would have turned every zero trace into an alarm. The sums are now exact instead.
 
 No further run can see what a rounded split has dropped, so a checked job splits only exactly. For the
 same reason `harrow.amplitude` builds its network from the gates' matrices: quimb's own state has

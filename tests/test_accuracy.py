@@ -261,3 +261,9 @@ def test_a_correlation_in_a_cold_spin_glass_raises_nothing_despite_its_signs():
     result = harrow.contract(arrays, inputs, ())
     assert_right(problem, result)
     assert result.assurance == "measured"
+
+
+@pytest.mark.parametrize("equation", ["i->", "ii"])
+def test_a_sum_within_one_tensor_is_exact_however_it_cancels(equation):
+    terms = np.array([1, 1e-25, 1e-50, 1e-75, -1, -1e-50, -1e-25])
+    assert harrow.einsum(equation, terms if equation == "i->" else np.diag(terms)) == 1e-75

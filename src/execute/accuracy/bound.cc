@@ -22,7 +22,7 @@ double roundings_in(const Program& program, const Operation& operation) {
     const MultiplyGeometry geometry(program, *multiply);
     return (geometry.product().inner + 1.0) * geometry.terms();
   }
-  return 2;  // A Load takes its traces in extended precision.
+  return 2;  // A Load rounds a trace once.
 }
 
 }  // namespace

@@ -10,12 +10,16 @@ namespace harrow {
 class RoundingMode {
  public:
   explicit RoundingMode(Rounding rounding) {
-    if (rounding == Rounding::kUpward) std::fesetround(FE_UPWARD);
-    if (rounding == Rounding::kDownward) std::fesetround(FE_DOWNWARD);
+    std::fesetround(rounding == Rounding::kUpward     ? FE_UPWARD
+                    : rounding == Rounding::kDownward ? FE_DOWNWARD
+                                                      : FE_TONEAREST);
   }
   RoundingMode(const RoundingMode&) = delete;
   RoundingMode& operator=(const RoundingMode&) = delete;
-  ~RoundingMode() { std::fesetround(FE_TONEAREST); }
+  ~RoundingMode() { std::fesetround(before_); }
+
+ private:
+  const int before_ = std::fegetround();
 };
 
 }  // namespace harrow

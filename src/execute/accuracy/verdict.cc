@@ -20,11 +20,10 @@ class Judge {
   }
 
  private:
-  // The leaves are their own moduli, so the enclosure holds the answer and the exact value alike.
   AccuracyVerdict bounded() const {
-    if (evidence_.running.underflow == 0)
-      return accuracy(checks_.rounding_bound * evidence_.largest, 0);
-    if (evidence_.enclosure) return accuracy(0, *evidence_.enclosure);
+    const double rounding = checks_.rounding_bound * evidence_.largest;
+    if (evidence_.running.underflow == 0) return accuracy(rounding, 0);
+    if (evidence_.enclosure) return accuracy(rounding, *evidence_.enclosure);
     return enclosing_run().value();
   }
 

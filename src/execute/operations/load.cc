@@ -1,10 +1,13 @@
 #include "execute/operations/load.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <cmath>
+#include <numeric>
 #include <utility>
 
 #include "execute/accuracy/perturbation.h"
+#include "execute/accuracy/rounding_mode.h"
 #include "execute/tunables.h"
 
 namespace harrow {
@@ -12,23 +15,32 @@ namespace {
 
 using Place = ArrayMap::Place;
 
-// A compensated sum in extended precision. A leaf's values count as exact, so a trace must not lose
-// anything to cancellation, nor overflow on the way.
+// A sum that is rounded only once, at the end. Every run takes a leaf's traces alike, so no check
+// could see what they lost. It is held as parts whose digits do not overlap, in ascending order,
+// and there are seldom more than two (Shewchuk's expansions, as in Python's fsum). Long doubles
+// keep them from overflowing. The thread must round to the nearest.
 class WideSum {
  public:
   void add(long double term) {
-    const long double total = sum_ + term;
-    lost_ += std::abs(sum_) >= std::abs(term) ? (sum_ - total) + term : (term - total) + sum_;
-    sum_ = total;
+    std::size_t kept = 0;
+    for (const long double part : parts_) {
+      const long double total = term + part;
+      const long double lost =
+          std::abs(term) >= std::abs(part) ? (term - total) + part : (part - total) + term;
+      if (lost != 0) parts_[kept++] = lost;
+      term = total;
+    }
+    parts_.resize(kept);
+    if (term != 0) parts_.push_back(term);
   }
 
   double scaled_down(int shift) const {
-    return static_cast<double>(std::ldexp(sum_ + lost_, -shift));
+    const long double sum = std::accumulate(parts_.rbegin(), parts_.rend(), 0.0L);
+    return static_cast<double>(std::ldexp(sum, -shift));
   }
 
  private:
-  long double sum_ = 0;
-  long double lost_ = 0;
+  boost::container::small_vector<long double, 2> parts_;
 };
 
 // Where one block's elements come from, and where they go.
@@ -96,6 +108,7 @@ class LeafScan {
   }
 
   bool sum_row(const Place& start, const Target& target, std::uint64_t offset, int shift) {
+    const RoundingMode nearest(Rounding::kPlain);
     std::vector<std::pair<WideSum, WideSum>> sums(row_.size());
     for (std::uint64_t term = 0; term < terms_; ++term) {
       const Place term_start = start + term_(term);
