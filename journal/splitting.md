@@ -1,5 +1,7 @@
 # Splitting gates of low rank
 
+*A split that rounds is now made only for an unchecked job, and nothing raises its estimate: see [checked by default](checked-by-default.md).*
+
 ## The problem
 
 The night's eight compact circuits were planned at 19.4 TFlop and 65 GiB sent, about a sixth of the night's predicted CPU
