@@ -29,7 +29,10 @@ write into its input, the checkpoint would then hold wrong numbers with right ch
 
 Threads could each have sent one shard of the same capture, but they would share its holders and its fate. Instead a capture is cut into sections of at least 128 MiB,
 and the store treats each as a capture of its own. The store's code did not change. A section is synced while the next is sent, its holder checks it while it is still in the
-page cache, a failed holder costs one section, and its memory is free as soon as it is done. And ten sections with random holders load the disks more evenly than one.
+page cache, a failed holder costs one section, and its memory is free as soon as it is done.
+
+Holders used to be drawn at random. On 24 machines with slow links one then received far more shards than the rest, and the gang waited 15 s for it. Now
+they follow a rotation of the gang, so that all links and disks get the same.
 
 There is one stream for each two compute threads. More would each get so little of a slow link that their holders would be taken for slow, and raced by others.
 

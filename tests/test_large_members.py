@@ -1,4 +1,4 @@
-"""A member that is large enough to cut its captures into sections, and to move them in several streams."""
+"""A member large enough to cut its captures into sections, and to move them in several streams."""
 
 import os
 import signal

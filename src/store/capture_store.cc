@@ -160,7 +160,8 @@ CapturePlacement CaptureStore::protect(const CheckpointId& checkpoint, Rank rank
                                        const std::vector<Peer>& live, std::stop_token stop,
                                        const WritersCheck& check) {
   const store::Discarder discarder(file);
-  CapturePlacement placement = protect(checkpoint, rank, BodySource::from_file(file), live, stop);
+  CapturePlacement placement =
+      protect(checkpoint, rank, BodySource::from_file(file), store::in_random_order(live), stop);
   if (check) check(File::open(file));
   return placement;
 }
@@ -168,7 +169,9 @@ CapturePlacement CaptureStore::protect(const CheckpointId& checkpoint, Rank rank
 CapturePlacement CaptureStore::protect(const CheckpointId& checkpoint, Rank rank,
                                        const BodySource& capture, const std::vector<Peer>& live,
                                        std::stop_token stop) {
-  std::vector<Peer> candidates = store::in_random_order(live, {self_});
+  std::vector<Peer> preferred{self_};
+  preferred.insert(preferred.end(), live.begin(), live.end());
+  std::vector<Peer> candidates = store::in_random_order({}, preferred);
   leave_out_silent(client_, capture.size, candidates, stop);
   // When too few of the nodes take a shard, those that do may still hold a narrower code.
   constexpr int kRounds = 3;

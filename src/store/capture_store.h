@@ -61,10 +61,10 @@ class CaptureStore {
   CaptureStore(Peer self, Disk& disk, HttpServer& server, HttpClient& client);
 
   // Returns once every shard is synced; call it on a background thread. Throws Unavailable unless
-  // at least three nodes take a shard.
+  // at least three nodes take a shard. This node is the first choice, and then `live` in its order.
   CapturePlacement protect(const CheckpointId& checkpoint, Rank rank, const BodySource& capture,
                            const std::vector<Peer>& live, std::stop_token stop = {});
-  // The same for a file, which it removes whatever happens.
+  // The same for a file, on holders chosen at random. Removes the file whatever happens.
   CapturePlacement protect(const CheckpointId& checkpoint, Rank rank, const Path& file,
                            const std::vector<Peer>& live, std::stop_token stop = {},
                            const WritersCheck& check = {});

@@ -9,6 +9,9 @@
 #include "base/vitals/duty.h"
 #include "plan/memory_bound.h"
 #include "schedule/tunables.h"
+#include "store/shards/shard_code.h"
+#include "store/transfer/spread.h"
+#include "store/tunables.h"
 #include "tensor/workers.h"
 
 namespace harrow::schedule {
@@ -217,7 +220,7 @@ void Overseer::protect(Capture capture, std::unique_ptr<CaptureImage> image,
 void Overseer::send_sections(Capture& capture, CaptureImage& image) const {
   const std::size_t sections = image.sections();
   capture.sections.resize(sections);
-  const std::vector<Peer> holders = shard_holders();
+  const std::vector<Peer> outsiders = outside_holders();
   const Portion portion = Deal(briefing_.weights).portion(summons_.rank);
   const unsigned streams = bound_memory(plan_.program, portion).large_streams;
   std::atomic<bool> failed = false;
@@ -228,9 +231,9 @@ void Overseer::send_sections(Capture& capture, CaptureImage& image) const {
         const BodySource bytes{image.size(section),
                                std::bind_front(&CaptureImage::read, &image, section)};
         try {
-          CapturePlacement placement =
-              parts_.captures.protect({summons_.job, summons_.gang, capture.number},
-                                      summons_.rank * sections + section, bytes, holders, stop_);
+          CapturePlacement placement = parts_.captures.protect(
+              {summons_.job, summons_.gang, capture.number}, summons_.rank * sections + section,
+              bytes, shard_holders(section, outsiders), stop_);
           image.finish(section);
           capture.sections[section] = std::move(placement);
         } catch (...) {
@@ -242,18 +245,29 @@ void Overseer::send_sections(Capture& capture, CaptureImage& image) const {
 
 // Where it can, a gang keeps its checkpoints to itself, and disturbs no other job. One on few hosts
 // borrows disks on the others, so that its checkpoints outlive a host.
-std::vector<Peer> Overseer::shard_holders() const {
-  std::vector<Peer> peers;
+std::vector<Peer> Overseer::outside_holders() const {
   std::set<std::string_view> hosts;
-  for (const Borrowed& member : briefing_.members) {
-    peers.push_back(peer_of(member));
-    hosts.insert(member.host);
+  for (const Borrowed& member : briefing_.members) hosts.insert(member.host);
+  const bool large = briefing_.members.size() >= kSelfSufficientGang;
+  if (large && hosts.size() >= kSelfSufficientHosts) return {};
+  std::vector<Peer> peers = store::in_random_order(sample_peers(parts_.ledger));
+  std::erase_if(peers, [&](const Peer& peer) { return large && hosts.contains(peer.host); });
+  return peers;
+}
+
+// Every member sends a section to the members at the same distances from itself, and the next
+// section to the next ones. So all get equally many shards, at every moment; with holders drawn at
+// random, some would get twice the mean, and the gang would wait for their links.
+std::vector<Peer> Overseer::shard_holders(std::size_t section,
+                                          const std::vector<Peer>& outsiders) const {
+  const std::size_t size = briefing_.members.size();
+  const std::size_t first = section * (store::kMostDataShards + store::kParityShards - 1);
+  std::vector<Peer> peers;
+  for (std::size_t i = 0; i + 1 < size; ++i) {
+    const std::size_t distance = 1 + (first + i) % (size - 1);
+    peers.push_back(peer_of(briefing_.members[(summons_.rank + distance) % size]));
   }
-  const bool large = peers.size() >= kSelfSufficientGang;
-  if (large && hosts.size() >= kSelfSufficientHosts) return peers;
-  for (Peer& other : sample_peers(parts_.ledger)) {
-    if (!large || !hosts.contains(other.host)) peers.push_back(std::move(other));
-  }
+  peers.insert(peers.end(), outsiders.begin(), outsiders.end());
   return peers;
 }
 

@@ -44,7 +44,8 @@ class Overseer : public Supervisor {
   void report_headway(const ExecutionStats& so_far);
   void protect(Capture capture, std::unique_ptr<CaptureImage> image, Clock::time_point began);
   void send_sections(Capture& capture, CaptureImage& image) const;
-  std::vector<Peer> shard_holders() const;
+  std::vector<Peer> outside_holders() const;
+  std::vector<Peer> shard_holders(std::size_t section, const std::vector<Peer>& outsiders) const;
 
   const NodeParts& parts_;
   const Summons& summons_;
