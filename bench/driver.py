@@ -110,7 +110,7 @@ class Driver:
                     entry.job.cancel()
         entry.answered = self._now()
 
-        if entry.result:
+        if entry.result is not None:
             with contextlib.suppress(harrow.HarrowError):
                 entry.plan = entry.job.status().plan
             entry.error = entry.problem.reference.error_of(entry.result.mantissa, entry.result.exp2)

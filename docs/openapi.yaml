@@ -531,13 +531,14 @@ components:
     Result:
       description: The value is the mantissa, which has a route of its own, times 2^exp2.
       type: object
-      required: [shape, exp2, error_estimate, inexact, bytes, sha256, stats]
+      required: [shape, exp2, error_estimate, inexact, bytes, sha256, number, stats]
       properties:
         shape: {type: array, items: {type: integer}}
         exp2: {type: integer}
         error_estimate: {type: [number, "null"], description: Relative. Null if it is infinite.}
         inexact: {type: boolean, description: The estimate exceeds the job's tolerance.}
         bytes: {type: integer, description: Of the mantissa.}
+        number: {type: [array, "null"], items: {type: number}, description: "If the shape is empty, the mantissa's real and imaginary parts."}
         sha256: {$ref: "#/components/schemas/Sha256"}
         stats: {$ref: "#/components/schemas/Stats"}
 

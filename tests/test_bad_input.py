@@ -29,7 +29,7 @@ BAD_NETWORKS = {
     "too few labels": ([A, B], ["ab", "b"], "", {}, r"tensor 1\b"),
     "too few arrays": ([A, B], RING, "", {}, "2 arrays.*3"),
     "no tensors": ([], [], "", {}, "no tensors"),
-    "empty axis": ([np.ones((2, 0))], ["ab"], "", {}, "'b'"),
+    "empty axis that is long elsewhere": ([np.ones(0), np.ones(1)], ["b", "b"], "", {}, "'b'"),
     "unknown output": ([A, B], ["ab", "bc"], ["a", "ghost"], {}, "'ghost'"),
     "repeated output": ([A, B], ["ab", "bc"], "aa", {}, "'a'"),
     "NaN": ([A, with_entry(B, np.nan), C], RING, "", {}, r"t1\b.*NaN"),
@@ -39,7 +39,6 @@ BAD_NETWORKS = {
     "path out of range": ([A, B, C], RING, "", {"optimize": [(0, 9), (1, 2)]}, "step 0"),
     "path too short": ([A, B, C], RING, "", {"optimize": [(0, 1)]}, "leaves 2"),
     "unknown sliced index": ([A, B, C], RING, "", {"sliced_indices": ["ghost"]}, "ghost"),
-    "unknown option": ([A, B, C], RING, "", {"colour": "red"}, "colour"),
     "result that no disk holds": ([np.ones(4096)] * 5, list("abcde"), "abcde", {}, r"\d"),
 }
 
@@ -94,6 +93,11 @@ BAD_BODIES = {
     "pickled array": (npz(t0=A.astype(object)), "t0"),
     "missing size": (npz({"inputs": [["a", "b"]], "output": [], "size_dict": {}}, t0=A), "'a'"),
     "options not JSON": (b"{oops\n" + GOOD, ""),
+    "unknown option": (b'{"colour": "red"}\n' + GOOD, "colour"),
+    "empty axis": (
+        npz({"inputs": [["b"]], "output": [], "size_dict": {"b": 0}}, t0=A[0, :0]),
+        "'b'",
+    ),
     "option of the wrong type": (b'{"min_slices": "many"}\n' + GOOD, "min_slices"),
     "path with a loop": (b'{"path": [[0, 2]]}\n' + PAIR, "path"),
     "path with a repeat": (b'{"path": [[0, 0]]}\n' + PAIR, "path"),

@@ -87,3 +87,26 @@ def test_a_client_moves_the_work_to_its_cluster(client):
 def test_a_bad_equation_is_refused(equation):
     with pytest.raises(harrow.Refused):
         harrow.einsum(equation, *arrays((2, 3), (3, 4)))
+
+
+@pytest.mark.parametrize(
+    ("equation", "shapes"),
+    [
+        ("ab,bc->ac", [(2, 0), (0, 3)]),
+        ("ab,bc->ac", [(0, 2), (2, 3)]),
+        ("aa,b->", [(0, 0), (2,)]),
+        ("ab,ab->b", [(1, 2), (0, 2)]),
+        ("...a,...a->...", [(0, 2), (1, 2)]),
+    ],
+)
+def test_axes_of_size_0_are_as_in_numpy(client, equation, shapes):
+    arrays = [np.ones(shape) for shape in shapes]
+    expected = np.einsum(equation, *arrays)
+    for options in ({}, {"client": client}):
+        found = harrow.einsum(equation, *arrays, **options)
+        assert found.shape == expected.shape and not found.any()
+
+
+def test_an_empty_result_makes_no_job(client):
+    with pytest.raises(harrow.Refused, match=r"shape \(0, 3\) is empty"):
+        client.submit([np.ones((0, 3))], ["ab"], "ab")

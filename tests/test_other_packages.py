@@ -145,3 +145,15 @@ assert harrow.einsum("a,a", [1, 2], [3, 4]) == 11
 assert harrow.Optimizer()(["a", "a"], "", {"a": 2}) == [(0, 1)]
 """
     subprocess.run([sys.executable, "-c", script], check=True)
+
+
+def test_plan_takes_a_quimb_network_and_contract_a_single_tensor():
+    network = quimb_tensor.PEPS.rand(3, 3, 2, seed=0)
+    network.exponent = 2.0
+    found = harrow.plan(network, nodes=4, memory="64MiB")
+    assert len(found.ssa_path) == 8 and found.flops > 0
+    assert [line.split(":")[0] for line in str(found).splitlines()[:2]] == ["time", "nodes"]
+
+    result = harrow.contract(network, optimize=found)
+    assert np.allclose(result, network.contract(output_inds=result.labels).data)
+    assert np.allclose(harrow.contract(network[0, 0]), network[0, 0].data)

@@ -1,7 +1,9 @@
-"""Results beyond the range of a float."""
+"""Results beyond the range of a float, and arithmetic with them."""
 
 import math
+import operator
 import pickle
+from fractions import Fraction
 
 import numpy as np
 import pytest
@@ -9,8 +11,9 @@ import pytest
 import harrow
 
 
-def result(mantissa, exp2):
-    return harrow.Result(np.array(mantissa, dtype=complex), exp2, 1e-15, harrow.Stats(flops=8))
+def result(mantissa, exp2, error=1e-15, assurance="measured", labels=None):
+    mantissa = np.array(mantissa, dtype=complex)
+    return harrow.Result(mantissa, exp2, error, harrow.Stats(flops=8), assurance, labels=labels)
 
 
 def test_value_is_the_mantissa_times_a_power_of_two():
@@ -44,9 +47,118 @@ def test_a_result_formats_like_a_number():
 def test_results_divide_however_large_they_are():
     ratio = result([0.5, 0.25j], 9001) / result(0.5, 9000)
     assert ratio.value.tolist() == [2, 1j]
-    assert ratio.error_estimate == 2e-15
+    assert 2e-15 <= ratio.error_estimate < 3e-15
     with pytest.raises(ZeroDivisionError):
         ratio / result(0, 0)
+
+
+OPERATORS = [operator.add, operator.sub, operator.mul, operator.truediv]
+
+
+@pytest.mark.parametrize("operation", OPERATORS)
+def test_arithmetic_agrees_with_numpy_on_either_side_of_a_plain_operand(operation):
+    a, b = np.random.default_rng(0).normal(size=(2, 2, 3, 2)) @ [1, 1j]
+    for other in (b, b[0], np.float64(1.5), 2j, 3):
+        for found, expected in [
+            (operation(result(a, 3), other), operation(8 * a, other)),
+            (operation(other, result(a, 3)), operation(other, 8 * a)),
+            (operation(result(a, 3), result(other, -2)), operation(8 * a, other / 4)),
+        ]:
+            assert isinstance(found, harrow.Result)
+            np.testing.assert_allclose(found.value, expected, rtol=1e-14)
+    with pytest.raises(TypeError):
+        operation(result(1, 0), "text")
+
+
+def test_arithmetic_never_overflows_or_underflows():
+    huge, tiny = result(0.75, 10**6), result(0.75, -(10**6))
+    assert (huge * tiny).value == 0.5625
+    assert (sum([tiny, tiny, tiny]) / tiny).value == 3
+    assert huge + tiny == huge and huge != tiny and 0 < tiny < 1e-300 < huge
+    assert (result(1, 5000) / 2**5001).value == 0.5
+    assert (tiny**5000).log10() == pytest.approx(5000 * tiny.log10(), rel=1e-14)
+    assert float((huge * 2) ** 0.5 / 2**500_000) == pytest.approx(1.5**0.5, rel=1e-15)
+    assert float(huge**-1e-6) == pytest.approx(0.5 * 0.75**-1e-6, rel=1e-14)
+
+
+def exactly(found):
+    return Fraction(float(found.mantissa.real)) * Fraction(2) ** found.exp2
+
+
+def test_the_error_of_a_long_formula_covers_the_truth():
+    rng = np.random.default_rng(1)
+    for _ in range(200):
+        pairs = []
+        for _ in range(6):
+            error = rng.choice([0, 1e-15, 1e-9, 1e-3])
+            found = result(rng.normal(), int(rng.integers(-3, 4)), error)
+            pairs.append((found, exactly(found) * (1 + Fraction(error) * int(rng.choice([-1, 1])))))
+        found, truth = pairs.pop()
+        for other, its_truth in pairs:
+            operation = rng.choice(OPERATORS)
+            found, truth = operation(found, other), operation(truth, its_truth)
+        found, truth = abs(found) ** 3, abs(truth) ** 3
+        assert abs(truth / exactly(found) - 1) <= found.error_estimate
+
+
+def test_cancellation_shows_in_the_error_and_a_zero_keeps_its_absolute_error():
+    one = result(1, 0, 1e-12)
+    assert (one - (1 - 1e-6)).error_estimate == pytest.approx(1e-6, rel=1e-3)
+    assert (one - one).error_estimate == math.inf
+    assert (one - one + 1).error_estimate == pytest.approx(2e-12, rel=1e-2)
+    assert (1 / result(1, 0, 1.5)).error_estimate == math.inf
+    assert (result(4, 0, 1e-8) ** 0.5).error_estimate == pytest.approx(0.5e-8, rel=1e-3)
+
+    entries = result([1, 1e-4, 0], 0, 1e-12)
+    assert [entry.error_estimate for entry in entries] == pytest.approx([1e-12, 1e-8, math.inf])
+    assert sum(abs(entries) ** 2).error_estimate < 1e-11
+
+
+def test_the_assurance_is_the_weakest_of_the_operands():
+    bounded, measured, unchecked = (
+        result([1], 0, assurance=word) for word in ("bounded", "measured", "unchecked")
+    )
+    assert abs(2 * bounded - bounded)[0].assurance == "bounded"
+    assert (bounded / measured).assurance == (measured + bounded).assurance == "measured"
+    assert (measured * unchecked).real.assurance == "unchecked"
+
+
+def test_a_result_converts_to_plain_numbers_but_never_drops_an_imaginary_part():
+    assert float(result(0.75 + 1e-17j, 2)) == 3
+    assert complex(result(0.5 + 0.25j, 2).conj()) == 2 - 1j
+    assert float(result(0.5 + 0.25j, 2).imag) == 1
+    assert f"{-abs(result(3 + 4j, 0)):.1f}" == "-5.0"
+    assert np.asarray(result([1, 2j], 1)).tolist() == [2, 4j]
+    assert not result(0, 7)
+    for wrong in (float, lambda entry: entry < 1, lambda entry: entry**0.5):
+        with pytest.raises(TypeError, match="not real"):
+            wrong(result(0.5 + 0.25j, 2))
+    with pytest.raises(ValueError, match="negative"):
+        result(-1, 0) ** 0.5
+    with pytest.raises(OverflowError):
+        float(result(1, 5000))
+
+
+def test_labels_follow_indexing_and_decide_which_axes_meet():
+    values = np.arange(8).reshape(2, 2, 2)
+    tensor = result(values, 0, labels=("a", "b", 7))
+    assert tensor.shape == (2, 2, 2) and tensor[1, 0, 1].value == 5
+    assert tensor[0].labels == ("b", 7) and tensor[..., 0, :1].labels == ("a", 7)
+    assert tensor[[0, 1]].labels is None
+    assert (tensor[{7: 1, "a": 0}] == values[0, :, 1]).all()
+
+    total = tensor + tensor.transpose(7, "a", "b")
+    assert (total == 2 * values).all() and (total / tensor[1, 1, 1]).labels == ("a", "b", 7)
+    with pytest.raises(ValueError, match="do not match"):
+        tensor[0] + tensor[:, 0]
+    with pytest.raises(KeyError, match="'c'"):
+        tensor[{"c": 0}]
+
+
+def test_a_contraction_labels_its_result(client):
+    network = [np.ones((2, 3)), np.ones((3, 4))], [("i", "j"), ("j", (0, 1))]
+    assert harrow.contract(*network).labels == ("i", (0, 1))
+    assert harrow.contract(*network, [(0, 1), "i"], client=client).labels == ((0, 1), "i")
 
 
 def test_results_and_errors_cross_between_processes():

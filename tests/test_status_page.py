@@ -73,6 +73,31 @@ def test_markup_in_a_name_is_shown_as_text(cluster, client, page):
     page.errors()
 
 
+def test_a_job_shows_its_answer_even_beyond_the_range_of_a_double(cluster, client, page):
+    answers = {
+        "-0.125": ([np.array(-0.125)], [()], ()),
+        "1.5 \N{MINUS SIGN} 2i": ([np.array(1.5 - 2j)], [()], ()),
+        "2.5e+900i": ([np.array(x) for x in (1e300, 1e300, 2.5e300j)], [()] * 3, ()),
+        "array of 2 \N{MULTIPLICATION SIGN} 3": ([np.ones((2, 3))], ["ab"], "ab"),
+    }
+    jobs = {text: client.submit(*network, owner="ada") for text, network in answers.items()}
+    page.open(url_of(cluster), client.issue_token("ada").token)
+    for text, job in jobs.items():
+        assert page.wait_for(f".line[data-job={job.id}] .answer") == text
+
+
+def test_the_jobs_of_a_sweep_share_a_row_until_it_is_opened(cluster, client, page):
+    for name in ["other", *(f"ising-h={step / 4 - 1}" for step in range(10))]:
+        finished_job(client, name=name, owner="lars")
+    page.open(url_of(cluster), client.issue_token("lars").token)
+    assert "10 done" in page.wait_for(".sweep", "ising-h=*")
+    assert page.texts(".job b") == ["other"]
+
+    page.click(".sweep .line")
+    page.click(".sweep .more")
+    assert page.texts(".sweep .answer") == ["2"] * 10
+
+
 def test_a_user_sees_only_their_own_jobs_until_their_token_is_revoked(cluster, client, page):
     finished_job(client, name="of-grace", owner="grace")
     other = submit_endless_job(client, name="of-emmy", owner="emmy")

@@ -21,7 +21,7 @@ from .connection import Connection
 from .errors import NotFound, Refused
 from .job import Job
 from .network import Labels, as_network
-from .options import engine_options
+from .options import SUBMIT_OPTIONS, check_keywords, engine_options
 from .records import IssuedToken, JobStatus, Node, Quota, State, Token, from_json
 
 DEFAULT_PORT = 7411
@@ -98,7 +98,10 @@ class Client:
                 gang_size: Distribute each slice over this many nodes.
                 planning_seconds, seed, objective, reuse_plan: For the planner.
         """
+        check_keywords("submit", options, SUBMIT_OPTIONS)
         network = as_network(arrays, inputs, output, optimize)
+        if 0 in network.shape:
+            raise Refused(f"a result of shape {network.shape} is empty, so there is no job to run")
         options = engine_options(network.structure, optimize, options, len(network.factors))
         if options.get("tolerance") == float("inf"):
             options["tolerance"] = 1e308  # JSON has no infinity.
@@ -110,10 +113,11 @@ class Client:
                 network.write(file)
             file.flush()
             try:
-                return self._upload(options, file, idempotency_key or uuid.uuid4().hex)
+                job = self._upload(options, file, idempotency_key or uuid.uuid4().hex)
             except KeyboardInterrupt:
                 print("\nThe job may yet be accepted: see client.jobs().", file=sys.stderr)
                 raise
+        return Job(self._connection, job["id"], job["name"], network.structure.output)
 
     def job(self, id_or_name: str, *, owner: str | None = None) -> Job:
         """Picks up a job that was submitted earlier, from anywhere. Raises NotFound.
@@ -176,7 +180,7 @@ class Client:
         reply = self._connection.call("PUT", f"/v1/quotas/{quote(user, '')}", **limits)
         return from_json(Quota, reply)
 
-    def _upload(self, options: dict[str, Any], npz: IO[bytes], key: str) -> Job:
+    def _upload(self, options: dict[str, Any], npz: IO[bytes], key: str) -> dict[str, Any]:
         first_line = json.dumps(options).encode() + b"\n"
 
         def body() -> Iterator[bytes]:
@@ -210,7 +214,7 @@ class Client:
         job = self._connection.on_any_node(attempt).json()
         if warning := job["plan"]["warning"]:
             warnings.warn(f"job {job['id']}: {warning}", stacklevel=3)
-        return Job(self._connection, job["id"], job["name"])
+        return job
 
 
 def connect(

@@ -12,10 +12,10 @@ import numpy as np
 
 from . import command
 from .client import Client
-from .network import Labels, Structure, as_network
-from .options import engine_options
+from .network import Labels, as_network, as_structure
+from .options import PLAN_OPTIONS, RUN_OPTIONS, check_keywords, engine_options
 from .records import from_json
-from .result import Result, checked_result
+from .result import Result, Stats, checked_result
 
 
 @dataclass(frozen=True)
@@ -81,24 +81,29 @@ def contract(
     progress bar, and `memory` (such as "2GiB") and `threads` limit what is used; by default that
     is most of it. Raises Refused or Inexact.
     """
-    if client is not None:
-        job = client.submit(arrays, inputs, output, optimize=optimize, **options)
-        return job.result(progress=progress)
-
+    if client is None:
+        check_keywords("contract", options, RUN_OPTIONS)
     network = as_network(arrays, inputs, output, optimize)
+    labels = network.structure.output
+    if 0 in network.shape:
+        empty = np.empty(network.shape, np.result_type(float, *(a.dtype for a in network.arrays)))
+        return Result(empty, 0, 0.0, Stats(), "bounded", labels=labels)
+    if client is not None:
+        return client.submit(network, optimize=optimize, **options).result(progress=progress)
+
     options = engine_options(network.structure, optimize, options, len(network.factors))
     with tempfile.TemporaryDirectory(prefix="harrow-") as folder:
         source, target = Path(folder, "network.npz"), Path(folder, "mantissa.npy")
         with source.open("wb") as file:
             network.write(file)
         summary = command.report("run", source, "--out", target, *_flags(options, folder))
-        return checked_result(summary, np.load(target))
+        return checked_result(summary, np.load(target), labels)
 
 
 def plan(
-    inputs: Iterable[Labels],
-    output: Labels | None,
-    size_dict: Mapping[Hashable, int],
+    inputs: Any,
+    output: Labels | None = None,
+    size_dict: Mapping[Hashable, int] | None = None,
     *,
     nodes: int = 1,
     memory: str | int | None = None,
@@ -109,12 +114,16 @@ def plan(
 ) -> Plan:
     """Plans for a cluster of `nodes` with `memory` each, which need not exist.
 
+    `inputs` has each tensor's labels, and `size_dict` their sizes; or it is a quimb TensorNetwork
+    or what `amplitude_network` gives, and `size_dict` is left out.
+
     `memory=None` sets no bound. `seconds` is the planner's budget; by default it follows the job.
     `objective="flops"` ranks orders by flops alone. `picture` names an SVG file to draw the plan
     in. The other options are `Client.submit`'s, and those of `harrow plan`, such as `threads` for
     each node, `disk_rate` and `search_threads`. Raises Refused if the network cannot fit.
     """
-    structure = Structure(inputs, output, size_dict)
+    check_keywords("plan", options, PLAN_OPTIONS)
+    structure = as_structure(inputs, output, size_dict)
     options |= {"nodes": nodes, "memory": memory, "objective": objective}
     options.setdefault("planning_seconds", seconds)
     options = engine_options(structure, optimize, options)

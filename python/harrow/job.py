@@ -13,6 +13,7 @@ import numpy as np
 
 from .connection import Connection, Habit
 from .errors import JobFailed, NotFound, Unavailable
+from .network import Labels
 from .progress import ProgressBar, describe
 from .records import JobStatus
 from .result import Result, checked_result
@@ -35,9 +36,12 @@ def _poll_period(waited: float) -> float:
 class Job:
     """The job lives in the cluster, whatever becomes of this object: see `Client.job`."""
 
-    def __init__(self, connection: Connection, id: str, name: str = ""):
+    def __init__(
+        self, connection: Connection, id: str, name: str = "", labels: Labels | None = None
+    ):
         self.id = id
         self.name = name
+        self._labels = labels  # Of the result's axes. The cluster does not keep them.
         self._connection = connection
         self._path = f"/v1/jobs/{id}"
 
@@ -63,7 +67,7 @@ class Job:
         job = self._wait(timeout, progress)
         if job["state"] != "done":
             raise JobFailed(JobStatus.from_json(job))
-        return checked_result(job["result"], self._download(job["result"]))
+        return checked_result(job["result"], self._download(job["result"]), self._labels)
 
     def cancel(self) -> JobStatus:
         """Stops the job. One that has ended stays as it is."""

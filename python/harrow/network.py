@@ -42,7 +42,9 @@ class Structure:
             "inputs": inputs + [[]] * extra_scalars,
             "output": [names[label] for label in self.output],
             "size_dict": {
-                name: int(self.sizes[label]) for label, name in names.items() if label in self.sizes
+                name: int(self.sizes[label]) or 1  # See `_without_empty_axes`.
+                for label, name in names.items()
+                if label in self.sizes
             },
         }
         return json.dumps(structure, separators=(",", ":")).encode()
@@ -60,10 +62,15 @@ class Network:
     def __repr__(self) -> str:
         return f"Network({len(self.arrays)} tensors, output={self.structure.output})"
 
+    @property
+    def shape(self) -> tuple[int | None, ...]:
+        """Of the result. None stands for a label that no tensor has."""
+        return tuple(map(self.structure.sizes.get, self.structure.output))
+
     def write(self, file: IO[bytes]) -> None:
         """Writes the .npz file that the `harrow` command and the HTTP API take."""
         text = np.frombuffer(self.structure.to_json(len(self.factors)), dtype=np.uint8)
-        values: list[Any] = [*self.arrays, *self.factors]
+        values: list[Any] = [*map(_without_empty_axes, self.arrays), *self.factors]
         tensors = {f"t{number}": value for number, value in enumerate(values)}
         np.savez(file, network=text, **tensors)
 
@@ -80,7 +87,8 @@ def as_network(
             raise TypeError("a Network has its own `inputs` and `output`")
         return arrays
     factors = []
-    if inputs is None and hasattr(arrays, "tensor_map"):
+    if inputs is None and _is_from_quimb(arrays):
+        arrays = arrays.as_network()
         factors = _factors_of_power_of_ten(float(arrays.exponent))
         inputs = [tensor.inds for tensor in arrays.tensors]
         arrays = [tensor.data for tensor in arrays.tensors]
@@ -94,6 +102,25 @@ def as_network(
     if output is None and is_tree(optimize):
         output = labels_from_tree(optimize, optimize.output, inputs)
     return Network(Structure(inputs, output, _sizes(arrays, inputs)), arrays, factors)
+
+
+def as_structure(
+    inputs: Any, output: Labels | None, sizes: Mapping[Hashable, int] | None
+) -> Structure:
+    """From labels with their sizes, a Network, or a quimb TensorNetwork. No value is read."""
+    if sizes is not None:
+        return Structure(inputs, output, sizes)
+    if isinstance(inputs, Network):
+        return as_network(inputs, None, output).structure
+    if _is_from_quimb(inputs):
+        network = inputs.as_network()
+        return Structure((tensor.inds for tensor in network.tensors), output, network.ind_sizes())
+    raise TypeError("give `inputs` with `size_dict`, a quimb TensorNetwork or an amplitude_network")
+
+
+def _is_from_quimb(network: Any) -> bool:
+    """Whether it is a TensorNetwork or a single Tensor."""
+    return hasattr(network, "as_network")
 
 
 def is_tree(optimize: Any) -> bool:
@@ -125,8 +152,15 @@ def _sizes(arrays: list[np.ndarray], inputs: Sequence[Labels]) -> dict[Hashable,
         if array.ndim != len(labels):
             raise Refused(f"tensor {number} has shape {array.shape}, but labels {labels}")
         for label, size in zip(labels, array.shape, strict=True):
-            sizes.setdefault(label, size)
+            earlier = sizes.setdefault(label, size)
+            if size != earlier and 0 in (size, earlier):  # The engine never sees a size of 0.
+                raise Refused(f"tensor {number} has size {size} for {label!r}, not {earlier}")
     return sizes
+
+
+def _without_empty_axes(array: np.ndarray) -> np.ndarray:
+    """The engine takes no axis of size 0. A sum of no terms is the same as a sum of one zero."""
+    return array if array.size else np.zeros([size or 1 for size in array.shape], array.dtype)
 
 
 def _distinct_names(labels: Iterable[Hashable]) -> dict[Hashable, str]:

@@ -1,5 +1,6 @@
 """From keyword arguments to the options of docs/openapi.yaml, with any order as an SSA path."""
 
+import difflib
 import itertools
 import operator
 from collections.abc import Iterable
@@ -7,6 +8,44 @@ from typing import Any
 
 from .errors import Refused
 from .network import Labels, Structure, is_tree, labels_from_tree
+
+# The keywords that each function passes on. Tests compare them with what the engine takes.
+_PLANNER_OPTIONS = {
+    "gang_size",
+    "max_width",
+    "min_slices",
+    "objective",
+    "path",
+    "planning_seconds",
+    "seed",
+    "sliced_indices",
+}
+_JOB_OPTIONS = _PLANNER_OPTIONS | {"tolerance", "verify", "whole_tensors"}
+_MACHINE_OPTIONS = {"memory", "search_memory", "search_threads", "threads"}
+SUBMIT_OPTIONS = _JOB_OPTIONS | {"name", "owner", "priority", "reuse_plan"}
+RUN_OPTIONS = _JOB_OPTIONS | _MACHINE_OPTIONS
+PLAN_OPTIONS = {
+    *_PLANNER_OPTIONS,
+    *_MACHINE_OPTIONS,
+    *("core_flops", "cores", "disk_rate", "network_rate", "nodes", "picture"),
+    *("address", "ca_file", "config", "dir", "patience", "token_file"),
+}
+
+
+def check_keywords(function: str, given: Iterable[str], known: set[str]) -> None:
+    """Raises the TypeError that Python would, if `function` listed all its options."""
+    for name in given:
+        if name in known:
+            continue
+        if function == "contract" and name in SUBMIT_OPTIONS:
+            hint = "it needs `client=`"
+        elif function == "submit" and name in RUN_OPTIONS:
+            hint = "a cluster's operator sets that"
+        elif close := difflib.get_close_matches(name, [*known, "optimize", "output"], n=1):
+            hint = f"did you mean {close[0]!r}?"
+        else:
+            hint = f"the options are {', '.join(sorted(known))}"
+        raise TypeError(f"{function}() got an unexpected keyword argument {name!r}; {hint}")
 
 
 def engine_options(

@@ -2,16 +2,19 @@
 
 import decimal
 import math
-from dataclasses import dataclass
+import numbers
+from collections.abc import Callable, Hashable, Iterator, Mapping
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
 
+from . import scaled
 from .errors import Inexact
+from .scaled import Scaled
 
 _WIDE_DECIMALS = decimal.Context(prec=20, Emax=decimal.MAX_EMAX, Emin=decimal.MIN_EMIN)
-# No float survives a shift of more bits than this, and numpy's exponents are narrow integers.
-_LONGEST_SHIFT = 4096
+_ASSURANCES_WEAKEST_FIRST = ("unchecked", "measured", "bounded")
 _DEFAULT_FORMAT = ".6g"
 # Relative to its entry. However poor a result is, printing it hides no more than this.
 _LARGEST_HIDDEN_PART = 1e-10
@@ -32,12 +35,25 @@ class Stats(dict[str, float]):
 
 @dataclass(frozen=True, eq=False, repr=False)
 class Result:
-    """The tensor `mantissa * 2**exp2`, with one axis for each index of the output."""
+    """The tensor `mantissa * 2**exp2`, with one axis for each index of the output.
+
+    It adds, multiplies, divides, compares and indexes like a numpy array, with other results and
+    with plain numbers, and never overflows. What comes out is a Result again, whose error covers
+    those of the operands, whose `assurance` is the weakest of theirs, and which has no `stats`.
+    Two results with labels are matched by those, and not by the order of their axes.
+    """
 
     mantissa: np.ndarray
     exp2: int
     error_estimate: float  # Of the largest error, relative to the largest entry.
     stats: Stats
+    assurance: str = "unchecked"
+    #: Of each axis. None if they are unknown, as for a job that another program submitted.
+    labels: tuple[Hashable, ...] | None = field(default=None, kw_only=True)
+    # If all entries are 0 the relative error is infinite. This is the absolute one, over 2**exp2.
+    _error_of_zero: float | None = field(default=None, kw_only=True)
+
+    __array_priority__ = 100  # So that `array * result` is ours to compute.
 
     @property
     def value(self) -> Any:
@@ -45,11 +61,8 @@ class Result:
 
         Raises OverflowError rather than give infinity or a false zero.
         """
-        shift = max(-_LONGEST_SHIFT, min(self.exp2, _LONGEST_SHIFT))
-        value = np.empty(self.mantissa.shape, dtype=complex)
+        value = scaled.shifted(self.mantissa, self.exp2)
         with np.errstate(over="ignore", under="ignore"):
-            value.real = np.ldexp(self.mantissa.real, shift)
-            value.imag = np.ldexp(self.mantissa.imag, shift)
             lost_digits = self.mantissa.any() and np.abs(value).max() < np.finfo(float).tiny
         if lost_digits or np.isinf(value).any() or np.any((value == 0) & (self.mantissa != 0)):
             raise OverflowError(
@@ -60,25 +73,123 @@ class Result:
     def log(self) -> Any:
         """The complex natural logarithm of each entry, however large or small."""
         with np.errstate(divide="ignore"):
-            return np.log(self.mantissa) + self.exp2 * math.log(2)
+            return np.log(self.mantissa + 0j) + self.exp2 * math.log(2)
 
     def log10(self) -> Any:
         """The decimal logarithm of each entry's magnitude."""
         return self.log().real / math.log(10)
 
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return self.mantissa.shape
+
+    @property
+    def ndim(self) -> int:
+        return self.mantissa.ndim
+
+    @property
+    def real(self) -> "Result":
+        return self._with_entries(self.mantissa.real, self.labels)
+
+    @property
+    def imag(self) -> "Result":
+        return self._with_entries(self.mantissa.imag, self.labels)
+
+    def conj(self) -> "Result":
+        return self._with_entries(self.mantissa.conj(), self.labels)
+
+    conjugate = conj
+
+    def transpose(self, *labels: Hashable) -> "Result":
+        """The same tensor, with its axes in the order of `labels`."""
+        axes = [self._axis_of(label) for label in labels]
+        return self._with_entries(self.mantissa.transpose(axes), labels)
+
+    def __getitem__(self, index: Any) -> "Result":
+        """As in numpy, or by label: `result[{"k0": 1}]`. The absolute error stays the same."""
+        if isinstance(index, Mapping):
+            by_axis = {self._axis_of(label): part for label, part in index.items()}
+            index = tuple(by_axis.get(axis, slice(None)) for axis in range(self.ndim))
+        return self._with_entries(self.mantissa[index], _labels_left(self.labels, index))
+
+    def __len__(self) -> int:
+        return len(self.mantissa)
+
+    def __iter__(self) -> Iterator["Result"]:
+        return (self[position] for position in range(len(self)))
+
+    def __bool__(self) -> bool:
+        return bool(self.mantissa)
+
     def __complex__(self) -> complex:
         return complex(self.value)
 
-    def __truediv__(self, norm: "Result") -> "Result":
-        """Divides by a result with no open index, however large both are. It has no `stats`."""
-        if not isinstance(norm, Result):
+    def __float__(self) -> float:
+        """Raises TypeError if the imaginary part is more than rounding error."""
+        return float(self._as_real().value)
+
+    def __array__(self, dtype: Any = None, copy: bool | None = None) -> np.ndarray:
+        return np.asarray(self.value, dtype=dtype)
+
+    def __neg__(self) -> "Result":
+        return self._with_entries(-self.mantissa, self.labels)
+
+    def __pos__(self) -> "Result":
+        return self
+
+    def __abs__(self) -> "Result":
+        return _derived(scaled.magnitude(self._scaled()), self.assurance, self.labels)
+
+    def __add__(self, other: Any) -> "Result":
+        return self._combine(other, scaled.add)
+
+    __radd__ = __add__
+
+    def __sub__(self, other: Any) -> "Result":
+        return self._combine(other, scaled.subtract)
+
+    def __rsub__(self, other: Any) -> "Result":
+        return self._combine(other, lambda a, b: scaled.subtract(b, a))
+
+    def __mul__(self, other: Any) -> "Result":
+        return self._combine(other, scaled.multiply)
+
+    __rmul__ = __mul__
+
+    def __truediv__(self, other: Any) -> "Result":
+        return self._combine(other, scaled.divide)
+
+    def __rtruediv__(self, other: Any) -> "Result":
+        return self._combine(other, lambda a, b: scaled.divide(b, a))
+
+    def __pow__(self, exponent: float) -> "Result":
+        """Any real power of what is not negative, as in `norm**0.5`; whole powers of anything."""
+        if not isinstance(exponent, numbers.Real):
             return NotImplemented
-        if norm.mantissa.ndim:
-            raise ValueError(f"the divisor has shape {norm.mantissa.shape}, but must be a number")
-        if not norm.mantissa:
-            raise ZeroDivisionError("the divisor is zero")
-        mantissa, error = self.mantissa / norm.mantissa, self.error_estimate + norm.error_estimate
-        return Result(np.asarray(mantissa), self.exp2 - norm.exp2, error, Stats())
+        base = self._as_real() if exponent % 1 else self
+        if exponent % 1 and (base.mantissa < 0).any():
+            raise ValueError(f"{self} is negative, so it has no real power {exponent}")
+        return _derived(scaled.power(base._scaled(), float(exponent)), self.assurance, self.labels)
+
+    def __eq__(self, other: Any) -> Any:
+        difference = self.__sub__(other)
+        return difference if difference is NotImplemented else difference.mantissa == 0
+
+    def __ne__(self, other: Any) -> Any:
+        difference = self.__sub__(other)
+        return difference if difference is NotImplemented else difference.mantissa != 0
+
+    def __lt__(self, other: Any) -> Any:
+        return (self - other)._as_real().mantissa < 0
+
+    def __le__(self, other: Any) -> Any:
+        return (self - other)._as_real().mantissa <= 0
+
+    def __gt__(self, other: Any) -> Any:
+        return (self - other)._as_real().mantissa > 0
+
+    def __ge__(self, other: Any) -> Any:
+        return (self - other)._as_real().mantissa >= 0
 
     def __repr__(self) -> str:
         text = self._text(_DEFAULT_FORMAT, prefix="Result(")
@@ -91,10 +202,50 @@ class Result:
         """Each entry as a float would be: f"{result:.2e}" gives 3.14e+1737."""
         return self._text(spec or _DEFAULT_FORMAT)
 
+    def _scaled(self) -> Scaled:
+        if largest := scaled.largest(self.mantissa):
+            error = self.error_estimate * largest
+        elif self._error_of_zero is not None:
+            error = self._error_of_zero
+        else:
+            error = math.inf if math.isinf(self.error_estimate) else 0
+        return scaled.normalised(self.mantissa, self.exp2, error)
+
+    def _with_entries(self, entries: Any, labels: tuple[Hashable, ...] | None) -> "Result":
+        """Entries that are taken from the mantissa exactly keep its absolute error."""
+        own = self._scaled()
+        entries = scaled.shifted(entries, self.exp2 - own.exp2)
+        return _derived(scaled.normalised(entries, own.exp2, own.error), self.assurance, labels)
+
+    def _as_real(self) -> "Result":
+        noise = max(self.error_estimate, _LARGEST_HIDDEN_PART) * scaled.largest(self.mantissa)
+        if scaled.largest(self.mantissa.imag) > noise:
+            raise TypeError(f"{self} is not real; take its `.real`, or use complex() or abs()")
+        return self.real
+
+    def _axis_of(self, label: Hashable) -> int:
+        if label not in (self.labels or ()):
+            raise KeyError(f"no axis is labelled {label!r}; the labels are {self.labels}")
+        return self.labels.index(label)
+
+    def _combine(self, other: Any, operation: Callable[[Scaled, Scaled], Scaled]) -> "Result":
+        if not isinstance(other, Result):
+            if (plain := scaled.exact(other)) is None:
+                return NotImplemented
+            other = _derived(plain, "bounded", None)
+        if self.labels and other.labels and self.labels != other.labels:
+            if set(self.labels) != set(other.labels):
+                raise ValueError(f"the labels {self.labels} and {other.labels} do not match")
+            other = other.transpose(*self.labels)
+        value = operation(self._scaled(), other._scaled())
+        weakest = min(self.assurance, other.assurance, key=_ASSURANCES_WEAKEST_FIRST.index)
+        labels = self.labels or other.labels or ()
+        return _derived(value, weakest, labels if len(labels) == value.mantissa.ndim else None)
+
     def _text(self, spec: str, prefix: str = "") -> str:
         return np.array2string(
             self.mantissa,
-            formatter={"complex_kind": lambda entry: self._format_entry(complex(entry), spec)},
+            formatter={"all": lambda entry: self._format_entry(complex(entry), spec)},
             separator=", ",
             prefix=prefix,
             threshold=16,
@@ -116,10 +267,40 @@ class Result:
         return f"{real}{'+' if real and imag[0] not in '+-' else ''}{imag}j"
 
 
-def checked_result(summary: dict[str, Any], mantissa: np.ndarray) -> Result:
+def _derived(value: Scaled, assurance: str, labels: tuple[Hashable, ...] | None) -> Result:
+    largest = scaled.largest(value.mantissa)
+    return Result(
+        value.mantissa,
+        value.exp2,
+        value.error / largest if largest else math.inf if value.error else 0.0,
+        Stats(),
+        assurance,
+        labels=labels,
+        _error_of_zero=None if largest else value.error,
+    )
+
+
+def _labels_left(labels: tuple[Hashable, ...] | None, index: Any) -> tuple[Hashable, ...] | None:
+    """After numpy's basic indexing. A list, a mask or a new axis makes axes that have no label."""
+    parts = list(index) if isinstance(index, tuple) else [index]
+    basic = (
+        type(part) in (int, slice, type(...)) or isinstance(part, np.integer) for part in parts
+    )
+    if labels is None or not all(basic):
+        return None
+    if ... not in parts:
+        parts.append(...)
+    at = parts.index(...)
+    parts[at : at + 1] = [slice(None)] * (len(labels) - len(parts) + 1)
+    return tuple(label for label, part in zip(labels, parts, strict=True) if type(part) is slice)
+
+
+def checked_result(
+    summary: dict[str, Any], mantissa: np.ndarray, labels: tuple[Hashable, ...] | None
+) -> Result:
     """From the JSON that the API and the command share. Raises Inexact."""
     estimate = math.inf if summary["error_estimate"] is None else summary["error_estimate"]
-    result = Result(mantissa, summary["exp2"], estimate, Stats(summary["stats"]))
+    result = Result(mantissa, summary["exp2"], estimate, Stats(summary["stats"]), labels=labels)
     if summary["inexact"]:
         raise Inexact(result)
     return result

@@ -82,6 +82,14 @@ std::string line(std::string_view topic, std::string_view figures) {
   return fmt::format("{:12} {}\n", fmt::format("{}:", topic), figures);
 }
 
+std::string time_and_nodes_text(const Plan& plan, Seconds planning_time) {
+  const Bytes on_fewest = bound_memory(plan.program, plan.min_nodes).total();
+  return line("time", fmt::format("{:.4g} s predicted, after {:.2g} s of planning",
+                                  plan.prediction.time.count(), planning_time.count())) +
+         line("nodes", fmt::format("{} for each slice; at least {}, with {} on each",
+                                   plan.gang_size, plan.min_nodes, format_bytes(on_fewest)));
+}
+
 std::string work_text(const Plan& plan, const Network& network) {
   const Prediction& predicted = plan.prediction;
   const std::string slices =
@@ -99,14 +107,10 @@ std::string work_text(const Plan& plan, const Network& network) {
 
 std::string memory_text(const Plan& plan, const ClusterProfile& profile) {
   const MemoryBound bound = bound_memory(plan.program, plan.gang_size);
-  const Bytes on_fewest = bound_memory(plan.program, plan.min_nodes).total();
-  std::string text =
-      line("gang", fmt::format("{}; the fewest nodes are {}, with {} on each", plan.gang_size,
-                               plan.min_nodes, format_bytes(on_fewest))) +
-      line("memory",
-           fmt::format("at most {} on a node, at step {} of {}", format_bytes(bound.total()),
-                       worst_step(plan, bound), plan.path.size())) +
-      causes_text(causes_of(bound));
+  std::string text = line("memory", fmt::format("at most {} on a node, at step {} of {}",
+                                                format_bytes(bound.total()),
+                                                worst_step(plan, bound), plan.path.size())) +
+                     causes_text(causes_of(bound));
   const std::string beside = causes_text(causes_beside(plan, profile));
   return beside.empty() ? text : text + "  and besides\n" + beside;
 }
@@ -140,10 +144,9 @@ std::optional<std::string> warning_of(const Plan& plan) {
 
 std::string PlanReport::text() const {
   const std::optional<std::string> warning = warning_of(plan);
-  return work_text(plan, network) + memory_text(plan, profile) + recovery_text(plan) +
-         line("time", fmt::format("{:.4g} s predicted, after {:.2g} s of planning",
-                                  plan.prediction.time.count(), planning_time.count())) +
-         rates_text(profile) + (warning ? line("warning", *warning) : "");
+  return time_and_nodes_text(plan, planning_time) + (warning ? line("warning", *warning) : "") +
+         work_text(plan, network) + memory_text(plan, profile) + recovery_text(plan) +
+         rates_text(profile);
 }
 
 std::string PlanReport::json() const {

@@ -1,6 +1,7 @@
 #include "node/api/json_forms.h"
 
 #include <cmath>
+#include <cstring>
 
 #include "node/api/time_left.h"
 #include "plan/cost/resuming.h"
@@ -111,6 +112,12 @@ json stored_result_json(const JobStatus& job) {
   json result = result_json(job);
   result["bytes"] = blob ? blob->size : bytes.size();
   result["sha256"] = (blob ? blob->digest : digest(bytes_of(bytes))).hex();
+  result["number"] = nullptr;
+  if (!blob && job.result->shape.empty()) {
+    Complex number;
+    std::memcpy(static_cast<void*>(&number), bytes.data(), std::min(bytes.size(), sizeof number));
+    result["number"] = {number.real(), number.imag()};
+  }
   return result;
 }
 

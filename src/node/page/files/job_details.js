@@ -1,7 +1,7 @@
 // What opens under the chosen job: its plan, its costs so far, and its gangs.
 import { element, facts } from "./dom.js";
-import { ROWS_SHOWN } from "./tunables.js";
-import { bytes, clock, count, duration, flops, number } from "./words.js";
+import { DIGITS_IN_DETAILS, ROWS_SHOWN } from "./tunables.js";
+import { answer, bytes, clock, count, duration, flops, number } from "./words.js";
 
 function planFacts({ plan, slices_total, priority }) {
   return facts([
@@ -49,6 +49,7 @@ export function jobDetails(job) {
     element("div", {}, element("h3", {}, "Plan"), planFacts(job)),
     element("div", {}, element("h3", {}, "Run"), runFacts(job)),
     facts([
+      ["Answer", job.result && answer(job.result, DIGITS_IN_DETAILS)],
       ["Id", job.id],
       ["Coordinator", job.coordinator],
       ["Gangs", abridged(job.gangs.map(gangLine), "\n")],

@@ -1,8 +1,9 @@
 // The lists of jobs: running, waiting in the order of their expected starts, and ended.
 import { classes, element, percent } from "./dom.js";
 import { jobDetails } from "./job_details.js";
-import { ROWS_SHOWN } from "./tunables.js";
-import { clock, count, duration, hueOf, number, soon, titleOf } from "./words.js";
+import { bySweep, inRows, patternOf, sweepOf } from "./sweeps.js";
+import { DIGITS_IN_ROW, ROWS_SHOWN } from "./tunables.js";
+import { answer, clock, count, duration, hueOf, number, soon, titleOf } from "./words.js";
 
 // A job with no expected start comes after those with one.
 const startOf = (job) => job.starts_in_seconds ?? Number.MAX_VALUE;
@@ -24,8 +25,7 @@ function timing(job) {
   return `${duration(job.stats.running_seconds)} so far`;
 }
 
-function progress(job) {
-  const share = shareDone(job);
+function progress(share) {
   const whole = Math.floor(100 * share);
   const bar = element(
     "span",
@@ -35,9 +35,13 @@ function progress(job) {
   return element("span", { class: "progress" }, bar, `${whole}%`);
 }
 
+const mark = (tone, text) => element("span", { class: `mark ${tone}` }, text);
+
+const nameCell = (title, owner) =>
+  element("span", { class: "name" }, element("b", {}, title), element("small", {}, owner));
+
 function marks(job, nodes) {
   const { recoveries } = job.stats;
-  const mark = (tone, text) => element("span", { class: `mark ${tone}` }, text);
   return [
     job.state === "running" && nodes && element("span", { class: "quiet" }, count(nodes, "node")),
     job.state !== "running" && mark(job.state, job.state),
@@ -51,13 +55,10 @@ function row(job, nodes, view) {
   const line = element(
     "button",
     { class: "line", "data-job": job.id, "aria-expanded": chosen },
-    element(
-      "span",
-      { class: "name" },
-      element("b", {}, titleOf(job)),
-      element("small", {}, job.owner),
-    ),
-    progress(job),
+    nameCell(titleOf(job), job.owner),
+    job.result
+      ? element("span", { class: "answer" }, answer(job.result, DIGITS_IN_ROW))
+      : progress(shareDone(job)),
     element("span", { class: "marks" }, marks(job, nodes)),
     element("span", { class: "timing quiet" }, timing(job)),
   );
@@ -70,23 +71,64 @@ function row(job, nodes, view) {
   );
 }
 
-function list({ title, states, rank }, jobs, nodesByJob, view) {
+/** The first few of `rows`, each an array of jobs, and a button for the rest. */
+function abridged(key, rows, draw, view) {
+  const whole = view.opened.has(key);
+  const hasChosen = (jobs) => jobs.some((job) => job.id === view.job);
+  const shown = rows.filter((jobs, i) => whole || i < ROWS_SHOWN || hasChosen(jobs));
+  const offer = whole ? "Show fewer" : `Show all ${number(rows.flat().length)}`;
+  return [
+    element("ul", {}, shown.map(draw)),
+    rows.length > ROWS_SHOWN && element("button", { class: "more", "data-open": key }, offer),
+  ];
+}
+
+/** One row for those `jobs` of a sweep that are in a list. Its bar is the whole sweep's. */
+function sweepRow(title, jobs, { sweeps, nodesByJob }, view) {
+  const [first] = jobs;
+  const key = `${title} ${sweepOf(first)}`;
+  const open = view.opened.has(key);
+  const all = sweeps.get(sweepOf(first));
+  const states = [...new Set(jobs.map((job) => job.state))];
+  const inState = (state) => number(jobs.filter((job) => job.state === state).length);
+  const inexact = jobs.filter((job) => job.result?.inexact).length;
+  const line = element(
+    "button",
+    { class: "line", "data-open": key, "aria-expanded": open },
+    nameCell(patternOf(first), first.owner),
+    progress(all.reduce((sum, job) => sum + shareDone(job), 0) / all.length),
+    element(
+      "span",
+      { class: "marks" },
+      states.map((state) => mark(state, `${inState(state)} ${state}`)),
+      inexact && mark("warn", `${number(inexact)} inexact`),
+    ),
+    element("span", { class: "timing quiet" }, `a sweep of ${number(all.length)}`),
+  );
+  const members = jobs.filter((job) => open || job.id === view.job).map((job) => [job]);
+  const draw = ([job]) => row(job, nodesByJob.get(job.id), view);
+  return element(
+    "li",
+    { class: "sweep" },
+    line,
+    !open && first.reason && element("p", { class: "reason" }, `The first: ${first.reason}`),
+    abridged(`all of ${key}`, members, draw, view),
+  );
+}
+
+function list({ title, states, rank }, jobs, context, view) {
   const all = jobs.filter((job) => states.includes(job.state));
   if (all.length === 0) return null;
   all.sort((one, other) => rank(one) - rank(other));
-  const whole = view.wholeLists.has(title);
-  const shown = all.filter((job, i) => whole || i < ROWS_SHOWN || job.id === view.job);
-  const offer = whole ? "Show fewer" : `Show all ${number(all.length)}`;
+  const draw = (some) =>
+    some.length > 1
+      ? sweepRow(title, some, context, view)
+      : row(some[0], context.nodesByJob.get(some[0].id), view);
   return element(
     "section",
     { "aria-label": title },
     element("h3", {}, `${title} · ${number(all.length)}`),
-    element(
-      "ul",
-      {},
-      shown.map((job) => row(job, nodesByJob.get(job.id), view)),
-    ),
-    all.length > ROWS_SHOWN && element("button", { class: "more", "data-list": title }, offer),
+    abridged(title, inRows(all), draw, view),
   );
 }
 
@@ -114,5 +156,6 @@ export function jobLists(cluster, view) {
   for (const id of cluster.nodes.flatMap((node) => node.jobs)) {
     nodesByJob.set(id, (nodesByJob.get(id) ?? 0) + 1);
   }
-  return LISTS.map((kind) => list(kind, jobs, nodesByJob, view));
+  const context = { nodesByJob, sweeps: bySweep(jobs) };
+  return LISTS.map((kind) => list(kind, jobs, context, view));
 }

@@ -17,7 +17,7 @@ const view = {
   node: null,
   filter: "",
   span: Number(part("span").value),
-  wholeLists: new Set(),
+  opened: new Set(), // Sweeps that show their jobs, and lists that show all their rows.
 };
 
 let wake = () => {}; // Ends the pause between refreshes.
@@ -110,11 +110,11 @@ function askForToken() {
 }
 
 function choose(event) {
-  const { job, node, list } =
-    event.target.closest("[data-job], [data-node], [data-list]")?.dataset ?? {};
+  const { job, node, open } =
+    event.target.closest("[data-job], [data-node], [data-open]")?.dataset ?? {};
   if (job) view.job = view.job === job ? null : job;
   if (node) view.node = view.node === node ? null : node;
-  if (list && !view.wholeLists.delete(list)) view.wholeLists.add(list);
+  if (open && !view.opened.delete(open)) view.opened.add(open);
   draw();
   if (job) document.querySelector(".job.chosen")?.scrollIntoView({ block: "nearest" });
   if ((job && view.job) || (node && view.node)) wake();

@@ -27,3 +27,11 @@ export const READING_LIFETIME = 60;
 
 // Rows of each list until the user asks for all.
 export const ROWS_SHOWN = 8;
+// This many jobs of one sweep in a list share one row.
+export const LEAST_SWEEP = 5;
+
+// Of an answer, in a job's row and in its details.
+export const DIGITS_IN_ROW = 6;
+export const DIGITS_IN_DETAILS = 9;
+// Relative to the answer. However poor that is, showing it hides no more than this.
+export const LARGEST_HIDDEN_PART = 1e-10;

@@ -1,4 +1,5 @@
 // Figures as people read them, and the colour of each job.
+import { LARGEST_HIDDEN_PART } from "./tunables.js";
 
 export const number = (value) => value.toLocaleString("en");
 
@@ -25,6 +26,28 @@ export const bytes = (value) => scaled(value, 1024, ["B", "KiB", "MiB", "GiB", "
 
 export const flops = (value) =>
   scaled(value, 1000, ["Flop", "kFlop", "MFlop", "GFlop", "TFlop", "PFlop", "EFlop"]);
+
+/** mantissa * 2^exp2 in decimal, even far beyond the range of a double. */
+function decimal(mantissa, exp2, digits) {
+  if (mantissa === 0) return "0";
+  const log10 = exp2 * Math.log10(2);
+  const whole = Math.floor(log10);
+  const [figures, rest] = (mantissa * 10 ** (log10 - whole)).toExponential(digits - 1).split("e");
+  const exponent = Number(rest) + whole;
+  if (Math.abs(exponent) < 5) return String(Number(`${figures}e${exponent}`));
+  return `${Number(figures)}e${exponent > 0 ? "+" : ""}${exponent}`;
+}
+
+/** A result's value, without a real or imaginary part that is only the other's rounding error. */
+export function answer({ number: parts, shape, exp2, error_estimate }, digits) {
+  if (!parts) return `array of ${shape.join(" × ")}`;
+  const noise = Math.hypot(...parts) * Math.min(error_estimate ?? Infinity, LARGEST_HIDDEN_PART);
+  const [real, imaginary] = parts.map((part) => (Math.abs(part) > noise ? part : 0));
+  const text = (part) => decimal(part, exp2, digits);
+  if (!imaginary) return text(real);
+  if (!real) return `${text(imaginary)}i`;
+  return `${text(real)} ${imaginary < 0 ? "−" : "+"} ${text(Math.abs(imaginary))}i`;
+}
 
 export const clock = (time) => new Date(1000 * time).toLocaleTimeString("en-GB");
 

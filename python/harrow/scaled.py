@@ -1,0 +1,123 @@
+"""Arithmetic on `mantissa * 2**exp2` that never overflows, and keeps a bound on the error.
+
+If each operand is within its `error` of the truth, so is what these functions return. They add the
+rounding of the operation itself. `Result` is built on this.
+"""
+
+import math
+from dataclasses import dataclass
+from fractions import Fraction
+
+import numpy as np
+
+# Relative. It covers one operation on complex doubles, a division included.
+_ROUNDING = 8 * 2.0**-53
+# No float survives a shift of more bits than this, and numpy's exponents are narrow integers.
+_LONGEST_SHIFT = 4096
+
+
+def shifted(values: np.ndarray | float, bits: int) -> np.ndarray:
+    """`values * 2**bits`, which is exact unless it overflows or underflows."""
+    bits = max(-_LONGEST_SHIFT, min(bits, _LONGEST_SHIFT))
+    values = np.array(values)
+    with np.errstate(over="ignore", under="ignore"):
+        values.real = np.ldexp(values.real, bits)
+        if np.iscomplexobj(values):
+            values.imag = np.ldexp(values.imag, bits)
+    return values
+
+
+def largest(values: np.ndarray | float) -> float:
+    """The largest magnitude; 0 if there is no entry."""
+    return float(np.max(np.abs(values), initial=0))
+
+
+@dataclass(frozen=True)
+class Scaled:
+    """Each entry of the true tensor is within `error * 2**exp2` of `mantissa * 2**exp2`."""
+
+    mantissa: np.ndarray
+    exp2: int
+    error: float
+
+
+def normalised(mantissa: np.ndarray, exp2: int, errors: np.ndarray | float) -> Scaled:
+    """Brings the largest entry, or for zeros the error, near 1."""
+    error = largest(errors)
+    if math.isnan(error):  # An infinite error times zero.
+        error = math.inf
+    size = max(largest(mantissa.real), largest(mantissa.imag)) or error
+    bits = math.frexp(size)[1]
+    return Scaled(shifted(mantissa, -bits), exp2 + bits, float(shifted(error, -bits)))
+
+
+def exact(value: object) -> Scaled | None:
+    """From a plain number or array; None from anything else."""
+    if isinstance(value, int):  # It may be too large for a float.
+        bits = value.bit_length()
+        return normalised(np.array(value / 2**bits), bits, 0 if bits <= 53 else _ROUNDING)
+    array = np.asarray(value)
+    if array.dtype.kind not in "biufc":
+        return None
+    return normalised(array.astype(complex if array.dtype.kind == "c" else float), 0, 0)
+
+
+def _rounded(mantissa: np.ndarray, exp2: int, errors: np.ndarray | float) -> Scaled:
+    return normalised(np.asarray(mantissa), exp2, errors + _ROUNDING * np.abs(mantissa))
+
+
+def magnitude(a: Scaled) -> Scaled:
+    return _rounded(np.abs(a.mantissa), a.exp2, a.error)
+
+
+def add(a: Scaled, b: Scaled) -> Scaled:
+    # The exponent of an exact zero means nothing, and must not push the other term out of range.
+    exp2 = max((term.exp2 for term in (a, b) if term.error or term.mantissa.any()), default=0)
+    total = sum(shifted(term.mantissa, term.exp2 - exp2) for term in (a, b))
+    error = sum(shifted(term.error, term.exp2 - exp2) for term in (a, b))
+    return _rounded(total, exp2, error)
+
+
+def subtract(a: Scaled, b: Scaled) -> Scaled:
+    return add(a, Scaled(-b.mantissa, b.exp2, b.error))
+
+
+def multiply(a: Scaled, b: Scaled) -> Scaled:
+    with np.errstate(all="ignore"):
+        errors = a.error * np.abs(b.mantissa) + b.error * np.abs(a.mantissa) + a.error * b.error
+        return _rounded(a.mantissa * b.mantissa, a.exp2 + b.exp2, errors)
+
+
+def divide(a: Scaled, b: Scaled) -> Scaled:
+    """The error is infinite if the divisor may be zero."""
+    if not b.mantissa.all():
+        raise ZeroDivisionError("the divisor is zero")
+    with np.errstate(all="ignore"):
+        quotient = a.mantissa / b.mantissa
+        least_divisor = np.maximum(np.abs(b.mantissa) - b.error, 0)
+        errors = (a.error + b.error * np.abs(quotient)) / least_divisor
+        return _rounded(quotient, a.exp2 - b.exp2, errors)
+
+
+def power(a: Scaled, exponent: float) -> Scaled:
+    """Unless `exponent` is whole, the mantissa must be real and not negative."""
+    product = Scaled(np.ones_like(a.mantissa), 0, 0)
+    if exponent < 0:
+        return divide(product, power(a, -exponent))
+    whole, fraction = divmod(exponent, 1)
+    # By squaring, since the mantissa's own power could underflow.
+    for bit in f"{int(whole):b}":
+        product = multiply(product, product)
+        if bit == "1":
+            product = multiply(product, a)
+    return multiply(product, _root(a, fraction)) if fraction else product
+
+
+def _root(a: Scaled, exponent: float) -> Scaled:
+    """For 0 < exponent < 1. The slope bounds the error, except near 0, where concavity does."""
+    exp2, rest = divmod(Fraction(exponent) * a.exp2, 1)
+    with np.errstate(all="ignore"):
+        steepest_slope = exponent * np.maximum(a.mantissa - a.error, 0) ** (exponent - 1)
+        errors = np.fmin(steepest_slope * a.error, a.error**exponent)
+    scale = 2 ** float(rest)
+    return _rounded(scale * a.mantissa**exponent, exp2, scale * errors)
