@@ -53,8 +53,14 @@ inline constexpr std::uint64_t kElementsPerThread = 8192;
 // elements. At 24 bytes each, a panel stays in the L2 cache and six rows of the left in the L1.
 inline constexpr std::uint64_t kProductDepth = 192, kProductPanelElements = 24576;
 
+// A matrix product takes three real multiplications for a complex one only in sums of at least this
+// many terms, and only if the smaller parts of the numbers add up to this share of the larger
+// parts: see simd/product.h. With random phases the share is 0.41.
+inline constexpr std::uint64_t kLeastTermsForThree = 48;
+inline constexpr double kLeastMixing = 0.125;
+
 // The cost model, in multiply-adds at zgemm's speed. Fitted to tensor_run_perf with AVX-512.
-inline constexpr double kCostOfRowTerm = 0.85;      // One multiply-add, in three multiplications.
+inline constexpr double kCostOfRowTerm = 1;         // One multiply-add.
 inline constexpr double kCostOfTileElement = 1.5;   // Reading or writing it in one step.
 inline constexpr double kCostOfPackedElement = 12;  // Copying it into or out of a panel.
 inline constexpr double kCostOfPassElement = 20;  // Writing it after a pass, and reading it again.
