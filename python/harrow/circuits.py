@@ -1,11 +1,12 @@
-"""Amplitudes of quantum circuits. quimb reads the files, and is imported only for that."""
+"""Amplitudes of quantum circuits."""
 
-import os
-import re
-from collections.abc import Sequence
-from pathlib import Path
+from collections.abc import Iterable, Sequence
 from typing import Any
 
+import numpy as np
+
+from .circuit_formats import as_circuit
+from .circuit_state import exact_state
 from .embedded import contract
 from .errors import Refused
 from .network import Network, as_network
@@ -14,10 +15,7 @@ from .result import Result
 Bits = str | Sequence[int | str]
 
 _OPEN = "*"
-# quimb's antidiagonal, diagonal, column and rank simplifications; not its splits, which truncate.
-_SIMPLIFICATIONS = "ADCR"
-# An entry of a gate that is smaller than this is a zero, but for rounding.
-_ZERO = 1e-14
+_BITSTRING = "bitstring"  # The label of the axis that runs over many.
 
 
 def amplitude(circuit: Any, bits: Bits, **options: Any) -> Result:
@@ -28,43 +26,64 @@ def amplitude(circuit: Any, bits: Bits, **options: Any) -> Result:
     return contract(amplitude_network(circuit, bits), **options)
 
 
+def amplitudes(circuit: Any, bitstrings: Iterable[Bits], **options: Any) -> Result:
+    """Many amplitudes in one job: entry i is <bitstrings[i]|circuit|0...0>.
+
+    Otherwise like `amplitude`. The error estimate is relative to the largest of them.
+    """
+    return contract(amplitudes_network(circuit, bitstrings), **options)
+
+
 def amplitude_network(circuit: Any, bits: Bits) -> Network:
     """The network of <bits|circuit|0...0>, for `Client.submit`.
 
-    The circuit is simplified before its bits are fixed, so its amplitudes share one structure, and
-    a cluster plans only the first.
+    The circuit is simplified, with no arithmetic, before its bits are fixed. So its amplitudes
+    share one structure, and a cluster plans only the first.
 
     Args:
-        circuit: A quimb Circuit, or the path of an OpenQASM 2, OpenQASM 3 or qsim file.
-        bits: Such as "0110", qubit 0 first. Each "*" leaves its qubit open, as an axis of the
-            result: "01**" gives four amplitudes for little more than the cost of one.
+        circuit: A quimb Circuit; a qiskit QuantumCircuit, whose final measurements are ignored; or
+            OpenQASM 2, OpenQASM 3 or qsim, as text or as the path of a file.
+        bits: Such as "0110", qubit 0 first, although qiskit prints qubit 0 last. Each "*" leaves
+            its qubit open, as an axis of the result: "01**" gives four amplitudes for little more
+            than the cost of one.
     """
-    if isinstance(circuit, str | os.PathLike):
-        circuit = _read_circuit(Path(circuit))
+    circuit = as_circuit(circuit)
+    fixed, output = _read_bits(bits, circuit.N)
+    return as_network(exact_state(circuit).isel(fixed), None, output)
+
+
+def amplitudes_network(circuit: Any, bitstrings: Iterable[Bits]) -> Network:
+    """The network of `amplitudes`, for `Client.submit`. All must leave the same qubits open.
+
+    Each qubit is closed by a matrix whose row i is <0| or <1|, as bitstring i says, and all those
+    matrices share their row index. For "00", "01" and "11", qubit 0 gets [[1, 0], [1, 0], [0, 1]].
+    Whatever that index does not touch is computed once, however the planner slices it.
+    """
+    from quimb.tensor import Tensor
+
+    circuit = as_circuit(circuit)
+    if isinstance(bitstrings, str):
+        raise TypeError("give a list of bitstrings; `amplitude` takes a single one")
+    rows = [_read_bits(bits, circuit.N) for bits in bitstrings]
+    first, output = rows[0] if rows else ({}, [])
+    if any(open_labels != output for _, open_labels in rows):
+        raise Refused(f"all bitstrings must have {_OPEN} in the same places")
+    columns = {label: [fixed[label] for fixed, _ in rows] for label in first}
+    common = {label: bits[0] for label, bits in columns.items() if len(set(bits)) == 1}
+
+    network = exact_state(circuit).isel(common)
+    network |= Tensor(np.ones(len(rows)), [_BITSTRING])  # In case they differ in no qubit.
+    for label, bits in columns.items():
+        if label not in common:
+            network |= Tensor(np.eye(2)[bits], [_BITSTRING, label])
+    return as_network(network, None, [_BITSTRING, *output])
+
+
+def _read_bits(bits: Bits, qubits: int) -> tuple[dict[str, int], list[str]]:
+    """The values of the fixed qubits by their labels, and the labels of the open ones."""
     values = [str(bit) for bit in bits]
-    if len(values) != circuit.N or not set(values) <= {"0", "1", _OPEN}:
-        raise Refused(f"give 0, 1 or * for each of {circuit.N} qubits, not {bits!r:.80}")
-    state = _state(circuit)
-    by_label = {state.site_ind(qubit): value for qubit, value in enumerate(values)}
+    if len(values) != qubits or not set(values) <= {"0", "1", _OPEN}:
+        raise Refused(f"give 0, 1 or * for each of {qubits} qubits, not {bits!r:.80}")
+    by_label = {f"k{qubit}": value for qubit, value in enumerate(values)}
     fixed = {label: int(value) for label, value in by_label.items() if value != _OPEN}
-    output = [label for label in by_label if label not in fixed]
-    return as_network(state.isel(fixed), None, output)
-
-
-def _state(circuit: Any) -> Any:
-    """Diagonal gates become indices on many tensors, which can save a factor of 10^4 in flops."""
-    if hasattr(circuit, "get_psi_simplified"):
-        return circuit.get_psi_simplified(seq=_SIMPLIFICATIONS, atol=_ZERO)  # quimb caches it.
-    return circuit.psi
-
-
-def _read_circuit(file: Path) -> Any:
-    from quimb.tensor import Circuit
-
-    text = file.read_text()
-    header = re.search(r"^\s*OPENQASM\s+(\d)", text, re.MULTILINE)
-    if header is None and file.suffix != ".qasm":
-        return Circuit.from_qsim_str(text)
-    if header and header[1] == "2":
-        return Circuit.from_openqasm2_str(text)
-    return Circuit.from_openqasm3_str(text)  # In which the header is optional.
+    return fixed, [label for label in by_label if label not in fixed]

@@ -8,6 +8,7 @@ from typing import Any
 
 from .errors import Refused
 from .network import Labels, Structure, is_tree, labels_from_tree
+from .result import Result
 
 # The keywords that each function passes on. Tests compare them with what the engine takes.
 _PLANNER_OPTIONS = {
@@ -20,7 +21,7 @@ _PLANNER_OPTIONS = {
     "seed",
     "sliced_indices",
 }
-_JOB_OPTIONS = _PLANNER_OPTIONS | {"tolerance", "verify", "whole_tensors"}
+_JOB_OPTIONS = _PLANNER_OPTIONS | {"atol", "atol_exp2", "tolerance", "verify", "whole_tensors"}
 _MACHINE_OPTIONS = {"memory", "search_memory", "search_threads", "threads"}
 SUBMIT_OPTIONS = _JOB_OPTIONS | {"name", "owner", "priority", "reuse_plan"}
 RUN_OPTIONS = _JOB_OPTIONS | _MACHINE_OPTIONS
@@ -53,6 +54,9 @@ def engine_options(
 ) -> dict[str, Any]:
     """`extra_scalars` tensors follow the user's, who knows nothing of them."""
     options = {name: _plain(value) for name, value in options.items() if value is not None}
+    if isinstance(options.get("atol"), Result):
+        atol = options["atol"]
+        options |= {"atol": float(abs(atol.mantissa).max()), "atol_exp2": atol.exp2}
     sliced = list(options.pop("sliced_indices", []))
     if hasattr(optimize, "search"):  # One of cotengra's optimizers.
         optimize = optimize.search(structure.inputs, structure.output, structure.sizes)
@@ -73,7 +77,8 @@ def engine_options(
 
 def _plain(value: Any) -> Any:
     """numpy's scalars are not JSON."""
-    return value.item() if getattr(value, "ndim", None) == 0 else value
+    is_scalar = getattr(value, "ndim", None) == 0 and not isinstance(value, Result)
+    return value.item() if is_scalar else value
 
 
 def _sliced_by_tree(tree: Any, structure: Structure) -> Labels:

@@ -50,8 +50,8 @@ class Result:
     assurance: str = "unchecked"
     #: Of each axis. None if they are unknown, as for a job that another program submitted.
     labels: tuple[Hashable, ...] | None = field(default=None, kw_only=True)
-    # If all entries are 0 the relative error is infinite. This is the absolute one, over 2**exp2.
-    _error_of_zero: float | None = field(default=None, kw_only=True)
+    # Of the absolute error. It is needed if all entries are 0, since the relative one is infinite.
+    _log2_error: float | None = field(default=None, kw_only=True)
 
     __array_priority__ = 100  # So that `array * result` is ours to compute.
 
@@ -193,7 +193,7 @@ class Result:
 
     def __repr__(self) -> str:
         text = self._text(_DEFAULT_FORMAT, prefix="Result(")
-        return f"Result({text}, error_estimate={self.error_estimate:.1e})"
+        return f"Result({text}, error_estimate={self.error_estimate:.1e}, {self.assurance})"
 
     def __str__(self) -> str:
         return self._text(_DEFAULT_FORMAT)
@@ -205,8 +205,9 @@ class Result:
     def _scaled(self) -> Scaled:
         if largest := scaled.largest(self.mantissa):
             error = self.error_estimate * largest
-        elif self._error_of_zero is not None:
-            error = self._error_of_zero
+        elif self._log2_error is not None:
+            exp2 = math.floor(self._log2_error)
+            return Scaled(self.mantissa, exp2, 2 ** (self._log2_error - exp2))
         else:
             error = math.inf if math.isinf(self.error_estimate) else 0
         return scaled.normalised(self.mantissa, self.exp2, error)
@@ -276,7 +277,7 @@ def _derived(value: Scaled, assurance: str, labels: tuple[Hashable, ...] | None)
         Stats(),
         assurance,
         labels=labels,
-        _error_of_zero=None if largest else value.error,
+        _log2_error=value.exp2 + math.log2(value.error) if 0 < value.error < math.inf else None,
     )
 
 
@@ -300,7 +301,15 @@ def checked_result(
 ) -> Result:
     """From the JSON that the API and the command share. Raises Inexact."""
     estimate = math.inf if summary["error_estimate"] is None else summary["error_estimate"]
-    result = Result(mantissa, summary["exp2"], estimate, Stats(summary["stats"]), labels=labels)
+    result = Result(
+        mantissa,
+        summary["exp2"],
+        estimate,
+        Stats(summary["stats"]),
+        summary["assurance"],
+        labels=labels,
+        _log2_error=summary["log2_error"],
+    )
     if summary["inexact"]:
-        raise Inexact(result)
+        raise Inexact(result, summary["inexact_cause"], summary["inexact_reason"])
     return result
