@@ -13,7 +13,9 @@ constexpr Bytes kLargestCell = 32 * KiB;
 constexpr Bytes kCellGrain = 64;  // ISA-L's widest vector.
 
 constexpr std::size_t kMostShards = 64;
-constexpr std::size_t kTableSize = 32;  // ISA-L expands each coefficient to this many bytes.
+// ISA-L expands each coefficient to at most this many bytes. How many depends on its version and on
+// the processor, so a table cannot be cut into rows.
+constexpr std::size_t kTableSize = 32;
 
 struct SeedFields {
   std::uint32_t version;
@@ -53,7 +55,9 @@ ShardCode::ShardCode(const CheckpointId& checkpoint, Rank rank, Bytes capture_si
   // The identity, then rows of 1 and of powers of 2, as in RAID 6: any k rows are independent.
   matrix_.resize(shards * k);
   gf_gen_rs_matrix(matrix_.data(), shards, k);
-  parity_tables_ = tables_for(std::span(matrix_).subspan(k * k), k);
+  for (std::size_t shard = k; shard < shards; ++shard) {
+    parity_tables_.push_back(tables_for(std::span(matrix_).subspan(shard * k, k), k));
+  }
 }
 
 Checksum ShardCode::checksum_of(std::size_t shard, std::uint64_t stripe,
@@ -64,7 +68,7 @@ Checksum ShardCode::checksum_of(std::size_t shard, std::uint64_t stripe,
 void ShardCode::make_parity(std::size_t shard, std::span<std::byte> stripe,
                             std::span<std::byte> cell) const {
   const std::size_t k = data_shards();
-  auto* tables = const_cast<std::uint8_t*>(&parity_tables_[(shard - k) * k * kTableSize]);
+  auto* tables = const_cast<std::uint8_t*>(parity_tables_[shard - k].data());
   ec_encode_data(cell_size_, k, 1, tables, cells_of(stripe, cell_size_).data(),
                  cells_of(cell, cell_size_).data());
 }

@@ -52,7 +52,7 @@ class ShardCode {
   Bytes cell_size_;
   std::uint64_t seed_;
   std::vector<std::uint8_t> matrix_;  // A row for each shard, a column for each data shard.
-  std::vector<std::uint8_t> parity_tables_;
+  std::vector<std::vector<std::uint8_t>> parity_tables_;  // One for each parity shard.
 };
 
 }  // namespace harrow::store
