@@ -72,10 +72,14 @@ def amplitudes_network(circuit: Any, bitstrings: Iterable[Bits]) -> Network:
     common = {label: bits[0] for label, bits in columns.items() if len(set(bits)) == 1}
 
     network = exact_state(circuit).isel(common)
+    for tensor in network:
+        varying = [label for label in tensor.inds if label in columns]
+        others = [label for label in tensor.inds if label not in columns]
+        if varying:
+            entries = tensor.transpose(*varying, *others).data
+            selected = entries[tuple(columns[label] for label in varying)]
+            tensor.modify(data=selected, inds=[_BITSTRING, *others])
     network |= Tensor(np.ones(len(rows)), [_BITSTRING])  # In case they differ in no qubit.
-    for label, bits in columns.items():
-        if label not in common:
-            network |= Tensor(np.eye(2)[bits], [_BITSTRING, label])
     return as_network(network, None, [_BITSTRING, *output])
 
 
