@@ -1,6 +1,6 @@
 """Amplitudes of quantum circuits."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from typing import Any
 
 import numpy as np
@@ -55,9 +55,11 @@ def amplitude_network(circuit: Any, bits: Bits) -> Network:
 def amplitudes_network(circuit: Any, bitstrings: Iterable[Bits]) -> Network:
     """The network of `amplitudes`, for `Client.submit`. All must leave the same qubits open.
 
-    Each qubit is closed by a matrix whose row i is <0| or <1|, as bitstring i says, and all those
-    matrices share their row index. For "00", "01" and "11", qubit 0 gets [[1, 0], [1, 0], [0, 1]].
-    Whatever that index does not touch is computed once, however the planner slices it.
+    It has one more open index, which runs over the bitstrings. Where a tensor had a qubit's index,
+    it now has that one: for "00", "01" and "11", the entries t[0], t[1] of qubit 0 become t[0], t[0],
+    t[1]. A slice of that index is the network of one amplitude, and whatever it does not touch is
+    computed once. So a qubit whose index reaches deep into the circuit, such as one that is only
+    ever a control, keeps it, and is closed by a matrix instead: here [[1, 0], [1, 0], [0, 1]].
     """
     from quimb.tensor import Tensor
 
@@ -72,15 +74,28 @@ def amplitudes_network(circuit: Any, bitstrings: Iterable[Bits]) -> Network:
     common = {label: bits[0] for label, bits in columns.items() if len(set(bits)) == 1}
 
     network = exact_state(circuit).isel(common)
+    for label in _deep_labels(network, columns):
+        network |= Tensor(np.eye(2)[columns.pop(label)], [_BITSTRING, label])
     for tensor in network:
-        varying = [label for label in tensor.inds if label in columns]
-        others = [label for label in tensor.inds if label not in columns]
-        if varying:
+        if varying := [label for label in tensor.inds if label in columns]:
+            others = [label for label in tensor.inds if label not in columns]
             entries = tensor.transpose(*varying, *others).data
             selected = entries[tuple(columns[label] for label in varying)]
             tensor.modify(data=selected, inds=[_BITSTRING, *others])
     network |= Tensor(np.ones(len(rows)), [_BITSTRING])  # In case they differ in no qubit.
     return as_network(network, None, [_BITSTRING, *output])
+
+
+def _deep_labels(network: Any, labels: Container[str]) -> list[str]:
+    """Those on a gate that feeds a later gate which has none of them, and so could be shared."""
+    deep, used_later = set(), set()
+    for tensor in reversed(network.tensors):
+        own = {label for label in tensor.inds if label in labels}
+        if not own:
+            used_later.update(tensor.inds)
+        elif used_later.intersection(tensor.inds):
+            deep |= own
+    return sorted(deep)
 
 
 def _read_bits(bits: Bits, qubits: int) -> tuple[dict[str, int], list[str]]:
