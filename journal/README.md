@@ -73,6 +73,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | | what was decided |
 |---|---|
 | [The Python client](python-client.md) | Simplify a circuit before fixing its bits, so that all its amplitudes share one plan. |
+| [Results and many amplitudes](results-and-amplitudes.md) | Arithmetic on results carries an absolute error. Many bitstrings are one more index, kept out of the circuit's depth. |
 | [The client's failover](client-failover.md) | While a node plans a submission, ask it every 2 s whether it is still there. |
 | [Tokens and quotas](tokens-and-quotas.md) | Trust a token for 3 s. A job's quota is checked by the transaction that creates it. |
 | [Greedy users](greedy-users.md) | Planning stops when its client has gone, and a quarter of the planners is kept for others. Uploads take disk only as they arrive. |

@@ -45,6 +45,14 @@ of which not quite 32 were free. Harrow now counts that step.
 So a node accepts only the exact versions that were tested, and not a whole series. It asks `etcd --version` when it starts, and again each time
 that it starts etcd, since a package may be upgraded under a running node.
 
+## A wrong answer that only Debian 13 would have given
+
+`make demo` passed on Debian 13, but five of the C++ tests of checkpoints did not: what they read back was not what they had written. ISA-L, which computes our
+parity shards, expands each coefficient into a table. We made one table for both parity shards and found the second shard's part at 32 bytes a coefficient.
+ISA-L 2.31 packs its tables more tightly on processors with the GFNI instructions, so the second parity shard was computed from the wrong bytes, and
+got a valid checksum. A job restored from it would have gone on with wrong numbers. Now each shard has a table of its own. Debian 12's ISA-L 2.30,
+which the wheel holds, was not affected. The lesson is that a demonstration which works says little about a new system, and the tests must be run there.
+
 ## What was tried
 
 - `tests/wheel/trial.py`, on Debian 12 and 13 systems made by debootstrap with only Python, as the user `nobody`: `einsum`, `plan`,

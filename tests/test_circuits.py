@@ -64,3 +64,19 @@ def test_many_amplitudes_may_leave_the_same_qubits_open():
     assert harrow.amplitudes(circuit, []).shape == (0,)
     with pytest.raises(harrow.Refused, match="same places"):
         harrow.amplitudes(circuit, ["0*1", "*01"])
+
+
+def test_a_deep_circuit_is_evolved_once_even_if_a_qubit_is_only_ever_a_control():
+    rng = np.random.default_rng(0)
+    circuit = QuantumCircuit(14)
+    circuit.h(0)
+    for cycle in range(40):
+        for qubit in range(1, 14):
+            circuit.u(*rng.uniform(0, 6, 3), qubit)
+        for qubit in range(cycle % 2, 13, 2):
+            circuit.cz(qubit, qubit + 1)
+    bitstrings = rng.integers(2, size=(200, 14))
+    one = harrow.amplitude(circuit, bitstrings[0], verify=False)
+    many = harrow.amplitudes(circuit, bitstrings, verify=False)
+    assert np.abs(many.value - state_of(circuit)[tuple(bitstrings.T)]).max() < 1e-13
+    assert many.stats.flops < 20 * one.stats.flops
