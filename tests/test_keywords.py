@@ -12,6 +12,8 @@ from harrow.options import PLAN_OPTIONS, RUN_OPTIONS, SUBMIT_OPTIONS
 
 from .support import run_command
 
+# Flags that the client sets by itself, or under another name.
+NOT_KEYWORDS = {"json", "no_verify", "out", "parent", "slice"}
 PAIR = [np.ones(2), np.ones(2)], ["a", "a"], ""
 
 
@@ -41,5 +43,5 @@ def test_the_client_takes_the_options_of_the_api():
 @pytest.mark.parametrize(("command", "options"), [("run", RUN_OPTIONS), ("plan", PLAN_OPTIONS)])
 def test_the_client_takes_the_options_of_the_command(command, options):
     flags = re.findall(r"^  --([\w-]+)", run_command(command, "--help").stdout, re.MULTILINE)
-    names = {flag.replace("-", "_") for flag in flags} - {"json", "out", "parent", "slice"}
+    names = {flag.replace("-", "_") for flag in flags} - NOT_KEYWORDS
     assert names | {"sliced_indices"} == options

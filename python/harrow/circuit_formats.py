@@ -11,7 +11,7 @@ import numpy as np
 
 from .errors import Refused
 
-# A qiskit gate on more qubits, such as a Fourier transform, is replaced by the gates that define it.
+# A qiskit gate on more qubits, such as a Fourier transform, is replaced by its definition.
 _MOST_QUBITS_OF_A_MATRIX = 3
 
 

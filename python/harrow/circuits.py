@@ -37,8 +37,10 @@ def amplitudes(circuit: Any, bitstrings: Iterable[Bits], **options: Any) -> Resu
 def amplitude_network(circuit: Any, bits: Bits) -> Network:
     """The network of <bits|circuit|0...0>, for `Client.submit`.
 
-    The circuit is simplified, with no arithmetic, before its bits are fixed. So its amplitudes
-    share one structure, and a cluster plans only the first.
+    The circuit is simplified, with no arithmetic, before its bits are fixed, so its amplitudes
+    share one structure, and a cluster plans only the first. A circuit that quimb has already
+    contracted (`gate_contract=True`, or a CircuitMPS) is taken as quimb left it: no check covers
+    what quimb rounded or truncated.
 
     Args:
         circuit: A quimb Circuit; a qiskit QuantumCircuit, whose final measurements are ignored; or
@@ -56,10 +58,11 @@ def amplitudes_network(circuit: Any, bitstrings: Iterable[Bits]) -> Network:
     """The network of `amplitudes`, for `Client.submit`. All must leave the same qubits open.
 
     It has one more open index, which runs over the bitstrings. Where a tensor had a qubit's index,
-    it now has that one: for "00", "01" and "11", the entries t[0], t[1] of qubit 0 become t[0], t[0],
-    t[1]. A slice of that index is the network of one amplitude, and whatever it does not touch is
-    computed once. So a qubit whose index reaches deep into the circuit, such as one that is only
-    ever a control, keeps it, and is closed by a matrix instead: here [[1, 0], [1, 0], [0, 1]].
+    it now has that one: for "00", "01" and "11", the entries t[0], t[1] of qubit 0 become t[0],
+    t[0], t[1]. A slice of that index is the network of one amplitude, and whatever the index does
+    not touch is computed once. So a qubit whose own index reaches deep into the circuit, such as
+    one that is only ever a control, keeps it. It is closed by a matrix instead, which here would
+    be [[1, 0], [1, 0], [0, 1]].
     """
     from quimb.tensor import Tensor
 

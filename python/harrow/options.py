@@ -20,8 +20,9 @@ _PLANNER_OPTIONS = {
     "planning_seconds",
     "seed",
     "sliced_indices",
+    "verify",
 }
-_JOB_OPTIONS = _PLANNER_OPTIONS | {"atol", "atol_exp2", "tolerance", "verify", "whole_tensors"}
+_JOB_OPTIONS = _PLANNER_OPTIONS | {"atol", "atol_exp2", "tolerance", "whole_tensors"}
 _MACHINE_OPTIONS = {"memory", "search_memory", "search_threads", "threads"}
 SUBMIT_OPTIONS = _JOB_OPTIONS | {"name", "owner", "priority", "reuse_plan"}
 RUN_OPTIONS = _JOB_OPTIONS | _MACHINE_OPTIONS

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <thread>
 
+#include "cli/doctor/host_checks.h"
 #include "cli/embedded/live_cluster.h"
 #include "cli/embedded/plan_picture.h"
 #include "cli/embedded/plan_report.h"
@@ -19,6 +20,7 @@
 #include "node/api/json_forms.h"
 #include "node/machine.h"
 #include "tensor/blas.h"
+#include "tensor/simd/simd.h"
 
 namespace harrow {
 namespace {
@@ -38,16 +40,10 @@ Planning planning_for(const ClusterProfile& profile, const PlanRequest& request,
           .memory = resources.memory};
 }
 
-// At its fullest the disk holds the ranges' sums, their total, and the results of two runs.
-void require_disk(const ScratchFolder& scratch, const Network& network, double sums) {
-  const double result = result_size(network);
-  const double needed = sums + 3 * result;
-  if (needed <= scratch.free_bytes()) return;
-  throw Refused(
-      "the result would take {}, and {} of disk while it is assembled, but {} has {} free; leave "
-      "fewer indices open, or choose a larger disk with TMPDIR or --out",
-      format_bytes(result), format_bytes(needed), scratch.path().parent_path().string(),
-      format_bytes(scratch.free_bytes()));
+SumDisks disk_of(const ScratchFolder& scratch) {
+  return {.room = {scratch.free_bytes()},
+          .name = scratch.path().parent_path().string(),
+          .remedy = "choose a larger disk with TMPDIR or --out"};
 }
 
 // Runs the plan into `mantissa`, and describes that as a cluster would describe a job.
@@ -79,12 +75,11 @@ ExitCode RunCommand::run() const {
   const Path leaves = scratch.path() / "leaves";
   const Path mantissa = scratch.path() / "mantissa";
   Network given = unpack_network(network, leaves, {.value_bytes = scratch.free_bytes()});
-  require_disk(scratch, given, 0);  // Before planning, which takes long for a hopeless network.
+  Planning planning = planning_for(profile, submission.plan, resources);
+  planning.sum_disks = disk_of(scratch);
   const auto began = Clock::now();
-  const Plan plan = prepare_job(std::move(given), leaves, submission,
-                                planning_for(profile, submission.plan, resources));
+  const Plan plan = prepare_job(std::move(given), leaves, submission, planning);
   const Seconds planning_time = Clock::now() - began;
-  require_disk(scratch, plan.network, plan.checks.first_runs * all_sums_size(plan));
   release_free_memory();
 
   JobStatus job = run_plan(plan, profile, leaves, mantissa);
@@ -98,12 +93,15 @@ ExitCode PlanCommand::run() const {
   ClusterProfile profile = described;
   profile.rates = completed(pinned.rates(), kNominalRates);
   std::optional<ClusterRates> rates;
-  if (!access.folder.empty() || !access.addresses.empty()) {
+  std::optional<ClusterDisks> disks(disk);
+  if (!is_described && (!access.folder.empty() || !access.addresses.empty())) {
     LiveCluster cluster = read_live_cluster(access);
     for (NodeProfile& node : cluster.nodes) node.pinned = completed(pinned.rates(), node.pinned);
     profile = profile_of(cluster.nodes, rates.emplace(cluster.nodes, cluster.hosts).for_search());
+    if (!disks) disks.emplace(cluster.nodes);
   }
   Planning planning = planning_for(profile, submission.plan, search);
+  planning.disks = disks;
   if (rates) {
     planning.profile_for = [&](Rank gang_size) {
       profile.rates = rates->of_gang(gang_size);
@@ -115,7 +113,7 @@ ExitCode PlanCommand::run() const {
   const Plan plan = prepare_job(structure, std::nullopt, submission, planning);
   const Seconds planning_time = Clock::now() - began;
   if (!picture.empty()) File::create(picture).write(0, bytes_of(draw_plan(plan, profile)));
-  const PlanReport report{plan, structure, profile, planning_time};
+  const PlanReport report{plan, structure, profile, planning_time, disks};
   fmt::print("{}", format == Format::kJson ? report.json() + "\n" : report.text());
   return ExitCode::kSuccess;
 }
@@ -130,14 +128,20 @@ ExitCode LimitCommand::run() const {
     }
   }
   const double total = std::reduce(rates.begin(), rates.end());
+  const doctor::Finding blas =
+      doctor::judge_blas(blas_kernel_name(), simd().vector_width, total / cores);
+  const bool too_low = blas.health != doctor::Health::kOk;
+  const std::string warning = fmt::format("{}; {}", blas.found, blas.remedy);
   if (format == Format::kJson) {
     fmt::print("{}\n", to_text({{"flops_per_second", total},
                                 {"cores", cores},
                                 {"seconds", seconds},
-                                {"kernel", blas_kernel_name()}}));
+                                {"kernel", blas_kernel_name()},
+                                {"warning", too_low ? json(warning) : json()}}));
   } else {
     fmt::print("{:.0f} GFlop/s on {} cores, with OpenBLAS's {} kernel\n", total / 1e9, cores,
                blas_kernel_name());
+    if (too_low) fmt::print("warning: {}\n", warning);
   }
   return ExitCode::kSuccess;
 }

@@ -48,6 +48,9 @@ void describe_unfinished(JobStatus& status, Parts parts) {
     status.reason = status.progress.trouble;
   } else {
     status.state = started ? JobState::kRunning : JobState::kQueued;
+    status.reason = status.progress.breaks.complaint();
+    if (status.reason.empty()) status.reason = status.progress.unsaved;
+    if (status.reason.empty()) status.reason = status.record.disk_warning;
   }
 }
 

@@ -3,7 +3,6 @@
 #include "base/codec.h"
 #include "base/random.h"
 #include "base/vitals/duty.h"
-#include "execute/sum_file.h"
 #include "network/network_file.h"
 #include "node/accept/planning_mark.h"
 #include "node/accept/prepare_job.h"
@@ -15,17 +14,6 @@ namespace {
 // Begins with the time, so that the ledger lists the oldest job first.
 JobId new_job_id(WallTime now) {
   return {fmt::format("j{:011x}{}", static_cast<std::uint64_t>(now.count() * 1000), random_hex(4))};
-}
-
-// One node assembles the result, beside the total that it is made from. A job for which no disk is
-// large enough would fill them all with its sums, and then be paused for ever.
-void require_disk_for_result(const Network& network, Bytes largest_disk) {
-  const double result = result_size(network);
-  if (2 * result <= largest_disk) return;
-  throw Refused(
-      "the result would take {}, and twice that on one disk while it is assembled, but the largest "
-      "has {}; leave fewer indices open",
-      format_bytes(result), format_bytes(largest_disk));
 }
 
 // A search that was cut short may be off by orders of magnitude, so neither its plan nor its
@@ -65,13 +53,14 @@ JobPlanner::JobPlanner(const NodeConfig& config, const NodeParts& parts)
 
 NewJob JobPlanner::prepare(const Upload& upload, const Submission& submission, const Path& folder,
                            std::stop_token stop) {
-  const ClusterCensus census = take_census(parts_, config_.id);
+  const ClusterCensus census = std::exchange(awaited_rates_, true)
+                                   ? take_census(parts_, config_.id)
+                                   : take_measured_census(parts_, config_.id, stop);
   const PlanningMark mark(parts_.ledger, parts_.self(), upload.caller);
   mark.require_fair_share(census.live.caps.size());
   PlanningMemory memory(config_, parts_.gang_memory, stop);
   Network given = unpack(upload, folder / kLeafFile, census, memory);
   make_room_to_plan(given, census, memory);
-  require_disk_for_result(given, census.largest_disk);
 
   const auto began = Clock::now();
   const Planning planning{
@@ -79,8 +68,10 @@ NewJob JobPlanner::prepare(const Upload& upload, const Submission& submission, c
           [&](const Network& network) { return plan_job(network, submission, census, memory); },
       .profile_for = [&](Rank gang_size) { return gang_profile(census, gang_size); },
       .rates_measured = census.rates.known(),
+      .sum_disks = census.disks_for_sums(std::filesystem::file_size(folder / kLeafFile)),
       .memory = memory.size(),
-      .stop = memory.stop()};
+      .stop = memory.stop(),
+      .disks = census.disks};
   const Plan plan = prepare_job(std::move(given), folder / kLeafFile, submission, planning);
   const std::string encoded = encode_plan(plan);
   File::create(folder / kPlanFile).write(0, bytes_of(encoded));
@@ -91,7 +82,8 @@ NewJob JobPlanner::prepare(const Upload& upload, const Submission& submission, c
                    .tolerance = submission.accuracy.tolerance,
                    .shape = shape_on(plan, census.live, census.known),
                    .submitted_at = upload.arrived_at,
-                   .planning_time = Clock::now() - began};
+                   .planning_time = Clock::now() - began,
+                   .disk_warning = plan.prediction.disk_warning};
   if (census.rates.known()) record.predicted_time = plan.prediction.time;
   return {.record = std::move(record),
           .plan = {digest(bytes_of(encoded))},
@@ -103,7 +95,7 @@ Network JobPlanner::unpack(const Upload& upload, const Path& leaf_file, const Cl
   const auto unpack_in_memory = [&] {
     return unpack_network(upload.body->path(), leaf_file,
                           {.memory = memory.size(),
-                           .value_bytes = census.largest_disk,
+                           .value_bytes = std::ranges::max(census.disk_sizes),
                            .free_bytes = parts_.disk.available(),
                            .quota_bytes = upload.caller.upload_quota});
   };

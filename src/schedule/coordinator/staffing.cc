@@ -56,7 +56,7 @@ void Coordinator::assign(Gang& gang) {
   if (!pending_.empty()) return assign_task(gang, pending_.take_first());
   gang.assignment = {.serial = gang.assignment.serial + 1,
                      .kind = Assignment::Kind::kAssembly,
-                     .runs = shape_.runs};
+                     .further_runs = progress_.further_runs};
 }
 
 void Coordinator::assign_task(Gang& gang, std::uint64_t task) {
@@ -67,6 +67,7 @@ void Coordinator::assign_task(Gang& gang, std::uint64_t task) {
     return one.kind == Assignment::Kind::kTask && invariant_slot(one.task) == invariant_slot(task);
   };
   const bool holds_invariants = of_this_run(last);
+  next.holds_invariants = holds_invariants;
   next.saves_invariants = !holds_invariants && std::ranges::none_of(gangs_, [&](const auto& other) {
     return other.second.assignment.saves_invariants && of_this_run(other.second.assignment);
   });

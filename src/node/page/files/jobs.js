@@ -15,7 +15,6 @@ const LISTS = [
   { title: "Ended", states: ["done", "cancelled"], rank: (job) => -job.ended_at },
 ];
 
-const shareDone = (job) => (job.state === "done" ? 1 : job.steps_done / (job.steps_total || 1));
 
 function timing(job) {
   if (job.ended_at) return `${clock(job.ended_at)} · ran ${duration(job.stats.running_seconds)}`;
@@ -59,7 +58,7 @@ function row(job, nodes, view) {
     nameCell(titleOf(job), job.owner),
     job.result
       ? element("span", { class: "answer" }, answer(job.result, DIGITS_IN_ROW))
-      : progress(shareDone(job)),
+      : progress(job.fraction_done),
     element("span", { class: "marks" }, marks(job, nodes)),
     element("span", { class: "timing quiet" }, timing(job)),
   );
@@ -97,7 +96,7 @@ function sweepRow(title, jobs, { sweeps, nodesByJob }, view) {
     "button",
     { class: "line", "data-open": key, "aria-expanded": open },
     nameCell(patternOf(first), first.owner),
-    progress(all.reduce((sum, job) => sum + shareDone(job), 0) / all.length),
+    progress(all.reduce((sum, job) => sum + job.fraction_done, 0) / all.length),
     element(
       "span",
       { class: "marks" },
