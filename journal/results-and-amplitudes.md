@@ -40,6 +40,9 @@ These are the planner's flops for 1,000 random bitstrings, over those for one am
 | 6 × 6, 16 cycles of CZ | 6,680 | 699 | 548 |
 | 4 × 5, 60 cycles of CZ, with one qubit that is only ever a control | not planned | 517 | 3.8 |
 
+A job that takes well under a second gets only a brief search, which can miss the sharing: 200 amplitudes of a chain of 14 qubits, one of them only a control, were
+planned at 19 and 36 times the flops of one, and at about 4 times after a search of one second.
+
 ## qiskit
 
 A qiskit circuit is read gate by gate, with qiskit's own matrices. Exporting it as QASM would have been shorter, but loses the global phase, which an amplitude shows.

@@ -66,7 +66,7 @@ def test_many_amplitudes_may_leave_the_same_qubits_open():
         harrow.amplitudes(circuit, ["0*1", "*01"])
 
 
-def test_a_deep_circuit_is_evolved_once_even_if_a_qubit_is_only_ever_a_control():
+def test_bitstrings_reach_only_the_last_gates_even_if_a_qubit_is_only_ever_a_control():
     rng = np.random.default_rng(0)
     circuit = QuantumCircuit(14)
     circuit.h(0)
@@ -76,7 +76,7 @@ def test_a_deep_circuit_is_evolved_once_even_if_a_qubit_is_only_ever_a_control()
         for qubit in range(cycle % 2, 13, 2):
             circuit.cz(qubit, qubit + 1)
     bitstrings = rng.integers(2, size=(200, 14))
-    one = harrow.amplitude(circuit, bitstrings[0], verify=False)
-    many = harrow.amplitudes(circuit, bitstrings, verify=False)
+    network = harrow.amplitudes_network(circuit, bitstrings)
+    assert sum("bitstring" in labels for labels in network.structure.inputs) < 2 * 14
+    many = harrow.contract(network)
     assert np.abs(many.value - state_of(circuit)[tuple(bitstrings.T)]).max() < 1e-13
-    assert many.stats.flops < 20 * one.stats.flops

@@ -30,7 +30,7 @@ def test_value_is_never_infinite_or_a_false_zero(exp2):
 
 def test_any_result_prints_readably_and_has_a_logarithm():
     assert repr(result(0.5 - 0.25j, 5772)) == (
-        "Result(1.75430e+1737-8.77152e+1736j, error_estimate=1.0e-15, unchecked)"
+        "Result(1.75430e+1737-8.77152e+1736j, error_estimate=1.0e-15, measured)"
     )
     assert len(repr(result(np.ones((100, 100)), -5000))) < 600
     assert result(-0.5, 5772).log() == pytest.approx(5771 * math.log(2) + math.pi * 1j)
