@@ -29,7 +29,7 @@ RUN_OPTIONS = _JOB_OPTIONS | _MACHINE_OPTIONS
 PLAN_OPTIONS = {
     *_PLANNER_OPTIONS,
     *_MACHINE_OPTIONS,
-    *("core_flops", "cores", "disk_rate", "network_rate", "nodes", "picture"),
+    *("core_flops", "cores", "disk", "disk_rate", "network_rate", "nodes", "picture"),
     *("address", "ca_file", "config", "dir", "patience", "token_file"),
 }
 
