@@ -9,13 +9,20 @@
 namespace harrow::testing {
 namespace {
 
+constexpr ElementType kType = ElementType::kComplex128;
+
+Part normalized(std::span<Complex> values) {
+  const std::span bytes = std::as_writable_bytes(values);
+  return {bytes.data(), normalize(kType, bytes)};
+}
+
 // Adds scalars, each given as a value and an exponent.
 class Sum {
  public:
   void add(Complex value, std::int64_t exp2 = 0) {
-    Part term{&value, normalize({&value, 1})};
+    Part term = normalized({&value, 1});
     term.magnitude.exp2 += exp2;
-    add_to(part_, term, 1);
+    add_to(kType, part_, term, 1);
   }
 
   Precise value() const { return true_value(part_, 0); }
@@ -23,13 +30,13 @@ class Sum {
 
  private:
   Complex value_ = 0;
-  Part part_{&value_};
+  Part part_ = normalized({&value_, 1});
 };
 
 TEST(Magnitude, NormalizingIsExactAtBothEndsOfTheDoubles) {
   for (const double value : {DBL_TRUE_MIN, 3 * DBL_TRUE_MIN, DBL_MIN, 1.0, 0.3, DBL_MAX}) {
     std::vector<Complex> values{{0, -value}, 0};
-    const Part part{values.data(), normalize(values)};
+    const Part part = normalized(values);
     EXPECT_EQ(true_value(part, 0), Precise(0, -value));
     EXPECT_GE(part.magnitude.largest, 1);
     EXPECT_LT(part.magnitude.largest, 2);
@@ -54,12 +61,33 @@ TEST(Magnitude, UnifyingKeepsTheValuesOfParts) {
   std::vector<Part> parts;
   for (const std::int64_t exp2 : {7000, -3000, -3040}) {
     const std::span own(&values[4 * parts.size()], 4);
-    parts.push_back({own.data(), normalize(own)});
+    parts.push_back(normalized(own));
     parts.back().magnitude.exp2 += exp2;
   }
   const std::vector<Precise> expected = true_values(parts, 12);
-  const Part whole{values.data(), unify(parts, 4)};
+  const Part whole{parts[0].data, unify(kType, parts, 4)};
   EXPECT_EQ(true_values({&whole, 1}, 12), expected);
+}
+
+TEST(Magnitude, SumsAndUnifyingWorkInEveryType) {
+  for (const ElementType type : kAllTypes) {
+    Elements first(type, {1, -3}), second(type, {0.5, 0.25});
+    std::vector<Part> parts{first.normalized(), second.normalized()};
+    parts[1].magnitude.exp2 += 10;
+    add_to(type, parts[0], parts[1], 2);
+    parts[0].magnitude = parts[1].magnitude = unify(type, parts, 2);
+    EXPECT_EQ(true_values(parts, 4, type), (std::vector<Precise>{513, 253, 512, 256}));
+  }
+}
+
+TEST(Magnitude, NarrowingKeepsAnyScaleAndNotesWhatItDrops) {
+  for (const double small : {1e270, 1e250}) {
+    Elements wide(kType, {1e300, small}), narrow(ElementType::kFloat32, 2);
+    Part result{narrow.at(0)};
+    convert(kType, wide.normalized(), ElementType::kFloat32, result, 2);
+    EXPECT_LT(difference({true_value(result, 0, ElementType::kFloat32)}, {1e300}), 1e-7);
+    EXPECT_EQ(relative_error(result.magnitude) > 0, small < 1e260);
+  }
 }
 
 TEST(Magnitude, SlicesThatCancelAreNoticed) {

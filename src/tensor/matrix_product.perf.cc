@@ -21,8 +21,8 @@ std::vector<Blocks> cut_blocks(const ProductShape& shape, std::span<Complex> mem
   std::vector<Blocks> all;
   for (std::uint64_t start = 0; start + most <= kRegionElements; start += most) {
     const auto part = [&](int region) {
-      const std::span<Complex> values = memory.subspan(region * kRegionElements + start, most);
-      return Part{values.data(), normalize(values)};
+      const auto bytes = as_writable_bytes(memory.subspan(region * kRegionElements + start, most));
+      return Part{bytes.data(), normalize(shape.element, bytes)};
     };
     all.push_back({part(0), part(1), part(2)});
   }
@@ -47,9 +47,9 @@ void compare(const ProductShape& shape, std::span<Complex> memory) {
                     time_of([&] { add_product(shape, mine.left, mine.right, mine.sum, workers); }));
     Blocks& theirs = all[turn++ % all.size()];
     blas = std::min(blas, time_of([&] {
-                      zgemm(1, {theirs.left.data, shape.rows, shape.inner, shape.inner},
-                            {theirs.right.data, shape.inner, shape.columns, shape.columns}, 1,
-                            {theirs.sum.data, shape.rows, shape.columns, shape.columns});
+                      zgemm(1, {theirs.left.as<Complex>(), shape.rows, shape.inner, shape.inner},
+                            {theirs.right.as<Complex>(), shape.inner, shape.columns, shape.columns}, 1,
+                            {theirs.sum.as<Complex>(), shape.rows, shape.columns, shape.columns});
                     }));
   }
   const double gigaflops = 8e-9 * shape.rows * shape.inner * shape.columns;

@@ -9,15 +9,15 @@ namespace harrow::testing {
 namespace {
 
 struct Factor {
-  Factor(Modes modes, std::int64_t exp2, Random& random)
-      : values(random_values(volume(modes), random)) {
-    if (random() % 8 == 0) std::ranges::fill(values, 0);
-    part = {values.data(), normalize(values)};
+  Factor(ElementType type, Modes modes, std::int64_t exp2, Random& random)
+      : elements(type, random() % 8 == 0 ? std::vector<Complex>(volume(modes))
+                                         : random_values(volume(modes), random)),
+        part(elements.normalized()) {
     part.magnitude.exp2 += exp2;
-    reference = {modes, true_values({&part, 1}, values.size())};
+    reference = {modes, true_values({&part, 1}, volume(modes), type)};
   }
 
-  std::vector<Complex> values;
+  Elements elements;
   Part part;
   Reference reference;
 };
@@ -32,19 +32,20 @@ TEST(MatrixProduct, SumsOfProductsMatchANaiveContraction) {
     const Mode batch = mode(0, 3), rows = mode(1, trial % 30 ? 20 : 1200);
     const Mode inner = mode(2, 40), columns = mode(3, 40);
     const Modes result{batch, rows, columns};
-    std::vector<Complex> values(volume(result), Complex(NAN, NAN));
-    std::vector<Precise> expected(values.size());
-    Part sum{values.data()};
+    const ElementType type = kAllTypes[random() % std::size(kAllTypes)];
+    Elements values(type, volume(result));
+    std::vector<Precise> expected(volume(result));
+    Part sum{values.at(0)};
     const std::int64_t spread = trial % 2 ? 3 : 3000;
     for (int term = 0; term < 3; ++term) {
-      const Factor left({batch, rows, inner}, random() % spread, random);
-      const Factor right({batch, inner, columns}, -2000, random);
-      add_product({batch.size, rows.size, inner.size, columns.size}, left.part, right.part, sum,
+      const Factor left(type, {batch, rows, inner}, random() % spread, random);
+      const Factor right(type, {batch, inner, columns}, -2000, random);
+      add_product({batch.size, rows.size, inner.size, columns.size, type}, left.part, right.part, sum,
                   workers);
       const Reference product = contract(left.reference, right.reference, result);
-      for (std::size_t i = 0; i < values.size(); ++i) expected[i] += product.values[i];
+      for (std::size_t i = 0; i < expected.size(); ++i) expected[i] += product.values[i];
     }
-    ASSERT_LT(difference(true_values({&sum, 1}, values.size()), expected), 1e-13) << trial;
+    ASSERT_LT(difference(true_values({&sum, 1}, expected.size(), type), expected), tolerance_in(type, 1e-13)) << trial;
     ASSERT_LT(relative_error(sum.magnitude), 1e-13) << trial;
   }
 }

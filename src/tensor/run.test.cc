@@ -15,10 +15,12 @@ struct Limits {
   std::uint64_t tensor = 0, operand = 0, steps = 0;
 };
 
-// A random run, with random parts, views, exponents and staging, and its expected result.
+// A random run, with a random type, parts, views, exponents and staging, and its expected result.
 class RandomRun {
  public:
-  RandomRun(std::uint64_t seed, const Limits& limits) : random_(seed), limits_(limits) {
+  RandomRun(std::uint64_t seed, const Limits& limits)
+      : random_(seed), limits_(limits), type_(kAllTypes[seed % std::size(kAllTypes)]) {
+    shape_.element = type_;
     odd_sizes_ = chance(2);
     make_input();
     if (chance(5)) sum_first();
@@ -32,28 +34,48 @@ class RandomRun {
     const unsigned threads = 1 + below(4);
     const harrow::Run run(shape_, threads);
     const std::uint64_t needed = run_cost(shape_, threads).workspace_elements, shift = below(4);
-    std::vector<Complex> memory(shift + needed + 1, Complex(NAN, NAN));
-    const std::span workspace = std::span(memory).subspan(shift, needed);
-    if (chance(2)) stage_input(workspace.data() + run.input_staging());
+    Elements memory(type_, shift + needed + 1);
+    if (chance(2)) stage_input(memory.at(shift + run.input_staging()));
 
     const std::uint64_t elements = volume(shape_.output);
-    std::vector<Complex> own(elements, Complex(NAN, NAN));
-    Complex* place = chance(2) ? own.data() : workspace.data() + run.output_staging();
+    Elements own(type_, elements);
+    std::byte* place = chance(2) ? own.at(0) : memory.at(shift + run.output_staging());
     std::vector<Part> output(count_parts(shape_.output, shape_.output_part_modes));
     for (std::size_t i = 0; i < output.size(); ++i) {
-      output[i].data = place + (output.size() - 1 - i) * (elements / output.size());
+      output[i].data = place + (output.size() - 1 - i) * (elements / output.size()) * size_of(type_);
     }
-    run.execute(input_, operands_, output, workspace, workers);
+    run.execute(input_, operands_, output, {memory.at(shift), memory.at(shift + needed)}, workers);
 
-    const double error = difference(true_values(output, elements), expected_.values);
-    ASSERT_LT(error, 1e-11);
-    ASSERT_LT(relative_error(output[0].magnitude), 1e-11);
-    ASSERT_LE(error, 30 * relative_error(output[0].magnitude));
-    ASSERT_TRUE(std::isnan(memory.back().real())) << "wrote beyond the workspace";
+    const std::vector<Precise> values = true_values(output, elements, type_);
+    const double error = difference(values, expected_.values);
+    ASSERT_LT(error, tolerance_in(type_, 1e-11));
+    expect_extent(output[0].magnitude, values);
+    if (is_single(type_)) {
+      RunShape twice = shape_;
+      twice.element = in_double(type_);
+      ASSERT_LE(needed, 2 * run_cost(twice, threads).workspace_elements);
+    } else {
+      ASSERT_LT(relative_error(output[0].magnitude), 1e-11);
+      ASSERT_LE(error, 30 * relative_error(output[0].magnitude));
+    }
+    ASSERT_TRUE(std::isnan(stored_value(type_, memory.at(0), shift + needed).real()))
+        << "wrote beyond the workspace";
     ASSERT_LT(run.table_bytes(), 256 * KiB);
   }
 
  private:
+  static void expect_extent(const Magnitude& magnitude, const std::vector<Precise>& values) {
+    long double largest = 0, squares = 0;
+    for (Precise value : values) {
+      if (value == Precise()) continue;
+      value *= std::ldexp(1.0L, -magnitude.exp2);
+      largest = std::max({largest, std::abs(value.real()), std::abs(value.imag())});
+      squares += std::norm(value);
+    }
+    EXPECT_EQ(magnitude.largest, largest);
+    EXPECT_NEAR(magnitude.rms, std::sqrt(squares / values.size()), 1e-3 * magnitude.rms);
+  }
+
   std::uint64_t below(std::uint64_t end) { return random_() % end; }
   bool chance(std::uint64_t one_in) { return below(one_in) == 0; }
 
@@ -86,9 +108,9 @@ class RandomRun {
   }
 
   Part new_part(std::uint64_t elements, std::int64_t exp2) {
-    std::vector<Complex>& values = storage_.emplace_back(random_values(elements, random_));
+    std::vector<Complex> values = random_values(elements, random_);
     if (chance(60)) std::ranges::fill(values, 0);
-    Part part{values.data(), normalize(values)};
+    Part part = storage_.emplace_back(type_, values).normalized();
     part.magnitude.exp2 += exp2;
     return part;
   }
@@ -102,7 +124,7 @@ class RandomRun {
     while (input_.size() < parts) {
       input_.push_back(new_part(elements / parts, exp2 + below(spread)));
     }
-    expected_ = {shape_.input, true_values(input_, elements)};
+    expected_ = {shape_.input, true_values(input_, elements, type_)};
   }
 
   void sum_first() {
@@ -131,25 +153,27 @@ class RandomRun {
     const Part& part = operands_.emplace_back(new_part(volume(stored.modes), below(400) - 200));
     Reference operand{step.operand};
     for_each_element(step.operand, {stored}, [&](const Locations& at) {
-      operand.values.push_back(true_value(part, at[0]));
+      operand.values.push_back(true_value(part, at[0], type_));
     });
     expected_ = contract(expected_, operand, followed_by(kept, fresh));
     shape_.steps.push_back(step);
   }
 
-  void stage_input(Complex* place) {
+  void stage_input(std::byte* place) {
+    const Bytes bytes = volume(shape_.input) / input_.size() * size_of(type_);
     for (Part& part : input_) {
-      Complex* end = std::copy_n(part.data, volume(shape_.input) / input_.size(), place);
+      std::byte* end = std::copy_n(part.data, bytes, place);
       part.data = std::exchange(place, end);
     }
   }
 
   Random random_;
   Limits limits_;
+  ElementType type_;
   bool odd_sizes_ = false;
   std::uint32_t next_id_ = 0;
   RunShape shape_;
-  std::deque<std::vector<Complex>> storage_;
+  std::deque<Elements> storage_;
   std::vector<Part> input_, operands_;
   Reference expected_;
 };
@@ -178,7 +202,7 @@ TEST(Run, LongRunsOfSmallOperandsMatchANaiveContraction) {
 }
 
 TEST(Run, RunsOfManyTilesMatchANaiveContraction) {
-  check_random_runs(25, {.tensor = 150'000, .operand = 64, .steps = 12});
+  check_random_runs(40, {.tensor = 150'000, .operand = 64, .steps = 12});
 }
 
 TEST(Run, RunsWithLargeOperandsMatchANaiveContraction) {
@@ -186,9 +210,10 @@ TEST(Run, RunsWithLargeOperandsMatchANaiveContraction) {
 }
 
 // Each step multiplies the second half of the tensor, which is all that there is, by `factor`.
-double log2_after_scaling_steps(std::uint32_t spectators, int steps, double factor) {
+double log2_after_scaling_steps(ElementType type, std::uint32_t spectators, int steps,
+                                double factor) {
   const Mode half{0, 2}, spectator{1, spectators};
-  RunShape shape{.input = {half, spectator}, .output = {half, spectator}};
+  RunShape shape{.input = {half, spectator}, .output = {half, spectator}, .element = type};
   std::vector<std::vector<Complex>> tensors{std::vector<Complex>(2 * spectators, 1)};
   std::fill_n(tensors[0].begin(), spectators, 0);
   for (int i = 0; i < steps; ++i) {
@@ -197,17 +222,56 @@ double log2_after_scaling_steps(std::uint32_t spectators, int steps, double fact
   }
   WholeRun run(shape, tensors);
   const Part result = run.execute();
-  if (factor > 1e-150) {  // Beyond this the estimate cannot rule out underflow.
+  if (!is_single(type) && factor > 1e-150) {  // Beyond this the estimate cannot rule out underflow.
     EXPECT_LT(relative_error(result.magnitude), 1e-13);
   }
-  return std::log2(result.data[spectators].real()) + result.magnitude.exp2;
+  return std::log2(stored_value(type, result.data, spectators).real()) + result.magnitude.exp2;
 }
 
 TEST(Run, ManyStepsNeitherOverflowNorUnderflow) {
-  for (const std::uint32_t spectators : {2, 512}) {
-    for (const double factor : {1e300, 1.99, 1e-3, 1e-40, 1e-200}) {
-      EXPECT_NEAR(log2_after_scaling_steps(spectators, 100, factor), 100 * std::log2(factor), 1e-9);
+  for (const ElementType type : kAllTypes) {
+    for (const std::uint32_t spectators : {2, 512}) {
+      for (const double factor : {1e300, 1e30, 1.99, 1e-3, 1e-20, 1e-40, 1e-200}) {
+        if (is_single(type) && std::abs(std::log10(factor)) > 35) continue;
+        EXPECT_NEAR(log2_after_scaling_steps(type, spectators, 100, factor),
+                    100 * std::log2(factor), is_single(type) ? 1e-4 : 1e-9);
+      }
     }
+  }
+}
+
+TEST(Run, TermsThatAllLineUpDoNotOverflowSinglePrecision) {
+  constexpr int kSteps = 200;
+  Modes modes{{0, 16}, {1, 64}};
+  RunShape shape{.input = modes, .element = ElementType::kFloat32};
+  std::vector<std::vector<Complex>> tensors{std::vector<Complex>(volume(modes), 1.5)};
+  for (std::uint32_t step = 0; step < kSteps; ++step) {
+    const Mode summed = std::exchange(modes[0], {step + 2, 16});
+    shape.steps.push_back(dense_step({summed, modes[0]}, {summed}));
+    tensors.emplace_back(256, 1.875);
+  }
+  shape.output = modes;
+  WholeRun run(shape, tensors);
+  EXPECT_LT(difference({true_value(run.execute(), 0, shape.element)}, {1.5L * powl(30, kSteps)}),
+            1e-4);
+}
+
+// One half of the tensor falls far below the other, and then overtakes it.
+TEST(Run, SinglePrecisionSaysWhenItsRangeWasLacking) {
+  const auto error_after = [](std::uint32_t spectators, int steps) {
+    const Mode half{0, 2}, spectator{1, spectators};
+    RunShape shape{
+        .input = {half, spectator}, .output = {half, spectator}, .element = ElementType::kFloat32};
+    std::vector<std::vector<Complex>> tensors{std::vector<Complex>(2 * spectators, 1)};
+    for (int i = 0; i < 2 * steps; ++i) {
+      shape.steps.push_back(dense_step({half}, {}));
+      tensors.push_back(i < steps ? std::vector<Complex>{1, 0.1} : std::vector<Complex>{0.1, 1});
+    }
+    return relative_error(WholeRun(shape, tensors).execute().magnitude);
+  };
+  for (const std::uint32_t spectators : {2, 512}) {
+    EXPECT_LT(error_after(spectators, 6), 1e-10);
+    EXPECT_EQ(error_after(spectators, 60), 1);
   }
 }
 

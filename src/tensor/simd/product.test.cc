@@ -3,49 +3,55 @@
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 
+#include "tensor/matrix_product.h"
 #include "tensor/noise.h"
 #include "tensor/testing/reference.h"
 
 namespace harrow::testing {
 namespace {
 
-void expect_like_plain_loops(std::uint64_t rows, std::uint64_t inner, std::uint64_t columns,
-                             double sum_scale, Random& random) {
+constexpr ElementType kComplex = ElementType::kComplex128;
+
+void expect_like_plain_loops(const ProductShape& shape, double sum_scale, Random& random) {
+  const auto [batch, rows, inner, columns, type] = shape;
   SCOPED_TRACE(::testing::Message() << rows << " x " << inner << " x " << columns);
-  const std::vector<Complex> left = random_values(rows * inner, random);
-  const std::vector<Complex> right = random_values(inner * columns, random);
-  const std::vector<Complex> before = random_values(rows * columns, random);
-  std::vector<Complex> sum = before;
-  if (sum_scale == 0) std::ranges::fill(sum, Complex(NAN, NAN));
+  Elements left(type, random_values(rows * inner, random));
+  Elements right(type, random_values(inner * columns, random));
+  Elements before(type, random_values(rows * columns, random));
+  Elements sum = sum_scale == 0 ? Elements(type, rows * columns) : before;
   const Extent extent = multiply_matrices(
-      {left.data(), right.data(), sum.data(), rows, inner, columns, 4, sum_scale});
+      type, {left.at(0), right.at(0), sum.at(0), rows, inner, columns, 8, 0.25, 2, sum_scale});
 
   Extent expected_extent;
-  for (std::uint64_t i = 0; i < sum.size(); ++i) {
-    Complex expected = sum_scale * before[i];
+  for (std::uint64_t i = 0; i < rows * columns; ++i) {
+    Complex expected = sum_scale * stored_value(type, before.at(0), i);
     for (std::uint64_t k = 0; k < inner; ++k) {
-      expected += 4.0 * left[i / columns * inner + k] * right[k * columns + i % columns];
+      expected += 4.0 * stored_value(type, left.at(0), i / columns * inner + k) *
+                  stored_value(type, right.at(0), k * columns + i % columns);
     }
-    ASSERT_LT(std::abs(sum[i] - expected), 1e-13 * inner) << i;
-    expected_extent.include(Extent::of(sum[i]));
+    const Complex actual = stored_value(type, sum.at(0), i);
+    ASSERT_LT(std::abs(actual - expected), tolerance_in(type, 1e-13) * inner) << i;
+    expected_extent.include(Extent::of(actual));
   }
   EXPECT_EQ(extent.largest, expected_extent.largest);
-  EXPECT_NEAR(extent.squares / expected_extent.squares, 1, 1e-12);
+  EXPECT_NEAR(extent.squares / expected_extent.squares, 1, tolerance_in(type, 1e-12));
 }
 
-TEST(Product, MatchesPlainLoopsAtEveryEdgeOnEveryInstructionSet) {
+TEST(Product, MatchesPlainLoopsAtEveryEdgeInEveryTypeOnEveryInstructionSet) {
   for (const auto target : hwy::SupportedAndGeneratedTargets()) {
     SCOPED_TRACE(hwy::TargetName(target));
     hwy::SetSupportedTargetsForTest(target);
     Random random(1);
-    for (std::uint64_t columns = 1; columns <= 70; ++columns) {
-      expect_like_plain_loops(1 + random() % 14, 1 + random() % 20, columns, columns % 3 * 0.25,
-                              random);
+    for (const ElementType type : kAllTypes) {
+      for (std::uint64_t columns = 1; columns <= 70; ++columns) {
+        expect_like_plain_loops({1, 1 + random() % 14, 1 + random() % 60, columns, type},
+                                columns % 3 * 0.25, random);
+      }
+      expect_like_plain_loops({1, 7, 193, 300, type}, 0, random);
+      expect_like_plain_loops({1, 13, 577, 161, type}, 0.5, random);
+      expect_like_plain_loops({1, 2, 1, 30000, type}, 1, random);
+      expect_like_plain_loops({1, 5, 1001, 1, type}, 0, random);
     }
-    expect_like_plain_loops(7, 193, 300, 0, random);
-    expect_like_plain_loops(13, 577, 161, 0.5, random);
-    expect_like_plain_loops(2, 1, 30000, 1, random);
-    expect_like_plain_loops(5, 1001, 1, 0, random);
   }
   hwy::SetSupportedTargetsForTest(0);
 }
@@ -65,7 +71,7 @@ TEST(Product, ASmallPartBesideALargeOneKeepsItsDigits) {
   std::vector<Complex> sum(kSize * kSize);
   for (const auto& left : factors) {
     for (const auto& right : factors) {
-      multiply_matrices({left.data(), right.data(), sum.data(), kSize, kSize, kSize});
+      multiply_matrices(kComplex, {left.data(), right.data(), sum.data(), kSize, kSize, kSize});
       for (std::uint64_t i = 0; i < sum.size(); ++i) {
         Precise expected = 0, sizes = 0;
         for (std::uint64_t k = 0; k < kSize; ++k) {
@@ -86,7 +92,7 @@ TEST(Product, ASumTooSmallToSquareIsNoUnderflow) {
   std::vector<Complex> sum(4);
   for (const std::uint64_t columns : {1, 2}) {
     take_underflow_flag();
-    const Extent extent = multiply_matrices({left.data(), right.data(), sum.data(), 2, 2, columns});
+    const Extent extent = multiply_matrices(kComplex, {left.data(), right.data(), sum.data(), 2, 2, columns});
     EXPECT_FALSE(take_underflow_flag());
     EXPECT_EQ(extent.largest, 0x1p-599);
   }

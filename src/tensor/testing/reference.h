@@ -6,9 +6,9 @@
 #include <map>
 #include <random>
 
-#include "base/pool.h"
 #include "tensor/loops.h"
 #include "tensor/run.h"
+#include "tensor/simd/simd.h"
 
 namespace harrow::testing {
 
@@ -54,16 +54,58 @@ inline std::vector<Complex> random_values(std::uint64_t count, Random& random) {
   return values;
 }
 
-inline Precise true_value(const Part& part, std::uint64_t offset) {
-  if (part.data[offset] == Complex()) return 0;
-  return Precise(part.data[offset]) * std::ldexp(1.0L, part.magnitude.exp2);
+inline constexpr ElementType kAllTypes[] = {ElementType::kComplex128, ElementType::kFloat64,
+                                            ElementType::kComplex64, ElementType::kFloat32};
+
+// What a tolerance for doubles becomes in this type.
+inline double tolerance_in(ElementType type, double for_doubles) {
+  return is_single(type) ? 0x1p29 * for_doubles : for_doubles;
 }
 
-inline std::vector<Precise> true_values(std::span<const Part> parts, std::uint64_t elements) {
+// Elements of any type, from the start of a cache line. They are NaN until they are given values.
+class Elements {
+ public:
+  Elements(ElementType type, std::uint64_t count)
+      : type_(type), count_(count), rows_(divide_up(count * size_of(type), sizeof(Row))) {
+    std::ranges::fill(std::as_writable_bytes(std::span(rows_)), std::byte{0xff});
+  }
+
+  // A real type takes the real parts.
+  Elements(ElementType type, const std::vector<Complex>& values) : Elements(type, values.size()) {
+    visit_element(type, [&]<class T>(T) {
+      std::ranges::transform(values, reinterpret_cast<T*>(at(0)), cast_element<T, Complex>);
+    });
+  }
+
+  std::byte* at(std::uint64_t offset) {
+    return reinterpret_cast<std::byte*>(rows_.data()) + offset * size_of(type_);
+  }
+  std::span<std::byte> bytes() { return {at(0), at(count_)}; }
+  Part normalized() { return {at(0), normalize(type_, bytes())}; }
+
+ private:
+  ElementType type_;
+  std::uint64_t count_;
+  std::vector<Row> rows_;
+};
+
+inline Complex stored_value(ElementType type, const std::byte* data, std::uint64_t offset) {
+  return visit_element(
+      type, [&]<class T>(T) { return Complex(reinterpret_cast<const T*>(data)[offset]); });
+}
+
+inline Precise true_value(const Part& part, std::uint64_t offset,
+                          ElementType type = ElementType::kComplex128) {
+  const Complex stored = stored_value(type, part.data, offset);
+  return stored == Complex() ? 0 : Precise(stored) * std::ldexp(1.0L, part.magnitude.exp2);
+}
+
+inline std::vector<Precise> true_values(std::span<const Part> parts, std::uint64_t elements,
+                                        ElementType type = ElementType::kComplex128) {
   std::vector<Precise> values;
   for (const Part& part : parts) {
     for (std::uint64_t i = 0; i < elements / parts.size(); ++i) {
-      values.push_back(true_value(part, i));
+      values.push_back(true_value(part, i, type));
     }
   }
   return values;
@@ -91,36 +133,26 @@ class WholeRun {
            unsigned threads = 1)
       : run_(shape, threads),
         workers_(threads),
-        pool_(run_cost(shape, threads).workspace_elements, room_for(tensors, shape.output)),
-        result_(pool_.allocate(volume(shape.output))) {
+        workspace_(shape.element, run_cost(shape, threads).workspace_elements),
+        result_(shape.element, volume(shape.output)) {
     for (const std::vector<Complex>& tensor : tensors) {
-      Allocation& place = tensors_.emplace_back(pool_.allocate(tensor.size()));
-      place.copy_from(tensor.data());
-      parts_.push_back({place.data(), normalize({place.data(), tensor.size()})});
+      parts_.push_back(tensors_.emplace_back(shape.element, tensor).normalized());
     }
   }
 
   // The input is the first tensor, and the others are the operands.
   Part execute() {
-    Part output{result_.data()};
+    Part output{result_.at(0)};
     run_.execute(std::span(parts_).first(1), std::span(parts_).subspan(1), {&output, 1},
-                 pool_.planned(), workers_);
+                 workspace_.bytes(), workers_);
     return output;
   }
 
  private:
-  static std::uint64_t room_for(const std::vector<std::vector<Complex>>& tensors,
-                                const Modes& output) {
-    std::uint64_t elements = round_up(volume(output), Pool::kGrain);
-    for (const auto& tensor : tensors) elements += round_up(tensor.size(), Pool::kGrain);
-    return elements;
-  }
-
   Run run_;
   Workers workers_;
-  Pool pool_;
-  Allocation result_;
-  std::vector<Allocation> tensors_;
+  Elements workspace_, result_;
+  std::vector<Elements> tensors_;
   std::vector<Part> parts_;
 };
 
