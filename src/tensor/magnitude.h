@@ -2,14 +2,16 @@
 // estimate needs. The true values are the stored ones times 2^exp2.
 //
 // Each piece of a distributed tensor has its own, so no exponent needs agreement across a gang.
-// It is trivially copyable, and only src/tensor looks inside.
+// It is trivially copyable, and only src/tensor looks inside. It means the same for every element
+// type, but the error estimate is of doubles: in single precision only its note of underflow counts.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <limits>
 #include <span>
 
-#include "base/units.h"
+#include "base/element.h"
 
 namespace harrow {
 
@@ -30,26 +32,37 @@ struct Magnitude {
   bool operator==(const Magnitude&) const = default;
 };
 
+// Whoever holds a part knows the type of its elements.
 struct Part {
-  Complex* data = nullptr;
+  template <class T>
+  T* as() const {
+    return reinterpret_cast<T*>(data);
+  }
+
+  std::byte* data = nullptr;
   Magnitude magnitude;
 };
 
-// Scales exact input values (any finite doubles, subnormal or huge) in place by a power of two.
-Magnitude normalize(std::span<Complex> values);
+// Scales exact input values (any finite numbers, subnormal or huge) in place by a power of two.
+Magnitude normalize(ElementType type, std::span<std::byte> values);
+
+// Copies a part into another type, at any scale, and notes what is too small for that type. A real
+// type takes the real parts. The two must not overlap.
+void convert(ElementType from_type, const Part& from, ElementType to_type, Part& to,
+             std::uint64_t elements);
 
 // Brings parts of `elements` each to one exponent in place, and returns the whole's magnitude.
-Magnitude unify(std::span<const Part> parts, std::uint64_t elements);
+Magnitude unify(ElementType type, std::span<const Part> parts, std::uint64_t elements);
 
 // sum += term, for sums over slices. A zero sum starts as zeros with Magnitude{}.
-void add_to(Part& sum, const Part& term, std::uint64_t elements);
+void add_to(ElementType type, Part& sum, const Part& term, std::uint64_t elements);
 
 // The magnitude of two disjoint parts of one tensor taken together, without touching elements.
 // It serves `rescale` and `relative_error`, and is no input for a step.
 Magnitude joined(const Magnitude& first, const Magnitude& second);
 
 // Rewrites a part's elements for the exponent of `whole`, which `joined` made from it and others.
-void rescale(const Part& part, std::uint64_t elements, const Magnitude& whole);
+void rescale(ElementType type, const Part& part, std::uint64_t elements, const Magnitude& whole);
 
 // The estimated largest error of an element, over the largest element.
 double relative_error(const Magnitude& magnitude);

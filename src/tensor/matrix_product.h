@@ -13,6 +13,7 @@ inline constexpr double kFlopsPerMultiplyAdd = 8;
 
 struct ProductShape {
   std::uint64_t batch = 1, rows = 1, inner = 1, columns = 1;
+  ElementType element = ElementType::kComplex128;
 
   double multiply_adds() const { return static_cast<double>(batch) * rows * inner * columns; }
 };

@@ -30,15 +30,17 @@ struct RunShape {
   std::vector<RunStep> steps;        // With none, the run only permutes.
   Modes output;                      // The modes that remain, in any order.
   std::size_t output_part_modes = 0;
+  ElementType element = ElementType::kComplex128;  // Of the input, the operands and the output.
 };
 
 struct RunCost {
   // Everything that executing needs: tiles, staging, intermediates. At most twice the largest
-  // tensor of the run, plus a bounded amount for each thread.
+  // tensor of the run, plus a bounded amount for each thread. In elements of the run's type. A run
+  // in single precision never needs more bytes than the same run in doubles.
   std::uint64_t workspace_elements = 0;
   double multiply_adds = 0;
-  // The time on one core, counted as multiply-adds at zgemm's speed, and as elements read and
-  // written by passes over memory.
+  // The time on one core, counted as multiply-adds of complex doubles at zgemm's speed, whatever
+  // the run's type, and as elements of its own type that passes over memory read and write.
   double weighted_multiply_adds = 0;
   double elements_moved = 0;
 };
@@ -52,7 +54,7 @@ class Run {
   Run(Run&&) noexcept;
   ~Run();
 
-  // Offsets in the workspace where the caller may, if it likes, put the whole input and the whole
+  // Offsets in the workspace, in elements, where the caller may, if it likes, put the whole input and the whole
   // output: for when its own memory is scattered or not yet free.
   std::uint64_t input_staging() const;
   std::uint64_t output_staging() const;
@@ -66,8 +68,9 @@ class Run {
   // Input parts may have different exponents. Sets the output parts' magnitudes. Leaves the
   // operands unchanged, and the input too unless it is staged. Input and output do not overlap.
   // The output parts need no memory until `before_writing`, if it is given, has returned.
+  // It is fastest if the parts and the workspace start on cache lines.
   void execute(std::span<const Part> input, std::span<const Part> operands, std::span<Part> output,
-               std::span<Complex> workspace, Workers& workers,
+               std::span<std::byte> workspace, Workers& workers,
                const std::function<void()>& before_writing = {}) const;
 
  private:

@@ -1,0 +1,68 @@
+// The kinds of number that a tensor can hold. All the tensors of one run have the same kind.
+// A complex number is stored as its real part followed by its imaginary part.
+#pragma once
+
+#include <complex>
+#include <cstdint>
+#include <type_traits>
+
+#include "base/units.h"
+
+namespace harrow {
+
+enum class ElementType : std::uint8_t { kComplex128, kFloat64, kComplex64, kFloat32 };
+
+constexpr bool is_real(ElementType type) {
+  return type == ElementType::kFloat64 || type == ElementType::kFloat32;
+}
+
+constexpr bool is_single(ElementType type) {
+  return type == ElementType::kComplex64 || type == ElementType::kFloat32;
+}
+
+constexpr ElementType in_single(ElementType type) {
+  return is_real(type) ? ElementType::kFloat32 : ElementType::kComplex64;
+}
+
+constexpr ElementType in_double(ElementType type) {
+  return is_real(type) ? ElementType::kFloat64 : ElementType::kComplex128;
+}
+
+constexpr Bytes size_of(ElementType type) {
+  return (is_single(type) ? 4 : 8) * (is_real(type) ? 1 : 2);
+}
+
+// In either precision.
+constexpr double flops_per_multiply_add(ElementType type) {
+  return is_real(type) ? 2 : 8;
+}
+
+// Calls `visit` with a zero of the C++ type: visit_element(type, [&]<class T>(T) { ... }).
+template <class Visit>
+decltype(auto) visit_element(ElementType type, Visit&& visit) {
+  if (type == ElementType::kFloat64) return visit(double());
+  if (type == ElementType::kComplex64) return visit(std::complex<float>());
+  if (type == ElementType::kFloat32) return visit(float());
+  return visit(std::complex<double>());
+}
+
+// Of the C++ type of an element: the type of its parts, and its ElementType.
+template <class T>
+using RealOf = decltype(std::real(T()));
+
+template <class T>
+inline constexpr ElementType kTypeOf =
+    (sizeof(RealOf<T>) == sizeof(float) ? in_single : in_double)(
+        std::is_floating_point_v<T> ? ElementType::kFloat64 : ElementType::kComplex128);
+
+// A real type takes the real part.
+template <class To, class From>
+To cast_element(From value) {
+  if constexpr (is_real(kTypeOf<To>)) {
+    return static_cast<To>(std::real(value));
+  } else {
+    return To(std::real(value), std::imag(value));
+  }
+}
+
+}  // namespace harrow
