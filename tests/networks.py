@@ -52,10 +52,12 @@ def contract_with_numpy(
 
 
 def random_network(seed: int, family: Family = SMALL) -> Problem:
-    """Half of these come with the sweep that bounds their width as their path."""
+    """Half of these come with the sweep that bounds their width as their path. A third are real."""
     rng = np.random.default_rng([seed, family.width, family.tensors])
     inputs, output, sizes = _random_structure(rng, family)
     arrays = [_random_array(rng, [sizes[label] for label in labels]) for labels in inputs]
+    if seed % 3 == 2:  # Real, though some arrays keep a complex type.
+        arrays = [np.array(array.real, dtype=array.dtype) for array in arrays]
     problem = Problem(arrays, inputs, output, Scaled(np.array(0)), Cost(0, family.width))
     problem.reference = Scaled(contract_with_numpy(problem))
     if rng.random() < 0.3:

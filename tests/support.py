@@ -30,6 +30,8 @@ def assert_within_caps(watch: MemoryWatch) -> None:
 
 
 def assert_right(problem: Problem, result: harrow.Result) -> None:
+    if not any(array.imag.any() for array in problem.arrays):
+        assert result.mantissa.dtype == float
     if problem.reference.mantissa.any():
         assert problem.reference.error_of(result.mantissa, result.exp2) < 1e-10
     else:

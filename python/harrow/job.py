@@ -135,4 +135,8 @@ class Job:
             return reply.content
 
         content = self._connection.on_any_node(attempt)
-        return np.frombuffer(content, dtype="<c16").reshape(summary["shape"]).copy()
+        return (
+            np.frombuffer(content, dtype=np.dtype(summary["dtype"]).newbyteorder("<"))
+            .reshape(summary["shape"])
+            .copy()
+        )

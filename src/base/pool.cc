@@ -22,24 +22,24 @@ Allocation& Allocation::operator=(Allocation&& other) noexcept {
 }
 
 Allocation::~Allocation() {
-  for (std::span<Complex> stretch : stretches_) pool_->give_back(stretch);
+  for (std::span<std::byte> stretch : stretches_) pool_->give_back(stretch);
 }
 
-void Allocation::copy_to(Complex* target) const {
-  for (std::span<Complex> stretch : stretches_) target = std::ranges::copy(stretch, target).out;
+void Allocation::copy_to(std::byte* target) const {
+  for (std::span<std::byte> stretch : stretches_) target = std::ranges::copy(stretch, target).out;
 }
 
-void Allocation::copy_from(const Complex* source) {
-  for (std::span<Complex> stretch : stretches_) {
+void Allocation::copy_from(const std::byte* source) {
+  for (std::span<std::byte> stretch : stretches_) {
     std::copy_n(source, stretch.size(), stretch.data());
     source += stretch.size();
   }
 }
 
-Pool::Pool(std::uint64_t planned_elements, std::uint64_t allocated_elements)
-    : planned_elements_(round_up(planned_elements, kGrain)),
-      free_elements_(round_up(allocated_elements, kGrain)) {
-  mapped_bytes_ = std::max(planned_elements_ + free_elements_, kGrain) * sizeof(Complex);
+Pool::Pool(Bytes planned_bytes, Bytes allocated_bytes)
+    : planned_bytes_(round_up(planned_bytes, kGrain)),
+      free_bytes_(round_up(allocated_bytes, kGrain)) {
+  mapped_bytes_ = std::max(planned_bytes_ + free_bytes_, kGrain);
   void* mapping =
       ::mmap(nullptr, mapped_bytes_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (mapping == MAP_FAILED) {
@@ -47,10 +47,10 @@ Pool::Pool(std::uint64_t planned_elements, std::uint64_t allocated_elements)
   }
   // Tiles are gathered with large strides, which on small pages miss the TLB at every row.
   ::madvise(mapping, mapped_bytes_, MADV_HUGEPAGE);
-  mapping_ = static_cast<Complex*>(mapping);
-  if (free_elements_ > 0) free_.emplace(mapping_ + planned_elements_, free_elements_);
+  mapping_ = static_cast<std::byte*>(mapping);
+  if (free_bytes_ > 0) free_.emplace(mapping_ + planned_bytes_, free_bytes_);
   // To the address sanitizer the mapping would be one object. Other builds compile these away.
-  ASAN_POISON_MEMORY_REGION(mapping_ + planned_elements_, free_elements_ * sizeof(Complex));
+  ASAN_POISON_MEMORY_REGION(mapping_ + planned_bytes_, free_bytes_);
 }
 
 Pool::~Pool() {
@@ -58,72 +58,72 @@ Pool::~Pool() {
   ::munmap(mapping_, mapped_bytes_);
 }
 
-Allocation Pool::allocate(std::uint64_t elements) {
-  HARROW_CHECK(elements > 0 && round_up(elements, kGrain) <= free_elements_);
+Allocation Pool::allocate(Bytes bytes) {
+  HARROW_CHECK(bytes > 0 && round_up(bytes, kGrain) <= free_bytes_);
   Allocation allocation;
   allocation.pool_ = this;
-  const auto whole = first_fit(elements);
+  const auto whole = first_fit(bytes);
   if (whole != free_.end()) {
-    allocation.stretches_.push_back(take(whole, elements));
+    allocation.stretches_.push_back(take(whole, bytes));
     return allocation;
   }
-  while (elements > 0) {
-    const std::uint64_t count = std::min(elements, free_.begin()->second);
+  while (bytes > 0) {
+    const Bytes count = std::min(bytes, free_.begin()->second);
     allocation.stretches_.push_back(take(free_.begin(), count));
-    elements -= count;
+    bytes -= count;
   }
   return allocation;
 }
 
 void Pool::compact(std::span<Allocation* const> allocations) {
-  std::vector<std::span<Complex>*> stretches;
+  std::vector<std::span<std::byte>*> stretches;
   for (Allocation* allocation : allocations) {
-    for (std::span<Complex>& stretch : allocation->stretches_) stretches.push_back(&stretch);
+    for (std::span<std::byte>& stretch : allocation->stretches_) stretches.push_back(&stretch);
   }
   std::ranges::sort(stretches, {}, [](const auto* stretch) { return stretch->data(); });
-  for (std::span<Complex>* stretch : stretches) move_down(*stretch);
+  for (std::span<std::byte>* stretch : stretches) move_down(*stretch);
 }
 
-void Pool::move_down(std::span<Complex>& stretch) {
+void Pool::move_down(std::span<std::byte>& stretch) {
   const auto next = free_.lower_bound(stretch.data());
   if (next == free_.begin()) return;
   const auto [hole, length] = *std::prev(next);
   if (hole + length != stretch.data()) return;
 
-  ASAN_UNPOISON_MEMORY_REGION(hole, length * sizeof(Complex));
+  ASAN_UNPOISON_MEMORY_REGION(hole, length);
   std::ranges::copy(stretch, hole);
-  ASAN_POISON_MEMORY_REGION(hole, length * sizeof(Complex));
+  ASAN_POISON_MEMORY_REGION(hole, length);
   give_back(stretch);
   stretch = take(free_.find(hole), stretch.size());
 }
 
 // An exchange asks for one size thousands of times, while its input leaves holes of another.
-Pool::FreeList::iterator Pool::first_fit(std::uint64_t elements) {
-  const auto start = elements >= sought_ ? free_.lower_bound(none_before_) : free_.begin();
+Pool::FreeList::iterator Pool::first_fit(Bytes bytes) {
+  const auto start = bytes >= sought_ ? free_.lower_bound(none_before_) : free_.begin();
   const auto found = std::find_if(start, free_.end(),
-                                  [&](const auto& stretch) { return stretch.second >= elements; });
-  sought_ = elements;
-  none_before_ = found == free_.end() ? mapping_ + mapped_bytes_ / sizeof(Complex) : found->first;
+                                  [&](const auto& stretch) { return stretch.second >= bytes; });
+  sought_ = bytes;
+  none_before_ = found == free_.end() ? mapping_ + mapped_bytes_ : found->first;
   return found;
 }
 
-std::span<Complex> Pool::take(FreeList::iterator stretch, std::uint64_t elements) {
-  const std::uint64_t rounded = round_up(elements, kGrain);
+std::span<std::byte> Pool::take(FreeList::iterator stretch, Bytes bytes) {
+  const Bytes rounded = round_up(bytes, kGrain);
   auto entry = free_.extract(stretch);
-  const std::span<Complex> taken(entry.key(), elements);
+  const std::span<std::byte> taken(entry.key(), bytes);
   entry.key() += rounded;
   entry.mapped() -= rounded;
   if (entry.mapped() > 0) free_.insert(std::move(entry));
-  free_elements_ -= rounded;
-  ASAN_UNPOISON_MEMORY_REGION(taken.data(), taken.size_bytes());
+  free_bytes_ -= rounded;
+  ASAN_UNPOISON_MEMORY_REGION(taken.data(), taken.size());
   return taken;
 }
 
-void Pool::give_back(std::span<Complex> stretch) {
-  ASAN_POISON_MEMORY_REGION(stretch.data(), stretch.size_bytes());
-  Complex* start = stretch.data();
-  std::uint64_t length = round_up(stretch.size(), kGrain);
-  free_elements_ += length;
+void Pool::give_back(std::span<std::byte> stretch) {
+  ASAN_POISON_MEMORY_REGION(stretch.data(), stretch.size());
+  std::byte* start = stretch.data();
+  Bytes length = round_up(stretch.size(), kGrain);
+  free_bytes_ += length;
 
   auto next = free_.lower_bound(start);
   if (next != free_.end() && next->first == start + length) {

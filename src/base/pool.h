@@ -13,10 +13,10 @@ namespace harrow {
 
 class Pool;
 
-// Elements in one or more separate stretches of the pool, given back when it ends.
+// Memory in one or more separate stretches of the pool, given back when it ends.
 class Allocation {
  public:
-  using Stretches = boost::container::small_vector<std::span<Complex>, 1>;
+  using Stretches = boost::container::small_vector<std::span<std::byte>, 1>;
 
   Allocation() = default;
   Allocation(Allocation&& other) noexcept;
@@ -25,10 +25,10 @@ class Allocation {
 
   const Stretches& stretches() const { return stretches_; }
   bool contiguous() const { return stretches_.size() == 1; }
-  Complex* data() const { return stretches_.front().data(); }
+  std::byte* data() const { return stretches_.front().data(); }
 
-  void copy_to(Complex* target) const;
-  void copy_from(const Complex* source);
+  void copy_to(std::byte* target) const;
+  void copy_from(const std::byte* source);
 
  private:
   friend class Pool;
@@ -39,23 +39,23 @@ class Allocation {
 
 // The front of the mapping is laid out by the plan. The rest is allocated at run time. An
 // allocation is contiguous when it can be and scattered when it must be, so fragmentation never
-// makes one fail, and counting elements is enough to prove that a program fits.
+// makes one fail, and counting bytes is enough to prove that a program fits.
 class Pool {
  public:
-  // Every allocation is rounded up to this many elements: one cache line.
-  static constexpr std::uint64_t kGrain = 4;
+  // Every allocation is rounded up to one cache line.
+  static constexpr Bytes kGrain = 64;
 
-  Pool(std::uint64_t planned_elements, std::uint64_t allocated_elements);
+  Pool(Bytes planned_bytes, Bytes allocated_bytes);
   Pool(const Pool&) = delete;
   Pool& operator=(const Pool&) = delete;
   ~Pool();
 
-  std::span<Complex> planned() const { return {mapping_, planned_elements_}; }
-  std::uint64_t elements() const { return mapped_bytes_ / sizeof(Complex); }
-  std::uint64_t free_elements() const { return free_elements_; }
+  std::span<std::byte> planned() const { return {mapping_, planned_bytes_}; }
+  Bytes size() const { return mapped_bytes_; }
+  Bytes free_bytes() const { return free_bytes_; }
 
-  // Throws Bug if fewer are free: the plan's bound was wrong.
-  Allocation allocate(std::uint64_t elements);
+  // Throws Bug if less is free: the plan's bound was wrong.
+  Allocation allocate(Bytes bytes);
 
   // Moves these allocations down over the holes before them, so that free room is in one stretch if
   // there are no others. Nothing may point into them.
@@ -63,22 +63,22 @@ class Pool {
 
  private:
   friend class Allocation;
-  using FreeList = std::map<Complex*, std::uint64_t>;
+  using FreeList = std::map<std::byte*, Bytes>;
 
-  FreeList::iterator first_fit(std::uint64_t elements);
-  std::span<Complex> take(FreeList::iterator stretch, std::uint64_t elements);
-  void move_down(std::span<Complex>& stretch);
-  void give_back(std::span<Complex> stretch);
+  FreeList::iterator first_fit(Bytes bytes);
+  std::span<std::byte> take(FreeList::iterator stretch, Bytes bytes);
+  void move_down(std::span<std::byte>& stretch);
+  void give_back(std::span<std::byte> stretch);
 
-  Complex* mapping_ = nullptr;
+  std::byte* mapping_ = nullptr;
   Bytes mapped_bytes_ = 0;
-  std::uint64_t planned_elements_ = 0;
-  std::uint64_t free_elements_ = 0;
+  Bytes planned_bytes_ = 0;
+  Bytes free_bytes_ = 0;
   FreeList free_;  // By address; neighbours are merged.
 
-  // No free stretch that starts before `none_before_` has `sought_` elements.
-  std::uint64_t sought_ = 0;
-  Complex* none_before_ = nullptr;
+  // No free stretch that starts before `none_before_` has `sought_` bytes.
+  Bytes sought_ = 0;
+  std::byte* none_before_ = nullptr;
 };
 
 }  // namespace harrow

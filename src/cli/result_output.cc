@@ -15,19 +15,25 @@ using Shape = std::vector<std::uint64_t>;
 
 constexpr std::uint64_t kMaxPrintedElements = 256;
 
-std::string npy_header(const Shape& shape) {
+bool is_real(const json& summary) {
+  return summary.at("dtype") == "float64";
+}
+
+std::string npy_header(const json& summary) {
+  const Shape shape = summary.at("shape");
   constexpr std::string_view kMagicAndVersion("\x93NUMPY\x01\x00", 8);
   constexpr std::size_t kPrefixBytes = kMagicAndVersion.size() + 2;
-  std::string text = fmt::format("{{'descr': '<c16', 'fortran_order': False, 'shape': ({}{})}}",
-                                 fmt::join(shape, ", "), shape.size() == 1 ? "," : "");
+  std::string text = fmt::format("{{'descr': '{}', 'fortran_order': False, 'shape': ({}{})}}",
+                                 is_real(summary) ? "<f8" : "<c16", fmt::join(shape, ", "),
+                                 shape.size() == 1 ? "," : "");
   text.resize(round_up(kPrefixBytes + text.size() + 1, 64) - kPrefixBytes, ' ');
   text.back() = '\n';
   return fmt::format("{}{}{}{}", kMagicAndVersion, char(text.size()), char(text.size() >> 8), text);
 }
 
-void write_npy(const File& mantissa, const Shape& shape, const Path& path) {
+void write_npy(const File& mantissa, const json& summary, const Path& path) {
   File npy = File::create(path);
-  const std::string header = npy_header(shape);
+  const std::string header = npy_header(summary);
   npy.write(0, bytes_of(header));
   for_each_chunk(mantissa, [&](Bytes offset, std::span<const std::byte> chunk) {
     npy.write(header.size() + offset, chunk);
@@ -35,11 +41,12 @@ void write_npy(const File& mantissa, const Shape& shape, const Path& path) {
 }
 
 // None if they are too many to print.
+template <typename Element>
 std::vector<Complex> printable_elements(const File& mantissa) {
-  const std::uint64_t count = mantissa.size() / sizeof(Complex);
-  std::vector<Complex> elements(count <= kMaxPrintedElements ? count : 0);
+  const std::uint64_t count = mantissa.size() / sizeof(Element);
+  std::vector<Element> elements(count <= kMaxPrintedElements ? count : 0);
   mantissa.read(0, std::as_writable_bytes(std::span(elements)));
-  return elements;
+  return {elements.begin(), elements.end()};
 }
 
 void print_text(const json& summary, const std::vector<Complex>& elements) {
@@ -47,8 +54,9 @@ void print_text(const json& summary, const std::vector<Complex>& elements) {
   const std::int64_t exp2 = summary.at("exp2");
   if (!shape.empty()) fmt::print("shape: {}\n", fmt::join(shape, " x "));
   for (const Complex& element : elements) {
-    fmt::print("{} {} {}i\n", format_scaled(element.real(), exp2), element.imag() < 0 ? '-' : '+',
-               format_scaled(std::abs(element.imag()), exp2));
+    const std::string imaginary = fmt::format(" {} {}i", element.imag() < 0 ? '-' : '+',
+                                              format_scaled(std::abs(element.imag()), exp2));
+    fmt::print("{}{}\n", format_scaled(element.real(), exp2), is_real(summary) ? "" : imaginary);
   }
   if (elements.empty()) fmt::print("value: the mantissa, which --out saves, times 2^{}\n", exp2);
   const json& error = summary.at("error_estimate");
@@ -60,9 +68,10 @@ void print_text(const json& summary, const std::vector<Complex>& elements) {
 
 ExitCode report_result(json summary, const Path& mantissa_file, const ResultOutput& output) {
   const File mantissa = File::open(mantissa_file);
-  if (!output.npy_file.empty()) write_npy(mantissa, summary.at("shape"), output.npy_file);
+  if (!output.npy_file.empty()) write_npy(mantissa, summary, output.npy_file);
 
-  const std::vector<Complex> elements = printable_elements(mantissa);
+  const std::vector<Complex> elements = is_real(summary) ? printable_elements<double>(mantissa)
+                                                         : printable_elements<Complex>(mantissa);
   if (output.format == Format::kJson) {
     json& listed = summary["mantissa"];
     for (const Complex& element : elements) listed.push_back({element.real(), element.imag()});

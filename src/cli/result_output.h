@@ -9,7 +9,7 @@
 
 namespace harrow {
 
-// `summary` is a job's "result" in the API, and `mantissa_file` holds raw complex doubles.
+// `summary` is a job's "result" in the API, and `mantissa_file` holds raw elements of its "dtype".
 ExitCode report_result(nlohmann::json summary, const Path& mantissa_file,
                        const ResultOutput& output);
 

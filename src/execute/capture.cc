@@ -20,13 +20,17 @@ struct CaptureIdentity {
   std::uint32_t run = 0;
 };
 
-Bytes record_bytes(std::uint64_t elements) {
-  return sizeof(Magnitude) + elements * sizeof(Complex) + sizeof(Checksum);
+Bytes record_bytes(Bytes elements) {
+  return sizeof(Magnitude) + elements + sizeof(Checksum);
 }
 
-Transport::Buffers buffers_of(Part& part, std::uint64_t elements) {
+Bytes replicated_bytes(const Context& context, ValueId value) {
+  return context.values.bytes(volume(context.program.values[value].modes));
+}
+
+Transport::Buffers buffers_of(Part& part, Bytes size) {
   Transport::Buffers buffers;
-  append_part(buffers, part, elements);
+  append_part(buffers, part, size);
   return buffers;
 }
 
@@ -40,7 +44,8 @@ Transport::Buffers buffers_of(Piece& piece) {
 // that one from another place or another moment is detected like any other damage.
 class Contents {
  public:
-  Contents(const CaptureScope& scope, const Position& position) : program_(scope.context.program) {
+  Contents(const CaptureScope& scope, const Position& position)
+      : program_(scope.context.program), element_(scope.context.values.element()) {
     const SliceRange range = position.invariant() ? SliceRange{} : scope.task.slices;
     seed_ = checksum(
         bytes_of(encode(CaptureIdentity{kCaptureFormat, position, range, scope.task.run})));
@@ -67,8 +72,8 @@ class Contents {
   Bytes share_offset(std::size_t place, Rank rank, const Deal& deal) const {
     Bytes offset = 0;
     for (ValueId value : std::span(blocked).first(place)) {
-      const Share share = share_shape(program_.values[value], rank, deal);
-      offset += share.blocks.size() * share.pieces_per_block * record_bytes(share.piece_elements);
+      const Share share = share_shape(program_.values[value], element_, rank, deal);
+      offset += share.blocks.size() * share.pieces_per_block * record_bytes(share.piece_bytes);
     }
     return offset;
   }
@@ -79,6 +84,7 @@ class Contents {
 
  private:
   const Program& program_;
+  ElementType element_;
   Checksum seed_;
 };
 
@@ -180,7 +186,7 @@ void restore_share(Context& context, const Contents& contents, Checkpoint& check
   const std::uint64_t blocks = volume(context.program.values[value].block_modes);
   const Deal writers = checkpoint.deal();
   Share& share = context.values.start_share(value);
-  const Bytes block_bytes = share.pieces_per_block * record_bytes(share.piece_elements);
+  const Bytes block_bytes = share.pieces_per_block * record_bytes(share.piece_bytes);
 
   for (std::uint64_t block = share.blocks.begin; block < share.blocks.end;) {
     const Rank writer = writers.owner(block, blocks);
@@ -192,7 +198,7 @@ void restore_share(Context& context, const Contents& contents, Checkpoint& check
     for (; block < end; ++block) {
       std::uint64_t number = block * share.pieces_per_block;
       for (Piece& piece : share.block(block)) {
-        piece.elements = context.values.pool().allocate(share.piece_elements);
+        piece.elements = context.values.pool().allocate(share.piece_bytes);
         reader.read(value, number++, buffers_of(piece));
       }
       context.supervisor.check_alive();
@@ -209,9 +215,9 @@ Bytes capture_size(const CaptureScope& scope, const Position& position) {
   if (context.rank != 0) return size;
 
   for (ValueId value : contents.replicated) {
-    size += record_bytes(volume(context.program.values[value].modes));
+    size += record_bytes(replicated_bytes(context, value));
   }
-  return size + contents.sum_chunks.size() * record_bytes(scope.sum_layout.chunk_elements);
+  return size + contents.sum_chunks.size() * record_bytes(scope.sum_layout.chunk_bytes());
 }
 
 Checksum write_capture(const CaptureScope& scope, const Position& position, File& file) {
@@ -226,12 +232,12 @@ Checksum write_capture(const CaptureScope& scope, const Position& position, File
   if (context.rank != 0) return writer.finish();
 
   for (ValueId value : contents.replicated) {
-    const std::uint64_t elements = volume(context.program.values[value].modes);
-    writer.write(value, 0, buffers_of(context.values.replicated(value), elements));
+    const Bytes size = replicated_bytes(context, value);
+    writer.write(value, 0, buffers_of(context.values.replicated(value), size));
   }
   for (auto chunk = contents.sum_chunks.begin; chunk < contents.sum_chunks.end; ++chunk) {
     Part sum = scope.sum->read(chunk);
-    writer.write(kSumRecord, chunk, buffers_of(sum, scope.sum_layout.chunk_elements));
+    writer.write(kSumRecord, chunk, buffers_of(sum, scope.sum_layout.chunk_bytes()));
   }
   return writer.finish();
 }
@@ -243,18 +249,17 @@ void restore_capture(const CaptureScope& scope, Checkpoint& checkpoint) {
     restore_share(context, contents, checkpoint, place);
   }
 
-  const auto elements_of = [&](ValueId value) {
-    return volume(context.program.values[value].modes);
-  };
-  std::vector<Complex> chunk_elements(scope.sum_layout.chunk_elements);
+  std::vector<std::byte> chunk_elements(scope.sum_layout.chunk_bytes());
   const BlockRange sum_chunks = scope.sum ? contents.sum_chunks : BlockRange{};
   Bytes length = sum_chunks.size() * record_bytes(chunk_elements.size());
-  for (ValueId value : contents.replicated) length += record_bytes(elements_of(value));
+  for (ValueId value : contents.replicated)
+    length += record_bytes(replicated_bytes(context, value));
 
   const Bytes offset = contents.share_offset(contents.blocked.size(), 0, checkpoint.deal());
   RecordReader reader(contents, checkpoint, 0, offset, length);
   for (ValueId value : contents.replicated) {
-    reader.read(value, 0, buffers_of(context.values.replicated(value), elements_of(value)));
+    reader.read(value, 0,
+                buffers_of(context.values.replicated(value), replicated_bytes(context, value)));
   }
   for (std::uint64_t chunk = sum_chunks.begin; chunk < sum_chunks.end; ++chunk) {
     Part sum{chunk_elements.data()};

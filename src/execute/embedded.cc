@@ -19,7 +19,8 @@ Plan for_threads(Plan plan, unsigned threads) {
 
 // Every executor makes the invariant values for itself.
 Seconds predict_time(const Plan& plan, const ClusterProfile& profile, unsigned executors) {
-  const ProgramCost cost = CostModel(plan.program, profile).program(GangRates(profile, 1));
+  const ProgramCost cost =
+      CostModel(plan.program, profile).program(GangRates(profile, plan.program.element, 1));
   const std::uint64_t slices = divide_up(plan.ranges(), executors) * plan.slices_per_range;
   return (cost.invariant.time + slices * cost.slice.time) *
          std::pow(profile.threads, kSharingLossExponent);

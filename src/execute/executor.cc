@@ -26,7 +26,8 @@ class Executor::Member {
   void run(const RangeTask& task) {
     HARROW_CHECK(task.slices.begin < task.slices.end && task.slices.end <= context_.plan.slices);
     // Kernels have their own. Whatever lies between them passes over the pool, or through a file.
-    const vitals::Allowance allowance(allowance_for(0, context_.values.pool().elements()));
+    const vitals::Allowance allowance(
+        allowance_for(0, context_.values.pool().size() / context_.values.bytes(1)));
     const RoundingMode mode(context_.plan.checks.runs.at(task.run));
     counted_until_ = Clock::now();
     if (context_.rank == 0) sum_.emplace(sum_layout_, task.slices, File::create(task.sum_file));
@@ -70,7 +71,13 @@ class Executor::Member {
     if (saved.invariant() && invariants_ == task.run) {
       return {.operation = context_.program.invariant_operations};
     }
-    context_.values.release_all();
+    const ElementType element = element_of_run(context_.plan, task.run);
+    if (element != context_.values.element()) {
+      phases_.clear();
+      phase_bytes_ = 0;
+    }
+    invariants_.reset();
+    context_.values.start_again(element);
     if (checkpoint) {
       check_position(task, saved);
       const Clock::time_point start = Clock::now();

@@ -61,7 +61,7 @@ bool run(std::string_view input) {
   if (!is_small(plan->network) || pool > kLargestPool || plan->ranges() > kMostRanges) return true;
 
   // The leaves are those that the plan was made for.
-  const Problem problem(plan->network, Problem::Field::kComplex);
+  const Problem problem(plan->network);
   const Path result_file = problem.folder.path() / "result";
   const EmbeddedResult result = run_embedded(*plan, {}, problem.leaf_file, result_file);
   HARROW_CHECK(problem.error_of(result.summary, result_file) < 1e-8);

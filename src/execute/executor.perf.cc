@@ -75,7 +75,7 @@ void benchmark(std::span<char*> arguments) {
   const ResultSummary summary = assemble_result(
       plan, [&](std::uint64_t range) { return sum_path(folder.path(), range); }, result);
   Complex first;
-  File::open(result).read(0, std::as_writable_bytes(std::span(&first, 1)));
+  read_elements(File::open(result), summary.element, 0, {&first, 1});
   fmt::print("({:.15g}, {:.15g}) * 2^{}, error estimate {:.2g}\n", first.real(), first.imag(),
              summary.exp2, summary.running.rounding / summary.largest);
 }

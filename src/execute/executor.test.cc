@@ -6,12 +6,14 @@
 #include <algorithm>
 #include <future>
 
+#include "execute/accuracy/perturbation.h"
 #include "execute/embedded.h"
 #include "execute/sum_file.h"
 #include "execute/testing/file_checkpoint.h"
 #include "execute/testing/problem.h"
 #include "plan/geometry.h"
 #include "plan/memory_bound.h"
+#include "plan/testing/examples.h"
 #include "wire/gang.h"
 
 namespace harrow {
@@ -296,6 +298,104 @@ TEST_F(ExecutorTest, ASecondRunCheckpointsTheWorkThatSlicesShareAndResumesOnlyFr
     EXPECT_THROW(run_gang(problem, plan, 2, {task}), Corrupt);
   }
   EXPECT_GT(resumed, 5);
+}
+
+// The sums of the second run, which is the same network with a factor on each leaf.
+double error_of_second_run(const Problem& problem, const Plan& plan,
+                           const std::vector<RangeTask>& tasks) {
+  const Path file = problem.folder.path() / "result";
+  const ResultSummary summary = assemble_result(
+      plan, [&](std::uint64_t range) { return tasks[range].sum_file; }, file);
+  double factor = 1;
+  for (std::size_t leaf = 0; leaf < problem.leaves.size(); ++leaf) factor *= leaf_factor(1, leaf);
+  return problem.error_of(summary, file, factor);
+}
+
+TEST_F(ExecutorTest, AnyPlanRunsInSinglePrecisionBetweenTwoRunsInDoubles) {
+  std::vector<double> errors;
+  for (std::uint64_t seed = 7000; seed < 7300 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Problem problem(seed);
+    const Rank size = 1 + problem.below(7);
+    Plan plan = with_smaller_pieces(problem.plan(size), problem);
+    plan.checks.runs = {Rounding::kPlain, Rounding::kSingle};
+    const std::vector<RangeTask> doubles = all_ranges(problem, plan);
+    std::vector<RangeTask> singles = doubles, in_turn;
+    for (std::size_t range = 0; range < singles.size(); ++range) {
+      singles[range].run = 1;
+      singles[range].sum_file += "-single";
+      in_turn.insert(in_turn.end(), {doubles[range], singles[range], doubles[range]});
+    }
+    run_gang(problem, plan, size, in_turn);
+    expect_right(problem, plan, doubles);
+    errors.push_back(error_of_second_run(problem, plan, singles));
+    EXPECT_LT(errors.back(), 1e-3);
+  }
+  std::ranges::sort(errors);
+  EXPECT_GT(errors[errors.size() / 2], 1e-8);  // Which doubles would not reach.
+}
+
+TEST_F(ExecutorTest, ARunInSinglePrecisionResumesOnAGangOfAnotherSize) {
+  int resumed = 0;
+  for (std::uint64_t seed = 7300; seed < 7400 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Problem problem(seed);
+    Plan plan = problem.plan(3);
+    plan.slices_per_range = plan.slices;
+    plan.checks.runs = {Rounding::kPlain, Rounding::kSingle};
+    std::vector<RangeTask> tasks = all_ranges(problem, plan);
+    tasks[0].run = 1;
+    std::vector<FileCheckpoint> checkpoints = take_checkpoints(problem, plan, 3, tasks[0]);
+    if (checkpoints.empty()) continue;
+    ++resumed;
+    std::filesystem::remove(tasks[0].sum_file);
+    tasks[0].resume_from = &checkpoints[problem.below(checkpoints.size())];
+    run_gang(problem, plan, 1 + problem.below(7), tasks);
+    EXPECT_LT(error_of_second_run(problem, plan, tasks), 1e-3);
+  }
+  EXPECT_GT(resumed, 30);
+}
+
+struct CostWatcher : EagerSupervisor {
+  void reached(const Position&, const ExecutionStats& so_far) override { stats = so_far; }
+
+  ExecutionStats stats;
+};
+
+TEST_F(ExecutorTest, RealNumbersAndSinglePrecisionEachHalveTheBytesSentAndCaptured) {
+  const layout::Example strip = layout::strip_example(6, 6, 2);
+  Plan plan = make_plan(strip.network, {.nodes = 2}, {.path = strip.path, .gang_size = 2});
+  plan.checks.runs = {Rounding::kPlain, Rounding::kSingle};
+  const auto costs_in = [&](ElementType element) {
+    plan.network.element = plan.program.element = in_double(element);
+    plan.program.workspace_elements = needed_workspace(plan.program);
+    const Problem problem(plan.network);
+    std::vector<CostWatcher> watchers(2);
+    watchers[0].asks = true;
+    for (Operation& operation : plan.program.operations) operation.checkpoint_after = true;
+    RangeTask task = all_ranges(problem, plan)[0];
+    task.run = is_single(element) ? 1 : 0;
+    run_gang(problem, plan, watchers, {task});
+    return watchers[1].stats;
+  };
+  const ExecutionStats widest = costs_in(ElementType::kComplex128);
+  for (const auto element :
+       {ElementType::kFloat64, ElementType::kComplex64, ElementType::kFloat32}) {
+    const ExecutionStats stats = costs_in(element);
+    const double share = size_of(element) / 16.0;
+    // Each piece also has a magnitude, of the same size in every type.
+    EXPECT_NEAR(1.0 * stats.bytes_sent / widest.bytes_sent, share, 0.1);
+    EXPECT_NEAR(1.0 * stats.checkpoint_bytes / widest.checkpoint_bytes, share, 0.1);
+    EXPECT_EQ(stats.flops, widest.flops / (is_real(element) ? 4 : 1));
+  }
+}
+
+TEST(Embedded, APlanForRealLeavesGivesNoNumberForComplexOnes) {
+  Problem problem(3003);
+  ASSERT_FALSE(is_real(problem.network.element));
+  problem.network.element = ElementType::kFloat64;
+  const Plan plan = problem.plan(1);
+  EXPECT_THROW(run_embedded(plan, {}, problem.leaf_file, problem.folder.path() / "result"), Bug);
 }
 
 TEST_F(ExecutorTest, NeverTakesOneRangesSumForAnothers) {

@@ -18,7 +18,7 @@ struct Trailer {
 
 }  // namespace
 
-SumLayout::SumLayout(const Plan& plan) {
+SumLayout::SumLayout(const Plan& plan) : element(plan.program.element) {
   const Program& program = plan.program;
   const Value& result = program.values[program.result];
   for (Mode mode : program.sliced) {
@@ -44,7 +44,7 @@ SumLayout::SumLayout(const Plan& plan) {
 }
 
 Bytes SumLayout::record_bytes() const {
-  return chunk_elements * sizeof(Complex) + sizeof(Trailer);
+  return chunk_bytes() + sizeof(Trailer);
 }
 
 RangeSum::RangeSum(const SumLayout& layout, SliceRange range, File file)
@@ -53,13 +53,19 @@ RangeSum::RangeSum(const SumLayout& layout, SliceRange range, File file)
       file_(std::move(file)),
       first_chunk_(layout.first_chunk(range.begin)),
       end_chunk_(first_chunk_ + file_.size() / layout_.record_bytes()),
-      elements_(layout.chunk_elements),
+      elements_(layout.chunk_bytes()),
       part_{elements_.data()} {}
 
-void RangeSum::add(std::uint64_t chunk, const Part& term) {
+void RangeSum::add(std::uint64_t chunk, ElementType type, const Part& term) {
+  if (is_single(type)) {
+    widened_.resize(layout_.chunk_bytes());
+    Part doubles{widened_.data()};
+    convert(type, term, layout_.element, doubles, layout_.chunk_elements);
+    return add(chunk, layout_.element, doubles);
+  }
   if (chunk == end_chunk_) start(chunk);
   read(chunk);
-  add_to(part_, term, elements_.size());
+  add_to(layout_.element, part_, term, layout_.chunk_elements);
   changed_ = true;
 }
 
@@ -68,7 +74,7 @@ const Part& RangeSum::read(std::uint64_t chunk) {
   flush();
   held_.reset();
   const Bytes offset = (chunk - first_chunk_) * layout_.record_bytes();
-  const auto bytes = std::as_writable_bytes(std::span(elements_));
+  const auto bytes = std::span(elements_);
   Trailer trailer;
   file_.read(offset, bytes);
   file_.read(offset + bytes.size(), std::as_writable_bytes(std::span(&trailer, 1)));
@@ -90,7 +96,7 @@ void RangeSum::restore(std::uint64_t chunk, const Part& sum) {
 void RangeSum::flush() {
   if (!changed_) return;
   const Bytes offset = (*held_ - first_chunk_) * layout_.record_bytes();
-  const auto bytes = std::as_bytes(std::span(elements_));
+  const auto bytes = std::span(elements_);
   const Trailer trailer{part_.magnitude, record_checksum(*held_)};
   file_.write(offset, bytes);
   file_.write(offset + bytes.size(), std::as_bytes(std::span(&trailer, 1)));
@@ -100,7 +106,7 @@ void RangeSum::flush() {
 void RangeSum::start(std::uint64_t chunk) {
   HARROW_CHECK(chunk == end_chunk_);
   flush();
-  std::ranges::fill(elements_, Complex());
+  std::ranges::fill(elements_, std::byte());
   part_.magnitude = {};
   held_ = end_chunk_++;
   changed_ = true;
@@ -111,7 +117,7 @@ Checksum RangeSum::record_checksum(std::uint64_t chunk) const {
   const std::uint64_t identity[] = {kSumFormat, range_.begin, range_.end, chunk};
   Checksum sum = checksum(std::as_bytes(std::span(identity)));
   sum = checksum(std::as_bytes(std::span(&part_.magnitude, 1)), sum);
-  return checksum(std::as_bytes(std::span(elements_)), sum);
+  return checksum(elements_, sum);
 }
 
 }  // namespace harrow

@@ -25,8 +25,10 @@ struct SumLayout {
     return divide_up(slice, slices_per_section) * chunks_per_section;
   }
 
+  Bytes chunk_bytes() const { return chunk_elements * size_of(element); }
   Bytes record_bytes() const;  // Of one chunk, in a sum file.
 
+  ElementType element;  // Doubles, in whatever precision the terms were computed.
   Modes outer;
   Modes chunk;
   std::uint64_t chunk_elements = 1;
@@ -44,7 +46,7 @@ class RangeSum {
   std::uint64_t first_chunk() const { return first_chunk_; }
 
   // Adds to one chunk. No chunk may be skipped on first use.
-  void add(std::uint64_t chunk, const Part& term);
+  void add(std::uint64_t chunk, ElementType type, const Part& term);
 
   // Valid until the next call. Throws Corrupt if the file does not hold it intact.
   const Part& read(std::uint64_t chunk);
@@ -66,7 +68,8 @@ class RangeSum {
 
   std::optional<std::uint64_t> held_;
   bool changed_ = false;
-  std::vector<Complex> elements_;
+  std::vector<std::byte> elements_;
+  std::vector<std::byte> widened_;  // A term that came in single precision.
   Part part_;
 };
 

@@ -17,7 +17,7 @@ void add_ranges(const Plan& plan, const SumLayout& layout, const SumFiles& sums,
     const SliceRange range = plan.range(number);
     RangeSum sum(layout, range, File::open(sums(number)));
     for (auto chunk = sum.first_chunk(); chunk < layout.chunks_before(range.end); ++chunk) {
-      total.add(chunk, sum.read(chunk));
+      total.add(chunk, layout.element, sum.read(chunk));
     }
   }
 }
@@ -30,6 +30,14 @@ Modes row_modes(const ArrayMap& map) {
     row.insert(row.begin(), *mode);
   }
   return row;
+}
+
+void write_elements(File& file, ElementType type, std::uint64_t first,
+                    std::span<const Complex> from) {
+  if (!is_real(type)) return file.write(first * sizeof(Complex), std::as_bytes(from));
+  std::vector<double> reals(from.size());
+  std::ranges::transform(from, reals.begin(), [](Complex value) { return value.real(); });
+  file.write(first * sizeof(double), std::as_bytes(std::span(reals)));
 }
 
 // A sum over elements, since a result is not written in order.
@@ -56,31 +64,42 @@ void write_result(const SumLayout& layout, RangeSum& total, const Magnitude& who
   const ArrayMap::Locator tile_place = map.locator(tiles), row_place = map.locator(tile_rows),
                           element_place = map.locator(row);
 
-  std::vector<Complex> tile(volume(tile_layout));
+  const ElementType type = layout.element;
+  std::vector<std::byte> tile(volume(tile_layout) * size_of(type));
   std::vector<Complex> elements;
   for (std::uint64_t number = 0; number < volume(tiles); ++number) {
     for (std::uint64_t i = 0; i < volume(tile_chunks); ++i) {
       const Part& chunk = total.read(first_chunk(number) + next_chunk(i));
-      Complex* target = &tile[i * layout.chunk_elements];
-      std::copy_n(chunk.data, layout.chunk_elements, target);
-      rescale({target, chunk.magnitude}, layout.chunk_elements, whole);
+      std::byte* target = &tile[i * layout.chunk_bytes()];
+      std::copy_n(chunk.data, layout.chunk_bytes(), target);
+      rescale(type, {target, chunk.magnitude}, layout.chunk_elements, whole);
     }
     for (std::uint64_t i = 0; i < volume(tile_rows); ++i) {
       const ArrayMap::Place start = tile_place(number) + row_place(i);
       std::uint64_t length = volume(row);  // Padding can only be at a row's end.
       while (length > 0 && !map.holds(start, element_place(length - 1))) --length;
       elements.resize(length);
-      const Complex* source = &tile[row_in_tile(i)];
-      for (std::uint64_t j = 0; j < length; ++j) elements[j] = source[element_in_tile(j)];
-      for (Complex element : elements)
-        summary.largest = std::max(summary.largest, std::abs(element));
-      result.write(start.offset * sizeof(Complex), std::as_bytes(std::span(elements)));
+      const Part source{&tile[row_in_tile(i) * size_of(type)]};
+      for (std::uint64_t j = 0; j < length; ++j) {
+        const std::uint64_t place = element_in_tile(j);
+        elements[j] = is_real(type) ? source.as<double>()[place] : source.as<Complex>()[place];
+        summary.largest = std::max(summary.largest, std::abs(elements[j]));
+      }
+      write_elements(result, type, start.offset, elements);
       summary.fingerprint += fingerprint_of(elements, start.offset);
     }
   }
 }
 
 }  // namespace
+
+void read_elements(const File& file, ElementType type, std::uint64_t first,
+                   std::span<Complex> into) {
+  if (!is_real(type)) return file.read(first * sizeof(Complex), std::as_writable_bytes(into));
+  std::vector<double> reals(into.size());
+  file.read(first * sizeof(double), std::as_writable_bytes(std::span(reals)));
+  std::ranges::copy(reals, into.begin());
+}
 
 Bytes sum_file_size(const Plan& plan, SliceRange range) {
   const SumLayout layout(plan);
@@ -103,7 +122,7 @@ void check_result_file(const ResultSummary& summary, const Path& result_file) {
   std::vector<Complex> elements;
   for (std::uint64_t done = 0; done < count; done += elements.size()) {
     elements.resize(std::min(kSumChunkElements, count - done));
-    file.read(done * sizeof(Complex), std::as_writable_bytes(std::span(elements)));
+    read_elements(file, summary.element, done, elements);
     fingerprint += fingerprint_of(elements, done);
   }
   if (fingerprint != summary.fingerprint) {
@@ -124,14 +143,15 @@ ResultSummary assemble_result(const Plan& plan, const SumFiles& sums, const Path
 
   File result = File::create(result_file);
   const ArrayMap map(plan, ModesByIndex(plan.program), plan.network.output);
-  ResultSummary summary{.exp2 = whole.largest == 0 ? 0 : whole.exp2};
+  ResultSummary summary{.element = layout.element, .exp2 = whole.largest == 0 ? 0 : whole.exp2};
   write_result(layout, total, whole, map, result, summary);
   summary.running = running_errors(whole, summary.largest);
   for (IndexId index : plan.network.output) summary.shape.push_back(plan.network.sizes[index]);
   return summary;
 }
 
-double largest_difference(const Path& first_file, const Path& second_file, WideFactor factor) {
+double largest_difference(ElementType element, const Path& first_file, const Path& second_file,
+                          WideFactor factor) {
   using Wide = std::complex<long double>;
   const File files[] = {File::open(first_file), File::open(second_file)};
   // Beyond this the second is zero or infinite beside the first, which is all that matters.
@@ -141,12 +161,12 @@ double largest_difference(const Path& first_file, const Path& second_file, WideF
 
   long double square = 0;
   std::vector<Complex> ours, theirs;
-  const std::uint64_t elements = files[0].size() / sizeof(Complex);
+  const std::uint64_t elements = files[0].size() / size_of(element);
   for (std::uint64_t done = 0; done < elements; done += ours.size()) {
     ours.resize(std::min(kSumChunkElements, elements - done));
     theirs.resize(ours.size());
-    files[0].read(done * sizeof(Complex), std::as_writable_bytes(std::span(ours)));
-    files[1].read(done * sizeof(Complex), std::as_writable_bytes(std::span(theirs)));
+    read_elements(files[0], element, done, ours);
+    read_elements(files[1], element, done, theirs);
     for (std::size_t i = 0; i < ours.size(); ++i) {
       const Wide difference = Wide(ours[i]) - scale * Wide(theirs[i]);
       square = std::max(

@@ -15,6 +15,7 @@ namespace harrow {
 
 struct ResultSummary {
   std::vector<std::uint64_t> shape;
+  ElementType element = ElementType::kComplex128;
   std::int64_t exp2 = 0;
   double largest = 0;  // Of the mantissa's moduli.
   RunningErrors running;
@@ -32,9 +33,14 @@ void check_result_file(const ResultSummary& summary, const Path& result_file);
 using SumFiles = std::function<Path(std::uint64_t range)>;
 
 // Adds the ranges in their fixed order, and writes the mantissa to `result_file` as row-major
-// complex doubles. Holds about 2 MiB, and uses the folder of `result_file` for scratch files.
-// Throws Corrupt if a sum file is damaged or is not that of its range.
+// doubles, real or complex as the network is. Holds about 2 MiB, and uses the folder of
+// `result_file` for scratch files. Throws Corrupt if a sum file is damaged or is not that of its
+// range.
 ResultSummary assemble_result(const Plan& plan, const SumFiles& sums, const Path& result_file);
+
+// Elements of a result file, from `first` on, as complex numbers whichever type it holds.
+void read_elements(const File& file, ElementType type, std::uint64_t first,
+                   std::span<Complex> into);
 
 // mantissa * 2^exp2, with more digits than a result has.
 struct WideFactor {
@@ -44,6 +50,7 @@ struct WideFactor {
 
 // The largest modulus of first - factor * second, for two mantissas of one plan. It is zero only if
 // they are equal.
-double largest_difference(const Path& first_file, const Path& second_file, WideFactor factor);
+double largest_difference(ElementType element, const Path& first_file, const Path& second_file,
+                          WideFactor factor);
 
 }  // namespace harrow

@@ -11,7 +11,7 @@ namespace {
 
 // Sizes are doubles here, since a network with many open indices may ask for more than 2^64 bytes.
 double result_size(const Network& network) {
-  double bytes = sizeof(Complex);
+  double bytes = size_of(network.element);
   for (const IndexId index : network.output) bytes *= network.sizes[index];
   return bytes;
 }

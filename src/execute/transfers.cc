@@ -46,14 +46,12 @@ void Transfers::complete(const std::vector<Transport::Ticket>& tickets) {
 
 void append_piece(Transport::Buffers& buffers, Piece& piece) {
   buffers.push_back(bytes_at(piece.magnitude));
-  for (std::span<Complex> stretch : piece.elements.stretches()) {
-    buffers.push_back(std::as_writable_bytes(stretch));
-  }
+  for (std::span<std::byte> stretch : piece.elements.stretches()) buffers.push_back(stretch);
 }
 
-void append_part(Transport::Buffers& buffers, Part& part, std::uint64_t elements) {
+void append_part(Transport::Buffers& buffers, Part& part, Bytes size) {
   buffers.push_back(bytes_at(part.magnitude));
-  buffers.push_back(std::as_writable_bytes(std::span(part.data, elements)));
+  buffers.push_back({part.data, size});
 }
 
 std::uint8_t or_across_gang(Context& context, std::uint8_t flags) {

@@ -44,7 +44,7 @@ std::span<std::byte> bytes_at(T& value) {
 
 // A piece travels, and is stored, as its magnitude and then its elements.
 void append_piece(Transport::Buffers& buffers, Piece& piece);
-void append_part(Transport::Buffers& buffers, Part& part, std::uint64_t elements);
+void append_part(Transport::Buffers& buffers, Part& part, Bytes size);
 
 // The bitwise or of every member's flags. Each member sends about log2(gang size) messages.
 std::uint8_t or_across_gang(Context& context, std::uint8_t flags);

@@ -2,13 +2,21 @@
 
 #include <set>
 
+#include "base/error.h"
 #include "plan/geometry.h"
 #include "plan/liveness.h"
 #include "plan/memory_bound.h"
 
 namespace harrow {
+namespace {
 
-Part Piece::contiguous(Complex* staging) const {
+Bytes replicated_bytes(const Program& program) {
+  return round_up(program.replicated_elements, kGrainElements) * size_of(program.element);
+}
+
+}  // namespace
+
+Part Piece::contiguous(std::byte* staging) const {
   if (elements.contiguous()) return {elements.data(), magnitude};
   elements.copy_to(staging);
   return {staging, magnitude};
@@ -19,33 +27,43 @@ void Piece::update(const Part& part) {
   magnitude = part.magnitude;
 }
 
-Share share_shape(const Value& value, Rank rank, const Deal& deal) {
+Share share_shape(const Value& value, ElementType element, Rank rank, const Deal& deal) {
   const auto first_inner = value.modes.begin() + value.piece_modes;
+  const std::uint64_t piece_elements = volume({first_inner, value.modes.end()});
   return {.blocks = deal.owned(rank, volume(value.block_modes)),
           .pieces_per_block = count_block_pieces(value),
-          .piece_elements = volume({first_inner, value.modes.end()})};
+          .piece_elements = piece_elements,
+          .piece_bytes = piece_elements * size_of(element)};
 }
 
 Values::Values(const Program& program, Rank rank, const Deal& deal)
     : program_(program),
+      element_(program.element),
       rank_(rank),
       deal_(deal),
-      pool_(round_up(program.replicated_elements, Pool::kGrain) + program.workspace_elements,
-            bound_memory(program, deal.portion(rank)).allocated_elements()),
+      pool_(replicated_bytes(program) + bytes(program.workspace_elements),
+            bound_memory(program, deal.portion(rank)).blocked.total()),
       replicated_(program.values.size()),
       kept_(kept_values(program)) {
   for (ValueId value = 0; value < program.values.size(); ++value) {
     const Value& planned = program.values[value];
-    replicated_[value].data = pool_.planned().data() + (planned.blocked() ? 0 : planned.offset);
+    replicated_[value].data =
+        pool_.planned().data() + (planned.blocked() ? 0 : bytes(planned.offset));
   }
 }
 
-std::span<Complex> Values::workspace() const {
-  return pool_.planned().subspan(round_up(program_.replicated_elements, Pool::kGrain));
+std::span<std::byte> Values::workspace() const {
+  return pool_.planned().subspan(replicated_bytes(program_));
+}
+
+void Values::start_again(ElementType element) {
+  HARROW_CHECK(in_double(element) == program_.element);
+  shares_.clear();
+  element_ = element;
 }
 
 Share& Values::start_share(ValueId value) {
-  Share& share = shares_[value] = share_shape(program_.values[value], rank_, deal_);
+  Share& share = shares_[value] = share_shape(program_.values[value], element_, rank_, deal_);
   share.pieces.resize(share.blocks.size() * share.pieces_per_block);
   return share;
 }
@@ -61,10 +79,10 @@ void Values::compact() {
   }
   pool_.compact(all);
   for (auto& [value, share] : shares_) {
-    if (pool_.free_elements() < round_up(share.piece_elements, Pool::kGrain)) continue;
+    if (pool_.free_bytes() < share.piece_bytes) continue;
     for (Piece& piece : share.pieces) {
       if (piece.elements.contiguous()) continue;
-      Allocation whole = pool_.allocate(share.piece_elements);
+      Allocation whole = pool_.allocate(share.piece_bytes);
       if (!whole.contiguous()) continue;
       piece.elements.copy_to(whole.data());
       piece.elements = std::move(whole);

@@ -18,7 +18,7 @@ struct Piece {
   Magnitude magnitude;
 
   // The piece where it lies, or a copy at `staging` if it is scattered.
-  Part contiguous(Complex* staging) const;
+  Part contiguous(std::byte* staging) const;
 
   // Takes over `part`, which is what contiguous() returned, with any changes.
   void update(const Part& part);
@@ -29,6 +29,7 @@ struct Share {
   BlockRange blocks;
   std::uint64_t pieces_per_block = 1;
   std::uint64_t piece_elements = 0;
+  Bytes piece_bytes = 0;
   std::vector<Piece> pieces;
 
   std::span<Piece> block(std::uint64_t number) {
@@ -37,7 +38,7 @@ struct Share {
 };
 
 // The share of `rank`, with no pieces.
-Share share_shape(const Value& value, Rank rank, const Deal& deal);
+Share share_shape(const Value& value, ElementType element, Rank rank, const Deal& deal);
 
 class Values {
  public:
@@ -45,7 +46,11 @@ class Values {
   Values(const Program& program, Rank rank, const Deal& deal);
 
   Pool& pool() { return pool_; }
-  std::span<Complex> workspace() const;
+  std::span<std::byte> workspace() const;
+
+  // Of the values that are held. It is the program's, or the same in single precision.
+  ElementType element() const { return element_; }
+  Bytes bytes(std::uint64_t elements) const { return elements * size_of(element_); }
 
   Part& replicated(ValueId value) { return replicated_[value]; }
 
@@ -58,7 +63,9 @@ class Values {
 
   // Its user has finished with it.
   void release(ValueId value);
-  void release_all() { shares_.clear(); }
+
+  // Lets every value go. The next ones have this type.
+  void start_again(ElementType element);
 
   // Between operations: brings the free room together, and mends scattered pieces where it allows.
   void compact();
@@ -68,6 +75,7 @@ class Values {
 
  private:
   const Program& program_;
+  ElementType element_;
   Rank rank_;
   const Deal& deal_;
   Pool pool_;

@@ -21,9 +21,10 @@ Timetable::Timetable(const Plan& plan, const Site& site, Rank gang_size)
     : hardware_(site.hardware()), rates_(site.for_gang(gang_size).rates) {
   ClusterProfile profile = site.for_gang(gang_size);
   const CostModel model(plan.program, profile);
-  const GangRates crowded(profile, gang_size, kSaturating * concurrent_nodes(profile) / gang_size);
+  const GangRates crowded(profile, plan.program.element, gang_size,
+                          kSaturating * concurrent_nodes(profile) / gang_size);
   profile.cores = 0;
-  const GangRates alone(profile, gang_size);
+  const GangRates alone(profile, plan.program.element, gang_size);
 
   forming_ = Seconds(alone.forming());
   const std::vector<double> live = live_elements(plan.program);
@@ -31,7 +32,7 @@ Timetable::Timetable(const Plan& plan, const Site& site, Rank gang_size)
     const Operation& operation = plan.program.operations[i];
     operations_.push_back(model.operation(i, alone).time / operation.period);
     steps_before_.push_back(steps_before_.back() + operation.steps);
-    held_before_.push_back(live[i] * sizeof(Complex) / gang_size);
+    held_before_.push_back(live[i] * size_of(plan.program.element) / gang_size);
   }
   const auto whole = [&](const GangRates& rates) {
     const ProgramCost cost = model.program(rates);

@@ -24,12 +24,17 @@ constexpr Bytes page_offset(std::uint64_t page) {
 
 }  // namespace
 
+bool all_real(std::span<const Complex> values) {
+  return std::ranges::all_of(values, [](Complex value) { return value.imag() == 0; });
+}
+
 LeafWriter::LeafWriter(const Path& leaf_file) : file_(File::create(leaf_file)) {
   page_.reserve(kPageElements);
 }
 
 void LeafWriter::append(std::span<const Complex> values) {
   elements_ += values.size();
+  if (is_real(element_) && !all_real(values)) element_ = ElementType::kComplex128;
   while (!values.empty()) {
     const std::size_t count = std::min<std::size_t>(values.size(), kPageElements - page_.size());
     page_.insert(page_.end(), values.begin(), values.begin() + count);

@@ -6,9 +6,12 @@
 #include <vector>
 
 #include "base/checksum.h"
+#include "base/element.h"
 #include "base/file.h"
 
 namespace harrow {
+
+bool all_real(std::span<const Complex> values);
 
 // Writes a leaf file: tensor after tensor, each in row-major order.
 class LeafWriter {
@@ -19,6 +22,9 @@ class LeafWriter {
   void end_tensor();
   void finish();
 
+  // Real if no value so far has had an imaginary part.
+  ElementType element() const { return element_; }
+
  private:
   void flush_page();
 
@@ -27,6 +33,7 @@ class LeafWriter {
   std::vector<std::uint64_t> tensor_ends_;
   std::uint64_t elements_ = 0;
   std::uint64_t pages_ = 0;
+  ElementType element_ = ElementType::kFloat64;
 };
 
 // Reads a leaf file, checking every byte that it hands out. Throws Corrupt. For one thread.

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/element.h"
 #include "network/allowance.h"
 
 namespace harrow {
@@ -21,6 +22,8 @@ struct Network {
   Indices output;                    // Distinct, and each on some tensor.
   std::vector<std::uint64_t> sizes;  // By index; at least 1.
   std::vector<std::string> labels;   // By index: what the user called it.
+  // Real or complex doubles. It is real if no value has an imaginary part, whatever its type was.
+  ElementType element = ElementType::kComplex128;
 };
 
 // Reads {"inputs", "output", "size_dict"}. Labels are strings or integers; other keys are ignored.

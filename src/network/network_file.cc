@@ -92,8 +92,10 @@ double count_elements(const Network& network, const Indices& axes) {
   return elements;
 }
 
-void copy_values(const NpyHeader& header, const ByteSource& source, std::uint64_t elements,
-                 LeafWriter& writer) {
+using TakeValues = std::function<void(std::span<const Complex>)>;
+
+void read_values(const NpyHeader& header, const ByteSource& source, std::uint64_t elements,
+                 const TakeValues& take) {
   std::vector<Complex> batch;
   for (std::uint64_t done = 0; done < elements; done += batch.size()) {
     batch.resize(std::min(kBatchElements, elements - done));
@@ -104,12 +106,35 @@ void copy_values(const NpyHeader& header, const ByteSource& source, std::uint64_
     if (bad != batch.end()) {
       throw Refused("holds NaN or infinity, at element {}", done + (bad - batch.begin()));
     }
-    writer.append(batch);
+    take(batch);
   }
-  writer.end_tensor();
+}
+
+// Checks a tensor's array, and hands over its values in batches. Returns whether they are in
+// Fortran order.
+bool read_tensor(Archive& archive, const Network& network, std::size_t tensor,
+                 const TakeValues& take) {
+  const std::string name = fmt::format("t{}", tensor);
+  const Indices& axes = network.inputs[tensor];
+  bool fortran_order = false;
+  archive.read_entry(name, "tensor " + name, [&](const ByteSource& source) {
+    const NpyHeader header = read_npy_header(source);
+    check_shape(network, axes, header);
+    fortran_order = header.fortran_order;
+    read_values(header, source, static_cast<std::uint64_t>(count_elements(network, axes)), take);
+  });
+  return fortran_order;
 }
 
 // Checked before anything is inflated, so that a small archive cannot fill the disk.
+bool holds_real_arrays(Archive& archive, const Network& network) {
+  bool real = true;
+  for (std::size_t tensor = 0; real && tensor < network.inputs.size(); ++tensor) {
+    read_tensor(archive, network, tensor, [&](auto batch) { real = real && all_real(batch); });
+  }
+  return real;
+}
+
 void check_total_size(const Network& network, const NetworkLimits& limits) {
   double bytes = 0;
   for (const Indices& axes : network.inputs) {
@@ -150,7 +175,9 @@ Network read_structure(const Path& file) {
   if (magic != "PK") return parse_network(read_file(file));
   Allowance allowance(NetworkLimits().memory);
   Archive archive(file, allowance);
-  return structure_in(archive, allowance);
+  Network network = structure_in(archive, allowance);
+  if (holds_real_arrays(archive, network)) network.element = ElementType::kFloat64;
+  return network;
 }
 
 Network unpack_network(const Path& npz, const Path& leaf_file, const NetworkLimits& limits) {
@@ -163,17 +190,13 @@ Network unpack_network(const Path& npz, const Path& leaf_file, const NetworkLimi
 
   LeafWriter writer(leaf_file);
   for (std::size_t tensor = 0; tensor < network.inputs.size(); ++tensor) {
-    const std::string name = fmt::format("t{}", tensor);
-    Indices& axes = network.inputs[tensor];
-    archive.read_entry(name, "tensor " + name, [&](const ByteSource& source) {
-      const NpyHeader header = read_npy_header(source);
-      check_shape(network, axes, header);
-      if (header.fortran_order) std::ranges::reverse(axes);
-      copy_values(header, source, static_cast<std::uint64_t>(count_elements(network, axes)),
-                  writer);
-    });
+    if (read_tensor(archive, network, tensor, [&](auto batch) { writer.append(batch); })) {
+      std::ranges::reverse(network.inputs[tensor]);
+    }
+    writer.end_tensor();
   }
   writer.finish();
+  network.element = writer.element();
   return network;
 }
 

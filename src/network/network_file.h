@@ -20,7 +20,8 @@ struct NetworkLimits {
   std::optional<Bytes> quota_bytes;    // Likewise, for this user.
 };
 
-// The structure in an .npz file, or in a file that holds the JSON alone. Throws Refused.
+// The structure in an .npz file, or in a file that holds the JSON alone, which counts as complex.
+// Throws Refused.
 Network read_structure(const Path& file);
 
 // Checks every array of `npz` against the structure, and writes the leaf file (not yet synced).

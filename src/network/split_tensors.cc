@@ -99,6 +99,7 @@ class Splitter {
 
   Network finish() {
     writer_.finish();
+    result_.element = writer_.element();
     return std::move(result_);
   }
 

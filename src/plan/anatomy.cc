@@ -32,7 +32,7 @@ std::vector<TreeTensor> tree_tensors(const Plan& plan) {
 
 std::vector<Moment> course_of(const Plan& plan, const ClusterProfile& profile) {
   const CostModel model(plan.program, profile);
-  const GangRates rates(profile, plan.gang_size);
+  const GangRates rates(profile, plan.program.element, plan.gang_size);
   std::vector<Moment> course;
   Seconds elapsed{};
   for (const BlockedBytes& blocked : blocked_memory_over_time(plan.program, plan.gang_size)) {

@@ -24,7 +24,7 @@ std::vector<Place> places_of(const Program& program) {
   Seconds time{};
   for (std::size_t i = 0; i < live.size(); ++i) {
     time += Seconds(program.operations[i].seconds);
-    places.push_back({i, static_cast<Bytes>(live[i]) * sizeof(Complex), time});
+    places.push_back({i, static_cast<Bytes>(live[i]) * size_of(program.element), time});
   }
   return places;
 }
@@ -73,7 +73,7 @@ void mark_checkpoints(Program& program, const GangRates& rates, Bytes most) {
   if (places.empty()) return;
 
   const Bytes widest = std::ranges::max(places, {}, &Place::live).live;
-  const Seconds interval{rates.mark_interval(widest / sizeof(Complex))};
+  const Seconds interval{rates.mark_interval(widest / size_of(program.element))};
   const auto slice = std::ranges::lower_bound(places, invariant, {}, &Place::operation);
   mark_stretch(program, {places.begin(), slice}, {}, interval);
   mark_stretch(program, {slice, places.end()}, slice_start, interval);
@@ -101,7 +101,8 @@ bool fit_checkpoints(Plan& plan, const ClusterProfile& profile, const Checkpoint
   }
   plan.min_nodes = nodes;
   plan.gang_size = std::max(plan.gang_size, nodes);
-  mark_checkpoints(plan.program, GangRates(profile, plan.gang_size), room(nodes));
+  mark_checkpoints(plan.program, GangRates(profile, plan.program.element, plan.gang_size),
+                   room(nodes));
 
   const CostModel model(plan.program, profile);
   plan.prediction.checkpoint_bytes = ResumeModel(plan.program, model, profile).largest_checkpoint();

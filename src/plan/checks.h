@@ -32,7 +32,12 @@ enum class Rounding {
   kPerturbed,  // To the nearest, from leaves that were changed so that every rounding differs.
   kUpward,     // These two enclose the exact value of a network without negative numbers.
   kDownward,
+  kSingle,  // Perturbed, and in single precision: about half the time, and half the bytes sent.
 };
+
+constexpr bool is_perturbed(Rounding rounding) {
+  return rounding == Rounding::kPerturbed || rounding == Rounding::kSingle;
+}
 
 // The part of a plan that depends on the leaves' values and on the user's goal.
 struct Checks {

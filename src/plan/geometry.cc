@@ -75,7 +75,8 @@ RunShape run_shape(const Program& program, const Phase& phase) {
                  .input_part_modes = input.piece_modes,
                  .summed_first = phase.summed_first,
                  .output = followed_by(exchange.cutting, exchange.piece),
-                 .output_part_modes = exchange.cutting.size()};
+                 .output_part_modes = exchange.cutting.size(),
+                 .element = program.element};
   shape.steps.reserve(phase.steps.size());
   for (const Absorb& step : phase.steps) {
     const Modes& whole = program.values[step.operand].modes;

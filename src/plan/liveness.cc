@@ -1,6 +1,5 @@
 #include "plan/liveness.h"
 
-#include "base/pool.h"
 #include "plan/geometry.h"
 
 namespace harrow {
@@ -33,7 +32,7 @@ std::uint64_t whole_elements(const Value& value) {
 
 std::uint64_t stored_elements(const Value& value) {
   const std::uint64_t pieces = count_block_pieces(value);
-  return pieces * round_up(volume(value.modes) / pieces, Pool::kGrain);
+  return pieces * round_up(volume(value.modes) / pieces, kGrainElements);
 }
 
 std::vector<double> live_elements(const Program& program) {

@@ -14,7 +14,6 @@
 #include "plan/order/tunables.h"
 #include "plan/plan.h"
 #include "plan/tunables.h"
-#include "tensor/matrix_product.h"
 
 namespace harrow {
 namespace {
@@ -86,7 +85,7 @@ class Planner {
         profile_(share_of(profile, options.share)),
         options_(options),
         graph_(network),
-        scoring_(profile_, options),
+        scoring_(profile_, options, network.element),
         required_(required_slicing(network, options)),
         random_(options.seed) {}
 
@@ -252,7 +251,7 @@ RoughOrder rough_order(const Network& network, std::stop_token stop) {
                     Deadline(longest_search(options), stop));
   if (finalists.empty()) return {{}, INFINITY};
   return {linearize(simplified.expand(finalists.front().path)),
-          kFlopsPerMultiplyAdd * finalists.front().totals.work};
+          flops_per_multiply_add(network.element) * finalists.front().totals.work};
 }
 
 void keep_resume_promise(Plan& plan, const ClusterProfile& profile) {
@@ -262,7 +261,7 @@ void keep_resume_promise(Plan& plan, const ClusterProfile& profile) {
 
 void retime(Plan& plan, const ClusterProfile& profile) {
   const CostModel model(plan.program, profile);
-  time_operations(plan.program, model, GangRates(profile, plan.gang_size));
+  time_operations(plan.program, model, GangRates(profile, model.element(), plan.gang_size));
   const double slices_run = static_cast<double>(plan.slices) * plan.checks.first_runs;
   layout::predict_times(plan, model, profile, slices_run);
   plan.prediction.time += kJobTime;

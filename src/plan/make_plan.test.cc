@@ -49,6 +49,18 @@ TEST(MakePlan, ALatticeIsSentOnceForEachRow) {
   EXPECT_LT(sent(80) - sent(40), 40);
 }
 
+TEST(MakePlan, ARealNetworkFitsHalfTheNodesAndCountsAQuarterOfTheFlops) {
+  Network network = peps_norm(Lattice::kSquare, 12, 30);
+  const Plan complex = make_plan(network, {.nodes = 64, .memory = 64 * MiB}, {});
+  network.element = ElementType::kFloat64;
+  EXPECT_NE(refusal(peps_norm(Lattice::kSquare, 12, 30), {.nodes = 18, .memory = 64 * MiB},
+                    {.path = complex.path}),
+            "accepted");
+  const Plan real = make_plan(network, {.nodes = 18, .memory = 64 * MiB}, {.path = complex.path});
+  EXPECT_EQ(real.slices, 1u);
+  EXPECT_EQ(real.prediction.flops, complex.prediction.flops / 4);
+}
+
 TEST(MakePlan, HonoursWhatIsAskedOfAnyNetwork) {
   for (unsigned seed = 0; seed < 1000; ++seed) {
     SCOPED_TRACE(seed);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/pool.h"
 #include "plan/geometry.h"
 #include "plan/liveness.h"
 #include "plan/multiply_geometry.h"
@@ -37,10 +36,10 @@ struct Holdings {
   Holding waiting;
 
   std::uint64_t pieces() const { return (worked + in_transit + waiting).pieces; }
-  BlockedBytes bytes() const {
-    return {.worked = worked.elements * sizeof(Complex),
-            .waiting = waiting.elements * sizeof(Complex),
-            .in_transit = in_transit.elements * sizeof(Complex)};
+  BlockedBytes bytes(ElementType type) const {
+    return {.worked = worked.elements * size_of(type),
+            .waiting = waiting.elements * size_of(type),
+            .in_transit = in_transit.elements * size_of(type)};
   }
 };
 
@@ -87,7 +86,7 @@ class BlockedMemory {
     const ExchangeShape exchange = exchange_shape(program_, phase);
     const Holding in = kept_[phase.input] ? Holding{} : block(phase.input);
     const Holding out =
-        Holding{round_up(volume(exchange.piece), Pool::kGrain), 1} * volume(exchange.cutting);
+        Holding{round_up(volume(exchange.piece), kGrainElements), 1} * volume(exchange.cutting);
     const Value& result = program_.values[phase.result];
     const bool has_window = result.blocked() && result.block_modes != phase.block_modes;
 
@@ -153,16 +152,16 @@ Bytes plan_bytes(const Program& program) {
 }  // namespace
 
 MemoryBound bound_memory(const Program& program, Portion portion) {
-  MemoryBound bound{.replicated = program.replicated_elements * sizeof(Complex),
-                    .workspace = program.workspace_elements * sizeof(Complex),
+  MemoryBound bound{.replicated = program.replicated_elements * size_of(program.element),
+                    .workspace = program.workspace_elements * size_of(program.element),
                     .plan = plan_bytes(program),
                     .packing = has_multiply(program) ? program.threads * kPackingBytesPerThread : 0,
                     .process = fixed_overhead(program.threads)};
   if (!program.sliced.empty()) bound.process += kKeptRunTableBytes;
   BlockedMemory(program, portion).walk([&](std::size_t number, const Holdings& holdings) {
     bound.piece_records = std::max(bound.piece_records, holdings.pieces() * kPieceRecordBytes);
-    if (holdings.bytes().total() <= bound.blocked.total()) return;
-    bound.blocked = holdings.bytes();
+    if (holdings.bytes(program.element).total() <= bound.blocked.total()) return;
+    bound.blocked = holdings.bytes(program.element);
     bound.worst_operation = number;
   });
   return bound;
@@ -171,7 +170,7 @@ MemoryBound bound_memory(const Program& program, Portion portion) {
 std::vector<BlockedBytes> blocked_memory_over_time(const Program& program, Rank gang_size) {
   std::vector<BlockedBytes> by_operation;
   BlockedMemory(program, Portion{1, gang_size}).walk([&](std::size_t, const Holdings& holdings) {
-    by_operation.push_back(holdings.bytes());
+    by_operation.push_back(holdings.bytes(program.element));
   });
   return by_operation;
 }
@@ -189,12 +188,14 @@ std::uint64_t needed_workspace(const Program& program) {
       needed = run_cost(run_shape(program, *phase), program.threads).workspace_elements;
     } else if (const auto* multiply = std::get_if<Multiply>(&operation.action)) {
       needed = block(multiply->left) + block(multiply->right) + block(multiply->result);
-    } else if (program.values[result_of(operation)].blocked()) {
-      needed = block(result_of(operation));
+    } else {
+      // A Load brings a scattered block together, and may then convert it to single precision.
+      const ValueId loaded = result_of(operation);
+      needed = (program.values[loaded].blocked() ? block(loaded) : 0) + block(loaded) / 2;
     }
     elements = std::max(elements, needed);
   }
-  return round_up(elements, Pool::kGrain);
+  return round_up(elements, kGrainElements);
 }
 
 Bytes gang_allowance(Bytes cap) {

@@ -12,7 +12,7 @@
 namespace harrow {
 
 // What the executor needs of the pool's allocated part, counting each piece rounded up to
-// Pool::kGrain. With n(v) = ceil(blocks of v * portion), and besides all other live blocked
+// kGrainElements. With n(v) = ceil(blocks of v * portion), and besides all other live blocked
 // values (a kept invariant input is one of those, and then counts as `in` = 0):
 //
 //   Load      n(result) * block
@@ -41,7 +41,6 @@ struct MemoryBound {
   Bytes packing = 0;  // Of matrix products.
   Bytes process = 0;  // Threads, the node's other duties, tables and checkpoint buffers.
 
-  std::uint64_t allocated_elements() const { return blocked.total() / sizeof(Complex); }
   Bytes pool() const { return blocked.total() + replicated + workspace; }
   Bytes total() const { return pool() + plan + piece_records + packing + process; }
 };

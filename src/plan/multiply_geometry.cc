@@ -34,7 +34,8 @@ MultiplyGeometry::MultiplyGeometry(const Program& program, const Multiply& multi
   product_ = {.batch = volume(shared_with(shared_with(left.modes, right.modes), result.modes)),
               .rows = volume(without(left.modes, right.modes)),
               .inner = volume(without(left.modes, result.modes)),
-              .columns = volume(without(right.modes, left.modes))};
+              .columns = volume(without(right.modes, left.modes)),
+              .element = program.element};
 
   const Modes summed = without(left.block_modes, result.block_modes);
   terms_ = volume(summed);

@@ -7,9 +7,14 @@ namespace harrow {
 namespace {
 
 // The first byte of an encoded plan. See docs/formats/plan.md.
-constexpr char kPlanVersion = 8;
+constexpr char kPlanVersion = 9;
 
 }  // namespace
+
+ElementType element_of_run(const Plan& plan, std::uint32_t run) {
+  const ElementType element = plan.program.element;
+  return plan.checks.runs.at(run) == Rounding::kSingle ? in_single(element) : element;
+}
 
 std::string encode_plan(const Plan& plan) {
   return kPlanVersion + encode(plan);

@@ -58,7 +58,7 @@ struct SliceRange {
 };
 
 struct Prediction {
-  double flops = 0;             // Of the tree over all slices: 8 for each multiply-add.
+  double flops = 0;             // Of the tree over all slices: see flops_per_multiply_add().
   double unsliced_flops = 0;    // Of the same tree without slicing.
   double width = 0;             // log2 of a slice's largest tensor.
   std::uint64_t exchanges = 0;  // In one slice.
@@ -110,6 +110,9 @@ void retime(Plan& plan, const ClusterProfile& profile);
 // Raises `min_nodes` if it would resume too late at the profile's rates. The search has seen those
 // only coarsely.
 void keep_resume_promise(Plan& plan, const ClusterProfile& profile);
+
+// The type in which one of `plan.checks.runs` is computed. Its sums are doubles in any case.
+ElementType element_of_run(const Plan& plan, std::uint32_t run);
 
 std::string encode_plan(const Plan& plan);
 

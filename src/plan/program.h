@@ -18,6 +18,9 @@ struct ModeOrigin {
   std::uint64_t stride = 0;
 };
 
+// Places and pieces are rounded up to this many elements, which fill whole cache lines.
+inline constexpr std::uint64_t kGrainElements = 8;
+
 using ValueId = std::uint32_t;
 
 // A tensor that one operation makes and one later operation uses. Sliced modes are on no value.
@@ -109,10 +112,11 @@ struct Program {
   ValueId result = 0;
 
   // The planned part of the pool: replicated values, then the workspace. The workspace serves every
-  // run, and holds at least one block of each blocked Load and of each Multiply's three values
-  // together, and twice the result (one block of it, if it is blocked).
+  // run, and holds at least what needed_workspace() asks for the other operations.
   std::uint64_t replicated_elements = 0;
   std::uint64_t workspace_elements = 0;
+  // Real or complex doubles. A run in single precision has the same places, and half fills them.
+  ElementType element = ElementType::kComplex128;
   unsigned threads = 1;  // The most compute threads that the workspace serves.
 };
 

@@ -32,6 +32,7 @@ void add_plan(CLI::App& app, ExitCode& exit_code) {
   auto [flags, plan] = add_command<PlanCommand>(
       app, "plan", "Predict a network's cost, memory and time, without running it", exit_code);
   add_network(flags, plan.network, "An .npz file, or its JSON alone");
+  flags.add_flag("--real", plan.real, "The tensors are real; an .npz file shows that by itself");
   add_positive(flags, "--nodes", plan.described.nodes, "Nodes in the cluster");
   add_size(flags, "--memory", plan.described.memory, "A node's memory cap; by default none");
   add_positive(flags, "--threads", plan.described.threads, "A node's compute threads");

@@ -89,7 +89,8 @@ ExitCode RunCommand::run() const {
 
 ExitCode PlanCommand::run() const {
   if (parent) exit_with(*parent);
-  const Network structure = read_structure(network);
+  Network structure = read_structure(network);
+  if (real) structure.element = ElementType::kFloat64;
   ClusterProfile profile = described;
   profile.rates = completed(pinned.rates(), kNominalRates);
   std::optional<ClusterRates> rates;

@@ -34,6 +34,7 @@ struct PlanCommand {
   Path network;
   Submission submission;
   SearchResources search;
+  bool real = false;  // Whatever the file says.
   ClusterProfile described;
   bool is_described = false;  // By some flag. A cluster that the environment names is then ignored.
   std::optional<Bytes> disk;  // Free on each of the described nodes.

@@ -91,7 +91,8 @@ std::string work_text(const Plan& plan, const Network& network) {
                                      fmt::join(sliced_labels(plan, network), " "));
   return line("tensors", fmt::format("{}; the largest in a slice has 2^{:.1f} elements, or {}",
                                      network.inputs.size(), predicted.width,
-                                     format_bytes(std::exp2(predicted.width) * sizeof(Complex)))) +
+                                     format_bytes(std::exp2(predicted.width) *
+                                                  size_of(plan.program.element)))) +
          line("flops", fmt::format("{:.3g}", predicted.flops)) + line("slices", slices) +
          line("traffic", fmt::format("{} in all, with {} exchanges in a slice",
                                      format_bytes(predicted.bytes_sent), predicted.exchanges));

@@ -16,7 +16,7 @@ namespace {
 // What to multiply a run's result by, to undo the factors on its leaves.
 WideFactor inverse_of_leaf_factors(const Plan& plan, std::uint32_t run) {
   WideFactor inverse;
-  if (plan.checks.runs[run] != Rounding::kPerturbed) return inverse;
+  if (!is_perturbed(plan.checks.runs[run])) return inverse;
   for (std::size_t leaf = 0; leaf < plan.network.inputs.size(); ++leaf) {
     int shift = 0;
     inverse.mantissa = std::frexp(inverse.mantissa / leaf_factor(run, leaf), &shift);
@@ -62,7 +62,8 @@ std::optional<CheckedResult> conclude(const Plan& plan, std::uint32_t runs, cons
     const ResultSummary other = add_up(plan, run, sums, scratch_file);
     WideFactor factor = inverse_of_leaf_factors(plan, run);
     factor.exp2 += other.exp2 - answer.running.exp2;
-    evidence.distances.push_back(largest_difference(result_file, scratch_file, factor));
+    evidence.distances.push_back(
+        largest_difference(answer.element, result_file, scratch_file, factor));
     check_result_file(other, scratch_file);
   }
   const std::optional<Accuracy> accuracy = weigh(plan.checks, evidence);

@@ -29,13 +29,10 @@ double leaf_factor(std::uint32_t run, std::uint64_t leaf) {
   return 1.5 + Draws({run, leaf}).next() / 2;
 }
 
-void perturb(std::span<Complex> values, std::uint32_t run, const LeafPlace& place) {
+void perturb(std::span<double> numbers, std::uint32_t run, const LeafPlace& place) {
   const double factor = leaf_factor(run, place.leaf);
   Draws draws({run, place.leaf, place.offset, place.block});
-  const auto moved = [&](double number) {
-    return number * (factor + factor * kPerturbation * draws.next());
-  };
-  for (Complex& value : values) value = {moved(value.real()), moved(value.imag())};
+  for (double& number : numbers) number *= factor + factor * kPerturbation * draws.next();
 }
 
 }  // namespace harrow

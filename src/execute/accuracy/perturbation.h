@@ -22,7 +22,7 @@ struct LeafPlace {
 
 double leaf_factor(std::uint32_t run, std::uint64_t leaf);
 
-// The values must be far from overflowing.
-void perturb(std::span<Complex> values, std::uint32_t run, const LeafPlace& place);
+// The numbers, which are real values or the parts of complex ones, must be far from overflowing.
+void perturb(std::span<double> numbers, std::uint32_t run, const LeafPlace& place);
 
 }  // namespace harrow

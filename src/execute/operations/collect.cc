@@ -20,12 +20,12 @@ std::vector<Part> fetch_block(Context& context, Share& share, std::uint64_t bloc
   std::vector<Part> parts(share.pieces_per_block);
   Transport::Buffers buffers;
   for (std::size_t i = 0; i < parts.size(); ++i) {
-    Complex* staging = context.values.workspace().data() + i * share.piece_elements;
+    std::byte* staging = context.values.workspace().data() + i * share.piece_bytes;
     if (owner == context.rank) {
       parts[i] = share.block(block)[i].contiguous(staging);
     } else {
       parts[i].data = staging;
-      append_part(buffers, parts[i], share.piece_elements);
+      append_part(buffers, parts[i], share.piece_bytes);
     }
   }
   Transfers transfers(context);
@@ -39,7 +39,8 @@ std::vector<Part> fetch_block(Context& context, Share& share, std::uint64_t bloc
 void add_to_sum(Context& context, const SumLayout& layout, RangeSum& sum, std::uint64_t chunk,
                 const Part& term, std::uint64_t elements) {
   for (std::uint64_t done = 0; done < elements; done += layout.chunk_elements) {
-    sum.add(chunk++, {term.data + done, term.magnitude});
+    sum.add(chunk++, context.values.element(),
+            {term.data + context.values.bytes(done), term.magnitude});
     context.supervisor.check_alive();
   }
 }

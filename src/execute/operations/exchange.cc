@@ -7,7 +7,7 @@
 
 namespace harrow {
 
-Exchange::Exchange(Context& context, const Phase& phase, std::uint64_t freed_per_block)
+Exchange::Exchange(Context& context, const Phase& phase, Bytes freed_per_block)
     : context_(context),
       result_(context.values.start_share(phase.result)),
       phase_blocks_(volume(phase.block_modes)),
@@ -23,13 +23,13 @@ Exchange::Exchange(Context& context, const Phase& phase, std::uint64_t freed_per
   leaving_ = Projection(phase.block_modes, piece_modes);
   within_ = Projection(shape.cutting, piece_modes);
 
-  piece_room_ = round_up(piece_elements(), Pool::kGrain);
-  const std::uint64_t block_room = pieces_per_block_ * piece_room_;
+  piece_room_ = round_up(piece_bytes(), Pool::kGrain);
+  const Bytes block_room = pieces_per_block_ * piece_room_;
   growth_per_block_ = block_room - std::min(block_room, freed_per_block);
 
   // Room for one block's output saves a copy of every block, but the window comes first.
-  const std::uint64_t with_both = blocks_to_compute_ * growth_per_block_ + 2 * block_room;
-  if (context.values.pool().free_elements() >= with_both) held_for_output_ = block_room;
+  const Bytes with_both = blocks_to_compute_ * growth_per_block_ + 2 * block_room;
+  if (context.values.pool().free_bytes() >= with_both) held_for_output_ = block_room;
 
   blocks_per_message_ = choose_blocks_per_message(shape, result);
   incoming_ = list_incoming();
@@ -38,7 +38,7 @@ Exchange::Exchange(Context& context, const Phase& phase, std::uint64_t freed_per
 }
 
 bool Exchange::has_room_for_block() const {
-  return context_.values.pool().free_elements() >= pieces_per_block_ * piece_room_;
+  return context_.values.pool().free_bytes() >= pieces_per_block_ * piece_room_;
 }
 
 void Exchange::deliver(std::uint64_t block, std::vector<Piece> pieces) {
@@ -78,7 +78,8 @@ std::uint64_t Exchange::choose_blocks_per_message(const ExchangeShape& shape,
   const std::uint64_t spacing = strides_in(arriving, result.block_modes).back();
   const std::uint64_t blocks_fed = divide_up(context_.deal.most_blocks(result_blocks_), spacing);
   const std::uint64_t most_pieces = blocks_fed * (pieces_per_block_ / volume(arriving));
-  return blocks_per_message(pieces_per_block_ * piece_elements(), most_pieces * piece_elements(),
+  return blocks_per_message(pieces_per_block_ * result_.piece_elements,
+                            most_pieces * result_.piece_elements,
                             context_.deal.most_blocks(phase_blocks_));
 }
 
@@ -143,7 +144,7 @@ void Exchange::receive(const Message& message) {
     const BlockRange pieces = pieces_for(context_.rank, block);
     for (std::uint64_t i = pieces.begin; i < pieces.end; ++i) {
       Piece& piece = destination(block, i);
-      piece.elements = context_.values.pool().allocate(piece_elements());
+      piece.elements = context_.values.pool().allocate(piece_bytes());
       append_piece(buffers, piece);
     }
   }
@@ -153,11 +154,11 @@ void Exchange::receive(const Message& message) {
 
 void Exchange::receive_while_there_is_room() {
   Pool& pool = context_.values.pool();
-  const std::uint64_t reserved =
+  const Bytes reserved =
       blocks_to_compute_ == 0 ? 0 : blocks_to_compute_ * growth_per_block_ + held_for_output_;
   for (; receives_posted_ < incoming_.size(); ++receives_posted_) {
     const Message& message = incoming_[receives_posted_];
-    if (pool.free_elements() < reserved + message.pieces * piece_room_) return;
+    if (pool.free_bytes() < reserved + message.pieces * piece_room_) return;
     receive(message);
   }
 }

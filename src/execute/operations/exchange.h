@@ -14,11 +14,11 @@ namespace harrow {
 
 class Exchange {
  public:
-  // Computing a block frees `freed_per_block` elements of the pool. Starts the result's share.
-  Exchange(Context& context, const Phase& phase, std::uint64_t freed_per_block);
+  // Computing a block frees `freed_per_block` of the pool. Starts the result's share.
+  Exchange(Context& context, const Phase& phase, Bytes freed_per_block);
 
   std::uint64_t pieces_per_block() const { return pieces_per_block_; }
-  std::uint64_t piece_elements() const { return result_.piece_elements; }
+  Bytes piece_bytes() const { return result_.piece_bytes; }
 
   // Whether a block's pieces can be allocated before its input is freed.
   bool has_room_for_block() const;
@@ -56,10 +56,10 @@ class Exchange {
   Projection leaving_;   // from the block to its first place inside those blocks,
   Projection within_;    // and from the piece to how far beyond that place it lies.
 
-  // All in elements of the pool.
-  std::uint64_t piece_room_ = 0;
-  std::uint64_t growth_per_block_ = 0;
-  std::uint64_t held_for_output_ = 0;
+  // Of the pool.
+  Bytes piece_room_ = 0;
+  Bytes growth_per_block_ = 0;
+  Bytes held_for_output_ = 0;
 
   std::uint64_t blocks_to_compute_;
   // Of the phase's progress. Either computing or receiving may set its pace, so each counts half.

@@ -14,8 +14,8 @@ namespace harrow {
 class LeafCache {
  public:
   // Makes room for all the forms of a leaf, if there is any left. It has the modes `own` of
-  // `sliced`, and `elements` in each slice.
-  void admit(std::uint32_t leaf, const Modes& sliced, const Modes& own, std::uint64_t elements);
+  // `sliced`, and takes `size` in each slice.
+  void admit(std::uint32_t leaf, const Modes& sliced, const Modes& own, Bytes size);
 
   // Returns false if this form of the leaf has not been stored.
   bool fetch(std::uint32_t leaf, std::uint64_t slice, Part& part) const;
@@ -26,8 +26,8 @@ class LeafCache {
  private:
   struct Forms {
     Projection form_of_slice;
-    std::uint64_t elements = 0;  // Of each form.
-    std::vector<Complex> values;
+    Bytes size = 0;  // Of each form.
+    std::vector<std::byte> values;
     std::vector<std::optional<Magnitude>> magnitudes;
   };
 

@@ -4,7 +4,6 @@
 #include <cmath>
 #include <utility>
 
-#include "execute/accuracy/perturbation.h"
 #include "execute/tunables.h"
 
 namespace harrow {
@@ -35,11 +34,16 @@ class WideSum {
 struct Target {
   Place start;
   Allocation::Stretches stretches;
+  Bytes element_size;  // Of real or complex doubles.
 
-  Complex& at(std::uint64_t offset) const {
+  // An element of 8 bytes takes only the real part, which comes first.
+  void store(std::uint64_t element, Complex value) const {
+    HARROW_CHECK(element_size == sizeof value || value.imag() == 0);
+    Bytes offset = element * element_size;
     auto stretch = stretches.begin();
     for (; offset >= stretch->size(); ++stretch) offset -= stretch->size();
-    return (*stretch)[offset];
+    std::copy_n(reinterpret_cast<const double*>(&value), element_size / sizeof(double),
+                reinterpret_cast<double*>(&(*stretch)[offset]));
   }
 };
 
@@ -92,7 +96,9 @@ class LeafScan {
   };
 
   void copy_row(const Place& start, const Target& target, std::uint64_t offset) {
-    for (const Element& element : row_) target.at(offset + element.target) = read(start, element);
+    for (const Element& element : row_) {
+      target.store(offset + element.target, read(start, element));
+    }
   }
 
   bool sum_row(const Place& start, const Target& target, std::uint64_t offset, int shift) {
@@ -108,7 +114,7 @@ class LeafScan {
     for (std::size_t i = 0; i < row_.size(); ++i) {
       const Complex sum(sums[i].first.scaled_down(shift), sums[i].second.scaled_down(shift));
       if (!std::isfinite(sum.real()) || !std::isfinite(sum.imag())) return false;
-      target.at(offset + row_[i].target) = sum;
+      target.store(offset + row_[i].target, sum);
     }
     return true;
   }
@@ -136,23 +142,24 @@ class LeafScan {
   std::uint64_t at_hand_from_ = 0;
 };
 
-// Gives each of this member's blocks its memory. They are listed in the file's order.
+// Gives each of this member's blocks its memory, for doubles. They are listed in the file's order.
 std::vector<Target> make_targets(Context& context, ValueId result, const ArrayMap& map,
                                  const Place& slice_start) {
   const Value& value = context.program.values[result];
-  const std::uint64_t elements = volume(value.modes);
+  const Bytes element_size = size_of(context.program.element);
+  const Bytes size = volume(value.modes) * element_size;
   Values& values = context.values;
   std::vector<Target> targets;
   if (!value.blocked()) {
-    targets.push_back({slice_start, {{values.replicated(result).data, elements}}});
+    targets.push_back({slice_start, {{values.replicated(result).data, size}}, element_size});
     return targets;
   }
   Share& share = values.start_share(result);
   const ArrayMap::Locator block_start = map.locator(value.block_modes);
   for (std::uint64_t block = share.blocks.begin; block < share.blocks.end; ++block) {
     Allocation& allocation = share.block(block).front().elements;
-    allocation = values.pool().allocate(elements);
-    targets.push_back({slice_start + block_start(block), allocation.stretches()});
+    allocation = values.pool().allocate(size);
+    targets.push_back({slice_start + block_start(block), allocation.stretches(), element_size});
   }
   std::ranges::sort(targets, {}, [](const Target& target) { return target.start.offset; });
   return targets;
@@ -178,7 +185,7 @@ void Loader::load(const Load& load, std::uint64_t slice, std::uint32_t run) {
   const Value& value = context_.program.values[load.result];
   const Modes own = shared_with(context_.program.sliced, map.modes());
   if (value.blocked() || own.empty()) return;
-  cache_.admit(load.leaf, context_.program.sliced, own, volume(value.modes));
+  cache_.admit(load.leaf, context_.program.sliced, own, context_.values.bytes(volume(value.modes)));
   cache_.store(load.leaf, slice, part);
 }
 
@@ -200,21 +207,59 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, st
   while (!scan.fill(targets, shift)) shift += kShiftStep;
 
   const auto finish = [&](Part& part, std::uint64_t block) {
-    part.magnitude = normalize({part.data, elements});
+    set_magnitude(part, elements, run, {load.leaf, slice_start.offset, block});
     part.magnitude.exp2 += shift;
-    if (context_.plan.checks.runs[run] != Rounding::kPerturbed) return;
-    perturb({part.data, elements}, run, {load.leaf, slice_start.offset, block});
-    const std::int64_t exp2 = part.magnitude.exp2;
-    part.magnitude = normalize({part.data, elements});
-    part.magnitude.exp2 += exp2;
   };
-  if (!value.blocked()) return finish(values.replicated(load.result), 0);
-  Share& share = values.share(load.result);
-  for (std::uint64_t block = share.blocks.begin; block < share.blocks.end; ++block) {
-    Piece& piece = share.block(block).front();
-    Part part = piece.contiguous(values.workspace().data());
-    finish(part, block);
-    piece.update(part);
+  if (!value.blocked()) {
+    finish(values.replicated(load.result), 0);
+  } else {
+    Share& share = values.share(load.result);
+    for (std::uint64_t block = share.blocks.begin; block < share.blocks.end; ++block) {
+      Piece& piece = share.block(block).front();
+      Part part = piece.contiguous(values.workspace().data());
+      finish(part, block);
+      piece.update(part);
+    }
+  }
+  if (is_single(values.element())) convert_to_single(load.result);
+}
+
+void Loader::set_magnitude(Part& part, std::uint64_t elements, std::uint32_t run,
+                           const LeafPlace& place) const {
+  const ElementType type = context_.program.element;
+  const std::span bytes(part.data, elements * size_of(type));
+  part.magnitude = normalize(type, bytes);
+  if (!is_perturbed(context_.plan.checks.runs[run])) return;
+  perturb({part.as<double>(), bytes.size() / sizeof(double)}, run, place);
+  const std::int64_t exp2 = part.magnitude.exp2;
+  part.magnitude = normalize(type, bytes);
+  part.magnitude.exp2 += exp2;
+}
+
+// Leaves are read as doubles in any run, since only then is their scale known. The pool has the
+// room, because it is sized for doubles.
+void Loader::convert_to_single(ValueId id) {
+  Values& values = context_.values;
+  const Value& value = context_.program.values[id];
+  const std::uint64_t elements = volume(value.modes);
+  const auto converted = [&](const Part& doubles, std::byte* place) {
+    Part singles{place};
+    convert(context_.program.element, doubles, values.element(), singles, elements);
+    return singles;
+  };
+  std::byte* staging = values.workspace().data();
+  if (!value.blocked()) {
+    Part& part = values.replicated(id);
+    part.magnitude = converted(part, staging).magnitude;
+    std::copy_n(staging, values.bytes(elements), part.data);
+    return;
+  }
+  Share& share = values.share(id);
+  for (Piece& piece : share.pieces) {
+    const Part singles = converted(piece.contiguous(staging), staging + 2 * share.piece_bytes);
+    piece = {};
+    piece.elements = values.pool().allocate(share.piece_bytes);
+    piece.update(singles);
   }
 }
 

@@ -2,6 +2,7 @@
 // values perturbed for the checks on rounding, alike on any gang.
 #pragma once
 
+#include "execute/accuracy/perturbation.h"
 #include "execute/array_map.h"
 #include "execute/context.h"
 #include "execute/operations/leaf_cache.h"
@@ -17,6 +18,9 @@ class Loader {
 
  private:
   void read(const Load& load, const ArrayMap& map, std::uint64_t slice, std::uint32_t run);
+  void set_magnitude(Part& part, std::uint64_t elements, std::uint32_t run,
+                     const LeafPlace& place) const;
+  void convert_to_single(ValueId id);
 
   Context& context_;
   LeafReader reader_;

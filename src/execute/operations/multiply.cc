@@ -27,7 +27,7 @@ class Summa {
         result_(context.values.start_share(multiply.result)),
         transfers_(context) {
     for (Piece& block : result_.pieces) {
-      block.elements = context.values.pool().allocate(result_.piece_elements);
+      block.elements = context.values.pool().allocate(result_.piece_bytes);
     }
     for (BlockRange group : geometry_.groups(context.rank, context.deal)) {
       rounds_.push_back(geometry_.round(group));
@@ -101,8 +101,8 @@ class Summa {
     }
 
     Pool& pool = context_.values.pool();
-    if (pool.free_elements() < geometry_.block_elements(need.side)) return false;
-    Allocation elements = pool.allocate(share(need.side).piece_elements);
+    if (pool.free_bytes() < share(need.side).piece_bytes) return false;
+    Allocation elements = pool.allocate(share(need.side).piece_bytes);
     if (!elements.contiguous() && requested_.size() >= needed_now_) return false;
     Requested& entry = requested_.emplace_back();
     entry.received.elements = std::move(elements);
@@ -138,18 +138,19 @@ class Summa {
   }
 
   void add_block_product(const Piece& left, const Piece& right, Piece& sum) {
-    const ProductShape& shape = geometry_.product();
+    ProductShape shape = geometry_.product();
+    shape.element = context_.values.element();
     const double elements =
         result_.piece_elements + shape.batch * shape.inner * (shape.rows + shape.columns);
     const vitals::Allowance allowance(allowance_for(weighted_multiply_adds(shape), elements));
-    Complex* left_staging = context_.values.workspace().data();
-    Complex* right_staging = left_staging + shape.batch * shape.rows * shape.inner;
-    Complex* sum_staging = right_staging + shape.batch * shape.inner * shape.columns;
+    std::byte* left_staging = context_.values.workspace().data();
+    std::byte* right_staging = left_staging + share(Side::kLeft).piece_bytes;
+    std::byte* sum_staging = right_staging + share(Side::kRight).piece_bytes;
     Part total = sum.contiguous(sum_staging);
     add_product(shape, left.contiguous(left_staging), right.contiguous(right_staging), total,
                 context_.workers);
     sum.update(total);
-    context_.stats.flops += kFlopsPerMultiplyAdd * result_.piece_elements * shape.inner;
+    context_.stats.flops += flops_per_multiply_add(shape.element) * shape.multiply_adds();
   }
 
   Context& context_;

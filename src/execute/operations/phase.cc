@@ -6,12 +6,20 @@
 #include "execute/allowance.h"
 #include "execute/operations/exchange.h"
 #include "execute/transfers.h"
-#include "tensor/matrix_product.h"
 
 namespace harrow {
+namespace {
+
+RunShape in_type(RunShape shape, ElementType element) {
+  shape.element = element;
+  return shape;
+}
+
+}  // namespace
 
 CompiledPhase::CompiledPhase(Context& context, const Phase& phase)
-    : CompiledPhase(context, phase, run_shape(context.program, phase)) {}
+    : CompiledPhase(context, phase,
+                    in_type(run_shape(context.program, phase), context.values.element())) {}
 
 // Runs are compiled for the plan's threads, since that is what the workspace was sized for.
 CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShape& shape)
@@ -22,7 +30,7 @@ CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShap
     : context_(context),
       phase_(phase),
       run_(shape, context.program.threads),
-      flops_per_block_(kFlopsPerMultiplyAdd * cost.multiply_adds),
+      flops_per_block_(flops_per_multiply_add(shape.element) * cost.multiply_adds),
       allowance_per_block_(
           allowance_for(cost.weighted_multiply_adds, cost.elements_moved + volume(shape.input))),
       input_elements_(volume(shape.input)),
@@ -69,17 +77,17 @@ void CompiledPhase::execute_and_gather() {
   const Rank size = context_.gang_size;
   const std::uint64_t blocks = volume(phase_.block_modes);
   const std::uint64_t elements = volume(context_.program.values[phase_.result].modes) / blocks;
+  const Bytes bytes = context_.values.bytes(elements);
   Part& result = context_.values.replicated(phase_.result);
   std::vector<Magnitude> magnitudes(blocks);
   const auto buffers_of = [&](BlockRange range) -> Transport::Buffers {
     return {std::as_writable_bytes(std::span(magnitudes).subspan(range.begin, range.size())),
-            std::as_writable_bytes(
-                std::span(result.data + range.begin * elements, range.size() * elements))};
+            std::span(result.data + range.begin * bytes, range.size() * bytes)};
   };
 
   const BlockRange mine = context_.deal.owned(context_.rank, blocks);
   for (std::uint64_t block = mine.begin; block < mine.end; ++block) {
-    Part output{result.data + block * elements};
+    Part output{result.data + block * bytes};
     run_block(block, {&output, 1});
     magnitudes[block] = output.magnitude;
     context_.count_done(1.0 / mine.size());
@@ -96,16 +104,16 @@ void CompiledPhase::execute_and_gather() {
 
   std::vector<Part> parts(blocks);
   for (std::uint64_t block = 0; block < blocks; ++block) {
-    parts[block] = {result.data + block * elements, magnitudes[block]};
+    parts[block] = {result.data + block * bytes, magnitudes[block]};
   }
-  result.magnitude = unify(parts, elements);
+  result.magnitude = unify(context_.values.element(), parts, elements);
 }
 
 void CompiledPhase::execute_and_exchange() {
-  std::uint64_t freed_per_block = 0;
+  Bytes freed_per_block = 0;
   if (consumes_input()) {
     const Share& input = context_.values.share(phase_.input);
-    freed_per_block = input.pieces_per_block * round_up(input.piece_elements, Pool::kGrain);
+    freed_per_block = input.pieces_per_block * round_up(input.piece_bytes, Pool::kGrain);
   }
   Exchange exchange(context_, phase_, freed_per_block);
   const BlockRange mine = context_.deal.owned(context_.rank, volume(phase_.block_modes));
@@ -120,8 +128,9 @@ void CompiledPhase::execute_and_exchange() {
 // area.
 std::vector<Piece> CompiledPhase::compute_pieces(std::uint64_t block, const Exchange& exchange) {
   Pool& pool = context_.values.pool();
-  const std::uint64_t elements = exchange.piece_elements();
-  Complex* staging = context_.values.workspace().data() + run_.output_staging();
+  const Bytes bytes = exchange.piece_bytes();
+  std::byte* staging =
+      context_.values.workspace().data() + context_.values.bytes(run_.output_staging());
 
   std::vector<Piece> pieces(exchange.pieces_per_block());
   std::vector<Part> output(pieces.size());
@@ -131,13 +140,13 @@ std::vector<Piece> CompiledPhase::compute_pieces(std::uint64_t block, const Exch
     allocate_first = exchange.has_room_for_block();
     for (std::size_t i = 0; i < pieces.size(); ++i) {
       Allocation& allocation = pieces[i].elements;
-      if (allocate_first) allocation = pool.allocate(elements);
-      output[i].data = allocation.contiguous() ? allocation.data() : staging + i * elements;
+      if (allocate_first) allocation = pool.allocate(bytes);
+      output[i].data = allocation.contiguous() ? allocation.data() : staging + i * bytes;
     }
   };
   run_block(block, output, std::cref(place_output));
   for (std::size_t i = 0; i < pieces.size(); ++i) {
-    if (!allocate_first) pieces[i].elements = pool.allocate(elements);
+    if (!allocate_first) pieces[i].elements = pool.allocate(bytes);
     pieces[i].update(output[i]);
   }
   return pieces;
@@ -150,7 +159,7 @@ void CompiledPhase::run_block(std::uint64_t block, std::span<Part> output,
   find_input(block);
   for (std::size_t i = 0; i < operands_.size(); ++i) {
     operands_[i] = values.replicated(phase_.steps[i].operand);
-    operands_[i].data += operand_starts_[i](block);
+    operands_[i].data += values.bytes(operand_starts_[i](block));
   }
   run_.execute(input_, operands_, output, values.workspace(), context_.workers, before_writing);
   release_input(block);
@@ -160,20 +169,21 @@ void CompiledPhase::run_block(std::uint64_t block, std::span<Part> output,
 
 void CompiledPhase::find_input(std::uint64_t block) {
   Values& values = context_.values;
-  Complex* staging = values.workspace().data() + run_.input_staging();
+  std::byte* staging = values.workspace().data() + values.bytes(run_.input_staging());
   input_.clear();
   if (context_.program.values[phase_.input].blocked()) {
     Share& share = values.share(phase_.input);
     for (const Piece& piece : share.block(block)) {
-      input_.push_back(piece.contiguous(staging + input_.size() * share.piece_elements));
+      input_.push_back(piece.contiguous(staging + input_.size() * share.piece_bytes));
     }
     return;
   }
   const Part& whole = values.replicated(phase_.input);
-  const Complex* start = whole.data + input_start_(block);
+  const std::byte* start = whole.data + values.bytes(input_start_(block));
   const std::uint64_t row = input_elements_at_.contiguous();
   for (std::uint64_t element = 0; element < input_elements_; element += row) {
-    std::copy_n(start + input_elements_at_(element), row, staging + element);
+    std::copy_n(start + values.bytes(input_elements_at_(element)), values.bytes(row),
+                staging + values.bytes(element));
   }
   input_.push_back({staging, whole.magnitude});
 }

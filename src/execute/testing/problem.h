@@ -9,9 +9,11 @@
 
 namespace harrow {
 
-// A random network small enough to sum over every choice of its indices.
+// A random network small enough to sum over every choice of its indices. It is real for three
+// seeds in seven.
 struct Problem {
   explicit Problem(std::uint64_t seed) : random(seed) {
+    if (seed % 7 >= 4) network.element = ElementType::kFloat64;
     double terms = 1;
     while (terms < 4000) {
       constexpr std::uint64_t kSizes[] = {1, 2, 2, 2, 3, 3, 4, 4, 5, 6, 7};
@@ -29,11 +31,7 @@ struct Problem {
     write_leaves();
   }
 
-  enum class Field { kComplex, kReal };
-
-  explicit Problem(Network given, Field field = Field::kComplex) : network(std::move(given)) {
-    write_leaves(field);
-  }
+  explicit Problem(Network given) : network(std::move(given)) { write_leaves(); }
 
   std::uint64_t below(std::uint64_t limit) { return random() % limit; }
 
@@ -50,13 +48,13 @@ struct Problem {
     axes.insert(axes.begin() + below(axes.size() + 1), index);
   }
 
-  void write_leaves(Field field = Field::kComplex) {
+  void write_leaves() {
     std::normal_distribution<double> normal;
     LeafWriter writer(leaf_file);
     for (const Indices& axes : network.inputs) {
       std::vector<Complex>& leaf = leaves.emplace_back(elements(axes));
       for (Complex& value : leaf)
-        value = {normal(random), field == Field::kReal ? 0 : normal(random)};
+        value = {normal(random), is_real(network.element) ? 0 : normal(random)};
       writer.append(leaf);
       writer.end_tensor();
     }
@@ -83,14 +81,14 @@ struct Problem {
   }
 
   // Summed over the elements, and relative to the largest.
-  double error_of(const ResultSummary& summary, const Path& result_file) const {
+  double error_of(const ResultSummary& summary, const Path& result_file, double divisor = 1) const {
     const std::vector<Complex> expected = reference();
     std::vector<Complex> mantissa(expected.size());
-    File::open(result_file).read(0, std::as_writable_bytes(std::span(mantissa)));
+    read_elements(File::open(result_file), network.element, 0, mantissa);
     double largest = 0, error = 0;
     for (std::size_t i = 0; i < expected.size(); ++i) {
       largest = std::max(largest, std::abs(expected[i]));
-      error += std::abs(mantissa[i] * std::ldexp(1.0, summary.exp2) - expected[i]);
+      error += std::abs(mantissa[i] * std::ldexp(1.0, summary.exp2) / divisor - expected[i]);
     }
     return error / largest;
   }

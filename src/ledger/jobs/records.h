@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/checksum.h"
+#include "base/element.h"
 #include "base/ids.h"
 #include "base/units.h"
 #include "ledger/nodes/membership.h"
@@ -180,7 +181,8 @@ struct JobResult {
   std::vector<std::uint64_t> shape;
   std::int64_t exp2 = 0;
   Accuracy accuracy;
-  Content mantissa;  // Row-major complex doubles.
+  Content mantissa;  // Row-major.
+  ElementType element = ElementType::kComplex128;
 };
 
 // Written once.

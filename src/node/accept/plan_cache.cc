@@ -28,8 +28,9 @@ HttpCall call_keeper(const Digest& key, Ledger& ledger) {
 
 Digest plan_key(const Network& network, const ClusterProfile& profile, const PlanOptions& options) {
   DigestStream key;
-  for (const std::string& part : {encode(network.inputs), encode(network.output),
-                                  encode(network.sizes), encode(profile), encode(options)}) {
+  for (const std::string& part :
+       {encode(network.inputs), encode(network.output), encode(network.sizes),
+        encode(network.element), encode(profile), encode(options)}) {
     key.add(bytes_of(part));
   }
   return key.finish();

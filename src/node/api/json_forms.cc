@@ -153,6 +153,7 @@ json result_json(const JobStatus& job) {
   const Accuracy& accuracy = result.accuracy;
   const bool inexact = accuracy.inexactness != Inexactness::kNone;
   return {{"shape", result.shape},
+          {"dtype", is_real(result.element) ? "float64" : "complex128"},
           {"exp2", result.exp2},
           {"error_estimate", accuracy.error_estimate},
           {"log2_error", accuracy.log2_error},

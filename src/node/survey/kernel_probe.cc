@@ -32,9 +32,13 @@ RunShape lattice_row(std::uint64_t elements) {
   return shape;
 }
 
-Magnitude fill(std::span<Complex> elements) {
-  for (std::size_t i = 0; i < elements.size(); ++i) elements[i] = std::polar(1.0, 0.7 * i * i);
-  return normalize(elements);
+Part fill(std::span<std::byte> bytes) {
+  Part part{bytes.data()};
+  for (std::size_t i = 0; i < bytes.size() / sizeof(Complex); ++i) {
+    part.as<Complex>()[i] = std::polar(1.0, 0.7 * i * i);
+  }
+  part.magnitude = normalize(ElementType::kComplex128, bytes);
+  return part;
 }
 
 template <typename Work>
@@ -61,25 +65,25 @@ Bytes KernelProbe::memory_need(Bytes block_bytes, unsigned threads) {
 
 KernelProbe::KernelProbe(Bytes block_bytes, unsigned threads, std::stop_token stop)
     : stop_(std::move(stop)),
-      block_elements_(block_bytes / sizeof(Complex)),
-      side_(static_cast<std::uint64_t>(std::sqrt(block_elements_))),
+      block_bytes_(block_bytes),
+      side_(static_cast<std::uint64_t>(std::sqrt(block_bytes / sizeof(Complex)))),
       workers_(threads),
-      shape_(lattice_row(block_elements_)),
+      shape_(lattice_row(block_bytes / sizeof(Complex))),
       cost_(run_cost(shape_, threads)),
       run_(shape_, threads),
-      pool_(kBlocks * block_elements_ + cost_.workspace_elements, 0),
+      pool_(kBlocks * block_bytes_ + cost_.workspace_elements * sizeof(Complex), 0),
       site_(kSiteElements),
-      operands_(shape_.steps.size(), Part{site_.data(), fill(site_)}),
-      magnitude_(fill(pool_.planned().first(block_elements_))) {
+      operands_(shape_.steps.size(), fill(std::as_writable_bytes(std::span(site_)))),
+      magnitude_(fill(pool_.planned().first(block_bytes_)).magnitude) {
   for (std::size_t block = 1; block < kBlocks; ++block) {
-    std::copy_n(pool_.planned().data(), block_elements_, &pool_.planned()[block * block_elements_]);
+    std::copy_n(pool_.planned().data(), block_bytes_, &pool_.planned()[block * block_bytes_]);
   }
 }
 
 Rates KernelProbe::measure() {
   const double threads = workers_.threads();
   const double product = kFlopsPerMultiplyAdd * weighted_multiply_adds({1, side_, side_, side_});
-  const double copied = 2.0 * block_elements_ * sizeof(Complex);
+  const double copied = 2.0 * block_bytes_;
   Rates rates{.flops_per_core = product / threads / median_seconds([&] { multiply_blocks(); }),
               .memory_bytes_per_core = copied / threads / median_seconds([&] { copy_block(); })};
   run_time_ = Seconds(median_seconds([&] { run_block(); }));
@@ -94,16 +98,16 @@ void KernelProbe::run_block() {
   const Part input = next_input();
   Part output = output_for(input);
   run_.execute({&input, 1}, operands_, {&output, 1},
-               pool_.planned().subspan(kBlocks * block_elements_), workers_);
+               pool_.planned().subspan(kBlocks * block_bytes_), workers_);
 }
 
 Part KernelProbe::next_input() {
   if (stop_.stop_requested()) throw Unavailable("the survey was called off");
-  return {&pool_.planned()[turn_++ % (kBlocks / 2) * block_elements_], magnitude_};
+  return {&pool_.planned()[turn_++ % (kBlocks / 2) * block_bytes_], magnitude_};
 }
 
 Part KernelProbe::output_for(const Part& input) const {
-  return {input.data + kBlocks / 2 * block_elements_};
+  return {input.data + kBlocks / 2 * block_bytes_};
 }
 
 void KernelProbe::multiply_blocks() {
@@ -114,7 +118,7 @@ void KernelProbe::multiply_blocks() {
 
 void KernelProbe::copy_block() {
   const Part input = next_input();
-  const std::uint64_t share = block_elements_ / workers_.threads();
+  const std::uint64_t share = block_bytes_ / workers_.threads();
   workers_.for_each(workers_.threads(), [&](std::uint64_t task) {
     std::copy_n(input.data + task * share, share, output_for(input).data + task * share);
   });

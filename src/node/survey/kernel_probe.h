@@ -34,7 +34,7 @@ class KernelProbe {
   void copy_block();
 
   const std::stop_token stop_;
-  const std::uint64_t block_elements_;
+  const Bytes block_bytes_;
   const std::uint64_t side_;  // Of a square matrix in a block.
   Workers workers_;
   const RunShape shape_;

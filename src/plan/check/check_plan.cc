@@ -5,7 +5,6 @@
 #include <map>
 #include <ranges>
 
-#include "base/pool.h"
 #include "plan/check/rules.h"
 #include "plan/geometry.h"
 #include "plan/liveness.h"
@@ -130,7 +129,7 @@ void check_places(const Program& program) {
   for (const Operation& operation : program.operations) {
     if (const Value& value = program.values[result_of(operation)]; !value.blocked()) {
       const std::uint64_t end = value.offset + stored_elements(value);
-      require(value.offset % Pool::kGrain == 0 && value.offset < end &&
+      require(value.offset % kGrainElements == 0 && value.offset < end &&
                   end <= program.replicated_elements,
               "a replicated value lies outside its memory");
       const auto next = live.lower_bound(end);
@@ -188,6 +187,8 @@ void check_plan(const Plan& plan) {
   check_origins(plan.network, program);
   check_slices(plan);
   check_values(program);
+  require(program.element == plan.network.element && program.element == in_double(program.element),
+          "the elements are not the network's, or not doubles");
   require(1 <= program.threads && program.threads <= kMostThreads,
           "the number of threads is wrong");
   require(1 <= plan.min_nodes && plan.min_nodes <= plan.gang_size, "the gang's size is wrong");

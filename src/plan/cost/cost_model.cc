@@ -84,12 +84,12 @@ const Modes& worked_blocks(const Program& program, const Operation& operation) {
 }  // namespace
 
 double weighted_multiply_adds(const ProductShape& shape) {
-  return shape.multiply_adds() *
+  return multiply_add_weight(shape.element) * shape.multiply_adds() *
          (1 + kRampRows / shape.rows + kRampInner / shape.inner + kRampColumns / shape.columns);
 }
 
 CostModel::CostModel(const Program& program, const ClusterProfile& profile) : program_(program) {
-  const GangRates rates(profile, 1);
+  const GangRates rates(profile, program.element, 1);
   block_seconds_.reserve(program.operations.size());
   for (const Operation& operation : program.operations) {
     block_seconds_.push_back(
@@ -129,7 +129,7 @@ Cost CostModel::cost_of(const Phase& phase, const GangRates& rates) const {
   const double elements = whole_elements(result);
   const double share = share_sent(from, result.block_modes, rates.gang_size());
   return {.time = Seconds(rates.exchange(from, result.block_modes, elements)),
-          .bytes_sent = share * elements * sizeof(Complex),
+          .bytes_sent = share * elements * size_of(program_.element),
           .exchanges = 1};
 }
 
@@ -155,7 +155,8 @@ Cost CostModel::cost_of(const Multiply& multiply, const GangRates& rates) const 
       count_owners_asked(geometry, deal, deal.owner(blocks / 2, blocks), multiply.window_elements);
   const double seconds = rates.network(mean.elements, mean.messages, kBusyShareOfOwners * owners);
   return {.time = Seconds(rates.replicated_turns() * seconds),
-          .bytes_sent = std::min<double>(gang_size, blocks) * mean.elements * sizeof(Complex)};
+          .bytes_sent =
+              std::min<double>(gang_size, blocks) * mean.elements * size_of(program_.element)};
 }
 
 }  // namespace harrow

@@ -29,6 +29,8 @@ class CostModel {
   // The program must outlive it.
   CostModel(const Program& program, const ClusterProfile& profile);
 
+  ElementType element() const { return program_.element; }
+
   Cost operation(std::size_t number, const GangRates& rates) const;
   ProgramCost program(const GangRates& rates) const;
 

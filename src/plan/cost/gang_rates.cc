@@ -45,13 +45,19 @@ std::uint64_t blocks_per_message(double block, double part, double blocks) {
   return static_cast<std::uint64_t>(std::max(most, 1.0));
 }
 
+double multiply_add_weight(ElementType element) {
+  return flops_per_multiply_add(element) / kFlopsPerMultiplyAdd / (is_single(element) ? 2 : 1);
+}
+
 double concurrent_nodes(const ClusterProfile& profile) {
   if (profile.cores == 0) return INFINITY;
   return static_cast<double>(profile.cores) / profile.threads;
 }
 
-GangRates::GangRates(const ClusterProfile& profile, Rank gang_size, double gangs)
+GangRates::GangRates(const ClusterProfile& profile, ElementType element, Rank gang_size,
+                     double gangs)
     : profile_(profile),
+      element_size_(size_of(element)),
       gang_size_(gang_size),
       crowding_(std::max(1.0, gang_size * gangs / concurrent_nodes(profile))) {}
 
@@ -69,18 +75,17 @@ double GangRates::product(double multiply_adds) const {
 }
 
 double GangRates::memory(double elements_moved) const {
-  return elements_moved * sizeof(Complex) /
-         (profile_.rates.memory_bytes_per_core * profile_.threads);
+  return elements_moved * element_size_ / (profile_.rates.memory_bytes_per_core * profile_.threads);
 }
 
 double GangRates::disk(double elements) const {
-  return elements * sizeof(Complex) / profile_.rates.disk_bytes_per_node;
+  return elements * element_size_ / profile_.rates.disk_bytes_per_node;
 }
 
 double GangRates::network(double elements, double messages, double busy_links) const {
   const double rate = std::min(profile_.rates.network_bytes_per_node,
                                std::max(1.0, busy_links) * profile_.rates.network_bytes_per_link);
-  return elements * sizeof(Complex) / rate + messages * kMessageTime.count();
+  return elements * element_size_ / rate + messages * kMessageTime.count();
 }
 
 double GangRates::run_overhead(double steps) {
@@ -109,7 +114,7 @@ double GangRates::overlapped(double computing, double traffic, double turns) con
 double GangRates::mark_interval(double elements) const {
   const double held = elements / gang_size_;
   // However fast the disk, one thread writes the capture and another then sends it.
-  const double streaming = 2 * held * sizeof(Complex) / kMostRestoreRate;
+  const double streaming = 2 * held * element_size_ / kMostRestoreRate;
   return std::max({kMarkInterval.count(), disk(held), streaming});
 }
 

@@ -16,13 +16,16 @@ double share_sent(std::span<const Mode> from, std::span<const Mode> to, Rank gan
 // and at most `part` of them for any one peer. A message is never larger than a block.
 std::uint64_t blocks_per_message(double block, double part, double blocks);
 
+// The time of a multiply-add of this type, over that of one of complex doubles.
+double multiply_add_weight(ElementType element);
+
 // How many of the profile's nodes can compute at the same time.
 double concurrent_nodes(const ClusterProfile& profile);
 
 class GangRates {
  public:
   // `gangs` of this size run side by side, and share the profile's cores.
-  GangRates(const ClusterProfile& profile, Rank gang_size, double gangs = 1);
+  GangRates(const ClusterProfile& profile, ElementType element, Rank gang_size, double gangs = 1);
 
   Rank gang_size() const { return gang_size_; }
 
@@ -31,7 +34,7 @@ class GangRates {
   // The same for work that every member does.
   double replicated_turns() const { return crowding_; }
 
-  // One member's time for these.
+  // One member's time for these. Multiply-adds are weighted, as in RunCost.
   double arithmetic(double multiply_adds) const;  // In a fused run.
   double product(double multiply_adds) const;
   double memory(double elements_moved) const;
@@ -53,6 +56,7 @@ class GangRates {
 
  private:
   ClusterProfile profile_;
+  Bytes element_size_;
   Rank gang_size_ = 1;
   double crowding_ = 1;  // Members for each one that can compute at a time; at least 1.
 };

@@ -12,10 +12,10 @@ namespace harrow {
 namespace {
 
 // Shards lie on other nodes, and are read and sent one after the other.
-Seconds time_to_restore(double elements, const GangRates& rates) {
+Seconds time_to_restore(double elements, ElementType type, const GangRates& rates) {
   const double share = elements / rates.gang_size();
   const double moving = rates.disk(share) + rates.network(share, 0, rates.gang_size());
-  return Seconds(rates.forming() + std::max(moving, share * sizeof(Complex) / kMostRestoreRate));
+  return Seconds(rates.forming() + std::max(moving, share * size_of(type) / kMostRestoreRate));
 }
 
 }  // namespace
@@ -29,18 +29,19 @@ Bytes ResumeModel::largest_checkpoint() const {
   for (std::size_t i = 0; i < live_.size(); ++i) {
     if (program_.operations[i].checkpoint_after) elements = std::max(elements, live_[i]);
   }
-  return static_cast<Bytes>(elements) * sizeof(Complex);
+  return static_cast<Bytes>(elements) * size_of(program_.element);
 }
 
 Seconds ResumeModel::restore_time(Rank gang_size) const {
-  return time_to_restore(largest_checkpoint() / sizeof(Complex), GangRates(profile_, gang_size));
+  return time_to_restore(largest_checkpoint() / size_of(program_.element), program_.element,
+                         GangRates(profile_, program_.element, gang_size));
 }
 
 // A phase makes its operands first, whose steps say nothing of the checkpoint. So the step that
 // counts is in the first operation that is shared out, if there is one before the next mark.
 Seconds ResumeModel::resume_time(Rank gang_size) const {
-  const GangRates rates(profile_, gang_size);
-  Seconds worst{}, elapsed = time_to_restore(0, rates);
+  const GangRates rates(profile_, program_.element, gang_size);
+  Seconds worst{}, elapsed = time_to_restore(0, program_.element, rates);
   bool resumed = false;
   for (std::size_t i = 0; i < live_.size(); ++i) {
     const Operation& operation = program_.operations[i];
@@ -50,7 +51,7 @@ Seconds ResumeModel::resume_time(Rank gang_size) const {
       resumed = operation.steps > 0 && program_.values[result_of(operation)].blocked();
     }
     if (operation.checkpoint_after) {
-      elapsed = time_to_restore(live_[i], rates);
+      elapsed = time_to_restore(live_[i], program_.element, rates);
       resumed = false;
     }
   }

@@ -9,7 +9,6 @@
 #include "plan/layout/gang_size.h"
 #include "plan/layout/tunables.h"
 #include "plan/liveness.h"
-#include "tensor/matrix_product.h"
 
 namespace harrow::layout {
 namespace {
@@ -21,7 +20,7 @@ std::uint64_t slices_per_range(const Plan& plan, const ModeTable& table,
   const double gangs = executors * std::max(1u, profile.nodes / plan.gang_size);
   const Value& result = plan.program.values[plan.program.result];
   const double sum_bytes =
-      elements_of(result.block_modes) * elements_of(result.modes) * sizeof(Complex);
+      elements_of(result.block_modes) * elements_of(result.modes) * size_of(plan.program.element);
   const Seconds total = executors * plan.slices * plan.prediction.slice_time;
   const double for_balance =
       std::min(kRangesPerGang * gangs, std::max(kRangesAlwaysAllowed, total / kShortRange));
@@ -76,7 +75,10 @@ Plan finish_plan(const Problem& problem, Program program, Rank min_nodes) {
   Plan plan{.program = std::move(program),
             .slices = volume(problem.table.sliced()),
             .min_nodes = min_nodes};
-  plan.network = {problem.network.inputs, problem.network.output, problem.network.sizes};
+  plan.network = {.inputs = problem.network.inputs,
+                  .output = problem.network.output,
+                  .sizes = problem.network.sizes,
+                  .element = problem.network.element};
   plan.path = problem.path;
   const CostModel model(plan.program, profile);
   const auto choose_gang = [&] {
@@ -84,7 +86,7 @@ Plan finish_plan(const Problem& problem, Program program, Rank min_nodes) {
                ? *problem.fixed_gang
                : best_gang_size(model, profile, plan.min_nodes, problem.table.slices());
   };
-  const GangRates rates(profile, choose_gang());
+  const GangRates rates(profile, plan.program.element, choose_gang());
   time_operations(plan.program, model, rates);
   mark_checkpoints(plan.program, rates);
   // On only its share of the cores, no larger gang would seem to resume any sooner.
@@ -96,8 +98,8 @@ Plan finish_plan(const Problem& problem, Program program, Rank min_nodes) {
   predict_all(plan, model, profile);
   plan.slices_per_range = slices_per_range(plan, problem.table, profile);
   plan.prediction.width = std::log2(problem.widest);
-  plan.prediction.flops =
-      kFlopsPerMultiplyAdd * multiply_adds(problem.tree, problem.table.slices());
+  plan.prediction.flops = flops_per_multiply_add(plan.program.element) *
+                          multiply_adds(problem.tree, problem.table.slices());
   return plan;
 }
 

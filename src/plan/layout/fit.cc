@@ -21,8 +21,8 @@ std::string describe(const Shortfall& shortfall, const ClusterProfile& profile) 
                      format_bytes(shortfall.node_bytes), format_bytes(shortfall.allowance), remedy);
 }
 
-double widest_fitting(const ClusterProfile& profile, Rank nodes) {
-  const double elements = layout::pool_elements(profile) * nodes / layout::kMemorySlack;
+double widest_fitting(const ClusterProfile& profile, ElementType element, Rank nodes) {
+  const double elements = layout::pool_elements(profile, element) * nodes / layout::kMemorySlack;
   return std::log2(elements);
 }
 
@@ -48,11 +48,11 @@ std::optional<Rank> fewest_nodes(const Program& program, const ClusterProfile& p
   return most;
 }
 
-double pool_elements(const ClusterProfile& profile) {
+double pool_elements(const ClusterProfile& profile, ElementType element) {
   const std::optional<Bytes> limit = allowance(profile);
   if (!limit) return INFINITY;
   const Bytes fixed = fixed_overhead(profile.threads) + kTypicalPlanBytes;
-  return std::max<double>(*limit - std::min(*limit, fixed), kLeastPoolBytes) / sizeof(Complex);
+  return std::max<double>(*limit - std::min(*limit, fixed), kLeastPoolBytes) / size_of(element);
 }
 
 }  // namespace layout

@@ -22,7 +22,7 @@ std::string describe(const Shortfall& shortfall, const ClusterProfile& profile);
 
 // log2 of the most elements that a slice's largest tensor can have and still be likely to fit
 // `nodes` of the profile's nodes. A guide for slicing; only lay_out() knows.
-double widest_fitting(const ClusterProfile& profile, Rank nodes);
+double widest_fitting(const ClusterProfile& profile, ElementType element, Rank nodes);
 
 namespace layout {
 
@@ -33,7 +33,7 @@ std::optional<Bytes> allowance(const ClusterProfile& profile);
 std::optional<Rank> fewest_nodes(const Program& program, const ClusterProfile& profile, Rank most);
 
 // Roughly what the pool of one node can be. Infinite without a cap.
-double pool_elements(const ClusterProfile& profile);
+double pool_elements(const ClusterProfile& profile, ElementType element);
 
 }  // namespace layout
 }  // namespace harrow

@@ -19,7 +19,7 @@ double count_gangs(const ClusterProfile& profile, Rank gang_size, double slices)
 Seconds job_time(const CostModel& model, const ClusterProfile& profile, Rank gang_size,
                  double slices) {
   const double gangs = count_gangs(profile, gang_size, slices);
-  const GangRates rates(profile, gang_size, gangs);
+  const GangRates rates(profile, model.element(), gang_size, gangs);
   const ProgramCost cost = model.program(rates);
   return Seconds(rates.forming()) + cost.invariant.time +
          std::ceil(slices / gangs) * cost.slice.time;
@@ -66,9 +66,10 @@ void predict_times(Plan& plan, const CostModel& model, const ClusterProfile& pro
                    double slices) {
   const ResumeModel resuming(plan.program, model, profile);
   Prediction& prediction = plan.prediction;
-  prediction.slice_time = model.program(GangRates(profile, plan.gang_size)).slice.time;
+  prediction.slice_time =
+      model.program(GangRates(profile, model.element(), plan.gang_size)).slice.time;
   prediction.time = job_time(model, profile, plan.gang_size, slices);
-  const ProgramCost on_fewest = model.program(GangRates(profile, plan.min_nodes));
+  const ProgramCost on_fewest = model.program(GangRates(profile, model.element(), plan.min_nodes));
   prediction.work =
       (plan.checks.first_runs * on_fewest.invariant.time + slices * on_fewest.slice.time) *
       std::min<double>(plan.min_nodes, concurrent_nodes(profile));
@@ -78,7 +79,7 @@ void predict_times(Plan& plan, const CostModel& model, const ClusterProfile& pro
 
 void predict_all(Plan& plan, const CostModel& model, const ClusterProfile& profile) {
   const Program& program = plan.program;
-  const GangRates rates(profile, plan.gang_size);
+  const GangRates rates(profile, model.element(), plan.gang_size);
   const ResumeModel resuming(program, model, profile);
   const ProgramCost cost = model.program(rates);
   const double gangs = count_gangs(profile, plan.gang_size, plan.slices);

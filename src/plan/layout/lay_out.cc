@@ -13,7 +13,6 @@
 #include "plan/layout/reuse.h"
 #include "plan/layout/tunables.h"
 #include "plan/memory_bound.h"
-#include "tensor/matrix_product.h"
 
 namespace harrow {
 namespace layout {
@@ -91,7 +90,9 @@ class Search {
     const TreeNode& root = problem_.tree[problem_.tree.root()];
     const auto for_memory = static_cast<Rank>(
         std::clamp<double>(std::ceil(kMemorySlack * root.peak / problem_.pool), 1, kMostNodes));
-    const double work = GangRates(problem_.profile, 1).arithmetic(root.multiply_adds);
+    const ElementType element = problem_.network.element;
+    const double work = GangRates(problem_.profile, element, 1)
+                            .arithmetic(multiply_add_weight(element) * root.multiply_adds);
     const double nodes =
         std::min<double>(problem_.profile.nodes, concurrent_nodes(problem_.profile));
     const auto for_speed =
@@ -189,9 +190,10 @@ class Search {
 
   Program build(const Limits& limits) const {
     const Rank size = gang_size_;
-    const GangRates rates(problem_.profile, size,
+    const GangRates rates(problem_.profile, problem_.network.element, size,
                           count_gangs(problem_.profile, size, problem_.table.slices()));
     Program program = build_program(problem_.table, problem_.tree, limits, rates);
+    program.element = problem_.network.element;
     program.threads = problem_.profile.threads;
     assign_memory(program);
     return program;
@@ -233,7 +235,8 @@ LayoutOutcome lay_out(const Network& network, const SsaPath& path, const Slicing
   prediction.unsliced_flops = prediction.flops;
   if (result.plan->slices > 1) {
     const layout::ModeTree whole(network, path, layout::ModeTable(network, {}));
-    prediction.unsliced_flops = kFlopsPerMultiplyAdd * whole[whole.root()].multiply_adds;
+    prediction.unsliced_flops =
+        flops_per_multiply_add(network.element) * whole[whole.root()].multiply_adds;
   }
   return result;
 }

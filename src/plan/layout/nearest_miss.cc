@@ -11,7 +11,7 @@ namespace harrow::layout {
 NearestMiss::NearestMiss(const Problem& problem) : problem_(problem) {
   const std::size_t leaves = problem.network.inputs.size();
   shortfall_ = {.step = std::max<std::size_t>(problem.tree.widest(), leaves) - leaves,
-                .tensor_bytes = problem.widest * sizeof(Complex),
+                .tensor_bytes = problem.widest * size_of(problem.network.element),
                 .node_bytes = INFINITY,
                 .allowance = allowance(problem.profile).value_or(0)};
 }

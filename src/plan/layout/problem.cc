@@ -17,7 +17,7 @@ Problem::Problem(const Network& network, const SsaPath& path, const Slicing& sli
       table(network, slicing),
       tree(network, path, table),
       widest(tree[tree.widest()].elements),
-      pool(pool_elements(cluster)) {
+      pool(pool_elements(cluster, network.element)) {
   profile.nodes = std::max(cluster.nodes, fixed_gang.value_or(1));
 }
 

@@ -1,4 +1,5 @@
-// Figures that steer the layout stage. None of them affects a result. Elements are 16 bytes.
+// Figures that steer the layout stage. None of them affects a result. Sizes in elements were
+// chosen for complex doubles, of 16 bytes.
 #pragma once
 
 #include <cstddef>

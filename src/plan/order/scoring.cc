@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "plan/cost/gang_rates.h"
 #include "plan/layout/fit.h"
 #include "tensor/matrix_product.h"
 
@@ -16,20 +17,22 @@ double weighed_network_rate(const ClusterProfile& profile) {
 
 }  // namespace
 
-Scoring::Scoring(const ClusterProfile& profile, const PlanOptions& options)
+Scoring::Scoring(const ClusterProfile& profile, const PlanOptions& options, ElementType element)
     : objective_(options.objective),
       nodes_(profile.nodes),
       threads_(profile.threads),
       cores_(profile.cores > 0 ? profile.cores : nodes_ * threads_),
+      multiply_add_weight_(multiply_add_weight(element)),
+      element_weight_(static_cast<double>(size_of(element)) / sizeof(Complex)),
       multiply_adds_per_core_(profile.rates.flops_per_core / kFlopsPerMultiplyAdd),
       sent_element_(objective_ == Objective::kFlops ? 0
-                                                    : sizeof(Complex) * multiply_adds_per_core_ *
+                                                    : size_of(element) * multiply_adds_per_core_ *
                                                           threads_ / weighed_network_rate(profile)),
       least_gang_(options.gang_size.value_or(1)),
       min_slices_(options.min_slices),
       max_width_(options.max_width.value_or(kHopelessWidth)),
-      node_width_(widest_fitting(profile, 1)),
-      cluster_width_(widest_fitting(profile, options.gang_size.value_or(profile.nodes))),
+      node_width_(widest_fitting(profile, element, 1)),
+      cluster_width_(widest_fitting(profile, element, options.gang_size.value_or(profile.nodes))),
       node_elements_(std::exp2(node_width_)),
       replicated_(std::exp2(node_width_ - kReplicatedMargin)),
       panel_traffic_(2 / std::sqrt(replicated_)) {}

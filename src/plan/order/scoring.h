@@ -44,9 +44,11 @@ struct Score {
 
 class Scoring {
  public:
-  Scoring(const ClusterProfile& profile, const PlanOptions& options);
+  Scoring(const ClusterProfile& profile, const PlanOptions& options,
+          ElementType element = ElementType::kComplex128);
 
-  // In multiply-adds: the step's own, and as many as moving its elements takes.
+  // In multiply-adds of complex doubles: as many as take the time of the step's own, and of moving
+  // its elements. When ranking by flops they are a plain count.
   double step_work(double multiply_adds, const StepSizes& sizes) const {
     const double elements = sizes.elements();
     if (objective_ == Objective::kFlops) return multiply_adds + kTieBreakElement * elements;
@@ -54,7 +56,8 @@ class Scoring {
     const double moving = elements <= kCachedTensor          ? kFusedElement
                           : sizes.operand() <= kFusedOperand ? kFusedElement + passes * kPassElement
                                                              : kPanelElement;
-    return multiply_adds + moving * elements + kStepOverhead;
+    return multiply_add_weight_ * multiply_adds + element_weight_ * moving * elements +
+           kStepOverhead;
   }
 
   // In multiply-adds too: what sending takes when the step's tensors are spread over a large gang.
@@ -102,6 +105,8 @@ class Scoring {
   double nodes_;
   double threads_;
   double cores_;
+  double multiply_add_weight_;  // These two are 1 for complex doubles.
+  double element_weight_;
   double multiply_adds_per_core_;  // Per second.
   double sent_element_;            // Multiply-adds that sending one costs.
   double least_gang_;

@@ -61,7 +61,8 @@ std::optional<JobResult> assemble(const NodeParts& parts, JobFiles& files, const
   if (!result) return std::nullopt;
   const ResultSummary& summary = result->summary;
   const auto check = [&](const File& file) { check_result_file(summary, file.path()); };
-  return JobResult{summary.shape, summary.exp2, result->accuracy, files.keep(mantissa, check)};
+  return JobResult{summary.shape, summary.exp2, result->accuracy, files.keep(mantissa, check),
+                   summary.element};
 }
 
 }  // namespace harrow::schedule

@@ -92,7 +92,8 @@ TEST(Product, ASumTooSmallToSquareIsNoUnderflow) {
   std::vector<Complex> sum(4);
   for (const std::uint64_t columns : {1, 2}) {
     take_underflow_flag();
-    const Extent extent = multiply_matrices(kComplex, {left.data(), right.data(), sum.data(), 2, 2, columns});
+    const Extent extent =
+        multiply_matrices(kComplex, {left.data(), right.data(), sum.data(), 2, 2, columns});
     EXPECT_FALSE(take_underflow_flag());
     EXPECT_EQ(extent.largest, 0x1p-599);
   }
