@@ -51,9 +51,8 @@ template <class T>
 using RealOf = decltype(std::real(T()));
 
 template <class T>
-inline constexpr ElementType kTypeOf =
-    (sizeof(RealOf<T>) == sizeof(float) ? in_single : in_double)(
-        std::is_floating_point_v<T> ? ElementType::kFloat64 : ElementType::kComplex128);
+inline constexpr ElementType kTypeOf = (sizeof(RealOf<T>) == sizeof(float) ? in_single : in_double)(
+    std::is_floating_point_v<T> ? ElementType::kFloat64 : ElementType::kComplex128);
 
 // A real type takes the real part.
 template <class To, class From>

@@ -7,4 +7,4 @@ set_source_files_properties(
   blas.cc PROPERTIES COMPILE_DEFINITIONS HARROW_OPENBLAS="${HARROW_OPENBLAS}")
 target_link_options(harrow_tensor PUBLIC "LINKER:--export-dynamic-symbol=blas_memory_alloc"
                     "LINKER:--export-dynamic-symbol=blas_memory_free")
-target_compile_options(harrow_tensor PRIVATE -fno-math-errno)
+target_compile_options(harrow_tensor PRIVATE -fno-math-errno -ffp-contract=fast)

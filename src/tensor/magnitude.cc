@@ -11,18 +11,39 @@ namespace harrow {
 
 static_assert(std::is_trivially_copyable_v<Magnitude> && sizeof(Magnitude) == 48);
 
-Magnitude normalize(std::span<Complex> values) {
-  const double largest = simd().measure(values).largest;
+Magnitude normalize(ElementType type, std::span<std::byte> values) {
+  const double largest = simd(type).measure(values).largest;
   if (largest == 0) return {};
   Magnitude magnitude{.exp2 = std::ilogb(largest)};
-  // The whole factor may be beyond the doubles; its halves are not.
-  const double first = power_of_two(-magnitude.exp2 / 2);
-  const double second = power_of_two(-magnitude.exp2 - -magnitude.exp2 / 2);
-  take_underflow_flag();
-  for (Complex& value : values) value = value * first * second;
-  if (take_underflow_flag()) note_underflow(magnitude);
-  set_extent(magnitude, simd().measure(values), values.size());
+  if (magnitude.exp2 != 0) {
+    const UnderflowWatch watch(type);
+    // The whole factor may be beyond the doubles; its halves are not.
+    const std::int64_t first = std::abs(magnitude.exp2) > 1000 ? magnitude.exp2 / 2 : 0;
+    if (first != 0) multiply_by(type, values, power_of_two(-first));
+    multiply_by(type, values, power_of_two(first - magnitude.exp2));
+    if (watch.underflowed()) note_underflow(type, magnitude);
+  }
+  set_extent(magnitude, simd(type).measure(values), values.size() / size_of(type));
   return magnitude;
+}
+
+void convert(ElementType from_type, const Part& from, ElementType to_type, Part& to,
+             std::uint64_t elements) {
+  to.magnitude = levelled(from.magnitude);
+  const double scale = scale_for(from.magnitude, to.magnitude.exp2);
+  {
+    const UnderflowWatch watch(to_type);
+    visit_element(from_type, [&]<class From>(From) {
+      visit_element(to_type, [&]<class To>(To) {
+        for (std::uint64_t i = 0; i < elements; ++i) {
+          to.as<To>()[i] = cast_element<To>(Complex(from.as<From>()[i]) * scale);
+        }
+      });
+    });
+    if (watch.underflowed()) note_underflow(to_type, to.magnitude);
+  }
+  const Extent extent = simd(to_type).measure({to.data, elements * size_of(to_type)});
+  set_extent(to.magnitude, extent, elements);
 }
 
 Magnitude joined(const Magnitude& first, const Magnitude& second) {
@@ -40,35 +61,38 @@ Magnitude joined(const Magnitude& first, const Magnitude& second) {
           .lost_log2 = std::max(major.lost_log2, minor.lost_log2)};
 }
 
-void rescale(const Part& part, std::uint64_t elements, const Magnitude& whole) {
+void rescale(ElementType type, const Part& part, std::uint64_t elements, const Magnitude& whole) {
   if (part.magnitude.exp2 == whole.exp2) return;
-  const double scale = scale_for(part.magnitude, whole.exp2);
-  for (Complex& value : std::span(part.data, elements)) value *= scale;
+  multiply_by(type, {part.data, elements * size_of(type)}, scale_for(part.magnitude, whole.exp2));
 }
 
-Magnitude unify(std::span<const Part> parts, std::uint64_t elements) {
+Magnitude unify(ElementType type, std::span<const Part> parts, std::uint64_t elements) {
   if (parts.size() == 1) return parts.front().magnitude;
   Magnitude whole = whole_of(parts);
-  take_underflow_flag();
-  for (const Part& part : parts) rescale(part, elements, whole);
-  if (take_underflow_flag()) note_underflow(whole);
+  const UnderflowWatch watch(type);
+  for (const Part& part : parts) rescale(type, part, elements, whole);
+  if (watch.underflowed()) note_underflow(type, whole);
   return whole;
 }
 
-void add_to(Part& sum, const Part& term, std::uint64_t elements) {
+void add_to(ElementType type, Part& sum, const Part& term, std::uint64_t elements) {
   // The noises of two terms add as those of two parts do, whatever becomes of the signals.
   Magnitude total = joined(sum.magnitude, term.magnitude);
   const double sum_scale = scale_for(sum.magnitude, total.exp2);
   const double term_scale = scale_for(term.magnitude, total.exp2);
-  take_underflow_flag();
-  for (std::uint64_t i = 0; i < elements; ++i) {
-    sum.data[i] = sum.data[i] * sum_scale + term.data[i] * term_scale;
-  }
-  if (take_underflow_flag()) note_underflow(total);
-  set_extent(total, simd().measure({sum.data, elements}), elements);
+  visit_element(type, [&]<class T>(T) {
+    const UnderflowWatch watch(type);
+    RealOf<T>* const sums = sum.as<RealOf<T>>();
+    const RealOf<T>* const terms = term.as<RealOf<T>>();
+    for (std::uint64_t i = 0; i < elements * sizeof(T) / sizeof(*sums); ++i) {
+      sums[i] = sums[i] * sum_scale + terms[i] * term_scale;
+    }
+    if (watch.underflowed()) note_underflow(type, total);
+  });
+  set_extent(total, simd(type).measure({sum.data, elements * size_of(type)}), elements);
   if (sum_scale != 0 && term_scale != 0) note_rounding(total, total.rms);
   sum.magnitude = total;
-  keep_in_range(sum, elements);
+  keep_in_range(type, sum, elements);
 }
 
 double relative_error(const Magnitude& magnitude) {

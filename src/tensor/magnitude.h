@@ -3,7 +3,8 @@
 //
 // Each piece of a distributed tensor has its own, so no exponent needs agreement across a gang.
 // It is trivially copyable, and only src/tensor looks inside. It means the same for every element
-// type, but the error estimate is of doubles: in single precision only its note of underflow counts.
+// type, but the error estimate is of doubles: in single precision only its note of underflow
+// counts.
 #pragma once
 
 #include <cstddef>

@@ -33,46 +33,43 @@ Magnitude expected_product(const ProductShape& shape, const Magnitude& left,
 
 void add_product(const ProductShape& shape, const Part& left, const Part& right, Part& sum,
                  Workers& workers) {
-  const Magnitude product =
-      expected_product(shape, levelled(left.magnitude), levelled(right.magnitude));
+  const ElementType type = shape.element;
+  const Magnitude left_level = levelled(left.magnitude), right_level = levelled(right.magnitude);
+  const Magnitude product = expected_product(shape, left_level, right_level);
   Magnitude total = joined(sum.magnitude, product);
   const double sum_scale = scale_for(sum.magnitude, total.exp2);
-  const std::int64_t stored_exp2 = left.magnitude.exp2 + right.magnitude.exp2;
-  const double scale = product.largest == 0 ? 0 : power_of_two(stored_exp2 - total.exp2);
 
-  const std::uint64_t threads =
-      std::clamp<double>(shape.multiply_adds() / kMultiplyAddsPerThread, 1, workers.threads());
+  const std::uint64_t threads = std::clamp<double>(
+      shape.multiply_adds() * time_per_multiply_add(type) / kMultiplyAddsPerThread, 1,
+      workers.threads());
   const std::uint64_t strips = divide_up(threads, shape.batch);
   const Tally tally = tally_tasks<Tally>(workers, shape.batch * strips, [&](std::uint64_t task) {
     const std::uint64_t batch = task / strips, strip = task % strips;
     const std::uint64_t first = batch * shape.rows + shape.rows * strip / strips;
     const std::uint64_t rows = batch * shape.rows + shape.rows * (strip + 1) / strips - first;
     if (rows == 0) return Tally{};
-    Complex* const written = sum.data + first * shape.columns;
-    take_underflow_flag();
+    const Bytes size = size_of(type);
+    const UnderflowWatch watch(type);
     const Extent extent =
-        multiply_matrices({.left = left.data + first * shape.inner,
-                           .right = right.data + batch * shape.inner * shape.columns,
-                           .sum = written,
-                           .rows = rows,
-                           .inner = shape.inner,
-                           .columns = shape.columns,
-                           .scale = scale,
-                           .sum_scale = sum_scale});
-    return Tally{extent, take_underflow_flag()};
+        multiply_matrices(type, {.left = left.data + first * shape.inner * size,
+                                 .right = right.data + batch * shape.inner * shape.columns * size,
+                                 .sum = sum.data + first * shape.columns * size,
+                                 .rows = rows,
+                                 .inner = shape.inner,
+                                 .columns = shape.columns,
+                                 .left_scale = scale_for(left.magnitude, left_level.exp2),
+                                 .right_scale = scale_for(right.magnitude, right_level.exp2),
+                                 .scale = scale_for(product, total.exp2),
+                                 .sum_scale = sum_scale});
+    return Tally{extent, watch.underflowed()};
   });
 
   const std::uint64_t elements = shape.batch * shape.rows * shape.columns;
   set_extent(total, tally.sum, elements);
   note_rounding(total, total.rms);
-  if (tally.underflowed) {
-    note_underflow(total);
-    // The stored elements are multiplied before they are scaled.
-    total.lost_log2 =
-        std::max(total.lost_log2, static_cast<float>(stored_exp2 - total.exp2 - 1022));
-  }
+  if (tally.underflowed) note_underflow(type, total);
   sum.magnitude = total;
-  keep_in_range(sum, elements);
+  keep_in_range(type, sum, elements);
 }
 
 }  // namespace harrow

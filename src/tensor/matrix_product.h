@@ -11,6 +11,11 @@ namespace harrow {
 // Work is counted in complex multiply-adds, and reported in real flops.
 inline constexpr double kFlopsPerMultiplyAdd = 8;
 
+// In a large product, against that of complex doubles.
+constexpr double time_per_multiply_add(ElementType type) {
+  return (is_real(type) ? 0.25 : 1) * (is_single(type) ? 0.5 : 1);
+}
+
 struct ProductShape {
   std::uint64_t batch = 1, rows = 1, inner = 1, columns = 1;
   ElementType element = ElementType::kComplex128;

@@ -46,11 +46,12 @@ void compare(const ProductShape& shape, std::span<Complex> memory) {
     ours = std::min(ours,
                     time_of([&] { add_product(shape, mine.left, mine.right, mine.sum, workers); }));
     Blocks& theirs = all[turn++ % all.size()];
-    blas = std::min(blas, time_of([&] {
-                      zgemm(1, {theirs.left.as<Complex>(), shape.rows, shape.inner, shape.inner},
-                            {theirs.right.as<Complex>(), shape.inner, shape.columns, shape.columns}, 1,
-                            {theirs.sum.as<Complex>(), shape.rows, shape.columns, shape.columns});
-                    }));
+    blas =
+        std::min(blas, time_of([&] {
+                   zgemm(1, {theirs.left.as<Complex>(), shape.rows, shape.inner, shape.inner},
+                         {theirs.right.as<Complex>(), shape.inner, shape.columns, shape.columns}, 1,
+                         {theirs.sum.as<Complex>(), shape.rows, shape.columns, shape.columns});
+                 }));
   }
   const double gigaflops = 8e-9 * shape.rows * shape.inner * shape.columns;
   fmt::print("{:>5} x{:>6} x{:>5}: {:5.1f} GFlop/s, zgemm {:5.1f}\n", shape.rows, shape.inner,

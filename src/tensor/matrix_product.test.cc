@@ -40,12 +40,14 @@ TEST(MatrixProduct, SumsOfProductsMatchANaiveContraction) {
     for (int term = 0; term < 3; ++term) {
       const Factor left(type, {batch, rows, inner}, random() % spread, random);
       const Factor right(type, {batch, inner, columns}, -2000, random);
-      add_product({batch.size, rows.size, inner.size, columns.size, type}, left.part, right.part, sum,
-                  workers);
+      add_product({batch.size, rows.size, inner.size, columns.size, type}, left.part, right.part,
+                  sum, workers);
       const Reference product = contract(left.reference, right.reference, result);
       for (std::size_t i = 0; i < expected.size(); ++i) expected[i] += product.values[i];
     }
-    ASSERT_LT(difference(true_values({&sum, 1}, expected.size(), type), expected), tolerance_in(type, 1e-13)) << trial;
+    ASSERT_LT(difference(true_values({&sum, 1}, expected.size(), type), expected),
+              tolerance_in(type, 1e-13))
+        << trial;
     ASSERT_LT(relative_error(sum.magnitude), 1e-13) << trial;
   }
 }

@@ -4,6 +4,12 @@
 #include <cfenv>
 #include <cmath>
 
+#ifdef __x86_64__
+#include <xmmintrin.h>
+#endif
+
+#include "tensor/scaling.h"
+
 namespace harrow {
 namespace {
 
@@ -30,6 +36,12 @@ float lost_after(const Magnitude& loser, const Magnitude& other, double gain) {
          std::max<float>(std::log2(std::max(gain, other.largest)), other.lost_log2);
 }
 
+void flush_to_zero([[maybe_unused]] bool on) {
+#ifdef __x86_64__
+  _MM_SET_FLUSH_ZERO_MODE(on ? _MM_FLUSH_ZERO_ON : _MM_FLUSH_ZERO_OFF);
+#endif
+}
+
 }  // namespace
 
 StepGains StepGains::from(const ProductShape& shape, const Norms& norms, bool underflowed) {
@@ -38,7 +50,8 @@ StepGains StepGains::from(const ProductShape& shape, const Norms& norms, bool un
   return {.signal = norms.output * per_input,
           .terms = norms.terms * per_input,
           .average = norms.operand / std::sqrt(shape.batch * columns),
-          .underflowed = underflowed};
+          .underflowed = underflowed,
+          .element = shape.element};
 }
 
 Magnitude after_step(const Magnitude& input, const Magnitude& operand, const StepGains& gains) {
@@ -63,7 +76,7 @@ Magnitude after_step(const Magnitude& input, const Magnitude& operand, const Ste
     const double ratio = gains.terms / gains.signal;
     result.roundings *= ratio * ratio;
   }
-  if (gains.underflowed) note_underflow(result);
+  if (gains.underflowed) note_underflow(gains.element, result);
   return result;
 }
 
@@ -72,14 +85,21 @@ void note_rounding(Magnitude& magnitude, double terms) {
   magnitude.fresh_noise = in_quadrature(magnitude.fresh_noise, kRounding * terms);
 }
 
-void note_underflow(Magnitude& magnitude) {
-  magnitude.lost_log2 = std::max(magnitude.lost_log2, -1022.0f);
+void note_underflow(ElementType type, Magnitude& magnitude) {
+  magnitude.lost_log2 = std::max(magnitude.lost_log2, range_of(type).lost_log2);
 }
 
-bool take_underflow_flag() {
-  if (!std::fetestexcept(FE_UNDERFLOW)) return false;
-  std::feclearexcept(FE_UNDERFLOW);
-  return true;
+UnderflowWatch::UnderflowWatch(ElementType type) : flushes_(is_single(type)) {
+  if (underflowed()) std::feclearexcept(FE_UNDERFLOW);
+  if (flushes_) flush_to_zero(true);
+}
+
+UnderflowWatch::~UnderflowWatch() {
+  if (flushes_) flush_to_zero(false);
+}
+
+bool UnderflowWatch::underflowed() const {
+  return std::fetestexcept(FE_UNDERFLOW);
 }
 
 }  // namespace harrow

@@ -24,6 +24,7 @@ struct StepGains {
   double terms = 0;    // what it would be if the same products had random signs;
   double average = 0;  // and what it would be for an input of white noise.
   bool underflowed = false;
+  ElementType element = ElementType::kComplex128;
 
   // From 2-norms: of the input, of all the products and of the output, which may be of a sample of
   // the shape's rows, and of the whole operand.
@@ -41,9 +42,21 @@ Magnitude after_step(const Magnitude& input, const Magnitude& operand, const Ste
 void note_rounding(Magnitude& magnitude, double terms);
 
 // Notes that elements stored with this magnitude's exponent have lost digits to underflow.
-void note_underflow(Magnitude& magnitude);
+void note_underflow(ElementType type, Magnitude& magnitude);
 
-// Whether arithmetic on this thread has underflowed since the last call.
-bool take_underflow_flag();
+// Watches this thread's arithmetic for as long as it lives. In single precision it also flushes
+// what underflows to zero: that is common there, and subnormal numbers are a hundred times slower.
+class UnderflowWatch {
+ public:
+  explicit UnderflowWatch(ElementType type);
+  UnderflowWatch(const UnderflowWatch&) = delete;
+  UnderflowWatch& operator=(const UnderflowWatch&) = delete;
+  ~UnderflowWatch();
+
+  bool underflowed() const;
+
+ private:
+  bool flushes_;
+};
 
 }  // namespace harrow

@@ -1,6 +1,7 @@
 #include "tensor/run.h"
 
 #include "base/error.h"
+#include "tensor/passes/arrangement.h"
 #include "tensor/passes/direct_pass.h"
 #include "tensor/passes/panel_pass.h"
 #include "tensor/passes/pass_plan.h"
@@ -28,14 +29,16 @@ void check(const RunShape& shape) {
   HARROW_CHECK(std::ranges::is_permutation(modes, shape.output));
 }
 
-std::unique_ptr<Pass> compile(const PassPlan& plan, Layout& layout, const Layout* output) {
+std::unique_ptr<Pass> compile(const PassPlan& plan, const Layout& input, const Layout& output) {
   switch (plan.kind) {
     case PassKind::kTile:
-      return std::make_unique<TilePass>(plan, layout, output);
+      return std::make_unique<TilePass>(plan, input, output);
     case PassKind::kPanel:
-      return std::make_unique<PanelPass>(plan, layout, output);
+      return std::make_unique<PanelPass>(plan, input, output);
     case PassKind::kDirect:
-      return std::make_unique<DirectPass>(plan, layout, output);
+      return visit_element(plan.first_shape.element, [&]<class T>(T) -> std::unique_ptr<Pass> {
+        return std::make_unique<DirectPass<T>>(plan, input, output);
+      });
   }
   throw Bug("a pass has the unknown kind {}", static_cast<int>(plan.kind));
 }
@@ -46,33 +49,35 @@ std::uint64_t count_parts(const Modes& modes, std::size_t part_modes) {
   return parts;
 }
 
-Row* aligned_rows(Complex* memory) {
+Row* aligned_rows(std::byte* memory) {
   return reinterpret_cast<Row*>(round_up(reinterpret_cast<std::uintptr_t>(memory), alignof(Row)));
 }
 
 }  // namespace
 
 struct Run::Compiled {
-  struct Stage {
+  struct Entry {
     std::unique_ptr<Pass> pass;
     std::size_t operands = 0;  // With none, it multiplies by ones.
   };
 
   std::uint64_t buffer(std::size_t passes_done) const { return passes_done % 2 * second_buffer; }
 
-  boost::container::small_vector<Stage, 1> stages;
+  boost::container::small_vector<Entry, 1> passes;
+  ElementType element = ElementType::kComplex128;
   std::uint64_t input_parts = 0, output_parts = 0, output_elements = 0, operands = 0;
   std::uint64_t second_buffer = 0, scratch = 0, workspace_elements = 0;
 };
 
 RunCost run_cost(const RunShape& shape, unsigned threads) {
-  return RunPlan(shape, threads).cost();
+  return RunPlan::of(shape, threads).cost();
 }
 
 Run::Run(const RunShape& shape, unsigned threads) : compiled_(std::make_unique<Compiled>()) {
   check(shape);
-  const RunPlan plan(shape, threads);
+  const RunPlan plan = RunPlan::of(shape, threads);
   Compiled& run = *compiled_;
+  run.element = shape.element;
   run.input_parts = count_parts(shape.input, shape.input_part_modes);
   run.output_parts = count_parts(shape.output, shape.output_part_modes);
   run.output_elements = volume(shape.output);
@@ -83,11 +88,16 @@ Run::Run(const RunShape& shape, unsigned threads) : compiled_(std::make_unique<C
 
   Layout layout = Layout::dense(shape.input, shape.input_part_modes);
   const Layout output = Layout::dense(shape.output, shape.output_part_modes);
-  run.stages.reserve(plan.passes().size());
-  for (const PassPlan& pass : plan.passes()) {
-    const bool last = &pass == &plan.passes().back();
-    run.stages.push_back({compile(pass, layout, last ? &output : nullptr),
-                          pass.has_operands ? pass.steps.size() : 0});
+  const std::vector<PassPlan>& passes = plan.passes();
+  run.passes.reserve(passes.size());
+  for (std::size_t i = 0; i < passes.size(); ++i) {
+    const std::size_t later = passes.size() - 1 - i;
+    Layout next = later == 0 ? output
+                             : layout_between(layout, passes[i], passes[i + 1],
+                                              later == 1 ? &output : nullptr);
+    run.passes.push_back(
+        {compile(passes[i], layout, next), passes[i].has_operands ? passes[i].steps.size() : 0});
+    layout = std::move(next);
   }
 }
 
@@ -99,48 +109,52 @@ std::uint64_t Run::input_staging() const {
 }
 
 std::uint64_t Run::output_staging() const {
-  return compiled_->buffer(compiled_->stages.size());
+  return compiled_->buffer(compiled_->passes.size());
 }
 
 bool Run::frees_input_early() const {
-  return compiled_->stages.size() > 1;
+  return compiled_->passes.size() > 1;
 }
 
 Bytes Run::table_bytes() const {
-  Bytes bytes = sizeof(Compiled) + heap_bytes(compiled_->stages);
-  for (const Compiled::Stage& stage : compiled_->stages) bytes += stage.pass->table_bytes();
+  Bytes bytes = sizeof(Compiled) + heap_bytes(compiled_->passes);
+  for (const Compiled::Entry& entry : compiled_->passes) bytes += entry.pass->table_bytes();
   return bytes;
 }
 
 void Run::execute(std::span<const Part> input, std::span<const Part> operands,
-                  std::span<Part> output, std::span<Complex> workspace, Workers& workers,
+                  std::span<Part> output, std::span<std::byte> workspace, Workers& workers,
                   const std::function<void()>& before_writing) const {
   const Compiled& run = *compiled_;
   HARROW_CHECK(input.size() == run.input_parts && output.size() == run.output_parts);
-  HARROW_CHECK(operands.size() == run.operands && workspace.size() >= run.workspace_elements);
-  Complex one = 1;
-  const Part ones{&one, {.largest = 1, .rms = 1}};
-  Row* const scratch = aligned_rows(workspace.data() + run.scratch);
-  Part buffers[2] = {{workspace.data()}, {workspace.data() + run.second_buffer}};
+  const Bytes size = size_of(run.element);
+  HARROW_CHECK(operands.size() == run.operands &&
+               workspace.size() >= run.workspace_elements * size);
+  alignas(Complex) std::byte one[sizeof(Complex)];
+  visit_element(run.element, [&]<class T>(T) { new (one) T(1); });
+  const Part ones{one, {.largest = 1, .rms = 1}};
+  Row* const scratch = aligned_rows(workspace.data() + run.scratch * size);
+  Part buffers[2] = {{workspace.data()}, {workspace.data() + run.second_buffer * size}};
 
-  for (std::size_t done = 0; done < run.stages.size(); ++done) {
-    const Compiled::Stage& stage = run.stages[done];
-    const bool last = done + 1 == run.stages.size();
+  for (std::size_t done = 0; done < run.passes.size(); ++done) {
+    const Compiled::Entry& entry = run.passes[done];
+    const bool last = done + 1 == run.passes.size();
     if (last && before_writing) before_writing();
     const std::span target = last ? output : std::span(&buffers[(done + 1) % 2], 1);
     const Magnitude whole = whole_of(input);
     const PassData data{
+        .element = run.element,
         .input = {input, whole.exp2},
         .magnitude = whole,
-        .operands = stage.operands == 0 ? std::span(&ones, 1) : operands.first(stage.operands),
+        .operands = entry.operands == 0 ? std::span(&ones, 1) : operands.first(entry.operands),
         .output = target,
         .scratch = scratch};
-    const Magnitude result = stage.pass->execute(data, workers);
+    const Magnitude result = entry.pass->execute(data, workers);
     for (Part& part : target) part.magnitude = result;
     input = target;
-    operands = operands.subspan(stage.operands);
+    operands = operands.subspan(entry.operands);
   }
-  for (Part& part : output) keep_in_range(part, run.output_elements / output.size());
+  for (Part& part : output) keep_in_range(run.element, part, run.output_elements / output.size());
 }
 
 }  // namespace harrow

@@ -54,8 +54,8 @@ class Run {
   Run(Run&&) noexcept;
   ~Run();
 
-  // Offsets in the workspace, in elements, where the caller may, if it likes, put the whole input and the whole
-  // output: for when its own memory is scattered or not yet free.
+  // Offsets in the workspace, in elements, where the caller may, if it likes, put the whole input
+  // and the whole output: for when its own memory is scattered or not yet free.
   std::uint64_t input_staging() const;
   std::uint64_t output_staging() const;
 

@@ -1,6 +1,8 @@
 // The speed of runs like those of the standard workloads, beside zgemm's on the same core.
 //
 //   tensor_run_perf [NAME_PART [THREADS]]
+//
+// Flops are counted as if the numbers were complex, so that the types can be compared.
 #include <fmt/format.h>
 
 #include <functional>
@@ -101,8 +103,9 @@ void report(std::string_view name, const RunShape& shape, unsigned threads) {
   for (int i = 0; i < 10; ++i) {
     zgemm_rate = std::max(zgemm_rate, threads * measure_zgemm_rate(Seconds(0.005), 384));
   }
-  const double rate = kFlopsPerMultiplyAdd * cost.multiply_adds / seconds;
-  fmt::print("{:<18}{:>6}{:>7.1f}{:>11.2f}{:>9.1f}{:>9.0f}%{:>9.0f}%{:>11.1f}{:>8.1f}\n", name,
+  const double rate =
+      flops_per_multiply_add(ElementType::kComplex128) * cost.multiply_adds / seconds;
+  fmt::print("{:<20}{:>6}{:>7.1f}{:>11.2f}{:>9.1f}{:>9.0f}%{:>9.0f}%{:>11.1f}{:>8.1f}\n", name,
              shape.steps.size(), cost.elements_moved / 2 / volume(shape.input), seconds * 1e6,
              rate / 1e9, 100 * rate / zgemm_rate,
              100 * cost.multiply_adds / cost.weighted_multiply_adds,
@@ -130,10 +133,16 @@ int main(int count, char** arguments) {
       {"small 16KiB", strip(5, {2, 2})},
       {"tiny", single_step({{2}, {2}, {2}})},
   };
-  fmt::print("{:<18}{:>6}{:>7}{:>11}{:>9}{:>10}{:>10}{:>11}{:>8}\n", "run", "steps", "passes", "us",
+  constexpr std::string_view kTypeNames[] = {"c128", "f64", "c64", "f32"};
+  fmt::print("{:<20}{:>6}{:>7}{:>11}{:>9}{:>10}{:>10}{:>11}{:>8}\n", "run", "steps", "passes", "us",
              "GFlop/s", "of zgemm", "modelled", "compile us", "cost us");
   for (const auto& [name, shape] : cases) {
     if (count > 1 && name.find(arguments[1]) == name.npos) continue;
-    report(name, shape, count > 2 ? std::atoi(arguments[2]) : 1);
+    for (std::size_t type = 0; type < std::size(kAllTypes); ++type) {
+      harrow::RunShape typed = shape;
+      typed.element = kAllTypes[type];
+      report(fmt::format("{} {}", name, kTypeNames[type]), typed,
+             count > 2 ? std::atoi(arguments[2]) : 1);
+    }
   }
 }

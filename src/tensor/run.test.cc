@@ -42,7 +42,8 @@ class RandomRun {
     std::byte* place = chance(2) ? own.at(0) : memory.at(shift + run.output_staging());
     std::vector<Part> output(count_parts(shape_.output, shape_.output_part_modes));
     for (std::size_t i = 0; i < output.size(); ++i) {
-      output[i].data = place + (output.size() - 1 - i) * (elements / output.size()) * size_of(type_);
+      output[i].data =
+          place + (output.size() - 1 - i) * (elements / output.size()) * size_of(type_);
     }
     run.execute(input_, operands_, output, {memory.at(shift), memory.at(shift + needed)}, workers);
 

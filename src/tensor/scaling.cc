@@ -28,11 +28,22 @@ Magnitude levelled(const Magnitude& magnitude) {
   return level > 0 ? with_exponent(magnitude, magnitude.exp2 + exponent_of(level)) : magnitude;
 }
 
-void keep_in_range(Part& part, std::uint64_t elements) {
-  if (part.magnitude.largest == 0 || part.magnitude.largest > 0x1p-450) return;
-  const Magnitude level = levelled(part.magnitude);
-  rescale(part, elements, level);
+void keep_in_range(ElementType type, Part& part, std::uint64_t elements) {
+  const double largest = part.magnitude.largest;
+  const Range range = range_of(type);
+  if (largest == 0 || (largest > range.least_kept && largest < range.most_kept)) return;
+  Magnitude level = levelled(part.magnitude);
+  const UnderflowWatch watch(type);
+  rescale(type, part, elements, level);
+  if (watch.underflowed()) note_underflow(type, level);
   part.magnitude = level;
+}
+
+void multiply_by(ElementType type, std::span<std::byte> elements, double factor) {
+  visit_element(type, [&]<class T>(T) {
+    auto* const numbers = reinterpret_cast<RealOf<T>*>(elements.data());
+    for (auto& number : std::span(numbers, elements.size() / sizeof(*numbers))) number *= factor;
+  });
 }
 
 Magnitude whole_of(std::span<const Part> parts) {

@@ -44,9 +44,26 @@ inline auto claim(const Magnitude& magnitude) {
                     magnitude.exp2);
 }
 
-// Stored elements stay within about 2^-450 to 2^450, so that a product of two is a normal double.
-// A step cannot exceed that. In the rare case that it falls short, this enlarges what it wrote.
-void keep_in_range(Part& part, std::uint64_t elements);
+// What the exponents of a precision leave room for.
+struct Range {
+  std::int64_t least_exp2;  // Of a normal number.
+  // The largest stored element of a part stays between these. So the power of two that levels it is
+  // a normal number, and one that is not loses no more than underflow does anyway:
+  double least_kept, most_kept;
+  float lost_log2;  // this much, from a sum of many terms.
+  double faint;     // A tile of smaller elements has used up too much of the range.
+};
+
+constexpr Range range_of(ElementType type) {
+  return is_single(type) ? Range{-126, 0x1p-24, 0x1p24, -100, 0x1p-30}
+                         : Range{-1022, 0x1p-450, 0x1p450, -1022, 0x1p-250};
+}
+
+// Levels what a step wrote, in the rare case that it is outside the range that is kept.
+void keep_in_range(ElementType type, Part& part, std::uint64_t elements);
+
+// Multiplies in doubles, so the factor may be beyond the type's range.
+void multiply_by(ElementType type, std::span<std::byte> elements, double factor);
 
 // The levelled magnitude of the parts of one tensor taken together.
 Magnitude whole_of(std::span<const Part> parts);

@@ -1,44 +1,58 @@
-// The tunables of src/tensor. The measurements behind them are in journal/kernels.md.
+// The tunables of src/tensor. The measurements behind them are in journal/kernels.md and
+// journal/one-kernel.md.
 #pragma once
 
 #include <cstdint>
 
 namespace harrow {
 
-// Spectator elements in one row of a tile: one AVX-512 vector. The same on every processor, so
-// that plans and workspaces are too.
-inline constexpr std::uint32_t kLanes = 8;
+// A row is one cache line, and one AVX-512 vector. The same on every processor, so that plans and
+// workspaces are too.
+inline constexpr std::uint64_t kRowBytes = 64;
 
-// Rows of 128 bytes in a tile. A thread has two tiles, which must stay in its L2 cache.
-inline constexpr std::uint64_t kTileRows = 4096;
+// With fewer elements than this for the lanes, another kind of pass is better.
+inline constexpr std::uint64_t kLeastLanes = 4;
+
+// Rows in a tile. A thread has two tiles, which should stay in its L2 cache.
+inline constexpr std::uint64_t kTileRows = 8192;
 
 // A smaller tile takes in spectators up to this many rows, to spread the cost of starting one.
-inline constexpr std::uint64_t kFilledTileRows = 256;
+inline constexpr std::uint64_t kFilledTileRows = 1024;
 
-// A chunk has at least this many rows, which stay in the L1 cache, and this many groups of them,
-// so that it is worth reading the step's operand for.
-inline constexpr std::uint64_t kChunkRows = 128, kChunkGroups = 8;
+// Rows in a chunk. A thread has two chunks, which should stay in its L1 cache.
+inline constexpr std::uint64_t kChunkRows = 256;
 
-// Elements in a cache line, and the most lines that are requested ahead of one chunk's copy.
-inline constexpr std::uint64_t kLineElements = 4, kMostLinesAhead = 1024;
+// Each element of an operand is used for at least this many rows of a chunk, if the tile has them.
+inline constexpr std::uint64_t kChunkGroups = 4;
 
-// A tensor of up to this many elements stays in the L2 cache from one pass to the next.
-inline constexpr std::uint64_t kCachedElements = 16384;
+// Modes that cannot fill the lanes evenly should fill them so many times, so that few rows
+// straddle.
+inline constexpr std::uint64_t kRaggedLaneRows = 8;
 
-// Neighbouring elements that a tile should write together, so that cache lines are written whole.
-inline constexpr std::uint64_t kStretchElements = 8;
+// Vectors shorter than this are not worth transposing.
+inline constexpr std::uint64_t kLeastSquareBytes = 16;
+
+// A tensor of up to this size stays in the L2 cache from one pass to the next.
+inline constexpr std::uint64_t kCachedBytes = 256 * 1024;
 
 // Elements of all the operands of one tile pass, which share the cache with the tiles.
 inline constexpr std::uint64_t kTileOperandElements = 16384;
 
-// Steps in one pass. Each may grow the elements by 2^14, and their squares must not overflow.
-inline constexpr std::size_t kStepsPerPass = 32;
+// The most terms, and the most columns, of a step in a tile. This bounds the tables.
+inline constexpr std::uint64_t kMostTileExtent = 512;
+
+// Steps in one pass. Each has a record on the stack.
+inline constexpr std::size_t kStepsPerPass = 64;
+
+// The steps of a pass before its last may enlarge a tile's norm by at most this power of two, so
+// that its squares cannot overflow in single precision.
+inline constexpr double kMostGrowthLog2 = 32;
 
 // A tile is weighed step by step if its squares exceed those of all weighed tiles by this factor.
 inline constexpr double kHeavierTile = 4;
 
-// The panels of a step with a large operand, in elements. Together they fill 1.3 MiB.
-inline constexpr std::uint64_t kPanelRows = 192, kPanelColumns = 192, kPanelInner = 96;
+// The panels of a step with a large operand: groups of lanes, columns and terms. They fill 1.1 MiB.
+inline constexpr std::uint64_t kPanelGroups = 48, kPanelColumns = 192, kPanelInner = 96;
 
 // Below this many multiply-adds, plain loops finish before a tile has been set up.
 inline constexpr double kDirectMultiplyAdds = 128;
@@ -46,12 +60,12 @@ inline constexpr double kDirectMultiplyAdds = 128;
 // Multiply-adds that are worth waking one more thread for: about 30 microseconds.
 inline constexpr double kMultiplyAddsPerThread = 1 << 18;
 
-// Elements in a tile or a panel, below which it is not cut smaller to occupy more threads.
-inline constexpr std::uint64_t kElementsPerThread = 8192;
+// Rows in a tile or a panel, below which it is not cut smaller to occupy more threads.
+inline constexpr std::uint64_t kRowsPerThread = 2048;
 
 // A matrix product packs its right operand in panels of at most this inner extent and this many
-// elements. At 24 bytes each, a panel stays in the L2 cache and six rows of the left in the L1.
-inline constexpr std::uint64_t kProductDepth = 192, kProductPanelElements = 24576;
+// bytes, which stay in the L2 cache while six rows of the left operand stay in the L1.
+inline constexpr std::uint64_t kProductDepth = 192, kProductPanelBytes = 576 * 1024;
 
 // A matrix product takes three real multiplications for a complex one only in sums of at least this
 // many terms, and only if the smaller parts of the numbers add up to this share of the larger
@@ -59,12 +73,14 @@ inline constexpr std::uint64_t kProductDepth = 192, kProductPanelElements = 2457
 inline constexpr std::uint64_t kLeastTermsForThree = 48;
 inline constexpr double kLeastMixing = 0.125;
 
-// The cost model, in multiply-adds at zgemm's speed. Fitted to tensor_run_perf with AVX-512.
-inline constexpr double kCostOfRowTerm = 1;         // One multiply-add.
-inline constexpr double kCostOfTileElement = 1.5;   // Reading or writing it in one step.
-inline constexpr double kCostOfPackedElement = 12;  // Copying it into or out of a panel.
-inline constexpr double kCostOfPassElement = 20;  // Writing it after a pass, and reading it again.
-inline constexpr double kCostOfDirectTerm = 20;   // One multiply-add without SIMD.
-inline constexpr double kCostOfStep = 1000;       // Bookkeeping.
+// The cost model, in multiply-adds of complex doubles at zgemm's speed. Fitted to tensor_run_perf
+// and to the phases of real plans, with AVX-512.
+inline constexpr double kCostOfRowTerm = 2;    // A row times a real number; a complex one is two.
+inline constexpr double kCostOfTileRow = 2;    // Reading or writing it in one step.
+inline constexpr double kCostOfPanelRow = 30;  // Copying it into or out of a panel.
+inline constexpr double kCostOfPassRow = 80;   // Writing it after a pass, and reading it again.
+inline constexpr double kCostOfPackedElement = 14;  // Copying it from an operand.
+inline constexpr double kCostOfDirectTerm = 20;     // One multiply-add without SIMD.
+inline constexpr double kCostOfStep = 1000;         // Bookkeeping.
 
 }  // namespace harrow

@@ -11,15 +11,27 @@ constexpr std::uint64_t kTermsAtOnce = 1024;
 // A long sum is shared among threads in this many pieces, and they are added in a fixed order.
 constexpr std::uint64_t kPiecesOfSum = 64;
 
+// std::complex would also test for infinities.
+template <class T>
+T product_of(T a, T b) {
+  if constexpr (is_real(kTypeOf<T>)) {
+    return a * b;
+  } else {
+    return {a.real() * b.real() - a.imag() * b.imag(), a.real() * b.imag() + a.imag() * b.real()};
+  }
+}
+
 }  // namespace
 
-struct DirectPass::Factors {
+template <class T>
+struct DirectPass<T>::Factors {
   Source input;
-  const Complex* operand;
-  double operand_scale;
+  const T* operand;
+  RealOf<T> operand_scale;
 };
 
-struct DirectPass::Tally {
+template <class T>
+struct DirectPass<T>::Tally {
   void include(const Tally& other) {
     input += other.input;
     operand += other.operand;
@@ -33,38 +45,35 @@ struct DirectPass::Tally {
   bool underflowed = false;
 };
 
-DirectPass::DirectPass(const PassPlan& plan, Layout& layout, const Layout* output)
+template <class T>
+DirectPass<T>::DirectPass(const PassPlan& plan, const Layout& input, const Layout& output)
     : shape_(plan.first_shape), threads_(plan.threads) {
   const RunStep& step = plan.steps.front();
   const Layout operand{step.operand, step.strides};
-  const Modes fresh = without(step.operand, layout.modes);
-  Layout result =
-      output ? *output : Layout::dense(followed_by(without(layout.modes, step.summed), fresh));
-  kept_ = loops_over(result.modes, {&layout, &operand, &result});
-  summed_ = loops_over(shared_with(layout.modes, step.summed), {&layout, &operand});
+  kept_ = loops_over(output.modes, {&input, &operand, &output});
+  summed_ = loops_over(shared_with(input.modes, step.summed), {&input, &operand});
   outputs_ = iterations(kept_);
   terms_ = iterations(summed_);
-  layout = std::move(result);
 }
 
-inline Complex DirectPass::sum_terms(const Factors& factors, const Odometer& element,
-                                     std::uint64_t first, std::uint64_t end, Tally& tally) const {
+template <class T>
+inline T DirectPass<T>::sum_terms(const Factors& factors, const Odometer& element,
+                                  std::uint64_t first, std::uint64_t end, Tally& tally) const {
   Odometer term(summed_, first);
-  Complex sum = 0;
+  T sum = 0;
   double input = 0, operand = 0, terms = 0;
   while (first < end) {
-    double real = 0, imaginary = 0;
+    T some = 0;
     for (const auto stop = std::min(end, first + kTermsAtOnce); first < stop; ++first) {
-      const Complex a = factors.input[element[0] + term[0]];
-      const Complex b = factors.operand[element[1] + term[1]] * factors.operand_scale;
-      real += a.real() * b.real() - a.imag() * b.imag();
-      imaginary += a.real() * b.imag() + a.imag() * b.real();
+      const T a = factors.input.template at<T>(element[0] + term[0]);
+      const T b = factors.operand[element[1] + term[1]] * factors.operand_scale;
+      some += product_of(a, b);
       input += square_of(a);
       operand += square_of(b);
       terms += square_of(a) * square_of(b);
       term.advance();
     }
-    sum += Complex(real, imaginary);
+    sum += some;
   }
   tally.input += input;
   tally.operand += operand;
@@ -72,51 +81,59 @@ inline Complex DirectPass::sum_terms(const Factors& factors, const Odometer& ele
   return sum;
 }
 
-DirectPass::Tally DirectPass::compute(const Factors& factors, std::span<const Part> output,
-                                      std::uint64_t first, std::uint64_t end) const {
+template <class T>
+typename DirectPass<T>::Tally DirectPass<T>::compute(const Factors& factors,
+                                                     std::span<const Part> output,
+                                                     std::uint64_t first, std::uint64_t end) const {
   Tally tally;
-  take_underflow_flag();
+  const UnderflowWatch watch(kTypeOf<T>);
   for (Odometer element(kept_, first); first < end; ++first, element.advance()) {
-    const Complex sum = sum_terms(factors, element, 0, terms_, tally);
-    output[part_of(element[2])].data[offset_of(element[2])] = sum;
+    const T sum = sum_terms(factors, element, 0, terms_, tally);
+    output[part_of(element[2])].template as<T>()[offset_of(element[2])] = sum;
     tally.output.include(Extent::of(sum));
   }
-  tally.underflowed = take_underflow_flag();
+  tally.underflowed = watch.underflowed();
   return tally;
 }
 
-DirectPass::Tally DirectPass::share_outputs(const Factors& factors, std::span<const Part> output,
-                                            Workers& workers) const {
+template <class T>
+typename DirectPass<T>::Tally DirectPass<T>::share_outputs(const Factors& factors,
+                                                           std::span<const Part> output,
+                                                           Workers& workers) const {
   return tally_tasks<Tally>(workers, threads_, [&](std::uint64_t task) {
     return compute(factors, output, outputs_ * task / threads_, outputs_ * (task + 1) / threads_);
   });
 }
 
-DirectPass::Tally DirectPass::share_terms(const Factors& factors, std::span<const Part> output,
-                                          Workers& workers) const {
+template <class T>
+typename DirectPass<T>::Tally DirectPass<T>::share_terms(const Factors& factors,
+                                                         std::span<const Part> output,
+                                                         Workers& workers) const {
   Tally total;
   Odometer element(kept_);
   for (std::uint64_t done = 0; done < outputs_; ++done, element.advance()) {
-    std::array<Complex, kPiecesOfSum> pieces;
+    std::array<T, kPiecesOfSum> pieces;
     total.include(tally_tasks<Tally>(workers, kPiecesOfSum, [&](std::uint64_t piece) {
       Tally tally;
-      take_underflow_flag();
+      const UnderflowWatch watch(kTypeOf<T>);
       pieces[piece] = sum_terms(factors, element, terms_ * piece / kPiecesOfSum,
                                 terms_ * (piece + 1) / kPiecesOfSum, tally);
-      tally.underflowed = take_underflow_flag();
+      tally.underflowed = watch.underflowed();
       return tally;
     }));
-    const Complex sum = std::accumulate(pieces.begin(), pieces.end(), Complex());
-    output[part_of(element[2])].data[offset_of(element[2])] = sum;
+    const T sum = std::accumulate(pieces.begin(), pieces.end(), T());
+    output[part_of(element[2])].template as<T>()[offset_of(element[2])] = sum;
     total.output.include(Extent::of(sum));
   }
   return total;
 }
 
-Magnitude DirectPass::execute(const PassData& data, Workers& workers) const {
+template <class T>
+Magnitude DirectPass<T>::execute(const PassData& data, Workers& workers) const {
   const Part& stored = data.operands.front();
   const Magnitude operand = levelled(stored.magnitude);
-  const Factors factors{data.input, stored.data, scale_for(stored.magnitude, operand.exp2)};
+  const Factors factors{data.input, stored.as<T>(),
+                        static_cast<RealOf<T>>(scale_for(stored.magnitude, operand.exp2))};
   const bool long_sums = terms_ >= kPiecesOfSum * kTermsAtOnce && outputs_ < kPiecesOfSum;
   const Tally tally = long_sums       ? share_terms(factors, data.output, workers)
                       : threads_ == 1 ? compute(factors, data.output, 0, outputs_)
@@ -133,8 +150,14 @@ Magnitude DirectPass::execute(const PassData& data, Workers& workers) const {
   return result;
 }
 
-Bytes DirectPass::table_bytes() const {
+template <class T>
+Bytes DirectPass<T>::table_bytes() const {
   return sizeof(*this) + heap_bytes(kept_) + heap_bytes(summed_);
 }
+
+template class DirectPass<std::complex<double>>;
+template class DirectPass<double>;
+template class DirectPass<std::complex<float>>;
+template class DirectPass<float>;
 
 }  // namespace harrow

@@ -7,11 +7,10 @@
 
 namespace harrow {
 
+template <class T>
 class DirectPass : public Pass {
  public:
-  // `output` is the layout to write. If it is null the pass chooses one. Either way, `layout` goes
-  // from the input's to the output's.
-  DirectPass(const PassPlan& plan, Layout& layout, const Layout* output);
+  DirectPass(const PassPlan& plan, const Layout& input, const Layout& output);
 
   Magnitude execute(const PassData& data, Workers& workers) const override;
   Bytes table_bytes() const override;
@@ -20,8 +19,8 @@ class DirectPass : public Pass {
   struct Tally;
   struct Factors;
 
-  Complex sum_terms(const Factors& factors, const Odometer& element, std::uint64_t first,
-                    std::uint64_t end, Tally& tally) const;
+  T sum_terms(const Factors& factors, const Odometer& element, std::uint64_t first,
+              std::uint64_t end, Tally& tally) const;
   Tally compute(const Factors& factors, std::span<const Part> output, std::uint64_t first,
                 std::uint64_t end) const;
   Tally share_outputs(const Factors& factors, std::span<const Part> output, Workers& workers) const;

@@ -14,17 +14,6 @@ std::uint64_t even_piece(std::uint64_t size, std::uint64_t most) {
   return divide_up(size, divide_up(size, most));
 }
 
-// As large as the cache allows, unless that would leave threads without one.
-ProductShape panel_of(const ProductShape& shape, unsigned threads) {
-  const std::uint64_t share =
-      std::max(shape.batch * shape.rows * shape.columns / threads, kElementsPerThread);
-  const std::uint64_t columns = even_piece(std::min(shape.rows, shape.columns), kPanelColumns);
-  const std::uint64_t most_rows = std::min(kPanelRows, divide_up(share, columns));
-  return {.rows = round_up(even_piece(std::max(shape.rows, shape.columns), most_rows), kLanes),
-          .inner = even_piece(shape.inner, kPanelInner),
-          .columns = columns};
-}
-
 }  // namespace
 
 struct PanelPass::Tally {
@@ -45,7 +34,10 @@ struct PanelPass::Tally {
 class PanelPass::Panel {
  public:
   Panel(const PanelPass& pass, std::uint64_t number, Row* scratch, Tally& tally)
-      : pass_(pass), tally_(tally) {
+      : pass_(pass),
+        simd_(simd(pass.whole_.element)),
+        lanes_(lanes_of(pass.whole_.element)),
+        tally_(tally) {
     const ProductShape &whole = pass.whole_, &panel = pass.panel_;
     const std::uint64_t across = divide_up(whole.columns, panel.columns);
     const std::uint64_t down = divide_up(whole.rows, panel.rows);
@@ -53,10 +45,10 @@ class PanelPass::Panel {
     first_row_ = number / across % down * panel.rows;
     columns_ = std::min(panel.columns, whole.columns - first_column_);
     rows_ = std::min(panel.rows, whole.rows - first_row_);
-    groups_ = divide_up(rows_, kLanes);
+    groups_ = divide_up(rows_, lanes_);
     sums_ = scratch;
     packed_rows_ = sums_ + groups_ * columns_;
-    packed_columns_ = reinterpret_cast<Complex*>(packed_rows_ + groups_ * panel.inner);
+    packed_columns_ = packed_rows_[groups_ * panel.inner].bytes;
     locate(Odometer(pass.batch_, number / across / down));
   }
 
@@ -64,30 +56,36 @@ class PanelPass::Panel {
     Odometer term(pass_.inner_);
     for (std::uint64_t done = 0; done < pass_.whole_.inner; done += inner_) {
       inner_ = std::min(pass_.panel_.inner, pass_.whole_.inner - done);
-      terms_in_one_part_ = true;
       for (std::uint64_t k = 0; k < inner_; ++k, term.advance()) {
-        terms_in_one_part_ &= part_of(term[kColumnFactor]) == 0;
         row_terms_[k] = {term[kRowFactor], k};
         column_terms_[k] = term[kColumnFactor];
       }
       pack_columns(column_factor);
       pack_rows(row_factor);
-      const auto multiply = done == 0 ? simd().multiply : simd().multiply_add;
-      multiply({packed_rows_, packed_columns_, sums_, inner_, std::span(group_rows_).first(groups_),
-                std::span(column_rows_).first(columns_)});
+      constexpr std::uint16_t kOneBatch[] = {0};
+      simd_.multiply({.input = packed_rows_,
+                      .matrix = packed_columns_,
+                      .output = sums_,
+                      .inner = inner_,
+                      .batch_rows = kOneBatch,
+                      .group_rows = std::span(group_rows_).first(groups_),
+                      .column_rows = std::span(column_rows_).first(columns_),
+                      .adds = done > 0});
     }
   }
 
   void write(std::span<const Part> output) {
+    const std::span columns = std::span(output_columns_).first(columns_);
+    const std::uint64_t stretch = stretch_of(columns);
     for (std::uint64_t group = 0; group < groups_; ++group) {
-      const TilePlaces places{lanes(output_lanes_, group), 0,
-                              std::span(output_columns_).first(columns_)};
-      tally_.output.include(simd().scatter(sums_ + group_rows_[group], places, output));
+      const std::span sums(sums_ + group_rows_[group], columns_);
+      tally_.output.include(simd_.measure(std::as_bytes(sums)));
+      simd_.scatter(sums.data(), {lanes(output_lanes_, group), 0, columns, stretch}, output);
     }
   }
 
  private:
-  using RowLocations = std::array<Location, kPanelRows>;
+  using RowLocations = std::array<Location, kPanelGroups * kMostLanes>;
 
   void locate(const Odometer& batch) {
     Odometer row(pass_.rows_, first_row_);
@@ -105,87 +103,85 @@ class PanelPass::Panel {
   }
 
   std::span<const Location> lanes(const RowLocations& locations, std::uint64_t group) const {
-    return {&locations[group * kLanes], std::min<std::uint64_t>(kLanes, rows_ - group * kLanes)};
-  }
-
-  void pack_column(const Source& factor, Location column, Complex* packed) {
-    const std::span terms = std::span(column_terms_).first(inner_);
-    if (terms_in_one_part_) {
-      const Part& part = factor.parts[part_of(column)];
-      const double scale = scale_for(part.magnitude, factor.exp2);
-      return simd().pack({part.data + offset_of(column), terms, scale}, packed, weights_.data());
-    }
-    for (std::uint64_t k = 0; k < inner_; ++k) {
-      const Complex value = factor[column + terms[k]];
-      weights_[k] += square_of(value);
-      packed[k] = value;
-    }
+    return {&locations[group * lanes_], std::min<std::uint64_t>(lanes_, rows_ - group * lanes_)};
   }
 
   void pack_columns(const Source& factor) {
-    std::fill_n(weights_.begin(), inner_, 0);
-    Complex* packed = packed_columns_;
-    for (const Location column : std::span(factor_columns_).first(columns_)) {
-      pack_column(factor, column, packed);
-      packed += inner_;
-    }
+    const MatrixPlaces places{.columns = std::span(factor_columns_).first(columns_),
+                              .terms = std::span(column_terms_).first(inner_)};
+    simd_.pack(factor, places, packed_columns_, weights_.data());
     if (first_row_ > 0) return;
     for (std::uint64_t k = 0; k < inner_; ++k) tally_.column_factor += weights_[k];
   }
 
   void pack_rows(const Source& factor) {
+    const std::span terms = std::span(row_terms_).first(inner_);
+    const std::uint64_t stretch = stretch_of(terms);
     for (std::uint64_t group = 0; group < groups_; ++group) {
       Row* packed = packed_rows_ + group * inner_;
-      simd().gather(factor, {lanes(factor_lanes_, group), 0, std::span(row_terms_).first(inner_)},
-                    packed);
-      const WeighedRows weighed = simd().weigh(packed, 1, std::span(weights_).first(inner_));
-      tally_.terms += weighed.weighted_squares;
-      if (first_column_ == 0) tally_.row_factor += weighed.squares;
+      simd_.gather(factor, {lanes(factor_lanes_, group), 0, terms, stretch}, packed);
     }
+    const WeighedRows weighed =
+        simd_.weigh(packed_rows_, groups_, std::span(weights_).first(inner_));
+    tally_.terms += weighed.weighted_squares;
+    if (first_column_ == 0) tally_.row_factor += weighed.squares;
   }
 
   const PanelPass& pass_;
+  const SimdKernels& simd_;
+  const std::uint64_t lanes_;
   Tally& tally_;
   std::uint64_t first_row_, first_column_, rows_, columns_, groups_, inner_ = 0;
-  bool terms_in_one_part_ = true;  // No summed mode chooses a part of the factor with the columns.
   Row *sums_, *packed_rows_;
-  Complex* packed_columns_;
+  std::byte* packed_columns_;
   RowLocations factor_lanes_, output_lanes_;
   std::array<Location, kPanelColumns> factor_columns_;
   std::array<RowPlace, kPanelColumns> output_columns_;
   std::array<std::uint16_t, kPanelColumns> column_rows_;
-  std::array<std::uint16_t, kPanelRows / kLanes> group_rows_;
+  std::array<std::uint16_t, kPanelGroups> group_rows_;
   std::array<RowPlace, kPanelInner> row_terms_;
   std::array<Location, kPanelInner> column_terms_;
   std::array<double, kPanelInner> weights_;
 };
 
-std::uint64_t PanelPass::scratch_rows(const ProductShape& shape, unsigned threads) {
-  const ProductShape panel = panel_of(shape, threads);
-  return panel.rows / kLanes * (panel.columns + panel.inner) +
-         divide_up(panel.columns * panel.inner * sizeof(Complex), sizeof(Row));
+ProductShape PanelPass::panel_of(const ProductShape& shape, unsigned threads) {
+  const std::uint64_t lanes = lanes_of(shape.element);
+  const auto [shorter, longer] = std::minmax(shape.rows, shape.columns);
+  const std::uint64_t share =
+      std::max(shape.batch * shape.rows * shape.columns / lanes / threads, kRowsPerThread);
+  const std::uint64_t columns = even_piece(shorter, kPanelColumns);
+  const std::uint64_t most_groups = std::min(kPanelGroups, divide_up(share, columns));
+  return {.rows = even_piece(divide_up(longer, lanes), most_groups),
+          .inner = even_piece(shape.inner, kPanelInner),
+          .columns = columns,
+          .element = shape.element};
 }
 
-PanelPass::PanelPass(const PassPlan& plan, Layout& layout, const Layout* output)
+std::uint64_t PanelPass::scratch_rows(const ProductShape& panel) {
+  return panel.rows * (panel.columns + panel.inner) +
+         divide_up(panel.columns * panel.inner, lanes_of(panel.element));
+}
+
+PanelPass::PanelPass(const PassPlan& plan, const Layout& input, const Layout& output)
     : thread_rows_(plan.scratch_rows / plan.threads), threads_(plan.threads) {
   const RunStep& step = plan.steps.front();
   const Layout operand{step.operand, step.strides};
-  operand_has_rows_ = volume(step.operand) > volume(layout.modes);
-  const Layout& row_factor = operand_has_rows_ ? operand : layout;
-  const Layout& column_factor = operand_has_rows_ ? layout : operand;
+  operand_has_rows_ = volume(step.operand) > volume(input.modes);
+  const Layout& row_factor = operand_has_rows_ ? operand : input;
+  const Layout& column_factor = operand_has_rows_ ? input : operand;
   const StepModes modes(row_factor.modes, column_factor.modes, step.summed);
-  Layout result = output ? *output : Layout::dense(modes.output());
 
   const auto loops = [&](const Modes& over) {
-    return loops_over(over, {&row_factor, &column_factor, &result});
+    return loops_over(over, {&row_factor, &column_factor, &output});
   };
   batch_ = loops(modes.batch);
   rows_ = loops(modes.rest);
   inner_ = loops(modes.summed);
-  columns_ = loops(shared_with(result.modes, modes.fresh));
-  whole_ = {volume(modes.batch), volume(modes.rest), volume(modes.summed), volume(modes.fresh)};
-  panel_ = panel_of(whole_, threads_);
-  layout = std::move(result);
+  columns_ = loops(shared_with(output.modes, modes.fresh));
+  whole_ = {volume(modes.batch), volume(modes.rest), volume(modes.summed), volume(modes.fresh),
+            plan.first_shape.element};
+  panel_ = plan.panel;
+  panel_.rows *= lanes_of(whole_.element);
 }
 
 Magnitude PanelPass::execute(const PassData& data, Workers& workers) const {
@@ -198,13 +194,13 @@ Magnitude PanelPass::execute(const PassData& data, Workers& workers) const {
   std::atomic<std::uint64_t> next = 0;
   Tally tally = tally_tasks<Tally>(workers, threads_, [&](std::uint64_t task) {
     Tally own;
-    take_underflow_flag();
+    const UnderflowWatch watch(data.element);
     for (std::uint64_t number = next++; number < panels; number = next++) {
       Panel panel(*this, number, data.scratch + task * thread_rows_, own);
       panel.compute(row_factor, column_factor);
       panel.write(data.output);
     }
-    own.underflowed = take_underflow_flag();
+    own.underflowed = watch.underflowed();
     return own;
   });
 

@@ -15,11 +15,13 @@ namespace harrow {
 
 class PanelPass : public Pass {
  public:
-  // For each thread.
-  static std::uint64_t scratch_rows(const ProductShape& shape, unsigned threads);
+  // As large as the cache allows, unless that would leave threads without one.
+  static ProductShape panel_of(const ProductShape& shape, unsigned threads);
 
-  // The arguments are as DirectPass's.
-  PanelPass(const PassPlan& plan, Layout& layout, const Layout* output);
+  // For each thread.
+  static std::uint64_t scratch_rows(const ProductShape& panel);
+
+  PanelPass(const PassPlan& plan, const Layout& input, const Layout& output);
 
   Magnitude execute(const PassData& data, Workers& workers) const override;
   Bytes table_bytes() const override;

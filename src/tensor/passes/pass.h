@@ -11,6 +11,7 @@ namespace harrow {
 
 // What a pass works on in one execution.
 struct PassData {
+  ElementType element = ElementType::kComplex128;
   Source input;
   Magnitude magnitude;             // Of the whole input, for the source's exponent.
   std::span<const Part> operands;  // One for each of its steps.
@@ -35,8 +36,6 @@ struct StepModes {
         rest(without(input, operand)),
         summed(shared_with(input, summed_modes)),
         fresh(without(operand, input)) {}
-
-  Modes output() const { return followed_by(followed_by(batch, fresh), rest); }
 
   Modes batch;   // On both, and kept.
   Modes rest;    // On the input alone.

@@ -13,8 +13,8 @@ namespace harrow {
 namespace {
 
 // A step as a matrix product: the running tensor has the rows, and the operand the columns.
-ProductShape shape_of(const Modes& input, const RunStep& step) {
-  ProductShape shape{.inner = volume(step.summed)};
+ProductShape shape_of(const Modes& input, const RunStep& step, ElementType type) {
+  ProductShape shape{.inner = volume(step.summed), .element = type};
   for (Mode mode : step.operand) {
     if (!contains(input, mode)) shape.columns *= mode.size;
   }
@@ -23,43 +23,42 @@ ProductShape shape_of(const Modes& input, const RunStep& step) {
   return shape;
 }
 
-void apply(const RunStep& step, Modes& modes) {
-  for (Mode mode : step.operand) {
-    if (!contains(modes, mode)) modes.push_back(mode);
-  }
-  std::erase_if(modes, [&](Mode mode) { return contains(step.summed, mode); });
-}
-
 PassKind kind_of(const ProductShape& shape, const TileFit& first_step) {
   if (shape.multiply_adds() < kDirectMultiplyAdds) return PassKind::kDirect;
-  const bool wide = shape.rows < 2 * kLanes && shape.columns > 2 * shape.rows;
+  const bool wide = shape.rows < 2 * lanes_of(shape.element) && shape.columns > 2 * shape.rows;
   if (first_step.fits() && !wide) return PassKind::kTile;
-  const bool fills_lanes = std::max(shape.rows, shape.columns) >= kLanes / 2 &&
+  const bool fills_lanes = std::max(shape.rows, shape.columns) >= kLeastLanes &&
                            shape.multiply_adds() / shape.batch >= kDirectMultiplyAdds;
   return fills_lanes ? PassKind::kPanel : PassKind::kDirect;
 }
 
-double weighted_cost(PassKind kind, const ProductShape& shape, const TileFit& tile) {
+// What a step costs: a part that idle lanes of a tile make dearer, and a part that they do not.
+struct StepCost {
+  double on_full_lanes = 0, fixed = 0;
+};
+
+StepCost step_cost(PassKind kind, const ProductShape& shape) {
+  const std::uint64_t lanes = lanes_of(shape.element);
   const double work = shape.multiply_adds();
-  const double tensors = work / shape.columns + work / shape.inner;
-  const double operand = work / shape.rows;
-  switch (kind) {
-    case PassKind::kTile:
-      return (kCostOfRowTerm * work + kCostOfTileElement * tensors) / lane_use(tile.spectators()) +
-             kCostOfDirectTerm * operand;
-    case PassKind::kPanel:
-      return kCostOfRowTerm * work / lane_use(std::max(shape.rows, shape.columns)) +
-             kCostOfPackedElement * (tensors + operand + work / kPanelRows + work / kPanelColumns);
-    case PassKind::kDirect:
-      return kCostOfDirectTerm * (work + work / shape.inner);
+  const double terms = kCostOfRowTerm * (is_real(shape.element) ? 1 : 2) * work / lanes;
+  if (kind == PassKind::kDirect) return {0, kCostOfDirectTerm * (work + work / shape.inner)};
+  if (kind == PassKind::kTile) {
+    const double rows = (work / shape.columns + work / shape.inner) / lanes;
+    return {terms + kCostOfTileRow * rows, kCostOfPackedElement * work / shape.rows};
   }
-  return 0;
+  const auto [shorter, longer] = std::minmax(shape.rows, shape.columns);
+  const double rows =
+      (work / shorter * divide_up(shorter, kPanelColumns) + work / shape.inner) / lanes;
+  const double packed = work / longer * divide_up(longer, kPanelGroups * lanes);
+  return {0, (terms + kCostOfPanelRow * rows) / lane_use(longer, lanes) +
+                 kCostOfPackedElement * packed};
 }
 
 // Whether a tile should take one more step. It stops short of leaving threads without a tile.
-bool may_extend(const TileFit& tile, const TileFit& longer, unsigned threads) {
-  const bool starves_threads = longer.spectators() < threads * kLanes &&
-                               longer.rows() * kLanes > kElementsPerThread &&
+bool may_extend(const TileFit& tile, const TileFit& longer, std::uint64_t threads,
+                std::uint64_t lanes) {
+  const bool starves_threads = threads > 1 && longer.spectators() < threads * lanes &&
+                               longer.rows() > kRowsPerThread &&
                                longer.spectators() < tile.spectators();
   return longer.fits() && !starves_threads;
 }
@@ -75,40 +74,43 @@ using Stretches = boost::container::small_vector<Stretch, 4>;
 
 // The longest pass over the first steps, and the shorter ones that may be better: those that end on
 // a smaller tensor, or keep more lanes busy, than all the longer ones.
-Stretches possible_passes(Modes modes, std::span<const RunStep> steps, unsigned threads) {
+Stretches possible_passes(Modes modes, std::span<const RunStep> steps, unsigned threads,
+                          ElementType type) {
+  const std::uint64_t lanes = lanes_of(type);
   Stretches found;
   TileFit tile(modes);
   tile.add(steps.front().operand, steps.front().summed);
-  const PassKind kind = kind_of(shape_of(modes, steps.front()), tile);
-  double cost_on_all_lanes = 0;
+  const PassKind kind = kind_of(shape_of(modes, steps.front(), type), tile);
+  StepCost cost;
   for (std::size_t count = 1;; ++count) {
-    const double use = lane_use(tile.spectators());
-    cost_on_all_lanes += use * weighted_cost(kind, shape_of(modes, steps[count - 1]), tile);
+    const double use = lane_use(tile.spectators(), lanes);
+    const StepCost step = step_cost(kind, shape_of(modes, steps[count - 1], type));
+    cost = {cost.on_full_lanes + step.on_full_lanes, cost.fixed + step.fixed};
     apply(steps[count - 1], modes);
     const std::uint64_t elements = volume(modes);
     while (!found.empty() && found.back().output_elements >= elements &&
            found.back().lane_use <= use) {
       found.pop_back();
     }
-    found.push_back(
-        {count, cost_on_all_lanes / use + kCostOfPassElement * elements, elements, use});
+    const double moving = kCostOfPassRow * elements / lanes;
+    found.push_back({count, cost.on_full_lanes / use + cost.fixed + moving, elements, use});
 
     if (kind != PassKind::kTile || count == steps.size()) return found;
     TileFit longer = tile;
     longer.add(steps[count].operand, steps[count].summed);
-    if (!may_extend(tile, longer, threads)) return found;
+    if (!may_extend(tile, longer, threads, lanes)) return found;
     tile = std::move(longer);
   }
 }
 
 // The steps in each pass, from the last pass to the first, for the least cost in all.
 std::vector<std::size_t> cut_into_passes(Modes modes, std::span<const RunStep> steps,
-                                         unsigned threads) {
+                                         unsigned threads, ElementType type) {
   if (steps.size() == 1) return {1};
   std::vector<Stretch> ending_at(steps.size() + 1);  // With the cost of all the passes so far.
   for (std::size_t done = 0; done < steps.size(); apply(steps[done++], modes)) {
     if (done > 0 && ending_at[done].steps == 0) continue;
-    for (Stretch pass : possible_passes(modes, steps.subspan(done), threads)) {
+    for (Stretch pass : possible_passes(modes, steps.subspan(done), threads, type)) {
       pass.cost += ending_at[done].cost;
       Stretch& best = ending_at[done + pass.steps];
       if (best.steps == 0 || pass.cost < best.cost) best = pass;
@@ -123,32 +125,59 @@ std::vector<std::size_t> cut_into_passes(Modes modes, std::span<const RunStep> s
 
 }  // namespace
 
-RunPlan::RunPlan(const RunShape& shape, unsigned threads) : threads_(threads), modes_(shape.input) {
+void apply(const RunStep& step, Modes& modes) {
+  for (Mode mode : step.operand) {
+    if (!contains(modes, mode)) modes.push_back(mode);
+  }
+  std::erase_if(modes, [&](Mode mode) { return contains(step.summed, mode); });
+}
+
+// A run in single precision must fit the workspace of the same run in doubles. Its own passes
+// nearly always do, and those of the doubles certainly do.
+RunPlan RunPlan::of(const RunShape& shape, unsigned threads) {
+  RunPlan own(shape, threads, shape.element);
+  if (!is_single(shape.element)) return own;
+  RunPlan safe(shape, threads, in_double(shape.element));
+  return std::move(own.cost_.workspace_elements <= safe.most_single_elements_ ? own : safe);
+}
+
+RunPlan::RunPlan(const RunShape& shape, unsigned threads, ElementType sized_for)
+    : threads_(threads), element_(shape.element), sized_for_(sized_for), modes_(shape.input) {
   buffer_elements_[0] = volume(modes_);
   if (!shape.summed_first.empty() || shape.steps.empty()) {
-    ones_ = {shape.summed_first, std::vector<std::uint64_t>(shape.summed_first.size()),
-             shape.summed_first};
-    add_pass({&ones_, 1});
+    const Modes& summed = shape.summed_first;
+    ones_ = std::make_unique<RunStep>(
+        RunStep{summed, std::vector<std::uint64_t>(summed.size()), summed});
+    add_pass({ones_.get(), 1});
     passes_.back().has_operands = false;
     cost_.multiply_adds = 0;
   }
   std::span steps = shape.steps;
-  const std::vector<std::size_t> counts = cut_into_passes(modes_, steps, threads);
+  const std::vector<std::size_t> counts = cut_into_passes(modes_, steps, threads, sized_for);
   for (const std::size_t count : counts | std::views::reverse) {
     add_pass(steps.first(count));
     steps = steps.subspan(count);
   }
   std::uint64_t scratch_rows = 0;
   for (const PassPlan& pass : passes_) scratch_rows = std::max(scratch_rows, pass.scratch_rows);
-  for (std::uint64_t& elements : buffer_elements_) {
-    if (elements > kLanes) elements = round_up(elements, kLanes / 2);  // Whole cache lines.
-  }
-  // One row more leaves room to align the scratch.
-  cost_.workspace_elements = scratch() + (scratch_rows == 0 ? 0 : (scratch_rows + 1) * kLanes);
+  if (scratch_rows > 0) ++scratch_rows;  // Room to align it.
+  cost_.workspace_elements = workspace_elements(element_, scratch_rows);
+  most_single_elements_ = 2 * workspace_elements(sized_for, scratch_rows);
+}
+
+// A buffer of more than a cache line is whole lines.
+std::uint64_t RunPlan::buffer_room(std::size_t buffer, ElementType type) const {
+  const std::uint64_t elements = buffer_elements_[buffer], lanes = lanes_of(type);
+  return elements > lanes ? round_up(elements, lanes) : elements;
+}
+
+std::uint64_t RunPlan::workspace_elements(ElementType type, std::uint64_t scratch_rows) const {
+  return buffer_room(0, type) + buffer_room(1, type) + scratch_rows * lanes_of(type);
 }
 
 void RunPlan::add_pass(std::span<const RunStep> steps) {
-  const ProductShape first = shape_of(modes_, steps.front());
+  const ProductShape first = shape_of(modes_, steps.front(), sized_for_);
+  const std::uint64_t lanes = lanes_of(sized_for_);
   TileFit tile(modes_);
   tile.add(steps.front().operand, steps.front().summed);
   PassPlan pass{.kind = kind_of(first, tile), .steps = steps, .first_shape = first};
@@ -157,9 +186,10 @@ void RunPlan::add_pass(std::span<const RunStep> steps) {
   double weighted = 0;
   cost_.elements_moved += volume(modes_);
   for (const RunStep& step : pass.steps) {
-    const ProductShape shape = shape_of(modes_, step);
+    const ProductShape shape = shape_of(modes_, step, sized_for_);
+    const StepCost cost = step_cost(pass.kind, shape);
     cost_.multiply_adds += shape.multiply_adds();
-    weighted += kCostOfStep + weighted_cost(pass.kind, shape, tile);
+    weighted += kCostOfStep + cost.on_full_lanes / lane_use(tile.spectators(), lanes) + cost.fixed;
     apply(step, modes_);
   }
   pass.output_elements = volume(modes_);
@@ -168,13 +198,16 @@ void RunPlan::add_pass(std::span<const RunStep> steps) {
 
   pass.threads = std::clamp<double>(weighted / kMultiplyAddsPerThread, 1, std::max(threads_, 1u));
   if (pass.kind == PassKind::kTile) {
-    const std::uint64_t tiles = divide_up(tile.spectators(), kLanes);
+    const std::uint64_t tiles = divide_up(tile.spectators(), lanes);
     pass.threads = std::min<std::uint64_t>(pass.threads, tiles);
+    pass.touched_rows = tile.rows();
     pass.tile_rows = std::min(kTileRows, tile.rows() * (tiles / pass.threads));
     pass.scratch_rows = TilePass::scratch_rows(pass, tile.operand_elements());
   } else if (pass.kind == PassKind::kPanel) {
-    pass.scratch_rows = PanelPass::scratch_rows(first, pass.threads) * pass.threads;
+    pass.panel = PanelPass::panel_of(first, pass.threads);
+    pass.scratch_rows = PanelPass::scratch_rows(pass.panel) * pass.threads;
   }
+  pass.first_shape.element = element_;
   passes_.push_back(pass);
   std::uint64_t& buffer = buffer_elements_[passes_.size() % 2];
   buffer = std::max(buffer, pass.output_elements);

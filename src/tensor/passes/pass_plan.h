@@ -1,6 +1,7 @@
 // Cuts a run into passes, from sizes alone. Both the cost of a run and its tables start from here.
 #pragma once
 
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -21,34 +22,46 @@ struct PassPlan {
   ProductShape first_shape;  // The running tensor has the rows, and the operand the columns.
   bool has_operands = true;  // Otherwise its one step multiplies by ones.
   unsigned threads = 1;
-  std::uint64_t tile_rows = 0;  // The room in each tile of a tile pass.
+  // Of a tile pass: the rows that its steps need, and the room in each tile.
+  std::uint64_t touched_rows = 0, tile_rows = 0;
+  ProductShape
+      panel;  // Of a panel pass: its largest panel. Its rows are counted in groups of lanes.
   std::uint64_t scratch_rows = 0;
   std::uint64_t output_elements = 0;
 };
+
+// Turns the modes of the running tensor before a step into those after it.
+void apply(const RunStep& step, Modes& modes);
 
 // Passes read and write two buffers in turn, and the first also stages the input.
 // It refers to the shape, which must outlive it.
 class RunPlan {
  public:
-  RunPlan(const RunShape& shape, unsigned threads);
-  RunPlan(const RunPlan&) = delete;
+  static RunPlan of(const RunShape& shape, unsigned threads);
 
   const std::vector<PassPlan>& passes() const { return passes_; }
   const RunCost& cost() const { return cost_; }
 
   // Offsets in the workspace, in elements.
-  std::uint64_t second_buffer() const { return buffer_elements_[0]; }
-  std::uint64_t scratch() const { return buffer_elements_[0] + buffer_elements_[1]; }
+  std::uint64_t second_buffer() const { return buffer_room(0, element_); }
+  std::uint64_t scratch() const { return workspace_elements(element_, 0); }
 
  private:
+  // `sized_for` is the type that the passes are cut and their tiles and panels are sized for.
+  RunPlan(const RunShape& shape, unsigned threads, ElementType sized_for);
+
   void add_pass(std::span<const RunStep> steps);
+  std::uint64_t buffer_room(std::size_t buffer, ElementType type) const;
+  std::uint64_t workspace_elements(ElementType type, std::uint64_t scratch_rows) const;
 
   unsigned threads_;
-  Modes modes_;   // Of the running tensor, after the passes so far.
-  RunStep ones_;  // Stands for `summed_first`, or for a bare permutation.
+  ElementType element_, sized_for_;
+  Modes modes_;                    // Of the running tensor, after the passes so far.
+  std::unique_ptr<RunStep> ones_;  // Stands for `summed_first`, or for a bare permutation.
   std::vector<PassPlan> passes_;
   std::uint64_t buffer_elements_[2] = {};
   RunCost cost_;
+  std::uint64_t most_single_elements_ = 0;  // If sized for doubles: what their workspace holds.
 };
 
 }  // namespace harrow

@@ -11,6 +11,7 @@ TileFit::TileFit(const Modes& input)
     : untouched_(input.begin(), input.end()), spectators_(volume(input)) {}
 
 void TileFit::add(const Modes& operand, const Modes& summed) {
+  std::uint64_t columns = 1;
   for (Mode mode : operand) {
     if (std::ranges::find(touched_, mode) != touched_.end()) continue;
     touched_.push_back(mode);
@@ -20,24 +21,26 @@ void TileFit::add(const Modes& operand, const Modes& summed) {
       untouched_.erase(found);
       spectators_ /= mode.size;
       rows_ *= mode.size;
+    } else {
+      columns *= mode.size;
     }
   }
   for (Mode mode : summed) touched_.erase(std::ranges::find(touched_, mode));
   touched_elements_ /= volume(summed);
   rows_ = std::max(rows_, touched_elements_);
+  longest_extent_ = std::max({longest_extent_, columns, volume(summed)});
   operand_elements_ += volume(operand);
   ++steps_;
 }
 
 bool TileFit::fits() const {
-  // A first step may leave lanes idle, having no better choice. A later one can start a new pass.
-  const std::uint64_t least_spectators = steps_ <= 1 ? kLanes / 2 : kLanes;
   return rows_ <= kTileRows && operand_elements_ <= kTileOperandElements &&
-         steps_ <= kStepsPerPass && spectators_ >= least_spectators;
+         longest_extent_ <= kMostTileExtent && steps_ <= kStepsPerPass &&
+         spectators_ >= kLeastLanes;
 }
 
-double lane_use(std::uint64_t elements) {
-  return static_cast<double>(elements) / round_up(elements, kLanes);
+double lane_use(std::uint64_t elements, std::uint64_t lanes) {
+  return static_cast<double>(elements) / round_up(elements, lanes);
 }
 
 }  // namespace harrow

@@ -27,10 +27,11 @@ class TileFit {
 
   SmallModes untouched_, touched_;
   std::uint64_t spectators_ = 1, touched_elements_ = 1, rows_ = 1, operand_elements_ = 0;
+  std::uint64_t longest_extent_ = 1;  // Of the terms or the columns of any step.
   std::size_t steps_ = 0;
 };
 
 // The share of the SIMD lanes that this many elements keep busy.
-double lane_use(std::uint64_t elements);
+double lane_use(std::uint64_t elements, std::uint64_t lanes);
 
 }  // namespace harrow

@@ -4,7 +4,7 @@
 
 #include "tensor/passes/pass.h"
 #include "tensor/passes/pass_plan.h"
-#include "tensor/passes/tile_tables.h"
+#include "tensor/passes/tile_worker.h"
 
 namespace harrow {
 
@@ -13,13 +13,17 @@ class TilePass : public Pass {
   // For all its threads.
   static std::uint64_t scratch_rows(const PassPlan& plan, std::uint64_t operand_elements);
 
-  // The arguments are as DirectPass's.
-  TilePass(const PassPlan& plan, Layout& layout, const Layout* output);
+  TilePass(const PassPlan& plan, const Layout& input, const Layout& output);
 
   Magnitude execute(const PassData& data, Workers& workers) const override;
   Bytes table_bytes() const override;
 
  private:
+  TileTally process_tiles(const PassData& data, const PackedOperands& operands, Weigh weigh,
+                          Workers& workers) const;
+  Magnitude magnitude_after(const PassData& data, const PackedOperands& operands,
+                            const TileTally& tally, Weigh weigh) const;
+
   TileTables tables_;
   std::uint64_t tile_rows_, output_elements_;
   unsigned threads_;

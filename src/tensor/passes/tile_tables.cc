@@ -2,44 +2,85 @@
 
 #include <ranges>
 
-#include "tensor/passes/tile_fit.h"
+#include "tensor/passes/arrangement.h"
 
 namespace harrow {
 namespace {
 
-// The last modes, as few as have `elements` between them.
-Modes innermost(const Modes& modes, std::uint64_t elements) {
-  auto first = modes.end();
-  for (std::uint64_t taken = 1; first != modes.begin() && taken < elements;) {
-    taken *= (--first)->size;
-  }
-  return {first, modes.end()};
-}
+// Some consecutive steps of a pass.
+struct StageModes {
+  std::size_t begin = 0, end = 0;
+  Modes across;            // The modes of the tile that choose the chunk.
+  std::uint64_t rows = 0;  // The largest that a chunk becomes.
+};
 
-// The spectators that stay outside the tile. The others ride along in it, to fill whole cache lines
-// of the output and to make a small tile worth starting.
-Modes outer_spectators(const PassPlan& plan, const Modes& input, const Layout* output) {
-  TileFit fit(input);
-  Modes outer = input;
-  for (const RunStep& step : plan.steps) {
-    fit.add(step.operand, step.summed);
-    std::erase_if(outer, [&](Mode mode) { return contains(step.operand, mode); });
+// Cuts the steps of a pass into stages.
+class StageCutter {
+ public:
+  StageCutter(const PassPlan& plan, const Layout& input, const Layout& output, const Modes& outer)
+      : plan_(plan), input_(input), output_(output) {
+    tiles_.push_back(without(input.modes, outer));
+    for (const RunStep& step : plan.steps) apply(step, tiles_.emplace_back(Modes(tiles_.back())));
   }
-  const Modes lanes = innermost(outer, kLanes);
-  std::uint64_t rows = fit.rows();
-  const auto take_in = [&](const Modes& wanted, std::uint64_t most_rows) {
-    for (Mode mode : wanted | std::views::reverse) {
-      if (!contains(outer, mode) || contains(lanes, mode)) continue;
-      if (rows * mode.size > std::min(most_rows, plan.tile_rows)) return;
-      if (lane_use(volume(outer) / mode.size) < 0.95) return;
-      rows *= mode.size;
-      std::erase(outer, mode);
+
+  // The tile's modes before a step.
+  const Modes& tile(std::size_t step) const { return tiles_[step]; }
+
+  // Each stage is as long as fits. The last is cut first, since the output's lines narrow it.
+  std::vector<StageModes> cut() const {
+    const std::size_t steps = plan_.steps.size();
+    StageModes last = stage(steps - 1, steps);
+    while (last.begin > 0 && lengthen(last, last.begin - 1, steps)) continue;
+    std::vector<StageModes> stages;
+    for (std::size_t begin = 0; begin < last.begin; begin = stages.back().end) {
+      StageModes& next = stages.emplace_back(stage(begin, begin + 1));
+      while (next.end < last.begin && lengthen(next, begin, next.end + 1)) continue;
     }
-  };
-  if (output) take_in(innermost(output->modes, kStretchElements), kTileRows);
-  take_in(input, kFilledTileRows);
-  return outer;
-}
+    stages.push_back(std::move(last));
+    return stages;
+  }
+
+ private:
+  bool lengthen(StageModes& shorter, std::size_t begin, std::size_t end) const {
+    StageModes longer = stage(begin, end);
+    if (longer.rows > kChunkRows) return false;
+    shorter = std::move(longer);
+    return true;
+  }
+
+  // A chunk has the modes that the steps sum or make, and those within the cache lines that it
+  // copies. Others join it to give each step enough groups, and then while there is room.
+  StageModes stage(std::size_t begin, std::size_t end) const {
+    const ElementType type = plan_.first_shape.element;
+    const bool first = begin == 0, last = end == plan_.steps.size();
+    Modes across = shared_with(tiles_[begin], tiles_[end]);
+    if (last && !first) across = shared_with(output_.modes, across);
+    if (first) across = without(across, line_modes(input_, type));
+    if (last) across = without(across, line_modes(output_, type));
+
+    std::uint64_t rows = volume(tiles_[end]);
+    for (std::size_t i = begin; i < end; ++i) {
+      rows = std::max(rows, volume(tiles_[i]));
+      const Modes& operand = plan_.steps[i].operand;
+      Modes spare = without(across, operand);
+      const std::uint64_t groups = volume(without(tiles_[i], operand));
+      for (; !spare.empty() && groups < kChunkGroups * volume(spare); spare.pop_back()) {
+        std::erase(across, spare.back());
+      }
+    }
+    rows /= volume(across);
+    for (std::size_t i = across.size(); i-- > 0;) {
+      if (rows * across[i].size > kChunkRows) continue;
+      rows *= across[i].size;
+      across.erase(across.begin() + i);
+    }
+    return {begin, end, std::move(across), rows};
+  }
+
+  const PassPlan& plan_;
+  const Layout &input_, &output_;
+  std::vector<Modes> tiles_;
+};
 
 // The offset in the layout of each choice of the modes' digits.
 template <typename Offset>
@@ -56,103 +97,87 @@ std::vector<Offset> offsets_of(const Modes& modes, const Layout& layout) {
   return offsets;
 }
 
-// The modes of `rest` that vary within a chunk, where each group has a row for each of `copied`.
-Modes chunk_modes(const Modes& rest, const Modes& copied) {
-  return innermost(rest, std::max(kChunkGroups, divide_up(kChunkRows, volume(copied))));
-}
-
-// The chunk modes of the first step and of the last: those innermost in the input and the output,
-// so that a chunk is a few stretches of memory. Orders the last step's groups to suit.
-std::pair<Modes, Modes> choose_chunks(std::span<StepModes> steps, const Layout& output) {
-  StepModes &first = steps.front(), &last = steps.back();
-  const Modes written = shared_with(output.modes, last.rest);
-  Modes first_groups = chunk_modes(first.rest, first.summed);
-  Modes last_groups = chunk_modes(written, last.fresh);
-  if (steps.size() == 1) {
-    const Modes in_lines = shared_with(innermost(output.modes, kStretchElements), written);
-    first_groups = last_groups = followed_by(without(in_lines, first_groups), first_groups);
-  }
-  last.rest = followed_by(without(written, last_groups), last_groups);
-  return {first_groups, last_groups};
-}
-
-Chunks chunks_of(const StepModes& step, const Layout& chunk, const Layout& tensor) {
-  const Modes across = followed_by(step.batch, without(step.rest, chunk.modes));
+Chunks chunks_of(const Modes& across, const Layout& chunk, const Layout& tensor, ElementType type) {
   Chunks chunks{.starts = offsets_of<Location>(across, tensor)};
   chunks.rows.resize(volume(chunk.modes));
   const Loops loops = loops_over(shared_with(tensor.modes, chunk.modes), {&tensor, &chunk});
   // A small tensor in one part was just written, or soon will be again, so its lines are at hand.
-  const bool cached =
-      volume(tensor.modes) <= kCachedElements && std::ranges::none_of(tensor.strides, part_of);
-  const std::size_t most_lines = cached ? 0 : kMostLinesAhead;
+  const bool cached = volume(tensor.modes) * size_of(type) <= kCachedBytes &&
+                      std::ranges::none_of(tensor.strides, part_of);
   for (Odometer at(loops); RowPlace & place : chunks.rows) {
     place = {at[0], at[1]};
     at.advance();
     const bool new_line =
-        chunks.lines.empty() || place.location >= chunks.lines.back() + kLineElements;
-    if (new_line && chunks.lines.size() < most_lines) chunks.lines.push_back(place.location);
+        chunks.lines.empty() || place.location >= chunks.lines.back() + lanes_of(type);
+    if (new_line && !cached) chunks.lines.push_back(place.location);
   }
+  chunks.lines.shrink_to_fit();
+  chunks.stretch = stretch_of(chunks.rows);
+  chunks.ragged = volume(line_modes(tensor, type)) % lanes_of(type) != 0;
   return chunks;
 }
 
-Layout layout_before(const StepModes& step) {
-  return Layout::dense(followed_by(followed_by(step.batch, step.rest), step.summed));
+// Of a chunk.
+Modes order_before(const StepModes& step) {
+  return followed_by(followed_by(step.batch, step.rest), step.summed);
 }
 
-TileStep tables_of(const RunStep& step, const StepModes& modes, const Layout& next) {
+TileStep tables_of(const RunStep& step, const StepModes& modes, const Modes& across,
+                   const Layout& next) {
   const Layout operand{step.operand, step.strides};
   const Modes columns = shared_with(next.modes, modes.fresh);
+  const Layout matrices =
+      Layout::dense(followed_by(shared_with(across, step.operand), modes.batch));
   return {.inner = volume(modes.summed),
-          .chunk_groups = volume(modes.rest),
           .batch_rows = offsets_of<std::uint16_t>(modes.batch, next),
           .group_rows = offsets_of<std::uint16_t>(modes.rest, next),
           .column_rows = offsets_of<std::uint16_t>(columns, next),
-          .operand = loops_over(followed_by(modes.batch, columns), {&operand}),
+          .first_matrices = offsets_of<std::uint16_t>(across, matrices),
+          .matrices = loops_over(matrices.modes, {&operand}),
+          .column_offsets = offsets_of<Location>(columns, operand),
           .inner_offsets = offsets_of<Location>(modes.summed, operand)};
 }
 
 }  // namespace
 
-TileTables::TileTables(const PassPlan& plan, Layout& layout, const Layout* output) {
-  const Modes outer = outer_spectators(plan, layout.modes, output);
-  std::vector<StepModes> modes;
-  modes.reserve(plan.steps.size());
-  Modes in_tile = without(layout.modes, outer);
-  for (const RunStep& step : plan.steps) {
-    const StepModes& added = modes.emplace_back(in_tile, step.operand, step.summed);
-    in_tile = followed_by(followed_by(added.batch, added.rest), added.fresh);
-  }
+TileTables::TileTables(const PassPlan& plan, const Layout& input, const Layout& output) {
+  const ElementType type = plan.first_shape.element;
+  const Modes outer = outer_spectators(plan, input, output);
+  spectators = loops_over(outer, {&input, &output});
+  const StageCutter cutter(plan, input, output, outer);
+  const std::vector<StageModes> cuts = cutter.cut();
 
-  // Left to itself, a pass writes each tile in one stretch.
-  const Modes lanes = innermost(outer, kLanes);
-  Layout result =
-      output ? *output
-             : Layout::dense(followed_by(followed_by(without(outer, lanes), in_tile), lanes));
-  const auto [first_groups, last_groups] = choose_chunks(modes, result);
-  const StepModes &first = modes.front(), &last = modes.back();
-  input_chunks = chunks_of(first, Layout::dense(followed_by(first_groups, first.summed)), layout);
-  Layout tile = Layout::dense(shared_with(result.modes, followed_by(last_groups, last.fresh)));
-  output_chunks = chunks_of(last, tile, result);
-
+  // From the last step to the first, `next` is the layout that a step must write.
+  const Modes& last_across = cuts.back().across;
+  Layout next = Layout::dense(without(without(output.modes, outer), last_across));
+  output_chunks = chunks_of(last_across, next, output, type);
   steps.resize(plan.steps.size());
-  for (std::size_t i = steps.size(); i-- > 0;) {
-    steps[i] = tables_of(plan.steps[i], modes[i], tile);
-    tile = layout_before(modes[i]);
+  stages.resize(cuts.size());
+  for (std::size_t s = cuts.size(); s-- > 0;) {
+    const auto& [begin, end, across, rows] = cuts[s];
+    stages[s] = {begin, end, offsets_of<std::uint16_t>(across, next)};
+    for (std::size_t i = end; i-- > begin;) {
+      const RunStep& step = plan.steps[i];
+      const StepModes modes(without(cutter.tile(i), across), without(step.operand, across),
+                            step.summed);
+      steps[i] = tables_of(step, modes, across, next);
+      next = Layout::dense(order_before(modes));
+    }
+    if (s == 0) input_chunks = chunks_of(across, next, input, type);
+    next = Layout::dense(followed_by(across, next.modes));
   }
-  steps.front().chunk_groups = volume(first_groups);
-  steps.back().chunk_groups = volume(last_groups);
-  spectators = loops_over(outer, {&layout, &result});
-  layout = std::move(result);
 }
 
 Bytes TileTables::table_bytes() const {
-  Bytes bytes = heap_bytes(spectators) + heap_bytes(steps);
+  Bytes bytes = heap_bytes(spectators) + heap_bytes(stages) + heap_bytes(steps);
   for (const Chunks* chunks : {&input_chunks, &output_chunks}) {
     bytes += heap_bytes(chunks->starts) + heap_bytes(chunks->rows) + heap_bytes(chunks->lines);
   }
+  for (const TileStage& stage : stages) bytes += heap_bytes(stage.chunk_rows);
   for (const TileStep& step : steps) {
     bytes += heap_bytes(step.batch_rows) + heap_bytes(step.group_rows) +
-             heap_bytes(step.column_rows) + heap_bytes(step.operand) +
+             heap_bytes(step.column_rows) + heap_bytes(step.first_matrices) +
+             heap_bytes(step.matrices) + heap_bytes(step.column_offsets) +
              heap_bytes(step.inner_offsets);
   }
   return bytes;

@@ -1,9 +1,16 @@
 // The tables of a tile pass: which modes make a tile, and where each row goes at each step.
 //
-// Before each step a tile's rows lie in the order [batch, rest, summed], so that the step reads
-// them in sequence. It writes each row where the next step wants it.
+// A tile fits the L2 cache. Its steps are cut into *stages*, each of which sums and makes so few
+// modes that a *chunk* of the tile, with all their digits, fits the L1 cache. A stage takes one
+// chunk after another through all its steps. The first stage gathers its chunks from the input, and
+// the last scatters them to the output.
 //
-// The first step reads, and the last writes, a *chunk* at a time: some consecutive groups of rows.
+// For example, five sites of a lattice with bonds of 4 touch six bonds, so the tile has 4,096 rows.
+// The first three sites touch four bonds: they are a stage with 16 chunks of 256 rows. The last two
+// are another.
+//
+// Before each step a chunk's rows lie in the order [batch, rest, summed], so that the step reads
+// them in sequence. It writes each row where the next step wants it.
 #pragma once
 
 #include <vector>
@@ -15,30 +22,43 @@ namespace harrow {
 
 // Where a tile lies in a tensor, chunk by chunk.
 struct Chunks {
-  std::vector<Location> starts;  // In the order in which the step works.
+  std::vector<Location> starts;  // In the order in which the stage works.
   std::vector<RowPlace> rows;    // From a chunk's start, in the order of memory.
-  std::vector<Location> lines;   // One of those rows for each cache line.
+  std::uint64_t stretch = 1;     // As stretch_of(rows).
+  std::vector<Location> lines;   // One of those rows for each cache line, if worth requesting.
+  bool ragged = false;           // Whether rows may start within cache lines.
 };
 
 struct TileStep {
+  std::uint64_t input_rows() const { return batch_rows.size() * group_rows.size() * inner; }
+  std::uint64_t output_rows() const {
+    return batch_rows.size() * group_rows.size() * column_rows.size();
+  }
+
   std::size_t inner = 0;
-  std::size_t chunk_groups = 0;  // All the groups, except in the first step and the last.
-  // Where the output rows go: one at each sum of three entries.
+  // Where a chunk's output rows go: one at each sum of three entries.
   std::vector<std::uint16_t> batch_rows, group_rows, column_rows;
-  // Where the operand's elements are: the loops go over its batch and columns.
-  Loops operand;
-  std::vector<Location> inner_offsets;
+  // The operand has a matrix for each choice of its batch modes. Each chunk's start at this one.
+  std::vector<std::uint16_t> first_matrices;
+  // Where the operand's elements are.
+  Loops matrices;
+  std::vector<Location> column_offsets, inner_offsets;
+};
+
+struct TileStage {
+  std::size_t first_step = 0, end_step = 0;
+  std::vector<std::uint16_t> chunk_rows;  // Where each chunk goes in the next stage's tile.
 };
 
 struct TileTables {
-  // The arguments are as DirectPass's.
-  TileTables(const PassPlan& plan, Layout& layout, const Layout* output);
+  TileTables(const PassPlan& plan, const Layout& input, const Layout& output);
 
   Bytes table_bytes() const;
 
-  // Over the input and the output. Each kLanes consecutive iterations are the lanes of one tile.
+  // Over the input and the output. Consecutive iterations are the lanes of one tile.
   Loops spectators;
   Chunks input_chunks, output_chunks;
+  std::vector<TileStage> stages;
   std::vector<TileStep> steps;
 };
 

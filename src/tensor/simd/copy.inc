@@ -1,169 +1,154 @@
-// Part of simd.cc: moving rows between a tensor and a tile.
+// Part of simd.cc: moving rows between a tensor and a buffer.
+//
+// Either some lanes are neighbours in the tensor, and each such *run* of lanes is moved at once.
+// Or some rows are, and squares of rows and lanes are transposed in the registers on the way.
 
-// The second square is the fused one, so a negligible imaginary part raises no underflow flag.
-template <class AnyVector>
-HWY_INLINE AnyVector squared(AnyVector first, AnyVector second) {
-  return hn::MulAdd(second, second, first * first);
-}
+enum class Direction { kGather, kScatter };
 
-HWY_INLINE double total(Vector vector) {
-  return hn::GetLane(hn::SumOfLanes(kTag, vector));
-}
-
-struct VectorExtent {
-  HWY_INLINE VectorExtent() : largest(hn::Zero(kTag)), squares(hn::Zero(kTag)) {}
-
-  HWY_INLINE void include(Vector first, Vector second) {
-    largest = hn::Max(largest, hn::Max(hn::Abs(first), hn::Abs(second)));
-    squares += squared(first, second);
-  }
-
-  HWY_INLINE Extent extent() const {
-    return {hn::GetLane(hn::MaxOfLanes(kTag, largest)), total(squares)};
-  }
-
-  Vector largest, squares;
-};
-
-// Turns two vectors of complex numbers into one of real and one of imaginary parts, and back.
-HWY_INLINE void transpose([[maybe_unused]] Vector& first, [[maybe_unused]] Vector& second) {
-#if HWY_TARGET != HWY_SCALAR
-  const Vector lower = hn::InterleaveLower(kTag, first, second);
-  second = hn::InterleaveUpper(kTag, first, second);
-  first = lower;
-#endif
-}
-
-// The addresses of the lanes of the rows that lie in one part. A row is 2 * kLanes numbers.
-class Lanes {
+// Finds elements in a tensor's parts. Consecutive ones are mostly in the same part.
+template <class T, Direction kDirection>
+class Cursor {
  public:
-  Lanes(std::span<const Part> parts, std::span<const Location> locations)
-      : parts_(parts.data()), count_(locations.size()) {
-    for (std::size_t lane = 0; lane < kLanes; ++lane) {
-      const Location location = locations[lane < count_ ? lane : 0];
-      lane_parts_[lane] = part_of(location);
-      offsets_[lane] = offset_of(location);
-      adjacent_ = adjacent_ && location == locations[0] + lane;
-      in_one_part_ = in_one_part_ && lane_parts_[lane] == lane_parts_[0];
+  explicit Cursor(const Source& tensor) : tensor_(tensor) {}
+
+  HWY_INLINE std::byte* move_to(Location location) {
+    if (part_of(location) != part_) {
+      part_ = part_of(location);
+      const Part& part = tensor_.parts[part_];
+      data_ = part.data;
+      if constexpr (kDirection == Direction::kGather) {
+        scale_ = scale_for(part.magnitude, tensor_.exp2);
+      }
     }
+    return data_ + offset_of(location) * sizeof(T);
   }
 
-  // Returns whether the row's part is not the last one's.
-  HWY_INLINE bool move_to(Location row) {
-    offset_ = 2 * offset_of(row);
-    if (HWY_LIKELY(part_of(row) == part_)) return false;
-    part_ = part_of(row);
-    starts_[0] = start(0);
-    if (adjacent_) return true;
-#pragma GCC unroll 8
-    for (std::size_t lane = 1; lane < kLanes; ++lane) starts_[lane] = start(lane);
-    return true;
-  }
-
-  // One for each number of a row.
-  HWY_INLINE void find_scales(std::int64_t exp2, double* scales) const {
-    if (in_one_part_ && count_ == kLanes) {
-      const Vector scale = hn::Set(kTag, scale_for(part(0).magnitude, exp2));
-      for (std::size_t i = 0; i < 2 * kLanes; i += kWidth) hn::Store(scale, kTag, scales + i);
-      return;
-    }
-    for (std::size_t lane = 0; lane < kLanes; ++lane) {
-      const double scale = lane < count_ ? scale_for(part(lane).magnitude, exp2) : 0;
-      scales[2 * lane] = scales[2 * lane + 1] = scale;
-    }
-  }
-
-  HWY_INLINE Vector load(std::size_t number) const {
-    return adjacent_ ? hn::LoadU(kTag, starts_[0] + offset_ + number) : load_apart(kTag, number);
-  }
-
-  // Missing lanes have the first one's address, so a row must be stored from its end.
-  HWY_INLINE void store(Vector vector, std::size_t number) const {
-    if (adjacent_) return hn::StoreU(vector, kTag, starts_[0] + offset_ + number);
-    store_apart(vector, kTag, number);
-  }
+  RealOf<T> scale() const { return scale_; }
 
  private:
-  HWY_INLINE const Part& part(std::size_t lane) const {
-    return parts_[part_ + lane_parts_[lane]];
-  }
-
-  HWY_INLINE double* start(std::size_t lane) const {
-    return reinterpret_cast<double*>(part(lane).data + offsets_[lane]);
-  }
-
-  HWY_INLINE double* address(std::size_t number) const {
-    return starts_[number / 2] + offset_ + number % 2;
-  }
-
-  template <class D>
-  HWY_INLINE hn::Vec<D> load_apart(D tag, std::size_t number) const {
-    if constexpr (hn::MaxLanes(D()) <= 2) {
-      return hn::LoadU(tag, address(number));
-    } else {
-      const hn::Half<D> half;
-      return Combine(tag, load_apart(half, number + hn::MaxLanes(half)), load_apart(half, number));
-    }
-  }
-
-  template <class D>
-  HWY_INLINE void store_apart(hn::Vec<D> vector, D tag, std::size_t number) const {
-    if constexpr (hn::MaxLanes(D()) <= 2) {
-      hn::StoreU(vector, tag, address(number));
-    } else {
-      const hn::Half<D> half;
-      store_apart(UpperHalf(half, vector), half, number + hn::MaxLanes(half));
-      store_apart(LowerHalf(half, vector), half, number);
-    }
-  }
-
-  const Part* parts_;
-  std::size_t count_;
-  std::uint64_t lane_parts_[kLanes], offsets_[kLanes];
-  bool adjacent_ = true, in_one_part_ = true;
-
-  std::uint64_t part_ = ~std::uint64_t{0}, offset_ = 0;  // Of the current row.
-  double* starts_[kLanes] = {};
+  const Source tensor_;
+  std::uint64_t part_ = ~std::uint64_t{0};
+  std::byte* data_ = nullptr;
+  RealOf<T> scale_ = 1;
 };
 
-double gather(const Source& source, const TilePlaces& places, Row* tile) {
-  Lanes lanes(source.parts, places.lanes);
-  alignas(64) double scales[2 * kLanes];
-  Vector squares = hn::Zero(kTag);
-  const Location start = places.start;
-  for (const RowPlace place : places.rows) {
-    if (lanes.move_to(start + place.location)) lanes.find_scales(source.exp2, scales);
-    Row& row = tile[place.row];
-#pragma GCC unroll 8
-    for (std::size_t lane = 0; lane < kLanes; lane += kWidth) {
-      Vector first = lanes.load(2 * lane) * hn::Load(kTag, scales + 2 * lane);
-      Vector second = lanes.load(2 * lane + kWidth) * hn::Load(kTag, scales + 2 * lane + kWidth);
-      transpose(first, second);
-      squares += squared(first, second);
-      hn::Store(first, kTag, row.real + lane);
-      hn::Store(second, kTag, row.imaginary + lane);
+template <Direction kDirection, std::size_t kBytes, class Real>
+HWY_INLINE void move(std::byte* tensor, std::byte* buffer, Real scale) {
+  using V = Vector<Real, std::min(kBytes, kVectorBytes)>;
+#pragma GCC unroll 4
+  for (std::size_t done = 0; done < kBytes; done += sizeof(V)) {
+    if constexpr (kDirection == Direction::kGather) {
+      store(load<V>(tensor + done) * scale, buffer + done);
+    } else {
+      store(load<V>(buffer + done), tensor + done);
     }
   }
-  return total(squares);
 }
 
-Extent scatter(const Row* tile, const TilePlaces& places, std::span<const Part> target) {
-  Lanes lanes(target, places.lanes);
-  VectorExtent seen;
-  const Location start = places.start;
-  for (const RowPlace place : places.rows) {
-    lanes.move_to(start + place.location);
-    const Row& row = tile[place.row];
-#pragma GCC unroll 8
-    for (std::size_t done = kWidth; done <= kLanes; done += kWidth) {
-      const std::size_t lane = kLanes - done;
-      Vector first = hn::Load(kTag, row.real + lane);
-      Vector second = hn::Load(kTag, row.imaginary + lane);
-      seen.include(first, second);
-      transpose(first, second);
-      lanes.store(second, 2 * lane + kWidth);
-      lanes.store(first, 2 * lane);
+// A run whose size is no power of two is moved as two overlapping ones whose size is.
+template <class T, Direction kDirection, std::size_t kBytes = kRowBytes>
+void copy_run(const Source& tensor, const TilePlaces& places, std::size_t lane, std::size_t lanes,
+              Row* rows) {
+  if constexpr (kBytes > sizeof(T)) {
+    if (lanes * sizeof(T) < kBytes) {
+      return copy_run<T, kDirection, kBytes / 2>(tensor, places, lane, lanes, rows);
     }
   }
-  return seen.extent();
+  const std::size_t beyond = lanes * sizeof(T) - kBytes;
+  const Location start = places.start + places.lanes[lane];
+  Cursor<T, kDirection> cursor(tensor);
+  for (const RowPlace place : places.rows) {
+    std::byte* const memory = cursor.move_to(start + place.location);
+    std::byte* const buffer = rows[place.row].bytes + lane * sizeof(T);
+    move<kDirection, kBytes>(memory, buffer, cursor.scale());
+    if (kBytes == kRowBytes || kBytes == sizeof(T) || beyond == 0) continue;
+    move<kDirection, kBytes>(memory + beyond, buffer + beyond, cursor.scale());
+  }
+}
+
+// kSide lanes, which lie in one part. The last square of a stretch may overlap the one before.
+template <class T, Direction kDirection, std::size_t kSide>
+void copy_squares(const Source& tensor, const TilePlaces& given, std::size_t lane, Row* rows) {
+  using V = Vector<RealOf<T>, kSide * sizeof(T)>;
+  const TilePlaces places = given;  // So that the compiler knows that no store changes it.
+  std::ptrdiff_t apart[kSide];
+  for (std::size_t i = 0; i < kSide; ++i) {
+    apart[i] = (places.lanes[lane + i] - places.lanes[lane]) * sizeof(T);
+  }
+  const Location start = places.start + places.lanes[lane];
+  Cursor<T, kDirection> cursor(tensor);
+  for (std::size_t first = 0; first < places.rows.size(); first += places.stretch) {
+    for (std::size_t done = 0; done < places.stretch; done += kSide) {
+      const RowPlace* square = &places.rows[first + std::min(done, places.stretch - kSide)];
+      std::byte* const memory = cursor.move_to(start + square->location);
+      V lines[kSide];
+#pragma GCC unroll 16
+      for (std::size_t i = 0; i < kSide; ++i) {
+        lines[i] = kDirection == Direction::kGather
+                       ? load<V>(memory + apart[i]) * cursor.scale()
+                       : load<V>(rows[square[i].row].bytes + lane * sizeof(T));
+      }
+      transpose(lines);
+#pragma GCC unroll 16
+      for (std::size_t i = 0; i < kSide; ++i) {
+        store(lines[i], kDirection == Direction::kGather
+                            ? rows[square[i].row].bytes + lane * sizeof(T)
+                            : memory + apart[i]);
+      }
+    }
+  }
+}
+
+// Moves as many lanes from `lane` on as go well together, and returns their number.
+template <class T, Direction kDirection, std::size_t kSide = kVectorBytes / sizeof(T)>
+std::size_t copy_lanes(const Source& tensor, const TilePlaces& places, std::size_t lane,
+                       Row* rows) {
+  const std::span lanes = places.lanes.subspan(lane);
+  if constexpr (kSide >= 2 && kSide * sizeof(T) >= kLeastSquareBytes) {
+    bool square = places.stretch >= kSide && lanes.size() >= kSide;
+    for (std::size_t i = 1; square && i < kSide; ++i) square = part_of(lanes[i] ^ lanes[0]) == 0;
+    if (!square) return copy_lanes<T, kDirection, kSide / 2>(tensor, places, lane, rows);
+    copy_squares<T, kDirection, kSide>(tensor, places, lane, rows);
+    return kSide;
+  } else {
+    std::size_t run = 1;
+    while (run < lanes.size() && lanes[run] == lanes[0] + run) ++run;
+    copy_run<T, kDirection>(tensor, places, lane, run, rows);
+    return run;
+  }
+}
+
+template <class T>
+void gather(const Source& source, const TilePlaces& places, Row* rows) {
+  if (places.lanes.size() < lanes_of(kTypeOf<T>)) std::fill_n(rows, places.rows.size(), Row());
+  for (std::size_t lane = 0; lane < places.lanes.size();) {
+    lane += copy_lanes<T, Direction::kGather>(source, places, lane, rows);
+  }
+}
+
+template <class T>
+void scatter(const Row* rows, const TilePlaces& places, std::span<const Part> target) {
+  for (std::size_t lane = 0; lane < places.lanes.size();) {
+    lane += copy_lanes<T, Direction::kScatter>({target}, places, lane, const_cast<Row*>(rows));
+  }
+}
+
+template <class T>
+void pack(const Source& source, const MatrixPlaces& given, std::byte* matrix, double* weights) {
+  const MatrixPlaces places = given;
+  const std::size_t terms = places.terms.size();
+  std::fill_n(weights, terms, kSquaresFloor<double>);
+  T* packed = reinterpret_cast<T*>(matrix);
+  Cursor<T, Direction::kGather> cursor(source);
+  for (const Location column : places.columns) {
+    for (std::size_t k = 0; k < terms; ++k) {
+      const std::byte* element = cursor.move_to(places.start + column + places.terms[k]);
+      const T value = *packed++ = *reinterpret_cast<const T*>(element) * cursor.scale();
+      const double real = std::real(value), imaginary = std::imag(value);
+      double weight = real * real + weights[k];
+      if constexpr (!is_real(kTypeOf<T>)) weight += imaginary * imaginary;
+      weights[k] = weight;
+    }
+  }
+  for (std::size_t k = 0; k < terms; ++k) weights[k] -= kSquaresFloor<double>;
 }

@@ -1,167 +1,178 @@
-// Part of simd.cc: rows times a small matrix, a block of groups and columns at a time.
+// Part of simd.cc: rows times a small matrix, a *block* of groups and columns at a time.
+//
+// A block's sums stay in the registers: 24 of the 32 with AVX-512, and 12 of the 16 with AVX2.
+//
+// Complex numbers stay interleaved. To multiply (a, b) by c + di, a block first sums all its
+// (ad, bd), exchanges the two parts once, and goes on to add (ac, bc) to (-bd, ad). So it is the
+// real loop twice, with one shuffle between.
 
-enum class Output { kReplace, kAdd };
+constexpr std::size_t kBlockGroups = kRowVectors == 1 ? 4 : 1;
+constexpr std::size_t kBlockColumns = kRowVectors <= 2 ? 6 : 2;
 
-// A block has two sums for each of two vectors and some columns. They stay in the registers: 32 with
-// AVX-512, and otherwise 16. The two vectors come from one row if it is that long, and otherwise
-// from two groups. With only one, each multiply-add would need a load of its own.
-constexpr std::size_t kBlockGroups = kWidth == kLanes ? 2 : 1;
-constexpr std::size_t kBlockColumns = kWidth == kLanes ? 4 : 2;
-constexpr std::size_t kBlockLanes = kWidth == kLanes ? kLanes : 2 * kWidth;
-
-// Cache lines are requested before each so many columns of a group.
-constexpr std::size_t kTurnColumns = 4;
-
-// Left to itself, the compiler would load the vector again for each use.
-HWY_INLINE Vector load_once(const double* numbers) {
-  Vector vector = hn::Load(kTag, numbers);
-#if HWY_TARGET == HWY_AVX2
-  asm("" : "+x"(vector.raw));
-#endif
-  return vector;
-}
-
-// Spreads the requests for a product's lines over its blocks. All at once they would stall the
-// core.
+// Spreads the requests for some cache lines over a product's blocks. All at once they would stall
+// the core.
+template <class T>
 class Requests {
  public:
-  HWY_INLINE Requests(const LinesAhead& lines, std::size_t turns)
-      : next_(lines.addresses.data()),
-        end_(next_ + lines.addresses.size()),
-        offset_(lines.offset),
-        per_turn_(divide_up(lines.addresses.size(), turns)) {}
+  Requests(const LinesAhead& lines, std::size_t blocks)
+      : lines_(lines), per_block_(lines.rows.empty() ? 0 : divide_up(lines.rows.size(), blocks)) {}
 
-  HWY_INLINE void take_turn() {
+  HWY_INLINE void make_some() {
     constexpr int kIntoL2 = 2;
-    const Complex* const* next = next_;
-    for (const auto* stop = next + std::min(per_turn_, end_ - next); next != stop; ++next) {
-      __builtin_prefetch(*next + offset_, 0, kIntoL2);
+    const std::size_t end = std::min(done_ + per_block_, lines_.rows.size());
+    if (done_ == end) return;
+    for (const Location lane : lines_.lanes) {
+      for (std::size_t row = done_; row < end; ++row) {
+        const Location location = lines_.start + lane + lines_.rows[row];
+        __builtin_prefetch(lines_.parts[part_of(location)].as<T>() + offset_of(location), 0,
+                           kIntoL2);
+      }
     }
-    next_ = next;
+    done_ = end;
   }
 
  private:
-  const Complex* const* next_;
-  const Complex* const* end_;
-  std::uint64_t offset_;
-  std::ptrdiff_t per_turn_;
+  const LinesAhead lines_;
+  const std::size_t per_block_;
+  std::size_t done_ = 0;
 };
 
-template <Output kOutput>
-HWY_INLINE void write(Vector sum, double* target) {
-  if constexpr (kOutput == Output::kAdd) sum += hn::Load(kTag, target);
-  hn::Store(sum, kTag, target);
-}
+// What a term does with the sum so far.
+enum class Sum { kStarted, kContinued, kTurned };
 
-template <Output kOutput, std::size_t kGroups, std::size_t kColumns>
-HWY_INLINE void multiply_block(const RowProduct& product, std::size_t group, std::size_t column,
-                               std::size_t lane) {
-  constexpr std::size_t kVectors = kGroups * kBlockLanes / kWidth;
-  const auto lane_of = [lane](std::size_t v) { return lane + v / kGroups * kWidth; };
-  const std::size_t inner = product.inner;
-  const Row* rows = product.input + group * inner;
-  const Complex* factors = product.matrix + column * inner;
-  Vector real[kColumns][kVectors], imaginary[kColumns][kVectors];
-#pragma GCC unroll 8
-  for (std::size_t i = 0; i < kColumns * kVectors; ++i) {
-    const std::size_t c = i / kVectors, v = i % kVectors;
-    real[c][v] = imaginary[c][v] = hn::Zero(kTag);
+template <class T, std::size_t kGroups, std::size_t kColumns>
+class Block {
+ public:
+  HWY_INLINE Block(const Row* rows, const T* factors, std::size_t inner) {
+    const Real* real_parts = reinterpret_cast<const Real*>(factors);
+    if constexpr (kParts == 1) {
+      add_terms<Sum::kStarted>(rows, real_parts, inner);
+    } else {
+      add_terms<Sum::kStarted>(rows, real_parts + 1, inner);
+      add_terms<Sum::kTurned>(rows, real_parts, inner);
+    }
   }
 
-  const Row* const end = rows + inner;
-  const auto row_of = [&](std::size_t v) { return rows + v % kGroups * inner; };
-  do {
-    Vector a[kVectors], b[kVectors];
-#pragma GCC unroll 2
-    for (std::size_t v = 0; v < kVectors; ++v) {
-      a[v] = load_once(row_of(v)->real + lane_of(v));
-      b[v] = load_once(row_of(v)->imaginary + lane_of(v));
-    }
+  template <bool kAdds>
+  HWY_INLINE void write(Row* output, const std::uint16_t* group_rows,
+                        const std::uint16_t* column_rows) const {
+    Row* groups[kGroups];
 #pragma GCC unroll 4
-    for (std::size_t column = 0; column < kColumns; ++column) {
-      const Vector c = hn::Set(kTag, factors[column * inner].real());
-      const Vector d = hn::Set(kTag, factors[column * inner].imag());
-#pragma GCC unroll 2
+    for (std::size_t g = 0; g < kGroups; ++g) groups[g] = output + group_rows[g];
+#pragma GCC unroll 6
+    for (std::size_t c = 0; c < kColumns; ++c) {
+      const std::size_t column = column_rows[c];
+#pragma GCC unroll 4
       for (std::size_t v = 0; v < kVectors; ++v) {
-        real[column][v] = hn::NegMulAdd(b[v], d, hn::MulAdd(a[v], c, real[column][v]));
-        imaginary[column][v] = hn::MulAdd(a[v], d, hn::MulAdd(b[v], c, imaginary[column][v]));
+        std::byte* const target = groups[v / kRowVectors][column].bytes + offset_in_row(v);
+        store(kAdds ? load<V>(target) + sums_[c][v] : sums_[c][v], target);
       }
     }
-    ++factors;
-  } while (++rows != end);
+  }
 
-  const std::size_t group_rows[] = {product.group_rows[group],
-                                    product.group_rows[group + kGroups - 1]};
+ private:
+  using Real = RealOf<T>;
+  using V = Vector<Real>;
+  static constexpr std::size_t kParts = sizeof(T) / sizeof(Real);
+  static constexpr std::size_t kVectors = kGroups * kRowVectors;
+
+  static constexpr std::size_t offset_in_row(std::size_t v) { return v % kRowVectors * sizeof(V); }
+
+  template <Sum kFirst>
+  HWY_INLINE void add_terms(const Row* rows, const Real* factors, std::size_t inner) {
+    add_term<kFirst>(rows, factors, inner);
+    for (const Row* const end = rows + inner; ++rows != end;) {
+      add_term<Sum::kContinued>(rows, factors += kParts, inner);
+    }
+  }
+
+  template <Sum kSum>
+  HWY_INLINE void add_term(const Row* rows, const Real* factors, std::size_t inner) {
+    V values[kVectors];
 #pragma GCC unroll 4
-  for (std::size_t c = 0; c < kColumns; ++c) {
-    Row* const output = product.output + product.column_rows[column + c];
-#pragma GCC unroll 2
     for (std::size_t v = 0; v < kVectors; ++v) {
-      Row& row = output[group_rows[v]];
-      write<kOutput>(real[c][v], row.real + lane_of(v));
-      write<kOutput>(imaginary[c][v], row.imaginary + lane_of(v));
+      values[v] = load<V>(rows[v / kRowVectors * inner].bytes + offset_in_row(v));
+#if HWY_ARCH_X86_64
+      asm("" : "+v"(values[v]));  // Or the compiler would load it again for each use.
+#endif
     }
+#pragma GCC unroll 6
+    for (std::size_t c = 0; c < kColumns; ++c) {
+      const V factor = broadcast(factors[c * inner * kParts]);
+#pragma GCC unroll 4
+      for (std::size_t v = 0; v < kVectors; ++v) {
+        V& sum = sums_[c][v];
+        if (kSum == Sum::kStarted) sum = values[v] * factor;
+        if (kSum == Sum::kContinued) sum = multiply_add(values[v], factor, sum);
+        if (kSum == Sum::kTurned) sum = multiply_alternate(values[v], factor, swap_parts(sum));
+      }
+    }
+  }
+
+  V sums_[kColumns][kVectors];
+};
+
+// Some of a product's groups or columns, in blocks of `size` each.
+struct Blocks {
+  std::size_t size = 0, begin = 0, end = 0;
+};
+
+// The fewest blocks of at most kMost, as even as can be: 16 columns are 6, and then 5 and 5.
+template <std::size_t kMost>
+HWY_INLINE std::array<Blocks, 2> even_blocks(std::uint32_t count) {
+  const std::uint32_t blocks = divide_up(count, kMost), size = count / blocks;
+  const std::size_t in_larger = count % blocks * (size + 1);
+  return {{{size + 1, 0, in_larger}, {size, in_larger, count}}};
+}
+
+template <class T, std::size_t kGroups, std::size_t kColumns>
+HWY_NOINLINE void multiply_blocks(const RowProduct& product, const Blocks groups,
+                                  const Blocks columns, std::span<Requests<T>> requests) {
+  const std::size_t inner = product.inner;
+  const Row* input = product.input;
+  const T* matrix = reinterpret_cast<const T*>(product.matrix);
+  for (const std::size_t batch_row : product.batch_rows) {
+    for (std::size_t g = groups.begin; g < groups.end; g += kGroups) {
+      for (std::size_t c = columns.begin; c < columns.end; c += kColumns) {
+        for (Requests<T>& lines : requests) lines.make_some();
+        const Block<T, kGroups, kColumns> block(input + g * inner, matrix + c * inner, inner);
+        Row* const output = product.output + batch_row;
+        if (HWY_UNLIKELY(product.adds)) {
+          block.template write<true>(output, &product.group_rows[g], &product.column_rows[c]);
+        } else {
+          block.template write<false>(output, &product.group_rows[g], &product.column_rows[c]);
+        }
+      }
+    }
+    input += product.group_rows.size() * inner;
+    matrix += product.column_rows.size() * inner;
   }
 }
 
-// The next `width` columns, from 1 to kColumns.
-template <Output kOutput, std::size_t kGroups, std::size_t kColumns = kBlockColumns>
-HWY_INLINE void multiply_columns(const RowProduct& product, std::size_t group, std::size_t column,
-                                 std::size_t width) {
-  if constexpr (kColumns > 1) {
-    if (HWY_UNLIKELY(width < kColumns)) {
-      return multiply_columns<kOutput, kGroups, kColumns - 1>(product, group, column, width);
-    }
-  }
-  for (std::size_t lane = 0; lane < kLanes; lane += kBlockLanes) {
-    multiply_block<kOutput, kGroups, kColumns>(product, group, column, lane);
-  }
+// One function for each size of block.
+template <class T, std::size_t... kShapes>
+constexpr auto list_block_functions(std::index_sequence<kShapes...>) {
+  return std::array{
+      &multiply_blocks<T, kShapes / kBlockColumns + 1, kShapes % kBlockColumns + 1>...};
 }
 
-// Some columns of a block's groups, whose rows stay in the L1 cache meanwhile.
-template <Output kOutput, std::size_t kGroups>
-HWY_INLINE void multiply_groups(const RowProduct& product, std::size_t group, std::size_t column,
-                                std::size_t end) {
-  // Five columns go as three and two, since one alone would leave the registers idle.
-  const bool odd_five = kBlockColumns == 4 && end - column > 4 && (end - column) % 4 == 1;
-  for (const std::size_t stop = end - (odd_five ? 5 : 0); column + kBlockColumns <= stop;
-       column += kBlockColumns) {
-    multiply_columns<kOutput, kGroups>(product, group, column, kBlockColumns);
-  }
-  for (std::size_t width; column < end; column += width) {
-    width = std::min(end - column, kBlockColumns - 1);
-    multiply_columns<kOutput, kGroups, kBlockColumns - 1>(product, group, column, width);
-  }
-}
-
-// Most steps request nothing, and their loops are then free of all that bookkeeping.
-enum class Lines { kNone, kRequested };
-
-template <Output kOutput, Lines kLines>
-HWY_NOINLINE void multiply_all(const RowProduct& given) {
-  const RowProduct product = given;  // So that the compiler knows that no store changes it.
-  const std::size_t groups = product.group_rows.size(), columns = product.column_rows.size();
-  const std::size_t turns = divide_up(groups, kBlockGroups) * divide_up(columns, kTurnColumns);
-  Requests reads(product.to_read, turns), writes(product.to_write, turns);
-  std::size_t group = 0;
-  for (; group + kBlockGroups <= groups; group += kBlockGroups) {
-    if constexpr (kLines == Lines::kNone) {
-      multiply_groups<kOutput, kBlockGroups>(product, group, 0, columns);
-      continue;
-    }
-    for (std::size_t column = 0; column < columns; column += kTurnColumns) {
-      reads.take_turn();
-      writes.take_turn();
-      multiply_groups<kOutput, kBlockGroups>(product, group, column,
-                                             std::min(columns, column + kTurnColumns));
-    }
-  }
-  if (kBlockGroups > 1 && group < groups) multiply_groups<kOutput, 1>(product, group, 0, columns);
-}
-
+template <class T>
 void multiply(const RowProduct& product) {
-  if (product.to_read.addresses.empty() && product.to_write.addresses.empty()) {
-    return multiply_all<Output::kReplace, Lines::kNone>(product);
+  static constexpr auto kFunctions =
+      list_block_functions<T>(std::make_index_sequence<kBlockGroups * kBlockColumns>());
+  const std::size_t blocks = product.batch_rows.size() *
+                             divide_up(product.group_rows.size(), kBlockGroups) *
+                             divide_up(product.column_rows.size(), kBlockColumns);
+  Requests<T> both[] = {{product.to_read, blocks}, {product.to_write, blocks}};
+  std::span<Requests<T>> requests = both;
+  if (product.to_write.rows.empty()) requests = requests.first(1);
+  if (product.to_read.rows.empty()) requests = requests.subspan(1);
+
+  for (const Blocks& groups : even_blocks<kBlockGroups>(product.group_rows.size())) {
+    for (const Blocks& columns : even_blocks<kBlockColumns>(product.column_rows.size())) {
+      if (groups.begin == groups.end || columns.begin == columns.end) continue;
+      const std::size_t shape = (groups.size - 1) * kBlockColumns + columns.size - 1;
+      kFunctions[shape](product, groups, columns, requests);
+    }
   }
-  multiply_all<Output::kReplace, Lines::kRequested>(product);
 }

@@ -1,5 +1,4 @@
-// The product of two complex matrices. One source serves every instruction set, and the best is
-// chosen at run time.
+// The product of two matrices. One source serves every element type and instruction set.
 //
 // A complex product takes four real multiplications, or three:
 //   (a + bi)(c + di) = (d(a - b) + a(c - d)) + (d(a - b) + b(c + d))i.
@@ -23,20 +22,21 @@
 
 namespace harrow {
 
-// sum[rows, columns] = scale * left[rows, inner] * right[inner, columns] + sum_scale * sum.
+// sum[rows, columns] = sum_scale * sum +
+//     scale * (left_scale * left[rows, inner]) * (right_scale * right[inner, columns]).
 // All are dense and row-major. With a sum_scale of 0, `sum` is not read.
 struct MatrixProduct {
-  const Complex* left = nullptr;
-  const Complex* right = nullptr;
-  Complex* sum = nullptr;
+  const void* left = nullptr;
+  const void* right = nullptr;
+  void* sum = nullptr;
   std::uint64_t rows = 0, inner = 0, columns = 0;
-  double scale = 1, sum_scale = 0;
+  double left_scale = 1, right_scale = 1, scale = 1, sum_scale = 0;
 };
 
 // Each thread that multiplies keeps this much outside the pool, for its packed operands.
 inline constexpr Bytes kPackingBytesPerThread = 640 * KiB;
 
 // Returns the extent of the sum. Measuring it never raises the underflow flag.
-Extent multiply_matrices(const MatrixProduct& product);
+Extent multiply_matrices(ElementType type, const MatrixProduct& product);
 
 }  // namespace harrow

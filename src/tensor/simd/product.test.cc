@@ -91,9 +91,10 @@ TEST(Product, ASumTooSmallToSquareIsNoUnderflow) {
   const std::vector<Complex> left(4, 0x1p-300), right(4, 0x1p-300);
   std::vector<Complex> sum(4);
   for (const std::uint64_t columns : {1, 2}) {
-    take_underflow_flag();
-    const Extent extent = multiply_matrices(kComplex, {left.data(), right.data(), sum.data(), 2, 2, columns});
-    EXPECT_FALSE(take_underflow_flag());
+    const UnderflowWatch watch(kComplex);
+    const Extent extent =
+        multiply_matrices(kComplex, {left.data(), right.data(), sum.data(), 2, 2, columns});
+    EXPECT_FALSE(watch.underflowed());
     EXPECT_EQ(extent.largest, 0x1p-599);
   }
 }

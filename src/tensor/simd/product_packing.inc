@@ -2,22 +2,31 @@
 
 // A patch of the sum fills the registers: 24 of 32 with AVX-512, and otherwise 12 of 16.
 constexpr std::size_t kPatchRows = 6;
-constexpr std::size_t kPatchVectors = kWidth == kLanes ? 4 : 2;
+constexpr std::size_t kPatchVectors = kWidth * sizeof(Real) == kRowBytes ? 4 : 2;
 constexpr std::size_t kPatchColumns = kPatchVectors * kWidth;
 
-enum class Multiplications { kThree, kFour };
+enum class Multiplications { kOne, kThree, kFour };
 
-// The left factor a + bi is packed as a - b, a and b. The right factor c + di is packed as d,
-// c - d and c + d for three multiplications, and as d and c for four.
-enum RealProduct : std::size_t { kShared, kReal, kImaginary, kParts };
+// The left factor a + bi is packed as a, b and a - b. The right factor c + di is packed as c - d,
+// c + d and d for three multiplications, and as c and d for four. Real factors are a and c alone.
+enum RealProduct : std::size_t { kReal, kImaginary, kShared };
+
+constexpr std::size_t packed_parts(std::size_t parts) {
+  return parts == 1 ? 1 : 3;
+}
+
+constexpr std::size_t panel_columns(std::size_t parts, std::size_t depth) {
+  const std::size_t column = packed_parts(parts) * std::max(depth, kLeastTermsForThree);
+  return kProductPanelBytes / sizeof(Real) / column / kPatchColumns * kPatchColumns;
+}
 
 // Of the left operand. One line of padding keeps its rows out of each other's cache sets.
-using StripPart = double[kPatchRows][kProductDepth + kLanes];
+using StripPart = Real[kPatchRows][kProductDepth + kRowBytes / sizeof(Real)];
 
 struct Packed {
-  alignas(64) StripPart strip[kParts];
+  alignas(64) StripPart strip[packed_parts(2)];
   // For each patch's columns, for each part, for each inner step: the patch's vectors.
-  alignas(64) double panel[kParts * kProductPanelElements];
+  alignas(64) Real panel[kProductPanelBytes / sizeof(Real)];
 };
 static_assert(sizeof(Packed) <= kPackingBytesPerThread);
 
@@ -27,13 +36,19 @@ struct Panel {
   std::size_t first_column = 0, columns = 0;
 };
 
+// The part of the left operand that is. The stride counts numbers, and the depth elements.
+struct Strip {
+  const Real* start = nullptr;
+  std::size_t row_stride = 0, rows = 0, depth = 0;
+};
+
 struct Split {
   Vector real, imaginary;
 };
 
-// Turns two vectors of complex numbers into one of real and one of imaginary parts, and back. It
-// shuffles the lanes, but alike for every vector, and the way back undoes it.
-HWY_INLINE Split transposed(Vector first, Vector second) {
+// Turns a vector of real and one of imaginary parts into two of complex numbers. It works within
+// blocks of 16 bytes, so the lanes are shuffled, but alike for every vector.
+HWY_INLINE Split interleaved(Vector first, Vector second) {
 #if HWY_TARGET == HWY_SCALAR
   return {first, second};
 #else
@@ -41,16 +56,23 @@ HWY_INLINE Split transposed(Vector first, Vector second) {
 #endif
 }
 
-// Where lane `lane` of a split vector comes from.
+// The inverse: the same once more for doubles, and twice more for floats.
+HWY_INLINE Split separated(Vector first, Vector second) {
+  const Split once = interleaved(first, second);
+  return sizeof(Real) == sizeof(double) ? once : interleaved(once.real, once.imaginary);
+}
+
+// Where lane `lane` of a separated vector comes from.
 constexpr std::size_t element_in(std::size_t lane) {
-  return lane / 2 + lane % 2 * (kWidth / 2);
+  constexpr std::size_t kHalf = 8 / sizeof(Real);  // Of a block.
+  return lane / (2 * kHalf) * kHalf + lane % kHalf + lane / kHalf % 2 * (kWidth / 2);
 }
 
 // The first `count` numbers of a vector, followed by zeros. Nothing beyond them is read.
-HWY_INLINE Vector load_some(const double* numbers, std::size_t count) {
+HWY_INLINE Vector load_some(const Real* numbers, std::size_t count) {
   if (HWY_LIKELY(count >= kWidth)) return hn::LoadU(kTag, numbers);
 #if HWY_MEM_OPS_MIGHT_FAULT
-  alignas(64) double padded[kWidth] = {};
+  alignas(64) Real padded[kWidth] = {};
   std::copy_n(numbers, count, padded);
   return hn::Load(kTag, padded);
 #else
@@ -58,18 +80,20 @@ HWY_INLINE Vector load_some(const double* numbers, std::size_t count) {
 #endif
 }
 
-HWY_INLINE void store_some(Vector vector, double* numbers, std::size_t count) {
+HWY_INLINE void store_some(Vector vector, Real* numbers, std::size_t count) {
   if (HWY_LIKELY(count >= kWidth)) return hn::StoreU(vector, kTag, numbers);
-  alignas(64) double all[kWidth];
+  alignas(64) Real all[kWidth];
   hn::Store(vector, kTag, all);
   hn::SafeCopyN(count, kTag, all, numbers);
 }
 
-HWY_INLINE Split load_split(const Complex* values, std::size_t count) {
-  const double* numbers = reinterpret_cast<const double*>(values);
-  return transposed(
-      load_some(numbers, 2 * count),
-      2 * count > kWidth ? load_some(numbers + kWidth, 2 * count - kWidth) : hn::Zero(kTag));
+// The first `count` elements, followed by zeros.
+template <std::size_t kParts>
+HWY_INLINE Split load_split(const Real* numbers, std::size_t count, Real scale) {
+  const Vector first = load_some(numbers, kParts * count) * hn::Set(kTag, scale);
+  if constexpr (kParts == 1) return {first, hn::Zero(kTag)};
+  if (2 * count <= kWidth) return separated(first, hn::Zero(kTag));
+  return separated(first, load_some(numbers + kWidth, 2 * count - kWidth) * hn::Set(kTag, scale));
 }
 
 // Tells whether some numbers are well mixed, in the sense of product.h, lane by lane.
@@ -101,22 +125,29 @@ class Mixing {
 };
 
 // Rows that are missing count as zeros. Returns whether every row is well mixed.
-HWY_INLINE bool pack_strip(const Complex* left, std::size_t row_stride, std::size_t rows,
-                           std::size_t depth, StripPart (&strip)[kParts]) {
-  alignas(64) std::int64_t order[kWidth];
+template <std::size_t kParts>
+HWY_INLINE bool pack_strip(const Strip& strip, Real scale, StripPart* packed) {
+  alignas(64) hwy::MakeSigned<Real> order[kWidth];
   for (std::size_t lane = 0; lane < kWidth; ++lane) order[element_in(lane)] = lane;
   const auto in_order = hn::SetTableIndices(kTag, order);
   bool mixed = true;
   for (std::size_t row = 0; row < kPatchRows; ++row) {
     Mixing mixing;
-    for (std::size_t k = 0; k < depth; k += kWidth) {
-      const Split split = row < rows ? load_split(left + row * row_stride + k, depth - k)
-                                     : Split{hn::Zero(kTag), hn::Zero(kTag)};
+    for (std::size_t k = 0; k < strip.depth; k += kWidth) {
+      Split split{hn::Zero(kTag), hn::Zero(kTag)};
+      if (row < strip.rows) {
+        const Real* numbers = strip.start + row * strip.row_stride + kParts * k;
+        split = load_split<kParts>(numbers, strip.depth - k, scale);
+      }
+      if constexpr (kParts == 1) {
+        hn::Store(split.real, kTag, &packed[kReal][row][k]);
+        continue;
+      }
       const Vector a = hn::TableLookupLanes(split.real, in_order);
       const Vector b = hn::TableLookupLanes(split.imaginary, in_order);
-      hn::Store(a - b, kTag, &strip[kShared][row][k]);
-      hn::Store(a, kTag, &strip[kReal][row][k]);
-      hn::Store(b, kTag, &strip[kImaginary][row][k]);
+      hn::Store(a, kTag, &packed[kReal][row][k]);
+      hn::Store(b, kTag, &packed[kImaginary][row][k]);
+      hn::Store(a - b, kTag, &packed[kShared][row][k]);
       mixing.include(a, b);
     }
     mixing.join_lanes();
@@ -127,25 +158,29 @@ HWY_INLINE bool pack_strip(const Complex* left, std::size_t row_stride, std::siz
 
 // Returns whether the columns allow the kind of product that they were packed for.
 template <Multiplications kKind>
-bool pack_panel(const MatrixProduct& product, const Panel& panel, double* packed) {
-  Mixing mixings[kProductPanelElements / kLeastTermsForThree / kWidth];
+bool pack_panel(const MatrixProduct& product, const Panel& panel, Real* packed) {
+  constexpr std::size_t kParts = kKind == Multiplications::kOne ? 1 : 2;
+  Mixing mixings[kKind == Multiplications::kThree ? panel_columns(2, 1) / kWidth : 1];
+  const Real scale = product.right_scale;
   for (std::size_t k = 0; k < panel.depth; ++k) {
-    const Complex* row =
-        product.right + (panel.first_inner + k) * product.columns + panel.first_column;
+    const Real* row = static_cast<const Real*>(product.right) +
+                      kParts * ((panel.first_inner + k) * product.columns + panel.first_column);
     for (std::size_t first = 0; first < panel.columns; first += kPatchColumns) {
       const std::size_t columns = std::min(kPatchColumns, panel.columns - first);
       const std::size_t width = round_up(columns, kWidth);
       const std::size_t part = panel.depth * width;
-      double* target = packed + kParts * first * panel.depth + k * width;
+      Real* target = packed + packed_parts(kParts) * first * panel.depth + k * width;
       for (std::size_t column = 0; column < columns; column += kWidth) {
-        const auto [c, d] = load_split(row + first + column, columns - column);
-        hn::Store(d, kTag, target + kShared * part + column);
+        const auto [c, d] =
+            load_split<kParts>(row + kParts * (first + column), columns - column, scale);
         if constexpr (kKind == Multiplications::kThree) {
           hn::Store(c - d, kTag, target + kReal * part + column);
           hn::Store(c + d, kTag, target + kImaginary * part + column);
+          hn::Store(d, kTag, target + kShared * part + column);
           mixings[(first + column) / kWidth].include(c, d);
         } else {
           hn::Store(c, kTag, target + kReal * part + column);
+          if (kParts == 2) hn::Store(d, kTag, target + kImaginary * part + column);
         }
       }
     }

@@ -1,19 +1,22 @@
 // Part of product.cc: one patch of the sum, as real products that each run in registers.
 
 struct Patch {
-  Complex* sum = nullptr;
-  std::size_t row_stride = 0, rows = 0, columns = 0;
-  double scale = 1, sum_scale = 0;
+  Real* sum = nullptr;
+  std::size_t row_stride = 0;  // In numbers.
+  std::size_t rows = 0, columns = 0;
+  Real scale = 1, sum_scale = 0;
 };
 
 // Squares that would underflow are left out, so that the flag speaks of the product alone.
 class SumExtent {
  public:
+  static constexpr Real kLeastSquared = sizeof(Real) == sizeof(double) ? 0x1p-511 : 0x1p-63;
+
   HWY_INLINE SumExtent() : largest_(hn::Zero(kTag)), squares_(hn::Zero(kTag)) {}
 
   HWY_INLINE void include(Vector numbers) {
     const Vector sizes = hn::Abs(numbers);
-    const Vector counted = hn::IfThenElseZero(sizes > hn::Set(kTag, 0x1p-511), sizes);
+    const Vector counted = hn::IfThenElseZero(sizes > hn::Set(kTag, kLeastSquared), sizes);
     largest_ = hn::Max(largest_, sizes);
     squares_ = hn::MulAdd(counted, counted, squares_);
   }
@@ -30,7 +33,7 @@ class SumExtent {
 // Requests the lines of some rows one at a time, so that they arrive while the arithmetic goes on.
 class Lookahead {
  public:
-  HWY_INLINE Lookahead(const Complex* start, std::size_t row_stride, std::size_t rows,
+  HWY_INLINE Lookahead(const Real* start, std::size_t row_stride, std::size_t rows,
                        std::size_t columns)
       : start_(start), row_stride_(row_stride), columns_(columns), end_(rows * row_stride) {}
 
@@ -39,7 +42,7 @@ class Lookahead {
     if (row_ == end_) return;
     __builtin_prefetch(start_ + row_ + std::min(column_, columns_ - 1), 0, kIntoL2);
     if (column_ < columns_) {
-      column_ += kLineElements;
+      column_ += kRowBytes / sizeof(Real);
     } else {
       column_ = 0;
       row_ += row_stride_;
@@ -47,7 +50,7 @@ class Lookahead {
   }
 
  private:
-  const Complex* start_;
+  const Real* start_;
   std::size_t row_stride_, columns_, end_;
   std::size_t row_ = 0, column_ = 0;
 };
@@ -56,7 +59,7 @@ template <std::size_t kVectors>
 using Sums = Vector[kPatchRows][kVectors];
 
 template <std::size_t kVectors>
-HWY_INLINE void add_step(const StripPart& left, std::size_t k, const double* right,
+HWY_INLINE void add_step(const StripPart& left, std::size_t k, const Real* right,
                          Sums<kVectors>& sums) {
   Vector values[kVectors];
 #pragma GCC unroll 4
@@ -75,7 +78,7 @@ HWY_INLINE void add_step(const StripPart& left, std::size_t k, const double* rig
 
 // Kept out of line, so that nothing else competes for the registers.
 template <std::size_t kVectors>
-HWY_NOINLINE void multiply_real(const StripPart& left, const double* right, std::size_t depth,
+HWY_NOINLINE void multiply_real(const StripPart& left, const Real* right, std::size_t depth,
                                 Sums<kVectors>& result, Lookahead& own_sum, Lookahead& next_strip) {
   constexpr std::size_t kStepsPerRequest = 4;
   Sums<kVectors> sums;
@@ -99,7 +102,7 @@ HWY_NOINLINE void multiply_real(const StripPart& left, const double* right, std:
   }
 }
 
-HWY_INLINE Vector add_to_sum(Vector product, const Patch& patch, double* numbers,
+HWY_INLINE Vector add_to_sum(Vector product, const Patch& patch, Real* numbers,
                              std::size_t count) {
   Vector sum = product * hn::Set(kTag, patch.scale);
   if (patch.sum_scale != 0) {
@@ -109,53 +112,60 @@ HWY_INLINE Vector add_to_sum(Vector product, const Patch& patch, double* numbers
   return sum;
 }
 
-// `sum_at(row, v)` gives a Split.
-template <std::size_t kVectors, class SumAt>
-HWY_INLINE void write_patch(const SumAt& sum_at, const Patch patch, SumExtent& extent) {
+// Adds one row's vector number `v` of columns to the sum.
+template <std::size_t kParts>
+HWY_INLINE void write_sums(Split sums, const Patch& patch, std::size_t row, std::size_t v,
+                           SumExtent& seen) {
+  const auto [first, second] = kParts == 1 ? sums : interleaved(sums.real, sums.imaginary);
+  Real* numbers = patch.sum + row * patch.row_stride + kParts * v * kWidth;
+  const std::size_t count = kParts * (patch.columns - v * kWidth);
+  seen.include(add_to_sum(first, patch, numbers, count));
+  if (kParts == 1 || count <= kWidth) return;
+  seen.include(add_to_sum(second, patch, numbers + kWidth, count - kWidth));
+}
+
+template <std::size_t kParts, std::size_t kVectors>
+HWY_INLINE void write_patch(Multiplications kind, const Sums<kVectors> (&products)[4],
+                            const Patch patch, SumExtent& extent) {
   SumExtent seen = extent;  // So that the compiler knows that no store changes it.
   for (std::size_t row = 0; row < patch.rows; ++row) {
     for (std::size_t v = 0; v < kVectors; ++v) {
-      const auto [real, imaginary] = sum_at(row, v);
-      const auto [first, second] = transposed(real, imaginary);
-      double* numbers = reinterpret_cast<double*>(patch.sum + row * patch.row_stride + v * kWidth);
-      const std::size_t count = 2 * (patch.columns - v * kWidth);
-      seen.include(add_to_sum(first, patch, numbers, count));
-      if (count > kWidth) seen.include(add_to_sum(second, patch, numbers + kWidth, count - kWidth));
+      Split sums{products[0][row][v], products[kParts - 1][row][v]};
+      if (kParts == 2 && kind == Multiplications::kThree) {
+        sums = {sums.real + products[2][row][v], sums.imaginary + products[2][row][v]};
+      } else if (kParts == 2) {
+        sums = {sums.real - products[2][row][v], sums.imaginary + products[3][row][v]};
+      }
+      write_sums<kParts>(sums, patch, row, v, seen);
     }
   }
   extent = seen;
 }
 
-template <std::size_t kVectors = kPatchVectors>
-HWY_INLINE void multiply_patch(Multiplications kind, const StripPart (&strip)[kParts], const double* right,
+template <std::size_t kParts, std::size_t kVectors = kPatchVectors>
+HWY_INLINE void multiply_patch(Multiplications kind, const StripPart* strip, const Real* right,
                                std::size_t depth, const Patch& patch, Lookahead& next_strip,
                                SumExtent& extent) {
   if constexpr (kVectors > 1) {
     if (patch.columns <= (kVectors - 1) * kWidth) {
-      return multiply_patch<kVectors - 1>(kind, strip, right, depth, patch, next_strip, extent);
+      return multiply_patch<kParts, kVectors - 1>(kind, strip, right, depth, patch, next_strip,
+                                                  extent);
     }
   }
-  Lookahead own_sum(patch.sum, patch.row_stride, patch.rows, patch.columns);
-  Sums<kVectors> sums[4];
-  const auto multiply = [&](RealProduct left_part, RealProduct right_part, Sums<kVectors>& result) {
-    multiply_real<kVectors>(strip[left_part], right + right_part * depth * kVectors * kWidth, depth,
-                            result, own_sum, next_strip);
-  };
-  if (kind == Multiplications::kThree) {
-    for (const RealProduct part : {kShared, kReal, kImaginary}) multiply(part, part, sums[part]);
-    const auto sum_at = [&](std::size_t row, std::size_t v) {
-      const Vector shared = sums[kShared][row][v];
-      return Split{shared + sums[kReal][row][v], shared + sums[kImaginary][row][v]};
-    };
-    return write_patch<kVectors>(sum_at, patch, extent);
+  // The parts of the left and the right operand in each real product. With four: ac, bc, bd, ad.
+  using Factors = std::pair<RealProduct, RealProduct>;
+  constexpr Factors kThree[] = {{kReal, kReal}, {kImaginary, kImaginary}, {kShared, kShared}};
+  constexpr Factors kFour[] = {
+      {kReal, kReal}, {kImaginary, kReal}, {kImaginary, kImaginary}, {kReal, kImaginary}};
+  const std::span<const Factors> all = kind == Multiplications::kThree
+                                           ? std::span<const Factors>(kThree)
+                                           : std::span(kFour).first(kParts * kParts);
+
+  Lookahead own_sum(patch.sum, patch.row_stride, patch.rows, kParts * patch.columns);
+  Sums<kVectors> products[4];
+  for (std::size_t i = 0; i < all.size(); ++i) {
+    multiply_real<kVectors>(strip[all[i].first], right + all[i].second * depth * kVectors * kWidth,
+                            depth, products[i], own_sum, next_strip);
   }
-  Sums<kVectors> &ac = sums[0], &bc = sums[1], &ad = sums[2], &bd = sums[3];
-  multiply(kReal, kReal, ac);
-  multiply(kImaginary, kReal, bc);
-  multiply(kReal, kShared, ad);
-  multiply(kImaginary, kShared, bd);
-  const auto sum_at = [&](std::size_t row, std::size_t v) {
-    return Split{ac[row][v] - bd[row][v], ad[row][v] + bc[row][v]};
-  };
-  write_patch<kVectors>(sum_at, patch, extent);
+  write_patch<kParts, kVectors>(kind, products, patch, extent);
 }

@@ -1,7 +1,8 @@
-// The inner loops, compiled from one source for each instruction set and chosen at run time.
+// The inner loops, compiled from one source for each element type and instruction set.
 //
-// They work on rows. A row holds one element for each of kLanes choices of the spectators, with
-// real and imaginary parts apart, so that a step is plain multiply-adds with no shuffles.
+// They work on *rows*. A row is one cache line of elements, from 4 complex doubles to 16 floats,
+// each for another choice of the spectators. These are its *lanes*. A step does the same to every
+// lane, so it is plain multiply-adds of whole rows by single numbers of the operand.
 #pragma once
 
 #include <span>
@@ -12,28 +13,33 @@
 
 namespace harrow {
 
-// Only the kernels know the order of the lanes.
-struct alignas(64) Row {
-  double real[kLanes];
-  double imaginary[kLanes];
+struct alignas(kRowBytes) Row {
+  std::byte bytes[kRowBytes];
 };
 
-// Some elements of an operand, each to be multiplied by `scale`.
-struct Column {
-  const Complex* start = nullptr;
-  std::span<const Location> offsets;
-  double scale = 1;
-};
+constexpr std::uint64_t lanes_of(ElementType type) {
+  return kRowBytes / size_of(type);
+}
+
+inline constexpr std::uint64_t kMostLanes = lanes_of(ElementType::kFloat32);
 
 // A tensor to read, and the exponent to express it with.
 struct Source {
+  template <class T>
+  T at(Location location) const {
+    const Part& part = parts[part_of(location)];
+    const auto scale = static_cast<RealOf<T>>(scale_for(part.magnitude, exp2));
+    return part.as<T>()[offset_of(location)] * scale;
+  }
+
   std::span<const Part> parts;
   std::int64_t exp2 = 0;
+};
 
-  Complex operator[](Location location) const {
-    const Part& part = parts[part_of(location)];
-    return part.data[offset_of(location)] * scale_for(part.magnitude, exp2);
-  }
+// A matrix in a tensor: each element is at the sum of `start`, its column's and its term's.
+struct MatrixPlaces {
+  Location start = 0;
+  std::span<const Location> columns, terms;
 };
 
 struct RowPlace {
@@ -41,29 +47,36 @@ struct RowPlace {
   std::uint64_t row = 0;
 };
 
-// Where some rows lie in a tensor: each element at the sum of `start`, its row's and its lane's.
+// Where the first rows of a buffer lie in a tensor: each element at the sum of `start`, its row's
+// location and its lane's.
 struct TilePlaces {
-  std::span<const Location> lanes;  // From 1 to kLanes. Missing lanes are zeros.
+  std::span<const Location> lanes;  // At least one. Missing lanes are zeros.
   Location start = 0;
   std::span<const RowPlace> rows;
+  std::uint64_t stretch = 1;  // As stretch_of(rows).
 };
 
-// Cache lines that will soon be needed: the one at `offset` elements from each address.
+// The largest number such that the rows come in stretches of so many consecutive locations.
+std::uint64_t stretch_of(std::span<const RowPlace> rows);
+
+// Cache lines that will soon be needed: those at the sums of `start`, a row and a lane.
 struct LinesAhead {
-  std::span<const Complex* const> addresses;
-  std::uint64_t offset = 0;
+  const Part* parts = nullptr;
+  std::span<const Location> lanes;
+  Location start = 0;
+  std::span<const Location> rows;
 };
 
-// output[group_rows[g] + column_rows[c]] =
-//     sum over k of input[g * inner + k] * matrix[c * inner + k]
+// output[batch_rows[b] + group_rows[g] + column_rows[c]] =
+//     the sum over k of input[b][g][k] * matrix[b][c][k], for k below `inner`.
 struct RowProduct {
   const Row* input = nullptr;
-  const Complex* matrix = nullptr;
+  const std::byte* matrix = nullptr;
   Row* output = nullptr;
   std::size_t inner = 0;
-  std::span<const std::uint16_t> group_rows;
-  std::span<const std::uint16_t> column_rows;
-  // Cache lines to request, a few at a time, so that they arrive while the arithmetic goes on.
+  std::span<const std::uint16_t> batch_rows, group_rows, column_rows;
+  bool adds = false;  // To what the output holds.
+  // Requested a few at a time, so that they arrive while the arithmetic goes on.
   LinesAhead to_read = {}, to_write = {};
 };
 
@@ -72,23 +85,23 @@ struct WeighedRows {
   double weighted_squares = 0;
 };
 
+// No sum of squares raises the underflow flag, where the processor has a fused multiply-add.
 struct SimdKernels {
-  // Returns the sum of the squares that it read.
-  double (*gather)(const Source& source, const TilePlaces& places, Row* tile);
-  Extent (*scatter)(const Row* tile, const TilePlaces& places, std::span<const Part> target);
-  // Adds each element's square to its weight.
-  void (*pack)(const Column& column, Complex* factors, double* weights);
+  void (*gather)(const Source& source, const TilePlaces& places, Row* rows);
+  void (*scatter)(const Row* rows, const TilePlaces& places, std::span<const Part> target);
+  // Writes matrix[column][term], and for each term the sum of its squares over the columns.
+  void (*pack)(const Source& source, const MatrixPlaces& places, std::byte* matrix,
+               double* weights);
   void (*multiply)(const RowProduct& product);
-  void (*multiply_add)(const RowProduct& product);  // Requests no lines.
   // Each group has a row for each weight.
   WeighedRows (*weigh)(const Row* rows, std::size_t groups, std::span<const double> weights);
-  Extent (*measure)(std::span<const Complex> values);
+  Extent (*measure)(std::span<const std::byte> elements);
 
   const char* instruction_set;
   std::size_t vector_width;  // In doubles.
 };
 
 // Those for the best instruction set of this processor.
-const SimdKernels& simd();
+const SimdKernels& simd(ElementType type = ElementType::kComplex128);
 
 }  // namespace harrow

@@ -1,0 +1,83 @@
+// One thread's work in a tile pass: one tile after another, each through all the steps.
+#pragma once
+
+#include <array>
+#include <boost/container/static_vector.hpp>
+
+#include "tensor/passes/tile_tables.h"
+
+namespace harrow {
+
+// A step's operand as the kernel reads it: [matrix, column, term].
+struct PackedOperand {
+  Magnitude magnitude;
+  std::byte* elements = nullptr;
+  double* weights = nullptr;  // For each matrix and term, the squares of its columns.
+  double squares = 0;
+  bool underflowed = false;
+  std::int64_t boost_log2 = 0;  // The step's output is enlarged by this power of two.
+};
+using PackedOperands = boost::container::static_vector<PackedOperand, kStepsPerPass>;
+
+// Weighing a tile at each step, for the error estimate, is too dear to do for all. With
+// kHeavyTiles the first is weighed, and then each one that is much heavier, coming or going, than
+// those weighed so far.
+enum class Weigh { kNoTiles, kHeavyTiles, kAllTiles };
+
+struct TileTally {
+  void include(const TileTally& other);
+
+  // The weighed tiles before each step, and after the last.
+  boost::container::static_vector<WeighedRows, kStepsPerPass + 1> before;
+  Extent output;
+  bool underflowed = false;
+};
+
+class TileWorker {
+ public:
+  static std::uint64_t scratch_rows(std::uint64_t tile_rows);
+
+  TileWorker(const TileTables& tables, const PassData& data, const PackedOperands& operands,
+             std::uint64_t tile_rows, Row* scratch, Weigh weigh);
+
+  void process(std::uint64_t first_spectator, std::uint64_t end);
+
+  TileTally tally;
+
+ private:
+  // Where a tile's lanes are in one tensor.
+  struct Lanes {
+    using Locations = boost::container::static_vector<Location, kMostLanes + 1>;
+
+    void find_lines(const Chunks& chunks, std::uint64_t line_elements);
+    TilePlaces places(const Chunks& chunks, std::size_t chunk) const;
+    LinesAhead lines_ahead(const Part* parts, const Chunks& chunks, std::size_t chunk) const;
+
+    Locations all, lines;  // The second has one for each cache line.
+  };
+
+  struct Tile {
+    Lanes input, output;
+  };
+
+  Tile take_tile(Odometer& spectator, std::uint64_t lanes) const;
+  void process(const Tile& tile, const Tile& next);
+  void apply_stages(const Tile& tile, const Tile& next);
+  void apply_stage(std::size_t stage, std::size_t chunk, const Tile& tile, const Tile& next);
+  void apply_step(std::size_t step, std::size_t chunk, Row* input, RowProduct& product);
+  Row* gather(const Tile& tile, std::size_t chunk);
+  void scatter(const Tile& tile, std::size_t chunk, Row* rows);
+
+  const SimdKernels& simd_;
+  const TileTables& tables_;
+  const PassData& data_;
+  const PackedOperands& operands_;
+  // Stages write the two tiles in turn, and the steps within a stage the two chunks.
+  std::array<Row*, 2> tiles_, chunks_;
+  Weigh weigh_;
+  bool weighing_;
+  double read_squares_ = 0;  // Of the current tile, as is the next.
+  Extent written_;
+};
+
+}  // namespace harrow

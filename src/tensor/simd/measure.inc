@@ -1,0 +1,100 @@
+// Part of simd.cc: the sizes of many numbers. Real and imaginary parts count alike.
+
+// Enough separate sums that no addition waits for the one before.
+constexpr std::size_t kChains = 4;
+
+template <class V>
+HWY_INLINE V larger(V a, V b) {
+  return a > b ? a : b;
+}
+
+template <class V>
+HWY_INLINE V absolute(V vector) {
+  using Bits = decltype(vector < vector);
+  return V(Bits(vector) & ~Bits(-V()));
+}
+
+// Combines all the numbers of a vector, by halves.
+template <bool kAdd, class Real, std::size_t kBytes = kVectorBytes>
+HWY_INLINE double reduce(Vector<Real, kBytes> vector) {
+  if constexpr (kBytes == sizeof(Real)) {
+    return vector[0];
+  } else {
+    Vector<Real, kBytes / 2> halves[2];
+    std::memcpy(halves, &vector, kBytes);
+    return reduce<kAdd, Real, kBytes / 2>(kAdd ? halves[0] + halves[1]
+                                               : larger(halves[0], halves[1]));
+  }
+}
+
+template <class Real>
+class Squares {
+ public:
+  using V = Vector<Real>;
+
+  HWY_INLINE Squares() {
+#pragma GCC unroll 4
+    for (V& sum : sums_) sum = broadcast(kSquaresFloor<Real>);
+  }
+
+  HWY_INLINE void add_product(std::size_t chain, V a, V b) {
+    sums_[chain] = multiply_add(a, b, sums_[chain]);
+  }
+
+  HWY_INLINE V by_place() const {
+    return (sums_[0] + sums_[1]) + (sums_[2] + sums_[3]) - Real(kChains * kSquaresFloor<Real>);
+  }
+
+  HWY_INLINE double total() const { return reduce<true, Real>(by_place()); }
+
+ private:
+  V sums_[kChains];
+};
+
+template <class Real>
+Extent measure(std::span<const std::byte> elements) {
+  using V = Vector<Real>;
+  constexpr std::size_t kBytesAtOnce = kChains * sizeof(V);
+  Squares<Real> squares;
+  V largest[kChains] = {};
+  alignas(V) std::byte padded[kBytesAtOnce];
+  for (std::size_t done = 0; done < elements.size(); done += kBytesAtOnce) {
+    const std::byte* numbers = elements.data() + done;
+    if (HWY_UNLIKELY(elements.size() - done < kBytesAtOnce)) {
+      std::memset(padded, 0, kBytesAtOnce);
+      std::memcpy(padded, numbers, elements.size() - done);
+      numbers = padded;
+    }
+#pragma GCC unroll 4
+    for (std::size_t chain = 0; chain < kChains; ++chain) {
+      const V sizes = absolute(load<V>(numbers + chain * sizeof(V)));
+      largest[chain] = larger(largest[chain], sizes);
+      squares.add_product(chain, sizes, sizes);
+    }
+  }
+  const V most = larger(larger(largest[0], largest[1]), larger(largest[2], largest[3]));
+  return {reduce<false, Real>(most), squares.total()};
+}
+
+template <class Real>
+WeighedRows weigh(const Row* rows, std::size_t groups, std::span<const double> weights) {
+  using V = Vector<Real>;
+  const std::size_t inner = weights.size(), vectors = groups * kRowVectors;
+  V all = {};
+  Squares<Real> weighted;
+  for (std::size_t k = 0; k < inner; ++k) {
+    Squares<Real> squares;
+    for (std::size_t first = 0; first < vectors; first += kChains) {
+#pragma GCC unroll 4
+      for (std::size_t chain = 0; chain < kChains; ++chain) {
+        if (first + chain == vectors) break;
+        const Row& row = rows[(first + chain) / kRowVectors * inner + k];
+        const V numbers = load<V>(row.bytes + chain % kRowVectors * sizeof(V));
+        squares.add_product(chain, numbers, numbers);
+      }
+    }
+    all += squares.by_place();
+    weighted.add_product(0, squares.by_place(), broadcast(static_cast<Real>(weights[k])));
+  }
+  return {reduce<true, Real>(all), weighted.total()};
+}
