@@ -229,8 +229,8 @@ void Loader::set_magnitude(Part& part, std::uint64_t elements, std::uint32_t run
   const ElementType type = context_.program.element;
   const std::span bytes(part.data, elements * size_of(type));
   part.magnitude = normalize(type, bytes);
-  if (!is_perturbed(context_.plan.checks.runs[run])) return;
-  perturb({part.as<double>(), bytes.size() / sizeof(double)}, run, place);
+  if (run == 0) return;
+  change_leaf(type, bytes, context_.plan.checks.runs[run], run, place);
   const std::int64_t exp2 = part.magnitude.exp2;
   part.magnitude = normalize(type, bytes);
   part.magnitude.exp2 += exp2;

@@ -84,7 +84,7 @@ const Modes& worked_blocks(const Program& program, const Operation& operation) {
 }  // namespace
 
 double weighted_multiply_adds(const ProductShape& shape) {
-  return multiply_add_weight(shape.element) * shape.multiply_adds() *
+  return time_per_multiply_add(shape.element) * shape.multiply_adds() *
          (1 + kRampRows / shape.rows + kRampInner / shape.inner + kRampColumns / shape.columns);
 }
 

@@ -45,10 +45,6 @@ std::uint64_t blocks_per_message(double block, double part, double blocks) {
   return static_cast<std::uint64_t>(std::max(most, 1.0));
 }
 
-double multiply_add_weight(ElementType element) {
-  return flops_per_multiply_add(element) / kFlopsPerMultiplyAdd / (is_single(element) ? 2 : 1);
-}
-
 double concurrent_nodes(const ClusterProfile& profile) {
   if (profile.cores == 0) return INFINITY;
   return static_cast<double>(profile.cores) / profile.threads;

@@ -16,9 +16,6 @@ double share_sent(std::span<const Mode> from, std::span<const Mode> to, Rank gan
 // and at most `part` of them for any one peer. A message is never larger than a block.
 std::uint64_t blocks_per_message(double block, double part, double blocks);
 
-// The time of a multiply-add of this type, over that of one of complex doubles.
-double multiply_add_weight(ElementType element);
-
 // How many of the profile's nodes can compute at the same time.
 double concurrent_nodes(const ClusterProfile& profile);
 

@@ -13,6 +13,7 @@
 #include "plan/layout/reuse.h"
 #include "plan/layout/tunables.h"
 #include "plan/memory_bound.h"
+#include "tensor/matrix_product.h"
 
 namespace harrow {
 namespace layout {
@@ -92,7 +93,7 @@ class Search {
         std::clamp<double>(std::ceil(kMemorySlack * root.peak / problem_.pool), 1, kMostNodes));
     const ElementType element = problem_.network.element;
     const double work = GangRates(problem_.profile, element, 1)
-                            .arithmetic(multiply_add_weight(element) * root.multiply_adds);
+                            .arithmetic(time_per_multiply_add(element) * root.multiply_adds);
     const double nodes =
         std::min<double>(problem_.profile.nodes, concurrent_nodes(problem_.profile));
     const auto for_speed =

@@ -2,7 +2,6 @@
 
 #include <cmath>
 
-#include "plan/cost/gang_rates.h"
 #include "plan/layout/fit.h"
 #include "tensor/matrix_product.h"
 
@@ -22,7 +21,7 @@ Scoring::Scoring(const ClusterProfile& profile, const PlanOptions& options, Elem
       nodes_(profile.nodes),
       threads_(profile.threads),
       cores_(profile.cores > 0 ? profile.cores : nodes_ * threads_),
-      multiply_add_weight_(multiply_add_weight(element)),
+      multiply_add_weight_(time_per_multiply_add(element)),
       element_weight_(static_cast<double>(size_of(element)) / sizeof(Complex)),
       multiply_adds_per_core_(profile.rates.flops_per_core / kFlopsPerMultiplyAdd),
       sent_element_(objective_ == Objective::kFlops ? 0
