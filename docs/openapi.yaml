@@ -102,7 +102,7 @@ paths:
       summary: The mantissa of a job that is done.
       responses:
         "200":
-          description: Row-major little-endian complex doubles. Check them against the job's result.sha256.
+          description: Row-major and little-endian, of the type result.dtype. Check them against the job's result.sha256.
           content:
             application/octet-stream: {}
         "401": {$ref: "#/components/responses/Unknown"}
@@ -534,10 +534,11 @@ components:
     Result:
       description: The value is the mantissa, which has a route of its own, times 2^exp2.
       type: object
-      required: [shape, exp2, error_estimate, log2_error, assurance, inexact, inexact_cause, inexact_reason,
+      required: [shape, dtype, exp2, error_estimate, log2_error, assurance, inexact, inexact_cause, inexact_reason,
                  bytes, sha256, stats]
       properties:
         shape: {type: array, items: {type: integer}}
+        dtype: {enum: [float64, complex128], description: Real if no value in the network has an imaginary part.}
         exp2: {type: integer}
         error_estimate: {type: [number, "null"], description: Relative. Null if it is infinite.}
         log2_error: {type: [number, "null"], description: "log2 of the same error, not relative. Null if that is 0, or if both are infinite."}

@@ -28,7 +28,7 @@ while [[ $(jq .ended_at <<<"$job") == null ]]; do
   job=$(api "$jobs/$id?wait=60")
 done
 
-# The result is a mantissa, in complex doubles, times 2^exp2.
+# The result is a mantissa, in doubles of the type .result.dtype, times 2^exp2.
 read -r real _ < <(api "$jobs/$id/result" | od -An -t f8)
 value=$(jq "$real * pow(2; .result.exp2) | round" <<<"$job")
 echo "job $id gives $value"

@@ -61,6 +61,10 @@ def strip(width: int, length: int) -> Problem:
     return Recipe("strip", Lattice("square", width, length)).make(seed=0)
 
 
+def real_strip(width: int, length: int) -> Problem:
+    return Recipe("strip", Lattice("square", width, length), plain=True, real=True).make(seed=0)
+
+
 def submit_endless_job(client: harrow.Client, **options: Any) -> harrow.Job:
     """Slicing a long network multiplies its work: this would take hours."""
     return submit(client, strip(8, 100), min_slices=1 << 16, planning_seconds=0.1, **options)

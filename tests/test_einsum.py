@@ -72,7 +72,9 @@ def test_numpys_keywords_are_honoured():
 def test_only_real_operands_may_give_a_real_result():
     a = np.arange(4.0).reshape(2, 2)
     assert harrow.einsum("ab,bc", a, a, out=np.empty((2, 2))) == pytest.approx(a @ a)
-    assert isinstance(harrow.einsum("aa", a, dtype=float), float)
+    assert isinstance(harrow.einsum("aa", a), float)
+    assert isinstance(harrow.einsum("aa", a + 0j), complex)
+    assert isinstance(harrow.einsum("aa", a, dtype=complex), complex)
     with pytest.raises(TypeError, match="Cannot cast"):
         harrow.einsum("aa", 1j * a, dtype=float)
 

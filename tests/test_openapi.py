@@ -105,7 +105,7 @@ def use_jobs(api, client):
     body = submission(**EVERY_OPTION)
     id = api("POST /v1/jobs", content=body, headers={"Idempotency-Key": "openapi"})["id"]
     eventually(lambda: api("GET /v1/jobs/{id}", id, params={"wait": 10})["result"])
-    assert len(api("GET /v1/jobs/{id}/result", id)) == 16
+    assert len(api("GET /v1/jobs/{id}/result", id)) == 8
     assert api("GET /v1/jobs", params={"owner": "openapi", "name": "openapi", "state": "done"})
     api("POST /v1/jobs", status=400, content=submission(unknown=1))
     api("POST /v1/jobs", status=422, content=body, headers={"Harrow-SHA256": "0" * 64})

@@ -32,7 +32,7 @@ class Plan:
     ssa_path: list[tuple[int, int]] = field(repr=False)  # Over the given tensors.
     sliced_indices: list[Hashable]
     slices: int
-    flops: float  # A complex multiply-add is 8.
+    flops: float  # A complex multiply-add is 8, and a real one 2.
     unsliced_flops: float
     width: float  # log2 of the elements of a slice's largest tensor.
     exchanges: int  # In one slice.
@@ -113,6 +113,7 @@ def plan(
     """Plans for a cluster of `nodes` with `memory` each, which need not exist.
 
     `memory=None` sets no bound. `seconds` is the planner's budget; by default it follows the job.
+    `real=True` says that all the tensors are real, which halves the memory.
     `objective="flops"` ranks orders by flops alone. `picture` names an SVG file to draw the plan
     in. The other options are `Client.submit`'s, and those of `harrow plan`, such as `threads` for
     each node, `disk_rate` and `search_threads`. Raises Refused if the network cannot fit.

@@ -23,11 +23,11 @@ def einsum(
     client: Client | None = None,
     **options: Any,
 ) -> Any:
-    """Like `numpy.einsum`, on this machine or through `client`, always in complex doubles.
+    """Like `numpy.einsum`, on this machine or through `client`, always in double precision.
 
     Takes `einsum("ab,bc->ac", a, b)` with any Unicode letters, or `einsum(a, [0, 1], b, [1, 2])`
     with any hashable labels; an implicit output; and ellipses, which broadcast. `out`, `dtype`,
-    `order` and `casting` apply to the result, which they may make real if all operands are. The
+    `order` and `casting` apply to the result, which is otherwise real if all operands are. The
     other options are those of `contract`.
 
     Raises OverflowError for a value beyond the range of a float: `contract` can give that.
@@ -44,13 +44,12 @@ def einsum(
     inputs, output = _expand(terms, output, shapes)
     inputs = _broadcast(inputs, shapes)
     value = contract(arrays, inputs, output, optimize=optimize, client=client, **options).value
-    wanted = np.dtype(dtype or complex) if out is None else out.dtype
-    if wanted.kind != "c" and not any(np.iscomplexobj(array) for array in arrays):
-        value = value.real
+    if any(np.iscomplexobj(array) for array in arrays):
+        value = value.astype(complex)  # As in numpy, even if no imaginary part is used.
     if out is not None:
         np.copyto(out, value, casting=casting)
         return out
-    return value.astype(wanted, order=order, casting=casting, copy=False)
+    return value.astype(dtype or value.dtype, order=order, casting=casting, copy=False)
 
 
 def _parse(equation: str) -> tuple[list[Term], Term | None]:

@@ -42,15 +42,16 @@ class Result:
 
     @property
     def value(self) -> Any:
-        """The tensor in complex doubles: an array, or a number if there is no open index.
+        """The tensor in doubles: an array, or a number if there is no open index.
 
         Raises OverflowError rather than give infinity or a false zero.
         """
         shift = max(-_LONGEST_SHIFT, min(self.exp2, _LONGEST_SHIFT))
-        value = np.empty(self.mantissa.shape, dtype=complex)
+        value = np.empty(self.mantissa.shape, dtype=self.mantissa.dtype)
         with np.errstate(over="ignore", under="ignore"):
             value.real = np.ldexp(self.mantissa.real, shift)
-            value.imag = np.ldexp(self.mantissa.imag, shift)
+            if np.iscomplexobj(value):
+                value.imag = np.ldexp(self.mantissa.imag, shift)
             lost_digits = self.mantissa.any() and np.abs(value).max() < np.finfo(float).tiny
         if lost_digits or np.isinf(value).any() or np.any((value == 0) & (self.mantissa != 0)):
             raise OverflowError(
@@ -61,7 +62,7 @@ class Result:
     def log(self) -> Any:
         """The complex natural logarithm of each entry, however large or small."""
         with np.errstate(divide="ignore"):
-            return np.log(self.mantissa) + self.exp2 * math.log(2)
+            return np.log(self.mantissa + 0j) + self.exp2 * math.log(2)
 
     def log10(self) -> Any:
         """The decimal logarithm of each entry's magnitude."""
@@ -95,7 +96,7 @@ class Result:
     def _text(self, spec: str, prefix: str = "") -> str:
         return np.array2string(
             self.mantissa,
-            formatter={"complex_kind": lambda entry: self._format_entry(complex(entry), spec)},
+            formatter={"all": lambda entry: self._format_entry(complex(entry), spec)},
             separator=", ",
             prefix=prefix,
             threshold=16,

@@ -78,7 +78,7 @@ class Requests:
 
 
 def _error_of(mantissa: bytes, result: dict, submission: Submission) -> float:
-    if len(mantissa) != 16 * math.prod(result["shape"]):
+    if len(mantissa) != np.dtype(result["dtype"]).itemsize * math.prod(result["shape"]):
         return math.inf
-    array = np.frombuffer(mantissa, dtype="<c16").reshape(result["shape"])
+    array = np.frombuffer(mantissa, dtype=result["dtype"]).reshape(result["shape"])
     return submission.reference.error_of(array, result["exp2"])
