@@ -19,8 +19,8 @@ class Requests {
 
   HWY_INLINE void make_some() {
     constexpr int kIntoL2 = 2;
+    if (done_ == lines_.rows.size()) return;
     const std::size_t end = std::min(done_ + per_block_, lines_.rows.size());
-    if (done_ == end) return;
     for (const Location lane : lines_.lanes) {
       for (std::size_t row = done_; row < end; ++row) {
         const Location location = lines_.start + lane + lines_.rows[row];
@@ -92,9 +92,6 @@ class Block {
 #pragma GCC unroll 4
     for (std::size_t v = 0; v < kVectors; ++v) {
       values[v] = load<V>(rows[v / kRowVectors * inner].bytes + offset_in_row(v));
-#if HWY_ARCH_X86_64
-      asm("" : "+v"(values[v]));  // Or the compiler would load it again for each use.
-#endif
     }
 #pragma GCC unroll 6
     for (std::size_t c = 0; c < kColumns; ++c) {
@@ -112,67 +109,61 @@ class Block {
   V sums_[kColumns][kVectors];
 };
 
-// Some of a product's groups or columns, in blocks of `size` each.
-struct Blocks {
-  std::size_t size = 0, begin = 0, end = 0;
-};
-
-// The fewest blocks of at most kMost, as even as can be: 16 columns are 6, and then 5 and 5.
-template <std::size_t kMost>
-HWY_INLINE std::array<Blocks, 2> even_blocks(std::uint32_t count) {
-  const std::uint32_t blocks = divide_up(count, kMost), size = count / blocks;
-  const std::size_t in_larger = count % blocks * (size + 1);
-  return {{{size + 1, 0, in_larger}, {size, in_larger, count}}};
-}
-
-template <class T, std::size_t kGroups, std::size_t kColumns>
-HWY_NOINLINE void multiply_blocks(const RowProduct& product, const Blocks groups,
-                                  const Blocks columns, std::span<Requests<T>> requests) {
-  const std::size_t inner = product.inner;
-  const Row* input = product.input;
-  const T* matrix = reinterpret_cast<const T*>(product.matrix);
-  for (const std::size_t batch_row : product.batch_rows) {
-    for (std::size_t g = groups.begin; g < groups.end; g += kGroups) {
-      for (std::size_t c = columns.begin; c < columns.end; c += kColumns) {
-        for (Requests<T>& lines : requests) lines.make_some();
-        const Block<T, kGroups, kColumns> block(input + g * inner, matrix + c * inner, inner);
-        Row* const output = product.output + batch_row;
-        if (HWY_UNLIKELY(product.adds)) {
-          block.template write<true>(output, &product.group_rows[g], &product.column_rows[c]);
-        } else {
-          block.template write<false>(output, &product.group_rows[g], &product.column_rows[c]);
-        }
-      }
-    }
-    input += product.group_rows.size() * inner;
-    matrix += product.column_rows.size() * inner;
-  }
+// Kept out of line, so that nothing else competes for the registers.
+template <class T, bool kAdds, std::size_t kGroups, std::size_t kColumns>
+HWY_NOINLINE void multiply_block(const Row* rows, const T* factors, std::size_t inner, Row* output,
+                                 const std::uint16_t* group_rows,
+                                 const std::uint16_t* column_rows) {
+  const Block<T, kGroups, kColumns> block(rows, factors, inner);
+  block.template write<kAdds>(output, group_rows, column_rows);
 }
 
 // One function for each size of block.
-template <class T, std::size_t... kShapes>
+template <class T, bool kAdds, std::size_t... kShapes>
 constexpr auto list_block_functions(std::index_sequence<kShapes...>) {
   return std::array{
-      &multiply_blocks<T, kShapes / kBlockColumns + 1, kShapes % kBlockColumns + 1>...};
+      &multiply_block<T, kAdds, kShapes / kBlockColumns + 1, kShapes % kBlockColumns + 1>...};
 }
 
-template <class T>
-void multiply(const RowProduct& product) {
-  static constexpr auto kFunctions =
-      list_block_functions<T>(std::make_index_sequence<kBlockGroups * kBlockColumns>());
-  const std::size_t blocks = product.batch_rows.size() *
-                             divide_up(product.group_rows.size(), kBlockGroups) *
-                             divide_up(product.column_rows.size(), kBlockColumns);
-  Requests<T> both[] = {{product.to_read, blocks}, {product.to_write, blocks}};
-  std::span<Requests<T>> requests = both;
-  if (product.to_write.rows.empty()) requests = requests.first(1);
-  if (product.to_read.rows.empty()) requests = requests.subspan(1);
+// Cuts groups or columns into the fewest blocks of at most kMost, as even as can be: 16 columns
+// are 6, 5 and 5.
+template <std::size_t kMost>
+struct EvenBlocks {
+  explicit EvenBlocks(std::uint32_t total)
+      : count(divide_up(total, kMost)), least(total / count), in_larger(total % count * (least + 1)) {}
 
-  for (const Blocks& groups : even_blocks<kBlockGroups>(product.group_rows.size())) {
-    for (const Blocks& columns : even_blocks<kBlockColumns>(product.column_rows.size())) {
-      if (groups.begin == groups.end || columns.begin == columns.end) continue;
-      const std::size_t shape = (groups.size - 1) * kBlockColumns + columns.size - 1;
-      kFunctions[shape](product, groups, columns, requests);
+  std::size_t size_at(std::size_t first) const { return least + (first < in_larger); }
+
+  std::uint32_t count, least, in_larger;
+};
+
+template <class T>
+void multiply(const RowProduct& given) {
+  constexpr std::make_index_sequence<kBlockGroups * kBlockColumns> kShapes;
+  static constexpr auto kReplacing = list_block_functions<T, false>(kShapes);
+  static constexpr auto kAdding = list_block_functions<T, true>(kShapes);
+  const RowProduct product = given;  // So that the compiler knows that no store changes it.
+  const auto& functions = product.adds ? kAdding : kReplacing;
+  const std::size_t groups = product.group_rows.size(), columns = product.column_rows.size();
+  const EvenBlocks<kBlockGroups> group_blocks(groups);
+  const EvenBlocks<kBlockColumns> column_blocks(columns);
+  const std::size_t blocks = product.batch_rows.size() * group_blocks.count * column_blocks.count;
+  Requests<T> reads(product.to_read, blocks), writes(product.to_write, blocks);
+
+  const Row* rows = product.input;
+  const T* matrix = reinterpret_cast<const T*>(product.matrix);
+  for (const std::size_t batch_row : product.batch_rows) {
+    for (std::size_t g = 0, height; g < groups; g += height, rows += height * product.inner) {
+      height = group_blocks.size_at(g);
+      for (std::size_t c = 0, width; c < columns; c += width) {
+        width = column_blocks.size_at(c);
+        reads.make_some();
+        writes.make_some();
+        functions[(height - 1) * kBlockColumns + width - 1](
+            rows, matrix + c * product.inner, product.inner, product.output + batch_row,
+            &product.group_rows[g], &product.column_rows[c]);
+      }
     }
+    matrix += columns * product.inner;
   }
 }
