@@ -379,16 +379,18 @@ TEST_F(ExecutorTest, RealNumbersAndSinglePrecisionEachHalveTheBytesSentAndCaptur
     run_gang(problem, plan, watchers, {task});
     return watchers[1].stats;
   };
-  const ExecutionStats widest = costs_in(ElementType::kComplex128);
-  for (const auto element :
-       {ElementType::kFloat64, ElementType::kComplex64, ElementType::kFloat32}) {
-    const ExecutionStats stats = costs_in(element);
-    const double share = size_of(element) / 16.0;
-    // Each piece also has a magnitude, of the same size in every type.
-    EXPECT_NEAR(1.0 * stats.bytes_sent / widest.bytes_sent, share, 0.1);
-    EXPECT_NEAR(1.0 * stats.checkpoint_bytes / widest.checkpoint_bytes, share, 0.1);
-    EXPECT_EQ(stats.flops, widest.flops / (is_real(element) ? 4 : 1));
+  const ExecutionStats of_16 = costs_in(ElementType::kComplex128);
+  const ExecutionStats real = costs_in(ElementType::kFloat64);
+  const ExecutionStats single = costs_in(ElementType::kComplex64);
+  const ExecutionStats of_4 = costs_in(ElementType::kFloat32);
+  for (const auto bytes : {&ExecutionStats::bytes_sent, &ExecutionStats::checkpoint_bytes}) {
+    EXPECT_EQ(real.*bytes, single.*bytes);
+    // Each piece also has a magnitude, of the same size in every type, which differences remove.
+    EXPECT_GT(real.*bytes, of_4.*bytes);
+    EXPECT_EQ(of_16.*bytes - real.*bytes, 2 * (real.*bytes - of_4.*bytes));
   }
+  EXPECT_EQ(single.flops, of_16.flops);
+  EXPECT_EQ(real.flops, of_16.flops / 4);
 }
 
 TEST(Embedded, APlanForRealLeavesGivesNoNumberForComplexOnes) {

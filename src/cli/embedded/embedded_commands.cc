@@ -55,7 +55,10 @@ JobStatus run_plan(const Plan& plan, const ClusterProfile& profile, const Path& 
   job.progress.costs = {.flops = result.stats.flops,
                         .peak_node_bytes = peak_private_memory(),
                         .computing = result.stats.computing};
-  job.result = {result.summary.shape, result.summary.exp2, result.accuracy};
+  job.result = {.shape = result.summary.shape,
+                .exp2 = result.summary.exp2,
+                .accuracy = result.accuracy,
+                .element = result.summary.element};
   job.ended_at = wall_now();
   return job;
 }

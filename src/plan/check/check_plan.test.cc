@@ -40,8 +40,8 @@ TEST_F(CheckPlan, DecodingGivesBackWhatWasEncoded) {
 
 TEST_F(CheckPlan, NamesAnUnknownFormat) {
   std::string bytes = encode_plan(strip);
-  bytes[0] = 9;
-  EXPECT_THAT([&] { decode_plan(bytes); }, ThrowsMessage<Corrupt>(HasSubstr("format 9")));
+  bytes[0] = 99;
+  EXPECT_THAT([&] { decode_plan(bytes); }, ThrowsMessage<Corrupt>(HasSubstr("format 99")));
 }
 
 TEST_F(CheckPlan, RefusesALeafLoadedTwice) {

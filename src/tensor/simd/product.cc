@@ -22,7 +22,7 @@ namespace hn = hwy::HWY_NAMESPACE;
 
 // A mapping of its own, so that the system has it back when the thread ends.
 void* packing_memory() {
-  static thread_local const Pool memory(kPackingBytesPerThread / sizeof(Complex), 0);
+  static thread_local const Pool memory(kPackingBytesPerThread, 0);
   return memory.planned().data();
 }
 

@@ -26,7 +26,7 @@ DRAIN_SECONDS = 300
 AUDITORS = 3
 # By client: the kinds of job that it takes in turn, and its rest between two of them.
 SUBMITTERS = {
-    "long": (["long", "longest", "long-odd", "long", "long-large"], 0),
+    "long": (["long", "longest", "long-odd", "long", "long-large", "long-real"], 0),
     "mixed": (["65536-slices", "open", "fat", "sliced", "needs-most-nodes", "sliced-gangs"], 0.5),
     "small": (["tiny", "tiny", "tiny", "open"], 0.7),
 }

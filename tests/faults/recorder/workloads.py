@@ -51,6 +51,11 @@ def _standard(shape: Shape, opened: int = 0) -> Callable[[Generator], Problem]:
     return lambda rng: Recipe("faults", shape, opened).make(seed=int(rng.integers(1 << 30)))
 
 
+def _real_lattice(shape: Lattice) -> Callable[[Generator], Problem]:
+    recipe = Recipe("faults", shape, plain=True, real=True)
+    return lambda rng: recipe.make(seed=int(rng.integers(1 << 30)))
+
+
 # By kind: how to make the network, and the options that it is submitted with. None limits the
 # planner by the clock, which on a busy machine can make a job a thousand times dearer.
 KINDS: dict[str, tuple[Callable[[Generator], Problem], dict]] = {
@@ -60,6 +65,7 @@ KINDS: dict[str, tuple[Callable[[Generator], Problem], dict]] = {
     "longest": (_standard(Lattice("square", 10, 160)), {"gang_size": 3}),
     "long-large": (_standard(Lattice("square", 10, 36)), {}),
     "needs-most-nodes": (_standard(Lattice("square", 11, 13)), {}),
+    "long-real": (_real_lattice(Lattice("square", 10, 160)), {"gang_size": 3}),
     "fat": (_standard(Chain((8, 10, 12), 8)), {"gang_size": 4}),
     "fat-long": (_standard(Chain((10, 12, 12), 8)), {"gang_size": 4}),
     # Neighbouring slices share work, so a gang resumes in the middle of what they share.
@@ -81,15 +87,16 @@ class Submission:
 
 
 def make_submission(kind: str, key: str, rng: Generator) -> Submission:
-    """The first tensor takes a random phase, so that no job's answer passes for another's."""
+    """The first tensor takes a random factor, so that no job's answer passes for another's."""
     problem, all_but_first = prepared(kind)
-    phase = np.exp(2j * np.pi * rng.random())
+    draw = rng.random()
+    factor = 1 + draw if kind.endswith("-real") else np.exp(2j * np.pi * draw)
     npz = io.BytesIO(all_but_first)
     with zipfile.ZipFile(npz, "a") as archive, archive.open("t0.npy", "w") as entry:
-        np.save(entry, problem.arrays[0] * phase)
+        np.save(entry, problem.arrays[0] * factor)
     options = {"name": key, "path": problem.ssa_path, **KINDS[kind][1]}
     body = json.dumps(options).encode() + b"\n" + npz.getvalue()
-    return Submission(key, kind, body, problem.reference.times(phase))
+    return Submission(key, kind, body, problem.reference.times(factor))
 
 
 @cache
