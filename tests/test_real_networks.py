@@ -67,7 +67,7 @@ def test_a_real_network_fits_where_a_complex_one_does_not_and_resumes_from_a_che
             job = submit(client, problem, gang_size=6, planning_seconds=0.2)
             with held_job(nodes) as hold:
                 hold.advance_until(lambda: any(g.checkpoint_step for g in job.status().gangs))
-                os.killpg(hold.member.pid, signal.SIGKILL)
+                os.killpg(hold.members[0].pid, signal.SIGKILL)
             result = job.result(PATIENCE_SECONDS)
         assert_right(problem, result)
         assert result.stats.recoveries >= 1
