@@ -535,7 +535,7 @@ components:
       description: The value is the mantissa, which has a route of its own, times 2^exp2.
       type: object
       required: [shape, dtype, exp2, error_estimate, log2_error, assurance, inexact, inexact_cause, inexact_reason,
-                 bytes, sha256, stats]
+                 bytes, sha256, number, stats]
       properties:
         shape: {type: array, items: {type: integer}}
         dtype: {enum: [float64, complex128], description: Real if no value in the network has an imaginary part.}
@@ -547,6 +547,7 @@ components:
         inexact_cause: {enum: [cancellation, underflow, null]}
         inexact_reason: {type: [string, "null"], description: "The cause and what to do, as a sentence."}
         bytes: {type: integer, description: Of the mantissa.}
+        number: {type: [array, "null"], items: {type: number}, description: "If the shape is empty, the mantissa's real and imaginary parts."}
         sha256: {$ref: "#/components/schemas/Sha256"}
         stats: {$ref: "#/components/schemas/Stats"}
 

@@ -123,6 +123,7 @@ def test_an_amplitude_comes_from_a_circuit_file(name, tmp_path):
     file = tmp_path / name
     file.write_text(CIRCUIT_FILES[name])
     assert harrow.amplitude(file, "110").value == pytest.approx(0.5 + 0.5j)
+    assert harrow.amplitude(CIRCUIT_FILES[name], "110").value == pytest.approx(0.5 + 0.5j)
     assert harrow.amplitude(str(file), [0, 0, 1]).value == 0
     with pytest.raises(harrow.Refused, match="each of 3 qubits"):
         harrow.amplitude(file, "11")
@@ -139,7 +140,7 @@ def test_open_qubits_are_axes_in_the_order_of_the_qubits():
 def test_these_packages_are_optional():
     script = """
 import sys
-sys.modules.update(dict.fromkeys(["quimb", "cotengra", "opt_einsum", "IPython"]))
+sys.modules.update(dict.fromkeys(["quimb", "qiskit", "cotengra", "opt_einsum", "IPython"]))
 import harrow
 assert harrow.einsum("a,a", [1, 2], [3, 4]) == 11
 assert harrow.Optimizer()(["a", "a"], "", {"a": 2}) == [(0, 1)]
@@ -168,3 +169,15 @@ def test_amplitudes_follow_an_initial_state_controls_and_later_gates(gate_contra
             circuit.apply_gate("RX", 0.4, 2, controls=controls)
         state = circuit.psi.to_dense(optimize="greedy").reshape([2] * 4)
         assert np.allclose(harrow.amplitude(circuit, "****").value, state)
+
+
+def test_plan_takes_a_quimb_network_and_contract_a_single_tensor():
+    network = quimb_tensor.PEPS.rand(3, 3, 2, seed=0)
+    network.exponent = 2.0
+    found = harrow.plan(network, nodes=4, memory="64MiB")
+    assert len(found.ssa_path) == 8 and found.flops > 0
+    assert [line.split(":")[0] for line in str(found).splitlines()[:2]] == ["time", "nodes"]
+
+    result = harrow.contract(network, optimize=found)
+    assert np.allclose(result, network.contract(output_inds=result.labels).data)
+    assert np.allclose(harrow.contract(network[0, 0]), network[0, 0].data)

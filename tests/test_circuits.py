@@ -1,0 +1,82 @@
+"""Circuits from qiskit, and many amplitudes in one job, against qiskit's own state vector."""
+
+import numpy as np
+import pytest
+from qiskit import QuantumCircuit
+from qiskit.circuit import Parameter
+from qiskit.circuit.library import QFTGate, RYGate
+from qiskit.circuit.random import random_circuit
+from qiskit.quantum_info import Statevector, random_unitary
+
+import harrow
+
+
+def state_of(circuit: QuantumCircuit) -> np.ndarray:
+    """With qubit 0 as the first axis."""
+    return Statevector(circuit).data.reshape([2] * circuit.num_qubits).T
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_qiskit_circuit_gives_qiskits_state_with_its_global_phase(seed):
+    circuit = random_circuit(5, 8, max_operands=4, seed=seed)
+    circuit.global_phase = 0.3
+    inner = random_circuit(2, 2, seed=seed)
+    inner.global_phase = 1.1
+    circuit.append(inner.to_gate(), [3, 1])
+    circuit.append(QFTGate(4), [4, 0, 2, 1])
+    circuit.append(RYGate(0.4).control(3, ctrl_state="101", annotated=False), [2, 4, 0, 3])
+    circuit.unitary(random_unitary(16, seed=seed), [1, 4, 3, 0])
+    expected = state_of(circuit)
+    circuit.measure_all()
+    assert np.abs(harrow.amplitude(circuit, "*****").value - expected).max() < 1e-13
+
+
+@pytest.mark.parametrize(
+    ("spoil", "complaint"),
+    [
+        (lambda circuit: circuit.reset(0), "'reset' is not a gate"),
+        (lambda circuit: (circuit.measure(0, 0), circuit.h(0)), "'h' follows a measurement"),
+        (lambda circuit: circuit.rx(Parameter("angle"), 0), "no value: angle"),
+    ],
+)
+def test_a_qiskit_circuit_that_has_no_amplitudes_is_refused(spoil, complaint):
+    circuit = QuantumCircuit(1, 1)
+    spoil(circuit)
+    with pytest.raises(harrow.Refused, match=complaint):
+        harrow.amplitude(circuit, "0")
+
+
+@pytest.mark.parametrize("options", [{}, {"min_slices": 40}, {"sliced_indices": ["bitstring"]}])
+def test_many_amplitudes_come_from_one_job_in_their_order(client, options):
+    circuit = random_circuit(10, 12, max_operands=2, seed=0)
+    bitstrings = np.random.default_rng(0).integers(2, size=(37, 10))
+    bitstrings[:, 4], bitstrings[5] = 1, bitstrings[6]
+    found = harrow.amplitudes(circuit, bitstrings, client=client, **options)
+    assert np.abs(found.value - state_of(circuit)[tuple(bitstrings.T)]).max() < 1e-13
+
+
+def test_many_amplitudes_may_leave_the_same_qubits_open():
+    circuit = random_circuit(3, 6, seed=1)
+    state = state_of(circuit)
+    found = harrow.amplitudes(circuit, ["0*1", "1*1"])
+    assert found.labels == ("bitstring", "k1") and np.allclose(found, state[:, :, 1])
+    assert np.allclose(harrow.amplitudes(circuit, ["***"] * 2), [state, state])
+    assert harrow.amplitudes(circuit, []).shape == (0,)
+    with pytest.raises(harrow.Refused, match="same places"):
+        harrow.amplitudes(circuit, ["0*1", "*01"])
+
+
+def test_bitstrings_reach_only_the_last_gates_even_if_a_qubit_is_only_ever_a_control():
+    rng = np.random.default_rng(0)
+    circuit = QuantumCircuit(14)
+    circuit.h(0)
+    for cycle in range(40):
+        for qubit in range(1, 14):
+            circuit.u(*rng.uniform(0, 6, 3), qubit)
+        for qubit in range(cycle % 2, 13, 2):
+            circuit.cz(qubit, qubit + 1)
+    bitstrings = rng.integers(2, size=(200, 14))
+    network = harrow.amplitudes_network(circuit, bitstrings)
+    assert sum("bitstring" in labels for labels in network.structure.inputs) < 2 * 14
+    many = harrow.contract(network)
+    assert np.abs(many.value - state_of(circuit)[tuple(bitstrings.T)]).max() < 1e-13
