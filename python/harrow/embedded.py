@@ -130,7 +130,8 @@ def plan(
     check_keywords("plan", options, PLAN_OPTIONS)
     structure = as_structure(inputs, output, size_dict)
     if size_dict is None:
-        options.setdefault("real", not any(np.imag(array).any() for array in inputs.arrays))
+        arrays = as_network(inputs, None, output).arrays
+        options.setdefault("real", not any(np.iscomplex(array).any() for array in arrays))
     options |= {"nodes": nodes, "memory": memory, "objective": objective}
     options.setdefault("planning_seconds", seconds)
     options = engine_options(structure, optimize, options)
