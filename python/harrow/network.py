@@ -107,7 +107,7 @@ def as_network(
 def as_structure(
     inputs: Any, output: Labels | None, sizes: Mapping[Hashable, int] | None
 ) -> Structure:
-    """From labels with their sizes, a Network, or a quimb TensorNetwork. No value is read."""
+    """From labels with their sizes, a Network, or a quimb TensorNetwork."""
     if sizes is not None:
         return Structure(inputs, output, sizes)
     if isinstance(inputs, Network):

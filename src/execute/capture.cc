@@ -22,13 +22,13 @@ struct CaptureIdentity {
   std::uint32_t run = 0;
 };
 
-Bytes record_bytes(std::uint64_t elements) {
-  return sizeof(Magnitude) + elements * sizeof(Complex) + sizeof(Checksum);
+Bytes record_bytes(Bytes elements) {
+  return sizeof(Magnitude) + elements + sizeof(Checksum);
 }
 
-Transport::Buffers buffers_of(Part& part, std::uint64_t elements) {
+Transport::Buffers buffers_of(Part& part, Bytes size) {
   Transport::Buffers buffers;
-  append_part(buffers, part, elements);
+  append_part(buffers, part, size);
   return buffers;
 }
 
@@ -54,7 +54,7 @@ Bytes total_bytes(std::span<const RecordRun> runs) {
 // that one from another place or another moment is detected like any other damage.
 class Contents {
  public:
-  Contents(const CaptureScope& scope, const Position& position) : program_(scope.context.program) {
+  Contents(const CaptureScope& scope, const Position& position) : program_(scope.context.program), element_(scope.context.values.element()) {
     const SliceRange range = position.invariant() ? SliceRange{} : scope.task.slices;
     seed_ = checksum(
         bytes_of(encode(CaptureIdentity{kCaptureFormat, position, range, scope.task.run})));
@@ -65,8 +65,8 @@ class Contents {
       sum_chunks = {scope.sum_layout.first_chunk(range.begin),
                     scope.sum_layout.chunks_before(*position.slice)};
     }
-    for (ValueId value : replicated) head.push_back({1, record_bytes(elements_of(value))});
-    head.push_back({sum_chunks.size(), record_bytes(scope.sum_layout.chunk_elements)});
+    for (ValueId value : replicated) head.push_back({1, record_bytes(replicated_bytes(value))});
+    head.push_back({sum_chunks.size(), record_bytes(scope.sum_layout.chunk_bytes())});
   }
 
   Checksum record_checksum(std::uint64_t value, std::uint64_t number,
@@ -78,16 +78,16 @@ class Contents {
     return stream.finish();
   }
 
-  std::uint64_t elements_of(ValueId value) const { return volume(program_.values[value].modes); }
+  Bytes replicated_bytes(ValueId value) const { return volume(program_.values[value].modes) * size_of(element_); }
 
   // The records of a capture, up to its share of the first so many blocked values.
   std::vector<RecordRun> records(Rank rank, const Deal& deal, std::size_t shares) const {
     std::vector<RecordRun> runs;
     if (rank == 0) runs = head;
     for (ValueId value : std::span(blocked).first(shares)) {
-      const Share share = share_shape(program_.values[value], rank, deal);
+      const Share share = share_shape(program_.values[value], element_, rank, deal);
       runs.push_back(
-          {share.blocks.size() * share.pieces_per_block, record_bytes(share.piece_elements)});
+          {share.blocks.size() * share.pieces_per_block, record_bytes(share.piece_bytes)});
     }
     return runs;
   }
@@ -99,20 +99,21 @@ class Contents {
 
  private:
   const Program& program_;
+  ElementType element_;
   Checksum seed_;
 };
 
 // Replicated values and the sum are changed in place, so they cannot be pinned.
 void write_head(const CaptureScope& scope, const Contents& contents, CaptureImage& image) {
-  const auto write = [&](std::uint64_t value, std::uint64_t number, Part part, std::uint64_t size) {
+  const auto write = [&](std::uint64_t value, std::uint64_t number, Part part, Bytes size) {
     const Transport::Buffers buffers = buffers_of(part, size);
     image.write(buffers, contents.record_checksum(value, number, buffers));
   };
   for (ValueId value : contents.replicated) {
-    write(value, 0, scope.context.values.replicated(value), contents.elements_of(value));
+    write(value, 0, scope.context.values.replicated(value), contents.replicated_bytes(value));
   }
   for (auto chunk = contents.sum_chunks.begin; chunk < contents.sum_chunks.end; ++chunk) {
-    write(kSumRecord, chunk, scope.sum->read(chunk), scope.sum_layout.chunk_elements);
+    write(kSumRecord, chunk, scope.sum->read(chunk), scope.sum_layout.chunk_bytes());
   }
 }
 
@@ -201,7 +202,7 @@ class Restore {
     for (ValueId value : contents_.blocked) {
       Share& share = context_.values.start_share(value);
       for (Piece& piece : share.pieces) {
-        piece.elements = context_.values.pool().allocate(share.piece_elements);
+        piece.elements = context_.values.pool().allocate(share.piece_bytes);
       }
     }
     Workers(streams_).for_each(streams_, [this](std::uint64_t stream) {
@@ -229,10 +230,10 @@ class Restore {
     reader.seek(0, 0, total_bytes(wanted));
     for (ValueId value : contents_.replicated) {
       Part& part = context_.values.replicated(value);
-      reader.read(value, 0, buffers_of(part, contents_.elements_of(value)));
+      reader.read(value, 0, buffers_of(part, contents_.replicated_bytes(value)));
     }
     if (!scope_.sum) return;
-    std::vector<Complex> elements(scope_.sum_layout.chunk_elements);
+    std::vector<std::byte> elements(scope_.sum_layout.chunk_bytes());
     for (auto chunk = contents_.sum_chunks.begin; chunk < contents_.sum_chunks.end; ++chunk) {
       Part sum{elements.data()};
       reader.read(kSumRecord, chunk, buffers_of(sum, elements.size()));
@@ -245,7 +246,7 @@ class Restore {
     const ValueId value = contents_.blocked[place];
     const std::uint64_t blocks = volume(context_.program.values[value].block_modes);
     Share& share = context_.values.share(value);
-    const Bytes size = record_bytes(share.piece_elements);
+    const Bytes size = record_bytes(share.piece_bytes);
     const std::uint64_t first = share.blocks.begin * share.pieces_per_block;
     const std::uint64_t last = first + share.pieces.size() * (stream + 1) / streams_;
 

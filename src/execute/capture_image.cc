@@ -60,7 +60,7 @@ class CaptureImage::Appender {
 void CaptureImage::Record::visit_bytes(
     const std::function<void(std::span<const std::byte>)>& visit) const {
   visit(std::as_bytes(std::span(&magnitude, 1)));
-  for (const auto stretch : stretches) visit(std::as_bytes(stretch));
+  for (const auto stretch : stretches) visit(stretch);
   visit(std::as_bytes(std::span(&checksum, 1)));
 }
 

@@ -34,8 +34,8 @@ class CaptureImageTest : public testing::Test {
   }
 
   Allocation filled_with(double value) {
-    Allocation allocation = pool_->allocate(kElements);
-    std::fill_n(allocation.data(), kElements, value);
+    Allocation allocation = pool_->allocate(kElements * sizeof(Complex));
+    std::fill_n(reinterpret_cast<Complex*>(allocation.data()), kElements, value);
     return allocation;
   }
 
@@ -72,7 +72,7 @@ TEST_F(CaptureImageTest, NothingIsWrittenWhileThePoolNeedsNoRoom) {
   expect_as_captured(0);
   expect_as_captured(1);
   EXPECT_FALSE(was_spilled("0") || was_spilled("1"));
-  EXPECT_EQ(pool_->free_elements(), kPieces * kElements);
+  EXPECT_EQ(pool_->free_bytes(), kPieces * kElements * sizeof(Complex));
 }
 
 TEST_F(CaptureImageTest, KeepsItsBytesWhileTheGangOverwritesAFullPool) {

@@ -12,7 +12,7 @@
 namespace harrow {
 
 // What the executor needs of the pool's allocated part, counting each piece rounded up to
-// Pool::kGrain. With n(v) = ceil(blocks of v * portion), and besides all other live blocked
+// kGrainElements. With n(v) = ceil(blocks of v * portion), and besides all other live blocked
 // values (a kept invariant input is one of those, and then counts as `in` = 0):
 //
 //   Load      n(result) * block
@@ -45,7 +45,6 @@ struct MemoryBound {
   unsigned large_streams = 0;
   std::uint64_t pinned_pieces = 0;
 
-  std::uint64_t allocated_elements() const { return blocked.total() / sizeof(Complex); }
   Bytes pool() const { return blocked.total() + replicated + workspace; }
   Bytes total() const { return pool() + plan + piece_records + packing + process; }
 };

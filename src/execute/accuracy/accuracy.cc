@@ -17,7 +17,7 @@ namespace {
 // What to multiply a run's result by, to undo the factors on its leaves.
 WideFactor inverse_of_leaf_factors(const Plan& plan, std::uint32_t run) {
   WideFactor inverse;
-  if (plan.checks.runs[run] != Rounding::kPerturbed) return inverse;
+  if (!is_perturbed(plan.checks.runs[run])) return inverse;
   for (std::size_t leaf = 0; leaf < plan.network.inputs.size(); ++leaf) {
     int shift = 0;
     inverse.mantissa = std::frexp(inverse.mantissa / leaf_factor(run, leaf), &shift);
@@ -78,7 +78,7 @@ Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_
     const ResultSummary second = add_up(plan, run, sums, scratch_file);
     WideFactor factor = inverse_of_leaf_factors(plan, run);
     factor.exp2 += second.exp2 - first.running.exp2;
-    const double difference = largest_difference(result_file, scratch_file, factor);
+    const double difference = largest_difference(first.element, result_file, scratch_file, factor);
     check_result_file(second, scratch_file);
     return difference;
   };

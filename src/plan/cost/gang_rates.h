@@ -22,7 +22,7 @@ double concurrent_nodes(const ClusterProfile& profile);
 class GangRates {
  public:
   // `gangs` of this size run side by side, and share the profile's cores.
-  GangRates(const ClusterProfile& profile, Rank gang_size, double gangs = 1);
+  GangRates(const ClusterProfile& profile, ElementType element, Rank gang_size, double gangs = 1);
 
   Rank gang_size() const { return gang_size_; }
 
@@ -31,7 +31,7 @@ class GangRates {
   // The same for work that every member does.
   double replicated_turns() const { return crowding_; }
 
-  // One member's time for these.
+  // One member's time for these. Multiply-adds are weighted, as in RunCost.
   double arithmetic(double multiply_adds) const;  // In a fused run.
   double product(double multiply_adds) const;
   double memory(double elements_moved) const;
@@ -53,6 +53,7 @@ class GangRates {
 
  private:
   ClusterProfile profile_;
+  Bytes element_size_;
   Rank gang_size_ = 1;
   double crowding_ = 1;  // Members for each one that can compute at a time; at least 1.
 };
