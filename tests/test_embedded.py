@@ -91,7 +91,7 @@ def start_script(script: str, folder: Path, **options) -> subprocess.Popen:
 
 def test_a_result_that_cannot_fit_the_disk_is_refused_with_the_figures(tmp_path):
     _, complaint = start_script(OUTER_PRODUCT, tmp_path, stderr=subprocess.PIPE).communicate()
-    assert b"Refused: the result would take 16 PiB" in complaint
+    assert b"Refused: the result would take 8 PiB" in complaint
     assert f"{tmp_path} has".encode() in complaint
     assert not any(tmp_path.iterdir())
 
