@@ -27,6 +27,8 @@ nothing newer than glibc 2.34, and just one symbol newer than GCC 11: `std::cond
 spdlog call. The wheel's build links to the old version of that symbol, and compiles spdlog from its headers. auditwheel then
 confirms `manylinux_2_34_x86_64`. No system with glibc 2.34 was at hand, so that rests on auditwheel's word.
 
+Within the hour, a new call of `hypot` elsewhere raised the tag to 2.35, and nothing complained. It gets the same cure, and the wheel's trial now checks the tag.
+
 ## The version of etcd matters more than we thought
 
 Debian 13 has etcd 3.5.16, where Debian 12 has 3.4.23. We feared for the format of its log, which Harrow reads; that had not changed.
@@ -47,7 +49,7 @@ that it starts etcd, since a package may be upgraded under a running node.
 
 ## A wrong answer that only Debian 13 would have given
 
-`make demo` passed on Debian 13, but five of the C++ tests of checkpoints did not: what they read back was not what they had written. ISA-L, which computes our
+`make demo` passed on Debian 13, but four C++ tests of checkpoints and one fuzz program did not: what they read back was not what they had written. ISA-L, which computes our
 parity shards, expands each coefficient into a table. We made one table for both parity shards and found the second shard's part at 32 bytes a coefficient.
 ISA-L 2.31 packs its tables more tightly on processors with the GFNI instructions, so the second parity shard was computed from the wrong bytes, and
 got a valid checksum. A job restored from it would have gone on with wrong numbers. Now each shard has a table of its own. Debian 12's ISA-L 2.30,
@@ -58,4 +60,5 @@ which the wheel holds, was not affected. The lesson is that a demonstration whic
 - `tests/wheel/trial.py`, on Debian 12 and 13 systems made by debootstrap with only Python, as the user `nobody`: `einsum`, `plan`,
   `harrow limit`, and a `LocalCluster` with TLS that loses a voter between two jobs.
 - By hand on Debian 12, as `nobody`, with only the wheel: its Slurm script on a real Slurm, with six nodes on three Slurm hosts of one machine.
-- On Debian 13, from a system with only Python and make: `make demo`, with 7 of 7 answers right.
+- On Debian 13, from a system with only Python and make: `make demo`, with 7 of 7 answers right; all the C++ tests; and seven files of the Python tests
+  (`jobs`, `restarting_nodes`, `failing_nodes`, `care`, `operating`, `command_line` and `embedded`), of which 81 passed and one was skipped. All of `make test` was not run there.

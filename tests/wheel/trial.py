@@ -41,6 +41,10 @@ def system_with_only_python(release: str) -> Path:
     return root
 
 
+def test_the_wheel_needs_nothing_newer_than_rhel_9(wheel):
+    assert "manylinux_2_34_" in wheel.name, "see deploy/wheel/old_runtime.h"
+
+
 def test_the_wheel_has_a_licence_for_etcd_and_for_the_libraries(wheel):
     names = zipfile.ZipFile(wheel).namelist()
     licences = {Path(name).name for name in names if ".dist-info/licenses/" in name}
