@@ -30,6 +30,8 @@ def assert_within_caps(watch: MemoryWatch) -> None:
 
 
 def assert_right(problem: Problem, result: harrow.Result) -> None:
+    if not any(array.imag.any() for array in problem.arrays):
+        assert result.mantissa.dtype == float
     if problem.reference.mantissa.any():
         assert problem.reference.error_of(result.mantissa, result.exp2) < 1e-10
     else:
@@ -57,6 +59,10 @@ def solve(client: harrow.Client, problem: Problem, **options: Any) -> harrow.Res
 def strip(width: int, length: int) -> Problem:
     """Its largest intermediate has 4^(width + 1) elements: 64 MiB at a width of 10."""
     return Recipe("strip", Lattice("square", width, length)).make(seed=0)
+
+
+def real_strip(width: int, length: int) -> Problem:
+    return Recipe("strip", Lattice("square", width, length), plain=True, real=True).make(seed=0)
 
 
 def submit_endless_job(client: harrow.Client, **options: Any) -> harrow.Job:

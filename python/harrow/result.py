@@ -57,7 +57,7 @@ class Result:
 
     @property
     def value(self) -> Any:
-        """The tensor in complex doubles: an array, or a number if there is no open index.
+        """The tensor in doubles: an array, or a number if there is no open index.
 
         Raises OverflowError rather than give infinity or a false zero.
         """
