@@ -54,7 +54,8 @@ Bytes total_bytes(std::span<const RecordRun> runs) {
 // that one from another place or another moment is detected like any other damage.
 class Contents {
  public:
-  Contents(const CaptureScope& scope, const Position& position) : program_(scope.context.program), element_(scope.context.values.element()) {
+  Contents(const CaptureScope& scope, const Position& position)
+      : program_(scope.context.program), element_(scope.context.values.element()) {
     const SliceRange range = position.invariant() ? SliceRange{} : scope.task.slices;
     seed_ = checksum(
         bytes_of(encode(CaptureIdentity{kCaptureFormat, position, range, scope.task.run})));
@@ -78,7 +79,9 @@ class Contents {
     return stream.finish();
   }
 
-  Bytes replicated_bytes(ValueId value) const { return volume(program_.values[value].modes) * size_of(element_); }
+  Bytes replicated_bytes(ValueId value) const {
+    return volume(program_.values[value].modes) * size_of(element_);
+  }
 
   // The records of a capture, up to its share of the first so many blocked values.
   std::vector<RecordRun> records(Rank rank, const Deal& deal, std::size_t shares) const {
@@ -134,8 +137,8 @@ std::vector<Checksum> checksums_of(Context& context, const Contents& contents, V
 // Reads consecutive records from stretches of the captures. For one thread.
 class RecordReader {
  public:
-  RecordReader(const Contents& contents, Checkpoint& checkpoint, Bytes buffer_size)
-      : contents_(contents), read_(checkpoint.open()), buffer_size_(buffer_size) {}
+  RecordReader(const Contents& contents, Checkpoint::Reader read)
+      : contents_(contents), read_(std::move(read)) {}
 
   void seek(Rank rank, Bytes offset, Bytes length) {
     rank_ = rank;
@@ -157,9 +160,9 @@ class RecordReader {
   void fill(std::span<std::byte> into) {
     while (!into.empty()) {
       if (unread_.empty()) {
-        if (into.size() >= buffer_size_) return fetch(into);
+        if (into.size() >= kCaptureBufferBytes) return fetch(into);
         HARROW_CHECK(next_ < end_);
-        buffer_.resize(std::min(buffer_size_, end_ - next_));
+        buffer_.resize(std::min(kCaptureBufferBytes, end_ - next_));
         fetch(buffer_);
         unread_ = buffer_;
       }
@@ -178,7 +181,6 @@ class RecordReader {
 
   const Contents& contents_;
   const Checkpoint::Reader read_;
-  const Bytes buffer_size_;
   Rank rank_ = 0;
   Bytes next_ = 0;
   Bytes end_ = 0;
@@ -196,7 +198,7 @@ class Restore {
         checkpoint_(checkpoint),
         contents_(scope, checkpoint.position()),
         writers_(checkpoint.deal()),
-        streams_(std::max(context_.bound.large_streams, 1u)) {}
+        streams_(std::max(kReadersPerStream * context_.bound.large_streams, 1u)) {}
 
   void run() {
     for (ValueId value : contents_.blocked) {
@@ -218,7 +220,7 @@ class Restore {
  private:
   void run_stream(std::uint64_t stream) {
     const bool large = context_.bound.large_streams > 0;
-    RecordReader reader(contents_, checkpoint_, large ? kStreamBufferBytes : kCaptureBufferBytes);
+    RecordReader reader(contents_, checkpoint_.open(large ? kLargeReadAhead : 0));
     if (stream == 0) read_head(reader);
     for (std::size_t place = 0; place < contents_.blocked.size(); ++place) {
       read_share(reader, place, stream);

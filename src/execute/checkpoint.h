@@ -39,8 +39,9 @@ class Checkpoint {
 
   // Reads bytes of the capture that `rank` wrote. Throws Unavailable or Corrupt.
   using Reader = std::function<void(Rank rank, Bytes offset, std::span<std::byte> into)>;
-  // Each is for one thread, and several may read at once.
-  virtual Reader open() = 0;
+  // Each is for one thread, and several may read at once. It may hold `read_ahead` bytes
+  // besides its usual small buffers.
+  virtual Reader open(Bytes read_ahead) = 0;
 };
 
 }  // namespace harrow

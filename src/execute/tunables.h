@@ -16,9 +16,12 @@ inline constexpr Bytes kLeafCacheBytes = 128 * KiB, kLargestCachedLeaf = 16 * Ki
 inline constexpr double kSharingLossExponent = 0.2;
 
 // Captures are written and read through this much. A read may be a request to another node, so it
-// must be large enough to hide a round trip. A member with several streams has the larger for each.
+// must be large enough to hide a round trip.
 inline constexpr Bytes kCaptureBufferBytes = 512 * KiB;
-inline constexpr Bytes kStreamBufferBytes = 4 * MiB;
+// A large member asks for this much at a time. A reader then waits for the slowest of six holders,
+// so each stream has a second one that keeps the link busy meanwhile.
+inline constexpr Bytes kLargeReadAhead = 4 * MiB;
+inline constexpr unsigned kReadersPerStream = 2;
 // Pinned pieces are given back to the pool each time that this much of them has been spilled.
 inline constexpr Bytes kSpillTurnBytes = 1 * MiB;
 // Copying to a file is several times faster than sending, so one spiller serves this many streams.

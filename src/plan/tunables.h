@@ -25,9 +25,9 @@ inline constexpr Bytes kFileBufferBytes = 512 * KiB;
 // A member sends and restores a checkpoint in one *stream*, a thread with its buffers, for each two
 // of its compute threads and for each so many bytes of its blocks, up to the most. One stream moves
 // about 1 GB/s. A smaller member has one with small buffers, which kProcessBytes covers.
-inline constexpr Bytes kBlockBytesPerStream = 512 * MiB;
+inline constexpr Bytes kBlockBytesPerStream = 1 * GiB;
 inline constexpr unsigned kMostStreams = 16;
-inline constexpr Bytes kStreamBytes = 6 * MiB;
+inline constexpr Bytes kStreamBytes = 12 * MiB;
 // A checkpoint pins at most one piece for each so many bytes of blocks, and copies any others at
 // once. Its record of a pinned piece takes so much.
 inline constexpr Bytes kBlockBytesPerPin = 32 * KiB;

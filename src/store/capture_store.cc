@@ -226,10 +226,11 @@ CapturePlacement CaptureStore::protect_again(const CheckpointId& checkpoint, Ran
 std::unique_ptr<CaptureReader> CaptureStore::open(const CheckpointId& checkpoint,
                                                   std::vector<CapturePlacement> placements,
                                                   const std::vector<Peer>& live,
-                                                  std::stop_token stop) {
+                                                  std::stop_token stop, Bytes read_ahead) {
   std::vector<Peer> reachable{self_};
   reachable.insert(reachable.end(), live.begin(), live.end());
   return std::make_unique<store::ShardReader>(client_, checkpoint, std::move(placements), reachable,
+                                              std::max(read_ahead, store::kReadWindow),
                                               std::move(stop));
 }
 

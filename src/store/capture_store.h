@@ -80,10 +80,12 @@ class CaptureStore {
                                  const CapturePlacement& placement, const std::vector<Peer>& live,
                                  std::stop_token stop = {});
 
-  // `placements` is by rank. Holders that are not in `live` count as lost.
+  // `placements` is by rank. Holders that are not in `live` count as lost. With
+  // `read_ahead`, the reader's buffer may grow to that size.
   std::unique_ptr<CaptureReader> open(const CheckpointId& checkpoint,
                                       std::vector<CapturePlacement> placements,
-                                      const std::vector<Peer>& live, std::stop_token stop = {});
+                                      const std::vector<Peer>& live, std::stop_token stop = {},
+                                      Bytes read_ahead = 0);
 
   // Asks these nodes, briefly, to remove a checkpoint. What they miss is left for collection.
   void remove_from(const std::vector<Peer>& holders, const CheckpointId& checkpoint);

@@ -12,7 +12,7 @@ namespace harrow {
 struct FileCheckpoint : Checkpoint {
   Position position() const override { return at; }
   Deal deal() const override { return weights.empty() ? Deal(captures.size()) : Deal(weights); }
-  Reader open() override {
+  Reader open(Bytes /*read_ahead*/) override {
     return [this](Rank rank, Bytes offset, std::span<std::byte> into) {
       File::open(captures[rank]).read(offset, into);
     };

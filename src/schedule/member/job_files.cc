@@ -23,8 +23,9 @@ class StoredCheckpoint : public Checkpoint {
   Position position() const override { return manifest_.position; }
   Deal deal() const override { return Deal(manifest_.weights); }
 
-  Reader open() override {
-    const std::shared_ptr reader = store_.open(manifest_.id, manifest_.captures, holders_, stop_);
+  Reader open(Bytes read_ahead) override {
+    const std::shared_ptr reader =
+        store_.open(manifest_.id, manifest_.captures, holders_, stop_, read_ahead);
     return [this, reader](Rank rank, Bytes offset, std::span<std::byte> into) {
       read(*reader, rank, offset, into);
     };

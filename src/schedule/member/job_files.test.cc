@@ -40,7 +40,7 @@ class Restoring : public testing::Test {
 
   std::string read() {
     std::string bytes(kContent.size(), '\0');
-    files_.open(manifest_)->open()(0, 0, std::as_writable_bytes(std::span(bytes)));
+    files_.open(manifest_)->open(0)(0, 0, std::as_writable_bytes(std::span(bytes)));
     return bytes;
   }
 

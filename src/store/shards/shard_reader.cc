@@ -8,10 +8,11 @@ namespace harrow::store {
 
 ShardReader::ShardReader(HttpClient& client, CheckpointId checkpoint,
                          std::vector<CapturePlacement> placements, const std::vector<Peer>& live,
-                         std::stop_token stop)
+                         Bytes window_size, std::stop_token stop)
     : client_(client),
       checkpoint_(std::move(checkpoint)),
       placements_(std::move(placements)),
+      window_size_(window_size),
       stop_(std::move(stop)) {
   for (const Peer& peer : live) holders_.live.emplace(peer.id, peer.address);
 }
@@ -47,7 +48,7 @@ Bytes ShardReader::read_from_holders(Rank rank, Bytes offset, std::span<std::byt
   const ShardCode code(checkpoint_, rank, placement.size, placement.holders.size());
   const Bytes stripe_size = code.stripe_size();
   const std::uint64_t first = offset / stripe_size;
-  const std::uint64_t window_stripes = std::max<Bytes>(kReadWindow / stripe_size, 1);
+  const std::uint64_t window_stripes = std::max<Bytes>(window_size_ / stripe_size, 1);
 
   if (offset % stripe_size == 0 && into.size() >= window_stripes * stripe_size) {
     const Bytes count = std::min<Bytes>(into.size(), kLargestFetch) / stripe_size * stripe_size;
@@ -57,13 +58,13 @@ Bytes ShardReader::read_from_holders(Rank rank, Bytes offset, std::span<std::byt
 
   const bool consecutive = last_read_end_ && last_read_end_->first == rank &&
                            last_read_end_->second <= offset &&
-                           offset - last_read_end_->second <= kReadWindow;
+                           offset - last_read_end_->second <= window_size_;
   const std::uint64_t end =
       consecutive ? code.stripes() : divide_up(offset + into.size(), stripe_size);
   const Bytes count = std::min(end - first, window_stripes) * stripe_size;
   window_ = {};
   if (buffer_.size() < count) {
-    buffer_.reserve(kReadWindow);
+    buffer_.reserve(window_size_);
     buffer_.resize(count);
   }
   fetch_stripes(client_, holders_, {code, placement, first, std::span(buffer_).first(count)},

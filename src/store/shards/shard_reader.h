@@ -8,7 +8,7 @@ namespace harrow::store {
 class ShardReader : public CaptureReader {
  public:
   ShardReader(HttpClient& client, CheckpointId checkpoint, std::vector<CapturePlacement> placements,
-              const std::vector<Peer>& live, std::stop_token stop);
+              const std::vector<Peer>& live, Bytes window_size, std::stop_token stop);
 
   void read(Rank rank, Bytes offset, std::span<std::byte> into) override;
 
@@ -20,6 +20,7 @@ class ShardReader : public CaptureReader {
   HttpClient& client_;
   const CheckpointId checkpoint_;
   const std::vector<CapturePlacement> placements_;
+  const Bytes window_size_;
   const std::stop_token stop_;
   Holders holders_;
 
