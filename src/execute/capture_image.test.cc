@@ -63,7 +63,7 @@ class CaptureImageTest : public testing::Test {
 
   TemporaryFolder folder_;
   std::unique_ptr<CaptureImage> image_;
-  std::unique_ptr<Pool> pool_ = std::make_unique<Pool>(0, kPieces* kElements);
+  std::unique_ptr<Pool> pool_ = std::make_unique<Pool>(0, kPieces* kElements * sizeof(Complex));
   std::vector<Piece> pieces_{kPieces};
 };
 

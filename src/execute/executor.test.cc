@@ -357,6 +357,42 @@ TEST_F(ExecutorTest, ARunInSinglePrecisionResumesOnAGangOfAnotherSize) {
   EXPECT_GT(resumed, 30);
 }
 
+// Takes one checkpoint, and reads it only when the second task after it has begun.
+struct LateReader : EagerSupervisor {
+  Wish checkpoint_wish(const Position&) override {
+    return captures.empty() ? Wish::kDue : Wish::kBusy;
+  }
+  void reached(const Position& position, const ExecutionStats&) override {
+    if (position.operation == 1 && ++tasks_begun == 3) read_image();
+  }
+
+  int tasks_begun = 0;
+};
+
+TEST_F(ExecutorTest, ACaptureOutlivesItsRunAndARunInAnotherPrecision) {
+  const layout::Example strip = layout::strip_example(6, 6, 2);
+  Plan plan = make_plan(strip.network, {.nodes = 2}, {.path = strip.path, .gang_size = 2});
+  plan.checks.runs = {Rounding::kPlain, Rounding::kSingle};
+  std::vector<Operation>& operations = plan.program.operations;
+  for (Operation& operation : operations) operation.checkpoint_after = false;
+  operations[operations.size() / 2].checkpoint_after = true;
+  const Problem problem(plan.network);
+  RangeTask plain = all_ranges(problem, plan)[0], single = plain;
+  single.run = 1;
+  std::vector<LateReader> members(2);
+  run_gang(problem, plan, members, {plain, single, plain});
+  const std::string expected = read_file(plain.sum_file);
+
+  FileCheckpoint checkpoint;
+  checkpoint.at = members[0].captures.begin()->first;
+  checkpoint.captures = {members[0].latest, members[1].latest};
+  ASSERT_GT(File::open(members[1].latest).size(), 0u);
+  plain.resume_from = &checkpoint;
+  std::filesystem::remove(plain.sum_file);
+  run_gang(problem, plan, 2, {plain});
+  EXPECT_TRUE(read_file(plain.sum_file) == expected);
+}
+
 struct CostWatcher : EagerSupervisor {
   void reached(const Position&, const ExecutionStats& so_far) override { stats = so_far; }
 

@@ -44,7 +44,9 @@ struct EagerSupervisor : Supervisor {
     latest = captures[position] = folder.path() / std::to_string(captures.size());
   }
 
-  void reached(const Position&, const ExecutionStats&) override {
+  void reached(const Position&, const ExecutionStats&) override { read_image(); }
+
+  void read_image() {
     if (!image) return;
     File file = File::create(latest);
     for (std::size_t section = 0; section < image->sections(); ++section) {
