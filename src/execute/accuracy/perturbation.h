@@ -10,7 +10,7 @@
 #include <cstdint>
 #include <span>
 
-#include "base/units.h"
+#include "base/element.h"
 #include "plan/checks.h"
 
 namespace harrow {
@@ -25,8 +25,8 @@ struct LeafPlace {
 double leaf_factor(std::uint32_t run, std::uint64_t leaf);
 
 // Perturbs the values, or for a run that rounds in one direction takes their moduli. They must be
-// far from overflowing.
-void change_leaf(std::span<Complex> values, Rounding rounding, std::uint32_t run,
-                 const LeafPlace& place);
+// doubles, and far from overflowing.
+void change_leaf(ElementType type, std::span<std::byte> values, Rounding rounding,
+                 std::uint32_t run, const LeafPlace& place);
 
 }  // namespace harrow
