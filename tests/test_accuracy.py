@@ -267,3 +267,22 @@ def test_a_correlation_in_a_cold_spin_glass_raises_nothing_despite_its_signs():
 def test_a_sum_within_one_tensor_is_exact_however_it_cancels(equation):
     terms = np.array([1, 1e-25, 1e-50, 1e-75, -1, -1e-50, -1e-25])
     assert harrow.einsum(equation, terms if equation == "i->" else np.diag(terms)) == 1e-75
+
+
+def test_an_error_in_a_term_that_single_precision_drops_is_not_missed():
+    """The second entry is 1e-60 of the first and loses 14 digits, and then comes back."""
+    a, b = np.random.default_rng(0).standard_normal((2, 64))
+    b -= a * (a @ b) / (a @ a) * (1 - 1e-14)
+    first = np.eye(64)[0]
+    arrays = [np.array([first, 1e-60 * a]), np.array([first, b]), np.array([1, 1e67])]
+    with pytest.raises(harrow.Inexact):
+        harrow.contract(arrays, ["si", "si", "s"], "", optimize=[(0, 1), (0, 1)])
+
+
+def test_the_default_check_sends_half_the_bytes_of_one_in_doubles(client):
+    problem = strip(8, 12)
+    once, default, doubles = (
+        solve(client, problem, gang_size=4, verify=verify).stats.bytes_sent
+        for verify in (False, None, True)
+    )
+    assert (default / once, doubles / once) == pytest.approx((1.5, 2), abs=0.1)

@@ -27,7 +27,11 @@ CHAIN = ["ab", "bc", "cd"]
 @pytest.mark.parametrize("embedded", [True, False])
 def test_a_network_is_real_by_its_values_and_counts_a_quarter_of_the_flops(client, embedded):
     arrays = np.random.default_rng(0).standard_normal((3, 8, 8)).astype(complex)
-    options = {"optimize": [(0, 1), (2, 3)], "verify": False, "client": None if embedded else client}
+    options = {
+        "optimize": [(0, 1), (2, 3)],
+        "verify": False,
+        "client": None if embedded else client,
+    }
     real = harrow.contract(list(arrays), CHAIN, "ad", **options)
     assert real.value.dtype == float
     np.testing.assert_allclose(real.value, np.linalg.multi_dot(arrays.real), atol=1e-12)

@@ -258,7 +258,7 @@ TEST_F(ExecutorTest, NeverResumesFromADamagedCapture) {
 TEST_F(ExecutorTest, APerturbedRunDiffersFromTheAnswerOnlyInTheLastDigits) {
   Problem problem(3000);
   Plan plan = problem.plan(3);
-  plan.checks = choose_checks(plan, problem.leaf_file, {.tolerance = 1});
+  plan.checks = choose_checks(plan, problem.leaf_file, {.verify = true, .tolerance = 1});
   std::vector<RangeTask> tasks = all_ranges(problem, plan);
   run_gang(problem, plan, 3, tasks);
   std::vector<RangeTask> again = tasks;

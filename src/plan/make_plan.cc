@@ -262,8 +262,14 @@ void keep_resume_promise(Plan& plan, const ClusterProfile& profile) {
 void retime(Plan& plan, const ClusterProfile& profile) {
   const CostModel model(plan.program, profile);
   time_operations(plan.program, model, GangRates(profile, model.element(), plan.gang_size));
-  const double slices_run = static_cast<double>(plan.slices) * plan.checks.first_runs;
-  layout::predict_times(plan, model, profile, slices_run);
+  layout::predict_times(plan, model, profile, plan.slices);
+  if (plan.checks.first_runs > 1) {
+    // The check adds less time than work if there are nodes to run it beside the answer.
+    const Prediction once = plan.prediction;
+    layout::predict_times(plan, model, profile, 2.0 * plan.slices);
+    plan.prediction.time = once.time + work_of_run(plan, 1) * (plan.prediction.time - once.time);
+    plan.prediction.work = (1 + work_of_run(plan, 1)) * once.work;
+  }
   plan.prediction.time += kJobTime;
 }
 

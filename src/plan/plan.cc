@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "plan/check/check_plan.h"
+#include "plan/tunables.h"
 
 namespace harrow {
 namespace {
@@ -14,6 +15,10 @@ constexpr char kPlanVersion = 9;
 ElementType element_of_run(const Plan& plan, std::uint32_t run) {
   const ElementType element = plan.program.element;
   return plan.checks.runs.at(run) == Rounding::kSingle ? in_single(element) : element;
+}
+
+double work_of_run(const Plan& plan, std::uint32_t run) {
+  return is_single(element_of_run(plan, run)) ? kSingleRunWork : 1;
 }
 
 std::string encode_plan(const Plan& plan) {

@@ -33,6 +33,10 @@ inline constexpr std::uint64_t kMostBlocksAhead = 256;
 // A multiply's records of one result block, its product and its two needs are as much as so many.
 inline constexpr std::uint64_t kRecordsPerProduct = 8;
 
+// What a run in single precision takes of one in doubles. Its arithmetic and its traffic are
+// halved, but not what each step and each message costs besides.
+inline constexpr double kSingleRunWork = 0.6;
+
 // After a failure, a job has this long to complete a step from its checkpoint (promise 4).
 inline constexpr Seconds kPromisedResumeTime{60};
 // Of that, what passes before a new gang forms: a paused coordinator's lease, and a new loan.

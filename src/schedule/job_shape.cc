@@ -93,6 +93,7 @@ JobShape shape_of(const Plan& plan, std::vector<Bytes> caps) {
       .peak_node_bytes = plan.prediction.peak_node_bytes,
       .resume_time = plan.prediction.resume_time,
       .invariant_work = WorkScale(plan).invariant(),
+      .check_work = plan.checks.first_runs > 1 ? work_of_run(plan, 1) : 1,
   };
   std::ranges::sort(caps);
   // Nodes of one size keep to the plan's own bound, whatever their caps would allow.

@@ -46,6 +46,7 @@ Checks choose_checks(const Plan& plan, const std::optional<Path>& leaf_file,
   } else {
     checks.assurance = Assurance::kMeasured;
     checks.first_runs = 2;
+    if (goal.verify != true) checks.runs.push_back(Rounding::kSingle);
     checks.runs.insert(checks.runs.end(), kMargins.size(), Rounding::kPerturbed);
   }
   checks.runs.insert(checks.runs.end(), {Rounding::kUpward, Rounding::kDownward});
@@ -73,21 +74,23 @@ Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_
     return evidence.runs |
            std::views::filter([&, rounding](auto run) { return roundings.at(run) == rounding; });
   };
-  // From the result of `first`, which is in `result_file`, and in its units.
-  const auto distance = [&](const ResultSummary& first, std::uint32_t run) {
+  // With the result of `first`, which is in `result_file`, and in its units.
+  const auto compare = [&](const ResultSummary& first, std::uint32_t run) {
     const ResultSummary second = add_up(plan, run, sums, scratch_file);
     WideFactor factor = inverse_of_leaf_factors(plan, run);
     factor.exp2 += second.exp2 - first.running.exp2;
     const double difference = largest_difference(first.element, result_file, scratch_file, factor);
     check_result_file(second, scratch_file);
-    return difference;
+    const WideFactor lost{factor.mantissa * second.running.underflow,
+                          factor.exp2 + second.running.exp2 - second.exp2};
+    return Comparison{difference, lost.in_units_of(0)};
   };
 
   // The enclosure comes first, so that the answer is what stays in `result_file`.
   std::optional<WideFactor> width;
   if (auto downward = made(Rounding::kDownward); !downward.empty()) {
     const ResultSummary upper = add_up(plan, made(Rounding::kUpward).front(), sums, result_file);
-    width = {distance(upper, downward.front()), upper.running.exp2};
+    width = {compare(upper, downward.front()).distance, upper.running.exp2};
     check_result_file(upper, result_file);
   }
   const ResultSummary answer = add_up(plan, 0, sums, result_file);
@@ -95,7 +98,10 @@ Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_
   evidence.running = answer.running;
   if (width) evidence.enclosure = width->in_units_of(answer.running.exp2);
   for (const std::uint32_t run : made(Rounding::kPerturbed)) {
-    evidence.distances.push_back(distance(answer, run));
+    evidence.distances.push_back(compare(answer, run).distance);
+  }
+  if (evidence.distances.empty() && plan.checks.assurance == Assurance::kMeasured) {
+    evidence.single = compare(answer, made(Rounding::kSingle).front());
   }
   return {answer, weigh(plan.checks, evidence)};
 }

@@ -7,9 +7,10 @@
 //   A network without negative or complex numbers cannot cancel, so the count of its roundings
 //   bounds its error, and one run is enough (bound.h).
 //
-//   Any other network is run again with different roundings (perturbation.h). If the two agree a
-//   thousand times better than the tolerance asks, the answer passes. If not, further runs narrow
-//   that margin until it passes or no longer can (verdict.h).
+//   Any other network is run again in single precision (perturbation.h), which loses as many digits
+//   as the answer did, at about half the cost. If that leaves the answer a thousand times better
+//   than the tolerance asks, it passes. If not, further runs in doubles narrow that margin until it
+//   passes or no longer can (verdict.h).
 //
 //   All of these runs may lose the same numbers to underflow. Where that could matter, two more,
 //   which round upward and downward, enclose what was lost.

@@ -25,6 +25,13 @@ class Draws {
   std::uint64_t state_;
 };
 
+// Keeps the 24 leading bits, and the range of a double (Veltkamp's split). The product is exact,
+// so a fused multiply-add gives the same.
+double to_single_digits(double number) {
+  const double spread = number * 0x1p29 + number;
+  return spread - (spread - number);
+}
+
 }  // namespace
 
 double leaf_factor(std::uint32_t run, std::uint64_t leaf) {
@@ -43,7 +50,11 @@ void change_leaf(ElementType type, std::span<std::byte> values, Rounding roundin
   }
   const double factor = leaf_factor(run, place.leaf);
   Draws draws({run, place.leaf, place.offset, place.block});
-  for (double& number : numbers) number *= factor + factor * kPerturbation * draws.next();
+  const bool single = rounding == Rounding::kSingle;
+  const double move = factor * kPerturbation * (single ? kSingleRoundoffRatio : 1);
+  for (double& number : numbers) {
+    number = (single ? to_single_digits(number) : number) * (factor + move * draws.next());
+  }
 }
 
 }  // namespace harrow

@@ -5,6 +5,11 @@
 // other digits, and so every rounding is drawn afresh, also between tensors that were equal. Each
 // number is moved by a few units in its last place besides, so that terms which cancelled exactly
 // no longer do.
+//
+// A run in single precision is too coarse to see the answer's own error, so it has to imitate it.
+// Equal tensors, such as the gates of a Trotter circuit, are rounded alike in the answer, and those
+// errors add up in step. So its leaves are first cut to single precision, which changes equal
+// numbers alike.
 #pragma once
 
 #include <cstdint>

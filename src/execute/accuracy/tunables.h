@@ -10,6 +10,9 @@ namespace harrow {
 // the last place. Less would leave too many as they were, and more would overstate the error.
 inline constexpr double kPerturbation = 0x1p-52;
 
+// How much coarser the roundings of single precision are than those of doubles.
+inline constexpr double kSingleRoundoffRatio = 0x1p29;
+
 // After n perturbed runs, the error is taken to be kMargins[n - 1] times the root mean square of
 // their distances from the answer. That is too low with a chance of at most 0.5 / margin^n: 1 in
 // 2,000 for the first, and under 1 in 5,000 for the others. The first cannot be much wider, since

@@ -15,7 +15,8 @@ class Judge {
   AccuracyVerdict verdict() const {
     const RunningErrors& running = evidence_.running;
     if (checks_.assurance == Assurance::kBounded) return bounded();
-    if (checks_.assurance == Assurance::kMeasured) return measured();
+    if (checks_.assurance == Assurance::kMeasured)
+      return evidence_.single ? by_single() : measured();
     return accuracy(running.rounding, running.underflow);
   }
 
@@ -25,6 +26,16 @@ class Judge {
     if (evidence_.running.underflow == 0) return accuracy(rounding, 0);
     if (evidence_.enclosure) return accuracy(rounding, *evidence_.enclosure);
     return enclosing_run().value();
+  }
+
+  // A term that single precision has dropped shows nothing of the rounding error that it carries.
+  AccuracyVerdict by_single() const {
+    const RunningErrors& running = evidence_.running;
+    const double rounding = kMargins[0] * evidence_.single->distance / kSingleRoundoffRatio;
+    const Accuracy so_far = accuracy(std::max(rounding, running.rounding),
+                                     running.underflow + evidence_.single->underflow);
+    if (so_far.inexactness == Inexactness::kNone) return so_far;
+    return unmade(Rounding::kPerturbed).value();
   }
 
   AccuracyVerdict measured() const {

@@ -12,6 +12,10 @@
 //   2e-12, 3e-12, 1e-12           16 * 2.2e-12      passes
 //   1e-9                        1024 * 1e-9         fails, since no further run could save it
 //
+// By default a run in single precision comes before these. Its distance, times 2^-29, counts as a
+// first sample, unless it has lacked the range. It can only let the answer pass: if it leaves a
+// doubt it is forgotten, and the runs in doubles decide.
+//
 // All of those runs may drop the same underflows, so what the first may have lost is added to the
 // error. Its own watch on that is certain about whether anything underflowed, but assumes the worst
 // about how the loss grows, which in a cold spin glass is exponentially too much. If that is not
@@ -29,13 +33,19 @@
 
 namespace harrow {
 
+struct Comparison {
+  double distance = 0;
+  double underflow = 0;  // What the other run's watch says that it may have lost.
+};
+
 // All errors are in units of 2^running.exp2, and are the most in any element.
 struct Evidence {
   std::vector<std::uint32_t> runs;  // Those that have been made.
   double largest = 0;               // The answer's largest modulus.
   RunningErrors running;
-  std::vector<double> distances;    // From the answer, of each perturbed run.
-  std::optional<double> enclosure;  // Between the upward run and the downward one.
+  std::vector<double> distances;     // From the answer, of each perturbed run.
+  std::optional<Comparison> single;  // With the run in single precision, while there is no other.
+  std::optional<double> enclosure;   // Between the upward run and the downward one.
 };
 
 struct NextRun {

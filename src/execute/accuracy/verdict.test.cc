@@ -9,7 +9,8 @@
 namespace harrow {
 namespace {
 
-Checks measured(const AccuracyGoal& goal = {}) {
+Checks measured(AccuracyGoal goal = {}) {
+  goal.verify = true;
   return choose_checks({}, std::nullopt, goal);
 }
 
@@ -79,6 +80,17 @@ TEST(Verdict, WithoutRoomForFurtherRunsADoubtIsAnAlarm) {
   const auto [accuracy, runs] = verdict_and_runs(checks, {.largest = 1}, [] { return 1e-11; });
   EXPECT_EQ(accuracy.inexactness, Inexactness::kCancellation);
   EXPECT_LE(runs, checks.runs.size());
+}
+
+TEST(Verdict, SinglePrecisionLetsAnAnswerPassButLeavesAnyDoubtToDoubles) {
+  const Checks checks = choose_checks({}, std::nullopt, {});
+  const auto verdict = [&](Comparison single) {
+    return weigh(checks, {.runs = {0, 1}, .largest = 1, .single = single});
+  };
+  EXPECT_EQ(std::get<Accuracy>(verdict({.distance = 1e-5})).inexactness, Inexactness::kNone);
+  for (const Comparison doubt : {Comparison{1e-4}, Comparison{INFINITY}, Comparison{1e-7, 1e-8}}) {
+    EXPECT_EQ(checks.runs.at(std::get<NextRun>(verdict(doubt)).run), Rounding::kPerturbed);
+  }
 }
 
 TEST(Verdict, AnAbsoluteToleranceHoldsBeyondTheRangeOfDoubles) {

@@ -11,7 +11,7 @@ namespace harrow {
 JobShape JobShape::with_further_runs(std::uint32_t further) const {
   JobShape longer = *this;
   longer.runs += further;
-  longer.work *= static_cast<double>(longer.runs) / runs;
+  longer.work *= longer.work_of_runs() / work_of_runs();
   return longer;
 }
 

@@ -63,6 +63,7 @@ struct JobShape {
   Bytes peak_node_bytes = 0;  // The memory bound for an even gang of `gang_size`.
   Seconds resume_time{};      // Predicted, for a gang of `min_nodes`.
   double invariant_work = 0;  // As a share of one run: see plan/work_scale.h.
+  double check_work = 1;      // Of the second run, against each other: less in single precision.
   Rooms rooms;
 
   std::uint64_t ranges() const { return divide_up(slices, slices_per_range); }
@@ -70,6 +71,10 @@ struct JobShape {
   // numbers in the plan, so those that were not needed leave gaps.
   std::uint64_t tasks() const { return ranges() * runs; }
   std::uint64_t steps() const { return runs * (invariant_steps + slices * slice_steps); }
+
+  // In runs of doubles.
+  double work_of_run(std::uint64_t run) const { return run == 1 ? check_work : 1; }
+  double work_of_runs() const { return runs - 1 + check_work; }
 
   // Once the first runs have left a doubt about the answer's accuracy.
   JobShape with_further_runs(std::uint32_t further) const;

@@ -12,7 +12,7 @@ std::optional<Seconds> time_left(const JobStatus& job) {
   if (job.state != JobState::kRunning || nodes == 0) return std::nullopt;
 
   const JobCosts& costs = job.progress.costs;
-  const double runs = job.record.shape.runs;
+  const double runs = job.record.shape.work_of_runs();
   const std::optional<Seconds>& predicted = job.record.predicted_time;
   const double unseen = predicted ? std::max(kWorkToTrustPace * runs - costs.work, 0.0) : 0;
   if (costs.work + unseen == 0) return std::nullopt;

@@ -170,8 +170,9 @@ void check_runs(const Checks& checks) {
   const std::uint32_t first_runs = checks.assurance == Assurance::kMeasured ? 2 : 1;
   require(checks.first_runs == first_runs && first_runs <= checks.runs.size(), "runs are missing");
   require(checks.runs[0] == Rounding::kPlain, "the first run is not the plain one");
-  require(first_runs == 1 || checks.runs[1] == Rounding::kPerturbed, "no run measures the error");
   const auto count = [&](Rounding rounding) { return std::ranges::count(checks.runs, rounding); };
+  require(first_runs == 1 || (is_perturbed(checks.runs[1]) && count(Rounding::kPerturbed) > 0),
+          "no run measures the error");
   require(count(Rounding::kUpward) == count(Rounding::kDownward) && count(Rounding::kUpward) <= 1 &&
               (checks.assurance != Assurance::kBounded || count(Rounding::kUpward) == 1),
           "the runs that enclose an underflow are not one pair");

@@ -70,9 +70,8 @@ void predict_times(Plan& plan, const CostModel& model, const ClusterProfile& pro
       model.program(GangRates(profile, model.element(), plan.gang_size)).slice.time;
   prediction.time = job_time(model, profile, plan.gang_size, slices);
   const ProgramCost on_fewest = model.program(GangRates(profile, model.element(), plan.min_nodes));
-  prediction.work =
-      (plan.checks.first_runs * on_fewest.invariant.time + slices * on_fewest.slice.time) *
-      std::min<double>(plan.min_nodes, concurrent_nodes(profile));
+  prediction.work = (on_fewest.invariant.time + slices * on_fewest.slice.time) *
+                    std::min<double>(plan.min_nodes, concurrent_nodes(profile));
   prediction.restore_time = resuming.restore_time(plan.gang_size);
   prediction.resume_time = resuming.resume_time(plan.min_nodes);
 }

@@ -19,7 +19,6 @@ Coordinator::Coordinator(const Claim& claim, CoordinatorSettings settings, Secon
       now_(now),
       ticked_at_(now),
       pending_(claim.done.complement(claim.entry.shape.tasks())),
-      slices_finished_(slices_in(shape_, claim.done)),
       checkpoints_(shape_, settings_.checkpoint_interval),
       book_(claim),
       progress_(claim.progress),
@@ -32,6 +31,9 @@ Coordinator::Coordinator(const Claim& claim, CoordinatorSettings settings, Secon
   for (const auto& [begin, end] : claim.done.runs) {
     for (auto run = begin / shape_.ranges(); run * shape_.ranges() < end; ++run) {
       invariant_steps_done_[run] = shape_.invariant_steps;
+      const TaskSet of_run{
+          {{std::max(begin, run * shape_.ranges()), std::min(end, (run + 1) * shape_.ranges())}}};
+      slices_finished_[run] += slices_in(shape_, of_run);
     }
   }
   if (claim.gangs_cut_short > 0) ++progress_.recoveries;
@@ -121,9 +123,9 @@ void Coordinator::write_if_due() {
 
 Snapshot Coordinator::snapshot() {
   progress_.steps_done = std::max(progress_.steps_done, steps_done());
-  progress_.work_left = std::max(shape_.runs - work_done(), 0.0);
+  progress_.work_left = std::max(shape_.work_of_runs() - work_done(), 0.0);
   progress_.fraction_done =
-      std::max(progress_.fraction_done, 1 - progress_.work_left / shape_.runs);
+      std::max(progress_.fraction_done, 1 - progress_.work_left / shape_.work_of_runs());
   // A job that may at once get a node in place of a shunned one is not held up yet.
   const bool short_of_nodes =
       !demand_.shunned.empty() && (now_ >= form_not_before_ || loan_.paused);
@@ -153,31 +155,39 @@ GangStatus Coordinator::status_of(const Gang& gang) const {
 }
 
 std::uint64_t Coordinator::steps_done() const {
-  return amount_done(shape_.invariant_steps, shape_.slice_steps, &Headway::steps);
+  double steps = 0;
+  for (const auto& [run, done] :
+       done_by_run(shape_.invariant_steps, shape_.slice_steps, &Headway::steps))
+    steps += done;
+  return steps;
 }
 
 double Coordinator::work_done() const {
   const double slice_work = (1 - shape_.invariant_work) / shape_.slices;
-  return amount_done(shape_.invariant_work, slice_work, &Headway::work);
+  double work = 0;
+  for (const auto& [run, done] : done_by_run(shape_.invariant_work, slice_work, &Headway::work))
+    work += shape_.work_of_run(run) * done;
+  return work;
 }
 
 // Every gang does the invariant steps, but they count once in each run.
-double Coordinator::amount_done(double invariant_amount, double slice_amount,
-                                double Headway::*measure) const {
-  std::map<std::uint64_t, double> invariant;  // By run.
+std::map<std::uint64_t, double> Coordinator::done_by_run(double invariant_amount,
+                                                         double slice_amount,
+                                                         double Headway::*measure) const {
+  std::map<std::uint64_t, double> invariant, amounts;
   for (const auto& [run, steps] : invariant_steps_done_) {
     if (steps == shape_.invariant_steps) invariant[run] = invariant_amount;
   }
-  double amount = slices_finished_ * slice_amount;
+  for (const auto& [run, slices] : slices_finished_) amounts[run] = slices * slice_amount;
   for (const auto& [epoch, gang] : gangs_) {
     if (!gang.has_task() || gang.duplicate) continue;
     const double own = gang.headway().*measure;
-    double& of_run = invariant[gang.assignment.task / shape_.ranges()];
-    of_run = std::max(of_run, std::min(own, invariant_amount));
-    amount += own - std::min(own, invariant_amount);
+    const std::uint64_t run = gang.assignment.task / shape_.ranges();
+    invariant[run] = std::max(invariant[run], std::min(own, invariant_amount));
+    amounts[run] += own - std::min(own, invariant_amount);
   }
-  for (const auto& [run, done] : invariant) amount += done;
-  return amount;
+  for (const auto& [run, done] : invariant) amounts[run] += done;
+  return amounts;
 }
 
 }  // namespace harrow::schedule

@@ -69,7 +69,8 @@ class Coordinator {
   GangStatus status_of(const Gang& gang) const;
   std::uint64_t steps_done() const;
   double work_done() const;
-  double amount_done(double invariant_amount, double slice_amount, double Headway::*measure) const;
+  std::map<std::uint64_t, double> done_by_run(double invariant_amount, double slice_amount,
+                                              double Headway::*measure) const;
   WallTime wall_time() const { return settings_.clock_origin + now_; }
 
   // reports.cc
@@ -118,6 +119,7 @@ class Coordinator {
 
   // duplicates.cc
   void note_pace(Gang& gang);
+  double work_of_run(const Gang& gang) const;
   bool worth_duplicating(const Gang& gang, Seconds pace) const;
   std::vector<Epoch> laggards(Seconds pace) const;
   void assign_duplicate(Gang& gang, Epoch laggard);
@@ -160,7 +162,7 @@ class Coordinator {
   std::map<Epoch, Gang> gangs_;
   std::uint64_t gangs_formed_ = 0;
   TaskSet pending_;
-  std::uint64_t slices_finished_ = 0;                            // In all runs, committed or not.
+  std::map<std::uint64_t, std::uint64_t> slices_finished_;       // By run, committed or not.
   std::map<std::uint64_t, std::uint64_t> invariant_steps_done_;  // By run: the most of any gang.
   CheckpointPolicy checkpoints_;
 

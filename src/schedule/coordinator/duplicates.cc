@@ -11,9 +11,11 @@
 
 namespace harrow::schedule {
 
+// Paces are kept as if in doubles, so that no gang seems to lag beside one in single precision.
 void Coordinator::note_pace(Gang& gang) {
   if (gang.last_step <= gang.first_step) return;
-  gang.last_pace = (now_ - gang.assigned_at) / (gang.last_step - gang.first_step);
+  gang.last_pace =
+      (now_ - gang.assigned_at) / (gang.last_step - gang.first_step) / work_of_run(gang);
   paces_.push_back(gang.last_pace);
   if (paces_.size() > kPacesKept) paces_.pop_front();
   std::vector<Seconds> sorted(paces_.begin(), paces_.end());
@@ -21,16 +23,22 @@ void Coordinator::note_pace(Gang& gang) {
   usual_pace_ = sorted[(sorted.size() - 1) / 2];
 }
 
+double Coordinator::work_of_run(const Gang& gang) const {
+  return shape_.work_of_run(gang.assignment.task / shape_.ranges());
+}
+
 // Steps differ in length, so only whole slices show that a gang lags: it is given the benefit of
 // the one that it is in, and time to form.
 bool Coordinator::worth_duplicating(const Gang& gang, Seconds pace) const {
   if (!gang.has_task() || gang.broken_at || gang.duplicate || gang.duplicated) return false;
   const Seconds spent = gang.seats.front().heard_at - gang.assigned_at;  // On the steps we know of.
+  const Seconds usual = usual_pace_ * work_of_run(gang);
   const std::uint64_t credited =
       std::min(gang.last_step, std::max(gang.step, shape_.invariant_steps) + shape_.slice_steps);
-  if (spent < kLeastLag * usual_pace_ * (credited - gang.first_step) + kRegroupTime) return false;
+  if (spent < kLeastLag * usual * (credited - gang.first_step) + kRegroupTime) return false;
 
-  const Seconds afresh = pace * (gang.last_step - saved_step(gang.assignment.task));
+  const Seconds afresh =
+      pace * work_of_run(gang) * (gang.last_step - saved_step(gang.assignment.task));
   const double done = std::max<std::uint64_t>(gang.step - gang.first_step, 1);
   const Seconds left = spent * ((gang.last_step - gang.step) / done);
   return left > kLeastLead * afresh + kRegroupTime;

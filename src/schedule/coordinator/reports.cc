@@ -127,7 +127,7 @@ void Coordinator::note_finished(Gang& gang, const Finished& finished) {
   interrupted_.erase(task);
   book_.add_sum(task, finished.sum);
   write_within(kCommitInterval);
-  slices_finished_ += slices_in(shape_, task);
+  slices_finished_[task / shape_.ranges()] += slices_in(shape_, task);
   note_work_saved();
   note_pace(gang);
   end_twin_of(gang);
@@ -149,7 +149,7 @@ void Coordinator::add_run(std::uint32_t run) {
   shape_ = shape_.with_further_runs(1);
   progress_.further_runs.push_back(run);
   add_tasks(run, {});
-  demand_.remaining_work = shape_.work / shape_.runs;
+  demand_.remaining_work = shape_.work / shape_.work_of_runs();
   spdlog::info("job {}: its accuracy is in doubt, so it is run again", job_);
   write_within({});
   staff();

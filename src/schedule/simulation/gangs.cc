@@ -177,8 +177,8 @@ void Members::compute(Gang& gang, Enlistment& leader) {
   }
   const bool crawls =
       std::ranges::any_of(gang.members, [&](MachineNumber one) { return world_.disk_crawls(one); });
-  gang.step +=
-      nature.steps_per_node_second * work_on_blocks(gang) * kStride.count() / (crawls ? 100 : 1);
+  gang.step += nature.steps_per_node_second * work_on_blocks(gang) * kStride.count() /
+               (crawls ? 100 : 1) / shape.work_of_run(task / shape.ranges());
   leader.report.step = std::min<double>(gang.step, last_step_of(shape, task) - 1);
   if (gang.step < last_step_of(shape, task)) {
     if (world_.now() - gang.saved_at >= leader.order.checkpoint_interval)

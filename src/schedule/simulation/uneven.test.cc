@@ -125,6 +125,15 @@ TEST_F(Uneven, TheLastRangeIsRunTwiceRatherThanWaitedFor) {
   EXPECT_FALSE(duplicated_);
 }
 
+TEST_F(Uneven, ARunInDoublesIsNotTakenToLagBesideOneInSinglePrecision) {
+  start({.nodes = 7},
+        {.slices = 40, .slices_per_range = 40, .slice_steps = 50, .runs = 2, .check_work = 0.25});
+  watch(Seconds{100});
+  EXPECT_NEAR(status().progress.fraction_done, (0.25 + 0.5) / 1.25, 0.03);
+  watch(kForEver);
+  EXPECT_FALSE(duplicated_);
+}
+
 TEST_F(Uneven, LargeAndSmallNodesTogetherHoldWhatNeitherCould) {
   start({.nodes = 7, .caps = {256 * MiB, 256 * MiB}}, shape_for_mixed_caps());
   strike(*cluster_, Fault::kKill, 6, 0, kForEver);
