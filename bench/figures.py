@@ -73,6 +73,7 @@ def run_figures(run: Run, limit: Limit) -> dict[str, Any]:
         "p95_turnaround_seconds": round(np.percentile(turnarounds, 95), 2),
         "engine_flops": engine_flops,
         "assurances": Counter(map(_assurance, results)),
+        "jobs_by_runs": Counter(result.stats.get("runs") for result in results),
         **{name: sum(result.stats[name] for result in results) for name in _SUMMED_STATS},
         **status_figures(run.status.seconds if run.status else []),
         **_time_figures(entries),

@@ -516,12 +516,13 @@ components:
 
     Stats:
       type: object
-      required: [flops, bytes_sent, checkpoint_bytes, recoveries, peak_node_bytes, planning_seconds, queued_seconds,
+      required: [flops, bytes_sent, checkpoint_bytes, runs, recoveries, peak_node_bytes, planning_seconds, queued_seconds,
                  running_seconds, computing_node_seconds, waiting_node_seconds, checkpointing_node_seconds]
       properties:
         flops: {type: number}
         bytes_sent: {type: integer}
         checkpoint_bytes: {type: integer}
+        runs: {type: integer, description: "Of the whole network: the answer, and those that check it."}
         recoveries: {type: integer}
         peak_node_bytes: {type: integer}
         planning_seconds: {type: number}

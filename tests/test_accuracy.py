@@ -51,11 +51,6 @@ def widened(problem: Problem) -> Problem:
     return lossy.widen(problem, 1024)
 
 
-def runs_of(problem: Problem, result: harrow.Result, **options) -> int:
-    once = contract(problem, verify=False, tolerance=1e300, **options)
-    return round(result.stats.flops / once.stats.flops)
-
-
 def spin_glass(beta: float, width: int, length: int) -> Problem:
     """A partition function with couplings of +-1, whose reference sums logarithms."""
     rng = np.random.default_rng(0)
@@ -133,7 +128,7 @@ def test_a_sector_that_exact_zeros_enforce_is_right_after_one_check():
     problem = widened(sectors.odd_parity(field, 12))
     result = contract(problem)
     assert_right(problem, result)
-    assert runs_of(problem, result) == 2
+    assert result.stats.runs == 2
 
 
 @pytest.mark.parametrize("field", FIELDS)
@@ -166,7 +161,12 @@ def test_a_doubt_is_settled_by_further_runs_whose_steps_are_counted(client, fiel
     steps_of_a_run = len(problem.arrays) - 1
     assert_right(problem, job.result(PATIENCE_SECONDS))
     status = job.status()
-    assert status.steps_done == status.steps_total >= 3 * steps_of_a_run
+    assert (
+        status.steps_done
+        == status.steps_total
+        == job.result().stats.runs * steps_of_a_run
+        > 2 * steps_of_a_run
+    )
     assert (status.assurance, status.inexact) == ("measured", False)
 
 
@@ -175,7 +175,7 @@ def test_standard_networks_pass_after_one_check(shape):
     problem = Recipe("once", shape).make(seed=0)
     result = contract(problem)
     assert_right(problem, result)
-    assert runs_of(problem, result) == 2
+    assert result.stats.runs == 2
 
 
 def test_an_unchecked_result_says_so_wherever_it_is_shown(cluster, client):
@@ -214,7 +214,7 @@ def test_a_network_without_negative_numbers_is_bounded_after_one_run():
     problem = spin_glass(1, 8, 20)
     result = contract(problem)
     assert problem.reference.error_of(result.mantissa, result.exp2) < result.error_estimate < 1e-12
-    assert (result.assurance, runs_of(problem, result)) == ("bounded", 1)
+    assert (result.assurance, result.stats.runs) == ("bounded", 1)
     assert contract(problem, verify=True).assurance == "measured"
 
 

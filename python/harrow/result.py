@@ -20,8 +20,8 @@ _LARGEST_HIDDEN_PART = 1e-10
 class Stats(dict[str, float]):
     """What a job cost. Read a figure as `stats.flops` or as `stats["flops"]`.
 
-    The figures are `flops`, `bytes_sent`, `checkpoint_bytes`, `recoveries`, `peak_node_bytes`,
-    `planning_seconds`, `queued_seconds` and `running_seconds`.
+    The figures are `flops`, `bytes_sent`, `checkpoint_bytes`, `runs`, `recoveries`,
+    `peak_node_bytes`, `planning_seconds`, `queued_seconds` and `running_seconds`.
     """
 
     def __getattr__(self, name: str) -> float:

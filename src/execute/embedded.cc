@@ -99,17 +99,20 @@ EmbeddedResult run_embedded(const Plan& plan, const ClusterProfile& profile, con
   if (executors > 1) narrower = for_threads(plan, profile.threads / executors);
 
   ExecutionStats total;
+  std::uint32_t runs = 0;
   const auto make_run = [&](std::uint32_t run) {
     const ExecutionStats stats =
         run_side_by_side(narrower ? *narrower : plan, leaf_file, sums(run), executors, run);
     total.flops += stats.flops;
     total.computing += stats.computing;
+    ++runs;
   };
   for (std::uint32_t run = 0; run < plan.checks.first_runs; ++run) make_run(run);
   for (std::vector<std::uint32_t> further;;) {
     const auto [summary, verdict] =
         conclude(plan, further, sums, result_file, scratch.path() / "check");
-    if (const auto* accuracy = std::get_if<Accuracy>(&verdict)) return {summary, *accuracy, total};
+    if (const auto* accuracy = std::get_if<Accuracy>(&verdict))
+      return {summary, *accuracy, runs, total};
     make_run(further.emplace_back(std::get<NextRun>(verdict).run));
   }
 }

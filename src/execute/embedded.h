@@ -12,6 +12,7 @@ namespace harrow {
 struct EmbeddedResult {
   ResultSummary summary;
   Accuracy accuracy;
+  std::uint32_t runs = 1;
   ExecutionStats stats;  // Of all runs. The time of each is that of its slowest executor.
 };
 

@@ -52,6 +52,7 @@ JobStatus run_plan(const Plan& plan, const ClusterProfile& profile, const Path& 
   JobStatus job{.record = {.accepted_at = wall_now()}};
   job.progress.started_at = job.record.accepted_at;
   const EmbeddedResult result = run_embedded(plan, profile, leaves, mantissa);
+  job.record.shape.runs = result.runs;
   job.progress.costs = {.flops = result.stats.flops,
                         .peak_node_bytes = peak_private_memory(),
                         .computing = result.stats.computing};

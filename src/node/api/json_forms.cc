@@ -62,6 +62,7 @@ json stats_json(const JobStatus& job) {
   return {{"flops", costs.flops},
           {"bytes_sent", costs.bytes_sent},
           {"checkpoint_bytes", costs.checkpoint_bytes},
+          {"runs", job.shape().runs},
           {"recoveries", job.progress.recoveries},
           {"peak_node_bytes", costs.peak_node_bytes},
           {"planning_seconds", job.record.planning_time.count()},
