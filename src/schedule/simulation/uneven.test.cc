@@ -129,7 +129,7 @@ TEST_F(Uneven, ARunInDoublesIsNotTakenToLagBesideOneInSinglePrecision) {
   start({.nodes = 7},
         {.slices = 40, .slices_per_range = 40, .slice_steps = 50, .runs = 2, .check_work = 0.25});
   watch(Seconds{100});
-  EXPECT_NEAR(status().progress.fraction_done, (0.25 + 0.5) / 1.25, 0.03);
+  EXPECT_NEAR(status().progress.fraction_done, 0.25 / 1.25, 1e-9);  // Only the check has finished.
   watch(kForEver);
   EXPECT_FALSE(duplicated_);
 }
