@@ -59,7 +59,8 @@ nearest can round an underflow up as well.
 | design | errors above 1e-10 missed | alarms among errors below 1e-12 |
 |---|---|---|
 | entries moved by 2^-51, six checks, enclosure only without negative numbers (commit 488844e) | 0 of 677 | 36 of 1,938 |
-| **entries moved by 2^-52, eight checks, enclosure for any network** | 0 of 676 | 7 of 1,934 |
+| entries moved by 2^-52, eight checks, enclosure for any network (commit a333199) | 0 of 676 | 7 of 1,934 |
+| **the same, after a first check in single precision** | 0 of 669 | 10 of 1,941 |
 
 The first design had too many false alarms, of two kinds.
 
@@ -71,8 +72,22 @@ The first design had too many false alarms, of two kinds.
   leaves then overstates the error. Half the move, and two more checks, left six of 24. The move cannot be dropped:
   a + b - a, with b below the last digit of a, would then be exactly zero in every run.
 
-Of 2,992 results with errors between 1e-15 and 1e-2, one had an estimate below its error (0.64 of it, at 6e-15). The next
+With the second design, of 2,992 results with errors between 1e-15 and 1e-2, one had an estimate below its error (0.64 of it, at 6e-15). The next
 lowest was 2.8 times the error.
+
+## The first check in single precision
+
+A run in single precision has roundings 2^29 times as large, so its distance from the answer, times 2^-29,
+is a sample of the answer's error, at half the arithmetic and half the bytes. It can only let a job pass.
+On any doubt it is forgotten, and the runs in doubles decide, so it adds no false alarm. Three things needed care.
+
+- **It does not contain the answer's own error,** which is far below its noise. So it must imitate the errors that
+  add up in step. Its leaves are cut to 24 bits before they are perturbed, which changes equal gates alike.
+- **It drops terms that doubles keep.** Take a term that is 1e-60 of its tensor, has lost most of its digits, and is
+  later scaled up to a millionth of the result. Single precision drops it, so the two runs differ by a millionth, which
+  is just what a sound job shows. So what its own watch says of underflow is added to the error in full, not times 2^-29.
+- **It is faster than the answer's run,** which may be going on beside it. The coordinator would have taken the
+  run in doubles to lag, and duplicated it. Paces and work are now weighed by the kind of run.
 
 ## What every run has in common
 

@@ -103,6 +103,7 @@ class Outcome:
     estimate: float
     alarm: bool
     bytes_sent: float
+    runs: int = 1
 
 
 def run_trial(setting: Setting, family: str, number: int) -> Outcome:
@@ -134,6 +135,7 @@ def run_trial(setting: Setting, family: str, number: int) -> Outcome:
         estimate=result.error_estimate,
         alarm=alarm,
         bytes_sent=result.stats.bytes_sent,
+        runs=result.stats.runs,
     )
 
 
