@@ -51,11 +51,6 @@ def widened(problem: Problem) -> Problem:
     return lossy.widen(problem, 1024)
 
 
-def runs_of(problem: Problem, result: harrow.Result, **options) -> int:
-    once = contract(problem, verify=False, tolerance=1e300, **options)
-    return round(result.stats.flops / once.stats.flops)
-
-
 def spin_glass(beta: float, width: int, length: int) -> Problem:
     """A partition function with couplings of +-1, whose reference sums logarithms."""
     rng = np.random.default_rng(0)
@@ -133,7 +128,7 @@ def test_a_sector_that_exact_zeros_enforce_is_right_after_one_check():
     problem = widened(sectors.odd_parity(field, 12))
     result = contract(problem)
     assert_right(problem, result)
-    assert runs_of(problem, result) == 2
+    assert result.stats.runs == 2
 
 
 @pytest.mark.parametrize("field", FIELDS)
@@ -163,10 +158,11 @@ def test_loss_spread_over_a_job_of_65536_slices_raises_inexact(client, field):
 def test_a_doubt_is_settled_by_further_runs_whose_steps_are_counted(client, field):
     problem = widened(lossy.second_eigenvector(field_of(field), 3))
     job = submit(client, problem, gang_size=5)
-    steps_of_a_run = len(problem.arrays) - 1
-    assert_right(problem, job.result(PATIENCE_SECONDS))
+    result = job.result(PATIENCE_SECONDS)
+    assert_right(problem, result)
     status = job.status()
-    assert status.steps_done == status.steps_total >= 3 * steps_of_a_run
+    assert result.stats.runs > 2
+    assert status.steps_done == status.steps_total >= result.stats.runs * (len(problem.arrays) - 1)
     assert (status.assurance, status.inexact) == ("measured", False)
 
 
@@ -175,7 +171,7 @@ def test_standard_networks_pass_after_one_check(shape):
     problem = Recipe("once", shape).make(seed=0)
     result = contract(problem)
     assert_right(problem, result)
-    assert runs_of(problem, result) == 2
+    assert result.stats.runs == 2
 
 
 def test_an_unchecked_result_says_so_wherever_it_is_shown(cluster, client):
@@ -214,7 +210,7 @@ def test_a_network_without_negative_numbers_is_bounded_after_one_run():
     problem = spin_glass(1, 8, 20)
     result = contract(problem)
     assert problem.reference.error_of(result.mantissa, result.exp2) < result.error_estimate < 1e-12
-    assert (result.assurance, runs_of(problem, result)) == ("bounded", 1)
+    assert (result.assurance, result.stats.runs) == ("bounded", 1)
     assert contract(problem, verify=True).assurance == "measured"
 
 
@@ -267,3 +263,22 @@ def test_a_correlation_in_a_cold_spin_glass_raises_nothing_despite_its_signs():
 def test_a_sum_within_one_tensor_is_exact_however_it_cancels(equation):
     terms = np.array([1, 1e-25, 1e-50, 1e-75, -1, -1e-50, -1e-25])
     assert harrow.einsum(equation, terms if equation == "i->" else np.diag(terms)) == 1e-75
+
+
+def test_an_error_in_a_term_that_single_precision_drops_is_not_missed():
+    """The second entry is 1e-60 of the first and loses 14 digits, and then comes back."""
+    a, b = np.random.default_rng(0).standard_normal((2, 64))
+    b -= a * (a @ b) / (a @ a) * (1 - 1e-14)
+    first = np.eye(64)[0]
+    arrays = [np.array([first, 1e-60 * a]), np.array([first, b]), np.array([1, 1e67])]
+    with pytest.raises(harrow.Inexact):
+        harrow.contract(arrays, ["si", "si", "s"], "", optimize=[(0, 1), (0, 1)])
+
+
+def test_the_default_check_sends_half_the_bytes_of_one_in_doubles(client):
+    problem = strip(8, 12)
+    once, default, doubles = (
+        solve(client, problem, gang_size=4, verify=verify).stats.bytes_sent
+        for verify in (False, None, True)
+    )
+    assert (default / once, doubles / once) == pytest.approx((1.5, 2), abs=0.1)
