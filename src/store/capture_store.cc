@@ -56,11 +56,12 @@ void leave_out_silent(HttpClient& client, Bytes size, std::vector<Peer>& candida
   if (present.size() > kParityShards) candidates = std::move(present);
 }
 
-store::SpreadResult send_shards(HttpClient& client, const File& capture,
+store::SpreadResult send_shards(HttpClient& client, const BodySource& capture,
                                 const store::ShardCode& code, const std::vector<Peer>& candidates,
                                 std::stop_token stop) {
   store::ShardMaker maker(capture, code);
   const auto request = [&](std::size_t shard, const Peer& peer) {
+    maker.check();
     return HttpCall{
         .to = peer.address,
         .method = "PUT",
@@ -69,10 +70,13 @@ store::SpreadResult send_shards(HttpClient& client, const File& capture,
         .source = maker.source(shard)};
   };
   const Seconds syncing = store::disk_time(code.shard_size());
-  return store::spread(client,
-                       {code.shards(), candidates, request, store::kShardPatience + syncing,
-                        store::kGiveUpAfter + syncing},
-                       std::move(stop));
+  store::SpreadResult result =
+      store::spread(client,
+                    {code.shards(), candidates, request, store::kShardPatience + syncing,
+                     store::kGiveUpAfter + syncing},
+                    std::move(stop));
+  maker.check();
+  return result;
 }
 
 bool is_intact(const File& file, const store::ShardName& name, Bytes capture_size) {
@@ -156,19 +160,26 @@ CapturePlacement CaptureStore::protect(const CheckpointId& checkpoint, Rank rank
                                        const std::vector<Peer>& live, std::stop_token stop,
                                        const WritersCheck& check) {
   const store::Discarder discarder(file);
-  const File capture = File::open(file);
-  std::vector<Peer> candidates = store::in_random_order(live, {self_});
-  leave_out_silent(client_, capture.size(), candidates, stop);
+  CapturePlacement placement =
+      protect(checkpoint, rank, BodySource::from_file(file), store::in_random_order(live), stop);
+  if (check) check(File::open(file));
+  return placement;
+}
+
+CapturePlacement CaptureStore::protect(const CheckpointId& checkpoint, Rank rank,
+                                       const BodySource& capture, const std::vector<Peer>& live,
+                                       std::stop_token stop) {
+  std::vector<Peer> preferred{self_};
+  preferred.insert(preferred.end(), live.begin(), live.end());
+  std::vector<Peer> candidates = store::in_random_order({}, preferred);
+  leave_out_silent(client_, capture.size, candidates, stop);
   // When too few of the nodes take a shard, those that do may still hold a narrower code.
   constexpr int kRounds = 3;
   for (int round = 1;; ++round) {
-    const store::ShardCode code(checkpoint, rank, capture.size(),
-                                choose_shard_count(capture.size(), candidates));
+    const store::ShardCode code(checkpoint, rank, capture.size,
+                                choose_shard_count(capture.size, candidates));
     store::SpreadResult result = send_shards(client_, capture, code, candidates, stop);
-    if (!result.holders.empty()) {
-      if (check) check(capture);
-      return {code.capture_size(), std::move(result.holders)};
-    }
+    if (!result.holders.empty()) return {code.capture_size(), std::move(result.holders)};
     std::erase_if(candidates, [&](const Peer& peer) { return result.failed.contains(peer.id); });
     if (candidates.size() <= kParityShards || round == kRounds) {
       throw Unavailable("cannot spread a capture of {} over {} nodes ({})",
@@ -215,10 +226,11 @@ CapturePlacement CaptureStore::protect_again(const CheckpointId& checkpoint, Ran
 std::unique_ptr<CaptureReader> CaptureStore::open(const CheckpointId& checkpoint,
                                                   std::vector<CapturePlacement> placements,
                                                   const std::vector<Peer>& live,
-                                                  std::stop_token stop) {
+                                                  std::stop_token stop, Bytes read_ahead) {
   std::vector<Peer> reachable{self_};
   reachable.insert(reachable.end(), live.begin(), live.end());
   return std::make_unique<store::ShardReader>(client_, checkpoint, std::move(placements), reachable,
+                                              std::max(read_ahead, store::kReadWindow),
                                               std::move(stop));
 }
 
