@@ -32,6 +32,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [What a byte costs](bytes.md) | On loopback the computing thread reads small messages itself. No larger saving was found. |
 | **[The distributed multiply](distributed-multiply.md)** | SUMMA with one panel streamed and the inner extent split, which sends 1.09 times COSMA's bytes. |
 | [Idle cores](idle-cores.md) | On a crowded host, computing threads move themselves to shorter queues. Binding them lost. |
+| [Element types outside the kernels](element-types.md) | The executor moves bytes. A plan is for real or complex doubles, and any run of it can be in single precision. |
 
 ## Accuracy
 
@@ -49,6 +50,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | **[Transport](transport.md)** | Our own, on the node's one port. With Gloo, one unexpected message aborted every receiver. |
 | [Bulk data and control](bulk-and-control.md) | A sender keeps 50 ms of its measured rate in flight, so that reports and votes never wait behind tensors. |
 | **[Checkpoint redundancy](checkpoint-redundancy.md)** | Reed-Solomon, up to 6+2: it stores 1.34 times the bytes, where copies store 3 times. |
+| [Checkpoints at the speed of the hardware](checkpoint-speed.md) | Send them from pinned memory while the gang computes, in sections, and spill only if the pool needs the room. |
 | [Checkpoints that fit](checkpoints-that-fit.md) | Keep the narrow places, then add nodes, then warn. A gang writes nothing unless all have room. |
 | [HTTP in 64 MiB](http-server.md) | Handlers run in three lanes of threads, and a waiting connection has no buffer. |
 | [TLS](security.md) | Nodes sign their own certificates from the cluster's secret. Gang messages get a MAC. |
@@ -76,6 +78,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | | what was decided |
 |---|---|
 | [The Python client](python-client.md) | Simplify a circuit before fixing its bits, so that all its amplitudes share one plan. |
+| [Results and many amplitudes](results-and-amplitudes.md) | Arithmetic on results carries an absolute error. Many bitstrings are one more index, kept out of the circuit's depth. |
 | [Progress and time left](progress.md) | Weigh operations by predicted time, and report from inside them. |
 | [The client's failover](client-failover.md) | While a node plans a submission, ask it every 2 s whether it is still there. |
 | [Tokens and quotas](tokens-and-quotas.md) | Trust a token for 3 s. A job's quota is checked by the transaction that creates it. |

@@ -14,7 +14,6 @@
 #include "plan/order/tunables.h"
 #include "plan/plan.h"
 #include "plan/tunables.h"
-#include "tensor/matrix_product.h"
 
 namespace harrow {
 namespace {
@@ -81,7 +80,7 @@ class Planner {
         profile_(share_of(profile, options.share)),
         options_(options),
         graph_(network),
-        scoring_(profile_, options),
+        scoring_(profile_, options, network.element),
         required_(required_slicing(network, options)),
         random_(options.seed) {}
 
@@ -307,7 +306,7 @@ RoughOrder rough_order(const Network& network, std::stop_token stop) {
                     Deadline(ordinary_search_time(options), stop)).finalists;
   if (finalists.empty()) return {{}, INFINITY};
   return {linearize(simplified.expand(finalists.front().path)),
-          kFlopsPerMultiplyAdd * finalists.front().totals.work};
+          flops_per_multiply_add(network.element) * finalists.front().totals.work};
 }
 
 void keep_resume_promise(Plan& plan, const ClusterProfile& profile) {
@@ -317,9 +316,15 @@ void keep_resume_promise(Plan& plan, const ClusterProfile& profile) {
 
 void retime(Plan& plan, const ClusterProfile& profile) {
   const CostModel model(plan.program, profile);
-  time_operations(plan.program, model, GangRates(profile, plan.gang_size));
-  const double slices_run = static_cast<double>(plan.slices) * plan.checks.first_runs;
-  layout::predict_times(plan, model, profile, slices_run);
+  time_operations(plan.program, model, GangRates(profile, model.element(), plan.gang_size));
+  layout::predict_times(plan, model, profile, plan.slices);
+  if (plan.checks.first_runs > 1) {
+    // The check adds less time than work if there are nodes to run it beside the answer.
+    const Prediction once = plan.prediction;
+    layout::predict_times(plan, model, profile, 2.0 * plan.slices);
+    plan.prediction.time = once.time + work_of_run(plan, 1) * (plan.prediction.time - once.time);
+    plan.prediction.work = (1 + work_of_run(plan, 1)) * once.work;
+  }
   plan.prediction.time += kJobTime;
 }
 

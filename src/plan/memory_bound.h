@@ -12,7 +12,7 @@
 namespace harrow {
 
 // What the executor needs of the pool's allocated part, counting each piece rounded up to
-// Pool::kGrain. With n(v) = ceil(blocks of v * portion), and besides all other live blocked
+// kGrainElements. With n(v) = ceil(blocks of v * portion), and besides all other live blocked
 // values (a kept invariant input is one of those, and then counts as `in` = 0):
 //
 //   Load      n(result) * block
@@ -41,7 +41,10 @@ struct MemoryBound {
   Bytes packing = 0;  // Of matrix products.
   Bytes process = 0;  // Threads, the node's other duties, tables and checkpoint buffers.
 
-  std::uint64_t allocated_elements() const { return blocked.total() / sizeof(Complex); }
+  // What `process` allows a checkpoint: see execute/capture_image.h.
+  unsigned large_streams = 0;
+  std::uint64_t pinned_pieces = 0;
+
   Bytes pool() const { return blocked.total() + replicated + workspace; }
   Bytes total() const { return pool() + plan + piece_records + packing + process; }
 };
@@ -59,6 +62,9 @@ std::vector<BlockedBytes> blocked_memory_over_time(const Program& program, Rank 
 
 // The part of MemoryBound::process that every program has.
 Bytes fixed_overhead(unsigned threads);
+
+// For a member with these blocks. Zero stands for one with small buffers.
+unsigned count_large_streams(Bytes blocks, unsigned threads);
 
 // The least workspace that serves a program on its `threads`.
 std::uint64_t needed_workspace(const Program& program);

@@ -60,7 +60,7 @@ struct SliceRange {
 };
 
 struct Prediction {
-  double flops = 0;             // Of the tree over all slices: 8 for each multiply-add.
+  double flops = 0;             // Of the tree over all slices: see flops_per_multiply_add().
   double unsliced_flops = 0;    // Of the same tree without slicing.
   double width = 0;             // log2 of a slice's largest tensor.
   std::uint64_t exchanges = 0;  // In one slice.
@@ -112,6 +112,12 @@ void retime(Plan& plan, const ClusterProfile& profile);
 // Raises `min_nodes` if it would resume too late at the profile's rates. The search has seen those
 // only coarsely.
 void keep_resume_promise(Plan& plan, const ClusterProfile& profile);
+
+// The type in which one of `plan.checks.runs` is computed. Its sums are doubles in any case.
+ElementType element_of_run(const Plan& plan, std::uint32_t run);
+
+// The time that one of those runs takes, as a share of the first's.
+double work_of_run(const Plan& plan, std::uint32_t run);
 
 std::string encode_plan(const Plan& plan);
 

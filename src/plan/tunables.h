@@ -22,6 +22,16 @@ inline constexpr Bytes kRunTableBytes = 256 * KiB;
 inline constexpr Bytes kKeptRunTableBytes = 1 * MiB;
 // Buffers for leaves, captures and sums.
 inline constexpr Bytes kFileBufferBytes = 512 * KiB;
+// A member sends and restores a checkpoint in one *stream*, a thread with its buffers, for each two
+// of its compute threads and for each so many bytes of its blocks, up to the most. One stream moves
+// about 1 GB/s. A smaller member has one with small buffers, which kProcessBytes covers.
+inline constexpr Bytes kBlockBytesPerStream = 1 * GiB;
+inline constexpr unsigned kMostStreams = 16;
+inline constexpr Bytes kStreamBytes = 12 * MiB;
+// A checkpoint pins at most one piece for each so many bytes of blocks, and copies any others at
+// once. Its record of a pinned piece takes so much.
+inline constexpr Bytes kBlockBytesPerPin = 32 * KiB;
+inline constexpr Bytes kPinRecordBytes = 160;
 // A compute thread's stack, as far as it is touched.
 inline constexpr Bytes kThreadBytes = 64 * KiB;
 // The executor's and the transport's records of one piece.
@@ -32,6 +42,10 @@ inline constexpr std::uint64_t kRecordsPerSend = 2;
 inline constexpr std::uint64_t kMostBlocksAhead = 256;
 // A multiply's records of one result block, its product and its two needs are as much as so many.
 inline constexpr std::uint64_t kRecordsPerProduct = 8;
+
+// What a run in single precision takes of one in doubles. Its arithmetic and its traffic are
+// halved, but not what each step and each message costs besides.
+inline constexpr double kSingleRunWork = 0.6;
 
 // After a failure, a job has this long to complete a step from its checkpoint (promise 4).
 inline constexpr Seconds kPromisedResumeTime{60};

@@ -52,10 +52,14 @@ JobStatus run_plan(const Plan& plan, const ClusterProfile& profile, const Path& 
   JobStatus job{.record = {.accepted_at = wall_now()}};
   job.progress.started_at = job.record.accepted_at;
   const EmbeddedResult result = run_embedded(plan, profile, leaves, mantissa);
+  job.record.shape.runs = result.runs;
   job.progress.costs = {.flops = result.stats.flops,
                         .peak_node_bytes = peak_private_memory(),
                         .computing = result.stats.computing};
-  job.result = {result.summary.shape, result.summary.exp2, result.accuracy};
+  job.result = {.shape = result.summary.shape,
+                .exp2 = result.summary.exp2,
+                .accuracy = result.accuracy,
+                .element = result.summary.element};
   job.ended_at = wall_now();
   return job;
 }
@@ -89,7 +93,8 @@ ExitCode RunCommand::run() const {
 
 ExitCode PlanCommand::run() const {
   if (parent) exit_with(*parent);
-  const Network structure = read_structure(network);
+  Network structure = read_structure(network);
+  if (real) structure.element = ElementType::kFloat64;
   ClusterProfile profile = described;
   profile.rates = completed(pinned.rates(), kNominalRates);
   std::optional<ClusterRates> rates;

@@ -7,9 +7,10 @@
 //   A network without negative or complex numbers cannot cancel, so the count of its roundings
 //   bounds its error, and one run is enough (bound.h).
 //
-//   Any other network is run again with different roundings (perturbation.h). If the two agree a
-//   thousand times better than the tolerance asks, the answer passes. If not, further runs narrow
-//   that margin until it passes or no longer can (verdict.h).
+//   Any other network is run again in single precision (perturbation.h), which loses as many digits
+//   as the answer did, at about half the cost. If that leaves the answer a thousand times better
+//   than the tolerance asks, it passes. If not, further runs in doubles narrow that margin until it
+//   passes or no longer can (verdict.h).
 //
 //   All of these runs may lose the same numbers to underflow. Where that could matter, two more,
 //   which round upward and downward, enclose what was lost.
@@ -29,9 +30,10 @@ namespace harrow {
 Checks choose_checks(const Plan& plan, const std::optional<Path>& leaf_file,
                      const AccuracyGoal& goal);
 
-// For a job whose disks cannot hold the sums of all its runs: a doubt then ends sooner in an alarm.
-// False if no run can be spared.
-bool drop_least_useful_run(Checks& checks);
+// For a job whose disks cannot hold the sums of all its runs. With fewer, a doubt ends sooner in an
+// alarm. At least least_runs() must be kept.
+std::uint32_t least_runs(const Checks& checks);
+void keep_runs(Checks& checks, std::uint32_t most);
 
 struct Conclusion {
   ResultSummary summary;

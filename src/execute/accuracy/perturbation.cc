@@ -1,6 +1,8 @@
 #include "execute/accuracy/perturbation.h"
 
+#include <cmath>
 #include <initializer_list>
+#include <utility>
 
 #include "base/checksum.h"
 #include "execute/accuracy/tunables.h"
@@ -23,25 +25,36 @@ class Draws {
   std::uint64_t state_;
 };
 
+// Keeps the 24 leading bits, and the range of a double (Veltkamp's split). The product is exact,
+// so a fused multiply-add gives the same.
+double to_single_digits(double number) {
+  const double spread = number * 0x1p29 + number;
+  return spread - (spread - number);
+}
+
 }  // namespace
 
 double leaf_factor(std::uint32_t run, std::uint64_t leaf) {
   return 1.5 + Draws({run, leaf}).next() / 2;
 }
 
-void change_leaf(std::span<Complex> values, Rounding rounding, std::uint32_t run,
-                 const LeafPlace& place) {
-  if (rounding != Rounding::kPerturbed) {
-    for (Complex& value : values)
-      value = value.imag() == 0 ? std::abs(value.real()) : std::abs(value);
+void change_leaf(ElementType type, std::span<std::byte> values, Rounding rounding,
+                 std::uint32_t run, const LeafPlace& place) {
+  const std::span numbers(reinterpret_cast<double*>(values.data()), values.size() / sizeof(double));
+  if (!is_perturbed(rounding)) {
+    for (std::size_t i = 0; i < numbers.size(); i += is_real(type) ? 1 : 2) {
+      const double imaginary = is_real(type) ? 0 : std::exchange(numbers[i + 1], 0);
+      numbers[i] = imaginary == 0 ? std::abs(numbers[i]) : std::hypot(numbers[i], imaginary);
+    }
     return;
   }
   const double factor = leaf_factor(run, place.leaf);
   Draws draws({run, place.leaf, place.offset, place.block});
-  const auto moved = [&](double number) {
-    return number * (factor + factor * kPerturbation * draws.next());
-  };
-  for (Complex& value : values) value = {moved(value.real()), moved(value.imag())};
+  const bool single = rounding == Rounding::kSingle;
+  const double move = factor * kPerturbation * (single ? kSingleRoundoffRatio : 1);
+  for (double& number : numbers) {
+    number = (single ? to_single_digits(number) : number) * (factor + move * draws.next());
+  }
 }
 
 }  // namespace harrow

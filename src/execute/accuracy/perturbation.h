@@ -5,12 +5,17 @@
 // other digits, and so every rounding is drawn afresh, also between tensors that were equal. Each
 // number is moved by a few units in its last place besides, so that terms which cancelled exactly
 // no longer do.
+//
+// A run in single precision is too coarse to see the answer's own error, so it has to imitate it.
+// Equal tensors, such as the gates of a Trotter circuit, are rounded alike in the answer, and those
+// errors add up in step. So its leaves are first cut to single precision, which changes equal
+// numbers alike.
 #pragma once
 
 #include <cstdint>
 #include <span>
 
-#include "base/units.h"
+#include "base/element.h"
 #include "plan/checks.h"
 
 namespace harrow {
@@ -25,8 +30,8 @@ struct LeafPlace {
 double leaf_factor(std::uint32_t run, std::uint64_t leaf);
 
 // Perturbs the values, or for a run that rounds in one direction takes their moduli. They must be
-// far from overflowing.
-void change_leaf(std::span<Complex> values, Rounding rounding, std::uint32_t run,
-                 const LeafPlace& place);
+// doubles, and far from overflowing.
+void change_leaf(ElementType type, std::span<std::byte> values, Rounding rounding,
+                 std::uint32_t run, const LeafPlace& place);
 
 }  // namespace harrow

@@ -10,6 +10,9 @@ namespace harrow {
 // the last place. Less would leave too many as they were, and more would overstate the error.
 inline constexpr double kPerturbation = 0x1p-52;
 
+// How much coarser the roundings of single precision are than those of doubles.
+inline constexpr double kSingleRoundoffRatio = 0x1p29;
+
 // After n perturbed runs, the error is taken to be kMargins[n - 1] times the root mean square of
 // their distances from the answer. That is too low with a chance of at most 0.5 / margin^n: 1 in
 // 2,000 for the first, and under 1 in 5,000 for the others. The first cannot be much wider, since
@@ -20,5 +23,9 @@ inline constexpr std::array<double, 8> kMargins{1024, 64, 16, 8, 5, 4, 3.2, 2.7}
 // this many together. Where terms cancel to the last bit, one run in four gives the same zero
 // again.
 inline constexpr std::size_t kRunsToOverruleEstimate = 6;
+
+// A job is accepted only with disk for this many further runs: the two that enclose an underflow,
+// or two that narrow the margin 16 times or more.
+inline constexpr std::uint32_t kLeastFurtherRuns = 2;
 
 }  // namespace harrow

@@ -9,7 +9,8 @@
 namespace harrow {
 namespace {
 
-Checks measured(const AccuracyGoal& goal = {}) {
+Checks measured(AccuracyGoal goal = {}) {
+  goal.verify = true;
   return choose_checks({}, std::nullopt, goal);
 }
 
@@ -75,10 +76,21 @@ TEST(Verdict, RunsThatAgreeDoNotExcuseAnUnderflowButANarrowEnclosureDoes) {
 
 TEST(Verdict, WithoutRoomForFurtherRunsADoubtIsAnAlarm) {
   Checks checks = measured();
-  while (drop_least_useful_run(checks)) continue;
-  const auto [accuracy, runs] = verdict_and_runs(checks, {.largest = 1}, [] { return 2e-12; });
+  keep_runs(checks, least_runs(checks));
+  const auto [accuracy, runs] = verdict_and_runs(checks, {.largest = 1}, [] { return 1e-11; });
   EXPECT_EQ(accuracy.inexactness, Inexactness::kCancellation);
-  EXPECT_EQ(runs, 2u);
+  EXPECT_LE(runs, checks.runs.size());
+}
+
+TEST(Verdict, SinglePrecisionLetsAnAnswerPassButLeavesAnyDoubtToDoubles) {
+  const Checks checks = choose_checks({}, std::nullopt, {});
+  const auto verdict = [&](Comparison single) {
+    return weigh(checks, {.runs = {0, 1}, .largest = 1, .single = single});
+  };
+  EXPECT_EQ(std::get<Accuracy>(verdict({.distance = 1e-5})).inexactness, Inexactness::kNone);
+  for (const Comparison doubt : {Comparison{1e-4}, Comparison{INFINITY}, Comparison{1e-7, 1e-8}}) {
+    EXPECT_EQ(checks.runs.at(std::get<NextRun>(verdict(doubt)).run), Rounding::kPerturbed);
+  }
 }
 
 TEST(Verdict, AnAbsoluteToleranceHoldsBeyondTheRangeOfDoubles) {

@@ -1,8 +1,9 @@
 #include "node/api/json_forms.h"
 
 #include <cmath>
-#include "execute/accuracy/wording.h"
+#include <cstring>
 
+#include "execute/accuracy/wording.h"
 #include "node/api/time_left.h"
 #include "plan/cost/resuming.h"
 
@@ -62,6 +63,7 @@ json stats_json(const JobStatus& job) {
   return {{"flops", costs.flops},
           {"bytes_sent", costs.bytes_sent},
           {"checkpoint_bytes", costs.checkpoint_bytes},
+          {"runs", job.shape().runs},
           {"recoveries", job.progress.recoveries},
           {"peak_node_bytes", costs.peak_node_bytes},
           {"planning_seconds", job.record.planning_time.count()},
@@ -114,6 +116,12 @@ json stored_result_json(const JobStatus& job) {
   json result = result_json(job);
   result["bytes"] = blob ? blob->size : bytes.size();
   result["sha256"] = (blob ? blob->digest : digest(bytes_of(bytes))).hex();
+  result["number"] = nullptr;
+  if (!blob && job.result->shape.empty()) {
+    Complex number;
+    std::memcpy(static_cast<void*>(&number), bytes.data(), std::min(bytes.size(), sizeof number));
+    result["number"] = {number.real(), number.imag()};
+  }
   return result;
 }
 
@@ -153,6 +161,7 @@ json result_json(const JobStatus& job) {
   const Accuracy& accuracy = result.accuracy;
   const bool inexact = accuracy.inexactness != Inexactness::kNone;
   return {{"shape", result.shape},
+          {"dtype", is_real(result.element) ? "float64" : "complex128"},
           {"exp2", result.exp2},
           {"error_estimate", accuracy.error_estimate},
           {"log2_error", accuracy.log2_error},

@@ -5,7 +5,6 @@
 #include <map>
 #include <ranges>
 
-#include "base/pool.h"
 #include "plan/check/rules.h"
 #include "plan/geometry.h"
 #include "plan/liveness.h"
@@ -130,7 +129,7 @@ void check_places(const Program& program) {
   for (const Operation& operation : program.operations) {
     if (const Value& value = program.values[result_of(operation)]; !value.blocked()) {
       const std::uint64_t end = value.offset + stored_elements(value);
-      require(value.offset % Pool::kGrain == 0 && value.offset < end &&
+      require(value.offset % kGrainElements == 0 && value.offset < end &&
                   end <= program.replicated_elements,
               "a replicated value lies outside its memory");
       const auto next = live.lower_bound(end);
@@ -171,8 +170,9 @@ void check_runs(const Checks& checks) {
   const std::uint32_t first_runs = checks.assurance == Assurance::kMeasured ? 2 : 1;
   require(checks.first_runs == first_runs && first_runs <= checks.runs.size(), "runs are missing");
   require(checks.runs[0] == Rounding::kPlain, "the first run is not the plain one");
-  require(first_runs == 1 || checks.runs[1] == Rounding::kPerturbed, "no run measures the error");
   const auto count = [&](Rounding rounding) { return std::ranges::count(checks.runs, rounding); };
+  require(first_runs == 1 || (is_perturbed(checks.runs[1]) && count(Rounding::kPerturbed) > 0),
+          "no run measures the error");
   require(count(Rounding::kUpward) == count(Rounding::kDownward) && count(Rounding::kUpward) <= 1 &&
               (checks.assurance != Assurance::kBounded || count(Rounding::kUpward) == 1),
           "the runs that enclose an underflow are not one pair");
@@ -189,6 +189,8 @@ void check_plan(const Plan& plan) {
   check_origins(plan.network, program);
   check_slices(plan);
   check_values(program);
+  require(program.element == plan.network.element && program.element == in_double(program.element),
+          "the elements are not the network's, or not doubles");
   require(1 <= program.threads && program.threads <= kMostThreads,
           "the number of threads is wrong");
   require(1 <= plan.min_nodes && plan.min_nodes <= plan.gang_size, "the gang's size is wrong");

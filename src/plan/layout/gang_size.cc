@@ -19,7 +19,7 @@ double count_gangs(const ClusterProfile& profile, Rank gang_size, double slices)
 Seconds job_time(const CostModel& model, const ClusterProfile& profile, Rank gang_size,
                  double slices) {
   const double gangs = count_gangs(profile, gang_size, slices);
-  const GangRates rates(profile, gang_size, gangs);
+  const GangRates rates(profile, model.element(), gang_size, gangs);
   const ProgramCost cost = model.program(rates);
   return Seconds(rates.forming()) + cost.invariant.time +
          std::ceil(slices / gangs) * cost.slice.time;
@@ -66,19 +66,19 @@ void predict_times(Plan& plan, const CostModel& model, const ClusterProfile& pro
                    double slices) {
   const ResumeModel resuming(plan.program, model, profile);
   Prediction& prediction = plan.prediction;
-  prediction.slice_time = model.program(GangRates(profile, plan.gang_size)).slice.time;
+  prediction.slice_time =
+      model.program(GangRates(profile, model.element(), plan.gang_size)).slice.time;
   prediction.time = job_time(model, profile, plan.gang_size, slices);
-  const ProgramCost on_fewest = model.program(GangRates(profile, plan.min_nodes));
-  prediction.work =
-      (plan.checks.first_runs * on_fewest.invariant.time + slices * on_fewest.slice.time) *
-      std::min<double>(plan.min_nodes, concurrent_nodes(profile));
+  const ProgramCost on_fewest = model.program(GangRates(profile, model.element(), plan.min_nodes));
+  prediction.work = (on_fewest.invariant.time + slices * on_fewest.slice.time) *
+                    std::min<double>(plan.min_nodes, concurrent_nodes(profile));
   prediction.restore_time = resuming.restore_time(plan.gang_size);
   prediction.resume_time = resuming.resume_time(plan.min_nodes);
 }
 
 void predict_all(Plan& plan, const CostModel& model, const ClusterProfile& profile) {
   const Program& program = plan.program;
-  const GangRates rates(profile, plan.gang_size);
+  const GangRates rates(profile, model.element(), plan.gang_size);
   const ResumeModel resuming(program, model, profile);
   const ProgramCost cost = model.program(rates);
   const double gangs = count_gangs(profile, plan.gang_size, plan.slices);
