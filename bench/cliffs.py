@@ -2,7 +2,8 @@
 
 Each network is planned twice on the same cluster: along the sweep that its coordinates give, and
 freely, from the shuffled graph alone and with the default budget. Prints a table, and then the
-figures as one line of JSON. The exit code is 1 if any plan is refused or is too dear.
+figures as one line of JSON. The exit code is 1 if any plan is refused or is too dear, or if
+one that was run gave a wrong answer.
 """
 
 import argparse
@@ -14,6 +15,8 @@ import sys
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import asdict, dataclass
 from random import Random
+
+import numpy as np
 
 import harrow
 
@@ -50,11 +53,14 @@ def plan_sweep(network: Network, rng: Random) -> tuple[dict, harrow.Plan]:
         "memory": "64MiB",
         "threads": rng.choice([1, 1, 4]),
     }
-    least = plan_of(network, optimize=network.ssa_path(), **setting).min_nodes
-    nodes = least if rng.random() < 0.25 else max(least, 64)
-    return setting | {"nodes": nodes}, plan_of(
-        network, optimize=network.ssa_path(), **setting | {"nodes": nodes}
-    )
+    path = network.ssa_path()
+    fewest = plan_of(network, optimize=path, **setting).min_nodes
+    setting["nodes"] = fewest if rng.random() < 0.25 else max(fewest, 64)
+    while True:
+        try:
+            return setting, plan_of(network, optimize=path, **setting)
+        except harrow.Refused:  # Laid out for so few nodes, it can need one more.
+            setting["nodes"] += 1
 
 
 def compare(seed: int) -> Comparison:
@@ -77,6 +83,19 @@ def compare_all(seeds: range, cores: int) -> list[Comparison]:
                 say(str(comparison))
             comparisons.append(comparison)
     return comparisons
+
+
+def error_on_cluster(client: harrow.Client, seed: int) -> float:
+    """Of the network's contraction, with its tensors kept whole so that its plan is what runs."""
+    network = draw(seed)
+    arrays, reference = network.with_values(seed)
+    value = client.submit(arrays, network.inputs, network.output, whole_tensors=True).result().value
+    return float(np.abs(value - reference).max() / np.abs(reference).max())
+
+
+def errors_on_a_new_cluster(seeds: range) -> list[float]:
+    with harrow.LocalCluster(nodes=80, memory="64MiB") as cluster, cluster.client() as client:
+        return [error_on_cluster(client, seed) for seed in seeds]
 
 
 def summary(comparisons: list[Comparison]) -> dict:
@@ -109,14 +128,17 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=0, help="of the first network")
     parser.add_argument("--networks", type=int, default=520)
     parser.add_argument("--cores", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--run", type=int, default=0, help="contract so many on a cluster, too")
     arguments = parser.parse_args()
 
     seeds = range(arguments.seed, arguments.seed + arguments.networks)
     comparisons = compare_all(seeds, arguments.cores)
     print_table(comparisons)
     cliffs = [asdict(one) for one in comparisons if one.ratio > WORST_RATIO]
-    print(json.dumps({"seed": arguments.seed} | summary(comparisons) | {"cliffs": cliffs}))
-    return 1 if cliffs else 0
+    errors = errors_on_a_new_cluster(seeds[: arguments.run]) if arguments.run else []
+    figures = {"seed": arguments.seed} | summary(comparisons)
+    print(json.dumps(figures | {"cliffs": cliffs, "errors": errors}))
+    return 1 if cliffs or not all(error < 1e-10 for error in errors) else 0
 
 
 if __name__ == "__main__":

@@ -12,6 +12,10 @@ from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
 from random import Random
 
+import numpy as np
+
+from ..workloads.disguise import haar_isometry
+
 Site = tuple[int, ...]
 Bond = tuple[Site, Site]
 # Tensors in the order in which one running tensor absorbs them. An inner list is contracted first.
@@ -66,6 +70,32 @@ class Network:
             live.append(legs)
             largest = max(largest, math.prod(map(self.size_dict.get, legs)))
         return math.log2(largest)
+
+    def with_values(self, seed: int) -> tuple[list[np.ndarray], np.ndarray]:
+        """Arrays for the tensors, and their contraction, which is known without contracting.
+
+        Each tensor is a sum of two products of vectors, with a random phase for each. On any bond
+        the two vectors are orthonormal, so only the two terms survive in which all tensors agree.
+        """
+        rng = np.random.default_rng(seed)
+        pins = Counter(label for labels in [*self.inputs, self.output] for label in labels)
+        vectors = {
+            label: haar_isometry(rng, 2, size) if pins[label] == 2 else np.eye(2, size)
+            for label, size in self.size_dict.items()
+        }
+        conjugated = set(self.output)  # Each bond's second tensor has the conjugate vectors.
+
+        def tensor(weights: np.ndarray, labels: list[Hashable]) -> np.ndarray:
+            terms = weights
+            for label in labels:
+                own = vectors[label].conj() if label in conjugated else vectors[label]
+                terms = np.einsum("t...,ti->t...i", terms, own)
+                conjugated.add(label)
+            return terms.sum(axis=0)
+
+        phases = np.exp(2j * np.pi * rng.random((len(self.inputs), 2)))
+        arrays = list(map(tensor, phases, self.inputs))
+        return arrays, tensor(phases.prod(axis=0), self.output)
 
     def shuffled(self, rng: Random) -> "Network":
         """Only the graph is left: tensors, axes and labels are in no order."""

@@ -88,6 +88,7 @@ class Planner {
     std::size_t searches = 0;
     do {
       plan_.reset();
+      ++searches_without_gain_;
       take_in(options_.path ? follow_path() : search(searches));
       lay_out_finalists();
     } while (!options_.path && ++searches < kMostSearches && worth_searching_again());
@@ -134,7 +135,7 @@ class Planner {
   // tells whether one fits, so the search cannot know when it has to go on.
   bool worth_searching_again() const {
     if (found_.hopeless || search_deadline_.passed()) return false;
-    if (best_ && (!found_.nearest->totals.is_long() ||
+    if (best_ && (!found_.nearest->totals.is_long() || searches_without_gain_ >= kFutileSearches ||
                   best_->score.seconds < kDisappointment * found_.least_seconds)) {
       return false;
     }
@@ -153,6 +154,7 @@ class Planner {
       plan_ = best_ || finalist.gamble ? lay_out_as_it_is(finalist)
                                        : slice_until_it_fits(finalist, kAbsurdOverhead);
       if (plan_ && cost_of(*plan_) < least_cost_) {
+        if (cost_of(*plan_) * kProgress < least_cost_) searches_without_gain_ = 0;
         best_ = finalist;
         least_cost_ = cost_of(*plan_);
       } else {
@@ -287,6 +289,7 @@ class Planner {
   Findings found_;  // The last search's finalists, and the figures of all searches.
   std::optional<Candidate> best_;  // Of those that were laid out and fit.
   double least_cost_ = INFINITY;   // By cost_of().
+  std::size_t searches_without_gain_ = 0;
   std::optional<Plan> plan_;       // Its plan, or none.
 };
 

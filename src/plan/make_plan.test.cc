@@ -102,6 +102,50 @@ TEST(MakePlan, SlicesAndDistributesAJobTooLargeForTheWholeCluster) {
   EXPECT_LT(plan.prediction.flops, 2 * plan.prediction.unsliced_flops);
 }
 
+TEST(MakePlan, SlicesATorusAtOneSeamForNothing) {
+  Network torus = patch(12, 200, [](int, int) { return true; });
+  for (std::size_t site = 0; site < 12; ++site) add_index(torus, 2, {site, site + 12 * 199});
+  const double by_hand = cost_of(torus, path_in_given_order(torus)).multiply_adds;
+  const Plan plan = make_plan(shuffled(torus), {.nodes = 1, .memory = 64 * MiB}, {});
+  EXPECT_GT(plan.slices, 1);
+  EXPECT_LT(plan.prediction.flops / 8, 1.1 * by_hand);
+}
+
+void expect_to_cost_about(const Plan& norm, const Plan& plan) {
+  EXPECT_LT(plan.prediction.flops, 1.15 * norm.prediction.flops);
+  EXPECT_LT(plan.prediction.bytes_sent, 1.15 * norm.prediction.bytes_sent);
+}
+
+TEST(MakePlan, ADensityMatrixCostsWhatTheNormDoes) {
+  const ClusterProfile cluster{.nodes = 32, .memory = 128 * MiB};
+  for (auto [bond, width] : {std::pair(2u, 12u), std::pair(3u, 7u), std::pair(4u, 5u)}) {
+    SCOPED_TRACE(bond);
+    const auto plan_with_open = [&](const std::vector<std::size_t>& sites) {
+      return make_plan(shuffled(density_matrix(width, 2000 / width, bond, sites)), cluster, {});
+    };
+    const Plan norm = plan_with_open({});
+    const std::size_t site = 800 / width * width + width / 2;
+    expect_to_cost_about(norm, plan_with_open({site}));
+    expect_to_cost_about(norm, plan_with_open({site, site + (bond == 3 ? 1 : width)}));
+  }
+}
+
+TEST(MakePlan, WhatLiesOutsideOpenSitesIsDoneOnceHoweverTheyAreSliced) {
+  const ClusterProfile cluster{.nodes = 32, .memory = 128 * MiB};
+  const Plan norm = make_plan(shuffled(density_matrix(12, 167, 2, {})), cluster, {});
+  const Network network = shuffled(density_matrix(12, 167, 2, {1001, 1002}));
+  expect_to_cost_about(norm, make_plan(network, cluster, {.sliced = network.output}));
+  expect_to_cost_about(norm, make_plan(network, cluster, {.min_slices = 16}));
+}
+
+TEST(MakePlan, DistantOpenSitesPayOnlyForTheRowsBetweenThem) {
+  const auto flops = [](const std::vector<std::size_t>& sites) {
+    return make_plan(shuffled(density_matrix(10, 200, 2, sites)), kCluster, {}).prediction.flops;
+  };
+  // A fifth of the rows carry one site's two indices.
+  EXPECT_LT(flops({605, 1005}), 1.1 * (0.8 + 0.2 * 4) * flops({}));
+}
+
 TEST(MakePlan, ABudgetTooShortToSearchInStillGivesASweep) {
   const Network network = peps_norm(Lattice::kSquare, 12, 30);
   const double by_hand = cost_of(network, path_in_given_order(network)).multiply_adds;
@@ -152,6 +196,28 @@ TEST(MakePlan, RefusesALongNetworkThatDoesNotFitAndSaysWhatWould) {
   EXPECT_THAT(refusal(network, {.nodes = 5, .memory = 64 * MiB}),
               AllOf(HasSubstr("GiB"), HasSubstr("5 nodes"), HasSubstr("would fit it")));
   EXPECT_EQ(refusal(network, {.nodes = 5, .memory = 1 * GiB}), "accepted");
+}
+
+TEST(MakePlan, ARefusalSpeaksOnlyOfTheOrdersThatWereFound) {
+  const Network network = peps_norm(Lattice::kSquare, 12, 20);
+  const ClusterProfile few{.nodes = 5, .memory = 64 * MiB};
+  EXPECT_THAT(refusal(network, few, {.budget = Seconds(0.1)}),
+              AllOf(HasSubstr("found no order that would fit"), HasSubstr("in the best one")));
+  EXPECT_THAT(refusal(network, few, {.path = path_in_given_order(network)}),
+              HasSubstr("the given path does not fit"));
+}
+
+TEST(MakePlan, SearchesForTheWholeBudgetBeforeRefusing) {
+  const Network network = peps_norm(Lattice::kSquare, 12, 20);
+  const Clock::time_point began = Clock::now();
+  EXPECT_NE(refusal(network, {.nodes = 5, .memory = 64 * MiB}, {.budget = Seconds(2)}), "accepted");
+  EXPECT_GE(Clock::now() - began, Seconds(2));
+}
+
+// It would otherwise take the hour.
+TEST(MakePlan, GivesUpEarlyOnANetworkThatIsAMillionTimesTooLarge) {
+  const Network network = shuffled(patch(60, 66, [](int, int) { return true; }));
+  EXPECT_THAT(refusal(network, kCluster, {.budget = Seconds(3600)}), HasSubstr("found no order"));
 }
 
 TEST(MakePlan, FitsAStripWhoseWidestTensorsLiveOnlyInsidePhases) {

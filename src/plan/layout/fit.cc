@@ -15,7 +15,7 @@ std::string describe(const Shortfall& shortfall, const ClusterProfile& profile) 
   if (!profile.memory) return need + ", which no machine could hold";
   const std::string remedy = shortfall.nodes
                                  ? fmt::format("{} such nodes would fit it", *shortfall.nodes)
-                                 : "no number of such nodes would fit it";
+                                 : "more such nodes would not fit this order";
   return fmt::format("{}, so on {} node{} of {} each would need {} but can give a job {}; {}", need,
                      profile.nodes, profile.nodes == 1 ? "" : "s", format_bytes(*profile.memory),
                      format_bytes(shortfall.node_bytes), format_bytes(shortfall.allowance), remedy);

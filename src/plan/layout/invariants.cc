@@ -4,6 +4,17 @@
 
 namespace harrow::layout {
 
+double invariant_elements(const ModeTree& tree) {
+  double elements = 0;
+  for (TreeId id = 0; id < tree.size(); ++id) {
+    if (!tree[id].varies || tree[id].is_leaf()) continue;
+    for (TreeId child : {tree[id].main, tree[id].operand}) {
+      if (!tree[child].varies) elements += tree[child].elements;
+    }
+  }
+  return elements;
+}
+
 std::vector<bool> choose_kept(const ModeTree& tree, double most_elements) {
   std::priority_queue<std::pair<double, TreeId>> candidates;
   const auto offer_children = [&](const TreeNode& parent) {

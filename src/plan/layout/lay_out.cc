@@ -4,10 +4,10 @@
 #include <bit>
 #include <cmath>
 
-#include "plan/geometry.h"
 #include "plan/layout/build_program.h"
 #include "plan/layout/finish.h"
 #include "plan/layout/gang_size.h"
+#include "plan/layout/invariants.h"
 #include "plan/layout/nearest_miss.h"
 #include "plan/layout/placement.h"
 #include "plan/layout/reuse.h"
@@ -30,7 +30,7 @@ struct Candidate {
 //
 // Judges by two neighbouring gangs, since one size may divide the blocks evenly by luck. A
 // multiply sends far less on a gang that matches its grid, so there the best gang counts as much.
-double score(const Problem& problem, const Program& program, Rank gang_size, Rank min_nodes) {
+double score(const Problem& problem, const Program& program, const Limits& limits, Rank gang_size, Rank min_nodes) {
   const ClusterProfile& profile = problem.profile;
   const CostModel model(program, profile);
   const Rank expected = std::clamp(gang_size, min_nodes, problem.most_nodes);
@@ -41,7 +41,7 @@ double score(const Problem& problem, const Program& program, Rank gang_size, Ran
   };
   double time = (seconds(expected) + seconds(neighbour)) / 2;
   double held = min_nodes;
-  if (has_multiply(program) && !problem.fixed_gang && expected > 1) {
+  if (limits.multiplies_matter && !problem.fixed_gang && expected > 1) {
     const Rank best = best_gang_size(model, profile, min_nodes, problem.table.slices());
     time = (time + seconds(best)) / 2;
     held = (held + best) / 2;
@@ -49,7 +49,7 @@ double score(const Problem& problem, const Program& program, Rank gang_size, Ran
   const double share = held / profile.nodes;
   const Rank spares =
       min_nodes == 1 ? kSpareNodes : std::min(kSpareNodes, profile.nodes - min_nodes);
-  const double exponent = has_multiply(program) ? kMultiplyNodesExponent : kNodesExponent;
+  const double exponent = limits.multiplies_matter ? kMultiplyNodesExponent : kNodesExponent;
   return time * std::pow(share + kNegligibleShare, exponent) *
          std::pow(kMissingSparePenalty, kSpareNodes - spares);
 }
@@ -96,8 +96,11 @@ class Search {
                             .arithmetic(time_per_multiply_add(element) * root.multiply_adds);
     const double nodes =
         std::min<double>(problem_.profile.nodes, concurrent_nodes(problem_.profile));
-    const auto for_speed =
-        static_cast<Rank>(std::min(nodes / problem_.table.slices(), work / kWorkPerMember.count()));
+    // Every gang repeats the invariant work, so where that is most of it, one gang takes all slices.
+    const double slices = problem_.table.slices();
+    const bool mostly_invariant = 2 * multiply_adds(problem_.tree, 0) > multiply_adds(problem_.tree, slices);
+    const auto for_speed = static_cast<Rank>(
+        std::min(mostly_invariant ? nodes : nodes / slices, work / kWorkPerMember.count()));
 
     const Rank expected = std::min(std::max(for_memory, for_speed), problem_.most_nodes);
     if (expected != for_memory && root.peak / problem_.pool <= problem_.most_nodes) {
@@ -112,14 +115,13 @@ class Search {
   // the memory of the gang that will run it. Grids are cut in halves first, and so suit powers
   // of 2.
   void reshape_for_multiplies() {
-    if (best_->min_nodes <= gang_size_ || hurried()) return;
+    if (!best_->limits.multiplies_matter || best_->min_nodes <= gang_size_ || hurried()) return;
     Candidate first = *best_;
     const Rank first_size = gang_size_;
-    if (const Program program = build(first.limits); has_multiply(program)) {
+    {
+      const Program program = build(first.limits);
       gang_size_ = std::min(problem_.most_nodes, std::bit_ceil(first.min_nodes));
-      first.score = score(problem_, program, gang_size_, first.min_nodes);
-    } else {
-      return;
+      first.score = score(problem_, program, first.limits, gang_size_, first.min_nodes);
     }
     best_.reset();
     miss_.start_again();
@@ -132,9 +134,12 @@ class Search {
   // Keeps fewer slice-invariant values only if they would make the gang larger.
   void try_gang(Rank size) {
     gang_size_ = size;
-    for (double kept : {problem_.pool * size / 2, problem_.pool / 8, 0.0}) {
-      try_block_sizes(kept);
-      if (problem_.table.slices() == 1 || (best_ && best_->min_nodes <= size)) break;
+    const double all = invariant_elements(problem_.tree);
+    double last = INFINITY;
+    for (double most : {problem_.pool * size, problem_.pool * size / 2, problem_.pool / 8, 0.0}) {
+      const double kept = std::min(most, all);
+      if (kept < std::exchange(last, kept)) try_block_sizes(kept);
+      if (best_ && best_->min_nodes <= size) break;
     }
   }
 
@@ -156,10 +161,8 @@ class Search {
   // A multiply can trade memory for time: by copies of its result, and by the size of its window.
   bool try_multiplies(Limits limits) {
     if (hurried()) return false;
-    Program program = build(limits);
-    bool improved = try_program(program, limits);
-    if (!has_multiply(program) || gang_size_ == 1 || hurried()) return improved;
-    program = {};
+    bool improved = try_program(build(limits), limits);
+    if (!limits.multiplies_matter || gang_size_ == 1 || hurried()) return improved;
     improved |= try_thinner_windows(limits);
     const double most_spare =
         std::min(spare_elements(problem_, gang_size_), problem_.widest * std::cbrt(gang_size_));
@@ -183,7 +186,7 @@ class Search {
     const std::optional<Rank> min_nodes =
         fewest_nodes(program, problem_.profile, problem_.most_nodes);
     if (!min_nodes) return !best_ && miss_.note(program);
-    const Candidate candidate{limits, *min_nodes, score(problem_, program, gang_size_, *min_nodes)};
+    const Candidate candidate{limits, *min_nodes, score(problem_, program, limits, gang_size_, *min_nodes)};
     if (best_ && best_->score <= candidate.score * kWorthwhileGain) return false;
     best_ = candidate;
     return true;

@@ -21,6 +21,21 @@ bool restores_slowly(const Problem& problem) {
              kSlowRestore;
 }
 
+// Of the job's work, the share in steps whose smaller side has over `operand` elements.
+double share_of_multiplies(const Problem& problem, double operand) {
+  const ModeTree& tree = problem.tree;
+  double work = 0;
+  for (TreeId id = 0; id < tree.size(); ++id) {
+    const TreeNode& node = tree[id];
+    if (node.is_leaf()) continue;
+    const auto [smaller, larger] = std::minmax(tree[node.main].elements, tree[node.operand].elements);
+    if (smaller <= operand) continue;
+    const double moving = kWorkOfSentElement * (smaller + larger + node.elements);
+    work += (tree.step_multiply_adds(id) + moving) * (node.varies ? problem.table.slices() : 1);
+  }
+  return work / std::max(1.0, multiply_adds(tree, problem.table.slices()));
+}
+
 }  // namespace
 
 Limits limits_for(const Problem& problem, Rank gang_size, double block, double kept) {
@@ -41,6 +56,8 @@ Limits limits_for(const Problem& problem, Rank gang_size, double block, double k
   if (distributes_all(problem)) {
     limits.operand = std::min(limits.operand, std::cbrt(problem.widest * problem.widest));
   }
+  limits.multiplies_matter = share_of_multiplies(problem, limits.operand) > kMinorShareOfMultiplies;
+  if (!limits.multiplies_matter) limits.window = kLeastWindowBlocks * block;
   return limits;
 }
 

@@ -18,6 +18,8 @@ struct Limits {
   double spare = 0;        // Over the whole gang: memory that may be spent to save traffic.
   double kept = 0;         // Of all the slice-invariant values that are kept.
   unsigned ways = 1;       // That the search for phases remembers to each place.
+  // Whether multiplies take enough of the time to be tuned. If not, they get the least memory.
+  bool multiplies_matter = false;
   bool valleys = false;    // Whether phases stop where the tensor is narrow, for checkpoints.
 };
 

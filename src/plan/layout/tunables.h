@@ -40,6 +40,9 @@ inline constexpr double kUncutPieceElements = 1024, kLeastCutElements = 256;
 inline constexpr double kOperandBlocks = 4;
 // The search gives a multiply's window so many blocks at first, and halves it down to the least.
 inline constexpr double kWindowBlocks = 8, kLeastWindowBlocks = 2;
+// But each size means building the whole program again, so multiplies are not tuned if they are
+// less than this share of the work, with so many multiply-adds for each element that they send.
+inline constexpr double kMinorShareOfMultiplies = 0.1, kWorkOfSentElement = 80;
 // Idle memory then doubles it so many times, while the job still fits this share of its gang.
 inline constexpr int kWindowDoublings = 3;
 inline constexpr double kWidenedShareOfGang = 0.5;

@@ -23,6 +23,8 @@ Scoring::Scoring(const ClusterProfile& profile, const PlanOptions& options, Elem
       cores_(profile.cores > 0 ? profile.cores : nodes_ * threads_),
       multiply_add_weight_(time_per_multiply_add(element)),
       element_weight_(static_cast<double>(size_of(element)) / sizeof(Complex)),
+      // Where nodes share cores, only about as many are put to work as there are cores for.
+      most_gangs_(objective_ == Objective::kFlops ? 1 : std::min(nodes_, std::ceil(cores_ / threads_))),
       multiply_adds_per_core_(profile.rates.flops_per_core / kFlopsPerMultiplyAdd),
       sent_element_(objective_ == Objective::kFlops ? 0
                                                     : size_of(element) * multiply_adds_per_core_ *
@@ -42,12 +44,6 @@ double Scoring::step_elements(const StepSizes& sizes) const {
   const double widest = std::max(running, sizes.result);
   const double members = std::max(1.0, widest / node_elements_);  // Each has the whole operand.
   return widest + members * operand;
-}
-
-double Scoring::invariant_repeats(double slices) const {
-  // Where nodes share cores, only about as many are put to work as there are cores for.
-  const double working = std::min(nodes_, std::ceil(cores_ / threads_));
-  return objective_ == Objective::kFlops ? 1 : std::min(slices, working);
 }
 
 double Scoring::seconds_on(double nodes, double work) const {

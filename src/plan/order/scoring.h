@@ -83,8 +83,11 @@ class Scoring {
   // Elements held during the step. A tensor absorbs a replicated operand in place.
   double step_elements(const StepSizes& sizes) const;
 
-  // How often a step that touches no sliced index runs: once on each gang.
-  double invariant_repeats(double slices) const;
+  // How often a step that touches no sliced index runs: once on each gang. If the step needs
+  // a gang, the layout can make that as large as the cluster.
+  double invariant_repeats(double slices, const StepSizes& sizes) const {
+    return must_exchange(sizes) ? 1 : std::min(slices, most_gangs_);
+  }
 
   Score score(const Totals& totals) const;
 
@@ -124,6 +127,7 @@ class Scoring {
   double cores_;
   double multiply_add_weight_;  // These two are 1 for complex doubles.
   double element_weight_;
+  double most_gangs_;
   double multiply_adds_per_core_;  // Per second.
   double sent_element_;            // Multiply-adds that sending one costs.
   double least_gang_;

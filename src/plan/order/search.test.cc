@@ -78,6 +78,43 @@ TEST(Search, SweepsTowardsOpenIndices) {
   expect_as_good_as_by_hand(network);
 }
 
+TEST(Search, SweepsPastAHole) {
+  for (double radius : {3, 4, 6}) {
+    expect_as_good_as_by_hand(patch(25, 160, [&](int row, int column) {
+      return std::hypot(row - 80, column - 12) > radius;
+    }));
+  }
+}
+
+TEST(Search, SweepsThroughANeck) {
+  for (int neck : {6, 12, 18}) {
+    expect_as_good_as_by_hand(patch(25, 160, [&](int row, int column) {
+      return row < 70 || row > 75 || std::abs(2 * column - 24) <= neck;
+    }));
+  }
+}
+
+TEST(Search, SweepsShortRoomsBetweenNecks) {
+  expect_as_good_as_by_hand(patch(24, 100, [](int row, int column) {
+    return row % 25 < 22 || (column >= 4 && column < 16);
+  }));
+}
+
+TEST(Search, IsNotMisledByBondsThatReachFarAlongAStrip) {
+  Network network = patch(18, 150, [](int, int) { return true; });
+  for (std::size_t site = 100; site < 1600; site += 271) add_index(network, 2, {site, site + 1003});
+  expect_as_good_as_by_hand(network);
+}
+
+TEST(Search, SweepsASideArmOnItsOwn) {
+  const auto strip = [](int, int column) { return column < 20; };
+  const auto with_arm = [&](int row, int column) { return strip(row, column) || row / 4 == 15; };
+  const Network alone = patch(20, 120, strip);
+  const Network network = shuffled(patch(150, 120, with_arm));
+  EXPECT_LE(cost_of(network, best_path(network)).multiply_adds,
+            1.3 * cost_of(alone, path_in_given_order(alone)).multiply_adds);
+}
+
 TEST(Search, SweepsADeepCircuitAlongTime) {
   expect_as_good_as_by_hand(circuit(5, 100));
 }

@@ -13,6 +13,7 @@ namespace {
 // Keeps the ratio of gain to loss meaningful where either is nothing.
 constexpr double kLeastLoss = 0.01;
 constexpr double kLeastGain = 1e-4;
+constexpr double kGainOfCount = 0.01;
 constexpr double kChoiceNoise = 0.2;
 
 // By index, in one slice.
@@ -46,6 +47,7 @@ bool add_slice(Tree& tree, SlicedIndex cut) {
 struct Shares {
   std::vector<double> work;
   std::vector<double> bulk;
+  double invariant_work = 0;  // In steps that no sliced index touches.
 };
 
 Shares measure_shares(const Tree& tree) {
@@ -67,6 +69,7 @@ Shares measure_shares(const Tree& tree) {
     for (Leg leg : node.legs) shares.bulk[leg.index] += bulk;
     if (tree.is_leaf(number)) continue;
     const double work = node.figures.work / all_work;
+    if (!node.figures.varies) shares.invariant_work += work;
     for (TensorId child : node.children) {
       for (Leg leg : nodes[child].legs) {
         if (std::exchange(counted_at[leg.index], number) != number) shares.work[leg.index] += work;
@@ -81,14 +84,20 @@ Shares measure_shares(const Tree& tree) {
 bool slice_further(Tree& tree, Random& random) {
   const Shares shares = measure_shares(tree);
   const std::vector<std::uint64_t> sizes = remaining_sizes(tree);
+  const bool needs_more = tree.slices() < tree.scoring().min_slices();
   std::optional<SlicedIndex> best;
   double best_merit = 0;
   for (IndexId index = 0; index < sizes.size(); ++index) {
     if (sizes[index] == 1 || shares.bulk[index] == 0) continue;
     const std::uint64_t factor = least_factor(sizes[index]);
     const double bits = std::log2(factor);
-    const double loss = std::log2(factor - (factor - 1) * std::min(shares.work[index], 1.0)) / bits;
-    const double merit = (shares.bulk[index] + kLeastGain) / (loss + kLeastLoss) *
+    // An open index is on every step above its tensor, so no invariant step has to be repeated. It
+    // is seldom on the largest tensors, but is the best there is for making up a number of slices.
+    const bool spares_invariants = needs_more && tree.graph().pins_outside(index) > 0;
+    const double spared = shares.work[index] + (spares_invariants ? shares.invariant_work : 0);
+    const double loss = std::log2(factor - (factor - 1) * std::min(spared, 1.0)) / bits;
+    const double gain = shares.bulk[index] + (spares_invariants ? kGainOfCount : kLeastGain);
+    const double merit = gain / (loss + kLeastLoss) *
                          (1 + kChoiceNoise * random.fraction());
     if (merit > best_merit) {
       best = {index, factor};

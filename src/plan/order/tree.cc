@@ -24,11 +24,11 @@ Tree::Figures Tree::step_figures(const Figures& left, const Figures& right, doub
   const double multiply_adds = std::exp2(width + summed);
   const StepSizes sizes{left.elements, right.elements, elements, summed};
   const bool varies = left.varies || right.varies;
-  const double repeats = varies ? slices_ : invariant_repeats_;
+  const double repeats = varies ? slices_ : scoring_->invariant_repeats(slices_, sizes);
   const double work = repeats * scoring_->step_work(multiply_adds, sizes);
   const double exchanging = repeats * scoring_->step_exchanging(multiply_adds, sizes);
   const double cost = work + (scoring_->must_exchange(sizes) ? kExchangeCharge * exchanging : 0);
-  return {width, elements, summed, work, exchanging, cost, varies};
+  return {width, elements, summed, work, exchanging, cost, repeats, varies};
 }
 
 void Tree::reslice(Slicing slicing) {
@@ -39,7 +39,6 @@ void Tree::reslice(Slicing slicing) {
     widths_[index] = std::log2(static_cast<double>(graph_->indices().sizes[index] / factor));
     slices_ *= factor;
   }
-  invariant_repeats_ = scoring_->invariant_repeats(slices_);
 
   for (TensorId leaf = 0; is_leaf(leaf); ++leaf) {
     const double width = width_of(nodes_[leaf].legs, widths_);
@@ -133,14 +132,14 @@ Totals Tree::totals() const {
   const Tensors steps = steps_bottom_up();
   Totals totals{.slices = slices_};
   for (const Node& node : nodes_) totals.width = std::max(totals.width, node.figures.width);
-  double invariant_work = 0;
+  double work_saved = 0;          // By making invariant results only once on each gang.
   double invariant_elements = 0;  // Of the results that the slices use.
   for (TensorId step : steps) {
     const Figures& made = nodes_[step].figures;
     totals.work += made.work;
     totals.exchanging += made.exchanging;
     totals.dearest_step = std::max(totals.dearest_step, made.work);
-    if (!made.varies) invariant_work += made.work;
+    work_saved += made.work * (slices_ / made.repeats - 1);
     for (TensorId child : nodes_[step].children) {
       const Figures& operand = nodes_[child].figures;
       if (made.varies && !operand.varies && !is_leaf(child)) invariant_elements += operand.elements;
@@ -152,7 +151,7 @@ Totals Tree::totals() const {
   Totals keeping = totals;
   keeping.peak_width = std::log2(peak + invariant_elements);
   totals.peak_width = std::log2(peak);
-  totals.work += invariant_work * (slices_ / invariant_repeats_ - 1);
+  totals.work += work_saved;
   return scoring_->score(keeping) <= scoring_->score(totals) ? keeping : totals;
 }
 

@@ -24,6 +24,7 @@ class Tree {
     double work = 0;        // Over all slices.
     double exchanging = 0;  // Likewise, if a gang runs it.
     double cost = 0;        // What annealing lowers: the work, and exchanging that is certain.
+    double repeats = 1;     // How often the step is run.
     bool varies = false;    // From slice to slice.
   };
 
@@ -84,7 +85,6 @@ class Tree {
   Slicing slicing_;
   Widths widths_;  // In one slice.
   double slices_ = 1;
-  double invariant_repeats_ = 1;
 };
 
 }  // namespace harrow::order

@@ -182,6 +182,8 @@ inline constexpr double kMostPatience = 1024;
 // search begins again, up to so many times, each with twice the effort.
 inline constexpr double kDisappointment = 1.3;
 inline constexpr std::size_t kMostSearches = 12;
+// If there is a plan, it is kept after so many of those have not bettered it.
+inline constexpr std::size_t kFutileSearches = 3;
 // The user's own path has few good slicings, and so many attempts find one.
 inline constexpr std::size_t kSlicingAttempts = 16;
 // A method that trails the best by this ratio gets only this fraction of a round's effort.

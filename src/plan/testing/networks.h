@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <map>
 #include <numeric>
 #include <random>
@@ -53,6 +54,38 @@ inline Network peps_norm(Lattice lattice, std::size_t width, std::size_t length,
       bind(site, ket(row + 1, column));
       if (lattice == Lattice::kTriangular && !last_column) bind(site, ket(row + 1, column + 1));
     }
+  }
+  return network;
+}
+
+// One tensor for each site of a square lattice that `exists`, row by row, with bonds of 2.
+inline Network patch(int width, int length, const std::function<bool(int, int)>& exists) {
+  Network network;
+  std::map<std::pair<int, int>, std::size_t> tensors;
+  for (int row = 0; row < length; ++row) {
+    for (int column = 0; column < width; ++column) {
+      if (!exists(row, column)) continue;
+      const std::size_t tensor = tensors.size();
+      tensors[{row, column}] = tensor;
+      for (auto earlier : {std::pair(row - 1, column), std::pair(row, column - 1)}) {
+        if (tensors.contains(earlier)) add_index(network, 2, {tensors[earlier], tensor});
+      }
+    }
+  }
+  return network;
+}
+
+// The norm of a PEPS on a square lattice, with the physical indices of some sites left open.
+inline Network density_matrix(std::size_t width, std::size_t length, std::uint64_t bond,
+                              const std::vector<std::size_t>& sites) {
+  Network network = peps_norm(Lattice::kSquare, width, length, bond);
+  for (std::size_t site : sites) {
+    Indices& ket = network.inputs[2 * site];
+    Indices& bra = network.inputs[2 * site + 1];
+    const IndexId physical = *std::ranges::find_first_of(ket, bra);
+    std::erase(bra, physical);
+    network.output.push_back(physical);
+    network.output.push_back(add_index(network, 2, {2 * site + 1}));
   }
   return network;
 }

@@ -1,0 +1,28 @@
+"""A sample of `bench/run cliffs`: the planner on irregular networks, against sweeps by hand."""
+
+import os
+
+import numpy as np
+import pytest
+
+from bench.cliffs import WORST_RATIO, compare_all, error_on_cluster
+from bench.planner.irregular import FAMILIES, Network, draw
+
+
+def test_no_irregular_network_is_refused_or_planned_much_worse_than_its_sweep():
+    comparisons = compare_all(range(2 * len(FAMILIES)), min(8, len(os.sched_getaffinity(0))))
+    assert [str(one) for one in comparisons if one.ratio > WORST_RATIO] == []
+
+
+def test_the_known_value_of_a_network_is_its_contraction():
+    inputs = [[0, 1, 5], [1, 2, 4], [2, 3, 4], [3, 0, 4, 6]]
+    network = Network("ring", inputs, [6, 5], dict(enumerate([2, 3, 4, 2, 2, 2, 3])), [])
+    arrays, value = network.with_values(seed=0)
+    operands = [item for pair in zip(arrays, inputs, strict=True) for item in pair]
+    np.testing.assert_allclose(np.einsum(*operands, network.output), value, atol=1e-14)
+
+
+@pytest.mark.parametrize(("seed", "kind"), [(32, "junctions"), (21, "2 sites open")])
+def test_the_plan_of_an_irregular_network_gives_the_right_answer_on_a_cluster(client, seed, kind):
+    assert kind in draw(seed).name
+    assert error_on_cluster(client, seed) < 1e-10
