@@ -193,7 +193,7 @@ TEST(MakePlan, SlicesAChainOfLargeMatricesAlongTheGivenPath) {
 
 TEST(MakePlan, RefusesALongNetworkThatDoesNotFitAndSaysWhatWould) {
   const Network network = shuffled(peps_norm(Lattice::kSquare, 12, 60));
-  EXPECT_THAT(refusal(network, {.nodes = 5, .memory = 64 * MiB}),
+  EXPECT_THAT(refusal(network, {.nodes = 5, .memory = 64 * MiB}, {.budget = Seconds(0.5)}),
               AllOf(HasSubstr("GiB"), HasSubstr("5 nodes"), HasSubstr("would fit it")));
   EXPECT_EQ(refusal(network, {.nodes = 5, .memory = 1 * GiB}), "accepted");
 }

@@ -22,14 +22,17 @@ namespace harrow::order {
 // `graph`, and then one more tensor that has the missing pins of its open indices.
 Graph with_output(const Graph& graph);
 
-// What a step counts for: its multiply-adds, and far more if it holds more than a tensor of width
-// `fitting`.
-inline double step_cost(const StepWidths& step, double fitting) {
-  constexpr double kMostCounted = 1000;  // Sums of such costs must stay finite.
+// Roughly, log2 of the elements that a step holds at once. It absorbs a small operand in place.
+inline double held_width(const StepWidths& step) {
   const auto [operand, running] = std::minmax(step.left, step.right);
   const double heaviness = (operand - kLightOperand) / (kHeavyOperand - kLightOperand);
-  const double held = std::max(running, step.result) + std::clamp(heaviness, 0.0, 1.0);
-  const double excess = std::max(0.0, held - fitting);
+  return std::max(running, step.result) + std::clamp(heaviness, 0.0, 1.0);
+}
+
+// What a step counts for: its multiply-adds, and far more if it holds more than `fitting`.
+inline double step_cost(const StepWidths& step, double fitting) {
+  constexpr double kMostCounted = 1000;  // Sums of such costs must stay finite.
+  const double excess = std::max(0.0, held_width(step) - fitting);
   return std::exp2(std::min(step.work + kSweepExcessPenalty * excess, kMostCounted));
 }
 

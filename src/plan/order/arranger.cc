@@ -35,6 +35,11 @@ Window Window::part(double from, double to) const {
           begin + static_cast<std::size_t>(to * (end - begin))};
 }
 
+Window wide_window(std::size_t tensors, Random& random) {
+  const double from = random.between(0.2, 0.5);
+  return Window{0, tensors}.part(from, from + kCutWindowShare);
+}
+
 Arranger::Arranger(const Graph& closed, const Shortcuts& shortcuts, double fitting, Random& random,
                    Effort& effort)
     : closed_(closed), shortcuts_(shortcuts), fitting_(fitting), random_(random), effort_(effort) {}
@@ -59,8 +64,8 @@ Tensors Arranger::drawn_order() {
 Tensors Arranger::search_outwards(Tensors order, Window window, std::size_t states) {
   BeamSettings settings{
       .kept = move_to_narrowest_cut(closed_, order, window.begin, window.end, effort_),
-      .states = states,
-      .horizon = kBeamHorizon * std::exp2(random_.between(-6, 2)),
+      .states = std::clamp<std::size_t>(kMostBeamTrail / order.size(), 1, std::min(states, kWidestBeam)),
+      .horizon = kBeamHorizon * std::exp2(random_.between(-5, 3)),
       .fitting = fitting_};
   order = reversed(search_onwards(order, settings, Direction::kForwards));
   settings.kept = order.size() - settings.kept;

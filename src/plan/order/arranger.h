@@ -30,6 +30,9 @@ struct Window {
   Window part(double from, double to) const;
 };
 
+// Of a list of so many tensors: one near its middle, and wide enough to straighten a front in.
+Window wide_window(std::size_t tensors, Random& random);
+
 class Arranger {
  public:
   // `closed` is from with_output(), and `fitting` is for step_cost(). All must outlive it.
@@ -39,7 +42,7 @@ class Arranger {
   // Along that direction of a drawing in which the cuts are narrowest, of a few.
   Tensors drawn_order();
 
-  // Beams of so many states go both ways from the narrowest cut in `window`. Each is followed for
+  // Beams of up to so many states go both ways from the narrowest cut in `window`. Each is followed for
   // as long as that pays, and `order` from there on.
   Tensors search_outwards(Tensors order, Window window, std::size_t states);
 

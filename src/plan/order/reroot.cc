@@ -10,10 +10,6 @@ unsigned wider_side(const Tree& tree, TensorId node) {
   return tree.nodes()[right].figures.width > tree.nodes()[left].figures.width;
 }
 
-unsigned side_of(const Tree& tree, TensorId node, TensorId child) {
-  return tree.nodes()[node].children[1] == child;
-}
-
 // Walks the root down the stem that begins at its child `ahead`.
 void try_walk(Tree& tree, TensorId ahead) {
   const TensorId root = tree.nodes().size() - 1;
@@ -21,16 +17,16 @@ void try_walk(Tree& tree, TensorId ahead) {
   Tensors passed;  // The subtree that was behind the root before each rotation.
   while (!tree.is_leaf(ahead) && tree.nodes()[ahead].figures.elements > kFusedOperand) {
     const Tree::Rotation rotation =
-        tree.consider(root, side_of(tree, root, ahead), 1 - wider_side(tree, ahead));
+        tree.consider(root, tree.side_of(root, ahead), 1 - wider_side(tree, ahead));
     tree.rotate(rotation);
     passed.push_back(rotation.lowered);
     ahead = rotation.lifted;
   }
   if (tree.scoring().score(tree.totals()) < before) return;
   for (; !passed.empty(); passed.pop_back()) {
-    const unsigned side = 1 - side_of(tree, root, ahead);
+    const unsigned side = 1 - tree.side_of(root, ahead);
     const TensorId behind = tree.nodes()[root].children[side];
-    tree.rotate(tree.consider(root, side, 1 - side_of(tree, behind, passed.back())));
+    tree.rotate(tree.consider(root, side, 1 - tree.side_of(behind, passed.back())));
     ahead = behind;
   }
 }

@@ -10,6 +10,7 @@
 #include "plan/order/anneal.h"
 #include "plan/order/bisect.h"
 #include "plan/order/greedy.h"
+#include "plan/order/meeting.h"
 #include "plan/order/path.h"
 #include "plan/order/reroot.h"
 #include "plan/order/seam.h"
@@ -149,6 +150,7 @@ class Searcher {
   double develop(Tree& tree, Start start, std::size_t passes) {
     const double temperature = is_sweep(start) ? kCold : kWarm;
     reroot(tree);
+    lighten_meeting(tree, effort_);
     return enter_slicings(tree, start, [&] {
       anneal(tree, {temperature, passes / kRepairDivisor, tree.totals().width}, random_, effort_);
       reroot(tree);

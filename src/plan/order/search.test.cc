@@ -95,9 +95,12 @@ TEST(Search, SweepsThroughANeck) {
 }
 
 TEST(Search, SweepsShortRoomsBetweenNecks) {
-  expect_as_good_as_by_hand(patch(24, 100, [](int row, int column) {
+  const Network rooms = patch(24, 100, [](int row, int column) {
     return row % 25 < 22 || (column >= 4 && column < 16);
-  }));
+  });
+  const Network given = shuffled(rooms);
+  EXPECT_LE(cost_of(given, best_path(given)).multiply_adds,
+            1.05 * cost_of(rooms, path_in_given_order(rooms)).multiply_adds);
 }
 
 TEST(Search, IsNotMisledByBondsThatReachFarAlongAStrip) {

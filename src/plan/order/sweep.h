@@ -4,16 +4,17 @@
 // 1. Kets are merged with their bras, and the tensors are listed breadth first from a far end.
 //    That has the right direction, but a slanting front.
 // 2. The list is improved from a narrow cut near its middle (arranger.h), and made into a tree.
-// 3. The dearest step is repaired, again and again. The hill around it (hill.h) is improved as a
-//    list of its own, and takes the place of the old steps if it is cheaper.
+// 3. The dearest steps of that tree are repaired, one after another (repair.h).
 //
 // Nothing here knows of holes, necks or junctions. Each shows as a dear step, and is repaired as one.
 #pragma once
 
 #include <optional>
 
-#include "plan/order/arranger.h"
-#include "plan/order/hill.h"
+#include "plan/order/effort.h"
+#include "plan/order/random.h"
+#include "plan/order/scoring.h"
+#include "plan/order/shortcuts.h"
 #include "plan/order/simplify.h"
 
 namespace harrow::order {
@@ -34,9 +35,6 @@ class Sweep {
 
  private:
   SsaPath first_path();
-  // Returns by how much the tree's cost fell.
-  double repair(Tree& tree, const Hill& hill, std::size_t states);
-  double cost_of(const Tree& tree, TensorId step) const;
 
   const Simplified merged_;
   const Graph& graph_;  // Its core.

@@ -52,7 +52,11 @@ inline constexpr double kSlowModeGap = 20, kDiffusionSteps = 10;
 inline constexpr double kCutWindowShare = 0.35;
 // A hill ends at a cut that no narrower one follows for a while: for 2 to a random power between
 // these figures of steps. That is from a part of a row to a square room of a wide lattice.
-inline constexpr double kLeastLookAhead = 4, kMostLookAhead = 9;
+inline constexpr double kLeastLookAhead = 3, kMostLookAhead = 8.5;
+// This share of the repairs starts from a drawing, and the others from the tree's own order.
+inline constexpr double kDrawnShare = 0.65;
+// A hill with less than this share of the tree's cost is not worth more memory than the rest takes.
+inline constexpr double kMinorHill = 0.25;
 // A region that was drawn is swept in the best of so many random directions.
 inline constexpr std::size_t kDirections = 8;
 // So many places are tried for going back from a beam's order to the old one.
@@ -61,7 +65,11 @@ inline constexpr std::size_t kHandovers = 8;
 // so many failures in a row, or so much effort for each tensor, and later ones in proportion.
 inline constexpr double kRepairGain = 1.01;
 inline constexpr std::size_t kFirstFailures = 6;
+// A failure counts less, by up to this share, on a small hill that has most of the cost.
+inline constexpr double kCliffForgiveness = 0.85;
 inline constexpr Seconds kFirstRepairTimePerTensor{200e-6};
+// A network of fewer tensors gets less in proportion, since annealing can rearrange all of it.
+inline constexpr double kLargeNetwork = 1500;
 // A sweep passes a narrow cut at least once in so many steps. Two legs of that cut are on the same
 // front if they are connected through the tensors nearest to it, so many for each leg.
 inline constexpr std::size_t kRowSteps = 64;
