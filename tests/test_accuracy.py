@@ -282,3 +282,20 @@ def test_the_default_check_sends_half_the_bytes_of_one_in_doubles(client):
         for verify in (False, None, True)
     )
     assert (default / once, doubles / once) == pytest.approx((1.5, 2), abs=0.1)
+
+
+@pytest.mark.parametrize("options", [{}, {"tolerance": 1e-14}], ids=str)
+def test_the_same_rounding_in_every_step_is_covered(options):
+    """The path multiplies equal pairs first, and each product is rounded the same way."""
+    pairs = 4000
+    path = [(2 * pair, 2 * pair + 1) for pair in range(pairs)]
+    path += [(2 * pairs + pair + 1, 3 * pairs + pair - 1) for pair in range(1, pairs - 1)]
+    path.insert(pairs, (2 * pairs, 2 * pairs + 1))
+    for first in np.random.default_rng(0).uniform(-2, -1, 5):
+        arrays = [np.array(first), np.array(1 / first)] * pairs
+        try:
+            result = harrow.contract(arrays, [""] * len(arrays), "", optimize=path, **options)
+        except harrow.Inexact as alarm:
+            result = alarm.result
+        exact = (np.longdouble(first) * (1 / first)) ** pairs
+        assert abs(result.value / exact - 1) < result.error_estimate
