@@ -60,7 +60,8 @@ nearest can round an underflow up as well.
 |---|---|---|
 | entries moved by 2^-51, six checks, enclosure only without negative numbers (commit 488844e) | 0 of 677 | 36 of 1,938 |
 | entries moved by 2^-52, eight checks, enclosure for any network (commit a333199) | 0 of 676 | 7 of 1,934 |
-| **the same, after a first check in single precision** | 0 of 669 | 10 of 1,941 |
+| **the same, after a first check in single precision** | 0 of 667 | 10 of 1,943 |
+| the same with other networks (`--seed 1`), at commit 957fcac | 0 of 703 | 10 of 1,944 |
 
 The first design had too many false alarms, of two kinds.
 
@@ -82,12 +83,35 @@ is a sample of the answer's error, at half the arithmetic and half the bytes. It
 On any doubt it is forgotten, and the runs in doubles decide, so it adds no false alarm. Three things needed care.
 
 - **It does not contain the answer's own error,** which is far below its noise. So it must imitate the errors that
-  add up in step. Its leaves are cut to 24 bits before they are perturbed, which changes equal gates alike.
+  add up in step. Its leaves are rounded to 26 bits before they are perturbed, which changes equal gates alike.
+  We first took single precision's own 24 (commit 957fcac). Of seven circuits of 3,000 to 4,000 gates, one then needed a third run and three
+  more had estimates of 7e-11 or 8e-11. With 26 the largest is 4e-11. The price is that the margin for such errors is about 500, not 1,024.
 - **It drops terms that doubles keep.** Take a term that is 1e-60 of its tensor, has lost most of its digits, and is
   later scaled up to a millionth of the result. Single precision drops it, so the two runs differ by a millionth, which
   is just what a sound job shows. So what its own watch says of underflow is added to the error in full, not times 2^-29.
 - **It is faster than the answer's run,** which may be going on beside it. The coordinator would have taken the
   run in doubles to lag, and duplicated it. Paces and work are now weighed by the kind of run.
+
+## What it costs
+
+A check in single precision sends half the bytes of the answer's run, and one in doubles as many. A network
+without negative numbers needs none. The mean number of runs in the trials of `--seed 1`, by true error:
+
+| error | 1e-14 to 1e-13 | to 1e-12 | to 1e-11 | to 1e-10 | above |
+|---|---|---|---|---|---|
+| runs | 2.7 | 4.2 | 6.1 | 5.0 | 3.0 |
+
+So a job that loses three to five digits is dear, and a wider `tolerance` makes it cheap again. We feared that sound
+jobs would often be too, since the watch on underflow assumes the worst and single precision has little range. They were not:
+
+| networks | results that needed a third run |
+|---|---|
+| the night's kinds of job, narrowed but of 4,000 tensors: disguised, plain and real (commit 957fcac) | 0 of 76 |
+| quimb's random PEPS and MPS, a J1-J2 state with bonds of 2, 3 and 4, and seven circuits (Trotter, QAOA, Clifford+T, fSim and others) | 0 of 13 |
+| trials with errors below 1e-14, other than cold spin glasses | 34 of 905 |
+
+Cold spin glasses do underflow, and take three runs, or five if they have signs. Compact circuits in a rotated
+basis pay most: they can no longer be split, unless the job is unchecked.
 
 ## What every run has in common
 

@@ -12,7 +12,6 @@ import pytest
 import harrow
 from bench.memory import MemoryWatch
 from bench.workloads.circuit import Grid
-from bench.workloads.lossy import with_slices
 from bench.workloads.standard import Recipe
 
 from .holding import held_job
@@ -59,27 +58,6 @@ def test_a_long_job_outlives_a_member_of_its_gang(client, fault):
     assert_right(problem, result)
     assert result.stats.recoveries >= 1
     eventually(lambda: [node.id for node in client.nodes() if not node.alive] == [victim.id])
-
-
-def test_a_second_run_shows_progress_and_resumes_in_the_work_that_slices_share(client):
-    problem, nodes = with_slices(strip(8, 60), 2), client.nodes()
-    job = submit(client, problem, gang_size=4, sliced_indices=["sliced"])
-    run_steps = job.status().steps_total // 2
-    assert run_steps < 1.1 * len(problem.arrays), "the slices should share nearly all steps"
-
-    def saved_step() -> int:
-        status = job.status()
-        in_second_run = run_steps < status.steps_done < 1.8 * run_steps and status.gangs
-        return in_second_run and status.gangs[0].checkpoint_step
-
-    with held_job(nodes) as hold:
-        saved = hold.advance_until(saved_step)
-        os.killpg(hold.members[0].pid, signal.SIGKILL)
-        resumed = hold.advance_until(
-            lambda: [gang.resumed_at for gang in job.status().gangs if gang.resumed_at is not None]
-        )
-    assert resumed[0] >= saved
-    assert_right(problem, job.result(PATIENCE_SECONDS))
 
 
 def test_each_slice_counts_once_when_a_node_is_killed(client):

@@ -330,9 +330,11 @@ TEST_F(ExecutorTest, AnyPlanRunsInSinglePrecisionBetweenTwoRunsInDoubles) {
     run_gang(problem, plan, size, in_turn);
     expect_right(problem, plan, doubles);
     errors.push_back(error_of_second_run(problem, plan, singles));
-    EXPECT_LT(errors.back(), 1e-3);
   }
   std::ranges::sort(errors);
+  // A few of these random sums cancel to a ten-thousandth of their terms.
+  EXPECT_LT(errors.back(), 1e-2);
+  EXPECT_LT(errors[errors.size() * 95 / 100], 1e-5);
   EXPECT_GT(errors[errors.size() / 2], 1e-8);  // Which doubles would not reach.
 }
 

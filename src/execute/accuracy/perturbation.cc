@@ -25,10 +25,10 @@ class Draws {
   std::uint64_t state_;
 };
 
-// Keeps the 24 leading bits, and the range of a double (Veltkamp's split). The product is exact,
-// so a fused multiply-add gives the same.
-double to_single_digits(double number) {
-  const double spread = number * 0x1p29 + number;
+// Rounds to kCoherentBits, and keeps the range of a double (Veltkamp's split). The product is
+// exact, so a fused multiply-add gives the same.
+double shortened(double number) {
+  const double spread = number * (std::uint64_t{1} << (53 - kCoherentBits)) + number;
   return spread - (spread - number);
 }
 
@@ -53,7 +53,7 @@ void change_leaf(ElementType type, std::span<std::byte> values, Rounding roundin
   const bool single = rounding == Rounding::kSingle;
   const double move = factor * kPerturbation * (single ? kSingleRoundoffRatio : 1);
   for (double& number : numbers) {
-    number = (single ? to_single_digits(number) : number) * (factor + move * draws.next());
+    number = (single ? shortened(number) : number) * (factor + move * draws.next());
   }
 }
 

@@ -8,8 +8,8 @@
 //
 // A run in single precision is too coarse to see the answer's own error, so it has to imitate it.
 // Equal tensors, such as the gates of a Trotter circuit, are rounded alike in the answer, and those
-// errors add up in step. So its leaves are first cut to single precision, which changes equal
-// numbers alike.
+// errors add up in step. So its leaves are first rounded to about single precision, which changes
+// equal numbers alike.
 #pragma once
 
 #include <cstdint>

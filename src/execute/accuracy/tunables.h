@@ -13,6 +13,11 @@ inline constexpr double kPerturbation = 0x1p-52;
 // How much coarser the roundings of single precision are than those of doubles.
 inline constexpr double kSingleRoundoffRatio = 0x1p29;
 
+// The leaves of such a run are first rounded to this many bits, to imitate errors that add up in
+// step. With single precision's own 24, uniform lattices and Trotter circuits of 4,000 tensors were
+// at the edge of a doubt, though only products of leaves are rounded in the answer, and not leaves.
+inline constexpr int kCoherentBits = 26;
+
 // After n perturbed runs, the error is taken to be kMargins[n - 1] times the root mean square of
 // their distances from the answer. That is too low with a chance of at most 0.5 / margin^n: 1 in
 // 2,000 for the first, and under 1 in 5,000 for the others. The first cannot be much wider, since
