@@ -14,7 +14,7 @@ import pytest
 import harrow
 
 from .networks import Family, random_network
-from .support import assert_right, contract, eventually, processes_naming, strip
+from .support import PATIENCE_SECONDS, assert_right, contract, eventually, processes_naming, strip
 
 
 def test_a_norm_far_beyond_a_float_comes_out_right():
@@ -73,7 +73,9 @@ def test_the_shuffled_strip_is_planned_as_a_sweep_within_the_cap():
 
 # Each script runs in a process of its own, whose temporary files go to a folder that we watch.
 ENDLESS_CONTRACTION = """
+import signal
 from tests.support import contract, strip
+signal.signal(signal.SIGINT, signal.default_int_handler)  # A background job inherits it ignored.
 contract(strip(8, 100), min_slices=1 << 16, planning_seconds=0.1, threads=1)
 """
 OUTER_PRODUCT = """
@@ -103,7 +105,7 @@ def test_no_file_or_process_is_left_behind_when_the_caller_is_ended(tmp_path, ki
     try:
         eventually(lambda: any(tmp_path.rglob("0")))  # The sum of the first range.
         kill(caller.pid, number)
-        caller.wait()
+        caller.wait(PATIENCE_SECONDS)
         eventually(lambda: not any(tmp_path.iterdir()))
         eventually(lambda: not processes_naming(tmp_path) and not running_in_group(caller.pid))
     finally:
