@@ -31,4 +31,20 @@ inline constexpr double kMostWholeShare = 0.75;
 // An entry's terms may be this much larger than it. Random gates seldom need more.
 inline constexpr double kMostCancellation = 128;
 
+// ---- The real form of a norm (journal/real-norms.md)
+
+// A site has about the square of its ket's elements, so merging larger ones never pays.
+inline constexpr std::uint64_t kLargestMirroredTensor = 1 << 12;
+inline constexpr double kLargestRealSite = 1 << 22;
+// The search for the mirror starts from each of so many tensors, with each of so many conjugates.
+inline constexpr std::size_t kKetsTried = 3;
+inline constexpr std::size_t kBrasTried = 8;
+// A physical index may be on a ket, a bra and a diagonal operator or two.
+inline constexpr std::size_t kMostNeighbourHolders = 4;
+// The chain between sites that are not Hermitian widens every cut that it crosses.
+inline constexpr std::ptrdiff_t kMostComplexSites = 16;
+// These bound the memory of exact arithmetic: a ket's matrices, and a whole site's bits.
+inline constexpr std::size_t kMostAbsorbed = 16;
+inline constexpr std::size_t kMostExactBits = 4096;
+
 }  // namespace harrow

@@ -1,0 +1,186 @@
+#include "network/norms/site_entries.h"
+
+#include <algorithm>
+
+#include "network/norms/small_tensor.h"
+#include "network/tunables.h"
+
+namespace harrow::norms {
+namespace {
+
+// A matrix puts its other index in the place of the one that it is absorbed through.
+Indices axes_after(Indices axes, const Network& network, const Layer::Absorbed& absorbed) {
+  const auto place = axes.erase(std::ranges::find(axes, absorbed.through));
+  Indices others = network.inputs[absorbed.tensor];
+  std::erase(others, absorbed.through);
+  axes.insert(place, others.begin(), others.end());
+  return axes;
+}
+
+Indices axes_of(const Network& network, const Layer& layer) {
+  Indices axes = network.inputs[layer.core];
+  for (const Layer::Absorbed& absorbed : layer.absorbed) axes = axes_after(axes, network, absorbed);
+  return axes;
+}
+
+template <typename Element>
+std::vector<Element> read_as(LeafReader& leaves, TensorId tensor) {
+  std::vector<Element> elements;
+  for (const Complex value : read_leaf(leaves, tensor)) {
+    elements.push_back({{value.real()}, {value.imag()}});
+  }
+  return elements;
+}
+
+template <typename Element>
+std::vector<Element> contract_layer(const Network& network, LeafReader& leaves,
+                                    const Layer& layer) {
+  Indices axes = network.inputs[layer.core];
+  std::vector<Element> elements = read_as<Element>(leaves, layer.core);
+  for (const Layer::Absorbed& absorbed : layer.absorbed) {
+    const std::vector<Element> matrix = read_as<Element>(leaves, absorbed.tensor);
+    const std::size_t inner = network.sizes[absorbed.through], columns = matrix.size() / inner;
+    const bool transposed = network.inputs[absorbed.tensor].front() != absorbed.through;
+    const std::size_t stride = stride_of(network, axes, absorbed.through);
+
+    std::vector<Element> product(elements.size() / inner * columns);
+    for (std::size_t place = 0; place < product.size(); ++place) {
+      const std::size_t column = place / stride % columns;
+      const std::size_t first = place / stride / columns * inner * stride + place % stride;
+      auto& [real, imaginary] = product[place];
+      for (std::size_t term = 0; term < inner; ++term) {
+        const Element& a = elements[first + term * stride];
+        const Element& b = matrix[transposed ? column * inner + term : term * columns + column];
+        real = real + (a.real * b.real + -(a.imaginary * b.imaginary));
+        imaginary = imaginary + (a.real * b.imaginary + a.imaginary * b.real);
+      }
+    }
+    elements = std::move(product);
+    axes = axes_after(axes, network, absorbed);
+  }
+  return elements;
+}
+
+// An exact layer has about as many bits as its tensors' own, added up.
+bool fits_exact_arithmetic(LeafReader& leaves, const Site& site) {
+  std::size_t bits = 0;
+  for (const TensorId tensor : site.tensors()) {
+    int least = INT_MAX, most = INT_MIN;
+    for (const Complex value : read_leaf(leaves, tensor)) {
+      for (const double part : {value.real(), value.imag()}) {
+        if (part == 0) continue;
+        least = std::min(least, std::ilogb(part));
+        most = std::max(most, std::ilogb(part));
+      }
+    }
+    bits += 64 + (least > most ? 0 : most - least);
+  }
+  return bits <= kMostExactBits;
+}
+
+}  // namespace
+
+SiteEntries::SiteEntries(const Network& network, LeafReader& leaves, const Site& site,
+                         std::vector<Leg> legs)
+    : network_(network),
+      leaves_(leaves),
+      site_(site),
+      legs_(std::move(legs)),
+      ket_axes_(axes_of(network, site.ket)),
+      bra_axes_(site.bra ? axes_of(network, *site.bra) : Indices()),
+      fast_(read_layers<Ball>()) {
+  Indices summed = ket_axes_;
+  summed.insert(summed.end(), bra_axes_.begin(), bra_axes_.end());
+  for (const Leg& leg : legs_) {
+    std::erase(summed, leg.index);
+    std::erase(summed, leg.image);
+    leg_strides_.emplace_back(strides(leg.index), strides(leg.image));
+  }
+  summed = distinct(summed);
+  const auto in_ket = strides_of(network, ket_axes_, summed),
+             in_bra = strides_of(network, bra_axes_, summed);
+  Odometer place(network, summed);
+  do {
+    summed_.push_back({place.offset(in_ket), place.offset(in_bra)});
+  } while (place.advance());
+}
+
+std::optional<Ball> SiteEntries::part(Part part, std::span<const std::int64_t> values) {
+  list_terms(part, values);
+  if (const Ball sum = add_terms(fast_); sum.is_sharp()) return sum;
+  if (!exact_) {
+    if (!fits_exact_arithmetic(leaves_, site_)) return std::nullopt;
+    exact_ = read_layers<Exact>();
+  }
+  const Ball sum = add_terms(*exact_).to_ball();
+  return sum.is_sharp() ? std::optional(sum) : std::nullopt;
+}
+
+Bytes SiteEntries::memory_for(const LeafReader& leaves, const Site& site) {
+  std::uint64_t largest = 0;
+  for (const TensorId tensor : site.tensors()) largest = std::max(largest, leaves.elements(tensor));
+  // Two layers, a product and a matrix, in both kinds of number. The layers share the site's bits.
+  return largest * 2 * (4 * (sizeof(Ball) + sizeof(Exact)) + 2 * kMostExactBits / 8);
+}
+
+template <typename Number>
+SiteEntries::Layers<Number> SiteEntries::read_layers() const {
+  using Element = typename Layers<Number>::Element;
+  return {contract_layer<Element>(network_, leaves_, site_.ket),
+          site_.bra ? contract_layer<Element>(network_, leaves_, *site_.bra)
+                    : std::vector<Element>{{{1.0}, {0.0}}}};
+}
+
+SiteEntries::Offsets SiteEntries::strides(IndexId index) const {
+  return {stride_of(network_, ket_axes_, index), stride_of(network_, bra_axes_, index)};
+}
+
+// Each bond off its diagonal doubles the terms: see the table in the header.
+void SiteEntries::list_terms(Part part, std::span<const std::int64_t> values) {
+  terms_.assign(1, {});
+  quarter_turns_ = part == Part::kReal ? 0 : -1;
+  scale_ = 1;
+  // In a Hermitian site, the terms with every bond swapped are the conjugates of the others.
+  bool may_halve = site_.hermitian;
+  for (std::size_t axis = 0; axis < legs_.size(); ++axis) {
+    const Leg& leg = legs_[axis];
+    const auto [index_stride, image_stride] = leg_strides_[axis];
+    const std::int64_t size = network_.sizes[leg.index];
+    const bool is_bond = leg.index != leg.image;
+    const std::int64_t x = is_bond ? values[axis] / size : values[axis], y = values[axis] % size;
+    const Offsets straight = index_stride * x + image_stride * (is_bond ? y : 0);
+    const std::size_t count = terms_.size();
+    if (x != y && std::exchange(may_halve, false)) {
+      scale_ *= 2;
+    } else if (x != y) {
+      const Offsets swapped = index_stride * y + image_stride * x;
+      for (std::size_t term = 0; term < count; ++term) {
+        terms_.push_back({terms_[term].offsets + swapped, terms_[term].negative != (x > y)});
+      }
+    }
+    for (std::size_t term = 0; term < count; ++term) {
+      terms_[term].offsets = terms_[term].offsets + straight;
+    }
+    if (x != y && leg.second_end) scale_ /= 2;
+    if (x > y) quarter_turns_ += leg.second_end ? 1 : -1;
+  }
+}
+
+template <typename Number>
+Number SiteEntries::add_terms(const Layers<Number>& layers) const {
+  // The real parts of z, i z, -z and -i z are Re z, -Im z, -Re z and Im z.
+  const int turns = quarter_turns_ & 3;
+  Number sum{};
+  for (const Term& term : terms_) {
+    for (const Offsets& summed : summed_) {
+      const auto& a = layers.ket[term.offsets.ket + summed.ket];
+      const auto& b = layers.bra[term.offsets.bra + summed.bra];
+      const Number part = turns % 2 == 0 ? a.real * b.real + -(a.imaginary * b.imaginary)
+                                         : a.real * b.imaginary + a.imaginary * b.real;
+      sum = sum + (term.negative ? -part : part);
+    }
+  }
+  return sum * Number{turns == 1 || turns == 2 ? -scale_ : scale_};
+}
+
+}  // namespace harrow::norms

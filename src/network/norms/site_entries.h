@@ -1,0 +1,91 @@
+// Computes a site's entries in the real basis of its bonds, each right to its own last bit.
+//
+// A *bond* here is an index of the ket together with its image. Let X[x, y] be the site where the
+// first has the value x and the second y. The site's new entry (x, y) is
+//
+//                at the bond's first end       at its second end
+//     x = y      X[x, x]                       X[x, x]
+//     x < y      X[x, y] + X[y, x]             (X[x, y] + X[y, x]) / 2
+//     x > y      -i (X[x, y] - X[y, x])        i (X[x, y] - X[y, x]) / 2
+//
+// The two columns are inverses, so a sum over the bond keeps its value, and neither rounds
+// anything. If X is Hermitian, these are its real and imaginary parts. With several bonds the table
+// is applied to each in turn, and a Hermitian site is again real.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "network/norms/sites.h"
+#include "network/norms/wide_numbers.h"
+
+namespace harrow::norms {
+
+// An axis of a site's real tensor.
+struct Leg {
+  IndexId index = 0;
+  IndexId image = 0;  // If it differs, the leg is a bond, with the value x * size + y.
+  bool second_end = false;
+};
+
+enum class Part { kReal, kImaginary };
+
+class SiteEntries {
+ public:
+  // Every index of the site that is not among its `legs` is summed.
+  SiteEntries(const Network& network, LeafReader& leaves, const Site& site, std::vector<Leg> legs);
+
+  // Of the entry where the legs have these values. It is sharp, or there is none: that happens only
+  // to values near the ends of the doubles' range.
+  std::optional<Ball> part(Part part, std::span<const std::int64_t> values);
+
+  // An upper bound on what it holds.
+  static Bytes memory_for(const LeafReader& leaves, const Site& site);
+
+ private:
+  // Of an element of the ket's layer, and of one of the bra's.
+  struct Offsets {
+    std::int64_t ket = 0;
+    std::int64_t bra = 0;
+
+    Offsets operator+(Offsets other) const { return {ket + other.ket, bra + other.bra}; }
+    Offsets operator*(std::int64_t times) const { return {ket * times, bra * times}; }
+  };
+
+  // The entry is the real part of i^quarter_turns * scale times the sum of these.
+  struct Term {
+    Offsets offsets;
+    bool negative = false;
+  };
+
+  template <typename Number>
+  struct Layers {
+    struct Element {
+      Number real, imaginary;
+    };
+    std::vector<Element> ket, bra;
+  };
+
+  template <typename Number>
+  Layers<Number> read_layers() const;
+  template <typename Number>
+  Number add_terms(const Layers<Number>& layers) const;
+  Offsets strides(IndexId index) const;
+  void list_terms(Part part, std::span<const std::int64_t> values);
+
+  const Network& network_;
+  LeafReader& leaves_;
+  const Site& site_;
+  const std::vector<Leg> legs_;
+  Indices ket_axes_, bra_axes_;
+  std::vector<std::pair<Offsets, Offsets>> leg_strides_;  // Of its index, and of its image.
+  std::vector<Offsets> summed_;                           // For each value of the summed indices.
+  Layers<Ball> fast_;
+  std::optional<Layers<Exact>> exact_;  // Made when an entry first needs it.
+
+  std::vector<Term> terms_;
+  int quarter_turns_ = 0;
+  double scale_ = 1;
+};
+
+}  // namespace harrow::norms
