@@ -15,6 +15,7 @@
 #include "base/version.h"
 #include "cli/certificates.h"
 #include "cli/tunables.h"
+#include "ledger/etcd/etcd_process.h"
 #include "node/folder_format.h"
 #include "node/machine.h"
 #include "node/node.h"
@@ -160,6 +161,7 @@ ExitCode NodeCommand::run() const {
   tame_allocator();
   const sigset_t stop_signals = block_stop_signals();
   NodeConfig config = make_config(*this);
+  find_etcd();  // Any node may be made a voter, and by then a refusal would harm the cluster.
   const File lock = lock_folder(config.data);
   if (!log.empty()) redirect_output(log);
   if (!pid_file.empty()) std::ofstream(pid_file) << ::getpid() << '\n';

@@ -46,6 +46,16 @@ double fraction_done(const json& job) {
   return job.at("steps_done").get<double>() / std::max(job.at("steps_total").get<double>(), 1.0);
 }
 
+// With what a reader must know before trusting its result.
+std::string state_of(const json& job) {
+  std::string state = text(job, "state");
+  const json& result = job.at("result");
+  if (result.is_null()) return state;
+  if (result.at("inexact") == true) state += ",inexact";
+  if (result.at("assurance") == "unchecked") state += ",unchecked";
+  return state;
+}
+
 std::string reason_of(const json& job) {
   const json& wait = job.at("starts_in_seconds");
   if (wait.is_null()) return text(job, "reason");
@@ -59,7 +69,7 @@ std::string describe_job(const json& job, Format format) {
   const std::string reason = reason_of(job);
   const json& left = job.at("seconds_left");
   return fmt::format(
-      "{} {}{}: {} slices, {} steps{}{}", text(job, "id"), text(job, "state"),
+      "{} {}{}: {} slices, {} steps{}{}", text(job, "id"), state_of(job),
       left.is_null() ? "" : fmt::format(", {} left", roughly(left)),
       fraction(job, "slices_done", "slices_total"), fraction(job, "steps_done", "steps_total"),
       nodes > 0 ? fmt::format(", on {} nodes", nodes) : "", reason.empty() ? "" : "; " + reason);
@@ -114,7 +124,7 @@ ExitCode await_result(ClusterClient& client, const std::string& id, const Result
     return HttpCall{.target = job_path(id) + "/result", .sink = sink_to_file(mantissa)};
   };
   client.send(download, [&] {
-    if (digest_of(File::open(mantissa)).hex() != summary.at("sha256")) {
+    if (digest_of(File::open(mantissa)).hex() != summary.at("sha256").get<std::string>()) {
       throw Corrupt("the result of job {} was damaged on its way", id);
     }
   });
@@ -194,7 +204,7 @@ ExitCode ListCommand::jobs() const {
                          url_escape(state)));
   std::vector<Row> rows{{"JOB", "NAME", "OWNER", "STATE", "SLICES", "STEPS", "REASON"}};
   for (const json& job : reply.at("jobs")) {
-    rows.push_back({text(job, "id"), text(job, "name"), text(job, "owner"), text(job, "state"),
+    rows.push_back({text(job, "id"), text(job, "name"), text(job, "owner"), state_of(job),
                     fraction(job, "slices_done", "slices_total"),
                     fraction(job, "steps_done", "steps_total"), reason_of(job)});
   }

@@ -196,10 +196,19 @@ TEST_F(Recovery, AJobStopsChangingMembersWhenNoneHasRoomForCheckpoints) {
 }
 
 TEST_F(Recovery, TheRangesOfASecondRunAreToldFromThoseOfTheFirst) {
-  start(4, {.slices = 2, .slice_steps = 100'000, .passes = 2});
+  start(4, {.slices = 2, .slice_steps = 100'000, .runs = 2});
   std::vector<std::uint64_t> ranges;
   for (const GangStatus& gang : status().gangs) ranges.push_back(gang.range);
   EXPECT_THAT(ranges, testing::UnorderedElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(Recovery, TheWorkThatSlicesShareShowsProgressInEachRun) {
+  start(4,
+        {.slices = 2, .slices_per_range = 2, .invariant_steps = 1000, .slice_steps = 1, .runs = 2});
+  ASSERT_EQ(status().gangs.size(), 2u);
+  EXPECT_EQ(status().shape().steps(), 2004u);
+  EXPECT_EQ(status().progress.steps_done,
+            status().gangs[0].current_step + status().gangs[1].current_step);
 }
 
 TEST_F(Recovery, NodesWithFullDisksAreNotPutIntoGangs) {
