@@ -193,9 +193,9 @@ std::vector<TensorId> nearest_conjugates(const Clues& clues, TensorId tensor) {
 // The least is the best.
 struct Flaws {
   std::size_t unlike_images = 0;
-  // A lattice of equal tensors may also be mirrored left to right, which is of no use. That moves
-  // the physical indices too, or the operators.
-  std::size_t moved = 0;
+  // Of all tensors, once each is merged with its image. A lattice of equal tensors may also be
+  // mirrored from left to right, which would pair tensors that share no index.
+  double elements = 0;
 
   auto operator<=>(const Flaws&) const = default;
 };
@@ -203,11 +203,16 @@ struct Flaws {
 Flaws flaws_of(const Mirror& mirror, const Clues& clues) {
   Flaws flaws;
   for (TensorId tensor = 0; tensor < mirror.tensors.size(); ++tensor) {
-    flaws.unlike_images += !clues.fingerprints.conjugates(tensor, mirror.tensors[tensor]);
-    flaws.moved += mirror.tensors[tensor] != tensor;
-  }
-  for (IndexId index = 0; index < mirror.indices.size(); ++index) {
-    flaws.moved += mirror.indices[index] != index;
+    const TensorId image = mirror.tensors[tensor];
+    flaws.unlike_images += !clues.fingerprints.conjugates(tensor, image);
+    if (image < tensor) continue;
+    double elements = 1;
+    for (const IndexId index : clues.network.inputs[tensor]) {
+      const double size = clues.network.sizes[index];
+      if (image == tensor) elements *= size;
+      if (std::ranges::count(clues.network.inputs[image], index) == 0) elements *= size * size;
+    }
+    flaws.elements += elements;
   }
   return flaws;
 }

@@ -44,7 +44,7 @@ class RealForm::Builder {
     std::vector<Leg> legs;
     Indices axes;
     double entries = 1, terms = 1, summed = 1;
-    for (const auto [index, count] : own_uses) {
+    for (const auto& [index, count] : own_uses) {
       const IndexId image = mirror_.indices[index];
       if (count == uses_[index]) summed *= is_absorbed(site, index) ? 1 : given_.sizes[index];
       if (count == uses_[index] || image < index) continue;
