@@ -61,3 +61,11 @@ def test_the_verdict_fails_at_each_of_its_limits(change, count, words):
     [failure] = failures(count)
     assert words in failure
     assert not failures(count - 1)
+
+
+def test_with_enough_trials_the_ratio_of_the_medians_counts_too():
+    better, worse = replace(SOUND, error=1e-15, numpy_error=1e-15), replace(SOUND, error=1e-13)
+    outcomes = [better, worse, replace(worse, numpy_error=1e-13)]
+    assert not verdict.failures(outcomes * 66)
+    [failure] = verdict.failures(outcomes * 67)
+    assert "10.0 times numpy's error" in failure

@@ -69,6 +69,7 @@ def main() -> int:
         arguments.trials_file.write_text(json.dumps(list(map(asdict, outcomes)), indent=1))
 
     print(verdict.row("all", outcomes), f"\n\nSubmitted: {verdict.ways(outcomes)}.")
+    print(verdict.worst_families(outcomes))
     failures = verdict.failures(outcomes)
     if not arguments.families and not arguments.only and arguments.trials >= TRIALS:
         failures += verdict.shortfalls(outcomes)

@@ -1,7 +1,7 @@
 """What a set of trials must show, and the table that reports them."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from statistics import median
 
 from .trials import Outcome
@@ -11,6 +11,9 @@ SOUND_ERROR = 1e-12  # An alarm on a smaller error is a false one.
 MOST_FALSE_ALARMS = 0.01
 MOST_TIMES_NUMPY = 3
 ONE_ROUNDING = 2.0**-53  # A smaller error is luck, and counts as this much in a ratio.
+# A family's errors span ten decades on purpose. With fewer trials than this its median rests on two
+# or three of them, and is often 3 times another's by chance.
+TRIALS_FOR_MEDIANS = 200
 # A whole run must be this hard, or passing it would mean little.
 LEAST_TRIALS, LEAST_BORDERLINE = 3000, 500
 
@@ -29,17 +32,26 @@ def borderline(outcomes: Outcomes) -> int:
     return sum(TOLERANCE / 10 <= o.error <= 10 * TOLERANCE for o in outcomes)
 
 
+def ratio_of_medians(outcomes: Outcomes) -> float:
+    """Harrow's median error over numpy's."""
+    ours = median(_clipped(o.error) for o in outcomes)
+    return ours / median(_clipped(o.numpy_error) for o in outcomes)
+
+
+def median_ratio(outcomes: Outcomes) -> float:
+    """The median of Harrow's error over numpy's, taken trial by trial. It needs fewer trials."""
+    return median(_clipped(o.error) / _clipped(o.numpy_error) for o in outcomes)
+
+
 def times_numpy(outcomes: Outcomes) -> float:
-    """The median of Harrow's error over numpy's, taken trial by trial.
+    """The worse of those two, where there are enough trials for both."""
+    enough = len(outcomes) >= TRIALS_FOR_MEDIANS
+    return max(median_ratio(outcomes), ratio_of_medians(outcomes) if enough else 0)
 
-    A family's errors span ten decades on purpose, so the ratio of the two medians would rest on
-    two or three trials. An error of 1 is as wrong as any larger one.
-    """
 
-    def clipped(error: float) -> float:
-        return min(max(error, ONE_ROUNDING), 1)
-
-    return median(clipped(o.error) / clipped(o.numpy_error) for o in outcomes)
+def _clipped(error: float) -> float:
+    """An error of 1 is as wrong as any larger one."""
+    return min(max(error, ONE_ROUNDING), 1)
 
 
 def by_family(outcomes: Outcomes) -> dict[str, list[Outcome]]:
@@ -76,7 +88,7 @@ def shortfalls(outcomes: Outcomes) -> list[str]:
 
 HEADING = (
     "| family | trials | 1e-11 to 1e-9 | misses | false alarms | median error | numpy's "
-    "| times numpy's | least estimate / error |\n" + "|---" * 9 + "|"
+    "| their ratio | median ratio | least estimate / error |\n" + "|---" * 10 + "|"
 )
 
 
@@ -91,10 +103,24 @@ def row(name: str, outcomes: Outcomes) -> str:
         f"{sum(o.alarm for o in sound(outcomes))}/{len(sound(outcomes))}",
         f"{median(o.error for o in outcomes):.0e}",
         f"{median(o.numpy_error for o in outcomes):.0e}",
-        f"{times_numpy(outcomes):.2f}",
+        f"{ratio_of_medians(outcomes):.2f}",
+        f"{median_ratio(outcomes):.2f}",
         f"{min(margins):.2g}" if margins else "",
     ]
     return f"| {' | '.join(map(str, cells))} |"
+
+
+def worst_families(outcomes: Outcomes) -> str:
+    families = by_family(outcomes)
+
+    def worst(measure: Callable[[Outcomes], float]) -> str:
+        name = max(families, key=lambda name: measure(families[name]))
+        return f"{measure(families[name]):.2f}, in {name}"
+
+    return (
+        f"Against numpy, the worst ratio of medians is {worst(ratio_of_medians)}; "
+        f"and the worst median ratio is {worst(median_ratio)}."
+    )
 
 
 def ways(outcomes: Outcomes) -> str:
