@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "network/allowance.h"
@@ -22,6 +23,9 @@ struct Network {
   std::vector<std::uint64_t> sizes;  // By index; at least 1.
   std::vector<std::string> labels;   // By index: what the user called it.
 };
+
+// Leaves are numbered from 0, and each step's result takes the next number.
+using SsaPath = std::vector<std::pair<std::uint32_t, std::uint32_t>>;
 
 // Reads {"inputs", "output", "size_dict"}. Labels are strings or integers; other keys are ignored.
 // Throws Refused, naming the tensor or the index at fault.

@@ -33,9 +33,8 @@ inline constexpr double kMostCancellation = 128;
 
 // ---- The real form of a norm (journal/real-norms.md)
 
-// A site has about the square of its ket's elements, so merging larger ones never pays.
-inline constexpr std::uint64_t kLargestMirroredTensor = 1 << 12;
-inline constexpr double kLargestRealSite = 1 << 22;
+// A site of a square lattice with bonds of 13. Larger tensors are not even read.
+inline constexpr std::uint64_t kLargestMirroredTensor = 1 << 16;
 // The search for the mirror starts from each of so many tensors, with each of so many conjugates.
 inline constexpr std::size_t kKetsTried = 3;
 inline constexpr std::size_t kBrasTried = 8;
@@ -46,5 +45,11 @@ inline constexpr std::ptrdiff_t kMostComplexSites = 16;
 // These bound the memory of exact arithmetic: a ket's matrices, and a whole site's bits.
 inline constexpr std::size_t kMostAbsorbed = 16;
 inline constexpr std::size_t kMostExactBits = 4096;
+// In real multiply-adds: reading or writing an element in a step, and making and loading an entry
+// of a merged site. They only choose which sites are parted.
+inline constexpr double kMovedElementCost = 4;
+inline constexpr double kMergedEntryCost = 10'000;
+// Two rows of any lattice that can be contracted. It bounds the time of choosing stretches.
+inline constexpr std::size_t kLongestStretch = 32;
 
 }  // namespace harrow

@@ -18,9 +18,6 @@
 
 namespace harrow {
 
-// Leaves are numbered from 0, and each step's result takes the next number.
-using SsaPath = std::vector<std::pair<std::uint32_t, std::uint32_t>>;
-
 struct ClusterProfile {
   Rank nodes = 1;
   std::optional<Bytes> memory;  // Each node's cap. None sets no bound.

@@ -111,7 +111,8 @@ class Growth {
     for (std::size_t other = 0; other < network_.inputs[image].size(); ++other) {
       const IndexId candidate = network_.inputs[image][other];
       if (!could_pair(index, candidate, tensor)) continue;
-      candidates.push_back({clues_.fingerprints.conjugates(tensor, axis, image, other), 0, candidate});
+      candidates.push_back(
+          {clues_.fingerprints.conjugates(tensor, axis, image, other), 0, candidate});
     }
     return candidates;
   }

@@ -15,52 +15,47 @@
 //     o---+---o---+---o          .  the chain
 //          ........... (re, im)
 //
-// The new leaves are the only numbers that this rounds. Each is computed to well beyond its own last
-// bit, and then rounded up or down at random. So the errors are independent, also between equal
-// sites, and smaller than the moves by which a later run measures the effect of such errors.
+// Merged sites are dear where bonds are large: parted_form.h then takes them apart again.
+//
+// The new leaves are the only numbers that this rounds. Each is computed to well beyond its own
+// last bit, and then rounded up or down at random. So the errors are independent, also between
+// equal sites, and smaller than the moves by which a later run measures the effect of such errors.
 #pragma once
 
 #include <optional>
-#include <stop_token>
 #include <vector>
 
-#include "base/file.h"
 #include "network/norms/site_entries.h"
 
 namespace harrow::norms {
 
-class RealForm {
- public:
-  // None if the network is not of that kind. It and the file must outlive the result.
-  static std::optional<RealForm> find(const Network& network, const Path& leaf_file);
-
-  // Its output is the user's, and then one more index: the result's real part and, if it has size 2
-  // and not 1, its imaginary part.
-  const Network& network() const { return real_; }
-
-  // What write() costs: the products that it adds up, and the most that it holds.
-  double products() const { return products_; }
-  Bytes memory() const { return memory_; }
-
-  // Returns false if some value is beyond the range of doubles, or if it was stopped.
-  bool write(const Path& real_file, std::stop_token stop = {}) const;
-
- private:
-  class Builder;
-  class Writer;
-
-  struct RealSite {
-    Site site;
-    std::vector<Leg> legs;
-  };
-
-  const Network* given_ = nullptr;
-  Path leaf_file_;
-  Network real_;
-  // The tensors of `real_` are these, and then a matrix for each open bond.
-  std::vector<RealSite> sites_;
-  double products_ = 0;
-  Bytes memory_ = 0;
+// How the values of one real leaf are made. Its axes are its legs, and then those of a chain.
+struct Recipe {
+  // None for the matrix that changes a bond's basis. Its legs are the bond, the index and its
+  // image.
+  std::optional<Site> site;
+  std::vector<Leg> legs;
+  // By leg. Where it is more than the leg's size, the rest is zeros.
+  std::vector<std::int64_t> shape;
+  // 0 if it is real; 1 for the vector (a, b) that begins a chain; 2 for [[a, b], [-b, a]].
+  int chain_axes = 0;
 };
+
+Recipe recipe_for(const Network& given, std::optional<Site> site, std::vector<Leg> legs);
+Recipe change_of_basis(const Network& given, const Leg& bond);
+
+struct RealForm {
+  Network network;
+  // If so, its output is the user's and then the chain's last index.
+  bool has_imaginary_part = false;
+  std::vector<Recipe> recipes;  // By tensor.
+  std::optional<SsaPath> path;  // If it was made for one order.
+
+  IndexId add_index(std::uint64_t size);
+};
+
+// With every site merged. None if the network is not of that kind, or if its leaves could not be
+// written in `memory`.
+std::optional<RealForm> merged_form(const Network& given, const Path& leaf_file, Bytes memory);
 
 }  // namespace harrow::norms

@@ -3,151 +3,23 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <bit>
 #include <map>
-#include <numeric>
-#include <random>
-#include <set>
 
-#include "network/norms/small_tensor.h"
+#include "network/testing/mirrored.h"
 
 namespace harrow::norms {
 namespace {
 
-using Values = std::vector<Complex>;
-using Names = std::vector<std::string>;
-
-constexpr Complex kI{0, 1};
-const Values kRaising{0, 1, 0, 0}, kPauliY{0, -kI, kI, 0};
-
-// A network with its values. An index is named by a string, and its image by the same with a prime.
-class Example {
- public:
-  Values random_values(const Names& names) {
-    std::uint64_t elements = 1;
-    for (const std::string& name : names) elements *= network_.sizes[id(name)];
-    std::normal_distribution<double> normal;
-    Values values(elements);
-    for (Complex& value : values) value = {normal(random_), normal(random_)};
-    return values;
-  }
-
-  void set_size(const std::string& name, std::uint64_t size) {
-    for (const IndexId index : {id(name), id(name + "'")}) network_.sizes[index] = size;
-  }
-
-  void add(const Names& names, Values values) {
-    network_.inputs.emplace_back();
-    for (const std::string& name : names) network_.inputs.back().push_back(id(name));
-    values_.push_back(std::move(values));
-  }
-
-  // Names that begin with "p" are shared with the bra.
-  void add_with_bra(Names names, Values ket = {}) {
-    if (ket.empty()) ket = random_values(names);
-    add(names, ket);
-    for (std::string& name : names) name += name[0] == 'p' ? "" : "'";
-    for (Complex& value : ket) value = std::conj(value);
-    add(names, ket);
-  }
-
-  void open(const Names& names) {
-    for (const std::string& name : names) network_.output.push_back(id(name));
-  }
-
-  Values& last_values() { return values_.back(); }
-
-  // Shuffles it first. Returns the real form's leaves, or nothing if it has none.
-  std::optional<Example> real_form() {
-    shuffle();
-    const TemporaryFolder folder(std::filesystem::temp_directory_path());
-    LeafWriter writer(folder.path() / "given");
-    for (const Values& values : values_) writer.append(values), writer.end_tensor();
-    writer.finish();
-    const std::optional<RealForm> form = RealForm::find(network_, folder.path() / "given");
-    if (!form || !form->write(folder.path() / "real")) return std::nullopt;
-    Example real;
-    real.network_ = form->network();
-    LeafReader leaves(folder.path() / "real");
-    for (std::size_t leaf = 0; leaf < leaves.tensors(); ++leaf) {
-      real.values_.push_back(read_leaf(leaves, leaf));
-    }
-    return real;
-  }
-
-  // The sum over every value of every index.
-  Values contracted() const {
-    Indices all;
-    for (const Indices& axes : network_.inputs) all.insert(all.end(), axes.begin(), axes.end());
-    all = distinct(all);
-    std::vector<std::vector<std::int64_t>> strides;
-    for (const Indices& axes : network_.inputs) strides.push_back(strides_of(network_, axes, all));
-    const auto output_strides = strides_of(network_, network_.output, all);
-    Values result;
-    Odometer place(network_, all);
-    do {
-      Complex term = 1;
-      for (std::size_t t = 0; t < values_.size(); ++t) term *= values_[t][place.offset(strides[t])];
-      const std::size_t entry = place.offset(output_strides);
-      result.resize(std::max(result.size(), entry + 1));
-      result[entry] += term;
-    } while (place.advance());
-    return result;
-  }
-
-  const Network& network() const { return network_; }
-  const std::vector<Values>& values() const { return values_; }
-  std::uint64_t parts() const { return network_.sizes[network_.output.back()]; }
-
- private:
-  IndexId id(const std::string& name) {
-    const auto [entry, is_new] = ids_.try_emplace(name, ids_.size());
-    if (is_new) network_.sizes.push_back(2);
-    return entry->second;
-  }
-
-  void shuffle() {
-    for (std::size_t tensor = 0; tensor < values_.size(); ++tensor) {
-      const std::size_t other = random_() % (tensor + 1);
-      Indices& axes = network_.inputs[tensor];
-      Indices shuffled = axes;
-      std::ranges::shuffle(shuffled, random_);
-      const auto strides = strides_of(network_, axes, shuffled);
-      Values values;
-      Odometer place(network_, shuffled);
-      do values.push_back(values_[tensor][place.offset(strides)]);
-      while (place.advance());
-      axes = shuffled;
-      values_[tensor] = values;
-      std::swap(axes, network_.inputs[other]);
-      std::swap(values_[tensor], values_[other]);
-    }
-  }
-
-  Network network_;
-  std::vector<Values> values_;
-  std::map<std::string, IndexId> ids_;
-  std::mt19937 random_;
-};
-
 // In several shufflings. `parts` is 1 if the result must be known to be real, and otherwise 2.
 void expect_real_form(Example example, std::size_t tensors, std::uint64_t parts) {
   const Values expected = example.contracted();
-  double largest = 0;
-  for (const Complex value : expected) largest = std::max(largest, std::abs(value));
   for (int shuffling = 0; shuffling < 5; ++shuffling) {
-    const std::optional<Example> real = example.real_form();
+    const std::optional<Example> real = example.shuffle().real_form();
     ASSERT_TRUE(real);
     EXPECT_EQ(real->values().size(), tensors);
-    ASSERT_EQ(real->parts(), parts);
-    for (const Values& leaf : real->values()) {
-      EXPECT_TRUE(std::ranges::all_of(leaf, [](Complex value) { return value.imag() == 0; }));
-    }
-    const Values found = real->contracted();
-    ASSERT_EQ(found.size(), expected.size() * parts);
-    for (std::size_t entry = 0; entry < expected.size(); ++entry) {
-      const Complex value = found[entry * parts] + (parts == 2 ? kI * found[2 * entry + 1] : 0);
-      EXPECT_LT(std::abs(value - expected[entry]), 1e-11 * largest) << "entry " << entry;
-    }
+    EXPECT_EQ(real->parts(), parts);
+    EXPECT_LT(real->error_as_real_form_of(expected), 1e-12);
   }
 }
 
@@ -161,7 +33,7 @@ Example ring(const std::string& first, const std::string& second, const std::str
   return example;
 }
 
-// A torus of 4 x 4 copies of one tensor, which is too large to be summed by brute force.
+// A torus of 4 x 4 copies of one tensor.
 Example torus(const Values& site) {
   Example example;
   const auto name = [](char kind, int row, int column) {
@@ -169,10 +41,10 @@ Example torus(const Values& site) {
   };
   for (int row = 0; row < 4; ++row) {
     for (int column = 0; column < 4; ++column) {
-      example.add_with_bra({name('h', row, column), name('v', row, column),
-                            name('h', row, column + 1), name('v', row + 1, column),
-                            name('p', row, column)},
-                           site);
+      example.add_with_bra(
+          {name('h', row, column), name('v', row, column), name('h', row, column + 1),
+           name('v', row + 1, column), name('p', row, column)},
+          site);
     }
   }
   return example;
@@ -249,7 +121,7 @@ TEST(RealForm, BrasThatAreNotConjugatesHaveNone) {
   }
   example.add({"a", "b"}, {1, 2, 3, kI});
   example.add({"a'", "b'"}, {1, 2, 3, kI});
-  EXPECT_FALSE(example.real_form());
+  EXPECT_FALSE(example.shuffle().real_form());
 }
 
 TEST(RealForm, EqualTensorsArePairedWithTheirOwnBras) {
@@ -263,7 +135,7 @@ TEST(RealForm, EqualTensorsArePairedWithTheirOwnBras) {
   for (const Values& site : {generic, symmetric, chiral}) {
     Example example = torus(site);
     for (int shuffling = 0; shuffling < 10; ++shuffling) {
-      const std::optional<Example> real = example.real_form();
+      const std::optional<Example> real = example.shuffle().real_form();
       ASSERT_TRUE(real);
       EXPECT_EQ(real->parts(), 1);
       EXPECT_EQ(real->values().size(), 16);
@@ -280,7 +152,7 @@ TEST(RealForm, AnEntryIsRightToItsLastBitHoweverMuchItsTermsCancel) {
     example.set_size("p0", 1);
     example.add_with_bra({"a", "p0", "p1"}, {kI * (1 + e), kI, kI * (1 - e), -kI});
     example.add_with_bra({"a", "p2", "p3"});
-    const std::optional<Example> real = example.real_form();
+    const std::optional<Example> real = example.shuffle().real_form();
     ASSERT_TRUE(real);
     const auto off_diagonal = [&](const Values& leaf) {
       return (leaf[1] == -e * e || leaf[1] == -2 * e * e) && leaf[2] == 0.0;
@@ -295,11 +167,11 @@ TEST(RealForm, EqualSitesAreRoundedIndependentlyAndRightOnAverage) {
   Example example;
   constexpr int kSites = 1000;
   for (int site = 0; site < kSites; ++site) {
-    example.add_with_bra({"b" + std::to_string(site), "b" + std::to_string(site + 1),
-                          "p" + std::to_string(site)},
-                         {value, 0, 0, 0, 0, 0, 0, 0});
+    example.add_with_bra(
+        {"b" + std::to_string(site), "b" + std::to_string(site + 1), "p" + std::to_string(site)},
+        {value, 0, 0, 0, 0, 0, 0, 0});
   }
-  const std::optional<Example> real = example.real_form();
+  const std::optional<Example> real = example.shuffle().real_form();
   ASSERT_TRUE(real);
   std::map<double, int> counts;
   for (const Values& leaf : real->values()) ++counts[leaf[0].real()];
@@ -312,7 +184,7 @@ TEST(RealForm, ValuesWhoseSquaresAreBeyondTheDoublesHaveNone) {
     Example example;
     example.add_with_bra({"a", "p1"}, {scale * kI, scale, 2 * scale, -scale});
     example.add_with_bra({"a", "p2", "p3"});
-    EXPECT_FALSE(example.real_form());
+    EXPECT_FALSE(example.shuffle().real_form());
   }
 }
 

@@ -8,21 +8,6 @@
 namespace harrow::norms {
 namespace {
 
-// A matrix puts its other index in the place of the one that it is absorbed through.
-Indices axes_after(Indices axes, const Network& network, const Layer::Absorbed& absorbed) {
-  const auto place = axes.erase(std::ranges::find(axes, absorbed.through));
-  Indices others = network.inputs[absorbed.tensor];
-  std::erase(others, absorbed.through);
-  axes.insert(place, others.begin(), others.end());
-  return axes;
-}
-
-Indices axes_of(const Network& network, const Layer& layer) {
-  Indices axes = network.inputs[layer.core];
-  for (const Layer::Absorbed& absorbed : layer.absorbed) axes = axes_after(axes, network, absorbed);
-  return axes;
-}
-
 template <typename Element>
 std::vector<Element> read_as(LeafReader& leaves, TensorId tensor) {
   std::vector<Element> elements;
@@ -61,6 +46,16 @@ std::vector<Element> contract_layer(const Network& network, LeafReader& leaves,
   return elements;
 }
 
+Indices summed_indices(const Network& network, const Site& site, const std::vector<Leg>& legs) {
+  Indices summed = axes_of(network, site.ket);
+  if (site.bra) std::ranges::copy(axes_of(network, *site.bra), std::back_inserter(summed));
+  for (const Leg& leg : legs) {
+    std::erase(summed, leg.index);
+    std::erase(summed, leg.image);
+  }
+  return distinct(summed);
+}
+
 // An exact layer has about as many bits as its tensors' own, added up.
 bool fits_exact_arithmetic(LeafReader& leaves, const Site& site) {
   std::size_t bits = 0;
@@ -89,14 +84,8 @@ SiteEntries::SiteEntries(const Network& network, LeafReader& leaves, const Site&
       ket_axes_(axes_of(network, site.ket)),
       bra_axes_(site.bra ? axes_of(network, *site.bra) : Indices()),
       fast_(read_layers<Ball>()) {
-  Indices summed = ket_axes_;
-  summed.insert(summed.end(), bra_axes_.begin(), bra_axes_.end());
-  for (const Leg& leg : legs_) {
-    std::erase(summed, leg.index);
-    std::erase(summed, leg.image);
-    leg_strides_.emplace_back(strides(leg.index), strides(leg.image));
-  }
-  summed = distinct(summed);
+  for (const Leg& leg : legs_) leg_strides_.emplace_back(strides(leg.index), strides(leg.image));
+  const Indices summed = summed_indices(network, site, legs_);
   const auto in_ket = strides_of(network, ket_axes_, summed),
              in_bra = strides_of(network, bra_axes_, summed);
   Odometer place(network, summed);
@@ -116,11 +105,16 @@ std::optional<Ball> SiteEntries::part(Part part, std::span<const std::int64_t> v
   return sum.is_sharp() ? std::optional(sum) : std::nullopt;
 }
 
-Bytes SiteEntries::memory_for(const LeafReader& leaves, const Site& site) {
-  std::uint64_t largest = 0;
-  for (const TensorId tensor : site.tensors()) largest = std::max(largest, leaves.elements(tensor));
+double SiteEntries::products_for(const Network& network, const Site& site,
+                                 const std::vector<Leg>& legs) {
+  double terms = elements_of(network, summed_indices(network, site, legs));
+  for (const Leg& leg : legs) terms *= leg.is_bond() ? 2 - 1.0 / network.sizes[leg.index] : 1;
+  return site.hermitian ? terms : 2 * terms;
+}
+
+Bytes SiteEntries::memory_for(std::uint64_t elements) {
   // Two layers, a product and a matrix, in both kinds of number. The layers share the site's bits.
-  return largest * 2 * (4 * (sizeof(Ball) + sizeof(Exact)) + 2 * kMostExactBits / 8);
+  return elements * 2 * (4 * (sizeof(Ball) + sizeof(Exact)) + 2 * kMostExactBits / 8);
 }
 
 template <typename Number>
@@ -146,7 +140,7 @@ void SiteEntries::list_terms(Part part, std::span<const std::int64_t> values) {
     const Leg& leg = legs_[axis];
     const auto [index_stride, image_stride] = leg_strides_[axis];
     const std::int64_t size = network_.sizes[leg.index];
-    const bool is_bond = leg.index != leg.image;
+    const bool is_bond = leg.is_bond();
     const std::int64_t x = is_bond ? values[axis] / size : values[axis], y = values[axis] % size;
     const Offsets straight = index_stride * x + image_stride * (is_bond ? y : 0);
     const std::size_t count = terms_.size();

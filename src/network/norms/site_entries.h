@@ -26,6 +26,11 @@ struct Leg {
   IndexId index = 0;
   IndexId image = 0;  // If it differs, the leg is a bond, with the value x * size + y.
   bool second_end = false;
+
+  bool is_bond() const { return index != image; }
+  std::int64_t size(const Network& network) const {
+    return network.sizes[index] * (is_bond() ? network.sizes[index] : 1);
+  }
 };
 
 enum class Part { kReal, kImaginary };
@@ -39,8 +44,12 @@ class SiteEntries {
   // to values near the ends of the doubles' range.
   std::optional<Ball> part(Part part, std::span<const std::int64_t> values);
 
-  // An upper bound on what it holds.
-  static Bytes memory_for(const LeafReader& leaves, const Site& site);
+  // The most that it holds, if none of the site's tensors has more `elements`.
+  static Bytes memory_for(std::uint64_t elements);
+
+  // About how many products one part of an entry takes.
+  static double products_for(const Network& network, const Site& site,
+                             const std::vector<Leg>& legs);
 
  private:
   // Of an element of the ket's layer, and of one of the bra's.

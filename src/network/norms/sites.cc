@@ -56,7 +56,8 @@ class Grouper {
   // Only if that makes the layer no larger.
   bool can_absorb(TensorId tensor, IndexId through) const {
     const auto fits = [&](IndexId axis) { return network_.sizes[axis] <= network_.sizes[through]; };
-    return !taken_[tensor] && is_small(tensor) && std::ranges::all_of(network_.inputs[tensor], fits);
+    return !taken_[tensor] && is_small(tensor) &&
+           std::ranges::all_of(network_.inputs[tensor], fits);
   }
 
   const Network& network_;
@@ -90,6 +91,20 @@ std::vector<TensorId> tensors_of(const Layer& layer) {
 }
 
 }  // namespace
+
+Indices axes_after(Indices axes, const Network& network, const Layer::Absorbed& absorbed) {
+  const auto place = axes.erase(std::ranges::find(axes, absorbed.through));
+  Indices others = network.inputs[absorbed.tensor];
+  std::erase(others, absorbed.through);
+  axes.insert(place, others.begin(), others.end());
+  return axes;
+}
+
+Indices axes_of(const Network& network, const Layer& layer) {
+  Indices axes = network.inputs[layer.core];
+  for (const Layer::Absorbed& absorbed : layer.absorbed) axes = axes_after(axes, network, absorbed);
+  return axes;
+}
 
 std::vector<TensorId> Site::tensors() const {
   std::vector<TensorId> all = tensors_of(ket);

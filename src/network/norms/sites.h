@@ -21,6 +21,10 @@ struct Layer {
   std::vector<Absorbed> absorbed;
 };
 
+// A matrix puts its other index in the place of the one that it is absorbed through.
+Indices axes_after(Indices axes, const Network& network, const Layer::Absorbed& absorbed);
+Indices axes_of(const Network& network, const Layer& layer);
+
 struct Site {
   Layer ket;                 // Also has the operators that are their own images.
   std::optional<Layer> bra;  // None if the core is its own image.

@@ -15,12 +15,20 @@ std::vector<Complex> read_leaf(LeafReader& leaves, std::size_t tensor);
 // index that the tensor lacks, and goes along the diagonal for one that it repeats.
 std::int64_t stride_of(const Network& network, const Indices& axes, IndexId index);
 
+// By each of `indices`.
+std::vector<std::int64_t> strides_of(const Network& network, const Indices& axes,
+                                     const Indices& indices);
+
+double elements_of(const Network& network, const Indices& axes);
+
 // Without repeats, in the order of first appearance.
 Indices distinct(const Indices& indices);
 
 // Counts through all values of some indices, in row-major order.
 class Odometer {
  public:
+  explicit Odometer(std::vector<std::int64_t> sizes)
+      : sizes_(std::move(sizes)), digits_(sizes_.size()) {}
   Odometer(const Network& network, const Indices& indices);
 
   std::int64_t operator[](std::size_t axis) const { return digits_[axis]; }
@@ -46,9 +54,5 @@ class Odometer {
   std::vector<std::int64_t> sizes_;
   std::vector<std::int64_t> digits_;
 };
-
-// By each of `indices`.
-std::vector<std::int64_t> strides_of(const Network& network, const Indices& axes,
-                                     const Indices& indices);
 
 }  // namespace harrow::norms

@@ -1,0 +1,86 @@
+#include "network/norms/parted_form.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "network/testing/mirrored.h"
+
+namespace harrow::norms {
+namespace {
+
+// Sites are added row by row. `physical` names some of their physical indices.
+Example strip(int width, int length, std::uint64_t across, std::uint64_t along,
+              const std::map<int, std::string>& physical = {}) {
+  Example example;
+  for (int site = 0; site < width * length; ++site) {
+    Names names;
+    const auto add_bond = [&](char kind, int from, std::uint64_t size) {
+      example.set_size(names.emplace_back(fmt::format("{}{}", kind, from)), size);
+    };
+    if (site % width > 0) add_bond('h', site - 1, across);
+    if (site % width < width - 1) add_bond('h', site, across);
+    if (site >= width) add_bond('v', site - width, along);
+    if (site < width * (length - 1)) add_bond('v', site, along);
+    names.push_back(physical.contains(site) ? physical.at(site) : fmt::format("p{}", site));
+    example.add_with_bra(names);
+  }
+  return example;
+}
+
+// Two sweeps, from either end, that meet after so many tensors of the first.
+SsaPath meeting_sweeps(TensorId tensors, TensorId meeting) {
+  SsaPath path;
+  const auto absorb = [&](TensorId running, TensorId leaf) -> TensorId {
+    path.emplace_back(leaf, running);
+    return tensors + path.size() - 1;
+  };
+  TensorId first = 0, second = tensors - 1;
+  for (TensorId leaf = 1; leaf < meeting; ++leaf) first = absorb(first, leaf);
+  for (TensorId leaf = tensors - 1; leaf-- > meeting;) second = absorb(second, leaf);
+  absorb(first, second);
+  return path;
+}
+
+void expect_parted(const Example& example, const SsaPath& path) {
+  const std::optional<Example> parted = example.real_form(path);
+  ASSERT_TRUE(parted);
+  EXPECT_GT(parted->values().size(), path.size() + 1);
+  EXPECT_LT(parted->error_as_real_form_of(example.contracted()), 1e-12);
+  std::vector<bool> used(parted->network().sizes.size());
+  for (const Indices& axes : parted->network().inputs) {
+    for (const IndexId index : axes) used[index] = true;
+  }
+  EXPECT_EQ(std::ranges::count(used, false), 0);
+}
+
+TEST(PartedForm, KeepsTheValueWithEvenAndOddBonds) {
+  expect_parted(strip(3, 4, 2, 2), sweep(12));
+  expect_parted(strip(3, 4, 2, 3), sweep(12));
+  expect_parted(strip(2, 5, 4, 3), sweep(10));
+}
+
+TEST(PartedForm, TwoSweepsMayMeetAnywhere) {
+  for (TensorId meeting = 1; meeting < 12; ++meeting) {
+    expect_parted(strip(3, 4, 2, 3), meeting_sweeps(12, meeting));
+  }
+}
+
+TEST(PartedForm, KeepsOperatorsAndOpenSites) {
+  Example example = strip(3, 3, 2, 2, {{1, "s"}, {3, "t"}, {4, "u"}, {5, "w"}, {6, "x"}});
+  example.add({"s'", "s"}, kPauliY);
+  example.add({"t'", "t"}, kRaising);
+  example.add({"w'", "x'", "w", "x"}, {1, 0, 0, kI, 0, -1, 2, 0, 0, 2, 3, 1, -kI, 0, 1, 1});
+  example.open({"u'", "p7", "u"});
+  for (TensorId meeting = 1; meeting < 11; ++meeting) {
+    expect_parted(example, meeting_sweeps(11, meeting));
+  }
+}
+
+TEST(PartedForm, AChainHasNoIdleBondAndStaysMerged) {
+  Example chain = strip(1, 6, 1, 4);
+  EXPECT_TRUE(chain.real_form());
+  EXPECT_FALSE(chain.real_form(sweep(4)));  // The two end sites are matrices, and absorbed.
+}
+
+}  // namespace
+}  // namespace harrow::norms

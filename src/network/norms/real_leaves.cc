@@ -1,0 +1,94 @@
+#include "network/norms/real_leaves.h"
+
+#include <random>
+
+#include "network/norms/small_tensor.h"
+
+namespace harrow::norms {
+namespace {
+
+// The table of site_entries.h, where X is 1 at (values[1], values[2]) and otherwise 0.
+Ball change_of_basis_entry(const Network& given, const Leg& bond, Part part,
+                           std::span<const std::int64_t> values) {
+  const std::int64_t size = given.sizes[bond.index], x = values[0] / size, y = values[0] % size;
+  const double straight = values[1] == x && values[2] == y;
+  const double swapped = values[1] == y && values[2] == x;
+  if ((part == Part::kImaginary) != (x > y)) return {};
+  if (x == y) return {straight};
+  if (x < y) return {(straight + swapped) * (bond.second_end ? 0.5 : 1)};
+  return {(straight - swapped) * (bond.second_end ? 0.5 : -1)};
+}
+
+class Writer {
+ public:
+  Writer(const Network& given, const Path& given_file, const Path& real_file, std::stop_token stop)
+      : given_(given), leaves_(given_file), file_(real_file), stop_(std::move(stop)) {}
+
+  bool write(const Recipe& recipe) {
+    std::optional<SiteEntries> site;
+    if (recipe.site) site.emplace(given_, leaves_, *recipe.site, recipe.legs);
+    Odometer place(recipe.shape);
+    const auto entry = [&](Part part) -> std::optional<Ball> {
+      if (is_padding(recipe, place)) return Ball();
+      if (site) return site->part(part, place.values());
+      return change_of_basis_entry(given_, recipe.legs[0], part, place.values());
+    };
+    do {
+      const std::optional<Ball> real = entry(Part::kReal);
+      const std::optional<Ball> imaginary = recipe.chain_axes ? entry(Part::kImaginary) : Ball();
+      if (!real || !imaginary || stop_.stop_requested()) return false;
+      const Ball numbers[] = {*real, *imaginary, -*imaginary, *real};
+      for (const Ball& number : std::span(numbers, 1 << recipe.chain_axes)) append(number);
+    } while (place.advance());
+    file_.end_tensor();
+    return true;
+  }
+
+  void finish() { file_.finish(); }
+
+ private:
+  bool is_padding(const Recipe& recipe, const Odometer& place) const {
+    for (std::size_t leg = 0; leg < recipe.legs.size(); ++leg) {
+      if (place[leg] >= recipe.legs[leg].size(given_)) return true;
+    }
+    return false;
+  }
+
+  void append(const Ball& number) {
+    const Complex value = number.rounded_at_random((random_() >> 11) * 0x1p-53);
+    file_.append(std::span(&value, 1));
+  }
+
+  const Network& given_;
+  LeafReader leaves_;
+  LeafWriter file_;
+  std::stop_token stop_;
+  std::mt19937_64 random_;  // With its default seed, so that a network always gives the same file.
+};
+
+}  // namespace
+
+LeafCost cost_of_leaves(const Network& given, const RealForm& form) {
+  LeafCost cost;
+  for (std::size_t tensor = 0; tensor < form.recipes.size(); ++tensor) {
+    const Recipe& recipe = form.recipes[tensor];
+    const double elements = elements_of(form.network, form.network.inputs[tensor]);
+    cost.elements += elements;
+    if (!recipe.site) continue;
+    const double computed = recipe.chain_axes == 2 ? elements / 2 : elements;
+    cost.products += computed * SiteEntries::products_for(given, *recipe.site, recipe.legs);
+  }
+  return cost;
+}
+
+bool write_leaves(const Network& given, const Path& given_file, const RealForm& form,
+                  const Path& real_file, std::stop_token stop) {
+  Writer writer(given, given_file, real_file, std::move(stop));
+  for (const Recipe& recipe : form.recipes) {
+    if (!writer.write(recipe)) return false;
+  }
+  writer.finish();
+  return true;
+}
+
+}  // namespace harrow::norms

@@ -1,0 +1,30 @@
+// Chooses where on a path the sites of a real form are to be parted: see parted_form.h.
+//
+// A *stretch* is consecutive steps in which one running tensor absorbs Hermitian sites, while some
+// bond of that tensor is not touched. Longer stretches change fewer bonds' bases, and merged sites
+// need no such changes at all. So the cheapest choice is a shortest path over the steps, whose
+// edges are single merged steps and whole stretches, weighed by their multiply-adds.
+#pragma once
+
+#include <vector>
+
+#include "network/norms/real_form.h"
+
+namespace harrow::norms {
+
+struct Stretch {
+  struct Step {
+    TensorId site = 0;
+    Indices incoming;  // Those of its axes that the running tensor has before the step.
+  };
+
+  std::vector<Step> steps;
+  IndexId idle_bond = 0;
+  TensorId idle_bond_from = 0;  // The leaf that gave it to the running tensor.
+};
+
+// Those of one running tensor are in the path's order.
+std::vector<Stretch> choose_stretches(const Network& given, const RealForm& merged,
+                                      const SsaPath& path);
+
+}  // namespace harrow::norms
