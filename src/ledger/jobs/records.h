@@ -61,6 +61,7 @@ struct JobShape {
   Bytes checkpoint_bytes = 0;
   Bytes peak_node_bytes = 0;  // The memory bound for an even gang of `gang_size`.
   Seconds resume_time{};      // Predicted, for a gang of `min_nodes`.
+  double invariant_work = 0;  // As a share of one run: see plan/work_scale.h.
   Rooms rooms;
 
   std::uint64_t ranges() const { return divide_up(slices, slices_per_range); }
@@ -87,6 +88,7 @@ struct JobRecord {
   Seconds planning_time{};
   // To run, alone on the cluster and without failures. None if its rates were not yet known.
   std::optional<Seconds> predicted_time;
+  std::string disk_warning;  // Empty unless its checkpoints were not expected to fit the disks.
 };
 
 // Work that was lost to failures is counted too.
@@ -98,10 +100,25 @@ struct JobCosts {
   Seconds computing{};        // These three are summed over members.
   Seconds waiting{};
   Seconds checkpointing{};
+  double work = 0;  // What that time has bought, in runs of the job: see plan/work_scale.h.
 
   void add(const JobCosts& more);
 
   bool operator==(const JobCosts&) const = default;
+};
+
+// The gangs of a job that have broken since it last ran steadily.
+struct Breaks {
+  std::uint64_t count = 0;
+  WallTime first_at{};
+  WallTime last_at{};
+  std::string last_cause;
+
+  void add(std::string cause, WallTime now);
+  // A sentence for the job's status, or nothing while they could be plain bad luck.
+  std::string complaint() const;
+
+  bool operator==(const Breaks&) const = default;
 };
 
 // The high-water marks. Only the job's coordinator writes them.
@@ -116,6 +133,10 @@ struct Progress {
   std::optional<WallTime> started_at;
   std::string trouble;      // Why a job that has its nodes cannot go on; otherwise empty.
   std::uint64_t spins = 0;  // Members found spinning. Their nodes withdraw, so coordinators change.
+  Breaks breaks;
+  std::string unsaved;       // Why its last checkpoint was not saved; otherwise empty.
+  double fraction_done = 0;  // Of its predicted time.
+  double work_left = 0;      // In runs of the job. It is no mark: a failure raises it.
 
   bool operator==(const Progress&) const = default;
 };

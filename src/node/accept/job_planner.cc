@@ -65,7 +65,9 @@ JobPlanner::JobPlanner(const NodeConfig& config, const NodeParts& parts)
 
 NewJob JobPlanner::prepare(const Upload& upload, const Submission& submission, const Path& folder,
                            std::stop_token stop) {
-  const ClusterCensus census = take_census(parts_, config_.id);
+  const ClusterCensus census = std::exchange(awaited_rates_, true)
+                                   ? take_census(parts_, config_.id)
+                                   : take_measured_census(parts_, config_.id, stop);
   const PlanningMark mark(parts_.ledger, parts_.self(), upload.caller);
   mark.require_fair_share(census.live.caps.size());
   PlanningMemory memory(config_, parts_.gang_memory, stop);
@@ -80,7 +82,8 @@ NewJob JobPlanner::prepare(const Upload& upload, const Submission& submission, c
       .profile_for = [&](Rank gang_size) { return gang_profile(census, gang_size); },
       .rates_measured = census.rates.known(),
       .memory = memory.size(),
-      .stop = memory.stop()};
+      .stop = memory.stop(),
+      .disks = census.disks};
   const Plan plan = prepare_job(std::move(given), folder / kLeafFile, submission, planning);
   const std::string encoded = encode_plan(plan);
   File::create(folder / kPlanFile).write(0, bytes_of(encoded));
@@ -91,7 +94,8 @@ NewJob JobPlanner::prepare(const Upload& upload, const Submission& submission, c
                    .tolerance = submission.accuracy.tolerance,
                    .shape = shape_on(plan, census.live, census.known),
                    .submitted_at = upload.arrived_at,
-                   .planning_time = Clock::now() - began};
+                   .planning_time = Clock::now() - began,
+                   .disk_warning = plan.prediction.disk_warning};
   if (census.rates.known()) record.predicted_time = plan.prediction.time;
   return {.record = std::move(record),
           .plan = {digest(bytes_of(encoded))},

@@ -8,6 +8,7 @@
 #include <stop_token>
 
 #include "base/file.h"
+#include "node/accept/cluster_disks.h"
 #include "node/accept/submission.h"
 #include "plan/plan.h"
 
@@ -23,6 +24,7 @@ struct Planning {
   bool rates_measured = false;
   std::optional<Bytes> memory;  // What planning itself may hold.
   std::stop_token stop;
+  std::optional<ClusterDisks> disks;  // That its checkpoints must fit.
 };
 
 // May replace `leaf_file` with the leaves of a cheaper network of the same value, which is then the

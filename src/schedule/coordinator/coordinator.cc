@@ -120,6 +120,9 @@ void Coordinator::write_if_due() {
 
 Snapshot Coordinator::snapshot() {
   progress_.steps_done = std::max(progress_.steps_done, steps_done());
+  progress_.work_left = std::max(shape_.runs - work_done(), 0.0);
+  progress_.fraction_done =
+      std::max(progress_.fraction_done, 1 - progress_.work_left / shape_.runs);
   // A job that may at once get a node in place of a shunned one is not held up yet.
   const bool short_of_nodes =
       !demand_.shunned.empty() && (now_ >= form_not_before_ || loan_.paused);
@@ -148,15 +151,32 @@ GangStatus Coordinator::status_of(const Gang& gang) const {
   return status;
 }
 
-// Every gang does the invariant steps, but they count once in each run.
 std::uint64_t Coordinator::steps_done() const {
-  std::uint64_t steps = slices_finished_ * shape_.slice_steps;
-  for (const auto& [run, invariant] : invariant_steps_done_) steps += invariant;
+  return amount_done(shape_.invariant_steps, shape_.slice_steps, &Headway::steps);
+}
+
+double Coordinator::work_done() const {
+  const double slice_work = (1 - shape_.invariant_work) / shape_.slices;
+  return amount_done(shape_.invariant_work, slice_work, &Headway::work);
+}
+
+// Every gang does the invariant steps, but they count once in each run.
+double Coordinator::amount_done(double invariant_amount, double slice_amount,
+                                double Headway::*measure) const {
+  std::map<std::uint64_t, double> invariant;  // By run.
+  for (const auto& [run, steps] : invariant_steps_done_) {
+    if (steps == shape_.invariant_steps) invariant[run] = invariant_amount;
+  }
+  double amount = slices_finished_ * slice_amount;
   for (const auto& [epoch, gang] : gangs_) {
     if (!gang.has_task() || gang.duplicate) continue;
-    steps += gang.step - std::min(gang.step, shape_.invariant_steps);
+    const double own = gang.headway().*measure;
+    double& of_run = invariant[gang.assignment.task / shape_.ranges()];
+    of_run = std::max(of_run, std::min(own, invariant_amount));
+    amount += own - std::min(own, invariant_amount);
   }
-  return steps;
+  for (const auto& [run, done] : invariant) amount += done;
+  return amount;
 }
 
 }  // namespace harrow::schedule

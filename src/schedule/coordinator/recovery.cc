@@ -20,6 +20,16 @@ bool too_many_with(std::set<NodeId>& nodes, const NodeRef& node) {
   return nodes.size() > kFaultyNodes;
 }
 
+// Many late members point at the coordinator or its link, and one at that member.
+void log_silence(const JobId& job, const Gang& gang, Seconds now) {
+  const Seat& lost = *std::ranges::find_if(gang.seats, &Seat::lost);
+  const auto is_late = [&](const Seat& seat) { return now - seat.heard_at > kSilenceLimit; };
+  spdlog::info("job {}: node {} {} {:.1f} s ago, and {} of the {} members are silent for over {} s",
+               job, lost.member.node.id, lost.nonce ? "last reported" : "was summoned",
+               (now - lost.heard_at).count(), std::ranges::count_if(gang.seats, is_late),
+               gang.size(), kSilenceLimit.count());
+}
+
 }  // namespace
 
 void Coordinator::on_unreachable(const Letter& letter, Seconds now) {
@@ -61,7 +71,8 @@ void Coordinator::check_members(Gang& gang) {
   if (summon_again) gang.summoned_at = now_;
   for (Rank rank = 0; rank < gang.size(); ++rank) {
     Seat& seat = gang.seats[rank];
-    if (now_ - seat.heard_at >= silence_limit) seat.lost = true;
+    const Seconds among_peers = now_ - seat.heard_by_peer_at.value_or(seat.heard_at);
+    if (is_given_up(now_ - seat.heard_at, among_peers, silence_limit)) seat.lost = true;
     if (summon_again && !seat.nonce) summon(gang, rank, Summons::Purpose::kJoin);
   }
 }
@@ -107,6 +118,8 @@ void Coordinator::close_inquiry(Epoch epoch) {
   counters.gangs_broken += 1;
   spdlog::warn("job {}: gang {} of {} nodes broke at step {}: {}", job_, epoch, gang.size(),
                gang.step, finding.message);
+  if (finding.cause == Finding::Cause::kLostMembers) log_silence(job_, gang, now_);
+  progress_.breaks.add(finding.message, wall_time());
   progress_.steps_done = std::max(progress_.steps_done, steps_done());
   disband(epoch);
   const bool cut_short = gang.has_task() && !gang.duplicate;
@@ -172,6 +185,7 @@ void Coordinator::rest_if_all_fail(const NodeRef& troubled) {
 }
 
 void Coordinator::note_work_saved() {
+  if (wall_time() - progress_.breaks.last_at >= kSteadyTime) progress_.breaks = {};
   unexplained_failures_ = 0;
   troubled_.clear();
   rests_ = 0;
