@@ -76,10 +76,12 @@ TEST(PartedForm, KeepsOperatorsAndOpenSites) {
   }
 }
 
-TEST(PartedForm, AChainHasNoIdleBondAndStaysMerged) {
-  Example chain = strip(1, 6, 1, 4);
-  EXPECT_TRUE(chain.real_form());
-  EXPECT_FALSE(chain.real_form(sweep(4)));  // The two end sites are matrices, and absorbed.
+TEST(PartedForm, SitesWithNoIdleBondBesideThemStayMerged) {
+  Example pair;
+  pair.add_with_bra({"a", "b", "p1"});
+  pair.add_with_bra({"a", "b", "p2"});
+  EXPECT_TRUE(pair.real_form());
+  EXPECT_FALSE(pair.real_form(sweep(2)));
 }
 
 }  // namespace
