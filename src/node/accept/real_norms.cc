@@ -1,0 +1,90 @@
+#include "node/accept/real_norms.h"
+
+#include <limits>
+
+#include "network/norms/parted_form.h"
+#include "network/norms/real_leaves.h"
+#include "node/accept/planning_memory.h"
+#include "node/tunables.h"
+
+namespace harrow {
+namespace {
+
+using norms::RealForm;
+
+struct Choice {
+  RealForm form;
+  RoughPlan plan;  // Its time includes that of the leaves.
+};
+
+class Chooser {
+ public:
+  Chooser(const Network& given, const Submission& submission, const Planning& planning)
+      : given_(given),
+        planning_(planning),
+        profile_(planning.profile_for(1)),
+        options_(plan_options(submission.plan, given)) {}
+
+  std::optional<RealForm> choose(RealForm merged) {
+    const RoughPlan plan = rough_plan(merged.network, profile_, options_, planning_.stop);
+    if (plan.path.empty()) return std::nullopt;
+    std::optional<RealForm> parted = norms::parted_form(given_, merged, plan.path);
+    offer(std::move(merged), plan);
+    if (parted && fits_planning(*parted)) {
+      PlanOptions options = options_;
+      options.path = parted->path;
+      const RoughPlan parted_plan = rough_plan(parted->network, profile_, options, planning_.stop);
+      offer(std::move(*parted), parted_plan);
+    }
+    if (!best_ || !best_->plan.beats(rough_plan(given_, profile_, options_, planning_.stop))) {
+      return std::nullopt;
+    }
+    return std::move(best_->form);
+  }
+
+  bool fits_planning(const RealForm& form) const {
+    return !planning_.memory || planning_need(form.network) <= *planning_.memory;
+  }
+
+ private:
+  // One node computes the leaves, and then every member gets them and loads them.
+  void offer(RealForm form, RoughPlan plan) {
+    const norms::LeafCost leaves = norms::cost_of_leaves(given_, form);
+    if (leaves.elements * sizeof(Complex) > planning_.room_for_leaves) return;
+    plan.time += leaves.products * kLeafProductTime + leaves.elements * kLeafElementTime;
+    if (!best_ || plan.beats(best_->plan)) best_ = {std::move(form), std::move(plan)};
+  }
+
+  const Network& given_;
+  const Planning& planning_;
+  const ClusterProfile profile_;
+  const PlanOptions options_;
+  std::optional<Choice> best_;
+};
+
+}  // namespace
+
+std::optional<RealNetwork> make_real_if_cheaper(const Network& network, const Path& leaf_file,
+                                                const Submission& submission,
+                                                const Planning& planning) {
+  const PlanRequest& request = submission.plan;
+  const bool names_its_parts = request.path || !request.sliced_indices.empty();
+  if (is_real(network.element) || submission.whole_tensors || names_its_parts) return std::nullopt;
+
+  std::optional<RealForm> form = norms::merged_form(
+      network, leaf_file, planning.memory.value_or(std::numeric_limits<Bytes>::max()));
+  if (!form) return std::nullopt;
+  Chooser chooser(network, submission, planning);
+  if (!chooser.fits_planning(*form)) return std::nullopt;
+  form = chooser.choose(std::move(*form));
+
+  const TemporaryFolder scratch(leaf_file.parent_path());
+  const Path real_file = scratch.path() / "real";
+  if (!form || !norms::write_leaves(network, leaf_file, *form, real_file, planning.stop)) {
+    return std::nullopt;
+  }
+  std::filesystem::rename(real_file, leaf_file);
+  return RealNetwork{std::move(form->network), std::move(form->path)};
+}
+
+}  // namespace harrow

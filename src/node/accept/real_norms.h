@@ -1,0 +1,19 @@
+// Decides whether a network with a ket and its conjugate is contracted as it was given, or in one
+// of its real forms (network/norms/real_form.h). journal/real-norms.md has the figures.
+#pragma once
+
+#include "node/accept/prepare_job.h"
+
+namespace harrow {
+
+struct RealNetwork {
+  Network network;
+  std::optional<SsaPath> path;  // The only cheap order, if it was made for one.
+};
+
+// Replaces `leaf_file`, unless it returns nothing.
+std::optional<RealNetwork> make_real_if_cheaper(const Network& network, const Path& leaf_file,
+                                                const Submission& submission,
+                                                const Planning& planning);
+
+}  // namespace harrow
