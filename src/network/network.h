@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/element.h"
 #include "network/allowance.h"
 
 namespace harrow {
@@ -22,6 +23,8 @@ struct Network {
   Indices output;                    // Distinct, and each on some tensor.
   std::vector<std::uint64_t> sizes;  // By index; at least 1.
   std::vector<std::string> labels;   // By index: what the user called it.
+  // Real or complex doubles. It is real if no value has an imaginary part, whatever its type was.
+  ElementType element = ElementType::kComplex128;
 };
 
 // Leaves are numbered from 0, and each step's result takes the next number.
