@@ -49,10 +49,18 @@ std::uint64_t fingerprint_of(std::span<const Complex> elements, std::uint64_t fi
   return sum;
 }
 
+// Makes each two real numbers the parts of one complex number.
+void join_pairs(std::vector<Complex>& elements) {
+  for (std::size_t pair = 0; pair < elements.size() / 2; ++pair) {
+    elements[pair] = {elements[2 * pair].real(), elements[2 * pair + 1].real()};
+  }
+  elements.resize(elements.size() / 2);
+}
+
 // A transpose on disk: reads whole chunks and writes whole rows, through a tile that has both.
 // Notes the fingerprint and the largest modulus in `summary`.
 void write_result(const SumLayout& layout, RangeSum& total, const Magnitude& whole,
-                  const ArrayMap& map, File& result, ResultSummary& summary) {
+                  const ArrayMap& map, bool in_pairs, File& result, ResultSummary& summary) {
   const Modes row = row_modes(map);
   const Modes tile_chunks = without(row, layout.chunk);
   const Modes tile_rows = without(layout.chunk, row);
@@ -83,10 +91,14 @@ void write_result(const SumLayout& layout, RangeSum& total, const Magnitude& who
       for (std::uint64_t j = 0; j < length; ++j) {
         const std::uint64_t place = element_in_tile(j);
         elements[j] = is_real(type) ? source.as<double>()[place] : source.as<Complex>()[place];
-        summary.largest = std::max(summary.largest, std::abs(elements[j]));
       }
-      write_elements(result, type, start.offset, elements);
-      summary.fingerprint += fingerprint_of(elements, start.offset);
+      if (in_pairs) join_pairs(elements);
+      const std::uint64_t offset = in_pairs ? start.offset / 2 : start.offset;
+      for (const Complex element : elements) {
+        summary.largest = std::max(summary.largest, std::abs(element));
+      }
+      write_elements(result, summary.element, offset, elements);
+      summary.fingerprint += fingerprint_of(elements, offset);
     }
   }
 }
@@ -150,9 +162,12 @@ ResultSummary assemble_result(const Plan& plan, const SumFiles& sums, const Path
   File result = File::create(result_file);
   const ArrayMap map(plan, ModesByIndex(plan.program), plan.network.output);
   ResultSummary summary{.element = layout.element, .exp2 = whole.largest == 0 ? 0 : whole.exp2};
-  write_result(layout, total, whole, map, result, summary);
+  if (plan.complex_result != ComplexResult::kNone) summary.element = ElementType::kComplex128;
+  const bool in_pairs = plan.complex_result == ComplexResult::kBothParts;
+  write_result(layout, total, whole, map, in_pairs, result, summary);
   summary.running = running_errors(whole, summary.largest);
   for (IndexId index : plan.network.output) summary.shape.push_back(plan.network.sizes[index]);
+  if (in_pairs) summary.shape.pop_back();
   return summary;
 }
 

@@ -30,7 +30,7 @@ PlannedJob plan_job(const Arrival& arrival, std::size_t earlier_jobs, const Site
   PlanOptions options = arrival.options;
   options.share = expected_share(earlier_jobs);
   const Planning planning{.search =
-                              [&](const Network& network) {
+                              [&](const Network& network, const PlanRequest&) {
                                 return find_or_make_plan(network, site.for_search(), options,
                                                          cache);
                               },

@@ -55,6 +55,12 @@ inline constexpr Bytes kOptionsTokenMemory = 1 * MiB;
 // luck of those orders, and if it would otherwise take over half a second of one core.
 inline constexpr double kLeastSplitGain = 8;
 inline constexpr double kLeastFlopsToSplit = 2e10;
+// What the leaves of a norm's real form add to a job: for each product in computing them, and for
+// each element to be stored, sent and loaded.
+inline constexpr Seconds kLeafProductTime{8e-9};
+inline constexpr Seconds kLeafElementTime{60e-9};
+// They may take this share of a disk, since every member of the job holds them.
+inline constexpr double kLeafShareOfDisk = 0.1;
 // In an unchecked job, a split may change an entry by this share of its terms: a few roundings.
 inline constexpr double kMostSplitChange = 0x1p-49;
 

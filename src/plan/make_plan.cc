@@ -103,6 +103,16 @@ class Planner {
     return std::move(*plan);
   }
 
+  RoughPlan rough_plan() const {
+    std::vector<Candidate> finalists = options_.path ? follow_path() : search();
+    if (finalists.empty()) return {};
+    for (Candidate& finalist : finalists)
+      finalist.score.seconds *= finalist.gamble ? kGamblePenalty : 1;
+    Candidate& best = *std::ranges::min_element(finalists, {}, &Candidate::score);
+    return {std::move(best.path), flops_per_multiply_add(network_.element) * best.totals.work,
+            best.score.excess, Seconds(best.score.seconds)};
+  }
+
  private:
   std::vector<Candidate> follow_path() const {
     const SsaPath& path = *options_.path;
@@ -243,15 +253,11 @@ Plan make_plan(const Network& network, const ClusterProfile& profile, const Plan
   return Planner(network, profile, options, stop).plan();
 }
 
-RoughOrder rough_order(const Network& network, std::stop_token stop) {
-  const PlanOptions options{.objective = Objective::kFlops, .budget = Seconds()};
-  const Simplified simplified = simplify(Graph(network));
-  const std::vector<Candidate> finalists =
-      search_orders({simplified.core(), Scoring({}, options), {}, options},
-                    Deadline(longest_search(options), stop));
-  if (finalists.empty()) return {{}, INFINITY};
-  return {linearize(simplified.expand(finalists.front().path)),
-          flops_per_multiply_add(network.element) * finalists.front().totals.work};
+RoughPlan rough_plan(const Network& network, const ClusterProfile& profile, PlanOptions options,
+                     std::stop_token stop) {
+  options.budget = Seconds();
+  check_request(network, profile, options);
+  return Planner(network, profile, options, stop).rough_plan();
 }
 
 void keep_resume_promise(Plan& plan, const ClusterProfile& profile) {

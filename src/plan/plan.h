@@ -2,10 +2,12 @@
 // with the leaf file it is all that a gang needs.
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <optional>
 #include <stop_token>
 #include <string>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -70,6 +72,13 @@ struct Prediction {
   std::string disk_warning;  // Empty unless its checkpoints cannot be made to fit the disks.
 };
 
+// What a real network gives of a complex result, if it stands for a complex network.
+enum class ComplexResult {
+  kNone,
+  kRealPart,   // There is no other.
+  kBothParts,  // Its last open index has size 2, and is for the real and the imaginary part.
+};
+
 struct Plan {
   Network network;  // Without its labels, which only cost memory on a node.
   SsaPath path;
@@ -80,6 +89,7 @@ struct Plan {
   Rank gang_size = 1;  // The best gang when nodes are to spare; no more help.
   Prediction prediction;
   Checks checks;
+  ComplexResult complex_result = ComplexResult::kNone;
 
   std::uint64_t ranges() const { return divide_up(slices, slices_per_range); }
   SliceRange range(std::uint64_t number) const {
@@ -92,13 +102,20 @@ struct Plan {
 Plan make_plan(const Network& network, const ClusterProfile& profile, const PlanOptions& options,
                std::stop_token stop = {});
 
-struct RoughOrder {
-  SsaPath path;  // Empty if the network is hopeless, and the flops are then infinite.
-  double flops;  // Unsliced. A good order may have ten times fewer.
+struct RoughPlan {
+  SsaPath path;              // Empty if the network is hopeless, and the figures are then infinite.
+  double flops = INFINITY;   // If the objective is flops. A good order may have ten times fewer.
+  double excess = INFINITY;  // Bits by which it is too wide for the cluster.
+  Seconds time{INFINITY};    // By the search's own estimate, with no layout.
+
+  bool beats(const RoughPlan& other) const {
+    return std::tie(excess, time) < std::tie(other.excess, other.time);
+  }
 };
 
-// The first order that a search finds, in some hundredths of a second.
-RoughOrder rough_order(const Network& network, std::stop_token stop = {});
+// The best of the search's first round, which takes some hundredths of a second.
+RoughPlan rough_plan(const Network& network, const ClusterProfile& profile, PlanOptions options,
+                     std::stop_token stop = {});
 
 // Predicts the plan's times again, as a job on a running cluster, whose rates need not be
 // those that it was made with. They then count all of its first runs. Nothing else changes.

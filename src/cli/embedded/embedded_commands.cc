@@ -19,6 +19,7 @@
 #include "node/accept/profile.h"
 #include "node/api/json_forms.h"
 #include "node/machine.h"
+#include "node/tunables.h"
 #include "tensor/blas.h"
 #include "tensor/simd/simd.h"
 
@@ -27,9 +28,8 @@ namespace {
 
 using nlohmann::json;
 
-Planning planning_for(const ClusterProfile& profile, const PlanRequest& request,
-                      const SearchResources& resources) {
-  const auto search = [&profile, &request, resources](const Network& network) {
+Planning planning_for(const ClusterProfile& profile, const SearchResources& resources) {
+  const auto search = [&profile, resources](const Network& network, const PlanRequest& request) {
     PlanOptions options = plan_options(request, network);
     options.search_threads = resources.threads;
     options.search_memory = resources.memory;
@@ -75,8 +75,9 @@ ExitCode RunCommand::run() const {
   const Path leaves = scratch.path() / "leaves";
   const Path mantissa = scratch.path() / "mantissa";
   Network given = unpack_network(network, leaves, {.value_bytes = scratch.free_bytes()});
-  Planning planning = planning_for(profile, submission.plan, resources);
+  Planning planning = planning_for(profile, resources);
   planning.sum_disks = disk_of(scratch);
+  planning.room_for_leaves = kLeafShareOfDisk * scratch.free_bytes();
   const auto began = Clock::now();
   const Plan plan = prepare_job(std::move(given), leaves, submission, planning);
   const Seconds planning_time = Clock::now() - began;
@@ -101,7 +102,7 @@ ExitCode PlanCommand::run() const {
     profile = profile_of(cluster.nodes, rates.emplace(cluster.nodes, cluster.hosts).for_search());
     if (!disks) disks.emplace(cluster.nodes);
   }
-  Planning planning = planning_for(profile, submission.plan, search);
+  Planning planning = planning_for(profile, search);
   planning.disks = disks;
   if (rates) {
     planning.profile_for = [&](Rank gang_size) {

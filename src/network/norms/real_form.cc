@@ -48,6 +48,7 @@ class Merger {
                  {renamed_[index], turned_back[index], turned_back[image]}, false);
     }
     Network& real = form_.network;
+    real.element = ElementType::kFloat64;
     for (const IndexId index : given_.output) {
       real.output.push_back(turned_back.contains(index) ? turned_back[index] : renamed_[index]);
     }

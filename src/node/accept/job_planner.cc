@@ -7,6 +7,7 @@
 #include "node/accept/planning_mark.h"
 #include "node/accept/prepare_job.h"
 #include "node/accept/profile.h"
+#include "node/tunables.h"
 
 namespace harrow {
 namespace {
@@ -38,6 +39,10 @@ Digest key_for(const std::string& owner, const Network& network, const ClusterVi
   return digest(bytes_of(cluster.pooled ? even + encode(cluster.caps) : even));
 }
 
+Bytes room_for_leaves(const ClusterCensus& census, Bytes own_room) {
+  return kLeafShareOfDisk * std::min(own_room, census.disks.room_of_member(census.live.even.nodes));
+}
+
 ClusterProfile gang_profile(const ClusterCensus& census, Rank gang_size) {
   ClusterProfile profile = profile_with(gang_size, census.live, census.known);
   profile.rates = census.rates.of_gang(gang_size);
@@ -65,11 +70,14 @@ NewJob JobPlanner::prepare(const Upload& upload, const Submission& submission, c
   const auto began = Clock::now();
   const Planning planning{
       .search =
-          [&](const Network& network) { return plan_job(network, submission, census, memory); },
+          [&](const Network& network, const PlanRequest& request) {
+            return plan_job(network, request, submission, census, memory);
+          },
       .profile_for = [&](Rank gang_size) { return gang_profile(census, gang_size); },
       .rates_measured = census.rates.known(),
       .sum_disks = census.disks_for_sums(std::filesystem::file_size(folder / kLeafFile)),
       .memory = memory.size(),
+      .room_for_leaves = room_for_leaves(census, parts_.disk.available()),
       .stop = memory.stop(),
       .disks = census.disks};
   const Plan plan = prepare_job(std::move(given), folder / kLeafFile, submission, planning);
@@ -125,9 +133,10 @@ void JobPlanner::make_room_to_plan(const Network& network, const ClusterCensus& 
 }
 
 // A plan for the live nodes runs now. Failing that, one for all known nodes waits for the others.
-Plan JobPlanner::plan_job(const Network& network, const Submission& submission,
-                          const ClusterCensus& census, const PlanningMemory& memory) {
-  PlanOptions options = plan_options(submission.plan, network);
+Plan JobPlanner::plan_job(const Network& network, const PlanRequest& request,
+                          const Submission& submission, const ClusterCensus& census,
+                          const PlanningMemory& memory) {
+  PlanOptions options = plan_options(request, network);
   options.share = expected_share(count_rivals(parts_.ledger));
   const Digest key = key_for(submission.owner, network, census.live, options);
   if (submission.reuse_plan) {

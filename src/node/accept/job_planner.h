@@ -31,8 +31,8 @@ class JobPlanner {
                  PlanningMemory& memory) const;
   void make_room_to_plan(const Network& network, const ClusterCensus& census,
                          PlanningMemory& memory) const;
-  Plan plan_job(const Network& network, const Submission& submission, const ClusterCensus& census,
-                const PlanningMemory& memory);
+  Plan plan_job(const Network& network, const PlanRequest& request, const Submission& submission,
+                const ClusterCensus& census, const PlanningMemory& memory);
 
   const NodeConfig& config_;
   const NodeParts& parts_;

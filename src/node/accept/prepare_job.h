@@ -18,13 +18,14 @@ namespace harrow {
 // What differs between the callers.
 struct Planning {
   // Finds a plan for a network's structure: by make_plan(), or in a cache.
-  std::function<Plan(const Network&)> search;
+  std::function<Plan(const Network&, const PlanRequest&)> search;
   // The machines on which a gang of this size would run, with the best rates that are known.
   std::function<ClusterProfile(Rank gang_size)> profile_for;
   // Whether those rates were measured, and so can tell if the job would resume in time.
   bool rates_measured = false;
   std::optional<SumDisks> sum_disks;  // None if the job is only predicted.
   std::optional<Bytes> memory;        // What planning itself may hold.
+  Bytes room_for_leaves = 0;          // The largest leaf file that may replace the given one.
   std::stop_token stop;
   std::optional<ClusterDisks> disks;  // That its checkpoints must fit.
 };

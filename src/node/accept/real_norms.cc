@@ -36,6 +36,12 @@ class Chooser {
       const RoughPlan parted_plan = rough_plan(parted->network, profile_, options, planning_.stop);
       offer(std::move(*parted), parted_plan);
     }
+    {
+      auto t = Clock::now();
+      auto p = rough_plan(given_, profile_, options_, planning_.stop);
+      fprintf(stderr, "ordinary %g s excess %g flops %g took %g\n", p.time.count(), p.excess,
+              p.flops, Seconds(Clock::now() - t).count());
+    }  // DEBUG
     if (!best_ || !best_->plan.beats(rough_plan(given_, profile_, options_, planning_.stop))) {
       return std::nullopt;
     }
@@ -52,6 +58,9 @@ class Chooser {
     const norms::LeafCost leaves = norms::cost_of_leaves(given_, form);
     if (leaves.elements * sizeof(Complex) > planning_.room_for_leaves) return;
     plan.time += leaves.products * kLeafProductTime + leaves.elements * kLeafElementTime;
+    fprintf(stderr, "offer %zu tensors: %g s (leaves %g el %g prod) excess %g flops %g\n",
+            form.recipes.size(), plan.time.count(), leaves.elements, leaves.products, plan.excess,
+            plan.flops);  // DEBUG
     if (!best_ || plan.beats(best_->plan)) best_ = {std::move(form), std::move(plan)};
   }
 
@@ -84,7 +93,9 @@ std::optional<RealNetwork> make_real_if_cheaper(const Network& network, const Pa
     return std::nullopt;
   }
   std::filesystem::rename(real_file, leaf_file);
-  return RealNetwork{std::move(form->network), std::move(form->path)};
+  return RealNetwork{
+      std::move(form->network), std::move(form->path),
+      form->has_imaginary_part ? ComplexResult::kBothParts : ComplexResult::kRealPart};
 }
 
 }  // namespace harrow

@@ -9,6 +9,7 @@ namespace harrow {
 struct RealNetwork {
   Network network;
   std::optional<SsaPath> path;  // The only cheap order, if it was made for one.
+  ComplexResult complex_result = ComplexResult::kNone;
 };
 
 // Replaces `leaf_file`, unless it returns nothing.

@@ -20,8 +20,10 @@ double most_change(const AccuracyGoal& goal) {
 }
 
 bool is_far_cheaper(const Network& split, const Network& whole, std::stop_token stop) {
-  const double flops = rough_order(whole, stop).flops;
-  return flops > kLeastFlopsToSplit && kLeastSplitGain * rough_order(split, stop).flops < flops;
+  const PlanOptions options{.objective = Objective::kFlops};
+  const double flops = rough_plan(whole, {}, options, stop).flops;
+  return flops > kLeastFlopsToSplit &&
+         kLeastSplitGain * rough_plan(split, {}, options, stop).flops < flops;
 }
 
 }  // namespace

@@ -178,6 +178,16 @@ void check_runs(const Checks& checks) {
   require(checks.assurance <= Assurance::kBounded, "the assurance is unknown");
 }
 
+void check_complex_result(const Plan& plan) {
+  if (plan.complex_result == ComplexResult::kNone) return;
+  const Network& network = plan.network;
+  const bool ends_in_pair = !network.output.empty() && network.sizes[network.output.back()] == 2;
+  require(is_real(network.element) &&
+              (plan.complex_result == ComplexResult::kRealPart ||
+               (plan.complex_result == ComplexResult::kBothParts && ends_in_pair)),
+          "the network cannot give the parts of a complex result");
+}
+
 }  // namespace plan_check
 
 void check_plan(const Plan& plan) {
@@ -198,6 +208,7 @@ void check_plan(const Plan& plan) {
     require(operation.seconds >= 0 && std::isfinite(operation.seconds), "a time is not a number");
   }
   check_runs(plan.checks);
+  check_complex_result(plan);
   check_operations(plan.network, program);
   check_periods(plan.network, program);
   check_places(program);

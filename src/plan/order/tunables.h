@@ -24,6 +24,9 @@ inline constexpr Seconds kAbsurdTime{365 * 86400.0};
 inline constexpr double kAbsurdOverhead = 100;
 inline constexpr Seconds kAbsurdOverheadTime{3600};
 
+// A rough plan that may turn out not to fit counts as this many times as slow.
+inline constexpr double kGamblePenalty = 2;
+
 // ---- Starts
 
 // Simplifying takes only steps that are too cheap to matter: log2 of their multiply-adds.
