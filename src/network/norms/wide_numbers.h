@@ -36,7 +36,7 @@ struct Ball {
     const double a_size = std::abs(a.high) + a.radius, b_size = std::abs(b.high) + b.radius;
     if (a_size == 0 || b_size == 0) return {};
     const double high = a.high * b.high;
-    const double low = std::fma(a.high, b.high, -high) + (a.high * b.low + a.low * b.high);
+    const double low = error_of_product(a.high, b.high) + (a.high * b.low + a.low * b.high);
     Ball result = exact_sum(high, low);
     result.radius = a.radius * b_size + b.radius * a_size + kRounding * std::abs(high) + kUnderflow;
     return result;
@@ -46,6 +46,17 @@ struct Ball {
   // An operation errs by less than 2^-103 of its terms. The rest covers the radius's own roundings.
   static constexpr double kRounding = 0x1p-102;
   static constexpr double kUnderflow = 0x1p-1020;
+
+  static double error_of_product(double a, double b) {
+#ifdef FP_FAST_FMA
+    return std::fma(a, b, -(a * b));
+#else
+    // A call of the library's fma took 20 times as long. Halves of 26 bits multiply exactly.
+    const auto upper_half = [](double x) { return x * (0x1p27 + 1) - (x * (0x1p27 + 1) - x); };
+    const double a1 = upper_half(a), a2 = a - a1, b1 = upper_half(b), b2 = b - b1;
+    return ((a1 * b1 - a * b) + a1 * b2 + a2 * b1) + a2 * b2;
+#endif
+  }
 
   static Ball exact_sum(double a, double b) {
     const double sum = a + b, b_part = sum - a;
