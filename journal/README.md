@@ -76,6 +76,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | | what was decided |
 |---|---|
 | [The Python client](python-client.md) | Simplify a circuit before fixing its bits, so that all its amplitudes share one plan. |
+| [Results and many amplitudes](results-and-amplitudes.md) | Arithmetic on results carries an absolute error. Many bitstrings are one more index, kept out of the circuit's depth. |
 | [Progress and time left](progress.md) | Weigh operations by predicted time, and report from inside them. |
 | [The client's failover](client-failover.md) | While a node plans a submission, ask it every 2 s whether it is still there. |
 | [Tokens and quotas](tokens-and-quotas.md) | Trust a token for 3 s. A job's quota is checked by the transaction that creates it. |
