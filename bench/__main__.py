@@ -40,7 +40,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--at-once", action="store_true", help="submit all jobs at the start")
     parser.add_argument("--times", type=float, default=1, help="a multiple or fraction of its jobs")
     parser.add_argument("--kills", type=int, help="kill this many busy nodes, evenly spaced")
-    parser.add_argument("--whole-tensors", action="store_true", help="split no gate of low rank")
+    parser.add_argument(
+        "--whole-tensors", action="store_true", help="split no gate, and merge no norm"
+    )
     parser.add_argument("--timeout", type=float, default=7200, help="seconds for all the jobs")
     parser.add_argument("--jobs-file", type=Path, help="write each job's figures here, as JSON")
     parser.add_argument("--limit", type=float, help="the cluster's zgemm limit in GFlop/s")

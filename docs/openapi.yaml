@@ -422,7 +422,7 @@ components:
         atol: {type: number, minimum: 0, default: 0, description: "Unless its absolute error is within atol * 2^atol_exp2."}
         atol_exp2: {type: integer, default: 0}
         verify: {type: boolean, description: "Left out, the error is bounded or measured, whichever is cheaper. True always measures it in doubles; false runs once, unchecked (accuracy.md)."}
-        whole_tensors: {type: boolean, default: false, description: "Never splits tensors of low rank in two (accuracy.md)."}
+        whole_tensors: {type: boolean, default: false, description: "Never splits tensors of low rank in two, nor writes a norm in real numbers (accuracy.md)."}
         path:
           description: Your own order, as an SSA path.
           type: array

@@ -20,6 +20,7 @@ RAISING = np.array([[0.0, 1], [0, 0]])
 PEPS_LATTICES = [
     Lattice("square", 4, 8),
     Lattice("square", 6, 7),
+    Lattice("square", 7, 8),
     Lattice("square", 3, 9, (3,)),
     Lattice("square", 3, 7, (2, 3, 4)),
     Lattice("cylinder", 4, 7),

@@ -96,7 +96,8 @@ class Client:
                     or a Result such as `1e-12 * norm`.
                 verify: By default the error is bounded or measured, whichever is cheaper. True
                     always measures it in doubles. False runs once, and leaves it unchecked.
-                whole_tensors: Never split tensors of low rank, such as CZ gates, in two.
+                whole_tensors: Contract the tensors as they are: split no gate of low rank, such as
+                    CZ, and write no norm in real numbers.
                 min_slices, max_width, sliced_indices: Slice at least this much.
                 gang_size: Distribute each slice over this many nodes.
                 planning_seconds, seed, objective, reuse_plan: For the planner.

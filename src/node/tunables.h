@@ -59,7 +59,9 @@ inline constexpr double kLeastFlopsToSplit = 2e10;
 // each element to be stored, sent and loaded.
 inline constexpr Seconds kLeafProductTime{8e-9};
 inline constexpr Seconds kLeafElementTime{60e-9};
-// They may take this share of a disk, since every member of the job holds them.
+// A form that is tied to its rough order loses what the full search would have gained.
+inline constexpr double kFixedOrderPenalty = 1.05;
+// The leaves may take this share of a disk, since every member of the job holds them.
 inline constexpr double kLeafShareOfDisk = 0.1;
 // In an unchecked job, a split may change an entry by this share of its terms: a few roundings.
 inline constexpr double kMostSplitChange = 0x1p-49;

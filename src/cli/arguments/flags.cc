@@ -73,7 +73,8 @@ void add_accuracy(CLI::App& flags, Submission& submission) {
       ->check(CLI::NonNegativeNumber);
   flags.add_option("--atol-exp2", goal.atol_exp2, "Multiply --atol by this power of two");
   add_verify(flags, goal);
-  flags.add_flag("--whole-tensors", submission.whole_tensors, "Split no tensor of low rank");
+  flags.add_flag("--whole-tensors", submission.whole_tensors,
+                 "Split no tensor of low rank, and merge no ket with its bra");
 }
 
 void add_access(CLI::App& flags, ClusterAccess& access) {

@@ -68,16 +68,20 @@ NewJob JobPlanner::prepare(const Upload& upload, const Submission& submission, c
   make_room_to_plan(given, census, memory);
 
   const auto began = Clock::now();
+  const double share = expected_share(count_rivals(parts_.ledger));
   const Planning planning{
       .search =
           [&](const Network& network, const PlanRequest& request) {
-            return plan_job(network, request, submission, census, memory);
+            PlanOptions options = plan_options(request, network);
+            options.share = share;
+            return plan_job(network, std::move(options), submission, census, memory);
           },
       .profile_for = [&](Rank gang_size) { return gang_profile(census, gang_size); },
       .rates_measured = census.rates.known(),
       .sum_disks = census.disks_for_sums(std::filesystem::file_size(folder / kLeafFile)),
       .memory = memory.size(),
       .room_for_leaves = room_for_leaves(census, parts_.disk.available()),
+      .share = share,
       .stop = memory.stop(),
       .disks = census.disks};
   const Plan plan = prepare_job(std::move(given), folder / kLeafFile, submission, planning);
@@ -133,11 +137,8 @@ void JobPlanner::make_room_to_plan(const Network& network, const ClusterCensus& 
 }
 
 // A plan for the live nodes runs now. Failing that, one for all known nodes waits for the others.
-Plan JobPlanner::plan_job(const Network& network, const PlanRequest& request,
-                          const Submission& submission, const ClusterCensus& census,
-                          const PlanningMemory& memory) {
-  PlanOptions options = plan_options(request, network);
-  options.share = expected_share(count_rivals(parts_.ledger));
+Plan JobPlanner::plan_job(const Network& network, PlanOptions options, const Submission& submission,
+                          const ClusterCensus& census, const PlanningMemory& memory) {
   const Digest key = key_for(submission.owner, network, census.live, options);
   if (submission.reuse_plan) {
     if (std::optional<Plan> plan = plans_.find(key)) return std::move(*plan);

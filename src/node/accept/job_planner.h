@@ -31,7 +31,7 @@ class JobPlanner {
                  PlanningMemory& memory) const;
   void make_room_to_plan(const Network& network, const ClusterCensus& census,
                          PlanningMemory& memory) const;
-  Plan plan_job(const Network& network, const PlanRequest& request, const Submission& submission,
+  Plan plan_job(const Network& network, PlanOptions options, const Submission& submission,
                 const ClusterCensus& census, const PlanningMemory& memory);
 
   const NodeConfig& config_;

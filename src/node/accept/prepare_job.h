@@ -26,6 +26,7 @@ struct Planning {
   std::optional<SumDisks> sum_disks;  // None if the job is only predicted.
   std::optional<Bytes> memory;        // What planning itself may hold.
   Bytes room_for_leaves = 0;          // The largest leaf file that may replace the given one.
+  double share = 1;                   // As in PlanOptions.
   std::stop_token stop;
   std::optional<ClusterDisks> disks;  // That its checkpoints must fit.
 };

@@ -23,7 +23,9 @@ class Chooser {
       : given_(given),
         planning_(planning),
         profile_(planning.profile_for(1)),
-        options_(plan_options(submission.plan, given)) {}
+        options_(plan_options(submission.plan, given)) {
+    options_.share = planning.share;
+  }
 
   std::optional<RealForm> choose(RealForm merged) {
     const RoughPlan plan = rough_plan(merged.network, profile_, options_, planning_.stop);
@@ -33,15 +35,10 @@ class Chooser {
     if (parted && fits_planning(*parted)) {
       PlanOptions options = options_;
       options.path = parted->path;
-      const RoughPlan parted_plan = rough_plan(parted->network, profile_, options, planning_.stop);
-      offer(std::move(*parted), parted_plan);
+      RoughPlan parted_plan = rough_plan(parted->network, profile_, options, planning_.stop);
+      parted_plan.time *= kFixedOrderPenalty;
+      offer(std::move(*parted), std::move(parted_plan));
     }
-    {
-      auto t = Clock::now();
-      auto p = rough_plan(given_, profile_, options_, planning_.stop);
-      fprintf(stderr, "ordinary %g s excess %g flops %g took %g\n", p.time.count(), p.excess,
-              p.flops, Seconds(Clock::now() - t).count());
-    }  // DEBUG
     if (!best_ || !best_->plan.beats(rough_plan(given_, profile_, options_, planning_.stop))) {
       return std::nullopt;
     }
@@ -58,16 +55,13 @@ class Chooser {
     const norms::LeafCost leaves = norms::cost_of_leaves(given_, form);
     if (leaves.elements * sizeof(Complex) > planning_.room_for_leaves) return;
     plan.time += leaves.products * kLeafProductTime + leaves.elements * kLeafElementTime;
-    fprintf(stderr, "offer %zu tensors: %g s (leaves %g el %g prod) excess %g flops %g\n",
-            form.recipes.size(), plan.time.count(), leaves.elements, leaves.products, plan.excess,
-            plan.flops);  // DEBUG
     if (!best_ || plan.beats(best_->plan)) best_ = {std::move(form), std::move(plan)};
   }
 
   const Network& given_;
   const Planning& planning_;
   const ClusterProfile profile_;
-  const PlanOptions options_;
+  PlanOptions options_;
   std::optional<Choice> best_;
 };
 

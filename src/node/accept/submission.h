@@ -28,7 +28,7 @@ struct Submission {
   std::int32_t priority = 0;
   AccuracyGoal accuracy;
   bool reuse_plan = true;
-  bool whole_tensors = false;  // Those of low rank are not to be split.
+  bool whole_tensors = false;  // None is to be split, or merged with its conjugate.
   PlanRequest plan;
 };
 

@@ -1,0 +1,131 @@
+"""A complex network with a ket and its conjugate runs in real numbers, where that pays."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+import harrow
+from bench.accuracy import states
+from bench.accuracy.plain_numpy import in_long_double, sweep_path
+from bench.workloads.disguise import shuffle
+from bench.workloads.lattice import Lattice
+from bench.workloads.lossy import Field
+from bench.workloads.problem import Problem, Scaled
+from bench.workloads.standard import Recipe
+
+from .support import assert_right, contract, solve, strip, submit
+
+WIDE = Lattice("square", 8, 12)
+
+
+def plain(lattice: Lattice, **options) -> Problem:
+    return Recipe("plain", lattice, plain=True, **options).make(seed=0)
+
+
+def complex_field(seed: int = 0) -> Field:
+    return Field("complex", np.random.default_rng(seed))
+
+
+def as_given(problem: Problem) -> harrow.Result:
+    return contract(problem, whole_tensors=True)
+
+
+def assert_real_form_agrees(problem: Problem, result: harrow.Result) -> None:
+    ordinary = as_given(problem)
+    assert Scaled(ordinary.mantissa, ordinary.exp2).error_of(result.mantissa, result.exp2) < 1e-10
+    assert result.mantissa.dtype == complex
+    assert result.assurance == "measured"
+    assert result.stats.flops < 0.7 * ordinary.stats.flops
+
+
+@pytest.mark.parametrize(
+    "lattice",
+    [WIDE, Lattice("cylinder", 7, 12), Lattice("triangular", 5, 9), Lattice("honeycomb", 16, 12)],
+    ids=str,
+)
+def test_a_norm_takes_fewer_flops_and_is_still_a_complex_number(lattice):
+    problem = plain(lattice, tensors=600)
+    result = contract(problem)
+    assert_right(problem, result)
+    assert_real_form_agrees(problem, result)
+
+
+@pytest.mark.parametrize("options", [{}, {"gang_size": 3}, {"min_slices": 4}], ids=str)
+def test_a_density_matrix_comes_back_in_the_users_basis(client, options):
+    problem = plain(WIDE, opened=3)
+    result = solve(client, problem, **options)
+    ordinary = solve(client, problem, whole_tensors=True, **options)
+    assert result.stats.flops < 0.7 * ordinary.stats.flops
+
+
+def test_operators_need_not_be_hermitian():
+    field = complex_field()
+    operators = {(4, 2): states.RAISING, (5, 3): field.square(2), (7, 7): states.Z}
+    problem = shuffle(states.sandwich(WIDE, states.random_state(field, WIDE), operators), field.rng)
+    result = contract(problem)
+    assert abs(result.mantissa.imag) > 1e-3 * abs(result.mantissa)
+    assert_real_form_agrees(problem, result)
+
+
+def test_a_gate_may_have_been_multiplied_into_the_ket():
+    field = complex_field()
+    state = states.random_state(field, WIDE)
+    acted_on = state | {site: state[site] @ field.square(2) for site in [(5, 3), (5, 4)]}
+    problem = shuffle(states.sandwich(WIDE, acted_on, bra=state), field.rng)
+    assert_real_form_agrees(problem, contract(problem))
+
+
+def test_quimbs_norm_is_recognised():
+    peps = pytest.importorskip("quimb.tensor").PEPS.rand(8, 12, 2, dtype="complex128", seed=0)
+    result, ordinary = (harrow.contract(peps.make_norm(), whole_tensors=w) for w in (False, True))
+    assert (result / ordinary).value == pytest.approx(1, abs=1e-10)
+    assert result.stats.flops < 0.7 * ordinary.stats.flops
+
+
+@pytest.mark.parametrize(
+    "lattice", [Lattice("square", 11, 14), Lattice("square", 4, 6, (5,))], ids=str
+)
+def test_a_norm_fits_on_fewer_nodes_whatever_its_bonds(client, lattice):
+    problem = plain(lattice)
+    ordinary = submit(client, problem, whole_tensors=True).cancel()
+    job = submit(client, problem)
+    assert job.status().plan.min_nodes < ordinary.plan.min_nodes
+    assert_right(problem, job.result())
+
+
+def test_a_bra_in_another_gauge_takes_the_ordinary_way():
+    problem = strip(8, 12)
+    assert contract(problem).stats.flops == as_given(problem).stats.flops
+
+
+def test_the_users_own_path_is_followed():
+    field = complex_field()
+    problem = states.sandwich(WIDE, states.random_state(field, WIDE))
+    problem = replace(problem, ssa_path=sweep_path(len(problem.arrays)))
+    assert contract(problem).stats.flops == as_given(problem).stats.flops
+
+
+@pytest.mark.parametrize("digits", [4, 6, 8, 12])
+def test_cancellation_between_sites_is_measured_in_the_real_form(digits, tmp_path):
+    field, lattice = complex_field(digits), Lattice("square", 7, 8)
+    problem = states.nearly_orthogonal(lambda _: lattice, field, digits)
+    exact = in_long_double(problem, sweep_path(len(problem.arrays)), tmp_path)
+    result = contract(problem, tolerance=1e300)
+    assert (
+        result.stats.flops
+        < 0.7 * contract(problem, tolerance=1e300, whole_tensors=True).stats.flops
+    )
+    assert exact.error_of(result.mantissa, result.exp2) < result.error_estimate
+
+
+def test_cancellation_within_a_site_costs_no_digits():
+    """The site is a product with (1, 1 + 2^-25), and the operator projects that on (1, -1)."""
+    field, site = complex_field(), (5, 3)
+    state = states.random_state(field, WIDE)
+    bonds = np.round(16 * state[site][..., :1])
+    projected = states.sandwich(
+        WIDE, state | {site: bonds * [1, 1 + 2**-25]}, {site: np.array([[1, -1], [-1, 1]])}
+    )
+    by_hand = as_given(states.sandwich(WIDE, state | {site: bonds * [2**-25, 0]}))
+    assert (contract(projected) / by_hand).value == pytest.approx(1, abs=1e-12)
