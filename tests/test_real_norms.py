@@ -1,6 +1,7 @@
 """A complex network with a ket and its conjugate runs in real numbers, where that pays."""
 
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 import pytest
@@ -14,9 +15,12 @@ from bench.workloads.lossy import Field
 from bench.workloads.problem import Problem, Scaled
 from bench.workloads.standard import Recipe
 
-from .support import assert_right, contract, solve, strip, submit
+from . import support
+from .support import assert_right, solve, strip, submit
 
 WIDE = Lattice("square", 8, 12)
+# On many threads, jobs as small as these would be over before their real leaves were written.
+contract = partial(support.contract, threads=1)
 
 
 def plain(lattice: Lattice, **options) -> Problem:
@@ -53,7 +57,7 @@ def test_a_norm_takes_fewer_flops_and_is_still_a_complex_number(lattice):
 
 @pytest.mark.parametrize("options", [{}, {"gang_size": 3}, {"min_slices": 4}], ids=str)
 def test_a_density_matrix_comes_back_in_the_users_basis(client, options):
-    problem = plain(WIDE, opened=3)
+    problem = plain(Lattice("square", 9, 14), opened=3)
     result = solve(client, problem, **options)
     ordinary = solve(client, problem, whole_tensors=True, **options)
     assert result.stats.flops < 0.7 * ordinary.stats.flops
@@ -78,7 +82,9 @@ def test_a_gate_may_have_been_multiplied_into_the_ket():
 
 def test_quimbs_norm_is_recognised():
     peps = pytest.importorskip("quimb.tensor").PEPS.rand(8, 12, 2, dtype="complex128", seed=0)
-    result, ordinary = (harrow.contract(peps.make_norm(), whole_tensors=w) for w in (False, True))
+    result, ordinary = (
+        harrow.contract(peps.make_norm(), whole_tensors=w, threads=1) for w in (False, True)
+    )
     assert (result / ordinary).value == pytest.approx(1, abs=1e-10)
     assert result.stats.flops < 0.7 * ordinary.stats.flops
 
