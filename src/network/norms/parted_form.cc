@@ -37,9 +37,9 @@ class Parter {
   }
 
  private:
-  // Indices of size 2.
+  // The indices of size 2 at its ends, if it has an idle bond.
   struct Chain {
-    IndexId first = 0, last = 0;
+    std::optional<IndexId> first, last;
   };
 
   // A bond that some stretch has cut in two. It keeps its number for the larger part.
@@ -53,15 +53,16 @@ class Parter {
   };
 
   Chain thread(const Stretch& stretch) {
-    const auto [entry, is_new] = halved_.try_emplace(stretch.idle_bond);
+    if (!stretch.idle_bond) return {};
+    const IndexId index = *stretch.idle_bond;
+    const auto [entry, is_new] = halved_.try_emplace(index);
     Halved& bond = entry->second;
     if (is_new) {
       bond.middle = form_.add_index(2);
-      form_.network.sizes[stretch.idle_bond] =
-          divide_up(merged_.network.sizes[stretch.idle_bond], 2);
+      form_.network.sizes[index] = divide_up(merged_.network.sizes[index], 2);
     }
     const Chain chain{form_.add_index(2), bond.half_at(stretch.idle_bond_from)};
-    bond.at_leaf[stretch.idle_bond_from] = chain.first;
+    bond.at_leaf[stretch.idle_bond_from] = *chain.first;
     return chain;
   }
 
@@ -81,12 +82,17 @@ class Parter {
     std::vector<Factor> factors;
     for (const Stretch::Step& step : stretch.steps) list_factors(step, ends_inside, factors);
 
-    IndexId link = chain.first;
+    std::optional<IndexId> before = chain.first;
     for (Factor& factor : factors) {
-      factor.recipe.chain_axes = 2;
-      factor.axes.push_back(link);
-      factor.axes.push_back(link = &factor == &factors.back() ? chain.last : form_.add_index(2));
+      const auto after = &factor == &factors.back() ? chain.last : form_.add_index(2);
+      if (before) factor.axes.push_back(*before);
+      if (after) factor.axes.push_back(*after);
+      factor.recipe.link = before && after ? Link::kMiddle
+                           : after         ? Link::kFirst
+                           : before        ? Link::kLast
+                                           : Link::kNone;
       add(factor.site, std::move(factor.recipe), factor.axes);
+      before = after;
     }
   }
 

@@ -76,12 +76,13 @@ TEST(PartedForm, KeepsOperatorsAndOpenSites) {
   }
 }
 
-TEST(PartedForm, SitesWithNoIdleBondBesideThemStayMerged) {
+TEST(PartedForm, ALargeSiteIsPartedEvenWithNoIdleBond) {
   Example pair;
+  pair.set_size("a", 5);
+  pair.set_size("b", 4);
   pair.add_with_bra({"a", "b", "p1"});
   pair.add_with_bra({"a", "b", "p2"});
-  EXPECT_TRUE(pair.real_form());
-  EXPECT_FALSE(pair.real_form(sweep(2)));
+  expect_parted(pair, sweep(2));
 }
 
 }  // namespace

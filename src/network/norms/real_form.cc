@@ -60,7 +60,7 @@ class Merger {
  private:
   void add_tensor(Recipe recipe, Indices axes, bool is_real) {
     if (!is_real) {
-      recipe.chain_axes = chain_ == kNone ? 1 : 2;
+      recipe.link = chain_ == kNone ? Link::kFirst : Link::kMiddle;
       if (chain_ != kNone) axes.push_back(chain_);
       axes.push_back(chain_ = form_.add_index(2));
     }

@@ -29,6 +29,14 @@
 
 namespace harrow::norms {
 
+// A leaf's place on a chain, and so what it holds for each complex entry a + ib.
+enum class Link {
+  kNone,    // It is real, and holds a.
+  kFirst,   // (a, b), along the index to the next leaf.
+  kMiddle,  // [[a, b], [-b, a]], along the indices to the previous leaf and to the next.
+  kLast,    // (a, -b), along the index to the previous leaf: the chain's product is real.
+};
+
 // How the values of one real leaf are made. Its axes are its legs, and then those of a chain.
 struct Recipe {
   // None for the matrix that changes a bond's basis. Its legs are the bond, the index and its
@@ -37,8 +45,7 @@ struct Recipe {
   std::vector<Leg> legs;
   // By leg. Where it is more than the leg's size, the rest is zeros.
   std::vector<std::int64_t> shape;
-  // 0 if it is real; 1 for the vector (a, b) that begins a chain; 2 for [[a, b], [-b, a]].
-  int chain_axes = 0;
+  Link link = Link::kNone;
 };
 
 Recipe recipe_for(const Network& given, std::optional<Site> site, std::vector<Leg> legs);

@@ -35,10 +35,13 @@ class Writer {
     };
     do {
       const std::optional<Ball> real = entry(Part::kReal);
-      const std::optional<Ball> imaginary = recipe.chain_axes ? entry(Part::kImaginary) : Ball();
+      const std::optional<Ball> imaginary =
+          recipe.link == Link::kNone ? Ball() : entry(Part::kImaginary);
       if (!real || !imaginary || stop_.stop_requested()) return false;
-      const Ball numbers[] = {*real, *imaginary, -*imaginary, *real};
-      for (const Ball& number : std::span(numbers, 1 << recipe.chain_axes)) append(number);
+      append(*real);
+      if (recipe.link == Link::kFirst || recipe.link == Link::kMiddle) append(*imaginary);
+      if (recipe.link == Link::kLast || recipe.link == Link::kMiddle) append(-*imaginary);
+      if (recipe.link == Link::kMiddle) append(*real);
     } while (place.advance());
     file_.end_tensor();
     return true;
@@ -75,7 +78,7 @@ LeafCost cost_of_leaves(const Network& given, const RealForm& form) {
     const double elements = elements_of(form.network, form.network.inputs[tensor]);
     cost.elements += elements;
     if (!recipe.site) continue;
-    const double computed = recipe.chain_axes == 2 ? elements / 2 : elements;
+    const double computed = recipe.link == Link::kMiddle ? elements / 2 : elements;
     cost.products += computed * SiteEntries::products_for(given, *recipe.site, recipe.legs);
   }
   return cost;

@@ -116,7 +116,7 @@ class Chooser {
   // Each layer multiplies the work by its new indices, and by 2 for being complex.
   double parted_cost(const Step& step) const {
     const Recipe& recipe = merged_.recipes[step.leaf];
-    if (!recipe.site || recipe.chain_axes > 0) return INFINITY;
+    if (!recipe.site || recipe.link != Link::kNone) return INFINITY;
     Indices present;
     for (std::size_t leg = 0; leg < recipe.legs.size(); ++leg) {
       if (!has(step.incoming, real_.inputs[step.leaf][leg])) continue;
@@ -166,7 +166,7 @@ class Chooser {
     std::reverse(stretches_.begin() + earlier, stretches_.end());
   }
 
-  // Of the stretches of 1, 2, ... of the first `steps`, for as long as some bond stays idle.
+  // Of the stretches of 1, 2, ... of the first `steps`, as far as they can be parted.
   std::vector<double> stretch_costs(std::span<const Step> steps) const {
     auto idle = steps.front().bonds_before;
     std::map<IndexId, double> changes_back;  // Of the bonds that have come out so far.
@@ -174,7 +174,7 @@ class Chooser {
     double cost = 0;
     for (const Step& step : steps.first(std::min(steps.size(), kLongestStretch))) {
       std::erase_if(idle, [&](const auto& bond) { return has(step.incoming, bond.first); });
-      if (idle.empty() || std::isinf(step.parted_cost)) break;
+      if (std::isinf(step.parted_cost)) break;
       cost += step.parted_cost;
       for (const IndexId index : real_.inputs[step.leaf]) {
         if (!is_bond_[index]) continue;
@@ -186,7 +186,7 @@ class Chooser {
           cost += change_of_basis_cost(index, step.elements_before);
         }
       }
-      costs.push_back(cost);
+      costs.push_back(idle.empty() ? 2 * cost : cost);
     }
     return costs;
   }
@@ -198,6 +198,7 @@ class Chooser {
       stretch.steps.push_back({step.leaf, step.incoming});
       std::erase_if(idle, [&](const auto& bond) { return has(step.incoming, bond.first); });
     }
+    if (idle.empty()) return;
     // A bond of odd size must be padded, and the largest loses least by that.
     const auto padding = [&](const auto& bond) {
       return real_.sizes[bond.first] % 2 / static_cast<double>(real_.sizes[bond.first]);

@@ -1,7 +1,8 @@
 // Chooses where on a path the sites of a real form are to be parted: see parted_form.h.
 //
-// A *stretch* is consecutive steps in which one running tensor absorbs Hermitian sites, while some
-// bond of that tensor is not touched. Longer stretches change fewer bonds' bases, and merged sites
+// A *stretch* is consecutive steps in which one running tensor absorbs Hermitian sites. It costs
+// twice as much unless some bond of that tensor stays idle, which is worth it only while the tensor
+// is smaller than a merged site. Longer stretches change fewer bonds' bases, and merged sites
 // need no such changes at all. So the cheapest choice is a shortest path over the steps, whose
 // edges are single merged steps and whole stretches, weighed by their multiply-adds.
 #pragma once
@@ -19,7 +20,7 @@ struct Stretch {
   };
 
   std::vector<Step> steps;
-  IndexId idle_bond = 0;
+  std::optional<IndexId> idle_bond;
   TensorId idle_bond_from = 0;  // The leaf that gave it to the running tensor.
 };
 
