@@ -18,7 +18,7 @@ from bench.workloads.standard import Recipe
 from . import support
 from .support import assert_right, solve, strip, submit
 
-WIDE = Lattice("square", 8, 12)
+WIDE = Lattice("square", 8, 24)
 # On many threads, jobs as small as these would be over before their real leaves were written.
 contract = partial(support.contract, threads=1)
 
@@ -45,7 +45,7 @@ def assert_real_form_agrees(problem: Problem, result: harrow.Result) -> None:
 
 @pytest.mark.parametrize(
     "lattice",
-    [WIDE, Lattice("cylinder", 7, 12), Lattice("triangular", 5, 9), Lattice("honeycomb", 16, 12)],
+    [WIDE, Lattice("cylinder", 7, 12), Lattice("triangular", 5, 9), Lattice("honeycomb", 16, 30)],
     ids=str,
 )
 def test_a_norm_takes_fewer_flops_and_is_still_a_complex_number(lattice):
@@ -57,7 +57,7 @@ def test_a_norm_takes_fewer_flops_and_is_still_a_complex_number(lattice):
 
 @pytest.mark.parametrize("options", [{}, {"gang_size": 3}, {"min_slices": 4}], ids=str)
 def test_a_density_matrix_comes_back_in_the_users_basis(client, options):
-    problem = plain(Lattice("square", 9, 14), opened=3)
+    problem = plain(Lattice("square", 9, 24), opened=3)
     result = solve(client, problem, **options)
     ordinary = solve(client, problem, whole_tensors=True, **options)
     assert result.stats.flops < 0.7 * ordinary.stats.flops
@@ -81,7 +81,7 @@ def test_a_gate_may_have_been_multiplied_into_the_ket():
 
 
 def test_quimbs_norm_is_recognised():
-    peps = pytest.importorskip("quimb.tensor").PEPS.rand(8, 12, 2, dtype="complex128", seed=0)
+    peps = pytest.importorskip("quimb.tensor").PEPS.rand(8, 24, 2, dtype="complex128", seed=0)
     result, ordinary = (
         harrow.contract(peps.make_norm(), whole_tensors=w, threads=1) for w in (False, True)
     )
@@ -89,15 +89,18 @@ def test_quimbs_norm_is_recognised():
     assert result.stats.flops < 0.7 * ordinary.stats.flops
 
 
-@pytest.mark.parametrize(
-    "lattice", [Lattice("square", 11, 14), Lattice("square", 4, 6, (5,))], ids=str
-)
-def test_a_norm_fits_on_fewer_nodes_whatever_its_bonds(client, lattice):
-    problem = plain(lattice)
-    ordinary = submit(client, problem, whole_tensors=True).cancel()
-    job = submit(client, problem)
-    assert job.status().plan.min_nodes < ordinary.plan.min_nodes
-    assert_right(problem, job.result())
+@pytest.mark.parametrize(("width", "length", "bond"), [(11, 60, 2), (6, 100, 3), (4, 200, 5)])
+def test_a_norm_fits_on_fewer_nodes_whatever_its_bonds(client, width, length, bond):
+    problem = plain(Lattice("square", width, length, (bond,)))
+    real, ordinary = (submit(client, problem, whole_tensors=w).cancel().plan for w in (False, True))
+    assert real.min_nodes < 0.75 * ordinary.min_nodes
+
+
+def test_a_norm_with_large_bonds_runs_in_the_memory_of_a_real_one():
+    problem = plain(Lattice("square", 4, 24, (5,)), opened=1, tensors=300)
+    result = contract(problem, memory="128MiB", threads=2)
+    assert_right(problem, result)
+    assert result.stats.flops < 2 * problem.cost.flops
 
 
 def test_a_bra_in_another_gauge_takes_the_ordinary_way():

@@ -1,0 +1,57 @@
+# A complex norm as a real network
+
+## The problem
+
+Most lattices that users submit hold a state and its exact conjugate. Every intermediate of such a network is a Hermitian
+matrix between the ket's open bonds and the bra's, so half of its bytes repeat the other half. Harrow took as long over
+these as over any network, and needed 12 nodes of 128 MiB for `strip --plain`.
+
+## A rewrite, and no change to the engine
+
+In a basis of Hermitian matrices on each fused bond the network is real (arXiv:2410.11596). We considered three places to use that.
+
+- **The runs merge each site,** from exact real leaves: the ket, the bra and a change of basis for each bond. The check would then
+  cover the merging with no further argument. But that is seven tensors for each site in place of two, and the plan of 14,000
+  tensors would not fit a node of 64 MiB. (Reasoned.)
+- **Loading a leaf merges it.** The leaf file stays small, but every member repeats the work in every run, and the executor
+  gains a second kind of leaf. (Reasoned.)
+- **The leaves are merged once, when the job is prepared.** This was built. The planner and the engine see an ordinary real
+  network. The only other change is 15 lines that read a last index of size 2 as the two parts of a complex result.
+
+## Why the check still covers everything
+
+A second run of rounded leaves cannot see what the rounding dropped. It can only see what moves of that size do. That is enough under two conditions.
+
+**Each entry is right relative to itself,** and not only to its terms. Entries are summed in double-double arithmetic with a running bound. One whose
+bound is not 2^-62 of it is done again in exact integers, as happens where a symmetry makes it exactly zero. Long double would have sent several
+entries in a hundred down that slow way. A site whose ket is nearly orthogonal to a projector so comes out right to 1e-12, where the
+given form raises `Inexact` with an estimate of 1e-2.
+
+**The errors are independent.** Rounded to the nearest, the 2,000 equal sites of a tiled iPEPS would err alike, and their errors would add up as
+2,000 while the check's moves add up as its square root. So each entry is rounded up or down at random, right on average. Its standard
+deviation is then at most 2^-53, against 2.3 times that for a move, and the odds of an estimate that is too low stay within those of
+[the check](checked-by-default.md). A real form always counts as measured, even if it has no negative entry, since its leaves are not exact.
+
+The basis is not orthonormal: one end of a bond adds and subtracts, and the other also halves. So it has no 1/√2, and changes of basis are exact.
+
+The first version called the library's `fma` for exact products, and took 200 ns for each. Dekker's splitting, with no call, takes 12.
+
+## Finding the bra
+
+The planner's own search for twins looks only at the graph, and gives up on operators and bond weights. Here two tensors are candidates if hashes of
+their entries say that they are conjugates, and the pairing grows outward along matching axes. Hashes only guide it: each pair is then compared entry by
+entry, and one that differs is carried as a complex site, so a wrong guess can cost time but not the answer.
+
+A chiral tensor is its own conjugate reflected, so a lattice of them can also be mirrored from left to right. We first told
+the two apart by counting the indices that stay in place, and on a small torus the reflection won. Now the pairing with the smallest merged tensors wins.
+
+Matrices on the ket are multiplied into it before merging, in the same wide arithmetic. Left as tensors of their own, one on a physical index would
+make its site four times as large.
+
+## Large bonds
+
+For each element of the running tensor, a merged site of a square lattice costs D⁴ real multiply-adds, and a complex ket and bra apart cost 16 D².
+Keeping ket and bra apart on one real tensor computes both halves of a Hermitian matrix again, and gains nothing. But steps that are real
+together can carry two real halves of the tensor as one complex tensor. `parted_form.h` writes that as a network too: a size-2 part
+of an idle bond is threaded through the factors as their real and imaginary part. It costs 8 D², and 2 D² for each bond that changes its basis.
+Such a network is cheap in only one order, so it is made from the rough order of the merged form, and a shortest path chooses which sites to part.
