@@ -42,9 +42,8 @@ inline constexpr std::size_t kBrasTried = 8;
 inline constexpr std::size_t kMostNeighbourHolders = 4;
 // The chain between sites that are not Hermitian widens every cut that it crosses.
 inline constexpr std::ptrdiff_t kMostComplexSites = 16;
-// These bound the memory of exact arithmetic: a ket's matrices, and a whole site's bits.
+// Matrices on one ket. Each lengthens the numbers of exact arithmetic.
 inline constexpr std::size_t kMostAbsorbed = 16;
-inline constexpr std::size_t kMostExactBits = 4096;
 // In real multiply-adds: reading or writing an element in a step, and making and loading an entry
 // of a merged site. They only choose which sites are parted.
 inline constexpr double kMovedElementCost = 4;

@@ -106,8 +106,10 @@ class Planner {
   RoughPlan rough_plan() const {
     std::vector<Candidate> finalists = options_.path ? follow_path() : search();
     if (finalists.empty()) return {};
-    for (Candidate& finalist : finalists)
-      finalist.score.seconds *= finalist.gamble ? kGamblePenalty : 1;
+    for (Candidate& finalist : finalists) {
+      const double excess = finalist.gamble ? scoring_.score(finalist.totals).excess : 0;
+      finalist.score.seconds *= std::pow(kGamblePenalty, excess);
+    }
     Candidate& best = *std::ranges::min_element(finalists, {}, &Candidate::score);
     return {std::move(best.path), flops_per_multiply_add(network_.element) * best.totals.work,
             best.score.excess, Seconds(best.score.seconds)};
@@ -254,10 +256,12 @@ Plan make_plan(const Network& network, const ClusterProfile& profile, const Plan
 }
 
 RoughPlan rough_plan(const Network& network, const ClusterProfile& profile, PlanOptions options,
-                     std::stop_token stop) {
+                     std::stop_token stop) try {
   options.budget = Seconds();
   check_request(network, profile, options);
   return Planner(network, profile, options, stop).rough_plan();
+} catch (const Refused&) {
+  return {};
 }
 
 void keep_resume_promise(Plan& plan, const ClusterProfile& profile) {

@@ -103,7 +103,7 @@ Plan make_plan(const Network& network, const ClusterProfile& profile, const Plan
                std::stop_token stop = {});
 
 struct RoughPlan {
-  SsaPath path;              // Empty if the network is hopeless, and the figures are then infinite.
+  SsaPath path;  // Empty if make_plan() would surely refuse. The figures are then infinite.
   double flops = INFINITY;   // If the objective is flops. A good order may have ten times fewer.
   double excess = INFINITY;  // Bits by which it is too wide for the cluster.
   Seconds time{INFINITY};    // By the search's own estimate, with no layout.

@@ -21,12 +21,17 @@ Ball change_of_basis_entry(const Network& given, const Leg& bond, Part part,
 
 class Writer {
  public:
-  Writer(const Network& given, const Path& given_file, const Path& real_file, std::stop_token stop)
-      : given_(given), leaves_(given_file), file_(real_file), stop_(std::move(stop)) {}
+  Writer(const Network& given, const Path& given_file, const Path& real_file, Bytes memory,
+         std::stop_token stop)
+      : given_(given),
+        leaves_(given_file),
+        file_(real_file),
+        memory_(memory),
+        stop_(std::move(stop)) {}
 
   bool write(const Recipe& recipe) {
     std::optional<SiteEntries> site;
-    if (recipe.site) site.emplace(given_, leaves_, *recipe.site, recipe.legs);
+    if (recipe.site) site.emplace(given_, leaves_, *recipe.site, recipe.legs, memory_);
     Odometer place(recipe.shape);
     const auto entry = [&](Part part) -> std::optional<Ball> {
       if (is_padding(recipe, place)) return Ball();
@@ -65,6 +70,7 @@ class Writer {
   const Network& given_;
   LeafReader leaves_;
   LeafWriter file_;
+  const Bytes memory_;
   std::stop_token stop_;
   std::mt19937_64 random_;  // With its default seed, so that a network always gives the same file.
 };
@@ -85,8 +91,8 @@ LeafCost cost_of_leaves(const Network& given, const RealForm& form) {
 }
 
 bool write_leaves(const Network& given, const Path& given_file, const RealForm& form,
-                  const Path& real_file, std::stop_token stop) {
-  Writer writer(given, given_file, real_file, std::move(stop));
+                  const Path& real_file, Bytes memory, std::stop_token stop) {
+  Writer writer(given, given_file, real_file, memory, std::move(stop));
   for (const Recipe& recipe : form.recipes) {
     if (!writer.write(recipe)) return false;
   }

@@ -15,8 +15,8 @@ struct LeafCost {
 
 LeafCost cost_of_leaves(const Network& given, const RealForm& form);
 
-// Returns false if some value is beyond the range of doubles, or if it was stopped.
+// Returns false if some entry cannot be computed (site_entries.h), or if it was stopped.
 bool write_leaves(const Network& given, const Path& given_file, const RealForm& form,
-                  const Path& real_file, std::stop_token stop = {});
+                  const Path& real_file, Bytes memory, std::stop_token stop = {});
 
 }  // namespace harrow::norms

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "network/norms/small_tensor.h"
-#include "network/tunables.h"
 
 namespace harrow::norms {
 namespace {
@@ -11,6 +10,7 @@ namespace {
 template <typename Element>
 std::vector<Element> read_as(LeafReader& leaves, TensorId tensor) {
   std::vector<Element> elements;
+  elements.reserve(leaves.elements(tensor));
   for (const Complex value : read_leaf(leaves, tensor)) {
     elements.push_back({{value.real()}, {value.imag()}});
   }
@@ -56,9 +56,12 @@ Indices summed_indices(const Network& network, const Site& site, const std::vect
   return distinct(summed);
 }
 
+// Two layers, a product and a matrix, each with a real and an imaginary part.
+constexpr std::size_t kNumbersPerElement = 8;
+
 // An exact layer has about as many bits as its tensors' own, added up.
-bool fits_exact_arithmetic(LeafReader& leaves, const Site& site) {
-  std::size_t bits = 0;
+Bytes exact_memory(LeafReader& leaves, const Site& site) {
+  std::uint64_t bits = 0, elements = 0;
   for (const TensorId tensor : site.tensors()) {
     int least = INT_MAX, most = INT_MIN;
     for (const Complex value : read_leaf(leaves, tensor)) {
@@ -68,19 +71,21 @@ bool fits_exact_arithmetic(LeafReader& leaves, const Site& site) {
         most = std::max(most, std::ilogb(part));
       }
     }
+    elements = std::max(elements, leaves.elements(tensor));
     bits += 64 + (least > most ? 0 : most - least);
   }
-  return bits <= kMostExactBits;
+  return elements * kNumbersPerElement * (sizeof(Ball) + sizeof(Exact) + bits / 8);
 }
 
 }  // namespace
 
 SiteEntries::SiteEntries(const Network& network, LeafReader& leaves, const Site& site,
-                         std::vector<Leg> legs)
+                         std::vector<Leg> legs, Bytes memory)
     : network_(network),
       leaves_(leaves),
       site_(site),
       legs_(std::move(legs)),
+      memory_(memory),
       ket_axes_(axes_of(network, site.ket)),
       bra_axes_(site.bra ? axes_of(network, *site.bra) : Indices()),
       fast_(read_layers<Ball>()) {
@@ -98,7 +103,7 @@ std::optional<Ball> SiteEntries::part(Part part, std::span<const std::int64_t> v
   list_terms(part, values);
   if (const Ball sum = add_terms(fast_); sum.is_sharp()) return sum;
   if (!exact_) {
-    if (!fits_exact_arithmetic(leaves_, site_)) return std::nullopt;
+    if (exact_memory(leaves_, site_) > memory_) return std::nullopt;
     exact_ = read_layers<Exact>();
   }
   const Ball sum = add_terms(*exact_).to_ball();
@@ -113,8 +118,7 @@ double SiteEntries::products_for(const Network& network, const Site& site,
 }
 
 Bytes SiteEntries::memory_for(std::uint64_t elements) {
-  // Two layers, a product and a matrix, in both kinds of number. The layers share the site's bits.
-  return elements * 2 * (4 * (sizeof(Ball) + sizeof(Exact)) + 2 * kMostExactBits / 8);
+  return elements * kNumbersPerElement * sizeof(Ball);
 }
 
 template <typename Number>

@@ -38,13 +38,14 @@ enum class Part { kReal, kImaginary };
 class SiteEntries {
  public:
   // Every index of the site that is not among its `legs` is summed.
-  SiteEntries(const Network& network, LeafReader& leaves, const Site& site, std::vector<Leg> legs);
+  SiteEntries(const Network& network, LeafReader& leaves, const Site& site, std::vector<Leg> legs,
+              Bytes memory);
 
-  // Of the entry where the legs have these values. It is sharp, or there is none: that happens only
-  // to values near the ends of the doubles' range.
+  // Of the entry where the legs have these values. It is sharp, or there is none: if it is near the
+  // ends of the doubles' range, or needs exact arithmetic for which `memory` is too little.
   std::optional<Ball> part(Part part, std::span<const std::int64_t> values);
 
-  // The most that it holds, if none of the site's tensors has more `elements`.
+  // What it holds without exact arithmetic, if none of the site's tensors has more `elements`.
   static Bytes memory_for(std::uint64_t elements);
 
   // About how many products one part of an entry takes.
@@ -86,6 +87,7 @@ class SiteEntries {
   LeafReader& leaves_;
   const Site& site_;
   const std::vector<Leg> legs_;
+  const Bytes memory_;
   Indices ket_axes_, bra_axes_;
   std::vector<std::pair<Offsets, Offsets>> leg_strides_;  // Of its index, and of its image.
   std::vector<Offsets> summed_;                           // For each value of the summed indices.

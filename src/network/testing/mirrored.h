@@ -92,7 +92,7 @@ class Example {
     writer.finish();
     std::optional<RealForm> form = merged_form(network_, given, 64 * MiB);
     if (form && path) form = parted_form(network_, *form, *path);
-    if (!form || !write_leaves(network_, given, *form, written)) return std::nullopt;
+    if (!form || !write_leaves(network_, given, *form, written, 64 * MiB)) return std::nullopt;
     Example real;
     real.network_ = form->network;
     real.path_ = form->path;

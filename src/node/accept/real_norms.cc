@@ -27,21 +27,18 @@ class Chooser {
     options_.share = planning.share;
   }
 
+  // A rough order can be several times off by bad luck. So the real forms also try the one that was
+  // found for the given network, which is besides the right one for kets and bras apart.
   std::optional<RealForm> choose(RealForm merged) {
-    const RoughPlan plan = rough_plan(merged.network, profile_, options_, planning_.stop);
-    if (plan.path.empty()) return std::nullopt;
-    std::optional<RealForm> parted = norms::parted_form(given_, merged, plan.path);
-    offer(std::move(merged), plan);
-    if (parted && fits_planning(*parted)) {
-      PlanOptions options = options_;
-      options.path = parted->path;
-      RoughPlan parted_plan = rough_plan(parted->network, profile_, options, planning_.stop);
-      parted_plan.time *= kFixedOrderPenalty;
-      offer(std::move(*parted), std::move(parted_plan));
+    const RoughPlan ordinary = estimate(given_, std::nullopt);
+    RoughPlan plan = estimate(merged.network, std::nullopt);
+    if (!ordinary.path.empty()) {
+      const SsaPath path = norms::path_over_sites(merged, ordinary.path);
+      if (RoughPlan alike = estimate(merged.network, path); alike.beats(plan)) plan = alike;
+      offer_parted(merged, path);
     }
-    if (!best_ || !best_->plan.beats(rough_plan(given_, profile_, options_, planning_.stop))) {
-      return std::nullopt;
-    }
+    offer(std::move(merged), std::move(plan));
+    if (!best_ || !best_->plan.beats(ordinary)) return std::nullopt;
     return std::move(best_->form);
   }
 
@@ -50,6 +47,20 @@ class Chooser {
   }
 
  private:
+  RoughPlan estimate(const Network& network, const std::optional<SsaPath>& path) const {
+    PlanOptions options = options_;
+    options.path = path;
+    return rough_plan(network, profile_, options, planning_.stop);
+  }
+
+  void offer_parted(const RealForm& merged, const SsaPath& path) {
+    std::optional<RealForm> parted = norms::parted_form(given_, merged, path);
+    if (!parted || !fits_planning(*parted)) return;
+    RoughPlan plan = estimate(parted->network, parted->path);
+    plan.time *= kFixedOrderPenalty;
+    offer(std::move(*parted), std::move(plan));
+  }
+
   // One node computes the leaves, and then every member gets them and loads them.
   void offer(RealForm form, RoughPlan plan) {
     const norms::LeafCost leaves = norms::cost_of_leaves(given_, form);
@@ -74,8 +85,9 @@ std::optional<RealNetwork> make_real_if_cheaper(const Network& network, const Pa
   const bool names_its_parts = request.path || !request.sliced_indices.empty();
   if (is_real(network.element) || submission.whole_tensors || names_its_parts) return std::nullopt;
 
-  std::optional<RealForm> form = norms::merged_form(
-      network, leaf_file, planning.memory.value_or(std::numeric_limits<Bytes>::max()));
+  const Bytes memory = planning.memory.value_or(std::numeric_limits<Bytes>::max());
+  // Half of it is for the forms' structure.
+  std::optional<RealForm> form = norms::merged_form(network, leaf_file, memory / 2);
   if (!form) return std::nullopt;
   Chooser chooser(network, submission, planning);
   if (!chooser.fits_planning(*form)) return std::nullopt;
@@ -83,7 +95,8 @@ std::optional<RealNetwork> make_real_if_cheaper(const Network& network, const Pa
 
   const TemporaryFolder scratch(leaf_file.parent_path());
   const Path real_file = scratch.path() / "real";
-  if (!form || !norms::write_leaves(network, leaf_file, *form, real_file, planning.stop)) {
+  if (!form ||
+      !norms::write_leaves(network, leaf_file, *form, real_file, memory / 2, planning.stop)) {
     return std::nullopt;
   }
   std::filesystem::rename(real_file, leaf_file);

@@ -24,8 +24,8 @@ inline constexpr Seconds kAbsurdTime{365 * 86400.0};
 inline constexpr double kAbsurdOverhead = 100;
 inline constexpr Seconds kAbsurdOverheadTime{3600};
 
-// A rough plan that may turn out not to fit counts as this many times as slow.
-inline constexpr double kGamblePenalty = 2;
+// A rough plan that may not fit counts as this many times as slow, for each bit that is in doubt.
+inline constexpr double kGamblePenalty = 4;
 
 // ---- Starts
 
