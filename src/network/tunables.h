@@ -48,6 +48,8 @@ inline constexpr std::size_t kMostAbsorbed = 16;
 // of a merged site. They only choose which sites are parted.
 inline constexpr double kMovedElementCost = 4;
 inline constexpr double kMergedEntryCost = 10'000;
+// Sites that a path multiplies together before the running tensor absorbs them.
+inline constexpr std::size_t kLargestDissolvedSubtree = 4;
 // Two rows of any lattice that can be contracted. It bounds the time of choosing stretches.
 inline constexpr std::size_t kLongestStretch = 32;
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <ranges>
 
+#include "network/norms/site_by_site.h"
 #include "network/norms/small_tensor.h"
 #include "network/norms/stretches.h"
 
@@ -187,9 +188,10 @@ class Parter {
 
 std::optional<RealForm> parted_form(const Network& given, const RealForm& merged,
                                     const SsaPath& path) {
-  const std::vector<Stretch> stretches = choose_stretches(given, merged, path);
+  const SsaPath sweeps = site_by_site(merged.network, path);
+  const std::vector<Stretch> stretches = choose_stretches(given, merged, sweeps);
   if (stretches.empty()) return std::nullopt;
-  return Parter(given, merged).part(stretches, path);
+  return Parter(given, merged).part(stretches, sweeps);
 }
 
 }  // namespace harrow::norms

@@ -117,22 +117,4 @@ std::optional<RealForm> merged_form(const Network& given, const Path& leaf_file,
   return merger.finish();
 }
 
-SsaPath path_over_sites(const RealForm& merged, const SsaPath& given_path) {
-  SsaPath path;
-  const auto join = [&](TensorId left, TensorId right) -> TensorId {
-    if (left == kNone || right == kNone) return std::min(left, right);
-    path.emplace_back(left, right);
-    return merged.recipes.size() + path.size() - 1;
-  };
-  std::vector<TensorId> renamed(given_path.size() + 1, kNone), open_bonds;
-  for (TensorId tensor = 0; tensor < merged.recipes.size(); ++tensor) {
-    const std::optional<Site>& site = merged.recipes[tensor].site;
-    (site ? renamed[site->ket.core] : open_bonds.emplace_back()) = tensor;
-  }
-  for (const auto& [left, right] : given_path)
-    renamed.push_back(join(renamed[left], renamed[right]));
-  for (const TensorId matrix : open_bonds) renamed.push_back(join(renamed.back(), matrix));
-  return path;
-}
-
 }  // namespace harrow::norms

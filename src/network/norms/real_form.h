@@ -65,7 +65,4 @@ struct RealForm {
 // written in `memory`.
 std::optional<RealForm> merged_form(const Network& given, const Path& leaf_file, Bytes memory);
 
-// The order in which a path over the given tensors takes the kets, as a path over `merged`.
-SsaPath path_over_sites(const RealForm& merged, const SsaPath& given_path);
-
 }  // namespace harrow::norms

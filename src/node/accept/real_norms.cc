@@ -27,18 +27,12 @@ class Chooser {
     options_.share = planning.share;
   }
 
-  // A rough order can be several times off by bad luck. So the real forms also try the one that was
-  // found for the given network, which is besides the right one for kets and bras apart.
   std::optional<RealForm> choose(RealForm merged) {
-    const RoughPlan ordinary = estimate(given_, std::nullopt);
     RoughPlan plan = estimate(merged.network, std::nullopt);
-    if (!ordinary.path.empty()) {
-      const SsaPath path = norms::path_over_sites(merged, ordinary.path);
-      if (RoughPlan alike = estimate(merged.network, path); alike.beats(plan)) plan = alike;
-      offer_parted(merged, path);
-    }
+    if (plan.path.empty()) return std::nullopt;
+    offer_parted(merged, plan.path);
     offer(std::move(merged), std::move(plan));
-    if (!best_ || !best_->plan.beats(ordinary)) return std::nullopt;
+    if (!best_ || !best_->plan.beats(estimate(given_, std::nullopt))) return std::nullopt;
     return std::move(best_->form);
   }
 
