@@ -3,10 +3,13 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <deque>
 #include <map>
+#include <memory>
 #include <optional>
 #include <span>
 
+#include "base/pins.h"
 #include "base/units.h"
 
 namespace harrow {
@@ -35,6 +38,7 @@ class Allocation {
 
   Pool* pool_ = nullptr;
   Stretches stretches_;
+  std::uint64_t pin_ = 0;  // Among all that its pool has made, from 1.
 };
 
 // The front of the mapping is laid out by the plan. The rest is allocated at run time. An
@@ -52,7 +56,8 @@ class Pool {
 
   std::span<std::byte> planned() const { return {mapping_, planned_bytes_}; }
   Bytes size() const { return mapped_bytes_; }
-  Bytes free_bytes() const { return free_bytes_; }
+  // Counts those that are only pinned, since allocate() waits for them.
+  Bytes free_bytes() const { return free_bytes_ + parked_bytes_; }
 
   // Throws Bug if less is free: the plan's bound was wrong.
   Allocation allocate(Bytes bytes);
@@ -61,13 +66,29 @@ class Pool {
   // there are no others. Nothing may point into them.
   void compact(std::span<Allocation* const> allocations);
 
+  // Pins these, in order: see base/pins.h. First waits for any earlier pins.
+  std::shared_ptr<Pins> pin(std::span<Allocation* const> allocations);
+  // For pins to be released, in all.
+  Seconds time_waited() const { return time_waited_; }
+
  private:
   friend class Allocation;
   using FreeList = std::map<std::byte*, Bytes>;
 
+  // Given back by its owner, but still pinned.
+  struct Parked {
+    std::span<std::byte> stretch;
+    std::uint64_t pin = 0;
+  };
+
+  bool is_pinned(std::uint64_t pin) const;
+  void await_release(std::uint64_t pin);
+  void await_all_pins();
+  void park(std::span<std::byte> stretch, std::uint64_t pin);
+  void unpark_first();
   FreeList::iterator first_fit(Bytes bytes);
   std::span<std::byte> take(FreeList::iterator stretch, Bytes bytes);
-  void move_down(std::span<std::byte>& stretch);
+  void move_down(std::span<std::byte>& stretch, std::uint64_t pin);
   void give_back(std::span<std::byte> stretch);
 
   std::byte* mapping_ = nullptr;
@@ -79,6 +100,12 @@ class Pool {
   // No free stretch that starts before `none_before_` has `sought_` bytes.
   Bytes sought_ = 0;
   std::byte* none_before_ = nullptr;
+
+  std::shared_ptr<Pins> pins_ = std::make_shared<Pins>(0);
+  std::uint64_t first_pin_ = 1;  // Of those.
+  std::deque<Parked> parked_;
+  Bytes parked_bytes_ = 0;
+  Seconds time_waited_{};
 };
 
 }  // namespace harrow
