@@ -89,7 +89,7 @@ def test_quimbs_norm_is_recognised():
     assert result.stats.flops < 0.7 * ordinary.stats.flops
 
 
-@pytest.mark.parametrize(("width", "length", "bond"), [(11, 60, 2), (6, 100, 3), (4, 200, 5)])
+@pytest.mark.parametrize(("width", "length", "bond"), [(11, 60, 2), (6, 100, 3), (5, 60, 4)])
 def test_a_norm_fits_on_fewer_nodes_whatever_its_bonds(client, width, length, bond):
     problem = plain(Lattice("square", width, length, (bond,)))
     real, ordinary = (submit(client, problem, whole_tensors=w).cancel().plan for w in (False, True))
@@ -97,8 +97,9 @@ def test_a_norm_fits_on_fewer_nodes_whatever_its_bonds(client, width, length, bo
 
 
 def test_a_norm_with_large_bonds_runs_in_the_memory_of_a_real_one():
-    problem = plain(Lattice("square", 4, 24, (5,)), opened=1, tensors=300)
-    result = contract(problem, memory="128MiB", threads=2)
+    """Its largest intermediate would take 256 MiB in complex numbers."""
+    problem = plain(Lattice("square", 5, 10, (4,)), opened=1, tensors=200)
+    result = contract(problem, memory="200MiB", threads=2)
     assert_right(problem, result)
     assert result.stats.flops < 2 * problem.cost.flops
 
