@@ -75,6 +75,9 @@ The first design had too many false alarms, of two kinds.
 With the second design, of 2,992 results with errors between 1e-15 and 1e-2, one had an estimate below its error (0.64 of it, at 6e-15). The next
 lowest was 2.8 times the error.
 
+A family's errors span ten decades, so its median needs many trials. With 220 in each family, 17,160 in all, the first design missed none of 3,376
+errors above 1e-10. The worst ratio of a family's median error to numpy's on the same path was 1.77, and the worst median of the ratio, trial by trial, was 1.38.
+
 ## The first check in single precision
 
 A run in single precision has roundings 2^29 times as large, so its distance from the answer, times 2^-29,

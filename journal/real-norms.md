@@ -29,7 +29,7 @@ given form raises `Inexact` with an estimate of 1e-2.
 
 **The errors are independent.** Rounded to the nearest, the 2,000 equal sites of a tiled iPEPS would err alike, and their errors would add up as
 2,000 while the check's moves add up as its square root. So each entry is rounded up or down at random, right on average. Its standard
-deviation is then at most 2^-53, against 2.3 times that for a move, and the odds of an estimate that is too low stay within those of
+deviation is then at most 2^-53 of it and typically 0.6 of that, against 1.15 for a move, and the odds of an estimate that is too low stay within those of
 [the check](checked-by-default.md). A real form always counts as measured, even if it has no negative entry, since its leaves are not exact.
 
 The basis is not orthonormal: one end of a bond adds and subtracts, and the other also halves. So it has no 1/√2, and changes of basis are exact.
