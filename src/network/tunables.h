@@ -31,4 +31,26 @@ inline constexpr double kMostWholeShare = 0.75;
 // An entry's terms may be this much larger than it. Random gates seldom need more.
 inline constexpr double kMostCancellation = 128;
 
+// ---- The real form of a norm (journal/real-norms.md)
+
+// A site of a square lattice with bonds of 13. Larger tensors are not even read.
+inline constexpr std::uint64_t kLargestMirroredTensor = 1 << 16;
+// The search for the mirror starts from each of so many tensors, with each of so many conjugates.
+inline constexpr std::size_t kKetsTried = 3;
+inline constexpr std::size_t kBrasTried = 8;
+// A physical index may be on a ket, a bra and a diagonal operator or two.
+inline constexpr std::size_t kMostNeighbourHolders = 4;
+// The chain between sites that are not Hermitian widens every cut that it crosses.
+inline constexpr std::ptrdiff_t kMostComplexSites = 16;
+// Matrices on one ket. Each lengthens the numbers of exact arithmetic.
+inline constexpr std::size_t kMostAbsorbed = 16;
+// In real multiply-adds: reading or writing an element in a step, and making and loading an entry
+// of a merged site. They only choose which sites are parted.
+inline constexpr double kMovedElementCost = 4;
+inline constexpr double kMergedEntryCost = 10'000;
+// Sites that a path multiplies together before the running tensor absorbs them.
+inline constexpr std::size_t kLargestDissolvedSubtree = 4;
+// Two rows of any lattice that can be contracted. It bounds the time of choosing stretches.
+inline constexpr std::size_t kLongestStretch = 32;
+
 }  // namespace harrow
