@@ -70,6 +70,7 @@ struct Prediction {
   Seconds work{};          // For which it keeps nodes computing, summed over a gang of `min_nodes`.
   Seconds restore_time{};  // To form a gang of `gang_size` and read that checkpoint.
   Seconds resume_time{};   // From a failure to the next step done, on a gang of `min_nodes`.
+  std::string disk_warning;  // Empty unless its checkpoints cannot be made to fit the disks.
 };
 
 struct Plan {

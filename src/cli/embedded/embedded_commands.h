@@ -35,6 +35,8 @@ struct PlanCommand {
   Submission submission;
   SearchResources search;
   ClusterProfile described;
+  bool is_described = false;  // By some flag. A cluster that the environment names is then ignored.
+  std::optional<Bytes> disk;  // Free on each of the described nodes.
   PinnedRates pinned;
   ClusterAccess access;  // If it names a cluster, that takes the place of `described`.
   Path picture;          // Empty for none.

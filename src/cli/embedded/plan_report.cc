@@ -82,6 +82,14 @@ std::string line(std::string_view topic, std::string_view figures) {
   return fmt::format("{:12} {}\n", fmt::format("{}:", topic), figures);
 }
 
+std::string time_and_nodes_text(const Plan& plan, Seconds planning_time) {
+  const Bytes on_fewest = bound_memory(plan.program, plan.min_nodes).total();
+  return line("time", fmt::format("{:.4g} s predicted, after {:.2g} s of planning",
+                                  plan.prediction.time.count(), planning_time.count())) +
+         line("nodes", fmt::format("{} for each slice; at least {}, with {} on each",
+                                   plan.gang_size, plan.min_nodes, format_bytes(on_fewest)));
+}
+
 std::string work_text(const Plan& plan, const Network& network) {
   const Prediction& predicted = plan.prediction;
   const std::string slices =
@@ -99,26 +107,31 @@ std::string work_text(const Plan& plan, const Network& network) {
 
 std::string memory_text(const Plan& plan, const ClusterProfile& profile) {
   const MemoryBound bound = bound_memory(plan.program, plan.gang_size);
-  const Bytes on_fewest = bound_memory(plan.program, plan.min_nodes).total();
-  std::string text =
-      line("gang", fmt::format("{}; the fewest nodes are {}, with {} on each", plan.gang_size,
-                               plan.min_nodes, format_bytes(on_fewest))) +
-      line("memory",
-           fmt::format("at most {} on a node, at step {} of {}", format_bytes(bound.total()),
-                       worst_step(plan, bound), plan.path.size())) +
-      causes_text(causes_of(bound));
+  std::string text = line("memory", fmt::format("at most {} on a node, at step {} of {}",
+                                                format_bytes(bound.total()),
+                                                worst_step(plan, bound), plan.path.size())) +
+                     causes_text(causes_of(bound));
   const std::string beside = causes_text(causes_beside(plan, profile));
   return beside.empty() ? text : text + "  and besides\n" + beside;
 }
 
-std::string recovery_text(const Plan& plan) {
+std::string fit_text(const PlanReport& report) {
+  if (!report.disks) return "give --disk to see whether that fits";
+  return fmt::format("{} is free, so checkpoints {}",
+                     format_bytes(report.disks->room_of_member(report.plan.min_nodes)),
+                     report.plan.prediction.disk_warning.empty() ? "fit" : "do not fit");
+}
+
+std::string recovery_text(const PlanReport& report) {
+  const Plan& plan = report.plan;
   const Prediction& predicted = plan.prediction;
   return line("checkpoint", fmt::format("at most {}, restored in {:.1f} s",
                                         format_bytes(predicted.checkpoint_bytes),
                                         predicted.restore_time.count())) +
-         line("disk", fmt::format("{} on each member, or {} on the fewest nodes",
-                                  format_bytes(disk_need(plan, plan.gang_size)),
-                                  format_bytes(disk_need(plan, plan.min_nodes)))) +
+         line("disk",
+              fmt::format("{} on each member, or {} on the fewest nodes; {}",
+                          format_bytes(disk_need(plan, plan.gang_size)),
+                          format_bytes(disk_need(plan, plan.min_nodes)), fit_text(report))) +
          line("resuming",
               fmt::format("{:.0f} s after a failure, from the worst checkpoint on the fewest nodes",
                           predicted.resume_time.count()));
@@ -132,24 +145,24 @@ std::string rates_text(const ClusterProfile& profile) {
                   profile.rates.disk_bytes_per_node / 1e9));
 }
 
-std::optional<std::string> warning_of(const Plan& plan) {
-  return resume_warning(plan.prediction.resume_time, plan.min_nodes);
+std::optional<std::string> warning_of(const PlanReport& report) {
+  if (!report.plan.prediction.disk_warning.empty()) return report.plan.prediction.disk_warning;
+  return resume_warning(report.plan.prediction.resume_time, report.plan.min_nodes);
 }
 
 }  // namespace
 
 std::string PlanReport::text() const {
-  const std::optional<std::string> warning = warning_of(plan);
-  return work_text(plan, network) + memory_text(plan, profile) + recovery_text(plan) +
-         line("time", fmt::format("{:.4g} s predicted, after {:.2g} s of planning",
-                                  plan.prediction.time.count(), planning_time.count())) +
-         rates_text(profile) + (warning ? line("warning", *warning) : "");
+  const std::optional<std::string> warning = warning_of(*this);
+  return time_and_nodes_text(plan, planning_time) + (warning ? line("warning", *warning) : "") +
+         work_text(plan, network) + memory_text(plan, profile) + recovery_text(*this) +
+         rates_text(profile);
 }
 
 std::string PlanReport::json() const {
   const Prediction& predicted = plan.prediction;
   const MemoryBound bound = bound_memory(plan.program, plan.gang_size);
-  const std::optional<std::string> warning = warning_of(plan);
+  const std::optional<std::string> warning = warning_of(*this);
   return to_text({{"ssa_path", plan.path},
                   {"sliced_indices", sliced_labels(plan, network)},
                   {"slices", plan.slices},
@@ -167,6 +180,8 @@ std::string PlanReport::json() const {
                   {"memory_besides", causes_json(causes_beside(plan, profile))},
                   {"checkpoint_bytes", predicted.checkpoint_bytes},
                   {"node_disk_bytes", disk_need(plan, plan.gang_size)},
+                  {"checkpoints_fit",
+                   disks ? nlohmann::json(predicted.disk_warning.empty()) : nlohmann::json()},
                   {"restore_seconds", predicted.restore_time.count()},
                   {"resume_seconds", predicted.resume_time.count()},
                   {"seconds", predicted.time.count()},

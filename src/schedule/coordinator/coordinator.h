@@ -68,13 +68,16 @@ class Coordinator {
   Snapshot snapshot();
   GangStatus status_of(const Gang& gang) const;
   std::uint64_t steps_done() const;
+  double work_done() const;
+  double amount_done(double invariant_amount, double slice_amount, double Headway::*measure) const;
   WallTime wall_time() const { return settings_.clock_origin + now_; }
 
   // reports.cc
   void note_step(Gang& gang, std::uint64_t step);
   void note_capture(Gang& gang, Rank rank, const Capture& capture);
   void note_finished(Gang& gang, const Finished& finished);
-  void add_run();
+  void add_run(std::uint32_t run);
+  void add_tasks(std::uint32_t run, const TaskSet& done);
   Order order_for(const Gang& gang, const Report& report) const;
   std::optional<Borrowed> relay_for(const Gang& gang, Rank rank) const;
 

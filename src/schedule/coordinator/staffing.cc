@@ -1,4 +1,6 @@
 // The coordinator's use of its loan: forming, growing and retiring gangs, and what it asks for.
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "schedule/coordinator/coordinator.h"
@@ -54,7 +56,7 @@ void Coordinator::assign(Gang& gang) {
   if (!pending_.empty()) return assign_task(gang, pending_.take_first());
   gang.assignment = {.serial = gang.assignment.serial + 1,
                      .kind = Assignment::Kind::kAssembly,
-                     .runs = shape_.runs};
+                     .further_runs = progress_.further_runs};
 }
 
 void Coordinator::assign_task(Gang& gang, std::uint64_t task) {
@@ -65,6 +67,7 @@ void Coordinator::assign_task(Gang& gang, std::uint64_t task) {
     return one.kind == Assignment::Kind::kTask && invariant_slot(one.task) == invariant_slot(task);
   };
   const bool holds_invariants = of_this_run(last);
+  next.holds_invariants = holds_invariants;
   next.saves_invariants = !holds_invariants && std::ranges::none_of(gangs_, [&](const auto& other) {
     return other.second.assignment.saves_invariants && of_this_run(other.second.assignment);
   });
@@ -93,7 +96,11 @@ void Coordinator::mark_retiring(std::span<const Borrowed> idle) {
     if (dealt_again) idle = idle.subspan(std::min(idle.size(), count_slow_members(gang)));
     const bool was_retiring =
         std::exchange(gang.retiring, grows || dealt_again || has_recalled_member(gang));
-    if (gang.retiring && !was_retiring) summon(gang, 0, Summons::Purpose::kReport);
+    if (!gang.retiring || was_retiring) continue;
+    if (has_recalled_member(gang)) {
+      spdlog::info("job {}: gang {} will stop, since a member is recalled", job_, epoch);
+    }
+    summon(gang, 0, Summons::Purpose::kReport);
   }
 }
 
