@@ -32,7 +32,7 @@ class Plan:
     ssa_path: list[tuple[int, int]] = field(repr=False)  # Over the given tensors.
     sliced_indices: list[Hashable]
     slices: int
-    flops: float  # A complex multiply-add is 8.
+    flops: float  # A complex multiply-add is 8, and a real one 2.
     unsliced_flops: float
     width: float  # log2 of the elements of a slice's largest tensor.
     exchanges: int  # In one slice.
@@ -121,12 +121,17 @@ def plan(
     or what `amplitude_network` gives, and `size_dict` is left out.
 
     `memory=None` sets no bound. `seconds` is the planner's budget; by default it follows the job.
+    `real=True` says that all the tensors are real, which halves the memory. A network with
+    values shows that by itself.
     `objective="flops"` ranks orders by flops alone. `picture` names an SVG file to draw the plan
     in. The other options are `Client.submit`'s, and those of `harrow plan`, such as `threads` for
     each node, `disk_rate` and `search_threads`. Raises Refused if the network cannot fit.
     """
     check_keywords("plan", options, PLAN_OPTIONS)
     structure = as_structure(inputs, output, size_dict)
+    if size_dict is None:
+        arrays = as_network(inputs, None, output).arrays
+        options.setdefault("real", not any(np.iscomplex(array).any() for array in arrays))
     options |= {"nodes": nodes, "memory": memory, "objective": objective}
     options.setdefault("planning_seconds", seconds)
     options = engine_options(structure, optimize, options)

@@ -66,7 +66,7 @@ Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job, con
   const auto check = [&](const File& file) { check_result_file(summary, file.path()); };
   return {.serial = assignment.serial,
           .result = JobResult{summary.shape, summary.exp2, std::get<Accuracy>(conclusion.verdict),
-                              files.keep(mantissa, check)}};
+                              files.keep(mantissa, check), summary.element}};
 }
 
 }  // namespace harrow::schedule
