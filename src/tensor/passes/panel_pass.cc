@@ -62,15 +62,7 @@ class PanelPass::Panel {
       }
       pack_columns(column_factor);
       pack_rows(row_factor);
-      constexpr std::uint16_t kOneBatch[] = {0};
-      simd_.multiply({.input = packed_rows_,
-                      .matrix = packed_columns_,
-                      .output = sums_,
-                      .inner = inner_,
-                      .batch_rows = kOneBatch,
-                      .group_rows = std::span(group_rows_).first(groups_),
-                      .column_rows = std::span(column_rows_).first(columns_),
-                      .adds = done > 0});
+      multiply(done > 0);
     }
   }
 
@@ -78,7 +70,7 @@ class PanelPass::Panel {
     const std::span columns = std::span(output_columns_).first(columns_);
     const std::uint64_t stretch = stretch_of(columns);
     for (std::uint64_t group = 0; group < groups_; ++group) {
-      const std::span sums(sums_ + group_rows_[group], columns_);
+      const std::span sums(sums_ + group * columns_, columns_);
       tally_.output.include(simd_.measure(std::as_bytes(sums)));
       simd_.scatter(sums.data(), {lanes(output_lanes_, group), 0, columns, stretch}, output);
     }
@@ -97,13 +89,28 @@ class PanelPass::Panel {
     for (std::uint64_t i = 0; i < columns_; ++i, column.advance()) {
       factor_columns_[i] = batch[kColumnFactor] + column[kColumnFactor];
       output_columns_[i] = {column[kOutput], i};
-      column_rows_[i] = i;
+      column_rows_[i] = i * sizeof(Row);
     }
-    for (std::uint64_t group = 0; group < groups_; ++group) group_rows_[group] = group * columns_;
+    for (std::uint64_t group = 0; group < groups_; ++group) group_rows_[group] = group * columns_ * sizeof(Row);
   }
 
   std::span<const Location> lanes(const RowLocations& locations, std::uint64_t group) const {
     return {&locations[group * lanes_], std::min<std::uint64_t>(lanes_, rows_ - group * lanes_)};
+  }
+
+  // A few groups at a time, which stay in the L1 cache while the columns stream past them.
+  void multiply(bool adds) {
+    constexpr RowOffset kOneBatch[] = {0};
+    for (std::uint64_t group = 0; group < groups_; group += kChunkGroups) {
+      simd_.multiply({.input = packed_rows_ + group * inner_,
+                      .matrix = packed_columns_,
+                      .output = sums_,
+                      .inner = inner_,
+                      .batch_rows = kOneBatch,
+                      .group_rows = {&group_rows_[group], std::min(kChunkGroups, groups_ - group)},
+                      .column_rows = std::span(column_rows_).first(columns_),
+                      .adds = adds});
+    }
   }
 
   void pack_columns(const Source& factor) {
@@ -137,8 +144,8 @@ class PanelPass::Panel {
   RowLocations factor_lanes_, output_lanes_;
   std::array<Location, kPanelColumns> factor_columns_;
   std::array<RowPlace, kPanelColumns> output_columns_;
-  std::array<std::uint16_t, kPanelColumns> column_rows_;
-  std::array<std::uint16_t, kPanelGroups> group_rows_;
+  std::array<RowOffset, kPanelColumns> column_rows_;
+  std::array<RowOffset, kPanelGroups> group_rows_;
   std::array<RowPlace, kPanelInner> row_terms_;
   std::array<Location, kPanelInner> column_terms_;
   std::array<double, kPanelInner> weights_;

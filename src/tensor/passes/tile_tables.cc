@@ -97,6 +97,12 @@ std::vector<Offset> offsets_of(const Modes& modes, const Layout& layout) {
   return offsets;
 }
 
+std::vector<RowOffset> row_offsets_of(const Modes& modes, const Layout& layout) {
+  std::vector<RowOffset> offsets = offsets_of<RowOffset>(modes, layout);
+  for (RowOffset& offset : offsets) offset *= sizeof(Row);
+  return offsets;
+}
+
 Chunks chunks_of(const Modes& across, const Layout& chunk, const Layout& tensor, ElementType type) {
   Chunks chunks{.starts = offsets_of<Location>(across, tensor)};
   chunks.rows.resize(volume(chunk.modes));
@@ -129,9 +135,9 @@ TileStep tables_of(const RunStep& step, const StepModes& modes, const Modes& acr
   const Layout matrices =
       Layout::dense(followed_by(shared_with(across, step.operand), modes.batch));
   return {.inner = volume(modes.summed),
-          .batch_rows = offsets_of<std::uint16_t>(modes.batch, next),
-          .group_rows = offsets_of<std::uint16_t>(modes.rest, next),
-          .column_rows = offsets_of<std::uint16_t>(columns, next),
+          .batch_rows = row_offsets_of(modes.batch, next),
+          .group_rows = row_offsets_of(modes.rest, next),
+          .column_rows = row_offsets_of(columns, next),
           .first_matrices = offsets_of<std::uint16_t>(across, matrices),
           .matrices = loops_over(matrices.modes, {&operand}),
           .column_offsets = offsets_of<Location>(columns, operand),

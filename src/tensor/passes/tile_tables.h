@@ -37,7 +37,7 @@ struct TileStep {
 
   std::size_t inner = 0;
   // Where a chunk's output rows go: one at each sum of three entries.
-  std::vector<std::uint16_t> batch_rows, group_rows, column_rows;
+  std::vector<RowOffset> batch_rows, group_rows, column_rows;
   // The operand has a matrix for each choice of its batch modes. Each chunk's start at this one.
   std::vector<std::uint16_t> first_matrices;
   // Where the operand's elements are.

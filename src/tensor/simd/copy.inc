@@ -57,7 +57,7 @@ void copy_run(const Source& tensor, const TilePlaces& places, std::size_t lane, 
   const std::size_t beyond = lanes * sizeof(T) - kBytes;
   const Location start = places.start + places.lanes[lane];
   Cursor<T, kDirection> cursor(tensor);
-  for (const RowPlace place : places.rows) {
+  for (const std::span all = places.rows; const RowPlace place : all) {
     std::byte* const memory = cursor.move_to(start + place.location);
     std::byte* const buffer = rows[place.row].bytes + lane * sizeof(T);
     move<kDirection, kBytes>(memory, buffer, cursor.scale());
@@ -66,26 +66,49 @@ void copy_run(const Source& tensor, const TilePlaces& places, std::size_t lane, 
   }
 }
 
-// kSide lanes, which lie in one part. The last square of a stretch may overlap the one before.
+// Finds kSide lanes at once. They may lie in different parts.
 template <class T, Direction kDirection, std::size_t kSide>
-void copy_squares(const Source& tensor, const TilePlaces& given, std::size_t lane, Row* rows) {
+class LaneCursors {
+ public:
+  LaneCursors(const Source& tensor, const Location* lanes) : tensor_(tensor), lanes_(lanes) {}
+
+  // Returns the bytes to add to each lane's start.
+  HWY_INLINE std::size_t move_to(Location row) {
+    if (part_of(row) != part_) {
+      part_ = part_of(row);
+      Cursor<T, kDirection> cursor(tensor_);
+      for (std::size_t i = 0; i < kSide; ++i) {
+        starts[i] = cursor.move_to(row - offset_of(row) + lanes_[i]);
+        scales[i] = cursor.scale();
+      }
+    }
+    return offset_of(row) * sizeof(T);
+  }
+
+  std::byte* starts[kSide] = {};
+  RealOf<T> scales[kSide] = {};
+
+ private:
+  const Source& tensor_;
+  const Location* lanes_;
+  std::uint64_t part_ = ~std::uint64_t{0};
+};
+
+// The last square of a stretch may overlap the one before.
+template <class T, Direction kDirection, std::size_t kSide>
+HWY_NOINLINE void copy_squares(const Source& tensor, const TilePlaces& given, std::size_t lane, Row* rows) {
   using V = Vector<RealOf<T>, kSide * sizeof(T)>;
   const TilePlaces places = given;  // So that the compiler knows that no store changes it.
-  std::ptrdiff_t apart[kSide];
-  for (std::size_t i = 0; i < kSide; ++i) {
-    apart[i] = (places.lanes[lane + i] - places.lanes[lane]) * sizeof(T);
-  }
-  const Location start = places.start + places.lanes[lane];
-  Cursor<T, kDirection> cursor(tensor);
+  LaneCursors<T, kDirection, kSide> lanes(tensor, &places.lanes[lane]);
   for (std::size_t first = 0; first < places.rows.size(); first += places.stretch) {
     for (std::size_t done = 0; done < places.stretch; done += kSide) {
       const RowPlace* square = &places.rows[first + std::min(done, places.stretch - kSide)];
-      std::byte* const memory = cursor.move_to(start + square->location);
+      const std::size_t offset = lanes.move_to(places.start + square->location);
       V lines[kSide];
 #pragma GCC unroll 16
       for (std::size_t i = 0; i < kSide; ++i) {
         lines[i] = kDirection == Direction::kGather
-                       ? load<V>(memory + apart[i]) * cursor.scale()
+                       ? load<V>(lanes.starts[i] + offset) * lanes.scales[i]
                        : load<V>(rows[square[i].row].bytes + lane * sizeof(T));
       }
       transpose(lines);
@@ -93,7 +116,7 @@ void copy_squares(const Source& tensor, const TilePlaces& given, std::size_t lan
       for (std::size_t i = 0; i < kSide; ++i) {
         store(lines[i], kDirection == Direction::kGather
                             ? rows[square[i].row].bytes + lane * sizeof(T)
-                            : memory + apart[i]);
+                            : lanes.starts[i] + offset);
       }
     }
   }
@@ -105,9 +128,9 @@ std::size_t copy_lanes(const Source& tensor, const TilePlaces& places, std::size
                        Row* rows) {
   const std::span lanes = places.lanes.subspan(lane);
   if constexpr (kSide >= 2 && kSide * sizeof(T) >= kLeastSquareBytes) {
-    bool square = places.stretch >= kSide && lanes.size() >= kSide;
-    for (std::size_t i = 1; square && i < kSide; ++i) square = part_of(lanes[i] ^ lanes[0]) == 0;
-    if (!square) return copy_lanes<T, kDirection, kSide / 2>(tensor, places, lane, rows);
+    if (places.stretch < kSide || lanes.size() < kSide) {
+      return copy_lanes<T, kDirection, kSide / 2>(tensor, places, lane, rows);
+    }
     copy_squares<T, kDirection, kSide>(tensor, places, lane, rows);
     return kSide;
   } else {

@@ -54,18 +54,15 @@ class Block {
   }
 
   template <bool kAdds>
-  HWY_INLINE void write(Row* output, const std::uint16_t* group_rows,
-                        const std::uint16_t* column_rows) const {
-    Row* groups[kGroups];
+  HWY_INLINE void write(std::byte* output, const RowOffset* groups, const RowOffset* columns) const {
 #pragma GCC unroll 4
-    for (std::size_t g = 0; g < kGroups; ++g) groups[g] = output + group_rows[g];
-#pragma GCC unroll 6
-    for (std::size_t c = 0; c < kColumns; ++c) {
-      const std::size_t column = column_rows[c];
-#pragma GCC unroll 4
-      for (std::size_t v = 0; v < kVectors; ++v) {
-        std::byte* const target = groups[v / kRowVectors][column].bytes + offset_in_row(v);
-        store(kAdds ? load<V>(target) + sums_[c][v] : sums_[c][v], target);
+    for (std::size_t g = 0; g < kGroups; ++g) {
+      std::byte* const group = output + groups[g];
+#pragma GCC unroll 12
+      for (std::size_t i = 0; i < kColumns * kRowVectors; ++i) {
+        const V sum = sums_[i / kRowVectors][g * kRowVectors + i % kRowVectors];
+        std::byte* const target = group + columns[i / kRowVectors] + offset_in_row(i);
+        store(kAdds ? load<V>(target) + sum : sum, target);
       }
     }
   }
@@ -109,20 +106,37 @@ class Block {
   V sums_[kColumns][kVectors];
 };
 
+// The blocks of some groups and of kColumns columns.
+template <class T>
+struct Strip {
+  const Row* rows;
+  const T* factors;
+  std::size_t inner;
+  std::byte* output;
+  const RowOffset *groups, *groups_end, *columns;
+};
+
 // Kept out of line, so that nothing else competes for the registers.
 template <class T, bool kAdds, std::size_t kGroups, std::size_t kColumns>
-HWY_NOINLINE void multiply_block(const Row* rows, const T* factors, std::size_t inner, Row* output,
-                                 const std::uint16_t* group_rows,
-                                 const std::uint16_t* column_rows) {
-  const Block<T, kGroups, kColumns> block(rows, factors, inner);
-  block.template write<kAdds>(output, group_rows, column_rows);
+HWY_NOINLINE void multiply_strip(const Strip<T>& strip) {
+  const std::size_t inner = strip.inner;
+  const Row* rows = strip.rows;
+  const RowOffset* groups = strip.groups;
+  do {
+    const Block<T, kGroups, kColumns> block(rows, strip.factors, inner);
+    RowOffset columns[kColumns];
+#pragma GCC unroll 6
+    for (std::size_t c = 0; c < kColumns; ++c) columns[c] = strip.columns[c];
+    block.template write<kAdds>(strip.output, groups, columns);
+    rows += kGroups * inner;
+  } while ((groups += kGroups) != strip.groups_end);
 }
 
 // One function for each size of block.
 template <class T, bool kAdds, std::size_t... kShapes>
 constexpr auto list_block_functions(std::index_sequence<kShapes...>) {
   return std::array{
-      &multiply_block<T, kAdds, kShapes / kBlockColumns + 1, kShapes % kBlockColumns + 1>...};
+      &multiply_strip<T, kAdds, kShapes / kBlockColumns + 1, kShapes % kBlockColumns + 1>...};
 }
 
 // Cuts groups or columns into the fewest blocks of at most kMost, as even as can be: 16 columns
@@ -147,23 +161,28 @@ void multiply(const RowProduct& given) {
   const std::size_t groups = product.group_rows.size(), columns = product.column_rows.size();
   const EvenBlocks<kBlockGroups> group_blocks(groups);
   const EvenBlocks<kBlockColumns> column_blocks(columns);
-  const std::size_t blocks = product.batch_rows.size() * group_blocks.count * column_blocks.count;
+  const std::size_t blocks = product.batch_rows.size() * column_blocks.count;
   Requests<T> reads(product.to_read, blocks), writes(product.to_write, blocks);
 
+  const std::size_t inner = product.inner;
+  const RowOffset* const group_rows = product.group_rows.data();
   const Row* rows = product.input;
-  const T* matrix = reinterpret_cast<const T*>(product.matrix);
-  for (const std::size_t batch_row : product.batch_rows) {
-    for (std::size_t g = 0, height; g < groups; g += height, rows += height * product.inner) {
-      height = group_blocks.size_at(g);
-      for (std::size_t c = 0, width; c < columns; c += width) {
-        width = column_blocks.size_at(c);
-        reads.make_some();
-        writes.make_some();
-        functions[(height - 1) * kBlockColumns + width - 1](
-            rows, matrix + c * product.inner, product.inner, product.output + batch_row,
-            &product.group_rows[g], &product.column_rows[c]);
-      }
+  const T* factors = reinterpret_cast<const T*>(product.matrix);
+  for (const RowOffset batch_row : product.batch_rows) {
+    for (std::size_t column = 0, width; column < columns; column += width) {
+      width = column_blocks.size_at(column);
+      reads.make_some();
+      writes.make_some();
+      const auto multiply_groups = [&](std::size_t first, std::size_t end) {
+        if (first == end) return;
+        functions[(group_blocks.size_at(first) - 1) * kBlockColumns + width - 1](
+            {rows + first * inner, factors, inner, product.output->bytes + batch_row,
+             group_rows + first, group_rows + end, &product.column_rows[column]});
+      };
+      multiply_groups(0, group_blocks.in_larger);
+      multiply_groups(group_blocks.in_larger, groups);
+      factors += width * inner;
     }
-    matrix += columns * product.inner;
+    rows += groups * inner;
   }
 }

@@ -17,6 +17,9 @@ struct alignas(kRowBytes) Row {
   std::byte bytes[kRowBytes];
 };
 
+// From one row of a buffer to another, in bytes, which saves the kernel a multiplication.
+using RowOffset = std::uint32_t;
+
 constexpr std::uint64_t lanes_of(ElementType type) {
   return kRowBytes / size_of(type);
 }
@@ -74,7 +77,7 @@ struct RowProduct {
   const std::byte* matrix = nullptr;
   Row* output = nullptr;
   std::size_t inner = 0;
-  std::span<const std::uint16_t> batch_rows, group_rows, column_rows;
+  std::span<const RowOffset> batch_rows, group_rows, column_rows;
   bool adds = false;  // To what the output holds.
   // Requested a few at a time, so that they arrive while the arithmetic goes on.
   LinesAhead to_read = {}, to_write = {};
