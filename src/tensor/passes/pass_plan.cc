@@ -32,9 +32,9 @@ PassKind kind_of(const ProductShape& shape, const TileFit& first_step) {
   return fills_lanes ? PassKind::kPanel : PassKind::kDirect;
 }
 
-// What a step costs: a part that idle lanes of a tile make dearer, and a part that they do not.
+// What a step costs: a part that a slow tile makes dearer, and a part that it does not.
 struct StepCost {
-  double on_full_lanes = 0, fixed = 0;
+  double at_full_speed = 0, fixed = 0;
 };
 
 StepCost step_cost(PassKind kind, const ProductShape& shape) {
@@ -54,6 +54,11 @@ StepCost step_cost(PassKind kind, const ProductShape& shape) {
                  kCostOfPackedElement * packed};
 }
 
+// The share of their full speed at which the steps of a tile run.
+double speed_of(const TileFit& tile, std::uint64_t lanes) {
+  return lane_use(tile.spectators(), lanes) * (tile.rows() > kCachedTileRows ? kSpeedBeyondCache : 1);
+}
+
 // Whether a tile should take one more step. It stops short of leaving threads without a tile.
 bool may_extend(const TileFit& tile, const TileFit& longer, std::uint64_t threads,
                 std::uint64_t lanes) {
@@ -68,12 +73,12 @@ struct Stretch {
   std::size_t steps = 0;
   double cost = 0;
   std::uint64_t output_elements = 0;
-  double lane_use = 1;
+  double speed = 1;
 };
 using Stretches = boost::container::small_vector<Stretch, 4>;
 
 // The longest pass over the first steps, and the shorter ones that may be better: those that end on
-// a smaller tensor, or keep more lanes busy, than all the longer ones.
+// a smaller tensor, or run faster, than all the longer ones.
 Stretches possible_passes(Modes modes, std::span<const RunStep> steps, unsigned threads,
                           ElementType type) {
   const std::uint64_t lanes = lanes_of(type);
@@ -83,17 +88,17 @@ Stretches possible_passes(Modes modes, std::span<const RunStep> steps, unsigned 
   const PassKind kind = kind_of(shape_of(modes, steps.front(), type), tile);
   StepCost cost;
   for (std::size_t count = 1;; ++count) {
-    const double use = lane_use(tile.spectators(), lanes);
+    const double speed = speed_of(tile, lanes);
     const StepCost step = step_cost(kind, shape_of(modes, steps[count - 1], type));
-    cost = {cost.on_full_lanes + step.on_full_lanes, cost.fixed + step.fixed};
+    cost = {cost.at_full_speed + step.at_full_speed, cost.fixed + step.fixed};
     apply(steps[count - 1], modes);
     const std::uint64_t elements = volume(modes);
     while (!found.empty() && found.back().output_elements >= elements &&
-           found.back().lane_use <= use) {
+           found.back().speed <= speed) {
       found.pop_back();
     }
     const double moving = kCostOfPassRow * elements / lanes;
-    found.push_back({count, cost.on_full_lanes / use + cost.fixed + moving, elements, use});
+    found.push_back({count, cost.at_full_speed / speed + cost.fixed + moving, elements, speed});
 
     if (kind != PassKind::kTile || count == steps.size()) return found;
     TileFit longer = tile;
@@ -189,7 +194,7 @@ void RunPlan::add_pass(std::span<const RunStep> steps) {
     const ProductShape shape = shape_of(modes_, step, sized_for_);
     const StepCost cost = step_cost(pass.kind, shape);
     cost_.multiply_adds += shape.multiply_adds();
-    weighted += kCostOfStep + cost.on_full_lanes / lane_use(tile.spectators(), lanes) + cost.fixed;
+    weighted += kCostOfStep + cost.at_full_speed / speed_of(tile, lanes) + cost.fixed;
     apply(step, modes_);
   }
   pass.output_elements = volume(modes_);

@@ -103,23 +103,15 @@ std::vector<RowOffset> row_offsets_of(const Modes& modes, const Layout& layout) 
   return offsets;
 }
 
-Chunks chunks_of(const Modes& across, const Layout& chunk, const Layout& tensor, ElementType type) {
+Chunks chunks_of(const Modes& across, const Layout& chunk, const Layout& tensor) {
   Chunks chunks{.starts = offsets_of<Location>(across, tensor)};
   chunks.rows.resize(volume(chunk.modes));
   const Loops loops = loops_over(shared_with(tensor.modes, chunk.modes), {&tensor, &chunk});
-  // A small tensor in one part was just written, or soon will be again, so its lines are at hand.
-  const bool cached = volume(tensor.modes) * size_of(type) <= kCachedBytes &&
-                      std::ranges::none_of(tensor.strides, part_of);
   for (Odometer at(loops); RowPlace & place : chunks.rows) {
     place = {at[0], at[1]};
     at.advance();
-    const bool new_line =
-        chunks.lines.empty() || place.location >= chunks.lines.back() + lanes_of(type);
-    if (new_line && !cached) chunks.lines.push_back(place.location);
   }
-  chunks.lines.shrink_to_fit();
   chunks.stretch = stretch_of(chunks.rows);
-  chunks.ragged = volume(line_modes(tensor, type)) % lanes_of(type) != 0;
   return chunks;
 }
 
@@ -147,7 +139,6 @@ TileStep tables_of(const RunStep& step, const StepModes& modes, const Modes& acr
 }  // namespace
 
 TileTables::TileTables(const PassPlan& plan, const Layout& input, const Layout& output) {
-  const ElementType type = plan.first_shape.element;
   const Modes outer = outer_spectators(plan, input, output);
   spectators = loops_over(outer, {&input, &output});
   const StageCutter cutter(plan, input, output, outer);
@@ -156,7 +147,7 @@ TileTables::TileTables(const PassPlan& plan, const Layout& input, const Layout& 
   // From the last step to the first, `next` is the layout that a step must write.
   const Modes& last_across = cuts.back().across;
   Layout next = Layout::dense(without(without(output.modes, outer), last_across));
-  output_chunks = chunks_of(last_across, next, output, type);
+  output_chunks = chunks_of(last_across, next, output);
   steps.resize(plan.steps.size());
   stages.resize(cuts.size());
   for (std::size_t s = cuts.size(); s-- > 0;) {
@@ -169,7 +160,7 @@ TileTables::TileTables(const PassPlan& plan, const Layout& input, const Layout& 
       steps[i] = tables_of(step, modes, across, next);
       next = Layout::dense(order_before(modes));
     }
-    if (s == 0) input_chunks = chunks_of(across, next, input, type);
+    if (s == 0) input_chunks = chunks_of(across, next, input);
     next = Layout::dense(followed_by(across, next.modes));
   }
 }
@@ -177,7 +168,7 @@ TileTables::TileTables(const PassPlan& plan, const Layout& input, const Layout& 
 Bytes TileTables::table_bytes() const {
   Bytes bytes = heap_bytes(spectators) + heap_bytes(stages) + heap_bytes(steps);
   for (const Chunks* chunks : {&input_chunks, &output_chunks}) {
-    bytes += heap_bytes(chunks->starts) + heap_bytes(chunks->rows) + heap_bytes(chunks->lines);
+    bytes += heap_bytes(chunks->starts) + heap_bytes(chunks->rows);
   }
   for (const TileStage& stage : stages) bytes += heap_bytes(stage.chunk_rows);
   for (const TileStep& step : steps) {

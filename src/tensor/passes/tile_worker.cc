@@ -7,13 +7,9 @@ void boost(ElementType type, std::span<Row> rows, std::int64_t log2) {
   if (log2 != 0) multiply_by(type, std::as_writable_bytes(rows), power_of_two(log2));
 }
 
-// The share of the lines that one of several steps requests.
-LinesAhead share_of(LinesAhead lines, std::size_t step, std::size_t steps) {
-  const std::uint32_t count = lines.rows.size();
-  if (count == 0 || steps == 1) return lines;
-  const std::uint32_t first = count * step / steps, end = count * (step + 1) / steps;
-  lines.rows = lines.rows.subspan(first, end - first);
-  return lines;
+template <class Lanes>
+TilePlaces places_of(const Lanes& lanes, const Chunks& chunks, std::size_t chunk) {
+  return {{lanes.data(), lanes.size()}, chunks.starts[chunk], chunks.rows, chunks.stretch};
 }
 
 }  // namespace
@@ -26,24 +22,6 @@ void TileTally::include(const TileTally& other) {
   }
   output.include(other.output);
   underflowed |= other.underflowed;
-}
-
-// These are only hints: a line that is left out or named twice costs time alone.
-void TileWorker::Lanes::find_lines(const Chunks& chunks, std::uint64_t line_elements) {
-  if (chunks.lines.empty() || all.empty()) return;
-  for (const Location lane : all) {
-    if (lines.empty() || lane - lines.back() >= line_elements) lines.push_back(lane);
-  }
-  if (chunks.ragged && lines.back() != all.back()) lines.push_back(all.back());
-}
-
-TilePlaces TileWorker::Lanes::places(const Chunks& chunks, std::size_t chunk) const {
-  return {{all.data(), all.size()}, chunks.starts[chunk], chunks.rows, chunks.stretch};
-}
-
-LinesAhead TileWorker::Lanes::lines_ahead(const Part* parts, const Chunks& chunks,
-                                          std::size_t chunk) const {
-  return {parts, {lines.data(), lines.size()}, chunks.starts[chunk], chunks.lines};
 }
 
 std::uint64_t TileWorker::scratch_rows(std::uint64_t tile_rows) {
@@ -67,82 +45,56 @@ TileWorker::TileWorker(const TileTables& tables, const PassData& data,
 void TileWorker::process(std::uint64_t first_spectator, std::uint64_t end) {
   const std::uint64_t lanes = lanes_of(data_.element);
   Odometer spectator(tables_.spectators, first_spectator);
-  std::uint64_t left = end - first_spectator;
-  for (Tile tile = take_tile(spectator, std::min(left, lanes)); left > 0;) {
-    left -= std::min(left, lanes);
-    const Tile next = take_tile(spectator, std::min(left, lanes));
-    process(tile, next);
-    tile = next;
+  for (std::uint64_t first = first_spectator; first < end; first += lanes) {
+    Tile tile;
+    for (; tile.input.size() < std::min(lanes, end - first); spectator.advance()) {
+      tile.input.push_back(spectator[0]);
+      tile.output.push_back(spectator[1]);
+    }
+    process(tile);
   }
 }
 
-TileWorker::Tile TileWorker::take_tile(Odometer& spectator, std::uint64_t lanes) const {
-  Tile tile;
-  for (std::size_t lane = 0; lane < lanes; ++lane, spectator.advance()) {
-    tile.input.all.push_back(spectator[0]);
-    tile.output.all.push_back(spectator[1]);
-  }
-  tile.input.find_lines(tables_.input_chunks, lanes_of(data_.element));
-  tile.output.find_lines(tables_.output_chunks, lanes_of(data_.element));
-  return tile;
-}
-
-void TileWorker::process(const Tile& tile, const Tile& next) {
+void TileWorker::process(const Tile& tile) {
   double& weighed_output = tally.before.back().squares;
-  apply_stages(tile, next);
+  apply_stages(tile);
   if (weigh_ == Weigh::kHeavyTiles && !weighing_ &&
       (read_squares_ > kHeavierTile * tally.before[0].squares ||
        written_.squares > kHeavierTile * weighed_output)) {
     weighing_ = true;
-    apply_stages(tile, next);
+    apply_stages(tile);
   }
   if (weighing_) weighed_output += written_.squares;
   tally.output.include(written_);
   weighing_ = weigh_ == Weigh::kAllTiles;
 }
 
-void TileWorker::apply_stages(const Tile& tile, const Tile& next) {
+void TileWorker::apply_stages(const Tile& tile) {
   read_squares_ = 0;
   written_ = {};
   for (std::size_t stage = 0; stage < tables_.stages.size(); ++stage) {
     for (std::size_t chunk = 0; chunk < tables_.stages[stage].chunk_rows.size(); ++chunk) {
-      apply_stage(stage, chunk, tile, next);
+      apply_stage(stage, chunk, tile);
     }
   }
 }
 
-// While it multiplies, the first stage requests the lines of its next chunk, and the last stage
-// those that this chunk will be written to.
-void TileWorker::apply_stage(std::size_t index, std::size_t chunk, const Tile& tile,
-                             const Tile& next) {
+void TileWorker::apply_stage(std::size_t index, std::size_t chunk, const Tile& tile) {
   const auto& [begin, end, chunk_rows] = tables_.stages[index];
   const bool first = index == 0, last = index + 1 == tables_.stages.size();
-  LinesAhead to_read, to_write;
-  if (first) {
-    const bool more = chunk + 1 < chunk_rows.size();
-    to_read = (more ? tile : next)
-                  .input.lines_ahead(data_.input.parts.data(), tables_.input_chunks,
-                                     more ? chunk + 1 : 0);
-  }
-  if (last) to_write = tile.output.lines_ahead(data_.output.data(), tables_.output_chunks, chunk);
-
   Row* rows = first ? gather(tile, chunk)
                     : tiles_[(index + 1) % 2] + chunk * tables_.steps[begin].input_rows();
   for (std::size_t step = begin; step < end; ++step) {
-    RowProduct product{.output = chunks_[(step - begin + 1) % 2],
-                       .to_read = share_of(to_read, step - begin, end - begin),
-                       .to_write = share_of(to_write, step - begin, end - begin)};
     // The last stage has no use for its tile, which so can hold a chunk that is too large.
-    if (step + 1 == end && (!last || tables_.steps[step].output_rows() > kChunkRows)) {
-      product.output = tiles_[index % 2] + chunk_rows[chunk];
-    }
-    apply_step(step, chunk, rows, product);
-    rows = product.output;
+    const bool to_tile = step + 1 == end && (!last || tables_.steps[step].output_rows() > kChunkRows);
+    Row* const output = to_tile ? tiles_[index % 2] + chunk_rows[chunk] : chunks_[(step - begin + 1) % 2];
+    apply_step(step, chunk, rows, output);
+    rows = output;
   }
   if (last) scatter(tile, chunk, rows);
 }
 
-void TileWorker::apply_step(std::size_t index, std::size_t chunk, Row* input, RowProduct& product) {
+void TileWorker::apply_step(std::size_t index, std::size_t chunk, Row* input, Row* output) {
   const TileStep& step = tables_.steps[index];
   const PackedOperand& operand = operands_[index];
   const std::size_t first_term = step.first_matrices[chunk] * step.inner;
@@ -155,17 +107,18 @@ void TileWorker::apply_step(std::size_t index, std::size_t chunk, Row* input, Ro
     tally.before[index].squares += weighed.squares;
     tally.before[index].weighted_squares += weighed.weighted_squares;
   }
-  product.input = input;
-  product.matrix = operand.elements + first_term * step.column_rows.size() * size_of(data_.element);
-  product.inner = step.inner;
-  product.batch_rows = step.batch_rows;
-  product.group_rows = step.group_rows;
-  product.column_rows = step.column_rows;
-  simd_.multiply(product);
+  const Bytes matrix = first_term * step.column_rows.size() * size_of(data_.element);
+  simd_.multiply({.input = input,
+                  .matrix = operand.elements + matrix,
+                  .output = output,
+                  .inner = step.inner,
+                  .batch_rows = step.batch_rows,
+                  .group_rows = step.group_rows,
+                  .column_rows = step.column_rows});
 }
 
 Row* TileWorker::gather(const Tile& tile, std::size_t chunk) {
-  const TilePlaces places = tile.input.places(tables_.input_chunks, chunk);
+  const TilePlaces places = places_of(tile.input, tables_.input_chunks, chunk);
   Row* const rows = places.rows.size() > kChunkRows ? tiles_[1] : chunks_[0];
   simd_.gather(data_.input, places, rows);
   if (weigh_ == Weigh::kHeavyTiles && !weighing_) {
@@ -176,7 +129,7 @@ Row* TileWorker::gather(const Tile& tile, std::size_t chunk) {
 }
 
 void TileWorker::scatter(const Tile& tile, std::size_t chunk, Row* rows) {
-  const TilePlaces places = tile.output.places(tables_.output_chunks, chunk);
+  const TilePlaces places = places_of(tile.output, tables_.output_chunks, chunk);
   const std::span written(rows, places.rows.size());
   boost(data_.element, written, operands_.back().boost_log2);
   simd_.scatter(rows, places, data_.output);

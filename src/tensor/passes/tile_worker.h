@@ -45,26 +45,15 @@ class TileWorker {
   TileTally tally;
 
  private:
-  // Where a tile's lanes are in one tensor.
-  struct Lanes {
-    using Locations = boost::container::static_vector<Location, kMostLanes + 1>;
-
-    void find_lines(const Chunks& chunks, std::uint64_t line_elements);
-    TilePlaces places(const Chunks& chunks, std::size_t chunk) const;
-    LinesAhead lines_ahead(const Part* parts, const Chunks& chunks, std::size_t chunk) const;
-
-    Locations all, lines;  // The second has one for each cache line.
-  };
-
+  // Where a tile's lanes are in the input and in the output.
   struct Tile {
-    Lanes input, output;
+    boost::container::static_vector<Location, kMostLanes> input, output;
   };
 
-  Tile take_tile(Odometer& spectator, std::uint64_t lanes) const;
-  void process(const Tile& tile, const Tile& next);
-  void apply_stages(const Tile& tile, const Tile& next);
-  void apply_stage(std::size_t stage, std::size_t chunk, const Tile& tile, const Tile& next);
-  void apply_step(std::size_t step, std::size_t chunk, Row* input, RowProduct& product);
+  void process(const Tile& tile);
+  void apply_stages(const Tile& tile);
+  void apply_stage(std::size_t stage, std::size_t chunk, const Tile& tile);
+  void apply_step(std::size_t step, std::size_t chunk, Row* input, Row* output);
   Row* gather(const Tile& tile, std::size_t chunk);
   void scatter(const Tile& tile, std::size_t chunk, Row* rows);
 

@@ -6,36 +6,8 @@
 // (ad, bd), exchanges the two parts once, and goes on to add (ac, bc) to (-bd, ad). So it is the
 // real loop twice, with one shuffle between.
 
-constexpr std::size_t kBlockGroups = kRowVectors == 1 ? 4 : 1;
-constexpr std::size_t kBlockColumns = kRowVectors <= 2 ? 6 : 2;
-
-// Spreads the requests for some cache lines over a product's blocks. All at once they would stall
-// the core.
-template <class T>
-class Requests {
- public:
-  Requests(const LinesAhead& lines, std::size_t blocks)
-      : lines_(lines), per_block_(lines.rows.empty() ? 0 : divide_up(lines.rows.size(), blocks)) {}
-
-  HWY_INLINE void make_some() {
-    constexpr int kIntoL2 = 2;
-    if (done_ == lines_.rows.size()) return;
-    const std::size_t end = std::min(done_ + per_block_, lines_.rows.size());
-    for (const Location lane : lines_.lanes) {
-      for (std::size_t row = done_; row < end; ++row) {
-        const Location location = lines_.start + lane + lines_.rows[row];
-        __builtin_prefetch(lines_.parts[part_of(location)].as<T>() + offset_of(location), 0,
-                           kIntoL2);
-      }
-    }
-    done_ = end;
-  }
-
- private:
-  const LinesAhead lines_;
-  const std::size_t per_block_;
-  std::size_t done_ = 0;
-};
+constexpr std::size_t kBlockGroups = 4 / kRowVectors;
+constexpr std::size_t kBlockColumns = kRowVectors == 1 ? 6 : 3;
 
 // What a term does with the sum so far.
 enum class Sum { kStarted, kContinued, kTurned };
@@ -78,28 +50,26 @@ class Block {
   template <Sum kFirst>
   HWY_INLINE void add_terms(const Row* rows, const Real* factors, std::size_t inner) {
     add_term<kFirst>(rows, factors, inner);
-    for (const Row* const end = rows + inner; ++rows != end;) {
-      add_term<Sum::kContinued>(rows, factors += kParts, inner);
+#pragma GCC unroll 1
+    for (std::size_t k = 1; k < inner; ++k) {
+      add_term<Sum::kContinued>(rows + k, factors + k * kParts, inner);
     }
   }
 
+  // With 16 registers there is room for the factors and one value at a time.
   template <Sum kSum>
   HWY_INLINE void add_term(const Row* rows, const Real* factors, std::size_t inner) {
-    V values[kVectors];
-#pragma GCC unroll 4
-    for (std::size_t v = 0; v < kVectors; ++v) {
-      values[v] = load<V>(rows[v / kRowVectors * inner].bytes + offset_in_row(v));
-    }
-#pragma GCC unroll 6
-    for (std::size_t c = 0; c < kColumns; ++c) {
+    constexpr bool kByValue = kRowVectors > 1;
+#pragma GCC unroll 24
+    for (std::size_t i = 0; i < kColumns * kVectors; ++i) {
+      const std::size_t v = kByValue ? i / kColumns : i % kVectors;
+      const std::size_t c = kByValue ? i % kColumns : i / kVectors;
+      const V value = load<V>(rows[v / kRowVectors * inner].bytes + offset_in_row(v));
       const V factor = broadcast(factors[c * inner * kParts]);
-#pragma GCC unroll 4
-      for (std::size_t v = 0; v < kVectors; ++v) {
-        V& sum = sums_[c][v];
-        if (kSum == Sum::kStarted) sum = values[v] * factor;
-        if (kSum == Sum::kContinued) sum = multiply_add(values[v], factor, sum);
-        if (kSum == Sum::kTurned) sum = multiply_alternate(values[v], factor, swap_parts(sum));
-      }
+      V& sum = sums_[c][v];
+      if (kSum == Sum::kStarted) sum = value * factor;
+      if (kSum == Sum::kContinued) sum = multiply_add(value, factor, sum);
+      if (kSum == Sum::kTurned) sum = multiply_alternate(value, factor, swap_parts(sum));
     }
   }
 
@@ -161,8 +131,6 @@ void multiply(const RowProduct& given) {
   const std::size_t groups = product.group_rows.size(), columns = product.column_rows.size();
   const EvenBlocks<kBlockGroups> group_blocks(groups);
   const EvenBlocks<kBlockColumns> column_blocks(columns);
-  const std::size_t blocks = product.batch_rows.size() * column_blocks.count;
-  Requests<T> reads(product.to_read, blocks), writes(product.to_write, blocks);
 
   const std::size_t inner = product.inner;
   const RowOffset* const group_rows = product.group_rows.data();
@@ -171,8 +139,6 @@ void multiply(const RowProduct& given) {
   for (const RowOffset batch_row : product.batch_rows) {
     for (std::size_t column = 0, width; column < columns; column += width) {
       width = column_blocks.size_at(column);
-      reads.make_some();
-      writes.make_some();
       const auto multiply_groups = [&](std::size_t first, std::size_t end) {
         if (first == end) return;
         functions[(group_blocks.size_at(first) - 1) * kBlockColumns + width - 1](

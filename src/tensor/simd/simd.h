@@ -62,14 +62,6 @@ struct TilePlaces {
 // The largest number such that the rows come in stretches of so many consecutive locations.
 std::uint64_t stretch_of(std::span<const RowPlace> rows);
 
-// Cache lines that will soon be needed: those at the sums of `start`, a row and a lane.
-struct LinesAhead {
-  const Part* parts = nullptr;
-  std::span<const Location> lanes;
-  Location start = 0;
-  std::span<const Location> rows;
-};
-
 // output[batch_rows[b] + group_rows[g] + column_rows[c]] =
 //     the sum over k of input[b][g][k] * matrix[b][c][k], for k below `inner`.
 struct RowProduct {
@@ -79,8 +71,6 @@ struct RowProduct {
   std::size_t inner = 0;
   std::span<const RowOffset> batch_rows, group_rows, column_rows;
   bool adds = false;  // To what the output holds.
-  // Requested a few at a time, so that they arrive while the arithmetic goes on.
-  LinesAhead to_read = {}, to_write = {};
 };
 
 struct WeighedRows {
