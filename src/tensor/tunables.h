@@ -14,7 +14,8 @@ inline constexpr std::uint64_t kRowBytes = 64;
 inline constexpr std::uint64_t kLeastLanes = 4;
 
 // Rows in a tile. A thread has two tiles, which should stay in its L2 cache. Beyond the second
-// number they do not on every processor, and the steps are taken to run at this share of their speed.
+// number they do not on every processor, and the steps are taken to run at this share of their
+// speed.
 inline constexpr std::uint64_t kTileRows = 8192, kCachedTileRows = 4096;
 inline constexpr double kSpeedBeyondCache = 0.9;
 
@@ -22,7 +23,7 @@ inline constexpr double kSpeedBeyondCache = 0.9;
 inline constexpr std::uint64_t kFilledTileRows = 1024;
 
 // Rows in a chunk. A thread has two chunks, which should stay in its L1 cache.
-inline constexpr std::uint64_t kChunkRows = 512;
+inline constexpr std::uint64_t kChunkRows = 256;
 
 // Each element of an operand is used for at least this many rows of a chunk, if the tile has them.
 inline constexpr std::uint64_t kChunkGroups = 4;
@@ -33,6 +34,12 @@ inline constexpr std::uint64_t kRaggedLaneRows = 8;
 
 // Vectors shorter than this are not worth transposing.
 inline constexpr std::uint64_t kLeastSquareBytes = 16;
+
+// The most cache lines that are requested ahead of one chunk's copy.
+inline constexpr std::uint64_t kMostLinesAhead = 1024;
+
+// A tensor of up to this size stays in the L2 cache from one pass to the next.
+inline constexpr std::uint64_t kCachedBytes = 256 * 1024;
 
 // Elements of all the operands of one tile pass, which share the cache with the tiles.
 inline constexpr std::uint64_t kTileOperandElements = 16384;

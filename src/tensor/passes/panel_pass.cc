@@ -91,7 +91,8 @@ class PanelPass::Panel {
       output_columns_[i] = {column[kOutput], i};
       column_rows_[i] = i * sizeof(Row);
     }
-    for (std::uint64_t group = 0; group < groups_; ++group) group_rows_[group] = group * columns_ * sizeof(Row);
+    for (std::uint64_t group = 0; group < groups_; ++group)
+      group_rows_[group] = group * columns_ * sizeof(Row);
   }
 
   std::span<const Location> lanes(const RowLocations& locations, std::uint64_t group) const {

@@ -56,7 +56,8 @@ StepCost step_cost(PassKind kind, const ProductShape& shape) {
 
 // The share of their full speed at which the steps of a tile run.
 double speed_of(const TileFit& tile, std::uint64_t lanes) {
-  return lane_use(tile.spectators(), lanes) * (tile.rows() > kCachedTileRows ? kSpeedBeyondCache : 1);
+  return lane_use(tile.spectators(), lanes) *
+         (tile.rows() > kCachedTileRows ? kSpeedBeyondCache : 1);
 }
 
 // Whether a tile should take one more step. It stops short of leaving threads without a tile.

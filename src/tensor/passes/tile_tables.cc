@@ -103,7 +103,7 @@ std::vector<RowOffset> row_offsets_of(const Modes& modes, const Layout& layout) 
   return offsets;
 }
 
-Chunks chunks_of(const Modes& across, const Layout& chunk, const Layout& tensor) {
+Chunks chunks_of(const Modes& across, const Layout& chunk, const Layout& tensor, ElementType type) {
   Chunks chunks{.starts = offsets_of<Location>(across, tensor)};
   chunks.rows.resize(volume(chunk.modes));
   const Loops loops = loops_over(shared_with(tensor.modes, chunk.modes), {&tensor, &chunk});
@@ -112,6 +112,17 @@ Chunks chunks_of(const Modes& across, const Layout& chunk, const Layout& tensor)
     at.advance();
   }
   chunks.stretch = stretch_of(chunks.rows);
+  chunks.ragged = volume(line_modes(tensor, type)) % lanes_of(type) != 0;
+
+  // A small tensor in one part was just written, or soon will be again, so its lines are at hand.
+  const bool in_one_part = std::ranges::none_of(tensor.strides, part_of);
+  if (in_one_part && volume(tensor.modes) * size_of(type) <= kCachedBytes) return chunks;
+  for (const RowPlace& place : chunks.rows) {
+    if (chunks.lines.size() == kMostLinesAhead) break;
+    if (chunks.lines.empty() || place.location >= chunks.lines.back() + lanes_of(type)) {
+      chunks.lines.push_back(place.location);
+    }
+  }
   return chunks;
 }
 
@@ -139,6 +150,7 @@ TileStep tables_of(const RunStep& step, const StepModes& modes, const Modes& acr
 }  // namespace
 
 TileTables::TileTables(const PassPlan& plan, const Layout& input, const Layout& output) {
+  const ElementType type = plan.first_shape.element;
   const Modes outer = outer_spectators(plan, input, output);
   spectators = loops_over(outer, {&input, &output});
   const StageCutter cutter(plan, input, output, outer);
@@ -147,7 +159,7 @@ TileTables::TileTables(const PassPlan& plan, const Layout& input, const Layout& 
   // From the last step to the first, `next` is the layout that a step must write.
   const Modes& last_across = cuts.back().across;
   Layout next = Layout::dense(without(without(output.modes, outer), last_across));
-  output_chunks = chunks_of(last_across, next, output);
+  output_chunks = chunks_of(last_across, next, output, type);
   steps.resize(plan.steps.size());
   stages.resize(cuts.size());
   for (std::size_t s = cuts.size(); s-- > 0;) {
@@ -160,7 +172,7 @@ TileTables::TileTables(const PassPlan& plan, const Layout& input, const Layout& 
       steps[i] = tables_of(step, modes, across, next);
       next = Layout::dense(order_before(modes));
     }
-    if (s == 0) input_chunks = chunks_of(across, next, input);
+    if (s == 0) input_chunks = chunks_of(across, next, input, type);
     next = Layout::dense(followed_by(across, next.modes));
   }
 }
@@ -168,7 +180,7 @@ TileTables::TileTables(const PassPlan& plan, const Layout& input, const Layout& 
 Bytes TileTables::table_bytes() const {
   Bytes bytes = heap_bytes(spectators) + heap_bytes(stages) + heap_bytes(steps);
   for (const Chunks* chunks : {&input_chunks, &output_chunks}) {
-    bytes += heap_bytes(chunks->starts) + heap_bytes(chunks->rows);
+    bytes += heap_bytes(chunks->starts) + heap_bytes(chunks->rows) + heap_bytes(chunks->lines);
   }
   for (const TileStage& stage : stages) bytes += heap_bytes(stage.chunk_rows);
   for (const TileStep& step : steps) {

@@ -25,6 +25,8 @@ struct Chunks {
   std::vector<Location> starts;  // In the order in which the stage works.
   std::vector<RowPlace> rows;    // From a chunk's start, in the order of memory.
   std::uint64_t stretch = 1;     // As stretch_of(rows).
+  std::vector<Location> lines;   // One of those rows for each cache line, if worth requesting.
+  bool ragged = false;           // Whether rows may start within cache lines.
 };
 
 struct TileStep {

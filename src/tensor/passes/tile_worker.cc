@@ -7,8 +7,15 @@ void boost(ElementType type, std::span<Row> rows, std::int64_t log2) {
   if (log2 != 0) multiply_by(type, std::as_writable_bytes(rows), power_of_two(log2));
 }
 
-template <class Lanes>
-TilePlaces places_of(const Lanes& lanes, const Chunks& chunks, std::size_t chunk) {
+// The share of the lines that one of several steps requests.
+LinesAhead share_of(LinesAhead lines, std::uint32_t step, std::uint32_t steps) {
+  const std::uint32_t count = lines.addresses.size();
+  if (count == 0 || steps == 1) return lines;
+  const std::uint32_t first = count * step / steps, end = count * (step + 1) / steps;
+  return {lines.addresses.subspan(first, end - first), lines.offset};
+}
+
+TilePlaces places_of(const LaneLocations& lanes, const Chunks& chunks, std::size_t chunk) {
   return {{lanes.data(), lanes.size()}, chunks.starts[chunk], chunks.rows, chunks.stretch};
 }
 
@@ -45,56 +52,75 @@ TileWorker::TileWorker(const TileTables& tables, const PassData& data,
 void TileWorker::process(std::uint64_t first_spectator, std::uint64_t end) {
   const std::uint64_t lanes = lanes_of(data_.element);
   Odometer spectator(tables_.spectators, first_spectator);
-  for (std::uint64_t first = first_spectator; first < end; first += lanes) {
+  std::uint64_t left = end - first_spectator;
+  const auto take_tile = [&] {
     Tile tile;
-    for (; tile.input.size() < std::min(lanes, end - first); spectator.advance()) {
+    for (; left > 0 && tile.input.size() < lanes; --left, spectator.advance()) {
       tile.input.push_back(spectator[0]);
       tile.output.push_back(spectator[1]);
     }
-    process(tile);
+    return tile;
+  };
+  for (Tile tile = take_tile(), next; !tile.input.empty(); tile = next) {
+    next = take_tile();
+    process(tile, next);
   }
 }
 
-void TileWorker::process(const Tile& tile) {
+void TileWorker::process(const Tile& tile, const Tile& next) {
   double& weighed_output = tally.before.back().squares;
-  apply_stages(tile);
+  apply_stages(tile, next);
   if (weigh_ == Weigh::kHeavyTiles && !weighing_ &&
       (read_squares_ > kHeavierTile * tally.before[0].squares ||
        written_.squares > kHeavierTile * weighed_output)) {
     weighing_ = true;
-    apply_stages(tile);
+    apply_stages(tile, next);
   }
   if (weighing_) weighed_output += written_.squares;
   tally.output.include(written_);
   weighing_ = weigh_ == Weigh::kAllTiles;
 }
 
-void TileWorker::apply_stages(const Tile& tile) {
+void TileWorker::apply_stages(const Tile& tile, const Tile& next) {
   read_squares_ = 0;
   written_ = {};
+  reading_.move_to(tile.input);
+  writing_.move_to(tile.output);
   for (std::size_t stage = 0; stage < tables_.stages.size(); ++stage) {
     for (std::size_t chunk = 0; chunk < tables_.stages[stage].chunk_rows.size(); ++chunk) {
-      apply_stage(stage, chunk, tile);
+      apply_stage(stage, chunk, tile, next);
     }
   }
 }
 
-void TileWorker::apply_stage(std::size_t index, std::size_t chunk, const Tile& tile) {
+// While it multiplies, the first stage requests the lines of its next chunk, and the last stage
+// those that this chunk will be written to.
+void TileWorker::apply_stage(std::size_t index, std::size_t chunk, const Tile& tile,
+                             const Tile& next) {
   const auto& [begin, end, chunk_rows] = tables_.stages[index];
   const bool first = index == 0, last = index + 1 == tables_.stages.size();
+  const bool more = chunk + 1 < chunk_rows.size();
+  if (first && !more) reading_.move_to(next.input);
+  const LinesAhead to_read = first ? reading_.lines_of(more ? chunk + 1 : 0) : LinesAhead();
+  const LinesAhead to_write = last ? writing_.lines_of(chunk) : LinesAhead();
+
   Row* rows = first ? gather(tile, chunk)
                     : tiles_[(index + 1) % 2] + chunk * tables_.steps[begin].input_rows();
   for (std::size_t step = begin; step < end; ++step) {
     // The last stage has no use for its tile, which so can hold a chunk that is too large.
-    const bool to_tile = step + 1 == end && (!last || tables_.steps[step].output_rows() > kChunkRows);
-    Row* const output = to_tile ? tiles_[index % 2] + chunk_rows[chunk] : chunks_[(step - begin + 1) % 2];
-    apply_step(step, chunk, rows, output);
-    rows = output;
+    const bool to_tile =
+        step + 1 == end && (!last || tables_.steps[step].output_rows() > kChunkRows);
+    RowProduct product{
+        .output = to_tile ? tiles_[index % 2] + chunk_rows[chunk] : chunks_[(step - begin + 1) % 2],
+        .to_read = share_of(to_read, step - begin, end - begin),
+        .to_write = share_of(to_write, step - begin, end - begin)};
+    apply_step(step, chunk, rows, product);
+    rows = product.output;
   }
   if (last) scatter(tile, chunk, rows);
 }
 
-void TileWorker::apply_step(std::size_t index, std::size_t chunk, Row* input, Row* output) {
+void TileWorker::apply_step(std::size_t index, std::size_t chunk, Row* input, RowProduct& product) {
   const TileStep& step = tables_.steps[index];
   const PackedOperand& operand = operands_[index];
   const std::size_t first_term = step.first_matrices[chunk] * step.inner;
@@ -107,14 +133,13 @@ void TileWorker::apply_step(std::size_t index, std::size_t chunk, Row* input, Ro
     tally.before[index].squares += weighed.squares;
     tally.before[index].weighted_squares += weighed.weighted_squares;
   }
-  const Bytes matrix = first_term * step.column_rows.size() * size_of(data_.element);
-  simd_.multiply({.input = input,
-                  .matrix = operand.elements + matrix,
-                  .output = output,
-                  .inner = step.inner,
-                  .batch_rows = step.batch_rows,
-                  .group_rows = step.group_rows,
-                  .column_rows = step.column_rows});
+  product.input = input;
+  product.matrix = operand.elements + first_term * step.column_rows.size() * size_of(data_.element);
+  product.inner = step.inner;
+  product.batch_rows = step.batch_rows;
+  product.group_rows = step.group_rows;
+  product.column_rows = step.column_rows;
+  simd_.multiply(product);
 }
 
 Row* TileWorker::gather(const Tile& tile, std::size_t chunk) {

@@ -4,7 +4,7 @@
 #include <array>
 #include <boost/container/static_vector.hpp>
 
-#include "tensor/passes/tile_tables.h"
+#include "tensor/passes/lookahead.h"
 
 namespace harrow {
 
@@ -47,13 +47,13 @@ class TileWorker {
  private:
   // Where a tile's lanes are in the input and in the output.
   struct Tile {
-    boost::container::static_vector<Location, kMostLanes> input, output;
+    LaneLocations input, output;
   };
 
-  void process(const Tile& tile);
-  void apply_stages(const Tile& tile);
-  void apply_stage(std::size_t stage, std::size_t chunk, const Tile& tile);
-  void apply_step(std::size_t step, std::size_t chunk, Row* input, Row* output);
+  void process(const Tile& tile, const Tile& next);
+  void apply_stages(const Tile& tile, const Tile& next);
+  void apply_stage(std::size_t stage, std::size_t chunk, const Tile& tile, const Tile& next);
+  void apply_step(std::size_t step, std::size_t chunk, Row* input, RowProduct& product);
   Row* gather(const Tile& tile, std::size_t chunk);
   void scatter(const Tile& tile, std::size_t chunk, Row* rows);
 
@@ -63,6 +63,8 @@ class TileWorker {
   const PackedOperands& operands_;
   // Stages write the two tiles in turn, and the steps within a stage the two chunks.
   std::array<Row*, 2> tiles_, chunks_;
+  Lookahead reading_{data_.element, data_.input.parts, tables_.input_chunks};
+  Lookahead writing_{data_.element, data_.output, tables_.output_chunks};
   Weigh weigh_;
   bool weighing_;
   double read_squares_ = 0;  // Of the current tile, as is the next.

@@ -9,6 +9,33 @@
 constexpr std::size_t kBlockGroups = 4 / kRowVectors;
 constexpr std::size_t kBlockColumns = kRowVectors == 1 ? 6 : 3;
 
+// Spreads the requests for some cache lines over a product's blocks. All at once they would stall
+// the core.
+class Requests {
+ public:
+  Requests(const LinesAhead& lines, std::uint32_t blocks)
+      : next_(lines.addresses.data()),
+        end_(next_ + lines.addresses.size()),
+        offset_(lines.offset),
+        per_block_(next_ == end_ ? 0 : divide_up(lines.addresses.size(), blocks)) {}
+
+  HWY_INLINE void make_some() {
+    constexpr int kIntoL2 = 2;
+    const std::byte* const* next = next_;
+    if (next == end_) return;
+    next_ += std::min(per_block_, end_ - next);
+    do {
+      __builtin_prefetch(*next + offset_, 0, kIntoL2);
+    } while (++next != next_);
+  }
+
+ private:
+  const std::byte* const* next_;
+  const std::byte* const* end_;
+  Bytes offset_;
+  std::ptrdiff_t per_block_;
+};
+
 // What a term does with the sum so far.
 enum class Sum { kStarted, kContinued, kTurned };
 
@@ -84,6 +111,7 @@ struct Strip {
   std::size_t inner;
   std::byte* output;
   const RowOffset *groups, *groups_end, *columns;
+  Requests &reads, &writes;
 };
 
 // Kept out of line, so that nothing else competes for the registers.
@@ -93,6 +121,8 @@ HWY_NOINLINE void multiply_strip(const Strip<T>& strip) {
   const Row* rows = strip.rows;
   const RowOffset* groups = strip.groups;
   do {
+    strip.reads.make_some();
+    strip.writes.make_some();
     const Block<T, kGroups, kColumns> block(rows, strip.factors, inner);
     RowOffset columns[kColumns];
 #pragma GCC unroll 6
@@ -122,15 +152,16 @@ struct EvenBlocks {
 };
 
 template <class T>
-void multiply(const RowProduct& given) {
+void multiply(const RowProduct& product) {
   constexpr std::make_index_sequence<kBlockGroups * kBlockColumns> kShapes;
   static constexpr auto kReplacing = list_block_functions<T, false>(kShapes);
   static constexpr auto kAdding = list_block_functions<T, true>(kShapes);
-  const RowProduct product = given;  // So that the compiler knows that no store changes it.
   const auto& functions = product.adds ? kAdding : kReplacing;
   const std::size_t groups = product.group_rows.size(), columns = product.column_rows.size();
   const EvenBlocks<kBlockGroups> group_blocks(groups);
   const EvenBlocks<kBlockColumns> column_blocks(columns);
+  const std::size_t blocks = product.batch_rows.size() * group_blocks.count * column_blocks.count;
+  Requests reads(product.to_read, blocks), writes(product.to_write, blocks);
 
   const std::size_t inner = product.inner;
   const RowOffset* const group_rows = product.group_rows.data();
@@ -143,7 +174,7 @@ void multiply(const RowProduct& given) {
         if (first == end) return;
         functions[(group_blocks.size_at(first) - 1) * kBlockColumns + width - 1](
             {rows + first * inner, factors, inner, product.output->bytes + batch_row,
-             group_rows + first, group_rows + end, &product.column_rows[column]});
+             group_rows + first, group_rows + end, &product.column_rows[column], reads, writes});
       };
       multiply_groups(0, group_blocks.in_larger);
       multiply_groups(group_blocks.in_larger, groups);

@@ -62,6 +62,12 @@ struct TilePlaces {
 // The largest number such that the rows come in stretches of so many consecutive locations.
 std::uint64_t stretch_of(std::span<const RowPlace> rows);
 
+// Cache lines that will soon be needed: the one at `offset` bytes from each address.
+struct LinesAhead {
+  std::span<const std::byte* const> addresses;
+  Bytes offset = 0;
+};
+
 // output[batch_rows[b] + group_rows[g] + column_rows[c]] =
 //     the sum over k of input[b][g][k] * matrix[b][c][k], for k below `inner`.
 struct RowProduct {
@@ -71,6 +77,8 @@ struct RowProduct {
   std::size_t inner = 0;
   std::span<const RowOffset> batch_rows, group_rows, column_rows;
   bool adds = false;  // To what the output holds.
+  // Requested a few at a time, so that they arrive while the arithmetic goes on.
+  LinesAhead to_read = {}, to_write = {};
 };
 
 struct WeighedRows {
