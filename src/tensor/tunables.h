@@ -22,8 +22,9 @@ inline constexpr double kSpeedBeyondCache = 0.9;
 // A smaller tile takes in spectators up to this many rows, to spread the cost of starting one.
 inline constexpr std::uint64_t kFilledTileRows = 1024;
 
-// Rows in a chunk. A thread has two chunks, which should stay in its L1 cache.
-inline constexpr std::uint64_t kChunkRows = 256;
+// Rows in a chunk. A thread has two chunks, which should stay in its L1 cache. Modes of 2 do best
+// with 256 rows, but modes of 3 do better with 486 than with 162.
+inline constexpr std::uint64_t kChunkRows = 500;
 
 // Each element of an operand is used for at least this many rows of a chunk, if the tile has them.
 inline constexpr std::uint64_t kChunkGroups = 4;
