@@ -4,7 +4,7 @@
 #include <array>
 #include <boost/container/static_vector.hpp>
 
-#include "tensor/passes/tile_tables.h"
+#include "tensor/passes/lookahead.h"
 
 namespace harrow {
 
@@ -45,22 +45,11 @@ class TileWorker {
   TileTally tally;
 
  private:
-  // Where a tile's lanes are in one tensor.
-  struct Lanes {
-    using Locations = boost::container::static_vector<Location, kMostLanes + 1>;
-
-    void find_lines(const Chunks& chunks, std::uint64_t line_elements);
-    TilePlaces places(const Chunks& chunks, std::size_t chunk) const;
-    LinesAhead lines_ahead(const Part* parts, const Chunks& chunks, std::size_t chunk) const;
-
-    Locations all, lines;  // The second has one for each cache line.
-  };
-
+  // Where a tile's lanes are in the input and in the output.
   struct Tile {
-    Lanes input, output;
+    LaneLocations input, output;
   };
 
-  Tile take_tile(Odometer& spectator, std::uint64_t lanes) const;
   void process(const Tile& tile, const Tile& next);
   void apply_stages(const Tile& tile, const Tile& next);
   void apply_stage(std::size_t stage, std::size_t chunk, const Tile& tile, const Tile& next);
@@ -74,6 +63,8 @@ class TileWorker {
   const PackedOperands& operands_;
   // Stages write the two tiles in turn, and the steps within a stage the two chunks.
   std::array<Row*, 2> tiles_, chunks_;
+  Lookahead reading_{data_.element, data_.input.parts, tables_.input_chunks};
+  Lookahead writing_{data_.element, data_.output, tables_.output_chunks};
   Weigh weigh_;
   bool weighing_;
   double read_squares_ = 0;  // Of the current tile, as is the next.
