@@ -1,0 +1,120 @@
+#include "network/norms/real_form.h"
+
+#include <algorithm>
+#include <map>
+
+#include "network/tunables.h"
+
+namespace harrow::norms {
+namespace {
+
+constexpr IndexId kNone = UINT32_MAX;
+
+class Merger {
+ public:
+  Merger(const Network& given, const Holders& holders, const Mirror& mirror)
+      : given_(given), mirror_(mirror), uses_(holders.size()), renamed_(holders.size(), kNone) {
+    for (IndexId index = 0; index < holders.size(); ++index) uses_[index] = holders[index].size();
+    for (const IndexId index : given.output) ++uses_[index];
+  }
+
+  void add_site(Site site) {
+    std::map<IndexId, std::size_t> own_uses;
+    for (const TensorId tensor : site.tensors()) {
+      for (const IndexId index : given_.inputs[tensor]) ++own_uses[index];
+    }
+    std::vector<Leg> legs;
+    Indices axes;
+    for (const auto& [index, count] : own_uses) {
+      const IndexId image = mirror_.indices[index];
+      if (count == uses_[index] || image < index) continue;
+      const bool seen = renamed_[index] != kNone;
+      legs.push_back({index, image, seen && image != index});
+      if (!seen) renamed_[index] = form_.add_index(legs.back().size(given_));
+      axes.push_back(renamed_[index]);
+    }
+    const bool is_real = site.hermitian;
+    add_tensor(recipe_for(given_, std::move(site), std::move(legs)), std::move(axes), is_real);
+  }
+
+  RealForm finish() {
+    std::map<IndexId, IndexId> turned_back;
+    for (const IndexId index : given_.output) {
+      const IndexId image = mirror_.indices[index];
+      if (image <= index) continue;
+      for (const IndexId end : {index, image})
+        turned_back[end] = form_.add_index(given_.sizes[end]);
+      add_tensor(change_of_basis(given_, {index, image, true}),
+                 {renamed_[index], turned_back[index], turned_back[image]}, false);
+    }
+    Network& real = form_.network;
+    real.element = ElementType::kFloat64;
+    for (const IndexId index : given_.output) {
+      real.output.push_back(turned_back.contains(index) ? turned_back[index] : renamed_[index]);
+    }
+    form_.has_imaginary_part = chain_ != kNone;
+    if (form_.has_imaginary_part) real.output.push_back(chain_);
+    return std::move(form_);
+  }
+
+ private:
+  void add_tensor(Recipe recipe, Indices axes, bool is_real) {
+    if (!is_real) {
+      recipe.link = chain_ == kNone ? Link::kFirst : Link::kMiddle;
+      if (chain_ != kNone) axes.push_back(chain_);
+      axes.push_back(chain_ = form_.add_index(2));
+    }
+    form_.recipes.push_back(std::move(recipe));
+    form_.network.inputs.push_back(std::move(axes));
+  }
+
+  const Network& given_;
+  const Mirror& mirror_;
+  RealForm form_;
+  std::vector<std::size_t> uses_;  // By index: its axes, and the output's.
+  Indices renamed_;        // By index that is a leg: its own or its bond's in the real form.
+  IndexId chain_ = kNone;  // The last index of the chain so far.
+};
+
+bool all_small(const LeafReader& leaves, Bytes memory) {
+  std::uint64_t largest = 0;
+  for (TensorId leaf = 0; leaf < leaves.tensors(); ++leaf) {
+    largest = std::max(largest, leaves.elements(leaf));
+  }
+  return largest <= kLargestMirroredTensor && SiteEntries::memory_for(largest) <= memory;
+}
+
+}  // namespace
+
+Recipe recipe_for(const Network& given, std::optional<Site> site, std::vector<Leg> legs) {
+  Recipe recipe{std::move(site), std::move(legs)};
+  for (const Leg& leg : recipe.legs) recipe.shape.push_back(leg.size(given));
+  return recipe;
+}
+
+Recipe change_of_basis(const Network& given, const Leg& bond) {
+  return recipe_for(given, std::nullopt,
+                    {bond, {bond.index, bond.index}, {bond.image, bond.image}});
+}
+
+IndexId RealForm::add_index(std::uint64_t size) {
+  network.sizes.push_back(size);
+  network.labels.emplace_back();
+  return network.sizes.size() - 1;
+}
+
+std::optional<RealForm> merged_form(const Network& given, const Path& leaf_file, Bytes memory) {
+  LeafReader leaves(leaf_file);
+  if (!all_small(leaves, memory)) return std::nullopt;
+  const Holders holders = holders_of(given);
+  const std::optional<Mirror> mirror = find_mirror(given, holders, leaves);
+  if (!mirror) return std::nullopt;
+  std::vector<Site> sites = group_into_sites(given, holders, *mirror, leaves);
+  if (std::ranges::count(sites, false, &Site::hermitian) > kMostComplexSites) return std::nullopt;
+
+  Merger merger(given, holders, *mirror);
+  for (Site& site : sites) merger.add_site(std::move(site));
+  return merger.finish();
+}
+
+}  // namespace harrow::norms
