@@ -4,6 +4,7 @@
 #include "base/error.h"
 #include "plan/plan.h"
 #include "plan/testing/networks.h"
+#include "plan/tunables.h"
 
 namespace harrow {
 namespace {
@@ -161,6 +162,19 @@ TEST(MakePlan, FitsAStripWhoseWidestTensorsLiveOnlyInsidePhases) {
 
 TEST(MakePlan, RefusesANetworkThatNoClusterCouldHold) {
   EXPECT_THAT(refusal(peps_norm(Lattice::kSquare, 30, 30, 8), kCluster), HasSubstr("no cluster"));
+}
+
+TEST(MakePlan, ACheckRepeatsTheWorkThatSlicesShare) {
+  Network network = circuit(4, 40);
+  const std::uint32_t apart = network.inputs.size();
+  add_index(network, 2, {apart, apart + 1});
+  const ClusterProfile alone;
+  Plan plan = make_plan(network, alone, {.sliced = {network.inputs.back()[0]}});
+  retime(plan, alone);
+  const Seconds once = plan.prediction.time - kJobTime;
+  plan.checks = {.runs = {Rounding::kPlain, Rounding::kPerturbed}, .first_runs = 2};
+  retime(plan, alone);
+  EXPECT_NEAR((plan.prediction.time - kJobTime) / once, 2, 0.01);
 }
 
 TEST(MakePlan, NamesTheBadPairOfAPath) {
