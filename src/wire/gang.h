@@ -22,7 +22,7 @@ struct GangSpec {
   Rank rank = 0;
   std::vector<Address> members;  // Their HTTP addresses, by rank.
   Bytes memory_cap = 0;          // Of this member's node, if known. It sizes the links' buffers.
-  unsigned threads = 1;          // That compute on it. One alone may read its own small messages.
+  unsigned threads = 1;          // That compute on it. They decide how its bytes are moved.
 };
 
 // The time for forming ran out.

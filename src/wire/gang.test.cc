@@ -6,7 +6,7 @@
 #include <random>
 #include <thread>
 
-#include "wire/gang/formation.h"
+#include "wire/gang/tcp_transport.h"
 #include "wire/http_client.h"
 #include "wire/testing/local_gang.h"
 #include "wire/tunables.h"
@@ -95,10 +95,46 @@ Socket send_raw(const Address& to, std::span<const std::byte> bytes) {
 
 TEST(Gang, MessagesArriveInOrderHoweverTheyAreCut) {
   LocalGang gang(5);
-  for (const unsigned threads : {1, 2}) {
+  for (const unsigned threads : {1, 2, 16}) {
     gang.set_threads(threads);
     exchange_everywhere(gang, {1, 8, 16 * KiB, 256 * KiB, 256 * KiB + 9, 3, 4 * MiB + 1, 100});
   }
+}
+
+TEST(Gang, ALinkHasAsManyStreamsAsItsSmallerEndHasThreads) {
+  LocalGang gang(2);
+  for (const auto& [dialler, listener] : {std::pair{16u, 16u}, {16u, 3u}, {1u, 8u}}) {
+    const auto spec = [&, dialler, listener](Rank rank) {
+      GangSpec spec = gang.spec(rank, Epoch{dialler + listener});
+      spec.threads = rank == 0 ? dialler : listener;
+      return spec;
+    };
+    auto forming = std::async([&] { return gang.port(1).form(spec(1), 60s); });
+    wire::Lobby lobby{wire::Signer(gang.kSecret)};
+    auto links = wire::link_up(spec(0), "127.0.0.1", lobby, 60s, {});
+    EXPECT_EQ(links[1].size(), std::min(dialler, listener));
+
+    const std::vector<Bytes> sizes{5, 9 * MiB + 1, 600 * KiB, 1, 2 * MiB};
+    std::jthread other([&] { exchange(*forming.get(), sizes); });
+    exchange(*wire::make_tcp_transport(spec(0), std::move(links), {}), sizes);
+  }
+}
+
+TEST(Gang, StripesThatChangeStreamsBreakTheGang) {
+  LocalGang gang(2);
+  gang.set_threads(2);
+  auto forming = std::async([&] { return gang.port(1).form(gang.spec(1, Epoch{1}), 60s); });
+  wire::Lobby lobby{wire::Signer(gang.kSecret)};
+  auto links = wire::link_up(gang.spec(0, Epoch{1}), "127.0.0.1", lobby, 60s, {});
+  std::swap(links[1].at(0), links[1].at(1));
+  std::swap(links[1][0].socket, links[1][1].socket);
+  const auto sender = wire::make_tcp_transport(gang.spec(0, Epoch{1}), std::move(links), {});
+  const auto receiver = forming.get();
+  Message out = random_message(1, MiB), in(MiB);
+  sender->send(1, {out}, 0);
+  receiver->receive(0, {in}, 0);
+  EXPECT_TRUE(failure_of([&] { receiver->wait(); }).damaged);
+  sender->abort();
 }
 
 TEST(Gang, ALinkPassesBetweenItsTwoReadersWithoutLosingAMessage) {
@@ -261,13 +297,13 @@ TEST(Gang, DamageToAnyByteOnTheWireBreaksTheGang) {
     auto links = wire::link_up(gang.spec(0, Epoch{damaged}), "127.0.0.1", lobby, 60s, {});
     Message frame(kFrame + 1), in(kContent);
     frame[0] = std::byte{kContent};
-    wire::Seal seal(links[1].send_key);
+    wire::Seal seal(links[1][0].send_key);
     seal.begin_message();
     seal.add(std::span(frame).first(8 + kContent));
     const std::uint64_t sum = seal.finish();
     std::memcpy(&frame[8 + kContent], &sum, sizeof sum);
     frame[damaged] ^= std::byte{0x10};
-    links[1].socket.write(frame);
+    links[1][0].socket.write(frame);
 
     const auto member = forming.get();
     member->receive(0, {in}, 7);
@@ -291,7 +327,7 @@ TEST(Gang, WithTlsALinkTakesOnlyMessagesWithItsOwnMacInTheirOwnPlace) {
         std::async([&] { return gang.port(1).form(gang.spec(1, Epoch{9u + trick}), 60s); });
     wire::Lobby lobby{wire::Signer(gang.kSecret, wire::SealKind::kMac)};
     auto links = wire::link_up(gang.spec(0, Epoch{9u + trick}), "127.0.0.1", lobby, 60s, {});
-    wire::SealKey key = trick == kReflected ? links[1].receive_key : links[1].send_key;
+    wire::SealKey key = trick == kReflected ? links[1][0].receive_key : links[1][0].send_key;
     if (trick == kOnlyChecksummed) key.kind = wire::SealKind::kChecksum;
     wire::Seal seal(key);
     std::array<std::uint64_t, 3> frame{8, 42, 0};
@@ -300,7 +336,7 @@ TEST(Gang, WithTlsALinkTakesOnlyMessagesWithItsOwnMacInTheirOwnPlace) {
       seal.add(std::as_bytes(std::span(frame).first(2)));
       if (!second || trick != kRepeated) frame[2] = seal.finish();
       if (second && trick == kChanged) ++frame[1];
-      links[1].socket.write(std::as_bytes(std::span(frame)));
+      links[1][0].socket.write(std::as_bytes(std::span(frame)));
     }
 
     const auto member = forming.get();

@@ -1,7 +1,8 @@
 // One member's links to the rest of its gang. This is the seam where RDMA would come in.
 //
-// Messages between two members arrive in the order sent, and the receiver knows each one's length.
-// They move straight from and into the caller's memory: large ones in the background, while a small
+// Sends to a member meet its receives in the order posted, though they may complete in another.
+// The receiver knows each message's length.
+// Messages move straight from and into the caller's memory: large ones in the background, while a small
 // one may be read only when its receiver next polls or waits. A message waits at its sender until a
 // receive is posted for it, without holding up other peers or the other direction.
 // A message that completes is intact and comes from this gang's epoch; otherwise the gang breaks.

@@ -109,9 +109,22 @@ inline constexpr Bytes kLeastLinkBuffer = 256 * KiB;
 inline constexpr Bytes kCapPerSocketMemory = 8;
 inline constexpr Bytes kAmpleLinkBuffer = 4 * MiB;
 
-// A link moves this much at a time, so that it is checksummed while in cache, and so that other
-// links, and the compute thread that posted it, soon get their turn.
+// A member has a thread for its links for each one that computes, up to what fills 200 Gb/s.
+inline constexpr unsigned kMostLinkThreads = 16;
+// Its links have this many streams together for each such thread, since an exchange may use only a
+// few of them. More would hold more bytes in flight: each stream has at least one packet.
+inline constexpr unsigned kStreamsPerThread = 4;
+// A message is cut into stripes of at least this size.
+inline constexpr Bytes kLeastStripe = 256 * KiB;
+
+// A stream moves this much at a time, so that it is checksummed while in cache, and so that the
+// compute thread that posted it soon goes on.
 inline constexpr Bytes kLinkTurn = 256 * KiB;
+// One of the links' own threads moves this much before it turns to another stream.
+inline constexpr Bytes kThreadTurn = 1 * MiB;
+
+// A message of up to this size is moved by whoever posts it, which is sooner than waking a thread.
+inline constexpr Bytes kTinyMessage = 16 * KiB;
 
 // On loopback, a message of up to this size waits for the computing thread to read it, which saves
 // waking another. It holds an exchange's gathered 128 KiB, and fits the least buffer.

@@ -17,64 +17,67 @@ std::span<std::byte> bytes_of_field(std::uint64_t& field) {
 }  // namespace
 
 template <typename Visit>
-void Channel::Cursor::walk(const Transport::Buffers& frame, Bytes end, Visit visit) {
-  while (offset < end) {
-    const std::span<std::byte> rest = frame[stretch].subspan(within);
-    const std::size_t count = std::min<Bytes>(rest.size(), end - offset);
+void Channel::walk(Cursor& cursor, Bytes end, Visit visit) {
+  const Stripe& stripe = queue_.front();
+  const Bytes content_end = kFieldSize + stripe.size;
+  const auto take = [&](std::span<std::byte> rest, Bytes limit) {
+    const std::size_t count = std::min<Bytes>(rest.size(), std::min(limit, end) - cursor.offset);
     if (count > 0) visit(rest.first(count));
-    offset += count;
-    within += count;
-    if (count == rest.size()) {
-      ++stretch;
-      within = 0;
-    }
+    cursor.offset += count;
+    return count;
+  };
+  if (cursor.offset < kFieldSize) take(bytes_of_field(length_field_).subspan(cursor.offset), end);
+  while (cursor.offset < std::min(content_end, end)) {
+    const std::span<std::byte> buffer = stripe.message->buffers[cursor.buffer];
+    cursor.within += take(buffer.subspan(cursor.within), content_end);
+    if (cursor.within == buffer.size()) cursor = {cursor.offset, cursor.buffer + 1, 0};
   }
+  if (cursor.offset < end) take(bytes_of_field(seal_field_).subspan(cursor.offset - content_end), end);
 }
 
-void Channel::post(Transport::Buffers buffers, Transport::Ticket ticket) {
-  Bytes size = 0;
-  for (const auto& stretch : buffers) size += stretch.size();
-  buffers.insert(buffers.begin(), bytes_of_field(length_field_));
-  buffers.push_back(bytes_of_field(seal_field_));
-  queue_.push_back({std::move(buffers), size, ticket});
-}
-
-void Channel::advance(Socket& socket, std::vector<Transport::Ticket>& completed) {
-  for (Bytes turn = 0; !queue_.empty() && turn < kLinkTurn;) {
-    if (!begun_) begin_message();
+void Channel::advance(Socket& socket, Bytes most, std::vector<Transport::Ticket>& completed) {
+  for (Bytes moved = 0; !queue_.empty() && moved < most;) {
+    if (!begun_) begin_stripe();
     const Bytes count = move_some(socket);
     if (count == 0) return;
-    if (turn == 0) moved_at_.store(Clock::now(), std::memory_order_relaxed);
-    turn += count;
-    if (moved_.offset == queue_.front().content_size + 2 * kFieldSize) {
-      completed.push_back(queue_.front().ticket);
+    if (moved == 0) moved_at_.store(Clock::now(), std::memory_order_relaxed);
+    moved += count;
+    if (moved_.offset == queue_.front().size + 2 * kFieldSize) {
+      Message& message = *queue_.front().message;
+      if (--message.stripes_left == 0) completed.push_back(message.ticket);
       queue_.pop_front();
       begun_ = false;
     }
   }
 }
 
-void Channel::begin_message() {
-  begun_ = true;
+void Channel::begin_stripe() {
+  const Stripe& stripe = queue_.front();
+  const Transport::Buffers& buffers = stripe.message->buffers;
+  moved_ = {.within = stripe.begin};
+  while (moved_.within > 0 && moved_.within >= buffers[moved_.buffer].size()) {
+    moved_.within -= buffers[moved_.buffer++].size();
+  }
+  sealed_ = moved_;
+  length_field_ = stripe.message->size;
   seal_.begin_message();
-  moved_ = sealed_ = {};
-  length_field_ = queue_.front().content_size;
+  begun_ = true;
 }
 
 Bytes Channel::move_some(Socket& socket) {
-  const Message& message = queue_.front();
   // The seal goes with the content's last bytes, rather than in a packet of its own.
-  const Bytes left = message.content_size + 2 * kFieldSize - moved_.offset;
+  const Bytes left = queue_.front().size + 2 * kFieldSize - moved_.offset;
   const Bytes end = moved_.offset + (left <= kLinkTurn + 2 * kFieldSize ? left : kLinkTurn);
   boost::container::static_vector<iovec, IOV_MAX> parts;
-  Cursor(moved_).walk(message.frame, end, [&](std::span<std::byte> piece) {
-    if (parts.size() < parts.capacity()) parts.push_back({piece.data(), piece.size()});
+  Cursor ahead = moved_;
+  walk(ahead, end, [&](std::span<std::byte> stretch) {
+    if (parts.size() < parts.capacity()) parts.push_back({stretch.data(), stretch.size()});
   });
 
   const std::span<const iovec> offered(parts.data(), parts.size());
   if (direction_ == Direction::kOut) seal_up_to(end);
   const Bytes count = direction_ == Direction::kOut ? socket.write(offered) : socket.read(offered);
-  moved_.walk(message.frame, moved_.offset + count, [](std::span<std::byte>) {});
+  walk(moved_, moved_.offset + count, [](std::span<std::byte>) {});
   if (direction_ == Direction::kIn) {
     seal_up_to(moved_.offset);
     check_received();
@@ -83,21 +86,20 @@ Bytes Channel::move_some(Socket& socket) {
 }
 
 void Channel::seal_up_to(Bytes offset) {
-  const Message& message = queue_.front();
-  const Bytes covered = kFieldSize + message.content_size;
-  if (sealed_.offset == covered) return;
-  sealed_.walk(message.frame, std::min(offset, covered),
-               [this](std::span<std::byte> piece) { seal_.add(piece); });
+  const Bytes covered = kFieldSize + queue_.front().size;
+  if (sealed_.offset >= std::min(offset, covered)) return;
+  walk(sealed_, std::min(offset, covered), [this](auto stretch) { seal_.add(stretch); });
   if (sealed_.offset < covered) return;
   (direction_ == Direction::kOut ? seal_field_ : expected_seal_) = seal_.finish();
 }
 
 void Channel::check_received() const {
-  const Bytes expected = queue_.front().content_size;
+  const Stripe& stripe = queue_.front();
+  const Bytes expected = stripe.message->size;
   if (moved_.offset >= kFieldSize && length_field_ != expected) {
     throw Corrupt("a message has {} bytes where {} were expected", length_field_, expected);
   }
-  if (moved_.offset == expected + 2 * kFieldSize && seal_field_ != expected_seal_) {
+  if (moved_.offset == stripe.size + 2 * kFieldSize && seal_field_ != expected_seal_) {
     throw Corrupt("a message of {} bytes arrived damaged", expected);
   }
 }

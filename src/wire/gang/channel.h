@@ -1,12 +1,14 @@
-// One direction of a link: a queue of messages, moved between the caller's memory and the socket.
+// One direction of a stream: a queue of stripes, moved between the caller's memory and the socket.
 //
-// On the wire a message is its length (8 bytes), its content, and a seal (8 bytes) on both.
-// Nothing is read until a receive is posted, so TCP's own window holds the sender back, and nothing
-// is ever written outside the posted buffers.
+// A *stripe* is a message, or one of the consecutive parts into which a large one is cut to travel
+// on several streams at once. On the wire it is the whole message's length (8 bytes), its own
+// content, and a seal (8 bytes) on both. Nothing is read until a receive is posted, so TCP's own
+// window holds the sender back, and nothing is ever written outside the posted buffers.
 #pragma once
 
 #include <atomic>
 #include <deque>
+#include <memory>
 
 #include "wire/gang/seal.h"
 #include "wire/socket.h"
@@ -14,18 +16,31 @@
 
 namespace harrow::wire {
 
+struct Message {
+  Transport::Buffers buffers;
+  Transport::Ticket ticket = 0;
+  Bytes size = 0;
+  std::atomic<std::size_t> stripes_left = 0;
+};
+
+struct Stripe {
+  std::shared_ptr<Message> message;
+  Bytes begin = 0;  // Within the message.
+  Bytes size = 0;
+};
+
 // For one thread at a time. Must not move.
 class Channel {
  public:
   Channel(Direction direction, const SealKey& key) : direction_(direction), seal_(key) {}
 
   bool idle() const { return queue_.empty(); }
-  Bytes next_size() const { return queue_.front().content_size; }  // Unless idle.
-  void post(Transport::Buffers buffers, Transport::Ticket ticket);
+  Bytes next_size() const { return queue_.front().size; }  // Unless idle.
+  void post(Stripe stripe) { queue_.push_back(std::move(stripe)); }
 
-  // Moves about one turn's bytes, or as many as the socket allows. Adds the tickets of finished
-  // messages to `completed`. Throws Unavailable or Corrupt.
-  void advance(Socket& socket, std::vector<Transport::Ticket>& completed);
+  // Moves about `most` bytes, or as many as the socket allows. Adds the tickets of the messages
+  // whose last stripe it finishes to `completed`. Throws Unavailable or Corrupt.
+  void advance(Socket& socket, Bytes most, std::vector<Transport::Ticket>& completed);
 
   // When bytes last moved. From any thread.
   Clock::time_point moved_at() const { return moved_at_.load(std::memory_order_relaxed); }
@@ -33,34 +48,28 @@ class Channel {
   void clear() { queue_.clear(); }
 
  private:
-  struct Message {
-    Transport::Buffers frame;  // The length, the caller's buffers, the seal.
-    Bytes content_size = 0;
-    Transport::Ticket ticket = 0;
-  };
-
-  // A place in the front message's frame.
+  // A place in the front stripe's frame.
   struct Cursor {
-    std::size_t stretch = 0;
-    std::size_t within = 0;
     Bytes offset = 0;
-
-    // Calls `visit` with each piece from here to `end`, and moves there.
-    template <typename Visit>
-    void walk(const Transport::Buffers& frame, Bytes end, Visit visit);
+    std::size_t buffer = 0;  // Of the message, in which the content goes on,
+    std::size_t within = 0;  // and where.
   };
 
-  void begin_message();
+  // Calls `visit` with each stretch of the frame from `cursor` to `end`, and moves it there.
+  template <typename Visit>
+  void walk(Cursor& cursor, Bytes end, Visit visit);
+
+  void begin_stripe();
   Bytes move_some(Socket& socket);
   void seal_up_to(Bytes offset);
   void check_received() const;
 
   const Direction direction_;
   Seal seal_;
-  std::deque<Message> queue_;
+  std::deque<Stripe> queue_;
   std::atomic<Clock::time_point> moved_at_{};
 
-  // Of the front message, once begun.
+  // Of the front stripe, once begun.
   bool begun_ = false;
   Cursor moved_;   // Through the socket.
   Cursor sealed_;  // Into the seal.

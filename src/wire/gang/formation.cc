@@ -4,7 +4,7 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 
-#include "wire/tunables.h"
+#include "wire/gang/sizing.h"
 #include "wire/watcher.h"
 
 namespace harrow::wire {
@@ -41,8 +41,9 @@ struct Attempt {
 
 class Formation {
  public:
-  Formation(const GangSpec& spec, Lobby& lobby)
+  Formation(const GangSpec& spec, const std::string& own_ip, Lobby& lobby)
       : spec_(spec),
+        own_ip_(own_ip),
         lobby_(lobby),
         signer_(lobby.signer()),
         member_(name_of(spec), spec.rank),
@@ -53,11 +54,11 @@ class Formation {
 
   ~Formation() { lobby_.stop_expecting(member_); }
 
-  std::vector<ProvenLink> run(const std::string& own_ip, Seconds timeout, std::stop_token stop) {
+  std::vector<ProvenLink> run(Seconds timeout, std::stop_token stop) {
     const auto deadline = Clock::now() + std::chrono::duration_cast<Clock::duration>(timeout);
     const auto keep_running = boost::asio::make_work_guard(loop_);
     const std::stop_callback on_stop(stop, [this] { loop_.stop(); });
-    for (Rank peer = spec_.rank + 1; peer < links_.size(); ++peer) dial(own_ip, peer);
+    for (Rank peer = spec_.rank + 1; peer < links_.size(); ++peer) dial(peer, 0);
     answer_visitors();
     while (unlinked_ > 0 && loop_.run_one_until(deadline) > 0) {
     }
@@ -69,10 +70,10 @@ class Formation {
  private:
   using Step = void (Formation::*)(Attempt&);
 
-  void dial(const std::string& own_ip, Rank peer) {
+  void dial(Rank peer, std::uint8_t stream) {
     try {
-      Attempt& attempt = begin(peer, Socket::connect(own_ip, spec_.members[peer]),
-                               signer_.hello(member_.first, spec_.rank, peer));
+      Attempt& attempt = begin(peer, Socket::connect(own_ip_, spec_.members[peer]),
+                               signer_.hello(member_.first, spec_.rank, peer, stream, streams_wanted(spec_)));
       when_ready(attempt, Direction::kOut, &Formation::say_hello);
     } catch (const Unavailable& error) {
       throw lost_link(peer, spec_.members[peer], error.what());
@@ -91,6 +92,8 @@ class Formation {
     if (!signer_.genuine(attempt.hello, attempt.answer)) throw Unavailable("its answer is false");
     attempt.say(signer_.proof(attempt.hello, attempt.answer));
     complete(attempt);
+    if (attempt.hello.stream > 0) return;
+    for (std::uint8_t next = 1; next < attempt.answer.streams; ++next) dial(attempt.peer, next);
   }
 
   void answer_visitors() {
@@ -107,7 +110,8 @@ class Formation {
   }
 
   void say_answer(Attempt& attempt) {
-    attempt.answer = signer_.answer(attempt.hello);
+    const unsigned streams = std::min<unsigned>(attempt.hello.streams_wanted, streams_wanted(spec_));
+    attempt.answer = signer_.answer(attempt.hello, streams);
     attempt.say(attempt.answer);
     when_ready(attempt, Direction::kIn, &Formation::hear_proof);
   }
@@ -119,12 +123,11 @@ class Formation {
     if (!signer_.genuine(attempt.hello, attempt.answer, attempt.proof)) {
       throw Unavailable("its proof is false");
     }
-    if (linked(attempt.peer)) throw Unavailable("it is linked already");
     complete(attempt);
   }
 
   Attempt& begin(Rank peer, Socket socket, const Hello& hello) {
-    socket.limit_buffers(link_buffer_bytes(links_.size(), spec_.memory_cap));
+    socket.limit_buffers(stream_buffer_bytes(spec_));
     return attempts_.emplace_back(loop_, peer, std::move(socket), hello);
   }
 
@@ -144,14 +147,21 @@ class Formation {
   }
 
   void complete(Attempt& attempt) {
+    ProvenLink& link = links_[attempt.peer];
+    if (link.empty()) link.resize(attempt.answer.streams);
+    const std::size_t stream = attempt.hello.stream;
+    if (stream >= link.size() || is_open(link[stream])) throw Unavailable("it is linked already");
     attempt.watcher.stop();
-    links_[attempt.peer] = {std::move(attempt.socket),
+    link[stream] = {std::move(attempt.socket),
                             signer_.seal_key(attempt.hello, attempt.answer, spec_.rank),
                             signer_.seal_key(attempt.hello, attempt.answer, attempt.peer)};
-    --unlinked_;
+    if (linked(attempt.peer)) --unlinked_;
   }
 
-  bool linked(Rank peer) const { return links_[peer].socket.descriptor() >= 0; }
+  static bool is_open(const ProvenStream& stream) { return stream.socket.descriptor() >= 0; }
+  bool linked(Rank peer) const {
+    return !links_[peer].empty() && std::ranges::all_of(links_[peer], is_open);
+  }
 
   GangNotFormed timed_out(Seconds timeout) const {
     std::vector<Rank> missing;
@@ -167,6 +177,7 @@ class Formation {
   }
 
   const GangSpec& spec_;
+  const std::string& own_ip_;
   Lobby& lobby_;
   const Signer& signer_;
   const Lobby::Member member_;
@@ -182,7 +193,7 @@ std::vector<ProvenLink> link_up(const GangSpec& spec, const std::string& own_ip,
                                 Seconds timeout, std::stop_token stop) {
   HARROW_CHECK(spec.rank < spec.members.size());
   try {
-    return Formation(spec, lobby).run(own_ip, timeout, std::move(stop));
+    return Formation(spec, own_ip, lobby).run(timeout, std::move(stop));
   } catch (const boost::system::system_error& error) {
     throw GangBroken("this node cannot join a gang: {}", error.what());
   }

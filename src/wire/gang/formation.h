@@ -1,16 +1,19 @@
 // Links one member to the rest of its gang, on the caller's thread: it dials every higher rank and
-// is dialled by every lower one, all at once.
+// is dialled by every lower one, all at once. The answer on a link's first stream says how many
+// more to dial.
 #pragma once
 
 #include "wire/gang/lobby.h"
 
 namespace harrow::wire {
 
-struct ProvenLink {
+struct ProvenStream {
   Socket socket;
   SealKey send_key;
   SealKey receive_key;
 };
+
+using ProvenLink = std::vector<ProvenStream>;  // In the same order at both ends.
 
 // By rank; the member's own entry is empty. Throws as GangPort::form does.
 std::vector<ProvenLink> link_up(const GangSpec& spec, const std::string& own_ip, Lobby& lobby,

@@ -28,15 +28,15 @@ Digest name_of(const GangSpec& spec) {
   return digest(bytes_of(encode(spec.job) + encode(spec.epoch) + encode(spec.members)));
 }
 
-Hello Signer::hello(const Digest& gang, Rank dialler, Rank listener) const {
-  Hello hello{.gang = gang, .dialler = dialler, .listener = listener, .nonce = new_nonce()};
+Hello Signer::hello(const Digest& gang, Rank dialler, Rank listener, std::uint8_t stream, std::uint8_t streams_wanted) const {
+  Hello hello{.stream = stream, .streams_wanted = streams_wanted, .gang = gang, .dialler = dialler, .listener = listener, .nonce = new_nonce()};
   hello.signature = sign("hello", hello, {});
   return hello;
 }
 
-Answer Signer::answer(const Hello& hello) const {
+Answer Signer::answer(const Hello& hello, std::uint8_t streams) const {
   const Nonce nonce = new_nonce();
-  return {nonce, sign("answer", hello, nonce)};
+  return {streams, nonce, sign(fmt::format("answer {}", streams), hello, nonce)};
 }
 
 Proof Signer::proof(const Hello& hello, const Answer& answer) const {
@@ -48,7 +48,7 @@ bool Signer::genuine(const Hello& hello) const {
 }
 
 bool Signer::genuine(const Hello& hello, const Answer& answer) const {
-  return same(answer.signature, sign("answer", hello, answer.nonce));
+  return same(answer.signature, sign(fmt::format("answer {}", answer.streams), hello, answer.nonce));
 }
 
 bool Signer::genuine(const Hello& hello, const Answer& answer, const Proof& given) const {

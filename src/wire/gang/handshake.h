@@ -2,7 +2,7 @@
 //
 //   dialler (the lower rank)                       listener
 //     Hello: gang, ranks, nonce, signature  ->     keeps it until its member asks
-//                                           <-     Answer: nonce, signature over both nonces
+//                                           <-     Answer: streams, nonce, signature over all
 //     Proof: signature over both nonces     ->
 //
 // Signatures are HMAC-SHA256 under the cluster's secret, which never crosses the wire. A recorded
@@ -22,7 +22,9 @@ using Nonce = std::array<char, 32>;
 
 // These are sent as they lie in memory, and have no padding.
 struct Hello {
-  std::array<std::byte, 4> protocol{kGangFirstByte};
+  std::array<std::byte, 2> protocol{kGangFirstByte};
+  std::uint8_t stream = 0;  // Of the link.
+  std::uint8_t streams_wanted = 1;
   Digest gang;
   Rank dialler = 0;
   Rank listener = 0;
@@ -31,6 +33,7 @@ struct Hello {
 };
 
 struct Answer {
+  std::uint8_t streams = 1;  // That the link is to have.
   Nonce nonce{};
   Digest signature;
 };
@@ -45,15 +48,15 @@ class Signer {
   explicit Signer(std::string secret, SealKind seals = SealKind::kChecksum)
       : secret_(std::move(secret)), seals_(seals) {}
 
-  Hello hello(const Digest& gang, Rank dialler, Rank listener) const;
-  Answer answer(const Hello& hello) const;
+  Hello hello(const Digest& gang, Rank dialler, Rank listener, std::uint8_t stream = 0, std::uint8_t streams_wanted = 1) const;
+  Answer answer(const Hello& hello, std::uint8_t streams) const;
   Proof proof(const Hello& hello, const Answer& answer) const;
 
   bool genuine(const Hello& hello) const;
   bool genuine(const Hello& hello, const Answer& answer) const;
   bool genuine(const Hello& hello, const Answer& answer, const Proof& proof) const;
 
-  // Seals what `sender` sends on this link, so that it fits no other link.
+  // Seals what `sender` sends on this stream, so that it fits no other.
   SealKey seal_key(const Hello& hello, const Answer& answer, Rank sender) const;
 
  private:

@@ -14,7 +14,7 @@
 namespace harrow::wire {
 namespace {
 
-constexpr Rank kNoPeer = ~Rank{0};
+constexpr StreamNumber kBell = ~StreamNumber{0};
 
 int checked(int result, std::string_view action) {
   if (result >= 0) return result;
@@ -43,30 +43,31 @@ void Bell::silence() {
   ::eventfd_read(descriptor_, &rings);
 }
 
-void Glance::add(Rank peer, int descriptor) {
-  peers_.push_back(peer);
+void Glance::add(StreamNumber stream, int descriptor) {
+  streams_.push_back(stream);
   entries_.push_back({.fd = descriptor, .events = POLLIN});
 }
 
-std::vector<Rank> Glance::take_ready(Patience patience) {
-  std::vector<Rank> ready;
-  if (patience == Patience::kNone && peers_.empty()) return ready;
+std::vector<StreamNumber> Glance::take_ready(Patience patience) {
+  std::vector<StreamNumber> ready;
+  if (patience == Patience::kNone && streams_.empty()) return ready;
   entries_.push_back({.fd = bell_.descriptor(), .events = POLLIN});
   const int found = patience == Patience::kNone ? ::poll(entries_.data(), entries_.size(), 0)
                                                 : sleep_until_ready(entries_);
   HARROW_CHECK(found >= 0 || errno == EINTR);
   if (entries_.back().revents != 0) bell_.silence();
-  for (std::size_t i = 0; i < peers_.size(); ++i) {
-    if (entries_[i].revents != 0) ready.push_back(peers_[i]);
+  for (std::size_t i = 0; i < streams_.size(); ++i) {
+    if (entries_[i].revents != 0) ready.push_back(streams_[i]);
   }
-  peers_.clear();
+  streams_.clear();
   entries_.clear();
   return ready;
 }
 
 Sentry::Sentry() : epoll_(checked(::epoll_create1(EPOLL_CLOEXEC), "make a set of sockets")) {
   try {
-    watch(kNoPeer, bell_.descriptor(), {.in = true});
+    epoll_event event{.events = EPOLLIN, .data = {.u32 = kBell}};  // It wakes every thread.
+    checked(::epoll_ctl(epoll_, EPOLL_CTL_ADD, bell_.descriptor(), &event), "watch an event");
   } catch (const Unavailable&) {
     ::close(epoll_);
     throw;
@@ -77,25 +78,25 @@ Sentry::~Sentry() {
   ::close(epoll_);
 }
 
-// A link joins the set only when it is first needed, since every packet costs more from then on.
-void Sentry::watch(Rank peer, int descriptor, Directions wanted) {
-  epoll_event event{.events = EPOLLONESHOT, .data = {.u32 = peer}};
+// A stream joins the set only when it is first needed, since every packet costs more from then on.
+void Sentry::watch(StreamNumber stream, int descriptor, Directions wanted) {
+  epoll_event event{.events = EPOLLONESHOT, .data = {.u32 = stream}};
   if (wanted.in) event.events |= EPOLLIN;
   if (wanted.out) event.events |= EPOLLOUT;
   if (::epoll_ctl(epoll_, EPOLL_CTL_MOD, descriptor, &event) == 0) return;
   checked(::epoll_ctl(epoll_, EPOLL_CTL_ADD, descriptor, &event), "watch a socket");
 }
 
-std::optional<std::vector<Sentry::Alert>> Sentry::sleep(std::optional<Seconds> patience) {
+std::optional<std::vector<Sentry::Alert>> Sentry::sleep(std::size_t most_alerts, std::optional<Seconds> patience) {
   const int milliseconds = patience ? patience->count() * 1000 : -1;
-  std::array<epoll_event, 64> events;
+  std::array<epoll_event, kMostAlerts> events;
   int count = 0;
-  while ((count = ::epoll_wait(epoll_, events.data(), events.size(), milliseconds)) < 0) {
+  while ((count = ::epoll_wait(epoll_, events.data(), most_alerts, milliseconds)) < 0) {
     HARROW_CHECK(errno == EINTR);
   }
   std::vector<Alert> alerts;
   for (const epoll_event& event : std::span(events).first(count)) {
-    if (event.data.u32 == kNoPeer) return std::nullopt;
+    if (event.data.u32 == kBell) return std::nullopt;
     const bool in = event.events & ~EPOLLOUT, out = event.events & ~EPOLLIN;
     alerts.push_back({event.data.u32, {in, out}});
   }

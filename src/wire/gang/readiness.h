@@ -7,10 +7,11 @@
 #include <optional>
 #include <vector>
 
-#include "base/ids.h"
 #include "base/units.h"
 
 namespace harrow::wire {
+
+using StreamNumber = std::uint32_t;  // Among all of a member's streams.
 
 // Ends a sleep from another thread. It stays rung until it is silenced.
 class Bell {
@@ -27,20 +28,20 @@ class Bell {
   const int descriptor_;
 };
 
-// Finds which of a few links can be read. For one thread, though any may interrupt it.
+// Finds which of a few streams can be read. For one thread, though any may interrupt it.
 class Glance {
  public:
   enum class Patience { kNone, kUntilReady };
 
-  void add(Rank peer, int descriptor);
-  // Forgets the links that were added. A link that has failed counts as ready.
-  std::vector<Rank> take_ready(Patience patience);
+  void add(StreamNumber stream, int descriptor);
+  // Forgets the streams that were added. One that has failed counts as ready.
+  std::vector<StreamNumber> take_ready(Patience patience);
   // Ends the present sleep, or else the next.
   void interrupt() { bell_.ring(); }
 
  private:
   Bell bell_;
-  std::vector<Rank> peers_;
+  std::vector<StreamNumber> streams_;
   std::vector<pollfd> entries_;
 };
 
@@ -51,23 +52,25 @@ struct Directions {
   bool operator==(const Directions&) const = default;
 };
 
-// Watches links for one thread, which sleeps. Any thread may call the rest.
+// Watches streams for threads that sleep. For any thread.
 class Sentry {
  public:
   struct Alert {
-    Rank peer = 0;
-    Directions ready;  // Both, if the link has failed.
+    StreamNumber stream = 0;
+    Directions ready;  // Both, if the stream has failed.
   };
+
+  static constexpr std::size_t kMostAlerts = 64;
 
   Sentry();  // Throws Unavailable.
   Sentry(const Sentry&) = delete;
   ~Sentry();
 
-  // Reports the link once, when it is ready in one of those directions or has failed. Throws
+  // Reports the stream once, when it is ready in one of those directions or has failed. Throws
   // Unavailable.
-  void watch(Rank peer, int descriptor, Directions wanted);
+  void watch(StreamNumber stream, int descriptor, Directions wanted);
   // Returns nothing once dismissed, and no alerts if `patience` runs out.
-  std::optional<std::vector<Alert>> sleep(std::optional<Seconds> patience);
+  std::optional<std::vector<Alert>> sleep(std::size_t most_alerts, std::optional<Seconds> patience);
   void dismiss() { bell_.ring(); }
 
  private:

@@ -8,8 +8,8 @@
 #include <thread>
 
 #include "base/vitals/duty.h"
-#include "wire/gang/channel.h"
-#include "wire/gang/readiness.h"
+#include "wire/gang/link_stream.h"
+#include "wire/gang/sizing.h"
 #include "wire/pacing/send_limiter.h"
 #include "wire/tunables.h"
 
@@ -34,71 +34,48 @@ Bytes callers_limit(const GangSpec& spec, Rank peer) {
 std::vector<int> descriptors_of(const std::vector<ProvenLink>& links) {
   std::vector<int> descriptors;
   for (const ProvenLink& link : links) {
-    if (link.socket.descriptor() >= 0) descriptors.push_back(link.socket.descriptor());
+    for (const ProvenStream& stream : link) descriptors.push_back(stream.socket.descriptor());
   }
   return descriptors;
 }
 
-struct Link {
-  Link(ProvenLink proven, Bytes callers_limit)
-      : descriptor(proven.socket.descriptor()),
-        callers_limit(callers_limit),
-        socket(std::move(proven.socket)),
-        in(Direction::kIn, proven.receive_key),
-        out(Direction::kOut, proven.send_key) {}
-
-  bool next_is_callers() const { return !in.idle() && in.next_size() <= callers_limit; }
-
-  const int descriptor;  // The socket's, for a glance without the lock.
-  const Bytes callers_limit;
-  std::atomic<bool> caller_reads = false;
-
-  // Guards the rest, and is held whenever the caller's buffers are touched. A channel that is not
-  // idle is watched by the sentry, unless the caller reads it.
-  std::mutex mutex;
-  Socket socket;
-  Channel in;
-  Channel out;
-  Directions watched;
-};
-
 class TcpTransport : public Transport {
  public:
   TcpTransport(const GangSpec& spec, std::vector<ProvenLink> links, std::stop_token stop)
-      : spec_(spec),
-        links_(links.size()),
-        limiter_(descriptors_of(links), link_buffer_bytes(size(), spec.memory_cap)) {
+      : spec_(spec), limiter_(descriptors_of(links), stream_buffer_bytes(spec)) {
     for (Rank peer = 0; peer < size(); ++peer) {
-      if (peer == rank()) continue;
-      links_[peer] = std::make_unique<Link>(std::move(links[peer]), callers_limit(spec, peer));
+      links_.push_back({.first = streams_.size(), .streams = links[peer].size()});
+      for (ProvenStream& proven : links[peer]) {
+        streams_.emplace_back(std::move(proven), sentry_, peers_.size(), callers_limit(spec, peer));
+        peers_.push_back(peer);
+      }
     }
-    thread_ = std::thread([this] { move_in_background(); });
+    const std::size_t threads = std::min<std::size_t>(link_threads(spec), streams_.size());
+    try {
+      while (threads_.size() < threads) {
+        threads_.emplace_back([this, first = threads_.empty()] { move_in_background(first); });
+      }
+    } catch (...) {
+      sentry_.dismiss();
+      throw;
+    }
     on_stop_.emplace(std::move(stop), [this] { abort(); });
   }
 
   ~TcpTransport() override {
     on_stop_.reset();
     sentry_.dismiss();
-    thread_.join();
   }
 
   Rank rank() const override { return spec_.rank; }
   Rank size() const override { return spec_.members.size(); }
 
   void send(Rank to, Buffers buffers, Ticket ticket) override {
-    attend(to, [&](Link& link, std::vector<Ticket>& completed) {
-      const bool first_in_line = link.out.idle();
-      link.out.post(std::move(buffers), ticket);
-      if (first_in_line) link.out.advance(link.socket, completed);
-    });
+    post(Direction::kOut, to, std::move(buffers), ticket);
   }
 
   void receive(Rank from, Buffers buffers, Ticket ticket) override {
-    attend(from, [&](Link& link, std::vector<Ticket>& completed) {
-      const bool first_in_line = link.in.idle();
-      link.in.post(std::move(buffers), ticket);
-      if (first_in_line && !link.next_is_callers()) link.in.advance(link.socket, completed);
-    });
+    post(Direction::kIn, from, std::move(buffers), ticket);
   }
 
   std::vector<Ticket> poll() override {
@@ -117,40 +94,67 @@ class TcpTransport : public Transport {
   }
 
   Clock::time_point heard_at(Rank peer) const override {
-    return peer == rank() ? Clock::time_point{} : links_[peer]->in.moved_at();
+    Clock::time_point last;
+    for (std::size_t i = 0; i < links_[peer].streams; ++i) {
+      last = std::max(last, streams_[links_[peer].first + i].heard_at());
+    }
+    return last;
   }
 
   void abort() override { break_up(GangBroken("the gang was aborted")); }
 
  private:
-  void read_small_messages(Glance::Patience patience) {
-    for (Rank peer = 0; peer < size(); ++peer) {
-      const Link* link = links_[peer].get();
-      if (link && link->caller_reads) glance_.add(peer, link->descriptor);
-    }
-    const std::vector<Rank> ready = glance_.take_ready(patience);
-    caller_sleeps_ = false;
-    for (const Rank peer : ready) {
-      attend(peer, [](Link& link, std::vector<Ticket>& completed) {
-        link.in.advance(link.socket, completed);
+  struct Link {
+    std::size_t first = 0;  // Its streams are consecutive.
+    std::size_t streams = 0;
+    std::size_t stripes_sent = 0;  // Both ends count them, and so agree on the stream of each.
+    std::size_t stripes_received = 0;
+  };
+
+  void post(Direction direction, Rank peer, Buffers buffers, Ticket ticket) {
+    HARROW_CHECK(peer < size() && peer != rank());
+    Link& link = links_[peer];
+    Bytes size = 0;
+    for (const std::span<std::byte> buffer : buffers) size += buffer.size();
+    const std::size_t stripes = std::clamp<Bytes>(size / kLeastStripe, 1, link.streams);
+    const auto message = std::make_shared<Message>();
+    message->buffers = std::move(buffers);
+    message->ticket = ticket;
+    message->size = size;
+    message->stripes_left = stripes;
+
+    const bool at_once = spec_.threads == 1 || size <= kTinyMessage;
+    std::size_t& count = direction == Direction::kOut ? link.stripes_sent : link.stripes_received;
+    for (std::size_t i = 0; i < stripes; ++i) {
+      const Bytes begin = i * size / stripes, end = (i + 1) * size / stripes;
+      attend(link.first + count++ % link.streams, [&](LinkStream& stream) {
+        return stream.post(direction, {message, begin, end - begin}, at_once);
       });
     }
   }
 
-  void move_in_background() {
+  void read_small_messages(Glance::Patience patience) {
+    for (std::size_t number = 0; number < streams_.size(); ++number) {
+      const LinkStream& stream = streams_[number];
+      if (stream.caller_reads()) glance_.add(number, stream.descriptor());
+    }
+    const std::vector<StreamNumber> ready = glance_.take_ready(patience);
+    caller_sleeps_ = false;
+    for (const StreamNumber number : ready) attend(number, std::mem_fn(&LinkStream::read));
+  }
+
+  void move_in_background(bool keeps_time) {
     pthread_setname_np(pthread_self(), "gang");
     wake_without_interrupting();
     const vitals::Duty duty;
-    const auto patience =
-        limiter_.has_connections() ? std::optional(kSendWindowPeriod) : std::nullopt;
-    while (const auto alerts = sentry_.sleep(patience)) {
-      if (patience) limit_bytes_in_flight();
+    keeps_time &= limiter_.has_connections();
+    const auto patience = keeps_time ? std::optional(kSendWindowPeriod) : std::nullopt;
+    // One of several threads takes only what it can serve at once, and leaves the rest to others.
+    const std::size_t most_alerts = link_threads(spec_) == 1 ? Sentry::kMostAlerts : 1;
+    while (const auto alerts = sentry_.sleep(most_alerts, patience)) {
+      if (keeps_time) limit_bytes_in_flight();
       for (const Sentry::Alert& alert : *alerts) {
-        attend(alert.peer, [&](Link& link, std::vector<Ticket>& completed) {
-          const Directions watched = std::exchange(link.watched, {});
-          if (watched.in && alert.ready.in) link.in.advance(link.socket, completed);
-          if (watched.out && alert.ready.out) link.out.advance(link.socket, completed);
-        });
+        attend(alert.stream, [&](LinkStream& stream) { return stream.serve(alert.ready); });
       }
     }
   }
@@ -160,35 +164,21 @@ class TcpTransport : public Transport {
     if (!closed_) limiter_.adjust_if_due();
   }
 
-  // Acts on a link, and then decides who moves what is left.
+  // Acts on a stream, and tells the caller what came of it.
   template <typename Action>
-  void attend(Rank peer, Action action) {
-    HARROW_CHECK(peer < size() && peer != rank());
+  void attend(StreamNumber number, Action action) {
     try {
-      Link& link = *links_[peer];
-      const std::lock_guard lock(link.mutex);
-      if (link.socket.descriptor() < 0) return;
-      std::vector<Ticket> completed;
-      action(link, completed);
-      link.caller_reads = link.next_is_callers();
-      const Directions wanted{.in = !link.in.idle() && !link.caller_reads, .out = !link.out.idle()};
-      if (std::exchange(link.watched, wanted) != wanted) {
-        sentry_.watch(peer, link.descriptor, wanted);
-      }
-      report(completed);
+      const LinkStream::Outcome outcome = action(streams_[number]);
+      if (outcome.completed.empty() && !outcome.passed_to_caller) return;
+      const std::lock_guard lock(mutex_);
+      completed_.insert(completed_.end(), outcome.completed.begin(), outcome.completed.end());
+      if (caller_sleeps_.exchange(false)) glance_.interrupt();
     } catch (const std::exception& error) {
+      const Rank peer = peers_[number];
       GangBroken reason = lost_link(peer, spec_.members[peer], error.what());
       reason.damaged = dynamic_cast<const Corrupt*>(&error) != nullptr;
       break_up(reason);
     }
-  }
-
-  // Only a completion can hand a link to a caller that sleeps, so this also makes it look again.
-  void report(const std::vector<Ticket>& tickets) {
-    if (tickets.empty()) return;
-    const std::lock_guard lock(mutex_);
-    completed_.insert(completed_.end(), tickets.begin(), tickets.end());
-    if (caller_sleeps_.exchange(false)) glance_.interrupt();
   }
 
   // Closing every link tells the others at once. It comes before the caller hears of the failure,
@@ -196,14 +186,7 @@ class TcpTransport : public Transport {
   void break_up(const GangBroken& reason) {
     const std::lock_guard only_one(breaking_);
     closed_ = true;
-    for (const auto& link : links_) {
-      if (!link) continue;
-      const std::lock_guard lock(link->mutex);
-      link->caller_reads = false;
-      link->socket = {};
-      link->in.clear();
-      link->out.clear();
-    }
+    for (LinkStream& stream : streams_) stream.close();
     const std::lock_guard lock(mutex_);
     if (!broken_) broken_ = reason;
     glance_.interrupt();
@@ -215,20 +198,22 @@ class TcpTransport : public Transport {
   }
 
   const GangSpec spec_;
-  std::vector<std::unique_ptr<Link>> links_;  // By rank.
-  Glance glance_;                             // The caller's.
-  Sentry sentry_;                             // The thread's.
-  SendLimiter limiter_;                       // Likewise.
+  Glance glance_;  // The caller's.
+  Sentry sentry_;  // The threads'.
+  std::deque<LinkStream> streams_;
+  std::vector<Rank> peers_;  // By stream.
+  std::vector<Link> links_;  // By rank.
 
-  // Locks are taken in this order: breaking_, a link's, mutex_.
+  // Locks are taken in this order: breaking_, a stream's, mutex_.
   std::mutex breaking_;
   bool closed_ = false;
+  SendLimiter limiter_;
   std::mutex mutex_;
   std::vector<Ticket> completed_;
   std::optional<GangBroken> broken_;
   std::atomic<bool> caller_sleeps_ = false;  // Set under mutex_, so that no completion is missed.
 
-  std::thread thread_;
+  std::vector<std::jthread> threads_;
   std::optional<std::stop_callback<std::function<void()>>> on_stop_;
 };
 

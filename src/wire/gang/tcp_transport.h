@@ -1,8 +1,13 @@
-// The gang's transport over TCP: one connection for each pair, and one thread for each member.
+// The gang's transport over TCP. A link between two members is one or more connections, its
+// *streams*, and each member has as many threads to move their bytes as it has to compute.
 //
+// One thread copies and seals 1 to 3 GB/s, and a large node's link carries ten times that. So a
+// large message is cut into stripes, which take the link's streams in turn, and any idle thread
+// serves any stream that is ready.
+//
+// A member with one thread works differently, since there a wake-up costs more than a small copy.
 // Posting a send moves at once whatever the socket will take, while the data is still in the
-// poster's cache. On loopback the caller also reads small messages, when it polls or waits, so that
-// their arrival wakes nobody. The thread moves the rest.
+// poster's cache. On loopback the caller also reads small messages, when it polls or waits.
 //
 // A link's failure shows only when a transfer needs that link, so a member that has finished may
 // leave before the others.
