@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/error.h"
+#include "plan/checkpoint_places.h"
 #include "plan/layout/gang_size.h"
 #include "plan/layout/lay_out.h"
 #include "plan/order/greedy.h"
@@ -260,8 +261,10 @@ void keep_resume_promise(Plan& plan, const ClusterProfile& profile) {
 }
 
 void retime(Plan& plan, const ClusterProfile& profile) {
+  const CostModel model(plan.program, profile);
+  time_operations(plan.program, model, GangRates(profile, plan.gang_size));
   const double slices_run = static_cast<double>(plan.slices) * plan.checks.first_runs;
-  layout::predict_times(plan, CostModel(plan.program, profile), profile, slices_run);
+  layout::predict_times(plan, model, profile, slices_run);
   plan.prediction.time += kJobTime;
 }
 

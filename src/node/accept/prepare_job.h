@@ -8,6 +8,8 @@
 #include <stop_token>
 
 #include "base/file.h"
+#include "execute/sum_room.h"
+#include "node/accept/cluster_disks.h"
 #include "node/accept/submission.h"
 #include "plan/plan.h"
 
@@ -21,8 +23,10 @@ struct Planning {
   std::function<ClusterProfile(Rank gang_size)> profile_for;
   // Whether those rates were measured, and so can tell if the job would resume in time.
   bool rates_measured = false;
-  std::optional<Bytes> memory;  // What planning itself may hold.
+  std::optional<SumDisks> sum_disks;  // None if the job is only predicted.
+  std::optional<Bytes> memory;        // What planning itself may hold.
   std::stop_token stop;
+  std::optional<ClusterDisks> disks;  // That its checkpoints must fit.
 };
 
 // May replace `leaf_file` with the leaves of a cheaper network of the same value, which is then the
