@@ -5,7 +5,7 @@
 ...     result = cluster.client().submit(arrays, inputs, output).result()
 """
 
-from .circuits import amplitude, amplitude_network
+from .circuits import amplitude, amplitude_network, amplitudes, amplitudes_network
 from .client import Client, connect
 from .cluster import LocalCluster
 from .completion import as_completed
@@ -43,6 +43,8 @@ __all__ = [
     "Unavailable",
     "amplitude",
     "amplitude_network",
+    "amplitudes",
+    "amplitudes_network",
     "as_completed",
     "connect",
     "contract",

@@ -11,7 +11,7 @@ namespace {
 
 // Sizes are doubles here, since a network with many open indices may ask for more than 2^64 bytes.
 double result_size(const Network& network) {
-  double bytes = sizeof(Complex);
+  double bytes = size_of(network.element);
   for (const IndexId index : network.output) bytes *= network.sizes[index];
   return bytes;
 }
@@ -64,6 +64,11 @@ void fit_sums(Plan& plan, std::uint32_t runs, const SumDisks& disks) {
     if (plan.ranges() == 1) refuse(plan.network, least, disks);
     plan.slices_per_range = std::min(2 * plan.slices_per_range, plan.slices);
   }
+}
+
+std::uint32_t runs_that_fit(const Plan& plan, std::uint32_t most, const SumDisks& disks) {
+  while (most > 0 && room_needed(plan, most, disks) > std::ranges::max(disks.room)) --most;
+  return most;
 }
 
 }  // namespace harrow

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "base/error.h"
 #include "execute/accuracy/bound.h"
 #include "execute/accuracy/perturbation.h"
 #include "execute/accuracy/rounding_mode.h"
@@ -16,7 +17,7 @@ namespace {
 // What to multiply a run's result by, to undo the factors on its leaves.
 WideFactor inverse_of_leaf_factors(const Plan& plan, std::uint32_t run) {
   WideFactor inverse;
-  if (plan.checks.runs[run] != Rounding::kPerturbed) return inverse;
+  if (!is_perturbed(plan.checks.runs[run])) return inverse;
   for (std::size_t leaf = 0; leaf < plan.network.inputs.size(); ++leaf) {
     int shift = 0;
     inverse.mantissa = std::frexp(inverse.mantissa / leaf_factor(run, leaf), &shift);
@@ -51,12 +52,15 @@ Checks choose_checks(const Plan& plan, const std::optional<Path>& leaf_file,
   return checks;
 }
 
-bool drop_least_useful_run(Checks& checks) {
-  if (checks.assurance != Assurance::kMeasured || checks.runs.size() == checks.first_runs)
-    return false;
-  const bool has_enclosure = checks.runs.back() == Rounding::kDownward;
-  checks.runs.resize(checks.runs.size() - (has_enclosure ? 2 : 1));
-  return true;
+std::uint32_t least_runs(const Checks& checks) {
+  return std::min<std::size_t>(checks.runs.size(), checks.first_runs + kLeastFurtherRuns);
+}
+
+void keep_runs(Checks& checks, std::uint32_t most) {
+  HARROW_CHECK(most >= least_runs(checks));
+  if (most >= checks.runs.size()) return;
+  checks.runs.resize(most);
+  if (checks.runs.back() == Rounding::kUpward) checks.runs.pop_back();
 }
 
 Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_runs,
@@ -74,7 +78,7 @@ Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_
     const ResultSummary second = add_up(plan, run, sums, scratch_file);
     WideFactor factor = inverse_of_leaf_factors(plan, run);
     factor.exp2 += second.exp2 - first.running.exp2;
-    const double difference = largest_difference(result_file, scratch_file, factor);
+    const double difference = largest_difference(first.element, result_file, scratch_file, factor);
     check_result_file(second, scratch_file);
     return difference;
   };
