@@ -48,6 +48,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | | what was decided |
 |---|---|
 | **[Transport](transport.md)** | Our own, on the node's one port. With Gloo, one unexpected message aborted every receiver. |
+| [Several streams](streams.md) | A large node's messages are cut into stripes, for as many streams and threads as it computes with. |
 | [Bulk data and control](bulk-and-control.md) | A sender keeps 50 ms of its measured rate in flight, so that reports and votes never wait behind tensors. |
 | **[Checkpoint redundancy](checkpoint-redundancy.md)** | Reed-Solomon, up to 6+2: it stores 1.34 times the bytes, where copies store 3 times. |
 | [Checkpoints that fit](checkpoints-that-fit.md) | Keep the narrow places, then add nodes, then warn. A gang writes nothing unless all have room. |

@@ -59,3 +59,24 @@ silence counts only after 25 s, not 5. The member likewise stays with its gang f
 every member's report, and because a job must resume within 60 s when only the link to the coordinator is cut.
 
 A gang used to count as stalled when no *message* had completed for 8 s. Many large messages that share a slow link can all take longer than that, so now any byte counts.
+
+## 1,000 nodes on 64 machines, again
+
+In [earlier runs](ledger-under-load.md#the-fourfold-night) of the fourfold night, 9 and 23 gangs had broken on sound machines, most because a member of a wide gang
+"stopped answering". We ran it once more with the changes above, on 64 two-core virtual machines, with no fault injected. Members now log a report
+that fails, and coordinators say how many others were silent. All 160 answers were right to 3e-14, in 746 s. No lease was lost and no voter removed.
+**Twenty gangs still broke, but none for the old reason:**
+
+| gangs | what the logs show | what followed |
+|---|---|---|
+| 0 | The coordinator of a wide gang failed to answer dozens of members within 4 s, on three occasions, even those on its own machine. Its port held 161 connections, all the TLS sessions that a node of 64 MiB keeps, so further members' reports are handshakes, on a machine with no idle core. We take this for the old cause. | Its members heard each other, and the gang went on. |
+| 14 | Within the same second, reports failed between five unrelated pairs of machines, and gangs stalled for about 10 s. We take it for a fault of the tunnels between the machines. | Nothing: a link that is cut for 10 s should break its gang. |
+| 4 | Gangs of 16 stalled, at different times, three of them a few steps before a multiple of 1,000. We take them for fat jobs. | See below. |
+| 1 | One summons timed out, and the member was given up after 4 s, although silence may last 10. | A summons that only times out is now sent again, if others have come. |
+| 1 | A gang of 147 did not form in time. | Unexplained. |
+
+**The stalls.** A multiply posts its sends at once, and a peer may not read them for a long time. The kernel's counters showed full receivers dropping packets
+for which they had advertised room, about one a second on each machine, and we saw a sender with an open window still waiting out a doubled timeout. The longer
+a stream goes unread, the longer that wait. Bounding the window below the buffer (`TCP_WINDOW_CLAMP`) did not help, since the kernel overrides it.
+A gang's streams now cap the wait at 3 s. That needs Linux 6.15. **This cause is inferred:** a pair of sockets on one host, left unread for 8 s,
+did not show it, and the night was not run again after these two changes.

@@ -167,6 +167,11 @@ void Socket::limit_buffers(Bytes size) {
   set_option(SOL_SOCKET, SO_RCVBUF, size / 2);
 }
 
+void Socket::limit_backoff(Seconds longest) {
+  constexpr int kTcpRtoMaxMs = 44;  // Older headers lack it.
+  set_option(IPPROTO_TCP, kTcpRtoMaxMs, 1000 * longest.count());
+}
+
 void Socket::set_option(int level, int name, int value) {
   // All of ours only tune, so a kernel that lacks one is no reason to stop.
   ::setsockopt(descriptor_, level, name, &value, sizeof value);

@@ -2,10 +2,10 @@
 //
 // Sends to a member meet its receives in the order posted, though they may complete in another.
 // The receiver knows each message's length.
-// Messages move straight from and into the caller's memory: large ones in the background, while a small
-// one may be read only when its receiver next polls or waits. A message waits at its sender until a
-// receive is posted for it, without holding up other peers or the other direction.
-// A message that completes is intact and comes from this gang's epoch; otherwise the gang breaks.
+// Messages move straight from and into the caller's memory: large ones in the background, while a
+// small one may be read only when its receiver next polls or waits. A message waits at its sender
+// until a receive is posted for it, without holding up other peers or the other direction. A
+// message that completes is intact and comes from this gang's epoch; otherwise the gang breaks.
 #pragma once
 
 #include <cstdint>

@@ -66,7 +66,8 @@ std::vector<Socket> connect_plainly(Processes& processes, Rank rank, unsigned co
   std::vector<Socket> sockets;
   while (sockets.size() < count) {
     if (rank == 0) listener.wait(Direction::kIn, Seconds(60));
-    sockets.push_back(rank == 0 ? listener.accept().value() : Socket::connect(processes.own_ip(), first));
+    sockets.push_back(rank == 0 ? listener.accept().value()
+                                : Socket::connect(processes.own_ip(), first));
     ::fcntl(sockets.back().descriptor(), F_SETFL, 0);  // Blocking.
     processes.meet();
   }
@@ -95,7 +96,8 @@ void run_member(Processes& processes, Rank rank, const Settings& settings) {
   HttpServer server(options);
   GangPort port(server);
   server.start();
-  const GangSpec spec{JobId{"job"}, Epoch{1}, rank, processes.share(server.address()), 0, settings.threads};
+  const GangSpec spec{JobId{"job"},    Epoch{1}, rank, processes.share(server.address()), 0,
+                      settings.threads};
 
   std::vector<std::byte> memory(2 * settings.members * settings.message_size);
   std::unique_ptr<Transport> transport;
@@ -115,7 +117,8 @@ int main(int count, char** arguments) {
     return 2;
   }
   const Settings settings{static_cast<Rank>(std::stoul(arguments[1])), parse_bytes(arguments[2]),
-                          std::stoul(arguments[3]), static_cast<unsigned>(std::stoul(arguments[4])), count > 5 ? arguments[5] : ""};
+                          std::stoul(arguments[3]), static_cast<unsigned>(std::stoul(arguments[4])),
+                          count > 5 ? arguments[5] : ""};
   Processes processes(settings.members);
   const auto run = settings.kind == "plain" ? run_plain_member : run_member;
   return processes.run(Seconds(60), [&](Rank rank) { run(processes, rank, settings); }) > 0;

@@ -109,6 +109,11 @@ inline constexpr Bytes kLeastLinkBuffer = 256 * KiB;
 inline constexpr Bytes kCapPerSocketMemory = 8;
 inline constexpr Bytes kAmpleLinkBuffer = 4 * MiB;
 
+// A stream may go unread for minutes, and its full receiver may then drop a packet for which it had
+// promised room. TCP would double its wait each time, and leave the gang stalled long after the
+// reading has begun. This must be well under a gang's limit for a stall, of 8 s.
+inline constexpr Seconds kLongestLinkBackoff{3};
+
 // A member has a thread for its links for each one that computes, up to what fills 200 Gb/s.
 inline constexpr unsigned kMostLinkThreads = 16;
 // Its links have this many streams together for each such thread, since an exchange may use only a

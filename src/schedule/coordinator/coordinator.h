@@ -37,6 +37,8 @@ struct Letter {
   bool has_reported = false;  // In this gang: see schedule/eviction.h.
 };
 
+enum class LetterFailure { kRefused, kUnanswered };
+
 struct Actions {
   std::vector<Letter> letters;       // Tell of those that fail: on_unreachable.
   std::optional<Transaction> write;  // Tell its outcome: on_written. No other comes until then.
@@ -49,7 +51,7 @@ class Coordinator {
 
   void on_loan(const Loan& loan, Revision revision, Seconds now);
   Order on_report(const Report& report, Seconds now);
-  void on_unreachable(const Letter& letter, Seconds now);
+  void on_unreachable(const Letter& letter, LetterFailure failure, Seconds now);
   void on_written(const Outcome& outcome, Seconds now);
   void on_tick(Seconds now);  // Every kTickInterval.
   // Dismisses its gangs, and is over.

@@ -56,6 +56,24 @@ Seconds time_to_give_up(Seconds heard_for) {
   }
 }
 
+bool breaks_its_gang(LetterFailure failure) {
+  const NodeRef self{{"n0"}}, one{{"n1"}}, other{{"n2"}};
+  const JobShape shape{.slice_steps = 10'000, .min_nodes = 2, .gang_size = 2};
+  Coordinator coordinator({.epoch = {1}, .entry = {.shape = shape}}, {self}, {});
+  coordinator.on_loan({.nodes = {{one}, {other}}}, 1, {});
+  const Letter second = coordinator.take_actions().letters.at(1);
+  const Report report{.gang = second.summons.gang, .serial = 1};
+  coordinator.on_report(report, {});
+  coordinator.on_unreachable(second, failure, Seconds{2});
+  coordinator.on_tick(Seconds{2});
+  return coordinator.on_report(report, Seconds{2}).dismissed;
+}
+
+TEST(Coordinator, OneSummonsThatTimesOutBreaksNoGangButOneThatIsRefusedDoes) {
+  EXPECT_FALSE(breaks_its_gang(LetterFailure::kUnanswered));
+  EXPECT_TRUE(breaks_its_gang(LetterFailure::kRefused));
+}
+
 TEST(Coordinator, ASilentMemberIsKeptWhileItsPeersHearFromItButNotForEver) {
   EXPECT_EQ(time_to_give_up(Seconds{0}), Seconds{5});
   EXPECT_EQ(time_to_give_up(Seconds{12}), Seconds{17});

@@ -32,14 +32,20 @@ void log_silence(const JobId& job, const Gang& gang, Seconds now) {
 
 }  // namespace
 
-void Coordinator::on_unreachable(const Letter& letter, Seconds now) {
+void Coordinator::on_unreachable(const Letter& letter, LetterFailure failure, Seconds now) {
   const auto found = gangs_.find(letter.summons.gang);
   if (found == gangs_.end()) return;
   now_ = now;
   Gang& gang = found->second;
   Seat& seat = gang.seats[letter.summons.rank];
-  // One lost letter says little about a member that is reporting, unless its gang has broken.
-  if (seat.failure || (seat.nonce && !gang.broken_at)) return;
+  // Unless its gang has broken, one lost letter says little about a member that is reporting, or
+  // that may only be busy while others have come. If it stays silent, that will tell.
+  const auto has_come = [&](const Seat& one) {
+    return one.nonce && one.member.node != settings_.self;
+  };
+  const bool may_be_busy =
+      failure == LetterFailure::kUnanswered && std::ranges::any_of(gang.seats, has_come);
+  if (seat.failure || ((seat.nonce || may_be_busy) && !gang.broken_at)) return;
   seat.lost = true;
   open_inquiry(gang);
   write_if_due();

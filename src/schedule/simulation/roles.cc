@@ -166,8 +166,10 @@ void Cluster::deliver(MachineNumber from, const Letter& letter) {
     if (*acknowledged) return;
     if (letter.has_reported && world_.refuses(from, to) && world_.reaches_ledger(from))
       evict_dead(ledger_, letter.to.node);
+    const auto failure =
+        world_.refuses(from, to) ? LetterFailure::kRefused : LetterFailure::kUnanswered;
     handle(from, letter.summons.job,
-           [&](Coordinator& it) { it.on_unreachable(letter, world_.now()); });
+           [&](Coordinator& it) { it.on_unreachable(letter, failure, world_.now()); });
   });
 }
 

@@ -32,7 +32,8 @@ void Channel::walk(Cursor& cursor, Bytes end, Visit visit) {
     cursor.within += take(buffer.subspan(cursor.within), content_end);
     if (cursor.within == buffer.size()) cursor = {cursor.offset, cursor.buffer + 1, 0};
   }
-  if (cursor.offset < end) take(bytes_of_field(seal_field_).subspan(cursor.offset - content_end), end);
+  if (cursor.offset < end)
+    take(bytes_of_field(seal_field_).subspan(cursor.offset - content_end), end);
 }
 
 void Channel::advance(Socket& socket, Bytes most, std::vector<Transport::Ticket>& completed) {

@@ -5,6 +5,7 @@
 #include <boost/asio/post.hpp>
 
 #include "wire/gang/sizing.h"
+#include "wire/tunables.h"
 #include "wire/watcher.h"
 
 namespace harrow::wire {
@@ -72,8 +73,9 @@ class Formation {
 
   void dial(Rank peer, std::uint8_t stream) {
     try {
-      Attempt& attempt = begin(peer, Socket::connect(own_ip_, spec_.members[peer]),
-                               signer_.hello(member_.first, spec_.rank, peer, stream, streams_wanted(spec_)));
+      Attempt& attempt =
+          begin(peer, Socket::connect(own_ip_, spec_.members[peer]),
+                signer_.hello(member_.first, spec_.rank, peer, stream, streams_wanted(spec_)));
       when_ready(attempt, Direction::kOut, &Formation::say_hello);
     } catch (const Unavailable& error) {
       throw lost_link(peer, spec_.members[peer], error.what());
@@ -110,7 +112,8 @@ class Formation {
   }
 
   void say_answer(Attempt& attempt) {
-    const unsigned streams = std::min<unsigned>(attempt.hello.streams_wanted, streams_wanted(spec_));
+    const unsigned streams =
+        std::min<unsigned>(attempt.hello.streams_wanted, streams_wanted(spec_));
     attempt.answer = signer_.answer(attempt.hello, streams);
     attempt.say(attempt.answer);
     when_ready(attempt, Direction::kIn, &Formation::hear_proof);
@@ -128,6 +131,7 @@ class Formation {
 
   Attempt& begin(Rank peer, Socket socket, const Hello& hello) {
     socket.limit_buffers(stream_buffer_bytes(spec_));
+    socket.limit_backoff(kLongestLinkBackoff);
     return attempts_.emplace_back(loop_, peer, std::move(socket), hello);
   }
 
@@ -153,8 +157,8 @@ class Formation {
     if (stream >= link.size() || is_open(link[stream])) throw Unavailable("it is linked already");
     attempt.watcher.stop();
     link[stream] = {std::move(attempt.socket),
-                            signer_.seal_key(attempt.hello, attempt.answer, spec_.rank),
-                            signer_.seal_key(attempt.hello, attempt.answer, attempt.peer)};
+                    signer_.seal_key(attempt.hello, attempt.answer, spec_.rank),
+                    signer_.seal_key(attempt.hello, attempt.answer, attempt.peer)};
     if (linked(attempt.peer)) --unlinked_;
   }
 

@@ -28,8 +28,14 @@ Digest name_of(const GangSpec& spec) {
   return digest(bytes_of(encode(spec.job) + encode(spec.epoch) + encode(spec.members)));
 }
 
-Hello Signer::hello(const Digest& gang, Rank dialler, Rank listener, std::uint8_t stream, std::uint8_t streams_wanted) const {
-  Hello hello{.stream = stream, .streams_wanted = streams_wanted, .gang = gang, .dialler = dialler, .listener = listener, .nonce = new_nonce()};
+Hello Signer::hello(const Digest& gang, Rank dialler, Rank listener, std::uint8_t stream,
+                    std::uint8_t streams_wanted) const {
+  Hello hello{.stream = stream,
+              .streams_wanted = streams_wanted,
+              .gang = gang,
+              .dialler = dialler,
+              .listener = listener,
+              .nonce = new_nonce()};
   hello.signature = sign("hello", hello, {});
   return hello;
 }
@@ -48,7 +54,8 @@ bool Signer::genuine(const Hello& hello) const {
 }
 
 bool Signer::genuine(const Hello& hello, const Answer& answer) const {
-  return same(answer.signature, sign(fmt::format("answer {}", answer.streams), hello, answer.nonce));
+  return same(answer.signature,
+              sign(fmt::format("answer {}", answer.streams), hello, answer.nonce));
 }
 
 bool Signer::genuine(const Hello& hello, const Answer& answer, const Proof& given) const {

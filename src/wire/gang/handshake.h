@@ -48,7 +48,8 @@ class Signer {
   explicit Signer(std::string secret, SealKind seals = SealKind::kChecksum)
       : secret_(std::move(secret)), seals_(seals) {}
 
-  Hello hello(const Digest& gang, Rank dialler, Rank listener, std::uint8_t stream = 0, std::uint8_t streams_wanted = 1) const;
+  Hello hello(const Digest& gang, Rank dialler, Rank listener, std::uint8_t stream = 0,
+              std::uint8_t streams_wanted = 1) const;
   Answer answer(const Hello& hello, std::uint8_t streams) const;
   Proof proof(const Hello& hello, const Answer& answer) const;
 

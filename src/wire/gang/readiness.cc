@@ -87,7 +87,8 @@ void Sentry::watch(StreamNumber stream, int descriptor, Directions wanted) {
   checked(::epoll_ctl(epoll_, EPOLL_CTL_ADD, descriptor, &event), "watch a socket");
 }
 
-std::optional<std::vector<Sentry::Alert>> Sentry::sleep(std::size_t most_alerts, std::optional<Seconds> patience) {
+std::optional<std::vector<Sentry::Alert>> Sentry::sleep(std::size_t most_alerts,
+                                                        std::optional<Seconds> patience) {
   const int milliseconds = patience ? patience->count() * 1000 : -1;
   std::array<epoll_event, kMostAlerts> events;
   int count = 0;

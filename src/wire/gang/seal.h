@@ -1,5 +1,6 @@
-// The eight bytes that end each message on one direction of a link. They depend on its content, on
-// the link's key and on its number, so it cannot be changed, repeated, skipped or moved elsewhere.
+// The eight bytes that end each stripe on one direction of a stream. They depend on its content, on
+// the stream's key and on its number, so it cannot be changed, repeated, skipped or moved
+// elsewhere.
 #pragma once
 
 #include <memory>

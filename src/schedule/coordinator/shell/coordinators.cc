@@ -7,8 +7,9 @@ namespace harrow::schedule {
 Coordinators::Coordinators(const NodeParts& parts)
     : parts_(parts),
       courier_(parts,
-               [this](const Letter& letter) {
-                 if (const auto post = find(letter.summons.job)) post->on_unreachable(letter);
+               [this](const Letter& letter, LetterFailure failure) {
+                 if (const auto post = find(letter.summons.job))
+                   post->on_unreachable(letter, failure);
                }),
       starter_([this](std::stop_token stop) { follow_duties(stop); }) {
   serve<Report>(parts.server, Lane::kQuick, [this](const Report& report) {

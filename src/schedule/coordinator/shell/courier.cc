@@ -9,7 +9,8 @@
 namespace harrow::schedule {
 
 // The threads start at first use: most nodes of a large cluster never coordinate.
-Courier::Courier(const NodeParts& parts, std::function<void(const Letter&)> on_failure)
+Courier::Courier(const NodeParts& parts,
+                 std::function<void(const Letter&, LetterFailure)> on_failure)
     : parts_(parts), on_failure_(std::move(on_failure)), batch_(parts.client) {}
 
 void Courier::post(std::vector<Letter> letters) {
@@ -59,13 +60,15 @@ std::optional<Letter> Courier::next_letter() {
 }
 
 void Courier::failed(const Letter& letter, const HttpResult& result) {
-  on_failure_(letter);
   try {
     result.check();
   } catch (const ConnectionRefused&) {
+    on_failure_(letter, LetterFailure::kRefused);
     if (letter.has_reported) {
       add_chore([this, node = letter.to.node] { evict_dead(parts_.ledger, node); });
     }
+  } catch (const Error&) {
+    on_failure_(letter, LetterFailure::kUnanswered);
   }
 }
 

@@ -15,7 +15,7 @@ namespace harrow::schedule {
 class Courier {
  public:
   // `on_failure` runs on this object's thread.
-  Courier(const NodeParts& parts, std::function<void(const Letter&)> on_failure);
+  Courier(const NodeParts& parts, std::function<void(const Letter&, LetterFailure)> on_failure);
 
   void post(std::vector<Letter> letters);
   void discard(std::vector<Discard> discards);
@@ -28,7 +28,7 @@ class Courier {
   void do_chores(std::stop_token stop);
 
   const NodeParts& parts_;
-  const std::function<void(const Letter&)> on_failure_;
+  const std::function<void(const Letter&, LetterFailure)> on_failure_;
   std::mutex mutex_;
   std::condition_variable_any chore_added_;
   Outbox outbox_;

@@ -41,8 +41,8 @@ Order Post::on_report(const Report& report) {
   return order;
 }
 
-void Post::on_unreachable(const Letter& letter) {
-  handle([&](Coordinator& it, Seconds now) { it.on_unreachable(letter, now); });
+void Post::on_unreachable(const Letter& letter, LetterFailure failure) {
+  handle([&](Coordinator& it, Seconds now) { it.on_unreachable(letter, failure, now); });
 }
 
 void Post::relieve() {

@@ -22,7 +22,7 @@ class Post {
 
   void on_duty(const Versioned<Loan>& duty);
   Order on_report(const Report& report);
-  void on_unreachable(const Letter& letter);
+  void on_unreachable(const Letter& letter, LetterFailure failure);
 
   // Dismisses its gangs, and lets its threads end. Does not wait for them.
   void relieve();
