@@ -13,6 +13,7 @@
 #include "execute/range_sum.h"
 #include "execute/transfers.h"
 #include "execute/tunables.h"
+#include "plan/liveness.h"
 
 namespace harrow {
 
@@ -102,11 +103,16 @@ class Executor::Member {
 
   void advance(const RangeTask& task, Position& position, std::size_t end) {
     while (position.operation < end) {
-      const Operation& operation = context_.program.operations[position.operation];
+      const bool passes_valley = position.operation + 1 < end && can_pass_valley(position);
       const ExecutionStats before = context_.stats;
-      in_hand_ = {position};
-      execute(operation, task, position);
-      ++position.operation;
+      in_hand_ = {position, passes_valley ? 2u : 1u};
+      if (passes_valley) {
+        pass_valley(position);
+      } else {
+        execute(context_.program.operations[position.operation], task, position);
+      }
+      position.operation += in_hand_.operations;
+      const Operation& operation = context_.program.operations[position.operation - 1];
       count_time();
       if (works_on_blocks(operation)) count_block_work(before);
       context_.supervisor.check_alive();
@@ -118,6 +124,22 @@ class Executor::Member {
         offer_checkpoint(task, position);
       }
     }
+  }
+
+  // The gang must know before a valley whether it will stop there for a checkpoint.
+  bool can_pass_valley(Position position) {
+    const Program& program = context_.program;
+    if (context_.gang_size == 1) return false;
+    if (!runs_with_next(program, position.operation, context_.values.kept())) return false;
+    const bool may_stop = program.operations[position.operation++].checkpoint_after;
+    return !may_stop || !gang_wants_checkpoint(position);
+  }
+
+  void pass_valley(const Position& position) {
+    const Operation* both = &context_.program.operations[position.operation];
+    CompiledPhase first(context_, std::get<Phase>(both[0].action));
+    CompiledPhase second(context_, std::get<Phase>(both[1].action));
+    first.execute_with(second);
   }
 
   void execute(const Operation& operation, const RangeTask& task, const Position& position) {
@@ -143,13 +165,17 @@ class Executor::Member {
     }
   }
 
-  void offer_checkpoint(const RangeTask& task, const Position& position) {
+  bool gang_wants_checkpoint(const Position& position) {
     constexpr std::uint8_t kDue = 1, kBusy = 2;
-    Supervisor& supervisor = context_.supervisor;
-    const Supervisor::Wish wish = supervisor.checkpoint_wish(position);
+    const Supervisor::Wish wish = context_.supervisor.checkpoint_wish(position);
     const std::uint8_t flags =
         (wish == Supervisor::Wish::kDue ? kDue : 0) | (wish == Supervisor::Wish::kBusy ? kBusy : 0);
-    if (or_across_gang(context_, flags) != kDue) return;
+    return or_across_gang(context_, flags) == kDue;
+  }
+
+  void offer_checkpoint(const RangeTask& task, const Position& position) {
+    if (!gang_wants_checkpoint(position)) return;
+    Supervisor& supervisor = context_.supervisor;
 
     const Clock::time_point start = Clock::now();
     const std::optional<CaptureFile> file = try_capture(capture_scope(task), position);
@@ -183,9 +209,11 @@ class Executor::Member {
   }
 
   void count_done(double share) {
-    in_hand_.done = std::min(in_hand_.done + share, 1.0);
+    in_hand_.done = std::min<double>(in_hand_.done + share, in_hand_.operations);
     count_time();
-    context_.supervisor.part_way(in_hand_.position, in_hand_.done, context_.stats);
+    const std::uint32_t whole = in_hand_.done > 1;  // The first of two.
+    const Position position{in_hand_.position.slice, in_hand_.position.operation + whole};
+    context_.supervisor.part_way(position, in_hand_.done - whole, context_.stats);
   }
 
   static bool works_on_blocks(const Operation& operation) {
@@ -208,8 +236,9 @@ class Executor::Member {
   Bytes phase_bytes_ = 0;
   struct {
     Position position;
-    double done = 0;
-  } in_hand_;  // The operation that is being executed.
+    std::uint32_t operations = 1;
+    double done = 0;  // Up to their number.
+  } in_hand_;  // What is being executed.
   Seconds busy_{};
   Clock::time_point counted_until_;
 };

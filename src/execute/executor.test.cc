@@ -12,8 +12,10 @@
 #include "execute/testing/file_checkpoint.h"
 #include "execute/testing/problem.h"
 #include "plan/geometry.h"
+#include "plan/liveness.h"
 #include "plan/memory_bound.h"
 #include "plan/testing/examples.h"
+#include "plan/testing/networks.h"
 #include "wire/gang.h"
 
 namespace harrow {
@@ -236,6 +238,57 @@ TEST_F(ExecutorTest, ReportsProgressBlockByBlockInsideAnOperation) {
   }
   EXPECT_GT(phases, 0u);
   EXPECT_GT(multiplies, 0u);
+}
+
+// Notes the operations during which bytes were sent.
+struct SendWatcher : Supervisor {
+  void part_way(const Position& position, double, const ExecutionStats& so_far) override {
+    if (std::exchange(sent, so_far.bytes_sent) < so_far.bytes_sent && position == last) {
+      sending.insert(position.operation);
+    }
+    last = position;
+  }
+
+  Bytes sent = 0;
+  Position last;
+  std::set<std::size_t> sending;
+};
+
+TEST_F(ExecutorTest, SendsDuringBothSidesOfAValleyUnlessACheckpointIsTakenThere) {
+  const Problem problem(order::testing::peps_norm(order::testing::Lattice::kSquare, 8, 12));
+  ClusterProfile profile{.nodes = 3, .memory = 256 * MiB};
+  profile.rates.disk_bytes_per_node = 1e5;  // Restores are slow, so valleys are worth having,
+  profile.rates.network_bytes_per_node = 1e4;  // and there is time for many.
+  const Plan plan = make_plan(problem.network, profile, {.budget = Seconds{0.2}, .gang_size = 3});
+  std::set<std::size_t> valleys;
+  for (std::size_t number = 0; number < plan.program.operations.size(); ++number) {
+    if (runs_with_next(plan.program, number, kept_values(plan.program))) valleys.insert(number);
+  }
+  ASSERT_GE(valleys.size(), 3u);
+
+  std::vector<RangeTask> tasks = all_ranges(problem, plan);
+  const auto answer = [&] {
+    const Path file = problem.folder.path() / "result";
+    const ResultSummary summary = assemble_result(plan, [&](std::uint64_t) { return tasks[0].sum_file; }, file);
+    std::filesystem::remove(tasks[0].sum_file);
+    return std::pair(summary.exp2, read_file(file));
+  };
+  run_gang(problem, plan, 1, tasks);
+  const auto alone = answer();
+  std::vector<SendWatcher> watchers(3);
+  run_gang(problem, plan, watchers, tasks);
+  EXPECT_EQ(answer(), alone);
+  EXPECT_TRUE(std::ranges::includes(watchers[0].sending, valleys));
+
+  std::size_t resumed = 0;
+  for (FileCheckpoint& checkpoint : take_checkpoints(problem, plan, 3, tasks[0])) {
+    if (!valleys.contains(checkpoint.at.operation - 1)) continue;
+    tasks[0].resume_from = &checkpoint;
+    run_gang(problem, plan, 4, tasks);
+    EXPECT_EQ(answer(), alone);
+    ++resumed;
+  }
+  EXPECT_GT(resumed, 0u);
 }
 
 TEST_F(ExecutorTest, NeverResumesFromADamagedCapture) {

@@ -60,6 +60,7 @@ class Values {
 
   // Whether the value serves several slices, so that its user must leave it whole.
   bool kept(ValueId value) const { return kept_[value]; }
+  const std::vector<bool>& kept() const { return kept_; }
 
   // Its user has finished with it.
   void release(ValueId value);

@@ -20,6 +20,19 @@ std::vector<bool> kept_values(const Program& program) {
   return kept;
 }
 
+bool runs_with_next(const Program& program, std::size_t operation, const std::vector<bool>& kept) {
+  if (operation + 1 >= program.operations.size()) return false;
+  const auto* first = std::get_if<Phase>(&program.operations[operation].action);
+  const auto* second = std::get_if<Phase>(&program.operations[operation + 1].action);
+  if (!first || !second || second->input != first->result) return false;
+  const Value& input = program.values[first->input];
+  const Value& between = program.values[first->result];
+  const Value& result = program.values[second->result];
+  return input.blocked() && between.block_modes == input.block_modes && result.blocked() &&
+         result.block_modes != input.block_modes && !kept[first->input] && !kept[first->result] &&
+         2 * stored_elements(between) <= stored_elements(input);
+}
+
 std::uint64_t count_block_pieces(const Value& value) {
   std::uint64_t pieces = 1;
   for (std::size_t i = 0; i < value.piece_modes; ++i) pieces *= value.modes[i].size;

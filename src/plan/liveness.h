@@ -12,6 +12,12 @@ namespace harrow {
 // lives for ever; any other ends with the operation that reads it.
 std::vector<bool> kept_values(const Program& program);
 
+// Whether an operation and the next are the two sides of a *valley*: one phase, cut in two where
+// its tensor is small so that a checkpoint can be taken there. Only the second side sends. So when
+// no checkpoint is due, each block goes through both at once, and the links need not stand idle
+// during the first. The small block in between takes the room that the first side's input frees.
+bool runs_with_next(const Program& program, std::size_t operation, const std::vector<bool>& kept);
+
 // Of all its blocks together, with no rounding.
 std::uint64_t whole_elements(const Value& value);
 

@@ -58,6 +58,10 @@ class BlockedMemory {
       Holdings holdings =
           std::visit([this](const auto& action) { return during(action); }, operation.action);
       holdings.waiting = live;
+      if (number > 0 && runs_with_next(program_, number - 1, kept_)) {
+        const ValueId first_input = std::get<Phase>(program_.operations[number - 1].action).input;
+        holdings.worked.pieces += share(first_input).pieces + kRunTableBytes / kPieceRecordBytes;
+      }
       visit(number, holdings);
       live = live + share(result_of(operation));
     }

@@ -50,9 +50,10 @@ inline constexpr Seconds kMostUnsavedTime{600};
 
 // Calls into the kernel and wake-ups at both ends.
 inline constexpr Seconds kMessageTime{20e-6};
-// So an exchange gathers pieces from several blocks into messages of up to this size (128 KiB). But
-// a member sends at least so many in turn, so that some leave while it is still computing.
-inline constexpr double kMessageElements = 8192;
+// So an exchange gathers pieces from several blocks into messages of up to this size. But
+// a member sends at least so many in turn, so that some leave while it is still computing,
+// unless they would then be under half that size.
+inline constexpr double kMessageBytes = 128 * KiB;
 inline constexpr double kLeastMessages = 2;
 // Allocating a piece, and its exponent.
 inline constexpr Seconds kPieceTime{0.5e-6};

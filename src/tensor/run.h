@@ -65,7 +65,7 @@ class Run {
   // Whether the input is no longer needed when the writing of the output begins.
   bool frees_input_early() const;
 
-  // Input parts may have different exponents. Sets the output parts' magnitudes. Leaves the
+  // Input parts may have different exponents. Gives all output parts one magnitude. Leaves the
   // operands unchanged, and the input too unless it is staged. Input and output do not overlap.
   // The output parts need no memory until `before_writing`, if it is given, has returned.
   // It is fastest if the parts and the workspace start on cache lines.

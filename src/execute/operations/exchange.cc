@@ -6,6 +6,21 @@
 #include "plan/cost/gang_rates.h"
 
 namespace harrow {
+namespace {
+
+// Pieces often lie side by side in the pool, and the kernel and the seal pay for each stretch.
+void append_joined(Transport::Buffers& buffers, const Allocation& piece) {
+  for (const std::span<std::byte> stretch : piece.stretches()) {
+    std::span<std::byte>& last = buffers.back();
+    if (last.data() + last.size() == stretch.data()) {
+      last = {last.data(), last.size() + stretch.size()};
+    } else {
+      buffers.push_back(stretch);
+    }
+  }
+}
+
+}  // namespace
 
 Exchange::Exchange(Context& context, const Phase& phase, Bytes freed_per_block)
     : context_(context),
@@ -48,9 +63,9 @@ void Exchange::deliver(std::uint64_t block, std::vector<Piece> pieces) {
     if (member == context_.rank) {
       for (std::uint64_t i = first; i < end; ++i) destination(block, i) = std::move(pieces[i]);
     } else {
-      std::vector<Piece>& message = gathered_[member];
-      message.insert(message.end(), std::move_iterator(pieces.begin() + first),
-                     std::move_iterator(pieces.begin() + end));
+      Outgoing& message = gathered_[member];
+      message.magnitudes.push_back(pieces[first].magnitude);
+      for (std::uint64_t i = first; i < end; ++i) message.pieces.push_back(std::move(pieces[i].elements));
     }
     first = end;
   }
@@ -78,8 +93,7 @@ std::uint64_t Exchange::choose_blocks_per_message(const ExchangeShape& shape,
   const std::uint64_t spacing = strides_in(arriving, result.block_modes).back();
   const std::uint64_t blocks_fed = divide_up(context_.deal.most_blocks(result_blocks_), spacing);
   const std::uint64_t most_pieces = blocks_fed * (pieces_per_block_ / volume(arriving));
-  return blocks_per_message(pieces_per_block_ * result_.piece_elements,
-                            most_pieces * result_.piece_elements,
+  return blocks_per_message(pieces_per_block_ * piece_bytes(), most_pieces * piece_bytes(),
                             context_.deal.most_blocks(phase_blocks_));
 }
 
@@ -126,12 +140,21 @@ Piece& Exchange::destination(std::uint64_t block, std::uint64_t piece) {
   return result_.block(staying_(block) + arriving_(piece))[leaving_(block) + within_(piece)];
 }
 
+template <typename Visit>
+void Exchange::for_each_piece(const Message& message, Visit visit) {
+  for (std::uint64_t block = message.blocks.begin; block < message.blocks.end; ++block) {
+    const BlockRange pieces = pieces_for(context_.rank, block);
+    if (pieces.size() == 0) continue;
+    Piece& first = destination(block, pieces.begin);
+    for (std::uint64_t i = pieces.begin; i < pieces.end; ++i) visit(destination(block, i), first);
+  }
+}
+
 void Exchange::send_gathered() {
-  for (auto& [peer, pieces] : gathered_) {
-    pieces.shrink_to_fit();
-    const auto message = outgoing_.insert(outgoing_.end(), std::move(pieces));
-    Transport::Buffers buffers;
-    for (Piece& piece : *message) append_piece(buffers, piece);
+  for (auto& [peer, gathered] : gathered_) {
+    const auto message = outgoing_.insert(outgoing_.end(), std::move(gathered));
+    Transport::Buffers buffers{std::as_writable_bytes(std::span(message->magnitudes))};
+    for (const Allocation& piece : message->pieces) append_joined(buffers, piece);
     transfers_.send(peer, std::move(buffers), [this, message] { outgoing_.erase(message); });
   }
   gathered_.clear();
@@ -140,16 +163,20 @@ void Exchange::send_gathered() {
 
 void Exchange::receive(const Message& message) {
   Transport::Buffers buffers;
-  for (std::uint64_t block = message.blocks.begin; block < message.blocks.end; ++block) {
-    const BlockRange pieces = pieces_for(context_.rank, block);
-    for (std::uint64_t i = pieces.begin; i < pieces.end; ++i) {
-      Piece& piece = destination(block, i);
-      piece.elements = context_.values.pool().allocate(piece_bytes());
-      append_piece(buffers, piece);
-    }
-  }
+  for_each_piece(message, [&](Piece& piece, Piece& first_of_block) {
+    if (&piece == &first_of_block) buffers.push_back(bytes_at(piece.magnitude));
+  });
+  for_each_piece(message, [&](Piece& piece, Piece&) {
+    piece.elements = context_.values.pool().allocate(piece_bytes());
+    append_joined(buffers, piece.elements);
+  });
   transfers_.receive(context_.deal.owner(message.blocks.begin, phase_blocks_), std::move(buffers),
-                     [this] { context_.count_done(0.5 / incoming_.size()); });
+                     [this, &message] { on_arrival(message); });
+}
+
+void Exchange::on_arrival(const Message& message) {
+  for_each_piece(message, [](Piece& piece, Piece& first) { piece.magnitude = first.magnitude; });
+  context_.count_done(0.5 / incoming_.size());
 }
 
 void Exchange::receive_while_there_is_room() {

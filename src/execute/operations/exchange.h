@@ -23,7 +23,8 @@ class Exchange {
   // Whether a block's pieces can be allocated before its input is freed.
   bool has_room_for_block() const;
 
-  // Takes the pieces of this member's next block, in the order of the cutting modes.
+  // Takes the pieces of this member's next block, in the order of the cutting modes. One run has
+  // written them, so they all have the same magnitude.
   void deliver(std::uint64_t block, std::vector<Piece> pieces);
 
   // Returns once the result's share is whole and every piece has left.
@@ -31,10 +32,16 @@ class Exchange {
 
  private:
   // The pieces that a few consecutive blocks of a peer have for this member. They are never more
-  // than one block makes, which is the window that the memory bound allows for.
+  // than one block makes, which is the window that the memory bound allows for. It travels as one
+  // magnitude for each of those blocks, and then the pieces' elements.
   struct Message {
     BlockRange blocks;
     std::uint64_t pieces = 0;
+  };
+
+  struct Outgoing {
+    std::vector<Magnitude> magnitudes;
+    std::vector<Allocation> pieces;
   };
 
   std::uint64_t choose_blocks_per_message(const ExchangeShape& shape, const Value& result) const;
@@ -42,8 +49,12 @@ class Exchange {
   Message message_from(Rank peer, std::uint64_t turn) const;
   std::vector<Message> list_incoming() const;
   Piece& destination(std::uint64_t block, std::uint64_t piece);
+  // Calls `visit` with each piece's destination, and with that of the first from the same block.
+  template <typename Visit>
+  void for_each_piece(const Message& message, Visit visit);
   void send_gathered();
   void receive(const Message& message);
+  void on_arrival(const Message& message);
   void receive_while_there_is_room();
 
   Context& context_;
@@ -66,10 +77,10 @@ class Exchange {
   double share_per_block_ = 0;
   std::uint64_t blocks_per_message_ = 1;
   std::uint64_t blocks_gathered_ = 0;
-  std::map<Rank, std::vector<Piece>> gathered_;  // For the next message to each peer.
+  std::map<Rank, Outgoing> gathered_;  // For the next message to each peer.
   std::vector<Message> incoming_;
   std::size_t receives_posted_ = 0;
-  std::list<std::vector<Piece>> outgoing_;
+  std::list<Outgoing> outgoing_;
   Transfers transfers_;
 };
 

@@ -61,6 +61,19 @@ void CompiledPhase::execute() {
   context_.values.release(phase_.input);
 }
 
+void CompiledPhase::execute_with(CompiledPhase& next) {
+  Exchange at_home(context_, phase_, freed_per_block());
+  Exchange exchange(context_, next.phase_, freed_per_block());
+  const BlockRange mine = context_.deal.owned(context_.rank, volume(phase_.block_modes));
+  for (std::uint64_t block = mine.begin; block < mine.end; ++block) {
+    at_home.deliver(block, compute_pieces(block, at_home));
+    exchange.deliver(block, next.compute_pieces(block, exchange));
+  }
+  exchange.finish();
+  context_.values.release(phase_.input);
+  context_.values.release(next.phase_.input);
+}
+
 void CompiledPhase::execute_replicated() {
   const vitals::Allowance allowance(allowance_per_block_);
   Values& values = context_.values;
@@ -110,12 +123,7 @@ void CompiledPhase::execute_and_gather() {
 }
 
 void CompiledPhase::execute_and_exchange() {
-  Bytes freed_per_block = 0;
-  if (consumes_input()) {
-    const Share& input = context_.values.share(phase_.input);
-    freed_per_block = input.pieces_per_block * round_up(input.piece_bytes, Pool::kGrain);
-  }
-  Exchange exchange(context_, phase_, freed_per_block);
+  Exchange exchange(context_, phase_, freed_per_block());
   const BlockRange mine = context_.deal.owned(context_.rank, volume(phase_.block_modes));
   for (std::uint64_t block = mine.begin; block < mine.end; ++block) {
     exchange.deliver(block, compute_pieces(block, exchange));
@@ -191,6 +199,12 @@ void CompiledPhase::find_input(std::uint64_t block) {
 void CompiledPhase::release_input(std::uint64_t block) {
   if (!consumes_input()) return;
   for (Piece& piece : context_.values.share(phase_.input).block(block)) piece = {};
+}
+
+Bytes CompiledPhase::freed_per_block() const {
+  if (!consumes_input()) return 0;
+  const Share& input = context_.values.share(phase_.input);
+  return input.pieces_per_block * round_up(input.piece_bytes, Pool::kGrain);
 }
 
 bool CompiledPhase::consumes_input() const {

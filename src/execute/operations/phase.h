@@ -17,6 +17,8 @@ class CompiledPhase {
   CompiledPhase(Context& context, const Phase& phase);
 
   void execute();
+  // Executes this phase and the next, one block at a time: see runs_with_next().
+  void execute_with(CompiledPhase& next);
 
   Bytes heap_bytes() const;
 
@@ -35,6 +37,7 @@ class CompiledPhase {
   void find_input(std::uint64_t block);
   void release_input(std::uint64_t block);
   bool consumes_input() const;
+  Bytes freed_per_block() const;
 
   Context& context_;
   const Phase& phase_;

@@ -41,8 +41,8 @@ double share_sent(std::span<const Mode> from, std::span<const Mode> to, Rank gan
 }
 
 std::uint64_t blocks_per_message(double block, double part, double blocks) {
-  const double most = std::min(std::min(block, kMessageElements) / part, blocks / kLeastMessages);
-  return static_cast<std::uint64_t>(std::max(most, 1.0));
+  const double in_turn = std::clamp(part * blocks / kLeastMessages, kMessageBytes / 2, kMessageBytes);
+  return static_cast<std::uint64_t>(std::max(std::min({block / part, in_turn / part, blocks}), 1.0));
 }
 
 double concurrent_nodes(const ClusterProfile& profile) {
@@ -97,7 +97,8 @@ double GangRates::exchange(std::span<const Mode> from, std::span<const Mode> to,
   const double block = elements / blocks;
   const double parts = to.empty() ? 1 : std::min<double>(pieces_per_block, gang_size_);
   const double links = share * parts;
-  const double messages = links / blocks_per_message(block, block / parts, blocks / gang_size_);
+  const double bytes = block * element_size_;
+  const double messages = links / blocks_per_message(bytes, bytes / parts, blocks / gang_size_);
   const double per_block = pieces_per_block * kPieceTime.count() +
                            network(share * block, messages, std::max(links, kLeastBusyLinks));
   return turns(blocks) * per_block + (share > 0 ? kExchangeLatency.count() : 0);

@@ -12,7 +12,7 @@ namespace harrow {
 // ownership by consecutive ranges. Empty `to` is a gather, whose share is above 1.
 double share_sent(std::span<const Mode> from, std::span<const Mode> to, Rank gang_size);
 
-// How many of a member's `blocks` share one message to each peer, if a block has `block` elements
+// How many of a member's `blocks` share one message to each peer, if a block has `block` bytes
 // and at most `part` of them for any one peer. A message is never larger than a block.
 std::uint64_t blocks_per_message(double block, double part, double blocks);
 

@@ -208,10 +208,12 @@ class Builder {
     return value;
   }
 
-  // Adds the route's phases, each after the requests for its operands.
+  // Adds the route's phases, each after the requests for its operands. Nothing comes between the
+  // two sides of a valley, so that they can run as one: see runs_with_next().
   void add_phases(Stem& stem, Route route, const EarlyOperands& early, ValueId input,
                   ValueId output) {
     ValueId running = input;
+    std::vector<Operation> held;
     for (std::size_t i = 0; i < route.segments.size(); ++i) {
       Segment& segment = route.segments[i];
       Phase phase{.input = running, .block_modes = std::move(segment.block_modes)};
@@ -228,7 +230,10 @@ class Builder {
       running = phase.result = i + 1 < route.segments.size() ? add_value({}) : output;
       program_.values[running] = std::move(route.results[i]);
       const auto steps = static_cast<std::uint32_t>(phase.steps.size());
-      expansion_.push_back(Operation{std::move(phase), steps});
+      held.push_back({std::move(phase), steps});
+      if (segment.ends_in_valley) continue;
+      std::ranges::move(held, std::back_inserter(expansion_));
+      held.clear();
     }
   }
 

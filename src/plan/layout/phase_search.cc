@@ -87,7 +87,7 @@ class PhaseSearch {
       if (!limits_.valleys || way_->seconds > later_valley - spacing) continue;
       if (const std::optional<std::uint32_t> valley = valley_in(*way_)) {
         segments.back().begin = *valley;
-        segments.push_back({way_->last.begin, *valley, way_->last.block_modes});
+        segments.push_back({way_->last.begin, *valley, way_->last.block_modes, true});
         later_valley = way_->seconds;
       }
     }
@@ -97,7 +97,7 @@ class PhaseSearch {
 
   // A sweep that turns at the end of a row has its narrowest tensors in the middle of its phases.
   std::optional<std::uint32_t> valley_in(const Way& way) const {
-    const auto& [begin, end, block_modes] = way.last;
+    const std::uint32_t begin = way.last.begin, end = way.last.end;
     if (way.before->last.block_modes.empty()) return std::nullopt;  // They may come only later.
     const auto lowest = std::min_element(sizes_.begin() + begin, sizes_.begin() + end);
     if (*lowest > kValleyShare * std::min(sizes_[begin], sizes_[end])) return std::nullopt;

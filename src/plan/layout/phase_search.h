@@ -16,6 +16,7 @@ struct Segment {
   std::uint32_t begin = 0;
   std::uint32_t end = 0;
   Modes block_modes;
+  bool ends_in_valley = false;  // Only so that a checkpoint can be taken where the tensor is small.
 };
 
 // The block modes that a stem's two ends must have, where they are not free.
