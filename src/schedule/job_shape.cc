@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <numeric>
 
+#include "plan/cost/gang_rates.h"
 #include "plan/geometry.h"
+#include "plan/liveness.h"
 #include "plan/memory_bound.h"
 #include "plan/tunables.h"
 #include "plan/work_scale.h"
@@ -24,6 +26,32 @@ std::uint64_t usual_blocks(const Program& program) {
     elements[volume(phase ? phase->block_modes : result.block_modes)] += size * operation.steps;
   }
   return std::ranges::max_element(elements, {}, [](auto& entry) { return entry.second; })->first;
+}
+
+double elements_exchanged(const Program& program, Rank gang_size) {
+  double elements = 0;
+  for (const Operation& operation : program.operations) {
+    const auto* phase = std::get_if<Phase>(&operation.action);
+    if (!phase) continue;
+    const Value& result = program.values[phase->result];
+    elements += share_sent(phase->block_modes, result.block_modes, gang_size) * whole_elements(result);
+  }
+  return elements;
+}
+
+// An exchange that changes only the last block modes moves each block among its neighbours. With
+// 256 blocks on 32 members, the eight that differ in the last three modes have one owner, and
+// nothing is sent. On 31 or 33, nearly every such group is split between two.
+std::vector<Rank> aligned_sizes(const Program& program, const JobShape& shape) {
+  std::vector<Rank> sizes;
+  for (Rank size = shape.min_nodes; size <= shape.gang_size; ++size) {
+    if (shape.rooms.blocks % size != 0) continue;
+    const double with_one_more = elements_exchanged(program, size + 1);
+    if (elements_exchanged(program, size) < schedule::kAlignedTraffic * with_one_more) {
+      sizes.push_back(size);
+    }
+  }
+  return sizes;
 }
 
 // From `fits`, which does or is zero, up to `most`.
@@ -98,7 +126,10 @@ JobShape shape_of(const Plan& plan, std::vector<Bytes> caps) {
   // Nodes of one size keep to the plan's own bound, whatever their caps would allow.
   if (!caps.empty() && caps.front() == caps.back()) caps.clear();
   shape.rooms = rooms_of(plan, shape.member_bytes, caps);
-  if (caps.empty()) return shape;
+  if (caps.empty()) {
+    shape.aligned_sizes = aligned_sizes(program, shape);
+    return shape;
+  }
 
   shape.min_nodes = fewest_nodes(shape, caps);
   shape.gang_size = std::max<Rank>(shape.min_nodes, std::min<std::size_t>(gang_size, caps.size()));

@@ -31,6 +31,10 @@ inline constexpr double kStintPerYieldTime = 10;
 // One node in so many, up to kFaultyNodes, is not promised to a new job. It replaces one that
 // fails.
 inline constexpr std::size_t kNodesPerSpare = 128;
+// A gang's size is *aligned* if it sends under this share of what one more member would,
+inline constexpr double kAlignedTraffic = 0.9;
+// and a job's share of the nodes is moved to such a size by up to this part of itself.
+inline constexpr double kMostAlignment = 0.125;
 // An expected start is revised once it is off by this share of the whole wait, and by this much.
 inline constexpr double kExpectedStartSlack = 0.2;
 inline constexpr Seconds kLeastExpectedStartSlack{3};

@@ -64,6 +64,8 @@ struct JobShape {
   Seconds resume_time{};      // Predicted, for a gang of `min_nodes`.
   double invariant_work = 0;  // As a share of one run: see plan/work_scale.h.
   Rooms rooms;
+  // Sizes at which a gang sends much less than at those next to them, because they divide the blocks.
+  std::vector<Rank> aligned_sizes;
 
   std::uint64_t ranges() const { return divide_up(slices, slices_per_range); }
   // A task is one range in one run, and has the number run * ranges() + range. Runs keep their

@@ -68,6 +68,22 @@ TEST_F(Allocate, OnALargeClusterAFailedNodeIsReplacedWithoutWaitingForAnotherJob
   EXPECT_THAT(loan("greedy").recalled, testing::IsEmpty());
 }
 
+TEST_F(Allocate, AShareIsMovedToANearbySizeAtWhichTheJobSendsLess) {
+  add_nodes(200, 64 * MiB, "crowded", 32);
+  submit("short of one", "ann", 31, 64).shape.aligned_sizes = {32, 64};
+  submit("far from one", "bob", 37, 64, 1).shape.aligned_sizes = {64};
+  settle();
+  EXPECT_EQ(held("short of one"), 32u);
+  EXPECT_EQ(held("far from one"), 37u);
+
+  queue_.clear();
+  nodes_.clear();
+  add_nodes(35);
+  submit("beyond one", "ann", 10, 64).shape.aligned_sizes = {16, 32, 64};
+  settle();
+  EXPECT_EQ(held("beyond one"), 32u);
+}
+
 TEST_F(Allocate, AJobAloneGetsAllThatItCanUse) {
   add_nodes(32);
   submit("a", "ann", 4, 20);

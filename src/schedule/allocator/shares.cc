@@ -153,6 +153,21 @@ std::size_t nodes_worth_filling(const std::vector<Applicant>& jobs, const Capaci
   return nodes;
 }
 
+// Moves each target to an aligned size nearby, using up to `spare` more nodes. Fewer bytes save
+// more processor time than the few further members take. No job gives back a node for this.
+void align_targets(std::vector<Applicant>& jobs, std::size_t spare) {
+  for (Applicant& job : jobs) {
+    const std::size_t least = std::max(job.need(), std::min(job.held(), job.target));
+    for (const Rank size : job.entry->shape.aligned_sizes) {
+      const bool near = std::abs(static_cast<double>(size) - job.target) <= kMostAlignment * job.target;
+      if (!near || size < least || size > std::min(job.most(), job.target + spare)) continue;
+      spare = spare + job.target - size;
+      job.target = size;
+      break;
+    }
+  }
+}
+
 }  // namespace
 
 void sort_by_precedence(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime now) {
@@ -190,15 +205,15 @@ void share_out(std::vector<Applicant>& jobs, const Capacity& capacity) {
     return std::tuple(job->demand().remaining_work < kSmallWork, owners[job->entry->owner],
                       -std::int64_t{job->entry->priority}, -job->time_on(job->target));
   };
-  const std::size_t limit =
-      std::min(nodes_worth_filling(jobs, capacity),
-               capacity.live() - capacity.set_aside() - capacity.kept_idle(jobs));
+  const std::size_t open = capacity.live() - capacity.set_aside() - capacity.kept_idle(jobs);
+  const std::size_t limit = std::min(nodes_worth_filling(jobs, capacity), open);
   for (; shared < limit && !growing.empty(); ++shared) {
     const auto next = std::ranges::min_element(growing, {}, claim);
     Applicant& job = **next;
     ++owners[job.entry->owner];
     if (++job.target == job.most()) growing.erase(next);
   }
+  align_targets(jobs, open - std::min(open, shared));
 }
 
 }  // namespace harrow::schedule

@@ -21,6 +21,7 @@ void admit(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime now)
 
 // Raises the targets of admitted jobs until they fill the processors: equally between owners, and
 // for each owner where the most work is left for each node. Jobs that are nearly over come last.
+// A target that is near one of its job's aligned sizes is then moved there.
 void share_out(std::vector<Applicant>& jobs, const Capacity& capacity);
 
 }  // namespace harrow::schedule
