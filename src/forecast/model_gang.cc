@@ -61,7 +61,7 @@ Report ModelGang::report(const JobId& job, Epoch epoch, Rank rank) const {
                 .costs = {.computing = age_}};
   if (capture_ && protecting_ <= Seconds{} && !halted_) {
     report.capture = capture_;
-    report.capture->placement = {1, {members_[rank].id}};
+    report.capture->sections = {{1, {members_[rank].id}}};
   }
   if (finished_ && rank == 0) report.finished = {.serial = report.serial, .result = JobResult{}};
   return report;
@@ -111,7 +111,8 @@ void ModelGang::enter_operation() {
   } else if (position_.operation == program.operations.size()) {
     position_ = {*position_.slice + 1, program.invariant_operations};
   }
-  operation_ = times_.operation(position_.operation);
+  operation_ =
+      times_.operation(position_.operation) * work_of_run(plan_, assignment_.task / plan_.ranges());
 }
 
 bool ModelGang::complete_operation() {
