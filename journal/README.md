@@ -30,6 +30,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Exchanges in place](exchanges.md) | Computing never waits, and a member receives whenever it has room. |
 | [Moving less](moving-less.md) | The longest-lived indices choose a block's owner, and small pieces share a message. |
 | [What a byte costs](bytes.md) | On loopback the computing thread reads small messages itself. No larger saving was found. |
+| [Cheaper exchanges](cheaper-exchanges.md) | Links keep sending across a place for a checkpoint, and gangs get sizes at which they send less. No cheaper byte was found. |
 | **[The distributed multiply](distributed-multiply.md)** | SUMMA with one panel streamed and the inner extent split, which sends 1.09 times COSMA's bytes. |
 | [Idle cores](idle-cores.md) | On a crowded host, computing threads move themselves to shorter queues. Binding them lost. |
 | [Element types outside the kernels](element-types.md) | The executor moves bytes. A plan is for real or complex doubles, and any run of it can be in single precision. |

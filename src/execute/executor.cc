@@ -236,7 +236,7 @@ class Executor::Member {
     Position position;
     std::uint32_t operations = 1;
     double done = 0;  // Up to their number.
-  } in_hand_;  // What is being executed.
+  } in_hand_;         // What is being executed.
   Seconds busy_{};
   Seconds waited_for_pins_{};
   Clock::time_point counted_until_;

@@ -257,7 +257,7 @@ struct SendWatcher : Supervisor {
 TEST_F(ExecutorTest, SendsDuringBothSidesOfAValleyUnlessACheckpointIsTakenThere) {
   const Problem problem(order::testing::peps_norm(order::testing::Lattice::kSquare, 8, 12));
   ClusterProfile profile{.nodes = 3, .memory = 256 * MiB};
-  profile.rates.disk_bytes_per_node = 1e5;  // Restores are slow, so valleys are worth having,
+  profile.rates.disk_bytes_per_node = 1e5;     // Restores are slow, so valleys are worth having,
   profile.rates.network_bytes_per_node = 1e4;  // and there is time for many.
   const Plan plan = make_plan(problem.network, profile, {.budget = Seconds{0.2}, .gang_size = 3});
   std::set<std::size_t> valleys;
@@ -269,7 +269,8 @@ TEST_F(ExecutorTest, SendsDuringBothSidesOfAValleyUnlessACheckpointIsTakenThere)
   std::vector<RangeTask> tasks = all_ranges(problem, plan);
   const auto answer = [&] {
     const Path file = problem.folder.path() / "result";
-    const ResultSummary summary = assemble_result(plan, [&](std::uint64_t) { return tasks[0].sum_file; }, file);
+    const ResultSummary summary = assemble_result(
+        plan, [&](std::uint64_t) { return tasks[0].sum_file; }, file);
     std::filesystem::remove(tasks[0].sum_file);
     return std::pair(summary.exp2, read_file(file));
   };

@@ -34,7 +34,8 @@ double elements_exchanged(const Program& program, Rank gang_size) {
     const auto* phase = std::get_if<Phase>(&operation.action);
     if (!phase) continue;
     const Value& result = program.values[phase->result];
-    elements += share_sent(phase->block_modes, result.block_modes, gang_size) * whole_elements(result);
+    elements +=
+        share_sent(phase->block_modes, result.block_modes, gang_size) * whole_elements(result);
   }
   return elements;
 }

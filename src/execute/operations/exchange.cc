@@ -65,7 +65,8 @@ void Exchange::deliver(std::uint64_t block, std::vector<Piece> pieces) {
     } else {
       Outgoing& message = gathered_[member];
       message.magnitudes.push_back(pieces[first].magnitude);
-      for (std::uint64_t i = first; i < end; ++i) message.pieces.push_back(std::move(pieces[i].elements));
+      for (std::uint64_t i = first; i < end; ++i)
+        message.pieces.push_back(std::move(pieces[i].elements));
     }
     first = end;
   }

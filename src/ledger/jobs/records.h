@@ -65,7 +65,8 @@ struct JobShape {
   double invariant_work = 0;  // As a share of one run: see plan/work_scale.h.
   double check_work = 1;      // Of the second run, against each other: less in single precision.
   Rooms rooms;
-  // Sizes at which a gang sends much less than at those next to them, because they divide the blocks.
+  // Sizes at which a gang sends much less than at those next to them, because they divide the
+  // blocks.
   std::vector<Rank> aligned_sizes;
 
   std::uint64_t ranges() const { return divide_up(slices, slices_per_range); }

@@ -41,8 +41,10 @@ double share_sent(std::span<const Mode> from, std::span<const Mode> to, Rank gan
 }
 
 std::uint64_t blocks_per_message(double block, double part, double blocks) {
-  const double in_turn = std::clamp(part * blocks / kLeastMessages, kMessageBytes / 2, kMessageBytes);
-  return static_cast<std::uint64_t>(std::max(std::min({block / part, in_turn / part, blocks}), 1.0));
+  const double in_turn =
+      std::clamp(part * blocks / kLeastMessages, kMessageBytes / 2, kMessageBytes);
+  return static_cast<std::uint64_t>(
+      std::max(std::min({block / part, in_turn / part, blocks}), 1.0));
 }
 
 double concurrent_nodes(const ClusterProfile& profile) {

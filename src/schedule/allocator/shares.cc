@@ -159,7 +159,8 @@ void align_targets(std::vector<Applicant>& jobs, std::size_t spare) {
   for (Applicant& job : jobs) {
     const std::size_t least = std::max(job.need(), std::min(job.held(), job.target));
     for (const Rank size : job.entry->shape.aligned_sizes) {
-      const bool near = std::abs(static_cast<double>(size) - job.target) <= kMostAlignment * job.target;
+      const bool near =
+          std::abs(static_cast<double>(size) - job.target) <= kMostAlignment * job.target;
       if (!near || size < least || size > std::min(job.most(), job.target + spare)) continue;
       spare = spare + job.target - size;
       job.target = size;
