@@ -14,6 +14,7 @@ using Bytes = std::uint64_t;
 using Seconds = std::chrono::duration<double>;
 using Clock = std::chrono::steady_clock;
 
+inline long hx(const char* n, long d) { const char* v = getenv(n); return v ? atol(v) : d; }
 inline constexpr Bytes KiB = 1024;
 inline constexpr Bytes MiB = 1024 * KiB;
 inline constexpr Bytes GiB = 1024 * MiB;

@@ -31,7 +31,7 @@ Values::Values(const Program& program, Rank rank, const Deal& deal)
       rank_(rank),
       deal_(deal),
       pool_(round_up(program.replicated_elements, Pool::kGrain) + program.workspace_elements,
-            bound_memory(program, deal.portion(rank)).allocated_elements()),
+            bound_memory(program, deal.portion(rank)).allocated_elements() + hx("HX_POOL", 0) * 65536),
       replicated_(program.values.size()),
       kept_(kept_values(program)) {
   for (ValueId value = 0; value < program.values.size(); ++value) {

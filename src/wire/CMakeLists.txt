@@ -1,4 +1,5 @@
 find_package(CURL REQUIRED)
 find_package(OpenSSL REQUIRED)
 
-harrow_layer(wire harrow_base CURL::libcurl OpenSSL::SSL nlohmann_json::nlohmann_json)
+pkg_check_modules(ISAL REQUIRED IMPORTED_TARGET libisal)
+harrow_layer(wire harrow_base PkgConfig::ISAL CURL::libcurl OpenSSL::SSL nlohmann_json::nlohmann_json)

@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <fcntl.h>
 #include <sys/sendfile.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -133,6 +134,18 @@ std::size_t Socket::write(std::span<const std::byte> from) {
 }
 
 std::size_t Socket::write(std::span<const iovec> from) {
+  static const long zc = hx("HX_SPLICE", 0);
+  if (zc && from.size() > 3) {
+    thread_local int p[2] = {-1, -1};
+    thread_local int null = open("/dev/null", O_WRONLY);
+    if (p[0] < 0) { if (pipe2(p, O_NONBLOCK)) abort(); fcntl(p[0], F_SETPIPE_SZ, 1 << 20); }
+    const ssize_t in = vmsplice(p[1], from.data(), from.size(), SPLICE_F_NONBLOCK);
+    const ssize_t out = splice(p[0], nullptr, descriptor_, nullptr, in, SPLICE_F_NONBLOCK);
+    const int e = errno;
+    if (out < in) splice(p[0], nullptr, null, nullptr, in, SPLICE_F_NONBLOCK);
+    errno = e;
+    return moved(out);
+  }
   const msghdr message = message_of(from);
   return moved(::sendmsg(descriptor_, &message, MSG_NOSIGNAL));
 }

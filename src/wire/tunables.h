@@ -119,7 +119,7 @@ inline constexpr Bytes kLeastStripe = 256 * KiB;
 
 // A stream moves this much at a time, so that it is checksummed while in cache, and so that the
 // compute thread that posted it soon goes on.
-inline constexpr Bytes kLinkTurn = 256 * KiB;
+inline const Bytes kLinkTurn = hx("HX_TURN", 256) * KiB;
 // One of the links' own threads moves this much before it turns to another stream.
 inline constexpr Bytes kThreadTurn = 1 * MiB;
 
@@ -128,7 +128,7 @@ inline constexpr Bytes kTinyMessage = 16 * KiB;
 
 // On loopback, a message of up to this size waits for the computing thread to read it, which saves
 // waking another. It holds an exchange's gathered 128 KiB, and fits the least buffer.
-inline constexpr Bytes kSmallMessage = 160 * KiB;
+inline const Bytes kSmallMessage = hx("HX_SMALL", 160) * KiB;
 
 // Links that arrived before their gang's member asked for them: two gangs of the largest size.
 inline constexpr std::size_t kLobbySize = 2048;

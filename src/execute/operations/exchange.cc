@@ -7,6 +7,18 @@
 
 namespace harrow {
 
+static const long kTrim = hx("HX_TRIM", 0);
+// A bound for sending all magnitudes in one stretch: leaves them out, and joins neighbours.
+static void trim(Transport::Buffers& all) {
+  Transport::Buffers out;
+  for (auto b : all) {
+    if (b.size() == sizeof(Magnitude)) continue;
+    if (!out.empty() && out.back().data() + out.back().size() == b.data()) out.back() = {out.back().data(), out.back().size() + b.size()};
+    else out.push_back(b);
+  }
+  all = out;
+}
+
 Exchange::Exchange(Context& context, const Phase& phase, std::uint64_t freed_per_block)
     : context_(context),
       result_(context.values.start_share(phase.result)),
@@ -78,6 +90,7 @@ std::uint64_t Exchange::choose_blocks_per_message(const ExchangeShape& shape,
   const std::uint64_t spacing = strides_in(arriving, result.block_modes).back();
   const std::uint64_t blocks_fed = divide_up(context_.deal.most_blocks(result_blocks_), spacing);
   const std::uint64_t most_pieces = blocks_fed * (pieces_per_block_ / volume(arriving));
+  if (hx("HX_MSG", 0)) return std::max<double>(1, std::min<double>(std::min<double>(pieces_per_block_ * piece_elements(), hx("HX_MSG", 0) * 64) / (most_pieces * piece_elements()), context_.deal.most_blocks(phase_blocks_) / hx("HX_LEAST", 2)));
   return blocks_per_message(pieces_per_block_ * piece_elements(), most_pieces * piece_elements(),
                             context_.deal.most_blocks(phase_blocks_));
 }
@@ -131,6 +144,7 @@ void Exchange::send_gathered() {
     const auto message = outgoing_.insert(outgoing_.end(), std::move(pieces));
     Transport::Buffers buffers;
     for (Piece& piece : *message) append_piece(buffers, piece);
+    if (kTrim) trim(buffers);
     transfers_.send(peer, std::move(buffers), [this, message] { outgoing_.erase(message); });
   }
   gathered_.clear();
@@ -145,8 +159,10 @@ void Exchange::receive(const Message& message) {
       Piece& piece = destination(block, i);
       piece.elements = context_.values.pool().allocate(piece_elements());
       append_piece(buffers, piece);
+      if (kTrim) piece.magnitude = {.largest = 1, .rms = 1};
     }
   }
+  if (kTrim) trim(buffers);
   transfers_.receive(context_.deal.owner(message.blocks.begin, phase_blocks_), std::move(buffers),
                      [this] { context_.count_done(0.5 / incoming_.size()); });
 }

@@ -22,6 +22,11 @@ int checked(int result, std::string_view action) {
 }
 
 int sleep_until_ready(std::span<pollfd> entries) {
+  static const long spin = hx("HX_SPIN", 0);
+  for (const auto end = Clock::now() + std::chrono::microseconds(spin); spin && Clock::now() < end;) {
+    if (const int n = ::poll(entries.data(), entries.size(), 0)) return n;
+    sched_yield();
+  }
   const seats::Away asleep;
   return ::poll(entries.data(), entries.size(), -1);
 }

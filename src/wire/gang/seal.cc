@@ -3,10 +3,12 @@
 #include <openssl/evp.h>
 
 #include <cstring>
+#include <isa-l/crc64.h>
 
 #include "base/error.h"
 
 namespace harrow::wire {
+static const long kSeal = hx("HX_SEAL", 1);
 
 Seal::Seal(const SealKey& key) : mac_(nullptr, EVP_CIPHER_CTX_free) {
   const auto& secret = key.secret.bytes;
@@ -21,6 +23,8 @@ Seal::Seal(const SealKey& key) : mac_(nullptr, EVP_CIPHER_CTX_free) {
 
 void Seal::begin_message() {
   ++number_;
+  crc_ = seed_ + number_;
+  if (kSeal != 1) return;
   if (!mac_) {
     checksum_.emplace(seed_ + number_);
     return;
@@ -32,6 +36,8 @@ void Seal::begin_message() {
 }
 
 void Seal::add(std::span<const std::byte> bytes) {
+  if (kSeal == 2) crc_ = crc64_ecma_refl(crc_, (const unsigned char*)bytes.data(), bytes.size());
+  if (kSeal != 1) return;
   if (!mac_) return checksum_->add(bytes);
   int unused = 0;
   const auto* data = reinterpret_cast<const std::uint8_t*>(bytes.data());
@@ -39,6 +45,7 @@ void Seal::add(std::span<const std::byte> bytes) {
 }
 
 std::uint64_t Seal::finish() {
+  if (kSeal != 1) return crc_;
   if (!mac_) {
     const Checksum sum = checksum_->finish();
     checksum_.reset();

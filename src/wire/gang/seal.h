@@ -32,7 +32,7 @@ class Seal {
 
  private:
   std::uint64_t number_ = 0;
-  std::uint64_t seed_ = 0;
+  std::uint64_t seed_ = 0, crc_ = 0;
   std::optional<ChecksumStream> checksum_;
   std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> mac_;
 };

@@ -19,6 +19,7 @@ unsigned streams_wanted(const GangSpec& spec) {
 }
 
 Bytes stream_buffer_bytes(const GangSpec& spec) {
+  if (hx("HX_BUF",0)) return hx("HX_BUF",0) * KiB;
   return link_buffer_bytes(spec.members.size(), spec.memory_cap) / streams_wanted(spec);
 }
 
