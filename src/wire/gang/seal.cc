@@ -6,6 +6,7 @@
 #include <isa-l/crc64.h>
 
 #include "base/error.h"
+#include "base/units.h"
 
 namespace harrow::wire {
 static const long kSeal = hx("HX_SEAL", 1);
