@@ -34,8 +34,6 @@ of an AMD EPYC, before the new kernels. Medians of three runs in rotation, of th
 - **Kept: messages are sized in bytes.** They had 8,192 elements, which in real single precision is 32 KiB and not 128. An exchange is also no longer split in
   two messages to each peer if they would be under 64 KiB.
 
-BYTES
-
 ## Gang sizes
 
 We counted the bytes that the night's 28 lattices and deep circuits send at each size of gang, by their true owners. The cost model's estimate was mostly within 5% of that.
@@ -66,5 +64,3 @@ third to a half of all computing. That price was paid at every valley, though a 
 | Fewer valleys | A checkpoint that is due would wait for minutes, and the planner does not know the interval. Not built. |
 | Start the next phase on blocks that have arrived | No block is whole before the exchange's last message. Not built. |
 | **Run both sides block by block, unless a checkpoint is due** | The gang agrees on that before the valley. The planner makes both sides' operands first. It needs no more of the pool. |
-
-OVERLAP
