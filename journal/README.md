@@ -31,6 +31,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Exchanges in place](exchanges.md) | Computing never waits, and a member receives whenever it has room. |
 | [Moving less](moving-less.md) | The longest-lived indices choose a block's owner, and small pieces share a message. |
 | [What a byte costs](bytes.md) | On loopback the computing thread reads small messages itself. No larger saving was found. |
+| [Cheaper exchanges](cheaper-exchanges.md) | Links keep sending across a place for a checkpoint, and gangs get sizes at which they send less. No cheaper byte was found. |
 | **[The distributed multiply](distributed-multiply.md)** | SUMMA with one panel streamed and the inner extent split, which sends 1.09 times COSMA's bytes. |
 | [Idle cores](idle-cores.md) | On a crowded host, computing threads move themselves to shorter queues. Binding them lost. |
 | [Element types outside the kernels](element-types.md) | The executor moves bytes. A plan is for real or complex doubles, and any run of it can be in single precision. |
@@ -49,6 +50,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | | what was decided |
 |---|---|
 | **[Transport](transport.md)** | Our own, on the node's one port. With Gloo, one unexpected message aborted every receiver. |
+| [Several streams](streams.md) | A large node's messages are cut into stripes, for as many streams and threads as it computes with. |
 | [Bulk data and control](bulk-and-control.md) | A sender keeps 50 ms of its measured rate in flight, so that reports and votes never wait behind tensors. |
 | **[Checkpoint redundancy](checkpoint-redundancy.md)** | Reed-Solomon, up to 6+2: it stores 1.34 times the bytes, where copies store 3 times. |
 | [Checkpoints at the speed of the hardware](checkpoint-speed.md) | Send them from pinned memory while the gang computes, in sections, and spill only if the pool needs the room. |
