@@ -11,7 +11,6 @@
 namespace harrow::order {
 namespace {
 
-double env(const char* name, double value) { const char* text = getenv(name); return text ? atof(text) : value; } //DBG
 
 // Where the search of a hill takes its first cut from.
 enum class Origin { kMiddle, kSlope, kDrawing };
@@ -54,7 +53,7 @@ class Repairer {
     const double steepness =
         cost_of(hill) / cost_ - static_cast<double>(hill.steps.size()) / tree_.graph().size();
     repair(hill, random_.fraction() < kDrawnShare ? Origin::kDrawing : Origin::kSlope,
-           env("BEAM", kFirstBeam) * std::sqrt(scale));
+           kFirstBeam * std::sqrt(scale));
     const bool failed = cost_ * kRepairGain >= before;
     for (TensorId step : hill.steps) promise_[step] = failed ? promise_[step] / 2 : 1;
     survey();
@@ -134,7 +133,7 @@ void repair_tree(Tree& tree, const Shortcuts& shortcuts, std::size_t scale, Rand
   Repairer repairer(tree, shortcuts, random, effort);
   if (scale > 1) repairer.repair_all(scale * kFirstBeam);
   for (double failures = 0;
-       failures < scale * env("FAILS", kFirstFailures) && effort.spent() < end && !effort.exhausted();) {
+       failures < scale * kFirstFailures && effort.spent() < end && !effort.exhausted();) {
     const double failure = repairer.repair_dearest(scale);
     failures = failure > 0 ? failures + failure : 0;
   }

@@ -106,7 +106,6 @@ class Searcher {
     if (width > kHopelessWidth) return;
     Tree tree(problem_.graph, problem_.scoring, path, problem_.required);
     if (start == Start::kSweep) seam_ = find_seam(tree);
- if (getenv("LAY")) fmt::print(stderr, "at start {} passes {} long {} width {:.1f} work {:.3g} spent {:.2f}\n", int(start), passes, seam_.size(), width, tree.totals().work, effort_.spent().count()); //DBG
     if (is_sweep(start)) {
       anneal_sweep(tree, start, passes);
     } else {

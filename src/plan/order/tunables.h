@@ -32,6 +32,9 @@ inline constexpr Seconds kHopelessBudget{4};
 // Any other refusal has had at least this long a search.
 inline constexpr Seconds kLeastBudgetToRefuse{3};
 
+// A rough plan that may not fit counts as this many times as slow, for each bit that is in doubt.
+inline constexpr double kGamblePenalty = 4;
+
 // ---- Starts
 
 // Simplifying takes only steps that are too cheap to matter: log2 of their multiply-adds.

@@ -6,35 +6,34 @@
 // (ad, bd), exchanges the two parts once, and goes on to add (ac, bc) to (-bd, ad). So it is the
 // real loop twice, with one shuffle between.
 
-constexpr std::size_t kBlockGroups = kRowVectors == 1 ? 4 : 1;
-constexpr std::size_t kBlockColumns = kRowVectors <= 2 ? 6 : 2;
+constexpr std::size_t kBlockGroups = 4 / kRowVectors;
+constexpr std::size_t kBlockColumns = kRowVectors == 1 ? 6 : 3;
 
 // Spreads the requests for some cache lines over a product's blocks. All at once they would stall
 // the core.
-template <class T>
 class Requests {
  public:
-  Requests(const LinesAhead& lines, std::size_t blocks)
-      : lines_(lines), per_block_(lines.rows.empty() ? 0 : divide_up(lines.rows.size(), blocks)) {}
+  Requests(const LinesAhead& lines, std::uint32_t blocks)
+      : next_(lines.addresses.data()),
+        end_(next_ + lines.addresses.size()),
+        offset_(lines.offset),
+        per_block_(next_ == end_ ? 0 : divide_up(lines.addresses.size(), blocks)) {}
 
   HWY_INLINE void make_some() {
     constexpr int kIntoL2 = 2;
-    if (done_ == lines_.rows.size()) return;
-    const std::size_t end = std::min(done_ + per_block_, lines_.rows.size());
-    for (const Location lane : lines_.lanes) {
-      for (std::size_t row = done_; row < end; ++row) {
-        const Location location = lines_.start + lane + lines_.rows[row];
-        __builtin_prefetch(lines_.parts[part_of(location)].as<T>() + offset_of(location), 0,
-                           kIntoL2);
-      }
-    }
-    done_ = end;
+    const std::byte* const* next = next_;
+    if (next == end_) return;
+    next_ += std::min(per_block_, end_ - next);
+    do {
+      __builtin_prefetch(*next + offset_, 0, kIntoL2);
+    } while (++next != next_);
   }
 
  private:
-  const LinesAhead lines_;
-  const std::size_t per_block_;
-  std::size_t done_ = 0;
+  const std::byte* const* next_;
+  const std::byte* const* end_;
+  Bytes offset_;
+  std::ptrdiff_t per_block_;
 };
 
 // What a term does with the sum so far.
@@ -54,18 +53,15 @@ class Block {
   }
 
   template <bool kAdds>
-  HWY_INLINE void write(Row* output, const std::uint16_t* group_rows,
-                        const std::uint16_t* column_rows) const {
-    Row* groups[kGroups];
+  HWY_INLINE void write(std::byte* output, const RowOffset* groups, const RowOffset* columns) const {
 #pragma GCC unroll 4
-    for (std::size_t g = 0; g < kGroups; ++g) groups[g] = output + group_rows[g];
-#pragma GCC unroll 6
-    for (std::size_t c = 0; c < kColumns; ++c) {
-      const std::size_t column = column_rows[c];
-#pragma GCC unroll 4
-      for (std::size_t v = 0; v < kVectors; ++v) {
-        std::byte* const target = groups[v / kRowVectors][column].bytes + offset_in_row(v);
-        store(kAdds ? load<V>(target) + sums_[c][v] : sums_[c][v], target);
+    for (std::size_t g = 0; g < kGroups; ++g) {
+      std::byte* const group = output + groups[g];
+#pragma GCC unroll 12
+      for (std::size_t i = 0; i < kColumns * kRowVectors; ++i) {
+        const V sum = sums_[i / kRowVectors][g * kRowVectors + i % kRowVectors];
+        std::byte* const target = group + columns[i / kRowVectors] + offset_in_row(i);
+        store(kAdds ? load<V>(target) + sum : sum, target);
       }
     }
   }
@@ -81,48 +77,66 @@ class Block {
   template <Sum kFirst>
   HWY_INLINE void add_terms(const Row* rows, const Real* factors, std::size_t inner) {
     add_term<kFirst>(rows, factors, inner);
-    for (const Row* const end = rows + inner; ++rows != end;) {
-      add_term<Sum::kContinued>(rows, factors += kParts, inner);
+#pragma GCC unroll 1
+    for (std::size_t k = 1; k < inner; ++k) {
+      add_term<Sum::kContinued>(rows + k, factors + k * kParts, inner);
     }
   }
 
+  // With 16 registers there is room for the factors and one value at a time.
   template <Sum kSum>
   HWY_INLINE void add_term(const Row* rows, const Real* factors, std::size_t inner) {
-    V values[kVectors];
-#pragma GCC unroll 4
-    for (std::size_t v = 0; v < kVectors; ++v) {
-      values[v] = load<V>(rows[v / kRowVectors * inner].bytes + offset_in_row(v));
-    }
-#pragma GCC unroll 6
-    for (std::size_t c = 0; c < kColumns; ++c) {
+    constexpr bool kByValue = kRowVectors > 1;
+#pragma GCC unroll 24
+    for (std::size_t i = 0; i < kColumns * kVectors; ++i) {
+      const std::size_t v = kByValue ? i / kColumns : i % kVectors;
+      const std::size_t c = kByValue ? i % kColumns : i / kVectors;
+      const V value = load<V>(rows[v / kRowVectors * inner].bytes + offset_in_row(v));
       const V factor = broadcast(factors[c * inner * kParts]);
-#pragma GCC unroll 4
-      for (std::size_t v = 0; v < kVectors; ++v) {
-        V& sum = sums_[c][v];
-        if (kSum == Sum::kStarted) sum = values[v] * factor;
-        if (kSum == Sum::kContinued) sum = multiply_add(values[v], factor, sum);
-        if (kSum == Sum::kTurned) sum = multiply_alternate(values[v], factor, swap_parts(sum));
-      }
+      V& sum = sums_[c][v];
+      if (kSum == Sum::kStarted) sum = value * factor;
+      if (kSum == Sum::kContinued) sum = multiply_add(value, factor, sum);
+      if (kSum == Sum::kTurned) sum = multiply_alternate(value, factor, swap_parts(sum));
     }
   }
 
   V sums_[kColumns][kVectors];
 };
 
+// The blocks of some groups and of kColumns columns.
+template <class T>
+struct Strip {
+  const Row* rows;
+  const T* factors;
+  std::size_t inner;
+  std::byte* output;
+  const RowOffset *groups, *groups_end, *columns;
+  Requests &reads, &writes;
+};
+
 // Kept out of line, so that nothing else competes for the registers.
 template <class T, bool kAdds, std::size_t kGroups, std::size_t kColumns>
-HWY_NOINLINE void multiply_block(const Row* rows, const T* factors, std::size_t inner, Row* output,
-                                 const std::uint16_t* group_rows,
-                                 const std::uint16_t* column_rows) {
-  const Block<T, kGroups, kColumns> block(rows, factors, inner);
-  block.template write<kAdds>(output, group_rows, column_rows);
+HWY_NOINLINE void multiply_strip(const Strip<T>& strip) {
+  const std::size_t inner = strip.inner;
+  const Row* rows = strip.rows;
+  const RowOffset* groups = strip.groups;
+  do {
+    strip.reads.make_some();
+    strip.writes.make_some();
+    const Block<T, kGroups, kColumns> block(rows, strip.factors, inner);
+    RowOffset columns[kColumns];
+#pragma GCC unroll 6
+    for (std::size_t c = 0; c < kColumns; ++c) columns[c] = strip.columns[c];
+    block.template write<kAdds>(strip.output, groups, columns);
+    rows += kGroups * inner;
+  } while ((groups += kGroups) != strip.groups_end);
 }
 
 // One function for each size of block.
 template <class T, bool kAdds, std::size_t... kShapes>
 constexpr auto list_block_functions(std::index_sequence<kShapes...>) {
   return std::array{
-      &multiply_block<T, kAdds, kShapes / kBlockColumns + 1, kShapes % kBlockColumns + 1>...};
+      &multiply_strip<T, kAdds, kShapes / kBlockColumns + 1, kShapes % kBlockColumns + 1>...};
 }
 
 // Cuts groups or columns into the fewest blocks of at most kMost, as even as can be: 16 columns
@@ -138,32 +152,34 @@ struct EvenBlocks {
 };
 
 template <class T>
-void multiply(const RowProduct& given) {
+void multiply(const RowProduct& product) {
   constexpr std::make_index_sequence<kBlockGroups * kBlockColumns> kShapes;
   static constexpr auto kReplacing = list_block_functions<T, false>(kShapes);
   static constexpr auto kAdding = list_block_functions<T, true>(kShapes);
-  const RowProduct product = given;  // So that the compiler knows that no store changes it.
   const auto& functions = product.adds ? kAdding : kReplacing;
   const std::size_t groups = product.group_rows.size(), columns = product.column_rows.size();
   const EvenBlocks<kBlockGroups> group_blocks(groups);
   const EvenBlocks<kBlockColumns> column_blocks(columns);
   const std::size_t blocks = product.batch_rows.size() * group_blocks.count * column_blocks.count;
-  Requests<T> reads(product.to_read, blocks), writes(product.to_write, blocks);
+  Requests reads(product.to_read, blocks), writes(product.to_write, blocks);
 
+  const std::size_t inner = product.inner;
+  const RowOffset* const group_rows = product.group_rows.data();
   const Row* rows = product.input;
-  const T* matrix = reinterpret_cast<const T*>(product.matrix);
-  for (const std::size_t batch_row : product.batch_rows) {
-    for (std::size_t g = 0, height; g < groups; g += height, rows += height * product.inner) {
-      height = group_blocks.size_at(g);
-      for (std::size_t c = 0, width; c < columns; c += width) {
-        width = column_blocks.size_at(c);
-        reads.make_some();
-        writes.make_some();
-        functions[(height - 1) * kBlockColumns + width - 1](
-            rows, matrix + c * product.inner, product.inner, product.output + batch_row,
-            &product.group_rows[g], &product.column_rows[c]);
-      }
+  const T* factors = reinterpret_cast<const T*>(product.matrix);
+  for (const RowOffset batch_row : product.batch_rows) {
+    for (std::size_t column = 0, width; column < columns; column += width) {
+      width = column_blocks.size_at(column);
+      const auto multiply_groups = [&](std::size_t first, std::size_t end) {
+        if (first == end) return;
+        functions[(group_blocks.size_at(first) - 1) * kBlockColumns + width - 1](
+            {rows + first * inner, factors, inner, product.output->bytes + batch_row,
+             group_rows + first, group_rows + end, &product.column_rows[column], reads, writes});
+      };
+      multiply_groups(0, group_blocks.in_larger);
+      multiply_groups(group_blocks.in_larger, groups);
+      factors += width * inner;
     }
-    matrix += columns * product.inner;
+    rows += groups * inner;
   }
 }

@@ -17,6 +17,9 @@ struct alignas(kRowBytes) Row {
   std::byte bytes[kRowBytes];
 };
 
+// From one row of a buffer to another, in bytes, which saves the kernel a multiplication.
+using RowOffset = std::uint32_t;
+
 constexpr std::uint64_t lanes_of(ElementType type) {
   return kRowBytes / size_of(type);
 }
@@ -59,12 +62,10 @@ struct TilePlaces {
 // The largest number such that the rows come in stretches of so many consecutive locations.
 std::uint64_t stretch_of(std::span<const RowPlace> rows);
 
-// Cache lines that will soon be needed: those at the sums of `start`, a row and a lane.
+// Cache lines that will soon be needed: the one at `offset` bytes from each address.
 struct LinesAhead {
-  const Part* parts = nullptr;
-  std::span<const Location> lanes;
-  Location start = 0;
-  std::span<const Location> rows;
+  std::span<const std::byte* const> addresses;
+  Bytes offset = 0;
 };
 
 // output[batch_rows[b] + group_rows[g] + column_rows[c]] =
@@ -74,7 +75,7 @@ struct RowProduct {
   const std::byte* matrix = nullptr;
   Row* output = nullptr;
   std::size_t inner = 0;
-  std::span<const std::uint16_t> batch_rows, group_rows, column_rows;
+  std::span<const RowOffset> batch_rows, group_rows, column_rows;
   bool adds = false;  // To what the output holds.
   // Requested a few at a time, so that they arrive while the arithmetic goes on.
   LinesAhead to_read = {}, to_write = {};
