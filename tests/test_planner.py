@@ -37,7 +37,7 @@ def two_terabyte_strip() -> Structure:
 
 
 def test_the_causes_of_memory_add_up_to_the_bound():
-    plan = plan_of(strip(10, 20), nodes=8, memory="64MiB", gang_size=8)
+    plan = plan_of(strip(10, 100), nodes=8, memory="64MiB", gang_size=8)
     assert sum(plan.memory_by_cause.values()) == plan.peak_node_bytes
     assert plan.memory_by_cause["blocks"] == 16 * 2**plan.width / 8
     assert plan.min_nodes_peak_bytes + plan.memory_besides["planning_reserve"] <= 64 << 20

@@ -197,7 +197,9 @@ def outline(rng: Random, width: int, length: int) -> Shape:
     waves = [(rng.uniform(1, 8) * math.tau / length, rng.random() * math.tau) for _ in range(2)]
     sites = set()
     for row in range(length):
-        left, right = (rounded((1 + math.sin(k * row + phase)) / 2) * width / 4 for k, phase in waves)
+        left, right = (
+            rounded((1 + math.sin(k * row + phase)) / 2) * width / 4 for k, phase in waves
+        )
         sites |= _rectangle([row], range(round(left), width - round(right)))
     return _lattice(kind, sites)
 

@@ -119,7 +119,8 @@ class Planner {
   Findings follow_path() const {
     const SsaPath& path = *options_.path;
     if (widest_step(graph_, path).width > kHopelessWidth) refuse_hopeless(path);
-    Findings found = search_slicings({graph_, scoring_, required_, options_}, path, search_deadline_);
+    Findings found =
+        search_slicings({graph_, scoring_, required_, options_}, path, search_deadline_);
     for (Candidate& finalist : found.finalists) finalist.path = path;
     found.nearest->path = path;
     return found;
@@ -127,8 +128,8 @@ class Planner {
 
   Findings search(std::size_t attempt) const {
     const Simplified simplified = simplify(graph_);
-    Findings found =
-        search_orders({simplified.core(), scoring_, required_, options_}, search_deadline_, attempt);
+    Findings found = search_orders({simplified.core(), scoring_, required_, options_},
+                                   search_deadline_, attempt);
     const auto expand = [&](Candidate& one) { one.path = linearize(simplified.expand(one.path)); };
     std::ranges::for_each(found.finalists, expand);
     if (found.nearest) expand(*found.nearest);
@@ -183,7 +184,8 @@ class Planner {
   Plan best_plan() {
     if (best_ && !plan_) plan_ = lay_out_candidate(*best_).plan;
     // Whoever ranks by flops gets a plan however long it would take.
-    if (!plan_ && !scoring_.limits_time()) plan_ = slice_until_it_fits(found_.finalists.back(), INFINITY);
+    if (!plan_ && !scoring_.limits_time())
+      plan_ = slice_until_it_fits(found_.finalists.back(), INFINITY);
     if (!plan_) refuse_too_large();
     return std::move(*plan_);
   }
@@ -208,7 +210,8 @@ class Planner {
   }
 
   LayoutOutcome lay_out_candidate(const Candidate& candidate) const {
-    return lay_out(network_, candidate.path, candidate.slicing, profile_, options_, layout_deadline_);
+    return lay_out(network_, candidate.path, candidate.slicing, profile_, options_,
+                   layout_deadline_);
   }
 
   std::optional<Plan> lay_out_as_it_is(Candidate& finalist) {
@@ -254,8 +257,9 @@ class Planner {
 
   [[noreturn]] void refuse_hopeless(const SsaPath& path) const {
     const auto [step, width] = widest_step(graph_, path);
-    throw Refused("{}: step {} of {} makes a tensor of 2^{:.0f} elements, which no cluster can hold",
-                  what_failed("fit"), step, options_.path ? "it" : "a greedy order", width);
+    throw Refused(
+        "{}: step {} of {} makes a tensor of 2^{:.0f} elements, which no cluster can hold",
+        what_failed("fit"), step, options_.path ? "it" : "a greedy order", width);
   }
 
   // Says what the nearest order would need without slicing, if that does not fit.
@@ -297,11 +301,11 @@ class Planner {
   const Slicing required_;
   Random random_;
 
-  Findings found_;  // The last search's finalists, and the figures of all searches.
+  Findings found_;                 // The last search's finalists, and the figures of all searches.
   std::optional<Candidate> best_;  // Of those that were laid out and fit.
   double least_cost_ = INFINITY;   // By cost_of().
   std::size_t searches_without_gain_ = 0;
-  std::optional<Plan> plan_;       // Its plan, or none.
+  std::optional<Plan> plan_;  // Its plan, or none.
 };
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 
+#include "plan/geometry.h"
 #include "plan/layout/build_program.h"
 #include "plan/layout/finish.h"
 #include "plan/layout/gang_size.h"
@@ -30,7 +31,8 @@ struct Candidate {
 //
 // Judges by two neighbouring gangs, since one size may divide the blocks evenly by luck. A
 // multiply sends far less on a gang that matches its grid, so there the best gang counts as much.
-double score(const Problem& problem, const Program& program, const Limits& limits, Rank gang_size, Rank min_nodes) {
+double score(const Problem& problem, const Program& program, const Limits& limits, Rank gang_size,
+             Rank min_nodes) {
   const ClusterProfile& profile = problem.profile;
   const CostModel model(program, profile);
   const Rank expected = std::clamp(gang_size, min_nodes, problem.most_nodes);
@@ -49,7 +51,7 @@ double score(const Problem& problem, const Program& program, const Limits& limit
   const double share = held / profile.nodes;
   const Rank spares =
       min_nodes == 1 ? kSpareNodes : std::min(kSpareNodes, profile.nodes - min_nodes);
-  const double exponent = limits.multiplies_matter ? kMultiplyNodesExponent : kNodesExponent;
+  const double exponent = has_multiply(program) ? kMultiplyNodesExponent : kNodesExponent;
   return time * std::pow(share + kNegligibleShare, exponent) *
          std::pow(kMissingSparePenalty, kSpareNodes - spares);
 }
@@ -96,9 +98,11 @@ class Search {
                             .arithmetic(time_per_multiply_add(element) * root.multiply_adds);
     const double nodes =
         std::min<double>(problem_.profile.nodes, concurrent_nodes(problem_.profile));
-    // Every gang repeats the invariant work, so where that is most of it, one gang takes all slices.
+    // Every gang repeats the invariant work, so where that is most of it, one gang takes all
+    // slices.
     const double slices = problem_.table.slices();
-    const bool mostly_invariant = 2 * multiply_adds(problem_.tree, 0) > multiply_adds(problem_.tree, slices);
+    const bool mostly_invariant =
+        2 * multiply_adds(problem_.tree, 0) > multiply_adds(problem_.tree, slices);
     const auto for_speed = static_cast<Rank>(
         std::min(mostly_invariant ? nodes : nodes / slices, work / kWorkPerMember.count()));
 
@@ -186,7 +190,8 @@ class Search {
     const std::optional<Rank> min_nodes =
         fewest_nodes(program, problem_.profile, problem_.most_nodes);
     if (!min_nodes) return !best_ && miss_.note(program);
-    const Candidate candidate{limits, *min_nodes, score(problem_, program, limits, gang_size_, *min_nodes)};
+    const Candidate candidate{limits, *min_nodes,
+                              score(problem_, program, limits, gang_size_, *min_nodes)};
     if (best_ && best_->score <= candidate.score * kWorthwhileGain) return false;
     best_ = candidate;
     return true;

@@ -28,7 +28,8 @@ double share_of_multiplies(const Problem& problem, double operand) {
   for (TreeId id = 0; id < tree.size(); ++id) {
     const TreeNode& node = tree[id];
     if (node.is_leaf()) continue;
-    const auto [smaller, larger] = std::minmax(tree[node.main].elements, tree[node.operand].elements);
+    const auto [smaller, larger] =
+        std::minmax(tree[node.main].elements, tree[node.operand].elements);
     if (smaller <= operand) continue;
     const double moving = kWorkOfSentElement * (smaller + larger + node.elements);
     work += (tree.step_multiply_adds(id) + moving) * (node.varies ? problem.table.slices() : 1);

@@ -20,7 +20,7 @@ struct Limits {
   unsigned ways = 1;       // That the search for phases remembers to each place.
   // Whether multiplies take enough of the time to be tuned. If not, they get the least memory.
   bool multiplies_matter = false;
-  bool valleys = false;    // Whether phases stop where the tensor is narrow, for checkpoints.
+  bool valleys = false;  // Whether phases stop where the tensor is narrow, for checkpoints.
 };
 
 // Those to try first with blocks of this size.

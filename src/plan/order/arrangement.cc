@@ -58,9 +58,9 @@ class Forest {
   }
 
   const Graph& graph_;
-  Tensors taken_by_;            // By tensor: a later one of its partial result, or itself.
-  std::vector<double> widths_;  // By partial result.
-  Tensors last_holder_;         // By index.
+  Tensors taken_by_;                 // By tensor: a later one of its partial result, or itself.
+  std::vector<double> widths_;       // By partial result.
+  Tensors last_holder_;              // By index.
   std::vector<std::uint32_t> pins_;  // By index: those taken in.
   Tensors joined_;
 };

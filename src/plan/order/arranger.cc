@@ -64,7 +64,8 @@ Tensors Arranger::drawn_order() {
 Tensors Arranger::search_outwards(Tensors order, Window window, std::size_t states) {
   BeamSettings settings{
       .kept = move_to_narrowest_cut(closed_, order, window.begin, window.end, effort_),
-      .states = std::clamp<std::size_t>(kMostBeamTrail / order.size(), 1, std::min(states, kWidestBeam)),
+      .states =
+          std::clamp<std::size_t>(kMostBeamTrail / order.size(), 1, std::min(states, kWidestBeam)),
       .horizon = kBeamHorizon * std::exp2(random_.between(-5, 3)),
       .fitting = fitting_};
   order = reversed(search_onwards(order, settings, Direction::kForwards));

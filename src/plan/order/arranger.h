@@ -42,8 +42,8 @@ class Arranger {
   // Along that direction of a drawing in which the cuts are narrowest, of a few.
   Tensors drawn_order();
 
-  // Beams of up to so many states go both ways from the narrowest cut in `window`. Each is followed for
-  // as long as that pays, and `order` from there on.
+  // Beams of up to so many states go both ways from the narrowest cut in `window`. Each is followed
+  // for as long as that pays, and `order` from there on.
   Tensors search_outwards(Tensors order, Window window, std::size_t states);
 
   double cost_of(const Tensors& order);

@@ -46,7 +46,8 @@ struct Footprint {
 
 class Beam {
  public:
-  Beam(const Graph& graph, const Shortcuts& shortcuts, const Tensors& order, const BeamSettings& settings)
+  Beam(const Graph& graph, const Shortcuts& shortcuts, const Tensors& order,
+       const BeamSettings& settings)
       : graph_(graph),
         shortcuts_(shortcuts),
         widths_(graph.indices().widths),
@@ -82,7 +83,8 @@ class Beam {
   double best_width() const { return width_of(states_.front().boundary, widths_); }
 
   Tensors best_order() const {
-    Tensors order(order_.begin(), order_.begin() + settings_.kept + trail_.size() / settings_.states);
+    Tensors order(order_.begin(),
+                  order_.begin() + settings_.kept + trail_.size() / settings_.states);
     std::size_t state = 0;
     for (std::size_t place = order.size(); place-- > settings_.kept;) {
       const Footprint footprint = trail_[(place - settings_.kept) * settings_.states + state];
@@ -122,7 +124,8 @@ class Beam {
       step.result = step.work - overlap.summed;
       if (!may_widen && step.result > width + kWidthTolerance) return;
       offered_[tensor] = offer_round_;
-      const double work = state.work + step_cost(step, settings_.fitting) + age_charge * oldest_of(legs);
+      const double work =
+          state.work + step_cost(step, settings_.fitting) + age_charge * oldest_of(legs);
       const double rank = work + settings_.horizon * holding_cost(step.result);
       moves_.push_back({rank, work, place_[tensor], number});
     };
@@ -194,8 +197,8 @@ class Beam {
 
 }  // namespace
 
-Tensors beam_search(const Graph& graph, const Shortcuts& shortcuts, const Tensors& order, const BeamSettings& settings,
-                    Effort& effort) {
+Tensors beam_search(const Graph& graph, const Shortcuts& shortcuts, const Tensors& order,
+                    const BeamSettings& settings, Effort& effort) {
   // Ties go to the tensors nearest to the cut, so that the front keeps the cut's shape.
   const Tensors start(order.begin(), order.begin() + settings.kept);
   const Tensors nearest = completed(breadth_first(graph, start, shortcuts), order);

@@ -20,7 +20,7 @@ struct BeamSettings {
 
 // The first `settings.kept` tensors of `order`, and then those that should follow. It ends early if
 // the effort runs out, or if the boundary becomes hopelessly wide.
-Tensors beam_search(const Graph& graph, const Shortcuts& shortcuts, const Tensors& order, const BeamSettings& settings,
-                    Effort& effort);
+Tensors beam_search(const Graph& graph, const Shortcuts& shortcuts, const Tensors& order,
+                    const BeamSettings& settings, Effort& effort);
 
 }  // namespace harrow::order

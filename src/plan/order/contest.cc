@@ -42,7 +42,8 @@ void rank(std::vector<Candidate>& ranking, const Candidate& entrant, const Tree&
 // Only laying them out tells which will fit, so it keeps a range from the fastest to the leanest.
 void rank_gamble(std::vector<Candidate>& gambles, const Candidate& entrant, const Tree& tree) {
   const auto outdoes = [](const Candidate& one, const Candidate& other) {
-    return one.score <= other.score && (one.start == Start::kPlainSweep || other.start != Start::kPlainSweep) &&
+    return one.score <= other.score &&
+           (one.start == Start::kPlainSweep || other.start != Start::kPlainSweep) &&
            one.totals.peak_width < other.totals.peak_width + kDistinctPeak;
   };
   if (std::ranges::any_of(gambles, [&](const Candidate& old) { return outdoes(old, entrant); })) {

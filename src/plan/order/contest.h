@@ -51,7 +51,8 @@ class Contest {
   // Best first, of different widths, and all with a chance of being the fastest.
   std::vector<Candidate> leaders() const;
 
-  // Its finalists are the leaders, after those that would be faster still if they turned out to fit.
+  // Its finalists are the leaders, after those that would be faster still if they turned out to
+  // fit.
   Findings findings() const;
 
   // Infinite until some candidate fits.

@@ -32,8 +32,8 @@ class Diffusion {
       for (TensorId holder : link.holders) centre += points[holder];
       centre /= link.holders.size();
       for (TensorId holder : link.holders) {
- next[holder] += link.conductance * (centre - points[holder]);
-}
+        next[holder] += link.conductance * (centre - points[holder]);
+      }
     }
     for (TensorId tensor = 0; tensor < points.size(); ++tensor) {
       next[tensor] = points[tensor] + next[tensor] * (2 / degrees_[tensor]);
@@ -70,7 +70,8 @@ void normalise(std::vector<Point>& points) {
 
 }  // namespace
 
-std::vector<Point> draw(const Graph& graph, const Shortcuts& shortcuts, Random& random, Effort& effort) {
+std::vector<Point> draw(const Graph& graph, const Shortcuts& shortcuts, Random& random,
+                        Effort& effort) {
   const Diffusion diffusion(graph, shortcuts);
   std::vector<Point> points(graph.size());
   for (Point& point : points) point = {random.between(-1, 1), random.between(-1, 1)};

@@ -17,6 +17,7 @@ namespace harrow::order {
 using Point = std::complex<double>;
 
 // By tensor. The points are centred, and spread equally in every direction.
-std::vector<Point> draw(const Graph& graph, const Shortcuts& shortcuts, Random& random, Effort& effort);
+std::vector<Point> draw(const Graph& graph, const Shortcuts& shortcuts, Random& random,
+                        Effort& effort);
 
 }  // namespace harrow::order

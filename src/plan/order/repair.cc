@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
+#include <map>
 
 #include "plan/order/arrangement.h"
 #include "plan/order/arranger.h"
@@ -10,7 +12,6 @@
 
 namespace harrow::order {
 namespace {
-
 
 // Where the search of a hill takes its first cut from.
 enum class Origin { kMiddle, kSlope, kDrawing };
@@ -30,9 +31,10 @@ Graph network_of(const Tree& tree, const Hill& hill) {
 
 class Repairer {
  public:
-  Repairer(Tree& tree, const Shortcuts& shortcuts, Random& random, Effort& effort)
+  Repairer(Tree& tree, const Shortcuts& shortcuts, double fitting, Random& random, Effort& effort)
       : tree_(tree),
         shortcuts_(shortcuts),
+ fitting_(fitting),
         random_(random),
         effort_(effort),
         promise_(tree.nodes().size(), 1) {
@@ -45,6 +47,17 @@ class Repairer {
     survey();
   }
 
+  // Until so many repairs in a row have failed, or `done`.
+  void repair_until(double most_failures, std::size_t scale, const std::function<bool()>& done) {
+    for (double failures = 0; failures < most_failures && !done() && !effort_.exhausted();) {
+      const double failure = repair_dearest(scale);
+      failures = failure > 0 ? failures + failure : 0;
+    }
+  }
+
+  bool fits() const { return held_ <= fitting_ + kWidthTolerance; }
+
+ private:
   // Returns how much of a failure it was, from 0 to 1.
   double repair_dearest(std::size_t scale) {
     const double look_ahead = scale * std::exp2(random_.between(kLeastLookAhead, kMostLookAhead));
@@ -60,15 +73,12 @@ class Repairer {
     return failed ? 1 - kCliffForgiveness * std::max(0.0, steepness) : 0;
   }
 
- private:
-  double fitting() const { return tree_.scoring().cluster_width(); }
-
   void survey() {
     cost_ = held_ = 0;
     double most_appeal = 0;
     for (TensorId step = tree_.graph().size(); step < promise_.size(); ++step) {
       const StepWidths widths = widths_of(tree_, step);
-      const double cost = step_cost(widths, fitting());
+      const double cost = step_cost(widths, fitting_);
       cost_ += cost;
       held_ = std::max(held_, held_width(widths));
       const double appeal = cost * promise_[step] * random_.between(1, kRepairGain);
@@ -79,7 +89,7 @@ class Repairer {
 
   double cost_of(const Hill& hill) const {
     double cost = 0;
-    for (TensorId step : hill.steps) cost += step_cost(widths_of(tree_, step), fitting());
+    for (TensorId step : hill.steps) cost += step_cost(widths_of(tree_, step), fitting_);
     return cost;
   }
 
@@ -89,7 +99,8 @@ class Repairer {
       return arranger.search_outwards(hill.order, wide_window(size, random_), states);
     }
     if (origin == Origin::kSlope) {
-      const Window slope = random_.below(2) ? Window{1, hill.summit} : Window{hill.summit, size - 1};
+      const Window slope =
+          random_.below(2) ? Window{1, hill.summit} : Window{hill.summit, size - 1};
       return arranger.search_outwards(hill.order, slope, states);
     }
     // A narrow window, or the cut would slide off into a neck.
@@ -101,10 +112,11 @@ class Repairer {
 
   void repair(const Hill& hill, Origin origin, std::size_t states) {
     const double old_cost = cost_of(hill);
-    const bool minor = old_cost < kMinorHill * cost_;
     const Graph network = network_of(tree_, hill);
     const Graph closed = with_output(network);
-    Arranger arranger(closed, shortcuts_, minor ? std::min(fitting(), held_) : fitting(), random_, effort_);
+    // Memory costs nodes, so no repair may need more of it than the tree does already.
+    Arranger arranger(closed, shortcuts_, std::min(fitting_, held_), random_,
+                      effort_);
     const Tensors order = search(arranger, hill, origin, states);
     const double new_cost = arranger.cost_of(order);
     if (new_cost * kNearlyOne >= old_cost) return;
@@ -114,6 +126,7 @@ class Repairer {
 
   Tree& tree_;
   const Shortcuts& shortcuts_;
+  const double fitting_;
   Random& random_;
   Effort& effort_;
   // By step. It halves around each failure, so that a step which must be dear hides no others.
@@ -123,20 +136,41 @@ class Repairer {
   double held_ = 0;       // The most of any step, by held_width().
 };
 
+// The least width that is enough for nearly all of the tree's work.
+double usual_width(const Tree& tree) {
+  std::map<double, double, std::greater<>> work_by_width;
+  for (TensorId step = tree.graph().size(); step < tree.nodes().size(); ++step) {
+    work_by_width[held_width(widths_of(tree, step))] += tree.nodes()[step].figures.work;
+  }
+  double rare = kRareWork * tree.totals().work;
+  for (auto [width, work] : work_by_width) {
+    if ((rare -= work) < 0) return width;
+  }
+  return 0;
+}
+
+Seconds repair_time(const Tree& tree, std::size_t scale) {
+  const double tensors = tree.graph().size();
+  return scale * std::min(1.0, tensors / kLargeNetwork) * tensors * kFirstRepairTimePerTensor;
+}
+
 }  // namespace
 
 void repair_tree(Tree& tree, const Shortcuts& shortcuts, std::size_t scale, Random& random,
                  Effort& effort) {
-  const double tensors = tree.graph().size();
-  const double share = std::min(1.0, tensors / kLargeNetwork);
-  const Seconds end = effort.spent() + scale * share * tensors * kFirstRepairTimePerTensor;
-  Repairer repairer(tree, shortcuts, random, effort);
-  if (scale > 1) repairer.repair_all(scale * kFirstBeam);
-  for (double failures = 0;
-       failures < scale * kFirstFailures && effort.spent() < end && !effort.exhausted();) {
-    const double failure = repairer.repair_dearest(scale);
-    failures = failure > 0 ? failures + failure : 0;
-  }
+  const Scoring& scoring = tree.scoring();
+  const Seconds end = effort.spent() + repair_time(tree, scale);
+  const auto out_of_time = [&] { return effort.spent() >= end; };
+  Repairer cheapen(tree, shortcuts, scoring.cluster_width(), random, effort);
+  if (scale > 1) cheapen.repair_all(scale * kFirstBeam);
+  cheapen.repair_until(scale * kFirstFailures, scale, out_of_time);
+
+  // A few wide steps add little work, but decide how many nodes the job needs.
+  const SsaPath cheapest = tree.path();
+  const Score before = scoring.score(tree.totals());
+  Repairer narrow(tree, shortcuts, usual_width(tree), random, effort);
+  narrow.repair_until(scale * kFirstFailures / 2, scale, [&] { return narrow.fits() || out_of_time(); });
+  if (before < scoring.score(tree.totals())) tree = Tree(tree.graph(), scoring, cheapest, {});
 }
 
 }  // namespace harrow::order

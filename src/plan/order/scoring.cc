@@ -24,7 +24,8 @@ Scoring::Scoring(const ClusterProfile& profile, const PlanOptions& options, Elem
       multiply_add_weight_(time_per_multiply_add(element)),
       element_weight_(static_cast<double>(size_of(element)) / sizeof(Complex)),
       // Where nodes share cores, only about as many are put to work as there are cores for.
-      most_gangs_(objective_ == Objective::kFlops ? 1 : std::min(nodes_, std::ceil(cores_ / threads_))),
+      most_gangs_(objective_ == Objective::kFlops ? 1
+                                                  : std::min(nodes_, std::ceil(cores_ / threads_))),
       multiply_adds_per_core_(profile.rates.flops_per_core / kFlopsPerMultiplyAdd),
       sent_element_(objective_ == Objective::kFlops ? 0
                                                     : size_of(element) * multiply_adds_per_core_ *

@@ -38,9 +38,8 @@ Graph band_around(const Graph& graph, const Legs& cut) {
 }  // namespace
 
 Indices find_seam(const Tree& tree) {
-  const Totals totals = tree.totals();
-  if (!totals.is_long()) return {};
-  Legs cut = narrow_tensor_halfway(tree, totals.work).legs;
+  if (tree.graph().size() < 2) return {};
+  Legs cut = narrow_tensor_halfway(tree, tree.totals().work).legs;
   std::erase_if(cut, [&](Leg leg) { return tree.graph().pins_outside(leg.index) > 0; });
 
   const Graph band = band_around(tree.graph(), cut);

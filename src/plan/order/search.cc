@@ -171,7 +171,8 @@ class Searcher {
       if (enough) contest_.enter(tree, totals, start, effort_.spent());
       if (enough) least = std::min(least, score.seconds * std::exp2(score.excess));
       fitted |= enough && score.excess == 0;
-      if (enough && scoring.narrow_enough(totals)) unsliced_work = std::min(unsliced_work, totals.work);
+      if (enough && scoring.narrow_enough(totals))
+        unsliced_work = std::min(unsliced_work, totals.work);
       // Each slice of a long tree doubles its work, and annealing wins none of that back.
       if (totals.is_long() && is_oversliced(totals.work / unsliced_work, Seconds(score.seconds))) {
         return least;
@@ -226,8 +227,7 @@ Findings search_orders(const Problem& problem, const Deadline& deadline, std::si
   return findings;
 }
 
-Findings search_slicings(const Problem& problem, const SsaPath& path,
-                                       const Deadline& deadline) {
+Findings search_slicings(const Problem& problem, const SsaPath& path, const Deadline& deadline) {
   Budget budget(problem.options, deadline);
   Contest contest(budget);
   Searcher(problem, budget, contest, problem.options.seed).slice_path(path);

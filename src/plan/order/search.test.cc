@@ -16,7 +16,8 @@ using namespace testing;
 SsaPath best_path(const Network& network, const PlanOptions& options = {}) {
   const Simplified simplified = simplify(Graph(network));
   const Scoring scoring({.nodes = 32, .memory = 128 * MiB}, options);
-  return simplified.expand(search_orders({simplified.core(), scoring, {}, options}, {}).finalists.at(0).path);
+  return simplified.expand(
+      search_orders({simplified.core(), scoring, {}, options}, {}).finalists.at(0).path);
 }
 
 // The search gets the network shuffled; the hand takes the tensors in their given order.
@@ -80,9 +81,8 @@ TEST(Search, SweepsTowardsOpenIndices) {
 
 TEST(Search, SweepsPastAHole) {
   for (double radius : {3, 4, 6}) {
-    expect_as_good_as_by_hand(patch(25, 160, [&](int row, int column) {
-      return std::hypot(row - 80, column - 12) > radius;
-    }));
+    expect_as_good_as_by_hand(patch(
+        25, 160, [&](int row, int column) { return std::hypot(row - 80, column - 12) > radius; }));
   }
 }
 
@@ -95,9 +95,8 @@ TEST(Search, SweepsThroughANeck) {
 }
 
 TEST(Search, SweepsShortRoomsBetweenNecks) {
-  const Network rooms = patch(24, 100, [](int row, int column) {
-    return row % 25 < 22 || (column >= 4 && column < 16);
-  });
+  const Network rooms = patch(
+      24, 100, [](int row, int column) { return row % 25 < 22 || (column >= 4 && column < 16); });
   const Network given = shuffled(rooms);
   EXPECT_LE(cost_of(given, best_path(given)).multiply_adds,
             1.05 * cost_of(rooms, path_in_given_order(rooms)).multiply_adds);

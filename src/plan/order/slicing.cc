@@ -97,8 +97,7 @@ bool slice_further(Tree& tree, Random& random) {
     const double spared = shares.work[index] + (spares_invariants ? shares.invariant_work : 0);
     const double loss = std::log2(factor - (factor - 1) * std::min(spared, 1.0)) / bits;
     const double gain = shares.bulk[index] + (spares_invariants ? kGainOfCount : kLeastGain);
-    const double merit = gain / (loss + kLeastLoss) *
-                         (1 + kChoiceNoise * random.fraction());
+    const double merit = gain / (loss + kLeastLoss) * (1 + kChoiceNoise * random.fraction());
     if (merit > best_merit) {
       best = {index, factor};
       best_merit = merit;

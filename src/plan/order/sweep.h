@@ -6,7 +6,8 @@
 // 2. The list is improved from a narrow cut near its middle (arranger.h), and made into a tree.
 // 3. The dearest steps of that tree are repaired, one after another (repair.h).
 //
-// Nothing here knows of holes, necks or junctions. Each shows as a dear step, and is repaired as one.
+// Nothing here knows of holes, necks or junctions. Each shows as a dear step, and is repaired as
+// one.
 #pragma once
 
 #include <optional>

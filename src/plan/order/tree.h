@@ -52,7 +52,9 @@ class Tree {
   const Scoring& scoring() const { return *scoring_; }
   const std::vector<Node>& nodes() const { return nodes_; }
   bool is_leaf(TensorId node) const { return node < graph_->size(); }
-  unsigned side_of(TensorId step, TensorId child) const { return nodes_[step].children[1] == child; }
+  unsigned side_of(TensorId step, TensorId child) const {
+    return nodes_[step].children[1] == child;
+  }
   const Slicing& slicing() const { return slicing_; }
   double slices() const { return slices_; }
 

@@ -30,7 +30,7 @@ inline constexpr Seconds kAbsurdOverheadTime{3600};
 inline constexpr double kHopelessRatio = 1e6;
 inline constexpr Seconds kHopelessBudget{4};
 // Any other refusal has had at least this long a search.
-inline constexpr Seconds kLeastBudgetToRefuse{3};
+inline constexpr Seconds kLeastBudgetToRefuse{6};
 
 // A rough plan that may not fit counts as this many times as slow, for each bit that is in doubt.
 inline constexpr double kGamblePenalty = 4;
@@ -58,8 +58,6 @@ inline constexpr double kCutWindowShare = 0.35;
 inline constexpr double kLeastLookAhead = 3, kMostLookAhead = 8.5;
 // This share of the repairs starts from a drawing, and the others from the tree's own order.
 inline constexpr double kDrawnShare = 0.65;
-// A hill with less than this share of the tree's cost is not worth more memory than the rest takes.
-inline constexpr double kMinorHill = 0.25;
 // A region that was drawn is swept in the best of so many random directions.
 inline constexpr std::size_t kDirections = 8;
 // So many places are tried for going back from a beam's order to the old one.
@@ -73,6 +71,8 @@ inline constexpr double kCliffForgiveness = 0.85;
 inline constexpr Seconds kFirstRepairTimePerTensor{200e-6};
 // A network of fewer tensors gets less in proportion, since annealing can rearrange all of it.
 inline constexpr double kLargeNetwork = 1500;
+// The widest steps are then narrowed, as far as they have less than this share of the work.
+inline constexpr double kRareWork = 0.1;
 // A sweep passes a narrow cut at least once in so many steps. Two legs of that cut are on the same
 // front if they are connected through the tensors nearest to it, so many for each leg.
 inline constexpr std::size_t kRowSteps = 64;
