@@ -98,6 +98,13 @@ void CompiledPhase::execute_and_gather() {
             std::span(result.data + range.begin * bytes, range.size() * bytes)};
   };
 
+  // Members that finish early need not wait for this one to take their blocks.
+  Transfers transfers(context_);
+  for (Rank peer = 0; peer < size; ++peer) {
+    const BlockRange theirs = context_.deal.owned(peer, blocks);
+    if (peer != context_.rank && theirs.size() > 0) transfers.receive(peer, buffers_of(theirs));
+  }
+
   const BlockRange mine = context_.deal.owned(context_.rank, blocks);
   for (std::uint64_t block = mine.begin; block < mine.end; ++block) {
     Part output{result.data + block * bytes};
@@ -106,12 +113,8 @@ void CompiledPhase::execute_and_gather() {
     context_.count_done(1.0 / mine.size());
   }
 
-  Transfers transfers(context_);
-  for (Rank distance = 1; distance < size; ++distance) {
-    const Rank peer = (context_.rank + distance) % size;
-    const BlockRange theirs = context_.deal.owned(peer, blocks);
-    if (theirs.size() > 0) transfers.receive(peer, buffers_of(theirs));
-    if (mine.size() > 0) transfers.send(peer, buffers_of(mine));
+  for (Rank distance = 1; distance < size && mine.size() > 0; ++distance) {
+    transfers.send((context_.rank + distance) % size, buffers_of(mine));
   }
   transfers.finish();
 
