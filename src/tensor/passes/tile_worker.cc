@@ -8,12 +8,15 @@ void boost(ElementType type, std::span<Row> rows, std::int64_t log2) {
 }
 
 // The share of the lines that one of several steps requests.
-LinesAhead share_of(LinesAhead lines, std::size_t step, std::size_t steps) {
-  const std::uint32_t count = lines.rows.size();
+LinesAhead share_of(LinesAhead lines, std::uint32_t step, std::uint32_t steps) {
+  const std::uint32_t count = lines.addresses.size();
   if (count == 0 || steps == 1) return lines;
   const std::uint32_t first = count * step / steps, end = count * (step + 1) / steps;
-  lines.rows = lines.rows.subspan(first, end - first);
-  return lines;
+  return {lines.addresses.subspan(first, end - first), lines.offset};
+}
+
+TilePlaces places_of(const LaneLocations& lanes, const Chunks& chunks, std::size_t chunk) {
+  return {{lanes.data(), lanes.size()}, chunks.starts[chunk], chunks.rows, chunks.stretch};
 }
 
 }  // namespace
@@ -26,24 +29,6 @@ void TileTally::include(const TileTally& other) {
   }
   output.include(other.output);
   underflowed |= other.underflowed;
-}
-
-// These are only hints: a line that is left out or named twice costs time alone.
-void TileWorker::Lanes::find_lines(const Chunks& chunks, std::uint64_t line_elements) {
-  if (chunks.lines.empty() || all.empty()) return;
-  for (const Location lane : all) {
-    if (lines.empty() || lane - lines.back() >= line_elements) lines.push_back(lane);
-  }
-  if (chunks.ragged && lines.back() != all.back()) lines.push_back(all.back());
-}
-
-TilePlaces TileWorker::Lanes::places(const Chunks& chunks, std::size_t chunk) const {
-  return {{all.data(), all.size()}, chunks.starts[chunk], chunks.rows, chunks.stretch};
-}
-
-LinesAhead TileWorker::Lanes::lines_ahead(const Part* parts, const Chunks& chunks,
-                                          std::size_t chunk) const {
-  return {parts, {lines.data(), lines.size()}, chunks.starts[chunk], chunks.lines};
 }
 
 std::uint64_t TileWorker::scratch_rows(std::uint64_t tile_rows) {
@@ -68,23 +53,18 @@ void TileWorker::process(std::uint64_t first_spectator, std::uint64_t end) {
   const std::uint64_t lanes = lanes_of(data_.element);
   Odometer spectator(tables_.spectators, first_spectator);
   std::uint64_t left = end - first_spectator;
-  for (Tile tile = take_tile(spectator, std::min(left, lanes)); left > 0;) {
-    left -= std::min(left, lanes);
-    const Tile next = take_tile(spectator, std::min(left, lanes));
+  const auto take_tile = [&] {
+    Tile tile;
+    for (; left > 0 && tile.input.size() < lanes; --left, spectator.advance()) {
+      tile.input.push_back(spectator[0]);
+      tile.output.push_back(spectator[1]);
+    }
+    return tile;
+  };
+  for (Tile tile = take_tile(), next; !tile.input.empty(); tile = next) {
+    next = take_tile();
     process(tile, next);
-    tile = next;
   }
-}
-
-TileWorker::Tile TileWorker::take_tile(Odometer& spectator, std::uint64_t lanes) const {
-  Tile tile;
-  for (std::size_t lane = 0; lane < lanes; ++lane, spectator.advance()) {
-    tile.input.all.push_back(spectator[0]);
-    tile.output.all.push_back(spectator[1]);
-  }
-  tile.input.find_lines(tables_.input_chunks, lanes_of(data_.element));
-  tile.output.find_lines(tables_.output_chunks, lanes_of(data_.element));
-  return tile;
 }
 
 void TileWorker::process(const Tile& tile, const Tile& next) {
@@ -104,6 +84,8 @@ void TileWorker::process(const Tile& tile, const Tile& next) {
 void TileWorker::apply_stages(const Tile& tile, const Tile& next) {
   read_squares_ = 0;
   written_ = {};
+  reading_.move_to(tile.input);
+  writing_.move_to(tile.output);
   for (std::size_t stage = 0; stage < tables_.stages.size(); ++stage) {
     for (std::size_t chunk = 0; chunk < tables_.stages[stage].chunk_rows.size(); ++chunk) {
       apply_stage(stage, chunk, tile, next);
@@ -117,25 +99,21 @@ void TileWorker::apply_stage(std::size_t index, std::size_t chunk, const Tile& t
                              const Tile& next) {
   const auto& [begin, end, chunk_rows] = tables_.stages[index];
   const bool first = index == 0, last = index + 1 == tables_.stages.size();
-  LinesAhead to_read, to_write;
-  if (first) {
-    const bool more = chunk + 1 < chunk_rows.size();
-    to_read = (more ? tile : next)
-                  .input.lines_ahead(data_.input.parts.data(), tables_.input_chunks,
-                                     more ? chunk + 1 : 0);
-  }
-  if (last) to_write = tile.output.lines_ahead(data_.output.data(), tables_.output_chunks, chunk);
+  const bool more = chunk + 1 < chunk_rows.size();
+  if (first && !more) reading_.move_to(next.input);
+  const LinesAhead to_read = first ? reading_.lines_of(more ? chunk + 1 : 0) : LinesAhead();
+  const LinesAhead to_write = last ? writing_.lines_of(chunk) : LinesAhead();
 
   Row* rows = first ? gather(tile, chunk)
                     : tiles_[(index + 1) % 2] + chunk * tables_.steps[begin].input_rows();
   for (std::size_t step = begin; step < end; ++step) {
-    RowProduct product{.output = chunks_[(step - begin + 1) % 2],
-                       .to_read = share_of(to_read, step - begin, end - begin),
-                       .to_write = share_of(to_write, step - begin, end - begin)};
     // The last stage has no use for its tile, which so can hold a chunk that is too large.
-    if (step + 1 == end && (!last || tables_.steps[step].output_rows() > kChunkRows)) {
-      product.output = tiles_[index % 2] + chunk_rows[chunk];
-    }
+    const bool to_tile =
+        step + 1 == end && (!last || tables_.steps[step].output_rows() > kChunkRows);
+    RowProduct product{
+        .output = to_tile ? tiles_[index % 2] + chunk_rows[chunk] : chunks_[(step - begin + 1) % 2],
+        .to_read = share_of(to_read, step - begin, end - begin),
+        .to_write = share_of(to_write, step - begin, end - begin)};
     apply_step(step, chunk, rows, product);
     rows = product.output;
   }
@@ -165,7 +143,7 @@ void TileWorker::apply_step(std::size_t index, std::size_t chunk, Row* input, Ro
 }
 
 Row* TileWorker::gather(const Tile& tile, std::size_t chunk) {
-  const TilePlaces places = tile.input.places(tables_.input_chunks, chunk);
+  const TilePlaces places = places_of(tile.input, tables_.input_chunks, chunk);
   Row* const rows = places.rows.size() > kChunkRows ? tiles_[1] : chunks_[0];
   simd_.gather(data_.input, places, rows);
   if (weigh_ == Weigh::kHeavyTiles && !weighing_) {
@@ -176,7 +154,7 @@ Row* TileWorker::gather(const Tile& tile, std::size_t chunk) {
 }
 
 void TileWorker::scatter(const Tile& tile, std::size_t chunk, Row* rows) {
-  const TilePlaces places = tile.output.places(tables_.output_chunks, chunk);
+  const TilePlaces places = places_of(tile.output, tables_.output_chunks, chunk);
   const std::span written(rows, places.rows.size());
   boost(data_.element, written, operands_.back().boost_log2);
   simd_.scatter(rows, places, data_.output);
