@@ -78,5 +78,6 @@ that fails, and coordinators say how many others were silent. All 160 answers we
 **The stalls.** A multiply posts its sends at once, and a peer may not read them for a long time. The kernel's counters showed full receivers dropping packets
 for which they had advertised room, about one a second on each machine, and we saw a sender with an open window still waiting out a doubled timeout. The longer
 a stream goes unread, the longer that wait. Bounding the window below the buffer (`TCP_WINDOW_CLAMP`) did not help, since the kernel overrides it.
-A gang's streams now cap the wait at 3 s. That needs Linux 6.15. **This cause is inferred:** a pair of sockets on one host, left unread for 8 s,
-did not show it, and the night was not run again after these two changes.
+A gang's streams now cap the wait at 3 s. That needs Linux 6.15. We reproduced the fault with bare sockets, left unread for 8 s, across a tunnel with
+packets of 60,000 bytes on one host. In six reads of sixteen the bytes came 6.2 to 7.6 s late; with the cap, those six came 1.4 to 1.9 s late. Neither loopback nor a
+`veth` pair showed it. A gather, too, now posts its receives before it computes. The night was not run again after these changes.

@@ -92,7 +92,7 @@ void add_to(ElementType type, Part& sum, const Part& term, std::uint64_t element
   set_extent(total, simd(type).measure({sum.data, elements * size_of(type)}), elements);
   if (sum_scale != 0 && term_scale != 0) note_rounding(total, total.rms);
   sum.magnitude = total;
-  keep_in_range(type, sum, elements);
+  keep_in_range(type, {&sum, 1}, elements);
 }
 
 double relative_error(const Magnitude& magnitude) {

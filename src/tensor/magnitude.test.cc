@@ -4,6 +4,7 @@
 
 #include <cfloat>
 
+#include "tensor/scaling.h"
 #include "tensor/testing/reference.h"
 
 namespace harrow::testing {
@@ -111,6 +112,16 @@ TEST(Magnitude, ManySlicesOfRandomSignRaiseNoAlarm) {
   }
   EXPECT_LT(difference({sum.value()}, {expected}), sum.error());
   EXPECT_LT(sum.error(), 1e-12);
+}
+
+TEST(Magnitude, AnUnderflowInOnePartOfARunsOutputIsNotedInAll) {
+  Complex large(0x1p500), small(0x1.8p-600);
+  const Magnitude shared{.largest = 0x1p500, .rms = 0x1p500};
+  std::array parts{Part{reinterpret_cast<std::byte*>(&large), shared},
+                   Part{reinterpret_cast<std::byte*>(&small), shared}};
+  keep_in_range(kType, parts, 1);
+  EXPECT_TRUE(std::isfinite(parts[0].magnitude.lost_log2));
+  EXPECT_EQ(parts[0].magnitude, parts[1].magnitude);
 }
 
 }  // namespace

@@ -69,7 +69,7 @@ void add_product(const ProductShape& shape, const Part& left, const Part& right,
   note_rounding(total, total.rms);
   if (tally.underflowed) note_underflow(type, total);
   sum.magnitude = total;
-  keep_in_range(type, sum, elements);
+  keep_in_range(type, {&sum, 1}, elements);
 }
 
 }  // namespace harrow

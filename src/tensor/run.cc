@@ -154,7 +154,7 @@ void Run::execute(std::span<const Part> input, std::span<const Part> operands,
     input = target;
     operands = operands.subspan(entry.operands);
   }
-  for (Part& part : output) keep_in_range(run.element, part, run.output_elements / output.size());
+  keep_in_range(run.element, output, run.output_elements / output.size());
 }
 
 }  // namespace harrow

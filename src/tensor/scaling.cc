@@ -28,15 +28,15 @@ Magnitude levelled(const Magnitude& magnitude) {
   return level > 0 ? with_exponent(magnitude, magnitude.exp2 + exponent_of(level)) : magnitude;
 }
 
-void keep_in_range(ElementType type, Part& part, std::uint64_t elements) {
-  const double largest = part.magnitude.largest;
+void keep_in_range(ElementType type, std::span<Part> parts, std::uint64_t elements) {
+  const double largest = parts.front().magnitude.largest;
   const Range range = range_of(type);
   if (largest == 0 || (largest > range.least_kept && largest < range.most_kept)) return;
-  Magnitude level = levelled(part.magnitude);
+  Magnitude level = levelled(parts.front().magnitude);
   const UnderflowWatch watch(type);
-  rescale(type, part, elements, level);
+  for (Part& part : parts) rescale(type, part, elements, level);
   if (watch.underflowed()) note_underflow(type, level);
-  part.magnitude = level;
+  for (Part& part : parts) part.magnitude = level;
 }
 
 void multiply_by(ElementType type, std::span<std::byte> elements, double factor) {

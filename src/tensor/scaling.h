@@ -59,8 +59,9 @@ constexpr Range range_of(ElementType type) {
                          : Range{-1022, 0x1p-450, 0x1p450, -1022, 0x1p-250};
 }
 
-// Levels what a step wrote, in the rare case that it is outside the range that is kept.
-void keep_in_range(ElementType type, Part& part, std::uint64_t elements);
+// Levels what a step wrote, in the rare case that it is outside the range that is kept. The parts
+// have one magnitude, before and after, and `elements` each.
+void keep_in_range(ElementType type, std::span<Part> parts, std::uint64_t elements);
 
 // Multiplies in doubles, so the factor may be beyond the type's range.
 void multiply_by(ElementType type, std::span<std::byte> elements, double factor);

@@ -1,6 +1,7 @@
 #include "execute/operations/exchange.h"
 
 #include <algorithm>
+#include <cstring>
 #include <ranges>
 
 #include "plan/cost/gang_rates.h"
@@ -57,6 +58,9 @@ bool Exchange::has_room_for_block() const {
 }
 
 void Exchange::deliver(std::uint64_t block, std::vector<Piece> pieces) {
+  for (const Piece& piece : pieces) {
+    HARROW_CHECK(std::memcmp(&piece.magnitude, &pieces[0].magnitude, sizeof(Magnitude)) == 0);
+  }
   for (std::uint64_t first = 0; first < pieces.size();) {
     const Rank member = context_.deal.owner(staying_(block) + arriving_(first), result_blocks_);
     const std::uint64_t end = pieces_for(member, block).end;
