@@ -58,6 +58,15 @@ def interrupt(thread: int) -> bool:
     return os.WIFSTOPPED(os.waitpid(thread, WAIT_FOR_THREADS)[1])
 
 
+# A traced thread that has ended stays in /proc until it is collected.
+def seconds_run(thread: int) -> float:
+    return int(Path(f"/proc/{thread}/schedstat").read_text().split()[0]) / 1e9
+
+
+def is_runnable(thread: int) -> bool:
+    return Path(f"/proc/{thread}/stat").read_text().rpartition(")")[2].split()[0] == "R"
+
+
 class Hold:
     def __init__(self, nodes: list[harrow.Node]):
         self._nodes = nodes
@@ -106,9 +115,15 @@ class Hold:
                 self._held[thread] = node
 
     def _step(self) -> None:
+        """Counts time on a processor, of which a thread on a busy machine may long get none."""
+        ends = {thread: seconds_run(thread) + STEP_SECONDS for thread in self._held}
         for thread in self._held:
             LIBC.ptrace(PTRACE_CONT, thread, None, None)
         time.sleep(STEP_SECONDS)
+        while any(is_runnable(thread) for thread in ends) and all(
+            seconds_run(thread) < end for thread, end in ends.items()
+        ):
+            time.sleep(STEP_SECONDS)
         self._held = {thread: node for thread, node in self._held.items() if interrupt(thread)}
 
 

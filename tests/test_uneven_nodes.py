@@ -108,7 +108,8 @@ def test_a_throttled_member_gets_fewer_blocks_or_makes_way_for_a_spare(spares):
     problem = strip(9, 400)
     with harrow.LocalCluster(6, "128MiB", threads=1) as cluster:
         client = cluster.client()
-        job = submit(client, problem, gang_size=6 - spares)
+        # A check would run beside the answer, on the node that is meant to be spare.
+        job = submit(client, problem, gang_size=6 - spares, verify=False)
         [first] = eventually(lambda: job.status().gangs)
         slow = next(node for node in client.nodes() if node.id == first.nodes[1])
 
