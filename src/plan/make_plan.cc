@@ -103,6 +103,18 @@ class Planner {
     return std::move(*plan);
   }
 
+  RoughPlan rough_plan() const {
+    std::vector<Candidate> finalists = options_.path ? follow_path() : search();
+    if (finalists.empty()) return {};
+    for (Candidate& finalist : finalists) {
+      const double excess = finalist.gamble ? scoring_.score(finalist.totals).excess : 0;
+      finalist.score.seconds *= std::pow(kGamblePenalty, excess);
+    }
+    Candidate& best = *std::ranges::min_element(finalists, {}, &Candidate::score);
+    return {std::move(best.path), flops_per_multiply_add(network_.element) * best.totals.work,
+            best.score.excess, Seconds(best.score.seconds)};
+  }
+
  private:
   std::vector<Candidate> follow_path() const {
     const SsaPath& path = *options_.path;
@@ -243,15 +255,13 @@ Plan make_plan(const Network& network, const ClusterProfile& profile, const Plan
   return Planner(network, profile, options, stop).plan();
 }
 
-RoughOrder rough_order(const Network& network, std::stop_token stop) {
-  const PlanOptions options{.objective = Objective::kFlops, .budget = Seconds()};
-  const Simplified simplified = simplify(Graph(network));
-  const std::vector<Candidate> finalists =
-      search_orders({simplified.core(), Scoring({}, options), {}, options},
-                    Deadline(longest_search(options), stop));
-  if (finalists.empty()) return {{}, INFINITY};
-  return {linearize(simplified.expand(finalists.front().path)),
-          flops_per_multiply_add(network.element) * finalists.front().totals.work};
+RoughPlan rough_plan(const Network& network, const ClusterProfile& profile, PlanOptions options,
+                     std::stop_token stop) try {
+  options.budget = Seconds();
+  check_request(network, profile, options);
+  return Planner(network, profile, options, stop).rough_plan();
+} catch (const Refused&) {
+  return {};
 }
 
 void keep_resume_promise(Plan& plan, const ClusterProfile& profile) {
@@ -264,9 +274,15 @@ void retime(Plan& plan, const ClusterProfile& profile) {
   time_operations(plan.program, model, GangRates(profile, model.element(), plan.gang_size));
   layout::predict_times(plan, model, profile, plan.slices);
   if (plan.checks.first_runs > 1) {
-    // The check adds less time than work if there are nodes to run it beside the answer.
+    // With gangs to spare, the check runs beside the answer. Otherwise the same gangs do it after
+    // the answer, its invariant operations included.
     const Prediction once = plan.prediction;
-    layout::predict_times(plan, model, profile, 2.0 * plan.slices);
+    const double slices = 2.0 * plan.slices;
+    if (layout::count_gangs(profile, plan.gang_size, slices) == slices) {
+      layout::predict_times(plan, model, profile, slices);
+    } else {
+      plan.prediction.time *= 2;
+    }
     plan.prediction.time = once.time + work_of_run(plan, 1) * (plan.prediction.time - once.time);
     plan.prediction.work = (1 + work_of_run(plan, 1)) * once.work;
   }

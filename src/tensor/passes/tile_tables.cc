@@ -97,23 +97,32 @@ std::vector<Offset> offsets_of(const Modes& modes, const Layout& layout) {
   return offsets;
 }
 
+std::vector<RowOffset> row_offsets_of(const Modes& modes, const Layout& layout) {
+  std::vector<RowOffset> offsets = offsets_of<RowOffset>(modes, layout);
+  for (RowOffset& offset : offsets) offset *= sizeof(Row);
+  return offsets;
+}
+
 Chunks chunks_of(const Modes& across, const Layout& chunk, const Layout& tensor, ElementType type) {
   Chunks chunks{.starts = offsets_of<Location>(across, tensor)};
   chunks.rows.resize(volume(chunk.modes));
   const Loops loops = loops_over(shared_with(tensor.modes, chunk.modes), {&tensor, &chunk});
-  // A small tensor in one part was just written, or soon will be again, so its lines are at hand.
-  const bool cached = volume(tensor.modes) * size_of(type) <= kCachedBytes &&
-                      std::ranges::none_of(tensor.strides, part_of);
   for (Odometer at(loops); RowPlace & place : chunks.rows) {
     place = {at[0], at[1]};
     at.advance();
-    const bool new_line =
-        chunks.lines.empty() || place.location >= chunks.lines.back() + lanes_of(type);
-    if (new_line && !cached) chunks.lines.push_back(place.location);
   }
-  chunks.lines.shrink_to_fit();
   chunks.stretch = stretch_of(chunks.rows);
   chunks.ragged = volume(line_modes(tensor, type)) % lanes_of(type) != 0;
+
+  // A small tensor in one part was just written, or soon will be again, so its lines are at hand.
+  const bool in_one_part = std::ranges::none_of(tensor.strides, part_of);
+  if (in_one_part && volume(tensor.modes) * size_of(type) <= kCachedBytes) return chunks;
+  for (const RowPlace& place : chunks.rows) {
+    if (chunks.lines.size() == kMostLinesAhead) break;
+    if (chunks.lines.empty() || place.location >= chunks.lines.back() + lanes_of(type)) {
+      chunks.lines.push_back(place.location);
+    }
+  }
   return chunks;
 }
 
@@ -129,9 +138,9 @@ TileStep tables_of(const RunStep& step, const StepModes& modes, const Modes& acr
   const Layout matrices =
       Layout::dense(followed_by(shared_with(across, step.operand), modes.batch));
   return {.inner = volume(modes.summed),
-          .batch_rows = offsets_of<std::uint16_t>(modes.batch, next),
-          .group_rows = offsets_of<std::uint16_t>(modes.rest, next),
-          .column_rows = offsets_of<std::uint16_t>(columns, next),
+          .batch_rows = row_offsets_of(modes.batch, next),
+          .group_rows = row_offsets_of(modes.rest, next),
+          .column_rows = row_offsets_of(columns, next),
           .first_matrices = offsets_of<std::uint16_t>(across, matrices),
           .matrices = loops_over(matrices.modes, {&operand}),
           .column_offsets = offsets_of<Location>(columns, operand),
