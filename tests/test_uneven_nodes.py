@@ -109,7 +109,7 @@ def test_a_throttled_member_gets_fewer_blocks_or_makes_way_for_a_spare(spares):
     with harrow.LocalCluster(6, "128MiB", threads=1) as cluster:
         client = cluster.client()
         # A check would run beside the answer, on the node that is meant to be spare.
-        job = submit(client, problem, gang_size=6 - spares, verify=False)
+        job = submit(client, problem, gang_size=6 - spares, verify=False if spares else None)
         [first] = eventually(lambda: job.status().gangs)
         slow = next(node for node in client.nodes() if node.id == first.nodes[1])
 
