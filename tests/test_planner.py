@@ -5,6 +5,7 @@ import math
 import os
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from xml.etree import ElementTree
 
@@ -91,6 +92,21 @@ def test_the_benchmark_counts_the_path_of_a_shuffled_strip():
     done = subprocess.run(command, cwd=ROOT, capture_output=True, timeout=PATIENCE_SECONDS)
     [trial] = json.loads(done.stdout.splitlines()[-1])["trials"]
     assert (done.returncode, trial["width"]) == (0, 26)
+
+
+def test_a_user_who_waits_for_a_long_search_is_told_so(client, capfd):
+    """A refusal takes the whole budget, so neither call can end before its notice is due."""
+    problem = strip(14, 30)
+    with ThreadPoolExecutor() as pool:
+        network = problem.arrays, problem.inputs, problem.output
+        submitted = pool.submit(client.submit, *network, planning_seconds=11, whole_tensors=True)
+        planned = pool.submit(
+            plan_of, problem, nodes=5, memory="64MiB", seconds=11, search_threads=1
+        )
+    for call in (submitted, planned):
+        with pytest.raises(harrow.Refused, match="found no order that would fit"):
+            call.result()
+    assert capfd.readouterr().err.count("still planning") == 2
 
 
 def test_sycamore_m10_contracts_to_its_listed_value_on_small_nodes(client):

@@ -22,6 +22,7 @@ from .errors import NotFound, Refused
 from .job import Job
 from .network import Labels, as_network
 from .options import SUBMIT_OPTIONS, check_keywords, engine_options
+from .planning_notice import planning_notice
 from .records import IssuedToken, JobStatus, Node, Quota, State, Token, from_json
 
 DEFAULT_PORT = 7411
@@ -206,16 +207,26 @@ class Client:
         }
         longest = ACCEPTANCE_SECONDS + options.get("planning_seconds", 0)
 
+        def body_and_then(sent: threading.Event) -> Iterator[bytes]:
+            yield from body()
+            sent.set()
+
         def attempt(address: str, timeout: float) -> httpx.Response:
             def post() -> httpx.Response:
                 timeouts = httpx.Timeout(longest, connect=timeout)
                 return self._connection.send(
-                    "POST", address, "/v1/jobs", content=body(), headers=headers, timeout=timeouts
+                    "POST",
+                    address,
+                    "/v1/jobs",
+                    content=body_and_then(sent),
+                    headers=headers,
+                    timeout=timeouts,
                 )
 
             return self._connection.while_healthy(address, timeout, post)
 
-        job = self._connection.on_any_node(attempt).json()
+        with planning_notice() as sent:
+            job = self._connection.on_any_node(attempt).json()
         if warning := job["plan"]["warning"]:
             warnings.warn(f"job {job['id']}: {warning}", stacklevel=3)
         return job

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import IO, Any
 
 from .errors import HarrowError, Refused, Unavailable
+from .planning_notice import standard_error
 
 _ERROR_BY_EXIT_CODE = {2: Refused, 3: Unavailable}
 _EXIT_INEXACT = 4  # The JSON says so too.
@@ -47,17 +48,19 @@ def run(*arguments: str | Path | IO[bytes]) -> str:
     for file in files:
         file.flush()
     words = [f"/dev/fd/{one.fileno()}" if one in files else one for one in arguments]
-    done = subprocess.run(
-        [find_program(), *words],
-        pass_fds=[file.fileno() for file in files],
-        stdin=subprocess.DEVNULL,
-        capture_output=True,
-        encoding="utf-8",
-        errors="replace",
-    )
+    with standard_error() as (pipe, complaint):
+        done = subprocess.run(
+            [find_program(), *words],
+            pass_fds=[file.fileno() for file in files],
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=pipe,
+            encoding="utf-8",
+            errors="replace",
+        )
     if done.returncode in (0, _EXIT_INEXACT):
         return done.stdout
-    _, found, sentence = done.stderr.rpartition("harrow: ")
+    _, found, sentence = "".join(complaint).rpartition("harrow: ")
     if not found:
         sentence = f"`harrow {arguments[0]}` ended with code {done.returncode}: {sentence}"
     raise _ERROR_BY_EXIT_CODE.get(done.returncode, HarrowError)(sentence.strip())

@@ -56,6 +56,9 @@ inline constexpr int kSyncProbes = 3;
 inline constexpr Seconds kSlowSync{0.05};
 // A node that cannot reach the ledger may take 5 s to say so.
 inline constexpr Seconds kPeerProbeTimeout{6};
+
+// A user who has waited so long for a plan is told why.
+inline constexpr Seconds kPlanningNoticeTime{10};
 // Further unreachable nodes are only counted.
 inline constexpr std::size_t kPeersNamed = 10;
 

@@ -34,9 +34,9 @@ enum class Objective { kTime, kFlops };
 struct PlanOptions {
   Objective objective = Objective::kTime;
   std::optional<Seconds> budget;  // By default a tenth of the predicted run time, within limits.
-  // By the clock, on all of planning; a tenth of it unless the job would run for many times longer.
+  // By the clock, on all of planning; a minute of it unless the job would run for far longer.
   // A longer budget raises it.
-  Seconds ceiling{600};
+  Seconds ceiling{400};
   unsigned search_threads = 1;
   std::optional<Bytes> search_memory;  // What planning itself may hold.
   // The part of the cores that the job can expect, since others want them too. It is shaped to be

@@ -9,6 +9,7 @@
 #include "cli/client/cluster_client.h"
 #include "cli/client/table.h"
 #include "cli/client/waiting.h"
+#include "cli/planning_notice.h"
 #include "cli/result_output.h"
 #include "cli/scratch.h"
 #include "cli/tunables.h"
@@ -152,7 +153,9 @@ ExitCode SubmitCommand::run() const {
                       .source = submission_body(options, file)};
   ClusterClient client(access);
   client.discover_nodes();
+  std::optional<PlanningNotice> notice(std::in_place);
   const json job = json::parse(client.send([&] { return call; }).body);
+  notice.reset();
   if (const json& warning = job.at("plan").at("warning"); !warning.is_null()) {
     fmt::print(stderr, "warning: {}\n", warning.get<std::string>());
   }

@@ -9,6 +9,7 @@
 #include "cli/embedded/plan_picture.h"
 #include "cli/embedded/plan_report.h"
 #include "cli/local/processes.h"
+#include "cli/planning_notice.h"
 #include "cli/result_output.h"
 #include "cli/scratch.h"
 #include "cli/tunables.h"
@@ -33,6 +34,7 @@ Planning planning_for(const ClusterProfile& profile, const SearchResources& reso
     PlanOptions options = plan_options(request, network);
     options.search_threads = resources.threads;
     options.search_memory = resources.memory;
+    const PlanningNotice notice;
     return make_plan(network, profile, options);
   };
   return {.search = search,

@@ -70,7 +70,7 @@ void widen_windows(Plan& plan, const ClusterProfile& profile) {
 
 }  // namespace
 
-Plan finish_plan(const Problem& problem, Program program, Rank min_nodes) {
+Plan finish_plan(const Problem& problem, const Limits& limits, Program program, Rank min_nodes) {
   const ClusterProfile& profile = problem.profile;
   Plan plan{.program = std::move(program),
             .slices = volume(problem.table.sliced()),
@@ -94,7 +94,7 @@ Plan finish_plan(const Problem& problem, Program program, Rank min_nodes) {
   whole.cores /= problem.share;
   leave_time_to_resume(plan, model, whole, problem.most_nodes);
   plan.gang_size = choose_gang();
-  widen_windows(plan, profile);
+  if (limits.multiplies_matter) widen_windows(plan, profile);
   predict_all(plan, model, profile);
   plan.slices_per_range = slices_per_range(plan, problem.table, profile);
   plan.prediction.width = std::log2(problem.widest);

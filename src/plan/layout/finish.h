@@ -2,12 +2,12 @@
 // ranges, and predicts what it costs.
 #pragma once
 
-#include "plan/layout/problem.h"
+#include "plan/layout/limits.h"
 
 namespace harrow::layout {
 
-// The program fits a gang of `min_nodes`. The plan may ask for more, to resume in time or to have
+// The program was built for `limits`, and fits a gang of `min_nodes`. The plan may ask for more, to resume in time or to have
 // wider windows. Its prediction lacks only the unsliced flops.
-Plan finish_plan(const Problem& problem, Program program, Rank min_nodes);
+Plan finish_plan(const Problem& problem, const Limits& limits, Program program, Rank min_nodes);
 
 }  // namespace harrow::layout

@@ -222,7 +222,7 @@ class Search {
   }
 
   Plan finish(Program program) const {
-    return finish_plan(problem_, std::move(program), best_->min_nodes);
+    return finish_plan(problem_, best_->limits, std::move(program), best_->min_nodes);
   }
 
   const Problem& problem_;

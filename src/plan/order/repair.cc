@@ -34,7 +34,7 @@ class Repairer {
   Repairer(Tree& tree, const Shortcuts& shortcuts, double fitting, Random& random, Effort& effort)
       : tree_(tree),
         shortcuts_(shortcuts),
- fitting_(fitting),
+        fitting_(fitting),
         random_(random),
         effort_(effort),
         promise_(tree.nodes().size(), 1) {
@@ -115,8 +115,7 @@ class Repairer {
     const Graph network = network_of(tree_, hill);
     const Graph closed = with_output(network);
     // Memory costs nodes, so no repair may need more of it than the tree does already.
-    Arranger arranger(closed, shortcuts_, std::min(fitting_, held_), random_,
-                      effort_);
+    Arranger arranger(closed, shortcuts_, std::min(fitting_, held_), random_, effort_);
     const Tensors order = search(arranger, hill, origin, states);
     const double new_cost = arranger.cost_of(order);
     if (new_cost * kNearlyOne >= old_cost) return;
@@ -169,7 +168,8 @@ void repair_tree(Tree& tree, const Shortcuts& shortcuts, std::size_t scale, Rand
   const SsaPath cheapest = tree.path();
   const Score before = scoring.score(tree.totals());
   Repairer narrow(tree, shortcuts, usual_width(tree), random, effort);
-  narrow.repair_until(scale * kFirstFailures / 2, scale, [&] { return narrow.fits() || out_of_time(); });
+  narrow.repair_until(scale * kFirstFailures / 2, scale,
+                      [&] { return narrow.fits() || out_of_time(); });
   if (before < scoring.score(tree.totals())) tree = Tree(tree.graph(), scoring, cheapest, {});
 }
 

@@ -158,7 +158,7 @@ inline constexpr double kRotationsPerSlicingTensor = 6;
 inline constexpr double kBudgetShare = 0.1;  // Of the predicted run time.
 // Only a job that a real cluster would accept, and that would run for long, may use more than this
 // share of the ceiling.
-inline constexpr double kOrdinaryShare = 0.1;
+inline constexpr double kOrdinaryShare = 0.15;
 // Shares of that time for searching and for laying out. The rest finishes the plan.
 inline constexpr double kSearchShare = 0.75;
 inline constexpr double kLayoutShare = 0.125;
