@@ -6,8 +6,8 @@
 
 namespace harrow::layout {
 
-// The program was built for `limits`, and fits a gang of `min_nodes`. The plan may ask for more, to resume in time or to have
-// wider windows. Its prediction lacks only the unsliced flops.
+// The program was built for `limits`, and fits a gang of `min_nodes`. The plan may ask for more, to
+// resume in time or to have wider windows. Its prediction lacks only the unsliced flops.
 Plan finish_plan(const Problem& problem, const Limits& limits, Program program, Rank min_nodes);
 
 }  // namespace harrow::layout
