@@ -184,8 +184,11 @@ A node that may have to plan twice, for absent nodes too, gives each attempt hal
 A lattice of 1.3 GiB on a real cluster of 6 nodes of 64 MiB ran as 24 slices on gangs of 3, and matched
 its reference.
 
+## Later
+
+The sweeps described here failed on holes, necks and open indices. [Their successor](planner-cliffs.md) also changed the clocks
+and the refusals.
+
 ## Open
 
-- Irregular long networks depend on the seed, by 2 times and more, unless the search is long.
-- A hopeless network that is not long is searched for the full 45 s before it is refused.
 - The last layouts cannot be interrupted, so the ceiling holds only while those take under 7 s.

@@ -69,7 +69,7 @@ def test_a_production_job_is_planned_from_its_structure_alone():
 
 def test_a_plan_says_when_it_cannot_resume_in_time():
     network, slow = two_terabyte_strip(), PRODUCTION | {"disk_rate": 0.2e9}
-    plan = harrow.plan(network.inputs, [], network.size_dict, nodes=16, **slow)
+    plan = harrow.plan(network.inputs, [], network.size_dict, nodes=16, seconds=1, **slow)
     assert plan.resume_seconds > 60
     assert "not the promised 60 s" in plan.warning
     assert plan.warning in str(plan)

@@ -6,7 +6,6 @@
 #include "plan/checkpoint_places.h"
 #include "plan/layout/gang_size.h"
 #include "plan/layout/lay_out.h"
-#include "plan/order/greedy.h"
 #include "plan/order/path.h"
 #include "plan/order/search.h"
 #include "plan/order/simplify.h"
@@ -92,7 +91,10 @@ class Planner {
       take_in(options_.path ? follow_path() : search(searches));
       lay_out_finalists();
     } while (!options_.path && ++searches < kMostSearches && worth_searching_again());
-    if (!found_.nearest) refuse_hopeless(greedy_path(graph_, random_));
+    if (!found_.nearest) {
+      throw Refused("{}: each made a tensor of over 2^{} elements, which no cluster can hold",
+                    what_failed("fit"), kHopelessWidth);
+    }
     Plan plan = best_plan();
     if (plan.slices < options_.min_slices) {
       throw Refused("min_slices is {}, but the next number that the indices allow is over {:.3g}",
@@ -118,7 +120,10 @@ class Planner {
  private:
   Findings follow_path() const {
     const SsaPath& path = *options_.path;
-    if (widest_step(graph_, path).width > kHopelessWidth) refuse_hopeless(path);
+    if (const auto [step, width] = widest_step(graph_, path); width > kHopelessWidth) {
+      throw Refused("{}: step {} makes a tensor of 2^{:.0f} elements, which no cluster can hold",
+                    what_failed("fit"), step, width);
+    }
     Findings found =
         search_slicings({graph_, scoring_, required_, options_}, path, search_deadline_);
     for (Candidate& finalist : found.finalists) finalist.path = path;
@@ -147,15 +152,21 @@ class Planner {
   // A slightly leaner order could spare a refusal, or the slicing of a long network. Only a layout
   // tells whether one fits, so the search cannot know when it has to go on.
   bool worth_searching_again() const {
-    if (found_.hopeless || search_deadline_.passed()) return false;
-    if (best_ && (!found_.nearest->totals.is_long() || searches_without_gain_ >= kFutileSearches ||
-                  best_->score.seconds < kDisappointment * found_.least_seconds)) {
-      return false;
-    }
+    if (search_deadline_.passed()) return false;
+    if (found_.hopeless) return search_deadline_.elapsed() < kHopelessBudget / 2;
+    const bool acceptable =
+        best_ && !(scoring_.limits_time() && Seconds(best_->score.seconds) > kAbsurdTime);
+    if (acceptable && !is_disappointing(*best_)) return false;
     if (options_.budget) return search_deadline_.elapsed() < *options_.budget;
     const Seconds run_time((best_ ? best_ : found_.nearest)->score.seconds);
     const Seconds budget = kBudgetShare * options_.share * run_time;
-    return found_.spent < (best_ ? budget : std::max(budget, kLeastBudgetToRefuse));
+    return found_.spent < (acceptable ? budget : std::max(budget, kLeastBudgetToRefuse));
+  }
+
+  // A compact network is always sliced at some cost, and its one search has allowed for that.
+  bool is_disappointing(const Candidate& best) const {
+    return found_.nearest->totals.is_long() && searches_without_gain_ < kFutileSearches &&
+           best.score.seconds > kDisappointment * found_.least_seconds;
   }
 
   // Two plans are much memory, so only one exists at a time and the winner may be laid out twice.
@@ -184,10 +195,17 @@ class Planner {
   Plan best_plan() {
     if (best_ && !plan_) plan_ = lay_out_candidate(*best_).plan;
     // Whoever ranks by flops gets a plan however long it would take.
-    if (!plan_ && !scoring_.limits_time())
+    if (!plan_ && !scoring_.limits_time()) {
       plan_ = slice_until_it_fits(found_.finalists.back(), INFINITY);
-    if (!plan_) refuse_too_large();
-    return std::move(*plan_);
+    }
+    if (plan_) return std::move(*plan_);
+    Plan whole = whole_plan_or_refusal("slicing is no help");
+    if (whole.prediction.width > options_.max_width.value_or(INFINITY) + kWidthTolerance) {
+      throw Refused(
+          "slicing this network from a width of {:.1f} to {:.1f} takes over {:.3g} slices",
+          whole.prediction.width, *options_.max_width, kMostSlices);
+    }
+    return whole;
   }
 
   // The others may end, and the job then grows as far as its program allows.
@@ -255,26 +273,12 @@ class Planner {
                        search_deadline_.elapsed().count(), demand);
   }
 
-  [[noreturn]] void refuse_hopeless(const SsaPath& path) const {
-    const auto [step, width] = widest_step(graph_, path);
-    throw Refused(
-        "{}: step {} of {} makes a tensor of 2^{:.0f} elements, which no cluster can hold",
-        what_failed("fit"), step, options_.path ? "it" : "a greedy order", width);
-  }
-
-  // Says what the nearest order would need without slicing, if that does not fit.
-  void refuse_unless_whole_fits(std::string_view cost_if_sliced) const {
-    const LayoutOutcome whole = lay_out_candidate({found_.nearest->path, required_});
-    if (whole.plan) return;
+  // The nearest order without slicing. The refusal says what that would need.
+  Plan whole_plan_or_refusal(std::string_view cost_if_sliced) const {
+    LayoutOutcome whole = lay_out_candidate({found_.nearest->path, required_});
+    if (whole.plan) return std::move(*whole.plan);
     throw Refused("{}: {}{} ({})", what_failed("fit"), options_.path ? "" : "in the best one, ",
                   describe(whole.shortfall, profile_), cost_if_sliced);
-  }
-
-  [[noreturn]] void refuse_too_large() const {
-    refuse_unless_whole_fits("slicing is no help");
-    throw Refused("slicing this network from a width of {:.1f} to {:.1f} takes over {:.3g} slices",
-                  widest_step(graph_, found_.nearest->path).width, options_.max_width.value_or(0),
-                  kMostSlices);
   }
 
   void check_not_absurd(const Plan& plan) const {
@@ -284,7 +288,7 @@ class Planner {
         "{:.3g} flops in {} slices would take {:.3g} hours on {} nodes", prediction.flops,
         plan.slices, prediction.time / std::chrono::hours(1), profile_.nodes);
     if (is_oversliced(prediction.flops / prediction.unsliced_flops, prediction.time)) {
-      refuse_unless_whole_fits("slicing is no help: " + cost);
+      whole_plan_or_refusal("slicing is no help: " + cost);  // If that fits, the user chose these.
     } else if (prediction.time > kAbsurdTime) {
       throw Refused("{}: it is too much work, since {}", what_failed("end within a year"), cost);
     }

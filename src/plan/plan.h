@@ -99,8 +99,8 @@ struct Plan {
   }
 };
 
-// Does no I/O. Throws Refused, with the figures, for an invalid path or a job that can never fit.
-// Once stopped, or near the ceiling, it returns the best plan so far.
+// Does no I/O. Throws Refused, with the figures, for an invalid path or if it finds no order that
+// fits. Once stopped, or near the ceiling, it returns the best plan so far.
 Plan make_plan(const Network& network, const ClusterProfile& profile, const PlanOptions& options,
                std::stop_token stop = {});
 

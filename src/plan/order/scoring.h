@@ -26,14 +26,14 @@ struct StepSizes {
 // A sliced tree, summed up.
 struct Totals {
   double work = 0;          // Of all slices, by Scoring::step_work().
-  double dearest_step = 0;  // Its part of that work.
+  double squared_work = 0;  // The sum of the squares of the steps' parts of it.
   double exchanging = 0;    // Work besides, if a large gang runs it: by Scoring::step_exchanging().
   double slices = 1;
   double width = 0;       // Of a slice's largest tensor.
   double peak_width = 0;  // log2 of the most elements that are live at once.
 
   // Whether the work is spread over many steps, as in a sweep of a long network.
-  bool is_long() const { return work > kLongSteps * dearest_step; }
+  bool is_long() const { return work * work > kLongSteps * squared_work; }
 };
 
 struct Score {

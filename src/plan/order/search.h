@@ -3,7 +3,7 @@
 // It goes in rounds of growing effort. In each, every method makes a tree, which is annealed and
 // then sliced one index at a time for as long as that could pay; then a leading candidate is
 // annealed again with its slicing. With one thread and the default budget, the seed decides the
-// result.
+// result. make_plan() searches again if nothing that it returns turns out to fit.
 #pragma once
 
 #include <vector>

@@ -17,8 +17,10 @@ Tensors first_order(const Graph& graph, const Legs& open, const Shortcuts& short
   const Shortcuts ignored = without_bridges(graph, shortcuts);
   Tensors order;
   for (Tensors& component : components(graph)) {
-    component = breadth_first(graph, {component[random.below(component.size())]}, ignored);
-    component = breadth_first(graph, {component.back()}, ignored);
+    if (component.size() > 2) {  // There may be thousands of scalars.
+      component = breadth_first(graph, {component[random.below(component.size())]}, ignored);
+      component = breadth_first(graph, {component.back()}, ignored);
+    }
     order.insert(order.end(), component.rbegin(), component.rend());
   }
   std::vector<bool> is_open(ignored.size());

@@ -138,7 +138,7 @@ Totals Tree::totals() const {
     const Figures& made = nodes_[step].figures;
     totals.work += made.work;
     totals.exchanging += made.exchanging;
-    totals.dearest_step = std::max(totals.dearest_step, made.work);
+    totals.squared_work += made.work * made.work;
     work_saved += made.work * (slices_ / made.repeats - 1);
     for (TensorId child : nodes_[step].children) {
       const Figures& operand = nodes_[child].figures;

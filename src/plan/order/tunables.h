@@ -169,7 +169,7 @@ inline constexpr Seconds kLeastThreadedBudget{0.02};
 // Annealing passes of the first round. Later ones double, until one takes this share of the budget.
 inline constexpr std::size_t kFirstPasses = 8;
 inline constexpr double kLongestRoundShare = 0.06;
-// A tree is long if its work is that of so many of its dearest steps.
+// A tree is long if its work is spread as widely as over so many equal steps.
 inline constexpr double kLongSteps = 64;
 // Searching a compact network for longer often halves its work, and takes one core where the run
 // takes them all. So it may also have this share of the run's core-seconds, up to this long.
@@ -186,7 +186,7 @@ inline constexpr double kPatience = 16;
 inline constexpr double kGivenBudgetPatience = 256;
 // A gain that comes late still pays if the job is long. So it has not converged before this share
 // of the run time, on a long network and otherwise, unless it has waited so many times that effort.
-inline constexpr double kLongLeastShare = 0.002;
+inline constexpr double kLongLeastShare = 0.01;
 inline constexpr double kLeastShareOfRun = 0.02;
 inline constexpr double kMostPatience = 1024;
 // If memory makes the plan slower by this ratio than the fastest tree seen, or leaves none, the

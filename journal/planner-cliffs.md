@@ -1,0 +1,97 @@
+# A planner with no cliffs
+
+The planner was level with the best known orders on public networks, and still lost a factor of 8 on the density matrix of two
+neighbours, and of thousands on a strip with a hole. It refused most strips with a neck, and said that no number of nodes would fit them.
+Its tests had only regular strips, with open indices only at one end.
+
+The code is in `src/plan/order/` (begin with `sweep.h`) and `src/plan/make_plan.cc`. Ratios below are counts of flops, or predicted
+times, against a sweep by hand that is laid out by the same code. They do not depend on the machine.
+
+## Finding the cliffs
+
+`bench/run cliffs` draws irregular networks of 13 families (`bench/planner/irregular.py`), each with the sweep that its coordinates give.
+They are square, triangular or honeycomb; of one layer, of kets and bras, or of spins on hyper-indices. Half are planned for flops and half for time, on 64 nodes
+of 64 MiB, but one in four gets the fewest nodes that its sweep fits. Of the first 130, the old planner refused 5 and planned 15 more at over 1.5 times the
+sweep, up to 698 times.
+
+Printing the width along each sweep showed three causes.
+
+1. **A beam search is good only downhill.** The cheapest way to grow from a neck is an arc, which is twice as long as a row when it reaches the walls. The old
+   search started from the narrowest cut that it could find, which is the worst place: everything from there is uphill. The same stretch is easy backwards.
+2. **One running tensor had to go from end to end.** It carried open indices from their site to the end, and the mouth of a side arm along with it.
+3. **Breadth-first distances follow long bonds,** and so fold a strip. One ladder's first order was 240 bits wide, where 26 were enough.
+
+## What was built
+
+- **The output is a tensor.** That closes the network, and a list of its tensors then costs the same in both directions. The tree is rooted at the output, so two
+  sweeps meet there with no code for open sites. It replaced a special start for backward beams and a rule that kept them from the far end.
+- **The dearest step is repaired,** again and again. The part of the tree around it, as far as a narrow tensor in each direction, is a small network. It is ordered by
+  beams that go outwards from a minimum cut, and replaces the old steps if it is cheaper. Cost doubles with each bit, so the search finds holes and necks without knowing of them.
+- **A drawing gives straight cuts** where the old order has none. The two slowest modes of diffusion recover the rows and columns of a room, wherever its doors are.
+- **Bonds on no short cycle** are left out of distances and drawings.
+
+## The steps that led there
+
+| version | networks | refused | over 1.5 times |
+|---|---|---|---|
+| before | 130 | 5 | 15 |
+| repairs of a list, from minimum cuts alone (3013ae0) | 260 | 3 | 8 |
+| and drawings, and long bonds left out | 518 | 6 | 3 |
+| repairs of the tree (a00fcb4), and searching again before refusing | 518 | 2 | 5 |
+| as it is now | FINAL |
+
+In the last three rows nearly all the misses are on clusters with no node to spare, where the first bit too wide is a refusal.
+
+**Minimum cuts alone were not enough.** In a room between two necks every minimum cut slides into a neck, and the cut that is needed, straight across the room, is a saddle.
+
+**Our first drawings were chequerboards.** Chebyshev's polynomials soar below -1 as well as above 1, and a square lattice has an eigenvalue of -1. The results were still better
+than with none, since the beams mended much, so the bug showed only in a printout of cuts 158 bits wide.
+
+**A list cannot stand for a junction** (442c710, replaced in a00fcb4). We first repaired one list of all tensors, in which unconnected parts count as branches. Junctions and forks were half of
+its failures. The beam saw the sum of all the waiting parts' widths, and a list must join two parts where they first touch, which is the widest place. A hill of the tree has the far parts as single tensors, which
+can come anywhere in its list. The first round alone was over 1.5 times the hand in about 120 of 1,162 trials with the list, and in 41 with the tree, for two thirds of the effort.
+
+**Tuning that first round** changed little. Of 2,324 trials, 38 were over 1.5 times; with a second search after each drawing 31, with beams of 16 states and not 8, 23, each for a quarter more effort.
+Drawing in 20%, 50% and 80% of the repairs gave 81, 41 and 40 of 1,162. What helped most for its cost was to go on longer where one small hill has most of the work.
+
+**Repairs took the budget of compact circuits,** where annealing is what pays: the night's eight were predicted 20% slower. A network of under 1,500 tensors now gets less repair in proportion.
+
+**Repairs made the ends of plain strips into two halves,** which saves 1% and needs more nodes, as [we had found before](cheaper-plans.md). Now no repair may need more memory than the tree already does.
+
+## Rings
+
+A sweep of a torus has two fronts. By hand one stays still, and slicing its indices then costs nothing. Our sweeps had the same flops but moved both, or began as a diamond, and on one node were up to
+26,000 times dearer. We first sliced whatever the sweep happened to carry longest, which fails just when it has moved both. Now the fronts of one cut are told apart by the tensors near them, and the network is swept again
+without all but the widest (`seam.h`).
+
+## Open indices
+
+Against the norm of the same strip of about 4,000 tensors, on 64 nodes of 128 MiB, for one site and for two neighbours in nine places:
+
+OPENTABLE
+
+Three things besides the order were needed.
+
+- The search thought that every node repeats the steps that no sliced index touches, so with the open indices sliced it saw no gain in meeting. A step that needs a gang now counts once.
+- The layout kept such results only up to half of the gang's memory, and otherwise made them again for each slice. The flops did not show that, but the bytes did: 3.98 times the norm's. It now first tries to keep all.
+- Annealing left the open sites on the two large tensors, where their flops are least, and so doubled the memory of the step where they meet (`meeting.h`).
+
+## Refusals
+
+Only a layout tells whether a tree that is nearly too wide fits. So if none does, or if memory makes a long network 1.3 times slower than the fastest tree seen, the search begins again with twice the effort, until its budget is
+spent. That is a tenth of what the best order would take if it fitted, and at least 6 s. The price is that a true refusal takes 6 to 45 s, where it took 4. A network a million times too large is given up after 4 s, where it took 46.
+
+Annealing enlarges operands, which every member holds whole, and so could turn a sweep that fits into one that does not. Where memory is short the plain sweep stays a candidate.
+
+## What planning is worth
+
+- A job of 4 s was planned for 4.5 because one multiply, where two sweeps meet, made the layout try every size of window for every size of block, building 4,000 steps each time. Multiplies that are under a tenth of the work are no longer tuned.
+- A 14 × 24 norm counted as compact, and so was searched five times as patiently, because one step had a 64th of its work. A tree is now long if its work is spread as widely as over 64 equal steps.
+- The search used to stop when it had seen no gain for a while, however long the job. It now goes on for 1% of a long network's run time and 2% of a compact one's, unless it has waited 1,024 times as long as its last gain took. A job that
+  a real cluster would run may have 5 minutes. We reasoned these shares and did not measure them on jobs of hours.
+
+## Open
+
+- On a cluster that the sweep by hand fits with no node to spare, the planner can miss by a megabyte, since it cannot see what a layout will need. It then refuses, or slices.
+- A plan's flops count an invariant step once even if memory makes the layout repeat it. Its bytes and its time are right.
+- If even the first sweep is over 2^120 wide it is not repaired, so the refusal of a 40 × 40 norm does not give the 2^82 of a row sweep.
