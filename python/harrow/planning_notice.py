@@ -24,8 +24,8 @@ def planning_notice() -> Iterator[threading.Event]:
         began.wait()
         if not ended.wait(NOTICE_SECONDS):
             _tell(
-                f"{FIRST_WORDS} after {NOTICE_SECONDS} s: the search for an order may take a tenth "
-                "of the job's time, up to 5 minutes, unless you set the planning seconds"
+                f"{FIRST_WORDS} after {NOTICE_SECONDS} s: unless you set its seconds, the search "
+                "for an order may take a tenth of the job's time, up to 5 minutes"
             )
 
     threading.Thread(target=wait_and_tell, daemon=True).start()

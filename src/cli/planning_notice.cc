@@ -17,9 +17,9 @@ void wait_and_tell(const std::stop_token& stop) {
   std::condition_variable_any().wait_for(lock, stop, kPlanningNoticeTime, [] { return false; });
   if (stop.stop_requested()) return;
   fmt::print(stderr,
-             "still planning after {:.0f} s: the search for an order may take a tenth of the job's "
-             "time, up to 5 minutes, unless you set the planning seconds\n",
-             kPlanningNoticeTime.count());
+             "still planning after {:.0f} s: unless you set its seconds, the search for an order "
+             "may take a tenth of the job's time, up to 5 minutes\n",
+kPlanningNoticeTime.count());
 }
 
 }  // namespace

@@ -181,6 +181,10 @@ class Planner {
         if (cost_of(*plan_) * kProgress < least_cost_) searches_without_gain_ = 0;
         best_ = finalist;
         least_cost_ = cost_of(*plan_);
+        // Where the estimate was far too low, other finalists and other searches may do better.
+        if (options_.objective == Objective::kTime) {
+          best_->score.seconds = std::max(best_->score.seconds, least_cost_ / kWorstEstimate);
+        }
       } else {
         plan_.reset();
       }

@@ -135,7 +135,7 @@ class Search {
     gang_size_ = first_size;
   }
 
-  // Keeps fewer slice-invariant values only if they would make the gang larger.
+  // Keeps fewer slice-invariant values only if they would make the gang larger, or its blocks tiny.
   void try_gang(Rank size) {
     gang_size_ = size;
     const double all = invariant_elements(problem_.tree);
@@ -143,7 +143,7 @@ class Search {
     for (double most : {problem_.pool * size, problem_.pool * size / 2, problem_.pool / 8, 0.0}) {
       const double kept = std::min(most, all);
       if (kept < std::exchange(last, kept)) try_block_sizes(kept);
-      if (best_ && best_->min_nodes <= size) break;
+      if (best_ && best_->min_nodes <= size && best_->limits.block > kSmallBlockElements) break;
     }
   }
 

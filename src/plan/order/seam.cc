@@ -8,10 +8,10 @@
 namespace harrow::order {
 namespace {
 
-const Tree::Node& narrow_tensor_halfway(const Tree& tree, double work) {
+const Tree::Node& narrow_tensor_after(const Tree& tree, double work) {
   const std::vector<Tree::Node>& nodes = tree.nodes();
   TensorId step = tree.graph().size();
-  for (double done = 0; step + 1 < nodes.size() && 2 * done < work; ++step) {
+  for (double done = 0; step + 1 < nodes.size() && done < work; ++step) {
     done += nodes[step].figures.work;
   }
   const auto width = [&](TensorId node) { return nodes[node].figures.width; };
@@ -35,11 +35,7 @@ Graph band_around(const Graph& graph, const Legs& cut) {
   return Graph(graph.indices(), std::move(tensors));
 }
 
-}  // namespace
-
-Indices find_seam(const Tree& tree) {
-  if (tree.graph().size() < 2) return {};
-  Legs cut = narrow_tensor_halfway(tree, tree.totals().work).legs;
+Indices seam_of(const Tree& tree, Legs cut) {
   std::erase_if(cut, [&](Leg leg) { return tree.graph().pins_outside(leg.index) > 0; });
 
   const Graph band = band_around(tree.graph(), cut);
@@ -56,6 +52,19 @@ Indices find_seam(const Tree& tree) {
     if (width < least_width) std::tie(seam, least_width) = std::pair(others, width);
   }
   return seam;
+}
+
+}  // namespace
+
+Indices find_seam(const Tree& tree) {
+  if (tree.graph().size() < 2) return {};
+  const double work = tree.totals().work;
+  // The fronts are close together where a sweep begins, which may be anywhere in the tree's work.
+  for (double share : {0.5, 0.25, 0.75}) {
+    Indices seam = seam_of(tree, narrow_tensor_after(tree, share * work).legs);
+    if (!seam.empty()) return seam;
+  }
+  return {};
 }
 
 }  // namespace harrow::order

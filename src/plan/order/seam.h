@@ -11,7 +11,7 @@
 
 namespace harrow::order {
 
-// The indices of a narrow tensor halfway through the tree's work, but for those of its widest
+// The indices of a narrow tensor amid the tree's work, but for those of its widest
 // front. None in a plain strip. The tree's steps must be numbered as linearize() leaves them.
 Indices find_seam(const Tree& tree);
 

@@ -58,15 +58,21 @@ class DetourSearch {
 
 Shortcuts find_shortcuts(const Graph& graph) {
   DetourSearch search(graph);
-  Shortcuts shortcuts(graph.indices().pins.size());
+  Shortcuts crowded(graph.indices().pins.size());
+  Shortcuts shortcuts(crowded.size());
+  std::size_t bonds = 0;
+  std::size_t lonely_bonds = 0;
   for (IndexId index = 0; index < shortcuts.size(); ++index) {
     auto holders = graph.holders(index);
+    shortcuts[index] = crowded[index] = holders.size() > kMostNeighbours;
+    if (holders.empty() || crowded[index]) continue;
     if (holders.size() == 2) holders = holders.first(1);  // The other has the same detour.
     shortcuts[index] =
-        holders.size() > kMostNeighbours ||
         !std::ranges::all_of(holders, [&](TensorId one) { return search.has_detour(one, index); });
+    ++bonds;
+    lonely_bonds += shortcuts[index];
   }
-  return shortcuts;
+  return lonely_bonds > kMostShortcutShare * bonds ? crowded : shortcuts;
 }
 
 Shortcuts without_bridges(const Graph& graph, Shortcuts shortcuts) {

@@ -45,6 +45,8 @@ inline constexpr std::size_t kMostNeighbours = 24;
 inline constexpr double kTwinShare = 0.6;
 // A bond is a shortcut if a search of so many tensors finds no other way between its ends.
 inline constexpr std::size_t kDetourTensors = 128;
+// If more than this share would be, the network just has long cycles, and none is.
+inline constexpr double kMostShortcutShare = 0.2;
 // In a drawing, such a bond pulls its ends together only so much as any other.
 inline constexpr double kShortcutConductance = 0.02;
 // On a square of n sites the two slowest modes decay by 2.5 / n in a step, and the next by twice
@@ -193,6 +195,8 @@ inline constexpr double kMostPatience = 1024;
 // search begins again, up to so many times, each with twice the effort.
 inline constexpr double kDisappointment = 1.3;
 inline constexpr std::size_t kMostSearches = 12;
+// The same goes for a layout that is slower than its estimate by over this ratio.
+inline constexpr double kWorstEstimate = 3;
 // If there is a plan, it is kept after so many of those have not bettered it.
 inline constexpr std::size_t kFutileSearches = 3;
 // The user's own path has few good slicings, and so many attempts find one.
