@@ -39,23 +39,24 @@ def limit_figures(engine_rate: float, workload_rate: float, limit: Limit) -> dic
 
 
 def job_figures(entry: Entry) -> dict[str, Any]:
+    result, answered = entry.result, entry.result is not None
     return {
         "name": entry.recipe.name,
         "submitted": round(entry.submitted, 2),
         "answered": round(entry.answered, 2),
         "best_known_flops": entry.problem.cost.flops,
         "error": _finite(entry.error),
-        "error_estimate": entry.result and _finite(entry.result.error_estimate),
-        "assurance": entry.result and _assurance(entry.result),
+        "error_estimate": _finite(result.error_estimate) if answered else None,
+        "assurance": _assurance(result) if answered else None,
         "predicted_seconds": entry.plan and entry.plan.seconds,
-        "stats": entry.result and entry.result.stats,
+        "stats": result.stats if answered else None,
     }
 
 
 def run_figures(run: Run, limit: Limit) -> dict[str, Any]:
     entries = run.entries
     correct = [entry for entry in entries if not entry.failure]
-    results = [entry.result for entry in entries if entry.result]
+    results = [entry.result for entry in entries if entry.result is not None]
     seconds = max(e.answered for e in entries) - min(e.submitted for e in entries)
     flops = sum(entry.problem.cost.flops for entry in correct)
     engine_flops = sum(entry.result.stats.flops for entry in correct)
@@ -78,7 +79,9 @@ def run_figures(run: Run, limit: Limit) -> dict[str, Any]:
         **status_figures(run.status.seconds if run.status else []),
         **_time_figures(entries),
         "kills": len(run.killed),
-        "largest_error": _finite(max((e.error for e in entries if e.result), default=None)),
+        "largest_error": _finite(
+            max((e.error for e in entries if e.result is not None), default=None)
+        ),
         "peak_node_bytes": max(run.memory.peaks, default=None),
         "planned_node_bytes": max(
             (e.plan.peak_node_bytes for e in entries if e.plan), default=None
@@ -100,7 +103,7 @@ def _time_figures(entries: list[Entry]) -> dict[str, float | None]:
     """Summed over the jobs. A prediction is for a job that has the cluster to itself."""
 
     def total(name: str) -> float:
-        return sum(entry.result.stats[name] for entry in entries if entry.result)
+        return sum(entry.result.stats[name] for entry in entries if entry.result is not None)
 
     predicted = [entry.plan and entry.plan.seconds for entry in entries]
     spent = {use: total(f"{use}_node_seconds") for use in _USES_OF_TIME}
