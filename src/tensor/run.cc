@@ -49,6 +49,13 @@ std::uint64_t count_parts(const Modes& modes, std::size_t part_modes) {
   return parts;
 }
 
+// An input that is nearly level keeps its exponent, so that a pass may read it without a copy.
+Magnitude magnitude_to_read(std::span<const Part> input) {
+  const Magnitude& first = input.front().magnitude;
+  const bool as_stored = input.size() == 1 && std::abs(exponent_of(first.largest)) <= kNearlyLevelLog2;
+  return as_stored ? first : whole_of(input);
+}
+
 Row* aligned_rows(std::byte* memory) {
   return reinterpret_cast<Row*>(round_up(reinterpret_cast<std::uintptr_t>(memory), alignof(Row)));
 }
@@ -141,7 +148,7 @@ void Run::execute(std::span<const Part> input, std::span<const Part> operands,
     const bool last = done + 1 == run.passes.size();
     if (last && before_writing) before_writing();
     const std::span target = last ? output : std::span(&buffers[(done + 1) % 2], 1);
-    const Magnitude whole = whole_of(input);
+    const Magnitude whole = magnitude_to_read(input);
     const PassData data{
         .element = run.element,
         .input = {input, whole.exp2},

@@ -55,6 +55,9 @@ inline constexpr std::size_t kStepsPerPass = 64;
 // that its squares cannot overflow in single precision.
 inline constexpr double kMostGrowthLog2 = 32;
 
+// The input of a pass is not levelled if its largest element is within this power of two of 1.
+inline constexpr std::int64_t kNearlyLevelLog2 = 8;
+
 // A tile is weighed step by step if its squares exceed those of all weighed tiles by this factor.
 inline constexpr double kHeavierTile = 4;
 

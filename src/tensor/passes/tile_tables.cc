@@ -112,6 +112,9 @@ Chunks chunks_of(const Modes& across, const Layout& chunk, const Layout& tensor,
     at.advance();
   }
   chunks.stretch = stretch_of(chunks.rows);
+  chunks.like_rows = std::ranges::all_of(chunks.rows, [&](const RowPlace& place) {
+    return place.location == place.row * lanes_of(type);
+  });
   chunks.ragged = volume(line_modes(tensor, type)) % lanes_of(type) != 0;
 
   // A small tensor in one part was just written, or soon will be again, so its lines are at hand.

@@ -15,6 +15,11 @@ LinesAhead share_of(LinesAhead lines, std::uint32_t step, std::uint32_t steps) {
   return {lines.addresses.subspan(first, end - first), lines.offset};
 }
 
+bool is_one_line(const LaneLocations& lanes, ElementType type) {
+  const auto apart = [](Location first, Location second) { return second != first + 1; };
+  return lanes.size() == lanes_of(type) && std::ranges::adjacent_find(lanes, apart) == lanes.end();
+}
+
 TilePlaces places_of(const LaneLocations& lanes, const Chunks& chunks, std::size_t chunk) {
   return {{lanes.data(), lanes.size()}, chunks.starts[chunk], chunks.rows, chunks.stretch};
 }
@@ -140,16 +145,26 @@ void TileWorker::apply_step(std::size_t index, std::size_t chunk, Row* input, Ro
   product.group_rows = step.group_rows;
   product.column_rows = step.column_rows;
   simd_.multiply(product);
+  if (index == 0 && weigh_ == Weigh::kHeavyTiles && !weighing_) {
+    const double weight = 1;
+    read_squares_ += simd_.weigh(input, step.input_rows(), {&weight, 1}).squares;
+  }
 }
 
+// Copies the chunk only if the first step cannot read it where it is.
 Row* TileWorker::gather(const Tile& tile, std::size_t chunk) {
   const TilePlaces places = places_of(tile.input, tables_.input_chunks, chunk);
+  if (tables_.input_chunks.like_rows && is_one_line(tile.input, data_.element)) {
+    const Location start = places.start + places.lanes.front();
+    const Part& part = data_.input.parts[part_of(start)];
+    std::byte* const memory = part.data + offset_of(start) * size_of(data_.element);
+    if (part.magnitude.exp2 == data_.input.exp2 &&
+        reinterpret_cast<std::uintptr_t>(memory) % alignof(Row) == 0) {
+      return reinterpret_cast<Row*>(memory);
+    }
+  }
   Row* const rows = places.rows.size() > kChunkRows ? tiles_[1] : chunks_[0];
   simd_.gather(data_.input, places, rows);
-  if (weigh_ == Weigh::kHeavyTiles && !weighing_) {
-    const double weight = 1;
-    read_squares_ += simd_.weigh(rows, places.rows.size(), {&weight, 1}).squares;
-  }
   return rows;
 }
 
