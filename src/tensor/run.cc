@@ -52,7 +52,8 @@ std::uint64_t count_parts(const Modes& modes, std::size_t part_modes) {
 // An input that is nearly level keeps its exponent, so that a pass may read it without a copy.
 Magnitude magnitude_to_read(std::span<const Part> input) {
   const Magnitude& first = input.front().magnitude;
-  const bool as_stored = input.size() == 1 && std::abs(exponent_of(first.largest)) <= kNearlyLevelLog2;
+  const bool as_stored =
+      input.size() == 1 && std::abs(exponent_of(first.largest)) <= kNearlyLevelLog2;
   return as_stored ? first : whole_of(input);
 }
 

@@ -36,6 +36,11 @@ class Chain {
     shape_.steps.push_back(dense_step(followed_by(summed, fresh), summed));
   }
 
+  // An operand that multiplies each element by a number, as a diagonal gate does.
+  void weight(std::size_t first, std::size_t second) {
+    shape_.steps.push_back(dense_step(followed_by(indices_[first], indices_[second]), {}));
+  }
+
   RunShape finish() {
     shape_.output = modes();
     return shape_;
@@ -68,6 +73,19 @@ RunShape circuit(std::size_t qubits) {
       chain.replace({front - depth, front - depth + 1});
     }
   }
+  return chain.finish();
+}
+
+// Diagonal gates on the first `gates` pairs of neighbours, round and round a ring.
+RunShape diagonal_gates(std::size_t qubits, std::size_t gates) {
+  Chain chain({qubits, {2}});
+  for (std::size_t gate = 0; gate < gates; ++gate) chain.weight(gate % qubits, (gate + 1) % qubits);
+  return chain.finish();
+}
+
+RunShape one_qubit_gates(std::size_t qubits, std::size_t gates) {
+  Chain chain({qubits, {2}});
+  for (std::size_t gate = 0; gate < gates; ++gate) chain.replace({gate});
   return chain.finish();
 }
 
@@ -129,6 +147,10 @@ int main(int count, char** arguments) {
       {"circuit 1MiB", circuit(16)},
       {"circuit 8MiB", circuit(19)},
       {"circuit 64MiB", circuit(22)},
+      {"diagonal 64MiB", diagonal_gates(22, 1)},
+      {"diagonal 64MiB", diagonal_gates(22, 11)},
+      {"diagonal 64MiB", diagonal_gates(22, 44)},
+      {"1-qubit 64MiB", one_qubit_gates(22, 12)},
       {"large operand", single_step({{20}, {30}, {30}, {20}})},
       {"small 16KiB", strip(5, {2, 2})},
       {"tiny", single_step({{2}, {2}, {2}})},

@@ -62,7 +62,7 @@ inline constexpr std::int64_t kNearlyLevelLog2 = 8;
 inline constexpr double kHeavierTile = 4;
 
 // The panels of a step with a large operand: groups of lanes, columns and terms. They fill 1.1 MiB.
-inline constexpr std::uint64_t kPanelGroups = 48, kPanelColumns = 192, kPanelInner = 96;
+inline constexpr std::uint64_t kPanelGroups = 64, kPanelColumns = 192, kPanelInner = 96;
 
 // Below this many multiply-adds, plain loops finish before a tile has been set up.
 inline constexpr double kDirectMultiplyAdds = 128;

@@ -48,7 +48,7 @@ class PanelPass::Panel {
     groups_ = divide_up(rows_, lanes_);
     sums_ = scratch;
     packed_rows_ = sums_ + groups_ * columns_;
-    packed_columns_ = packed_rows_[groups_ * panel.inner].bytes;
+    packed_columns_ = packed_rows_[groups_in_chunk(0) * panel.inner].bytes;
     locate(Odometer(pass.batch_, number / across / down));
   }
 
@@ -61,8 +61,10 @@ class PanelPass::Panel {
         column_terms_[k] = term[kColumnFactor];
       }
       pack_columns(column_factor);
-      pack_rows(row_factor);
-      multiply(done > 0);
+      for (std::uint64_t group = 0; group < groups_; group += kChunkGroups) {
+        pack_rows(row_factor, group);
+        multiply(group, lines_of(row_factor, group + kChunkGroups), done > 0);
+      }
     }
   }
 
@@ -99,19 +101,36 @@ class PanelPass::Panel {
     return {&locations[group * lanes_], std::min<std::uint64_t>(lanes_, rows_ - group * lanes_)};
   }
 
-  // A few groups at a time, which stay in the L1 cache while the columns stream past them.
-  void multiply(bool adds) {
+  // A *chunk* is a few groups of rows, which stay in the L1 cache while the columns stream past.
+  std::uint64_t groups_in_chunk(std::uint64_t first) const {
+    return std::min(first + kChunkGroups, groups_) - std::min(first, groups_);
+  }
+
+  void multiply(std::uint64_t first_group, const LinesAhead& to_read, bool adds) {
     constexpr RowOffset kOneBatch[] = {0};
-    for (std::uint64_t group = 0; group < groups_; group += kChunkGroups) {
-      simd_.multiply({.input = packed_rows_ + group * inner_,
-                      .matrix = packed_columns_,
-                      .output = sums_,
-                      .inner = inner_,
-                      .batch_rows = kOneBatch,
-                      .group_rows = {&group_rows_[group], std::min(kChunkGroups, groups_ - group)},
-                      .column_rows = std::span(column_rows_).first(columns_),
-                      .adds = adds});
+    simd_.multiply({.input = packed_rows_,
+                    .matrix = packed_columns_,
+                    .output = sums_,
+                    .inner = inner_,
+                    .batch_rows = kOneBatch,
+                    .group_rows = {&group_rows_[first_group], groups_in_chunk(first_group)},
+                    .column_rows = std::span(column_rows_).first(columns_),
+                    .adds = adds,
+                    .to_read = to_read});
+  }
+
+  // Where each row of a chunk ends. Its start is in the same line, or came with the row before.
+  LinesAhead lines_of(const Source& factor, std::uint64_t first_group) {
+    const Bytes size = size_of(pass_.whole_.element);
+    std::size_t count = 0;
+    for (std::uint64_t i = 0; i < groups_in_chunk(first_group); ++i) {
+      const Location last_lane = lanes(factor_lanes_, first_group + i).back();
+      for (const RowPlace& term : std::span(row_terms_).first(inner_)) {
+        const Location location = last_lane + term.location;
+        lines_[count++] = factor.parts[part_of(location)].data + offset_of(location) * size;
+      }
     }
+    return {std::span(lines_).first(count)};
   }
 
   void pack_columns(const Source& factor) {
@@ -122,15 +141,15 @@ class PanelPass::Panel {
     for (std::uint64_t k = 0; k < inner_; ++k) tally_.column_factor += weights_[k];
   }
 
-  void pack_rows(const Source& factor) {
+  void pack_rows(const Source& factor, std::uint64_t first_group) {
     const std::span terms = std::span(row_terms_).first(inner_);
-    const std::uint64_t stretch = stretch_of(terms);
-    for (std::uint64_t group = 0; group < groups_; ++group) {
-      Row* packed = packed_rows_ + group * inner_;
-      simd_.gather(factor, {lanes(factor_lanes_, group), 0, terms, stretch}, packed);
+    const std::uint64_t stretch = stretch_of(terms), groups = groups_in_chunk(first_group);
+    for (std::uint64_t i = 0; i < groups; ++i) {
+      simd_.gather(factor, {lanes(factor_lanes_, first_group + i), 0, terms, stretch},
+                   packed_rows_ + i * inner_);
     }
     const WeighedRows weighed =
-        simd_.weigh(packed_rows_, groups_, std::span(weights_).first(inner_));
+        simd_.weigh(packed_rows_, groups, std::span(weights_).first(inner_));
     tally_.terms += weighed.weighted_squares;
     if (first_column_ == 0) tally_.row_factor += weighed.squares;
   }
@@ -150,6 +169,7 @@ class PanelPass::Panel {
   std::array<RowPlace, kPanelInner> row_terms_;
   std::array<Location, kPanelInner> column_terms_;
   std::array<double, kPanelInner> weights_;
+  std::array<const std::byte*, kChunkGroups * kPanelInner> lines_;
 };
 
 ProductShape PanelPass::panel_of(const ProductShape& shape, unsigned threads) {
@@ -166,7 +186,7 @@ ProductShape PanelPass::panel_of(const ProductShape& shape, unsigned threads) {
 }
 
 std::uint64_t PanelPass::scratch_rows(const ProductShape& panel) {
-  return panel.rows * (panel.columns + panel.inner) +
+  return panel.rows * panel.columns + std::min(panel.rows, kChunkGroups) * panel.inner +
          divide_up(panel.columns * panel.inner, lanes_of(panel.element));
 }
 

@@ -26,7 +26,7 @@ struct Chunks {
   std::vector<RowPlace> rows;    // From a chunk's start, in the order of memory.
   std::uint64_t stretch = 1;     // As stretch_of(rows).
   std::vector<Location> lines;   // One of those rows for each cache line, if worth requesting.
-  bool like_rows = false;  // Whether a chunk lies there just as it would in a buffer.
+  bool like_rows = false;        // Whether a chunk lies there just as it would in a buffer.
   bool ragged = false;           // Whether rows may start within cache lines.
 };
 

@@ -155,23 +155,3 @@ void scatter(const Row* rows, const TilePlaces& places, std::span<const Part> ta
     lane += copy_lanes<T, Direction::kScatter>({target}, places, lane, const_cast<Row*>(rows));
   }
 }
-
-template <class T>
-void pack(const Source& source, const MatrixPlaces& given, std::byte* matrix, double* weights) {
-  const MatrixPlaces places = given;
-  const std::size_t terms = places.terms.size();
-  std::fill_n(weights, terms, kSquaresFloor<double>);
-  T* packed = reinterpret_cast<T*>(matrix);
-  Cursor<T, Direction::kGather> cursor(source);
-  for (const Location column : places.columns) {
-    for (std::size_t k = 0; k < terms; ++k) {
-      const std::byte* element = cursor.move_to(places.start + column + places.terms[k]);
-      const T value = *packed++ = *reinterpret_cast<const T*>(element) * cursor.scale();
-      const double real = std::real(value), imaginary = std::imag(value);
-      double weight = real * real + weights[k];
-      if constexpr (!is_real(kTypeOf<T>)) weight += imaginary * imaginary;
-      weights[k] = weight;
-    }
-  }
-  for (std::size_t k = 0; k < terms; ++k) weights[k] -= kSquaresFloor<double>;
-}

@@ -22,6 +22,7 @@ namespace {
 #include "tensor/simd/copy.inc"
 #include "tensor/simd/measure.inc"
 #include "tensor/simd/multiply.inc"
+#include "tensor/simd/pack.inc"
 
 template <class T>
 const SimdKernels kKernels{gather<T>,
