@@ -1,5 +1,7 @@
 # Kernels
 
+The rows and the products described here were later replaced: see [one-kernel.md](one-kernel.md) and [complex-products.md](complex-products.md).
+
 All figures are from one core of an AVX-512 Xeon while the machine was very busy (load 30 to 90 on
 32 cores). Trust the ratios between alternating runs, and not the absolute figures.
 

@@ -86,7 +86,7 @@ inline constexpr double kLeastMixing = 0.125;
 // The cost model, in multiply-adds of complex doubles at zgemm's speed. Fitted to tensor_run_perf
 // and to the phases of real plans, with AVX-512.
 inline constexpr double kCostOfRowTerm = 2;    // A row times a real number; a complex one is two.
-inline constexpr double kCostOfTileRow = 2;    // Reading or writing it in one step.
+inline constexpr double kCostOfTileRow = 3;    // Reading or writing it in one step.
 inline constexpr double kCostOfPanelRow = 30;  // Copying it into or out of a panel.
 inline constexpr double kCostOfPassRow = 80;   // Writing it after a pass, and reading it again.
 inline constexpr double kCostOfPackedElement = 14;  // Copying it from an operand.
