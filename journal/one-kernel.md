@@ -26,7 +26,7 @@ Trotter circuit. One block of each was *replayed* from cold memory, in its real 
 
 So the new types gain 1.9, 2.7 and 5.6 times on Zen 3 against the first row, about as an experiment without pieces or exponents had promised.
 **Complex doubles got no faster.** They lost 8% to the fourth multiplication ([complex-products.md](complex-products.md)), and 5 to 10% more to the new rows.
-The 42% was real, but it was `harrow run`'s. In a cluster's phases the multiply was already over four fifths of the time, and near the processor's limit.
+The 42% was real, but it was `harrow run`'s. In a cluster's phases the multiply was already three quarters of the time, and near the processor's limit.
 
 ## Rows of one cache line, with complex numbers interleaved
 
@@ -55,11 +55,11 @@ What is left for the first way is a line whose innermost mode is a 2 or a 3 of t
 | variant | outcome |
 |---|---|
 | All the loops of a step in one function (`d509e67`) | The compiler spilled vectors in the innermost loop. Complex128 ran at 47 on the Xeon. |
-| A function for each block of sums | 54, but 10% below the next on Zen 3, whose blocks are half the size. |
+| A function for each block of sums | 54. But a call costs about 100 instructions, and on Zen 3 it was 13% below the next in one run, and level in another. |
 | **A function for each strip of blocks** | Kept. |
 | Cache lines requested in bursts, between strips (`85367f1`) | No better than requesting none, so we deleted the requests (`010770a`). That was the wrong conclusion. |
 | **A few lines for each block, from a list made beforehand** | 9% over none for complex128 on Zen 3, and 16% for float64. |
-| **Stages whose chunks stay in the L1 cache** | We expected much, and got 3 to 8% against chunks of 1,024 rows. They also let a step's batch modes stay outside the chunk. |
+| **Stages whose chunks stay in the L1 cache** | We expected much. Against chunks of 1,024 rows, float64 gained 8% on Zen 3, and nothing before the requests were mended. They also let a step's batch modes stay outside the chunk. |
 | **The first step reads its input where it lies, if it can** | 2% on the Xeon. With the faster packing below, 2 to 5% on Zen 3. Most of the copy's time only moved into the step. |
 | Pieces laid out so that the first pass reads them in sequence | 1 to 4% on the Xeon, and nothing on Zen 3. The planner's layouts were left alone. |
 | Blocks of 4 × 4, 2 × 8 and 3 × 8 with AVX-512, 1 × 6 with AVX2; unrolling by 2 or 4 | All within 3% of those kept, which are 4 × 6 and 2 × 3. |
