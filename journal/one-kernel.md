@@ -48,7 +48,8 @@ Between two passes the tensor is laid out for its reader, with lanes that the wr
 | transposed | 6 to 7 |
 | whole, with no change of lanes | 5 to 6 |
 
-What is left for the first way is a line whose innermost mode is a 2 or a 3 of the tile, with spectators next to it. One lattice of the twelve has that, and its floats are no faster than its doubles.
+A line whose innermost mode is a 2 or a 3 of the tile, with spectators next to it, still goes by elements. Taking those a row at a time, and not a lane at a time, raised the one
+lattice that has many from 85 to 140 GFlop/s in floats.
 
 ## What was tried
 

@@ -33,8 +33,9 @@ inline constexpr std::uint64_t kChunkGroups = 4;
 // straddle.
 inline constexpr std::uint64_t kRaggedLaneRows = 8;
 
-// Vectors shorter than this are not worth transposing.
-inline constexpr std::uint64_t kLeastSquareBytes = 16;
+// Smaller squares of rows and lanes are not worth transposing. A row in more runs of neighbouring
+// lanes than this moves faster element by element.
+inline constexpr std::uint64_t kLeastSide = 4, kMostRuns = 2;
 
 // The most cache lines that are requested ahead of one chunk's copy.
 inline constexpr std::uint64_t kMostLinesAhead = 1024;

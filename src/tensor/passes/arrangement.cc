@@ -55,11 +55,11 @@ double copy_cost(const Layout& tensor, const Modes& outer, ElementType type) {
     if (tensor.stride(mode) != run) break;
     run *= mode.size;
   }
-  if (run > 1) return lines + (run % lanes == 0 ? 1 : 1 + 2.0 * lanes / run);
+  const double by_element = 2.0 + lanes;
+  if (run > 1) return lines + (run % lanes == 0 ? 1 : std::min(1 + 2.0 * lanes / run, by_element));
   const std::uint64_t stretch = volume(suffix_within(line, without(line, outer)));
   const std::uint64_t side = std::min(std::bit_floor(stretch), lanes);
-  const bool transposed = side > 1 && side * size_of(type) >= kLeastSquareBytes;
-  return lines + (transposed ? 2.0 + 2.0 * lanes / side : 2.0 * lanes);
+  return lines + (side >= kLeastSide ? 2.0 + 2.0 * lanes / side : by_element);
 }
 
 // Spectators move from `outer` into the tile while there is room, and while the lanes stay full.

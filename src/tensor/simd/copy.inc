@@ -1,7 +1,8 @@
 // Part of simd.cc: moving rows between a tensor and a buffer.
 //
 // Either some lanes are neighbours in the tensor, and each such *run* of lanes is moved at once.
-// Or some rows are, and squares of rows and lanes are transposed in the registers on the way.
+// Or some rows are, and squares of rows and lanes are transposed in the registers on the way. Where
+// neither is long enough, the elements are moved one by one.
 
 enum class Direction { kGather, kScatter };
 
@@ -122,12 +123,28 @@ HWY_NOINLINE void copy_squares(const Source& tensor, const TilePlaces& given, st
   }
 }
 
+// All the lanes of full rows.
+template <class T, Direction kDirection>
+HWY_NOINLINE void copy_elements(const Source& tensor, const TilePlaces& places, Row* rows) {
+  constexpr std::size_t kLanes = lanes_of(kTypeOf<T>);
+  LaneCursors<T, kDirection, kLanes> lanes(tensor, places.lanes.data());
+  const Location start = places.start;
+  for (const std::span all = places.rows; const RowPlace place : all) {
+    const std::size_t offset = lanes.move_to(start + place.location);
+#pragma GCC unroll 16
+    for (std::size_t i = 0; i < kLanes; ++i) {
+      move<kDirection, sizeof(T)>(lanes.starts[i] + offset, rows[place.row].bytes + i * sizeof(T),
+                                  lanes.scales[i]);
+    }
+  }
+}
+
 // Moves as many lanes from `lane` on as go well together, and returns their number.
 template <class T, Direction kDirection, std::size_t kSide = kVectorBytes / sizeof(T)>
 std::size_t copy_lanes(const Source& tensor, const TilePlaces& places, std::size_t lane,
                        Row* rows) {
   const std::span lanes = places.lanes.subspan(lane);
-  if constexpr (kSide >= 2 && kSide * sizeof(T) >= kLeastSquareBytes) {
+  if constexpr (kSide >= kLeastSide) {
     if (places.stretch < kSide || lanes.size() < kSide) {
       return copy_lanes<T, kDirection, kSide / 2>(tensor, places, lane, rows);
     }
@@ -141,17 +158,26 @@ std::size_t copy_lanes(const Source& tensor, const TilePlaces& places, std::size
   }
 }
 
-template <class T>
-void gather(const Source& source, const TilePlaces& places, Row* rows) {
-  if (places.lanes.size() < lanes_of(kTypeOf<T>)) std::fill_n(rows, places.rows.size(), Row());
+template <class T, Direction kDirection>
+void copy_rows(const Source& tensor, const TilePlaces& places, Row* rows) {
+  constexpr std::size_t kLanes = lanes_of(kTypeOf<T>);
+  if (places.lanes.size() == kLanes && places.stretch < kLeastSide) {
+    std::size_t runs = 1;
+    for (std::size_t i = 1; i < kLanes; ++i) runs += places.lanes[i] != places.lanes[i - 1] + 1;
+    if (runs > kMostRuns) return copy_elements<T, kDirection>(tensor, places, rows);
+  }
   for (std::size_t lane = 0; lane < places.lanes.size();) {
-    lane += copy_lanes<T, Direction::kGather>(source, places, lane, rows);
+    lane += copy_lanes<T, kDirection>(tensor, places, lane, rows);
   }
 }
 
 template <class T>
+void gather(const Source& source, const TilePlaces& places, Row* rows) {
+  if (places.lanes.size() < lanes_of(kTypeOf<T>)) std::fill_n(rows, places.rows.size(), Row());
+  copy_rows<T, Direction::kGather>(source, places, rows);
+}
+
+template <class T>
 void scatter(const Row* rows, const TilePlaces& places, std::span<const Part> target) {
-  for (std::size_t lane = 0; lane < places.lanes.size();) {
-    lane += copy_lanes<T, Direction::kScatter>({target}, places, lane, const_cast<Row*>(rows));
-  }
+  copy_rows<T, Direction::kScatter>({target}, places, const_cast<Row*>(rows));
 }
