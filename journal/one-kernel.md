@@ -67,6 +67,8 @@ lattice that has many from 85 to 140 GFlop/s in floats.
 | Requesting the lines of a tile before a step writes them | 3% slower. |
 | **Packing four columns at once, and gathering a panel's rows just before their use** | 5 to 9% on real lattices with bonds of 9, 16 and 25. |
 
+Since a complex row is just a row of real numbers, an operand with no imaginary part goes through the real kernel, at half the arithmetic. No standard workload has one, but a real state with one complex operator has little else.
+
 A diagonal step costs about a ninth of a pass over memory, and a one-qubit gate a fifth, so eleven diagonal gates take 2.8 times as long as one. We did not
 merge such steps in the kernel, because the order search already does: in the sampled plan of a Trotter circuit, nearly every step had eight terms.
 

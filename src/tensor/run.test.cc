@@ -110,6 +110,7 @@ class RandomRun {
 
   Part new_part(std::uint64_t elements, std::int64_t exp2) {
     std::vector<Complex> values = random_values(elements, random_);
+    if (chance(5)) std::ranges::for_each(values, [](Complex& value) { value.imag(0); });
     if (chance(60)) std::ranges::fill(values, 0);
     Part part = storage_.emplace_back(type_, values).normalized();
     part.magnitude.exp2 += exp2;

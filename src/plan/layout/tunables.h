@@ -58,7 +58,7 @@ inline constexpr std::size_t kMostPhaseSteps = 96;
 // A phase's operands are all live at once. They may always have this many elements together.
 inline constexpr double kPhaseOperandElements = 0x1p15;
 // Steps are ordered so that several in a row touch at most this much: a tile without its lanes.
-inline constexpr double kTileElements = 0x1p11;
+inline constexpr double kTileElements = 0x1p12;
 // Steps that widen a tensor are moved only with those that narrow it again, up to so many in all.
 inline constexpr std::size_t kMostBundledSteps = 6;
 // Each stretch of commuting steps is grown so many times, with prices raised by up to this factor,

@@ -8,6 +8,19 @@
 namespace harrow {
 namespace {
 
+// Keeps only the real parts of complex elements, if that is all they have. Returns the type left.
+ElementType drop_zero_parts(ElementType type, std::byte* elements, std::uint64_t count) {
+  if (is_real(type)) return type;
+  return visit_element(type, [&]<class T>(T) {
+    auto* const numbers = reinterpret_cast<RealOf<T>*>(elements);
+    for (std::uint64_t i = 0; i < count; ++i) {
+      if (numbers[2 * i + 1] != 0) return type;
+    }
+    for (std::uint64_t i = 0; i < count; ++i) numbers[i] = numbers[2 * i];
+    return kTypeOf<RealOf<T>>;
+  });
+}
+
 // Packs one step's operand, scaled as `packed.magnitude` says. Returns the squares of the matrix
 // that has the most.
 double pack(ElementType type, const TileStep& step, const Part& operand, PackedOperand& packed) {
@@ -28,6 +41,8 @@ double pack(ElementType type, const TileStep& step, const Part& operand, PackedO
     most_squares = std::max(most_squares, squares);
   }
   packed.underflowed = watch.underflowed();
+  packed.type = drop_zero_parts(type, packed.elements, matrices * matrix_bytes / size_of(type));
+  packed.multiply = simd(packed.type).multiply;
   return most_squares;
 }
 

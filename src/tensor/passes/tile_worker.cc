@@ -115,17 +115,17 @@ void TileWorker::apply_stage(std::size_t index, std::size_t chunk, const Tile& t
     // The last stage has no use for its tile, which so can hold a chunk that is too large.
     const bool to_tile =
         step + 1 == end && (!last || tables_.steps[step].output_rows() > kChunkRows);
-    RowProduct product{
-        .output = to_tile ? tiles_[index % 2] + chunk_rows[chunk] : chunks_[(step - begin + 1) % 2],
-        .to_read = share_of(to_read, step - begin, end - begin),
-        .to_write = share_of(to_write, step - begin, end - begin)};
-    apply_step(step, chunk, rows, product);
-    rows = product.output;
+    Row* const output =
+        to_tile ? tiles_[index % 2] + chunk_rows[chunk] : chunks_[(step - begin + 1) % 2];
+    apply_step(step, chunk, rows, output, share_of(to_read, step - begin, end - begin),
+               share_of(to_write, step - begin, end - begin));
+    rows = output;
   }
   if (last) scatter(tile, chunk, rows);
 }
 
-void TileWorker::apply_step(std::size_t index, std::size_t chunk, Row* input, RowProduct& product) {
+void TileWorker::apply_step(std::size_t index, std::size_t chunk, Row* input, Row* output,
+                            const LinesAhead& to_read, const LinesAhead& to_write) {
   const TileStep& step = tables_.steps[index];
   const PackedOperand& operand = operands_[index];
   const std::size_t first_term = step.first_matrices[chunk] * step.inner;
@@ -138,13 +138,16 @@ void TileWorker::apply_step(std::size_t index, std::size_t chunk, Row* input, Ro
     tally.before[index].squares += weighed.squares;
     tally.before[index].weighted_squares += weighed.weighted_squares;
   }
-  product.input = input;
-  product.matrix = operand.elements + first_term * step.column_rows.size() * size_of(data_.element);
-  product.inner = step.inner;
-  product.batch_rows = step.batch_rows;
-  product.group_rows = step.group_rows;
-  product.column_rows = step.column_rows;
-  simd_.multiply(product);
+  const Bytes matrix = first_term * step.column_rows.size() * size_of(operand.type);
+  operand.multiply({.input = input,
+                    .matrix = operand.elements + matrix,
+                    .output = output,
+                    .inner = step.inner,
+                    .batch_rows = step.batch_rows,
+                    .group_rows = step.group_rows,
+                    .column_rows = step.column_rows,
+                    .to_read = to_read,
+                    .to_write = to_write});
   if (index == 0 && weigh_ == Weigh::kHeavyTiles && !weighing_) {
     const double weight = 1;
     read_squares_ += simd_.weigh(input, step.input_rows(), {&weight, 1}).squares;

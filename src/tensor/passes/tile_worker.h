@@ -11,7 +11,11 @@ namespace harrow {
 // A step's operand as the kernel reads it: [matrix, column, term].
 struct PackedOperand {
   Magnitude magnitude;
+  // The run's type, or the real one of its precision if the operand has no imaginary part. A real
+  // number does the same to both parts of an element, so the real kernel serves, in half the time.
+  ElementType type = ElementType::kComplex128;
   std::byte* elements = nullptr;
+  void (*multiply)(const RowProduct&) = nullptr;  // The kernel for that type.
   double* weights = nullptr;  // For each matrix and term, the squares of its columns.
   double squares = 0;
   bool underflowed = false;
@@ -53,7 +57,8 @@ class TileWorker {
   void process(const Tile& tile, const Tile& next);
   void apply_stages(const Tile& tile, const Tile& next);
   void apply_stage(std::size_t stage, std::size_t chunk, const Tile& tile, const Tile& next);
-  void apply_step(std::size_t step, std::size_t chunk, Row* input, RowProduct& product);
+  void apply_step(std::size_t step, std::size_t chunk, Row* input, Row* output,
+                  const LinesAhead& to_read, const LinesAhead& to_write);
   Row* gather(const Tile& tile, std::size_t chunk);
   void scatter(const Tile& tile, std::size_t chunk, Row* rows);
 
