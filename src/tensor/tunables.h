@@ -33,8 +33,9 @@ inline constexpr std::uint64_t kChunkGroups = 4;
 // straddle.
 inline constexpr std::uint64_t kRaggedLaneRows = 8;
 
-// Vectors shorter than this are not worth transposing.
-inline constexpr std::uint64_t kLeastSquareBytes = 16;
+// Smaller squares of rows and lanes are not worth transposing. A row in more runs of neighbouring
+// lanes than this moves faster element by element.
+inline constexpr std::uint64_t kLeastSide = 4, kMostRuns = 2;
 
 // The most cache lines that are requested ahead of one chunk's copy.
 inline constexpr std::uint64_t kMostLinesAhead = 1024;
@@ -55,11 +56,14 @@ inline constexpr std::size_t kStepsPerPass = 64;
 // that its squares cannot overflow in single precision.
 inline constexpr double kMostGrowthLog2 = 32;
 
+// The input of a pass is not levelled if its largest element is within this power of two of 1.
+inline constexpr std::int64_t kNearlyLevelLog2 = 8;
+
 // A tile is weighed step by step if its squares exceed those of all weighed tiles by this factor.
 inline constexpr double kHeavierTile = 4;
 
 // The panels of a step with a large operand: groups of lanes, columns and terms. They fill 1.1 MiB.
-inline constexpr std::uint64_t kPanelGroups = 48, kPanelColumns = 192, kPanelInner = 96;
+inline constexpr std::uint64_t kPanelGroups = 64, kPanelColumns = 192, kPanelInner = 96;
 
 // Below this many multiply-adds, plain loops finish before a tile has been set up.
 inline constexpr double kDirectMultiplyAdds = 128;
@@ -83,7 +87,7 @@ inline constexpr double kLeastMixing = 0.125;
 // The cost model, in multiply-adds of complex doubles at zgemm's speed. Fitted to tensor_run_perf
 // and to the phases of real plans, with AVX-512.
 inline constexpr double kCostOfRowTerm = 2;    // A row times a real number; a complex one is two.
-inline constexpr double kCostOfTileRow = 2;    // Reading or writing it in one step.
+inline constexpr double kCostOfTileRow = 3;    // Reading or writing it in one step.
 inline constexpr double kCostOfPanelRow = 30;  // Copying it into or out of a panel.
 inline constexpr double kCostOfPassRow = 80;   // Writing it after a pass, and reading it again.
 inline constexpr double kCostOfPackedElement = 14;  // Copying it from an operand.

@@ -15,6 +15,11 @@ LinesAhead share_of(LinesAhead lines, std::uint32_t step, std::uint32_t steps) {
   return {lines.addresses.subspan(first, end - first), lines.offset};
 }
 
+bool is_one_line(const LaneLocations& lanes, ElementType type) {
+  const auto apart = [](Location first, Location second) { return second != first + 1; };
+  return lanes.size() == lanes_of(type) && std::ranges::adjacent_find(lanes, apart) == lanes.end();
+}
+
 TilePlaces places_of(const LaneLocations& lanes, const Chunks& chunks, std::size_t chunk) {
   return {{lanes.data(), lanes.size()}, chunks.starts[chunk], chunks.rows, chunks.stretch};
 }
@@ -110,17 +115,17 @@ void TileWorker::apply_stage(std::size_t index, std::size_t chunk, const Tile& t
     // The last stage has no use for its tile, which so can hold a chunk that is too large.
     const bool to_tile =
         step + 1 == end && (!last || tables_.steps[step].output_rows() > kChunkRows);
-    RowProduct product{
-        .output = to_tile ? tiles_[index % 2] + chunk_rows[chunk] : chunks_[(step - begin + 1) % 2],
-        .to_read = share_of(to_read, step - begin, end - begin),
-        .to_write = share_of(to_write, step - begin, end - begin)};
-    apply_step(step, chunk, rows, product);
-    rows = product.output;
+    Row* const output =
+        to_tile ? tiles_[index % 2] + chunk_rows[chunk] : chunks_[(step - begin + 1) % 2];
+    apply_step(step, chunk, rows, output, share_of(to_read, step - begin, end - begin),
+               share_of(to_write, step - begin, end - begin));
+    rows = output;
   }
   if (last) scatter(tile, chunk, rows);
 }
 
-void TileWorker::apply_step(std::size_t index, std::size_t chunk, Row* input, RowProduct& product) {
+void TileWorker::apply_step(std::size_t index, std::size_t chunk, Row* input, Row* output,
+                            const LinesAhead& to_read, const LinesAhead& to_write) {
   const TileStep& step = tables_.steps[index];
   const PackedOperand& operand = operands_[index];
   const std::size_t first_term = step.first_matrices[chunk] * step.inner;
@@ -133,23 +138,36 @@ void TileWorker::apply_step(std::size_t index, std::size_t chunk, Row* input, Ro
     tally.before[index].squares += weighed.squares;
     tally.before[index].weighted_squares += weighed.weighted_squares;
   }
-  product.input = input;
-  product.matrix = operand.elements + first_term * step.column_rows.size() * size_of(data_.element);
-  product.inner = step.inner;
-  product.batch_rows = step.batch_rows;
-  product.group_rows = step.group_rows;
-  product.column_rows = step.column_rows;
-  simd_.multiply(product);
+  const Bytes matrix = first_term * step.column_rows.size() * size_of(operand.type);
+  operand.multiply({.input = input,
+                    .matrix = operand.elements + matrix,
+                    .output = output,
+                    .inner = step.inner,
+                    .batch_rows = step.batch_rows,
+                    .group_rows = step.group_rows,
+                    .column_rows = step.column_rows,
+                    .to_read = to_read,
+                    .to_write = to_write});
+  if (index == 0 && weigh_ == Weigh::kHeavyTiles && !weighing_) {
+    const double weight = 1;
+    read_squares_ += simd_.weigh(input, step.input_rows(), {&weight, 1}).squares;
+  }
 }
 
+// Copies the chunk only if the first step cannot read it where it is.
 Row* TileWorker::gather(const Tile& tile, std::size_t chunk) {
   const TilePlaces places = places_of(tile.input, tables_.input_chunks, chunk);
+  if (tables_.input_chunks.like_rows && is_one_line(tile.input, data_.element)) {
+    const Location start = places.start + places.lanes.front();
+    const Part& part = data_.input.parts[part_of(start)];
+    std::byte* const memory = part.data + offset_of(start) * size_of(data_.element);
+    if (part.magnitude.exp2 == data_.input.exp2 &&
+        reinterpret_cast<std::uintptr_t>(memory) % alignof(Row) == 0) {
+      return reinterpret_cast<Row*>(memory);
+    }
+  }
   Row* const rows = places.rows.size() > kChunkRows ? tiles_[1] : chunks_[0];
   simd_.gather(data_.input, places, rows);
-  if (weigh_ == Weigh::kHeavyTiles && !weighing_) {
-    const double weight = 1;
-    read_squares_ += simd_.weigh(rows, places.rows.size(), {&weight, 1}).squares;
-  }
   return rows;
 }
 
