@@ -10,7 +10,7 @@ namespace harrow::survey {
 LinkProbe::LinkProbe(Transport& transport, Bytes buffer_bytes)
     : transport_(transport),
       message_bytes_(buffer_bytes / transport.size()),
-      messages_(buffer_bytes) {}
+      messages_(kTurnsPerRound * buffer_bytes) {}
 
 LinkProbe::~LinkProbe() {
   if (std::uncaught_exceptions() > 0) transport_.abort();  // Messages under way use our memory.
@@ -35,7 +35,7 @@ double LinkProbe::time_single_links() {
   const Rank self = transport_.rank(), size = transport_.size();
   const Rank peers = std::min<Rank>(size - 1, kSingleLinks);
   const auto distance = [&](Rank turn) { return 1 + turn * (size - 1) / peers; };
-  const Bytes half = messages_.size() / 2;
+  const Bytes half = messages_.size() / kTurnsPerRound / 2;
   constexpr Transport::Ticket kSent = 0, kReceived = 1;
   for (Rank turn = 0; turn < peers; ++turn) {
     transport_.send((self + distance(turn)) % size, {std::span(messages_).first(half)}, kSent);
@@ -59,19 +59,19 @@ double LinkProbe::time_single_links() {
 
 bool LinkProbe::round(Bytes message_bytes, bool last, const std::function<void()>& work) {
   const Rank self = transport_.rank(), size = transport_.size();
-  const auto message_of = [&](Rank sender) -> Transport::Buffers {
-    return {std::span(messages_).subspan(sender * message_bytes_, message_bytes)};
+  const auto message_of = [&](Rank sender, unsigned turn) -> Transport::Buffers {
+    return {std::span(messages_).subspan((turn * size + sender) * message_bytes_, message_bytes)};
   };
   const auto for_each_peer = [&](auto visit) {
     for (Rank distance = 1; distance < size; ++distance) visit((self + distance) % size);
   };
   messages_[self * message_bytes_] = std::byte{last};
   for (unsigned turn = 0; turn < kTurnsPerRound; ++turn) {
-    for_each_peer([&](Rank peer) { transport_.receive(peer, message_of(peer), 0); });
+    for_each_peer([&](Rank peer) { transport_.receive(peer, message_of(peer, turn), 0); });
   }
   for (unsigned turn = 0; turn < kTurnsPerRound; ++turn) {
     work();
-    for_each_peer([&](Rank peer) { transport_.send(peer, message_of(self), 0); });
+    for_each_peer([&](Rank peer) { transport_.send(peer, message_of(self, 0), 0); });
   }
   for (std::size_t open = 2 * kTurnsPerRound * (size - 1); open > 0;) {
     open -= transport_.wait().size();

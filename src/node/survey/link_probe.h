@@ -13,6 +13,7 @@ namespace harrow::survey {
 // Every member makes the same calls in the same order. They throw GangBroken.
 class LinkProbe {
  public:
+  // Each turn of a round has a buffer of its own, since several may be received at once.
   LinkProbe(Transport& transport, Bytes buffer_bytes);
   ~LinkProbe();
 
@@ -36,7 +37,7 @@ class LinkProbe {
 
   Transport& transport_;
   const Bytes message_bytes_;
-  std::vector<std::byte> messages_;  // By sender. The first byte of each is its `last`.
+  std::vector<std::byte> messages_;  // By turn and sender. The first byte of each is its `last`.
 };
 
 }  // namespace harrow::survey

@@ -22,7 +22,8 @@ constexpr Bytes kLinkBlocks = 4;
 Bytes block_bytes_within(Bytes cap, unsigned threads) {
   for (Bytes block = std::bit_floor(threads * kBlockBytesPerThread); block >= kLeastBlockBytes;
        block /= 2) {
-    const Bytes need = KernelProbe::memory_need(block, threads) + kLinkBlocks * block;
+    const Bytes need =
+        KernelProbe::memory_need(block, threads) + kTurnsPerRound * kLinkBlocks * block;
     if (fixed_overhead(threads) + need <= gang_allowance(cap)) return block;
   }
   throw Unavailable("{} is too little to time {} threads in", format_bytes(cap), threads);
