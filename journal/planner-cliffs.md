@@ -54,7 +54,7 @@ can come anywhere in its list. The first round alone was over 1.5 times the hand
 **Tuning that first round** changed little. Of 2,324 trials, 38 were over 1.5 times; with a second search after each drawing 31, with beams of 16 states and not 8, 23, each for a quarter more effort.
 Drawing in 20%, 50% and 80% of the repairs gave 81, 41 and 40 of 1,162. What helped most for its cost was to go on longer where one small hill has most of the work.
 
-**Repairs took the budget of compact circuits,** where annealing is what pays: the night's eight were predicted 20% slower. A network of under 1,500 tensors now gets less repair in proportion.
+**Repairs took the budget of compact circuits,** where annealing is what pays: the night's eight were predicted 20% slower. A network of under 1,500 tensors now gets far less repair, and the repairs of a long search stop growing. Before that they also took `sycamore-m10` from 9.80 to 9.83.
 
 **Repairs made the ends of plain strips into two halves,** which saves 1% and needs more nodes, as [we had found before](cheaper-plans.md). Now no repair may need more memory than the tree already does.
 

@@ -19,7 +19,7 @@ void wait_and_tell(const std::stop_token& stop) {
   fmt::print(stderr,
              "still planning after {:.0f} s: unless you set its seconds, the search for an order "
              "may take a tenth of the job's time, up to 5 minutes\n",
-kPlanningNoticeTime.count());
+             kPlanningNoticeTime.count());
 }
 
 }  // namespace

@@ -150,7 +150,8 @@ double usual_width(const Tree& tree) {
 
 Seconds repair_time(const Tree& tree, std::size_t scale) {
   const double tensors = tree.graph().size();
-  return scale * std::min(1.0, tensors / kLargeNetwork) * tensors * kFirstRepairTimePerTensor;
+  const double share = std::min(1.0, tensors / kLargeNetwork);
+  return scale * share * share * tensors * kFirstRepairTimePerTensor;
 }
 
 }  // namespace

@@ -94,7 +94,7 @@ class Searcher {
       for (const SlicedIndex& sliced : problem_.required) cut.push_back(sliced.index);
       sweep.emplace(cut_open(problem_.graph, cut), problem_.scoring, random_, effort_);
     }
-    sweep->improve(passes / kFirstPasses);
+    sweep->improve(std::min(passes / kFirstPasses, kLargestRepairScale));
     return sweep->path();
   }
 

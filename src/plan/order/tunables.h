@@ -68,10 +68,12 @@ inline constexpr std::size_t kHandovers = 8;
 // so many failures in a row, or so much effort for each tensor, and later ones in proportion.
 inline constexpr double kRepairGain = 1.01;
 inline constexpr std::size_t kFirstFailures = 6;
+// They grow only to this multiple, so that a long search goes mostly to annealing.
+inline constexpr std::size_t kLargestRepairScale = 16;
 // A failure counts less, by up to this share, on a small hill that has most of the cost.
 inline constexpr double kCliffForgiveness = 0.85;
 inline constexpr Seconds kFirstRepairTimePerTensor{200e-6};
-// A network of fewer tensors gets less in proportion, since annealing can rearrange all of it.
+// A network of fewer tensors gets less, by the square: annealing can rearrange all of it.
 inline constexpr double kLargeNetwork = 1500;
 // The widest steps are then narrowed, as far as they have less than this share of the work.
 inline constexpr double kRareWork = 0.1;
