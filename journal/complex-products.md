@@ -30,5 +30,8 @@ numbers as it packs them, and takes three only where no part can be small by its
 | The absolute values in each row and column are within 43° of (1, ..., 1) (`93a5632`). | It has a complete proof, since two such vectors cannot be orthogonal. But it refuses numbers with heavy tails, and products of tensors have those: it fails half the rows of a sum of two Kronecker products. |
 | **In each row and column the smaller parts add up to an eighth of the larger, and to more than any one number.** | It passes those, and refuses matrices that are nearly real, nearly imaginary, nearly diagonal or sparse. |
 
+Looking at the numbers, and levelling them as they are packed, cost the large product 2 to 4% on one core of a busy Xeon (`tensor_matrix_product_perf`).
+Sums of fewer than 48 terms always take four, and thin blocks lost up to 30%.
+
 The last rule's proof has a gap. A row and a column could each be well mixed in places where the other is tiny, and both be nearly real where
 they meet. A small part of that sum would then be right only relative to the sum's modulus, which is how Harrow states its errors anyway.

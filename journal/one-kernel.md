@@ -84,6 +84,12 @@ Floats span 2^-126 to 2^127, and a pass has up to 64 steps.
 
 A run in single precision cuts its own passes, since it has twice the lanes to fill. If those would need more workspace than the run in doubles has, it takes that run's passes.
 
+## What limits the passes now
+
+In `harrow run` on `strip --small`, with six threads on the Xeon, gathering and scattering are 13% of the samples, and multiplying 68%.
+With 32 replays at once on Zen 3, the passes of `deep` and of a real `strip` would move over 100 GB/s if nothing stayed in the cache. So we think that memory limits them there, but did not confirm it.
+Fewer passes, or blocks small enough for a thread's share of the L3 cache, would then gain more than any change to the kernel.
+
 ## The cost model
 
 A step is now costed by its rows, so one set of constants serves all types. With the two rates fitted, as a node's survey does, the replays of 19 plans and runs in all four
