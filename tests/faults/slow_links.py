@@ -52,7 +52,7 @@ def run_job(cluster: Cluster, client: harrow.Client) -> dict:
 def main() -> None:
     require_isolation()
     folder = Path(sys.argv[1])
-    cluster = Cluster(folder, NODES, EventLog(folder / "faults.jsonl"), MEMORY_CAP)
+    cluster = Cluster(folder, NODES * [(MEMORY_CAP, 1)], EventLog(folder / "faults.jsonl"))
     # Like Cubic, the usual default, it fills any queue. Unlike Cubic, any user may choose it.
     cluster.network.use_congestion_control("reno")
     api = cluster.api

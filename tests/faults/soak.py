@@ -18,6 +18,7 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 CORES = sorted(os.sched_getaffinity(0))
 # Fewer than its nodes, so that every trial runs on busy processors.
 CORES_PER_TRIAL = 3
+VARIED_SEEDS = {"odd": lambda seed: seed % 2, "all": lambda seed: True, "none": lambda seed: False}
 
 
 def start_trial(folder: Path, seed: int, slot: int, *arguments: str) -> subprocess.Popen:
@@ -46,6 +47,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="of the first")
     parser.add_argument("--out", type=Path, help="for the records; by default a temporary folder")
     parser.add_argument(
+        "--varied",
+        choices=VARIED_SEEDS,
+        default="odd",
+        help="the seeds whose clusters have nodes of mixed sizes, and more kinds of job and episode",
+    )
+    parser.add_argument(
         "--episodes",
         nargs="+",
         choices=EPISODES,
@@ -66,13 +73,12 @@ def main() -> None:
     if arguments.episodes:
         options = ["--episodes", *arguments.episodes]
 
+    def run(seed: int) -> Record:
+        varied = ["--varied"] if VARIED_SEEDS[arguments.varied](seed) else []
+        return run_trial(out / str(seed), seed, seeds.index(seed), "--with-user", *varied, *options)
+
     with ThreadPoolExecutor(arguments.clusters) as pool:
-        trials = {
-            f"seed {seed}": pool.submit(
-                run_trial, out / str(seed), seed, slot, "--with-user", *options
-            )
-            for slot, seed in enumerate(seeds)
-        }
+        trials = {f"seed {seed}": pool.submit(run, seed) for seed in seeds}
     sys.exit(report({name: trial.result() for name, trial in trials.items()}))
 
 

@@ -12,7 +12,9 @@ from .checker.verdict import CHECKS
 from .recorder.workloads import ring_of_slices
 
 NODES = [f"n{number}" for number in range(7)]
-RESULT = {"sha256": "abc", "exp2": 0, "inexact": False}
+RESULT = {"sha256": "abc", "exp2": 0, "inexact": False, "error_estimate": 1e-13}
+RESULT |= {"assurance": "measured", "stats": {"runs": 2}}
+ALARM = RESULT | {"inexact": True, "error_estimate": 1e-6}
 THREE_COPIES = {"network": NODES[:3], "plan": NODES[:3]}
 
 
@@ -25,6 +27,7 @@ def gang(epoch: int, step: int, checkpoint: int, resumed_at: int | None = None) 
 def job(steps: int, *gangs: dict, **changes: object) -> dict:
     status = {"id": "j", "name": "key", "state": "running", "reason": "", "result": None}
     status |= {"steps_done": steps, "steps_total": 100, "slices_done": 0, "slices_total": 1}
+    status |= {"fraction_done": steps / 100}
     return status | {"gangs": list(gangs), "plan": {"min_nodes": 6}} | changes
 
 
@@ -84,6 +87,32 @@ def turned_away(at: str) -> Record:
     return story(resumed=30, **lines)
 
 
+def computing(checkpoint_every: int, **changes: dict) -> Record:
+    """A second gang of the job completes a step a second, for 30 s."""
+    lines = {"settings": event("settings", 0, checkpoint_seconds=5), "strike": None}
+    for step in range(30):
+        shown = gang(3, step, step - step % checkpoint_every) | {"range": 1}
+        lines[f"step {step}"] = sight(10 + step, job(50, shown))
+    return story(resumed=45, **lines | changes)
+
+
+def lossy(result: dict, error: float) -> Record:
+    key = "key-lossy"
+    return story(
+        sending=event("sending", 0.5, key=key),
+        submit=request("submit", 1, key=key, reply=job(0, name=key)),
+        copies=None,
+        done=sight(25, done(name=key, result=result)),
+        result=request("result", 26, sha256="abc", error=error),
+    )
+
+
+def without_a_node(caps: list[int]) -> Record:
+    """The job needs the six largest nodes, and is paused for as long as n1 is away."""
+    settings = event("settings", 0, caps={n: mib << 20 for n, mib in zip(NODES, caps, strict=True)})
+    return story(resumed=90, settings=settings, paused=sight(15, PAUSED), heal=event("heal", 80, fault=1))
+
+
 OTHER_UNTIL_90 = [other_job(time) for time in range(2, 90, 10)]
 PAUSED = job(50, state="paused", reason="needs 6 nodes, but 5 are alive")
 BREACHES = {
@@ -99,16 +128,25 @@ BREACHES = {
     "answers_are_right": [
         story(result=request("result", 26, sha256="abc", error=error))
         for error in (2e-10, math.inf, math.nan)
+    ]
+    + [lossy(RESULT, error=2e-10)],
+    "errors_are_bounded_or_measured": [
+        story(done=sight(25, done(result=RESULT | {"assurance": "unchecked"}))),
+        story(done=sight(25, done(result=RESULT | {"stats": {"runs": 1}}))),
+        story(result=request("result", 26, sha256="abc", error=1e-11)),
+        lossy(ALARM, error=1e-3),
     ],
     "results_are_whole_and_final": [
         story(done=sight(25, done(slices_done=0))),
         story(done=sight(25, done(slices_done=2))),
+        story(done=sight(25, done(result=ALARM))),
         story(early=sight(23, job(60, result=RESULT))),
         story(again=sight(30, done(result=RESULT | {"exp2": 1}))),
         story(result=request("result", 26, sha256="other", error=0)),
     ],
     "progress_never_goes_back": [
         story(back=sight(12, job(49))),
+        story(back=sight(12, job(50, fraction_done=0.49))),
         story(before=sight(9, job(50, slices_done=1))),
     ],
     "no_answer_is_stale": [
@@ -139,6 +177,7 @@ BREACHES = {
     "results_stay_until_deleted": [story(again=request("result", 60, 503))],
     "jobs_resume_within_a_minute": [
         story(resumed=70.5),
+        without_a_node(caps=[64, 64, 64, 64, 64, 64, 128]),
         queued(100, [other_job(time) for time in range(2, 30, 10)]),
         # The other job could give a node back.
         queued(100, [other_job(time, min_nodes=1) for time in range(2, 90, 10)]),
@@ -168,6 +207,11 @@ BREACHES = {
         story(before=sight(9, job(50, gang(1, 50, 45)))),
         story(formed=sight(19, job(50, gang(2, 0, 0)))),
     ],
+    "long_jobs_take_checkpoints": [
+        computing(checkpoint_every=100),
+        computing(checkpoint_every=25),
+        computing(checkpoint_every=100, strike=strike(1, -9, "n6")),
+    ],
     "pauses_give_their_figures": [
         story(paused=sight(15, PAUSED | {"reason": ""})),
         story(
@@ -187,6 +231,10 @@ BREACHES = {
 INNOCENT = {
     "nothing amiss": story(),
     "resumed just in time": story(resumed=69.5),
+    "checkpoints come a little late": computing(checkpoint_every=15),
+    "a full disk takes no checkpoint": computing(100, strike=strike(1, 5, "n3", kind="fill")),
+    "a job that loses digits says so": lossy(ALARM, error=1e-7),
+    "paused until the largest node returned": without_a_node(caps=[64, 128, 64, 64, 64, 64, 64]),
     "a first turn behind another job": queued(100, OTHER_UNTIL_90),
     "only the failed node takes no job": turned_away(at="n1"),
     "a slow reply overlaps a newer one": story(slow=sight(12, job(30), invoked=8)),

@@ -14,7 +14,7 @@ from .driver.driver import Driver, Unrepaired
 from .driver.episodes import EPISODES, draw_episodes
 from .driver.view import wait_for
 from .events import EventLog
-from .host.cluster import Cluster
+from .host.cluster import MEMORY_CAP, MIXED_SIZES, Cluster
 from .host.namespaces import require_isolation
 
 NODES = 7
@@ -55,19 +55,24 @@ def main() -> None:
     parser.add_argument("--faults", type=int, default=0)
     parser.add_argument("--episodes", nargs="*")
     parser.add_argument("--with-user", dest="options", action="append_const", const="--with-user")
+    parser.add_argument("--varied", dest="options", action="append_const", const="--varied")
     arguments = parser.parse_args()
     require_isolation()
 
     folder, seed = arguments.folder, arguments.seed
+    options = arguments.options or []
+    varied = "--varied" in options
+    sizes = MIXED_SIZES if varied else NODES * [(MEMORY_CAP, 1)]
+    episodes = arguments.episodes or draw_episodes(seed, varied)
     history = folder / "history.jsonl"
     log = EventLog(folder / "faults.jsonl", seed=seed, cores=len(os.sched_getaffinity(0)))
-    with Cluster(folder, NODES, log) as cluster, contextlib.suppress(Unrepaired):
+    with Cluster(folder, sizes, log) as cluster, contextlib.suppress(Unrepaired):
         driver = Driver(cluster, log, history)
         driver.wait_for_repair()
         for node in cluster.nodes.values():
             node.disk.remember()
-        with recording(cluster, history, seed, arguments.options or []):
-            inject(driver, arguments.episodes or draw_episodes(seed), seed, arguments.faults)
+        with recording(cluster, history, seed, options):
+            inject(driver, episodes, seed, arguments.faults)
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from statistics import median
 
-from .gangs import gangs_of
+from .gangs import Gang, gangs_of
 from .record import Fault, Job, Record, victims
 
 SIMULTANEOUS_SECONDS = 1
@@ -22,14 +22,13 @@ class Recovery:
 
 
 def recoveries(record: Record) -> Iterator[Recovery]:
-    """One for each job whose gang was struck and replaced, unless a further strike came first."""
+    """One for each gang that was struck and replaced, unless a further strike came first."""
     blows = _blows(record.faults)
     for job in record.accepted_jobs():
         if job.acceptance["reply"]["slices_total"] == 1:
             for blow, following in zip(blows, [*blows[1:], None], strict=False):
                 next_strike = following[0].struck if following else math.inf
-                if recovery := _recovery(job, blow, next_strike):
-                    yield recovery
+                yield from _recoveries(job, blow, next_strike)
 
 
 def _blows(faults: list[Fault]) -> list[list[Fault]]:
@@ -42,11 +41,20 @@ def _blows(faults: list[Fault]) -> list[list[Fault]]:
     return blows
 
 
-def _recovery(job: Job, blow: list[Fault], next_strike: float) -> Recovery | None:
+def _recoveries(job: Job, blow: list[Fault], next_strike: float) -> Iterator[Recovery]:
+    """Each run is a range, and may have a gang of its own."""
+    if job.sights[0].returned < blow[0].struck < job.first_seen("done"):
+        by_range = defaultdict(list)
+        for gang in gangs_of(job):
+            by_range[gang.range].append(gang)
+        found = (_recovery(job, gangs, blow, next_strike) for gangs in by_range.values())
+        yield from filter(None, found)
+
+
+def _recovery(
+    job: Job, gangs: list[Gang], blow: list[Fault], next_strike: float
+) -> Recovery | None:
     struck, done = blow[0].struck, job.first_seen("done")
-    if not job.sights[0].returned < struck < done:
-        return None
-    gangs = gangs_of(job)
     earlier = [gang for gang in gangs if gang.first_seen <= struck]
     later = gangs[len(earlier) :]
     if not (earlier and later and victims(blow) & set(earlier[-1].nodes)):
@@ -55,7 +63,12 @@ def _recovery(job: Job, blow: list[Fault], next_strike: float) -> Recovery | Non
     resumed = min(new.first_step_seen, done)
     if resumed >= next_strike:
         return None
-    further = (s.returned for s in job.sights if s.status["steps_done"] > old.last_step)
+    further = (
+        sight.returned
+        for sight in job.sights
+        for shown in sight.gangs
+        if shown.get("range", 0) == old.range and shown["current_step"] > old.last_step
+    )
     regained = max(resumed, next(further, done))
     count = len(victims(blow))
     kind = blow[0].kind if count == 1 else "two at once" if count == 2 else "more than two"

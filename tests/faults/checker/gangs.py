@@ -1,9 +1,12 @@
 """The life of each gang of a job, pieced together from the sights that show it."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from .record import Job
+
+# A gang that is seen further on after a longer time may have stood still for the rest of it.
+LONGEST_STEP_SECONDS = 1
 
 
 @dataclass
@@ -36,6 +39,30 @@ def gangs_of(job: Job) -> list[Gang]:
             if step > gang.start_step:
                 gang.first_step_seen = min(gang.first_step_seen, sight.returned)
     return list(gangs.values())
+
+
+@dataclass
+class Stretch:
+    """What a gang did between one checkpoint and the next."""
+
+    range: int
+    checkpoint_step: int
+    step: int
+    seen: float  # When it first showed that step.
+    work: list[tuple[float, float]] = field(default_factory=list)  # When it was advancing.
+
+
+def unsaved_stretches(job: Job) -> list[Stretch]:
+    stretches: dict[tuple[int, int, int], Stretch] = {}
+    for sight in job.sights:
+        for shown in sight.gangs:
+            name = shown.get("range", 0), shown["checkpoint_step"]
+            step, now = shown["current_step"], sight.returned
+            stretch = stretches.setdefault((shown["epoch"], *name), Stretch(*name, step, now))
+            if step > stretch.step:
+                stretch.work.append((max(stretch.seen, now - LONGEST_STEP_SECONDS), now))
+                stretch.step, stretch.seen = step, now
+    return list(stretches.values())
 
 
 def successions(job: Job) -> list[tuple[Gang, Gang]]:

@@ -6,7 +6,7 @@ import re
 from collections.abc import Iterator
 
 from ..api import has_ended
-from .gangs import Gang, successions
+from .gangs import Gang, successions, unsaved_stretches
 from .record import Job, Record, Sight, victims
 from .safety import Breaches
 
@@ -15,6 +15,8 @@ TOLERATED_FAILURES = 2
 FEWEST_NODES = 5
 # A checkpoint is written before it is reported, and a fault may have struck it then.
 CHECKPOINT_WRITE_SECONDS = 3
+# Beyond the interval: to reach a place for a checkpoint and save it, on overloaded processors.
+SAVE_SECONDS = 15
 # Two leases: time enough to notice that a node has stopped.
 NOTICE_SECONDS = 20
 # docs/scheduling.md: a job that has waited this long goes by age.
@@ -92,14 +94,15 @@ def _rightly_queued(record: Record, job: Job, begin: float, end: float) -> Itera
     Another job is due only its fewest nodes, since it must give back the rest.
     """
     started = next((s.returned for s in job.sights if _has_started(s.status)), end)
-    needed = job.acceptance["reply"]["plan"]["min_nodes"]
+    room = record.room
+    needed = room.enough_for(job.acceptance["reply"])
     held: dict[str, int] = {}
     for sight in _sights_of_jobs_ahead(record, job, begin, min(started, end)):
-        nodes = sum(len(gang["nodes"]) for gang in sight.gangs)
-        held[sight.status["id"]] = min(nodes, sight.status["plan"]["min_nodes"])
+        nodes = [node for gang in sight.gangs for node in gang["nodes"]]
+        held[sight.status["id"]] = min(room.on(nodes), room.enough_for(sight.status))
         faults = record.faults_during(sight.returned, sight.returned)
-        free = len(record.nodes) - len(victims(faults)) - sum(held.values())
-        present = len(record.nodes) - len(victims([f for f in faults if f.kind in ABSENCES]))
+        free = room.without(victims(faults)) - sum(held.values())
+        present = room.without(victims([f for f in faults if f.kind in ABSENCES]))
         if nodes and free < needed <= present:
             yield sight.returned
 
@@ -132,8 +135,8 @@ def _beyond_the_model(record: Record, time: float) -> bool:
 
 
 def _short_of_nodes(record: Record, job: Job, time: float) -> bool:
-    well = len(record.nodes) - len(victims(record.faults_during(time, time)))
-    return well < job.acceptance["reply"]["plan"]["min_nodes"]
+    well = record.room.without(victims(record.faults_during(time, time)))
+    return well < record.room.enough_for(job.acceptance["reply"])
 
 
 def _last_status(job: Job, time: float) -> dict:
@@ -150,6 +153,25 @@ def only_work_since_the_checkpoint_is_redone(record: Record) -> Breaches:
             if len(victims(record.faults_during(written, new.first_seen))) <= TOLERATED_FAILURES:
                 steps = f"step {new.start_step}, not checkpoint {old.checkpoint_step}"
                 yield new.first_seen, f"{_named(job)}, epoch {new.epoch}, resumed from {steps}"
+
+
+def long_jobs_take_checkpoints(record: Record) -> Breaches:
+    """Without this, the check above would pass a job that took none."""
+    allowed = record.checkpoint_seconds + SAVE_SECONDS
+    for job in record.jobs.values():
+        for stretch in unsaved_stretches(job):
+            seconds = sum(end - begin for begin, end in stretch.work if _can_save(record, begin))
+            if seconds > allowed:
+                what = f"computed for {seconds:.0f} s after checkpoint {stretch.checkpoint_step}"
+                yield stretch.work[-1][1], f"{_named(job)}, range {stretch.range}, {what}"
+
+
+def _can_save(record: Record, time: float) -> bool:
+    """A failed node may hold a checkpoint up until it is noticed, and a bad disk for good."""
+    return all(
+        fault.kind in ABSENCES and time > fault.struck + NOTICE_SECONDS
+        for fault in record.faults_during(time, time)
+    )
 
 
 def _first_report_of_checkpoint(job: Job, gang: Gang) -> float:

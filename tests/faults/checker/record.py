@@ -7,6 +7,10 @@ from datetime import datetime
 from pathlib import Path
 
 from ..events import Event, read_events
+from ..room import Room
+
+# For a fault log that does not give the caps, and so is of equal nodes.
+ANY_CAP = 1 << 30
 
 
 @dataclass(frozen=True)
@@ -63,6 +67,9 @@ class Record:
         for event in sorted(history + fault_log, key=lambda event: event["time"]):
             self._events[event["event"]].append(event)
         self.end: float = max(event["time"] for event in history)
+        settings = next(iter(self.events("settings")), {})
+        self.room = Room(settings.get("caps") or dict.fromkeys(self.nodes, ANY_CAP))
+        self.checkpoint_seconds: float = settings.get("checkpoint_seconds", math.inf)
         self.jobs = self._gather_jobs()
         self.faults = self._gather_faults()
 

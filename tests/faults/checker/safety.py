@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -11,6 +12,12 @@ from .record import Job, Record, Sight, victims
 Breaches = Iterator[tuple[float, str]]
 
 TOLERANCE = 1e-10
+FEWEST_RUNS = {"bounded": 1, "measured": 2}
+# docs/accuracy.md: an estimate is ten times too low at most once in 10,000 times.
+ESTIMATE_SLACK = 10
+# A closed form ignores that the submitted tensors were rounded.
+REFERENCE_ERROR = 1e-12
+PROGRESS = ("slices_done", "steps_done", "fraction_done")
 COPIES = 3
 # docs/node.md: no file is collected before it is this old.
 COLLECTION_SECONDS = 2
@@ -63,9 +70,11 @@ def one_key_makes_one_job(record: Record) -> Breaches:
 
 
 def answers_are_right(record: Record) -> Breaches:
+    """Or say that they are not, which the next check allows only to a job made to lose digits."""
+    alarms = {id for id, result in _announced_results(record).items() if result["inexact"]}
     for request in record.events("result", "library"):
-        if "error" in request and not request["error"] <= TOLERANCE:
-            job = request.get("job", "of the library")
+        job = request.get("job", "of the library")
+        if "error" in request and not request["error"] <= TOLERANCE and job not in alarms:
             yield request["time"], f"job {job} has a relative error of {request['error']:.3g}"
 
 
@@ -93,12 +102,34 @@ def _flaw_in(status: dict) -> str | None:
         return f"has a result while {status['state']}" if status["result"] else None
     if any(done < total for done, total in counts) or not status["result"]:
         return f"is done with only {counts}"
-    return "is marked inexact" if status["result"]["inexact"] else None
+    if status["result"]["inexact"] and not status["name"].endswith("-lossy"):
+        return "is marked inexact"
+    return None
+
+
+def errors_are_bounded_or_measured(record: Record) -> Breaches:
+    """The recorder never asks for an unchecked result."""
+    results = _announced_results(record)
+    for request in (request for request in record.events("result") if "error" in request):
+        result, what = results[request["job"]], f"job {request['job']}"
+        assurance, runs = result["assurance"], result["stats"]["runs"]
+        if runs < FEWEST_RUNS.get(assurance, math.inf):
+            yield request["time"], f"{what} is {assurance}, after {runs} runs"
+        estimate = math.inf if result["error_estimate"] is None else result["error_estimate"]
+        # An error beyond the tolerance, with no alarm, is for `answers_are_right` to report.
+        judged = result["inexact"] or request["error"] <= TOLERANCE
+        if judged and not request["error"] <= ESTIMATE_SLACK * estimate + REFERENCE_ERROR:
+            yield request["time"], f"{what} is {request['error']:.3g} off, but says {estimate:.3g}"
+
+
+def _announced_results(record: Record) -> dict[str, dict]:
+    sights = (sight for job in record.jobs.values() for sight in job.sights)
+    return {s.status["id"]: s.status["result"] for s in sights if s.status.get("result")}
 
 
 def progress_never_goes_back(record: Record) -> Breaches:
     """Against every reply, to any client, that had returned before this request was made."""
-    for job, key in itertools.product(record.jobs.values(), ("slices_done", "steps_done")):
+    for job, key in itertools.product(record.jobs.values(), PROGRESS):
         returns = [sight.returned for sight in job.sights]
         highest = list(itertools.accumulate((s.status[key] for s in job.sights), max, initial=0))
         for sight in job.sights:

@@ -125,6 +125,54 @@ def _at_work_on(scene: Scene, kinds: tuple[str, ...]) -> list[str]:
     return scene.shuffled(nodes(job)) if job else []
 
 
+def second_run(scene: Scene) -> list[str]:
+    """Members of a gang that checks an answer, and is past a checkpoint."""
+    return _in_run(scene, 1)
+
+
+def further_run(scene: Scene) -> list[str]:
+    """The same, in a run that was added because the first check left a doubt."""
+    return _in_run(scene, 2)
+
+
+def _in_run(scene: Scene, earliest: int) -> list[str]:
+    """A job of one slice has one range for each run."""
+
+    def nodes(job: dict) -> list[str]:
+        gangs = [gang for gang in job["gangs"] if gang["range"] >= earliest]
+        return [node for gang in gangs if gang["checkpoint_step"] for node in gang["nodes"]]
+
+    job = scene.running(lambda job: job["slices_total"] == 1 and nodes(job))
+    return scene.shuffled(nodes(job)) if job else []
+
+
+def between_runs(scene: Scene) -> list[str]:
+    """The coordinator of a job in doubt that is near the end of the runs that it has so far."""
+
+    def suits(job: dict) -> bool:
+        doubtful = job["name"].endswith(("-doubtful", "-lossy"))
+        return doubtful and job["steps_done"] > 0.95 * job["steps_total"]
+
+    job = scene.running(lambda job: job["coordinator"] and suits(job))
+    return [job["coordinator"]] if job else []
+
+
+def real_form(scene: Scene) -> list[str]:
+    """Members of a gang that contracts a complex norm in real numbers."""
+    return _at_work_on(scene, ("-norm",))
+
+
+def large_result(scene: Scene) -> list[str]:
+    """The coordinator and the members of a job that has begun to store its large sums."""
+
+    def suits(job: dict) -> bool:
+        return job["name"].endswith("-large-result") and job["steps_done"] > 0
+
+    if not (job := scene.running(lambda job: job["coordinator"] and suits(job))):
+        return []
+    return scene.shuffled([job["coordinator"], *(n for g in job["gangs"] for n in g["nodes"])])
+
+
 def large_job(scene: Scene) -> list[str]:
     """Members of a gang that cannot do without two nodes. One comes only now and then."""
     most = len(scene.view.well) - 2

@@ -13,6 +13,7 @@ from pathlib import Path
 from ..api import has_ended
 from ..events import EventLog, Follower
 from ..host.cluster import Cluster
+from ..room import Room
 from .aims import Aim, Scene, anyone
 from .faults import Blow, Fault, Heal
 from .view import View, wait_for
@@ -37,6 +38,7 @@ class Driver:
         self.view = View(cluster)
         self.rng = random.Random()
         self.faults = 0
+        self._room = Room(cluster.caps)
         self._log = log
         self._history = history
         self._open: dict[int, tuple[list[str], Heal]] = {}
@@ -90,7 +92,7 @@ class Driver:
         steps = {job["id"]: job["steps_done"] for job in jobs}
 
         def goes_on(job: dict) -> bool:
-            short = job["plan"]["min_nodes"] > len(self.view.well)
+            short = self._room.enough_for(job) > self._room.on(self.view.well)
             excused = has_ended(job) or (short and job["state"] == "paused")
             return excused or job["steps_done"] > steps.get(job["id"], -1)
 

@@ -95,14 +95,14 @@ def lose_two_then_two_more(driver: Driver) -> None:
     driver.hold_until_jobs_go_on()
 
 
-def blackout(driver: Driver, lost_disks: int = 0) -> None:
+def blackout(driver: Driver, lost_disks: int = 0, aim: Aim | None = None) -> None:
     """All nodes die at once, and return one by one."""
-    nodes, aim = driver.choose(driver.rng.choice(AIMS))
+    nodes, name = driver.choose(aims.patient(aim) if aim else driver.rng.choice(AIMS))
     for node in driver.cluster.nodes.values():
         node.signal(signal.SIGSTOP)
-    driver.strike(power_off, driver.rng.sample(nodes, len(nodes)), aim)
+    driver.strike(power_off, driver.rng.sample(nodes, len(nodes)), name)
     for node in nodes[:lost_disks]:
-        driver.strike(driver.rng.choice(LOSSES), [node], aim)
+        driver.strike(driver.rng.choice(LOSSES), [node], name)
 
 
 def blackout_twice(driver: Driver) -> None:
@@ -197,6 +197,15 @@ def at_work(driver: Driver, aim: Aim) -> None:
     driver.hold_until_jobs_go_on()
 
 
+def any_two(driver: Driver, aim: Aim) -> None:
+    """Two faults of any kind at the same moment, in one kind of job."""
+    struck = driver.rng.choices(FAULTS, k=2)
+    nodes, name = driver.choose(aims.patient(aim))
+    for fault, node in zip(struck, nodes, strict=False):
+        driver.strike(fault, [node], name, partner=nodes[2])
+    _hold(driver, struck)
+
+
 def throttle_then_fail(driver: Driver, aim: Aim) -> None:
     """The second fault may meet unequal shares, or a range that is being run twice."""
     _strike_one(driver, faults.throttle, aims.patient(aim))
@@ -287,27 +296,48 @@ HANGS: dict[str, Episode] = {
     ]
     for aim in places
 }
-AIMED: dict[str, Episode] = {
-    f"{aim.__name__}:{story.__name__}": partial(story, aim=aim)
-    for story, places in [
-        (at_work, [aims.multiply, aims.small_slices]),
-        (throttle_then_fail, [aims.exchange, aims.multiply, aims.small_slices]),
-        (drain_then_wipe, [aims.exchange, aims.coordinator, aims.leader]),
-    ]
-    for aim in places
-}
+
+
+def _aimed(*stories: tuple[Callable, list[Aim]]) -> dict[str, Episode]:
+    return {
+        f"{aim.__name__}:{story.__name__}": partial(story, aim=aim)
+        for story, places in stories
+        for aim in places
+    }
+
+
+AIMED = _aimed(
+    (at_work, [aims.multiply, aims.small_slices]),
+    (throttle_then_fail, [aims.exchange, aims.multiply, aims.small_slices]),
+    (drain_then_wipe, [aims.exchange, aims.coordinator, aims.leader]),
+)
+LATER_RUNS = [aims.second_run, aims.further_run, aims.between_runs]
+# Most of these aim at jobs that only a varied trial has.
+VARIED = _aimed(
+    (at_work, [*LATER_RUNS, aims.real_form, aims.large_result]),
+    (any_two, [*LATER_RUNS, aims.real_form, aims.large_result]),
+    (blackout, [aims.further_run, aims.between_runs, aims.large_result]),
+    (throttle_then_fail, [aims.second_run, aims.further_run]),
+    (drain_then_wipe, [aims.second_run]),
+)
 DRAWN = SPECIAL | STORIES | HANGS | AIMED
 # These take five minutes each, so they run only when named.
 SWEEPS: dict[str, Episode] = {
     f"{aim.__name__}:each_thread": partial(each_thread, aim=aim)
     for aim in (aims.exchange, aims.coordinator, aims.allocator, aims.leader)
 }
-EPISODES = DRAWN | SWEEPS
+EPISODES = DRAWN | VARIED | SWEEPS
 
 
-def draw_episodes(seed: int) -> Iterator[str]:
-    """Without end, each once before any comes again."""
+def draw_episodes(seed: int, varied: bool) -> Iterator[str]:
+    """In a varied trial, every second one is of `VARIED`."""
+    turns = [_without_end(names, seed) for names in ([VARIED, DRAWN] if varied else [DRAWN])]
+    return map(next, itertools.cycle(turns))
+
+
+def _without_end(episodes: dict[str, Episode], seed: int) -> Iterator[str]:
+    """Each once before any comes again."""
     rng = random.Random(seed)
     return itertools.chain.from_iterable(
-        rng.sample(list(DRAWN), len(DRAWN)) for _ in itertools.count()
+        rng.sample(list(episodes), len(episodes)) for _ in itertools.count()
     )

@@ -23,6 +23,11 @@ from .network import PORT, Network
 
 MEMORY_CAP = 64 << 20
 CHECKPOINT_SECONDS = 0.7
+# Each node's memory cap and threads.
+MIXED_SIZES = [
+    (mib << 20, threads)
+    for mib, threads in [(64, 1), (96, 3), (64, 2), (64, 1), (80, 2), (64, 1), (160, 4)]
+]
 VOTERS = 5
 SAMPLE_SECONDS = 0.02
 _PRIVATE_MEMORY = re.compile(rb"Rss(?:Anon|Shmem):\s+(\d+) kB")
@@ -90,9 +95,11 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, folder: Path, size: int, log: EventLog, memory_cap: int = MEMORY_CAP):
-        self._memory_cap = memory_cap
-        names = [f"n{number}" for number in range(size)]
+    def __init__(self, folder: Path, sizes: list[tuple[int, int]], log: EventLog):
+        """`sizes` has each node's memory cap and threads."""
+        self._sizes = {f"n{number}": size for number, size in enumerate(sizes)}
+        self.caps = {name: cap for name, (cap, _) in self._sizes.items()}
+        names = list(self._sizes)
         self.network = Network(names)
         self._certificates = folder / "certificates"
         command = [find_program(), "certificates", self._certificates]
@@ -113,6 +120,7 @@ class Cluster:
         self._watch = threading.Thread(target=self._watch_nodes, daemon=True)
 
     def __enter__(self) -> "Cluster":
+        self._log.write("settings", checkpoint_seconds=CHECKPOINT_SECONDS, caps=self.caps)
         for node in self.nodes.values():
             node.start()
         self._watch.start()
@@ -122,19 +130,20 @@ class Cluster:
         self._stopped.set()
         self._watch.join()
         for node in self.nodes.values():
-            self._log.write("memory", node=node.name, peak=node.peak_bytes, cap=self._memory_cap)
+            self._log.write("memory", node=node.name, peak=node.peak_bytes, cap=self.caps[node.name])
             node.kill()
 
     def _make_node(self, name: str, log: Path) -> Node:
         disk = Disk(self._disks / name, self._disks / f"{name}.old")
+        cap, threads = self._sizes[name]
         options = flags(
             id=name,
             host=name,
             address=self.api.addresses[name],
             voters=",".join(list(self.api.addresses.values())[:VOTERS]),
             data=disk.data,
-            memory=self._memory_cap,
-            threads=1,
+            memory=cap,
+            threads=threads,
             checkpoint_seconds=CHECKPOINT_SECONDS,
             certificates=self._certificates,
         )

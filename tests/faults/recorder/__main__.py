@@ -4,6 +4,7 @@ It then waits for its jobs, and fetches every result once more. Stop injecting f
 """
 
 import argparse
+import itertools
 import json
 import math
 import os
@@ -20,7 +21,7 @@ from ..api import Api
 from ..events import EventLog
 from .clients import Shared, audit_old_jobs, poll_one_node, submit_jobs, use_the_library
 from .users import issue_tokens, pry
-from .workloads import KINDS, prepared
+from .workloads import prepared
 
 DRAIN_SECONDS = 300
 AUDITORS = 3
@@ -29,6 +30,13 @@ SUBMITTERS = {
     "long": (["long", "longest", "long-odd", "long", "long-large", "long-real"], 0),
     "mixed": (["65536-slices", "open", "fat", "sliced", "needs-most-nodes", "sliced-gangs"], 0.5),
     "small": (["tiny", "tiny", "tiny", "open"], 0.7),
+}
+VARIED_SUBMITTERS = {
+    "shapes": (
+        ["irregular", "small-bonds-norm", "large-result", "irregular-real", "large-bonds-norm"],
+        0.5,
+    ),
+    "doubts": (["doubtful", "doubtful", "lossy"], 1),
 }
 USERS_KINDS = ["fat-long", "small-slices"]
 USERS_REST_SECONDS = 2
@@ -44,6 +52,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=0, help="also keeps two runs' keys apart")
     parser.add_argument("--load", type=int, default=1, help="multiplies the clients that submit")
     parser.add_argument("--with-user", action="store_true", help="adds a second owner's clients")
+    parser.add_argument("--varied", action="store_true", help="adds clients with more kinds of job")
     parser.add_argument("--folders", type=json.loads, default={}, help='{"NODE": "DATA", ...}')
     return parser.parse_args()
 
@@ -73,13 +82,13 @@ def be_a_user(admins: Shared, apis: dict[str, Api]) -> None:
     auditor.join()
 
 
-def record(shared: Shared, users: dict[str, Api], load: int, seconds: float) -> None:
+def record(shared: Shared, clients: dict, users: dict[str, Api], load: int, seconds: float) -> None:
     for node in shared.api.addresses:
         start(poll_one_node, shared, node)
     auditors = [start(audit_old_jobs, shared, f"auditor{n}") for n in range(AUDITORS * load)]
     submitters = [start(use_the_library, shared)] + [
         start(submit_jobs, shared, f"{name}{number}", kinds, rest_seconds)
-        for name, (kinds, rest_seconds) in SUBMITTERS.items()
+        for name, (kinds, rest_seconds) in clients.items()
         for number in range(load)
     ]
     if users:
@@ -106,7 +115,8 @@ def main() -> None:
     api = Api.discover(
         arguments.address, arguments.token_file.read_text().strip(), arguments.ca_file
     )
-    for kind in KINDS:
+    clients = SUBMITTERS | (VARIED_SUBMITTERS if arguments.varied else {})
+    for kind in itertools.chain(USERS_KINDS, *(kinds for kinds, _ in clients.values())):
         prepared(kind)
     users = issue_tokens(api) if arguments.with_user else {}
     history = EventLog(arguments.history, nodes=list(api.addresses), seed=arguments.seed)
@@ -114,7 +124,7 @@ def main() -> None:
     shared = Shared(api, history, arguments.seed, folders)
     for number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(number, lambda *_: shared.stopping.set())
-    record(shared, users, arguments.load, arguments.seconds)
+    record(shared, clients, users, arguments.load, arguments.seconds)
 
 
 if __name__ == "__main__":

@@ -12,7 +12,7 @@ from ..events import EventLog
 from .workloads import Submission
 
 READ_SECONDS = 3
-LISTED_KEYS = ("id", "name", "state", "reason", "slices_done", "steps_done")
+LISTED_KEYS = ("id", "name", "state", "reason", "slices_done", "steps_done", "fraction_done")
 
 
 class Requests:

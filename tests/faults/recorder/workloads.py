@@ -5,15 +5,16 @@ import json
 import zipfile
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, cached_property, partial
 
 import numpy as np
 from numpy.random import Generator
 
+from bench.workloads import lossy
 from bench.workloads.chain import Chain
 from bench.workloads.circuit import Grid
-from bench.workloads.disguise import gaussian
-from bench.workloads.lattice import Lattice
+from bench.workloads.disguise import gaussian, shuffle
+from bench.workloads.lattice import Bond, Lattice
 from bench.workloads.problem import Cost, Problem, Scaled
 from bench.workloads.standard import Recipe, Shape
 
@@ -47,6 +48,36 @@ def _open_product(rng: Generator) -> Problem:
     )
 
 
+def _large_product(rng: Generator) -> Problem:
+    """Its result is 23 MiB, a third of a small node, and has no side that is a power of two."""
+    left, right = gaussian(rng, 30, 37, 6, 10), gaussian(rng, 6, 10, 1350)
+    inputs = [("a", "b", "s", "k"), ("s", "k", "c")]
+    reference = Scaled(np.tensordot(left, right).transpose(1, 2, 0))
+    return Problem([left, right], inputs, ("b", "c", "a"), reference, UNKNOWN_COST)
+
+
+class Diluted(Lattice):
+    """A quarter of the bonds are missing, and a fifth of the others are larger by one."""
+
+    @cached_property
+    def sizes(self) -> dict[Bond, int]:
+        rng = np.random.default_rng(0)
+        whole = Lattice(self.kind, self.width, self.length, self.bond_sizes).sizes
+        kept = [bond for bond in whole if rng.random() < 0.75]
+        return {bond: whole[bond] + (rng.random() < 0.2) for bond in kept}
+
+
+def _losing(rng: Generator, digits: float, lattice: Lattice) -> Problem:
+    """A norm that loses about so many digits to cancellation, a little in each row."""
+    field = lossy.Field("complex", rng)
+    return shuffle(lossy.woven_into_peps(field, digits, lattice, column=0), rng)
+
+
+def _plain_norm(shape: Lattice, opened: int = 0) -> Callable[[Generator], Problem]:
+    recipe = Recipe("faults", shape, opened, plain=True)
+    return lambda rng: recipe.make(seed=int(rng.integers(1 << 30)))
+
+
 def _standard(shape: Shape, opened: int = 0) -> Callable[[Generator], Problem]:
     return lambda rng: Recipe("faults", shape, opened).make(seed=int(rng.integers(1 << 30)))
 
@@ -75,6 +106,16 @@ KINDS: dict[str, tuple[Callable[[Generator], Problem], dict]] = {
     "65536-slices": (ring_of_slices, {"sliced_indices": [f"s{k}" for k in range(RING_TENSORS)]}),
     "open": (_open_product, {"sliced_indices": ["s"]}),
     "tiny": (_standard(Lattice("square", 3, 4), opened=1), {}),
+    "irregular": (_standard(Diluted("triangular", 7, 70), opened=1), {"gang_size": 3}),
+    "irregular-real": (_real_lattice(Diluted("cylinder", 12, 80)), {"gang_size": 2, "verify": True}),
+    # These two are contracted in real numbers: the first with merged sites, the second without.
+    "small-bonds-norm": (_plain_norm(Lattice("square", 10, 100), opened=1), {"gang_size": 3}),
+    "large-bonds-norm": (_plain_norm(Lattice("square", 4, 60, (4, 5))), {}),
+    "large-result": (_large_product, {"sliced_indices": ["s"]}),
+    # The first check leaves a doubt, which further runs settle.
+    "doubtful": (partial(_losing, digits=4, lattice=Lattice("square", 9, 40)), {"gang_size": 3}),
+    # Its answer is wrong, and must say so.
+    "lossy": (partial(_losing, digits=9, lattice=Lattice("square", 8, 40)), {"gang_size": 2}),
 }
 
 
@@ -88,23 +129,35 @@ class Submission:
 
 def make_submission(kind: str, key: str, rng: Generator) -> Submission:
     """The first tensor takes a random factor, so that no job's answer passes for another's."""
-    problem, all_but_first = prepared(kind)
+    problem, other_tensors = prepared(kind)
     draw = rng.random()
-    factor = 1 + draw if kind.endswith("-real") else np.exp(2j * np.pi * draw)
-    npz = io.BytesIO(all_but_first)
-    with zipfile.ZipFile(npz, "a") as archive, archive.open("t0.npy", "w") as entry:
-        np.save(entry, problem.arrays[0] * factor)
+    factor = 1 + draw if kind.endswith(("-real", "-norm")) else np.exp(2j * np.pi * draw)
+    scaled = _tensors_to_scale(kind, problem)
+    npz = io.BytesIO(other_tensors)
+    with zipfile.ZipFile(npz, "a") as archive:
+        for number in scaled:
+            with archive.open(f"t{number}.npy", "w") as entry:
+                np.save(entry, problem.arrays[number] * factor)
     options = {"name": key, "path": problem.ssa_path, **KINDS[kind][1]}
     body = json.dumps(options).encode() + b"\n" + npz.getvalue()
-    return Submission(key, kind, body, problem.reference.times(factor))
+    return Submission(key, kind, body, problem.reference.times(factor ** len(scaled)))
+
+
+def _tensors_to_scale(kind: str, problem: Problem) -> list[int]:
+    """The first. In a norm its conjugate too, or the network would no longer be one."""
+    if not kind.endswith("-norm"):
+        return [0]
+    largest = [np.abs(array).max() for array in problem.arrays]
+    return [number for number, entry in enumerate(largest) if entry == largest[0]]
 
 
 @cache
 def prepared(kind: str) -> tuple[Problem, bytes]:
-    """The problem, and its file without the first tensor."""
+    """The problem, and its file without the tensors that take a factor."""
     problem = KINDS[kind][0](np.random.default_rng(0))
     structure = {"inputs": problem.inputs, "output": problem.output, "size_dict": problem.size_dict}
-    arrays = {f"t{number}": array for number, array in enumerate(problem.arrays) if number}
+    scaled = _tensors_to_scale(kind, problem)
+    arrays = {f"t{n}": array for n, array in enumerate(problem.arrays) if n not in scaled}
     npz = io.BytesIO()
     np.savez(npz, network=json.dumps(structure), **arrays)
     return problem, npz.getvalue()
