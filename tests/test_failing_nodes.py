@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -58,6 +59,41 @@ def test_a_long_job_outlives_a_member_of_its_gang(client, fault):
     assert_right(problem, result)
     assert result.stats.recoveries >= 1
     eventually(lambda: [node.id for node in client.nodes() if not node.alive] == [victim.id])
+
+
+def test_a_loss_late_in_the_checking_run_costs_only_the_work_since_a_checkpoint(client):
+    problem = strip(8, 60)
+    nodes = client.nodes()
+    job = submit(client, problem, gang_size=len(nodes), verify=True)
+    run_steps = job.status().steps_total // 2
+    fractions = []
+
+    def checking_gang() -> harrow.GangStatus | None:
+        """Once the answer's run is over, so that all progress is the check's."""
+        status = job.status()
+        assert not status.ended
+        if [gang.range for gang in status.gangs] != [1]:
+            return None
+        fractions.append(status.fraction_done)
+        return status.gangs[0]
+
+    def advance_until(wanted: Callable[[harrow.GangStatus], bool]) -> harrow.GangStatus:
+        return hold.advance_until(lambda: (gang := checking_gang()) and wanted(gang) and gang)
+
+    with held_job(nodes) as hold:
+        old = advance_until(lambda gang: gang.checkpoint_step > run_steps / 2)
+        assert len(set(fractions)) > 2
+        at_the_loss = fractions[-1]
+        os.killpg(next(node for node in nodes if node.id == old.nodes[1]).pid, signal.SIGKILL)
+        new = advance_until(lambda gang: gang.resumed_at is not None)
+        assert new.resumed_at >= old.checkpoint_step
+        advance_until(lambda _: fractions[-1] > at_the_loss)
+
+    assert fractions == sorted(fractions)
+    result = job.result(PATIENCE_SECONDS)
+    assert_right(problem, result)
+    assert (result.assurance, result.stats.runs) == ("measured", 2)
+    assert result.stats.recoveries >= 1
 
 
 def test_each_slice_counts_once_when_a_node_is_killed(client):

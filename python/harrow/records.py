@@ -19,6 +19,7 @@ class GangStatus:
 
     epoch: int
     nodes: list[str]
+    range: int  # Of slices. Those of a run that checks the answer come after those of the answer.
     current_step: int
     checkpoint_step: int
     resumed_at: int | None  # The step at which it started after a failure.

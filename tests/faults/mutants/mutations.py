@@ -63,6 +63,17 @@ MUTATIONS = {
         episodes=4 * ["lose_two_holders"],
         expected=[safety.accepted_jobs_are_on_three_disks, liveness.jobs_resume_within_a_minute],
     ),
+    "no_checkpoints_in_checks": Mutation(
+        edits=[
+            Edit(
+                "src/schedule/member/overseer.cc",
+                "return ours_to_save && since",
+                "return task_ < plan_.ranges() && ours_to_save && since",
+            )
+        ],
+        episodes=6 * ["in_a_gang:kill"],
+        expected=[liveness.long_jobs_take_checkpoints],
+    ),
     "no_progress_mark": Mutation(
         edits=[
             Edit(
