@@ -12,6 +12,7 @@ import pytest
 
 import harrow
 from bench.memory import MemoryWatch
+from bench.workloads.chain import Chain
 from bench.workloads.circuit import Grid
 from bench.workloads.standard import Recipe
 
@@ -61,8 +62,17 @@ def test_a_long_job_outlives_a_member_of_its_gang(client, fault):
     eventually(lambda: [node.id for node in client.nodes() if not node.alive] == [victim.id])
 
 
-def test_a_loss_late_in_the_checking_run_costs_only_the_work_since_a_checkpoint(client):
-    problem = strip(8, 60)
+@pytest.fixture
+def slow_rated_client():
+    """At these rates even a short job is planned with many places for checkpoints."""
+    rates = {"core_flops": 1e8, "network_rate": 1e9, "disk_rate": 1e9}
+    with harrow.LocalCluster(nodes=7, memory="64MiB", checkpoint_seconds=0.5, **rates) as cluster:
+        yield cluster.client()
+
+
+def test_a_loss_late_in_the_checking_run_costs_only_the_work_since_a_checkpoint(slow_rated_client):
+    client = slow_rated_client
+    problem = Recipe("chain", Chain((8, 9, 10), 16)).make(seed=0)
     nodes = client.nodes()
     job = submit(client, problem, gang_size=len(nodes), verify=True)
     run_steps = job.status().steps_total // 2
@@ -77,17 +87,20 @@ def test_a_loss_late_in_the_checking_run_costs_only_the_work_since_a_checkpoint(
         fractions.append(status.fraction_done)
         return status.gangs[0]
 
-    def advance_until(wanted: Callable[[harrow.GangStatus], bool]) -> harrow.GangStatus:
-        return hold.advance_until(lambda: (gang := checking_gang()) and wanted(gang) and gang)
+    def check_has(wanted: Callable[[harrow.GangStatus], bool]) -> Callable:
+        return lambda: (gang := checking_gang()) and wanted(gang) and gang
 
     with held_job(nodes) as hold:
-        old = advance_until(lambda gang: gang.checkpoint_step > run_steps / 2)
+        hold.advance_until(check_has(lambda gang: gang.current_step > run_steps / 2))
+        # Slowly, since a busy disk may take seconds over a checkpoint.
+        old = hold.wait_until(check_has(lambda gang: gang.checkpoint_step > run_steps / 3))
         assert len(set(fractions)) > 2
         at_the_loss = fractions[-1]
-        os.killpg(next(node for node in nodes if node.id == old.nodes[1]).pid, signal.SIGKILL)
-        new = advance_until(lambda gang: gang.resumed_at is not None)
+        victim = next(node for node in nodes if node.id == old.nodes[1])
+        os.killpg(victim.pid, signal.SIGKILL)
+        new = hold.wait_until(check_has(lambda gang: victim.id not in gang.nodes and gang.resumed_at is not None))
         assert new.resumed_at >= old.checkpoint_step
-        advance_until(lambda _: fractions[-1] > at_the_loss)
+        hold.advance_until(check_has(lambda _: fractions[-1] > at_the_loss))
 
     assert fractions == sorted(fractions)
     result = job.result(PATIENCE_SECONDS)

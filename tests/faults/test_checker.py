@@ -87,12 +87,13 @@ def turned_away(at: str) -> Record:
     return story(resumed=30, **lines)
 
 
-def computing(checkpoint_every: int, **changes: dict) -> Record:
-    """A second gang of the job completes a step a second, for 30 s."""
+def computing(checkpoint_every: int, steps_a_second: int = 1, **changes: dict) -> Record:
+    """A second gang of the job does 30 steps of its run's 50, or more if it is faster."""
     lines = {"settings": event("settings", 0, checkpoint_seconds=5), "strike": None}
-    for step in range(30):
+    for second in range(30 if steps_a_second == 1 else 50 // steps_a_second):
+        step = second * steps_a_second
         shown = gang(3, step, step - step % checkpoint_every) | {"range": 1}
-        lines[f"step {step}"] = sight(10 + step, job(50, shown))
+        lines[f"step {step}"] = sight(10 + second, job(50, shown))
     return story(resumed=45, **lines | changes)
 
 
@@ -210,6 +211,7 @@ BREACHES = {
     "long_jobs_take_checkpoints": [
         computing(checkpoint_every=100),
         computing(checkpoint_every=25),
+        computing(checkpoint_every=100, steps_a_second=3),
         computing(checkpoint_every=100, strike=strike(1, -9, "n6")),
     ],
     "pauses_give_their_figures": [
@@ -232,6 +234,7 @@ INNOCENT = {
     "nothing amiss": story(),
     "resumed just in time": story(resumed=69.5),
     "checkpoints come a little late": computing(checkpoint_every=15),
+    "a short run takes none": computing(checkpoint_every=100, steps_a_second=5),
     "a full disk takes no checkpoint": computing(100, strike=strike(1, 5, "n3", kind="fill")),
     "a job that loses digits says so": lossy(ALARM, error=1e-7),
     "paused until the largest node returned": without_a_node(caps=[64, 128, 64, 64, 64, 64, 64]),

@@ -17,6 +17,9 @@ FEWEST_NODES = 5
 CHECKPOINT_WRITE_SECONDS = 3
 # Beyond the interval: to reach a place for a checkpoint and save it, on overloaded processors.
 SAVE_SECONDS = 15
+# Few runs of the soak last that long, so one that goes almost wholly unsaved is allowed less.
+MOST_OF_A_RUN = 0.75
+WHOLE_RUN_SECONDS = 5
 # Two leases: time enough to notice that a node has stopped.
 NOTICE_SECONDS = 20
 # docs/scheduling.md: a job that has waited this long goes by age.
@@ -157,13 +160,21 @@ def only_work_since_the_checkpoint_is_redone(record: Record) -> Breaches:
 
 def long_jobs_take_checkpoints(record: Record) -> Breaches:
     """Without this, the check above would pass a job that took none."""
-    allowed = record.checkpoint_seconds + SAVE_SECONDS
     for job in record.jobs.values():
+        run_steps = _steps_of_a_run(job)
         for stretch in unsaved_stretches(job):
             seconds = sum(end - begin for begin, end in stretch.work if _can_save(record, begin))
-            if seconds > allowed:
+            most_of_a_run = stretch.step - stretch.checkpoint_step > MOST_OF_A_RUN * run_steps
+            allowed = WHOLE_RUN_SECONDS if most_of_a_run else SAVE_SECONDS
+            if seconds > record.checkpoint_seconds + allowed:
                 what = f"computed for {seconds:.0f} s after checkpoint {stretch.checkpoint_step}"
                 yield stretch.work[-1][1], f"{_named(job)}, range {stretch.range}, {what}"
+
+
+def _steps_of_a_run(job: Job) -> float:
+    """Known only once the job is done."""
+    done = next((sight.status for sight in job.sights if sight.status.get("result")), None)
+    return done["steps_total"] / done["result"]["stats"]["runs"] if done else math.inf
 
 
 def _can_save(record: Record, time: float) -> bool:
