@@ -98,7 +98,9 @@ def test_a_loss_late_in_the_checking_run_costs_only_the_work_since_a_checkpoint(
         at_the_loss = fractions[-1]
         victim = next(node for node in nodes if node.id == old.nodes[1])
         os.killpg(victim.pid, signal.SIGKILL)
-        new = hold.wait_until(check_has(lambda gang: victim.id not in gang.nodes and gang.resumed_at is not None))
+        new = hold.wait_until(
+            check_has(lambda gang: victim.id not in gang.nodes and gang.resumed_at is not None)
+        )
         assert new.resumed_at >= old.checkpoint_step
         hold.advance_until(check_has(lambda _: fractions[-1] > at_the_loss))
 

@@ -50,7 +50,7 @@ def parse_arguments() -> argparse.Namespace:
         "--varied",
         choices=VARIED_SEEDS,
         default="odd",
-        help="the seeds whose clusters have nodes of mixed sizes, and more kinds of job and episode",
+        help="these seeds get nodes of mixed sizes, and more kinds of job and episode",
     )
     parser.add_argument(
         "--episodes",

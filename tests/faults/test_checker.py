@@ -111,7 +111,9 @@ def lossy(result: dict, error: float) -> Record:
 def without_a_node(caps: list[int]) -> Record:
     """The job needs the six largest nodes, and is paused for as long as n1 is away."""
     settings = event("settings", 0, caps={n: mib << 20 for n, mib in zip(NODES, caps, strict=True)})
-    return story(resumed=90, settings=settings, paused=sight(15, PAUSED), heal=event("heal", 80, fault=1))
+    return story(
+        resumed=90, settings=settings, paused=sight(15, PAUSED), heal=event("heal", 80, fault=1)
+    )
 
 
 OTHER_UNTIL_90 = [other_job(time) for time in range(2, 90, 10)]

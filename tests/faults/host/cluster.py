@@ -130,7 +130,9 @@ class Cluster:
         self._stopped.set()
         self._watch.join()
         for node in self.nodes.values():
-            self._log.write("memory", node=node.name, peak=node.peak_bytes, cap=self.caps[node.name])
+            self._log.write(
+                "memory", node=node.name, peak=node.peak_bytes, cap=self.caps[node.name]
+            )
             node.kill()
 
     def _make_node(self, name: str, log: Path) -> Node:

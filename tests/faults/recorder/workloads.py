@@ -107,7 +107,10 @@ KINDS: dict[str, tuple[Callable[[Generator], Problem], dict]] = {
     "open": (_open_product, {"sliced_indices": ["s"]}),
     "tiny": (_standard(Lattice("square", 3, 4), opened=1), {}),
     "irregular": (_standard(Diluted("triangular", 7, 70), opened=1), {"gang_size": 3}),
-    "irregular-real": (_real_lattice(Diluted("cylinder", 12, 80)), {"gang_size": 2, "verify": True}),
+    "irregular-real": (
+        _real_lattice(Diluted("cylinder", 12, 80)),
+        {"gang_size": 2, "verify": True},
+    ),
     # These two are contracted in real numbers: the first with merged sites, the second without.
     "small-bonds-norm": (_plain_norm(Lattice("square", 10, 100), opened=1), {"gang_size": 3}),
     "large-bonds-norm": (_plain_norm(Lattice("square", 4, 60, (4, 5))), {}),
