@@ -106,7 +106,7 @@ def _rightly_queued(record: Record, job: Job, begin: float, end: float) -> Itera
         faults = record.faults_during(sight.returned, sight.returned)
         free = room.without(victims(faults)) - sum(held.values())
         present = room.without(victims([f for f in faults if f.kind in ABSENCES]))
-        if nodes and free < needed <= present:
+        if nodes and free < needed and present > room.too_little_for(job.acceptance["reply"]):
             yield sight.returned
 
 
