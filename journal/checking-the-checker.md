@@ -41,6 +41,20 @@ first turn behind it, and the checker counted that against promise 4.
 **Not shown on a real cluster:** that the checks of answers, lost jobs and stale replies can fail. They have
 been seen to fail only on made-up histories (`tests/faults/test_checker.py`).
 
+## A job that takes no checkpoint
+
+Redone work is judged against the checkpoints that a job reports, so a job that took none used to pass. That is how a check's
+run went without them unnoticed. `long_jobs_take_checkpoints` adds up the time for which a gang was seen advancing between two
+checkpoints, leaving out the time in which a fault could have held one up.
+
+One limit, 15 s beyond the interval, was blind: the mutant `no_checkpoints_in_checks` went unsaved for 8.4 s at most, because no run of the soak
+is longer. Sound builds reached 4.7 s at a load of 100, so simply lowering the limit would have raised false alarms. What tells the two apart
+is the share of the run: the mutant's stretch was over four fifths of it. So a stretch of three quarters of a run is allowed only 5 s.
+That caught the mutant once in six kills and 54 jobs. The margin is thin, and a faster engine will need a longer job to show it.
+
+The test of a loss late in the checking run fails on that mutant too. Its first versions failed on the real program, and were wrong: the planner
+marks places for checkpoints by predicted time, so a job of a fraction of a second has few or none, however long a test holds it. The test now pins slow rates.
+
 ## Hanging a part of a node
 
 Threads and disks are held with ptrace (`tests/faults/host/tracer.py`), which costs nothing outside the fault and ends when the

@@ -46,6 +46,21 @@ Nor are the shorter runs made with the fixes. Those for hangs had 37 faults and 
 (0.1 s a call) before 7d200ad, and none on that seed after it. Those for [rotting ledgers](ledger-and-voters.md) and
 [full disks](faults-found.md#a-wide-job-starved-and-full-disks) had 24 and 48 faults, and no violation.
 
+## The varied trials
+
+A review found defects that the soak could not have met, because all its nodes were alike and its jobs regular. So its odd seeds now have nodes of
+mixed caps and threads, more kinds of job, and faults aimed at the runs that check an answer. We kept the even seeds as they were, rather than change every
+trial: equal nodes of the least size press hardest on memory, and old seeds can still be repeated. The price is speed. A varied trial makes
+about half as many faults in an hour, since its aims wait for rarer moments.
+
+With mixed caps the checker cannot count nodes, so it counts memory (`room.py`). Its first model was wrong. A job's `min_nodes` counts the largest nodes, so
+their memory is only an upper bound on what the job needs. Seed 14023 reported a job that was queued for 78 s as one that should have been paused, though
+it fitted the nodes that were left, and ran on four of them. Such a wait is allowed. The check now uses both bounds, which agree on equal nodes.
+
+The same record showed two things that no check forbids. That job's `starts_in_seconds` stayed at 0 for 75 s. And later two nodes were idle for 40 s while
+jobs for one node waited, one of them tiny. The likely cause of both is that the running jobs were past their predicted ends, at a load of 90 to 190: the
+first waiting job then seems about to start, and nothing may pass it.
+
 ## Under the night
 
 `python -m tests.faults.night` makes the same checks while the whole night runs on 512 nodes, on loopback and a real disk.
