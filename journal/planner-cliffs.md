@@ -38,7 +38,6 @@ Printing the width along each sweep showed three causes.
 | repairs of a list, from minimum cuts alone (3013ae0) | 260 | 3 | 8 |
 | and drawings, and long bonds left out | 518 | 6 | 3 |
 | repairs of the tree (a00fcb4), and searching again before refusing | 518 | 2 | 5 |
-| as it is now | FINAL |
 
 In the last three rows nearly all the misses are on clusters with no node to spare, where the first bit too wide is a refusal.
 
@@ -65,10 +64,6 @@ A sweep of a torus has two fronts. By hand one stays still, and slicing its indi
 without all but the widest (`seam.h`).
 
 ## Open indices
-
-Against the norm of the same strip of about 4,000 tensors, on 64 nodes of 128 MiB, for one site and for two neighbours in nine places:
-
-OPENTABLE
 
 Three things besides the order were needed.
 
