@@ -9,10 +9,12 @@
 #include <charconv>
 
 #include "base/error.h"
+#include "base/vector_state.h"
 
 namespace harrow {
 
 Checksum checksum(std::span<const std::byte> bytes, std::uint64_t seed) {
+  const VectorStateGuard guard;
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
@@ -22,6 +24,7 @@ ChecksumStream::ChecksumStream(std::uint64_t seed)
 }
 
 void ChecksumStream::add(std::span<const std::byte> bytes) {
+  const VectorStateGuard guard;
   XXH3_64bits_update(state_.get(), bytes.data(), bytes.size());
 }
 

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "base/vector_state.h"
 #include "ledger/etcd/protobuf.h"
 #include "ledger/tunables.h"
 
@@ -25,6 +26,7 @@ enum RecordField { kKindField = 1, kChecksumField = 2, kDataField = 3 };
 
 std::uint32_t etcd_checksum(std::string_view bytes, std::uint32_t before) {
   auto* data = reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data()));
+  const VectorStateGuard guard;
   return ~crc32_iscsi(data, bytes.size(), ~before);
 }
 

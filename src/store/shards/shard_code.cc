@@ -3,6 +3,7 @@
 #include <isa-l/erasure_code.h>
 
 #include "base/codec.h"
+#include "base/vector_state.h"
 
 namespace harrow::store {
 namespace {
@@ -69,6 +70,7 @@ void ShardCode::make_parity(std::size_t shard, std::span<std::byte> stripe,
                             std::span<std::byte> cell) const {
   const std::size_t k = data_shards();
   auto* tables = const_cast<std::uint8_t*>(parity_tables_[shard - k].data());
+  const VectorStateGuard guard;
   ec_encode_data(cell_size_, k, 1, tables, cells_of(stripe, cell_size_).data(),
                  cells_of(cell, cell_size_).data());
 }
@@ -93,6 +95,7 @@ void ShardCode::rebuild(const std::vector<std::size_t>& sources,
   std::vector<std::uint8_t*> rebuilt = cells_of(scratch, cell_size_);
   for (; !stripes.empty(); stripes = stripes.subspan(stripe_size())) {
     std::vector<std::uint8_t*> cells = cells_of(stripes.first(stripe_size()), cell_size_);
+    const VectorStateGuard guard;
     ec_encode_data(cell_size_, k, missing.size(), tables.data(), cells.data(), rebuilt.data());
     for (std::size_t row = 0; row < missing.size(); ++row) {
       std::memcpy(cells[missing[row]], rebuilt[row], cell_size_);
