@@ -228,7 +228,7 @@ class Planner {
     const Seconds budget = options_.budget.value_or(kBudgetShare * Seconds(best_->score.seconds));
     return options_.objective == Objective::kTime && ratio < kFinalistRatio &&
            budget > kLayoutTimePerTensor * graph_.size() &&
-           std::abs(finalist.totals.width - best_->totals.width) >= kDistinctWidth;
+           !finalist.totals.resembles(best_->totals);
   }
 
   LayoutOutcome lay_out_candidate(const Candidate& candidate) const {

@@ -86,7 +86,7 @@ class GridSearch {
 
   void cut_result() {
     while (grid_.empty() || elements_of(grid_) < limits_.blocks ||
-           block_elements(rows_, columns_) > limits_.block) {
+           block_elements(rows_, columns_) > limits_.product_block) {
       if (!batch_.empty()) {
         grid_.push_back(cut(batch_));
       } else if (worth_splitting()) {
@@ -101,7 +101,7 @@ class GridSearch {
   }
 
   void cut_inner() {
-    while (operand_block() > limits_.block && !(inner_.empty() && batch_.empty())) {
+    while (operand_block() > limits_.product_block && !(inner_.empty() && batch_.empty())) {
       if (batch_.empty()) {
         summed_.push_back(cut(inner_));
       } else {

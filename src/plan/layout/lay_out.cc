@@ -51,7 +51,7 @@ double score(const Problem& problem, const Program& program, const Limits& limit
   const double share = held / profile.nodes;
   const Rank spares =
       min_nodes == 1 ? kSpareNodes : std::min(kSpareNodes, profile.nodes - min_nodes);
-  const double exponent = has_multiply(program) ? kMultiplyNodesExponent : kNodesExponent;
+  const double exponent = limits.multiplies_matter ? kMultiplyNodesExponent : kNodesExponent;
   return time * std::pow(share + kNegligibleShare, exponent) *
          std::pow(kMissingSparePenalty, kSpareNodes - spares);
 }

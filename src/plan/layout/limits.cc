@@ -37,6 +37,31 @@ double share_of_multiplies(const Problem& problem, double operand) {
   return work / std::max(1.0, multiply_adds(tree, problem.table.slices()));
 }
 
+// Of the operands up to `most` elements, the largest that has to be replicated: a multiply holds
+// all three of its tensors at once, and those of its step would then set the job's peak.
+double largest_needed_operand(const Problem& problem, double most) {
+  const ModeTree& tree = problem.tree;
+  double needed = std::min(most, kCheapOperandElements);
+  for (TreeId id = 0; id < tree.size(); ++id) {
+    const TreeNode& node = tree[id];
+    if (node.is_leaf()) continue;
+    const auto [smaller, larger] =
+        std::minmax(tree[node.main].elements, tree[node.operand].elements);
+    const bool fits = smaller + larger + node.elements <= kFullShare * problem.widest;
+    if (smaller <= most && !fits) needed = std::max(needed, smaller);
+  }
+  return needed;
+}
+
+// A few steps of a long job should not decide how many nodes it needs. But a replicated operand
+// keeps its place on every member for the whole job, and so does a multiply's workspace.
+void spare_memory_in_rare_steps(const Problem& problem, Limits& limits) {
+  const double needed = largest_needed_operand(problem, limits.operand);
+  if (share_of_multiplies(problem, needed) <= kMinorShareOfMultiplies) limits.operand = needed;
+  limits.product_block = std::max(limits.small_block, limits.usual_block(problem.widest) / 2);
+  limits.window = kLeastWindowBlocks * limits.product_block;
+}
+
 }  // namespace
 
 Limits limits_for(const Problem& problem, Rank gang_size, double block, double kept) {
@@ -45,6 +70,7 @@ Limits limits_for(const Problem& problem, Rank gang_size, double block, double k
       .whole = gang_size == 1 || distributes_all(problem) ? block : kWholeShareOfBlock * block,
       .small_block = std::min(block, kSmallBlockElements),
       .operand = std::min(kOperandBlocks * block, std::max(block, problem.pool / 4)),
+      .product_block = block,
       .window = kWindowBlocks * block,
       .pieces = problem.widest / kSmallPieceElements,
       .spare = std::min(problem.widest, spare_elements(problem, gang_size)),
@@ -58,7 +84,7 @@ Limits limits_for(const Problem& problem, Rank gang_size, double block, double k
     limits.operand = std::min(limits.operand, std::cbrt(problem.widest * problem.widest));
   }
   limits.multiplies_matter = share_of_multiplies(problem, limits.operand) > kMinorShareOfMultiplies;
-  if (!limits.multiplies_matter) limits.window = kLeastWindowBlocks * block;
+  if (!limits.multiplies_matter && gang_size > 1) spare_memory_in_rare_steps(problem, limits);
   return limits;
 }
 

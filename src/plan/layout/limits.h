@@ -1,6 +1,8 @@
 // The sizes that shape one candidate program. lay_out() tries several and keeps the fastest.
 #pragma once
 
+#include <algorithm>
+
 #include "plan/layout/problem.h"
 
 namespace harrow::layout {
@@ -8,19 +10,25 @@ namespace harrow::layout {
 // All in elements, or counts. They are aims: a step that cannot meet them still gets a correct
 // layout, and the memory bound is worked out from the finished program.
 struct Limits {
-  double block = 0;        // Of a block, anywhere in a run.
-  double whole = 0;        // The same for a running tensor that is replicated.
-  double small_block = 0;  // Blocks are not cut below this for parallelism alone.
-  double operand = 0;      // A step whose smaller side exceeds this is a multiply.
-  double window = 0;       // Of the operand blocks that a multiply receives at once.
-  double blocks = 1;       // So many keep the gang evenly busy.
-  double pieces = 0;       // In one exchange, over the whole gang.
-  double spare = 0;        // Over the whole gang: memory that may be spent to save traffic.
-  double kept = 0;         // Of all the slice-invariant values that are kept.
-  unsigned ways = 1;       // That the search for phases remembers to each place.
+  double block = 0;          // Of a block, anywhere in a run.
+  double whole = 0;          // The same for a running tensor that is replicated.
+  double small_block = 0;    // Blocks are not cut below this for parallelism alone.
+  double operand = 0;        // A step whose smaller side exceeds this is a multiply.
+  double product_block = 0;  // Of a block of a multiply.
+  double window = 0;         // Of the operand blocks that a multiply receives at once.
+  double blocks = 1;         // So many keep the gang evenly busy.
+  double pieces = 0;         // In one exchange, over the whole gang.
+  double spare = 0;          // Over the whole gang: memory that may be spent to save traffic.
+  double kept = 0;           // Of all the slice-invariant values that are kept.
+  unsigned ways = 1;         // That the search for phases remembers to each place.
   // Whether multiplies take enough of the time to be tuned. If not, they get the least memory.
   bool multiplies_matter = false;
   bool valleys = false;  // Whether phases stop where the tensor is narrow, for checkpoints.
+
+  // Of a tensor of so many elements. Balance may ask for smaller blocks than memory does.
+  double usual_block(double elements) const {
+    return std::min(block, std::max(small_block, elements / blocks));
+  }
 };
 
 // Those to try first with blocks of this size.

@@ -21,7 +21,7 @@ std::span<StemStep> movable_steps(Stem& stem, std::size_t begin, std::size_t end
 std::vector<Segment> order_and_cut(Stem& stem, const StemEnds& ends, const Limits& limits,
                                    const GangRates& rates) {
   const double widest = std::ranges::max(sizes_along(elements_of(stem.start), stem.steps));
-  const double block = std::min(limits.block, std::max(limits.small_block, widest / limits.blocks));
+  const double block = limits.usual_block(widest);
   if (widest > block) {
     const std::array capacities{std::max(block, widest / rates.gang_size()), block};
     gather_local_steps(movable_steps(stem, 0, stem.steps.size()), capacities);

@@ -38,6 +38,8 @@ inline constexpr double kUncutPieceElements = 1024, kLeastCutElements = 256;
 // A replicated operand may be this many blocks large. Beyond it, each block would read more of the
 // operand than of itself by too much, and a multiply is better.
 inline constexpr double kOperandBlocks = 4;
+// One of so many elements, or 1 MiB, is not worth a multiply to save its memory.
+inline constexpr double kCheapOperandElements = 0x1p16;
 // The search gives a multiply's window so many blocks at first, and halves it down to the least.
 inline constexpr double kWindowBlocks = 8, kLeastWindowBlocks = 2;
 // But each size means building the whole program again, so multiplies are not tuned if they are

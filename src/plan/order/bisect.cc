@@ -157,12 +157,14 @@ TensorId join_part(std::span<TensorId> part, double share, Cutter& cutter, PathB
 
 }  // namespace
 
-SsaPath bisection_path(const Graph& graph, Random& random, Effort& effort) {
+SsaPath bisection_path(const Graph& graph, Random& random, Effort& effort, const Tensors& last) {
   Cutter cutter(graph, random);
   PathBuilder builder(graph);
   Tensors all(graph.size());
   std::iota(all.begin(), all.end(), 0);
-  join_part(all, random.between(kLeastSideShare, 0.5), cutter, builder);
+  for (TensorId tensor : last) std::erase(all, tensor);
+  TensorId root = join_part(all, random.between(kLeastSideShare, 0.5), cutter, builder);
+  for (TensorId tensor : last) root = builder.join(root, tensor);
   effort.spend(kRotationsPerCutMove * cutter.moves());
   return builder.path();
 }

@@ -11,6 +11,8 @@
 
 namespace harrow::order {
 
-SsaPath bisection_path(const Graph& graph, Random& random, Effort& effort);
+// The tensors in `last` take no part, and are joined to the result at the end.
+SsaPath bisection_path(const Graph& graph, Random& random, Effort& effort,
+                       const Tensors& last = {});
 
 }  // namespace harrow::order

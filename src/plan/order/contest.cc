@@ -24,10 +24,10 @@ Candidate with_tree(Candidate entrant, const Tree& tree) {
   return entrant;
 }
 
-// Keeps the best few, and only the best of each width.
+// Keeps the best few, and only the best of those that resemble each other.
 void rank(std::vector<Candidate>& ranking, const Candidate& entrant, const Tree& tree) {
   const auto rival = std::ranges::find_if(ranking, [&](const Candidate& candidate) {
-    return std::abs(candidate.totals.width - entrant.totals.width) < kDistinctWidth;
+    return candidate.totals.resembles(entrant.totals);
   });
   if (rival != ranking.end()) {
     if (rival->score <= entrant.score) return;

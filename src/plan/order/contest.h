@@ -48,7 +48,7 @@ class Contest {
   // `spent` is the effort of the thread that found the tree.
   void enter(const Tree& tree, const Totals& totals, Start start, Seconds spent);
 
-  // Best first, of different widths, and all with a chance of being the fastest.
+  // Best first, unlike each other, and all with a chance of being the fastest.
   std::vector<Candidate> leaders() const;
 
   // Its finalists are the leaders, after those that would be faster still if they turned out to

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <array>
 #include <limits>
+#include <ranges>
+
+#include "plan/order/tunables.h"
 
 namespace harrow::order {
 namespace {
@@ -35,6 +38,20 @@ class HillBuilder {
     std::ranges::replace(hill_.order, kAboveRoot, hill_.operands.size());
     std::swap(*std::ranges::find(hill_.steps, top_), hill_.steps.back());
     return std::move(hill_);
+  }
+
+  std::array<TensorId, 2> shoulders() const {
+    const auto work = [&](TensorId step) { return tree_.nodes()[step].figures.work; };
+    const auto steps = std::views::iota(TensorId(tree_.graph().size()), TensorId(parents_.size()));
+    const TensorId dearest = std::ranges::max(steps, {}, work);
+    const double least = kShoulderShare * tree_.totals().typical_step();
+    std::array<TensorId, 2> found{dearest, dearest};
+    for (unsigned end : {0, 1}) {
+      for (Edge edge = edges_of(dearest)[end]; is_step(edge.to); edge = ways_on(edge)[0]) {
+        if (work(edge.to) >= least) found[end] = edge.to;
+      }
+    }
+    return found;
   }
 
  private:
@@ -103,6 +120,16 @@ class HillBuilder {
 
 Hill hill_around(const Tree& tree, TensorId step, std::size_t look_ahead) {
   return HillBuilder(tree, look_ahead).build(step);
+}
+
+Graph network_of(const Tree& tree, const Hill& hill) {
+  std::vector<Legs> operands;
+  for (TensorId operand : hill.operands) operands.push_back(tree.nodes()[operand].legs);
+  return Graph(tree.graph().indices(), std::move(operands));
+}
+
+std::array<TensorId, 2> shoulders(const Tree& tree) {
+  return HillBuilder(tree, 0).shoulders();
 }
 
 }  // namespace harrow::order

@@ -5,6 +5,7 @@
 // own. In a strip it is some rows between two large tensors, and at a junction it has three.
 #pragma once
 
+#include <array>
 #include <cstddef>
 
 #include "plan/order/tree.h"
@@ -23,5 +24,12 @@ struct Hill {
 // In each direction it ends at the first tensor, at least half of `look_ahead` steps away, that no
 // narrower one follows for that many steps.
 Hill hill_around(const Tree& tree, TensorId step, std::size_t look_ahead);
+
+// Its operands as the tensors of a network.
+Graph network_of(const Tree& tree, const Hill& hill);
+
+// Going both ways from the dearest step along the widest tensors: the last steps that are still
+// dear. Beyond them lie the ends of the sweep.
+std::array<TensorId, 2> shoulders(const Tree& tree);
 
 }  // namespace harrow::order

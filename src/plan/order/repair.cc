@@ -23,12 +23,6 @@ StepWidths widths_of(const Tree& tree, TensorId step) {
           width(step) + node.figures.summed};
 }
 
-Graph network_of(const Tree& tree, const Hill& hill) {
-  std::vector<Legs> operands;
-  for (TensorId operand : hill.operands) operands.push_back(tree.nodes()[operand].legs);
-  return Graph(tree.graph().indices(), std::move(operands));
-}
-
 class Repairer {
  public:
   Repairer(Tree& tree, const Shortcuts& shortcuts, double fitting, Random& random, Effort& effort)

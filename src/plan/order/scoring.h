@@ -21,6 +21,9 @@ struct StepSizes {
   double elements() const { return left + right + result; }
   double operand() const { return std::min(left, right); }
   double running() const { return std::max({left, right, result}); }
+  // The running tensor before the step or after it. A stem stores it, or sends it, where it is
+  // less.
+  double at_rest() const { return std::min(std::max(left, right), result); }
 };
 
 // A sliced tree, summed up.
@@ -29,8 +32,18 @@ struct Totals {
   double squared_work = 0;  // The sum of the squares of the steps' parts of it.
   double exchanging = 0;    // Work besides, if a large gang runs it: by Scoring::step_exchanging().
   double slices = 1;
-  double width = 0;       // Of a slice's largest tensor.
-  double peak_width = 0;  // log2 of the most elements that are live at once.
+  double width = 0;                // Of a slice's largest tensor.
+  double peak_width = 0;           // log2 of the most elements that are live at once.
+  bool has_large_operand = false;  // Whether some step's smaller tensor is over kLargeOperand.
+
+  // Whether the search's estimate can be trusted to rank the two. If not, only layouts can.
+  bool resembles(const Totals& other) const {
+    return std::abs(width - other.width) < kDistinctWidth &&
+           has_large_operand == other.has_large_operand;
+  }
+
+  // The work of a step, averaged with its own work for a weight.
+  double typical_step() const { return squared_work / work; }
 
   // Whether the work is spread over many steps, as in a sweep of a long network.
   bool is_long() const { return work * work > kLongSteps * squared_work; }
@@ -72,7 +85,7 @@ class Scoring {
   double step_exchanging(double multiply_adds, const StepSizes& sizes) const {
     if (sizes.running() <= kLeastShare) return 0;
     const double sent = sizes.operand() <= replicated_
-                            ? sizes.running() * std::min(1.0, sizes.summed / kSummedPerExchange)
+                            ? sizes.at_rest() * std::min(1.0, sizes.summed / kSummedPerExchange)
                             : sizes.elements() + multiply_adds * panel_traffic_;
     return sent * sent_element_;
   }

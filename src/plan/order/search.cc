@@ -38,7 +38,10 @@ class Searcher {
     try_start(Start::kSweep, kFirstPasses);
     try_start(Start::kCutOpenSweep, kFirstPasses);
     try_start(Start::kGreedy, kFirstPasses);
-    if (contest_.leaders().empty()) try_start(Start::kBisection, kFirstPasses);
+    const std::vector<Candidate> leaders = contest_.leaders();
+    if (leaders.empty() || !leaders.front().totals.is_long()) {
+      try_start(Start::kBisection, kFirstPasses);
+    }
   }
 
   void run_rounds() {
@@ -100,7 +103,14 @@ class Searcher {
 
   void try_start(Start start, std::size_t passes) {
     if (passes < kFirstPasses || (start == Start::kCutOpenSweep && seam_.empty())) return;
-    const SsaPath path = first_path(start, passes);
+    try_path(first_path(start, passes), start, passes);
+    if (!is_sweep(start) || trails(start)) return;
+    if (const std::optional<SsaPath> path = sweeps_[start]->path_with_cheaper_ends()) {
+      try_path(*path, start, passes);
+    }
+  }
+
+  void try_path(const SsaPath& path, Start start, std::size_t passes) {
     double& least = least_seconds_.try_emplace(start, kNever).first->second;
     const double width = widest_step(problem_.graph, path).width;
     if (width > kHopelessWidth) return;

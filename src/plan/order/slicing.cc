@@ -52,7 +52,10 @@ struct Shares {
 
 Shares measure_shares(const Tree& tree) {
   const std::vector<Tree::Node>& nodes = tree.nodes();
-  const auto bulk_of = [](const Tree::Node& node) { return std::pow(node.figures.elements, 3); };
+  const auto bulk_of = [](const Tree::Node& node) {
+    const double elements = node.figures.elements;
+    return elements * elements * elements;
+  };
   double all_work = std::numeric_limits<double>::min();
   double all_bulk = 0;
   for (const Tree::Node& node : nodes) {

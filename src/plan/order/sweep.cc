@@ -4,6 +4,7 @@
 
 #include "plan/order/arrangement.h"
 #include "plan/order/arranger.h"
+#include "plan/order/ends.h"
 #include "plan/order/repair.h"
 #include "plan/order/tunables.h"
 #include "plan/order/twins.h"
@@ -58,8 +59,21 @@ std::optional<SsaPath> Sweep::parted_path() const {
   return part_twins(path(), merged_.steps());
 }
 
+std::optional<SsaPath> Sweep::path_with_cheaper_ends() {
+  if (!can_be_repaired()) return std::nullopt;
+  Tree tree(graph_, scoring_, path_, {});
+  const double before = tree.totals().work;
+  reorder_ends(tree, random_, effort_);
+  if (tree.totals().work * kEndGain >= before) return std::nullopt;
+  return merged_.expand(tree.path());
+}
+
+bool Sweep::can_be_repaired() const {
+  return path_.size() >= 2 && widest_step(graph_, path_).width <= kHopelessWidth;
+}
+
 void Sweep::improve(std::size_t scale) {
-  if (path_.size() < 2 || widest_step(graph_, path_).width > kHopelessWidth) return;
+  if (!can_be_repaired()) return;
   Tree tree(graph_, scoring_, path_, {});
   repair_tree(tree, shortcuts_, scale, random_, effort_);
   path_ = tree.path();

@@ -34,8 +34,13 @@ class Sweep {
   // The same with kets and bras apart, if it has any.
   std::optional<SsaPath> parted_path() const;
 
+  // The same with its first and last rows in a cheaper order, if one is found. That is often two
+  // narrow halves and a matrix product, which may need more nodes, so both paths are candidates.
+  std::optional<SsaPath> path_with_cheaper_ends();
+
  private:
   SsaPath first_path();
+  bool can_be_repaired() const;
 
   const Simplified merged_;
   const Graph& graph_;  // Its core.

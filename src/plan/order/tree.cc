@@ -139,6 +139,9 @@ Totals Tree::totals() const {
     totals.work += made.work;
     totals.exchanging += made.exchanging;
     totals.squared_work += made.work * made.work;
+    const auto [left, right] = nodes_[step].children;
+    totals.has_large_operand |=
+        std::min(nodes_[left].figures.elements, nodes_[right].figures.elements) > kLargeOperand;
     work_saved += made.work * (slices_ / made.repeats - 1);
     for (TensorId child : nodes_[step].children) {
       const Figures& operand = nodes_[child].figures;

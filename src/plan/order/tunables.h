@@ -77,6 +77,15 @@ inline constexpr Seconds kFirstRepairTimePerTensor{200e-6};
 inline constexpr double kLargeNetwork = 1500;
 // The widest steps are then narrowed, as far as they have less than this share of the work.
 inline constexpr double kRareWork = 0.1;
+// An end of a sweep begins after its last step with this share of a typical step's work. So many
+// hills are tried there, with a look-ahead of up to 2 to this power; each is bisected so many
+// times, and annealed for so many passes.
+inline constexpr double kShoulderShare = 0.25;
+inline constexpr std::size_t kEndHills = 3;
+inline constexpr double kMostEndLookAhead = 6;
+inline constexpr std::size_t kEndAttempts = 8, kEndPasses = 32;
+// Other ends make one more candidate to anneal and lay out, so they must save this ratio of work.
+inline constexpr double kEndGain = 1.015;
 // A sweep passes a narrow cut at least once in so many steps. Two legs of that cut are on the same
 // front if they are connected through the tensors nearest to it, so many for each leg.
 inline constexpr std::size_t kRowSteps = 64;
@@ -207,10 +216,11 @@ inline constexpr std::size_t kSlicingAttempts = 16;
 inline constexpr double kTrailing = 3;
 inline constexpr std::size_t kTrailingDivisor = 8;
 // So many candidates are laid out, if their scores are within this ratio of the best and their
-// widths differ by so many bits.
+// widths differ by so many bits, or only one of two has an operand of over so many elements.
 inline constexpr std::size_t kFinalists = 3;
 inline constexpr double kFinalistRatio = 1.6;
 inline constexpr double kDistinctWidth = 0.5;
+inline constexpr double kLargeOperand = 1 << 16;
 // So many are kept of those that may or may not fit, if their peaks differ by so many bits.
 inline constexpr std::size_t kGambles = 4;
 inline constexpr double kDistinctPeak = 0.02;
