@@ -92,7 +92,7 @@ LeafReader::LeafReader(const Path& leaf_file) : file_(File::open(leaf_file)) {
 
 std::uint64_t LeafReader::elements(std::size_t tensor) const {
   HARROW_CHECK(tensor < tensors());
-  return tensor_ends_[tensor] - (tensor == 0 ? 0 : tensor_ends_[tensor - 1]);
+  return tensor_ends_[tensor] - (tensor == 0 ? first_element_ : tensor_ends_[tensor - 1]);
 }
 
 std::span<const Complex> LeafReader::read(std::size_t tensor, std::uint64_t first) {
@@ -102,6 +102,12 @@ std::span<const Complex> LeafReader::read(std::size_t tensor, std::uint64_t firs
   if (element / kPageElements != page_number_) load_page(element / kPageElements);
   const std::uint64_t inside = element % kPageElements;
   return std::span(page_).subspan(inside, std::min(remaining, kPageElements - inside));
+}
+
+void LeafReader::skip(std::size_t tensors) {
+  HARROW_CHECK(0 < tensors && tensors <= tensor_ends_.size());
+  first_element_ = tensor_ends_[tensors - 1];
+  tensor_ends_.erase(tensor_ends_.begin(), tensor_ends_.begin() + tensors);
 }
 
 void LeafReader::read_through() {

@@ -48,6 +48,9 @@ class LeafReader {
   // until the next call.
   std::span<const Complex> read(std::size_t tensor, std::uint64_t first);
 
+  // Forgets the first `tensors`, so that the next one has the number 0.
+  void skip(std::size_t tensors);
+
   // Checks the whole file.
   void read_through();
 
@@ -55,6 +58,7 @@ class LeafReader {
   void load_page(std::uint64_t page);
 
   File file_;
+  std::uint64_t first_element_ = 0;
   std::vector<std::uint64_t> tensor_ends_;
   std::vector<Complex> page_;
   std::uint64_t page_number_ = UINT64_MAX;

@@ -103,18 +103,23 @@ IndexId RealForm::add_index(std::uint64_t size) {
   return network.sizes.size() - 1;
 }
 
-std::optional<RealForm> merged_form(const Network& given, const Path& leaf_file, Bytes memory) {
-  LeafReader leaves(leaf_file);
+std::optional<RealForm> merged_form(const Network& given, LeafReader& leaves, Purpose purpose,
+                                    Bytes memory) {
   if (!all_small(leaves, memory)) return std::nullopt;
   const Holders holders = holders_of(given);
   const std::optional<Mirror> mirror = find_mirror(given, holders, leaves);
   if (!mirror) return std::nullopt;
-  std::vector<Site> sites = group_into_sites(given, holders, *mirror, leaves);
-  if (std::ranges::count(sites, false, &Site::hermitian) > kMostComplexSites) return std::nullopt;
+  const bool for_value = purpose == Purpose::kValue;
+  std::vector<Site> sites =
+      group_into_sites(given, holders, *mirror, leaves, for_value ? kMostAbsorbed : 0);
+  if (std::ranges::count(sites, false, &Site::hermitian) > (for_value ? kMostComplexSites : 0))
+    return std::nullopt;
 
   Merger merger(given, holders, *mirror);
   for (Site& site : sites) merger.add_site(std::move(site));
-  return merger.finish();
+  RealForm form = merger.finish();
+  form.purpose = purpose;
+  return form;
 }
 
 }  // namespace harrow::norms

@@ -51,7 +51,12 @@ struct Recipe {
 Recipe recipe_for(const Network& given, std::optional<Site> site, std::vector<Leg> legs);
 Recipe change_of_basis(const Network& given, const Leg& bond);
 
+// A form for environments absorbs no matrices and has no chain, and its leaves are followed by the
+// given ones: see pull_back.h.
+enum class Purpose { kValue, kEnvironments };
+
 struct RealForm {
+  Purpose purpose = Purpose::kValue;
   Network network;
   // If so, its output is the user's and then the chain's last index.
   bool has_imaginary_part = false;
@@ -63,6 +68,7 @@ struct RealForm {
 
 // With every site merged. None if the network is not of that kind, or if its leaves could not be
 // written in `memory`.
-std::optional<RealForm> merged_form(const Network& given, const Path& leaf_file, Bytes memory);
+std::optional<RealForm> merged_form(const Network& given, LeafReader& leaves, Purpose purpose,
+                                    Bytes memory);
 
 }  // namespace harrow::norms

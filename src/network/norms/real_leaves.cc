@@ -52,6 +52,13 @@ class Writer {
     return true;
   }
 
+  void copy_given_leaves() {
+    for (TensorId leaf = 0; leaf < leaves_.tensors(); ++leaf) {
+      file_.append(read_leaf(leaves_, leaf));
+      file_.end_tensor();
+    }
+  }
+
   void finish() { file_.finish(); }
 
  private:
@@ -96,6 +103,7 @@ bool write_leaves(const Network& given, const Path& given_file, const RealForm& 
   for (const Recipe& recipe : form.recipes) {
     if (!writer.write(recipe)) return false;
   }
+  if (form.purpose == Purpose::kEnvironments) writer.copy_given_leaves();
   writer.finish();
   return true;
 }

@@ -79,34 +79,68 @@ Bytes exact_memory(LeafReader& leaves, const Site& site) {
 
 }  // namespace
 
+EntryTerms::EntryTerms(const Network& network, const Site& site, std::vector<Leg> legs)
+    : network_(network), legs_(std::move(legs)) {
+  const Indices ket = axes_of(network, site.ket);
+  const Indices bra = site.bra ? axes_of(network, *site.bra) : Indices();
+  const auto strides = [&](IndexId index) {
+    return Offsets{stride_of(network, ket, index), stride_of(network, bra, index)};
+  };
+  for (const Leg& leg : legs_) leg_strides_.emplace_back(strides(leg.index), strides(leg.image));
+  const Indices inner = summed_indices(network, site, legs_);
+  const auto in_ket = strides_of(network, ket, inner), in_bra = strides_of(network, bra, inner);
+  Odometer place(network, inner);
+  do {
+    summed.push_back({place.offset(in_ket), place.offset(in_bra)});
+  } while (place.advance());
+}
+
+// Each bond off its diagonal doubles the terms: see the table in the header.
+void EntryTerms::list(std::span<const std::int64_t> values, bool may_halve) {
+  terms.assign(1, {});
+  quarter_turns = 0;
+  scale = 1;
+  for (std::size_t axis = 0; axis < legs_.size(); ++axis) {
+    const Leg& leg = legs_[axis];
+    const auto [index_stride, image_stride] = leg_strides_[axis];
+    const std::int64_t size = network_.sizes[leg.index];
+    const bool is_bond = leg.is_bond();
+    const std::int64_t x = is_bond ? values[axis] / size : values[axis], y = values[axis] % size;
+    const Offsets straight = index_stride * x + image_stride * (is_bond ? y : 0);
+    const std::size_t count = terms.size();
+    if (x != y && std::exchange(may_halve, false)) {
+      scale *= 2;
+    } else if (x != y) {
+      const Offsets swapped = index_stride * y + image_stride * x;
+      for (std::size_t term = 0; term < count; ++term) {
+        terms.push_back({terms[term].offsets + swapped, terms[term].negative != (x > y)});
+      }
+    }
+    for (std::size_t term = 0; term < count; ++term) {
+      terms[term].offsets = terms[term].offsets + straight;
+    }
+    if (x != y && leg.second_end) scale /= 2;
+    if (x > y) quarter_turns += leg.second_end ? 1 : -1;
+  }
+}
+
 SiteEntries::SiteEntries(const Network& network, LeafReader& leaves, const Site& site,
                          std::vector<Leg> legs, Bytes memory)
     : network_(network),
       leaves_(leaves),
       site_(site),
-      legs_(std::move(legs)),
       memory_(memory),
-      ket_axes_(axes_of(network, site.ket)),
-      bra_axes_(site.bra ? axes_of(network, *site.bra) : Indices()),
-      fast_(read_layers<Ball>()) {
-  for (const Leg& leg : legs_) leg_strides_.emplace_back(strides(leg.index), strides(leg.image));
-  const Indices summed = summed_indices(network, site, legs_);
-  const auto in_ket = strides_of(network, ket_axes_, summed),
-             in_bra = strides_of(network, bra_axes_, summed);
-  Odometer place(network, summed);
-  do {
-    summed_.push_back({place.offset(in_ket), place.offset(in_bra)});
-  } while (place.advance());
-}
+      entry_(network, site, std::move(legs)),
+      fast_(read_layers<Ball>()) {}
 
 std::optional<Ball> SiteEntries::part(Part part, std::span<const std::int64_t> values) {
-  list_terms(part, values);
-  if (const Ball sum = add_terms(fast_); sum.is_sharp()) return sum;
+  site_.hermitian ? entry_.list_half(values) : entry_.list_all(values);
+  if (const Ball sum = add_terms(fast_, part); sum.is_sharp()) return sum;
   if (!exact_) {
     if (exact_memory(leaves_, site_) > memory_) return std::nullopt;
     exact_ = read_layers<Exact>();
   }
-  const Ball sum = add_terms(*exact_).to_ball();
+  const Ball sum = add_terms(*exact_, part).to_ball();
   return sum.is_sharp() ? std::optional(sum) : std::nullopt;
 }
 
@@ -129,56 +163,21 @@ SiteEntries::Layers<Number> SiteEntries::read_layers() const {
                     : std::vector<Element>{{{1.0}, {0.0}}}};
 }
 
-SiteEntries::Offsets SiteEntries::strides(IndexId index) const {
-  return {stride_of(network_, ket_axes_, index), stride_of(network_, bra_axes_, index)};
-}
-
-// Each bond off its diagonal doubles the terms: see the table in the header.
-void SiteEntries::list_terms(Part part, std::span<const std::int64_t> values) {
-  terms_.assign(1, {});
-  quarter_turns_ = part == Part::kReal ? 0 : -1;
-  scale_ = 1;
-  // In a Hermitian site, the terms with every bond swapped are the conjugates of the others.
-  bool may_halve = site_.hermitian;
-  for (std::size_t axis = 0; axis < legs_.size(); ++axis) {
-    const Leg& leg = legs_[axis];
-    const auto [index_stride, image_stride] = leg_strides_[axis];
-    const std::int64_t size = network_.sizes[leg.index];
-    const bool is_bond = leg.is_bond();
-    const std::int64_t x = is_bond ? values[axis] / size : values[axis], y = values[axis] % size;
-    const Offsets straight = index_stride * x + image_stride * (is_bond ? y : 0);
-    const std::size_t count = terms_.size();
-    if (x != y && std::exchange(may_halve, false)) {
-      scale_ *= 2;
-    } else if (x != y) {
-      const Offsets swapped = index_stride * y + image_stride * x;
-      for (std::size_t term = 0; term < count; ++term) {
-        terms_.push_back({terms_[term].offsets + swapped, terms_[term].negative != (x > y)});
-      }
-    }
-    for (std::size_t term = 0; term < count; ++term) {
-      terms_[term].offsets = terms_[term].offsets + straight;
-    }
-    if (x != y && leg.second_end) scale_ /= 2;
-    if (x > y) quarter_turns_ += leg.second_end ? 1 : -1;
-  }
-}
-
 template <typename Number>
-Number SiteEntries::add_terms(const Layers<Number>& layers) const {
+Number SiteEntries::add_terms(const Layers<Number>& layers, Part part) const {
   // The real parts of z, i z, -z and -i z are Re z, -Im z, -Re z and Im z.
-  const int turns = quarter_turns_ & 3;
+  const int turns = (entry_.quarter_turns - (part == Part::kImaginary)) & 3;
   Number sum{};
-  for (const Term& term : terms_) {
-    for (const Offsets& summed : summed_) {
+  for (const EntryTerms::Term& term : entry_.terms) {
+    for (const Offsets& summed : entry_.summed) {
       const auto& a = layers.ket[term.offsets.ket + summed.ket];
       const auto& b = layers.bra[term.offsets.bra + summed.bra];
-      const Number part = turns % 2 == 0 ? a.real * b.real + -(a.imaginary * b.imaginary)
-                                         : a.real * b.imaginary + a.imaginary * b.real;
-      sum = sum + (term.negative ? -part : part);
+      const Number product = turns % 2 == 0 ? a.real * b.real + -(a.imaginary * b.imaginary)
+                                            : a.real * b.imaginary + a.imaginary * b.real;
+      sum = sum + (term.negative ? -product : product);
     }
   }
-  return sum * Number{turns == 1 || turns == 2 ? -scale_ : scale_};
+  return sum * Number{turns == 1 || turns == 2 ? -entry_.scale : entry_.scale};
 }
 
 }  // namespace harrow::norms

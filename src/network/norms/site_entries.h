@@ -35,9 +35,48 @@ struct Leg {
 
 enum class Part { kReal, kImaginary };
 
+// Of an element of the ket's layer, and of one of the bra's.
+struct Offsets {
+  std::int64_t ket = 0;
+  std::int64_t bra = 0;
+
+  Offsets operator+(Offsets other) const { return {ket + other.ket, bra + other.bra}; }
+  Offsets operator*(std::int64_t times) const { return {ket * times, bra * times}; }
+};
+
+// One entry of a site is i^quarter_turns * scale times a sum of products of the two layers'
+// elements: one product for each of the `terms` at each of the `summed` offsets.
+class EntryTerms {
+ public:
+  struct Term {
+    Offsets offsets;
+    bool negative = false;
+  };
+
+  // Every index of the site that is not among its `legs` is summed.
+  EntryTerms(const Network& network, const Site& site, std::vector<Leg> legs);
+
+  // For the entry where the legs have these values.
+  void list_all(std::span<const std::int64_t> values) { list(values, false); }
+  // In a Hermitian site, the terms with every bond swapped are the conjugates of the others. Half
+  // of them, doubled, have the same real part.
+  void list_half(std::span<const std::int64_t> values) { list(values, true); }
+
+  std::vector<Term> terms;
+  std::vector<Offsets> summed;
+  int quarter_turns = 0;
+  double scale = 1;
+
+ private:
+  void list(std::span<const std::int64_t> values, bool may_halve);
+
+  const Network& network_;
+  const std::vector<Leg> legs_;
+  std::vector<std::pair<Offsets, Offsets>> leg_strides_;  // Of its index, and of its image.
+};
+
 class SiteEntries {
  public:
-  // Every index of the site that is not among its `legs` is summed.
   SiteEntries(const Network& network, LeafReader& leaves, const Site& site, std::vector<Leg> legs,
               Bytes memory);
 
@@ -53,21 +92,6 @@ class SiteEntries {
                              const std::vector<Leg>& legs);
 
  private:
-  // Of an element of the ket's layer, and of one of the bra's.
-  struct Offsets {
-    std::int64_t ket = 0;
-    std::int64_t bra = 0;
-
-    Offsets operator+(Offsets other) const { return {ket + other.ket, bra + other.bra}; }
-    Offsets operator*(std::int64_t times) const { return {ket * times, bra * times}; }
-  };
-
-  // The entry is the real part of i^quarter_turns * scale times the sum of these.
-  struct Term {
-    Offsets offsets;
-    bool negative = false;
-  };
-
   template <typename Number>
   struct Layers {
     struct Element {
@@ -79,24 +103,15 @@ class SiteEntries {
   template <typename Number>
   Layers<Number> read_layers() const;
   template <typename Number>
-  Number add_terms(const Layers<Number>& layers) const;
-  Offsets strides(IndexId index) const;
-  void list_terms(Part part, std::span<const std::int64_t> values);
+  Number add_terms(const Layers<Number>& layers, Part part) const;
 
   const Network& network_;
   LeafReader& leaves_;
   const Site& site_;
-  const std::vector<Leg> legs_;
   const Bytes memory_;
-  Indices ket_axes_, bra_axes_;
-  std::vector<std::pair<Offsets, Offsets>> leg_strides_;  // Of its index, and of its image.
-  std::vector<Offsets> summed_;                           // For each value of the summed indices.
+  EntryTerms entry_;
   Layers<Ball> fast_;
   std::optional<Layers<Exact>> exact_;  // Made when an entry first needs it.
-
-  std::vector<Term> terms_;
-  int quarter_turns_ = 0;
-  double scale_ = 1;
 };
 
 }  // namespace harrow::norms

@@ -3,15 +3,19 @@
 #include <algorithm>
 
 #include "network/norms/small_tensor.h"
-#include "network/tunables.h"
 
 namespace harrow::norms {
 namespace {
 
 class Grouper {
  public:
-  Grouper(const Network& network, const Holders& holders, const Mirror& mirror)
-      : network_(network), holders_(holders), mirror_(mirror), taken_(network.inputs.size()) {}
+  Grouper(const Network& network, const Holders& holders, const Mirror& mirror,
+          std::size_t most_absorbed)
+      : network_(network),
+        holders_(holders),
+        mirror_(mirror),
+        most_absorbed_(most_absorbed),
+        taken_(network.inputs.size()) {}
 
   std::vector<Site> sites() {
     std::vector<Site> sites;
@@ -44,7 +48,7 @@ class Grouper {
     for (const IndexId index : network_.inputs[tensor]) {
       if (mirror_.indices[index] == index) continue;
       for (const TensorId other : holders_[index]) {
-        if (!can_absorb(other, index) || site.ket.absorbed.size() == kMostAbsorbed) continue;
+        if (!can_absorb(other, index) || site.ket.absorbed.size() == most_absorbed_) continue;
         take(other);
         site.ket.absorbed.push_back({other, index});
         if (mirror_.tensors[other] == other) continue;
@@ -63,6 +67,7 @@ class Grouper {
   const Network& network_;
   const Holders& holders_;
   const Mirror& mirror_;
+  const std::size_t most_absorbed_;
   std::vector<bool> taken_;
 };
 
@@ -113,8 +118,9 @@ std::vector<TensorId> Site::tensors() const {
 }
 
 std::vector<Site> group_into_sites(const Network& network, const Holders& holders,
-                                   const Mirror& mirror, LeafReader& leaves) {
-  std::vector<Site> sites = Grouper(network, holders, mirror).sites();
+                                   const Mirror& mirror, LeafReader& leaves,
+                                   std::size_t most_absorbed) {
+  std::vector<Site> sites = Grouper(network, holders, mirror, most_absorbed).sites();
   for (Site& site : sites) {
     site.hermitian = std::ranges::all_of(tensors_of(site.ket), [&](TensorId tensor) {
       return is_conjugate_of_image(network, mirror, leaves, tensor);

@@ -35,7 +35,9 @@ struct Site {
   std::vector<TensorId> tensors() const;
 };
 
+// No layer absorbs more than `most_absorbed` tensors.
 std::vector<Site> group_into_sites(const Network& network, const Holders& holders,
-                                   const Mirror& mirror, LeafReader& leaves);
+                                   const Mirror& mirror, LeafReader& leaves,
+                                   std::size_t most_absorbed);
 
 }  // namespace harrow::norms

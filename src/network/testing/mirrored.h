@@ -90,7 +90,8 @@ class Example {
     LeafWriter writer(given);
     for (const Values& values : values_) writer.append(values), writer.end_tensor();
     writer.finish();
-    std::optional<RealForm> form = merged_form(network_, given, 64 * MiB);
+    LeafReader given_leaves(given);
+    std::optional<RealForm> form = merged_form(network_, given_leaves, Purpose::kValue, 64 * MiB);
     if (form && path) form = parted_form(network_, *form, *path);
     if (!form || !write_leaves(network_, given, *form, written, 64 * MiB)) return std::nullopt;
     Example real;

@@ -30,7 +30,7 @@ class Chooser {
   std::optional<RealForm> choose(RealForm merged) {
     RoughPlan plan = estimate(merged.network, std::nullopt);
     if (plan.path.empty()) return std::nullopt;
-    offer_parted(merged, plan.path);
+    if (merged.purpose == norms::Purpose::kValue) offer_parted(merged, plan.path);
     offer(std::move(merged), std::move(plan));
     if (!best_ || !best_->plan.beats(estimate(given_, std::nullopt))) return std::nullopt;
     return std::move(best_->form);
@@ -80,8 +80,11 @@ std::optional<RealNetwork> make_real_if_cheaper(const Network& network, const Pa
   if (is_real(network.element) || submission.whole_tensors || names_its_parts) return std::nullopt;
 
   const Bytes memory = planning.memory.value_or(std::numeric_limits<Bytes>::max());
-  // Half of it is for the forms' structure.
-  std::optional<RealForm> form = norms::merged_form(network, leaf_file, memory / 2);
+  const auto purpose =
+      request.environments ? norms::Purpose::kEnvironments : norms::Purpose::kValue;
+  LeafReader leaves(leaf_file);
+  // Half of the memory is for the forms' structure.
+  std::optional<RealForm> form = norms::merged_form(network, leaves, purpose, memory / 2);
   if (!form) return std::nullopt;
   Chooser chooser(network, submission, planning);
   if (!chooser.fits_planning(*form)) return std::nullopt;
