@@ -1,0 +1,101 @@
+#include "execute/environments.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace harrow {
+
+const Indices& axes_of_output(const Plan& plan, std::size_t output) {
+  return output == 0 ? plan.network.output : plan.program.environments[output - 1];
+}
+
+std::uint64_t elements_of_output(const Plan& plan, std::size_t output) {
+  std::uint64_t elements = 1;
+  for (const IndexId index : axes_of_output(plan, output)) elements *= plan.network.sizes[index];
+  return elements;
+}
+
+OutputAdder::OutputAdder(const Plan& plan, const ModesByIndex& modes_by_index,
+                         const SumLayout& layout, std::size_t output, const Value& value,
+                         std::uint64_t slice)
+    : layout_(layout),
+      first_chunk_(layout.output_starts[output]),
+      map_(plan, modes_by_index, axes_of_output(plan, output)),
+      inner_(without(without(map_.modes(), plan.program.sliced), value.block_modes)),
+      slice_start_(map_.locator(plan.program.sliced)(slice)),
+      block_start_(map_.locator(value.block_modes)),
+      target_(map_.locator(inner_)),
+      source_(inner_, value.modes) {}
+
+// Each chunk that the block reaches gets a term, with zeros for the elements of other blocks.
+void OutputAdder::add(std::uint64_t block, ElementType type, const Part& part,
+                      RangeSum& sum) const {
+  const Bytes size = size_of(type);
+  const ArrayMap::Place start = slice_start_ + block_start_(block);
+  std::vector<std::byte> term(layout_.chunk_elements * size);
+  std::optional<std::uint64_t> chunk;
+  const auto add_term = [&] {
+    if (chunk) sum.add(first_chunk_ + *chunk, type, {term.data(), part.magnitude});
+    std::ranges::fill(term, std::byte());
+  };
+  for (std::uint64_t number = 0, count = volume(inner_); number < count; ++number) {
+    const ArrayMap::Place place = target_(number);
+    if (!map_.holds(start, place)) continue;
+    const std::uint64_t offset = start.offset + place.offset;
+    if (chunk != offset / layout_.chunk_elements) add_term();
+    chunk = offset / layout_.chunk_elements;
+    std::copy_n(part.data + source_(number) * size, size,
+                &term[offset % layout_.chunk_elements * size]);
+  }
+  add_term();
+}
+
+std::vector<ResultSummary> write_outputs(const Plan& plan, const SumLayout& layout, RangeSum& total,
+                                         File& result) {
+  const ElementType type = layout.element;
+  std::vector<ResultSummary> summaries;
+  std::vector<std::byte> scaled(layout.chunk_bytes());
+  std::vector<Complex> elements;
+  std::uint64_t written = 0;
+  for (std::size_t output = 0; output + 1 < layout.output_starts.size(); ++output) {
+    const std::uint64_t first = layout.output_starts[output], end = layout.output_starts[output + 1];
+    const Magnitude whole = total.magnitude_of(first, end);
+    ResultSummary summary{
+        .element = type, .exp2 = whole.largest == 0 ? 0 : whole.exp2, .first_element = written};
+    for (IndexId index : axes_of_output(plan, output)) {
+      summary.shape.push_back(plan.network.sizes[index]);
+    }
+    const std::uint64_t last = written + summary.elements();
+    for (std::uint64_t chunk = first; chunk < end; ++chunk) {
+      const Part& sum = total.read(chunk);
+      const Part part{scaled.data(), sum.magnitude};
+      std::copy_n(sum.data, scaled.size(), part.data);
+      rescale(type, part, layout.chunk_elements, whole);
+      elements.resize(std::min(layout.chunk_elements, last - written));
+      for (std::size_t i = 0; i < elements.size(); ++i) {
+        elements[i] = is_real(type) ? part.as<double>()[i] : part.as<Complex>()[i];
+      }
+      write_elements(result, written, elements, summary);
+      written += elements.size();
+    }
+    summary.running = running_errors(whole, summary.largest);
+    summaries.push_back(std::move(summary));
+  }
+  return summaries;
+}
+
+std::string encode_output_table(std::span<const ResultSummary> outputs,
+                                std::span<const Accuracy> accuracies) {
+  std::vector<std::uint64_t> words;
+  for (std::size_t i = 0; i < outputs.size(); ++i) {
+    words.insert(words.end(), {static_cast<std::uint64_t>(outputs[i].exp2),
+                               std::bit_cast<std::uint64_t>(accuracies[i].error_estimate),
+                               std::bit_cast<std::uint64_t>(accuracies[i].log2_error),
+                               outputs[i].shape.size()});
+    words.insert(words.end(), outputs[i].shape.begin(), outputs[i].shape.end());
+  }
+  words.push_back(words.size());
+  return {reinterpret_cast<const char*>(words.data()), words.size() * sizeof(words[0])};
+}
+
+}  // namespace harrow

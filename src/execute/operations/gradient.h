@@ -1,0 +1,13 @@
+// One member's part of a Gradient: each of its blocks goes forward and then backward through the
+// phase's steps (plan/backward/gradient_shape.h). The gang then adds up the operands' adjoints.
+#pragma once
+
+#include "execute/context.h"
+
+namespace harrow {
+
+void execute_gradient(Context& context, const Gradient& gradient);
+
+void execute_ones(Context& context, const Ones& ones);
+
+}  // namespace harrow

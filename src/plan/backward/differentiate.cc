@@ -1,0 +1,245 @@
+#include "plan/backward/differentiate.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+#include "plan/backward/gradient_shape.h"
+#include "plan/backward/replay.h"
+#include "plan/backward/tunables.h"
+#include "plan/liveness.h"
+#include "plan/memory_bound.h"
+#include "plan/multiply_geometry.h"
+
+namespace harrow::backward {
+namespace {
+
+Modes all_modes(const Value& value) {
+  return followed_by(value.block_modes, value.modes);
+}
+
+class Differentiator {
+ public:
+  Differentiator(const Program& forward, Rank gang_size, double room)
+      : forward_(forward),
+        program_{.origins = forward.origins,
+                 .modes = forward.modes,
+                 .sliced = forward.sliced,
+                 .element = forward.element,
+                 .threads = forward.threads},
+        replay_(forward, program_, gang_size, room),
+        adjoints_(forward.values.size()) {}
+
+  // None if it would have over `most_operations`.
+  std::optional<Program> run(double most_operations) {
+    replay_.obtain({forward_.result});
+    program_.result = replay_.copy_of(forward_.result);
+    adjoints_[forward_.result] = add_ones({});
+    for (const Operation& operation : forward_.operations | std::views::reverse) {
+      if (const auto* phase = std::get_if<Phase>(&operation.action)) {
+        reverse(*phase);
+      } else if (const auto* multiply = std::get_if<Multiply>(&operation.action)) {
+        reverse(*multiply);
+      } else {
+        reverse(std::get<Load>(operation.action));
+      }
+      replay_.let_go(inputs_of(operation));
+      if (program_.operations.size() > most_operations) return std::nullopt;
+    }
+    program_.operations.shrink_to_fit();
+    program_.values.shrink_to_fit();
+    return std::move(program_);
+  }
+
+ private:
+  void reverse(const Load& load) {
+    const Value& loaded = forward_.values[load.result];
+    ValueId adjoint = adjoint_of(load.result, loaded.block_modes);
+    if (program_.values[adjoint].piece_modes > 0) adjoint = repacked(adjoint, loaded.modes);
+    program_.operations.push_back({Collect{adjoint, load.leaf}});
+  }
+
+  void reverse(const Phase& phase) {
+    if (phase.steps.empty()) {
+      adjoints_[phase.input] = adjoint_of(phase.result, phase.block_modes);
+      return;
+    }
+    const std::vector<ValueId> inputs = inputs_of({phase});
+    replay_.obtain(inputs);
+    Gradient gradient{.phase = phase};
+    Phase& copy = gradient.phase;
+    copy.result = adjoint_of(phase.result, phase.block_modes);
+    copy.input = replay_.copy_of(phase.input);
+    for (Absorb& step : copy.steps) step.operand = replay_.copy_of(step.operand);
+    const bool input_is_operand = !phase.block_modes.empty() && !forward_.values[phase.input].blocked();
+    if (input_is_operand) make_input_an_operand(copy);
+
+    const GradientShape shape = gradient_shape(program_, copy, program_.element);
+    std::vector<ValueId> made;  // In the order of `inputs`.
+    if (!input_is_operand) {
+      gradient.input_adjoint = add_value({phase.block_modes, shape.steps.front().backward.output});
+      made.push_back(*gradient.input_adjoint);
+    }
+    for (const GradientStep& step : shape.steps) {
+      gradient.operand_adjoints.push_back(add_value({.modes = step.operand_adjoint}));
+      made.push_back(gradient.operand_adjoints.back());
+    }
+    for (std::size_t i = 0; i < inputs.size(); ++i) adjoints_[inputs[i]] = made[i];
+    const auto steps = static_cast<std::uint32_t>(copy.steps.size());
+    program_.operations.push_back({std::move(gradient), steps});
+  }
+
+  // Several blocks may read the same part of a replicated input, as they do of an operand. So it
+  // becomes one, which the number 1 absorbs first.
+  void make_input_an_operand(Phase& phase) {
+    ValueId operand = phase.input;
+    if (!phase.summed_first.empty()) {
+      const Value summed{.modes = without(program_.values[operand].modes, phase.summed_first)};
+      operand = add_phase({.input = operand, .summed_first = std::exchange(phase.summed_first, {})},
+                          summed);
+    }
+    phase.steps.insert(phase.steps.begin(), {operand});
+    phase.input = add_ones({});
+  }
+
+  void reverse(const Multiply& multiply) {
+    const Value &left = forward_.values[multiply.left], &right = forward_.values[multiply.right],
+                &result = forward_.values[multiply.result];
+    const Modes batch = shared_with(shared_with(left.modes, right.modes), result.modes);
+    const Modes rows = without(left.modes, right.modes), inner = without(left.modes, result.modes),
+                columns = without(right.modes, left.modes);
+    const ValueId adjoint = repacked(adjoint_of(multiply.result, result.block_modes), result.modes);
+    const auto transposed = [&](ValueId operand, const Modes& first, const Modes& second) {
+      replay_.obtain({operand});
+      const ValueId value =
+          repacked(replay_.copy_of(operand), followed_by(followed_by(batch, first), second));
+      replay_.let_go({operand});
+      return value;
+    };
+    adjoints_[multiply.right] =
+        add_multiply(multiply, transposed(multiply.left, inner, rows), adjoint, right);
+    adjoints_[multiply.left] =
+        add_multiply(multiply, adjoint, transposed(multiply.right, columns, inner), left);
+  }
+
+  // A forward value's adjoint, with these block modes or replicated if there are none.
+  ValueId adjoint_of(ValueId value, const Modes& block_modes) {
+    const ValueId adjoint = adjoints_[value];
+    const Value& now = program_.values[adjoint];
+    const Modes modes = all_modes(forward_.values[value]);
+    // An adjoint is constant along the modes that were summed alone, and has lacked them so far.
+    const Modes lacking = without(modes, all_modes(now));
+    if (lacking.empty() && now.block_modes == block_modes) return adjoint;
+
+    Phase phase{.input = adjoint, .block_modes = now.blocked() ? now.block_modes : block_modes};
+    const Modes leaving = without(phase.block_modes, block_modes);
+    const Modes staying = without(followed_by(now.modes, lacking), block_modes);
+    const Value wanted{
+        .block_modes = block_modes,
+        .modes = followed_by(leaving, staying),
+        .piece_modes = block_modes.empty() ? 0 : static_cast<std::uint32_t>(leaving.size())};
+    if (!lacking.empty()) phase.steps.push_back({add_ones(lacking)});
+    return add_phase(std::move(phase), wanted);
+  }
+
+  // The same blocks, each in one piece with this layout.
+  ValueId repacked(ValueId id, const Modes& modes) {
+    const Value& value = program_.values[id];
+    if (value.modes == modes && value.piece_modes == 0) return id;
+    return add_phase({.input = id, .block_modes = value.block_modes}, {value.block_modes, modes});
+  }
+
+  ValueId add_multiply(Multiply multiply, ValueId left, ValueId right, const Value& result) {
+    multiply.left = left;
+    multiply.right = right;
+    multiply.result = add_value(result);
+    multiply.window_elements =
+        std::min(multiply.window_elements,
+                 whole_elements(program_.values[left]) + whole_elements(program_.values[right]));
+    program_.operations.push_back({multiply, 1});
+    return multiply.result;
+  }
+
+  ValueId add_phase(Phase phase, Value result) {
+    const ValueId id = phase.result = add_value(std::move(result));
+    const auto steps = static_cast<std::uint32_t>(phase.steps.size());
+    program_.operations.push_back({std::move(phase), steps});
+    return id;
+  }
+
+  ValueId add_ones(const Modes& modes) {
+    const ValueId id = add_value({.modes = modes});
+    program_.operations.push_back({Ones{id}});
+    return id;
+  }
+
+  ValueId add_value(Value value) {
+    program_.values.push_back(std::move(value));
+    return static_cast<ValueId>(program_.values.size() - 1);
+  }
+
+  const Program& forward_;
+  Program program_;
+  Replay replay_;
+  std::vector<ValueId> adjoints_;  // By forward value, once its user has been reversed.
+};
+
+Program differentiate_within(const Program& forward, Rank gang_size, double room) {
+  const double most_operations = kMostGrowth * forward.operations.size();
+  for (;; room = 1.5 * room + kGrainElements) {
+    const double most = std::isinf(room) ? INFINITY : most_operations;
+    if (auto program = Differentiator(forward, gang_size, room).run(most)) return *std::move(program);
+  }
+}
+
+// What each member needs besides snapshots, roughly: an adjoint beside each forward value, a tape,
+// and a longer program.
+double working_bytes(const Program& forward, Rank gang_size) {
+  std::uint64_t workspace = forward.workspace_elements;
+  for (const Operation& operation : forward.operations) {
+    const auto* phase = std::get_if<Phase>(&operation.action);
+    if (!phase || phase->steps.empty()) continue;
+    const RunShape run = run_shape(forward, *phase);
+    Modes running = run.input;
+    std::uint64_t tape = 0, widest = 0;
+    for (const RunStep& step : run.steps) {
+      tape += volume(running);
+      running = without(followed_by(running, without(step.operand, running)), step.summed);
+      widest = std::max(widest, volume(running));
+    }
+    workspace = std::max(workspace, tape + kBlocksBesideTape * widest);
+  }
+  const MemoryBound bound = bound_memory(forward, gang_size);
+  return bound.total() + bound.blocked.worked + bound.blocked.waiting + bound.replicated +
+         bound.piece_records + (kTypicalGrowth - 1) * bound.plan + kGradientBytes +
+         (workspace - forward.workspace_elements) * size_of(forward.element);
+}
+
+}  // namespace
+
+Program differentiate(const Program& forward, const std::vector<Indices>& axes, Rank gang_size,
+                      std::optional<Bytes> allowance) {
+  const double spare = allowance ? *allowance - working_bytes(forward, gang_size) : INFINITY;
+  const double room = kSnapshotShare * std::max(spare, 0.0) / size_of(forward.element);
+  Program program = differentiate_within(forward, gang_size, room);
+  program.environments = axes;
+  return program;
+}
+
+double count_multiply_adds(const Program& program) {
+  double total = 0;
+  for (const Operation& operation : program.operations) {
+    const double blocks = volume(worked_blocks(program, operation));
+    if (const auto* phase = std::get_if<Phase>(&operation.action)) {
+      total += blocks * run_cost(run_shape(program, *phase), program.threads).multiply_adds;
+    } else if (const auto* gradient = std::get_if<Gradient>(&operation.action)) {
+      total += blocks * gradient_cost(program, gradient->phase).multiply_adds;
+    } else if (const auto* multiply = std::get_if<Multiply>(&operation.action)) {
+      const MultiplyGeometry geometry(program, *multiply);
+      total += blocks * geometry.terms() * geometry.product().multiply_adds();
+    }
+  }
+  return total;
+}
+
+}  // namespace harrow::backward

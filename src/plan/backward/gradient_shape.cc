@@ -1,0 +1,103 @@
+#include "plan/backward/gradient_shape.h"
+
+#include <algorithm>
+
+#include "plan/cost/cost_model.h"
+#include "plan/geometry.h"
+
+namespace harrow {
+namespace {
+
+// The modes of one step, by the tensors that have them.
+struct StepModes {
+  Modes batch;       // All three.
+  Modes summed;      // The operand, and the running tensor before the step.
+  Modes spectators;  // The running tensor, before and after.
+  Modes brought;     // The operand, and the running tensor after the step.
+
+  StepModes(const Modes& running, const RunStep& step)
+      : batch(without(shared_with(step.operand, running), step.summed)),
+        summed(shared_with(step.operand, step.summed)),
+        spectators(without(running, step.operand)),
+        brought(without(step.operand, running)) {}
+
+  Modes before() const { return followed_by(followed_by(batch, summed), spectators); }
+  Modes after() const { return followed_by(followed_by(batch, spectators), brought); }
+  Modes operand() const { return followed_by(followed_by(batch, summed), brought); }
+};
+
+// Each place starts on a cache line, in any element type.
+std::uint64_t room_for(const Modes& modes) {
+  return round_up(volume(modes), 2 * kGrainElements);
+}
+
+}  // namespace
+
+GradientShape gradient_shape(const Program& program, const Phase& phase, ElementType element) {
+  const Value& input = program.values[phase.input];
+  const Value& adjoint = program.values[phase.result];
+  RunShape forward{.input = input.modes,
+                   .input_part_modes = input.piece_modes,
+                   .summed_first = phase.summed_first,
+                   .element = element};
+  Modes running = without(input.modes, phase.summed_first);
+  std::uint64_t tape = 0, widest = room_for(running);
+  GradientShape shape{};
+  for (const Absorb& absorb : phase.steps) {
+    const Modes& whole = program.values[absorb.operand].modes;
+    const Modes view = without(whole, phase.block_modes);
+    const RunStep step{view, strides_in(view, whole), absorb.summed};
+    const StepModes modes(running, step);
+    const Modes blocks = shared_with(phase.block_modes, whole);
+    forward.output = modes.before();
+    shape.steps.push_back({.forward = forward,
+                           .backward = {.input = modes.after(),
+                                        .steps = {{view, step.strides, modes.brought}},
+                                        .output = running,
+                                        .element = element},
+                           .product = {volume(modes.batch), volume(modes.summed),
+                                       volume(modes.spectators), volume(modes.brought), element},
+                           .operand_blocks = blocks,
+                           .operand_adjoint = followed_by(blocks, modes.operand()),
+                           .tape_offset = tape});
+    tape += room_for(running);
+    running = modes.after();
+    widest = std::max(widest, room_for(running));
+    forward = {.input = modes.before(), .steps = {step}, .element = element};
+  }
+  shape.last_adjoint = {.input = adjoint.modes,
+                        .input_part_modes = adjoint.piece_modes,
+                        .output = running,
+                        .element = element};
+  shape.adjoint_offsets[0] = tape;
+  shape.adjoint_offsets[1] = tape + widest;
+  shape.runs_offset = tape + 2 * widest;
+  return shape;
+}
+
+RunCost gradient_cost(const Program& program, const Phase& phase) {
+  const GradientShape shape = gradient_shape(program, phase, program.element);
+  RunCost total;
+  const auto count = [&](const RunShape& run) {
+    const RunCost cost = run_cost(run, program.threads);
+    total.workspace_elements = std::max(total.workspace_elements, cost.workspace_elements);
+    total.multiply_adds += cost.multiply_adds;
+    total.weighted_multiply_adds += cost.weighted_multiply_adds;
+    total.elements_moved += cost.elements_moved;
+  };
+  count(shape.last_adjoint);
+  std::uint64_t operand_adjoints = 0;
+  for (const GradientStep& step : shape.steps) {
+    count(step.forward);
+    count(step.backward);
+    total.multiply_adds += step.product.multiply_adds();
+    total.weighted_multiply_adds += weighted_multiply_adds(step.product);
+    operand_adjoints += room_for(step.operand_adjoint);
+  }
+  // Afterwards the workspace receives another member's share of the operands' adjoints.
+  total.workspace_elements =
+      std::max(shape.runs_offset + total.workspace_elements, operand_adjoints);
+  return total;
+}
+
+}  // namespace harrow

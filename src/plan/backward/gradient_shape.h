@@ -1,0 +1,45 @@
+// What a Gradient does with one block. The planner, the memory bound, the cost model and the
+// executor all take it from here, so they cannot disagree.
+//
+// Call the running tensor before step i T[i], so that T[i + 1] = T[i] * operand[i], and write ' for
+// an adjoint. Then
+//
+//   T'[i]       = T'[i + 1] * operand[i]    summed over the modes that the step brought in,
+//   operand'[i] = T[i] * T'[i + 1]          summed over the modes that the operand lacks.
+//
+// The second needs every T[i], so the block first goes forward again and leaves them on a *tape* in
+// the workspace. Both are laid out so that the second line is a plain matrix product.
+#pragma once
+
+#include <vector>
+
+#include "plan/program.h"
+#include "tensor/matrix_product.h"
+#include "tensor/run.h"
+
+namespace harrow {
+
+struct GradientStep {
+  RunShape forward;   // To T[i], from T[i - 1] or from the block of the input.
+  RunShape backward;  // To T'[i], from T'[i + 1].
+  ProductShape product;
+  Modes operand_blocks;   // The phase's block modes that the operand has,
+  Modes operand_adjoint;  // which lead this layout.
+  std::uint64_t tape_offset = 0;
+};
+
+// Offsets are in elements of the workspace.
+struct GradientShape {
+  std::vector<GradientStep> steps;
+  RunShape last_adjoint;            // Brings the block of the result's adjoint into its layout.
+  std::uint64_t adjoint_offsets[2];  // T'[i] is at the one numbered i % 2.
+  std::uint64_t runs_offset = 0;     // The rest is the runs' own.
+};
+
+// `phase.result` is the adjoint of the result. The phase has a step.
+GradientShape gradient_shape(const Program& program, const Phase& phase, ElementType element);
+
+// Of one block, with the workspace for everything.
+RunCost gradient_cost(const Program& program, const Phase& phase);
+
+}  // namespace harrow

@@ -1,0 +1,51 @@
+// Gives the backward sweep the values of the forward one, which it needs in reverse order. They
+// seldom all fit, so some are kept as *snapshots* and the others are computed again from those.
+//
+// Snapshots are spaced as in Griewank's binomial checkpointing: with room for s of them, and each
+// step made at most r times, a chain of C(s + r, r) steps can be reversed. For example, 10 snapshots
+// reverse 286 rows of a lattice in three forward sweeps. Our steps differ in size, so a chain's
+// length is counted in the memory of its values, and each snapshot moves to the narrowest place nearby.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/ids.h"
+#include "plan/program.h"
+
+namespace harrow::backward {
+
+class Replay {
+ public:
+  // Appends copies of the operations of `forward` to `target`. Each member of the gang has `room`
+  // elements for snapshots.
+  Replay(const Program& forward, Program& target, Rank gang_size, double room);
+
+  // Makes these values of the forward program, unless they are held. They then are.
+  void obtain(const std::vector<ValueId>& values);
+
+  // The copy in the target of a value that is held.
+  ValueId copy_of(ValueId value) const { return held_[value].value(); }
+
+  // Their room is free again.
+  void let_go(const std::vector<ValueId>& values);
+
+ private:
+  using Chain = std::vector<std::uint32_t>;  // Operations of the forward program, ascending.
+
+  double size_of(ValueId value) const;
+  Chain chain_to(const std::vector<ValueId>& values) const;
+  std::vector<std::size_t> choose_cuts(const Chain& chain) const;
+  void append_copy(const Operation& operation);
+
+  const Program& forward_;
+  Program& target_;
+  Rank gang_size_;
+  double room_;                         // That is free.
+  std::vector<std::uint32_t> maker_;    // By value: the operation that makes it,
+  std::vector<std::uint32_t> user_;     // and the one that uses it.
+  std::vector<std::optional<ValueId>> held_;
+};
+
+}  // namespace harrow::backward
