@@ -422,6 +422,7 @@ components:
         atol: {type: number, minimum: 0, default: 0, description: "Unless its absolute error is within atol * 2^atol_exp2."}
         atol_exp2: {type: integer, default: 0}
         verify: {type: boolean, description: "Left out, the error is bounded or measured, whichever is cheaper. True always measures it in doubles; false runs once, unchecked (accuracy.md)."}
+        environments: {type: boolean, default: false, description: "Also gives the value's derivative by every tensor (environments.md). No index may be open."}
         whole_tensors: {type: boolean, default: false, description: "Never splits tensors of low rank in two (accuracy.md)."}
         path:
           description: Your own order, as an SSA path.
@@ -535,11 +536,12 @@ components:
     Result:
       description: The value is the mantissa, which has a route of its own, times 2^exp2.
       type: object
-      required: [shape, dtype, exp2, error_estimate, log2_error, assurance, inexact, inexact_cause, inexact_reason,
+      required: [shape, dtype, environments, exp2, error_estimate, log2_error, assurance, inexact, inexact_cause, inexact_reason,
                  bytes, sha256, number, stats]
       properties:
         shape: {type: array, items: {type: integer}}
         dtype: {enum: [float64, complex128], description: Real if no value in the network has an imaginary part.}
+        environments: {type: integer, description: "So many follow the mantissa (formats/environments.md). The error is then the worst of them all."}
         exp2: {type: integer}
         error_estimate: {type: [number, "null"], description: Relative. Null if it is infinite.}
         log2_error: {type: [number, "null"], description: "log2 of the same error, not relative. Null if that is 0, or if both are infinite."}

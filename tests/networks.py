@@ -54,17 +54,26 @@ def contract_with_numpy(
 def random_network(seed: int, family: Family = SMALL) -> Problem:
     """Half of these come with the sweep that bounds their width as their path. A third are real."""
     rng = np.random.default_rng([seed, family.width, family.tensors])
-    inputs, output, sizes = _random_structure(rng, family)
-    arrays = [_random_array(rng, [sizes[label] for label in labels]) for labels in inputs]
-    if seed % 3 == 2:  # Real, though some arrays keep a complex type.
-        arrays = [np.array(array.real, dtype=array.dtype) for array in arrays]
-    problem = Problem(arrays, inputs, output, Scaled(np.array(0)), Cost(0, family.width))
+    problem = _draw_network(rng, family, real=seed % 3 == 2)
     problem.reference = Scaled(contract_with_numpy(problem))
     if rng.random() < 0.3:
         problem = _with_extreme_exponents(problem, rng)
     if rng.random() < 0.5:
-        problem.ssa_path = sweep_path(len(arrays)) or None
+        problem.ssa_path = sweep_path(len(problem.arrays)) or None
     return shuffle(problem, rng)
+
+
+def plain_network(seed: int, family: Family = SMALL) -> Problem:
+    """Neither shuffled nor rescaled, and with no reference yet."""
+    return _draw_network(np.random.default_rng(seed), family, real=seed % 7 < 3)
+
+
+def _draw_network(rng: Generator, family: Family, real: bool) -> Problem:
+    inputs, output, sizes = _random_structure(rng, family)
+    arrays = [_random_array(rng, [sizes[label] for label in labels]) for labels in inputs]
+    if real:  # Though some arrays keep a complex type.
+        arrays = [np.array(array.real, dtype=array.dtype) for array in arrays]
+    return Problem(arrays, inputs, output, Scaled(np.array(0)), Cost(0, family.width))
 
 
 def _random_structure(rng: Generator, family: Family):

@@ -12,6 +12,7 @@ from .completion import as_completed
 from .embedded import Plan, contract, plan
 from .equation import einsum
 from .errors import HarrowError, Inexact, JobFailed, NotFound, Refused, Unauthorized, Unavailable
+from .expectations import expectations
 from .job import Job
 from .network import Network
 from .optimizer import Optimizer
@@ -49,5 +50,6 @@ __all__ = [
     "connect",
     "contract",
     "einsum",
+    "expectations",
     "plan",
 ]

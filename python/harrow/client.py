@@ -96,6 +96,8 @@ class Client:
                     or a Result such as `1e-12 * norm`.
                 verify: By default the error is bounded or measured, whichever is cheaper. True
                     always measures it in doubles. False runs once, and leaves it unchecked.
+                environments: Also give the value's derivative by every tensor, in the result's
+                    `environments`. The network must have no open index.
                 whole_tensors: Never split tensors of low rank, such as CZ gates, in two.
                 min_slices, max_width, sliced_indices: Slice at least this much.
                 gang_size: Distribute each slice over this many nodes.
@@ -120,7 +122,13 @@ class Client:
             except KeyboardInterrupt:
                 print("\nThe job may yet be accepted: see client.jobs().", file=sys.stderr)
                 raise
-        return Job(self._connection, job["id"], job["name"], network.structure.output)
+        return Job(
+            self._connection,
+            job["id"],
+            job["name"],
+            network.structure.output,
+            network.structure.inputs,
+        )
 
     def job(self, id_or_name: str, *, owner: str | None = None) -> Job:
         """Picks up a job that was submitted earlier, from anywhere. Raises NotFound.

@@ -16,6 +16,7 @@ import numpy as np
 
 from . import command
 from .client import Client
+from .environments import read_environments
 from .network import Labels, as_network, as_structure
 from .options import PLAN_OPTIONS, RUN_OPTIONS, check_keywords, engine_options
 from .records import from_json
@@ -99,6 +100,9 @@ def contract(
     options = engine_options(network.structure, optimize, options, len(network.factors))
     with TemporaryFile() as source, TemporaryFile() as target:
         network.write(source)
+        if options.get("environments"):
+            summary = _report("run", source, "--out-environments", target, options=options)
+            return read_environments(summary, target.read(), network.structure.inputs)
         summary = _report("run", source, "--out", target, options=options)
         return checked_result(summary, np.load(target), labels)
 

@@ -12,6 +12,7 @@ import httpx
 import numpy as np
 
 from .connection import Connection, Habit
+from .environments import element_type, read_environments
 from .errors import JobFailed, NotFound, Unavailable
 from .network import Labels
 from .progress import ProgressBar, describe
@@ -37,11 +38,17 @@ class Job:
     """The job lives in the cluster, whatever becomes of this object: see `Client.job`."""
 
     def __init__(
-        self, connection: Connection, id: str, name: str = "", labels: Labels | None = None
+        self,
+        connection: Connection,
+        id: str,
+        name: str = "",
+        labels: Labels | None = None,
+        inputs: list[Labels] | None = None,
     ):
         self.id = id
         self.name = name
         self._labels = labels  # Of the result's axes. The cluster does not keep them.
+        self._inputs = inputs  # Likewise for its environments, if it has any.
         self._connection = connection
         self._path = f"/v1/jobs/{id}"
 
@@ -67,7 +74,12 @@ class Job:
         job = self._wait(timeout, progress)
         if job["state"] != "done":
             raise JobFailed(JobStatus.from_json(job))
-        return checked_result(job["result"], self._download(job["result"]), self._labels)
+        summary = job["result"]
+        content = self._download(summary)
+        if summary["environments"]:
+            return read_environments(summary, content, self._inputs)
+        mantissa = np.frombuffer(content, element_type(summary)).reshape(summary["shape"])
+        return checked_result(summary, mantissa.copy(), self._labels)
 
     def cancel(self) -> JobStatus:
         """Stops the job. One that has ended stays as it is."""
@@ -128,7 +140,7 @@ class Job:
                 raise
             raise TimeoutError(f"no news of job {self.id} in the time given") from error
 
-    def _download(self, summary: dict[str, Any]) -> np.ndarray:
+    def _download(self, summary: dict[str, Any]) -> bytes:
         fetch_seconds = summary["bytes"] / SLOWEST_FETCH_BYTES_PER_SECOND
 
         def attempt(address: str, timeout: float) -> bytes:
@@ -138,9 +150,4 @@ class Job:
                 raise Unavailable(f"{address}: the result does not match its checksum")
             return reply.content
 
-        content = self._connection.on_any_node(attempt)
-        return (
-            np.frombuffer(content, dtype=np.dtype(summary["dtype"]).newbyteorder("<"))
-            .reshape(summary["shape"])
-            .copy()
-        )
+        return self._connection.on_any_node(attempt)

@@ -12,6 +12,7 @@ from .result import Result
 
 # The keywords that each function passes on. Tests compare them with what the engine takes.
 _PLANNER_OPTIONS = {
+    "environments",
     "gang_size",
     "max_width",
     "min_slices",

@@ -50,6 +50,8 @@ class Result:
     assurance: str = "unchecked"
     #: Of each axis. None if they are unknown, as for a job that another program submitted.
     labels: tuple[Hashable, ...] | None = field(default=None, kw_only=True)
+    #: With `environments=True`, by tensor: this value's derivative by it, not conjugated.
+    environments: tuple["Result", ...] | None = field(default=None, kw_only=True)
     # Of the absolute error. It is needed if all entries are 0, since the relative one is infinite.
     _log2_error: float | None = field(default=None, kw_only=True)
 
@@ -310,6 +312,10 @@ def checked_result(
         labels=labels,
         _log2_error=summary["log2_error"],
     )
+    return unless_inexact(summary, result)
+
+
+def unless_inexact(summary: dict[str, Any], result: Result) -> Result:
     if summary["inexact"]:
         raise Inexact(result, summary["inexact_cause"], summary["inexact_reason"])
     return result

@@ -58,6 +58,10 @@ File File::open(const Path& path) {
   return File(path, O_RDONLY);
 }
 
+File File::reopen(const Path& path) {
+  return File(path, O_RDWR);
+}
+
 File File::create(const Path& path) {
   return File(path, O_RDWR | O_CREAT | O_TRUNC);
 }

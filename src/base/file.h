@@ -16,6 +16,7 @@ using Path = std::filesystem::path;
 class File {
  public:
   static File open(const Path& path);    // For reading.
+  static File reopen(const Path& path);  // For reading and writing.
   static File create(const Path& path);  // Empty, for reading and writing, by the owner alone.
 
   File(File&& other) noexcept;

@@ -15,7 +15,8 @@ enum class Format { kText, kJson };
 
 struct ResultOutput {
   Format format = Format::kText;
-  Path npy_file;  // Empty for none.
+  Path npy_file;           // Empty for none.
+  Path environments_file;  // Likewise. See docs/formats/environments.md.
 };
 
 inline void print_failure(std::string_view sentence) {

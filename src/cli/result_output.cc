@@ -3,8 +3,10 @@
 #include <fmt/ranges.h>
 
 #include <cmath>
+#include <numeric>
 #include <vector>
 
+#include "base/error.h"
 #include "base/file_chunks.h"
 
 namespace harrow {
@@ -31,19 +33,24 @@ std::string npy_header(const json& summary) {
   return fmt::format("{}{}{}{}", kMagicAndVersion, char(text.size()), char(text.size() >> 8), text);
 }
 
-void write_npy(const File& mantissa, const json& summary, const Path& path) {
-  File npy = File::create(path);
-  const std::string header = npy_header(summary);
-  npy.write(0, bytes_of(header));
-  for_each_chunk(mantissa, [&](Bytes offset, std::span<const std::byte> chunk) {
-    npy.write(header.size() + offset, chunk);
+// Of the mantissa alone. Environments may follow it in its file.
+std::uint64_t count_elements(const json& summary) {
+  const Shape shape = summary.at("shape");
+  return std::reduce(shape.begin(), shape.end(), std::uint64_t{1}, std::multiplies());
+}
+
+void copy_after(std::string_view header, const File& source, Bytes size, const Path& path) {
+  File copy = File::create(path);
+  copy.write(0, bytes_of(header));
+  for_each_chunk(source, [&](Bytes offset, std::span<const std::byte> chunk) {
+    if (offset < size)
+      copy.write(header.size() + offset, chunk.first(std::min<Bytes>(chunk.size(), size - offset)));
   });
 }
 
 // None if they are too many to print.
 template <typename Element>
-std::vector<Complex> printable_elements(const File& mantissa) {
-  const std::uint64_t count = mantissa.size() / sizeof(Element);
+std::vector<Complex> printable_elements(const File& mantissa, std::uint64_t count) {
   std::vector<Element> elements(count <= kMaxPrintedElements ? count : 0);
   mantissa.read(0, std::as_writable_bytes(std::span(elements)));
   return {elements.begin(), elements.end()};
@@ -68,10 +75,19 @@ void print_text(const json& summary, const std::vector<Complex>& elements) {
 
 ExitCode report_result(json summary, const Path& mantissa_file, const ResultOutput& output) {
   const File mantissa = File::open(mantissa_file);
-  if (!output.npy_file.empty()) write_npy(mantissa, summary, output.npy_file);
+  const std::uint64_t count = count_elements(summary);
+  if (!output.npy_file.empty()) {
+    const Bytes size = count * (is_real(summary) ? sizeof(double) : sizeof(Complex));
+    copy_after(npy_header(summary), mantissa, size, output.npy_file);
+  }
+  if (!output.environments_file.empty()) {
+    if (summary.at("environments") == 0) throw Refused("the job was not asked for --environments");
+    copy_after("", mantissa, mantissa.size(), output.environments_file);
+  }
 
-  const std::vector<Complex> elements = is_real(summary) ? printable_elements<double>(mantissa)
-                                                         : printable_elements<Complex>(mantissa);
+  const std::vector<Complex> elements = is_real(summary)
+                                            ? printable_elements<double>(mantissa, count)
+                                            : printable_elements<Complex>(mantissa, count);
   if (output.format == Format::kJson) {
     json& listed = summary["mantissa"];
     for (const Complex& element : elements) listed.push_back({element.real(), element.imag()});

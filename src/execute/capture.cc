@@ -52,10 +52,7 @@ class Contents {
     for (ValueId value : scope.context.values.live_before(position.operation)) {
       (program_.values[value].blocked() ? blocked : replicated).push_back(value);
     }
-    if (position.slice > range.begin) {
-      sum_chunks = {scope.sum_layout.first_chunk(range.begin),
-                    scope.sum_layout.chunks_before(*position.slice)};
-    }
+    if (position.slice) sum_chunks = scope.sum_layout.chunks_begun(range, *position.slice);
   }
 
   Checksum record_checksum(std::uint64_t value, std::uint64_t number,

@@ -1,6 +1,7 @@
 // What every operation of one member works with.
 #pragma once
 
+#include "execute/array_map.h"
 #include "execute/executor.h"
 #include "execute/values.h"
 #include "tensor/workers.h"
@@ -17,7 +18,8 @@ struct Context {
         deal(setup.weights.empty() ? Deal(gang_size) : Deal(setup.weights)),
         supervisor(setup.supervisor),
         workers(std::min(setup.threads, program.threads)),
-        values(program, rank, deal) {
+        values(program, rank, deal),
+        modes_by_index(program) {
     HARROW_CHECK(deal.size() == gang_size);
   }
 
@@ -30,6 +32,7 @@ struct Context {
   Supervisor& supervisor;
   Workers workers;
   Values values;
+  const ModesByIndex modes_by_index;
   ExecutionStats stats;
   // An operation calls this with each further share of itself that is done. They add up to 1.
   std::function<void(double share)> count_done = [](double) {};

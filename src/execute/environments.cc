@@ -9,12 +9,6 @@ const Indices& axes_of_output(const Plan& plan, std::size_t output) {
   return output == 0 ? plan.network.output : plan.program.environments[output - 1];
 }
 
-std::uint64_t elements_of_output(const Plan& plan, std::size_t output) {
-  std::uint64_t elements = 1;
-  for (const IndexId index : axes_of_output(plan, output)) elements *= plan.network.sizes[index];
-  return elements;
-}
-
 OutputAdder::OutputAdder(const Plan& plan, const ModesByIndex& modes_by_index,
                          const SumLayout& layout, std::size_t output, const Value& value,
                          std::uint64_t slice)
@@ -50,15 +44,16 @@ void OutputAdder::add(std::uint64_t block, ElementType type, const Part& part,
   add_term();
 }
 
-std::vector<ResultSummary> write_outputs(const Plan& plan, const SumLayout& layout, RangeSum& total,
-                                         File& result) {
+ResultSummary write_outputs(const Plan& plan, const SumLayout& layout, RangeSum& total,
+                            File& result) {
   const ElementType type = layout.element;
   std::vector<ResultSummary> summaries;
   std::vector<std::byte> scaled(layout.chunk_bytes());
   std::vector<Complex> elements;
   std::uint64_t written = 0;
   for (std::size_t output = 0; output + 1 < layout.output_starts.size(); ++output) {
-    const std::uint64_t first = layout.output_starts[output], end = layout.output_starts[output + 1];
+    const std::uint64_t first = layout.output_starts[output],
+                        end = layout.output_starts[output + 1];
     const Magnitude whole = total.magnitude_of(first, end);
     ResultSummary summary{
         .element = type, .exp2 = whole.largest == 0 ? 0 : whole.exp2, .first_element = written};
@@ -81,21 +76,28 @@ std::vector<ResultSummary> write_outputs(const Plan& plan, const SumLayout& layo
     summary.running = running_errors(whole, summary.largest);
     summaries.push_back(std::move(summary));
   }
-  return summaries;
+  ResultSummary value = std::move(summaries.front());
+  summaries.erase(summaries.begin());
+  value.environments = std::move(summaries);
+  return value;
 }
 
-std::string encode_output_table(std::span<const ResultSummary> outputs,
-                                std::span<const Accuracy> accuracies) {
+void append_output_table(const Path& result_file, std::span<const Accuracy> accuracies,
+                         ResultSummary& summary) {
   std::vector<std::uint64_t> words;
-  for (std::size_t i = 0; i < outputs.size(); ++i) {
-    words.insert(words.end(), {static_cast<std::uint64_t>(outputs[i].exp2),
-                               std::bit_cast<std::uint64_t>(accuracies[i].error_estimate),
-                               std::bit_cast<std::uint64_t>(accuracies[i].log2_error),
-                               outputs[i].shape.size()});
-    words.insert(words.end(), outputs[i].shape.begin(), outputs[i].shape.end());
+  for (std::size_t i = 0; i < summary.outputs(); ++i) {
+    const ResultSummary& output = summary.output(i);
+    words.insert(words.end(),
+                 {static_cast<std::uint64_t>(output.exp2),
+                  std::bit_cast<std::uint64_t>(accuracies[i].error_estimate),
+                  std::bit_cast<std::uint64_t>(accuracies[i].log2_error), output.shape.size()});
+    words.insert(words.end(), output.shape.begin(), output.shape.end());
   }
   words.push_back(words.size());
-  return {reinterpret_cast<const char*>(words.data()), words.size() * sizeof(words[0])};
+  summary.table.assign(reinterpret_cast<const char*>(words.data()),
+                       words.size() * sizeof(words[0]));
+  File file = File::reopen(result_file);
+  file.write(file.size(), bytes_of(summary.table));
 }
 
 }  // namespace harrow

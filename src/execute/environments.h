@@ -1,7 +1,7 @@
 // The sums and the result of a job that gives environments (docs/formats/environments.md).
 //
-// Such a job has many *outputs*: the value, and then one for each leaf, shaped like that leaf. Every
-// range's sum holds all of them whole, each row-major and starting in a chunk of its own.
+// Such a job has many *outputs*: the value, and then one for each leaf, shaped like that leaf.
+// Every range's sum holds all of them whole, each row-major and starting in a chunk of its own.
 #pragma once
 
 #include <span>
@@ -16,7 +16,6 @@ namespace harrow {
 
 // Output 0 is the value, and output k + 1 the environment of leaf k.
 const Indices& axes_of_output(const Plan& plan, std::size_t output);
-std::uint64_t elements_of_output(const Plan& plan, std::size_t output);
 
 // Adds what one slice gives to one output. Each part is one block of `value`, or the whole of it.
 // The output is zero off any diagonal of its leaf, and constant along the modes that `value` lacks.
@@ -39,11 +38,11 @@ class OutputAdder {
 };
 
 // Writes the outputs one after the other, each with an exponent of its own.
-std::vector<ResultSummary> write_outputs(const Plan& plan, const SumLayout& layout, RangeSum& total,
-                                         File& result);
+ResultSummary write_outputs(const Plan& plan, const SumLayout& layout, RangeSum& total,
+                            File& result);
 
-// What follows them in a result file, so that a client can tell them apart.
-std::string encode_output_table(std::span<const ResultSummary> outputs,
-                                std::span<const Accuracy> accuracies);
+// Ends their file with a table by which a client can tell them apart, and notes it in `summary`.
+void append_output_table(const Path& result_file, std::span<const Accuracy> accuracies,
+                         ResultSummary& summary);
 
 }  // namespace harrow

@@ -7,6 +7,7 @@
 #include "execute/allowance.h"
 #include "execute/capture.h"
 #include "execute/operations/collect.h"
+#include "execute/operations/gradient.h"
 #include "execute/operations/load.h"
 #include "execute/operations/multiply.h"
 #include "execute/operations/phase.h"
@@ -34,6 +35,7 @@ class Executor::Member {
 
     const std::uint32_t first_varying = context_.program.invariant_operations;
     Position position = starting_position(task);
+    if (sum_ && sum_layout_.has_environments()) sum_->start_all();
     if (position.invariant()) {
       advance(task, position, first_varying);
       position.slice = task.slices.begin;
@@ -121,10 +123,17 @@ class Executor::Member {
   }
 
   void execute(const Operation& operation, const RangeTask& task, const Position& position) {
+    context_.values.begin_operation(position.operation);
     if (const auto* load = std::get_if<Load>(&operation.action)) {
       loader_.load(*load, position.slice.value_or(0), task.run);
     } else if (const auto* multiply = std::get_if<Multiply>(&operation.action)) {
       execute_multiply(context_, *multiply);
+    } else if (const auto* ones = std::get_if<Ones>(&operation.action)) {
+      execute_ones(context_, *ones);
+    } else if (const auto* gradient = std::get_if<Gradient>(&operation.action)) {
+      execute_gradient(context_, *gradient);
+    } else if (const auto* collect = std::get_if<Collect>(&operation.action)) {
+      collect_environment(context_, sum_layout_, *collect, *position.slice, sum());
     } else {
       execute_phase(std::get<Phase>(operation.action), position);
     }
@@ -188,9 +197,10 @@ class Executor::Member {
     context_.supervisor.part_way(in_hand_.position, in_hand_.done, context_.stats);
   }
 
-  static bool works_on_blocks(const Operation& operation) {
-    const auto* phase = std::get_if<Phase>(&operation.action);
-    return phase ? !phase->block_modes.empty() : std::holds_alternative<Multiply>(operation.action);
+  bool works_on_blocks(const Operation& operation) const {
+    const bool moves_leaf = std::holds_alternative<Load>(operation.action) ||
+                            std::holds_alternative<Collect>(operation.action);
+    return !moves_leaf && !worked_blocks(context_.program, operation).empty();
   }
 
   void count_block_work(const ExecutionStats& before) {

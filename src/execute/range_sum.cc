@@ -16,10 +16,30 @@ struct Trailer {
   Checksum checksum = 0;
 };
 
+// Chunks are about as large as the mean leaf, so that rounding up at most doubles the sum.
+void lay_out_environments(const Plan& plan, SumLayout& layout) {
+  const std::vector<Indices>& environments = plan.program.environments;
+  double elements = 0;
+  for (const Indices& axes : environments) elements += count_elements(plan.network, axes);
+  layout.chunk_elements = std::min<double>(elements / environments.size(), kSumChunkElements);
+  layout.output_starts = {0, 1};
+  for (const Indices& axes : environments) {
+    const auto size = static_cast<std::uint64_t>(count_elements(plan.network, axes));
+    layout.output_starts.push_back(layout.output_starts.back() +
+                                   divide_up(size, layout.chunk_elements));
+  }
+  layout.chunks_per_section = layout.output_starts.back();
+  layout.slices_per_section = plan.slices;
+}
+
 }  // namespace
 
 SumLayout::SumLayout(const Plan& plan) : element(plan.program.element) {
   const Program& program = plan.program;
+  if (!program.environments.empty()) {
+    lay_out_environments(plan, *this);
+    return;
+  }
   const Value& result = program.values[program.result];
   for (Mode mode : program.sliced) {
     const bool open = std::ranges::count(plan.network.output, program.origins[mode.id].index) > 0;
@@ -41,6 +61,12 @@ SumLayout::SumLayout(const Plan& plan) : element(plan.program.element) {
   leading = followed_by(result.block_modes, leading);
   chunks_per_section = volume(leading);
   outer = followed_by(outer, leading);
+}
+
+BlockRange SumLayout::chunks_begun(SliceRange range, std::uint64_t slice) const {
+  if (has_environments()) return {0, chunks_per_section};
+  if (slice == range.begin) return {};
+  return {first_chunk(range.begin), chunks_before(slice)};
 }
 
 Bytes SumLayout::record_bytes() const {
@@ -67,6 +93,16 @@ void RangeSum::add(std::uint64_t chunk, ElementType type, const Part& term) {
   read(chunk);
   add_to(layout_.element, part_, term, layout_.chunk_elements);
   changed_ = true;
+}
+
+void RangeSum::start_all() {
+  while (end_chunk_ < layout_.chunks_before(range_.end)) start(end_chunk_);
+}
+
+Magnitude RangeSum::magnitude_of(std::uint64_t first, std::uint64_t end) {
+  Magnitude whole = read(first).magnitude;
+  while (++first < end) whole = joined(whole, read(first).magnitude);
+  return whole;
 }
 
 const Part& RangeSum::read(std::uint64_t chunk) {

@@ -7,13 +7,15 @@
 
 #include "base/checksum.h"
 #include "base/file.h"
+#include "plan/deal.h"
 #include "plan/plan.h"
 #include "tensor/magnitude.h"
 
 namespace harrow {
 
 // The whole output is row-major over `outer` and then `chunk`. Slices that agree on the sliced open
-// modes add into the same *section* of it.
+// modes add into the same *section* of it. With environments there is one section, which holds all
+// the outputs: see environments.h.
 struct SumLayout {
   explicit SumLayout(const Plan& plan);
 
@@ -25,6 +27,11 @@ struct SumLayout {
     return divide_up(slice, slices_per_section) * chunks_per_section;
   }
 
+  // The chunks of a range that have been added into by the time that `slice` is under way.
+  BlockRange chunks_begun(SliceRange range, std::uint64_t slice) const;
+
+  bool has_environments() const { return !output_starts.empty(); }
+
   Bytes chunk_bytes() const { return chunk_elements * size_of(element); }
   Bytes record_bytes() const;  // Of one chunk, in a sum file.
 
@@ -34,6 +41,7 @@ struct SumLayout {
   std::uint64_t chunk_elements = 1;
   std::uint64_t chunks_per_section = 1;
   std::uint64_t slices_per_section = 1;
+  std::vector<std::uint64_t> output_starts;  // The first chunk of each, and then the end.
 };
 
 // Chunks are numbered over the whole output. The latest one stays in memory, so that summing a
@@ -47,6 +55,12 @@ class RangeSum {
 
   // Adds to one chunk. No chunk may be skipped on first use.
   void add(std::uint64_t chunk, ElementType type, const Part& term);
+
+  // Makes zeros of the chunks that have not been used, so that any may be added to.
+  void start_all();
+
+  // Of the chunks [first, end) taken together, as joined() gives it.
+  Magnitude magnitude_of(std::uint64_t first, std::uint64_t end);
 
   // Valid until the next call. Throws Corrupt if the file does not hold it intact.
   const Part& read(std::uint64_t chunk);

@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <numeric>
 
 #include "base/error.h"
 #include "execute/array_map.h"
+#include "execute/environments.h"
 #include "execute/range_sum.h"
 #include "execute/tunables.h"
 
@@ -30,14 +32,6 @@ Modes row_modes(const ArrayMap& map) {
     row.insert(row.begin(), *mode);
   }
   return row;
-}
-
-void write_elements(File& file, ElementType type, std::uint64_t first,
-                    std::span<const Complex> from) {
-  if (!is_real(type)) return file.write(first * sizeof(Complex), std::as_bytes(from));
-  std::vector<double> reals(from.size());
-  std::ranges::transform(from, reals.begin(), [](Complex value) { return value.real(); });
-  file.write(first * sizeof(double), std::as_bytes(std::span(reals)));
 }
 
 // A sum over elements, since a result is not written in order.
@@ -83,10 +77,8 @@ void write_result(const SumLayout& layout, RangeSum& total, const Magnitude& who
       for (std::uint64_t j = 0; j < length; ++j) {
         const std::uint64_t place = element_in_tile(j);
         elements[j] = is_real(type) ? source.as<double>()[place] : source.as<Complex>()[place];
-        summary.largest = std::max(summary.largest, std::abs(elements[j]));
       }
-      write_elements(result, type, start.offset, elements);
-      summary.fingerprint += fingerprint_of(elements, start.offset);
+      write_elements(result, start.offset, elements, summary);
     }
   }
 }
@@ -98,6 +90,20 @@ long double shifted(long double number, std::int64_t shift) {
 }
 
 }  // namespace
+
+std::uint64_t ResultSummary::elements() const {
+  return std::reduce(shape.begin(), shape.end(), std::uint64_t{1}, std::multiplies());
+}
+
+void write_elements(File& file, std::uint64_t first, std::span<const Complex> from,
+                    ResultSummary& summary) {
+  for (Complex element : from) summary.largest = std::max(summary.largest, std::abs(element));
+  summary.fingerprint += fingerprint_of(from, first);
+  if (!is_real(summary.element)) return file.write(first * sizeof(Complex), std::as_bytes(from));
+  std::vector<double> reals(from.size());
+  std::ranges::transform(from, reals.begin(), [](Complex value) { return value.real(); });
+  file.write(first * sizeof(double), std::as_bytes(std::span(reals)));
+}
 
 void read_elements(const File& file, ElementType type, std::uint64_t first,
                    std::span<Complex> into) {
@@ -123,17 +129,21 @@ void check_sum_file(const Plan& plan, SliceRange range, const Path& sum_file) {
 
 void check_result_file(const ResultSummary& summary, const Path& result_file) {
   const File file = File::open(result_file);
-  std::uint64_t count = 1, fingerprint = 0;
-  for (const std::uint64_t size : summary.shape) count *= size;
+  const std::uint64_t count = summary.elements();
+  std::uint64_t fingerprint = 0;
   std::vector<Complex> elements;
   for (std::uint64_t done = 0; done < count; done += elements.size()) {
     elements.resize(std::min(kSumChunkElements, count - done));
-    read_elements(file, summary.element, done, elements);
-    fingerprint += fingerprint_of(elements, done);
+    read_elements(file, summary.element, summary.first_element + done, elements);
+    fingerprint += fingerprint_of(elements, summary.first_element + done);
   }
-  if (fingerprint != summary.fingerprint) {
+  std::string table(std::min<Bytes>(summary.table.size(), file.size()), '\0');
+  file.read(file.size() - table.size(), std::as_writable_bytes(std::span(table)));
+  if (fingerprint != summary.fingerprint || table != summary.table) {
     throw Corrupt("the disk has damaged a result of {} elements", count);
   }
+  for (const ResultSummary& environment : summary.environments)
+    check_result_file(environment, result_file);
 }
 
 ResultSummary assemble_result(const Plan& plan, const SumFiles& sums, const Path& result_file) {
@@ -142,12 +152,9 @@ ResultSummary assemble_result(const Plan& plan, const SumFiles& sums, const Path
   RangeSum total(layout, {0, plan.slices}, File::create(scratch.path() / "total"));
   add_ranges(plan, layout, sums, total);
 
-  Magnitude whole = total.read(0).magnitude;
-  for (std::uint64_t chunk = 1; chunk < volume(layout.outer); ++chunk) {
-    whole = joined(whole, total.read(chunk).magnitude);
-  }
-
   File result = File::create(result_file);
+  if (layout.has_environments()) return write_outputs(plan, layout, total, result);
+  const Magnitude whole = total.magnitude_of(0, volume(layout.outer));
   const ArrayMap map(plan, ModesByIndex(plan.program), plan.network.output);
   ResultSummary summary{.element = layout.element, .exp2 = whole.largest == 0 ? 0 : whole.exp2};
   write_result(layout, total, whole, map, result, summary);
@@ -161,20 +168,20 @@ double WideFactor::in_units_of(std::int64_t unit_exp2) const {
   return std::max<double>(shifted(mantissa, exp2 - unit_exp2), std::numeric_limits<double>::min());
 }
 
-double largest_difference(ElementType element, const Path& first_file, const Path& second_file,
-                          WideFactor factor) {
+double largest_difference(const ResultSummary& output, const Path& first_file,
+                          const Path& second_file, WideFactor factor) {
   using Wide = std::complex<long double>;
   const File files[] = {File::open(first_file), File::open(second_file)};
   const long double scale = shifted(factor.mantissa, factor.exp2);
 
   long double square = 0;
   std::vector<Complex> ours, theirs;
-  const std::uint64_t elements = files[0].size() / size_of(element);
+  const std::uint64_t elements = output.elements();
   for (std::uint64_t done = 0; done < elements; done += ours.size()) {
     ours.resize(std::min(kSumChunkElements, elements - done));
     theirs.resize(ours.size());
-    read_elements(files[0], element, done, ours);
-    read_elements(files[1], element, done, theirs);
+    read_elements(files[0], output.element, output.first_element + done, ours);
+    read_elements(files[1], output.element, output.first_element + done, theirs);
     for (std::size_t i = 0; i < ours.size(); ++i) {
       const Wide difference = Wide(ours[i]) - scale * Wide(theirs[i]);
       if (std::isnan(difference.real() + difference.imag())) return INFINITY;

@@ -20,6 +20,17 @@ struct ResultSummary {
   double largest = 0;  // Of the mantissa's moduli.
   RunningErrors running;
   std::uint64_t fingerprint = 0;  // Of the elements, as they left memory.
+
+  // For a job with environments (environments.h), whose result file holds more than the value.
+  std::uint64_t first_element = 0;
+  std::vector<ResultSummary> environments;
+  std::string table;
+
+  std::uint64_t elements() const;
+  std::size_t outputs() const { return 1 + environments.size(); }
+  const ResultSummary& output(std::size_t number) const {
+    return number == 0 ? *this : environments[number - 1];
+  }
 };
 
 Bytes sum_file_size(const Plan& plan, SliceRange range);
@@ -42,6 +53,10 @@ ResultSummary assemble_result(const Plan& plan, const SumFiles& sums, const Path
 void read_elements(const File& file, ElementType type, std::uint64_t first,
                    std::span<Complex> into);
 
+// Writes some, in the type of `summary`, and notes their fingerprint and largest modulus there.
+void write_elements(File& file, std::uint64_t first, std::span<const Complex> from,
+                    ResultSummary& summary);
+
 // mantissa * 2^exp2, with more digits than a result has.
 struct WideFactor {
   long double mantissa = 1;
@@ -51,9 +66,9 @@ struct WideFactor {
   double in_units_of(std::int64_t unit_exp2) const;
 };
 
-// The largest modulus of first - factor * second, for two mantissas of one plan. It is zero only if
-// they are equal.
-double largest_difference(ElementType element, const Path& first_file, const Path& second_file,
-                          WideFactor factor);
+// The largest modulus of first - factor * second, for one output in two results of a plan. It is
+// zero only if they are equal.
+double largest_difference(const ResultSummary& output, const Path& first_file,
+                          const Path& second_file, WideFactor factor);
 
 }  // namespace harrow

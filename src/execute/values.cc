@@ -4,7 +4,6 @@
 
 #include "base/error.h"
 #include "plan/geometry.h"
-#include "plan/liveness.h"
 #include "plan/memory_bound.h"
 
 namespace harrow {
@@ -44,7 +43,7 @@ Values::Values(const Program& program, Rank rank, const Deal& deal)
       pool_(replicated_bytes(program) + bytes(program.workspace_elements),
             bound_memory(program, deal.portion(rank)).blocked.total()),
       replicated_(program.values.size()),
-      kept_(kept_values(program)) {
+      lifetimes_(program) {
   for (ValueId value = 0; value < program.values.size(); ++value) {
     const Value& planned = program.values[value];
     replicated_[value].data =
@@ -93,11 +92,12 @@ void Values::compact() {
 
 std::vector<ValueId> Values::live_before(std::size_t operation) const {
   std::set<ValueId> live;
-  for (const Operation& done : std::span(program_.operations).first(operation)) {
+  for (std::size_t number = 0; number < operation; ++number) {
+    const Operation& done = program_.operations[number];
     for (ValueId input : inputs_of(done)) {
-      if (!kept(input)) live.erase(input);
+      if (!lifetimes_.outlives(input, number)) live.erase(input);
     }
-    live.insert(result_of(done));
+    for (ValueId result : results_of(done)) live.insert(result);
   }
   return {live.begin(), live.end()};
 }

@@ -8,6 +8,7 @@
 
 #include "base/pool.h"
 #include "plan/deal.h"
+#include "plan/liveness.h"
 #include "plan/program.h"
 #include "tensor/magnitude.h"
 
@@ -58,8 +59,12 @@ class Values {
   Share& start_share(ValueId value);
   Share& share(ValueId value) { return shares_.at(value); }
 
-  // Whether the value serves several slices, so that its user must leave it whole.
-  bool kept(ValueId value) const { return kept_[value]; }
+  // Says which operation is in hand.
+  void begin_operation(std::size_t number) { operation_ = number; }
+
+  // Whether the value serves other slices or later operations, so that this one must leave it
+  // whole.
+  bool kept(ValueId value) const { return lifetimes_.outlives(value, operation_); }
 
   // Its user has finished with it.
   void release(ValueId value);
@@ -81,7 +86,8 @@ class Values {
   Pool pool_;
   std::vector<Part> replicated_;
   std::unordered_map<ValueId, Share> shares_;
-  std::vector<bool> kept_;
+  Lifetimes lifetimes_;
+  std::size_t operation_ = 0;
 };
 
 }  // namespace harrow

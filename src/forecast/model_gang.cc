@@ -126,7 +126,7 @@ bool ModelGang::complete_operation() {
   }
   if (done.checkpoint_after) offer_checkpoint();
   enter_operation();
-  return done.checkpoint_after || (done.steps > 0 && program.values[result_of(done)].blocked());
+  return done.checkpoint_after || (done.steps > 0 && makes_blocks(program, done));
 }
 
 void ModelGang::offer_checkpoint() {

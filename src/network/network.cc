@@ -148,6 +148,12 @@ class NetworkBuilder {
 
 }  // namespace
 
+double count_elements(const Network& network, const Indices& axes) {
+  double elements = 1;
+  for (IndexId index : axes) elements *= static_cast<double>(network.sizes[index]);
+  return elements;
+}
+
 Network parse_network(std::string_view json, Allowance allowance) {
   allowance.spend_on_tokens(json, kSubject);
   NetworkBuilder builder(allowance);

@@ -24,7 +24,12 @@ struct Network {
   std::vector<std::string> labels;   // By index: what the user called it.
   // Real or complex doubles. It is real if no value has an imaginary part, whatever its type was.
   ElementType element = ElementType::kComplex128;
+  // The tensors that came in Fortran order, whose axes are listed here last to first.
+  std::vector<std::uint32_t> reversed;
 };
+
+// Of an array with these axes.
+double count_elements(const Network& network, const Indices& axes);
 
 // Reads {"inputs", "output", "size_dict"}. Labels are strings or integers; other keys are ignored.
 // Throws Refused, naming the tensor or the index at fault.

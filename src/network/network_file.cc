@@ -86,12 +86,6 @@ void check_shape(const Network& network, const Indices& axes, const NpyHeader& h
   }
 }
 
-double count_elements(const Network& network, const Indices& axes) {
-  double elements = 1;
-  for (IndexId index : axes) elements *= static_cast<double>(network.sizes[index]);
-  return elements;
-}
-
 using TakeValues = std::function<void(std::span<const Complex>)>;
 
 void read_values(const NpyHeader& header, const ByteSource& source, std::uint64_t elements,
@@ -192,6 +186,7 @@ Network unpack_network(const Path& npz, const Path& leaf_file, const NetworkLimi
   for (std::size_t tensor = 0; tensor < network.inputs.size(); ++tensor) {
     if (read_tensor(archive, network, tensor, [&](auto batch) { writer.append(batch); })) {
       std::ranges::reverse(network.inputs[tensor]);
+      network.reversed.push_back(tensor);
     }
     writer.end_tensor();
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/error.h"
+
 namespace harrow {
 
 std::vector<std::uint64_t> strides_in(const Modes& modes, const Modes& layout) {
@@ -45,12 +47,43 @@ std::vector<ValueId> inputs_of(const Operation& operation) {
     for (const Absorb& step : phase->steps) inputs.push_back(step.operand);
   } else if (const auto* multiply = std::get_if<Multiply>(&operation.action)) {
     inputs = {multiply->left, multiply->right};
+  } else if (const auto* gradient = std::get_if<Gradient>(&operation.action)) {
+    inputs = {gradient->phase.input, gradient->phase.result};
+    for (const Absorb& step : gradient->phase.steps) inputs.push_back(step.operand);
+  } else if (const auto* collect = std::get_if<Collect>(&operation.action)) {
+    inputs = {collect->adjoint};
   }
   return inputs;
 }
 
+std::vector<ValueId> results_of(const Operation& operation) {
+  if (std::holds_alternative<Collect>(operation.action)) return {};
+  const auto* gradient = std::get_if<Gradient>(&operation.action);
+  if (!gradient) return {result_of(operation)};
+  std::vector<ValueId> results = gradient->operand_adjoints;
+  if (gradient->input_adjoint) results.push_back(*gradient->input_adjoint);
+  return results;
+}
+
 ValueId result_of(const Operation& operation) {
-  return std::visit([](const auto& action) { return action.result; }, operation.action);
+  const auto only_result = [](const auto& action) -> ValueId {
+    if constexpr (requires { action.result; }) return action.result;
+    throw Bug("an operation has no single result");
+  };
+  return std::visit(only_result, operation.action);
+}
+
+bool makes_blocks(const Program& program, const Operation& operation) {
+  return std::ranges::any_of(results_of(operation),
+                             [&](ValueId id) { return program.values[id].blocked(); });
+}
+
+const Modes& worked_blocks(const Program& program, const Operation& operation) {
+  const auto& action = operation.action;
+  if (const auto* phase = std::get_if<Phase>(&action)) return phase->block_modes;
+  if (const auto* gradient = std::get_if<Gradient>(&action)) return gradient->phase.block_modes;
+  const auto* collect = std::get_if<Collect>(&action);
+  return program.values[collect ? collect->adjoint : result_of(operation)].block_modes;
 }
 
 bool has_multiply(const Program& program) {

@@ -35,9 +35,16 @@ class Projection {
   std::vector<Digit> digits_;  // Fastest first, with neighbours merged where strides allow.
 };
 
-// The values that an operation reads, and the one that it makes.
+// The values that an operation reads, and those that it makes.
 std::vector<ValueId> inputs_of(const Operation& operation);
+std::vector<ValueId> results_of(const Operation& operation);
+// Of a Load, a Phase or a Multiply, which make one.
 ValueId result_of(const Operation& operation);
+
+bool makes_blocks(const Program& program, const Operation& operation);
+
+// The block modes by which its work is shared out. With none, every member does all of it.
+const Modes& worked_blocks(const Program& program, const Operation& operation);
 
 bool has_multiply(const Program& program);
 

@@ -4,20 +4,18 @@
 
 namespace harrow {
 
-std::vector<bool> kept_values(const Program& program) {
-  std::vector<bool> kept(program.values.size());
-  for (std::size_t i = 0; i < program.invariant_operations; ++i) {
-    kept[result_of(program.operations[i])] = true;
-    for (ValueId input : inputs_of(program.operations[i])) kept[input] = false;
-  }
+Lifetimes::Lifetimes(const Program& program) : last_use_(program.values.size()) {
+  // The invariant operations count as having the longest period of all.
   std::vector<std::uint32_t> periods(program.values.size());
-  for (const Operation& operation : program.operations) {
-    periods[result_of(operation)] = operation.period;
+  for (std::uint32_t number = 0; number < program.operations.size(); ++number) {
+    const Operation& operation = program.operations[number];
+    const std::uint32_t period =
+        number < program.invariant_operations ? UINT32_MAX : operation.period;
+    for (ValueId result : results_of(operation)) periods[result] = period;
     for (ValueId input : inputs_of(operation)) {
-      if (periods[input] > operation.period) kept[input] = true;
+      last_use_[input] = periods[input] > period ? kKept : number;
     }
   }
-  return kept;
 }
 
 std::uint64_t count_block_pieces(const Value& value) {
@@ -36,14 +34,16 @@ std::uint64_t stored_elements(const Value& value) {
 }
 
 std::vector<double> live_elements(const Program& program) {
-  const std::vector<bool> kept = kept_values(program);
+  const Lifetimes lifetimes(program);
   const auto elements = [&](ValueId id) { return whole_elements(program.values[id]); };
   std::vector<double> after;
   after.reserve(program.operations.size());
   std::uint64_t live = 0;
   for (const Operation& operation : program.operations) {
-    live += elements(result_of(operation));
-    for (ValueId input : inputs_of(operation)) live -= kept[input] ? 0 : elements(input);
+    for (ValueId result : results_of(operation)) live += elements(result);
+    for (ValueId input : inputs_of(operation)) {
+      if (!lifetimes.outlives(input, after.size())) live -= elements(input);
+    }
     after.push_back(static_cast<double>(live));
   }
   return after;

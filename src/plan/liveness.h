@@ -8,9 +8,21 @@
 
 namespace harrow {
 
-// By value: whether it serves several slices, being read more often than it is made. Such a value
-// lives for ever; any other ends with the operation that reads it.
-std::vector<bool> kept_values(const Program& program);
+// A value ends with the last operation that reads it, unless it is *kept*. That is one which serves
+// several slices, being read more often than it is made, and so lives for ever.
+class Lifetimes {
+ public:
+  explicit Lifetimes(const Program& program);
+
+  bool kept(ValueId value) const { return last_use_[value] == kKept; }
+  // Whether it is still needed after that operation, which reads it.
+  bool outlives(ValueId value, std::size_t operation) const { return last_use_[value] > operation; }
+
+ private:
+  static constexpr std::uint32_t kKept = UINT32_MAX;
+
+  std::vector<std::uint32_t> last_use_;
+};
 
 // Of all its blocks together, with no rounding.
 std::uint64_t whole_elements(const Value& value);

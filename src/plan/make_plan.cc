@@ -50,6 +50,10 @@ void check_request(const Network& network, const ClusterProfile& profile,
     throw Refused("a gang of {} was asked for, but there are {} nodes", *options.gang_size,
                   profile.nodes);
   }
+  if (!options.environments.empty() && !network.output.empty()) {
+    throw Refused("environments are derivatives of a number, but the network has {} open indices",
+                  network.output.size());
+  }
   if (options.max_width && !(*options.max_width >= 0)) {
     throw Refused("max_width is {}, but no tensor has less than 2^0 elements", *options.max_width);
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "plan/backward/gradient_shape.h"
 #include "plan/geometry.h"
 #include "plan/liveness.h"
 #include "plan/multiply_geometry.h"
@@ -46,20 +47,20 @@ struct Holdings {
 class BlockedMemory {
  public:
   BlockedMemory(const Program& program, Portion portion)
-      : program_(program), portion_(portion), kept_(kept_values(program)) {}
+      : program_(program), portion_(portion), lifetimes_(program) {}
 
   // Calls `visit(number, holdings)` for each operation in turn.
   template <typename Visit>
-  void walk(Visit visit) const {
+  void walk(Visit visit) {
     Holding live;
-    for (std::size_t number = 0; number < program_.operations.size(); ++number) {
-      const Operation& operation = program_.operations[number];
+    for (number_ = 0; number_ < program_.operations.size(); ++number_) {
+      const Operation& operation = program_.operations[number_];
       for (ValueId input : inputs_of(operation)) live = live - consumed(input);
       Holdings holdings =
           std::visit([this](const auto& action) { return during(action); }, operation.action);
       holdings.waiting = live;
-      visit(number, holdings);
-      live = live + share(result_of(operation));
+      visit(number_, holdings);
+      for (ValueId result : results_of(operation)) live = live + share(result);
     }
   }
 
@@ -77,14 +78,29 @@ class BlockedMemory {
   Holding share(ValueId id) const {
     return block(id) * most_blocks(program_.values[id].block_modes);
   }
-  Holding consumed(ValueId id) const { return kept_[id] ? Holding{} : share(id); }
+  bool stays(ValueId id) const { return lifetimes_.outlives(id, number_); }
+  Holding consumed(ValueId id) const { return stays(id) ? Holding{} : share(id); }
 
   Holdings during(const Load& load) const { return {.worked = share(load.result)}; }
+
+  Holdings during(const Ones&) const { return {}; }
+  Holdings during(const Collect& collect) const { return {.worked = consumed(collect.adjoint)}; }
+
+  Holdings during(const Gradient& gradient) const {
+    const Holding read = consumed(gradient.phase.input) + consumed(gradient.phase.result);
+    const Holding made = gradient.input_adjoint ? share(*gradient.input_adjoint) : Holding{};
+    Holding worked{std::max(read.elements, made.elements), read.pieces + made.pieces};
+    // An operand's adjoint has a record for each choice of the block modes that it has.
+    for (ValueId id : gradient.operand_adjoints) {
+      worked.pieces += volume(shared_with(gradient.phase.block_modes, program_.values[id].modes));
+    }
+    return {.worked = worked};
+  }
 
   Holdings during(const Phase& phase) const {
     if (phase.block_modes.empty()) return {};
     const ExchangeShape exchange = exchange_shape(program_, phase);
-    const Holding in = kept_[phase.input] ? Holding{} : block(phase.input);
+    const Holding in = stays(phase.input) ? Holding{} : block(phase.input);
     const Holding out =
         Holding{round_up(volume(exchange.piece), kGrainElements), 1} * volume(exchange.cutting);
     const Value& result = program_.values[phase.result];
@@ -120,7 +136,8 @@ class BlockedMemory {
 
   const Program& program_;
   Portion portion_;
-  std::vector<bool> kept_;
+  Lifetimes lifetimes_;
+  std::size_t number_ = 0;  // Of the operation in hand.
 };
 
 template <typename T>
@@ -128,6 +145,12 @@ Bytes heap_bytes(const std::vector<T>& vector) {
   constexpr Bytes kHeader = 8, kAlignment = 16, kLeast = 32;  // Of glibc's allocator.
   if (vector.empty()) return 0;
   return std::max(kLeast, round_up(vector.size() * sizeof(T) + kHeader, kAlignment));
+}
+
+Bytes heap_bytes(const Phase& phase) {
+  Bytes bytes = heap_bytes(phase.block_modes) + heap_bytes(phase.steps);
+  for (const Absorb& step : phase.steps) bytes += heap_bytes(step.summed);
+  return bytes;
 }
 
 // The decoded plan, and the executor's record of each value. A leaf's axes take no more than its
@@ -142,10 +165,12 @@ Bytes plan_bytes(const Program& program) {
     if (const auto* load = std::get_if<Load>(&operation.action)) {
       bytes += sizeof(Indices) + sizeof(Load) + heap_bytes(program.values[load->result].modes);
     } else if (const auto* phase = std::get_if<Phase>(&operation.action)) {
-      bytes += heap_bytes(phase->block_modes) + heap_bytes(phase->steps);
-      for (const Absorb& step : phase->steps) bytes += heap_bytes(step.summed);
+      bytes += heap_bytes(*phase);
+    } else if (const auto* gradient = std::get_if<Gradient>(&operation.action)) {
+      bytes += heap_bytes(gradient->phase) + heap_bytes(gradient->operand_adjoints);
     }
   }
+  for (const Indices& axes : program.environments) bytes += 2 * sizeof axes + heap_bytes(axes);
   return bytes;
 }
 
@@ -155,8 +180,11 @@ MemoryBound bound_memory(const Program& program, Portion portion) {
   MemoryBound bound{.replicated = program.replicated_elements * size_of(program.element),
                     .workspace = program.workspace_elements * size_of(program.element),
                     .plan = plan_bytes(program),
-                    .packing = has_multiply(program) ? program.threads * kPackingBytesPerThread : 0,
+                    .packing = has_multiply(program) || !program.environments.empty()
+                                   ? program.threads * kPackingBytesPerThread
+                                   : 0,
                     .process = fixed_overhead(program.threads)};
+  if (!program.environments.empty()) bound.process += kGradientTableBytes + kGradientShapeBytes;
   if (!program.sliced.empty()) bound.process += kKeptRunTableBytes;
   BlockedMemory(program, portion).walk([&](std::size_t number, const Holdings& holdings) {
     bound.piece_records = std::max(bound.piece_records, holdings.pieces() * kPieceRecordBytes);
@@ -188,7 +216,11 @@ std::uint64_t needed_workspace(const Program& program) {
       needed = run_cost(run_shape(program, *phase), program.threads).workspace_elements;
     } else if (const auto* multiply = std::get_if<Multiply>(&operation.action)) {
       needed = block(multiply->left) + block(multiply->right) + block(multiply->result);
-    } else {
+    } else if (const auto* gradient = std::get_if<Gradient>(&operation.action)) {
+      needed = gradient_cost(program, gradient->phase).workspace_elements;
+    } else if (const auto* collect = std::get_if<Collect>(&operation.action)) {
+      if (program.values[collect->adjoint].blocked()) needed = block(collect->adjoint);
+    } else if (std::holds_alternative<Load>(operation.action)) {
       // A Load brings a scattered block together, and may then convert it to single precision.
       const ValueId loaded = result_of(operation);
       needed = (program.values[loaded].blocked() ? block(loaded) : 0) + block(loaded) / 2;

@@ -19,6 +19,7 @@ namespace harrow {
 //   Phase     max(n(phase) * max(in, out), n(result) * block of result) + window
 //             where `in` and `out` are a block before and after the run. The window is `out` when
 //             there is an exchange, else 0. Gathering needs n(phase) * max(in, out).
+//   Gradient  n(phase) * max(in + the adjoint that it reads, the adjoint that it makes)
 //   Multiply  all three values, and its window, but no less than a round needs at once
 struct BlockedBytes {
   Bytes worked = 0;      // The operation's own input and result.

@@ -46,8 +46,9 @@ struct PlanOptions {
   std::optional<SsaPath> path;  // The user's own order, which is then followed.
   Indices sliced;               // Indices that the user wants sliced.
   std::uint64_t min_slices = 1;
-  std::optional<double> max_width;  // log2 of the largest tensor that a slice may have.
-  std::optional<Rank> gang_size;    // Distribute over this many nodes, however small the job is.
+  std::optional<double> max_width;    // log2 of the largest tensor that a slice may have.
+  std::optional<Rank> gang_size;      // Distribute over this many nodes, however small the job is.
+  std::vector<Indices> environments;  // If they are wanted: see Program::environments.
 };
 
 struct SliceRange {

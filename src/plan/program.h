@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <variant>
 #include <vector>
 
@@ -23,7 +24,8 @@ inline constexpr std::uint64_t kGrainElements = 8;
 
 using ValueId = std::uint32_t;
 
-// A tensor that one operation makes and one later operation uses. Sliced modes are on no value.
+// A tensor that one operation makes and one later operation uses, or several of them in a program
+// for environments. Sliced modes are on no value.
 //
 // A replicated value is whole on every member, at a planned place. A blocked value is cut along
 // `block_modes`: the block numbered by their digits is held by Deal::owner(). Blocks are also what
@@ -85,8 +87,36 @@ struct Multiply {
   std::uint64_t window_elements = 0;
 };
 
+// The other three are for environments alone: see backward/differentiate.h. A value's *adjoint* is
+// the derivative of the network's value by it.
+
+// Fills a replicated value with 1.
+struct Ones {
+  ValueId result = 0;
+};
+
+// A phase backwards: from the adjoint of its result to those of its input and its operands. There
+// is no exchange, but the gang adds up the operands' adjoints. backward/gradient_shape.h has the
+// layouts.
+struct Gradient {
+  // The forward phase, except that `result` is read: it is the adjoint, with the phase's block
+  // modes.
+  Phase phase;
+  // With the phase's block modes. A phase that has some has a blocked input, or else a replicated
+  // scalar, whose adjoint is not wanted.
+  std::optional<ValueId> input_adjoint;
+  std::vector<ValueId> operand_adjoints;  // By step. Replicated.
+};
+
+// Adds the adjoint of a leaf, in this slice, to that leaf's environment in the range's sum. If it
+// is blocked, its blocks are in one piece.
+struct Collect {
+  ValueId adjoint = 0;
+  std::uint32_t leaf = 0;
+};
+
 struct Operation {
-  std::variant<Load, Phase, Multiply> action;
+  std::variant<Load, Phase, Multiply, Ones, Gradient, Collect> action;
   std::uint32_t steps = 0;        // Steps of the contraction tree that it completes.
   bool checkpoint_after = false;  // Live data is small here, compared with the neighbourhood.
   // Its result is the same for so many slices in a row, from each multiple of this number, and is
@@ -110,6 +140,10 @@ struct Program {
   // Has exactly the unsliced modes of the output, in any layout. It is made after the invariant
   // operations.
   ValueId result = 0;
+
+  // Empty unless it gives environments too. By leaf: its axes, in the order that the user gave
+  // them.
+  std::vector<Indices> environments;
 
   // The planned part of the pool: replicated values, then the workspace. The workspace serves every
   // run, and holds at least what needed_workspace() asks for the other operations.

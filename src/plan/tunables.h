@@ -20,6 +20,10 @@ inline constexpr Bytes kProcessBytes = 8 * MiB;
 // The tables of the current run, and of those that are kept from one slice to the next.
 inline constexpr Bytes kRunTableBytes = 256 * KiB;
 inline constexpr Bytes kKeptRunTableBytes = 1 * MiB;
+// Those of the runs that a Gradient keeps from one block to the next.
+inline constexpr Bytes kGradientTableBytes = 2 * MiB;
+// The shapes of its runs and products, for the longest phase.
+inline constexpr Bytes kGradientShapeBytes = 512 * KiB;
 // Buffers for leaves, captures and sums.
 inline constexpr Bytes kFileBufferBytes = 512 * KiB;
 // A compute thread's stack, as far as it is touched.
@@ -66,6 +70,11 @@ inline constexpr Seconds kExchangeLatency{300e-6};
 inline constexpr Seconds kOperationTime{1e-6};
 inline constexpr Seconds kRunTime{1e-6};
 inline constexpr Seconds kRunStepTime{0.2e-6};
+// A step of a Gradient is a run forward, one backward, and a product.
+inline constexpr double kRunsPerGradientStep = 3;
+// Adding an adjoint to its environment, which is done one element at a time.
+inline constexpr Seconds kCollectTime{10e-6};
+inline constexpr Seconds kCollectTimePerElement{20e-9};
 // Every member connects to every other, and fetches the job's files.
 inline constexpr Seconds kFormingTimePerMember{2e-3};
 // From the first loan to the result in the ledger, besides the gang's own time.

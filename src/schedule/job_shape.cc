@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "plan/geometry.h"
+#include "plan/liveness.h"
 #include "plan/memory_bound.h"
 #include "plan/tunables.h"
 #include "plan/work_scale.h"
@@ -17,11 +18,11 @@ namespace {
 std::uint64_t usual_blocks(const Program& program) {
   std::map<std::uint64_t, double> elements{{1, 0}};
   for (const Operation& operation : program.operations) {
-    const Value& result = program.values[result_of(operation)];
-    if (!result.blocked()) continue;
-    const auto* phase = std::get_if<Phase>(&operation.action);
-    const double size = static_cast<double>(volume(result.block_modes)) * volume(result.modes);
-    elements[volume(phase ? phase->block_modes : result.block_modes)] += size * operation.steps;
+    for (const ValueId id : results_of(operation)) {
+      if (!program.values[id].blocked()) continue;
+      const double size = whole_elements(program.values[id]);
+      elements[volume(worked_blocks(program, operation))] += size * operation.steps;
+    }
   }
   return std::ranges::max_element(elements, {}, [](auto& entry) { return entry.second; })->first;
 }

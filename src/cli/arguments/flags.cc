@@ -29,6 +29,8 @@ void add_format(CLI::App& flags, Format& format) {
 void add_output(CLI::App& flags, ResultOutput& output) {
   add_format(flags, output.format);
   flags.add_option("--out", output.npy_file, "Save the result's mantissa in this .npy file");
+  flags.add_option("--out-environments", output.environments_file,
+                   "Save the value with all environments in this file");
 }
 
 void add_network(CLI::App& flags, Path& network, const char* help) {
@@ -49,6 +51,8 @@ void add_plan_request(CLI::App& flags, PlanRequest& request) {
   add_positive(flags, "--min-slices", request.min_slices, "Make at least this many slices");
   flags.add_option("--max-width", request.max_width, "log2 of the largest tensor in a slice");
   add_positive(flags, "--gang-size", request.gang_size, "Give each slice this many nodes");
+  flags.add_flag("--environments", request.environments,
+                 "Also give the value's derivative by every tensor");
   flags.add_option("--planning-seconds", request.planning_seconds, "The planner's budget");
   flags.add_option("--seed", request.seed, "The planner's seed");
   flags.add_option_function<std::string>("--objective", set_objective, "What plans are ranked by")

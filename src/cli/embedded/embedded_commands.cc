@@ -59,7 +59,8 @@ JobStatus run_plan(const Plan& plan, const ClusterProfile& profile, const Path& 
   job.result = {.shape = result.summary.shape,
                 .exp2 = result.summary.exp2,
                 .accuracy = result.accuracy,
-                .element = result.summary.element};
+                .element = result.summary.element,
+                .environments = result.summary.environments.size()};
   job.ended_at = wall_now();
   return job;
 }

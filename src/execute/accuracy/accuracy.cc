@@ -10,6 +10,7 @@
 #include "execute/accuracy/perturbation.h"
 #include "execute/accuracy/rounding_mode.h"
 #include "execute/accuracy/tunables.h"
+#include "execute/environments.h"
 
 namespace harrow {
 namespace {
@@ -30,6 +31,42 @@ ResultSummary add_up(const Plan& plan, std::uint32_t run, const RunSums& sums, c
   const SumFiles files = sums(run);
   const RoundingMode mode(plan.checks.runs[run]);
   return assemble_result(plan, files, file);
+}
+
+// Each output of a later run with that of `first`, and in its units.
+std::vector<Comparison> compare_outputs(const Plan& plan, const ResultSummary& first,
+                                        const Path& first_file, std::uint32_t run,
+                                        const ResultSummary& second, const Path& second_file) {
+  const WideFactor inverse = inverse_of_leaf_factors(plan, run);
+  std::vector<Comparison> comparisons;
+  for (std::size_t i = 0; i < first.outputs(); ++i) {
+    const ResultSummary &ours = first.output(i), &theirs = second.output(i);
+    WideFactor factor{inverse.mantissa, inverse.exp2 + theirs.exp2 - ours.running.exp2};
+    // An environment does not contain its own leaf.
+    if (i > 0 && is_perturbed(plan.checks.runs[run])) factor.mantissa *= leaf_factor(run, i - 1);
+    const WideFactor lost{factor.mantissa * theirs.running.underflow,
+                          factor.exp2 + theirs.running.exp2 - theirs.exp2};
+    comparisons.push_back(
+        {largest_difference(ours, first_file, second_file, factor), lost.in_units_of(0)});
+  }
+  check_result_file(second, second_file);
+  return comparisons;
+}
+
+// A job goes on while any output is in doubt, and ends with the accuracy of the worst.
+Conclusion judge_outputs(const Checks& checks, const std::vector<Evidence>& evidence,
+                         ResultSummary answer, const Path& result_file) {
+  std::vector<Accuracy> accuracies;
+  for (const Evidence& of_output : evidence) {
+    const AccuracyVerdict verdict = weigh(checks, of_output);
+    if (std::holds_alternative<NextRun>(verdict)) return {std::move(answer), verdict};
+    accuracies.push_back(std::get<Accuracy>(verdict));
+  }
+  if (!answer.environments.empty()) append_output_table(result_file, accuracies, answer);
+  const auto badness = [](const Accuracy& accuracy) {
+    return std::pair(accuracy.inexactness != Inexactness::kNone, accuracy.error_estimate);
+  };
+  return {std::move(answer), std::ranges::max(accuracies, {}, badness)};
 }
 
 }  // namespace
@@ -67,43 +104,44 @@ void keep_runs(Checks& checks, std::uint32_t most) {
 Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_runs,
                     const RunSums& sums, const Path& result_file, const Path& scratch_file) {
   const std::vector<Rounding>& roundings = plan.checks.runs;
-  Evidence evidence{.runs = std::vector<std::uint32_t>(plan.checks.first_runs)};
-  std::iota(evidence.runs.begin(), evidence.runs.end(), 0);
-  evidence.runs.insert(evidence.runs.end(), further_runs.begin(), further_runs.end());
+  std::vector<std::uint32_t> runs(plan.checks.first_runs);
+  std::iota(runs.begin(), runs.end(), 0);
+  runs.insert(runs.end(), further_runs.begin(), further_runs.end());
   const auto made = [&](Rounding rounding) {
-    return evidence.runs |
+    return runs |
            std::views::filter([&, rounding](auto run) { return roundings.at(run) == rounding; });
   };
-  // With the result of `first`, which is in `result_file`, and in its units.
   const auto compare = [&](const ResultSummary& first, std::uint32_t run) {
-    const ResultSummary second = add_up(plan, run, sums, scratch_file);
-    WideFactor factor = inverse_of_leaf_factors(plan, run);
-    factor.exp2 += second.exp2 - first.running.exp2;
-    const double difference = largest_difference(first.element, result_file, scratch_file, factor);
-    check_result_file(second, scratch_file);
-    const WideFactor lost{factor.mantissa * second.running.underflow,
-                          factor.exp2 + second.running.exp2 - second.exp2};
-    return Comparison{difference, lost.in_units_of(0)};
+    return compare_outputs(plan, first, result_file, run, add_up(plan, run, sums, scratch_file),
+                           scratch_file);
   };
 
   // The enclosure comes first, so that the answer is what stays in `result_file`.
-  std::optional<WideFactor> width;
+  std::vector<WideFactor> widths;
   if (auto downward = made(Rounding::kDownward); !downward.empty()) {
     const ResultSummary upper = add_up(plan, made(Rounding::kUpward).front(), sums, result_file);
-    width = {compare(upper, downward.front()).distance, upper.running.exp2};
+    for (const Comparison& gap : compare(upper, downward.front())) {
+      widths.push_back({gap.distance, upper.output(widths.size()).running.exp2});
+    }
     check_result_file(upper, result_file);
   }
-  const ResultSummary answer = add_up(plan, 0, sums, result_file);
-  evidence.largest = answer.largest;
-  evidence.running = answer.running;
-  if (width) evidence.enclosure = width->in_units_of(answer.running.exp2);
+  ResultSummary answer = add_up(plan, 0, sums, result_file);
+  std::vector<Evidence> evidence(answer.outputs());
+  for (std::size_t i = 0; i < evidence.size(); ++i) {
+    const ResultSummary& output = answer.output(i);
+    evidence[i] = {.runs = runs, .largest = output.largest, .running = output.running};
+    if (!widths.empty()) evidence[i].enclosure = widths[i].in_units_of(output.running.exp2);
+  }
   for (const std::uint32_t run : made(Rounding::kPerturbed)) {
-    evidence.distances.push_back(compare(answer, run).distance);
+    const std::vector<Comparison> found = compare(answer, run);
+    for (std::size_t i = 0; i < found.size(); ++i)
+      evidence[i].distances.push_back(found[i].distance);
   }
-  if (evidence.distances.empty() && plan.checks.assurance == Assurance::kMeasured) {
-    evidence.single = compare(answer, made(Rounding::kSingle).front());
+  if (evidence[0].distances.empty() && plan.checks.assurance == Assurance::kMeasured) {
+    const std::vector<Comparison> found = compare(answer, made(Rounding::kSingle).front());
+    for (std::size_t i = 0; i < found.size(); ++i) evidence[i].single = found[i];
   }
-  return {answer, weigh(plan.checks, evidence)};
+  return judge_outputs(plan.checks, evidence, std::move(answer), result_file);
 }
 
 }  // namespace harrow

@@ -41,6 +41,7 @@ bool all_non_negative(const Path& leaf_file) {
 }
 
 double rounding_bound(const Plan& plan) {
+  if (!plan.program.environments.empty()) return INFINITY;  // Their sums are far too long.
   double roundings = plan.slices_per_range + plan.ranges();
   for (const Operation& operation : plan.program.operations) {
     roundings += roundings_in(plan.program, operation);

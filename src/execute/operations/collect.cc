@@ -1,5 +1,6 @@
 #include "execute/operations/collect.h"
 
+#include "execute/environments.h"
 #include "execute/transfers.h"
 
 namespace harrow {
@@ -45,10 +46,36 @@ void add_to_sum(Context& context, const SumLayout& layout, RangeSum& sum, std::u
   }
 }
 
+void collect_output(Context& context, const SumLayout& layout, std::size_t output, ValueId id,
+                    std::uint64_t slice, RangeSum* sum) {
+  const Value& value = context.program.values[id];
+  Values& values = context.values;
+  if (!sum) {
+    if (value.blocked()) send_blocks(context, values.share(id));
+    return values.release(id);
+  }
+  const OutputAdder adder(context.plan, context.modes_by_index, layout, output, value, slice);
+  const std::uint64_t blocks = volume(value.block_modes);
+  for (std::uint64_t block = 0; block < blocks; ++block) {
+    const Rank owner = context.deal.owner(block, blocks);
+    const Part part = value.blocked() ? fetch_block(context, values.share(id), block, owner).front()
+                                      : values.replicated(id);
+    adder.add(block, values.element(), part, *sum);
+    context.supervisor.check_alive();
+  }
+  values.release(id);
+}
+
 }  // namespace
+
+void collect_environment(Context& context, const SumLayout& layout, const Collect& collect,
+                         std::uint64_t slice, RangeSum* sum) {
+  collect_output(context, layout, collect.leaf + 1, collect.adjoint, slice, sum);
+}
 
 void collect_result(Context& context, const SumLayout& layout, std::uint64_t slice, RangeSum* sum) {
   const ValueId result = context.program.result;
+  if (layout.has_environments()) return collect_output(context, layout, 0, result, slice, sum);
   const Value& value = context.program.values[result];
   std::uint64_t chunk = layout.first_chunk(slice);
   if (!value.blocked()) {

@@ -10,4 +10,8 @@ namespace harrow {
 // at a time, so the output need not fit one node.
 void collect_result(Context& context, const SumLayout& layout, std::uint64_t slice, RangeSum* sum);
 
+// Likewise for what a slice adds to one leaf's environment.
+void collect_environment(Context& context, const SumLayout& layout, const Collect& collect,
+                         std::uint64_t slice, RangeSum* sum);
+
 }  // namespace harrow

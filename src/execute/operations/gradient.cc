@@ -85,8 +85,8 @@ class BackwardPhase {
   }
 
   void go_backward(std::uint64_t block) {
-    Part adjoint =
-        take_block(shape_.last_adjoint, phase_.result, block, shape_.adjoint_offsets[tape_.size() % 2]);
+    Part adjoint = take_block(shape_.last_adjoint, phase_.result, block,
+                              shape_.adjoint_offsets[tape_.size() % 2]);
     for (std::size_t i = tape_.size(); i-- > 0;) {
       Part& sum = operands_[i].adjoint[operands_[i].part(block)];
       add_product(shape_.steps[i].product, tape_[i], adjoint, sum, context_.workers);

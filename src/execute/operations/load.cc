@@ -180,8 +180,7 @@ std::vector<Target> make_targets(Context& context, ValueId result, const ArrayMa
 
 }  // namespace
 
-Loader::Loader(Context& context, const Path& leaf_file)
-    : context_(context), reader_(leaf_file), modes_by_index_(context.program) {
+Loader::Loader(Context& context, const Path& leaf_file) : context_(context), reader_(leaf_file) {
   if (reader_.tensors() != context.plan.network.inputs.size()) {
     throw Corrupt("{} holds {} tensors, but the plan has {}", leaf_file.string(), reader_.tensors(),
                   context.plan.network.inputs.size());
@@ -193,7 +192,8 @@ void Loader::load(const Load& load, std::uint64_t slice, std::uint32_t run) {
   Part& part = context_.values.replicated(load.result);
   if (cache_.fetch(load.leaf, slice, part)) return;
 
-  const ArrayMap map(context_.plan, modes_by_index_, context_.plan.network.inputs[load.leaf]);
+  const ArrayMap map(context_.plan, context_.modes_by_index,
+                     context_.plan.network.inputs[load.leaf]);
   read(load, map, slice, run);
   const Value& value = context_.program.values[load.result];
   const Modes own = shared_with(context_.program.sliced, map.modes());

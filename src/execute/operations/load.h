@@ -24,7 +24,6 @@ class Loader {
 
   Context& context_;
   LeafReader reader_;
-  ModesByIndex modes_by_index_;
   LeafCache cache_;
   std::uint32_t cached_run_ = 0;
 };

@@ -189,6 +189,8 @@ struct JobResult {
   Accuracy accuracy;
   Content mantissa;  // Row-major.
   ElementType element = ElementType::kComplex128;
+  // So many follow the mantissa: see docs/formats/environments.md. `accuracy` is then the worst.
+  std::uint64_t environments = 0;
 };
 
 // Written once.

@@ -7,6 +7,7 @@
 #include "node/accept/planning_mark.h"
 #include "node/accept/prepare_job.h"
 #include "node/accept/profile.h"
+#include "node/tunables.h"
 
 namespace harrow {
 namespace {
@@ -60,7 +61,7 @@ NewJob JobPlanner::prepare(const Upload& upload, const Submission& submission, c
   mark.require_fair_share(census.live.caps.size());
   PlanningMemory memory(config_, parts_.gang_memory, stop);
   Network given = unpack(upload, folder / kLeafFile, census, memory);
-  make_room_to_plan(given, census, memory);
+  make_room_to_plan(given, submission.plan, census, memory);
 
   const auto began = Clock::now();
   const Planning planning{
@@ -108,9 +109,10 @@ Network JobPlanner::unpack(const Upload& upload, const Path& leaf_file, const Cl
 }
 
 // Throws TooLarge if only a larger node could plan it, and Refused if none could.
-void JobPlanner::make_room_to_plan(const Network& network, const ClusterCensus& census,
-                                   PlanningMemory& memory) const {
-  const Bytes need = planning_need(network);
+void JobPlanner::make_room_to_plan(const Network& network, const PlanRequest& request,
+                                   const ClusterCensus& census, PlanningMemory& memory) const {
+  const Bytes need =
+      planning_need(network) * (request.environments ? kEnvironmentPlanningFactor : 1);
   if (need > memory.largest_size()) {
     const Bytes cap = std::max(config_.memory_cap, census.known.caps.back());
     const bool fits_another = need <= most_planning_memory(cap);

@@ -29,8 +29,8 @@ class JobPlanner {
  private:
   Network unpack(const Upload& upload, const Path& leaf_file, const ClusterCensus& census,
                  PlanningMemory& memory) const;
-  void make_room_to_plan(const Network& network, const ClusterCensus& census,
-                         PlanningMemory& memory) const;
+  void make_room_to_plan(const Network& network, const PlanRequest& request,
+                         const ClusterCensus& census, PlanningMemory& memory) const;
   Plan plan_job(const Network& network, const Submission& submission, const ClusterCensus& census,
                 const PlanningMemory& memory);
 

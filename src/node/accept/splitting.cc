@@ -10,7 +10,7 @@ namespace {
 // Such requests speak of the network as the user gave it.
 bool shapes_the_plan(const PlanRequest& request) {
   return request.path || !request.sliced_indices.empty() || request.min_slices > 1 ||
-         request.max_width || request.gang_size;
+         request.max_width || request.gang_size || request.environments;
 }
 
 // No further run can see what a split has rounded away, so a checked job splits only exactly.

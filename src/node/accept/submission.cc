@@ -119,6 +119,8 @@ void set_plan_option(PlanRequest& plan, const Option& option) {
     plan.max_width = option.number();
   } else if (option.name == "gang_size") {
     plan.gang_size = option.integer<Rank>(1);
+  } else if (option.name == "environments") {
+    plan.environments = option.flag();
   } else {
     throw Refused("there is no option '{:.60}'; docs/openapi.yaml lists them", option.name);
   }
@@ -184,6 +186,11 @@ PlanOptions plan_options(const PlanRequest& request, const Network& network) {
     }
     options.sliced.push_back(found - network.labels.begin());
   }
+  if (request.environments) {
+    options.environments = network.inputs;
+    for (const std::uint32_t tensor : network.reversed)
+      std::ranges::reverse(options.environments[tensor]);
+  }
   return options;
 }
 
@@ -205,7 +212,8 @@ std::string format_submission(const Submission& submission) {
                      {"sliced_indices", plan.sliced_indices},
                      {"min_slices", plan.min_slices},
                      {"max_width", or_null(plan.max_width)},
-                     {"gang_size", or_null(plan.gang_size)}};
+                     {"gang_size", or_null(plan.gang_size)},
+                     {"environments", plan.environments}};
   return options.dump();
 }
 

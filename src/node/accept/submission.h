@@ -20,6 +20,7 @@ struct PlanRequest {
   std::uint64_t min_slices = 1;
   std::optional<double> max_width;
   std::optional<Rank> gang_size;
+  bool environments = false;
 };
 
 struct Submission {

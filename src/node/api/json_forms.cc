@@ -119,7 +119,8 @@ json stored_result_json(const JobStatus& job) {
   result["number"] = nullptr;
   if (!blob && job.result->shape.empty()) {
     Complex number;
-    std::memcpy(static_cast<void*>(&number), bytes.data(), std::min(bytes.size(), sizeof number));
+    std::memcpy(static_cast<void*>(&number), bytes.data(),
+                std::min<Bytes>(bytes.size(), size_of(job.result->element)));
     result["number"] = {number.real(), number.imag()};
   }
   return result;
@@ -162,6 +163,7 @@ json result_json(const JobStatus& job) {
   const bool inexact = accuracy.inexactness != Inexactness::kNone;
   return {{"shape", result.shape},
           {"dtype", is_real(result.element) ? "float64" : "complex128"},
+          {"environments", result.environments},
           {"exp2", result.exp2},
           {"error_estimate", accuracy.error_estimate},
           {"log2_error", accuracy.log2_error},

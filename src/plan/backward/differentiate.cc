@@ -10,6 +10,8 @@
 #include "plan/liveness.h"
 #include "plan/memory_bound.h"
 #include "plan/multiply_geometry.h"
+#include "plan/tunables.h"
+#include "tensor/simd/product.h"
 
 namespace harrow::backward {
 namespace {
@@ -71,7 +73,8 @@ class Differentiator {
     copy.result = adjoint_of(phase.result, phase.block_modes);
     copy.input = replay_.copy_of(phase.input);
     for (Absorb& step : copy.steps) step.operand = replay_.copy_of(step.operand);
-    const bool input_is_operand = !phase.block_modes.empty() && !forward_.values[phase.input].blocked();
+    const bool input_is_operand =
+        !phase.block_modes.empty() && !forward_.values[phase.input].blocked();
     if (input_is_operand) make_input_an_operand(copy);
 
     const GradientShape shape = gradient_shape(program_, copy, program_.element);
@@ -188,7 +191,8 @@ Program differentiate_within(const Program& forward, Rank gang_size, double room
   const double most_operations = kMostGrowth * forward.operations.size();
   for (;; room = 1.5 * room + kGrainElements) {
     const double most = std::isinf(room) ? INFINITY : most_operations;
-    if (auto program = Differentiator(forward, gang_size, room).run(most)) return *std::move(program);
+    if (auto program = Differentiator(forward, gang_size, room).run(most))
+      return *std::move(program);
   }
 }
 
@@ -211,7 +215,8 @@ double working_bytes(const Program& forward, Rank gang_size) {
   }
   const MemoryBound bound = bound_memory(forward, gang_size);
   return bound.total() + bound.blocked.worked + bound.blocked.waiting + bound.replicated +
-         bound.piece_records + (kTypicalGrowth - 1) * bound.plan + kGradientBytes +
+         bound.piece_records + (kTypicalGrowth - 1) * bound.plan + kGradientTableBytes +
+         forward.threads * kPackingBytesPerThread +
          (workspace - forward.workspace_elements) * size_of(forward.element);
 }
 

@@ -1,6 +1,6 @@
 // From a program for a network's value to one that also gives every leaf's *environment*: the
-// value's derivative by that leaf. This is reverse-mode differentiation. The derivative by any value
-// is called its *adjoint*, and the operations are visited last to first:
+// value's derivative by that leaf. This is reverse-mode differentiation. The derivative by any
+// value is called its *adjoint*, and the operations are visited last to first:
 //
 //   forward                         backward
 //   the result                      its adjoint is 1

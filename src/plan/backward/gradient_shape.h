@@ -31,7 +31,7 @@ struct GradientStep {
 // Offsets are in elements of the workspace.
 struct GradientShape {
   std::vector<GradientStep> steps;
-  RunShape last_adjoint;            // Brings the block of the result's adjoint into its layout.
+  RunShape last_adjoint;             // Brings the block of the result's adjoint into its layout.
   std::uint64_t adjoint_offsets[2];  // T'[i] is at the one numbered i % 2.
   std::uint64_t runs_offset = 0;     // The rest is the runs' own.
 };

@@ -2,9 +2,10 @@
 // seldom all fit, so some are kept as *snapshots* and the others are computed again from those.
 //
 // Snapshots are spaced as in Griewank's binomial checkpointing: with room for s of them, and each
-// step made at most r times, a chain of C(s + r, r) steps can be reversed. For example, 10 snapshots
-// reverse 286 rows of a lattice in three forward sweeps. Our steps differ in size, so a chain's
-// length is counted in the memory of its values, and each snapshot moves to the narrowest place nearby.
+// step made at most r times, a chain of C(s + r, r) steps can be reversed. For example, 10
+// snapshots reverse 286 rows of a lattice in three forward sweeps. Our steps differ in size, so a
+// chain's length is counted in the memory of its values, and each snapshot moves to the narrowest
+// place nearby.
 #pragma once
 
 #include <optional>
@@ -42,9 +43,9 @@ class Replay {
   const Program& forward_;
   Program& target_;
   Rank gang_size_;
-  double room_;                         // That is free.
-  std::vector<std::uint32_t> maker_;    // By value: the operation that makes it,
-  std::vector<std::uint32_t> user_;     // and the one that uses it.
+  double room_;                       // That is free.
+  std::vector<std::uint32_t> maker_;  // By value: the operation that makes it,
+  std::vector<std::uint32_t> user_;   // and the one that uses it.
   std::vector<std::optional<ValueId>> held_;
 };
 

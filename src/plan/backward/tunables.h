@@ -1,14 +1,23 @@
 // Figures that steer the planning of environments. None of them affects a result.
 #pragma once
 
+#include <cstdint>
+
 namespace harrow::backward {
 
 // A snapshot may move by this share of its distance from the last one, to a narrower place.
 inline constexpr double kSnapshotLeeway = 0.3;
 
 // A program for environments has at most this many times the forward one's operations. Every member
-// holds it, and with more repeats the job would take too long anyway. It asks for more nodes instead.
+// holds it, and with more repeats the job would take too long anyway. It asks for more nodes
+// instead.
 inline constexpr double kMostGrowth = 8;
+
+// For a guess at the room that is left for snapshots: the usual such growth, the blocks that a
+// Gradient holds beside its tape, and the share of the remainder that is safe to plan on.
+inline constexpr double kTypicalGrowth = 5;
+inline constexpr std::uint64_t kBlocksBesideTape = 4;
+inline constexpr double kSnapshotShare = 0.9;
 
 // Its gang is first sized for so many of the widest tensor: the running one, its adjoint, the tape
 // of a block, and a few snapshots.

@@ -108,7 +108,7 @@ void check_periods(const Network& network, const Program& program) {
                 (i == program.invariant_operations ||
                  program.operations[i - 1].period % operation.period == 0),
             "a period does not divide the one before");
-    require(operation.period == 1 || !program.values[result_of(operation)].blocked(),
+    require(operation.period == 1 || !makes_blocks(program, operation),
             "a blocked value has a period");
     if (const auto* load = std::get_if<Load>(&operation.action)) {
       require(longest_period(program, network.inputs[load->leaf]) % operation.period == 0,
@@ -124,10 +124,13 @@ void check_places(const Program& program) {
       "the pool is too large");
   require(program.workspace_elements >= needed_workspace(program), "the workspace is too small");
 
-  const std::vector<bool> kept = kept_values(program);
+  const Lifetimes lifetimes(program);
   std::map<std::uint64_t, std::uint64_t> live;  // From begin to end.
-  for (const Operation& operation : program.operations) {
-    if (const Value& value = program.values[result_of(operation)]; !value.blocked()) {
+  for (std::size_t number = 0; number < program.operations.size(); ++number) {
+    const Operation& operation = program.operations[number];
+    for (ValueId result : results_of(operation)) {
+      const Value& value = program.values[result];
+      if (value.blocked()) continue;
       const std::uint64_t end = value.offset + stored_elements(value);
       require(value.offset % kGrainElements == 0 && value.offset < end &&
                   end <= program.replicated_elements,
@@ -138,11 +141,20 @@ void check_places(const Program& program) {
       live[value.offset] = end;
     }
     for (ValueId input : inputs_of(operation)) {
-      if (!program.values[input].blocked() && !kept[input]) {
+      if (!program.values[input].blocked() && !lifetimes.outlives(input, number)) {
         live.erase(program.values[input].offset);
       }
     }
   }
+}
+
+void check_environments(const Network& network, const Program& program) {
+  if (program.environments.empty()) return;
+  require(network.output.empty(), "a network with open indices has environments");
+  require(std::ranges::equal(program.environments, network.inputs, std::ranges::is_permutation),
+          "an environment is not shaped like its leaf");
+  require(program.invariant_operations == 0 && program.operations.front().period == 1,
+          "slices share work in a program for environments");
 }
 
 void check_prediction(const Prediction& prediction) {
@@ -199,6 +211,7 @@ void check_plan(const Plan& plan) {
     require(operation.seconds >= 0 && std::isfinite(operation.seconds), "a time is not a number");
   }
   check_runs(plan.checks);
+  check_environments(plan.network, program);
   check_operations(plan.network, program);
   check_periods(plan.network, program);
   check_places(program);

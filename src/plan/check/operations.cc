@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "plan/backward/gradient_shape.h"
 #include "plan/check/rules.h"
 #include "plan/geometry.h"
 
@@ -14,7 +15,9 @@ Modes all_modes(const Value& value) {
   return followed_by(value.block_modes, value.modes);
 }
 
-// Runs the program on modes alone.
+// Runs the program on modes alone. One for environments repeats work and reads values more than
+// once, so there it shows only that each operation is well formed, and not that they make up the
+// network.
 class Walk {
  public:
   Walk(const Network& network, const Program& program)
@@ -23,7 +26,9 @@ class Walk {
         modes_of_index_(network.sizes.size()),
         holders_(program.modes.size()),
         loaded_(network.inputs.size()),
-        states_(program.values.size(), State::kUnmade) {
+        collected_(network.inputs.size()),
+        states_(program.values.size(), State::kUnmade),
+        is_tree_(program.environments.empty()) {
     for (Mode mode : program.modes) modes_of_index_[program.origins[mode.id].index].push_back(mode);
     for (const Indices& axes : network.inputs) hold(unsliced(modes_on(axes)));
     hold(unsliced(modes_on(network.output)));
@@ -33,12 +38,18 @@ class Walk {
     for (std::size_t i = 0; i < program_.operations.size(); ++i) {
       const Operation& operation = program_.operations[i];
       invariant_ = i < program_.invariant_operations;
+      std::vector<ValueId> inputs = inputs_of(operation);
+      std::ranges::sort(inputs);
+      require(std::ranges::adjacent_find(inputs) == inputs.end(), "a value is used twice at once");
       const std::size_t steps =
           std::visit([this](const auto& action) { return check(action); }, operation.action);
       require(operation.steps == steps, "an operation miscounts its steps");
     }
-    require(program_.result == result_of(program_.operations.back()),
+    require(!is_tree_ || program_.result == result_of(program_.operations.back()),
             "the result is not made last");
+    require(program_.result >= states_.size() || states_[program_.result] != State::kUsed,
+            "the result is used");
+    require(is_tree_ || std::ranges::count(collected_, false) == 0, "an environment is missing");
     require(same_set(all_modes(use(program_.result)), unsliced(modes_on(network_.output))),
             "the result does not have the output's modes");
     require(std::ranges::count(loaded_, false) == 0, "a leaf is never loaded");
@@ -67,7 +78,10 @@ class Walk {
     return program_.values[id];
   }
 
-  const Value& use(ValueId id) { return change(id, State::kLive, State::kUsed); }
+  const Value& use(ValueId id) {
+    const bool again = !is_tree_ && id < states_.size() && states_[id] == State::kUsed;
+    return change(id, again ? State::kUsed : State::kLive, State::kUsed);
+  }
   const Value& make(ValueId id) { return change(id, State::kUnmade, State::kLive); }
 
   // Two tensors become one.
@@ -79,7 +93,7 @@ class Walk {
   Modes sum(const Modes& modes, const Modes& summed) {
     for (Mode mode : summed) {
       require(contains(modes, mode), "a mode is summed where it is not");
-      require(holders_[mode.id] == 1, "a mode is summed while another tensor has it");
+      require(!is_tree_ || holders_[mode.id] == 1, "a mode is summed while another tensor has it");
       holders_[mode.id] = 0;
     }
     return without(modes, summed);
@@ -87,7 +101,8 @@ class Walk {
 
   // Each returns its steps of the tree.
   std::size_t check(const Load& load) {
-    require(load.leaf < loaded_.size() && !loaded_[load.leaf], "a leaf is unknown or loaded twice");
+    require(load.leaf < loaded_.size() && !(is_tree_ && loaded_[load.leaf]),
+            "a leaf is unknown or loaded twice");
     loaded_[load.leaf] = true;
     const Modes whole = modes_on(network_.inputs[load.leaf]);
     const Modes modes = unsliced(whole);
@@ -101,6 +116,12 @@ class Walk {
   }
 
   std::size_t check(const Phase& phase) {
+    check_exchange(phase, check_steps(phase));
+    return phase.steps.size();
+  }
+
+  // Returns the modes that remain.
+  Modes check_steps(const Phase& phase) {
     check_modes(program_, phase.block_modes);
     const Value& input = use(phase.input);
     require(!input.blocked() || input.block_modes == phase.block_modes,
@@ -117,8 +138,7 @@ class Walk {
       check_modes(program_, running);
     }
     require(without(phase.block_modes, running).empty(), "a block mode is on no tensor");
-    check_exchange(phase, running);
-    return phase.steps.size();
+    return running;
   }
 
   void check_exchange(const Phase& phase, const Modes& running) {
@@ -164,12 +184,58 @@ class Walk {
     return 1;
   }
 
+  std::size_t check(const Ones& ones) {
+    require(!is_tree_ && !make(ones.result).blocked(), "ones are blocked, or out of place");
+    return 0;
+  }
+
+  std::size_t check(const Gradient& gradient) {
+    const Phase& phase = gradient.phase;
+    require(
+        !is_tree_ && !phase.steps.empty() && gradient.operand_adjoints.size() == phase.steps.size(),
+        "a gradient has the wrong steps, or is out of place");
+    const Modes running = check_steps(phase);
+    const Value &input = program_.values[phase.input], &adjoint = use(phase.result);
+    require(adjoint.block_modes == phase.block_modes && same_set(all_modes(adjoint), running),
+            "a gradient starts from the wrong adjoint");
+    require(
+        gradient.input_adjoint ? input.block_modes == phase.block_modes : all_modes(input).empty(),
+        "a gradient's input is not cut like its phase");
+
+    const GradientShape shape = gradient_shape(program_, phase, program_.element);
+    const auto make_as = [&](ValueId id, const Modes& block_modes, const Modes& modes) {
+      const Value& made = make(id);
+      require(made.block_modes == block_modes && made.modes == modes && made.piece_modes == 0,
+              "an adjoint has the wrong layout");
+    };
+    if (gradient.input_adjoint) {
+      make_as(*gradient.input_adjoint, phase.block_modes, shape.steps.front().backward.output);
+    }
+    for (std::size_t i = 0; i < shape.steps.size(); ++i) {
+      make_as(gradient.operand_adjoints[i], {}, shape.steps[i].operand_adjoint);
+    }
+    return phase.steps.size();
+  }
+
+  std::size_t check(const Collect& collect) {
+    require(!is_tree_ && collect.leaf < collected_.size() && !collected_[collect.leaf],
+            "an environment is unknown or collected twice");
+    collected_[collect.leaf] = true;
+    const Value& adjoint = use(collect.adjoint);
+    require(adjoint.piece_modes == 0 &&
+                without(all_modes(adjoint), modes_on(network_.inputs[collect.leaf])).empty(),
+            "an adjoint is not of its leaf, or is in pieces");
+    return 0;
+  }
+
   const Network& network_;
   const Program& program_;
   std::vector<Modes> modes_of_index_;
   std::vector<std::uint32_t> holders_;  // By mode: the tensors that have it, the output among them.
   std::vector<bool> loaded_;
+  std::vector<bool> collected_;
   std::vector<State> states_;
+  const bool is_tree_;
   bool invariant_ = false;
 };
 

@@ -1,8 +1,10 @@
 #include "plan/cost/cost_model.h"
 
 #include <algorithm>
+#include <bit>
 #include <set>
 
+#include "plan/backward/gradient_shape.h"
 #include "plan/liveness.h"
 #include "plan/multiply_geometry.h"
 #include "plan/tunables.h"
@@ -76,9 +78,34 @@ double block_seconds(const Program& program, const Multiply& multiply, const Gan
          (rates.product(weighted_multiply_adds(geometry.product())) + rates.run_overhead(1));
 }
 
-const Modes& worked_blocks(const Program& program, const Operation& operation) {
-  if (const auto* phase = std::get_if<Phase>(&operation.action)) return phase->block_modes;
-  return program.values[result_of(operation)].block_modes;
+double block_seconds(const Program&, const Ones&, const GangRates&) {
+  return 0;
+}
+
+double block_seconds(const Program& program, const Gradient& gradient, const GangRates& rates) {
+  const RunCost cost = gradient_cost(program, gradient.phase);
+  return rates.arithmetic(cost.weighted_multiply_adds) + rates.memory(cost.elements_moved) +
+         kRunsPerGradientStep * gradient.phase.steps.size() * rates.run_overhead(1);
+}
+
+// One member does it for the whole gang: see cost_of_collecting().
+double block_seconds(const Program&, const Collect&, const GangRates&) {
+  return 0;
+}
+
+// Members add up the operands' adjoints along a tree, and then pass them back down.
+Cost cost_of_adding(const Program& program, const Gradient& gradient, const GangRates& rates) {
+  if (gradient.phase.block_modes.empty()) return {};
+  double elements = 0;
+  for (ValueId id : gradient.operand_adjoints) elements += whole_elements(program.values[id]);
+  const double levels = 2.0 * std::bit_width(rates.gang_size() - 1);
+  return {.time = levels * (Seconds(rates.network(elements, 1, 1)) + kExchangeLatency),
+          .bytes_sent = 2.0 * (rates.gang_size() - 1) * elements * size_of(program.element)};
+}
+
+Cost cost_of_collecting(const Program& program, const Collect& collect, const GangRates& rates) {
+  const double elements = whole_elements(program.values[collect.adjoint]);
+  return {.time = kCollectTime + elements * kCollectTimePerElement + Seconds(rates.disk(elements))};
 }
 
 }  // namespace
@@ -103,6 +130,12 @@ Cost CostModel::operation(std::size_t number, const GangRates& rates) const {
   Cost cost;
   if (const auto* phase = std::get_if<Phase>(&operation.action)) cost = cost_of(*phase, rates);
   if (const auto* fat = std::get_if<Multiply>(&operation.action)) cost = cost_of(*fat, rates);
+  if (const auto* gradient = std::get_if<Gradient>(&operation.action)) {
+    cost = cost_of_adding(program_, *gradient, rates);
+  }
+  if (const auto* collect = std::get_if<Collect>(&operation.action)) {
+    return cost_of_collecting(program_, *collect, rates);
+  }
   const Modes& blocks = worked_blocks(program_, operation);
   const double turns = blocks.empty() ? rates.replicated_turns() : rates.turns(volume(blocks));
   cost.time = kOperationTime +

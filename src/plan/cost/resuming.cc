@@ -48,7 +48,7 @@ Seconds ResumeModel::resume_time(Rank gang_size) const {
     if (!resumed) {
       elapsed += model_.operation(i, rates).time;
       worst = std::max(worst, elapsed);
-      resumed = operation.steps > 0 && program_.values[result_of(operation)].blocked();
+      resumed = operation.steps > 0 && makes_blocks(program_, operation);
     }
     if (operation.checkpoint_after) {
       elapsed = time_to_restore(live_[i], program_.element, rates);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "plan/backward/differentiate.h"
 #include "plan/checkpoint_places.h"
 #include "plan/geometry.h"
 #include "plan/layout/fit.h"
@@ -13,14 +14,21 @@
 namespace harrow::layout {
 namespace {
 
+// Of what one slice adds to its range's sum, or of all environments.
+double summed_elements(const Plan& plan) {
+  const Value& result = plan.program.values[plan.program.result];
+  double elements = elements_of(result.block_modes) * elements_of(result.modes);
+  for (const Indices& axes : plan.program.environments)
+    elements += count_elements(plan.network, axes);
+  return elements;
+}
+
 std::uint64_t slices_per_range(const Plan& plan, const ModeTable& table,
                                const ClusterProfile& profile) {
   // The embedded mode may give each thread ranges of its own.
   const double executors = profile.embedded ? profile.threads : 1;
   const double gangs = executors * std::max(1u, profile.nodes / plan.gang_size);
-  const Value& result = plan.program.values[plan.program.result];
-  const double sum_bytes =
-      elements_of(result.block_modes) * elements_of(result.modes) * size_of(plan.program.element);
+  const double sum_bytes = summed_elements(plan) * size_of(plan.program.element);
   const Seconds total = executors * plan.slices * plan.prediction.slice_time;
   const double for_balance =
       std::min(kRangesPerGang * gangs, std::max(kRangesAlwaysAllowed, total / kShortRange));
@@ -99,7 +107,9 @@ Plan finish_plan(const Problem& problem, Program program, Rank min_nodes) {
   plan.slices_per_range = slices_per_range(plan, problem.table, profile);
   plan.prediction.width = std::log2(problem.widest);
   plan.prediction.flops = flops_per_multiply_add(plan.program.element) *
-                          multiply_adds(problem.tree, problem.table.slices());
+                          (plan.program.environments.empty()
+                               ? multiply_adds(problem.tree, problem.table.slices())
+                               : plan.slices * backward::count_multiply_adds(plan.program));
   return plan;
 }
 

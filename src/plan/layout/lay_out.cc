@@ -4,9 +4,12 @@
 #include <bit>
 #include <cmath>
 
+#include "plan/backward/differentiate.h"
+#include "plan/backward/tunables.h"
 #include "plan/geometry.h"
 #include "plan/layout/build_program.h"
 #include "plan/layout/finish.h"
+#include "plan/layout/fit.h"
 #include "plan/layout/gang_size.h"
 #include "plan/layout/nearest_miss.h"
 #include "plan/layout/placement.h"
@@ -89,8 +92,11 @@ class Search {
   void try_gangs() {
     if (problem_.fixed_gang) return try_gang(*problem_.fixed_gang);
     const TreeNode& root = problem_.tree[problem_.tree.root()];
-    const auto for_memory = static_cast<Rank>(
-        std::clamp<double>(std::ceil(kMemorySlack * root.peak / problem_.pool), 1, kMostNodes));
+    const auto nodes_for = [&](double tensors) {
+      return static_cast<Rank>(std::clamp<double>(
+          std::ceil(kMemorySlack * tensors * root.peak / problem_.pool), 1, kMostNodes));
+    };
+    const Rank for_memory = nodes_for(wants_environments() ? backward::kWidestTensorsHeld : 1);
     const ElementType element = problem_.network.element;
     const double work = GangRates(problem_.profile, element, 1)
                             .arithmetic(time_per_multiply_add(element) * root.multiply_adds);
@@ -132,11 +138,15 @@ class Search {
   // Keeps fewer slice-invariant values only if they would make the gang larger.
   void try_gang(Rank size) {
     gang_size_ = size;
+    if (wants_environments()) return try_block_sizes(0);
     for (double kept : {problem_.pool * size / 2, problem_.pool / 8, 0.0}) {
       try_block_sizes(kept);
       if (problem_.table.slices() == 1 || (best_ && best_->min_nodes <= size)) break;
     }
   }
+
+  // Slices then share no work, since even what they have in common has an adjoint for each.
+  bool wants_environments() const { return !problem_.environments.empty(); }
 
   bool hurried() const { return best_ && deadline_.passed(); }
 
@@ -197,11 +207,20 @@ class Search {
     program.element = problem_.network.element;
     program.threads = problem_.profile.threads;
     assign_memory(program);
+    if (!wants_environments()) return program;
+    // Snapshots fill the gang that they are planned for, so it leaves the cluster its spare nodes.
+    const bool fits = size <= problem_.profile.nodes && !problem_.profile.embedded;
+    const Rank holders =
+        fits ? std::clamp<Rank>(nodes_without_spares(problem_.profile), 1, size) : size;
+    program = backward::differentiate(program, problem_.environments, holders,
+                                      allowance(problem_.profile));
+    assign_memory(program);
     return program;
   }
 
   // Periods are no longer than the ranges would have been anyway, and must cost no node more.
   Plan with_reuse(Plan plan) const {
+    if (wants_environments()) return plan;
     const Seconds plain_time = plan.prediction.time;
     if (!reuse_between_slices(plan.program, problem_.network, plan.slices_per_range)) return plan;
     assign_memory(plan.program);

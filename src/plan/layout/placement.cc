@@ -46,20 +46,22 @@ class Region {
 void place_replicated_values(Program& program) {
   enum { kLarge, kSmall, kKept };
   std::array<Region, 3> regions;
-  const std::vector<bool> kept = kept_values(program);
+  const Lifetimes lifetimes(program);
   const auto region_of = [&](ValueId id) {
-    if (kept[id]) return kKept;
+    if (lifetimes.kept(id)) return kKept;
     return stored_elements(program.values[id]) < kSmallValueElements ? kSmall : kLarge;
   };
 
-  for (const Operation& operation : program.operations) {
-    const ValueId result = result_of(operation);
-    if (Value& value = program.values[result]; !value.blocked()) {
+  for (std::size_t number = 0; number < program.operations.size(); ++number) {
+    const Operation& operation = program.operations[number];
+    for (ValueId result : results_of(operation)) {
+      Value& value = program.values[result];
+      if (value.blocked()) continue;
       value.offset = regions[region_of(result)].take(stored_elements(value));
     }
     for (ValueId input : inputs_of(operation)) {
       const Value& value = program.values[input];
-      if (value.blocked() || kept[input]) continue;
+      if (value.blocked() || lifetimes.outlives(input, number)) continue;
       regions[region_of(input)].give_back(value.offset, stored_elements(value));
     }
   }

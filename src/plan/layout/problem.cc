@@ -14,6 +14,7 @@ Problem::Problem(const Network& network, const SsaPath& path, const Slicing& sli
       share(options.share),
       fixed_gang(options.gang_size),
       most_nodes(fixed_gang.value_or(cluster.nodes)),
+      environments(options.environments),
       table(network, slicing),
       tree(network, path, table),
       widest(tree[tree.widest()].elements),

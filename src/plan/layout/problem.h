@@ -17,7 +17,8 @@ struct Problem {
   ClusterProfile profile;  // Has at least the nodes of a fixed gang.
   double share;            // Of the cluster's cores, which is all that `profile` has.
   std::optional<Rank> fixed_gang;
-  Rank most_nodes;  // That a gang may have.
+  Rank most_nodes;                    // That a gang may have.
+  std::vector<Indices> environments;  // As in PlanOptions.
 
   ModeTable table;
   ModeTree tree;

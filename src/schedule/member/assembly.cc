@@ -65,8 +65,9 @@ Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job, con
   const ResultSummary& summary = conclusion.summary;
   const auto check = [&](const File& file) { check_result_file(summary, file.path()); };
   return {.serial = assignment.serial,
-          .result = JobResult{summary.shape, summary.exp2, std::get<Accuracy>(conclusion.verdict),
-                              files.keep(mantissa, check), summary.element}};
+          .result =
+              JobResult{summary.shape, summary.exp2, std::get<Accuracy>(conclusion.verdict),
+                        files.keep(mantissa, check), summary.element, summary.environments.size()}};
 }
 
 }  // namespace harrow::schedule

@@ -1,0 +1,51 @@
+"""Reads the result of a job with `environments=True` (docs/formats/environments.md)."""
+
+import dataclasses
+import math
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+import numpy as np
+
+from .network import Labels
+from .result import Result, Stats, unless_inexact
+
+
+def element_type(summary: dict[str, Any]) -> np.dtype:
+    return np.dtype(summary["dtype"]).newbyteorder("<")
+
+
+def read_environments(
+    summary: dict[str, Any], content: bytes, inputs: Sequence[Labels] | None
+) -> Result:
+    """`inputs` has the labels of the user's tensors, if they are known. Raises Inexact."""
+    value, *environments = _outputs(summary, content)
+    if inputs is not None:
+        # Any further ones are of the scalars that stand for a quimb network's exponent.
+        environments = [
+            dataclasses.replace(one, labels=tuple(axes) if len(set(axes)) == len(axes) else None)
+            for one, axes in zip(environments, inputs, strict=False)
+        ]
+    result = dataclasses.replace(
+        value, stats=Stats(summary["stats"]), labels=(), environments=tuple(environments)
+    )
+    return unless_inexact(summary, result)
+
+
+def _outputs(summary: dict[str, Any], content: bytes) -> Iterator[Result]:
+    words = np.frombuffer(content, "<i8")
+    table = words[-1 - words[-1] : -1]
+    element, offset = element_type(summary), 0
+    while table.size:
+        exp2, (error, log2_error), axes = table[0], table[1:3].view("<f8"), table[3]
+        shape, table = table[4 : 4 + axes].tolist(), table[4 + axes :]
+        mantissa = np.frombuffer(content, element, math.prod(shape), offset).reshape(shape).copy()
+        offset += mantissa.nbytes
+        yield Result(
+            mantissa,
+            int(exp2),
+            float(error),
+            Stats(),
+            summary["assurance"],
+            _log2_error=float(log2_error) if math.isfinite(log2_error) else None,
+        )

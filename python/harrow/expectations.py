@@ -1,0 +1,234 @@
+"""Expectation values of many local terms, from the environments of a few norms.
+
+Put an identity between the ket and the bra of some sites, and the norm stays as it is. The
+environment of that identity is those sites' reduced density matrix. So one job gives the matrices of
+any number of groups of sites, provided that no two overlap: all single sites take one job, and all
+bonds of a square lattice take four.
+
+An identity that joins distant sites would make the network wider. Pairs of those are grouped by
+their first site instead. Its ket's and its bra's index are then left on the identity of each partner,
+which costs the square of its dimension however many partners there are.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Hashable, Mapping
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+
+from .client import Client
+from .embedded import contract
+from .errors import Inexact, Refused
+from .result import Result, Stats
+from .scaled import largest
+
+Sites = tuple[Hashable, ...]
+
+_DEFAULT_TOLERANCE = 1e-10
+_ROUNDING = 2.0**-50  # Of the small sums that are taken here.
+
+
+@dataclass
+class _Sweep:
+    """One job, which gives the density matrix of each group, joined by `anchor` if it has one."""
+
+    groups: list[Sites] = field(default_factory=list)
+    anchor: Sites = ()  # One site, or none.
+
+
+@dataclass(frozen=True)
+class _Density:
+    """A reduced density matrix of trace 1, with the kets' axes and then the bras'."""
+
+    sites: Sites
+    entries: np.ndarray
+    error: float  # Of any entry, before the trace was divided out.
+    assurance: str
+
+    def expectation(self, sites: Sites, operator: np.ndarray) -> tuple[Any, float]:
+        """With a bound on its error. `sites` are some of ours, and the others are traced out."""
+        kets = list(range(len(self.sites)))
+        own = [self.sites.index(site) for site in sites]
+        bras = [ket + len(kets) if ket in own else ket for ket in kets]
+        reduced = np.einsum(self.entries, kets + bras, own + [bras[ket] for ket in own])
+        value = np.sum(operator.T * reduced.reshape(operator.shape))
+        dimension = math.isqrt(self.entries.size)
+        terms = np.abs(operator).sum() * dimension / len(operator) + abs(value) * dimension
+        return value, terms * (self.error + _ROUNDING)
+
+
+def expectations(
+    state: Any, terms: Mapping[Any, Any], client: Client | None = None, **options: Any
+) -> Result:
+    """The normalised expectation value of each term, in the order of `terms`.
+
+    Args:
+        state: A quimb PEPS, MPS or any other of its vector networks. It need not be normalised.
+        terms: As for quimb's `compute_local_expectation`: from a site, or a tuple of sites, to an
+            operator on them.
+        client: By default the jobs run on this machine.
+        **options: Those of `contract`. `tolerance` is relative to each operator's norm, so a term
+            that vanishes raises no alarm.
+
+    Raises Inexact, which carries the result, if a value may be off by more than that.
+    """
+    tolerance = options.pop("tolerance", _DEFAULT_TOLERANCE)
+    wanted = [_read_term(state, where, operator) for where, operator in terms.items()]
+    if not wanted:
+        raise Refused("there are no terms")
+    # An error in a density matrix grows by up to about twice its dimension.
+    options["tolerance"] = tolerance / (2 * max(len(operator) for _, operator in wanted))
+    sweeps = _plan_sweeps(state, [sites for sites, _ in wanted])
+    networks = [_norm_with_identities(state, sweep) for sweep in sweeps]
+    densities, stats = {}, Counter[str]()
+    for sweep, result in zip(sweeps, _contract_all(networks, client, options), strict=True):
+        stats.update(result.stats)
+        for group, environment in zip(sweep.groups, result.environments or (), strict=False):
+            density = _density(sweep.anchor, group, environment)
+            for site in density.sites:
+                densities.setdefault(site, []).append(density)
+
+    values, errors, doubtful = [], [], []
+    for sites, operator in wanted:
+        density = next(one for one in densities[sites[0]] if set(sites) <= set(one.sites))
+        value, error = density.expectation(sites, operator)
+        values.append(value)
+        errors.append(error)
+        if not error <= tolerance * np.linalg.norm(operator, 2):
+            doubtful.append((sites, error))
+    result = _as_result(np.array(values), max(errors), Stats(stats), density.assurance)
+    if doubtful:
+        sites, error = doubtful[0]
+        reason = f"{len(doubtful)} terms are in doubt: that on {sites} may be off by {error:.1e}"
+        raise Inexact(result, "cancellation", reason)
+    return result
+
+
+def _read_term(state: Any, where: Any, operator: Any) -> tuple[Sites, np.ndarray]:
+    sites = (where,) if state.has_site(where) else where
+    if not isinstance(sites, tuple) or not sites or not all(map(state.has_site, sites)):
+        raise Refused(f"the term on {where!r} names a site that the state lacks")
+    dimension = math.prod(_dimensions(state, sites))
+    operator = np.asarray(operator)
+    if operator.size != dimension**2 or len(set(sites)) < len(sites):
+        raise Refused(
+            f"the term on {where!r} has shape {operator.shape}, but must be an operator on "
+            f"{dimension} states of distinct sites"
+        )
+    return sites, operator.reshape(dimension, dimension)
+
+
+def _dimensions(state: Any, sites: Sites) -> list[int]:
+    return [state.ind_size(state.site_ind(site)) for site in sites]
+
+
+def _plan_sweeps(state: Any, wanted: list[Sites]) -> list[_Sweep]:
+    near: list[tuple[_Sweep, set[Hashable]]] = []  # With the sites that each has taken.
+    far: dict[Hashable, _Sweep] = {}
+    covered: set[frozenset[Hashable]] = set()
+    uses = Counter(site for sites in wanted for site in sites)
+    for sites in sorted(wanted, key=_packing_order):
+        if frozenset(sites) in covered:
+            continue
+        covered |= {frozenset(sites), *(frozenset([site]) for site in sites)}
+        if _are_neighbours(state, sites):
+            place = next((one for one in near if one[1].isdisjoint(sites)), None)
+            if place is None:
+                near.append(place := (_Sweep(), set()))
+            place[0].groups.append(sites)
+            place[1].update(sites)
+        elif len(sites) == 2:
+            anchor, partner = sorted(sites, key=uses.__getitem__, reverse=True)
+            far.setdefault(anchor, _Sweep(anchor=(anchor,))).groups.append((partner,))
+        else:
+            far[frozenset(sites)] = _Sweep([sites])
+    return [sweep for sweep, _ in near] + list(far.values())
+
+
+def _packing_order(sites: Sites) -> tuple:
+    """Large groups first. On a lattice, parallel bonds then follow each other, and pack regularly."""
+    places = np.array(sites, dtype=object)
+    if not all(isinstance(coordinate, int) for coordinate in places.flat):
+        return (-len(sites), [], [])
+    places = np.array(sorted(sites))
+    return (-len(sites), (places - places[0]).ravel().tolist(), places.ravel().tolist())
+
+
+def _are_neighbours(state: Any, sites: Sites) -> bool:
+    """Whether bonds between their own tensors join them all."""
+    indices = [set(state.select(state.site_tag(site)).ind_map) for site in sites]
+    reached, rest = indices[0], indices[1:]
+    while joined := [one for one in rest if one & reached]:
+        reached = reached.union(*joined)
+        rest = [one for one in rest if one not in joined]
+    return not rest
+
+
+def _anchor_weights(dimension: int) -> np.ndarray:
+    """For its ket's and its bra's index. None is 0, and they keep the network's value positive."""
+    return (np.eye(dimension) + 1) / 2
+
+
+def _norm_with_identities(state: Any, sweep: _Sweep) -> tuple[list[np.ndarray], list[tuple]]:
+    """The identities come first, each with the kets' axes and then the bras'."""
+    arrays, inputs = [], []
+
+    def axes_of(sites: Sites) -> tuple:
+        return tuple((layer, state.site_ind(site)) for layer in ("ket", "bra") for site in sites)
+
+    for group in sweep.groups:
+        sizes, anchor_sizes = _dimensions(state, group), _dimensions(state, sweep.anchor)
+        identity = np.eye(math.prod(sizes)).reshape(sizes * 2)
+        arrays.append(np.multiply.outer(np.ones(anchor_sizes * 2), identity))
+        inputs.append(axes_of(sweep.anchor) + axes_of(group))
+    if sweep.anchor:
+        arrays.append(_anchor_weights(*_dimensions(state, sweep.anchor)))
+        inputs.append(axes_of(sweep.anchor))
+
+    parted = {index for axes in inputs for _, index in axes}
+    joined = set(state.outer_inds()) - parted
+    for tensor in state.tensors:
+        arrays += [tensor.data, np.conj(tensor.data)]
+        inputs.append(tuple(("ket", index) for index in tensor.inds))
+        inputs.append(tuple(("ket" if index in joined else "bra", index) for index in tensor.inds))
+    return arrays, inputs
+
+
+def _contract_all(networks: list, client: Client | None, options: dict[str, Any]) -> list[Result]:
+    """An inexact result is judged later, by the few environments that are used."""
+    options = options | {"environments": True}
+    progress = options.pop("progress", None)
+    jobs = [client.submit(*network, (), **options) for network in networks] if client else []
+    results = []
+    for number, network in enumerate(networks):
+        try:
+            results.append(
+                jobs[number].result(progress=progress)
+                if jobs
+                else contract(*network, (), **options)
+            )
+        except Inexact as alarm:
+            results.append(alarm.result)
+    return results
+
+
+def _density(anchor: Sites, group: Sites, environment: Result) -> _Density:
+    entries = environment.mantissa
+    error = environment.error_estimate * largest(entries)
+    if anchor:
+        weights = _anchor_weights(len(entries))
+        entries = (entries / weights[:, :, None, None]).transpose(0, 2, 1, 3)
+        error /= weights.min()
+    dimension = math.isqrt(entries.size)
+    trace = entries.reshape(dimension, dimension).trace()
+    if trace == 0:
+        raise Refused("the state's norm is zero")
+    return _Density(anchor + group, entries / trace, error / abs(trace), environment.assurance)
+
+
+def _as_result(values: np.ndarray, error: float, stats: Stats, assurance: str) -> Result:
+    relative = error / largest(values) if values.any() else math.inf if error else 0
+    log2_error = math.log2(error) if 0 < error < math.inf else None
+    return Result(values, 0, relative, stats, assurance, _log2_error=log2_error)

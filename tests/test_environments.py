@@ -1,0 +1,161 @@
+"""One job gives a network's value and its derivative by every tensor."""
+
+import math
+import os
+import signal
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+import harrow
+from bench.memory import MemoryWatch
+from bench.workloads.disguise import gaussian
+from bench.workloads.lattice import Lattice
+from bench.workloads.problem import Problem, Scaled
+from bench.workloads.standard import Recipe
+
+from .holding import held_job
+from .networks import BULKY, SMALL, WIDE, Family, contract_with_numpy, plain_network
+from .support import (
+    CORES,
+    PATIENCE_SECONDS,
+    assert_right,
+    assert_within_caps,
+    contract,
+    for_each_seed,
+    real_strip,
+    strip,
+    submit,
+)
+
+THREADS = min(CORES, 4)
+
+
+def closed_network(seed: int, family: Family = SMALL) -> Problem:
+    """Its tensors are in the order of a sweep, and some arrays are in Fortran order."""
+    problem = replace(plain_network(seed, family), output=())
+    problem.arrays = [
+        array.copy(order="F") if number % 3 == 0 else array
+        for number, array in enumerate(problem.arrays)
+    ]
+    problem.reference = Scaled(contract_with_numpy(problem))
+    return problem
+
+
+def assert_environments_right(problem: Problem, result: harrow.Result, most: int = 100) -> None:
+    """The value is linear in each tensor, so a random one in its place tests all of its derivative."""
+    assert_right(problem, result)
+    assert [one.mantissa.shape for one in result.environments] == [a.shape for a in problem.arrays]
+    rng = np.random.default_rng(0)
+    for number in rng.permutation(len(problem.arrays))[:most]:
+        arrays = list(problem.arrays)
+        arrays[number] = np.array(gaussian(rng, *arrays[number].shape))
+        terms = result.environments[number].value * arrays[number]
+        expected = contract_with_numpy(replace(problem, arrays=arrays))
+        assert abs(terms.sum() - expected) <= 1e-10 * np.linalg.norm(terms), f"tensor {number}"
+
+
+def assert_each_gives_the_value(problem: Problem, result: harrow.Result) -> None:
+    """For networks too large for numpy: every environment times its own tensor is the value."""
+    assert_right(problem, result)
+    for array, environment in zip(problem.arrays, result.environments, strict=True):
+        assert environment.assurance == result.assurance
+        total = np.asarray(np.sum(environment.mantissa * array))
+        assert problem.reference.error_of(total, environment.exp2) < 1e-10
+
+
+def test_random_networks_have_the_right_environments_on_this_machine():
+    def check(seed: int) -> None:
+        problem = closed_network(seed, WIDE if seed % 8 == 0 else SMALL)
+        result = contract(problem, environments=True, threads=1 + seed % 3, planning_seconds=0)
+        assert_environments_right(problem, result, most=6)
+
+    for_each_seed(check, range(80), THREADS)
+
+
+def test_random_networks_have_the_right_environments_in_slices_on_odd_gangs(client):
+    def check(seed: int) -> None:
+        problem = closed_network(seed, [SMALL, WIDE, SMALL, BULKY, SMALL][seed % 5])
+        slices = min(1 + seed % 4 * 3, math.prod(problem.size_dict.values()))
+        options = {"gang_size": [2, 3, 5][seed % 3], "min_slices": slices, "planning_seconds": 0}
+        job = submit(client, problem, environments=True, **options)
+        assert_environments_right(problem, job.result(PATIENCE_SECONDS), most=3)
+
+    for_each_seed(check, range(100, 130), THREADS)
+
+
+def test_fat_steps_have_the_right_environments(client):
+    a, b, c = gaussian(np.random.default_rng(0), 3, 840, 840)
+    job = client.submit([a, b, c], ["ij", "jk", "ki"], (), environments=True, gang_size=5)
+    environments = job.result(PATIENCE_SECONDS).environments
+    for environment, expected in zip(environments, [b @ c, c @ a, a @ b], strict=True):
+        np.testing.assert_allclose(environment.value, expected.T, atol=1e-9)
+    assert environments[1].labels == ("j", "k")
+
+
+def test_each_environment_has_its_own_exponent():
+    arrays = [np.full(2, 1e300), np.full(2, 1e300), np.full(2, 1e-300)]
+    result = harrow.contract(arrays, ["a"] * 3, (), environments=True)
+    assert [one.log10()[0] for one in result.environments] == pytest.approx([0, 0, 600])
+
+
+def test_a_norm_is_not_rewritten_when_its_own_tensors_environments_are_wanted():
+    problem = Recipe("plain", Lattice("square", 8, 30), plain=True).make(seed=0)
+    assert_each_gives_the_value(problem, contract(problem, environments=True, verify=False))
+
+
+def test_an_environment_that_has_lost_its_digits_raises_inexact_though_the_value_has_not():
+    rng = np.random.default_rng(0)
+    a, b = rng.standard_normal((2, 64))
+    b -= a * (a @ b) / (a @ a) * (1 - 1e-11)
+    # The value is a.a, and the first tensor's environment is (a.a, a.b): so far, so good.
+    arrays, inputs = [np.array([1.0, 0]), np.array([a, b]), a], ["s", "si", "i"]
+    assert harrow.contract(arrays, inputs, (), environments=True).assurance == "measured"
+    # A factor of 0 makes the value exact, and is the only tensor whose environment is a.b.
+    with pytest.raises(harrow.Inexact) as alarm:
+        harrow.contract([np.array(0.0), a, b], ["", "i", "i"], (), environments=True)
+    assert alarm.value.result.value == 0
+    errors = [one.error_estimate for one in alarm.value.result.environments]
+    assert errors[0] > 1e-10 > max(errors[1:])
+
+
+def test_open_indices_and_too_little_memory_are_refused_with_the_figures():
+    with pytest.raises(harrow.Refused, match="has 1 open"):
+        harrow.contract([np.ones(2)], ["a"], "a", environments=True)
+    problem = strip(11, 30)
+    structure, cluster = (problem.inputs, (), problem.size_dict), {"nodes": 9, "memory": "64MiB"}
+    path = harrow.plan(*structure, **cluster).ssa_path
+    with pytest.raises(harrow.Refused, match=r"\d+ such nodes would fit it"):
+        harrow.plan(*structure, **cluster, optimize=path, environments=True)
+
+
+def test_a_long_sweep_computes_again_what_it_cannot_keep():
+    problem = strip(8, 40)
+    once = contract(problem, verify=False).stats.flops
+    roomy = contract(problem, environments=True, verify=False, memory="2GiB", threads=1)
+    tight = contract(problem, environments=True, verify=False, memory="80MiB", threads=1)
+    assert roomy.stats.flops < 4.5 * once
+    assert roomy.stats.flops < tight.stats.flops < 10 * once
+    assert tight.stats.peak_node_bytes <= 80 << 20
+    assert_each_gives_the_value(problem, tight)
+
+
+def test_a_node_killed_in_the_backward_sweep_costs_only_the_work_since_a_checkpoint():
+    problem = real_strip(9, 30)
+    with harrow.LocalCluster(7, "64MiB", checkpoint_seconds=0.05) as cluster:
+        client = cluster.client()
+        nodes = client.nodes()
+        with MemoryWatch(nodes) as watch:
+            job = submit(client, problem, environments=True, gang_size=5, verify=False)
+
+            def saved_steps() -> int:
+                return max((gang.checkpoint_step for gang in job.status().gangs), default=0)
+
+            with held_job(nodes) as hold:
+                hold.advance_until(lambda: saved_steps() > len(problem.arrays))
+                os.killpg(hold.members[0].pid, signal.SIGKILL)
+            result = job.result(PATIENCE_SECONDS)
+        assert result.stats.recoveries >= 1
+        assert_each_gives_the_value(problem, result)
+        assert_within_caps(watch)
