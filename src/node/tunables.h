@@ -64,7 +64,7 @@ inline constexpr Bytes kPlanningBytesPerAxis = 192;
 // For each of an axis's modes beyond the second. Measured at about 65 on axes of 4,096.
 inline constexpr Bytes kPlanningBytesPerFurtherMode = 96;
 // A plan for environments also holds the backward sweep, and the work that it repeats.
-inline constexpr Bytes kEnvironmentPlanningFactor = 5;
+inline constexpr Bytes kEnvironmentPlanningFactor = 8;
 
 // With so many unfinished jobs, a new one is shaped for this part of the cluster's cores. Less
 // would save little more, and leave a job that ends the night unable to use the rest.

@@ -33,7 +33,8 @@ Limits limits_for(const Problem& problem, Rank gang_size, double block, double k
       .pieces = problem.widest / kSmallPieceElements,
       .spare = std::min(problem.widest, spare_elements(problem, gang_size)),
       .kept = kept,
-      .valleys = restores_slowly(problem)};
+      .valleys = restores_slowly(problem) ? Limits::Valleys::kSome : Limits::Valleys::kNone};
+  if (!problem.environments.empty()) limits.valleys = Limits::Valleys::kAll;
   if (gang_size > 1) {
     limits.blocks =
         std::clamp<double>(problem.widest / block, gang_size, kBlocksPerMember * gang_size);

@@ -18,7 +18,9 @@ struct Limits {
   double spare = 0;        // Over the whole gang: memory that may be spent to save traffic.
   double kept = 0;         // Of all the slice-invariant values that are kept.
   unsigned ways = 1;       // That the search for phases remembers to each place.
-  bool valleys = false;    // Whether phases stop where the tensor is narrow, for checkpoints.
+  // Where phases stop because the tensor is narrow: nowhere, often enough for checkpoints, or
+  // wherever they can, for the snapshots of a backward sweep.
+  enum class Valleys { kNone, kSome, kAll } valleys = Valleys::kNone;
 };
 
 // Those to try first with blocks of this size.

@@ -84,7 +84,9 @@ class PhaseSearch {
     // Holding one link at a time frees the chain without recursion.
     for (way_ = std::exchange(ways_.back(), {}).front(); way_->before; way_ = way_->before) {
       segments.push_back(way_->last);
-      if (!limits_.valleys || way_->seconds > later_valley - spacing) continue;
+      if (limits_.valleys == Limits::Valleys::kNone) continue;
+      if (limits_.valleys == Limits::Valleys::kSome && way_->seconds > later_valley - spacing)
+        continue;
       if (const std::optional<std::uint32_t> valley = valley_in(*way_)) {
         segments.back().begin = *valley;
         segments.push_back({way_->last.begin, *valley, way_->last.block_modes});
