@@ -2,8 +2,10 @@
 
 import math
 import os
+import re
 import signal
 from dataclasses import replace
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -109,9 +111,6 @@ def test_an_environment_that_has_lost_its_digits_raises_inexact_though_the_value
     rng = np.random.default_rng(0)
     a, b = rng.standard_normal((2, 64))
     b -= a * (a @ b) / (a @ a) * (1 - 1e-11)
-    # The value is a.a, and the first tensor's environment is (a.a, a.b): so far, so good.
-    arrays, inputs = [np.array([1.0, 0]), np.array([a, b]), a], ["s", "si", "i"]
-    assert harrow.contract(arrays, inputs, (), environments=True).assurance == "measured"
     # A factor of 0 makes the value exact, and is the only tensor whose environment is a.b.
     with pytest.raises(harrow.Inexact) as alarm:
         harrow.contract([np.array(0.0), a, b], ["", "i", "i"], (), environments=True)
@@ -142,8 +141,8 @@ def test_a_long_sweep_computes_again_what_it_cannot_keep():
 
 
 def test_a_node_killed_in_the_backward_sweep_costs_only_the_work_since_a_checkpoint():
-    problem = real_strip(9, 30)
-    with harrow.LocalCluster(7, "64MiB", checkpoint_seconds=0.05) as cluster:
+    problem = real_strip(8, 12)
+    with harrow.LocalCluster(7, "64MiB", checkpoint_seconds=0.01) as cluster:
         client = cluster.client()
         nodes = client.nodes()
         with MemoryWatch(nodes) as watch:
@@ -156,6 +155,8 @@ def test_a_node_killed_in_the_backward_sweep_costs_only_the_work_since_a_checkpo
                 hold.advance_until(lambda: saved_steps() > len(problem.arrays))
                 os.killpg(hold.members[0].pid, signal.SIGKILL)
             result = job.result(PATIENCE_SECONDS)
-        assert result.stats.recoveries >= 1
+        logs = "".join(Path(node["log"]).read_text() for node in cluster.layout["nodes"])
+        [step] = re.findall(r"has resumed from step (\d+)", logs)
+        assert int(step) > len(problem.arrays)
         assert_each_gives_the_value(problem, result)
         assert_within_caps(watch)

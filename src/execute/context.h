@@ -4,6 +4,7 @@
 #include "execute/array_map.h"
 #include "execute/executor.h"
 #include "execute/values.h"
+#include "plan/memory_bound.h"
 #include "tensor/workers.h"
 
 namespace harrow {
@@ -31,6 +32,7 @@ struct Context {
   const Deal deal;
   Supervisor& supervisor;
   Workers workers;
+  const MemoryBound bound{bound_memory(program, deal.portion(rank))};
   Values values;
   const ModesByIndex modes_by_index;
   ExecutionStats stats;
