@@ -33,6 +33,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | **[The distributed multiply](distributed-multiply.md)** | SUMMA with one panel streamed and the inner extent split, which sends 1.09 times COSMA's bytes. |
 | [Idle cores](idle-cores.md) | On a crowded host, computing threads move themselves to shorter queues. Binding them lost. |
 | [Element types outside the kernels](element-types.md) | The executor moves bytes. A plan is for real or complex doubles, and any run of it can be in single precision. |
+| [Environments](environments.md) | Differentiate the finished program, keep snapshots at narrow places, and read expectation values off identities. |
 
 ## Accuracy
 

@@ -46,7 +46,7 @@ def closed_network(seed: int, family: Family = SMALL) -> Problem:
 
 
 def assert_environments_right(problem: Problem, result: harrow.Result, most: int = 100) -> None:
-    """The value is linear in each tensor, so a random one in its place tests all of its derivative."""
+    """The value is linear in each tensor, so a random one in its place tests its derivative."""
     assert_right(problem, result)
     assert [one.mantissa.shape for one in result.environments] == [a.shape for a in problem.arrays]
     rng = np.random.default_rng(0)
@@ -141,8 +141,8 @@ def test_a_long_sweep_computes_again_what_it_cannot_keep():
 
 
 def test_a_node_killed_in_the_backward_sweep_costs_only_the_work_since_a_checkpoint():
-    problem = real_strip(8, 12)
-    with harrow.LocalCluster(7, "64MiB", checkpoint_seconds=0.01) as cluster:
+    problem = real_strip(9, 30)
+    with harrow.LocalCluster(7, "64MiB", checkpoint_seconds=0.05) as cluster:
         client = cluster.client()
         nodes = client.nodes()
         with MemoryWatch(nodes) as watch:

@@ -53,4 +53,5 @@ def test_each_gets_its_answer_and_prints_no_bar_into_a_log(runs, folder):
     for done in runs.values():
         assert done.stdout
         assert "[#" not in done.stderr and "[-" not in done.stderr
-    assert (folder / "ising.png").read_bytes().startswith(b"\x89PNG")
+    for picture in ("ising.png", "observables.png"):
+        assert (folder / picture).read_bytes().startswith(b"\x89PNG")

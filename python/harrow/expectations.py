@@ -1,13 +1,13 @@
 """Expectation values of many local terms, from the environments of a few norms.
 
 Put an identity between the ket and the bra of some sites, and the norm stays as it is. The
-environment of that identity is those sites' reduced density matrix. So one job gives the matrices of
-any number of groups of sites, provided that no two overlap: all single sites take one job, and all
-bonds of a square lattice take four.
+environment of that identity is those sites' reduced density matrix. So one job gives the matrices
+of any number of groups of sites, provided that no two overlap: all single sites take one job, and
+all bonds of a square lattice take four.
 
 An identity that joins distant sites would make the network wider. Pairs of those are grouped by
-their first site instead. Its ket's and its bra's index are then left on the identity of each partner,
-which costs the square of its dimension however many partners there are.
+their first site instead. Its ket's and its bra's index are then left on the identity of each
+partner, which costs the square of its dimension however many partners there are.
 """
 
 import math
@@ -148,7 +148,7 @@ def _plan_sweeps(state: Any, wanted: list[Sites]) -> list[_Sweep]:
 
 
 def _packing_order(sites: Sites) -> tuple:
-    """Large groups first. On a lattice, parallel bonds then follow each other, and pack regularly."""
+    """Large groups first. On a lattice, parallel bonds follow each other, and so pack regularly."""
     places = np.array(sites, dtype=object)
     if not all(isinstance(coordinate, int) for coordinate in places.flat):
         return (-len(sites), [], [])

@@ -19,8 +19,8 @@ def contract(
 ) -> jax.Array:
     """The network's value, in the arrays' common type. The options are those of `harrow.contract`.
 
-    A number and its gradient take one job. With open indices, each vector-Jacobian product takes one
-    more. The value must be within the range of that type.
+    A number and its gradient take one job. With open indices, each vector-Jacobian product takes
+    one more. The value must be within the range of that type.
     """
     arrays, inputs, output = [jnp.asarray(array) for array in arrays], list(inputs), tuple(output)
     sizes = {

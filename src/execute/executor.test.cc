@@ -11,7 +11,9 @@
 #include "execute/sum_file.h"
 #include "execute/testing/file_checkpoint.h"
 #include "execute/testing/problem.h"
+#include "plan/backward/differentiate.h"
 #include "plan/geometry.h"
+#include "plan/layout/placement.h"
 #include "plan/memory_bound.h"
 #include "plan/testing/examples.h"
 #include "wire/gang.h"
@@ -391,6 +393,71 @@ TEST_F(ExecutorTest, ACaptureOutlivesItsRunAndARunInAnotherPrecision) {
   std::filesystem::remove(plain.sum_file);
   run_gang(problem, plan, 2, {plain});
   EXPECT_TRUE(read_file(plain.sum_file) == expected);
+}
+
+// The value is linear in each leaf, so a random one in its place tests all of its environment.
+void expect_right_environments(Problem& problem, const Plan& plan, const RangeTask& task) {
+  const Path file = problem.folder.path() / "result";
+  const ResultSummary summary = assemble_result(
+      plan, [&](auto) { return task.sum_file; }, file);
+  EXPECT_LT(problem.error_of(summary, file), 1e-10);
+  for (std::size_t leaf = 0; leaf < problem.leaves.size(); ++leaf) {
+    const ResultSummary& output = summary.environments.at(leaf);
+    std::vector<Complex> environment(output.elements()), other(output.elements());
+    read_elements(File::open(file), output.element, output.first_element, environment);
+    Complex value = 0;
+    double size = 0;
+    for (std::size_t i = 0; i < other.size(); ++i) {
+      other[i] = std::normal_distribution()(problem.random);
+      const Complex term = other[i] * environment[i] * std::ldexp(1.0, output.exp2);
+      value += term;
+      size += std::abs(term);
+    }
+    std::swap(problem.leaves[leaf], other);
+    EXPECT_LE(std::abs(value - problem.reference()[0]), 1e-10 * size) << "leaf " << leaf;
+    std::swap(problem.leaves[leaf], other);
+  }
+}
+
+// With no room for snapshots, so that whatever can be computed again is.
+Plan environments_without_snapshots(const Network& network, Rank size) {
+  Plan plan = make_plan(network, {.nodes = size}, {.gang_size = size});
+  plan.program = backward::differentiate(plan.program, network.inputs, size, 0);
+  plan.program.workspace_elements = needed_workspace(plan.program);
+  layout::place_replicated_values(plan.program);
+  return decode_plan(encode_plan(plan));
+}
+
+TEST_F(ExecutorTest, GivesEnvironmentsOnAnyDealAndResumesThemFromAnyOperationOnAnother) {
+  int multiplied = 0;
+  for (std::uint64_t seed = 8000; seed < 8150 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Problem problem(seed);
+    problem.network.output.clear();
+    problem.environments = true;
+    const auto draw_deal = [&]() -> Rank {
+      weights_.resize(1 + problem.below(6));
+      for (std::uint64_t& weight : weights_) weight = 1 + problem.below(4);
+      return weights_.size();
+    };
+    const Rank size = draw_deal();
+    Plan plan =
+        seed % 2 ? problem.plan(size) : environments_without_snapshots(problem.network, size);
+    multiplied += has_multiply(plan.program);
+    plan.slices_per_range = plan.slices;
+    for (Operation& operation : plan.program.operations) {
+      operation.checkpoint_after = problem.below(8) == 0;
+    }
+    RangeTask task = all_ranges(problem, plan)[0];
+    std::vector<FileCheckpoint> checkpoints = take_checkpoints(problem, plan, size, task);
+    expect_right_environments(problem, plan, task);
+    if (checkpoints.empty()) continue;
+    std::filesystem::remove(task.sum_file);
+    task.resume_from = &checkpoints[problem.below(checkpoints.size())];
+    run_gang(problem, plan, draw_deal(), {task});
+    expect_right_environments(problem, plan, task);
+  }
+  EXPECT_GT(multiplied, 5);
 }
 
 struct CostWatcher : EagerSupervisor {

@@ -100,6 +100,7 @@ struct Problem {
       most_slices = std::min(most_slices * size, options.min_slices);
     }
     options.min_slices = most_slices;
+    if (environments) options.environments = network.inputs;
     if (gang_size > 1 || below(2) == 0) options.gang_size = std::max<Rank>(gang_size, 2);
     const ClusterProfile profile{.nodes = std::max<Rank>(gang_size, 2), .memory = 256 * MiB};
     return decode_plan(encode_plan(make_plan(network, profile, options)));
@@ -107,6 +108,7 @@ struct Problem {
 
   std::mt19937_64 random;
   Network network;
+  bool environments = false;  // Whether plans are to give them.
   std::vector<std::vector<Complex>> leaves;
   TemporaryFolder folder;
   Path leaf_file = folder.path() / "leaves";

@@ -1,0 +1,78 @@
+"""Many local terms from a few sweeps, against dense state vectors."""
+
+import numpy as np
+import pytest
+import quimb
+import quimb.tensor as qtn
+
+import harrow
+from bench.workloads.disguise import gaussian
+
+PAULI_Z = np.diag([1.0, -1.0])
+
+
+def dense_values(state, terms) -> np.ndarray:
+    vector = state.to_dense()
+    values = []
+    for where, operator in terms.items():
+        sites = [where] if state.has_site(where) else where
+        moved = state.gate_inds(operator, [state.site_ind(site) for site in sites])
+        values.append(np.vdot(vector, moved.to_dense()))
+    return np.array(values) / np.vdot(vector, vector)
+
+
+def random_terms(places: dict, dimension: int) -> dict:
+    """`places` gives each its number of sites. The operators are neither real nor Hermitian."""
+    rng = np.random.default_rng(0)
+    return {where: gaussian(rng, dimension**n, dimension**n) for where, n in places.items()}
+
+
+@pytest.mark.parametrize("embedded", [True, False])
+def test_sites_bonds_and_distant_groups_of_a_peps_agree_with_its_dense_vector(client, embedded):
+    state = qtn.PEPS.rand(3, 4, bond_dim=2, seed=0, dtype="complex128")
+    places = dict.fromkeys(state.sites, 1) | dict.fromkeys(state.gen_bond_coos(), 2)
+    places |= {((1, 1), (0, 1)): 2, ((0, 0), (2, 3)): 2, ((2, 1), (0, 0)): 2}
+    places |= {((0, 0), (0, 1), (1, 1)): 3, ((0, 3), (2, 0), (1, 1)): 3}
+    terms = random_terms(places, 2)
+    result = harrow.expectations(state, terms, None if embedded else client)
+    np.testing.assert_allclose(result.value, dense_values(state, terms), atol=1e-10)
+    assert result.assurance == "measured"
+
+
+def test_a_real_chain_of_qutrits_far_beyond_a_float_agrees_too():
+    state = qtn.MPS_rand_state(6, 4, phys_dim=3, seed=1)
+    terms = random_terms({2: 1, (0, 1): 2, (3, 2): 2, (0, 5): 2, (0, 3): 2}, 3)
+    expected = dense_values(state, terms)
+    for tensor in state.tensors:
+        tensor.modify(data=tensor.data * 1e150)
+    np.testing.assert_allclose(harrow.expectations(state, terms).value, expected, atol=1e-10)
+
+
+def test_all_bonds_of_a_square_lattice_take_four_jobs_and_its_sites_no_more(client):
+    state = qtn.PEPS.rand(4, 5, bond_dim=2, seed=0)
+    terms = dict.fromkeys(state.gen_bond_coos(), quimb.ham_heis(2))
+    harrow.expectations(state, terms | dict.fromkeys(state.sites, PAULI_Z), client, name="bonds")
+    assert len(client.jobs(name="bonds")) == 4
+
+
+def test_terms_that_vanish_by_symmetry_raise_no_alarm():
+    state = qtn.MPS_ghz_state(8)
+    for site in state.sites:
+        state.gate_(quimb.hadamard(), site, contract=True)
+    result = harrow.expectations(state, dict.fromkeys(state.sites, PAULI_Z))
+    assert np.abs(result.value).max() < 1e-10
+
+
+def test_a_state_that_is_what_remains_of_a_cancellation_raises_inexact():
+    state = qtn.MPS_rand_state(6, 3, seed=0)
+    remainder = state - state * (1 - 1e-6)
+    with pytest.raises(harrow.Inexact, match="in doubt") as alarm:
+        harrow.expectations(remainder, dict.fromkeys(state.sites, PAULI_Z))
+    assert alarm.value.result.value.shape == (6,)
+
+
+def test_a_term_that_does_not_fit_the_state_is_refused():
+    state = qtn.MPS_rand_state(4, 2, seed=0)
+    for terms in ({7: PAULI_Z}, {(0, 1): PAULI_Z}, {(0, 0): np.eye(4)}, {}):
+        with pytest.raises(harrow.Refused):
+            harrow.expectations(state, terms)

@@ -1,0 +1,38 @@
+"""jax differentiates through a contraction. These run only where jax is installed."""
+
+import numpy as np
+import pytest
+
+from .test_environments import closed_network
+
+jax = pytest.importorskip("jax")
+jax.config.update("jax_enable_x64", True)
+
+import harrow.jax  # noqa: E402
+
+
+def assert_same_gradients(arrays, inputs, output) -> None:
+    arrays = [array.astype(np.result_type(array, float)) for array in arrays]
+
+    def by_einsum(arrays):
+        operands = [part for pair in zip(arrays, map(list, inputs), strict=True) for part in pair]
+        return jax.numpy.einsum(*operands, list(output), optimize="greedy")
+
+    def gradient(contract):
+        return jax.grad(lambda arrays: jax.numpy.sum(abs(contract(arrays) + 1) ** 2))
+
+    ours = jax.jit(gradient(lambda arrays: harrow.jax.contract(arrays, inputs, output)))
+    for found, expected in zip(ours(arrays), gradient(by_einsum)(arrays), strict=True):
+        assert found.dtype == expected.dtype
+        assert abs(found - expected).max() <= 1e-10 * abs(expected).max()
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_gradients_of_random_networks_agree_with_jaxs_own(seed):
+    problem = closed_network(seed)
+    assert_same_gradients(problem.arrays, problem.inputs, ())
+
+
+def test_so_do_those_through_open_indices():
+    a, b, c = np.random.default_rng(0).standard_normal((3, 4, 4))
+    assert_same_gradients([a, b + 1j * c], [(0, 1), (1, 2)], (2, 0))
