@@ -65,6 +65,7 @@ class Values {
   // Whether the value serves other slices or later operations, so that this one must leave it
   // whole.
   bool kept(ValueId value) const { return lifetimes_.outlives(value, operation_); }
+  const Lifetimes& lifetimes() const { return lifetimes_; }
 
   // Its user has finished with it.
   void release(ValueId value);

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/element.h"
@@ -30,6 +31,9 @@ struct Network {
 
 // Of an array with these axes.
 double count_elements(const Network& network, const Indices& axes);
+
+// Leaves are numbered from 0, and each step's result takes the next number.
+using SsaPath = std::vector<std::pair<std::uint32_t, std::uint32_t>>;
 
 // Reads {"inputs", "output", "size_dict"}. Labels are strings or integers; other keys are ignored.
 // Throws Refused, naming the tensor or the index at fault.

@@ -18,6 +18,20 @@ Lifetimes::Lifetimes(const Program& program) : last_use_(program.values.size()) 
   }
 }
 
+bool runs_with_next(const Program& program, std::size_t operation, const Lifetimes& lifetimes) {
+  if (operation + 1 >= program.operations.size()) return false;
+  const auto* first = std::get_if<Phase>(&program.operations[operation].action);
+  const auto* second = std::get_if<Phase>(&program.operations[operation + 1].action);
+  if (!first || !second || second->input != first->result) return false;
+  const Value& input = program.values[first->input];
+  const Value& between = program.values[first->result];
+  const Value& result = program.values[second->result];
+  return input.blocked() && between.block_modes == input.block_modes && result.blocked() &&
+         result.block_modes != input.block_modes && !lifetimes.outlives(first->input, operation) &&
+         !lifetimes.outlives(first->result, operation + 1) &&
+         2 * stored_elements(between) <= stored_elements(input);
+}
+
 std::uint64_t count_block_pieces(const Value& value) {
   std::uint64_t pieces = 1;
   for (std::size_t i = 0; i < value.piece_modes; ++i) pieces *= value.modes[i].size;

@@ -59,6 +59,10 @@ class BlockedMemory {
       Holdings holdings =
           std::visit([this](const auto& action) { return during(action); }, operation.action);
       holdings.waiting = live;
+      if (number_ > 0 && runs_with_next(program_, number_ - 1, lifetimes_)) {
+        const ValueId first_input = std::get<Phase>(program_.operations[number_ - 1].action).input;
+        holdings.worked.pieces += share(first_input).pieces + kRunTableBytes / kPieceRecordBytes;
+      }
       visit(number_, holdings);
       for (ValueId result : results_of(operation)) live = live + share(result);
     }
