@@ -139,3 +139,45 @@ def test_cancellation_within_a_site_costs_no_digits():
     )
     by_hand = as_given(states.sandwich(WIDE, state | {site: bonds * [2**-25, 0]}))
     assert (contract(projected) / by_hand).value == pytest.approx(1, abs=1e-12)
+
+
+def assert_same_environments(found: harrow.Result, expected: harrow.Result) -> None:
+    assert found.stats.flops < 0.7 * expected.stats.flops
+    for ours, theirs in zip(
+        (found, *found.environments), (expected, *expected.environments), strict=True
+    ):
+        error = Scaled(theirs.mantissa, theirs.exp2).error_of(ours.mantissa, ours.exp2)
+        assert error <= ours.error_estimate + theirs.error_estimate < 1e-10
+        assert (ours.mantissa.dtype, ours.assurance) == (complex, "measured")
+
+
+def test_environments_are_those_of_the_tensors_that_were_given():
+    problem = plain(WIDE, tensors=440)
+    problem.arrays[::3] = [array.copy(order="F") for array in problem.arrays[::3]]
+    found = contract(problem, environments=True)
+    assert_same_environments(found, contract(problem, environments=True, whole_tensors=True))
+    assert found.stats.runs == 2
+
+
+@pytest.mark.parametrize("options", [{"gang_size": 3}, {"min_slices": 2}], ids=str)
+def test_a_cluster_gives_the_environments_of_operators_too(client, options):
+    field, lattice = complex_field(), Lattice("square", 9, 16)
+    operators = {site: np.array([[3, 1j], [-1j, 2]]) for site in lattice.sites[::7]}
+    problem = shuffle(
+        states.sandwich(lattice, states.random_state(field, lattice), operators), field.rng
+    )
+    found, expected = (
+        support.contract(problem, client=client, environments=True, whole_tensors=whole, **options)
+        for whole in (False, True)
+    )
+    assert_same_environments(found, expected)
+
+
+def test_environments_beside_an_operator_that_is_not_hermitian_take_the_ordinary_way():
+    field = complex_field()
+    problem = states.sandwich(WIDE, states.random_state(field, WIDE), {(4, 2): states.RAISING})
+    found, expected = (
+        contract(problem, environments=True, whole_tensors=whole, verify=False)
+        for whole in (False, True)
+    )
+    assert found.stats.flops == expected.stats.flops

@@ -110,7 +110,7 @@ EmbeddedResult run_embedded(const Plan& plan, const ClusterProfile& profile, con
   for (std::uint32_t run = 0; run < plan.checks.first_runs; ++run) make_run(run);
   for (std::vector<std::uint32_t> further;;) {
     const auto [summary, verdict] =
-        conclude(plan, further, sums, result_file, scratch.path() / "check");
+        conclude(plan, further, sums, leaf_file, result_file, scratch.path() / "check");
     if (const auto* accuracy = std::get_if<Accuracy>(&verdict))
       return {summary, *accuracy, runs, total};
     make_run(further.emplace_back(std::get<NextRun>(verdict).run));

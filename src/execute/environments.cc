@@ -60,6 +60,7 @@ ResultSummary write_outputs(const Plan& plan, const SumLayout& layout, RangeSum&
     for (IndexId index : axes_of_output(plan, output)) {
       summary.shape.push_back(plan.network.sizes[index]);
     }
+    if (output > 0) summary.leaf = output - 1;
     const std::uint64_t last = written + summary.elements();
     for (std::uint64_t chunk = first; chunk < end; ++chunk) {
       const Part& sum = total.read(chunk);

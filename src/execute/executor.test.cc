@@ -328,7 +328,7 @@ TEST_F(ExecutorTest, APerturbedRunDiffersFromTheAnswerOnlyInTheLastDigits) {
   };
   const Path folder = problem.folder.path();
   const auto accuracy =
-      std::get<Accuracy>(conclude(plan, {}, sums, folder / "result", folder / "check").verdict);
+      std::get<Accuracy>(conclude(plan, {}, sums, {}, folder / "result", folder / "check").verdict);
   EXPECT_GT(accuracy.error_estimate, 1e-14);
   EXPECT_LT(accuracy.error_estimate, 1e-11);
 }

@@ -23,6 +23,7 @@ struct ResultSummary {
 
   // For a job with environments (environments.h), whose result file holds more than the value.
   std::uint64_t first_element = 0;
+  std::uint32_t leaf = 0;  // Of an environment: the plan's leaf that it leaves out.
   std::vector<ResultSummary> environments;
   std::string table;
 

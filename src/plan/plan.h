@@ -91,6 +91,9 @@ struct Plan {
   Prediction prediction;
   Checks checks;
   ComplexResult complex_result = ComplexResult::kNone;
+  // If it gives the environments of a real form: the user's network, encoded, whose values follow
+  // the plan's own in the leaf file.
+  std::string given_network;
 
   std::uint64_t ranges() const { return divide_up(slices, slices_per_range); }
   SliceRange range(std::uint64_t number) const {

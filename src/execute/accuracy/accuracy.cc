@@ -11,6 +11,7 @@
 #include "execute/accuracy/rounding_mode.h"
 #include "execute/accuracy/tunables.h"
 #include "execute/environments.h"
+#include "execute/given_environments.h"
 
 namespace harrow {
 namespace {
@@ -27,11 +28,27 @@ WideFactor inverse_of_leaf_factors(const Plan& plan, std::uint32_t run) {
   return inverse;
 }
 
-ResultSummary add_up(const Plan& plan, std::uint32_t run, const RunSums& sums, const Path& file) {
-  const SumFiles files = sums(run);
-  const RoundingMode mode(plan.checks.runs[run]);
-  return assemble_result(plan, files, file);
-}
+// Makes a run's result as the user would get it.
+class Adder {
+ public:
+  Adder(const Plan& plan, const RunSums& sums, const Path& leaf_file) : plan_(plan), sums_(sums) {
+    if (!plan.given_network.empty()) given_.emplace(plan, leaf_file);
+  }
+
+  ResultSummary operator()(std::uint32_t run, const Path& file) {
+    const SumFiles files = sums_(run);
+    const RoundingMode mode(plan_.checks.runs[run]);
+    if (!given_) return assemble_result(plan_, files, file);
+    const TemporaryFolder scratch(std::filesystem::absolute(file).parent_path());
+    const Path real_file = scratch.path() / "real";
+    return given_->turn_back(assemble_result(plan_, files, real_file), real_file, file);
+  }
+
+ private:
+  const Plan& plan_;
+  const RunSums& sums_;
+  std::optional<GivenEnvironments> given_;
+};
 
 // Each output of a later run with that of `first`, and in its units.
 std::vector<Comparison> compare_outputs(const Plan& plan, const ResultSummary& first,
@@ -43,7 +60,8 @@ std::vector<Comparison> compare_outputs(const Plan& plan, const ResultSummary& f
     const ResultSummary &ours = first.output(i), &theirs = second.output(i);
     WideFactor factor{inverse.mantissa, inverse.exp2 + theirs.exp2 - ours.running.exp2};
     // An environment does not contain its own leaf.
-    if (i > 0 && is_perturbed(plan.checks.runs[run])) factor.mantissa *= leaf_factor(run, i - 1);
+    if (i > 0 && is_perturbed(plan.checks.runs[run]))
+      factor.mantissa *= leaf_factor(run, ours.leaf);
     const WideFactor lost{factor.mantissa * theirs.running.underflow,
                           factor.exp2 + theirs.running.exp2 - theirs.exp2};
     comparisons.push_back(
@@ -86,6 +104,8 @@ Checks choose_checks(const Plan& plan, const std::optional<Path>& leaf_file,
     if (goal.verify != true) checks.runs.push_back(Rounding::kSingle);
     checks.runs.insert(checks.runs.end(), kMargins.size(), Rounding::kPerturbed);
   }
+  // Environments that are turned back are signed sums of the plan's, which no two runs enclose.
+  if (!plan.given_network.empty()) return checks;
   checks.runs.insert(checks.runs.end(), {Rounding::kUpward, Rounding::kDownward});
   return checks;
 }
@@ -102,7 +122,9 @@ void keep_runs(Checks& checks, std::uint32_t most) {
 }
 
 Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_runs,
-                    const RunSums& sums, const Path& result_file, const Path& scratch_file) {
+                    const RunSums& sums, const Path& leaf_file, const Path& result_file,
+                    const Path& scratch_file) {
+  Adder add_up(plan, sums, leaf_file);
   const std::vector<Rounding>& roundings = plan.checks.runs;
   std::vector<std::uint32_t> runs(plan.checks.first_runs);
   std::iota(runs.begin(), runs.end(), 0);
@@ -112,20 +134,19 @@ Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_
            std::views::filter([&, rounding](auto run) { return roundings.at(run) == rounding; });
   };
   const auto compare = [&](const ResultSummary& first, std::uint32_t run) {
-    return compare_outputs(plan, first, result_file, run, add_up(plan, run, sums, scratch_file),
-                           scratch_file);
+    return compare_outputs(plan, first, result_file, run, add_up(run, scratch_file), scratch_file);
   };
 
   // The enclosure comes first, so that the answer is what stays in `result_file`.
   std::vector<WideFactor> widths;
   if (auto downward = made(Rounding::kDownward); !downward.empty()) {
-    const ResultSummary upper = add_up(plan, made(Rounding::kUpward).front(), sums, result_file);
+    const ResultSummary upper = add_up(made(Rounding::kUpward).front(), result_file);
     for (const Comparison& gap : compare(upper, downward.front())) {
       widths.push_back({gap.distance, upper.output(widths.size()).running.exp2});
     }
     check_result_file(upper, result_file);
   }
-  ResultSummary answer = add_up(plan, 0, sums, result_file);
+  ResultSummary answer = add_up(0, result_file);
   std::vector<Evidence> evidence(answer.outputs());
   for (std::size_t i = 0; i < evidence.size(); ++i) {
     const ResultSummary& output = answer.output(i);

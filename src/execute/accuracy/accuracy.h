@@ -46,7 +46,9 @@ using RunSums = std::function<SumFiles(std::uint32_t run)>;
 // Adds up the plan's first runs and the `further_runs`: the answer into `result_file`, and the
 // others in turn into `scratch_file`. The same sums always give the same verdict, so it may be
 // repeated after a failure.
+// It reads the leaf file only if the plan has a `given_network`.
 Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_runs,
-                    const RunSums& sums, const Path& result_file, const Path& scratch_file);
+                    const RunSums& sums, const Path& leaf_file, const Path& result_file,
+                    const Path& scratch_file);
 
 }  // namespace harrow

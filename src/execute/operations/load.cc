@@ -181,9 +181,11 @@ std::vector<Target> make_targets(Context& context, ValueId result, const ArrayMa
 }  // namespace
 
 Loader::Loader(Context& context, const Path& leaf_file) : context_(context), reader_(leaf_file) {
-  if (reader_.tensors() != context.plan.network.inputs.size()) {
+  const std::size_t leaves = context.plan.network.inputs.size();
+  if (context.plan.given_network.empty() ? reader_.tensors() != leaves
+                                         : reader_.tensors() < leaves) {
     throw Corrupt("{} holds {} tensors, but the plan has {}", leaf_file.string(), reader_.tensors(),
-                  context.plan.network.inputs.size());
+                  leaves);
   }
 }
 

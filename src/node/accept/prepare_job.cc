@@ -3,6 +3,7 @@
 #include <limits>
 #include <utility>
 
+#include "base/codec.h"
 #include "execute/accuracy/accuracy.h"
 #include "node/accept/real_norms.h"
 #include "node/accept/splitting.h"
@@ -18,11 +19,14 @@ Plan plan_cheapest_form(Network network, const std::optional<Path>& leaf_file,
   std::optional<RealNetwork> real = make_real_if_cheaper(network, *leaf_file, submission, planning);
   if (!real) return planning.search(network, submission.plan);
 
+  network.labels.clear();
+  const std::string given = submission.plan.environments ? encode(network) : "";
   network = {};
   PlanRequest request = submission.plan;
   request.path = std::move(real->path);
   Plan plan = planning.search(real->network, request);
   plan.complex_result = real->complex_result;
+  plan.given_network = given;
   return plan;
 }
 

@@ -76,8 +76,7 @@ std::optional<RealNetwork> make_real_if_cheaper(const Network& network, const Pa
                                                 const Submission& submission,
                                                 const Planning& planning) {
   const PlanRequest& request = submission.plan;
-  const bool names_its_parts =
-      request.path || !request.sliced_indices.empty() || request.environments;
+  const bool names_its_parts = request.path || !request.sliced_indices.empty();
   if (is_real(network.element) || submission.whole_tensors || names_its_parts) return std::nullopt;
 
   const Bytes memory = planning.memory.value_or(std::numeric_limits<Bytes>::max());

@@ -192,6 +192,9 @@ void check_runs(const Checks& checks) {
 }
 
 void check_complex_result(const Plan& plan) {
+  require(plan.given_network.empty() ==
+              (plan.complex_result == ComplexResult::kNone || plan.program.environments.empty()),
+          "a given network is kept only for the environments of a real form, and always for those");
   if (plan.complex_result == ComplexResult::kNone) return;
   const Network& network = plan.network;
   const bool ends_in_pair = !network.output.empty() && network.sizes[network.output.back()] == 2;

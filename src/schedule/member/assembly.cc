@@ -57,8 +57,9 @@ Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job, con
   const Bytes size = sum_file_size(plan, {0, plan.slices});
   const ScratchFile mantissa(parts.disk, 2 * size);  // With the total that it is made from.
   const ScratchFile other_run(parts.disk, plan.checks.runs.size() > 1 ? size : 0);
+  const Path leaves = plan.given_network.empty() ? Path() : files.fetch_leaves();
   const Conclusion conclusion =
-      conclude(plan, assignment.further_runs, sums, mantissa.path(), other_run.path());
+      conclude(plan, assignment.further_runs, sums, leaves, mantissa.path(), other_run.path());
   if (const auto* next = std::get_if<NextRun>(&conclusion.verdict)) {
     return {.serial = assignment.serial, .next_run = next->run};
   }

@@ -113,6 +113,10 @@ Plan JobFiles::fetch_plan(const Digest& plan) {
   return read_plan(fetch_all({job_keys::plan_blob(job_)}).front(), plan);
 }
 
+Path JobFiles::fetch_leaves() {
+  return fetch_all({job_keys::leaves_blob(job_)}).front();
+}
+
 Path JobFiles::fetch_once(const std::string& key, const ScratchFile& scratch) {
   const BlobRecord record = read_records({key}).front();
   const std::vector<Peer> holders = reachable_among({record.holders.begin(), record.holders.end()});
