@@ -55,3 +55,13 @@ Keeping ket and bra apart on one real tensor computes both halves of a Hermitian
 together can carry two real halves of the tensor as one complex tensor. `parted_form.h` writes that as a network too: a size-2 part
 of an idle bond is threaded through the factors as their real and imaginary part. It costs 8 D², and 2 D² for each bond that changes its basis.
 Such a network is cheap in only one order, so it is made from the rough order of the merged form, and a shortest path chooses which sites to part.
+
+## Environments
+
+The real form's backward sweep gives the environments of its sites, and the user wants those of the kets and bras. We could have had the runs merge each
+site, so that the backward sweep reached the user's own tensors, but that is six leaves a site in a plan that already takes eight times the usual memory.
+So the chain rule is applied while the result is assembled, in long double, and to every run before they are compared. The measured errors are thus those of
+the numbers that the user gets. The assembling node finds the same form again from the given network, which is less to store and to validate than the form itself.
+Matrices are then not absorbed into kets, which keeps each site a single product.
+
+All 4,000 environments of a complex norm on 8 × 250 sites took 217 GFlop, against 895 as it was given and 49 for the norm alone.
