@@ -38,4 +38,7 @@ Multiplying a site's environment by the operator and the ket is the textbook way
 is put between the ket and the bra of a site or a bond. Its environment is the reduced density matrix, whose entries are at most its trace. So an error relative to that
 environment's largest entry is an error relative to the operator's norm, and a term that vanishes needs no special case.
 
+Bonds were first packed into whichever job had their sites free. The edge columns' bonds then fell out of step with the others, and the ragged pattern made
+one job 16 times as dear: the energy of 8 × 23 complex sites took 367 times the flops of its norm. With only parallel bonds in one job it takes 55.
+
 The central bond of 30 × 11 sites of Hasik's D = 2 Heisenberg state gave -0.66023109179 a site, against the published -0.66023109348 of the infinite lattice.

@@ -181,3 +181,13 @@ def test_environments_beside_an_operator_that_is_not_hermitian_take_the_ordinary
         for whole in (False, True)
     )
     assert found.stats.flops == expected.stats.flops
+
+
+def test_the_energy_of_a_complex_peps_takes_a_few_dozen_of_its_real_norms():
+    quimb, networks = pytest.importorskip("quimb"), pytest.importorskip("quimb.tensor")
+    state = networks.PEPS.rand(23, 8, 2, dtype="complex128", seed=1)
+    terms, options = dict.fromkeys(state.gen_bond_coos(), quimb.ham_heis(2)), {"verify": False}
+    norm = harrow.contract(state.make_norm(), threads=1, **options)
+    assert (
+        harrow.expectations(state, terms, threads=1, **options).stats.flops < 100 * norm.stats.flops
+    )

@@ -125,7 +125,8 @@ def _dimensions(state: Any, sites: Sites) -> list[int]:
 
 
 def _plan_sweeps(state: Any, wanted: list[Sites]) -> list[_Sweep]:
-    near: list[tuple[_Sweep, set[Hashable]]] = []  # With the sites that each has taken.
+    """Groups share a sweep only if they are parallel: a ragged pattern widens the network."""
+    near: list[tuple[_Sweep, set[Hashable], tuple]] = []  # With the sites taken, and their shape.
     far: dict[Hashable, _Sweep] = {}
     covered: set[frozenset[Hashable]] = set()
     uses = Counter(site for sites in wanted for site in sites)
@@ -134,9 +135,11 @@ def _plan_sweeps(state: Any, wanted: list[Sites]) -> list[_Sweep]:
             continue
         covered |= {frozenset(sites), *(frozenset([site]) for site in sites)}
         if _are_neighbours(state, sites):
-            place = next((one for one in near if one[1].isdisjoint(sites)), None)
+            shape = _packing_order(sites)[:2]
+            fitting = (one for one in near if len(sites) == 1 or one[2] == shape)
+            place = next((one for one in fitting if one[1].isdisjoint(sites)), None)
             if place is None:
-                near.append(place := (_Sweep(), set()))
+                near.append(place := (_Sweep(), set(), shape))
             place[0].groups.append(sites)
             place[1].update(sites)
         elif len(sites) == 2:
@@ -144,7 +147,7 @@ def _plan_sweeps(state: Any, wanted: list[Sites]) -> list[_Sweep]:
             far.setdefault(anchor, _Sweep(anchor=(anchor,))).groups.append((partner,))
         else:
             far[frozenset(sites)] = _Sweep([sites])
-    return [sweep for sweep, _ in near] + list(far.values())
+    return [sweep for sweep, *_ in near] + list(far.values())
 
 
 def _packing_order(sites: Sites) -> tuple:
