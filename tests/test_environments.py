@@ -4,6 +4,7 @@ import math
 import os
 import re
 import signal
+from collections import Counter
 from dataclasses import replace
 from pathlib import Path
 
@@ -140,6 +141,11 @@ def test_a_long_sweep_computes_again_what_it_cannot_keep():
     assert_each_gives_the_value(problem, tight)
 
 
+def steps_resumed_from(cluster: harrow.LocalCluster) -> list[int]:
+    logs = "".join(Path(node["log"]).read_text() for node in cluster.layout["nodes"])
+    return list(map(int, re.findall(r"has resumed from step (\d+)", logs)))
+
+
 def test_a_node_killed_in_the_backward_sweep_costs_only_the_work_since_a_checkpoint():
     problem = real_strip(9, 30)
     with harrow.LocalCluster(7, "64MiB", checkpoint_seconds=0.05) as cluster:
@@ -153,10 +159,13 @@ def test_a_node_killed_in_the_backward_sweep_costs_only_the_work_since_a_checkpo
 
             with held_job(nodes) as hold:
                 hold.advance_until(lambda: saved_steps() > len(problem.arrays))
-                os.killpg(hold.members[0].pid, signal.SIGKILL)
+                saved, before = saved_steps(), Counter(steps_resumed_from(cluster))
+                victim, *_ = hold.wait_until(
+                    lambda: [n for n in client.nodes() if job.id in n.jobs]
+                )
+                os.killpg(victim.pid, signal.SIGKILL)
             result = job.result(PATIENCE_SECONDS)
-        logs = "".join(Path(node["log"]).read_text() for node in cluster.layout["nodes"])
-        [step] = re.findall(r"has resumed from step (\d+)", logs)
-        assert int(step) > len(problem.arrays)
+        since = Counter(steps_resumed_from(cluster)) - before
+        assert since and min(since) >= saved > len(problem.arrays)
         assert_each_gives_the_value(problem, result)
         assert_within_caps(watch)
