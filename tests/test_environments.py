@@ -147,8 +147,9 @@ def steps_resumed_from(cluster: harrow.LocalCluster) -> list[int]:
 
 
 def test_a_node_killed_in_the_backward_sweep_costs_only_the_work_since_a_checkpoint():
-    problem = real_strip(9, 30)
-    with harrow.LocalCluster(7, "64MiB", checkpoint_seconds=0.05) as cluster:
+    problem = real_strip(7, 20)
+    # Cores that are said to be slow get places for checkpoints all through so short a job.
+    with harrow.LocalCluster(7, "64MiB", checkpoint_seconds=0.05, core_flops=1e7) as cluster:
         client = cluster.client()
         nodes = client.nodes()
         with MemoryWatch(nodes) as watch:
