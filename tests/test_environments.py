@@ -103,7 +103,7 @@ def test_each_environment_has_its_own_exponent():
     assert [one.log10()[0] for one in result.environments] == pytest.approx([0, 0, 600])
 
 
-def test_a_norm_is_not_rewritten_when_its_own_tensors_environments_are_wanted():
+def test_a_complex_norm_gives_the_environments_of_its_own_tensors():
     problem = Recipe("plain", Lattice("square", 8, 30), plain=True).make(seed=0)
     assert_each_gives_the_value(problem, contract(problem, environments=True, verify=False))
 
