@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "network/testing/mirrored.h"
 
 namespace harrow::norms {
@@ -83,6 +85,71 @@ TEST(PartedForm, ALargeSiteIsPartedEvenWithNoIdleBond) {
   pair.add_with_bra({"a", "b", "p1"});
   pair.add_with_bra({"a", "b", "p2"});
   expect_parted(pair, sweep(2));
+}
+
+// Any graph, with loops, double bonds, loose ends, indices of size 1 and on three tensors,
+// operators and open indices.
+Example random_sandwich(std::mt19937& random) {
+  Example example;
+  std::vector<Names> kets(2 + random() % 5);
+  Names open;
+  for (std::size_t number = 0; number < 2 * kets.size(); ++number) {
+    const bool shared = random() % 4 == 0;
+    const std::string name = fmt::format("{}{}", shared ? 'p' : 'b', number);
+    example.set_size(name, random() % 8 == 0 ? 1 + random() % 3 : 2);
+    const int ends = shared || random() % 4 == 0 ? 1 : 2;
+    for (int end = random() % 30 == 0 ? -1 : 0; end < ends; ++end) {
+      kets[random() % kets.size()].push_back(name);
+    }
+    if (ends == 2 || random() % 4 == 0) continue;
+    const Names both = shared ? Names{name} : Names{name, name + "'"};
+    if (random() % 3 == 0) {
+      open.insert(open.end(), both.begin(), both.end());
+    } else {
+      const bool pauli = !shared && example.random_values(both).size() == 4 && random() % 2 == 0;
+      example.add(both, pauli ? kPauliY : example.random_values(both));
+    }
+  }
+  for (const Names& ket : kets) example.add_with_bra(ket);
+  std::ranges::shuffle(open, random);
+  example.open(open);
+  return example;
+}
+
+SsaPath random_path(TensorId tensors, std::mt19937& random) {
+  std::vector<TensorId> live(tensors);
+  std::iota(live.begin(), live.end(), 0);
+  SsaPath path;
+  while (live.size() > 1) {
+    std::shuffle(live.begin(), live.end() - random() % 2, random);
+    path.emplace_back(live.end()[-1], live.end()[-2]);
+    live.pop_back();
+    live.back() = tensors + path.size() - 1;
+  }
+  return path;
+}
+
+TEST(PartedForm, BothFormsKeepTheValueOfAnyNetworkThatHasThem) {
+  int merged_forms = 0, parted_forms = 0;
+  for (unsigned seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    const Example example = random_sandwich(random);
+    const auto large = [](const Values& values) { return values.size() > 64; };
+    if (std::ranges::any_of(example.values(), large)) continue;
+    const std::optional<Example> merged = example.real_form();
+    if (!merged) continue;
+    const Values expected = example.contracted();
+    ++merged_forms;
+    if (merged->values().size() == 1) continue;
+    EXPECT_LT(merged->error_as_real_form_of(expected), 1e-11);
+    if (const auto parted = example.real_form(random_path(merged->values().size(), random))) {
+      ++parted_forms;
+      EXPECT_LT(parted->error_as_real_form_of(expected), 1e-11);
+    }
+  }
+  EXPECT_GT(merged_forms, 100);
+  EXPECT_GT(parted_forms, 30);
 }
 
 }  // namespace
