@@ -25,9 +25,14 @@ They are spaced as in Griewank's binomial checkpointing, in memory alone. Planne
 |---|---|---|
 | snapshots where phases happen to end | refused: needs 103 nodes | 6.5 times the flops, 57 nodes |
 | phases also cut wherever the tensor is narrow | 8.1 times, 61 nodes | 5.9 times, 43 nodes |
+| and the best of three guesses at a snapshot's size | 6.5 times, 57 nodes | 5.6 times, 52 nodes |
 
 Our wrong guess was that phases end between rows. They end in the middle of them, where the tensor is four times larger. The planner could already cut a
 phase at a narrow place for the sake of checkpoints, and now does so at every such place.
+
+The spacing assumed that a snapshot is as large as the typical tensor, and so placed too few. Taking the size from the nearest narrow place was erratic: 7.5 times in
+one form, and a refusal in another. Building a schedule is cheap, so three guesses are now tried and the one with the least work is kept. `deep` then
+takes 5.1 times the flops of its amplitude, and `compact` 4.0.
 
 Snapshots on disk would give about five times the room on these nodes. We did not build them: they would have to be lost and rebuilt apart from
 checkpoints, which is a second kind of recovery.
@@ -37,5 +42,9 @@ checkpoints, which is a second kind of recovery.
 Multiplying a site's environment by the operator and the ket is the textbook way, but its error depends on the state's gauge, and it gives no bonds. Instead an identity
 is put between the ket and the bra of a site or a bond. Its environment is the reduced density matrix, whose entries are at most its trace. So an error relative to that
 environment's largest entry is an error relative to the operator's norm, and a term that vanishes needs no special case.
+
+**The target for a whole energy, 50 norms, is missed.** For a complex PEPS of 12 × 17 on 64 nodes of 128 MiB, the two jobs for bonds along the sweep's cut are planned at 9 norms
+each. The two for bonds across it need tensors four times as large, no longer fit, are sliced, and take about 110 norms each. The next idea is
+to carry one site's open indices through only the next row, inside the backward sweep, instead of through an identity that the whole sweep must make room for.
 
 The central bond of 30 × 11 sites of Hasik's D = 2 Heisenberg state gave -0.66023109179 a site, against the published -0.66023109348 of the infinite lattice.

@@ -108,10 +108,11 @@ std::string work_text(const Plan& plan, const Network& network) {
 
 std::string memory_text(const Plan& plan, const ClusterProfile& profile) {
   const MemoryBound bound = bound_memory(plan.program, plan.gang_size);
-  std::string text = line("memory", fmt::format("at most {} on a node, at step {} of {}",
-                                                format_bytes(bound.total()),
-                                                worst_step(plan, bound), count_steps(plan.program, 0, plan.program.operations.size()))) +
-                     causes_text(causes_of(bound));
+  std::string text =
+      line("memory", fmt::format("at most {} on a node, at step {} of {}",
+                                 format_bytes(bound.total()), worst_step(plan, bound),
+                                 count_steps(plan.program, 0, plan.program.operations.size()))) +
+      causes_text(causes_of(bound));
   const std::string beside = causes_text(causes_beside(plan, profile));
   return beside.empty() ? text : text + "  and besides\n" + beside;
 }

@@ -22,14 +22,14 @@ Modes all_modes(const Value& value) {
 
 class Differentiator {
  public:
-  Differentiator(const Program& forward, Rank gang_size, double room)
+  Differentiator(const Program& forward, const SnapshotRoom& room)
       : forward_(forward),
         program_{.origins = forward.origins,
                  .modes = forward.modes,
                  .sliced = forward.sliced,
                  .element = forward.element,
                  .threads = forward.threads},
-        replay_(forward, program_, gang_size, room),
+        replay_(forward, program_, room),
         adjoints_(forward.values.size()) {}
 
   // None if it would have over `most_operations`.
@@ -52,6 +52,8 @@ class Differentiator {
     program_.values.shrink_to_fit();
     return std::move(program_);
   }
+
+  double work() const { return replay_.work(); }
 
  private:
   void reverse(const Load& load) {
@@ -187,13 +189,22 @@ class Differentiator {
   std::vector<ValueId> adjoints_;  // By forward value, once its user has been reversed.
 };
 
-Program differentiate_within(const Program& forward, Rank gang_size, double room) {
-  const double most_operations = kMostGrowth * forward.operations.size();
-  for (;; room = 1.5 * room + kGrainElements) {
-    const double most = std::isinf(room) ? INFINITY : most_operations;
-    if (auto program = Differentiator(forward, gang_size, room).run(most))
-      return *std::move(program);
+// Tries each guess at the snapshots' size, and holds only one program at a time.
+Program differentiate_within(const Program& forward, Rank gang_size, double elements) {
+  for (; std::isfinite(elements); elements = kRoomGrowth * elements + kGrainElements) {
+    std::optional<SnapshotRoom> best;
+    double least_work = INFINITY;
+    for (const double narrowness : kNarrownesses) {
+      const SnapshotRoom room{gang_size, elements, narrowness};
+      Differentiator trial(forward, room);
+      if (!trial.run(kMostGrowth * forward.operations.size()) || trial.work() >= least_work)
+        continue;
+      least_work = trial.work();
+      best = room;
+    }
+    if (best) return *Differentiator(forward, *best).run(INFINITY);
   }
+  return *Differentiator(forward, {gang_size, INFINITY}).run(INFINITY);
 }
 
 // What each member needs besides snapshots, roughly: an adjoint beside each forward value, a tape,

@@ -22,11 +22,12 @@ double first_stretch(double steps, double snapshots) {
 
 }  // namespace
 
-Replay::Replay(const Program& forward, Program& target, Rank gang_size, double room)
+Replay::Replay(const Program& forward, Program& target, const SnapshotRoom& room)
     : forward_(forward),
       target_(target),
-      gang_size_(gang_size),
-      room_(room),
+      gang_size_(room.gang_size),
+      narrowness_(room.narrowness),
+      room_(room.elements),
       maker_(forward.values.size()),
       user_(forward.values.size(), forward.operations.size()),
       held_(forward.values.size()) {
@@ -96,7 +97,7 @@ std::vector<std::size_t> Replay::choose_cuts(const Chain& chain) const {
   const double end = all - crossing.back();  // What is asked for is not a snapshot.
   std::size_t next = 0;
   while (end - start > room) {
-    const double snapshots = std::max(1.0, std::floor(room / typical));
+    const double snapshots = std::max(1.0, std::floor(room / (narrowness_ * typical)));
     const double stride = (end - start) * first_stretch((end - start) / typical, snapshots);
     std::optional<std::size_t> best;
     for (std::size_t place = next; place < chain.size() && made[place] <= end; ++place) {
@@ -118,6 +119,7 @@ void Replay::append_copy(const Operation& operation) {
   const ValueId made = result_of(operation);
   held_[made] = target_.values.size();
   room_ -= size_of(made);
+  work_ += size_of(made);
   target_.values.push_back(forward_.values[made]);
 
   Operation& copy = target_.operations.emplace_back(operation);

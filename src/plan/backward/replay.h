@@ -17,11 +17,17 @@
 
 namespace harrow::backward {
 
+struct SnapshotRoom {
+  Rank gang_size = 1;
+  double elements = 0;  // On each member.
+  // A guess at a snapshot's size, over that of the chain's typical tensor.
+  double narrowness = 1;
+};
+
 class Replay {
  public:
-  // Appends copies of the operations of `forward` to `target`. Each member of the gang has `room`
-  // elements for snapshots.
-  Replay(const Program& forward, Program& target, Rank gang_size, double room);
+  // Appends copies of the operations of `forward` to `target`.
+  Replay(const Program& forward, Program& target, const SnapshotRoom& room);
 
   // Makes these values of the forward program, unless they are held. They then are.
   void obtain(const std::vector<ValueId>& values);
@@ -31,6 +37,9 @@ class Replay {
 
   // Their room is free again.
   void let_go(const std::vector<ValueId>& values);
+
+  // The elements that it has made so far, on each member: a measure of its work.
+  double work() const { return work_; }
 
  private:
   using Chain = std::vector<std::uint32_t>;  // Operations of the forward program, ascending.
@@ -43,6 +52,8 @@ class Replay {
   const Program& forward_;
   Program& target_;
   Rank gang_size_;
+  double narrowness_;
+  double work_ = 0;
   double room_;                       // That is free.
   std::vector<std::uint32_t> maker_;  // By value: the operation that makes it,
   std::vector<std::uint32_t> user_;   // and the one that uses it.

@@ -7,11 +7,16 @@ namespace harrow::backward {
 
 // A snapshot may move by this share of its distance from the last one, to a narrower place.
 inline constexpr double kSnapshotLeeway = 0.3;
+// The guesses that are tried at how narrow that is. A circuit has no narrow places, and a lattice
+// is narrower by a bond at the end of each row.
+inline constexpr double kNarrownesses[] = {1, 0.5, 0.25};
 
 // A program for environments has at most this many times the forward one's operations. Every member
 // holds it, and with more repeats the job would take too long anyway. It asks for more nodes
 // instead.
 inline constexpr double kMostGrowth = 8;
+// The room for snapshots then grows by this factor until the program is short enough.
+inline constexpr double kRoomGrowth = 1.5;
 
 // For a guess at the room that is left for snapshots: the usual such growth, the blocks that a
 // Gradient holds beside its tape, and the share of the remainder that is safe to plan on.
