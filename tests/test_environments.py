@@ -26,6 +26,7 @@ from .support import (
     assert_right,
     assert_within_caps,
     contract,
+    eventually,
     for_each_seed,
     real_strip,
     strip,
@@ -168,5 +169,7 @@ def test_a_node_killed_in_the_backward_sweep_costs_only_the_work_since_a_checkpo
             result = job.result(PATIENCE_SECONDS)
         since = Counter(steps_resumed_from(cluster)) - before
         assert since and min(since) >= saved > len(problem.arrays)
+        assert result.stats.recoveries >= 1
+        eventually(lambda: [node.id for node in client.nodes() if not node.alive] == [victim.id])
         assert_each_gives_the_value(problem, result)
         assert_within_caps(watch)
