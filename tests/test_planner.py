@@ -5,6 +5,7 @@ import math
 import os
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from xml.etree import ElementTree
 
@@ -37,7 +38,7 @@ def two_terabyte_strip() -> Structure:
 
 
 def test_the_causes_of_memory_add_up_to_the_bound():
-    plan = plan_of(strip(10, 20), nodes=8, memory="64MiB", gang_size=8)
+    plan = plan_of(strip(10, 100), nodes=8, memory="64MiB", gang_size=8)
     assert sum(plan.memory_by_cause.values()) == plan.peak_node_bytes
     assert plan.memory_by_cause["blocks"] == 16 * 2**plan.width / 8
     assert plan.min_nodes_peak_bytes + plan.memory_besides["planning_reserve"] <= 64 << 20
@@ -68,7 +69,7 @@ def test_a_production_job_is_planned_from_its_structure_alone():
 
 def test_a_plan_says_when_it_cannot_resume_in_time():
     network, slow = two_terabyte_strip(), PRODUCTION | {"disk_rate": 0.2e9}
-    plan = harrow.plan(network.inputs, [], network.size_dict, nodes=16, **slow)
+    plan = harrow.plan(network.inputs, [], network.size_dict, nodes=16, seconds=1, **slow)
     assert plan.resume_seconds > 60
     assert "not the promised 60 s" in plan.warning
     assert plan.warning in str(plan)
@@ -91,6 +92,21 @@ def test_the_benchmark_counts_the_path_of_a_shuffled_strip():
     done = subprocess.run(command, cwd=ROOT, capture_output=True, timeout=PATIENCE_SECONDS)
     [trial] = json.loads(done.stdout.splitlines()[-1])["trials"]
     assert (done.returncode, trial["width"]) == (0, 26)
+
+
+def test_a_user_who_waits_for_a_long_search_is_told_so(client, capfd):
+    """A refusal takes the whole budget, so neither call can end before its notice is due."""
+    problem = strip(14, 30)
+    with ThreadPoolExecutor() as pool:
+        network = problem.arrays, problem.inputs, problem.output
+        submitted = pool.submit(client.submit, *network, planning_seconds=11, whole_tensors=True)
+        planned = pool.submit(
+            plan_of, problem, nodes=5, memory="64MiB", seconds=11, search_threads=1
+        )
+    for call in (submitted, planned):
+        with pytest.raises(harrow.Refused, match="found no order that would fit"):
+            call.result()
+    assert capfd.readouterr().err.count("still planning") == 2
 
 
 def test_sycamore_m10_contracts_to_its_listed_value_on_small_nodes(client):

@@ -34,7 +34,9 @@ enum class Objective { kTime, kFlops };
 struct PlanOptions {
   Objective objective = Objective::kTime;
   std::optional<Seconds> budget;  // By default a tenth of the predicted run time, within limits.
-  Seconds ceiling{60};            // By the clock, on all of planning. A longer budget raises it.
+  // By the clock, on all of planning; a minute of it unless the job would run for far longer.
+  // A longer budget raises it.
+  Seconds ceiling{400};
   unsigned search_threads = 1;
   std::optional<Bytes> search_memory;  // What planning itself may hold.
   // The part of the cores that the job can expect, since others want them too. It is shaped to be
@@ -97,8 +99,8 @@ struct Plan {
   }
 };
 
-// Does no I/O. Throws Refused, with the figures, for an invalid path or a job that can never fit.
-// Once stopped, or near the ceiling, it returns the best plan so far.
+// Does no I/O. Throws Refused, with the figures, for an invalid path or if it finds no order that
+// fits. Once stopped, or near the ceiling, it returns the best plan so far.
 Plan make_plan(const Network& network, const ClusterProfile& profile, const PlanOptions& options,
                std::stop_token stop = {});
 

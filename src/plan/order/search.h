@@ -3,7 +3,7 @@
 // It goes in rounds of growing effort. In each, every method makes a tree, which is annealed and
 // then sliced one index at a time for as long as that could pay; then a leading candidate is
 // annealed again with its slicing. With one thread and the default budget, the seed decides the
-// result.
+// result. make_plan() searches again if nothing that it returns turns out to fit.
 #pragma once
 
 #include <vector>
@@ -19,11 +19,10 @@ struct Problem {
   const PlanOptions& options;
 };
 
-// Best first. They may be too wide, and none is returned if every tree was hopeless.
-std::vector<Candidate> search_orders(const Problem& problem, const Deadline& deadline);
+// `attempt` counts the searches before this one. Each has other seeds, and twice the effort.
+Findings search_orders(const Problem& problem, const Deadline& deadline, std::size_t attempt = 0);
 
 // The same for a path that must stay as it is.
-std::vector<Candidate> search_slicings(const Problem& problem, const SsaPath& path,
-                                       const Deadline& deadline);
+Findings search_slicings(const Problem& problem, const SsaPath& path, const Deadline& deadline);
 
 }  // namespace harrow::order

@@ -12,6 +12,9 @@ namespace harrow::order {
 // Widths are sums of logarithms, so equal ones may differ by rounding.
 inline constexpr double kWidthTolerance = 1e-6;
 
+// A row that only seems cheaper by so little may run the wrong way for its neighbours.
+inline constexpr double kNearlyOne = 1 + 1e-9;
+
 // ---- What is hopeless
 
 // No slicing saves a tree this wide, and merely holding its legs would take too much memory.
@@ -23,6 +26,11 @@ inline constexpr Seconds kAbsurdTime{365 * 86400.0};
 // Slicing that multiplies the work by this much is absurd too, once it takes long enough to matter.
 inline constexpr double kAbsurdOverhead = 100;
 inline constexpr Seconds kAbsurdOverheadTime{3600};
+// No search makes up for this ratio of memory or of time, so it is given up after so long.
+inline constexpr double kHopelessRatio = 1e6;
+inline constexpr Seconds kHopelessBudget{4};
+// Any other refusal has had at least this long a search.
+inline constexpr Seconds kLeastBudgetToRefuse{6};
 
 // A rough plan that may not fit counts as this many times as slow, for each bit that is in doubt.
 inline constexpr double kGamblePenalty = 4;
@@ -35,8 +43,49 @@ inline constexpr double kNegligibleStep = 12;
 inline constexpr std::size_t kMostNeighbours = 24;
 // Twins are chance, not kets and bras, unless this share of the tensors has one.
 inline constexpr double kTwinShare = 0.6;
-// A sweep starts from the narrowest cut in a window with this share of the tensors.
+// A bond is a shortcut if a search of so many tensors finds no other way between its ends.
+inline constexpr std::size_t kDetourTensors = 128;
+// If more than this share would be, the network just has long cycles, and none is.
+inline constexpr double kMostShortcutShare = 0.2;
+// In a drawing, such a bond pulls its ends together only so much as any other.
+inline constexpr double kShortcutConductance = 0.02;
+// On a square of n sites the two slowest modes decay by 2.5 / n in a step, and the next by twice
+// that. A drawing damps those that decay by over the first figure / n, in the second times sqrt(n)
+// steps, which also leaves the third mode at a fiftieth of the first two.
+inline constexpr double kSlowModeGap = 20, kDiffusionSteps = 10;
+// A search of a whole sweep starts from the narrowest cut in a window with this share of it.
 inline constexpr double kCutWindowShare = 0.35;
+// A hill ends at a cut that no narrower one follows for a while: for 2 to a random power between
+// these figures of steps. That is from a part of a row to a square room of a wide lattice.
+inline constexpr double kLeastLookAhead = 3, kMostLookAhead = 8.5;
+// This share of the repairs starts from a drawing, and the others from the tree's own order.
+inline constexpr double kDrawnShare = 0.65;
+// A region that was drawn is swept in the best of so many random directions.
+inline constexpr std::size_t kDirections = 8;
+// So many places are tried for going back from a beam's order to the old one.
+inline constexpr std::size_t kHandovers = 8;
+// A repair has failed unless it lowers the sweep's cost by this ratio. The first round ends after
+// so many failures in a row, or so much effort for each tensor, and later ones in proportion.
+inline constexpr double kRepairGain = 1.01;
+inline constexpr std::size_t kFirstFailures = 6;
+// They grow only to this multiple, so that a long search goes mostly to annealing.
+inline constexpr std::size_t kLargestRepairScale = 16;
+// A failure counts less, by up to this share, on a small hill that has most of the cost.
+inline constexpr double kCliffForgiveness = 0.85;
+inline constexpr Seconds kFirstRepairTimePerTensor{200e-6};
+// A network of fewer tensors gets less, by the square: annealing can rearrange all of it.
+inline constexpr double kLargeNetwork = 1500;
+// The widest steps are then narrowed, as far as they have less than this share of the work.
+inline constexpr double kRareWork = 0.1;
+// A sweep passes a narrow cut at least once in so many steps. Two legs of that cut are on the same
+// front if they are connected through the tensors nearest to it, so many for each leg.
+inline constexpr std::size_t kRowSteps = 64;
+inline constexpr std::size_t kBandTensorsPerLeg = 16;
+// In a sweep each bit that would not fit the cluster counts as so many doublings of a step's work,
+// so that one step too wide outweighs the rows of work that it might save.
+inline constexpr double kSweepExcessPenalty = 6;
+// An operand counts as up to one bit more, as its own width goes from the first to the second.
+inline constexpr double kLightOperand = 10, kHeavyOperand = 16;
 // A beam ranks its states by work so far plus this many multiply-adds for each boundary element.
 inline constexpr double kBeamHorizon = 256;
 // A step that reaches for the boundary's oldest leg is charged so many more for each element.
@@ -78,8 +127,8 @@ inline constexpr double kLeastShare = 1 << 17;
 // Nodes held are lost to other jobs, so each doubling of the least gang counts as this much time.
 inline constexpr double kGangDoublingPenalty = 0.12;
 // A job that needs nearly all the nodes pauses when one fails, which counts as this ratio of time.
-inline constexpr double kTightShare = 0.9;
-inline constexpr double kTightPenalty = 1.5;
+inline constexpr double kTightShare = 0.95;
+inline constexpr double kTightPenalty = 1.25;
 
 // ---- Annealing. At temperature T, a rotation that doubles its steps' work has odds 2^(-1/T).
 
@@ -102,13 +151,19 @@ inline constexpr std::size_t kPassesPerTrade = 16;
 // What trying one rotation takes on one core, and what other work takes in rotations.
 inline constexpr Seconds kRotationTime{70e-9};
 inline constexpr double kRotationsPerBeamMove = 1;
+inline constexpr double kRotationsPerDiffusedPin = 0.04;
+inline constexpr double kRotationsPerListedTensor = 0.5;
+inline constexpr double kRotationsPerSortedTensor = 2;
 inline constexpr double kRotationsPerArc = 0.05;
 inline constexpr double kRotationsPerCutMove = 8;
 inline constexpr double kRotationsPerStartTensor = 25;
 inline constexpr double kRotationsPerSlicingTensor = 6;
 
 inline constexpr double kBudgetShare = 0.1;  // Of the predicted run time.
-// Shares of the ceiling for searching and for laying out. The rest finishes the plan.
+// Only a job that a real cluster would accept, and that would run for long, may use more than this
+// share of the ceiling.
+inline constexpr double kOrdinaryShare = 0.15;
+// Shares of that time for searching and for laying out. The rest finishes the plan.
 inline constexpr double kSearchShare = 0.75;
 inline constexpr double kLayoutShare = 0.125;
 // However busy the machine, the user's own budget buys this share of itself in counted effort.
@@ -118,7 +173,7 @@ inline constexpr Seconds kLeastThreadedBudget{0.02};
 // Annealing passes of the first round. Later ones double, until one takes this share of the budget.
 inline constexpr std::size_t kFirstPasses = 8;
 inline constexpr double kLongestRoundShare = 0.06;
-// A tree is long if its work is that of so many of its dearest steps.
+// A tree is long if its work is spread as widely as over so many equal steps.
 inline constexpr double kLongSteps = 64;
 // Searching a compact network for longer often halves its work, and takes one core where the run
 // takes them all. So it may also have this share of the run's core-seconds, up to this long.
@@ -133,16 +188,36 @@ inline constexpr double kProgress = 1.03;
 inline constexpr double kLongPatience = 3;
 inline constexpr double kPatience = 16;
 inline constexpr double kGivenBudgetPatience = 256;
+// A gain that comes late still pays if the job is long. So it has not converged before this share
+// of the run time, on a long network and otherwise, unless it has waited so many times that effort.
+inline constexpr double kLongLeastShare = 0.01;
+inline constexpr double kLeastShareOfRun = 0.02;
+inline constexpr double kMostPatience = 1024;
+// If memory makes the plan slower by this ratio than the fastest tree seen, or leaves none, the
+// search begins again, up to so many times, each with twice the effort.
+inline constexpr double kDisappointment = 1.3;
+inline constexpr std::size_t kMostSearches = 12;
+// The same goes for a layout that is slower than its estimate by over this ratio.
+inline constexpr double kWorstEstimate = 3;
+// If there is a plan, it is kept after so many of those have not bettered it.
+inline constexpr std::size_t kFutileSearches = 3;
 // The user's own path has few good slicings, and so many attempts find one.
 inline constexpr std::size_t kSlicingAttempts = 16;
 // A method that trails the best by this ratio gets only this fraction of a round's effort.
 inline constexpr double kTrailing = 3;
 inline constexpr std::size_t kTrailingDivisor = 8;
-// So many candidates are laid out, if their scores are within this ratio of the best.
+// So many candidates are laid out, if their scores are within this ratio of the best and their
+// widths differ by so many bits.
 inline constexpr std::size_t kFinalists = 3;
 inline constexpr double kFinalistRatio = 1.6;
+inline constexpr double kDistinctWidth = 0.5;
+// So many are kept of those that may or may not fit, if their peaks differ by so many bits.
+inline constexpr std::size_t kGambles = 4;
+inline constexpr double kDistinctPeak = 0.02;
 // What laying out one takes. The others get their turn only if the budget has room for it.
 inline constexpr Seconds kLayoutTimePerTensor{20e-6};
+// And what it takes when every size of block has to be tried, because none fits.
+inline constexpr Seconds kFailedLayoutTimePerTensor{100e-6};
 // What one search thread holds for each tensor: a tree, or a beam.
 inline constexpr Bytes kThreadBytesPerTensor = 1 * KiB;
 
