@@ -21,6 +21,8 @@ struct Limits {
   // Where phases stop because the tensor is narrow: nowhere, often enough for checkpoints, or
   // wherever they can, for the snapshots of a backward sweep.
   enum class Valleys { kNone, kSome, kAll } valleys = Valleys::kNone;
+  // Whether multiplies take enough of the time to be tuned. If not, they get the least memory.
+  bool multiplies_matter = false;
 };
 
 // Those to try first with blocks of this size.

@@ -23,6 +23,9 @@ Scoring::Scoring(const ClusterProfile& profile, const PlanOptions& options, Elem
       cores_(profile.cores > 0 ? profile.cores : nodes_ * threads_),
       multiply_add_weight_(time_per_multiply_add(element)),
       element_weight_(static_cast<double>(size_of(element)) / sizeof(Complex)),
+      // Where nodes share cores, only about as many are put to work as there are cores for.
+      most_gangs_(objective_ == Objective::kFlops ? 1
+                                                  : std::min(nodes_, std::ceil(cores_ / threads_))),
       multiply_adds_per_core_(profile.rates.flops_per_core / kFlopsPerMultiplyAdd),
       sent_element_(objective_ == Objective::kFlops ? 0
                                                     : size_of(element) * multiply_adds_per_core_ *
@@ -38,14 +41,10 @@ Scoring::Scoring(const ClusterProfile& profile, const PlanOptions& options, Elem
 
 double Scoring::step_elements(const StepSizes& sizes) const {
   const auto [operand, running] = std::minmax(sizes.left, sizes.right);
-  return operand +
-         (operand <= replicated_ ? std::max(running, sizes.result) : running + sizes.result);
-}
-
-double Scoring::invariant_repeats(double slices) const {
-  // Where nodes share cores, only about as many are put to work as there are cores for.
-  const double working = std::min(nodes_, std::ceil(cores_ / threads_));
-  return objective_ == Objective::kFlops ? 1 : std::min(slices, working);
+  if (operand > replicated_) return operand + running + sizes.result;
+  const double widest = std::max(running, sizes.result);
+  const double members = std::max(1.0, widest / node_elements_);  // Each has the whole operand.
+  return widest + members * operand;
 }
 
 double Scoring::seconds_on(double nodes, double work) const {
@@ -85,8 +84,7 @@ double Scoring::holding_penalty(double least_gang) const {
 }
 
 bool Scoring::might_fit(const Totals& totals) const {
-  return totals.width <= max_width_ + kWidthTolerance &&
-         totals.peak_width <= cluster_width_ + kTransientWidth;
+  return narrow_enough(totals) && totals.peak_width <= cluster_width_ + kTransientWidth;
 }
 
 Score Scoring::score(const Totals& totals) const {
