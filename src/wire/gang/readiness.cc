@@ -9,7 +9,6 @@
 #include <system_error>
 
 #include "base/error.h"
-#include "base/seats/seat.h"
 
 namespace harrow::wire {
 namespace {
@@ -22,7 +21,6 @@ int checked(int result, std::string_view action) {
 }
 
 int sleep_until_ready(std::span<pollfd> entries) {
-  const seats::Away asleep;
   return ::poll(entries.data(), entries.size(), -1);
 }
 
