@@ -15,6 +15,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | **[Layouts](layouts.md)** | Reorder steps that commute, and place the exchanges by a shortest path. Cheap exchanges beat few. |
 | [Cheaper plans](cheaper-plans.md) | Sweeps turn at the end of a row. Light cones and separate ends were built, and removed. |
 | [Splitting gates](splitting.md) | Split small tensors of low rank, where that is no more than a rounding and saves 8 times the flops. |
+| [Real norms](real-norms.md) | Rewrite a ket and its conjugate as a real network: with merged sites for small bonds, and two real halves as one complex tensor for large ones. |
 | [The memory bound](memory-bound.md) | Report two bounds: for the plan's own gang, and for the smallest. |
 | [Measured rates](rates.md) | Time each idle host with the engine's own kernels and transport, and predict from that. |
 | [Resuming at production scale](resume-time.md) | Give a job enough nodes to resume within 60 s, or warn that it cannot. |
@@ -30,6 +31,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Exchanges in place](exchanges.md) | Computing never waits, and a member receives whenever it has room. |
 | [Moving less](moving-less.md) | The longest-lived indices choose a block's owner, and small pieces share a message. |
 | [What a byte costs](bytes.md) | On loopback the computing thread reads small messages itself. No larger saving was found. |
+| [Cheaper exchanges](cheaper-exchanges.md) | Links keep sending across a place for a checkpoint, and gangs get sizes at which they send less. No cheaper byte was found. |
 | **[The distributed multiply](distributed-multiply.md)** | SUMMA with one panel streamed and the inner extent split, which sends 1.09 times COSMA's bytes. |
 | [Idle cores](idle-cores.md) | On a crowded host, computing threads move themselves to shorter queues. Binding them lost. |
 | [Element types outside the kernels](element-types.md) | The executor moves bytes. A plan is for real or complex doubles, and any run of it can be in single precision. |
@@ -48,8 +50,10 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | | what was decided |
 |---|---|
 | **[Transport](transport.md)** | Our own, on the node's one port. With Gloo, one unexpected message aborted every receiver. |
+| [Several streams](streams.md) | A large node's messages are cut into stripes, for as many streams and threads as it computes with. |
 | [Bulk data and control](bulk-and-control.md) | A sender keeps 50 ms of its measured rate in flight, so that reports and votes never wait behind tensors. |
 | **[Checkpoint redundancy](checkpoint-redundancy.md)** | Reed-Solomon, up to 6+2: it stores 1.34 times the bytes, where copies store 3 times. |
+| [Checkpoints at the speed of the hardware](checkpoint-speed.md) | Send them from pinned memory while the gang computes, in sections, and spill only if the pool needs the room. |
 | [Checkpoints that fit](checkpoints-that-fit.md) | Keep the narrow places, then add nodes, then warn. A gang writes nothing unless all have room. |
 | [HTTP in 64 MiB](http-server.md) | Handlers run in three lanes of threads, and a waiting connection has no buffer. |
 | [TLS](security.md) | Nodes sign their own certificates from the cluster's secret. Gang messages get a MAC. |

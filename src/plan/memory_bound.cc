@@ -58,6 +58,10 @@ class BlockedMemory {
       Holdings holdings =
           std::visit([this](const auto& action) { return during(action); }, operation.action);
       holdings.waiting = live;
+      if (number > 0 && runs_with_next(program_, number - 1, kept_)) {
+        const ValueId first_input = std::get<Phase>(program_.operations[number - 1].action).input;
+        holdings.worked.pieces += share(first_input).pieces + kRunTableBytes / kPieceRecordBytes;
+      }
       visit(number, holdings);
       live = live + share(result_of(operation));
     }
@@ -164,6 +168,10 @@ MemoryBound bound_memory(const Program& program, Portion portion) {
     bound.blocked = holdings.bytes(program.element);
     bound.worst_operation = number;
   });
+  bound.large_streams = count_large_streams(bound.blocked.total(), program.threads);
+  bound.pinned_pieces = std::min(divide_up(bound.blocked.total(), kBlockBytesPerPin),
+                                 bound.piece_records / kPieceRecordBytes);
+  bound.process += bound.large_streams * kStreamBytes + bound.pinned_pieces * kPinRecordBytes;
   return bound;
 }
 
@@ -177,6 +185,10 @@ std::vector<BlockedBytes> blocked_memory_over_time(const Program& program, Rank 
 
 Bytes fixed_overhead(unsigned threads) {
   return kProcessBytes + kRunTableBytes + kFileBufferBytes + threads * kThreadBytes;
+}
+
+unsigned count_large_streams(Bytes blocks, unsigned threads) {
+  return std::min<Bytes>({blocks / kBlockBytesPerStream, divide_up(threads, 2), kMostStreams});
 }
 
 std::uint64_t needed_workspace(const Program& program) {

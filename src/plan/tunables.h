@@ -22,6 +22,16 @@ inline constexpr Bytes kRunTableBytes = 256 * KiB;
 inline constexpr Bytes kKeptRunTableBytes = 1 * MiB;
 // Buffers for leaves, captures and sums.
 inline constexpr Bytes kFileBufferBytes = 512 * KiB;
+// A member sends and restores a checkpoint in one *stream*, a thread with its buffers, for each two
+// of its compute threads and for each so many bytes of its blocks, up to the most. One stream moves
+// about 1 GB/s. A smaller member has one with small buffers, which kProcessBytes covers.
+inline constexpr Bytes kBlockBytesPerStream = 1 * GiB;
+inline constexpr unsigned kMostStreams = 16;
+inline constexpr Bytes kStreamBytes = 12 * MiB;
+// A checkpoint pins at most one piece for each so many bytes of blocks, and copies any others at
+// once. Its record of a pinned piece takes so much.
+inline constexpr Bytes kBlockBytesPerPin = 32 * KiB;
+inline constexpr Bytes kPinRecordBytes = 160;
 // A compute thread's stack, as far as it is touched.
 inline constexpr Bytes kThreadBytes = 64 * KiB;
 // The executor's and the transport's records of one piece.
@@ -54,9 +64,10 @@ inline constexpr Seconds kMostUnsavedTime{600};
 
 // Calls into the kernel and wake-ups at both ends.
 inline constexpr Seconds kMessageTime{20e-6};
-// So an exchange gathers pieces from several blocks into messages of up to this size (128 KiB). But
-// a member sends at least so many in turn, so that some leave while it is still computing.
-inline constexpr double kMessageElements = 8192;
+// So an exchange gathers pieces from several blocks into messages of up to this size. But
+// a member sends at least so many in turn, so that some leave while it is still computing,
+// unless they would then be under half that size.
+inline constexpr double kMessageBytes = 128 * KiB;
 inline constexpr double kLeastMessages = 2;
 // Allocating a piece, and its exponent.
 inline constexpr Seconds kPieceTime{0.5e-6};

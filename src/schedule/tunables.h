@@ -31,6 +31,10 @@ inline constexpr double kStintPerYieldTime = 10;
 // One node in so many, up to kFaultyNodes, is not promised to a new job. It replaces one that
 // fails.
 inline constexpr std::size_t kNodesPerSpare = 128;
+// A gang's size is *aligned* if it sends under this share of what one more member would,
+inline constexpr double kAlignedTraffic = 0.9;
+// and a job's share of the nodes is moved to such a size by up to this part of itself.
+inline constexpr double kMostAlignment = 0.125;
 // An expected start is revised once it is off by this share of the whole wait, and by this much.
 inline constexpr double kExpectedStartSlack = 0.2;
 inline constexpr Seconds kLeastExpectedStartSlack{3};
@@ -116,8 +120,15 @@ inline constexpr Seconds kAssumedFailureInterval{3600};
 // What a member protects in a second, until that is measured.
 inline constexpr double kAssumedCheckpointRate = 200e6;
 inline constexpr Seconds kLeastDefaultCheckpointInterval{10};
+// A checkpoint that takes this long is logged.
+inline constexpr Seconds kLoggedCheckpointTime{2};
 // The pause after a checkpoint that failed, so that a full disk is not tried at every phase.
 inline constexpr Seconds kCheckpointRetryInterval{2};
+// Captures are cut into sections of at least this size, so that several threads can send them, to
+// different holders. A manifest lists about 150 bytes for each, which bounds their number.
+inline constexpr Bytes kLeastSectionBytes = 128 * MiB;
+inline constexpr std::size_t kMostSectionsOfAMember = 64;
+inline constexpr std::size_t kMostSectionsOfAGang = 1024;
 // A gang of this size, on this many hosts, holds its own checkpoints' shards. Others borrow disks.
 inline constexpr std::size_t kSelfSufficientGang = 8;
 inline constexpr std::size_t kSelfSufficientHosts = 4;

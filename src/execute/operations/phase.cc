@@ -61,6 +61,19 @@ void CompiledPhase::execute() {
   context_.values.release(phase_.input);
 }
 
+void CompiledPhase::execute_with(CompiledPhase& next) {
+  Exchange at_home(context_, phase_, freed_per_block());
+  Exchange exchange(context_, next.phase_, freed_per_block());
+  const BlockRange mine = context_.deal.owned(context_.rank, volume(phase_.block_modes));
+  for (std::uint64_t block = mine.begin; block < mine.end; ++block) {
+    at_home.deliver(block, compute_pieces(block, at_home));
+    exchange.deliver(block, next.compute_pieces(block, exchange));
+  }
+  exchange.finish();
+  context_.values.release(phase_.input);
+  context_.values.release(next.phase_.input);
+}
+
 void CompiledPhase::execute_replicated() {
   const vitals::Allowance allowance(allowance_per_block_);
   Values& values = context_.values;
@@ -85,6 +98,13 @@ void CompiledPhase::execute_and_gather() {
             std::span(result.data + range.begin * bytes, range.size() * bytes)};
   };
 
+  // Members that finish early need not wait for this one to take their blocks.
+  Transfers transfers(context_);
+  for (Rank peer = 0; peer < size; ++peer) {
+    const BlockRange theirs = context_.deal.owned(peer, blocks);
+    if (peer != context_.rank && theirs.size() > 0) transfers.receive(peer, buffers_of(theirs));
+  }
+
   const BlockRange mine = context_.deal.owned(context_.rank, blocks);
   for (std::uint64_t block = mine.begin; block < mine.end; ++block) {
     Part output{result.data + block * bytes};
@@ -93,12 +113,8 @@ void CompiledPhase::execute_and_gather() {
     context_.count_done(1.0 / mine.size());
   }
 
-  Transfers transfers(context_);
-  for (Rank distance = 1; distance < size; ++distance) {
-    const Rank peer = (context_.rank + distance) % size;
-    const BlockRange theirs = context_.deal.owned(peer, blocks);
-    if (theirs.size() > 0) transfers.receive(peer, buffers_of(theirs));
-    if (mine.size() > 0) transfers.send(peer, buffers_of(mine));
+  for (Rank distance = 1; distance < size && mine.size() > 0; ++distance) {
+    transfers.send((context_.rank + distance) % size, buffers_of(mine));
   }
   transfers.finish();
 
@@ -110,12 +126,7 @@ void CompiledPhase::execute_and_gather() {
 }
 
 void CompiledPhase::execute_and_exchange() {
-  Bytes freed_per_block = 0;
-  if (consumes_input()) {
-    const Share& input = context_.values.share(phase_.input);
-    freed_per_block = input.pieces_per_block * round_up(input.piece_bytes, Pool::kGrain);
-  }
-  Exchange exchange(context_, phase_, freed_per_block);
+  Exchange exchange(context_, phase_, freed_per_block());
   const BlockRange mine = context_.deal.owned(context_.rank, volume(phase_.block_modes));
   for (std::uint64_t block = mine.begin; block < mine.end; ++block) {
     exchange.deliver(block, compute_pieces(block, exchange));
@@ -191,6 +202,12 @@ void CompiledPhase::find_input(std::uint64_t block) {
 void CompiledPhase::release_input(std::uint64_t block) {
   if (!consumes_input()) return;
   for (Piece& piece : context_.values.share(phase_.input).block(block)) piece = {};
+}
+
+Bytes CompiledPhase::freed_per_block() const {
+  if (!consumes_input()) return 0;
+  const Share& input = context_.values.share(phase_.input);
+  return input.pieces_per_block * round_up(input.piece_bytes, Pool::kGrain);
 }
 
 bool CompiledPhase::consumes_input() const {
