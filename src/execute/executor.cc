@@ -5,6 +5,7 @@
 #include "base/vitals/duty.h"
 #include "execute/accuracy/rounding_mode.h"
 #include "execute/allowance.h"
+#include "execute/batch.h"
 #include "execute/capture.h"
 #include "execute/operations/collect.h"
 #include "execute/operations/load.h"
@@ -24,6 +25,14 @@ class Executor::Member {
     context_.count_done = [this](double share) { count_done(share); };
   }
 
+  // Gives it as many further pools as its threads and its allowance have room for.
+  void add_helpers(const ExecutorSetup& setup) {
+    if (context_.gang_size > 1) return;
+    const unsigned pools = slices_side_by_side(context_.program, setup.threads, setup.allowance).slices;
+    while (helpers_.size() + 1 < pools) helpers_.push_back(std::make_unique<Member>(setup));
+    if (pools > 1) batch_threads_.emplace(pools);
+  }
+
   void run(const RangeTask& task) {
     HARROW_CHECK(task.slices.begin < task.slices.end && task.slices.end <= context_.plan.slices);
     // Kernels have their own. Whatever lies between them passes over the pool, or through a file.
@@ -41,8 +50,13 @@ class Executor::Member {
     }
     invariants_ = task.run;
     for (std::uint64_t slice = *position.slice; slice < task.slices.end; ++slice) {
-      position.slice = slice;
-      advance(task, position, context_.program.operations.size());
+      const bool is_resumed = task.resume_from && task.resume_from->position().slice == slice;
+      if (helpers_.empty() || is_resumed) {
+        position.slice = slice;
+        advance(task, position, context_.program.operations.size());
+      } else {
+        slice = run_batch(task, slice);
+      }
       collect_result(context_, sum_layout_, slice, sum());
       position.operation = first_operation(slice + 1);
     }
@@ -66,19 +80,68 @@ class Executor::Member {
     return first;
   }
 
-  Position starting_position(const RangeTask& task) {
-    Checkpoint* checkpoint = task.resume_from;
-    const Position saved = checkpoint ? checkpoint->position() : Position{};
-    if (saved.invariant() && invariants_ == task.run) {
-      return {.operation = context_.program.invariant_operations};
+  // See execute/batch.h. Returns the batch's last slice, whose result is yet to be collected.
+  std::uint64_t run_batch(const RangeTask& task, std::uint64_t first_slice) {
+    const std::vector<SliceRange> batch = next_batch(context_.program, {first_slice, task.slices.end}, helpers_.size() + 1);
+    const auto member_for = [&](std::size_t stretch) -> Member& {
+      return stretch + 1 == batch.size() ? *this : *helpers_[stretch];
+    };
+    batch_threads_->for_each(batch.size() - 1, [&](std::uint64_t i) { helpers_[i]->copy_invariants(*this); });
+    batch_threads_->for_each(batch.size(), [&](std::uint64_t i) { member_for(i).compute_stretch(task, batch[i]); });
+    for (std::size_t i = 0; i < batch.size(); ++i) {
+      Member& member = member_for(i);
+      member.held_.add_to(*sum_, member.context_, sum_layout_, batch[i].begin);
+      if (&member == this) break;
+      collect_result(member.context_, sum_layout_, batch[i].end - 1, sum());
+      context_.stats.flops += std::exchange(member.context_.stats.flops, 0);
     }
-    const ElementType element = element_of_run(context_.plan, task.run);
+
+    const std::uint64_t last = batch.back().end - 1;
+    const Position position{last, static_cast<std::uint32_t>(context_.program.operations.size())};
+    count_time();
+    context_.supervisor.reached(position, context_.stats);
+    if (last + 1 < task.slices.end) offer_checkpoint(task, position);
+    return last;
+  }
+
+  void copy_invariants(const Member& source) {
+    if (invariants_ == source.invariants_) return;
+    start_again(source.context_.values.element());
+    context_.values.copy_live_values(source.context_.values, context_.program.invariant_operations);
+    invariants_ = source.invariants_;
+  }
+
+  // It reports no progress, since the slices before it may not be done.
+  void compute_stretch(const RangeTask& task, SliceRange stretch) {
+    const std::vector<Operation>& operations = context_.program.operations;
+    in_hand_ = {.operations = 0};
+    std::uint32_t first = context_.program.invariant_operations;
+    for (std::uint64_t slice = stretch.begin; slice < stretch.end; first = first_operation(++slice)) {
+      for (std::uint32_t number = first; number < operations.size(); ++number) {
+        execute(operations[number], task, {slice, number});
+        vitals::beat();
+        context_.supervisor.check_alive();
+      }
+      if (slice + 1 < stretch.end) held_.hold(context_);
+    }
+  }
+
+  void start_again(ElementType element) {
     if (element != context_.values.element()) {
       phases_.clear();
       phase_bytes_ = 0;
     }
     invariants_.reset();
     context_.values.start_again(element);
+  }
+
+  Position starting_position(const RangeTask& task) {
+    Checkpoint* checkpoint = task.resume_from;
+    const Position saved = checkpoint ? checkpoint->position() : Position{};
+    if (saved.invariant() && invariants_ == task.run) {
+      return {.operation = context_.program.invariant_operations};
+    }
+    start_again(element_of_run(context_.plan, task.run));
     if (checkpoint) {
       check_position(task, saved);
       const Clock::time_point start = Clock::now();
@@ -207,6 +270,7 @@ class Executor::Member {
   }
 
   void count_done(double share) {
+    if (in_hand_.operations == 0) return;
     in_hand_.done = std::min<double>(in_hand_.done + share, in_hand_.operations);
     count_time();
     const std::uint32_t whole = in_hand_.done > 1;  // The first of two.
@@ -234,15 +298,21 @@ class Executor::Member {
   Bytes phase_bytes_ = 0;
   struct {
     Position position;
-    std::uint32_t operations = 1;
+    std::uint32_t operations = 1;  // None within a batch.
     double done = 0;  // Up to their number.
   } in_hand_;         // What is being executed.
   Seconds busy_{};
   Seconds waited_for_pins_{};
   Clock::time_point counted_until_;
+
+  // For slices side by side.
+  std::vector<std::unique_ptr<Member>> helpers_;
+  std::optional<Workers> batch_threads_;
+  HeldResults held_;
 };
 
 Executor::Executor(const ExecutorSetup& setup) try : member_(std::make_unique<Member>(setup)) {
+  member_->add_helpers(setup);
 } catch (...) {
   if (setup.transport) setup.transport->abort();
 }

@@ -33,8 +33,8 @@ struct ExecutionStats {
   BlockWork block_work;
 };
 
-// How the node around an executor follows and steers it. Called on the compute thread, possibly
-// millions of times, so each call must be cheap.
+// How the node around an executor follows and steers it. Called by one compute thread at a time,
+// possibly millions of times, so each call must be cheap.
 class Supervisor {
  public:
   virtual ~Supervisor() = default;
@@ -46,7 +46,7 @@ class Supervisor {
   virtual void part_way(const Position& /*position*/, double /*share*/,
                         const ExecutionStats& /*so_far*/) {}
 
-  // Throws to end the work at once. Asked after every block.
+  // Throws to end the work at once. Asked after every block, and by several threads at once.
   virtual void check_alive() {}
 
   // Asked at each place that suits a checkpoint. One is taken if some member says kDue and none
@@ -73,6 +73,8 @@ struct ExecutorSetup {
   Supervisor& supervisor;
   unsigned threads = 1;
   Weights weights;  // The same on every member. None: an even deal.
+  // What a gang of one may hold if it runs slices side by side. None sets no bound.
+  std::optional<Bytes> allowance;
 };
 
 struct RangeTask {
@@ -85,7 +87,8 @@ struct RangeTask {
 
 class Executor {
  public:
-  // Maps the pool: bound_memory(program, its portion).pool() bytes, until it is destroyed.
+  // Maps the pool: bound_memory(program, its portion).pool() bytes, until it is destroyed. There
+  // is one for each of slices_side_by_side().
   explicit Executor(const ExecutorSetup& setup);
   ~Executor();
 

@@ -4,6 +4,7 @@
 #include "execute/embedded.h"
 #include "execute/testing/file_checkpoint.h"
 #include "execute/testing/problem.h"
+#include "plan/memory_bound.h"
 #include "plan/testing/examples.h"
 
 namespace harrow {
@@ -84,8 +85,8 @@ TEST(ReuseTest, ExecutorsSideBySideGiveTheBitsOfOneAlone) {
   const Path alone = strip.problem.folder.path() / "alone";
   const Path together = strip.problem.folder.path() / "together";
   const ClusterProfile four_threads{.threads = 4, .embedded = true};
-  ASSERT_EQ(count_executors(strip.plan, four_threads), 4u);
-  EXPECT_EQ(count_executors(strip.plan, {.memory = MiB, .threads = 4, .embedded = true}), 1u);
+  ASSERT_EQ(slices_side_by_side(strip.plan.program, 4, {}).slices, 4u);
+  EXPECT_EQ(slices_side_by_side(strip.plan.program, 4, MiB).slices, 1u);
   run_embedded(strip.plan, {}, strip.problem.leaf_file, alone);
   run_embedded(strip.plan, four_threads, strip.problem.leaf_file, together);
   EXPECT_TRUE(read_file(alone) == read_file(together));

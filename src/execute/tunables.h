@@ -12,8 +12,8 @@ inline constexpr Bytes kPhaseCacheBytes = 896 * KiB;
 // Sliced leaves kept from one slice to the next: all of them, and all the forms of one.
 inline constexpr Bytes kLeafCacheBytes = 128 * KiB, kLargestCachedLeaf = 16 * KiB;
 
-// Threads that share a slice take longer than the cost model says, by their number to this power.
-inline constexpr double kSharingLossExponent = 0.2;
+// Slices side by side are added up, and may be checkpointed, about this often.
+inline constexpr Seconds kBatchTime{0.1};
 
 // Captures are written and read through this much. A read may be a request to another node, so it
 // must be large enough to hide a round trip.

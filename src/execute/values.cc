@@ -72,6 +72,22 @@ void Values::release(ValueId value) {
   if (program_.values[value].blocked() && !kept(value)) shares_.erase(value);
 }
 
+void Values::copy_live_values(const Values& other, std::size_t operation) {
+  for (const ValueId id : live_before(operation)) {
+    const Value& value = program_.values[id];
+    if (!value.blocked()) {
+      std::copy_n(other.replicated_[id].data, bytes(volume(value.modes)), replicated_[id].data);
+      replicated_[id].magnitude = other.replicated_[id].magnitude;
+      continue;
+    }
+    Share& share = start_share(id);
+    for (std::size_t i = 0; i < share.pieces.size(); ++i) {
+      share.pieces[i].elements = pool_.allocate(share.piece_bytes);
+      share.pieces[i].update(other.shares_.at(id).pieces[i].contiguous(workspace().data()));
+    }
+  }
+}
+
 void Values::compact() {
   std::vector<Allocation*> all;
   for (auto& [value, share] : shares_) {

@@ -68,6 +68,9 @@ class Values {
   // Lets every value go. The next ones have this type.
   void start_again(ElementType element);
 
+  // After start_again(): copies the values that `other` holds before this operation.
+  void copy_live_values(const Values& other, std::size_t operation);
+
   // Between operations: brings the free room together, and mends scattered pieces where it allows.
   void compact();
 

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "plan/cost/resuming.h"
+#include "plan/layout/fit.h"
 #include "plan/liveness.h"
 #include "plan/memory_bound.h"
 #include "plan/tunables.h"
@@ -106,7 +107,7 @@ bool fit_checkpoints(Plan& plan, const ClusterProfile& profile, const Checkpoint
 
   const CostModel model(plan.program, profile);
   plan.prediction.checkpoint_bytes = ResumeModel(plan.program, model, profile).largest_checkpoint();
-  plan.prediction.peak_node_bytes = bound_memory(plan.program, plan.gang_size).total();
+  plan.prediction.peak_node_bytes = layout::peak_node_bytes(plan, profile);
   return true;
 }
 

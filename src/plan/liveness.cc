@@ -25,6 +25,7 @@ bool runs_with_next(const Program& program, std::size_t operation, const std::ve
   const auto* first = std::get_if<Phase>(&program.operations[operation].action);
   const auto* second = std::get_if<Phase>(&program.operations[operation + 1].action);
   if (!first || !second || second->input != first->result) return false;
+  if (first->blocks_at_once > 1 || second->blocks_at_once > 1) return false;
   const Value& input = program.values[first->input];
   const Value& between = program.values[first->result];
   const Value& result = program.values[second->result];

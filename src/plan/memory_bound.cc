@@ -97,7 +97,9 @@ class BlockedMemory {
     Holding needed = larger(larger(in, out) * most_blocks(phase.block_modes), share(phase.result));
     // The result's records exist from the start, beside the input's and those of unsent pieces.
     needed.pieces += result.blocked() ? share(phase.result).pieces : volume(phase.block_modes);
-    return {.worked = needed, .in_transit = has_window ? out : Holding{}};
+    // Each further thread lists the parts of its own block.
+    needed.pieces += (phase.blocks_at_once - 1) * (block(phase.input) + out).pieces;
+    return {.worked = needed, .in_transit = has_window ? out * phase.blocks_at_once : Holding{}};
   }
 
   Holdings during(const Multiply& multiply) const {
@@ -175,6 +177,15 @@ MemoryBound bound_memory(const Program& program, Portion portion) {
   return bound;
 }
 
+SideBySide slices_side_by_side(const Program& program, unsigned threads,
+                               std::optional<Bytes> allowance) {
+  const Bytes first = bound_memory(program, 1).total();
+  const Bytes further = first - kProcessBytes + 2 * kHeldResultBytes;
+  std::uint64_t slices = std::clamp<std::uint64_t>(threads / program.threads, 1, volume(program.sliced));
+  if (allowance) slices = std::min(slices, 1 + (std::max(*allowance, first) - first) / further);
+  return {static_cast<unsigned>(slices), first + (slices - 1) * further};
+}
+
 std::vector<BlockedBytes> blocked_memory_over_time(const Program& program, Rank gang_size) {
   std::vector<BlockedBytes> by_operation;
   BlockedMemory(program, Portion{1, gang_size}).walk([&](std::size_t, const Holdings& holdings) {
@@ -197,7 +208,8 @@ std::uint64_t needed_workspace(const Program& program) {
   for (const Operation& operation : program.operations) {
     std::uint64_t needed = 0;
     if (const auto* phase = std::get_if<Phase>(&operation.action)) {
-      needed = run_cost(run_shape(program, *phase), program.threads).workspace_elements;
+      const RunCost cost = run_cost(run_shape(program, *phase), program.threads_per_run(*phase));
+      needed = phase->blocks_at_once * round_up(cost.workspace_elements, kGrainElements);
     } else if (const auto* multiply = std::get_if<Multiply>(&operation.action)) {
       needed = block(multiply->left) + block(multiply->right) + block(multiply->result);
     } else {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -17,8 +18,9 @@ namespace harrow {
 //
 //   Load      n(result) * block
 //   Phase     max(n(phase) * max(in, out), n(result) * block of result) + window
-//             where `in` and `out` are a block before and after the run. The window is `out` when
-//             there is an exchange, else 0. Gathering needs n(phase) * max(in, out).
+//             where `in` and `out` are a block before and after the run. The window is `out` for
+//             each of the blocks at once when there is an exchange, else 0.
+//             Gathering needs n(phase) * max(in, out).
 //   Multiply  all three values, and its window, but no less than a round needs at once
 struct BlockedBytes {
   Bytes worked = 0;      // The operation's own input and result.
@@ -56,6 +58,15 @@ MemoryBound bound_memory(const Program& program, Portion portion);
 inline MemoryBound bound_memory(const Program& program, Rank gang_size) {
   return bound_memory(program, Portion{1, gang_size});
 }
+
+// A gang of one with threads to spare runs several slices at once, each in a pool of its own: as
+// many as its threads and its allowance of memory have room for, and at least one.
+struct SideBySide {
+  unsigned slices = 1;
+  Bytes bytes = 0;  // The member's whole bound.
+};
+SideBySide slices_side_by_side(const Program& program, unsigned threads,
+                               std::optional<Bytes> allowance);
 
 // By operation. The rest of the bound is the same throughout.
 std::vector<BlockedBytes> blocked_memory_over_time(const Program& program, Rank gang_size);

@@ -65,6 +65,9 @@ struct Phase {
   Modes summed_first;  // Modes of the input's layout, summed before the first step.
   std::vector<Absorb> steps;
   ValueId result = 0;
+  // If above 1, a member runs up to so many blocks at once, each on one thread and in an equal part
+  // of the workspace. Otherwise its threads share each block. See plan/layout/threads.h.
+  std::uint32_t blocks_at_once = 1;
 };
 
 // A fat step: all three values are blocked, and the operands' blocks are in one piece. A block mode
@@ -117,7 +120,13 @@ struct Program {
   std::uint64_t workspace_elements = 0;
   // Real or complex doubles. A run in single precision has the same places, and half fills them.
   ElementType element = ElementType::kComplex128;
-  unsigned threads = 1;  // The most compute threads that the workspace serves.
+  // The most threads that work on one slice. A node with more may run several slices side by side.
+  unsigned threads = 1;
+
+  // That share each of a phase's runs.
+  unsigned threads_per_run(const Phase& phase) const {
+    return phase.blocks_at_once > 1 ? 1 : threads;
+  }
 };
 
 }  // namespace harrow

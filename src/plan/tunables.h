@@ -32,6 +32,8 @@ inline constexpr Bytes kStreamBytes = 12 * MiB;
 // once. Its record of a pinned piece takes so much.
 inline constexpr Bytes kBlockBytesPerPin = 32 * KiB;
 inline constexpr Bytes kPinRecordBytes = 160;
+// Slices that run side by side each keep this much of their results until it is their turn to add.
+inline constexpr Bytes kHeldResultBytes = 256 * KiB;
 // A compute thread's stack, as far as it is touched.
 inline constexpr Bytes kThreadBytes = 64 * KiB;
 // The executor's and the transport's records of one piece.
@@ -77,6 +79,11 @@ inline constexpr Seconds kExchangeLatency{300e-6};
 inline constexpr Seconds kOperationTime{1e-6};
 inline constexpr Seconds kRunTime{1e-6};
 inline constexpr Seconds kRunStepTime{0.2e-6};
+// Threads that share a pass are woken for it, and wait for the last of them at its end. That takes
+// this long for each doubling of their number. Data that moves between their caches also slows them
+// by this factor. A pass has about so many steps. See journal/threads.md.
+inline constexpr Seconds kSharedPassTime{20e-6};
+inline constexpr double kSharingSlowdown = 1.15, kStepsInPass = 4;
 // Every member connects to every other, and fetches the job's files.
 inline constexpr Seconds kFormingTimePerMember{2e-3};
 // From the first loan to the result in the ledger, besides the gang's own time.

@@ -34,6 +34,8 @@ std::vector<Part> fetch_block(Context& context, Share& share, std::uint64_t bloc
   return parts;
 }
 
+}  // namespace
+
 // A chunk at a time, so that a dismissed member is soon free for its next gang, even on a slow
 // disk.
 void add_to_sum(Context& context, const SumLayout& layout, RangeSum& sum, std::uint64_t chunk,
@@ -44,8 +46,6 @@ void add_to_sum(Context& context, const SumLayout& layout, RangeSum& sum, std::u
     context.supervisor.check_alive();
   }
 }
-
-}  // namespace
 
 void collect_result(Context& context, const SumLayout& layout, std::uint64_t slice, RangeSum* sum) {
   const ValueId result = context.program.result;

@@ -10,4 +10,8 @@ namespace harrow {
 // at a time, so the output need not fit one node.
 void collect_result(Context& context, const SumLayout& layout, std::uint64_t slice, RangeSum* sum);
 
+// Adds a term of so many elements, to the chunks from `chunk` on.
+void add_to_sum(Context& context, const SumLayout& layout, RangeSum& sum, std::uint64_t chunk,
+                const Part& term, std::uint64_t elements);
+
 }  // namespace harrow

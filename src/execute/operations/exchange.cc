@@ -29,6 +29,7 @@ Exchange::Exchange(Context& context, const Phase& phase, Bytes freed_per_block)
       phase_blocks_(volume(phase.block_modes)),
       result_blocks_(volume(context.program.values[phase.result].block_modes)),
       blocks_to_compute_(context.deal.owned(context.rank, phase_blocks_).size()),
+      blocks_at_once_(phase.blocks_at_once),
       transfers_(context) {
   const ExchangeShape shape = exchange_shape(context.program, phase);
   const Value& result = context.program.values[phase.result];
@@ -43,9 +44,10 @@ Exchange::Exchange(Context& context, const Phase& phase, Bytes freed_per_block)
   const Bytes block_room = pieces_per_block_ * piece_room_;
   growth_per_block_ = block_room - std::min(block_room, freed_per_block);
 
-  // Room for one block's output saves a copy of every block, but the window comes first.
-  const Bytes with_both = blocks_to_compute_ * growth_per_block_ + 2 * block_room;
-  if (context.values.pool().free_bytes() >= with_both) held_for_output_ = block_room;
+  // Room for the output of the blocks in hand saves a copy of each, but the window comes first.
+  const Bytes free = context.values.pool().free_bytes();
+  const Bytes spare = free - std::min(free, blocks_to_compute_ * growth_per_block_);
+  held_for_output_ = std::min(blocks_at_once_, spare / (2 * block_room)) * block_room;
 
   blocks_per_message_ = choose_blocks_per_message(shape, result);
   incoming_ = list_incoming();
@@ -53,8 +55,15 @@ Exchange::Exchange(Context& context, const Phase& phase, Bytes freed_per_block)
   receive_while_there_is_room();
 }
 
+// Other threads' blocks may need their room before this block's input is freed.
 bool Exchange::has_room_for_block() const {
-  return context_.values.pool().free_bytes() >= pieces_per_block_ * piece_room_;
+  const Bytes for_others = blocks_at_once_ == 1 ? 0 : (blocks_to_allocate_ - 1) * growth_per_block_;
+  return context_.values.pool().free_bytes() >= for_others + pieces_per_block_ * piece_room_;
+}
+
+void Exchange::allocate_block(std::span<Piece> pieces) {
+  for (Piece& piece : pieces) piece.elements = context_.values.pool().allocate(piece_bytes());
+  --blocks_to_allocate_;
 }
 
 void Exchange::deliver(std::uint64_t block, std::vector<Piece> pieces) {
@@ -187,7 +196,7 @@ void Exchange::on_arrival(const Message& message) {
 void Exchange::receive_while_there_is_room() {
   Pool& pool = context_.values.pool();
   const Bytes reserved =
-      blocks_to_compute_ == 0 ? 0 : blocks_to_compute_ * growth_per_block_ + held_for_output_;
+      blocks_to_allocate_ == 0 ? 0 : blocks_to_allocate_ * growth_per_block_ + held_for_output_;
   for (; receives_posted_ < incoming_.size(); ++receives_posted_) {
     const Message& message = incoming_[receives_posted_];
     if (pool.free_bytes() < reserved + message.pieces * piece_room_) return;

@@ -22,6 +22,8 @@ class Exchange {
 
   // Whether a block's pieces can be allocated before its input is freed.
   bool has_room_for_block() const;
+  // There is always room once the block's input is freed.
+  void allocate_block(std::span<Piece> pieces);
 
   // Takes the pieces of this member's next block, in the order of the cutting modes. One run has
   // written them, so they all have the same magnitude.
@@ -73,6 +75,8 @@ class Exchange {
   Bytes held_for_output_ = 0;
 
   std::uint64_t blocks_to_compute_;
+  std::uint64_t blocks_to_allocate_ = blocks_to_compute_;
+  const std::uint64_t blocks_at_once_;
   // Of the phase's progress. Either computing or receiving may set its pace, so each counts half.
   double share_per_block_ = 0;
   std::uint64_t blocks_per_message_ = 1;

@@ -1,6 +1,7 @@
 #include "execute/operations/phase.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/vitals/duty.h"
 #include "execute/allowance.h"
@@ -23,13 +24,13 @@ CompiledPhase::CompiledPhase(Context& context, const Phase& phase)
 
 // Runs are compiled for the plan's threads, since that is what the workspace was sized for.
 CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShape& shape)
-    : CompiledPhase(context, phase, shape, run_cost(shape, context.program.threads)) {}
+    : CompiledPhase(context, phase, shape, run_cost(shape, context.program.threads_per_run(phase))) {}
 
 CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShape& shape,
                              const RunCost& cost)
     : context_(context),
       phase_(phase),
-      run_(shape, context.program.threads),
+      run_(shape, context.program.threads_per_run(phase)),
       flops_per_block_(flops_per_multiply_add(shape.element) * cost.multiply_adds),
       allowance_per_block_(
           allowance_for(cost.weighted_multiply_adds, cost.elements_moved + volume(shape.input))),
@@ -46,7 +47,7 @@ CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShap
 
 Bytes CompiledPhase::heap_bytes() const {
   constexpr Bytes kPerOperand = sizeof(Part) + 2 * sizeof(Projection);
-  return sizeof(*this) + run_.table_bytes() + input_.capacity() * sizeof(Part) +
+  return sizeof(*this) + run_.table_bytes() +
          operands_.size() * kPerOperand;
 }
 
@@ -64,11 +65,14 @@ void CompiledPhase::execute() {
 void CompiledPhase::execute_with(CompiledPhase& next) {
   Exchange at_home(context_, phase_, freed_per_block());
   Exchange exchange(context_, next.phase_, freed_per_block());
-  const BlockRange mine = context_.deal.owned(context_.rank, volume(phase_.block_modes));
-  for (std::uint64_t block = mine.begin; block < mine.end; ++block) {
-    at_home.deliver(block, compute_pieces(block, at_home));
-    exchange.deliver(block, next.compute_pieces(block, exchange));
-  }
+  BlockThreads threads(context_, phase_);
+  threads.for_each_block([&](std::uint64_t block, BlockScratch& scratch) {
+    std::vector<Piece> between, pieces;
+    compute_pieces(block, scratch, threads, at_home, between);
+    at_home.deliver(block, std::move(between));
+    next.compute_pieces(block, scratch, threads, exchange, pieces);
+    exchange.deliver(block, std::move(pieces));
+  });
   exchange.finish();
   context_.values.release(phase_.input);
   context_.values.release(next.phase_.input);
@@ -106,12 +110,16 @@ void CompiledPhase::execute_and_gather() {
   }
 
   const BlockRange mine = context_.deal.owned(context_.rank, blocks);
-  for (std::uint64_t block = mine.begin; block < mine.end; ++block) {
+  BlockThreads threads(context_, phase_);
+  threads.for_each_block([&](std::uint64_t block, BlockScratch& scratch) {
     Part output{result.data + block * bytes};
-    run_block(block, {&output, 1});
+    run_block(block, scratch, {&output, 1});
     magnitudes[block] = output.magnitude;
-    context_.count_done(1.0 / mine.size());
-  }
+    threads.exclusively([&] {
+      end_block(block);
+      context_.count_done(1.0 / mine.size());
+    });
+  });
 
   for (Rank distance = 1; distance < size && mine.size() > 0; ++distance) {
     transfers.send((context_.rank + distance) % size, buffers_of(mine));
@@ -125,67 +133,81 @@ void CompiledPhase::execute_and_gather() {
   result.magnitude = unify(context_.values.element(), parts, elements);
 }
 
+// Peers expect the blocks' messages in order, so a block that ends early waits in the pool. Its
+// thread does not.
 void CompiledPhase::execute_and_exchange() {
+  struct Undelivered {
+    std::vector<Piece> pieces;
+    bool computed = false;
+  };
+  // It outlives the threads, so that one that throws frees nothing while another uses the pool.
+  std::map<std::uint64_t, Undelivered> undelivered;
+  std::uint64_t next = context_.deal.owned(context_.rank, volume(phase_.block_modes)).begin;
   Exchange exchange(context_, phase_, freed_per_block());
-  const BlockRange mine = context_.deal.owned(context_.rank, volume(phase_.block_modes));
-  for (std::uint64_t block = mine.begin; block < mine.end; ++block) {
-    exchange.deliver(block, compute_pieces(block, exchange));
-  }
+  BlockThreads threads(context_, phase_);
+  threads.for_each_block([&](std::uint64_t block, BlockScratch& scratch) {
+    Undelivered* own = nullptr;
+    threads.exclusively([&] { own = &undelivered[block]; });
+    compute_pieces(block, scratch, threads, exchange, own->pieces);
+    threads.exclusively([&] {
+      own->computed = true;
+      for (; undelivered.contains(next) && undelivered[next].computed; ++next) {
+        exchange.deliver(next, std::move(undelivered.extract(next).mapped().pieces));
+      }
+    });
+  });
   exchange.finish();
 }
 
 // The run writes straight into the pieces if there is room for them, which there is once it has
 // finished with its input. Otherwise, and for any piece that is scattered, it writes to its staging
-// area.
-std::vector<Piece> CompiledPhase::compute_pieces(std::uint64_t block, const Exchange& exchange) {
-  Pool& pool = context_.values.pool();
-  const Bytes bytes = exchange.piece_bytes();
-  std::byte* staging =
-      context_.values.workspace().data() + context_.values.bytes(run_.output_staging());
-
-  std::vector<Piece> pieces(exchange.pieces_per_block());
+// area. An input is freed and its output allocated in one turn, lest another thread take the room.
+void CompiledPhase::compute_pieces(std::uint64_t block, BlockScratch& scratch, BlockThreads& threads, Exchange& exchange, std::vector<Piece>& pieces) {
+  std::byte* staging = scratch.workspace.data() + context_.values.bytes(run_.output_staging());
+  pieces.resize(exchange.pieces_per_block());
   std::vector<Part> output(pieces.size());
   bool allocate_first = false;
   const auto place_output = [&] {
-    if (run_.frees_input_early()) release_input(block);
-    allocate_first = exchange.has_room_for_block();
+    threads.exclusively([&] {
+      if (run_.frees_input_early()) release_input(block);
+      allocate_first = run_.frees_input_early() || exchange.has_room_for_block();
+      if (allocate_first) exchange.allocate_block(pieces);
+    });
     for (std::size_t i = 0; i < pieces.size(); ++i) {
-      Allocation& allocation = pieces[i].elements;
-      if (allocate_first) allocation = pool.allocate(bytes);
-      output[i].data = allocation.contiguous() ? allocation.data() : staging + i * bytes;
+      const Allocation& allocation = pieces[i].elements;
+      output[i].data = allocation.contiguous() ? allocation.data() : staging + i * exchange.piece_bytes();
     }
   };
-  run_block(block, output, std::cref(place_output));
-  for (std::size_t i = 0; i < pieces.size(); ++i) {
-    if (!allocate_first) pieces[i].elements = pool.allocate(bytes);
-    pieces[i].update(output[i]);
-  }
-  return pieces;
+  run_block(block, scratch, output, std::cref(place_output));
+  threads.exclusively([&] {
+    end_block(block);
+    if (!allocate_first) exchange.allocate_block(pieces);
+  });
+  for (std::size_t i = 0; i < pieces.size(); ++i) pieces[i].update(output[i]);
 }
 
-void CompiledPhase::run_block(std::uint64_t block, std::span<Part> output,
-                              const std::function<void()>& before_writing) {
+void CompiledPhase::run_block(std::uint64_t block, BlockScratch& scratch, std::span<Part> output,
+                              const std::function<void()>& before_writing) const {
   const vitals::Allowance allowance(allowance_per_block_);
   Values& values = context_.values;
-  find_input(block);
-  for (std::size_t i = 0; i < operands_.size(); ++i) {
-    operands_[i] = values.replicated(phase_.steps[i].operand);
-    operands_[i].data += values.bytes(operand_starts_[i](block));
+  find_input(block, scratch);
+  scratch.operands.clear();
+  for (std::size_t i = 0; i < phase_.steps.size(); ++i) {
+    scratch.operands.push_back(values.replicated(phase_.steps[i].operand));
+    scratch.operands[i].data += values.bytes(operand_starts_[i](block));
   }
-  run_.execute(input_, operands_, output, values.workspace(), context_.workers, before_writing);
-  release_input(block);
-  context_.stats.flops += flops_per_block_;
-  context_.supervisor.check_alive();
+  run_.execute(scratch.input, scratch.operands, output, scratch.workspace, scratch.workers, before_writing);
 }
 
-void CompiledPhase::find_input(std::uint64_t block) {
+void CompiledPhase::find_input(std::uint64_t block, BlockScratch& scratch) const {
   Values& values = context_.values;
-  std::byte* staging = values.workspace().data() + values.bytes(run_.input_staging());
-  input_.clear();
+  std::byte* staging = scratch.workspace.data() + values.bytes(run_.input_staging());
+  std::vector<Part>& input = scratch.input;
+  input.clear();
   if (context_.program.values[phase_.input].blocked()) {
     Share& share = values.share(phase_.input);
     for (const Piece& piece : share.block(block)) {
-      input_.push_back(piece.contiguous(staging + input_.size() * share.piece_bytes));
+      input.push_back(piece.contiguous(staging + input.size() * share.piece_bytes));
     }
     return;
   }
@@ -196,7 +218,13 @@ void CompiledPhase::find_input(std::uint64_t block) {
     std::copy_n(start + values.bytes(input_elements_at_(element)), values.bytes(row),
                 staging + values.bytes(element));
   }
-  input_.push_back({staging, whole.magnitude});
+  input.push_back({staging, whole.magnitude});
+}
+
+void CompiledPhase::end_block(std::uint64_t block) {
+  release_input(block);
+  context_.stats.flops += flops_per_block_;
+  context_.supervisor.check_alive();
 }
 
 void CompiledPhase::release_input(std::uint64_t block) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "execute/context.h"
+#include "execute/operations/block_threads.h"
 #include "plan/geometry.h"
 #include "tensor/run.h"
 
@@ -29,12 +30,12 @@ class CompiledPhase {
   void execute_replicated();
   void execute_and_gather();
   void execute_and_exchange();
-  std::vector<Piece> compute_pieces(std::uint64_t block, const Exchange& exchange);
+  void compute_pieces(std::uint64_t block, BlockScratch& scratch, BlockThreads& threads, Exchange& exchange, std::vector<Piece>& pieces);
 
-  // Runs one block into `output`, and lets its input go.
-  void run_block(std::uint64_t block, std::span<Part> output,
-                 const std::function<void()>& before_writing = {});
-  void find_input(std::uint64_t block);
+  void run_block(std::uint64_t block, BlockScratch& scratch, std::span<Part> output,
+                 const std::function<void()>& before_writing = {}) const;
+  void find_input(std::uint64_t block, BlockScratch& scratch) const;
+  void end_block(std::uint64_t block);
   void release_input(std::uint64_t block);
   bool consumes_input() const;
   Bytes freed_per_block() const;
@@ -51,8 +52,7 @@ class CompiledPhase {
   std::vector<Projection> operand_starts_;
   Projection input_elements_at_;  // From an element of that part of the input to its offset.
 
-  std::vector<Part> input_;
-  std::vector<Part> operands_;
+  std::vector<Part> operands_;  // Of a replicated phase, which allocates nothing.
 };
 
 }  // namespace harrow

@@ -102,6 +102,9 @@ class Walk {
 
   std::size_t check(const Phase& phase) {
     check_modes(program_, phase.block_modes);
+    require(phase.blocks_at_once >= 1 && phase.blocks_at_once <= program_.threads &&
+                phase.blocks_at_once <= volume(phase.block_modes),
+            "a phase runs more blocks at once than it has, or than there are threads");
     const Value& input = use(phase.input);
     require(!input.blocked() || input.block_modes == phase.block_modes,
             "a phase has other block modes than its input");

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <set>
 
+#include "plan/layout/fit.h"
 #include "plan/liveness.h"
+#include "plan/memory_bound.h"
 #include "plan/multiply_geometry.h"
 #include "plan/tunables.h"
 
@@ -65,15 +67,18 @@ double block_seconds(const Program& program, const Load& load, const GangRates& 
 }
 
 double block_seconds(const Program& program, const Phase& phase, const GangRates& rates) {
-  const RunCost cost = run_cost(run_shape(program, phase), program.threads);
-  return rates.arithmetic(cost.weighted_multiply_adds) + rates.memory(cost.elements_moved) +
-         rates.run_overhead(phase.steps.size());
+  const unsigned threads = program.threads_per_run(phase);
+  return rates.run(run_cost(run_shape(program, phase), threads), phase.steps.size(), threads);
 }
 
 double block_seconds(const Program& program, const Multiply& multiply, const GangRates& rates) {
   const MultiplyGeometry geometry(program, multiply);
-  return geometry.terms() *
-         (rates.product(weighted_multiply_adds(geometry.product())) + rates.run_overhead(1));
+  // Threads take strips of the rows, and each packs the right operand for itself.
+  const ProductShape whole = geometry.product();
+  ProductShape strip = whole;
+  strip.rows = divide_up(whole.rows, divide_up(program.threads, whole.batch));
+  const double weighted = weighted_multiply_adds(strip) * whole.rows / strip.rows;
+  return geometry.terms() * rates.product(weighted, program.threads);
 }
 
 const Modes& worked_blocks(const Program& program, const Operation& operation) {
@@ -88,7 +93,11 @@ double weighted_multiply_adds(const ProductShape& shape) {
          (1 + kRampRows / shape.rows + kRampInner / shape.inner + kRampColumns / shape.columns);
 }
 
-CostModel::CostModel(const Program& program, const ClusterProfile& profile) : program_(program) {
+CostModel::CostModel(const Program& program, const ClusterProfile& profile)
+    : program_(program) {
+  if (profile.threads > program.threads) {
+    slices_at_once_ = slices_side_by_side(program, profile.threads, layout::allowance(profile)).slices;
+  }
   const GangRates rates(profile, program.element, 1);
   block_seconds_.reserve(program.operations.size());
   for (const Operation& operation : program.operations) {
@@ -101,12 +110,14 @@ CostModel::CostModel(const Program& program, const ClusterProfile& profile) : pr
 Cost CostModel::operation(std::size_t number, const GangRates& rates) const {
   const Operation& operation = program_.operations[number];
   Cost cost;
-  if (const auto* phase = std::get_if<Phase>(&operation.action)) cost = cost_of(*phase, rates);
+  const auto* phase = std::get_if<Phase>(&operation.action);
+  if (phase) cost = cost_of(*phase, rates);
   if (const auto* fat = std::get_if<Multiply>(&operation.action)) cost = cost_of(*fat, rates);
   const Modes& blocks = worked_blocks(program_, operation);
-  const double turns = blocks.empty() ? rates.replicated_turns() : rates.turns(volume(blocks));
+  const double turns = blocks.empty() ? rates.replicated_turns() : rates.turns(volume(blocks), phase ? phase->blocks_at_once : 1);
   cost.time = kOperationTime +
               Seconds(rates.overlapped(turns * block_seconds_[number], cost.time.count(), turns));
+  if (number >= program_.invariant_operations) cost.time /= slices_at_once(rates.gang_size());
   return cost;
 }
 

@@ -7,6 +7,15 @@
 #include "tensor/matrix_product.h"
 
 namespace harrow {
+namespace {
+
+// The kernels leave a pass to one thread where more would not pay.
+double shared_seconds(double on_one_thread, double passes, unsigned threads) {
+  const double waits = passes * kSharedPassTime.count() * std::log2(threads);
+  return std::min(on_one_thread, kSharingSlowdown * on_one_thread / threads + waits);
+}
+
+}  // namespace
 
 double count_pieces(std::span<const Mode> from, std::span<const Mode> to) {
   double pieces = 1;
@@ -59,8 +68,16 @@ GangRates::GangRates(const ClusterProfile& profile, ElementType element, Rank ga
       gang_size_(gang_size),
       crowding_(std::max(1.0, gang_size * gangs / concurrent_nodes(profile))) {}
 
-double GangRates::turns(double blocks) const {
-  return std::max(std::ceil(blocks / gang_size_), blocks / gang_size_ * crowding_);
+double GangRates::turns(double blocks, double at_once) const {
+  const double each = blocks / gang_size_ / at_once;
+  return std::max(std::ceil(each), each * crowding_);
+}
+
+double GangRates::run(const RunCost& cost, double steps, unsigned threads) const {
+  const double on_one_thread =
+      profile_.threads * (arithmetic(cost.weighted_multiply_adds) + memory(cost.elements_moved));
+  const double passes = std::max(1.0, steps / kStepsInPass);
+  return shared_seconds(on_one_thread, passes, threads) + run_overhead(steps);
 }
 
 double GangRates::arithmetic(double multiply_adds) const {
@@ -68,8 +85,9 @@ double GangRates::arithmetic(double multiply_adds) const {
          (profile_.rates.run_flops_per_core * profile_.threads);
 }
 
-double GangRates::product(double multiply_adds) const {
-  return kFlopsPerMultiplyAdd * multiply_adds / (profile_.rates.flops_per_core * profile_.threads);
+double GangRates::product(double multiply_adds, unsigned threads) const {
+  const double on_one_thread = kFlopsPerMultiplyAdd * multiply_adds / profile_.rates.flops_per_core;
+  return shared_seconds(on_one_thread, 1, threads) + run_overhead(1);
 }
 
 double GangRates::memory(double elements_moved) const {

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "plan/plan.h"
+#include "tensor/run.h"
 
 namespace harrow {
 
@@ -26,14 +27,19 @@ class GangRates {
 
   Rank gang_size() const { return gang_size_; }
 
-  // The gang's time for work on `blocks`, over the time of one member for one of them.
-  double turns(double blocks) const;
+  // The gang's time for work on `blocks`, over the time of one member for one of them, if it
+  // works on so many at once.
+  double turns(double blocks, double at_once = 1) const;
   // The same for work that every member does.
   double replicated_turns() const { return crowding_; }
 
-  // One member's time for these. Multiply-adds are weighted, as in RunCost.
+  // The time of one run, and of one product of blocks, that so many of a member's threads share.
+  double run(const RunCost& cost, double steps, unsigned threads) const;
+  double product(double multiply_adds, unsigned threads) const;
+
+  // One member's time for these, with all its threads busy. Multiply-adds are weighted, as in
+  // RunCost.
   double arithmetic(double multiply_adds) const;  // In a fused run.
-  double product(double multiply_adds) const;
   double memory(double elements_moved) const;
   double disk(double elements) const;
   double network(double elements, double messages, double busy_links) const;

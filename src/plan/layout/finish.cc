@@ -14,14 +14,12 @@ namespace harrow::layout {
 namespace {
 
 std::uint64_t slices_per_range(const Plan& plan, const ModeTable& table,
-                               const ClusterProfile& profile) {
-  // The embedded mode may give each thread ranges of its own.
-  const double executors = profile.embedded ? profile.threads : 1;
-  const double gangs = executors * std::max(1u, profile.nodes / plan.gang_size);
+                               const ClusterProfile& profile, unsigned slices_at_once) {
+  const double gangs = std::max(1u, profile.nodes / plan.gang_size);
   const Value& result = plan.program.values[plan.program.result];
   const double sum_bytes =
       elements_of(result.block_modes) * elements_of(result.modes) * size_of(plan.program.element);
-  const Seconds total = executors * plan.slices * plan.prediction.slice_time;
+  const Seconds total = plan.slices * plan.prediction.slice_time;
   const double for_balance =
       std::min(kRangesPerGang * gangs, std::max(kRangesAlwaysAllowed, total / kShortRange));
   // Sums of different open slices are all part of the output, so they cost nothing extra. Others
@@ -34,7 +32,7 @@ std::uint64_t slices_per_range(const Plan& plan, const ModeTable& table,
       kMostRanges, std::max({table.open_slices(), worth_adding, kCheapSumBytes / sum_bytes}));
   const double ranges = std::clamp(std::max(for_balance, total / kLongRange), 1.0, most);
   const std::uint64_t period = plan.program.operations[plan.program.invariant_operations].period;
-  return round_up(divide_up(plan.slices, static_cast<std::uint64_t>(ranges)), period);
+  return round_up(divide_up(plan.slices, static_cast<std::uint64_t>(ranges)), period * slices_at_once);
 }
 
 std::vector<Multiply*> multiplies_of(Program& program) {
@@ -96,7 +94,7 @@ Plan finish_plan(const Problem& problem, Program program, Rank min_nodes) {
   plan.gang_size = choose_gang();
   widen_windows(plan, profile);
   predict_all(plan, model, profile);
-  plan.slices_per_range = slices_per_range(plan, problem.table, profile);
+  plan.slices_per_range = slices_per_range(plan, problem.table, profile, model.slices_at_once(plan.gang_size));
   plan.prediction.width = std::log2(problem.widest);
   plan.prediction.flops = flops_per_multiply_add(plan.program.element) *
                           multiply_adds(problem.tree, problem.table.slices());

@@ -5,8 +5,8 @@
 #include <map>
 
 #include "plan/cost/resuming.h"
+#include "plan/layout/fit.h"
 #include "plan/layout/tunables.h"
-#include "plan/memory_bound.h"
 
 namespace harrow::layout {
 
@@ -21,8 +21,9 @@ Seconds job_time(const CostModel& model, const ClusterProfile& profile, Rank gan
   const double gangs = count_gangs(profile, gang_size, slices);
   const GangRates rates(profile, model.element(), gang_size, gangs);
   const ProgramCost cost = model.program(rates);
+  const double at_once = model.slices_at_once(gang_size);
   return Seconds(rates.forming()) + cost.invariant.time +
-         std::ceil(slices / gangs) * cost.slice.time;
+         std::ceil(slices / gangs / at_once) * at_once * cost.slice.time;
 }
 
 Rank best_gang_size(const CostModel& model, const ClusterProfile& profile, Rank least,
@@ -85,7 +86,7 @@ void predict_all(Plan& plan, const CostModel& model, const ClusterProfile& profi
   Prediction& prediction = plan.prediction;
   prediction.exchanges = cost.slice.exchanges;
   prediction.bytes_sent = gangs * cost.invariant.bytes_sent + plan.slices * cost.slice.bytes_sent;
-  prediction.peak_node_bytes = bound_memory(program, plan.gang_size).total();
+  prediction.peak_node_bytes = peak_node_bytes(plan, profile);
   prediction.checkpoint_bytes = resuming.largest_checkpoint();
   predict_times(plan, model, profile, plan.slices);
 }

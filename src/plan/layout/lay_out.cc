@@ -11,6 +11,7 @@
 #include "plan/layout/nearest_miss.h"
 #include "plan/layout/placement.h"
 #include "plan/layout/reuse.h"
+#include "plan/layout/threads.h"
 #include "plan/layout/tunables.h"
 #include "plan/memory_bound.h"
 #include "tensor/matrix_product.h"
@@ -78,6 +79,7 @@ class Search {
       if (try_program(program, thorough)) return {.plan = finish(std::move(program))};
     }
     // Building the winner again is what keeps only one program in memory at a time.
+    if (best_->min_nodes == 1 && gang_size_ == 1) try_slices_side_by_side();
     Plan plan = finish(build(best_->limits));
     return {.plan = with_reuse(std::move(plan))};
   }
@@ -138,6 +140,24 @@ class Search {
     }
   }
 
+  // Slices side by side stop for a checkpoint only when all of them have ended, so they must be
+  // short. Their layout is the one that suits a node of so few threads.
+  void try_slices_side_by_side() {
+    const Limits for_all_threads = best_->limits;
+    for (const unsigned threads : threads_for_small_slices(problem_)) {
+      if (hurried()) return;
+      Limits limits = for_all_threads;
+      limits.threads = threads;
+      limits.block = limits.whole = std::min(limits.block, kLoneBlockElementsPerThread * threads);
+      limits.blocks = std::min(limits.blocks, threads == 1 ? 1 : kBlocksPerThread * threads);
+      const Program program = build(limits);
+      const CostModel model(program, problem_.profile);
+      const Seconds slice = model.slices_at_once(1) *
+                            model.program(GangRates(problem_.profile, program.element, 1)).slice.time;
+      if (model.slices_at_once(1) > 1 && slice <= kLongRange) try_program(program, limits);
+    }
+  }
+
   bool hurried() const { return best_ && deadline_.passed(); }
 
   // Large blocks make long phases, and small ones fit and balance. Goes down until it gets worse.
@@ -195,7 +215,7 @@ class Search {
                           count_gangs(problem_.profile, size, problem_.table.slices()));
     Program program = build_program(problem_.table, problem_.tree, limits, rates);
     program.element = problem_.network.element;
-    program.threads = problem_.profile.threads;
+    assign_threads(program, limits.threads, problem_, size);
     assign_memory(program);
     return program;
   }
@@ -203,7 +223,9 @@ class Search {
   // Periods are no longer than the ranges would have been anyway, and must cost no node more.
   Plan with_reuse(Plan plan) const {
     const Seconds plain_time = plan.prediction.time;
-    if (!reuse_between_slices(plan.program, problem_.network, plan.slices_per_range)) return plan;
+    const unsigned at_once = CostModel(plan.program, problem_.profile).slices_at_once(plan.gang_size);
+    const std::uint64_t most_period = plan.slices_per_range / at_once;
+    if (!reuse_between_slices(plan.program, problem_.network, most_period)) return plan;
     assign_memory(plan.program);
     if (fewest_nodes(plan.program, problem_.profile, best_->min_nodes)) {
       plan = finish(std::move(plan.program));

@@ -33,10 +33,10 @@ Limits limits_for(const Problem& problem, Rank gang_size, double block, double k
       .pieces = problem.widest / kSmallPieceElements,
       .spare = std::min(problem.widest, spare_elements(problem, gang_size)),
       .kept = kept,
+      .threads = problem.profile.threads,
       .valleys = restores_slowly(problem)};
-  if (gang_size > 1) {
-    limits.blocks =
-        std::clamp<double>(problem.widest / block, gang_size, kBlocksPerMember * gang_size);
+  if (const double threads = gang_size * problem.profile.threads; threads > 1) {
+    limits.blocks = std::clamp<double>(problem.widest / block, gang_size, kBlocksPerThread * threads);
   }
   if (distributes_all(problem)) {
     limits.operand = std::min(limits.operand, std::cbrt(problem.widest * problem.widest));

@@ -17,6 +17,7 @@ struct Limits {
   double pieces = 0;       // In one exchange, over the whole gang.
   double spare = 0;        // Over the whole gang: memory that may be spent to save traffic.
   double kept = 0;         // Of all the slice-invariant values that are kept.
+  unsigned threads = 1;    // That work on one slice.
   unsigned ways = 1;       // That the search for phases remembers to each place.
   bool valleys = false;    // Whether phases stop where the tensor is narrow, for checkpoints.
 };

@@ -16,8 +16,10 @@ inline constexpr double kMostElements = 0x1p56;
 inline constexpr double kSmallBlockElements = 4096;
 // Nor below this for memory, since their records would outweigh what is saved.
 inline constexpr double kLeastBlockElements = 256;
-// With this many blocks each, the fullest member has at most an eighth more than the mean.
-inline constexpr double kBlocksPerMember = 8;
+// With this many blocks each, the busiest thread has at most an eighth more than the mean.
+inline constexpr double kBlocksPerThread = 8;
+// Threads that each take whole blocks may use this share of a node's pool for that.
+inline constexpr double kThreadsShareOfPool = 0.25;
 // A gang of one has no exchanges to save, so larger blocks would only enlarge its workspace.
 inline constexpr double kLoneBlockElementsPerThread = 0x1p18;
 // A tensor too large for any machine is still planned, in at most about so many blocks.

@@ -119,8 +119,7 @@ class GangWork {
     }
     overseer_.emplace(parts_, summons_, briefing_, plan, mailbox_, stop_);
     executor_.emplace(ExecutorSetup{plan, inputs_->leaf_file, link_ ? &*link_ : nullptr, *overseer_,
-                                    std::min(self->profile.threads, plan.program.threads),
-                                    briefing_.weights});
+                                    self->profile.threads, briefing_.weights, allowed});
   }
 
   void execute(const Assignment& assignment, SliceRange slices, const Path& sum_file) {

@@ -1,0 +1,43 @@
+#include "execute/operations/block_threads.h"
+
+#include <atomic>
+
+#include "base/vitals/duty.h"
+
+namespace harrow {
+
+void BlockThreads::for_each_block(const Work& work) {
+  const BlockRange mine = context_.deal.owned(context_.rank, volume(phase_.block_modes));
+  std::atomic<std::uint64_t> next = mine.begin;
+  const auto take_blocks = [&](BlockScratch scratch) {
+    for (std::uint64_t block = next++; block < mine.end; block = next++) work(block, scratch);
+  };
+
+  const std::span<std::byte> workspace = context_.values.workspace();
+  if (phase_.blocks_at_once == 1) return take_blocks({workspace, context_.workers});
+
+  const Bytes each = workspace.size() / phase_.blocks_at_once / Pool::kGrain * Pool::kGrain;
+  const unsigned threads = std::min(phase_.blocks_at_once, context_.workers.threads());
+  context_.workers.for_each(threads, [&](std::uint64_t thread) {
+    Workers alone(1);
+    take_blocks({workspace.subspan(thread * each, each), alone});
+  });
+}
+
+void BlockThreads::exclusively(const std::function<void()>& action) {
+  std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock) {
+    // The holder may itself be waiting, for a checkpoint to let go of the pool.
+    const vitals::Waiting for_holder;
+    lock.lock();
+  }
+  if (failure_) std::rethrow_exception(failure_);
+  try {
+    action();
+  } catch (...) {
+    failure_ = std::current_exception();
+    throw;
+  }
+}
+
+}  // namespace harrow

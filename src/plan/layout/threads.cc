@@ -1,0 +1,63 @@
+#include "plan/layout/threads.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "plan/cost/cost_model.h"
+#include "plan/geometry.h"
+#include "plan/layout/tunables.h"
+#include "plan/liveness.h"
+
+namespace harrow::layout {
+namespace {
+
+unsigned choose_blocks_at_once(const Program& program, const Phase& phase, const Problem& problem,
+                               Rank gang_size) {
+  const std::uint64_t blocks = divide_up(volume(phase.block_modes), gang_size);
+  const auto at_once = static_cast<unsigned>(std::min<std::uint64_t>(program.threads, blocks));
+  if (at_once == 1) return 1;
+
+  const RunShape shape = run_shape(program, phase);
+  const RunCost cost = run_cost(shape, 1);
+  const double pool = problem.pool * program.threads / problem.profile.threads;
+  const double elements = cost.workspace_elements + volume(shape.output);
+  if (at_once * elements > kThreadsShareOfPool * pool) return 1;
+
+  const GangRates rates(problem.profile, program.element, 1);
+  const auto seconds = [&](unsigned threads) {
+    return rates.run(cost, phase.steps.size(), threads);
+  };
+  return divide_up(blocks, at_once) * seconds(1) < blocks * seconds(program.threads) ? at_once : 1;
+}
+
+}  // namespace
+
+void assign_threads(Program& program, unsigned threads, const Problem& problem, Rank gang_size) {
+  program.threads = threads;
+  for (Operation& operation : program.operations) {
+    if (auto* phase = std::get_if<Phase>(&operation.action)) phase->blocks_at_once = 1;
+  }
+  if (threads == 1) return;
+
+  const std::vector<bool> kept = kept_values(program);
+  for (std::size_t number = 0; number < program.operations.size(); ++number) {
+    auto* phase = std::get_if<Phase>(&program.operations[number].action);
+    // The two sides of a valley run as one, a block at a time. Only large tensors have valleys.
+    if (runs_with_next(program, number, kept)) {
+      ++number;
+    } else if (phase) {
+      phase->blocks_at_once = choose_blocks_at_once(program, *phase, problem, gang_size);
+    }
+  }
+}
+
+std::vector<unsigned> threads_for_small_slices(const Problem& problem) {
+  const unsigned all = problem.profile.threads;
+  std::vector<unsigned> choices;
+  for (unsigned threads = 1; threads < all; ++threads) {
+    if (all % threads == 0 && all / threads <= problem.table.slices()) choices.push_back(threads);
+  }
+  return choices;
+}
+
+}  // namespace harrow::layout
