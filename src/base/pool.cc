@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/pages.h"
 #include "base/vitals/duty.h"
 
 namespace harrow {
@@ -44,14 +45,7 @@ Pool::Pool(Bytes planned_bytes, Bytes allocated_bytes)
     : planned_bytes_(round_up(planned_bytes, kGrain)),
       free_bytes_(round_up(allocated_bytes, kGrain)) {
   mapped_bytes_ = std::max(planned_bytes_ + free_bytes_, kGrain);
-  void* mapping =
-      ::mmap(nullptr, mapped_bytes_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (mapping == MAP_FAILED) {
-    throw Unavailable("the system will not lend {} of memory", format_bytes(mapped_bytes_));
-  }
-  // Tiles are gathered with large strides, which on small pages miss the TLB at every row.
-  ::madvise(mapping, mapped_bytes_, MADV_HUGEPAGE);
-  mapping_ = static_cast<std::byte*>(mapping);
+  mapping_ = map_huge_pages(mapped_bytes_);
   if (free_bytes_ > 0) free_.emplace(mapping_ + planned_bytes_, free_bytes_);
   // To the address sanitizer the mapping would be one object. Other builds compile these away.
   ASAN_POISON_MEMORY_REGION(mapping_ + planned_bytes_, free_bytes_);

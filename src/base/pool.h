@@ -55,6 +55,7 @@ class Pool {
   ~Pool();
 
   std::span<std::byte> planned() const { return {mapping_, planned_bytes_}; }
+  std::span<std::byte> whole() const { return {mapping_, mapped_bytes_}; }
   Bytes size() const { return mapped_bytes_; }
   // Counts those that are only pinned, since allocate() waits for them.
   Bytes free_bytes() const { return free_bytes_ + parked_bytes_; }

@@ -1,6 +1,7 @@
 // What every operation of one member works with.
 #pragma once
 
+#include "base/pages.h"
 #include "execute/executor.h"
 #include "execute/values.h"
 #include "plan/memory_bound.h"
@@ -20,6 +21,8 @@ struct Context {
         workers(std::min(setup.threads, program.threads)),
         values(program, rank, deal) {
     HARROW_CHECK(deal.size() == gang_size);
+    // Any thread may take any block or slice, so no page has a core that it should be near.
+    if (setup.threads > 1) interleave_among_own_numa_nodes(values.pool().whole());
   }
 
   const Plan& plan;

@@ -48,7 +48,7 @@ class ExecutorTest : public testing::Test {
         std::unique_ptr<Transport>& transport = transports[spec.rank];
         if (supervisors.size() > 1) transport = hosts_[spec.rank].port.form(spec, Seconds(60));
         Executor executor(
-            {plan, problem.leaf_file, transport.get(), supervisors[spec.rank], 1, weights_});
+            {plan, problem.leaf_file, transport.get(), supervisors[spec.rank], threads_, weights_});
         for (const RangeTask& task : tasks) executor.run(task);
       }));
     }
@@ -102,7 +102,9 @@ class ExecutorTest : public testing::Test {
   Host hosts_[kLargestGang];
   std::vector<EagerSupervisor> supervisors_;
   std::uint64_t epochs_ = 0;
-  Weights weights_;  // Of the next gangs.
+  // Of the next gangs.
+  Weights weights_;
+  unsigned threads_ = 1;
 };
 
 TEST_F(ExecutorTest, MatchesTheSumOverAllIndicesOnGangsOfAnySize) {
@@ -210,6 +212,67 @@ TEST_F(ExecutorTest, ResumesFromAnyCheckpointOnAGangOfAnotherSize) {
     }
   }
   EXPECT_GT(resumed, 100u);
+}
+
+// Returns whether any phase now runs several blocks at once.
+bool give_threads_whole_blocks(Plan& plan, unsigned threads) {
+  bool any = false;
+  plan.program.threads = threads;
+  for (Operation& operation : plan.program.operations) {
+    auto* phase = std::get_if<Phase>(&operation.action);
+    if (!phase) continue;
+    phase->blocks_at_once = std::min<std::uint64_t>(threads, volume(phase->block_modes));
+    any |= phase->blocks_at_once > 1;
+  }
+  plan.program.workspace_elements = needed_workspace(plan.program);
+  plan = decode_plan(encode_plan(plan));
+  return any;
+}
+
+TEST_F(ExecutorTest, ThreadsThatTakeWholeBlocksGiveTheBitsOfOneThread) {
+  for (std::uint64_t seed = 7000, tried = 0; tried < 100 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Problem problem(seed);
+    Plan plan = problem.plan(8 + problem.below(5));
+    plan.slices_per_range = plan.slices;
+    if (!give_threads_whole_blocks(plan, 2 + problem.below(3))) continue;
+    ++tried;
+    const std::vector<RangeTask> tasks = all_ranges(problem, plan);
+    const Rank size = 1 + problem.below(3);
+    threads_ = 1;
+    run_gang(problem, plan, size, tasks);
+    const std::string alone = read_file(tasks[0].sum_file);
+    std::filesystem::remove(tasks[0].sum_file);
+
+    // Fewer threads than the plan's, as many, or enough for two slices; and all the while
+    // checkpoints keep the pool's pieces pinned.
+    threads_ = 2 + problem.below(5);
+    take_checkpoints(problem, plan, size, tasks[0]);
+    expect_right(problem, plan, tasks);
+    EXPECT_TRUE(read_file(tasks[0].sum_file) == alone);
+  }
+}
+
+TEST_F(ExecutorTest, AMemberThatIsDismissedAmidItsBlocksStopsAllItsThreads) {
+  struct Dismissing : Supervisor {
+    void check_alive() override {
+      if (--calls_left <= 0) throw Unavailable("dismissed");
+    }
+    std::atomic<int> calls_left;
+  };
+  const layout::Example strip = layout::strip_example(6, 6, 2);
+  Problem problem(strip.network);
+  Plan plan = problem.plan(kLargestGang);
+  plan.slices_per_range = plan.slices;
+  ASSERT_TRUE(give_threads_whole_blocks(plan, 4));
+  const RangeTask task = all_ranges(problem, plan).front();
+  for (int calls = 1; calls < 100; calls += 3) {
+    Dismissing supervisor;
+    supervisor.calls_left = calls;
+    std::filesystem::remove(task.sum_file);
+    Executor executor({plan, problem.leaf_file, nullptr, supervisor, 4});
+    EXPECT_THROW(executor.run(task), Unavailable);
+  }
 }
 
 // Notes how each operation's share rises.

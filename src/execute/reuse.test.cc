@@ -1,6 +1,8 @@
 // Slices that share work (plan/layout/reuse.h) give what slices that share none would.
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "execute/embedded.h"
 #include "execute/testing/file_checkpoint.h"
 #include "execute/testing/problem.h"
@@ -34,7 +36,7 @@ struct SlicedStrip {
                                      Checkpoint* checkpoint = nullptr) {
     const Path file = problem.folder.path() / "sum";
     std::filesystem::remove(file);
-    Executor executor({plan, problem.leaf_file, nullptr, supervisor});
+    Executor executor({plan, problem.leaf_file, nullptr, supervisor, threads});
     executor.run({range, file, checkpoint});
     return {read_file(file), executor.stats().flops};
   }
@@ -42,6 +44,7 @@ struct SlicedStrip {
   layout::Example example;
   Problem problem;
   Plan plan;
+  unsigned threads = 1;
 };
 
 TEST(ReuseTest, SavesWorkAndChangesNoBitOfAnyRangesSum) {
@@ -80,7 +83,35 @@ TEST(ReuseTest, ResumesAnywhereInAPeriod) {
   }
 }
 
-TEST(ReuseTest, ExecutorsSideBySideGiveTheBitsOfOneAlone) {
+TEST(ReuseTest, SlicesSideBySideShareTheirCheckpointsWithAnyNumberOfThreads) {
+  for (std::uint64_t seed = 0; seed < 6; ++seed) {
+    SCOPED_TRACE(seed);
+    SlicedStrip strip(seed);
+    // Slices seem long, so that a batch has one period for each thread.
+    for (Operation& operation : strip.plan.program.operations) operation.seconds = 1;
+    const SliceRange range{3, 200};
+    Supervisor unsupervised;
+    const auto [expected, flops] = strip.run(range, unsupervised);
+
+    strip.threads = 2 + seed % 2;
+    EagerSupervisor eager;
+    eager.asks = true;
+    const auto side_by_side = strip.run(range, eager);
+    EXPECT_TRUE(side_by_side.first == expected);
+    EXPECT_EQ(side_by_side.second, flops);
+    EXPECT_GT(eager.captures.size(), 1u);
+    EXPECT_LT(eager.captures.size(), (range.end - range.begin) / 2 + 2);
+    for (const auto& [position, file] : eager.captures | std::views::take(6)) {
+      FileCheckpoint checkpoint;
+      checkpoint.at = position;
+      checkpoint.captures = {file};
+      strip.threads = 1 + strip.problem.below(5);
+      ASSERT_TRUE(strip.run(range, unsupervised, &checkpoint).first == expected);
+    }
+  }
+}
+
+TEST(ReuseTest, SlicesSideBySideGiveTheBitsOfOneAlone) {
   SlicedStrip strip(3);
   const Path alone = strip.problem.folder.path() / "alone";
   const Path together = strip.problem.folder.path() / "together";

@@ -1,0 +1,22 @@
+// Memory straight from the system, for tensors.
+#pragma once
+
+#include <span>
+
+#include "base/units.h"
+
+namespace harrow {
+
+inline constexpr Bytes kHugePageBytes = 2 * MiB;
+
+// Zeroed memory that starts on a huge page, and is in such pages wherever the system grants them.
+// Tiles are gathered with large strides, which on small pages miss the TLB at every row. Give it
+// back with munmap. Throws Unavailable.
+std::byte* map_huge_pages(Bytes bytes);
+
+// For memory that is not yet touched, and that any of the caller's cores may come to use. If those
+// are on several NUMA nodes, its pages are dealt among them in turn, so that all their memory
+// controllers share the work. Otherwise, or if the system refuses, pages stay near their first user.
+void interleave_among_own_numa_nodes(std::span<std::byte> pages);
+
+}  // namespace harrow
