@@ -24,8 +24,11 @@ std::uint64_t own_numa_nodes() {
   std::error_code ignored;
   for (unsigned node = 0; node < kMostNumaNodes; ++node) {
     const std::filesystem::path folder = fmt::format("/sys/devices/system/node/node{}", node);
-    const auto has = [&](unsigned core) { return exists(folder / fmt::format("cpu{}", core), ignored); };
-    if (exists(folder, ignored) && std::ranges::any_of(cores, has)) nodes |= std::uint64_t{1} << node;
+    const auto has = [&](unsigned core) {
+      return exists(folder / fmt::format("cpu{}", core), ignored);
+    };
+    if (exists(folder, ignored) && std::ranges::any_of(cores, has))
+      nodes |= std::uint64_t{1} << node;
   }
   return nodes;
 }
@@ -35,7 +38,8 @@ std::uint64_t own_numa_nodes() {
 // Maps a huge page too much, and gives back what lies before the first boundary and after the end.
 std::byte* map_huge_pages(Bytes bytes) {
   bytes = round_up(bytes, ::sysconf(_SC_PAGESIZE));
-  void* mapping = ::mmap(nullptr, bytes + kHugePageBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  void* mapping = ::mmap(nullptr, bytes + kHugePageBytes, PROT_READ | PROT_WRITE,
+                         MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (mapping == MAP_FAILED) {
     throw Unavailable("the system will not lend {} of memory", format_bytes(bytes));
   }

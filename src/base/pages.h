@@ -16,7 +16,8 @@ std::byte* map_huge_pages(Bytes bytes);
 
 // For memory that is not yet touched, and that any of the caller's cores may come to use. If those
 // are on several NUMA nodes, its pages are dealt among them in turn, so that all their memory
-// controllers share the work. Otherwise, or if the system refuses, pages stay near their first user.
+// controllers share the work. Otherwise, or if the system refuses, pages stay near their first
+// user.
 void interleave_among_own_numa_nodes(std::span<std::byte> pages);
 
 }  // namespace harrow

@@ -28,7 +28,8 @@ class Executor::Member {
   // Gives it as many further pools as its threads and its allowance have room for.
   void add_helpers(const ExecutorSetup& setup) {
     if (context_.gang_size > 1) return;
-    const unsigned pools = slices_side_by_side(context_.program, setup.threads, setup.allowance).slices;
+    const unsigned pools =
+        slices_side_by_side(context_.program, setup.threads, setup.allowance).slices;
     while (helpers_.size() + 1 < pools) helpers_.push_back(std::make_unique<Member>(setup));
     if (pools > 1) batch_threads_.emplace(pools);
   }
@@ -82,12 +83,15 @@ class Executor::Member {
 
   // See execute/batch.h. Returns the batch's last slice, whose result is yet to be collected.
   std::uint64_t run_batch(const RangeTask& task, std::uint64_t first_slice) {
-    const std::vector<SliceRange> batch = next_batch(context_.program, {first_slice, task.slices.end}, helpers_.size() + 1);
+    const std::vector<SliceRange> batch =
+        next_batch(context_.program, {first_slice, task.slices.end}, helpers_.size() + 1);
     const auto member_for = [&](std::size_t stretch) -> Member& {
       return stretch + 1 == batch.size() ? *this : *helpers_[stretch];
     };
-    batch_threads_->for_each(batch.size() - 1, [&](std::uint64_t i) { helpers_[i]->copy_invariants(*this); });
-    batch_threads_->for_each(batch.size(), [&](std::uint64_t i) { member_for(i).compute_stretch(task, batch[i]); });
+    batch_threads_->for_each(batch.size() - 1,
+                             [&](std::uint64_t i) { helpers_[i]->copy_invariants(*this); });
+    batch_threads_->for_each(
+        batch.size(), [&](std::uint64_t i) { member_for(i).compute_stretch(task, batch[i]); });
     for (std::size_t i = 0; i < batch.size(); ++i) {
       Member& member = member_for(i);
       member.held_.add_to(*sum_, member.context_, sum_layout_, batch[i].begin);
@@ -116,7 +120,8 @@ class Executor::Member {
     const std::vector<Operation>& operations = context_.program.operations;
     in_hand_ = {.operations = 0};
     std::uint32_t first = context_.program.invariant_operations;
-    for (std::uint64_t slice = stretch.begin; slice < stretch.end; first = first_operation(++slice)) {
+    for (std::uint64_t slice = stretch.begin; slice < stretch.end;
+         first = first_operation(++slice)) {
       for (std::uint32_t number = first; number < operations.size(); ++number) {
         execute(operations[number], task, {slice, number});
         vitals::beat();
@@ -299,8 +304,8 @@ class Executor::Member {
   struct {
     Position position;
     std::uint32_t operations = 1;  // None within a batch.
-    double done = 0;  // Up to their number.
-  } in_hand_;         // What is being executed.
+    double done = 0;               // Up to their number.
+  } in_hand_;                      // What is being executed.
   Seconds busy_{};
   Seconds waited_for_pins_{};
   Clock::time_point counted_until_;

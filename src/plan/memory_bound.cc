@@ -181,7 +181,8 @@ SideBySide slices_side_by_side(const Program& program, unsigned threads,
                                std::optional<Bytes> allowance) {
   const Bytes first = bound_memory(program, 1).total();
   const Bytes further = first - kProcessBytes + 2 * kHeldResultBytes;
-  std::uint64_t slices = std::clamp<std::uint64_t>(threads / program.threads, 1, volume(program.sliced));
+  std::uint64_t slices =
+      std::clamp<std::uint64_t>(threads / program.threads, 1, volume(program.sliced));
   if (allowance) slices = std::min(slices, 1 + (std::max(*allowance, first) - first) / further);
   return {static_cast<unsigned>(slices), first + (slices - 1) * further};
 }

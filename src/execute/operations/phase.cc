@@ -24,7 +24,8 @@ CompiledPhase::CompiledPhase(Context& context, const Phase& phase)
 
 // Runs are compiled for the plan's threads, since that is what the workspace was sized for.
 CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShape& shape)
-    : CompiledPhase(context, phase, shape, run_cost(shape, context.program.threads_per_run(phase))) {}
+    : CompiledPhase(context, phase, shape,
+                    run_cost(shape, context.program.threads_per_run(phase))) {}
 
 CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShape& shape,
                              const RunCost& cost)
@@ -47,8 +48,7 @@ CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShap
 
 Bytes CompiledPhase::heap_bytes() const {
   constexpr Bytes kPerOperand = sizeof(Part) + 2 * sizeof(Projection);
-  return sizeof(*this) + run_.table_bytes() +
-         operands_.size() * kPerOperand;
+  return sizeof(*this) + run_.table_bytes() + operands_.size() * kPerOperand;
 }
 
 void CompiledPhase::execute() {
@@ -162,7 +162,9 @@ void CompiledPhase::execute_and_exchange() {
 // The run writes straight into the pieces if there is room for them, which there is once it has
 // finished with its input. Otherwise, and for any piece that is scattered, it writes to its staging
 // area. An input is freed and its output allocated in one turn, lest another thread take the room.
-void CompiledPhase::compute_pieces(std::uint64_t block, BlockScratch& scratch, BlockThreads& threads, Exchange& exchange, std::vector<Piece>& pieces) {
+void CompiledPhase::compute_pieces(std::uint64_t block, BlockScratch& scratch,
+                                   BlockThreads& threads, Exchange& exchange,
+                                   std::vector<Piece>& pieces) {
   std::byte* staging = scratch.workspace.data() + context_.values.bytes(run_.output_staging());
   pieces.resize(exchange.pieces_per_block());
   std::vector<Part> output(pieces.size());
@@ -175,7 +177,8 @@ void CompiledPhase::compute_pieces(std::uint64_t block, BlockScratch& scratch, B
     });
     for (std::size_t i = 0; i < pieces.size(); ++i) {
       const Allocation& allocation = pieces[i].elements;
-      output[i].data = allocation.contiguous() ? allocation.data() : staging + i * exchange.piece_bytes();
+      output[i].data =
+          allocation.contiguous() ? allocation.data() : staging + i * exchange.piece_bytes();
     }
   };
   run_block(block, scratch, output, std::cref(place_output));
@@ -196,7 +199,8 @@ void CompiledPhase::run_block(std::uint64_t block, BlockScratch& scratch, std::s
     scratch.operands.push_back(values.replicated(phase_.steps[i].operand));
     scratch.operands[i].data += values.bytes(operand_starts_[i](block));
   }
-  run_.execute(scratch.input, scratch.operands, output, scratch.workspace, scratch.workers, before_writing);
+  run_.execute(scratch.input, scratch.operands, output, scratch.workspace, scratch.workers,
+               before_writing);
 }
 
 void CompiledPhase::find_input(std::uint64_t block, BlockScratch& scratch) const {

@@ -30,7 +30,8 @@ class CompiledPhase {
   void execute_replicated();
   void execute_and_gather();
   void execute_and_exchange();
-  void compute_pieces(std::uint64_t block, BlockScratch& scratch, BlockThreads& threads, Exchange& exchange, std::vector<Piece>& pieces);
+  void compute_pieces(std::uint64_t block, BlockScratch& scratch, BlockThreads& threads,
+                      Exchange& exchange, std::vector<Piece>& pieces);
 
   void run_block(std::uint64_t block, BlockScratch& scratch, std::span<Part> output,
                  const std::function<void()>& before_writing = {}) const;

@@ -93,10 +93,10 @@ double weighted_multiply_adds(const ProductShape& shape) {
          (1 + kRampRows / shape.rows + kRampInner / shape.inner + kRampColumns / shape.columns);
 }
 
-CostModel::CostModel(const Program& program, const ClusterProfile& profile)
-    : program_(program) {
+CostModel::CostModel(const Program& program, const ClusterProfile& profile) : program_(program) {
   if (profile.threads > program.threads) {
-    slices_at_once_ = slices_side_by_side(program, profile.threads, layout::allowance(profile)).slices;
+    slices_at_once_ =
+        slices_side_by_side(program, profile.threads, layout::allowance(profile)).slices;
   }
   const GangRates rates(profile, program.element, 1);
   block_seconds_.reserve(program.operations.size());
@@ -114,7 +114,9 @@ Cost CostModel::operation(std::size_t number, const GangRates& rates) const {
   if (phase) cost = cost_of(*phase, rates);
   if (const auto* fat = std::get_if<Multiply>(&operation.action)) cost = cost_of(*fat, rates);
   const Modes& blocks = worked_blocks(program_, operation);
-  const double turns = blocks.empty() ? rates.replicated_turns() : rates.turns(volume(blocks), phase ? phase->blocks_at_once : 1);
+  const double turns = blocks.empty()
+                           ? rates.replicated_turns()
+                           : rates.turns(volume(blocks), phase ? phase->blocks_at_once : 1);
   cost.time = kOperationTime +
               Seconds(rates.overlapped(turns * block_seconds_[number], cost.time.count(), turns));
   if (number >= program_.invariant_operations) cost.time /= slices_at_once(rates.gang_size());

@@ -32,7 +32,8 @@ std::uint64_t slices_per_range(const Plan& plan, const ModeTable& table,
       kMostRanges, std::max({table.open_slices(), worth_adding, kCheapSumBytes / sum_bytes}));
   const double ranges = std::clamp(std::max(for_balance, total / kLongRange), 1.0, most);
   const std::uint64_t period = plan.program.operations[plan.program.invariant_operations].period;
-  return round_up(divide_up(plan.slices, static_cast<std::uint64_t>(ranges)), period * slices_at_once);
+  return round_up(divide_up(plan.slices, static_cast<std::uint64_t>(ranges)),
+                  period * slices_at_once);
 }
 
 std::vector<Multiply*> multiplies_of(Program& program) {
@@ -94,7 +95,8 @@ Plan finish_plan(const Problem& problem, Program program, Rank min_nodes) {
   plan.gang_size = choose_gang();
   widen_windows(plan, profile);
   predict_all(plan, model, profile);
-  plan.slices_per_range = slices_per_range(plan, problem.table, profile, model.slices_at_once(plan.gang_size));
+  plan.slices_per_range =
+      slices_per_range(plan, problem.table, profile, model.slices_at_once(plan.gang_size));
   plan.prediction.width = std::log2(problem.widest);
   plan.prediction.flops = flops_per_multiply_add(plan.program.element) *
                           multiply_adds(problem.tree, problem.table.slices());

@@ -152,8 +152,9 @@ class Search {
       limits.blocks = std::min(limits.blocks, threads == 1 ? 1 : kBlocksPerThread * threads);
       const Program program = build(limits);
       const CostModel model(program, problem_.profile);
-      const Seconds slice = model.slices_at_once(1) *
-                            model.program(GangRates(problem_.profile, program.element, 1)).slice.time;
+      const Seconds slice =
+          model.slices_at_once(1) *
+          model.program(GangRates(problem_.profile, program.element, 1)).slice.time;
       if (model.slices_at_once(1) > 1 && slice <= kLongRange) try_program(program, limits);
     }
   }
@@ -223,7 +224,8 @@ class Search {
   // Periods are no longer than the ranges would have been anyway, and must cost no node more.
   Plan with_reuse(Plan plan) const {
     const Seconds plain_time = plan.prediction.time;
-    const unsigned at_once = CostModel(plan.program, problem_.profile).slices_at_once(plan.gang_size);
+    const unsigned at_once =
+        CostModel(plan.program, problem_.profile).slices_at_once(plan.gang_size);
     const std::uint64_t most_period = plan.slices_per_range / at_once;
     if (!reuse_between_slices(plan.program, problem_.network, most_period)) return plan;
     assign_memory(plan.program);

@@ -36,7 +36,8 @@ Limits limits_for(const Problem& problem, Rank gang_size, double block, double k
       .threads = problem.profile.threads,
       .valleys = restores_slowly(problem)};
   if (const double threads = gang_size * problem.profile.threads; threads > 1) {
-    limits.blocks = std::clamp<double>(problem.widest / block, gang_size, kBlocksPerThread * threads);
+    limits.blocks =
+        std::clamp<double>(problem.widest / block, gang_size, kBlocksPerThread * threads);
   }
   if (distributes_all(problem)) {
     limits.operand = std::min(limits.operand, std::cbrt(problem.widest * problem.widest));

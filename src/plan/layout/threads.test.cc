@@ -10,11 +10,13 @@ namespace harrow::layout {
 namespace {
 
 Plan plan_for(const Example& example, const ClusterProfile& profile) {
-  return decode_plan(encode_plan(*lay_out(example.network, example.path, example.slicing, profile, {}).plan));
+  return decode_plan(
+      encode_plan(*lay_out(example.network, example.path, example.slicing, profile, {}).plan));
 }
 
 TEST(Threads, TakeWholeBlocksOfALargeTensorWithinTheCap) {
-  const Plan plan = plan_for(strip_example(12, 14, 2), {.nodes = 5, .memory = 768 * MiB, .threads = 6});
+  const Plan plan =
+      plan_for(strip_example(12, 14, 4), {.nodes = 5, .memory = 768 * MiB, .threads = 6});
   double seconds = 0, with_whole_blocks = 0;
   for (const Operation& operation : plan.program.operations) {
     const auto* phase = std::get_if<Phase>(&operation.action);
