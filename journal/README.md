@@ -27,6 +27,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | **[Kernels](kernels.md)** | Fuse several steps on a tile that stays in cache. |
 | [Complex products](complex-products.md) | Four real multiplications, since three lost up to 55 times more on a quench. Large well-mixed matrices keep three. |
 | [Tiles](tiles.md) | Copy tiles a chunk at a time, and write pieces where their input was. |
+| [Many threads in a node](threads.md) | Each thread takes whole slices or whole blocks where the memory allows, and shares a pass only where it does not. |
 | [Reuse between slices](reuse.md) | Work that a sliced index does not touch is done once for all its values. |
 | [Exchanges in place](exchanges.md) | Computing never waits, and a member receives whenever it has room. |
 | [Moving less](moving-less.md) | The longest-lived indices choose a block's owner, and small pieces share a message. |

@@ -61,4 +61,4 @@ Unsliced jobs in `harrow run`, one run each: `strip --small` took 7.0 s on 8 thr
 - Only slices with no blocked value have periods. Of the night's compact circuits only one would gain.
 - The order search does not know of periods, and might find trees that share far more.
 - One tile in each pass is weighed for the error estimate. On small tensors that is 4% of the time, and it stays.
-- A cluster node with several threads still shares each small slice among them.
+- A cluster node with several threads still shared each small slice among them. [That came later](threads.md).

@@ -227,7 +227,8 @@ class Executor::Member {
     CompiledPhase compiled(context_, phase);
     compiled.execute();
     const bool runs_again = context_.plan.slices > 1 && !position.invariant();
-    if (runs_again && phase_bytes_ + compiled.heap_bytes() <= kPhaseCacheBytes) {
+    const Bytes room = context_.program.cache_bytes / kCacheParts * (kCacheParts - 1);
+    if (runs_again && phase_bytes_ + compiled.heap_bytes() <= room) {
       phase_bytes_ += compiled.heap_bytes();
       phases_.emplace(position.operation, std::move(compiled));
     }

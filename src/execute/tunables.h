@@ -6,11 +6,9 @@
 
 namespace harrow {
 
-// Compiled phases kept from one slice to the next. Holds a compact network's whole program.
-inline constexpr Bytes kPhaseCacheBytes = 896 * KiB;
-
-// Sliced leaves kept from one slice to the next: all of them, and all the forms of one.
-inline constexpr Bytes kLeafCacheBytes = 128 * KiB, kLargestCachedLeaf = 16 * KiB;
+// Of Program::cache_bytes, sliced leaves get one part in so many, and compiled phases the rest. All
+// the forms of one leaf may take as much of the leaves' part.
+inline constexpr Bytes kCacheParts = 8;
 
 // Slices side by side are added up, and may be checkpointed, about this often.
 inline constexpr Seconds kBatchTime{0.1};

@@ -163,7 +163,7 @@ MemoryBound bound_memory(const Program& program, Portion portion) {
                     .plan = plan_bytes(program),
                     .packing = has_multiply(program) ? program.threads * kPackingBytesPerThread : 0,
                     .process = fixed_overhead(program.threads)};
-  if (!program.sliced.empty()) bound.process += kKeptRunTableBytes;
+  bound.process += program.cache_bytes;
   BlockedMemory(program, portion).walk([&](std::size_t number, const Holdings& holdings) {
     bound.piece_records = std::max(bound.piece_records, holdings.pieces() * kPieceRecordBytes);
     if (holdings.bytes(program.element).total() <= bound.blocked.total()) return;

@@ -122,6 +122,8 @@ struct Program {
   ElementType element = ElementType::kComplex128;
   // The most threads that work on one slice. A node with more may run several slices side by side.
   unsigned threads = 1;
+  // For compiled phases and sliced leaves, which are kept from one slice to the next.
+  std::uint64_t cache_bytes = 0;
 
   // That share each of a phase's runs.
   unsigned threads_per_run(const Phase& phase) const {

@@ -17,9 +17,8 @@ inline constexpr Bytes kPlanningReserve = 10 * MiB;
 // A node's threads, HTTP server, ledger client and store buffers, even if it is also the allocator
 // of 1,000 nodes. See journal/layouts.md.
 inline constexpr Bytes kProcessBytes = 8 * MiB;
-// The tables of the current run, and of those that are kept from one slice to the next.
+// The tables of the current run.
 inline constexpr Bytes kRunTableBytes = 256 * KiB;
-inline constexpr Bytes kKeptRunTableBytes = 1 * MiB;
 // Buffers for leaves, captures and sums.
 inline constexpr Bytes kFileBufferBytes = 512 * KiB;
 // A member sends and restores a checkpoint in one *stream*, a thread with its buffers, for each two

@@ -11,7 +11,7 @@ void LeafCache::admit(std::uint32_t leaf, const Modes& sliced, const Modes& own,
   const std::uint64_t forms = volume(own);
   const double bytes = static_cast<double>(forms) * (size + sizeof(std::optional<Magnitude>)) +
                        kPerLeaf + kPerMode * sliced.size();
-  if (bytes > kLargestCachedLeaf || bytes_ + bytes > kLeafCacheBytes || leaves_.contains(leaf)) {
+  if (bytes > room_ / kCacheParts || bytes_ + bytes > room_ || leaves_.contains(leaf)) {
     return;
   }
   bytes_ += static_cast<Bytes>(bytes);

@@ -13,6 +13,10 @@ namespace harrow {
 
 class LeafCache {
  public:
+  explicit LeafCache(Bytes room) : room_(room) {}
+
+  void clear() { *this = LeafCache(room_); }
+
   // Makes room for all the forms of a leaf, if there is any left. It has the modes `own` of
   // `sliced`, and takes `size` in each slice.
   void admit(std::uint32_t leaf, const Modes& sliced, const Modes& own, Bytes size);
@@ -32,6 +36,7 @@ class LeafCache {
   };
 
   std::unordered_map<std::uint32_t, Forms> leaves_;
+  Bytes room_;
   Bytes bytes_ = 0;
 };
 

@@ -181,7 +181,10 @@ std::vector<Target> make_targets(Context& context, ValueId result, const ArrayMa
 }  // namespace
 
 Loader::Loader(Context& context, const Path& leaf_file)
-    : context_(context), reader_(leaf_file), modes_by_index_(context.program) {
+    : context_(context),
+      reader_(leaf_file),
+      modes_by_index_(context.program),
+      cache_(context.program.cache_bytes / kCacheParts) {
   if (reader_.tensors() != context.plan.network.inputs.size()) {
     throw Corrupt("{} holds {} tensors, but the plan has {}", leaf_file.string(), reader_.tensors(),
                   context.plan.network.inputs.size());
@@ -189,7 +192,7 @@ Loader::Loader(Context& context, const Path& leaf_file)
 }
 
 void Loader::load(const Load& load, std::uint64_t slice, std::uint32_t run) {
-  if (std::exchange(cached_run_, run) != run) cache_ = {};
+  if (std::exchange(cached_run_, run) != run) cache_.clear();
   Part& part = context_.values.replicated(load.result);
   if (cache_.fetch(load.leaf, slice, part)) return;
 

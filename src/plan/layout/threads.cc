@@ -11,6 +11,19 @@
 namespace harrow::layout {
 namespace {
 
+// In elements.
+double pool_of_slice(const Program& program, const Problem& problem) {
+  return problem.pool * program.threads / problem.profile.threads;
+}
+
+Bytes choose_cache_bytes(const Program& program, const Problem& problem) {
+  if (program.sliced.empty()) return 0;
+  const double share =
+      kCachesShareOfPool * pool_of_slice(program, problem) * size_of(program.element);
+  const double useful = problem.network.inputs.size() * kMostCacheBytesPerTensor;
+  return std::max<Bytes>(kLeastCacheBytes, std::min(share, useful));
+}
+
 unsigned choose_blocks_at_once(const Program& program, const Phase& phase, const Problem& problem,
                                Rank gang_size) {
   const std::uint64_t blocks = divide_up(volume(phase.block_modes), gang_size);
@@ -19,9 +32,8 @@ unsigned choose_blocks_at_once(const Program& program, const Phase& phase, const
 
   const RunShape shape = run_shape(program, phase);
   const RunCost cost = run_cost(shape, 1);
-  const double pool = problem.pool * program.threads / problem.profile.threads;
   const double elements = cost.workspace_elements + volume(shape.output);
-  if (at_once * elements > kThreadsShareOfPool * pool) return 1;
+  if (at_once * elements > kThreadsShareOfPool * pool_of_slice(program, problem)) return 1;
 
   const GangRates rates(problem.profile, program.element, 1);
   const auto seconds = [&](unsigned threads) {
@@ -34,9 +46,7 @@ unsigned choose_blocks_at_once(const Program& program, const Phase& phase, const
 
 void assign_threads(Program& program, unsigned threads, const Problem& problem, Rank gang_size) {
   program.threads = threads;
-  for (Operation& operation : program.operations) {
-    if (auto* phase = std::get_if<Phase>(&operation.action)) phase->blocks_at_once = 1;
-  }
+  program.cache_bytes = choose_cache_bytes(program, problem);
   if (threads == 1) return;
 
   const std::vector<bool> kept = kept_values(program);

@@ -15,8 +15,8 @@
 
 namespace harrow::layout {
 
-// Gives each slice so many threads, and chooses the second or the third way for each phase.
-// The workspace must then be sized again.
+// Gives each slice so many threads, and caches to suit their part of the memory. Chooses the second
+// or the third way for each phase. The workspace is to be sized afterwards.
 void assign_threads(Program& program, unsigned threads, const Problem& problem, Rank gang_size);
 
 // The numbers of threads for each slice with which a node's threads could take the first way.

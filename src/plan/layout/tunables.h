@@ -20,6 +20,10 @@ inline constexpr double kLeastBlockElements = 256;
 inline constexpr double kBlocksPerThread = 8;
 // Threads that each take whole blocks may use this share of a node's pool for that.
 inline constexpr double kThreadsShareOfPool = 0.25;
+// A sliced job's caches get this share of the memory that a slice has. The least holds the whole
+// program of 800 tensors, and no tensor needs more than about the last figure.
+inline constexpr double kCachesShareOfPool = 1.0 / 64;
+inline constexpr Bytes kLeastCacheBytes = 1 * MiB, kMostCacheBytesPerTensor = 8 * KiB;
 // A gang of one has no exchanges to save, so larger blocks would only enlarge its workspace.
 inline constexpr double kLoneBlockElementsPerThread = 0x1p18;
 // A tensor too large for any machine is still planned, in at most about so many blocks.

@@ -1,0 +1,43 @@
+# Many threads in a node
+
+Harrow was tuned on nodes of one thread, and its users have 64 cores. All of a node's threads used to share each pass over one block:
+they were woken for the pass, and waited for each other at its end. What lay between two passes was done by one thread while the others slept:
+allocating and freeing pieces, bringing scattered ones together, and posting messages. The embedded mode knew of the loss, as a factor of
+threads^0.2, and ran small slices side by side. A cluster node did neither, and its cost model and the forecast assumed no loss at all.
+
+## The options
+
+| | |
+|---|---|
+| Spin instead of sleeping between passes. | Not built. It shortens the wake-up, but not the wait for the last thread or the serial work, and it burns a shared host's cores. |
+| Make each thread a member of the gang. | Not built. It is exactly thirty nodes of one thread, with their connections, their copies of replicated values and their sockets between threads. A gang of 100 machines would have 6,400 members. |
+| **Each thread takes whole blocks**, with a workspace of its own. | Built. Threads meet only under one lock, to use the pool and the transport. It costs a workspace and a block in transit for each thread. |
+| **Each thread takes whole slices**, with a pool of its own. | Built, in the executor, so that clusters and the embedded mode have one mechanism. |
+| Teams of a few threads for each block. | Not built. Where a quarter of the pool cannot give each thread a workspace, the blocks are large, and sharing them costs little. |
+
+The plan makes the choice, phase by phase (`src/plan/layout/threads.h`). A member could have made it from its own threads, but a run is cut into
+passes according to the threads that share it, and the bits of a sum must not depend on which nodes computed it.
+
+## Whole blocks, in place
+
+An exchange has room only because each block's output takes what its input frees. With several blocks in hand, one thread could take the room that another has just
+freed. So an input is freed and its output allocated under one holding of the lock, and a thread allocates early only from room that no
+later block will need. Peers expect messages in the order of the blocks, so a block that ends early waits in the pool, while its thread takes the next.
+
+## Whole slices, and their checkpoints
+
+The embedded mode gave each thread whole *ranges*. On a cluster that would have meant several tasks for each gang, each with its own checkpoint and its own commit,
+and a coordinator that knows of threads. Instead a node works through its one range in batches of about 0.1 s (`src/execute/batch.h`). The results are added in the order of their slices,
+and the member's own pool takes the last stretch of each batch. It then holds just what it would hold had it worked alone, so the format of checkpoints, the coordinator and
+the rule of exactly one commit did not change. The price is that threads wait for each other after each batch, and that the work which all slices share is done once with a slice's
+few threads, and then copied. The cost model counts the second. Slices of over 2 s never go side by side, since no checkpoint can be taken inside a batch.
+
+## What is still shared
+
+A phase without blocks, the two sides of a valley, and each product of a fat step. The cost model, which the planner and the forecast both use, now charges for that:
+a wait for each pass, a slowdown for data that moves between caches, and in a product the packing that each thread repeats.
+
+## Pages and caches
+
+The pool already asked for huge pages. It now also starts on one. It is interleaved among NUMA nodes if the node's threads span several, since any thread may take any block;
+we had no such machine, so that is untested. The caches of compiled phases and sliced leaves were 1 MiB on any node. They now get a 64th of a slice's memory if that is more.
