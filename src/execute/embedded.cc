@@ -15,8 +15,7 @@ EmbeddedResult run_embedded(const Plan& plan, const ClusterProfile& profile, con
   // The executor's memory is given back before the sums are added.
   const auto make_run = [&](std::uint32_t run) {
     Supervisor unsupervised;
-    Executor executor(
-        {plan, leaf_file, nullptr, unsupervised, profile.threads, {}, profile.memory});
+    Executor executor({plan, leaf_file, nullptr, unsupervised, profile.threads});
     for (std::uint64_t range = 0; range < plan.ranges(); ++range) {
       executor.run({.slices = plan.range(range), .sum_file = sums(run)(range), .run = run});
     }

@@ -25,11 +25,11 @@ class Executor::Member {
     context_.count_done = [this](double share) { count_done(share); };
   }
 
-  // Gives it as many further pools as its threads and its allowance have room for.
+  // Gives it a further pool for each slice that it can run beside its own.
   void add_helpers(const ExecutorSetup& setup) {
     if (context_.gang_size > 1) return;
-    const unsigned pools =
-        slices_side_by_side(context_.program, setup.threads, setup.allowance).slices;
+    const Program& program = context_.program;
+    const unsigned pools = std::min(program.slices_at_once, setup.threads / program.threads);
     while (helpers_.size() + 1 < pools) helpers_.push_back(std::make_unique<Member>(setup));
     if (pools > 1) batch_threads_.emplace(pools);
   }

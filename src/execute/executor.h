@@ -73,8 +73,6 @@ struct ExecutorSetup {
   Supervisor& supervisor;
   unsigned threads = 1;
   Weights weights;  // The same on every member. None: an even deal.
-  // What a gang of one may hold if it runs slices side by side. None sets no bound.
-  std::optional<Bytes> allowance;
 };
 
 struct RangeTask {
@@ -88,7 +86,7 @@ struct RangeTask {
 class Executor {
  public:
   // Maps the pool: bound_memory(program, its portion).pool() bytes, until it is destroyed. There
-  // is one for each of slices_side_by_side().
+  // is one for each slice that it runs at once.
   explicit Executor(const ExecutorSetup& setup);
   ~Executor();
 

@@ -218,6 +218,7 @@ TEST_F(ExecutorTest, ResumesFromAnyCheckpointOnAGangOfAnotherSize) {
 bool give_threads_whole_blocks(Plan& plan, unsigned threads) {
   bool any = false;
   plan.program.threads = threads;
+  plan.program.slices_at_once = 2;
   for (Operation& operation : plan.program.operations) {
     auto* phase = std::get_if<Phase>(&operation.action);
     if (!phase) continue;

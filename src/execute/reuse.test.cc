@@ -6,7 +6,6 @@
 #include "execute/embedded.h"
 #include "execute/testing/file_checkpoint.h"
 #include "execute/testing/problem.h"
-#include "plan/memory_bound.h"
 #include "plan/testing/examples.h"
 
 namespace harrow {
@@ -89,6 +88,7 @@ TEST(ReuseTest, SlicesSideBySideShareTheirCheckpointsWithAnyNumberOfThreads) {
     SlicedStrip strip(seed);
     // Slices seem long, so that a batch has one period for each thread.
     for (Operation& operation : strip.plan.program.operations) operation.seconds = 1;
+    strip.plan.program.slices_at_once = 4;
     const SliceRange range{3, 200};
     Supervisor unsupervised;
     const auto [expected, flops] = strip.run(range, unsupervised);
@@ -116,8 +116,7 @@ TEST(ReuseTest, SlicesSideBySideGiveTheBitsOfOneAlone) {
   const Path alone = strip.problem.folder.path() / "alone";
   const Path together = strip.problem.folder.path() / "together";
   const ClusterProfile four_threads{.threads = 4, .embedded = true};
-  ASSERT_EQ(slices_side_by_side(strip.plan.program, 4, {}).slices, 4u);
-  EXPECT_EQ(slices_side_by_side(strip.plan.program, 4, MiB).slices, 1u);
+  strip.plan.program.slices_at_once = 4;
   run_embedded(strip.plan, {}, strip.problem.leaf_file, alone);
   run_embedded(strip.plan, four_threads, strip.problem.leaf_file, together);
   EXPECT_TRUE(read_file(alone) == read_file(together));

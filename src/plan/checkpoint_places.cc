@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "plan/cost/resuming.h"
-#include "plan/layout/fit.h"
 #include "plan/liveness.h"
 #include "plan/memory_bound.h"
 #include "plan/tunables.h"
@@ -107,7 +106,7 @@ bool fit_checkpoints(Plan& plan, const ClusterProfile& profile, const Checkpoint
 
   const CostModel model(plan.program, profile);
   plan.prediction.checkpoint_bytes = ResumeModel(plan.program, model, profile).largest_checkpoint();
-  plan.prediction.peak_node_bytes = layout::peak_node_bytes(plan, profile);
+  plan.prediction.peak_node_bytes = bound_memory(plan.program, plan.gang_size).total();
   return true;
 }
 

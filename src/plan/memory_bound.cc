@@ -174,17 +174,11 @@ MemoryBound bound_memory(const Program& program, Portion portion) {
   bound.pinned_pieces = std::min(divide_up(bound.blocked.total(), kBlockBytesPerPin),
                                  bound.piece_records / kPieceRecordBytes);
   bound.process += bound.large_streams * kStreamBytes + bound.pinned_pieces * kPinRecordBytes;
+  if (portion.weight == portion.total && program.slices_at_once > 1) {
+    bound.further_slices = (program.slices_at_once - 1) * (bound.total() - kProcessBytes) +
+                           program.slices_at_once * kHeldResultBytes;
+  }
   return bound;
-}
-
-SideBySide slices_side_by_side(const Program& program, unsigned threads,
-                               std::optional<Bytes> allowance) {
-  const Bytes first = bound_memory(program, 1).total();
-  const Bytes further = first - kProcessBytes + 2 * kHeldResultBytes;
-  std::uint64_t slices =
-      std::clamp<std::uint64_t>(threads / program.threads, 1, volume(program.sliced));
-  if (allowance) slices = std::min(slices, 1 + (std::max(*allowance, first) - first) / further);
-  return {static_cast<unsigned>(slices), first + (slices - 1) * further};
 }
 
 std::vector<BlockedBytes> blocked_memory_over_time(const Program& program, Rank gang_size) {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -47,8 +46,11 @@ struct MemoryBound {
   unsigned large_streams = 0;
   std::uint64_t pinned_pieces = 0;
 
+  // A gang of one has nearly all that again for each further slice that it runs at once.
+  Bytes further_slices = 0;
+
   Bytes pool() const { return blocked.total() + replicated + workspace; }
-  Bytes total() const { return pool() + plan + piece_records + packing + process; }
+  Bytes total() const { return pool() + plan + piece_records + packing + process + further_slices; }
 };
 
 // Of one member. Its total never shrinks as the portion grows.
@@ -58,15 +60,6 @@ MemoryBound bound_memory(const Program& program, Portion portion);
 inline MemoryBound bound_memory(const Program& program, Rank gang_size) {
   return bound_memory(program, Portion{1, gang_size});
 }
-
-// A gang of one with threads to spare runs several slices at once, each in a pool of its own: as
-// many as its threads and its allowance of memory have room for, and at least one.
-struct SideBySide {
-  unsigned slices = 1;
-  Bytes bytes = 0;  // The member's whole bound.
-};
-SideBySide slices_side_by_side(const Program& program, unsigned threads,
-                               std::optional<Bytes> allowance);
 
 // By operation. The rest of the bound is the same throughout.
 std::vector<BlockedBytes> blocked_memory_over_time(const Program& program, Rank gang_size);

@@ -120,8 +120,10 @@ struct Program {
   std::uint64_t workspace_elements = 0;
   // Real or complex doubles. A run in single precision has the same places, and half fills them.
   ElementType element = ElementType::kComplex128;
-  // The most threads that work on one slice. A node with more may run several slices side by side.
-  unsigned threads = 1;
+  unsigned threads = 1;  // The most that work on one slice.
+  // A gang of one runs up to so many slices side by side, as far as it has the threads. Each has a
+  // pool of its own. See execute/batch.h.
+  unsigned slices_at_once = 1;
   // For compiled phases and sliced leaves, which are kept from one slice to the next.
   std::uint64_t cache_bytes = 0;
 

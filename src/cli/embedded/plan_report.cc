@@ -32,6 +32,7 @@ std::vector<Cause> causes_of(const MemoryBound& bound) {
       {"piece_records", "records of pieces", bound.piece_records},
       {"packing", "packed operands of matrix products", bound.packing},
       {"process", "the process, its other duties, and checkpoint buffers", bound.process},
+      {"further_slices", "further slices, which other threads run meanwhile", bound.further_slices},
   };
 }
 

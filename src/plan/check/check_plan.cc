@@ -203,6 +203,8 @@ void check_plan(const Plan& plan) {
           "the elements are not the network's, or not doubles");
   require(1 <= program.threads && program.threads <= kMostThreads,
           "the number of threads is wrong");
+  require(1 <= program.slices_at_once && program.slices_at_once <= kMostThreads / program.threads,
+          "the number of slices at once is wrong");
   require(program.cache_bytes <= kMostElements, "the caches are too large");
   require(1 <= plan.min_nodes && plan.min_nodes <= plan.gang_size, "the gang's size is wrong");
   check_prediction(plan.prediction);

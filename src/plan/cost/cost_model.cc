@@ -3,9 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "plan/layout/fit.h"
 #include "plan/liveness.h"
-#include "plan/memory_bound.h"
 #include "plan/multiply_geometry.h"
 #include "plan/tunables.h"
 
@@ -94,10 +92,6 @@ double weighted_multiply_adds(const ProductShape& shape) {
 }
 
 CostModel::CostModel(const Program& program, const ClusterProfile& profile) : program_(program) {
-  if (profile.threads > program.threads) {
-    slices_at_once_ =
-        slices_side_by_side(program, profile.threads, layout::allowance(profile)).slices;
-  }
   const GangRates rates(profile, program.element, 1);
   block_seconds_.reserve(program.operations.size());
   for (const Operation& operation : program.operations) {

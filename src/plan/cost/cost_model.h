@@ -32,7 +32,9 @@ class CostModel {
   ElementType element() const { return program_.element; }
 
   // That a gang runs side by side. The times below are then each one's share of the gang's time.
-  unsigned slices_at_once(Rank gang_size) const { return gang_size == 1 ? slices_at_once_ : 1; }
+  unsigned slices_at_once(Rank gang_size) const {
+    return gang_size == 1 ? program_.slices_at_once : 1;
+  }
 
   Cost operation(std::size_t number, const GangRates& rates) const;
   ProgramCost program(const GangRates& rates) const;
@@ -42,7 +44,6 @@ class CostModel {
   Cost cost_of(const Multiply& multiply, const GangRates& rates) const;
 
   const Program& program_;
-  unsigned slices_at_once_ = 1;
   std::vector<double> block_seconds_;  // By operation: one member's own work on one block.
 };
 

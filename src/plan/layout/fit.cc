@@ -48,11 +48,6 @@ std::optional<Rank> fewest_nodes(const Program& program, const ClusterProfile& p
   return most;
 }
 
-Bytes peak_node_bytes(const Plan& plan, const ClusterProfile& profile) {
-  if (plan.gang_size > 1) return bound_memory(plan.program, plan.gang_size).total();
-  return slices_side_by_side(plan.program, profile.threads, allowance(profile)).bytes;
-}
-
 double pool_elements(const ClusterProfile& profile, ElementType element) {
   const std::optional<Bytes> limit = allowance(profile);
   if (!limit) return INFINITY;

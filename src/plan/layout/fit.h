@@ -35,8 +35,5 @@ std::optional<Rank> fewest_nodes(const Program& program, const ClusterProfile& p
 // Roughly what the pool of one node can be. Infinite without a cap.
 double pool_elements(const ClusterProfile& profile, ElementType element);
 
-// The memory bound of each member of the plan's own gang.
-Bytes peak_node_bytes(const Plan& plan, const ClusterProfile& profile);
-
 }  // namespace layout
 }  // namespace harrow

@@ -5,8 +5,8 @@
 #include <map>
 
 #include "plan/cost/resuming.h"
-#include "plan/layout/fit.h"
 #include "plan/layout/tunables.h"
+#include "plan/memory_bound.h"
 
 namespace harrow::layout {
 
@@ -86,7 +86,7 @@ void predict_all(Plan& plan, const CostModel& model, const ClusterProfile& profi
   Prediction& prediction = plan.prediction;
   prediction.exchanges = cost.slice.exchanges;
   prediction.bytes_sent = gangs * cost.invariant.bytes_sent + plan.slices * cost.slice.bytes_sent;
-  prediction.peak_node_bytes = peak_node_bytes(plan, profile);
+  prediction.peak_node_bytes = bound_memory(program, plan.gang_size).total();
   prediction.checkpoint_bytes = resuming.largest_checkpoint();
   predict_times(plan, model, profile, plan.slices);
 }

@@ -151,11 +151,10 @@ class Search {
       limits.block = limits.whole = std::min(limits.block, kLoneBlockElementsPerThread * threads);
       limits.blocks = std::min(limits.blocks, threads == 1 ? 1 : kBlocksPerThread * threads);
       const Program program = build(limits);
-      const CostModel model(program, problem_.profile);
+      const GangRates rates(problem_.profile, program.element, 1);
       const Seconds slice =
-          model.slices_at_once(1) *
-          model.program(GangRates(problem_.profile, program.element, 1)).slice.time;
-      if (model.slices_at_once(1) > 1 && slice <= kLongRange) try_program(program, limits);
+          program.slices_at_once * CostModel(program, problem_.profile).program(rates).slice.time;
+      if (program.slices_at_once > 1 && slice <= kLongRange) try_program(program, limits);
     }
   }
 
@@ -218,17 +217,17 @@ class Search {
     program.element = problem_.network.element;
     assign_threads(program, limits.threads, problem_, size);
     assign_memory(program);
+    fill_with_slices(program, problem_);
     return program;
   }
 
   // Periods are no longer than the ranges would have been anyway, and must cost no node more.
   Plan with_reuse(Plan plan) const {
     const Seconds plain_time = plan.prediction.time;
-    const unsigned at_once =
-        CostModel(plan.program, problem_.profile).slices_at_once(plan.gang_size);
-    const std::uint64_t most_period = plan.slices_per_range / at_once;
+    const std::uint64_t most_period = plan.slices_per_range / plan.program.slices_at_once;
     if (!reuse_between_slices(plan.program, problem_.network, most_period)) return plan;
     assign_memory(plan.program);
+    fill_with_slices(plan.program, problem_);
     if (fewest_nodes(plan.program, problem_.profile, best_->min_nodes)) {
       plan = finish(std::move(plan.program));
       if (plan.prediction.time < plain_time) return plan;

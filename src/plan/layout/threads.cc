@@ -5,6 +5,7 @@
 
 #include "plan/cost/cost_model.h"
 #include "plan/geometry.h"
+#include "plan/layout/fit.h"
 #include "plan/layout/tunables.h"
 #include "plan/liveness.h"
 
@@ -59,6 +60,13 @@ void assign_threads(Program& program, unsigned threads, const Problem& problem, 
       phase->blocks_at_once = choose_blocks_at_once(program, *phase, problem, gang_size);
     }
   }
+}
+
+void fill_with_slices(Program& program, const Problem& problem) {
+  unsigned& at_once = program.slices_at_once;
+  at_once = std::min<double>(problem.profile.threads / program.threads, problem.table.slices());
+  while (at_once > 1 && !fewest_nodes(program, problem.profile, 1))
+    at_once -= divide_up(at_once, 8);
 }
 
 std::vector<unsigned> threads_for_small_slices(const Problem& problem) {

@@ -19,6 +19,10 @@ namespace harrow::layout {
 // or the third way for each phase. The workspace is to be sized afterwards.
 void assign_threads(Program& program, unsigned threads, const Problem& problem, Rank gang_size);
 
+// Runs as many slices at once as a node has the threads and the memory for, once the rest of the
+// program's memory is known.
+void fill_with_slices(Program& program, const Problem& problem);
+
 // The numbers of threads for each slice with which a node's threads could take the first way.
 std::vector<unsigned> threads_for_small_slices(const Problem& problem);
 

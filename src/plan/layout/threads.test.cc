@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "plan/cost/cost_model.h"
 #include "plan/memory_bound.h"
 #include "plan/testing/examples.h"
 
@@ -15,13 +14,12 @@ Plan plan_for(const Example& example, const ClusterProfile& profile) {
 }
 
 TEST(Threads, TakeWholeBlocksOfALargeTensorWithinTheCap) {
-  const Plan plan =
-      plan_for(strip_example(12, 14, 4), {.nodes = 5, .memory = 768 * MiB, .threads = 6});
+  const Plan plan = plan_for(strip_example(12, 14, 4), {.memory = 768 * MiB, .threads = 16});
   double seconds = 0, with_whole_blocks = 0;
   for (const Operation& operation : plan.program.operations) {
     const auto* phase = std::get_if<Phase>(&operation.action);
     seconds += operation.seconds;
-    if (phase && phase->blocks_at_once == 6) with_whole_blocks += operation.seconds;
+    if (phase && phase->blocks_at_once == 16) with_whole_blocks += operation.seconds;
   }
   EXPECT_GT(with_whole_blocks, seconds / 2);
   EXPECT_LE(plan.prediction.peak_node_bytes, gang_allowance(768 * MiB));
@@ -33,10 +31,10 @@ TEST(Threads, TakeSmallSlicesSideBySideAsFarAsTheCapAllows) {
   for (const Bytes cap : {48 * MiB, 1024 * MiB}) {
     const ClusterProfile profile{.nodes = 2, .memory = cap, .threads = 64};
     const Plan plan = plan_for(example, profile);
-    const unsigned at_once = CostModel(plan.program, profile).slices_at_once(plan.gang_size);
+    const unsigned at_once = plan.program.slices_at_once;
     EXPECT_GT(at_once, 1u);
     EXPECT_EQ(at_once == 64, cap == 1024 * MiB);
-    EXPECT_GT(plan.prediction.peak_node_bytes, bound_memory(plan.program, 1).total());
+    EXPECT_GT(plan.prediction.peak_node_bytes, at_once * bound_memory(plan.program, 1).pool());
     EXPECT_LE(plan.prediction.peak_node_bytes, gang_allowance(cap));
   }
 }

@@ -119,7 +119,7 @@ class GangWork {
     }
     overseer_.emplace(parts_, summons_, briefing_, plan, mailbox_, stop_);
     executor_.emplace(ExecutorSetup{plan, inputs_->leaf_file, link_ ? &*link_ : nullptr, *overseer_,
-                                    self->profile.threads, briefing_.weights, allowed});
+                                    self->profile.threads, briefing_.weights});
   }
 
   void execute(const Assignment& assignment, SliceRange slices, const Path& sum_file) {
