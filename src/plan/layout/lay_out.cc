@@ -160,12 +160,14 @@ class Search {
 
   bool hurried() const { return best_ && deadline_.passed(); }
 
-  // Large blocks make long phases, and small ones fit and balance. Goes down until it gets worse.
+  // Large blocks make long phases, and small ones fit and balance. Goes down until it gets worse,
+  // but at least until each thread could have a block of its own.
   void try_block_sizes(double kept) {
     int failures = 0;
     for (double block = largest_block(problem_, gang_size_);
          block >= 1 && failures < kBlockSizeFailures; block /= 2) {
       failures = try_multiplies(limits_for(problem_, gang_size_, block, kept)) ? 0 : failures + 1;
+      if (best_ && !suits_a_thread(block, problem_)) failures = 0;
       if (block <= (best_ ? kSmallBlockElements : kLeastBlockElements)) break;
       if (best_ && gang_size_ == 1 && best_->min_nodes == 1 && problem_.widest <= kCacheElements) {
         break;

@@ -69,6 +69,12 @@ void fill_with_slices(Program& program, const Problem& problem) {
     at_once -= divide_up(at_once, 8);
 }
 
+// Two blocks of workspace, one in transit, and tiles.
+bool suits_a_thread(double block, const Problem& problem) {
+  const unsigned threads = problem.profile.threads;
+  return threads == 1 || 4 * block * threads <= kThreadsShareOfPool * problem.pool;
+}
+
 std::vector<unsigned> threads_for_small_slices(const Problem& problem) {
   const unsigned all = problem.profile.threads;
   std::vector<unsigned> choices;

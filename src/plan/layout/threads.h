@@ -23,6 +23,9 @@ void assign_threads(Program& program, unsigned threads, const Problem& problem, 
 // program's memory is known.
 void fill_with_slices(Program& program, const Problem& problem);
 
+// Whether a node has about the memory for each of its threads to take whole blocks of this size.
+bool suits_a_thread(double block, const Problem& problem);
+
 // The numbers of threads for each slice with which a node's threads could take the first way.
 std::vector<unsigned> threads_for_small_slices(const Problem& problem);
 

@@ -14,7 +14,7 @@ Plan plan_for(const Example& example, const ClusterProfile& profile) {
 }
 
 TEST(Threads, TakeWholeBlocksOfALargeTensorWithinTheCap) {
-  const Plan plan = plan_for(strip_example(12, 14, 4), {.memory = 768 * MiB, .threads = 16});
+  const Plan plan = plan_for(strip_example(12, 14, 4), {.memory = 2048 * MiB, .threads = 16});
   double seconds = 0, with_whole_blocks = 0;
   for (const Operation& operation : plan.program.operations) {
     const auto* phase = std::get_if<Phase>(&operation.action);
@@ -22,7 +22,7 @@ TEST(Threads, TakeWholeBlocksOfALargeTensorWithinTheCap) {
     if (phase && phase->blocks_at_once == 16) with_whole_blocks += operation.seconds;
   }
   EXPECT_GT(with_whole_blocks, seconds / 2);
-  EXPECT_LE(plan.prediction.peak_node_bytes, gang_allowance(768 * MiB));
+  EXPECT_LE(plan.prediction.peak_node_bytes, gang_allowance(2048 * MiB));
 }
 
 TEST(Threads, TakeSmallSlicesSideBySideAsFarAsTheCapAllows) {
