@@ -134,6 +134,25 @@ TEST_F(Uneven, ARunInDoublesIsNotTakenToLagBesideOneInSinglePrecision) {
   EXPECT_FALSE(duplicated_);
 }
 
+// A gang of five runs the answer, and then its check, which is half the work.
+TEST_F(Uneven, ANodeThatIsLeftOverNeverDelaysTheCheckOfAnAnswer) {
+  for (const std::uint64_t steps : {200, 400, 800, 8000}) {
+    const JobShape shape{.slice_steps = steps,
+                         .runs = 2,
+                         .min_nodes = 1,
+                         .gang_size = 5,
+                         .work = Seconds(1.5 * steps / 10),
+                         .check_work = 0.5};
+    const auto time_on = [&](std::size_t nodes) {
+      start({.nodes = nodes}, shape);
+      return watch(kForEver);
+    };
+    const double in_turn = time_on(5);
+    EXPECT_LE(time_on(6), in_turn + 0.1) << steps;
+    EXPECT_LT(time_on(10), 0.8 * in_turn) << steps;
+  }
+}
+
 TEST_F(Uneven, LargeAndSmallNodesTogetherHoldWhatNeitherCould) {
   start({.nodes = 7, .caps = {256 * MiB, 256 * MiB}}, shape_for_mixed_caps());
   strike(*cluster_, Fault::kKill, 6, 0, kForEver);
