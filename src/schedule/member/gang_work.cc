@@ -5,6 +5,7 @@
 
 #include "base/cores.h"
 #include "base/priority.h"
+#include "base/seats/seat.h"
 #include "base/vitals/duty.h"
 #include "execute/sum_file.h"
 #include "plan/memory_bound.h"
@@ -54,6 +55,8 @@ class GangWork {
     }
     // Threads inherit this, so the transport's own keeps the node's usual priority.
     step_back_to(Priority::kComputing);
+    // Further threads would not be counted, and this one could move in beside them.
+    const seats::Seat seat(threads() == 1 ? seats::Table::of_host() : nullptr);
     while (true) {
       const Assignment assignment = next_assignment();
       Finished finished = assignment.kind == Assignment::Kind::kAssembly ? run_assembly(assignment)
@@ -80,6 +83,7 @@ class GangWork {
 
   Assignment next_assignment() {
     if (summons_.rank != 0) return link_->listen();
+    const seats::Away idle;
     const Assignment assignment = mailbox_.next_assignment(stop_);
     if (link_) link_->announce(assignment);
     return assignment;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/counters.h"
+#include "base/seats/seat.h"
 #include "base/vitals/duty.h"
 #include "plan/memory_bound.h"
 #include "schedule/tunables.h"
@@ -125,6 +126,7 @@ void Overseer::report_headway(const ExecutionStats& so_far) {
 
 void Overseer::check_alive() {
   if (stop_.stop_requested()) throw GangBroken("the gang was dismissed");
+  seats::move_if_crowded();
 }
 
 // Rank 0 alone keeps the time.

@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "base/error.h"
+#include "base/seats/seat.h"
 
 namespace harrow::wire {
 namespace {
@@ -21,6 +22,7 @@ int checked(int result, std::string_view action) {
 }
 
 int sleep_until_ready(std::span<pollfd> entries) {
+  const seats::Away asleep;
   return ::poll(entries.data(), entries.size(), -1);
 }
 
