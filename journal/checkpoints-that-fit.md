@@ -34,4 +34,4 @@ file system before each step. The reserve rose from 256 MiB, which etcd's logs a
 ## Rates
 
 A job that arrived before the first survey was planned on nominal rates, and then kept its hosts too busy to be surveyed. A node's first
-submission now waits for up to 8 s, if the cluster is idle and has no rates. Only the first, since some clusters can never be measured.
+submission now waits for up to 15 s, if the cluster is idle and has no rates. Only the first, since some clusters can never be measured.

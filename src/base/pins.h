@@ -2,8 +2,8 @@
 // as a checkpoint does while its gang computes on.
 //
 // The owner pins allocations, which then must not be changed. One that it gives back stays out of
-// the pool until its reader releases the pin. If the pool needs that room, it tells the readers to
-// hurry, and waits. So the memory bound holds as if nothing were pinned.
+// the pool until its reader releases the pin. If the pool runs short, it tells the readers to
+// hurry, and at worst waits for them. So the memory bound holds as if nothing were pinned.
 #pragma once
 
 #include <atomic>
@@ -16,7 +16,7 @@ class Pins {
  public:
   enum class Urge {
     kNone,
-    kHurry,   // The pool waits for room, so what is still needed must be copied elsewhere.
+    kHurry,   // The pool is short of room, so what is still needed must be copied elsewhere.
     kGiveUp,  // The pool is ending, or the readers are.
   };
 
@@ -34,8 +34,9 @@ class Pins {
   void await_urge() const { urge_.wait(Urge::kNone); }
   // It never falls.
   void raise_urge(Urge urge) {
-    for (Urge now = urge_; now < urge && !urge_.compare_exchange_weak(now, urge);) continue;
-    urge_.notify_all();
+    for (Urge now = urge_; now < urge;) {
+      if (urge_.compare_exchange_weak(now, urge)) return urge_.notify_all();
+    }
   }
 
  private:

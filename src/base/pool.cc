@@ -69,6 +69,7 @@ Allocation Pool::allocate(Bytes bytes) {
   Allocation allocation;
   allocation.pool_ = this;
   while (!parked_.empty() && !is_pinned(parked_.front().pin)) unpark_first();
+  if (free_bytes_ < pinned_bytes_) pins_->raise_urge(Pins::Urge::kHurry);
   auto whole = first_fit(bytes);
   for (; whole == free_.end() && !parked_.empty(); whole = first_fit(bytes)) unpark_first();
   if (whole != free_.end()) {
@@ -97,7 +98,11 @@ std::shared_ptr<Pins> Pool::pin(std::span<Allocation* const> allocations) {
   await_all_pins();
   first_pin_ += pins_->size();
   pins_ = std::make_shared<Pins>(allocations.size());
-  for (std::size_t i = 0; i < allocations.size(); ++i) allocations[i]->pin_ = first_pin_ + i;
+  pinned_bytes_ = 0;
+  for (std::size_t i = 0; i < allocations.size(); ++i) {
+    allocations[i]->pin_ = first_pin_ + i;
+    for (const auto stretch : allocations[i]->stretches_) pinned_bytes_ += stretch.size();
+  }
   return pins_;
 }
 

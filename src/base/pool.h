@@ -103,6 +103,7 @@ class Pool {
 
   std::shared_ptr<Pins> pins_ = std::make_shared<Pins>(0);
   std::uint64_t first_pin_ = 1;  // Of those.
+  Bytes pinned_bytes_ = 0;  // Of those, at first. With less than this free, readers must hurry.
   std::deque<Parked> parked_;
   Bytes parked_bytes_ = 0;
   Seconds time_waited_{};

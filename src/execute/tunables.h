@@ -24,9 +24,9 @@ inline constexpr Bytes kLargeReadAhead = 4 * MiB;
 inline constexpr unsigned kReadersPerStream = 2;
 // Pinned pieces are given back to the pool each time that this much of them has been spilled.
 inline constexpr Bytes kSpillTurnBytes = 1 * MiB;
-// Copying to a file is several times faster than sending, so one spiller serves this many streams.
+// Copying to a file is faster than sending, so one spiller serves this many streams.
 // More would only share the disk, and delay the pieces that are needed first.
-inline constexpr unsigned kStreamsPerSpiller = 4;
+inline constexpr unsigned kStreamsPerSpiller = 2;
 
 // A sum file is added to in chunks of at most this many elements. Part of its format.
 inline constexpr std::uint64_t kSumChunkElements = 1024;

@@ -135,8 +135,8 @@ inline constexpr Bytes kListBytesInMemory = 64 * KiB;
 inline constexpr unsigned kResultFetches = 2;
 
 // A node's first job waits this long for the cluster's rates to be measured, and looks this often.
-// A survey of 32 machines takes about 3 s.
-inline constexpr Seconds kRatesPatience{8};
+// A survey of 16 machines with slow links took 9 s.
+inline constexpr Seconds kRatesPatience{15};
 inline constexpr Seconds kRatesPollInterval{0.25};
 
 // A job's time left rests on its own pace alone once it has done this share of its work. Until then
