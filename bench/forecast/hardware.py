@@ -14,17 +14,11 @@ def add_hardware_arguments(parser: argparse.ArgumentParser) -> None:
     add("--core-memory-rate", type=float, default=4e9, help="bytes, with all cores busy")
     add("--network-rate", type=float, default=12.5e9, help="bytes that a node exchanges, each way")
     add("--disk-rate", type=float, default=3e9)
-    add("--stream-rate", type=float, default=1e9, help="of one thread that moves a checkpoint")
-    add("--page-cache", type=float, default=1e9, help="bytes of a checkpoint that stay in memory")
     add("--like", type=Path, help="instead, the nodes and rates in `harrow nodes --json`")
 
 
 def hardware_of(arguments: argparse.Namespace) -> dict:
-    nodes = _measured(arguments.like) if arguments.like else _described(arguments)
-    return nodes | {
-        "stream_bytes_per_second": arguments.stream_rate,
-        "page_cache": int(arguments.page_cache),
-    }
+    return _measured(arguments.like) if arguments.like else _described(arguments)
 
 
 def _described(arguments: argparse.Namespace) -> dict:

@@ -22,9 +22,7 @@ Hardware parse_hardware(const json& given) {
                     .memory = given.at("memory"),
                     .threads = given.at("threads"),
                     .host_cores = given.at("host_cores"),
-                    .rates = {},
-                    .stream_bytes_per_second = given.at("stream_bytes_per_second"),
-                    .page_cache = given.at("page_cache")};
+                    .rates = {}};
   for (const json& host : given.at("rates")) {
     Rates& rates = hardware.rates.emplace_back();
     for (const auto& [name, rate] : kRateFields) rates.*rate = host.at(name);

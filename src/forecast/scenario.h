@@ -16,9 +16,6 @@ struct Hardware {
   unsigned threads = 1;
   unsigned host_cores = 1;
   std::vector<Rates> rates{kNominalRates};  // As a survey would find them. Dealt to hosts in turn.
-  // One thread writes a capture, one sends it and one reads it back, each no faster than this.
-  double stream_bytes_per_second = 1e9;
-  Bytes page_cache = 0;  // A node's capture up to this size is never read from its disk.
 };
 
 // A machine that fails falls silent, which takes longer to notice than a process that dies.

@@ -12,13 +12,15 @@ namespace {
 
 constexpr double kRedundancy =
     static_cast<double>(store::kMostDataShards + store::kParityShards) / store::kMostDataShards;
+// Of the time that its disk takes for a capture, what a member was seen to wait: 0 to 0.8.
+constexpr double kSpillWaitedFor = 0.5;
 // With so many members to each core, none of it is ever idle.
 constexpr double kSaturating = 1024;
 
 }  // namespace
 
 Timetable::Timetable(const Plan& plan, const Site& site, Rank gang_size)
-    : hardware_(site.hardware()), rates_(site.for_gang(gang_size).rates) {
+    : threads_(site.hardware().threads), rates_(site.for_gang(gang_size).rates) {
   ClusterProfile profile = site.for_gang(gang_size);
   const CostModel model(plan.program, profile);
   const GangRates crowded(profile, plan.program.element, gang_size,
@@ -32,6 +34,7 @@ Timetable::Timetable(const Plan& plan, const Site& site, Rank gang_size)
     const Operation& operation = plan.program.operations[i];
     operations_.push_back(model.operation(i, alone).time / operation.period);
     steps_before_.push_back(steps_before_.back() + operation.steps);
+    transfer_before_.emplace_back(alone.checkpoint_transfer(live[i] / gang_size));
     held_before_.push_back(live[i] * size_of(plan.program.element) / gang_size);
   }
   const auto whole = [&](const GangRates& rates) {
@@ -43,20 +46,14 @@ Timetable::Timetable(const Plan& plan, const Site& site, Rank gang_size)
 
 CheckpointTimes Timetable::checkpoint(std::size_t operation) const {
   const double held = held_before_[operation];
-  // Each is one pass over the capture.
-  const Seconds stream{held / hardware_.stream_bytes_per_second};
+  const Seconds checksums{held / (rates_.memory_bytes_per_core * threads_)};
+  const Seconds spill{kSpillWaitedFor * held / rates_.disk_bytes_per_node};
   const Seconds link{held / rates_.network_bytes_per_node};
-  const Seconds sync{held / rates_.disk_bytes_per_node};
-  const Seconds uncached = held > hardware_.page_cache ? sync : Seconds{};
-
-  const Seconds sending =
-      std::max({kRedundancy * stream, kRedundancy * link, kRedundancy * sync + uncached});
-  // Holders read their shards through, and the writer its capture.
-  const Seconds checking = (kRedundancy + 1) * uncached;
-  return {.capture = std::max(stream, uncached),
-          .protect = sending + checking,
+  const Seconds transfer = transfer_before_[operation];
+  return {.capture = checksums + spill,
+          .protect = kRedundancy * transfer,
           .traffic = kRedundancy * link * std::min(rates_.network_load, 1.0),
-          .restore = std::max(stream, uncached + link)};
+          .restore = transfer};
 }
 
 }  // namespace harrow::forecast

@@ -29,12 +29,13 @@ class Timetable {
   double busy_share() const { return busy_share_; }
 
  private:
-  const Hardware& hardware_;
+  unsigned threads_;
   const Rates rates_;
   Seconds forming_{};
   std::vector<Seconds> operations_;
   std::vector<std::uint64_t> steps_before_{0};
-  std::vector<double> held_before_{0};  // Bytes, by one member.
+  std::vector<double> held_before_{0};               // Bytes, by one member.
+  std::vector<Seconds> transfer_before_{Seconds{}};  // To send that, or to read it back.
   double busy_share_ = 1;
 };
 

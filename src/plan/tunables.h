@@ -52,9 +52,12 @@ inline constexpr double kSingleRunWork = 0.6;
 inline constexpr Seconds kPromisedResumeTime{60};
 // Of that, what passes before a new gang forms: a paused coordinator's lease, and a new loan.
 inline constexpr Seconds kFailureNoticeTime{15};
-// One thread reads a member's part of a checkpoint, so no disk or link makes it faster than this
-// many bytes a second. From store_capture_store_perf.
-inline constexpr double kMostRestoreRate = 1e9;
+// One stream moves no more than this many bytes of a checkpoint in a second, however fast the disk
+// and the link. From store_capture_store_perf.
+inline constexpr double kStreamRate = 1e9;
+// Of the slower of those two, what a gang's slowest member reaches. See
+// journal/checkpoint-speed.md.
+inline constexpr double kCheckpointEfficiency = 0.6;
 
 // Places for a checkpoint are about this far apart, unless writing one takes longer.
 inline constexpr Seconds kMarkInterval{0.2};

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "plan/memory_bound.h"
 #include "plan/tunables.h"
 #include "tensor/matrix_product.h"
 
@@ -128,10 +129,18 @@ double GangRates::overlapped(double computing, double traffic, double turns) con
   return std::max(computing + profile_.rates.network_load * traffic, computing / turns + traffic);
 }
 
+// Disks, links and the member's streams all work at once, so the slowest decides.
+double GangRates::checkpoint_transfer(double elements) const {
+  const double bytes = elements * element_size_;
+  const unsigned streams = std::max(count_large_streams(bytes, profile_.threads), 1u);
+  const double hardware = std::max(disk(elements), network(elements, 0, gang_size_));
+  return std::max(hardware / kCheckpointEfficiency, bytes / (streams * kStreamRate));
+}
+
 double GangRates::mark_interval(double elements) const {
   const double held = elements / gang_size_;
-  // However fast the disk, one thread writes the capture and another then sends it.
-  const double streaming = 2 * held * element_size_ / kMostRestoreRate;
+  // However fast the disk, a capture may have to be copied to it and then sent, by one thread each.
+  const double streaming = 2 * held * element_size_ / kStreamRate;
   return std::max({kMarkInterval.count(), disk(held), streaming});
 }
 

@@ -54,6 +54,9 @@ class GangRates {
 
   double forming() const;
 
+  // For one member to send so many elements of a checkpoint to other disks, or to read them back.
+  double checkpoint_transfer(double elements) const;
+
   // Between places for a checkpoint, if the gang holds so many elements: about what one takes.
   double mark_interval(double elements) const;
 

@@ -11,11 +11,8 @@
 namespace harrow {
 namespace {
 
-// Shards lie on other nodes, and are read and sent one after the other.
-Seconds time_to_restore(double elements, ElementType type, const GangRates& rates) {
-  const double share = elements / rates.gang_size();
-  const double moving = rates.disk(share) + rates.network(share, 0, rates.gang_size());
-  return Seconds(rates.forming() + std::max(moving, share * size_of(type) / kMostRestoreRate));
+Seconds time_to_restore(double elements, const GangRates& rates) {
+  return Seconds(rates.forming() + rates.checkpoint_transfer(elements / rates.gang_size()));
 }
 
 }  // namespace
@@ -33,7 +30,7 @@ Bytes ResumeModel::largest_checkpoint() const {
 }
 
 Seconds ResumeModel::restore_time(Rank gang_size) const {
-  return time_to_restore(largest_checkpoint() / size_of(program_.element), program_.element,
+  return time_to_restore(largest_checkpoint() / size_of(program_.element),
                          GangRates(profile_, program_.element, gang_size));
 }
 
@@ -41,7 +38,7 @@ Seconds ResumeModel::restore_time(Rank gang_size) const {
 // counts is in the first operation that is shared out, if there is one before the next mark.
 Seconds ResumeModel::resume_time(Rank gang_size) const {
   const GangRates rates(profile_, program_.element, gang_size);
-  Seconds worst{}, elapsed = time_to_restore(0, program_.element, rates);
+  Seconds worst{}, elapsed = time_to_restore(0, rates);
   bool resumed = false;
   for (std::size_t i = 0; i < live_.size(); ++i) {
     const Operation& operation = program_.operations[i];
@@ -51,7 +48,7 @@ Seconds ResumeModel::resume_time(Rank gang_size) const {
       resumed = operation.steps > 0 && program_.values[result_of(operation)].blocked();
     }
     if (operation.checkpoint_after) {
-      elapsed = time_to_restore(live_[i], program_.element, rates);
+      elapsed = time_to_restore(live_[i], rates);
       resumed = false;
     }
   }

@@ -47,11 +47,13 @@ TEST(Resuming, SlowDisksAskForMoreNodesThanMemoryDoes) {
   EXPECT_FALSE(resume_warning(plan.prediction.resume_time, plan.min_nodes));
 }
 
-TEST(Resuming, WithFastDisksAndLinksTheThreadThatRestoresDecides) {
+TEST(Resuming, WithFastDisksAndLinksTheStreamsThatRestoreDecide) {
   // A shorter one would be over before a checkpoint could be written.
   const Plan plan = plan_wide_strip(512, 100e9, 1, 120);
-  const double reading = plan.prediction.checkpoint_bytes / (plan.min_nodes * kMostRestoreRate);
-  EXPECT_THAT(reading, AllOf(testing::Gt(20), testing::Lt(45)));
+  const double reading =
+      plan.prediction.checkpoint_bytes / (plan.min_nodes * kMostStreams * kStreamRate);
+  EXPECT_GT(plan.prediction.resume_time, kFailureNoticeTime + Seconds(reading));
+  EXPECT_LE(plan.prediction.resume_time, kPromisedResumeTime);
 }
 
 TEST(Resuming, AJobThatIsShapedForASmallShareOfTheCoresStillResumesInTime) {

@@ -15,7 +15,7 @@ bool distributes_all(const Problem& problem) {
 }
 
 bool restores_slowly(const Problem& problem) {
-  const double rate = std::min(problem.profile.rates.disk_bytes_per_node, kMostRestoreRate);
+  const double rate = std::min(problem.profile.rates.disk_bytes_per_node, kStreamRate);
   return !problem.profile.embedded &&
          Seconds(std::min(problem.widest, problem.pool) * size_of(problem.network.element) / rate) >
              kSlowRestore;
