@@ -19,7 +19,9 @@ struct Limits {
   double kept = 0;         // Of all the slice-invariant values that are kept.
   unsigned threads = 1;    // That work on one slice.
   unsigned ways = 1;       // That the search for phases remembers to each place.
-  bool valleys = false;    // Whether phases stop where the tensor is narrow, for checkpoints.
+  // Whether multiplies take enough of the time to be tuned. If not, they get the least memory.
+  bool multiplies_matter = false;
+  bool valleys = false;  // Whether phases stop where the tensor is narrow, for checkpoints.
 };
 
 // Those to try first with blocks of this size.

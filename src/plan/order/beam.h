@@ -5,10 +5,9 @@
 #pragma once
 
 #include <cstddef>
-#include <optional>
 
 #include "plan/order/effort.h"
-#include "plan/order/graph.h"
+#include "plan/order/shortcuts.h"
 
 namespace harrow::order {
 
@@ -16,14 +15,12 @@ struct BeamSettings {
   std::size_t kept = 0;    // Tensors at the start of the order that stay in place.
   std::size_t states = 1;  // The beam's width.
   double horizon = 0;      // See kBeamHorizon.
+  double fitting = 0;      // See step_cost().
 };
 
-// Identifies a set of tensors: the exclusive or of its members' keys.
-std::uint64_t tensor_key(TensorId tensor);
-
-// Rearranges `order`, which also breaks ties. The boundary has the legs `start` before the first
-// tensor. Returns none if the effort runs out, or if the boundary becomes hopelessly wide.
-std::optional<Tensors> beam_search(const Graph& graph, const Legs& start, const Tensors& order,
-                                   const BeamSettings& settings, Effort& effort);
+// The first `settings.kept` tensors of `order`, and then those that should follow. It ends early if
+// the effort runs out, or if the boundary becomes hopelessly wide.
+Tensors beam_search(const Graph& graph, const Shortcuts& shortcuts, const Tensors& order,
+                    const BeamSettings& settings, Effort& effort);
 
 }  // namespace harrow::order

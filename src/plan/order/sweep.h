@@ -1,32 +1,49 @@
-// Sweeps, found from the graph alone: one boundary tensor absorbs a component from end to end.
+// Sweeps, found from the graph alone: trees in which one large tensor absorbs small ones, with a
+// branch for each side arm, and which meet at the open indices.
 //
-// Kets are merged with their bras first. The first order is breadth first from a far corner, which
-// has the right direction but a slanting front. So a narrowest cut is found near its middle, and a
-// beam search carries that front out to both ends.
+// 1. Kets are merged with their bras, and the tensors are listed breadth first from a far end.
+//    That has the right direction, but a slanting front.
+// 2. The list is improved from a narrow cut near its middle (arranger.h), and made into a tree.
+// 3. The dearest steps of that tree are repaired, one after another (repair.h).
+//
+// Nothing here knows of holes, necks or junctions. Each shows as a dear step, and is repaired as
+// one.
 #pragma once
 
-#include <vector>
+#include <optional>
 
 #include "plan/order/effort.h"
-#include "plan/order/graph.h"
 #include "plan/order/random.h"
+#include "plan/order/scoring.h"
+#include "plan/order/shortcuts.h"
 #include "plan/order/simplify.h"
 
 namespace harrow::order {
 
 class Sweep {
  public:
-  Sweep(const Graph& graph, Random& random);
+  // Stages 1 and 2. Tensors that would not fit the cluster are avoided even at the cost of work.
+  // `scoring`, `random` and `effort` must outlive the sweep.
+  Sweep(const Graph& graph, const Scoring& scoring, Random& random, Effort& effort);
 
-  // Searches again in both directions, and keeps each stretch that came out cheaper.
-  void improve(std::size_t beam_states, Random& random, Effort& effort);
+  // Stage 3, until repairs fail. `scale` is 1 at first, and widens the beams and adds attempts.
+  void improve(std::size_t scale);
 
-  SsaPath path() const;
+  SsaPath path() const { return merged_.expand(path_); }
+
+  // The same with kets and bras apart, if it has any.
+  std::optional<SsaPath> parted_path() const;
 
  private:
+  SsaPath first_path();
+
   const Simplified merged_;
-  const Graph& graph_;           // Its core.
-  std::vector<Tensors> orders_;  // By component.
+  const Graph& graph_;  // Its core.
+  const Scoring& scoring_;
+  const Shortcuts shortcuts_;
+  Random& random_;
+  Effort& effort_;
+  SsaPath path_;
 };
 
 }  // namespace harrow::order

@@ -24,11 +24,11 @@ Tree::Figures Tree::step_figures(const Figures& left, const Figures& right, doub
   const double multiply_adds = std::exp2(width + summed);
   const StepSizes sizes{left.elements, right.elements, elements, summed};
   const bool varies = left.varies || right.varies;
-  const double repeats = varies ? slices_ : invariant_repeats_;
+  const double repeats = varies ? slices_ : scoring_->invariant_repeats(slices_, sizes);
   const double work = repeats * scoring_->step_work(multiply_adds, sizes);
   const double exchanging = repeats * scoring_->step_exchanging(multiply_adds, sizes);
   const double cost = work + (scoring_->must_exchange(sizes) ? kExchangeCharge * exchanging : 0);
-  return {width, elements, summed, work, exchanging, cost, varies};
+  return {width, elements, summed, work, exchanging, cost, repeats, varies};
 }
 
 void Tree::reslice(Slicing slicing) {
@@ -39,7 +39,6 @@ void Tree::reslice(Slicing slicing) {
     widths_[index] = std::log2(static_cast<double>(graph_->indices().sizes[index] / factor));
     slices_ *= factor;
   }
-  invariant_repeats_ = scoring_->invariant_repeats(slices_);
 
   for (TensorId leaf = 0; is_leaf(leaf); ++leaf) {
     const double width = width_of(nodes_[leaf].legs, widths_);
@@ -48,12 +47,24 @@ void Tree::reslice(Slicing slicing) {
   for (const SlicedIndex& sliced : slicing_) {
     for (TensorId leaf : graph_->holders(sliced.index)) nodes_[leaf].figures.varies = true;
   }
-  for (TensorId step : steps_bottom_up()) {
-    Node& node = nodes_[step];
-    const Node& left = nodes_[node.children[0]];
-    const Node& right = nodes_[node.children[1]];
-    node.figures = step_figures(left.figures, right.figures, width_of(node.legs, widths_),
-                                joiner_.overlap(left.legs, right.legs, widths_).summed);
+  for (TensorId step : steps_bottom_up()) work_out_figures(nodes_[step]);
+}
+
+void Tree::work_out_figures(Node& node) {
+  const Node& left = nodes_[node.children[0]];
+  const Node& right = nodes_[node.children[1]];
+  node.figures = step_figures(left.figures, right.figures, width_of(node.legs, widths_),
+                              joiner_.overlap(left.legs, right.legs, widths_).summed);
+}
+
+void Tree::replace_steps(const Tensors& steps, Tensors operands, const SsaPath& path) {
+  operands.insert(operands.end(), steps.begin(), steps.end());
+  for (std::size_t step = 0; step < steps.size(); ++step) {
+    Node& node = nodes_[steps[step]];
+    node.children = {operands[path[step].first], operands[path[step].second]};
+    joiner_.join(nodes_[node.children[0]].legs, nodes_[node.children[1]].legs, scratch_);
+    node.legs = scratch_;
+    work_out_figures(node);
   }
 }
 
@@ -121,14 +132,14 @@ Totals Tree::totals() const {
   const Tensors steps = steps_bottom_up();
   Totals totals{.slices = slices_};
   for (const Node& node : nodes_) totals.width = std::max(totals.width, node.figures.width);
-  double invariant_work = 0;
+  double work_saved = 0;          // By making invariant results only once on each gang.
   double invariant_elements = 0;  // Of the results that the slices use.
   for (TensorId step : steps) {
     const Figures& made = nodes_[step].figures;
     totals.work += made.work;
     totals.exchanging += made.exchanging;
-    totals.dearest_step = std::max(totals.dearest_step, made.work);
-    if (!made.varies) invariant_work += made.work;
+    totals.squared_work += made.work * made.work;
+    work_saved += made.work * (slices_ / made.repeats - 1);
     for (TensorId child : nodes_[step].children) {
       const Figures& operand = nodes_[child].figures;
       if (made.varies && !operand.varies && !is_leaf(child)) invariant_elements += operand.elements;
@@ -140,7 +151,7 @@ Totals Tree::totals() const {
   Totals keeping = totals;
   keeping.peak_width = std::log2(peak + invariant_elements);
   totals.peak_width = std::log2(peak);
-  totals.work += invariant_work * (slices_ / invariant_repeats_ - 1);
+  totals.work += work_saved;
   return scoring_->score(keeping) <= scoring_->score(totals) ? keeping : totals;
 }
 
