@@ -6,14 +6,12 @@
 
 namespace harrow {
 
-// Compiled phases kept from one slice to the next. Holds a compact network's whole program.
-inline constexpr Bytes kPhaseCacheBytes = 896 * KiB;
+// Of Program::cache_bytes, sliced leaves get one part in so many, and compiled phases the rest. All
+// the forms of one leaf may take as much of the leaves' part.
+inline constexpr Bytes kCacheParts = 8;
 
-// Sliced leaves kept from one slice to the next: all of them, and all the forms of one.
-inline constexpr Bytes kLeafCacheBytes = 128 * KiB, kLargestCachedLeaf = 16 * KiB;
-
-// Threads that share a slice take longer than the cost model says, by their number to this power.
-inline constexpr double kSharingLossExponent = 0.2;
+// Slices side by side are added up, and may be checkpointed, about this often.
+inline constexpr Seconds kBatchTime{0.1};
 
 // Captures are written and read through this much. A read may be a request to another node, so it
 // must be large enough to hide a round trip.
@@ -24,9 +22,9 @@ inline constexpr Bytes kLargeReadAhead = 4 * MiB;
 inline constexpr unsigned kReadersPerStream = 2;
 // Pinned pieces are given back to the pool each time that this much of them has been spilled.
 inline constexpr Bytes kSpillTurnBytes = 1 * MiB;
-// Copying to a file is several times faster than sending, so one spiller serves this many streams.
+// Copying to a file is faster than sending, so one spiller serves this many streams.
 // More would only share the disk, and delay the pieces that are needed first.
-inline constexpr unsigned kStreamsPerSpiller = 4;
+inline constexpr unsigned kStreamsPerSpiller = 2;
 
 // A sum file is added to in chunks of at most this many elements. Part of its format.
 inline constexpr std::uint64_t kSumChunkElements = 1024;

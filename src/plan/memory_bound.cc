@@ -97,7 +97,9 @@ class BlockedMemory {
     Holding needed = larger(larger(in, out) * most_blocks(phase.block_modes), share(phase.result));
     // The result's records exist from the start, beside the input's and those of unsent pieces.
     needed.pieces += result.blocked() ? share(phase.result).pieces : volume(phase.block_modes);
-    return {.worked = needed, .in_transit = has_window ? out : Holding{}};
+    // Each further thread lists the parts of its own block.
+    needed.pieces += (phase.blocks_at_once - 1) * (block(phase.input) + out).pieces;
+    return {.worked = needed, .in_transit = has_window ? out * phase.blocks_at_once : Holding{}};
   }
 
   Holdings during(const Multiply& multiply) const {
@@ -161,7 +163,7 @@ MemoryBound bound_memory(const Program& program, Portion portion) {
                     .plan = plan_bytes(program),
                     .packing = has_multiply(program) ? program.threads * kPackingBytesPerThread : 0,
                     .process = fixed_overhead(program.threads)};
-  if (!program.sliced.empty()) bound.process += kKeptRunTableBytes;
+  bound.process += program.cache_bytes;
   BlockedMemory(program, portion).walk([&](std::size_t number, const Holdings& holdings) {
     bound.piece_records = std::max(bound.piece_records, holdings.pieces() * kPieceRecordBytes);
     if (holdings.bytes(program.element).total() <= bound.blocked.total()) return;
@@ -172,6 +174,10 @@ MemoryBound bound_memory(const Program& program, Portion portion) {
   bound.pinned_pieces = std::min(divide_up(bound.blocked.total(), kBlockBytesPerPin),
                                  bound.piece_records / kPieceRecordBytes);
   bound.process += bound.large_streams * kStreamBytes + bound.pinned_pieces * kPinRecordBytes;
+  if (portion.weight == portion.total && program.slices_at_once > 1) {
+    bound.further_slices = (program.slices_at_once - 1) * (bound.total() - kProcessBytes) +
+                           program.slices_at_once * kHeldResultBytes;
+  }
   return bound;
 }
 
@@ -197,7 +203,8 @@ std::uint64_t needed_workspace(const Program& program) {
   for (const Operation& operation : program.operations) {
     std::uint64_t needed = 0;
     if (const auto* phase = std::get_if<Phase>(&operation.action)) {
-      needed = run_cost(run_shape(program, *phase), program.threads).workspace_elements;
+      const RunCost cost = run_cost(run_shape(program, *phase), program.threads_per_run(*phase));
+      needed = phase->blocks_at_once * round_up(cost.workspace_elements, kGrainElements);
     } else if (const auto* multiply = std::get_if<Multiply>(&operation.action)) {
       needed = block(multiply->left) + block(multiply->right) + block(multiply->result);
     } else {

@@ -17,9 +17,8 @@ inline constexpr Bytes kPlanningReserve = 10 * MiB;
 // A node's threads, HTTP server, ledger client and store buffers, even if it is also the allocator
 // of 1,000 nodes. See journal/layouts.md.
 inline constexpr Bytes kProcessBytes = 8 * MiB;
-// The tables of the current run, and of those that are kept from one slice to the next.
+// The tables of the current run.
 inline constexpr Bytes kRunTableBytes = 256 * KiB;
-inline constexpr Bytes kKeptRunTableBytes = 1 * MiB;
 // Buffers for leaves, captures and sums.
 inline constexpr Bytes kFileBufferBytes = 512 * KiB;
 // A member sends and restores a checkpoint in one *stream*, a thread with its buffers, for each two
@@ -32,6 +31,8 @@ inline constexpr Bytes kStreamBytes = 12 * MiB;
 // once. Its record of a pinned piece takes so much.
 inline constexpr Bytes kBlockBytesPerPin = 32 * KiB;
 inline constexpr Bytes kPinRecordBytes = 160;
+// Slices that run side by side each keep this much of their results until it is their turn to add.
+inline constexpr Bytes kHeldResultBytes = 256 * KiB;
 // A compute thread's stack, as far as it is touched.
 inline constexpr Bytes kThreadBytes = 64 * KiB;
 // The executor's and the transport's records of one piece.
@@ -51,9 +52,12 @@ inline constexpr double kSingleRunWork = 0.6;
 inline constexpr Seconds kPromisedResumeTime{60};
 // Of that, what passes before a new gang forms: a paused coordinator's lease, and a new loan.
 inline constexpr Seconds kFailureNoticeTime{15};
-// One thread reads a member's part of a checkpoint, so no disk or link makes it faster than this
-// many bytes a second. From store_capture_store_perf.
-inline constexpr double kMostRestoreRate = 1e9;
+// One stream moves no more than this many bytes of a checkpoint in a second, however fast the disk
+// and the link. From store_capture_store_perf.
+inline constexpr double kStreamRate = 1e9;
+// Of the slower of those two, what a gang's slowest member reaches. See
+// journal/checkpoint-speed.md.
+inline constexpr double kCheckpointEfficiency = 0.6;
 
 // Places for a checkpoint are about this far apart, unless writing one takes longer.
 inline constexpr Seconds kMarkInterval{0.2};
@@ -77,6 +81,11 @@ inline constexpr Seconds kExchangeLatency{300e-6};
 inline constexpr Seconds kOperationTime{1e-6};
 inline constexpr Seconds kRunTime{1e-6};
 inline constexpr Seconds kRunStepTime{0.2e-6};
+// Threads that share a pass are woken for it, and wait for the last of them at its end. That takes
+// this long for each doubling of their number. Data that moves between their caches also slows them
+// by this factor. A pass has about so many steps. See journal/threads.md.
+inline constexpr Seconds kSharedPassTime{20e-6};
+inline constexpr double kSharingSlowdown = 1.15, kStepsInPass = 4;
 // Every member connects to every other, and fetches the job's files.
 inline constexpr Seconds kFormingTimePerMember{2e-3};
 // From the first loan to the result in the ledger, besides the gang's own time.

@@ -15,7 +15,7 @@ bool distributes_all(const Problem& problem) {
 }
 
 bool restores_slowly(const Problem& problem) {
-  const double rate = std::min(problem.profile.rates.disk_bytes_per_node, kMostRestoreRate);
+  const double rate = std::min(problem.profile.rates.disk_bytes_per_node, kStreamRate);
   return !problem.profile.embedded &&
          Seconds(std::min(problem.widest, problem.pool) * size_of(problem.network.element) / rate) >
              kSlowRestore;
@@ -49,10 +49,11 @@ Limits limits_for(const Problem& problem, Rank gang_size, double block, double k
       .pieces = problem.widest / kSmallPieceElements,
       .spare = std::min(problem.widest, spare_elements(problem, gang_size)),
       .kept = kept,
+      .threads = problem.profile.threads,
       .valleys = restores_slowly(problem)};
-  if (gang_size > 1) {
+  if (const double threads = gang_size * problem.profile.threads; threads > 1) {
     limits.blocks =
-        std::clamp<double>(problem.widest / block, gang_size, kBlocksPerMember * gang_size);
+        std::clamp<double>(problem.widest / block, gang_size, kBlocksPerThread * threads);
   }
   if (distributes_all(problem)) {
     limits.operand = std::min(limits.operand, std::cbrt(problem.widest * problem.widest));
