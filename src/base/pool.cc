@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/pages.h"
 #include "base/vitals/duty.h"
 
 namespace harrow {
@@ -44,14 +45,7 @@ Pool::Pool(Bytes planned_bytes, Bytes allocated_bytes)
     : planned_bytes_(round_up(planned_bytes, kGrain)),
       free_bytes_(round_up(allocated_bytes, kGrain)) {
   mapped_bytes_ = std::max(planned_bytes_ + free_bytes_, kGrain);
-  void* mapping =
-      ::mmap(nullptr, mapped_bytes_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (mapping == MAP_FAILED) {
-    throw Unavailable("the system will not lend {} of memory", format_bytes(mapped_bytes_));
-  }
-  // Tiles are gathered with large strides, which on small pages miss the TLB at every row.
-  ::madvise(mapping, mapped_bytes_, MADV_HUGEPAGE);
-  mapping_ = static_cast<std::byte*>(mapping);
+  mapping_ = map_huge_pages(mapped_bytes_);
   if (free_bytes_ > 0) free_.emplace(mapping_ + planned_bytes_, free_bytes_);
   // To the address sanitizer the mapping would be one object. Other builds compile these away.
   ASAN_POISON_MEMORY_REGION(mapping_ + planned_bytes_, free_bytes_);
@@ -69,6 +63,7 @@ Allocation Pool::allocate(Bytes bytes) {
   Allocation allocation;
   allocation.pool_ = this;
   while (!parked_.empty() && !is_pinned(parked_.front().pin)) unpark_first();
+  if (free_bytes_ < pinned_bytes_) pins_->raise_urge(Pins::Urge::kHurry);
   auto whole = first_fit(bytes);
   for (; whole == free_.end() && !parked_.empty(); whole = first_fit(bytes)) unpark_first();
   if (whole != free_.end()) {
@@ -97,7 +92,11 @@ std::shared_ptr<Pins> Pool::pin(std::span<Allocation* const> allocations) {
   await_all_pins();
   first_pin_ += pins_->size();
   pins_ = std::make_shared<Pins>(allocations.size());
-  for (std::size_t i = 0; i < allocations.size(); ++i) allocations[i]->pin_ = first_pin_ + i;
+  pinned_bytes_ = 0;
+  for (std::size_t i = 0; i < allocations.size(); ++i) {
+    allocations[i]->pin_ = first_pin_ + i;
+    for (const auto stretch : allocations[i]->stretches_) pinned_bytes_ += stretch.size();
+  }
   return pins_;
 }
 

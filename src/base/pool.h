@@ -55,6 +55,7 @@ class Pool {
   ~Pool();
 
   std::span<std::byte> planned() const { return {mapping_, planned_bytes_}; }
+  std::span<std::byte> whole() const { return {mapping_, mapped_bytes_}; }
   Bytes size() const { return mapped_bytes_; }
   // Counts those that are only pinned, since allocate() waits for them.
   Bytes free_bytes() const { return free_bytes_ + parked_bytes_; }
@@ -103,6 +104,7 @@ class Pool {
 
   std::shared_ptr<Pins> pins_ = std::make_shared<Pins>(0);
   std::uint64_t first_pin_ = 1;  // Of those.
+  Bytes pinned_bytes_ = 0;  // Of those, at first. With less than this free, readers must hurry.
   std::deque<Parked> parked_;
   Bytes parked_bytes_ = 0;
   Seconds time_waited_{};

@@ -35,17 +35,6 @@ std::vector<Part> fetch_block(Context& context, Share& share, std::uint64_t bloc
   return parts;
 }
 
-// A chunk at a time, so that a dismissed member is soon free for its next gang, even on a slow
-// disk.
-void add_to_sum(Context& context, const SumLayout& layout, RangeSum& sum, std::uint64_t chunk,
-                const Part& term, std::uint64_t elements) {
-  for (std::uint64_t done = 0; done < elements; done += layout.chunk_elements) {
-    sum.add(chunk++, context.values.element(),
-            {term.data + context.values.bytes(done), term.magnitude});
-    context.supervisor.check_alive();
-  }
-}
-
 void collect_output(Context& context, const SumLayout& layout, std::size_t output, ValueId id,
                     std::uint64_t slice, RangeSum* sum) {
   const Value& value = context.program.values[id];
@@ -67,6 +56,17 @@ void collect_output(Context& context, const SumLayout& layout, std::size_t outpu
 }
 
 }  // namespace
+
+// A chunk at a time, so that a dismissed member is soon free for its next gang, even on a slow
+// disk.
+void add_to_sum(Context& context, const SumLayout& layout, RangeSum& sum, std::uint64_t chunk,
+                const Part& term, std::uint64_t elements) {
+  for (std::uint64_t done = 0; done < elements; done += layout.chunk_elements) {
+    sum.add(chunk++, context.values.element(),
+            {term.data + context.values.bytes(done), term.magnitude});
+    context.supervisor.check_alive();
+  }
+}
 
 void collect_environment(Context& context, const SumLayout& layout, const Collect& collect,
                          std::uint64_t slice, RangeSum* sum) {

@@ -180,7 +180,8 @@ std::vector<Target> make_targets(Context& context, ValueId result, const ArrayMa
 
 }  // namespace
 
-Loader::Loader(Context& context, const Path& leaf_file) : context_(context), reader_(leaf_file) {
+Loader::Loader(Context& context, const Path& leaf_file)
+    : context_(context), reader_(leaf_file), cache_(context.program.cache_bytes / kCacheParts) {
   const std::size_t leaves = context.plan.network.inputs.size();
   if (context.plan.given_network.empty() ? reader_.tensors() != leaves
                                          : reader_.tensors() < leaves) {
@@ -190,7 +191,7 @@ Loader::Loader(Context& context, const Path& leaf_file) : context_(context), rea
 }
 
 void Loader::load(const Load& load, std::uint64_t slice, std::uint32_t run) {
-  if (std::exchange(cached_run_, run) != run) cache_ = {};
+  if (std::exchange(cached_run_, run) != run) cache_.clear();
   Part& part = context_.values.replicated(load.result);
   if (cache_.fetch(load.leaf, slice, part)) return;
 

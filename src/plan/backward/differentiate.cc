@@ -28,7 +28,8 @@ class Differentiator {
                  .modes = forward.modes,
                  .sliced = forward.sliced,
                  .element = forward.element,
-                 .threads = forward.threads},
+                 .threads = forward.threads,
+                 .cache_bytes = forward.cache_bytes},
         replay_(forward, program_, room),
         adjoints_(forward.values.size()) {}
 
@@ -72,6 +73,7 @@ class Differentiator {
     replay_.obtain(inputs);
     Gradient gradient{.phase = phase};
     Phase& copy = gradient.phase;
+    copy.blocks_at_once = 1;
     copy.result = adjoint_of(phase.result, phase.block_modes);
     copy.input = replay_.copy_of(phase.input);
     for (Absorb& step : copy.steps) step.operand = replay_.copy_of(step.operand);

@@ -155,6 +155,7 @@ void check_environments(const Network& network, const Program& program) {
           "an environment is not shaped like its leaf");
   require(program.invariant_operations == 0 && program.operations.front().period == 1,
           "slices share work in a program for environments");
+  require(program.slices_at_once == 1, "slices run side by side in a program for environments");
 }
 
 void check_prediction(const Prediction& prediction) {
@@ -218,6 +219,9 @@ void check_plan(const Plan& plan) {
           "the elements are not the network's, or not doubles");
   require(1 <= program.threads && program.threads <= kMostThreads,
           "the number of threads is wrong");
+  require(1 <= program.slices_at_once && program.slices_at_once <= kMostThreads / program.threads,
+          "the number of slices at once is wrong");
+  require(program.cache_bytes <= kMostElements, "the caches are too large");
   require(1 <= plan.min_nodes && plan.min_nodes <= plan.gang_size, "the gang's size is wrong");
   check_prediction(plan.prediction);
   for (const Operation& operation : program.operations) {

@@ -21,8 +21,9 @@ Seconds job_time(const CostModel& model, const ClusterProfile& profile, Rank gan
   const double gangs = count_gangs(profile, gang_size, slices);
   const GangRates rates(profile, model.element(), gang_size, gangs);
   const ProgramCost cost = model.program(rates);
+  const double at_once = model.slices_at_once(gang_size);
   return Seconds(rates.forming()) + cost.invariant.time +
-         std::ceil(slices / gangs) * cost.slice.time;
+         std::ceil(slices / gangs / at_once) * at_once * cost.slice.time;
 }
 
 Rank best_gang_size(const CostModel& model, const ClusterProfile& profile, Rank least,
