@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/pages.h"
+#include "execute/array_map.h"
 #include "execute/executor.h"
 #include "execute/values.h"
 #include "plan/memory_bound.h"
@@ -19,7 +20,8 @@ struct Context {
         deal(setup.weights.empty() ? Deal(gang_size) : Deal(setup.weights)),
         supervisor(setup.supervisor),
         workers(std::min(setup.threads, program.threads)),
-        values(program, rank, deal) {
+        values(program, rank, deal),
+        modes_by_index(program) {
     HARROW_CHECK(deal.size() == gang_size);
     // Any thread may take any block or slice, so no page has a core that it should be near.
     if (setup.threads > 1) interleave_among_own_numa_nodes(values.pool().whole());
@@ -35,6 +37,7 @@ struct Context {
   Workers workers;
   const MemoryBound bound{bound_memory(program, deal.portion(rank))};
   Values values;
+  const ModesByIndex modes_by_index;
   ExecutionStats stats;
   // An operation calls this with each further share of itself that is done. They add up to 1.
   std::function<void(double share)> count_done = [](double) {};

@@ -8,6 +8,7 @@
 #include "execute/batch.h"
 #include "execute/capture.h"
 #include "execute/operations/collect.h"
+#include "execute/operations/gradient.h"
 #include "execute/operations/load.h"
 #include "execute/operations/multiply.h"
 #include "execute/operations/phase.h"
@@ -45,6 +46,7 @@ class Executor::Member {
 
     const std::uint32_t first_varying = context_.program.invariant_operations;
     Position position = starting_position(task);
+    if (sum_ && sum_layout_.has_environments()) sum_->start_all();
     if (position.invariant()) {
       advance(task, position, first_varying);
       position.slice = task.slices.begin;
@@ -198,23 +200,31 @@ class Executor::Member {
   bool can_pass_valley(Position position) {
     const Program& program = context_.program;
     if (context_.gang_size == 1) return false;
-    if (!runs_with_next(program, position.operation, context_.values.kept())) return false;
+    if (!runs_with_next(program, position.operation, context_.values.lifetimes())) return false;
     const bool may_stop = program.operations[position.operation++].checkpoint_after;
     return !may_stop || !gang_wants_checkpoint(position);
   }
 
   void pass_valley(const Position& position) {
     const Operation* both = &context_.program.operations[position.operation];
+    context_.values.begin_operation(position.operation + 1);
     CompiledPhase first(context_, std::get<Phase>(both[0].action));
     CompiledPhase second(context_, std::get<Phase>(both[1].action));
     first.execute_with(second);
   }
 
   void execute(const Operation& operation, const RangeTask& task, const Position& position) {
+    context_.values.begin_operation(position.operation);
     if (const auto* load = std::get_if<Load>(&operation.action)) {
       loader_.load(*load, position.slice.value_or(0), task.run);
     } else if (const auto* multiply = std::get_if<Multiply>(&operation.action)) {
       execute_multiply(context_, *multiply);
+    } else if (const auto* ones = std::get_if<Ones>(&operation.action)) {
+      execute_ones(context_, *ones);
+    } else if (const auto* gradient = std::get_if<Gradient>(&operation.action)) {
+      execute_gradient(context_, *gradient);
+    } else if (const auto* collect = std::get_if<Collect>(&operation.action)) {
+      collect_environment(context_, sum_layout_, *collect, *position.slice, sum());
     } else {
       execute_phase(std::get<Phase>(operation.action), position);
     }
@@ -284,9 +294,10 @@ class Executor::Member {
     context_.supervisor.part_way(position, in_hand_.done - whole, context_.stats);
   }
 
-  static bool works_on_blocks(const Operation& operation) {
-    const auto* phase = std::get_if<Phase>(&operation.action);
-    return phase ? !phase->block_modes.empty() : std::holds_alternative<Multiply>(operation.action);
+  bool works_on_blocks(const Operation& operation) const {
+    const bool moves_leaf = std::holds_alternative<Load>(operation.action) ||
+                            std::holds_alternative<Collect>(operation.action);
+    return !moves_leaf && !worked_blocks(context_.program, operation).empty();
   }
 
   void count_block_work(const ExecutionStats& before) {

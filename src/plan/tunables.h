@@ -19,6 +19,10 @@ inline constexpr Bytes kPlanningReserve = 10 * MiB;
 inline constexpr Bytes kProcessBytes = 8 * MiB;
 // The tables of the current run.
 inline constexpr Bytes kRunTableBytes = 256 * KiB;
+// Those of the runs that a Gradient keeps from one block to the next.
+inline constexpr Bytes kGradientTableBytes = 2 * MiB;
+// The shapes of its runs and products, for the longest phase.
+inline constexpr Bytes kGradientShapeBytes = 512 * KiB;
 // Buffers for leaves, captures and sums.
 inline constexpr Bytes kFileBufferBytes = 512 * KiB;
 // A member sends and restores a checkpoint in one *stream*, a thread with its buffers, for each two
@@ -81,6 +85,11 @@ inline constexpr Seconds kExchangeLatency{300e-6};
 inline constexpr Seconds kOperationTime{1e-6};
 inline constexpr Seconds kRunTime{1e-6};
 inline constexpr Seconds kRunStepTime{0.2e-6};
+// A step of a Gradient is a run forward, one backward, and a product.
+inline constexpr double kRunsPerGradientStep = 3;
+// Adding an adjoint to its environment, which is done one element at a time.
+inline constexpr Seconds kCollectTime{10e-6};
+inline constexpr Seconds kCollectTimePerElement{20e-9};
 // Threads that share a pass are woken for it, and wait for the last of them at its end. That takes
 // this long for each doubling of their number. Data that moves between their caches also slows them
 // by this factor. A pass has about so many steps. See journal/threads.md.

@@ -10,6 +10,10 @@ namespace harrow {
 // at a time, so the output need not fit one node.
 void collect_result(Context& context, const SumLayout& layout, std::uint64_t slice, RangeSum* sum);
 
+// Likewise for what a slice adds to one leaf's environment.
+void collect_environment(Context& context, const SumLayout& layout, const Collect& collect,
+                         std::uint64_t slice, RangeSum* sum);
+
 // Adds a term of so many elements, to the chunks from `chunk` on.
 void add_to_sum(Context& context, const SumLayout& layout, RangeSum& sum, std::uint64_t chunk,
                 const Part& term, std::uint64_t elements);

@@ -50,11 +50,11 @@ void assign_threads(Program& program, unsigned threads, const Problem& problem, 
   program.cache_bytes = choose_cache_bytes(program, problem);
   if (threads == 1) return;
 
-  const std::vector<bool> kept = kept_values(program);
+  const Lifetimes lifetimes(program);
   for (std::size_t number = 0; number < program.operations.size(); ++number) {
     auto* phase = std::get_if<Phase>(&program.operations[number].action);
     // The two sides of a valley run as one, a block at a time. Only large tensors have valleys.
-    if (runs_with_next(program, number, kept)) {
+    if (runs_with_next(program, number, lifetimes)) {
       ++number;
     } else if (phase) {
       phase->blocks_at_once = choose_blocks_at_once(program, *phase, problem, gang_size);
