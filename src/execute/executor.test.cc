@@ -11,7 +11,9 @@
 #include "execute/sum_file.h"
 #include "execute/testing/file_checkpoint.h"
 #include "execute/testing/problem.h"
+#include "plan/backward/differentiate.h"
 #include "plan/geometry.h"
+#include "plan/layout/placement.h"
 #include "plan/liveness.h"
 #include "plan/memory_bound.h"
 #include "plan/testing/examples.h"
@@ -48,7 +50,7 @@ class ExecutorTest : public testing::Test {
         std::unique_ptr<Transport>& transport = transports[spec.rank];
         if (supervisors.size() > 1) transport = hosts_[spec.rank].port.form(spec, Seconds(60));
         Executor executor(
-            {plan, problem.leaf_file, transport.get(), supervisors[spec.rank], 1, weights_});
+            {plan, problem.leaf_file, transport.get(), supervisors[spec.rank], threads_, weights_});
         for (const RangeTask& task : tasks) executor.run(task);
       }));
     }
@@ -102,7 +104,9 @@ class ExecutorTest : public testing::Test {
   Host hosts_[kLargestGang];
   std::vector<EagerSupervisor> supervisors_;
   std::uint64_t epochs_ = 0;
-  Weights weights_;  // Of the next gangs.
+  // Of the next gangs.
+  Weights weights_;
+  unsigned threads_ = 1;
 };
 
 TEST_F(ExecutorTest, MatchesTheSumOverAllIndicesOnGangsOfAnySize) {
@@ -212,6 +216,68 @@ TEST_F(ExecutorTest, ResumesFromAnyCheckpointOnAGangOfAnotherSize) {
   EXPECT_GT(resumed, 100u);
 }
 
+// Returns whether any phase now runs several blocks at once.
+bool give_threads_whole_blocks(Plan& plan, unsigned threads) {
+  bool any = false;
+  plan.program.threads = threads;
+  plan.program.slices_at_once = 2;
+  for (Operation& operation : plan.program.operations) {
+    auto* phase = std::get_if<Phase>(&operation.action);
+    if (!phase) continue;
+    phase->blocks_at_once = std::min<std::uint64_t>(threads, volume(phase->block_modes));
+    any |= phase->blocks_at_once > 1;
+  }
+  plan.program.workspace_elements = needed_workspace(plan.program);
+  plan = decode_plan(encode_plan(plan));
+  return any;
+}
+
+TEST_F(ExecutorTest, ThreadsThatTakeWholeBlocksGiveTheBitsOfOneThread) {
+  for (std::uint64_t seed = 7000, tried = 0; tried < 100 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Problem problem(seed);
+    Plan plan = problem.plan(8 + problem.below(5));
+    plan.slices_per_range = plan.slices;
+    if (!give_threads_whole_blocks(plan, 2 + problem.below(3))) continue;
+    ++tried;
+    const std::vector<RangeTask> tasks = all_ranges(problem, plan);
+    const Rank size = 1 + problem.below(3);
+    threads_ = 1;
+    run_gang(problem, plan, size, tasks);
+    const std::string alone = read_file(tasks[0].sum_file);
+    std::filesystem::remove(tasks[0].sum_file);
+
+    // Fewer threads than the plan's, as many, or enough for two slices; and all the while
+    // checkpoints keep the pool's pieces pinned.
+    threads_ = 2 + problem.below(5);
+    take_checkpoints(problem, plan, size, tasks[0]);
+    expect_right(problem, plan, tasks);
+    EXPECT_TRUE(read_file(tasks[0].sum_file) == alone);
+  }
+}
+
+TEST_F(ExecutorTest, AMemberThatIsDismissedAmidItsBlocksStopsAllItsThreads) {
+  struct Dismissing : Supervisor {
+    void check_alive() override {
+      if (--calls_left <= 0) throw Unavailable("dismissed");
+    }
+    std::atomic<int> calls_left;
+  };
+  const layout::Example strip = layout::strip_example(6, 6, 2);
+  Problem problem(strip.network);
+  Plan plan = problem.plan(kLargestGang);
+  plan.slices_per_range = plan.slices;
+  ASSERT_TRUE(give_threads_whole_blocks(plan, 4));
+  const RangeTask task = all_ranges(problem, plan).front();
+  for (int calls = 1; calls < 100; calls += 3) {
+    Dismissing supervisor;
+    supervisor.calls_left = calls;
+    std::filesystem::remove(task.sum_file);
+    Executor executor({plan, problem.leaf_file, nullptr, supervisor, 4});
+    EXPECT_THROW(executor.run(task), Unavailable);
+  }
+}
+
 // Notes how each operation's share rises.
 struct ShareWatcher : Supervisor {
   void part_way(const Position& position, double share, const ExecutionStats&) override {
@@ -262,7 +328,7 @@ TEST_F(ExecutorTest, SendsDuringBothSidesOfAValleyUnlessACheckpointIsTakenThere)
   const Plan plan = make_plan(problem.network, profile, {.budget = Seconds{0.2}, .gang_size = 3});
   std::set<std::size_t> valleys;
   for (std::size_t number = 0; number < plan.program.operations.size(); ++number) {
-    if (runs_with_next(plan.program, number, kept_values(plan.program))) valleys.insert(number);
+    if (runs_with_next(plan.program, number, Lifetimes(plan.program))) valleys.insert(number);
   }
   ASSERT_GE(valleys.size(), 3u);
 
@@ -326,7 +392,7 @@ TEST_F(ExecutorTest, APerturbedRunDiffersFromTheAnswerOnlyInTheLastDigits) {
   };
   const Path folder = problem.folder.path();
   const auto accuracy =
-      std::get<Accuracy>(conclude(plan, {}, sums, folder / "result", folder / "check").verdict);
+      std::get<Accuracy>(conclude(plan, {}, sums, {}, folder / "result", folder / "check").verdict);
   EXPECT_GT(accuracy.error_estimate, 1e-14);
   EXPECT_LT(accuracy.error_estimate, 1e-11);
 }
@@ -447,6 +513,71 @@ TEST_F(ExecutorTest, ACaptureOutlivesItsRunAndARunInAnotherPrecision) {
   std::filesystem::remove(plain.sum_file);
   run_gang(problem, plan, 2, {plain});
   EXPECT_TRUE(read_file(plain.sum_file) == expected);
+}
+
+// The value is linear in each leaf, so a random one in its place tests all of its environment.
+void expect_right_environments(Problem& problem, const Plan& plan, const RangeTask& task) {
+  const Path file = problem.folder.path() / "result";
+  const ResultSummary summary = assemble_result(
+      plan, [&](auto) { return task.sum_file; }, file);
+  EXPECT_LT(problem.error_of(summary, file), 1e-10);
+  for (std::size_t leaf = 0; leaf < problem.leaves.size(); ++leaf) {
+    const ResultSummary& output = summary.environments.at(leaf);
+    std::vector<Complex> environment(output.elements()), other(output.elements());
+    read_elements(File::open(file), output.element, output.first_element, environment);
+    Complex value = 0;
+    double size = 0;
+    for (std::size_t i = 0; i < other.size(); ++i) {
+      other[i] = std::normal_distribution()(problem.random);
+      const Complex term = other[i] * environment[i] * std::ldexp(1.0, output.exp2);
+      value += term;
+      size += std::abs(term);
+    }
+    std::swap(problem.leaves[leaf], other);
+    EXPECT_LE(std::abs(value - problem.reference()[0]), 1e-10 * size) << "leaf " << leaf;
+    std::swap(problem.leaves[leaf], other);
+  }
+}
+
+// With no room for snapshots, so that whatever can be computed again is.
+Plan environments_without_snapshots(const Network& network, Rank size) {
+  Plan plan = make_plan(network, {.nodes = size}, {.gang_size = size});
+  plan.program = backward::differentiate(plan.program, network.inputs, size, 0);
+  plan.program.workspace_elements = needed_workspace(plan.program);
+  layout::place_replicated_values(plan.program);
+  return decode_plan(encode_plan(plan));
+}
+
+TEST_F(ExecutorTest, GivesEnvironmentsOnAnyDealAndResumesThemFromAnyOperationOnAnother) {
+  int multiplied = 0;
+  for (std::uint64_t seed = 8000; seed < 8150 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Problem problem(seed);
+    problem.network.output.clear();
+    problem.environments = true;
+    const auto draw_deal = [&]() -> Rank {
+      weights_.resize(1 + problem.below(6));
+      for (std::uint64_t& weight : weights_) weight = 1 + problem.below(4);
+      return weights_.size();
+    };
+    const Rank size = draw_deal();
+    Plan plan =
+        seed % 2 ? problem.plan(size) : environments_without_snapshots(problem.network, size);
+    multiplied += has_multiply(plan.program);
+    plan.slices_per_range = plan.slices;
+    for (Operation& operation : plan.program.operations) {
+      operation.checkpoint_after = problem.below(8) == 0;
+    }
+    RangeTask task = all_ranges(problem, plan)[0];
+    std::vector<FileCheckpoint> checkpoints = take_checkpoints(problem, plan, size, task);
+    expect_right_environments(problem, plan, task);
+    if (checkpoints.empty()) continue;
+    std::filesystem::remove(task.sum_file);
+    task.resume_from = &checkpoints[problem.below(checkpoints.size())];
+    run_gang(problem, plan, draw_deal(), {task});
+    expect_right_environments(problem, plan, task);
+  }
+  EXPECT_GT(multiplied, 5);
 }
 
 struct CostWatcher : EagerSupervisor {

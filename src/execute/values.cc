@@ -4,7 +4,6 @@
 
 #include "base/error.h"
 #include "plan/geometry.h"
-#include "plan/liveness.h"
 #include "plan/memory_bound.h"
 
 namespace harrow {
@@ -44,7 +43,7 @@ Values::Values(const Program& program, Rank rank, const Deal& deal)
       pool_(replicated_bytes(program) + bytes(program.workspace_elements),
             bound_memory(program, deal.portion(rank)).blocked.total()),
       replicated_(program.values.size()),
-      kept_(kept_values(program)) {
+      lifetimes_(program) {
   for (ValueId value = 0; value < program.values.size(); ++value) {
     const Value& planned = program.values[value];
     replicated_[value].data =
@@ -72,6 +71,22 @@ void Values::release(ValueId value) {
   if (program_.values[value].blocked() && !kept(value)) shares_.erase(value);
 }
 
+void Values::copy_live_values(const Values& other, std::size_t operation) {
+  for (const ValueId id : live_before(operation)) {
+    const Value& value = program_.values[id];
+    if (!value.blocked()) {
+      std::copy_n(other.replicated_[id].data, bytes(volume(value.modes)), replicated_[id].data);
+      replicated_[id].magnitude = other.replicated_[id].magnitude;
+      continue;
+    }
+    Share& share = start_share(id);
+    for (std::size_t i = 0; i < share.pieces.size(); ++i) {
+      share.pieces[i].elements = pool_.allocate(share.piece_bytes);
+      share.pieces[i].update(other.shares_.at(id).pieces[i].contiguous(workspace().data()));
+    }
+  }
+}
+
 void Values::compact() {
   std::vector<Allocation*> all;
   for (auto& [value, share] : shares_) {
@@ -93,11 +108,12 @@ void Values::compact() {
 
 std::vector<ValueId> Values::live_before(std::size_t operation) const {
   std::set<ValueId> live;
-  for (const Operation& done : std::span(program_.operations).first(operation)) {
+  for (std::size_t number = 0; number < operation; ++number) {
+    const Operation& done = program_.operations[number];
     for (ValueId input : inputs_of(done)) {
-      if (!kept(input)) live.erase(input);
+      if (!lifetimes_.outlives(input, number)) live.erase(input);
     }
-    live.insert(result_of(done));
+    for (ValueId result : results_of(done)) live.insert(result);
   }
   return {live.begin(), live.end()};
 }

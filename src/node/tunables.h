@@ -71,6 +71,8 @@ inline constexpr Bytes kPlanningBytesPerTensor = 1 * KiB;
 inline constexpr Bytes kPlanningBytesPerAxis = 192;
 // For each of an axis's modes beyond the second. Measured at about 65 on axes of 4,096.
 inline constexpr Bytes kPlanningBytesPerFurtherMode = 96;
+// A plan for environments also holds the backward sweep, and the work that it repeats.
+inline constexpr Bytes kEnvironmentPlanningFactor = 8;
 
 // With so many unfinished jobs, a new one is shaped for this part of the cluster's cores. Less
 // would save little more, and leave a job that ends the night unable to use the rest.
@@ -135,8 +137,8 @@ inline constexpr Bytes kListBytesInMemory = 64 * KiB;
 inline constexpr unsigned kResultFetches = 2;
 
 // A node's first job waits this long for the cluster's rates to be measured, and looks this often.
-// A survey of 32 machines takes about 3 s.
-inline constexpr Seconds kRatesPatience{8};
+// A survey of 16 machines with slow links took 9 s.
+inline constexpr Seconds kRatesPatience{15};
 inline constexpr Seconds kRatesPollInterval{0.25};
 
 // A job's time left rests on its own pace alone once it has done this share of its work. Until then

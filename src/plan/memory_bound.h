@@ -17,8 +17,10 @@ namespace harrow {
 //
 //   Load      n(result) * block
 //   Phase     max(n(phase) * max(in, out), n(result) * block of result) + window
-//             where `in` and `out` are a block before and after the run. The window is `out` when
-//             there is an exchange, else 0. Gathering needs n(phase) * max(in, out).
+//             where `in` and `out` are a block before and after the run. The window is `out` for
+//             each of the blocks at once when there is an exchange, else 0.
+//             Gathering needs n(phase) * max(in, out).
+//   Gradient  n(phase) * max(in + the adjoint that it reads, the adjoint that it makes)
 //   Multiply  all three values, and its window, but no less than a round needs at once
 struct BlockedBytes {
   Bytes worked = 0;      // The operation's own input and result.
@@ -45,8 +47,11 @@ struct MemoryBound {
   unsigned large_streams = 0;
   std::uint64_t pinned_pieces = 0;
 
+  // A gang of one has nearly all that again for each further slice that it runs at once.
+  Bytes further_slices = 0;
+
   Bytes pool() const { return blocked.total() + replicated + workspace; }
-  Bytes total() const { return pool() + plan + piece_records + packing + process; }
+  Bytes total() const { return pool() + plan + piece_records + packing + process + further_slices; }
 };
 
 // Of one member. Its total never shrinks as the portion grows.

@@ -1,8 +1,10 @@
 #include "plan/cost/cost_model.h"
 
 #include <algorithm>
+#include <bit>
 #include <set>
 
+#include "plan/backward/gradient_shape.h"
 #include "plan/liveness.h"
 #include "plan/multiply_geometry.h"
 #include "plan/tunables.h"
@@ -65,20 +67,50 @@ double block_seconds(const Program& program, const Load& load, const GangRates& 
 }
 
 double block_seconds(const Program& program, const Phase& phase, const GangRates& rates) {
-  const RunCost cost = run_cost(run_shape(program, phase), program.threads);
-  return rates.arithmetic(cost.weighted_multiply_adds) + rates.memory(cost.elements_moved) +
-         rates.run_overhead(phase.steps.size());
+  const unsigned threads = program.threads_per_run(phase);
+  return rates.run(run_cost(run_shape(program, phase), threads), phase.steps.size(), threads);
 }
 
 double block_seconds(const Program& program, const Multiply& multiply, const GangRates& rates) {
   const MultiplyGeometry geometry(program, multiply);
-  return geometry.terms() *
-         (rates.product(weighted_multiply_adds(geometry.product())) + rates.run_overhead(1));
+  // Threads take strips of the rows, and each packs the right operand for itself.
+  const ProductShape whole = geometry.product();
+  ProductShape strip = whole;
+  strip.rows = divide_up(whole.rows, divide_up(program.threads, whole.batch));
+  const double weighted = weighted_multiply_adds(strip) * whole.rows / strip.rows;
+  return geometry.terms() * rates.product(weighted, program.threads);
 }
 
-const Modes& worked_blocks(const Program& program, const Operation& operation) {
-  if (const auto* phase = std::get_if<Phase>(&operation.action)) return phase->block_modes;
-  return program.values[result_of(operation)].block_modes;
+double block_seconds(const Program&, const Ones&, const GangRates&) {
+  return 0;
+}
+
+double block_seconds(const Program& program, const Gradient& gradient, const GangRates& rates) {
+  const double runs = kRunsPerGradientStep * gradient.phase.steps.size();
+  RunCost mean = gradient_cost(program, gradient.phase);
+  mean.weighted_multiply_adds /= runs;
+  mean.elements_moved /= runs;
+  return runs * rates.run(mean, 1, program.threads);
+}
+
+// One member does it for the whole gang: see cost_of_collecting().
+double block_seconds(const Program&, const Collect&, const GangRates&) {
+  return 0;
+}
+
+// Members add up the operands' adjoints along a tree, and then pass them back down.
+Cost cost_of_adding(const Program& program, const Gradient& gradient, const GangRates& rates) {
+  if (gradient.phase.block_modes.empty()) return {};
+  double elements = 0;
+  for (ValueId id : gradient.operand_adjoints) elements += whole_elements(program.values[id]);
+  const double levels = 2.0 * std::bit_width(rates.gang_size() - 1);
+  return {.time = levels * (Seconds(rates.network(elements, 1, 1)) + kExchangeLatency),
+          .bytes_sent = 2.0 * (rates.gang_size() - 1) * elements * size_of(program.element)};
+}
+
+Cost cost_of_collecting(const Program& program, const Collect& collect, const GangRates& rates) {
+  const double elements = whole_elements(program.values[collect.adjoint]);
+  return {.time = kCollectTime + elements * kCollectTimePerElement + Seconds(rates.disk(elements))};
 }
 
 }  // namespace
@@ -101,12 +133,22 @@ CostModel::CostModel(const Program& program, const ClusterProfile& profile) : pr
 Cost CostModel::operation(std::size_t number, const GangRates& rates) const {
   const Operation& operation = program_.operations[number];
   Cost cost;
-  if (const auto* phase = std::get_if<Phase>(&operation.action)) cost = cost_of(*phase, rates);
+  const auto* phase = std::get_if<Phase>(&operation.action);
+  if (phase) cost = cost_of(*phase, rates);
   if (const auto* fat = std::get_if<Multiply>(&operation.action)) cost = cost_of(*fat, rates);
+  if (const auto* gradient = std::get_if<Gradient>(&operation.action)) {
+    cost = cost_of_adding(program_, *gradient, rates);
+  }
+  if (const auto* collect = std::get_if<Collect>(&operation.action)) {
+    return cost_of_collecting(program_, *collect, rates);
+  }
   const Modes& blocks = worked_blocks(program_, operation);
-  const double turns = blocks.empty() ? rates.replicated_turns() : rates.turns(volume(blocks));
+  const double turns = blocks.empty()
+                           ? rates.replicated_turns()
+                           : rates.turns(volume(blocks), phase ? phase->blocks_at_once : 1);
   cost.time = kOperationTime +
               Seconds(rates.overlapped(turns * block_seconds_[number], cost.time.count(), turns));
+  if (number >= program_.invariant_operations) cost.time /= slices_at_once(rates.gang_size());
   return cost;
 }
 

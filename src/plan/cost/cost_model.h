@@ -31,6 +31,11 @@ class CostModel {
 
   ElementType element() const { return program_.element; }
 
+  // That a gang runs side by side. The times below are then each one's share of the gang's time.
+  unsigned slices_at_once(Rank gang_size) const {
+    return gang_size == 1 ? program_.slices_at_once : 1;
+  }
+
   Cost operation(std::size_t number, const GangRates& rates) const;
   ProgramCost program(const GangRates& rates) const;
 

@@ -15,7 +15,7 @@ bool distributes_all(const Problem& problem) {
 }
 
 bool restores_slowly(const Problem& problem) {
-  const double rate = std::min(problem.profile.rates.disk_bytes_per_node, kMostRestoreRate);
+  const double rate = std::min(problem.profile.rates.disk_bytes_per_node, kStreamRate);
   return !problem.profile.embedded &&
          Seconds(std::min(problem.widest, problem.pool) * size_of(problem.network.element) / rate) >
              kSlowRestore;
@@ -59,7 +59,6 @@ void spare_memory_in_rare_steps(const Problem& problem, Limits& limits) {
   const double needed = largest_needed_operand(problem, limits.operand);
   if (share_of_multiplies(problem, needed) <= kMinorShareOfMultiplies) limits.operand = needed;
   limits.product_block = std::max(limits.small_block, limits.usual_block(problem.widest) / 2);
-  limits.window = kLeastWindowBlocks * limits.product_block;
 }
 
 }  // namespace
@@ -70,21 +69,25 @@ Limits limits_for(const Problem& problem, Rank gang_size, double block, double k
       .whole = gang_size == 1 || distributes_all(problem) ? block : kWholeShareOfBlock * block,
       .small_block = std::min(block, kSmallBlockElements),
       .operand = std::min(kOperandBlocks * block, std::max(block, problem.pool / 4)),
-      .product_block = block,
       .window = kWindowBlocks * block,
       .pieces = problem.widest / kSmallPieceElements,
       .spare = std::min(problem.widest, spare_elements(problem, gang_size)),
       .kept = kept,
-      .valleys = restores_slowly(problem)};
-  if (gang_size > 1) {
+      .threads = problem.profile.threads,
+      .valleys = restores_slowly(problem) ? Limits::Valleys::kSome : Limits::Valleys::kNone};
+  if (!problem.environments.empty()) limits.valleys = Limits::Valleys::kAll;
+  if (const double threads = gang_size * problem.profile.threads; threads > 1) {
     limits.blocks =
-        std::clamp<double>(problem.widest / block, gang_size, kBlocksPerMember * gang_size);
+        std::clamp<double>(problem.widest / block, gang_size, kBlocksPerThread * threads);
   }
   if (distributes_all(problem)) {
     limits.operand = std::min(limits.operand, std::cbrt(problem.widest * problem.widest));
   }
   limits.multiplies_matter = share_of_multiplies(problem, limits.operand) > kMinorShareOfMultiplies;
-  if (!limits.multiplies_matter && gang_size > 1) spare_memory_in_rare_steps(problem, limits);
+  limits.product_block = block;
+  if (limits.multiplies_matter) return limits;
+  if (gang_size > 1) spare_memory_in_rare_steps(problem, limits);
+  limits.window = kLeastWindowBlocks * limits.product_block;
   return limits;
 }
 
