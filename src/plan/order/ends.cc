@@ -39,6 +39,7 @@ Totals totals_with(const Tree& tree, Totals totals, const Hill& hill, const Tree
 }
 
 void reorder_end(Tree& tree, const Hill& hill, Random& random, Effort& effort) {
+  if (hill.operands.size() > kMostEndTensors) return;
   const Scoring& scoring = tree.scoring();
   const Graph network = network_of(tree, hill);
   const Totals totals = tree.totals();

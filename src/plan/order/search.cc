@@ -38,9 +38,11 @@ class Searcher {
     try_start(Start::kSweep, kFirstPasses);
     try_start(Start::kCutOpenSweep, kFirstPasses);
     try_start(Start::kGreedy, kFirstPasses);
-    const std::vector<Candidate> leaders = contest_.leaders();
-    if (leaders.empty() || !leaders.front().totals.is_long()) {
-      try_start(Start::kBisection, kFirstPasses);
+    if (contest_.leaders().empty()) try_start(Start::kBisection, kFirstPasses);
+    // The first sweeps of one compact network differ a thousandfold in cost, and are quickly made.
+    for (std::size_t more = 0; more < kMoreCompactSweeps && is_small_and_compact(); ++more) {
+      sweeps_.erase(Start::kSweep);
+      try_start(Start::kSweep, kFirstPasses);
     }
   }
 
@@ -80,6 +82,12 @@ class Searcher {
  private:
   bool done() const { return effort_.exhausted() || contest_.converged(effort_.spent()); }
 
+  bool is_small_and_compact() const {
+    if (problem_.graph.size() >= kLargeNetwork) return false;
+    const std::vector<Candidate> leaders = contest_.leaders();
+    return !leaders.empty() && !leaders.front().totals.is_long();
+  }
+
   bool trails(Start start) const {
     const auto least = least_seconds_.find(start);
     if (least == least_seconds_.end()) return false;
@@ -104,7 +112,7 @@ class Searcher {
   void try_start(Start start, std::size_t passes) {
     if (passes < kFirstPasses || (start == Start::kCutOpenSweep && seam_.empty())) return;
     try_path(first_path(start, passes), start, passes);
-    if (!is_sweep(start) || trails(start)) return;
+    if (!is_sweep(start) || trails(start) || is_small_and_compact()) return;
     if (const std::optional<SsaPath> path = sweeps_[start]->path_with_cheaper_ends()) {
       try_path(*path, start, passes);
     }

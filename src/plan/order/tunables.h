@@ -84,6 +84,8 @@ inline constexpr double kShoulderShare = 0.25;
 inline constexpr std::size_t kEndHills = 3;
 inline constexpr double kMostEndLookAhead = 6;
 inline constexpr std::size_t kEndAttempts = 8, kEndPasses = 32;
+// A larger hill, as in a deep circuit, would take too long for what it gains.
+inline constexpr std::size_t kMostEndTensors = 160;
 // Other ends make one more candidate to anneal and lay out, so they must save this ratio of work.
 inline constexpr double kEndGain = 1.015;
 // A sweep passes a narrow cut at least once in so many steps. Two legs of that cut are on the same
@@ -182,6 +184,8 @@ inline constexpr Seconds kLeastThreadedBudget{0.02};
 // Annealing passes of the first round. Later ones double, until one takes this share of the budget.
 inline constexpr std::size_t kFirstPasses = 8;
 inline constexpr double kLongestRoundShare = 0.06;
+// The first round of a small, compact network has so many more sweeps.
+inline constexpr std::size_t kMoreCompactSweeps = 3;
 // A tree is long if its work is spread as widely as over so many equal steps.
 inline constexpr double kLongSteps = 64;
 // Searching a compact network for longer often halves its work, and takes one core where the run
