@@ -1,19 +1,38 @@
 """The networks that the peers are timed on still have the generators' answers."""
 
+import numpy as np
 import pytest
 
 from bench.peers import threaded
-from bench.peers.__main__ import contract
+from bench.peers.__main__ import run
 from bench.peers.formulation import formulate
+from bench.peers.state_vector import as_circuit
 from bench.workloads.chain import Chain
-from bench.workloads.circuit import Grid
+from bench.workloads.circuit import Grid, circuit_amplitude
 from bench.workloads.lattice import Lattice
 
 
-@pytest.mark.parametrize("transpose_threads", [1, 3])
 @pytest.mark.parametrize("shape", [Lattice("square", 5, 6), Grid(3, 4, 14), Chain((3, 4, 5), 3)])
-def test_a_merged_network_gives_the_reference(shape, transpose_threads, monkeypatch):
+def test_a_merged_network_gives_the_reference(shape, monkeypatch):
     monkeypatch.setattr(threaded, "PIECE_ELEMENTS", 100)
-    problem = formulate(shape, seed=1, operand_elements=2**12)
-    answer, _ = contract(problem, transpose_threads)
-    assert problem.reference.error_of(answer, 0) < 1e-12
+    error, _ = run("numpy", shape, seed=1, merge=12, real=False)
+    assert error < 1e-12
+
+
+def test_a_real_lattice_is_given_in_real_numbers():
+    lattice = Lattice("square", 5, 6)
+    assert all(map(np.isrealobj, formulate(lattice, 1, 2**12, real=True).arrays))
+    error, _ = run("numpy", lattice, seed=1, merge=12, real=True)
+    assert error < 1e-12
+
+
+def test_the_simulators_circuit_is_unitary_and_gives_the_reference():
+    problem = circuit_amplitude(Grid(3, 4, 14), np.random.default_rng(1))
+    circuit = as_circuit(problem)
+    state = np.zeros((2,) * circuit.qubits)
+    state.flat[0] = 1
+    for matrix, (low, high) in circuit.gates:
+        assert np.allclose(matrix @ matrix.conj().T, np.eye(4))
+        state = np.tensordot(matrix.reshape(2, 2, 2, 2), state, ([2, 3], [high, low]))
+        state = np.moveaxis(state, [0, 1], [high, low])
+    assert problem.reference.error_of(circuit.value(state.flat[0]), 0) < 1e-12

@@ -1,1 +1,1 @@
-"""cotengra + numpy on the standard workloads, for docs/performance.md."""
+"""Other libraries on the standard workloads, for the comparison in docs/performance.md."""

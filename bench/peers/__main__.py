@@ -1,4 +1,4 @@
-"""Runs a workload with cotengra + numpy in one process, checks the answer and prints its figures.
+"""Runs a workload with another library in one process, checks the answer and prints its figures.
 
 Only the contraction is timed: not finding the order, nor merging the small tensors. The figures are
 one line of JSON. The exit code is 1 if the answer is wrong. See docs/performance.md.
@@ -9,69 +9,58 @@ import json
 import os
 import resource
 import sys
-import time
-from dataclasses import replace
 
-import cotengra
 import numpy as np
 
 from ..driver import TOLERANCE
-from ..workloads.problem import Problem
+from ..workloads.circuit import circuit_amplitude
 from ..workloads.standard import Shape, standard_workload
+from . import pairwise, state_vector
 from .formulation import formulate
-from .threaded import ThreadedTensordot
 
-# By workload, the field of its shape that says how long it is.
-LENGTHS = {"strip": "length", "deep": "cycles", "fat": "multiplies"}
+CONTRACTORS = {"numpy": pairwise.with_numpy, "tblis": pairwise.with_tblis}
+SIMULATORS = {"qulacs": state_vector.with_qulacs, "aer": state_vector.with_aer}
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="bench/run peers", description=__doc__)
-    parser.add_argument("name", choices=LENGTHS)
+    parser.add_argument("name", choices=["strip", "deep", "fat"])
+    parser.add_argument("--library", choices=[*CONTRACTORS, *SIMULATORS], default="numpy")
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--length", type=int, help="only this many rows, cycles or multiplies")
-    parser.add_argument("--merge", type=int, default=18, help="log2 of an operand's most elements")
+    parser.add_argument("--small", action="store_true", help="the same widths, a tenth of the work")
+    parser.add_argument("--real", action="store_true", help="a real lattice, in real arithmetic")
     parser.add_argument(
-        "--transpose-threads",
+        "--merge",
         type=int,
-        default=len(os.sched_getaffinity(0)),
-        help="1 leaves cotengra and numpy as they come",
+        default=16,
+        help="merge sites or gates into operands of up to 2^MERGE elements: gates on MERGE/2 qubits",
     )
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if arguments.library in SIMULATORS and arguments.name != "deep":
+        parser.error(f"{arguments.library} runs only circuits")
+    if arguments.real and arguments.name != "strip":
+        parser.error("only strip can be real")
+    return arguments
 
 
-def shortened(name: str, length: int | None) -> Shape:
-    shape = standard_workload(name, seed=0, small=False).recipes[0].shape
-    return replace(shape, **{LENGTHS[name]: length}) if length else shape
-
-
-def contract(problem: Problem, transpose_threads: int) -> tuple[np.ndarray, float]:
-    """The answer, and the seconds that it took."""
-    tree = cotengra.array_contract_tree(
-        problem.inputs,
-        problem.output,
-        problem.size_dict,
-        optimize=cotengra.pathfinders.path_basic.ssa_to_linear(problem.ssa_path),
-    )
-    threaded = (cotengra.einsum, ThreadedTensordot(transpose_threads))
-    contractor = tree.get_contractor(implementation=threaded if transpose_threads > 1 else None)
-    began = time.monotonic()
-    answer = contractor(*problem.arrays)
-    return answer, time.monotonic() - began
+def run(library: str, shape: Shape, seed: int, merge: int, real: bool) -> tuple[float, float]:
+    """The answer's relative error, and the seconds that it took."""
+    if library in SIMULATORS:
+        problem = circuit_amplitude(shape, np.random.default_rng(seed))
+        answer, seconds = SIMULATORS[library](state_vector.as_circuit(problem), merge // 2)
+    else:
+        problem = formulate(shape, seed, 2**merge, real)
+        answer, seconds = CONTRACTORS[library](problem, len(os.sched_getaffinity(0)))
+    return problem.reference.error_of(answer, 0), seconds
 
 
 def main() -> int:
     arguments = parse_arguments()
-    shape = shortened(arguments.name, arguments.length)
-    problem = formulate(shape, arguments.seed, 2**arguments.merge)
-    answer, seconds = contract(problem, arguments.transpose_threads)
-    error = problem.reference.error_of(answer, 0)
+    shape = standard_workload(arguments.name, arguments.seed, arguments.small).recipes[0].shape
+    error, seconds = run(arguments.library, shape, arguments.seed, arguments.merge, arguments.real)
     figures = {
         "ok": error <= TOLERANCE,
-        "steps": len(problem.ssa_path),
         "seconds": round(seconds, 2),
-        "flops": problem.cost.flops,
-        "gflops_per_second": round(problem.cost.flops / seconds / 1e9, 1),
         "largest_error": error,
         "peak_bytes": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024,
     }

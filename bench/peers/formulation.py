@@ -14,22 +14,21 @@ import numpy as np
 
 from ..workloads.chain import Chain, matrix_chain
 from ..workloads.circuit import Grid, circuit_amplitude
-from ..workloads.counting import Tally
 from ..workloads.lattice import Lattice
-from ..workloads.peps import TENSOR_SCALE, peps_norm
-from ..workloads.problem import Cost, Problem
+from ..workloads.peps import TENSOR_SCALE, peps_norm, plain_peps_norm
+from ..workloads.problem import Problem
 from ..workloads.standard import Shape
 from .merging import merge_groups
 
 
-def formulate(shape: Shape, seed: int, operand_elements: int) -> Problem:
-    """With a path. A sweep's cost is that of absorbing one site or two-qubit gate at a time."""
+def formulate(shape: Shape, seed: int, operand_elements: int, real: bool = False) -> Problem:
+    """The network with a path. `real` makes a lattice real, as `bench/run --real` does."""
     rng = np.random.default_rng(seed)
     match shape:
         case Chain():
             return matrix_chain(shape, rng)
         case Lattice():
-            problem = _sites(peps_norm(shape, rng))
+            problem = _sites(plain_peps_norm(shape, rng, real=True) if real else peps_norm(shape, rng))
             after = [{site - 1} - {-1} for site in range(len(problem.inputs))]
         case Grid():
             problem = _gates(circuit_amplitude(shape, rng))
@@ -37,7 +36,7 @@ def formulate(shape: Shape, seed: int, operand_elements: int) -> Problem:
     groups = merge_groups(problem, after, operand_elements)
     sweep = [(len(groups) + step - 1 if step else 0, step + 1) for step in range(len(groups) - 1)]
     merged = _fuse_bonds(_contract_groups(problem, groups))
-    return replace(merged, ssa_path=sweep, cost=_cost_in_order(problem))
+    return replace(merged, ssa_path=sweep)
 
 
 def _sites(problem: Problem) -> Problem:
@@ -107,9 +106,3 @@ def _fuse_bonds(problem: Problem) -> Problem:
         arrays.append(array.transpose(axes).reshape(shape))
         inputs.append(tuple(pairs))
     return replace(problem, arrays=arrays, inputs=inputs)
-
-
-def _cost_in_order(problem: Problem) -> Cost:
-    tally = Tally(problem.size_dict)
-    tally.absorb(map(frozenset, problem.inputs))
-    return tally.cost()

@@ -1,0 +1,90 @@
+"""Draws docs/pictures/peers.svg from results.csv, and prints the same figures as a table.
+
+Seconds on different machines cannot be compared, so each bar is a system's median time over that
+of unchecked Harrow on the same machine. A system that ran on several gets the first one's bar.
+"""
+
+import csv
+from collections import defaultdict
+from pathlib import Path
+from statistics import median
+
+import matplotlib.pyplot as plt
+
+RESULTS = Path(__file__).with_name("results.csv")
+PICTURE = Path(__file__).parents[2] / "docs/pictures/peers.svg"
+UNIT = "Harrow, unchecked"  # Like the peers, it then contracts the network only once.
+COLOURS = {"Harrow": "#4477aa", UNIT: "#99bbdd"}
+PEER_COLOUR = "#bbbbbb"
+TITLES = {
+    "strip --small": "Complex lattice, 12 x 23, bonds of 4",
+    "strip --small --real": "Norm of a real PEPS, 12 x 23, D = 2",
+    "deep": "Amplitude of 25 qubits, 113 cycles",
+    "fat --small": "Three products of 6000 x 6000 matrices",
+}
+
+Runs = dict[tuple[str, str], list[float]]  # One workload's seconds, by machine and system.
+
+
+def read_results() -> dict[str, Runs]:
+    workloads = defaultdict(lambda: defaultdict(list))
+    with RESULTS.open() as file:
+        for row in csv.DictReader(file):
+            workloads[row["workload"]][row["machine"], row["system"]].append(float(row["seconds"]))
+    return {name: dict(workloads[name]) for name in TITLES if name in workloads}
+
+
+def relative_time(runs: Runs, machine: str, system: str) -> float:
+    return median(runs[machine, system]) / median(runs[machine, UNIT])
+
+
+def bars_of(runs: Runs) -> dict[str, float]:
+    """Harrow first, and then the peers from the fastest."""
+    bars = {}
+    for machine, system in runs:
+        bars.setdefault(system, relative_time(runs, machine, system))
+    return dict(sorted(bars.items(), key=lambda bar: (bar[0] not in COLOURS, bar[1])))
+
+
+def draw(results: dict[str, Runs]) -> None:
+    plt.rcParams |= {"svg.fonttype": "none", "svg.hashsalt": "peers", "font.size": 9}
+    panels = {name: bars_of(runs) for name, runs in results.items()}
+    longest = max(max(bars.values()) for bars in panels.values())
+    names = list(panels)
+    rows = [names[first : first + 2] for first in range(0, len(names), 2)]
+    heights = [max(len(panels[name]) for name in row) for row in rows]
+    figure, axes_of = plt.subplot_mosaic(
+        [[*row, "."][:2] for row in rows],
+        figsize=(8.4, 0.3 + 0.35 * len(rows) + 0.22 * sum(heights)),
+        height_ratios=heights,
+        layout="constrained",
+    )
+    for row, height in zip(rows, heights, strict=True):
+        for name in row:
+            axes, bars = axes_of[name], panels[name]
+            colours = [COLOURS.get(system, PEER_COLOUR) for system in bars]
+            drawn = axes.barh(list(bars), list(bars.values()), height=0.75, color=colours)
+            axes.bar_label(drawn, fmt="%.1f", padding=3)
+            axes.set_title(TITLES[name], loc="left", fontsize=9, fontweight="bold")
+            axes.set(xlim=(0, 1.12 * longest), ylim=(height - 0.5, -0.5), xticks=[])
+            axes.tick_params(length=0)
+            axes.spines[:].set_visible(False)
+    figure.supxlabel("Time to the answer, relative to Harrow unchecked. Shorter is faster.", size=9)
+    figure.savefig(PICTURE, metadata={"Date": None})
+
+
+def print_table(results: dict[str, Runs]) -> None:
+    print("| workload | machine | system | seconds, median (range) | relative time |")
+    print("|---|---|---|---|---|")
+    for name, runs in results.items():
+        for machine, system in sorted(runs, key=lambda key: (key[0], median(runs[key]))):
+            times = runs[machine, system]
+            spread = f"{median(times):.2f} ({min(times):.2f} to {max(times):.2f})"
+            ratio = relative_time(runs, machine, system)
+            print(f"| `{name}` | {machine} | {system} | {spread} | {ratio:.2f} |")
+
+
+if __name__ == "__main__":
+    results = read_results()
+    draw(results)
+    print_table(results)
