@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <compare>
 
 #include "plan/order/tunables.h"
@@ -25,14 +26,14 @@ struct StepSizes {
 // A sliced tree, summed up.
 struct Totals {
   double work = 0;          // Of all slices, by Scoring::step_work().
-  double dearest_step = 0;  // Its part of that work.
+  double squared_work = 0;  // The sum of the squares of the steps' parts of it.
   double exchanging = 0;    // Work besides, if a large gang runs it: by Scoring::step_exchanging().
   double slices = 1;
   double width = 0;       // Of a slice's largest tensor.
   double peak_width = 0;  // log2 of the most elements that are live at once.
 
   // Whether the work is spread over many steps, as in a sweep of a long network.
-  bool is_long() const { return work > kLongSteps * dearest_step; }
+  bool is_long() const { return work * work > kLongSteps * squared_work; }
 };
 
 struct Score {
@@ -41,6 +42,11 @@ struct Score {
 
   auto operator<=>(const Score&) const = default;
 };
+
+// Whether slicing has multiplied the work beyond reason, to a job of this `time`.
+inline bool is_oversliced(double overhead, Seconds time) {
+  return overhead > kAbsurdOverhead && time > kAbsurdOverheadTime;
+}
 
 class Scoring {
  public:
@@ -77,8 +83,11 @@ class Scoring {
   // Elements held during the step. A tensor absorbs a replicated operand in place.
   double step_elements(const StepSizes& sizes) const;
 
-  // How often a step that touches no sliced index runs: once on each gang.
-  double invariant_repeats(double slices) const;
+  // How often a step that touches no sliced index runs: once on each gang. If the step needs
+  // a gang, the layout can make that as large as the cluster.
+  double invariant_repeats(double slices, const StepSizes& sizes) const {
+    return must_exchange(sizes) ? 1 : std::min(slices, most_gangs_);
+  }
 
   Score score(const Totals& totals) const;
 
@@ -91,6 +100,17 @@ class Scoring {
   // Whether lay_out() might fit the tree after all: a tensor that lives only inside a phase is
   // never whole.
   bool might_fit(const Totals& totals) const;
+
+  // Whether the tree is as narrow as the user asked.
+  bool narrow_enough(const Totals& totals) const {
+    return totals.width <= max_width_ + kWidthTolerance;
+  }
+
+  // Whether the plan is for real nodes, and so is refused if it takes absurdly long.
+  bool limits_time() const { return objective_ == Objective::kTime && std::isfinite(node_width_); }
+
+  // log2 of the most elements that surely fit the whole cluster.
+  double cluster_width() const { return cluster_width_; }
 
   double cores() const { return cores_; }
 
@@ -107,6 +127,7 @@ class Scoring {
   double cores_;
   double multiply_add_weight_;  // These two are 1 for complex doubles.
   double element_weight_;
+  double most_gangs_;
   double multiply_adds_per_core_;  // Per second.
   double sent_element_;            // Multiply-adds that sending one costs.
   double least_gang_;

@@ -4,13 +4,16 @@
 #include <future>
 #include <limits>
 #include <map>
+#include <ranges>
 
 #include "base/error.h"
 #include "plan/order/anneal.h"
 #include "plan/order/bisect.h"
 #include "plan/order/greedy.h"
+#include "plan/order/meeting.h"
 #include "plan/order/path.h"
 #include "plan/order/reroot.h"
+#include "plan/order/seam.h"
 #include "plan/order/slicing.h"
 #include "plan/order/sweep.h"
 #include "plan/order/tunables.h"
@@ -19,6 +22,10 @@ namespace harrow::order {
 namespace {
 
 constexpr double kNever = std::numeric_limits<double>::infinity();
+
+bool is_sweep(Start start) {
+  return start == Start::kSweep || start == Start::kCutOpenSweep;
+}
 
 // One thread's part of the search.
 class Searcher {
@@ -29,8 +36,9 @@ class Searcher {
   // Needs little time, and a poor order costs much, so no budget cuts it short.
   void run_first_round() {
     try_start(Start::kSweep, kFirstPasses);
+    try_start(Start::kCutOpenSweep, kFirstPasses);
     try_start(Start::kGreedy, kFirstPasses);
-    if (contest_.best_seconds() == kNever) try_start(Start::kBisection, kFirstPasses);
+    if (contest_.leaders().empty()) try_start(Start::kBisection, kFirstPasses);
   }
 
   void run_rounds() {
@@ -39,7 +47,7 @@ class Searcher {
     for (Seconds last_round{}; !done();) {
       if (last_round < kLongestRoundShare * budget_.amount()) passes *= 2;
       const Seconds before = effort_.spent();
-      for (Start start : {Start::kSweep, Start::kBisection, Start::kGreedy}) {
+      for (Start start : {Start::kSweep, Start::kCutOpenSweep, Start::kBisection, Start::kGreedy}) {
         if (!effort_.exhausted()) try_start(start, passes / (trails(start) ? kTrailingDivisor : 1));
       }
       if (!effort_.exhausted()) reheat_leader(passes);
@@ -64,39 +72,62 @@ class Searcher {
     return !done() && budget_.amount() > kLeastThreadedBudget;
   }
 
+  Seconds spent() const { return effort_.spent(); }
+
  private:
   bool done() const { return effort_.exhausted() || contest_.converged(effort_.spent()); }
 
   bool trails(Start start) const {
     const auto least = least_seconds_.find(start);
-    return least != least_seconds_.end() && least->second > kTrailing * contest_.best_seconds();
+    if (least == least_seconds_.end()) return false;
+    const double own_best = std::ranges::min(least_seconds_ | std::views::values);
+    return least->second > kTrailing * std::min(own_best, contest_.best_seconds());
   }
 
   SsaPath first_path(Start start, std::size_t passes) {
     effort_.spend(kRotationsPerStartTensor * problem_.graph.size());
     if (start == Start::kGreedy) return greedy_path(problem_.graph, random_);
     if (start == Start::kBisection) return bisection_path(problem_.graph, random_, effort_);
-    if (!sweep_) sweep_.emplace(problem_.graph, random_);
-    sweep_->improve(std::min(kFirstBeam * passes / kFirstPasses, kWidestBeam), random_, effort_);
-    return sweep_->path();
+    std::optional<Sweep>& sweep = sweeps_[start];
+    if (!sweep) {
+      Indices cut = start == Start::kCutOpenSweep ? seam_ : Indices();
+      for (const SlicedIndex& sliced : problem_.required) cut.push_back(sliced.index);
+      sweep.emplace(cut_open(problem_.graph, cut), problem_.scoring, random_, effort_);
+    }
+    sweep->improve(std::min(passes / kFirstPasses, kLargestRepairScale));
+    return sweep->path();
   }
 
   void try_start(Start start, std::size_t passes) {
-    if (passes < kFirstPasses) return;
+    if (passes < kFirstPasses || (start == Start::kCutOpenSweep && seam_.empty())) return;
     const SsaPath path = first_path(start, passes);
     double& least = least_seconds_.try_emplace(start, kNever).first->second;
     const double width = widest_step(problem_.graph, path).width;
     if (width > kHopelessWidth) return;
     Tree tree(problem_.graph, problem_.scoring, path, problem_.required);
-    if (start == Start::kSweep) {
-      // First as narrow as it was found, and then free to part kets from bras.
-      anneal(tree, {kCold, passes / 2, width}, random_, effort_);
-      enter(tree, tree.totals(), start);
-      anneal(tree, {kCold, passes / 2, width + kWidening}, random_, effort_);
+    if (start == Start::kSweep) seam_ = find_seam(tree);
+    if (is_sweep(start)) {
+      anneal_sweep(tree, start, passes);
     } else {
       anneal(tree, {kHot, passes, width}, random_, effort_);
     }
     least = std::min(least, develop(tree, start, passes));
+  }
+
+  void anneal_sweep(Tree& tree, Start start, std::size_t passes) {
+    const Totals found = tree.totals();
+    // Annealing makes operands larger, which may cost more memory than the estimate shows.
+    if (found.peak_width + kWidening > problem_.scoring.cluster_width()) {
+      enter(tree, found, Start::kPlainSweep);
+      if (const std::optional<SsaPath> path = sweeps_[start]->parted_path()) {
+        const Tree parted(problem_.graph, problem_.scoring, *path, problem_.required);
+        enter(parted, parted.totals(), Start::kPlainSweep);
+      }
+    }
+    // First as narrow as it was found, and then free to part kets from bras.
+    anneal(tree, {kCold, passes / 2, found.width}, random_, effort_);
+    enter(tree, tree.totals(), start);
+    anneal(tree, {kCold, passes / 2, found.width + kWidening}, random_, effort_);
   }
 
   void reheat_leader(std::size_t passes) {
@@ -107,7 +138,7 @@ class Searcher {
     const double slack = leader.slicing.empty() ? random_.below(3) - 1.0 : 0;
     const Cooling cooling{random_.between(kCold, kHot), passes, leader.totals.width + slack};
     anneal_with_slicing(tree, cooling, problem_.required.size(), random_, effort_);
-    develop(tree, leader.start, passes);
+    develop(tree, leader.start == Start::kPlainSweep ? Start::kSweep : leader.start, passes);
   }
 
   void enter(const Tree& tree, const Totals& totals, Start start) {
@@ -116,8 +147,9 @@ class Searcher {
   }
 
   double develop(Tree& tree, Start start, std::size_t passes) {
-    const double temperature = start == Start::kSweep ? kCold : kWarm;
+    const double temperature = is_sweep(start) ? kCold : kWarm;
     reroot(tree);
+    lighten_meeting(tree, effort_);
     return enter_slicings(tree, start, [&] {
       anneal(tree, {temperature, passes / kRepairDivisor, tree.totals().width}, random_, effort_);
       reroot(tree);
@@ -126,19 +158,27 @@ class Searcher {
 
   // Slices `tree` further and further, entering each stage, until no later one could win. `repair`
   // adapts the tree after each slice, and must not lower their number. Returns the least time of a
-  // stage that fits.
+  // stage, doubled for each bit by which that is too wide.
   double enter_slicings(Tree& tree, Start start, const std::function<void()>& repair) {
     const Scoring& scoring = problem_.scoring;
     double least = kNever;
-    for (bool sliced_out = false;;) {
+    double unsliced_work = kNever;  // Of the first stage that is as the user asked.
+    for (bool sliced_out = false, fitted = false;;) {
       effort_.spend(kRotationsPerSlicingTensor * problem_.graph.size());
       const Totals totals = tree.totals();
       const Score score = scoring.score(totals);
       const bool enough = sliced_out || totals.slices >= scoring.min_slices();
       if (enough) contest_.enter(tree, totals, start, effort_.spent());
-      if (enough && score.excess == 0) least = std::min(least, score.seconds);
+      if (enough) least = std::min(least, score.seconds * std::exp2(score.excess));
+      fitted |= enough && score.excess == 0;
+      if (enough && scoring.narrow_enough(totals))
+        unsliced_work = std::min(unsliced_work, totals.work);
+      // Each slice of a long tree doubles its work, and annealing wins none of that back.
+      if (totals.is_long() && is_oversliced(totals.work / unsliced_work, Seconds(score.seconds))) {
+        return least;
+      }
       // Until a stage fits, go on a little longer: that tells whether this start is promising.
-      const double to_beat = contest_.best_seconds() * (least == kNever ? kTrailing : 1);
+      const double to_beat = contest_.best_seconds() * (fitted ? 1 : kTrailing);
       if (sliced_out || scoring.least_seconds(totals) * kProgress >= to_beat) return least;
       sliced_out = !slice_further(tree, random_);
       if (sliced_out || budget_.stopped()) continue;
@@ -152,7 +192,8 @@ class Searcher {
   Contest& contest_;
   Effort effort_;
   Random random_;
-  std::optional<Sweep> sweep_;
+  std::map<Start, std::optional<Sweep>> sweeps_;
+  Indices seam_;  // Of the last sweep.
   std::map<Start, double> least_seconds_;
 };
 
@@ -166,10 +207,10 @@ unsigned thread_count(const Problem& problem) {
 
 }  // namespace
 
-std::vector<Candidate> search_orders(const Problem& problem, const Deadline& deadline) {
-  Budget budget(problem.options, deadline);
+Findings search_orders(const Problem& problem, const Deadline& deadline, std::size_t attempt) {
+  Budget budget(problem.options, deadline, std::exp2(attempt));
   Contest contest(budget);
-  Random seeds(problem.options.seed);
+  Random seeds(problem.options.seed + (attempt << 32));
   Searcher searcher(problem, budget, contest, seeds.bits());
   searcher.run_first_round();
 
@@ -181,15 +222,16 @@ std::vector<Candidate> search_orders(const Problem& problem, const Deadline& dea
   }
   searcher.run_rounds();
   for (std::future<void>& other : others) other.get();
-  return contest.finalists();
+  Findings findings = contest.findings();
+  findings.spent = searcher.spent();
+  return findings;
 }
 
-std::vector<Candidate> search_slicings(const Problem& problem, const SsaPath& path,
-                                       const Deadline& deadline) {
+Findings search_slicings(const Problem& problem, const SsaPath& path, const Deadline& deadline) {
   Budget budget(problem.options, deadline);
   Contest contest(budget);
   Searcher(problem, budget, contest, problem.options.seed).slice_path(path);
-  return contest.finalists();
+  return contest.findings();
 }
 
 }  // namespace harrow::order

@@ -16,7 +16,8 @@ using namespace testing;
 SsaPath best_path(const Network& network, const PlanOptions& options = {}) {
   const Simplified simplified = simplify(Graph(network));
   const Scoring scoring({.nodes = 32, .memory = 128 * MiB}, options);
-  return simplified.expand(search_orders({simplified.core(), scoring, {}, options}, {}).at(0).path);
+  return simplified.expand(
+      search_orders({simplified.core(), scoring, {}, options}, {}).finalists.at(0).path);
 }
 
 // The search gets the network shuffled; the hand takes the tensors in their given order.
@@ -29,13 +30,15 @@ void expect_as_good_as_by_hand(const Network& network) {
 }
 
 TEST(Search, EveryStartJoinsAllTheTensorsOfAnyNetwork) {
-  Budget budget({}, {});
+  const PlanOptions options;
+  Budget budget(options, {});
   for (unsigned seed = 0; seed < 500; ++seed) {
     const Graph graph(perverse_network(seed));
     Random random(seed);
     Effort effort(budget);
-    Sweep sweep(graph, random);
-    sweep.improve(3, random, effort);
+    const Scoring scoring({}, {});
+    Sweep sweep(graph, scoring, random, effort);
+    sweep.improve(1);
     check_path(sweep.path(), graph.size());
     check_path(greedy_path(graph, random), graph.size());
     check_path(bisection_path(graph, random, effort), graph.size());
@@ -74,6 +77,44 @@ TEST(Search, SweepsTowardsOpenIndices) {
     network.output.push_back(add_index(network, 2, {last - back}));
   }
   expect_as_good_as_by_hand(network);
+}
+
+TEST(Search, SweepsPastAHole) {
+  for (double radius : {3, 4, 6}) {
+    expect_as_good_as_by_hand(patch(
+        25, 160, [&](int row, int column) { return std::hypot(row - 80, column - 12) > radius; }));
+  }
+}
+
+TEST(Search, SweepsThroughANeck) {
+  for (int neck : {6, 12, 18}) {
+    expect_as_good_as_by_hand(patch(25, 160, [&](int row, int column) {
+      return row < 70 || row > 75 || std::abs(2 * column - 24) <= neck;
+    }));
+  }
+}
+
+TEST(Search, SweepsShortRoomsBetweenNecks) {
+  const Network rooms = patch(
+      24, 100, [](int row, int column) { return row % 25 < 22 || (column >= 4 && column < 16); });
+  const Network given = shuffled(rooms);
+  EXPECT_LE(cost_of(given, best_path(given)).multiply_adds,
+            1.05 * cost_of(rooms, path_in_given_order(rooms)).multiply_adds);
+}
+
+TEST(Search, IsNotMisledByBondsThatReachFarAlongAStrip) {
+  Network network = patch(18, 150, [](int, int) { return true; });
+  for (std::size_t site = 100; site < 1600; site += 271) add_index(network, 2, {site, site + 1003});
+  expect_as_good_as_by_hand(network);
+}
+
+TEST(Search, SweepsASideArmOnItsOwn) {
+  const auto strip = [](int, int column) { return column < 20; };
+  const auto with_arm = [&](int row, int column) { return strip(row, column) || row / 4 == 15; };
+  const Network alone = patch(20, 120, strip);
+  const Network network = shuffled(patch(150, 120, with_arm));
+  EXPECT_LE(cost_of(network, best_path(network)).multiply_adds,
+            1.3 * cost_of(alone, path_in_given_order(alone)).multiply_adds);
 }
 
 TEST(Search, SweepsADeepCircuitAlongTime) {

@@ -24,6 +24,7 @@ class Tree {
     double work = 0;        // Over all slices.
     double exchanging = 0;  // Likewise, if a gang runs it.
     double cost = 0;        // What annealing lowers: the work, and exchanging that is certain.
+    double repeats = 1;     // How often the step is run.
     bool varies = false;    // From slice to slice.
   };
 
@@ -51,6 +52,9 @@ class Tree {
   const Scoring& scoring() const { return *scoring_; }
   const std::vector<Node>& nodes() const { return nodes_; }
   bool is_leaf(TensorId node) const { return node < graph_->size(); }
+  unsigned side_of(TensorId step, TensorId child) const {
+    return nodes_[step].children[1] == child;
+  }
   const Slicing& slicing() const { return slicing_; }
   double slices() const { return slices_; }
 
@@ -61,12 +65,17 @@ class Tree {
   Rotation consider(TensorId parent, unsigned side, unsigned kept_side);
   void rotate(const Rotation& rotation);
 
+  // Joins `operands` by `path`, in place of the `steps` that now join them. The last of those must
+  // be the topmost.
+  void replace_steps(const Tensors& steps, Tensors operands, const SsaPath& path);
+
   Totals totals() const;
 
   SsaPath path() const;
 
  private:
   Tensors steps_bottom_up() const;
+  void work_out_figures(Node& node);
   double peak_elements(const Tensors& steps) const;
   Figures step_figures(const Figures& left, const Figures& right, double width,
                        double summed) const;
@@ -79,7 +88,6 @@ class Tree {
   Slicing slicing_;
   Widths widths_;  // In one slice.
   double slices_ = 1;
-  double invariant_repeats_ = 1;
 };
 
 }  // namespace harrow::order
