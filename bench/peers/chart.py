@@ -17,7 +17,8 @@ UNIT = "Harrow, unchecked"  # Like the peers, it then contracts the network only
 COLOURS = {"Harrow": "#4477aa", UNIT: "#99bbdd"}
 PEER_COLOUR = "#bbbbbb"
 TITLES = {
-    "strip --small": "Complex lattice, 12 x 23, bonds of 4",
+    "strip": "Norm of a complex PEPS, 12 x 167, D = 2",
+    "strip --small": "Norm of a complex PEPS, 12 x 23, D = 2",
     "strip --small --real": "Norm of a real PEPS, 12 x 23, D = 2",
     "deep": "Amplitude of 25 qubits, 113 cycles",
     "fat --small": "Three products of 6000 x 6000 matrices",
