@@ -33,7 +33,7 @@ def parse_arguments() -> argparse.Namespace:
         "--merge",
         type=int,
         default=16,
-        help="merge sites or gates into operands of up to 2^MERGE elements: gates on MERGE/2 qubits",
+        help="merge sites or gates into operands of up to 2^MERGE elements, or MERGE/2 qubits",
     )
     arguments = parser.parse_args()
     if arguments.library in SIMULATORS and arguments.name != "deep":

@@ -33,7 +33,7 @@ PEERS = {
     },
     "fat --small": {"cotengra + numpy": "--library numpy", "cotengra + TBLIS": "--library tblis"},
 }
-# Huge pages, a heap that never shrinks, and BLAS threads that soon stop spinning double their speed.
+# Huge pages, a heap that never shrinks, and BLAS threads that soon stop spinning: twice the speed.
 PEERS_ENVIRONMENT = {
     "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1:glibc.malloc.mmap_max=0"
     ":glibc.malloc.trim_threshold=68719476736",

@@ -28,7 +28,9 @@ def formulate(shape: Shape, seed: int, operand_elements: int, real: bool = False
         case Chain():
             return matrix_chain(shape, rng)
         case Lattice():
-            problem = _sites(plain_peps_norm(shape, rng, real=True) if real else peps_norm(shape, rng))
+            problem = _sites(
+                plain_peps_norm(shape, rng, real=True) if real else peps_norm(shape, rng)
+            )
             after = [{site - 1} - {-1} for site in range(len(problem.inputs))]
         case Grid():
             problem = _gates(circuit_amplitude(shape, rng))
