@@ -14,6 +14,7 @@ from bench.workloads.lattice import Lattice
 from bench.workloads.lossy import Field
 from bench.workloads.problem import Problem, Scaled
 from bench.workloads.standard import Recipe
+from harrow.network import as_network
 
 from . import support
 from .support import assert_right, solve, strip, submit
@@ -191,3 +192,14 @@ def test_the_energy_of_a_complex_peps_takes_a_few_dozen_of_its_real_norms():
     assert (
         harrow.expectations(state, terms, threads=1, **options).stats.flops < 100 * norm.stats.flops
     )
+
+
+def test_a_plan_from_values_is_that_of_the_real_form():
+    problem = plain(WIDE)
+    network = as_network(problem.arrays, problem.inputs, problem.output)
+    plan, whole = harrow.plan(network), harrow.plan(network, whole_tensors=True)
+    assert (plan.form, whole.form) == ("real", "given")
+    assert "real numbers" in str(plan)
+    assert plan.flops < 0.3 * whole.flops
+    assert harrow.plan(network, optimize=plan).form == "real"
+    assert harrow.plan(network, optimize=plan.ssa_path).flops == pytest.approx(whole.flops, rel=0.5)

@@ -10,6 +10,7 @@ from bench.workloads.circuit import ISWAP, Grid
 from bench.workloads.lossy import Field, Wires
 from bench.workloads.problem import Cost, Problem, Scaled
 from bench.workloads.standard import Recipe
+from harrow.network import as_network
 
 from .support import CORES, assert_right, contract, for_each_seed, solve
 
@@ -177,3 +178,10 @@ def test_cancellation_that_neither_half_shows_is_not_missed():
         assert error < result.error_estimate
 
     for_each_seed(check, [8, 12], CORES)
+
+
+def test_a_plan_from_values_is_that_of_the_split_circuit():
+    problem = cz_circuit()
+    plan = harrow.plan(as_network(problem.arrays, problem.inputs, problem.output))
+    assert plan.form == "split"
+    assert len(plan.ssa_path) == len(problem.inputs) - 1

@@ -8,7 +8,7 @@ import bisect
 import json
 import os
 from collections.abc import Hashable, Iterable, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from tempfile import TemporaryFile
 from typing import IO, Any, Literal
 
@@ -30,7 +30,10 @@ class Plan:
     docs/planner.md describes each field.
     """
 
-    ssa_path: list[tuple[int, int]] = field(repr=False)  # Over the given tensors.
+    # "real" or "split" if the values let a cheaper network run. The figures are then that one's,
+    # `sliced_indices` is empty, and `ssa_path` is only a rough order.
+    form: Literal["given", "real", "split"]
+    ssa_path: list[tuple[int, int]] = field(repr=False)  # Always over the given tensors.
     sliced_indices: list[Hashable]
     slices: int
     flops: float  # A complex multiply-add is 8, and a real one 2.
@@ -126,21 +129,21 @@ def plan(
 
     `memory=None` sets no bound. `seconds` is the planner's budget; by default it follows the job.
     `real=True` says that all the tensors are real, which halves the memory. A network with
-    values shows that by itself.
+    values shows that by itself, and is planned in the form in which it would run.
     `objective="flops"` ranks orders by flops alone. `picture` names an SVG file to draw the plan
     in. The other options are `Client.submit`'s, and those of `harrow plan`, such as `threads` for
     each node, `disk_rate` and `search_threads`. Raises Refused if the network cannot fit.
     """
     check_keywords("plan", options, PLAN_OPTIONS)
     structure = as_structure(inputs, output, size_dict)
-    if size_dict is None:
-        arrays = as_network(inputs, None, output).arrays
-        options.setdefault("real", not any(np.iscomplex(array).any() for array in arrays))
     options |= {"nodes": nodes, "memory": memory, "objective": objective}
     options.setdefault("planning_seconds", seconds)
     options = engine_options(structure, optimize, options)
     with TemporaryFile() as source:
-        source.write(structure.to_json())
+        if size_dict is None:
+            replace(as_network(inputs, None, output), factors=[]).write(source)
+        else:
+            source.write(structure.to_json())
         report = _report("plan", source, options=options)
 
     labels = {name: label for label, name in structure.names.items()}

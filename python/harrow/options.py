@@ -22,8 +22,9 @@ _PLANNER_OPTIONS = {
     "seed",
     "sliced_indices",
     "verify",
+    "whole_tensors",
 }
-_JOB_OPTIONS = _PLANNER_OPTIONS | {"atol", "atol_exp2", "tolerance", "whole_tensors"}
+_JOB_OPTIONS = _PLANNER_OPTIONS | {"atol", "atol_exp2", "tolerance"}
 _MACHINE_OPTIONS = {"memory", "search_memory", "search_threads", "threads"}
 SUBMIT_OPTIONS = _JOB_OPTIONS | {"name", "owner", "priority", "reuse_plan"}
 RUN_OPTIONS = _JOB_OPTIONS | _MACHINE_OPTIONS
@@ -62,7 +63,9 @@ def engine_options(
     sliced = list(options.pop("sliced_indices", []))
     if hasattr(optimize, "search"):  # One of cotengra's optimizers.
         optimize = optimize.search(structure.inputs, structure.output, structure.sizes)
-    if hasattr(optimize, "sliced_indices"):  # Our own Plan.
+    if getattr(optimize, "form", "given") != "given":  # Its path would keep the job from that form.
+        optimize = None
+    elif hasattr(optimize, "sliced_indices"):  # Our own Plan.
         sliced += optimize.sliced_indices
         optimize = optimize.ssa_path
     elif is_tree(optimize):

@@ -161,12 +161,16 @@ void check_axis_counts(const Network& network) {
 
 }  // namespace
 
-Network read_structure(const Path& file) {
+bool holds_values(const Path& file) {
   if (!std::filesystem::is_regular_file(file)) throw Refused("there is no file {}", file.string());
   const File opened = File::open(file);
   std::string magic(std::min<Bytes>(2, opened.size()), '\0');
   opened.read(0, std::as_writable_bytes(std::span(magic)));
-  if (magic != "PK") return parse_network(read_file(file));
+  return magic == "PK";
+}
+
+Network read_structure(const Path& file) {
+  if (!holds_values(file)) return parse_network(read_file(file));
   Allowance allowance(NetworkLimits().memory);
   Archive archive(file, allowance);
   Network network = structure_in(archive, allowance);

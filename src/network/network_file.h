@@ -20,6 +20,9 @@ struct NetworkLimits {
   std::optional<Bytes> quota_bytes;    // Likewise, for this user.
 };
 
+// Whether it is an .npz file, and not the JSON alone. Throws Refused if there is no such file.
+bool holds_values(const Path& file);
+
 // The structure in an .npz file, or in a file that holds the JSON alone, which counts as complex.
 // Throws Refused.
 Network read_structure(const Path& file);

@@ -49,6 +49,7 @@ void add_plan(CLI::App& app, ExitCode& exit_code) {
   flags.add_option("--picture", plan.picture,
                    "Draw the tree and memory over time in this SVG file");
   add_verify(flags, plan.submission.accuracy);
+  add_whole_tensors(flags, plan.submission);
   add_plan_request(flags, plan.submission.plan);
   add_search(flags, plan.search);
   add_format(flags, plan.format);

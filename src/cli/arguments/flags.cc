@@ -59,6 +59,11 @@ void add_plan_request(CLI::App& flags, PlanRequest& request) {
       ->check(CLI::IsMember({"time", "flops"}));
 }
 
+void add_whole_tensors(CLI::App& flags, Submission& submission) {
+  flags.add_flag("--whole-tensors", submission.whole_tensors,
+                 "Split no tensor of low rank, and merge no ket with its bra");
+}
+
 void add_verify(CLI::App& flags, AccuracyGoal& goal) {
   flags.add_flag_callback(
       "--verify", [&goal] { goal.verify = true; },
@@ -77,8 +82,7 @@ void add_accuracy(CLI::App& flags, Submission& submission) {
       ->check(CLI::NonNegativeNumber);
   flags.add_option("--atol-exp2", goal.atol_exp2, "Multiply --atol by this power of two");
   add_verify(flags, goal);
-  flags.add_flag("--whole-tensors", submission.whole_tensors,
-                 "Split no tensor of low rank, and merge no ket with its bra");
+  add_whole_tensors(flags, submission);
 }
 
 void add_access(CLI::App& flags, ClusterAccess& access) {

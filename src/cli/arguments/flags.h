@@ -48,6 +48,7 @@ void add_output(CLI::App& flags, ResultOutput& output);
 void add_network(CLI::App& flags, Path& network, const char* help);
 void add_plan_request(CLI::App& flags, PlanRequest& request);
 void add_verify(CLI::App& flags, AccuracyGoal& goal);
+void add_whole_tensors(CLI::App& flags, Submission& submission);
 void add_accuracy(CLI::App& flags, Submission& submission);
 void add_access(CLI::App& flags, ClusterAccess& access);
 void add_rates(CLI::App& flags, PinnedRates& pinned);

@@ -97,7 +97,13 @@ ExitCode RunCommand::run() const {
 
 ExitCode PlanCommand::run() const {
   if (parent) exit_with(*parent);
-  Network structure = read_structure(network);
+  // The values decide in what form the job would run, and how it would be checked.
+  std::optional<ScratchFolder> scratch;
+  std::optional<Path> leaves;
+  if (holds_values(network) && !real) leaves = scratch.emplace(Path()).path() / "leaves";
+  Network structure = leaves
+                          ? unpack_network(network, *leaves, {.value_bytes = scratch->free_bytes()})
+                          : read_structure(network);
   if (real) structure.element = ElementType::kFloat64;
   ClusterProfile profile = described;
   profile.rates = completed(pinned.rates(), kNominalRates);
@@ -111,6 +117,7 @@ ExitCode PlanCommand::run() const {
   }
   Planning planning = planning_for(profile, search);
   planning.disks = disks;
+  if (scratch) planning.room_for_leaves = kLeafShareOfDisk * scratch->free_bytes();
   if (rates) {
     planning.profile_for = [&](Rank gang_size) {
       profile.rates = rates->of_gang(gang_size);
@@ -119,7 +126,7 @@ ExitCode PlanCommand::run() const {
     planning.rates_measured = rates->known();
   }
   const auto began = Clock::now();
-  const Plan plan = prepare_job(structure, std::nullopt, submission, planning);
+  const Plan plan = prepare_job(structure, leaves, submission, planning);
   const Seconds planning_time = Clock::now() - began;
   if (!picture.empty()) File::create(picture).write(0, bytes_of(draw_plan(plan, profile)));
   const PlanReport report{plan, structure, profile, planning_time, disks};

@@ -70,8 +70,33 @@ Bytes disk_need(const Plan& plan, Rank gang_size) {
   return checkpoint_disk_need(divide_up(plan.prediction.checkpoint_bytes, gang_size));
 }
 
+// A job may run as a cheaper network of the same value: see prepare_job().
+struct Form {
+  std::string_view key = "given";
+  std::string_view meaning;
+
+  bool is_given() const { return meaning.empty(); }
+};
+
+Form form_of(const Plan& plan, const Network& given) {
+  if (plan.complex_result != ComplexResult::kNone) {
+    return {"real", "each ket is merged with its bra, so the job runs in real numbers"};
+  }
+  if (plan.network.inputs.size() != given.inputs.size()) {
+    return {"split", "tensors of low rank are split in two"};
+  }
+  return {};
+}
+
+// Another form has other tensors, so its order would mean nothing to the user.
+SsaPath path_over(const Network& given, const Plan& plan) {
+  if (form_of(plan, given).is_given()) return plan.path;
+  return rough_plan(given, {}, {.objective = Objective::kFlops}).path;
+}
+
 std::vector<std::string> sliced_labels(const Plan& plan, const Network& network) {
   std::vector<std::string> labels;
+  if (!form_of(plan, network).is_given()) return labels;
   for (const Mode& mode : plan.program.sliced) {
     const std::string& label = network.labels[plan.program.origins[mode.id].index];
     if (std::ranges::count(labels, label) == 0) labels.push_back(label);
@@ -93,13 +118,17 @@ std::string time_and_nodes_text(const Plan& plan, Seconds planning_time) {
 
 std::string work_text(const Plan& plan, const Network& network) {
   const Prediction& predicted = plan.prediction;
-  const std::string slices =
-      plan.slices == 1 ? "1"
-                       : fmt::format("{}, for {:.3g} times the flops, over {}", plan.slices,
-                                     predicted.flops / predicted.unsliced_flops,
-                                     fmt::join(sliced_labels(plan, network), " "));
-  return line("tensors", fmt::format("{}; the largest in a slice has 2^{:.1f} elements, or {}",
-                                     network.inputs.size(), predicted.width,
+  const Form form = form_of(plan, network);
+  std::string slices = std::to_string(plan.slices);
+  if (plan.slices > 1) {
+    slices +=
+        fmt::format(", for {:.3g} times the flops", predicted.flops / predicted.unsliced_flops);
+    if (form.is_given())
+      slices += fmt::format(", over {}", fmt::join(sliced_labels(plan, network), " "));
+  }
+  return (form.is_given() ? "" : line("form", form.meaning)) +
+         line("tensors", fmt::format("{}; the largest in a slice has 2^{:.1f} elements, or {}",
+                                     plan.network.inputs.size(), predicted.width,
                                      format_bytes(std::exp2(predicted.width) *
                                                   size_of(plan.program.element)))) +
          line("flops", fmt::format("{:.3g}", predicted.flops)) + line("slices", slices) +
@@ -166,7 +195,8 @@ std::string PlanReport::json() const {
   const Prediction& predicted = plan.prediction;
   const MemoryBound bound = bound_memory(plan.program, plan.gang_size);
   const std::optional<std::string> warning = warning_of(*this);
-  return to_text({{"ssa_path", plan.path},
+  return to_text({{"form", form_of(plan, network).key},
+                  {"ssa_path", path_over(network, plan)},
                   {"sliced_indices", sliced_labels(plan, network)},
                   {"slices", plan.slices},
                   {"flops", predicted.flops},

@@ -10,7 +10,7 @@ namespace harrow {
 
 struct PlanReport {
   const Plan& plan;
-  const Network& network;  // With its labels.
+  const Network& network;  // As it was given, with its labels.
   const ClusterProfile& profile;
   Seconds planning_time;
   const std::optional<ClusterDisks>& disks;  // If they are known.
