@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/error.h"
+#include "plan/geometry.h"
 #include "plan/plan.h"
 #include "plan/testing/networks.h"
 #include "plan/tunables.h"
@@ -110,6 +111,16 @@ TEST(MakePlan, SlicesATorusAtOneSeamForNothing) {
   const Plan plan = make_plan(shuffled(torus), {.nodes = 1, .memory = 64 * MiB}, {});
   EXPECT_GT(plan.slices, 1);
   EXPECT_LT(plan.prediction.flops / 8, 1.1 * by_hand);
+}
+
+TEST(MakePlan, TheEndsOfAShortStripCostLessThanASweepOnNoMoreNodes) {
+  const Network network = peps_norm(Lattice::kSquare, 12, 24);
+  const ClusterProfile cluster{.nodes = 64, .memory = 128 * MiB};
+  const Plan by_rows = make_plan(network, cluster, {.path = path_in_given_order(network)});
+  const Plan plan = make_plan(shuffled(network), cluster, {});
+  EXPECT_TRUE(has_multiply(plan.program));
+  EXPECT_LT(plan.prediction.flops, 0.75 * by_rows.prediction.flops);
+  EXPECT_LE(plan.min_nodes, by_rows.min_nodes + 1);
 }
 
 void expect_to_cost_about(const Plan& norm, const Plan& plan) {

@@ -199,8 +199,15 @@ class Search {
   // A multiply can trade memory for time: by copies of its result, and by the size of its window.
   bool try_multiplies(Limits limits) {
     if (hurried()) return false;
-    bool improved = try_program(build(limits), limits);
-    if (!limits.multiplies_matter || gang_size_ == 1 || hurried()) return improved;
+    if (!limits.multiplies_matter || gang_size_ == 1) return try_program(build(limits), limits);
+    bool improved = false;
+    if (!best_) {  // If the thinnest window does not fit, no other will.
+      Limits leanest = limits;
+      leanest.window = kLeastWindowBlocks * limits.block;
+      improved = try_program(build(leanest), leanest);
+      if (!best_ || hurried()) return improved;
+    }
+    improved |= try_program(build(limits), limits);
     improved |= try_thinner_windows(limits);
     const double most_spare =
         std::min(spare_elements(problem_, gang_size_), problem_.widest * std::cbrt(gang_size_));
