@@ -25,8 +25,7 @@ Coordinator::Coordinator(const Claim& claim, CoordinatorSettings settings, Secon
       demand_(claim.entry.demand),
       write_due_(now + kCommitInterval),
       formed_at_(now),
-      heard_another_at_(now) {
-  for (const NodeRef& node : demand_.shunned) shunned_.add(node, now);
+      faults_(claim, settings_.self, settings_.cluster_size, now) {
   for (const std::uint32_t run : progress_.further_runs) add_tasks(run, claim.done);
   for (const auto& [begin, end] : claim.done.runs) {
     for (auto run = begin / shape_.ranges(); run * shape_.ranges() < end; ++run) {
@@ -80,7 +79,7 @@ void Coordinator::on_tick(Seconds now) {
   drop_members_that_cannot_save();
   for (auto& [epoch, gang] : gangs_) speeds_.measure(gang, now);
   ticked_at_ = now;
-  if (shunned_.expire(now) || now >= write_due_ || now >= staffing_due_) {
+  if (faults_.expire_backoffs(now) || now >= write_due_ || now >= staffing_due_) {
     staffing_due_ = now + kCommitInterval;
     staff();
   }
@@ -128,9 +127,10 @@ Snapshot Coordinator::snapshot() {
       std::max(progress_.fraction_done, 1 - progress_.work_left / shape_.work_of_runs());
   // A job that may at once get a node in place of a shunned one is not held up yet.
   const bool short_of_nodes =
-      !demand_.shunned.empty() && (now_ >= form_not_before_ || loan_.paused);
+      !demand_.shunned.empty() && (!faults_.expects_replacement(now_) || loan_.paused);
   const bool held_up = !end_ && gangs_.empty() && (short_of_nodes || resting());
-  progress_.trouble = held_up ? last_trouble_ : "";
+  progress_.trouble = held_up ? faults_.last_trouble() : "";
+  progress_.spins = faults_.spins();
   Snapshot snapshot{.progress = progress_, .demand = demand_, .end = end_};
   for (const auto& [epoch, gang] : gangs_) {
     if (gang.has_task()) snapshot.gangs.push_back(status_of(gang));

@@ -11,13 +11,13 @@
 //   staffing.cc     forming, growing and retiring gangs
 //   rebalancing.cc  slow members
 //   duplicates.cc   gangs that lag at the end
-//   recovery.cc     failures
+//   recovery.cc     noticing failures, and doing what fault_policy.h decides
 // shell/ runs it on a node.
 #pragma once
 
-#include "schedule/coordinator/blame.h"
 #include "schedule/coordinator/checkpoint_policy.h"
 #include "schedule/coordinator/dealing.h"
+#include "schedule/coordinator/fault_policy.h"
 #include "schedule/coordinator/job_book.h"
 #include "schedule/coordinator/speeds.h"
 
@@ -140,13 +140,10 @@ class Coordinator {
   void drop_crawling_member(Gang& gang, Seat& seat);
   void open_inquiry(Gang& gang);
   void close_inquiry(Epoch epoch);
-  void act_on(const Finding& finding, const Gang& gang);
   void give_up_checkpoint(const Manifest& manifest);
-  void rest_if_all_fail(const NodeRef& troubled);
+  void resign();
   void note_work_saved();
-  bool resting() const { return now_ < rest_until_; }
-  void shun(const NodeRef& node);
-  void resign_if_cut_off(const std::vector<NodeRef>& lost);
+  bool resting() const { return faults_.resting(now_); }
 
   const JobId job_;
   const Epoch epoch_;
@@ -186,23 +183,8 @@ class Coordinator {
   bool writing_ = false;
 
   // Failures.
-  ShunList shunned_;
-  Seconds form_not_before_{};
-  std::string last_trouble_;             // Why nodes that are alive were shunned.
+  FaultPolicy faults_;
   std::set<std::uint64_t> interrupted_;  // Tasks that have not advanced since a failure.
-  LinkRecord bad_links_;
-  std::map<CheckpointId, unsigned> failed_restores_;
-  std::map<CheckpointId, std::set<NodeId>> failed_readers_;
-  std::map<std::uint64_t, unsigned> deterministic_failures_;  // By task.
-  unsigned unexplained_failures_ = 0;                         // Since work was last saved.
-  std::set<NodeId> troubled_;  // Likewise: nodes that failed with troubles of their own,
-  unsigned rests_ = 0;         // and how often the job has paused for that.
-  Seconds rest_until_{};
-  std::set<NodeId> crawlers_;                    // Members whose disks have crawled lately,
-  Seconds crawled_at_{};                         // and when the last one did.
-  Seconds heard_another_at_;                     // Of the last report from another node,
-  std::set<NodeId> unheard_;                     // and the members lost since.
-  std::optional<Seconds> losing_members_since_;  // Unless a gang has advanced since.
 };
 
 }  // namespace harrow::schedule

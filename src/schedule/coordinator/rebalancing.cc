@@ -14,7 +14,7 @@ namespace harrow::schedule {
 // the nodes beyond a gang's size are left out.
 void Coordinator::sort_by_fitness(std::vector<Borrowed>& nodes) const {
   std::ranges::stable_sort(nodes, {}, [&](const Borrowed& one) {
-    return std::tuple(shunned_.suspects(one.node), speeds_.slowness(one.node),
+    return std::tuple(faults_.shunned().suspects(one.node), speeds_.slowness(one.node),
                       !has_even_room(shape_, one.memory_cap, shape_.gang_size));
   });
 }

@@ -14,12 +14,6 @@
 namespace harrow::schedule {
 namespace {
 
-// Adds a node, and returns whether there are now too many for the fault to be theirs.
-bool too_many_with(std::set<NodeId>& nodes, const NodeRef& node) {
-  nodes.insert(node.id);
-  return nodes.size() > kFaultyNodes;
-}
-
 // Many late members point at the coordinator or its link, and one at that member.
 void log_silence(const JobId& job, const Gang& gang, Seconds now) {
   const Seat& lost = *std::ranges::find_if(gang.seats, &Seat::lost);
@@ -62,7 +56,7 @@ void Coordinator::check_gangs() {
     check_members(gang);
     // The members of a stalled gang, or of one with a silent member, have nothing more to tell.
     const bool has_lost = std::ranges::any_of(gang.seats, &Seat::lost);
-    if (has_lost || gang.stalled(backed_off(kStallLimit, unexplained_failures_)) ||
+    if (has_lost || gang.stalled(faults_.stall_limit()) ||
         (gang.broken_at && now_ - *gang.broken_at >= kInquiryTime)) {
       failed.push_back(epoch);
     }
@@ -95,15 +89,12 @@ void Coordinator::mark_lost_loans() {
   for (const Epoch epoch : failed) close_inquiry(epoch);
 }
 
-// A slow disk is a fault only if other nodes do better. So this stops when too many crawl, and a
-// member that the job may be unable to do without is dropped only once.
 void Coordinator::drop_crawling_member(Gang& gang, Seat& seat) {
-  if (now_ - std::exchange(crawled_at_, now_) > kGrudgeTime) crawlers_.clear();
-  const bool repeat = crawlers_.contains(seat.member.node.id);
   std::vector<Borrowed> others = gang.members();
   std::erase(others, seat.member);
   const bool needed = gang.size() > 1 && !Muster(shape_, others).holds_job();
-  if (too_many_with(crawlers_, seat.member.node) || (repeat && needed) || gang.broken_at) return;
+  if (!faults_.should_drop_for_slow_disk(seat.member.node.id, needed, now_)) return;
+  if (gang.broken_at) return;
   seat.failure = Failure{Failure::Kind::kOwn, "its disk is too slow"};
   close_inquiry(gang.epoch);
 }
@@ -120,7 +111,7 @@ void Coordinator::open_inquiry(Gang& gang) {
 void Coordinator::close_inquiry(Epoch epoch) {
   if (!gangs_.contains(epoch)) return;
   const Gang gang = gangs_.at(epoch);
-  const Finding finding = examine(gang, settings_.self.id, bad_links_);
+  const Finding finding = faults_.find_cause(gang);
   counters.gangs_broken += 1;
   spdlog::warn("job {}: gang {} of {} nodes broke at step {}: {}", job_, epoch, gang.size(),
                gang.step, finding.message);
@@ -130,52 +121,12 @@ void Coordinator::close_inquiry(Epoch epoch) {
   disband(epoch);
   const bool cut_short = gang.has_task() && !gang.duplicate;
   if (cut_short && interrupted_.insert(gang.assignment.task).second) ++progress_.recoveries;
-  for (const NodeRef& culprit : finding.culprits) shun(culprit);
-  act_on(finding, gang);
+  const Remedy remedy = faults_.respond_to(finding, gang, gangs_.size(), now_);
+  if (remedy == Remedy::kGiveUpCheckpoint) give_up_checkpoint(*gang.assignment.resume_from);
+  if (remedy == Remedy::kResign) resign();
+  if (remedy == Remedy::kFailJob) end_job(JobState::kFailed, finding.message, std::nullopt);
   write_within({});
   staff();
-}
-
-void Coordinator::act_on(const Finding& finding, const Gang& gang) {
-  const Assignment& assignment = gang.assignment;
-  const std::optional<Manifest>& checkpoint = assignment.resume_from;
-  switch (finding.cause) {
-    case Finding::Cause::kSpinning:
-      // A thread that spins cannot be ended, so each further try could cost the cluster a gang.
-      progress_.spins += finding.culprits.size();
-      if (progress_.spins <= kFaultyNodes) return;
-      return end_job(JobState::kFailed, finding.message, std::nullopt);
-    case Finding::Cause::kDeterministic:
-      if (++deterministic_failures_[assignment.task] < kAttempts) return;
-      return end_job(JobState::kFailed, finding.message, std::nullopt);
-    case Finding::Cause::kLostMembers:
-      return resign_if_cut_off(finding.culprits);
-    case Finding::Cause::kOwnTrouble:
-      rest_if_all_fail(finding.culprits.front());
-      [[fallthrough]];
-    case Finding::Cause::kCutLinks:
-      unexplained_failures_ = 0;
-      last_trouble_ = finding.message;
-      return;
-    case Finding::Cause::kCheckpoint:
-      if (checkpoint && ++failed_restores_[checkpoint->id] >= kAttempts) {
-        give_up_checkpoint(*checkpoint);
-      }
-      return;
-    case Finding::Cause::kRestore:
-      // Readers are left out one by one, until more have failed than could be at fault themselves.
-      last_trouble_ = finding.message;
-      if (checkpoint && too_many_with(failed_readers_[checkpoint->id], finding.culprits.front())) {
-        give_up_checkpoint(*checkpoint);
-      }
-      return;
-    case Finding::Cause::kUnknown:
-      // Forming the next gang shows a link that is cut outright. Any other fault is found by
-      // leaving out each member in turn.
-      if (++unexplained_failures_ <= kAttempts) return;
-      last_trouble_ = finding.message;
-      return shun(gang.seats[unexplained_failures_ % gang.size()].member.node);
-  }
 }
 
 void Coordinator::give_up_checkpoint(const Manifest& manifest) {
@@ -183,37 +134,12 @@ void Coordinator::give_up_checkpoint(const Manifest& manifest) {
   if (kept && kept->id == manifest.id) book_.drop_checkpoint(manifest.slot);
 }
 
-// When node after node fails, the want is the cluster's: of disk, usually. Trying all the others
-// would only keep them from the jobs whose end will make room.
-void Coordinator::rest_if_all_fail(const NodeRef& troubled) {
-  if (!too_many_with(troubled_, troubled) || resting()) return;
-  rest_until_ = now_ + backed_off(kRestTime, rests_++);
-}
-
 void Coordinator::note_work_saved() {
   if (wall_time() - progress_.breaks.last_at >= kSteadyTime) progress_.breaks = {};
-  unexplained_failures_ = 0;
-  troubled_.clear();
-  rests_ = 0;
-  rest_until_ = {};
+  faults_.note_work_saved();
 }
 
-void Coordinator::shun(const NodeRef& node) {
-  shunned_.add(node, now_);
-  form_not_before_ = now_ + kReplacementWait;
-}
-
-// From here, being cut off from the other nodes looks like their failing one after another.
-// It is plain once too many are lost and no other node is heard. If they are heard but cannot hear
-// us, only time tells.
-void Coordinator::resign_if_cut_off(const std::vector<NodeRef>& lost) {
-  bool too_many = false;
-  for (const NodeRef& node : lost) too_many = too_many_with(unheard_, node);
-  const bool hears_nobody =
-      too_many && now_ - heard_another_at_ >= patient(kCallTimeout, settings_.cluster_size);
-  if (!losing_members_since_) losing_members_since_ = now_;
-  const bool gets_nowhere = now_ - *losing_members_since_ >= kResignAfter && gangs_.empty();
-  if (!hears_nobody && !gets_nowhere) return;
+void Coordinator::resign() {
   spdlog::warn("job {}: its coordinator keeps losing members, and asks to be moved", job_);
   demand_.resigned_placement = loan_.placement;
   std::erase(demand_.resigned, settings_.self);

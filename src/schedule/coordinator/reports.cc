@@ -38,10 +38,7 @@ Order Coordinator::on_report(const Report& report, Seconds now) {
   for (const Rank peer : report.heard) {
     if (peer < gang.size()) gang.seats[peer].heard_by_peer_at = now;
   }
-  if (seat.member.node != settings_.self) {
-    heard_another_at_ = now;
-    unheard_.clear();
-  }
+  faults_.note_report(seat.member.node, now);
   seat.waiting = report.waiting;
   seat.waits = report.waits;
   seat.headway = report.headway;
@@ -70,8 +67,7 @@ void Coordinator::note_step(Gang& gang, std::uint64_t step) {
   if (step <= gang.step) return;
   step = std::min(step, gang.last_step);
   gang.steps_worked += step - std::exchange(gang.step, step);
-  losing_members_since_.reset();
-  last_trouble_.clear();
+  faults_.note_step_done();
   if (!gang.duplicate && interrupted_.erase(gang.assignment.task) > 0) {
     gang.resumed_time = wall_time();
     spdlog::info("job {}: gang {} has resumed from step {}", job_, gang.epoch, gang.first_step);

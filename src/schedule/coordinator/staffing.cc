@@ -15,10 +15,10 @@ void Coordinator::staff() {
   const std::vector<Borrowed> idle = idle_nodes();
   std::span<const Borrowed> left = idle;
   // The allocator drops a shunned node and lends its replacement in one step.
-  const bool awaiting_replacement =
-      now_ < form_not_before_ && std::ranges::any_of(loan_.nodes, [&](const Borrowed& borrowed) {
-        return shunned_.contains(borrowed.node);
-      });
+  const bool awaiting_replacement = faults_.expects_replacement(now_) &&
+                                    std::ranges::any_of(loan_.nodes, [&](const Borrowed& borrowed) {
+                                      return faults_.shunned().contains(borrowed.node);
+                                    });
   while (!awaiting_replacement && has_work_to_give()) {
     const std::size_t size = gang_from(shape_, left, shape_.gang_size);
     if (size == 0) break;
@@ -30,7 +30,7 @@ void Coordinator::staff() {
     assign(form_gang(left.first(1)));
   }
   mark_retiring(left.first(std::ranges::count_if(
-      left, [&](const Borrowed& one) { return !shunned_.suspects(one.node); })));
+      left, [&](const Borrowed& one) { return !faults_.shunned().suspects(one.node); })));
   update_demand();
 }
 
@@ -112,7 +112,7 @@ void Coordinator::drop_members_that_cannot_save() {
     if (dropped == 0) continue;
     Muster left(shape_);
     for (const Borrowed& one : idle_nodes()) {
-      if (!shunned_.suspects(one.node)) left.add(one.memory_cap);
+      if (!faults_.shunned().suspects(one.node)) left.add(one.memory_cap);
     }
     for (const Seat& seat : gang.seats) {
       if (!seat.cannot_save && !is_recalled(seat.member.node)) left.add(seat.member.memory_cap);
@@ -129,7 +129,7 @@ void Coordinator::drop_members_that_cannot_save() {
 // None if so many lack room that others would too, or if more would be redone than is left to do.
 std::size_t Coordinator::members_worth_dropping(const Gang& gang) const {
   const std::size_t count = std::ranges::count_if(gang.seats, &Seat::cannot_save);
-  if (count == 0 || troubled_.size() + count > kFaultyNodes) return 0;
+  if (count == 0 || !faults_.could_blame(count)) return 0;
   if (!gang.has_task() || gang.broken_at) return 0;
   const std::uint64_t unsaved = gang.step - std::min(gang.step, saved_step(gang.assignment.task));
   return unsaved < gang.last_step - gang.step ? count : 0;
@@ -168,7 +168,7 @@ void Coordinator::update_demand() {
   next.in_use = nodes_in_use();
   next.started = progress_.started_at.has_value();
   next.resting = resting() && gangs_.empty();
-  next.shunned = shunned_.nodes();
+  next.shunned = faults_.shunned().nodes();
   if (!loan_.recalled.empty()) next.loan_number = loan_.number;
 
   const double done =
@@ -214,7 +214,7 @@ std::vector<Borrowed> Coordinator::idle_nodes() const {
   }
   std::vector<Borrowed> idle;
   std::ranges::copy_if(loan_.nodes, std::back_inserter(idle), [&](const Borrowed& borrowed) {
-    return !busy.contains(borrowed.node.id.value) && !shunned_.contains(borrowed.node);
+    return !busy.contains(borrowed.node.id.value) && !faults_.shunned().contains(borrowed.node);
   });
   sort_by_fitness(idle);
   return idle;

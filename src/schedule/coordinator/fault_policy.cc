@@ -1,0 +1,128 @@
+#include "schedule/coordinator/fault_policy.h"
+
+#include "schedule/patience.h"
+#include "schedule/tunables.h"
+
+namespace harrow::schedule {
+namespace {
+
+// Adds a node, and returns whether there are now too many for the fault to be theirs.
+bool too_many_with(std::set<NodeId>& nodes, const NodeId& node) {
+  nodes.insert(node);
+  return nodes.size() > kFaultyNodes;
+}
+
+Remedy regroup_or(Remedy drastic, bool is_due) {
+  return is_due ? drastic : Remedy::kOnlyRegroup;
+}
+
+}  // namespace
+
+FaultPolicy::FaultPolicy(const Claim& claim, NodeRef self, std::size_t cluster_size, Seconds now)
+    : self_(std::move(self)),
+      cluster_size_(cluster_size),
+      spins_(claim.progress.spins),
+      heard_another_at_(now) {
+  for (const NodeRef& node : claim.entry.demand.shunned) shunned_.add(node, now);
+}
+
+Remedy FaultPolicy::respond_to(const Finding& finding, const Gang& broken, std::size_t gangs_left,
+                               Seconds now) {
+  for (const NodeRef& culprit : finding.culprits) shun(culprit, now);
+  const std::optional<Manifest>& checkpoint = broken.assignment.resume_from;
+  switch (finding.cause) {
+    case Finding::Cause::kSpinning:
+      // A thread that spins cannot be ended, so each further try could cost the cluster a gang.
+      spins_ += finding.culprits.size();
+      return regroup_or(Remedy::kFailJob, spins_ > kFaultyNodes);
+    case Finding::Cause::kDeterministic:
+      return regroup_or(Remedy::kFailJob,
+                        ++deterministic_failures_[broken.assignment.task] >= kAttempts);
+    case Finding::Cause::kLostMembers:
+      return regroup_or(Remedy::kResign, seems_cut_off(finding.culprits, gangs_left, now));
+    case Finding::Cause::kOwnTrouble:
+      rest_if_all_fail(finding.culprits.front(), now);
+      [[fallthrough]];
+    case Finding::Cause::kCutLinks:
+      unexplained_failures_ = 0;
+      last_trouble_ = finding.message;
+      break;
+    case Finding::Cause::kCheckpoint:
+      return regroup_or(Remedy::kGiveUpCheckpoint,
+                        checkpoint && ++failed_restores_[checkpoint->id] >= kAttempts);
+    case Finding::Cause::kRestore:
+      last_trouble_ = finding.message;
+      return regroup_or(Remedy::kGiveUpCheckpoint,
+                        checkpoint && too_many_with(failed_readers_[checkpoint->id],
+                                                    finding.culprits.front().id));
+    case Finding::Cause::kUnknown:
+      // Forming the next gang shows a link that is cut outright. Any other fault is found by
+      // leaving out each member in turn.
+      if (++unexplained_failures_ <= kAttempts) break;
+      last_trouble_ = finding.message;
+      shun(broken.seats[unexplained_failures_ % broken.size()].member.node, now);
+  }
+  return Remedy::kOnlyRegroup;
+}
+
+// A slow disk is a fault only if other nodes do better. So this stops when too many are slow, and a
+// member that the job may be unable to do without is dropped only once.
+bool FaultPolicy::should_drop_for_slow_disk(const NodeId& member, bool needed, Seconds now) {
+  if (now - std::exchange(slow_disk_at_, now) > kGrudgeTime) slow_disks_.clear();
+  const bool repeat = slow_disks_.contains(member);
+  return !too_many_with(slow_disks_, member) && !(repeat && needed);
+}
+
+void FaultPolicy::note_report(const NodeRef& from, Seconds now) {
+  if (from == self_) return;
+  heard_another_at_ = now;
+  lost_since_heard_.clear();
+}
+
+void FaultPolicy::note_step_done() {
+  losing_members_since_.reset();
+  last_trouble_.clear();
+}
+
+void FaultPolicy::note_work_saved() {
+  unexplained_failures_ = 0;
+  troubled_.clear();
+  rests_ = 0;
+  rest_until_ = {};
+}
+
+bool FaultPolicy::could_blame(std::size_t more_nodes) const {
+  return troubled_.size() + more_nodes <= kFaultyNodes;
+}
+
+Seconds FaultPolicy::stall_limit() const {
+  return backed_off(kStallLimit, unexplained_failures_);
+}
+
+void FaultPolicy::shun(const NodeRef& node, Seconds now) {
+  shunned_.add(node, now);
+  replacement_due_ = now + kReplacementWait;
+}
+
+// When node after node fails, the whole cluster lacks something, usually disk space. Trying all the
+// other nodes would only keep them from the jobs whose end will make room.
+void FaultPolicy::rest_if_all_fail(const NodeRef& troubled, Seconds now) {
+  if (!too_many_with(troubled_, troubled.id) || resting(now)) return;
+  rest_until_ = now + backed_off(kRestTime, rests_++);
+}
+
+// To a coordinator that is cut off, the other nodes seem to fail one after another. That is plain
+// once too many are lost and no other node is heard. If it hears them but they cannot hear it, the
+// only sign is that no gang advances for a long time.
+bool FaultPolicy::seems_cut_off(const std::vector<NodeRef>& lost, std::size_t gangs_left,
+                                Seconds now) {
+  bool too_many = false;
+  for (const NodeRef& node : lost) too_many = too_many_with(lost_since_heard_, node.id);
+  const bool hears_nobody =
+      too_many && now - heard_another_at_ >= patient(kCallTimeout, cluster_size_);
+  if (!losing_members_since_) losing_members_since_ = now;
+  const bool gets_nowhere = now - *losing_members_since_ >= kResignAfter && gangs_left == 0;
+  return hears_nobody || gets_nowhere;
+}
+
+}  // namespace harrow::schedule
