@@ -7,18 +7,10 @@
 #include "wire/tunables.h"
 
 namespace harrow::wire {
-namespace {
-
-CURLcode apply_trust(CURL*, void* context, void* trust) {
-  static_cast<const Trust*>(trust)->apply_to(static_cast<ssl_ctx_st*>(context));
-  return CURLE_OK;
-}
-
-}  // namespace
 
 CurlTransfer::CurlTransfer(const HttpClientOptions& options, HttpCall call)
-    : call_(std::move(call)) {
-  if (!handle_) throw Unavailable("libcurl cannot start a request");
+    : call_(std::move(call)),
+      request_(options.source_ip, [this](std::string_view bytes) { return receive(bytes); }) {
   set_connection(options);
   if (options.trust) set_tls(*options.trust);
   set_headers(options);
@@ -29,25 +21,22 @@ void CurlTransfer::set_connection(const HttpClientOptions& options) {
   // Beyond a year is the same as never, and zero would mean never too.
   const long timeout_ms = std::clamp(call_.timeout.count(), 1e-3, 3e7) * 1000;
   const char* scheme = options.trust ? "https" : "http";
-  set(CURLOPT_URL, fmt::format("{}://{}{}", scheme, call_.to.text(), call_.target).c_str());
-  set(CURLOPT_PATH_AS_IS, 1L);
-  set(CURLOPT_PROXY, "");
-  set(CURLOPT_NOSIGNAL, 1L);
-  set(CURLOPT_TIMEOUT_MS, timeout_ms);
-  set(CURLOPT_MAXAGE_CONN, static_cast<long>(kReuseLimit.count()));
-  set(CURLOPT_OPENSOCKETFUNCTION, on_open);
-  set(CURLOPT_OPENSOCKETDATA, this);
-  if (!options.source_ip.empty()) set(CURLOPT_INTERFACE, ("host!" + options.source_ip).c_str());
+  request_.set(CURLOPT_URL,
+               fmt::format("{}://{}{}", scheme, call_.to.text(), call_.target).c_str());
+  request_.set(CURLOPT_PATH_AS_IS, 1L);
+  request_.set(CURLOPT_TIMEOUT_MS, timeout_ms);
+  request_.set(CURLOPT_MAXAGE_CONN, static_cast<long>(kReuseLimit.count()));
+  request_.set(CURLOPT_OPENSOCKETFUNCTION, on_open);
+  request_.set(CURLOPT_OPENSOCKETDATA, this);
 }
 
 void CurlTransfer::set_tls(const Trust& trust) {
-  set(CURLOPT_SSLVERSION, CURL_SSLVERSION_TLSv1_3);
-  set(CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
-  set(CURLOPT_SSL_SESSIONID_CACHE, 0L);
-  set(CURLOPT_CAINFO, nullptr);
-  set(CURLOPT_CAPATH, nullptr);
-  set(CURLOPT_SSL_CTX_FUNCTION, apply_trust);
-  set(CURLOPT_SSL_CTX_DATA, &trust);
+  request_.set(CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_3});
+  request_.set(CURLOPT_SSL_SESSIONID_CACHE, 0L);
+  request_.use_tls([&trust](ssl_ctx_st* context) {
+    trust.apply_to(context);
+    return true;
+  });
 }
 
 void CurlTransfer::set_headers(const HttpClientOptions& options) {
@@ -57,36 +46,28 @@ void CurlTransfer::set_headers(const HttpClientOptions& options) {
   if (const auto& range = call_.range) {
     headers["range"] = fmt::format("bytes={}-{}", range->offset, range->offset + range->size - 1);
   }
-  // These two only remove libcurl's own.
-  curl_slist* list = curl_slist_append(curl_slist_append(nullptr, "Expect:"), "Accept:");
-  for (const auto& [name, value] : headers) {
-    list = curl_slist_append(list, fmt::format("{}: {}", name, value).c_str());
-  }
-  headers_.reset(list);
-  set(CURLOPT_HTTPHEADER, list);
+  request_.set_headers(headers);
 }
 
 void CurlTransfer::set_bodies() {
   if (call_.source) {
-    set(CURLOPT_UPLOAD, 1L);
-    set(CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(call_.source->size));
-    set(CURLOPT_UPLOAD_BUFFERSIZE, static_cast<long>(kTransferBuffer));
-    set(CURLOPT_READFUNCTION, on_read);
-    set(CURLOPT_READDATA, this);
-    set(CURLOPT_SEEKFUNCTION, on_seek);
-    set(CURLOPT_SEEKDATA, this);
+    request_.set(CURLOPT_UPLOAD, 1L);
+    request_.set(CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(call_.source->size));
+    request_.set(CURLOPT_UPLOAD_BUFFERSIZE, static_cast<long>(kTransferBuffer));
+    request_.set(CURLOPT_READFUNCTION, on_read);
+    request_.set(CURLOPT_READDATA, this);
+    request_.set(CURLOPT_SEEKFUNCTION, on_seek);
+    request_.set(CURLOPT_SEEKDATA, this);
     // Its bytes in flight must be limited, and libcurl shows only the socket of a new connection.
     const long is_bulk = call_.source->size > kFirstSendWindow && !call_.to.is_loopback();
-    set(CURLOPT_FRESH_CONNECT, is_bulk);
-    set(CURLOPT_FORBID_REUSE, is_bulk);
+    request_.set(CURLOPT_FRESH_CONNECT, is_bulk);
+    request_.set(CURLOPT_FORBID_REUSE, is_bulk);
   } else if (call_.method != "GET") {
-    set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(call_.body.size()));
-    set(CURLOPT_POSTFIELDS, call_.body.data());
+    request_.set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(call_.body.size()));
+    request_.set(CURLOPT_POSTFIELDS, call_.body.data());
   }
-  set(CURLOPT_CUSTOMREQUEST, call_.method.c_str());
-  if (call_.sink) set(CURLOPT_BUFFERSIZE, static_cast<long>(kTransferBuffer));
-  set(CURLOPT_WRITEFUNCTION, on_write);
-  set(CURLOPT_WRITEDATA, this);
+  request_.set(CURLOPT_CUSTOMREQUEST, call_.method.c_str());
+  if (call_.sink) request_.set(CURLOPT_BUFFERSIZE, static_cast<long>(kTransferBuffer));
 }
 
 void CurlTransfer::limit_bytes_in_flight() {
@@ -94,17 +75,10 @@ void CurlTransfer::limit_bytes_in_flight() {
   if (opened_ >= 0) limiter_.emplace(std::vector{opened_}, kLargestHttpSendWindow);
 }
 
-int CurlTransfer::status() const {
-  long status = 0;
-  curl_easy_getinfo(handle(), CURLINFO_RESPONSE_CODE, &status);
-  return status;
-}
-
 HttpResult CurlTransfer::finish(CURLcode code) {
-  result_.status = status();
-  long system_error = 0;
-  curl_easy_getinfo(handle_.get(), CURLINFO_OS_ERRNO, &system_error);
-  if (code == CURLE_COULDNT_CONNECT && system_error == ECONNREFUSED) {
+  result_.status = request_.status();
+  if (const std::exception_ptr failure = request_.take_failure()) result_.failure = failure;
+  if (request_.was_refused(code)) {
     result_.failure = std::make_exception_ptr(
         ConnectionRefused("no answer from {}: nothing listens there", call_.to.text()));
   }
@@ -151,29 +125,21 @@ int CurlTransfer::on_seek(void* self, curl_off_t offset, int origin) {
   return CURL_SEEKFUNC_OK;
 }
 
-std::size_t CurlTransfer::on_write(char* from, std::size_t, std::size_t size, void* self) {
-  CurlTransfer& transfer = *static_cast<CurlTransfer*>(self);
-  try {
-    transfer.receive({from, size});
-  } catch (...) {
-    transfer.result_.failure = std::current_exception();
-    return CURL_WRITEFUNC_ERROR;
-  }
-  transfer.received_ += size;
-  transfer.last_progress_ = Clock::now();
-  return size;
-}
-
-void CurlTransfer::receive(std::string_view bytes) {
-  if (call_.range && status() == 200) {
+bool CurlTransfer::receive(std::string_view bytes) {
+  if (call_.range && request_.status() == 200) {
     throw Unavailable("{} sent a whole file instead of a range", call_.to.text());
   }
-  if (call_.sink && status() / 100 == 2) return call_.sink(std::as_bytes(std::span(bytes)));
-  if (result_.body.size() + bytes.size() > call_.reply_limit) {
+  if (call_.sink && request_.status() / 100 == 2) {
+    call_.sink(std::as_bytes(std::span(bytes)));
+  } else if (result_.body.size() + bytes.size() <= call_.reply_limit) {
+    result_.body += bytes;
+  } else {
     throw Unavailable("the reply from {} is longer than {}", call_.to.text(),
                       format_bytes(call_.reply_limit));
   }
-  result_.body += bytes;
+  received_ += bytes.size();
+  last_progress_ = Clock::now();
+  return true;
 }
 
 }  // namespace harrow::wire

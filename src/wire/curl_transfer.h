@@ -1,8 +1,7 @@
-// One request as a libcurl handle.
+// One HttpCall on its way: its options for libcurl, its two bodies, and what became of it.
 #pragma once
 
-#include <curl/curl.h>
-
+#include "wire/curl.h"
 #include "wire/http_client.h"
 #include "wire/pacing/send_limiter.h"
 
@@ -15,7 +14,7 @@ class CurlTransfer {
   CurlTransfer(const CurlTransfer&) = delete;
   CurlTransfer& operator=(const CurlTransfer&) = delete;
 
-  CURL* handle() const { return handle_.get(); }
+  CurlRequest& request() { return request_; }
   Seconds silence() const { return Clock::now() - last_progress_; }
   Seconds behind(double rate) const {
     return Clock::now() - began_ - Seconds((sent_ + received_) / rate);
@@ -23,23 +22,16 @@ class CurlTransfer {
   HttpResult finish(CURLcode code);
 
  private:
-  template <typename Value>
-  void set(CURLoption option, Value value) {
-    curl_easy_setopt(handle(), option, value);
-  }
-
   void set_connection(const HttpClientOptions& options);
   void set_tls(const Trust& trust);
   void set_headers(const HttpClientOptions& options);
   void set_bodies();
   void limit_bytes_in_flight();
-  int status() const;
 
   static curl_socket_t on_open(void* self, curlsocktype, curl_sockaddr* address);
   static std::size_t on_read(char* into, std::size_t, std::size_t room, void* self);
   static int on_seek(void* self, curl_off_t offset, int origin);
-  static std::size_t on_write(char* from, std::size_t, std::size_t size, void* self);
-  void receive(std::string_view bytes);
+  bool receive(std::string_view bytes);
 
   HttpCall call_;
   HttpResult result_;
@@ -49,8 +41,7 @@ class CurlTransfer {
   Bytes received_ = 0;
   const Clock::time_point began_ = Clock::now();
   Clock::time_point last_progress_ = began_;
-  std::unique_ptr<curl_slist, void (*)(curl_slist*)> headers_{nullptr, curl_slist_free_all};
-  std::unique_ptr<CURL, void (*)(CURL*)> handle_{curl_easy_init(), curl_easy_cleanup};
+  CurlRequest request_;
 };
 
 }  // namespace harrow::wire

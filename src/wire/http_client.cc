@@ -3,9 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cctype>
-#include <cmath>
 #include <deque>
-#include <mutex>
 
 #include "wire/curl_transfer.h"
 #include "wire/tunables.h"
@@ -14,9 +12,6 @@ namespace harrow {
 namespace {
 
 constexpr Seconds kLongWait{3600};
-
-// libcurl's "multi" handle: it drives requests, and keeps their connections afterwards.
-using ConnectionSet = std::unique_ptr<CURLM, CURLMcode (*)(CURLM*)>;
 
 }  // namespace
 
@@ -48,49 +43,19 @@ std::string HttpResult::error_message() const {
   }
 }
 
-// libcurl cannot share connections between threads, so each batch borrows a whole set.
-class HttpClient::Connections {
- public:
-  explicit Connections(long per_set) : per_set_(per_set) {}
-
-  ConnectionSet borrow() {
-    const std::lock_guard lock(mutex_);
-    if (idle_.empty()) return create();
-    ConnectionSet set = std::move(idle_.back());
-    idle_.pop_back();
-    return set;
-  }
-
-  void give_back(ConnectionSet set) {
-    const std::lock_guard lock(mutex_);
-    if (idle_.size() < wire::kIdleConnectionSets) idle_.push_back(std::move(set));
-  }
-
- private:
-  ConnectionSet create() const {
-    static const CURLcode initialised = curl_global_init(CURL_GLOBAL_DEFAULT);
-    ConnectionSet set(curl_multi_init(), curl_multi_cleanup);
-    if (initialised != CURLE_OK || !set) throw Unavailable("libcurl cannot start");
-    curl_multi_setopt(set.get(), CURLMOPT_MAXCONNECTS, per_set_);
-    return set;
-  }
-
-  const long per_set_;
-  std::mutex mutex_;
-  std::vector<ConnectionSet> idle_;
-};
-
 class HttpBatch::Driver {
  public:
   Driver(HttpClient& client, std::stop_token stop)
-      : client_(client), set_(client.connections_->borrow()), stop_(std::move(stop)) {
-    on_stop_.emplace(stop_, [this] { curl_multi_wakeup(set_.get()); });
+      : client_(client),
+        set_(client.idle_sets_.take(connections_per_set())),
+        stop_(std::move(stop)) {
+    on_stop_.emplace(stop_, [this] { set_->wake(); });
   }
 
   ~Driver() {
     on_stop_.reset();
     while (!transfers.empty()) remove(transfers.begin()->first);
-    client_.connections_->give_back(std::move(set_));
+    client_.idle_sets_.give_back(std::move(set_));
   }
 
   void add(Tag tag, HttpCall call) {
@@ -102,7 +67,7 @@ class HttpBatch::Driver {
     std::erase_if(queued, [&](const auto& entry) { return entry.first == tag; });
     const auto entry = transfers.find(tag);
     if (entry == transfers.end()) return;
-    curl_multi_remove_handle(set_.get(), entry->second.handle());
+    set_->remove(entry->second.request());
     transfers.erase(entry);
   }
 
@@ -112,19 +77,18 @@ class HttpBatch::Driver {
       if (stop_.stop_requested()) throw Unavailable("the request was cancelled");
       if (auto finished = take_finished()) return finished;
       begin_queued();
-      int running = 0;
-      const CURLMcode code = curl_multi_perform(set_.get(), &running);
+      const CURLMcode code = set_->advance();
       if (code != CURLM_OK) throw Unavailable("libcurl failed: {}", curl_multi_strerror(code));
       if (auto finished = take_finished()) return finished;
       const Seconds left = std::min<Seconds>(patience - (Clock::now() - began), kLongWait);
       if (left <= Seconds(0) || woken_.exchange(false)) return std::nullopt;
-      curl_multi_poll(set_.get(), nullptr, 0, std::ceil(left.count() * 1000), nullptr);
+      set_->wait(left);
     }
   }
 
   void wake() {
     woken_ = true;
-    curl_multi_wakeup(set_.get());
+    set_->wake();
   }
 
   std::size_t limit() const { return client_.options_.trust ? wire::kTlsCallsAtOnce : SIZE_MAX; }
@@ -133,29 +97,30 @@ class HttpBatch::Driver {
   std::deque<std::pair<Tag, HttpCall>> queued;
 
  private:
+  long connections_per_set() const {
+    return client_.options_.trust ? wire::kTlsConnectionsPerSet : wire::kConnectionsPerSet;
+  }
+
   void begin_queued() {
     for (; !queued.empty() && transfers.size() < limit(); queued.pop_front()) {
       auto& [tag, call] = queued.front();
       const auto [entry, is_new] = transfers.try_emplace(tag, client_.options_, std::move(call));
       HARROW_CHECK(is_new);
-      curl_easy_setopt(entry->second.handle(), CURLOPT_PRIVATE, &entry->first);
-      curl_multi_add_handle(set_.get(), entry->second.handle());
+      set_->start(entry->second.request(), &*entry);
     }
   }
 
   std::optional<Finished> take_finished() {
-    int queued = 0;
-    const CURLMsg* message = curl_multi_info_read(set_.get(), &queued);
-    if (!message) return std::nullopt;
-    const Tag* tag = nullptr;
-    curl_easy_getinfo(message->easy_handle, CURLINFO_PRIVATE, &tag);
-    Finished finished{*tag, transfers.at(*tag).finish(message->data.result)};
+    const auto ended = set_->take_ended();
+    if (!ended) return std::nullopt;
+    auto& [tag, transfer] = *static_cast<decltype(transfers)::pointer>(ended->owner);
+    Finished finished{tag, transfer.finish(ended->code)};
     remove(finished.tag);
     return finished;
   }
 
   HttpClient& client_;
-  ConnectionSet set_;
+  std::unique_ptr<wire::CurlConnections> set_;
   std::atomic<bool> woken_ = false;
   std::stop_token stop_;
   std::optional<std::stop_callback<std::function<void()>>> on_stop_;
@@ -201,9 +166,7 @@ void HttpBatch::wake() {
 }
 
 HttpClient::HttpClient(HttpClientOptions options)
-    : options_(std::move(options)),
-      connections_(std::make_unique<Connections>(options_.trust ? wire::kTlsConnectionsPerSet
-                                                                : wire::kConnectionsPerSet)) {}
+    : options_(std::move(options)), idle_sets_(wire::kIdleConnectionSets) {}
 
 HttpClient::~HttpClient() = default;
 

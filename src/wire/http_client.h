@@ -16,9 +16,13 @@
 #include "base/file.h"
 #include "wire/address.h"
 #include "wire/http.h"
+#include "wire/idle_pool.h"
 #include "wire/tls/trust.h"
 
 namespace harrow {
+namespace wire {
+class CurlConnections;
+}
 
 // The host answered that nothing listens at the address: most likely the process has died.
 class ConnectionRefused : public Unavailable {
@@ -96,10 +100,9 @@ class HttpClient {
 
  private:
   friend class HttpBatch;
-  class Connections;
 
   HttpClientOptions options_;
-  std::unique_ptr<Connections> connections_;
+  wire::IdlePool<wire::CurlConnections> idle_sets_;
 };
 
 // Requests in flight together, driven by one thread. Those unfinished when it ends are dropped.

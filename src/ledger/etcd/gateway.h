@@ -3,14 +3,12 @@
 #pragma once
 
 #include <functional>
-#include <memory>
-#include <mutex>
 #include <stop_token>
 #include <string>
-#include <vector>
 
 #include "base/units.h"
 #include "ledger/tunables.h"
+#include "wire/idle_pool.h"
 #include "wire/tls/credentials.h"
 #include "wire/tls/trust.h"
 
@@ -73,9 +71,8 @@ class Gateway {
  private:
   const Credentials credentials_;
   const ClientIdentity identity_{credentials_};
-  std::mutex mutex_;
-  std::vector<std::unique_ptr<Switchboard>> idle_;
-  std::vector<std::unique_ptr<Switchboard>> reserved_;
+  wire::IdlePool<Switchboard> shared_;
+  wire::IdlePool<Switchboard> reserved_;
 };
 
 }  // namespace harrow

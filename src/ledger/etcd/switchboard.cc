@@ -1,8 +1,6 @@
 #include "ledger/etcd/switchboard.h"
 
 #include <algorithm>
-#include <cerrno>
-#include <cmath>
 #include <optional>
 
 #include "base/deadline.h"
@@ -13,17 +11,12 @@ namespace harrow {
 namespace {
 
 using Fate = GatewayReply::Fate;
-using Headers = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
 
-Headers headers_for(Needs needs) {
-  // An empty value drops libcurl's own header. With Accept, etcd logs a warning for each request.
-  curl_slist* headers = curl_slist_append(curl_slist_append(nullptr, "Expect:"), "Accept:");
-  if (needs == Needs::kLeader) curl_slist_append(headers, "Grpc-Metadata-Hasleader: true");
-  return {headers, curl_slist_free_all};
-}
+constexpr long kConnectionsKept = 6;  // Five voters and a learner.
 
-CURLcode apply_identity(CURL*, ssl_ctx_st* context, const ClientIdentity* identity) {
-  return identity->apply_to(context) ? CURLE_OK : CURLE_SSL_CERTPROBLEM;
+HttpHeaders headers_for(Needs needs) {
+  if (needs == Needs::kOnlyThisMember) return {};
+  return {{"grpc-metadata-hasleader", "true"}};
 }
 
 std::string_view member_in(std::string_view url) {
@@ -40,41 +33,28 @@ CURLcode reason_to_give_up(const GatewayRequest& request) {
 
 }  // namespace
 
-// One request after another. Connections outlive it, in the multi handle.
+// One request after another. Connections outlive it.
 class Switchboard::Transfer {
  public:
-  Transfer(CURLM* multi, const ClientIdentity& identity) : multi_(multi) {
-    HARROW_CHECK(easy_ != nullptr);
-    set(CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
-    set(CURLOPT_NOSIGNAL, 1L);
-    set(CURLOPT_PROXY, "");
-    set(CURLOPT_INTERFACE, ("host!" + identity.ip()).c_str());
-    set(CURLOPT_PRIVATE, this);
-    set(CURLOPT_WRITEFUNCTION, on_bytes);
-    set(CURLOPT_WRITEDATA, this);
-    set(CURLOPT_PREREQFUNCTION, before_sending);
-    set(CURLOPT_PREREQDATA, this);
-    set(CURLOPT_CAINFO, nullptr);
-    set(CURLOPT_CAPATH, nullptr);
-    set(CURLOPT_SSL_CTX_FUNCTION, apply_identity);
-    set(CURLOPT_SSL_CTX_DATA, &identity);
+  Transfer(wire::CurlConnections& connections, const ClientIdentity& identity)
+      : connections_(connections),
+        curl_(identity.ip(), [this](std::string_view bytes) { return take(bytes); }) {
+    curl_.use_tls([&identity](ssl_ctx_st* context) { return identity.apply_to(context); });
+    curl_.set(CURLOPT_PREREQFUNCTION, before_sending);
+    curl_.set(CURLOPT_PREREQDATA, this);
   }
 
-  ~Transfer() {
-    hang_up();
-    curl_easy_cleanup(easy_);
-  }
+  ~Transfer() { hang_up(); }
 
   void begin(const GatewayRequest& request) {
     now_ = {.request = &request, .member = std::string(member_in(request.url))};
-    headers_ = headers_for(request.needs);
-    set(CURLOPT_URL, request.url.c_str());
-    set(CURLOPT_CUSTOMREQUEST, request.method.c_str());
-    set(CURLOPT_HTTPHEADER, headers_.get());
-    set(CURLOPT_POSTFIELDSIZE, static_cast<long>(request.body.size()));
-    set(request.if_late == IfLate::kLeave ? CURLOPT_COPYPOSTFIELDS : CURLOPT_POSTFIELDS,
-        request.body.data());
-    curl_multi_add_handle(multi_, easy_);
+    curl_.set_headers(headers_for(request.needs));
+    curl_.set(CURLOPT_URL, request.url.c_str());
+    curl_.set(CURLOPT_CUSTOMREQUEST, request.method.c_str());
+    curl_.set(CURLOPT_POSTFIELDSIZE, static_cast<long>(request.body.size()));
+    curl_.set(request.if_late == IfLate::kLeave ? CURLOPT_COPYPOSTFIELDS : CURLOPT_POSTFIELDS,
+              request.body.data());
+    connections_.start(curl_, this);
   }
 
   void end(CURLcode code) { now_.code = code; }
@@ -92,19 +72,16 @@ class Switchboard::Transfer {
   // Whatever comes after this is dropped.
   GatewayReply take_reply() {
     const GatewayRequest& request = *std::exchange(now_.request, nullptr);
-    if (now_.failure) std::rethrow_exception(now_.failure);
+    if (const std::exception_ptr failure = curl_.take_failure()) std::rethrow_exception(failure);
     std::string received = std::exchange(now_.received, {});
     const CURLcode code = now_.code.value_or(reason_to_give_up(request));
-    if (code == CURLE_OK) {
-      return {Fate::kAnswered, static_cast<int>(info(CURLINFO_RESPONSE_CODE)), std::move(received)};
-    }
+    if (code == CURLE_OK) return {Fate::kAnswered, curl_.status(), std::move(received)};
     if (now_.times_sent > 0) return unanswered(Fate::kUnanswered, code);
-    const bool refused = code == CURLE_COULDNT_CONNECT && info(CURLINFO_OS_ERRNO) == ECONNREFUSED;
-    return unanswered(refused ? Fate::kRefused : Fate::kNotSent, code);
+    return unanswered(curl_.was_refused(code) ? Fate::kRefused : Fate::kNotSent, code);
   }
 
   // If the request has not ended, its connection is closed.
-  void hang_up() { curl_multi_remove_handle(multi_, easy_); }
+  void hang_up() { connections_.remove(curl_); }
 
  private:
   struct Progress {
@@ -114,18 +91,8 @@ class Switchboard::Transfer {
     Clock::time_point heard_at = began_at;
     int times_sent = 0;
     std::string received;
-    std::exception_ptr failure;
     std::optional<CURLcode> code;
   };
-
-  static std::size_t on_bytes(char* bytes, std::size_t, std::size_t size, Transfer* transfer) {
-    try {
-      return transfer->take({bytes, size}) ? size : 0;
-    } catch (...) {
-      transfer->now_.failure = std::current_exception();
-      return 0;
-    }
-  }
 
   // libcurl silently sends a request again when a reused connection dies before the reply.
   static int before_sending(Transfer* transfer, char*, char*, int, int) {
@@ -150,39 +117,24 @@ class Switchboard::Transfer {
     return true;
   }
 
-  template <typename Value>
-  void set(CURLoption option, Value value) {
-    HARROW_CHECK(curl_easy_setopt(easy_, option, value) == CURLE_OK);
-  }
-
-  long info(CURLINFO what) const {
-    long value = 0;
-    curl_easy_getinfo(easy_, what, &value);
-    return value;
-  }
-
-  CURLM* const multi_;
-  CURL* const easy_ = curl_easy_init();
-  Headers headers_{nullptr, curl_slist_free_all};
+  wire::CurlConnections& connections_;
+  wire::CurlRequest curl_;
   Progress now_;
 };
 
 Switchboard::Switchboard(const ClientIdentity& identity)
-    : identity_(identity), multi_(curl_multi_init(), curl_multi_cleanup) {
-  HARROW_CHECK(multi_ != nullptr);
-  curl_multi_setopt(multi_.get(), CURLMOPT_MAXCONNECTS, 6L);  // Five voters and a learner.
-}
+    : identity_(identity), connections_(kConnectionsKept) {}
 
 Switchboard::~Switchboard() = default;
 
 GatewayReply Switchboard::send(const GatewayRequest& request) {
   const bool may_leave = request.if_late == IfLate::kLeave;
   HARROW_CHECK(!may_leave || request.repeat == Repeat::kHarmless);
-  const std::stop_callback wake(request.stop, [this] { curl_multi_wakeup(multi_.get()); });
+  const std::stop_callback wake(request.stop, [this] { connections_.wake(); });
   if (may_leave && !await_turn(request)) {
     return unanswered(Fate::kNotSent, reason_to_give_up(request));
   }
-  if (!current_) current_ = std::make_unique<Transfer>(multi_.get(), identity_);
+  if (!current_) current_ = std::make_unique<Transfer>(connections_, identity_);
   Transfer& transfer = *current_;
   transfer.begin(request);
   do {
@@ -210,13 +162,9 @@ bool Switchboard::await_turn(const GatewayRequest& request) {
 }
 
 void Switchboard::advance() {
-  int count = 0;
-  const CURLMcode trouble = curl_multi_perform(multi_.get(), &count);
-  if (trouble != CURLM_OK && current_) current_->end(CURLE_ABORTED_BY_CALLBACK);
-  while (const CURLMsg* news = curl_multi_info_read(multi_.get(), &count)) {
-    Transfer* transfer = nullptr;
-    curl_easy_getinfo(news->easy_handle, CURLINFO_PRIVATE, &transfer);
-    transfer->end(news->data.result);
+  if (connections_.advance() != CURLM_OK && current_) current_->end(CURLE_ABORTED_BY_CALLBACK);
+  while (const auto ended = connections_.take_ended()) {
+    static_cast<Transfer*>(ended->owner)->end(ended->code);
   }
   unheard_.remove_if([](auto& each) { return each->ended() || Clock::now() >= each->deadline(); });
 }
@@ -224,7 +172,7 @@ void Switchboard::advance() {
 bool Switchboard::wait_until(Clock::time_point deadline, const std::stop_token& stop) {
   const Seconds left = deadline - Clock::now();
   if (left <= Seconds::zero() || stop.stop_requested()) return false;
-  curl_multi_poll(multi_.get(), nullptr, 0, std::ceil(left.count() * 1000), nullptr);
+  connections_.wait(left);
   return true;
 }
 

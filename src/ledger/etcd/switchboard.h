@@ -1,4 +1,4 @@
-// One thread's connections to the ledger's members, at most a few to each, through libcurl.
+// One thread's connections to the ledger's members, at most a few to each.
 //
 // Hanging up on a request loses its connection, and the member drops the work that it has done.
 // The next request then costs a handshake, several times its own price, just when the member has
@@ -6,12 +6,11 @@
 // waits for it, which also keeps a node from piling requests on a member that is behind.
 #pragma once
 
-#include <curl/curl.h>
-
 #include <list>
 #include <memory>
 
 #include "ledger/etcd/gateway.h"
+#include "wire/curl.h"
 
 namespace harrow {
 
@@ -34,7 +33,7 @@ class Switchboard {
   bool wait_until(Clock::time_point deadline, const std::stop_token& stop);
 
   const ClientIdentity& identity_;
-  const std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi_;
+  wire::CurlConnections connections_;
   std::unique_ptr<Transfer> current_;
   std::list<std::unique_ptr<Transfer>> unheard_;
 };
