@@ -13,6 +13,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 |---|---|
 | **[Order search](order-search.md)** | Make trees by sweeps, by bisection and greedily; anneal and slice each; keep the one predicted to be fastest. |
 | **[Layouts](layouts.md)** | Reorder steps that commute, and place the exchanges by a shortest path. Cheap exchanges beat few. |
+| [No cliffs](planner-cliffs.md) | Sweeps are repaired where they are dearest, and meet at the open indices. A refusal comes only after the whole budget. |
 | [Cheaper plans](cheaper-plans.md) | Sweeps turn at the end of a row. Light cones and separate ends were built, and removed. |
 | [Splitting gates](splitting.md) | Split small tensors of low rank, where that is no more than a rounding and saves 8 times the flops. |
 | [Real norms](real-norms.md) | Rewrite a ket and its conjugate as a real network: with merged sites for small bonds, and two real halves as one complex tensor for large ones. |
@@ -27,6 +28,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | **[Kernels](kernels.md)** | Fuse several steps on a tile that stays in cache. |
 | [Complex products](complex-products.md) | Four real multiplications, since three lost up to 55 times more on a quench. Large well-mixed matrices keep three. |
 | [Tiles](tiles.md) | Copy tiles a chunk at a time, and write pieces where their input was. |
+| [Many threads in a node](threads.md) | Each thread takes whole slices or whole blocks where the memory allows, and shares a pass only where it does not. |
 | [Reuse between slices](reuse.md) | Work that a sliced index does not touch is done once for all its values. |
 | [Exchanges in place](exchanges.md) | Computing never waits, and a member receives whenever it has room. |
 | [Moving less](moving-less.md) | The longest-lived indices choose a block's owner, and small pieces share a message. |

@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -11,6 +12,7 @@ import pytest
 
 import harrow
 from bench.memory import MemoryWatch
+from bench.workloads.chain import Chain
 from bench.workloads.circuit import Grid
 from bench.workloads.standard import Recipe
 
@@ -58,6 +60,55 @@ def test_a_long_job_outlives_a_member_of_its_gang(client, fault):
     assert_right(problem, result)
     assert result.stats.recoveries >= 1
     eventually(lambda: [node.id for node in client.nodes() if not node.alive] == [victim.id])
+
+
+@pytest.fixture
+def slow_rated_client():
+    """At these rates even a short job is planned with many places for checkpoints."""
+    rates = {"core_flops": 1e8, "network_rate": 1e9, "disk_rate": 1e9}
+    with harrow.LocalCluster(nodes=7, memory="64MiB", checkpoint_seconds=0.5, **rates) as cluster:
+        yield cluster.client()
+
+
+def test_a_loss_late_in_the_checking_run_costs_only_the_work_since_a_checkpoint(slow_rated_client):
+    client = slow_rated_client
+    problem = Recipe("chain", Chain((8, 9, 10), 16)).make(seed=0)
+    nodes = client.nodes()
+    job = submit(client, problem, gang_size=len(nodes), verify=True)
+    run_steps = job.status().steps_total // 2
+    fractions = []
+
+    def checking_gang() -> harrow.GangStatus | None:
+        """Once the answer's run is over, so that all progress is the check's."""
+        status = job.status()
+        assert not status.ended
+        if [gang.range for gang in status.gangs] != [1]:
+            return None
+        fractions.append(status.fraction_done)
+        return status.gangs[0]
+
+    def check_has(wanted: Callable[[harrow.GangStatus], bool]) -> Callable:
+        return lambda: (gang := checking_gang()) and wanted(gang) and gang
+
+    with held_job(nodes) as hold:
+        hold.advance_until(check_has(lambda gang: gang.current_step > run_steps / 2))
+        # Slowly, since a busy disk may take seconds over a checkpoint.
+        old = hold.wait_until(check_has(lambda gang: gang.checkpoint_step > run_steps / 3))
+        assert len(set(fractions)) > 2
+        at_the_loss = fractions[-1]
+        victim = next(node for node in nodes if node.id == old.nodes[1])
+        os.killpg(victim.pid, signal.SIGKILL)
+        new = hold.wait_until(
+            check_has(lambda gang: victim.id not in gang.nodes and gang.resumed_at is not None)
+        )
+        assert new.resumed_at >= old.checkpoint_step
+        hold.advance_until(check_has(lambda _: fractions[-1] > at_the_loss))
+
+    assert fractions == sorted(fractions)
+    result = job.result(PATIENCE_SECONDS)
+    assert_right(problem, result)
+    assert (result.assurance, result.stats.runs) == ("measured", 2)
+    assert result.stats.recoveries >= 1
 
 
 def test_each_slice_counts_once_when_a_node_is_killed(client):

@@ -8,9 +8,11 @@
 #include "plan/layout/build_program.h"
 #include "plan/layout/finish.h"
 #include "plan/layout/gang_size.h"
+#include "plan/layout/invariants.h"
 #include "plan/layout/nearest_miss.h"
 #include "plan/layout/placement.h"
 #include "plan/layout/reuse.h"
+#include "plan/layout/threads.h"
 #include "plan/layout/tunables.h"
 #include "plan/memory_bound.h"
 #include "tensor/matrix_product.h"
@@ -30,7 +32,8 @@ struct Candidate {
 //
 // Judges by two neighbouring gangs, since one size may divide the blocks evenly by luck. A
 // multiply sends far less on a gang that matches its grid, so there the best gang counts as much.
-double score(const Problem& problem, const Program& program, Rank gang_size, Rank min_nodes) {
+double score(const Problem& problem, const Program& program, const Limits& limits, Rank gang_size,
+             Rank min_nodes) {
   const ClusterProfile& profile = problem.profile;
   const CostModel model(program, profile);
   const Rank expected = std::clamp(gang_size, min_nodes, problem.most_nodes);
@@ -41,7 +44,7 @@ double score(const Problem& problem, const Program& program, Rank gang_size, Ran
   };
   double time = (seconds(expected) + seconds(neighbour)) / 2;
   double held = min_nodes;
-  if (has_multiply(program) && !problem.fixed_gang && expected > 1) {
+  if (limits.multiplies_matter && !problem.fixed_gang && expected > 1) {
     const Rank best = best_gang_size(model, profile, min_nodes, problem.table.slices());
     time = (time + seconds(best)) / 2;
     held = (held + best) / 2;
@@ -78,6 +81,7 @@ class Search {
       if (try_program(program, thorough)) return {.plan = finish(std::move(program))};
     }
     // Building the winner again is what keeps only one program in memory at a time.
+    if (best_->min_nodes == 1 && gang_size_ == 1) try_slices_side_by_side();
     Plan plan = finish(build(best_->limits));
     return {.plan = with_reuse(std::move(plan))};
   }
@@ -96,8 +100,13 @@ class Search {
                             .arithmetic(time_per_multiply_add(element) * root.multiply_adds);
     const double nodes =
         std::min<double>(problem_.profile.nodes, concurrent_nodes(problem_.profile));
-    const auto for_speed =
-        static_cast<Rank>(std::min(nodes / problem_.table.slices(), work / kWorkPerMember.count()));
+    // Every gang repeats the invariant work, so where that is most of it, one gang takes all
+    // slices.
+    const double slices = problem_.table.slices();
+    const bool mostly_invariant =
+        2 * multiply_adds(problem_.tree, 0) > multiply_adds(problem_.tree, slices);
+    const auto for_speed = static_cast<Rank>(
+        std::min(mostly_invariant ? nodes : nodes / slices, work / kWorkPerMember.count()));
 
     const Rank expected = std::min(std::max(for_memory, for_speed), problem_.most_nodes);
     if (expected != for_memory && root.peak / problem_.pool <= problem_.most_nodes) {
@@ -112,14 +121,13 @@ class Search {
   // the memory of the gang that will run it. Grids are cut in halves first, and so suit powers
   // of 2.
   void reshape_for_multiplies() {
-    if (best_->min_nodes <= gang_size_ || hurried()) return;
+    if (!best_->limits.multiplies_matter || best_->min_nodes <= gang_size_ || hurried()) return;
     Candidate first = *best_;
     const Rank first_size = gang_size_;
-    if (const Program program = build(first.limits); has_multiply(program)) {
+    {
+      const Program program = build(first.limits);
       gang_size_ = std::min(problem_.most_nodes, std::bit_ceil(first.min_nodes));
-      first.score = score(problem_, program, gang_size_, first.min_nodes);
-    } else {
-      return;
+      first.score = score(problem_, program, first.limits, gang_size_, first.min_nodes);
     }
     best_.reset();
     miss_.start_again();
@@ -129,23 +137,46 @@ class Search {
     gang_size_ = first_size;
   }
 
-  // Keeps fewer slice-invariant values only if they would make the gang larger.
+  // Keeps fewer slice-invariant values only if they would make the gang larger, or its blocks tiny.
   void try_gang(Rank size) {
     gang_size_ = size;
-    for (double kept : {problem_.pool * size / 2, problem_.pool / 8, 0.0}) {
-      try_block_sizes(kept);
-      if (problem_.table.slices() == 1 || (best_ && best_->min_nodes <= size)) break;
+    const double all = invariant_elements(problem_.tree);
+    double last = INFINITY;
+    for (double most : {problem_.pool * size, problem_.pool * size / 2, problem_.pool / 8, 0.0}) {
+      const double kept = std::min(most, all);
+      if (kept < std::exchange(last, kept)) try_block_sizes(kept);
+      if (best_ && best_->min_nodes <= size && best_->limits.block > kSmallBlockElements) break;
+    }
+  }
+
+  // Slices side by side stop for a checkpoint only when all of them have ended, so they must be
+  // short. Their layout is the one that suits a node of so few threads.
+  void try_slices_side_by_side() {
+    const Limits for_all_threads = best_->limits;
+    for (const unsigned threads : threads_for_small_slices(problem_)) {
+      if (hurried()) return;
+      Limits limits = for_all_threads;
+      limits.threads = threads;
+      limits.block = limits.whole = std::min(limits.block, kLoneBlockElementsPerThread * threads);
+      limits.blocks = std::min(limits.blocks, threads == 1 ? 1 : kBlocksPerThread * threads);
+      const Program program = build(limits);
+      const GangRates rates(problem_.profile, program.element, 1);
+      const Seconds slice =
+          program.slices_at_once * CostModel(program, problem_.profile).program(rates).slice.time;
+      if (program.slices_at_once > 1 && slice <= kLongRange) try_program(program, limits);
     }
   }
 
   bool hurried() const { return best_ && deadline_.passed(); }
 
-  // Large blocks make long phases, and small ones fit and balance. Goes down until it gets worse.
+  // Large blocks make long phases, and small ones fit and balance. Goes down until it gets worse,
+  // but at least until each thread could have a block of its own.
   void try_block_sizes(double kept) {
     int failures = 0;
     for (double block = largest_block(problem_, gang_size_);
          block >= 1 && failures < kBlockSizeFailures; block /= 2) {
       failures = try_multiplies(limits_for(problem_, gang_size_, block, kept)) ? 0 : failures + 1;
+      if (best_ && !suits_a_thread(block, problem_)) failures = 0;
       if (block <= (best_ ? kSmallBlockElements : kLeastBlockElements)) break;
       if (best_ && gang_size_ == 1 && best_->min_nodes == 1 && problem_.widest <= kCacheElements) {
         break;
@@ -156,10 +187,8 @@ class Search {
   // A multiply can trade memory for time: by copies of its result, and by the size of its window.
   bool try_multiplies(Limits limits) {
     if (hurried()) return false;
-    Program program = build(limits);
-    bool improved = try_program(program, limits);
-    if (!has_multiply(program) || gang_size_ == 1 || hurried()) return improved;
-    program = {};
+    bool improved = try_program(build(limits), limits);
+    if (!limits.multiplies_matter || gang_size_ == 1 || hurried()) return improved;
     improved |= try_thinner_windows(limits);
     const double most_spare =
         std::min(spare_elements(problem_, gang_size_), problem_.widest * std::cbrt(gang_size_));
@@ -183,7 +212,8 @@ class Search {
     const std::optional<Rank> min_nodes =
         fewest_nodes(program, problem_.profile, problem_.most_nodes);
     if (!min_nodes) return !best_ && miss_.note(program);
-    const Candidate candidate{limits, *min_nodes, score(problem_, program, gang_size_, *min_nodes)};
+    const Candidate candidate{limits, *min_nodes,
+                              score(problem_, program, limits, gang_size_, *min_nodes)};
     if (best_ && best_->score <= candidate.score * kWorthwhileGain) return false;
     best_ = candidate;
     return true;
@@ -195,16 +225,19 @@ class Search {
                           count_gangs(problem_.profile, size, problem_.table.slices()));
     Program program = build_program(problem_.table, problem_.tree, limits, rates);
     program.element = problem_.network.element;
-    program.threads = problem_.profile.threads;
+    assign_threads(program, limits.threads, problem_, size);
     assign_memory(program);
+    fill_with_slices(program, problem_);
     return program;
   }
 
   // Periods are no longer than the ranges would have been anyway, and must cost no node more.
   Plan with_reuse(Plan plan) const {
     const Seconds plain_time = plan.prediction.time;
-    if (!reuse_between_slices(plan.program, problem_.network, plan.slices_per_range)) return plan;
+    const std::uint64_t most_period = plan.slices_per_range / plan.program.slices_at_once;
+    if (!reuse_between_slices(plan.program, problem_.network, most_period)) return plan;
     assign_memory(plan.program);
+    fill_with_slices(plan.program, problem_);
     if (fewest_nodes(plan.program, problem_.profile, best_->min_nodes)) {
       plan = finish(std::move(plan.program));
       if (plan.prediction.time < plain_time) return plan;
@@ -214,7 +247,7 @@ class Search {
   }
 
   Plan finish(Program program) const {
-    return finish_plan(problem_, std::move(program), best_->min_nodes);
+    return finish_plan(problem_, best_->limits, std::move(program), best_->min_nodes);
   }
 
   const Problem& problem_;

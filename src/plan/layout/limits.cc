@@ -15,10 +15,26 @@ bool distributes_all(const Problem& problem) {
 }
 
 bool restores_slowly(const Problem& problem) {
-  const double rate = std::min(problem.profile.rates.disk_bytes_per_node, kMostRestoreRate);
+  const double rate = std::min(problem.profile.rates.disk_bytes_per_node, kStreamRate);
   return !problem.profile.embedded &&
          Seconds(std::min(problem.widest, problem.pool) * size_of(problem.network.element) / rate) >
              kSlowRestore;
+}
+
+// Of the job's work, the share in steps whose smaller side has over `operand` elements.
+double share_of_multiplies(const Problem& problem, double operand) {
+  const ModeTree& tree = problem.tree;
+  double work = 0;
+  for (TreeId id = 0; id < tree.size(); ++id) {
+    const TreeNode& node = tree[id];
+    if (node.is_leaf()) continue;
+    const auto [smaller, larger] =
+        std::minmax(tree[node.main].elements, tree[node.operand].elements);
+    if (smaller <= operand) continue;
+    const double moving = kWorkOfSentElement * (smaller + larger + node.elements);
+    work += (tree.step_multiply_adds(id) + moving) * (node.varies ? problem.table.slices() : 1);
+  }
+  return work / std::max(1.0, multiply_adds(tree, problem.table.slices()));
 }
 
 }  // namespace
@@ -33,14 +49,17 @@ Limits limits_for(const Problem& problem, Rank gang_size, double block, double k
       .pieces = problem.widest / kSmallPieceElements,
       .spare = std::min(problem.widest, spare_elements(problem, gang_size)),
       .kept = kept,
+      .threads = problem.profile.threads,
       .valleys = restores_slowly(problem)};
-  if (gang_size > 1) {
+  if (const double threads = gang_size * problem.profile.threads; threads > 1) {
     limits.blocks =
-        std::clamp<double>(problem.widest / block, gang_size, kBlocksPerMember * gang_size);
+        std::clamp<double>(problem.widest / block, gang_size, kBlocksPerThread * threads);
   }
   if (distributes_all(problem)) {
     limits.operand = std::min(limits.operand, std::cbrt(problem.widest * problem.widest));
   }
+  limits.multiplies_matter = share_of_multiplies(problem, limits.operand) > kMinorShareOfMultiplies;
+  if (!limits.multiplies_matter) limits.window = kLeastWindowBlocks * block;
   return limits;
 }
 

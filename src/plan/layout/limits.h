@@ -17,8 +17,11 @@ struct Limits {
   double pieces = 0;       // In one exchange, over the whole gang.
   double spare = 0;        // Over the whole gang: memory that may be spent to save traffic.
   double kept = 0;         // Of all the slice-invariant values that are kept.
+  unsigned threads = 1;    // That work on one slice.
   unsigned ways = 1;       // That the search for phases remembers to each place.
-  bool valleys = false;    // Whether phases stop where the tensor is narrow, for checkpoints.
+  // Whether multiplies take enough of the time to be tuned. If not, they get the least memory.
+  bool multiplies_matter = false;
+  bool valleys = false;  // Whether phases stop where the tensor is narrow, for checkpoints.
 };
 
 // Those to try first with blocks of this size.
