@@ -1,6 +1,7 @@
 // The ledger's tunables. None of the times bears on safety: a wrong one costs only time.
 #pragma once
 
+#include "base/cluster_scaling.h"
 #include "base/units.h"
 
 namespace harrow {
@@ -73,10 +74,9 @@ inline constexpr int kMostCrowdWaits = 3;
 // Until it has counted the nodes, it presumes this many.
 inline constexpr std::size_t kPresumedCrowd = 1000;
 
-// Beyond this many nodes, routine intervals grow with the cluster, by up to kSlowestPace.
-inline constexpr double kNodesAtFullPace = 300;
-inline constexpr double kSlowestPace = 3;
-
+// A large cluster runs more jobs at once on the same five voters, so each node does its routine
+// work with the ledger less often. See journal/ledger-under-load.md.
+inline constexpr ClusterScaling kIntervalScaling{.from_nodes = 300, .most = 3};
 // From this many nodes on, the followers serve them, unless all share one host anyway. At 1,000 a
 // leader with two cores fell behind: see journal/ledger-under-load.md.
 inline constexpr std::size_t kNodesToRelieveLeader = 400;

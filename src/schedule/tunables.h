@@ -3,6 +3,7 @@
 
 #include <cstddef>
 
+#include "base/cluster_scaling.h"
 #include "base/units.h"
 
 namespace harrow::schedule {
@@ -66,10 +67,10 @@ inline constexpr Seconds kCallRetryInterval{0.1};
 inline constexpr Seconds kSummonsInterval{1};
 // Longer than kSilenceLimit, so that a silent member is named before its peers are suspected.
 inline constexpr Seconds kFormingTimeout{7};
-// Beyond this many nodes, the limits on silence, calls, summonses and forming grow with the
-// cluster, up to the second figure. Silence is then found about as soon as a lease ends.
-inline constexpr double kNodesAtLeastPatience = 128;
-inline constexpr double kMostPatience = 2;
+// A large cluster has large gangs on crowded machines, where a call may wait seconds for its turn.
+// So the limits on silence, calls and forming are longer there. At their longest, silence is found
+// about as soon as a lease ends. See journal/busy-members.md.
+inline constexpr ClusterScaling kTimeoutScaling{.from_nodes = 128, .most = 2};
 // A gang whose members have all waited this long for each other is stalled. The limit doubles, up
 // to twice, after a stall that no cut link explains, since a slow network looks the same.
 inline constexpr Seconds kStallLimit{8};

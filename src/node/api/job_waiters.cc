@@ -6,7 +6,6 @@
 #include "base/error.h"
 #include "base/rest.h"
 #include "ledger/jobs/keys.h"
-#include "ledger/pace.h"
 #include "ledger/tunables.h"
 #include "node/tunables.h"
 
@@ -32,7 +31,7 @@ JobWaiters::~JobWaiters() {
 }
 
 void JobWaiters::wait(const JobId& job, Revision seen, Seconds patience, Answer answer) {
-  const Seconds recheck = paced(kWaitRecheck, cluster_size_());
+  const Seconds recheck = kIntervalScaling.stretch(kWaitRecheck, cluster_size_());
   const std::lock_guard lock(mutex_);
   const Clock::time_point deadline = from_now(patience);
   const Clock::time_point look =
@@ -89,7 +88,7 @@ std::optional<JobId> JobWaiters::next_due() {
 // A read may answer only those who asked before it began: a later asker may have seen more
 // progress elsewhere.
 void JobWaiters::look_at(const JobId& job) {
-  const Seconds recheck = paced(kWaitRecheck, cluster_size_());
+  const Seconds recheck = kIntervalScaling.stretch(kWaitRecheck, cluster_size_());
   std::vector<Waiters::iterator> asked;
   {
     const std::lock_guard lock(mutex_);

@@ -5,7 +5,7 @@
 #include "base/rest.h"
 #include "base/vitals/duty.h"
 #include "ledger/jobs/keys.h"
-#include "ledger/pace.h"
+#include "ledger/tunables.h"
 #include "node/care/placement.h"
 #include "node/care/policy.h"
 #include "node/tunables.h"
@@ -26,7 +26,7 @@ std::vector<JobId> started_jobs(Ledger& ledger) {
 
 CheckpointCare::CheckpointCare(const NodeParts& parts, const LiveNodes& live)
     : parts_(parts), live_(live), thread_([this](std::stop_token stop) {
-        while (rest(paced(kCheckpointCarePeriod, parts_.cluster_size()), stop)) {
+        while (rest(kIntervalScaling.stretch(kCheckpointCarePeriod, parts_.cluster_size()), stop)) {
           try {
             if (live_.snapshot()) tend_all(stop);
           } catch (const std::exception& error) {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "ledger/pace.h"
+#include "ledger/tunables.h"
 #include "node/care/policy.h"
 #include "node/tunables.h"
 #include "schedule/scheduler.h"
@@ -38,7 +38,8 @@ void Collector::collect_blobs(Seconds elapsed) {
 }
 
 void Collector::collect_checkpoints(Seconds elapsed) {
-  const Seconds least_age = paced(kCheckpointCollectionAge, parts_.cluster_size());
+  const Seconds least_age =
+      kIntervalScaling.stretch(kCheckpointCollectionAge, parts_.cluster_size());
   for (const LocalCheckpoint& checkpoint : parts_.captures.list()) {
     if (checkpoint.age >= least_age && collection_is_due(checkpoint.age, elapsed) &&
         !checkpoint_is_needed(parts_.ledger, checkpoint.id)) {

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/counters.h"
-#include "ledger/pace.h"
+#include "ledger/tunables.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -116,8 +116,9 @@ void Coordinator::write_if_due() {
   // A repeat carries none of the news that was due.
   if (repeat) return;
   const Seconds steady = (now_ - formed_at_) * kProgressIntervalPerAge;
-  write_due_ = now_ + std::clamp(steady, kCommitInterval,
-                                 paced(kLongestProgressInterval, settings_.cluster_size));
+  write_due_ =
+      now_ + std::clamp(steady, kCommitInterval,
+                        kIntervalScaling.stretch(kLongestProgressInterval, settings_.cluster_size));
 }
 
 Snapshot Coordinator::snapshot() {

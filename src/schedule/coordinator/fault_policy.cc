@@ -1,6 +1,5 @@
 #include "schedule/coordinator/fault_policy.h"
 
-#include "schedule/patience.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -119,7 +118,7 @@ bool FaultPolicy::seems_cut_off(const std::vector<NodeRef>& lost, std::size_t ga
   bool too_many = false;
   for (const NodeRef& node : lost) too_many = too_many_with(lost_since_heard_, node.id);
   const bool hears_nobody =
-      too_many && now - heard_another_at_ >= patient(kCallTimeout, cluster_size_);
+      too_many && now - heard_another_at_ >= kTimeoutScaling.stretch(kCallTimeout, cluster_size_);
   if (!losing_members_since_) losing_members_since_ = now;
   const bool gets_nowhere = now - *losing_members_since_ >= kResignAfter && gangs_left == 0;
   return hears_nobody || gets_nowhere;

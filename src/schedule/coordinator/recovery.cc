@@ -7,8 +7,8 @@
 
 #include "base/counters.h"
 #include "schedule/coordinator/coordinator.h"
-#include "schedule/patience.h"
 #include "schedule/rooms.h"
+#include "schedule/silence.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -66,8 +66,8 @@ void Coordinator::check_gangs() {
 
 void Coordinator::check_members(Gang& gang) {
   const bool summon_again =
-      now_ - gang.summoned_at >= patient(kSummonsInterval, settings_.cluster_size);
-  const Seconds silence_limit = patient(kSilenceLimit, settings_.cluster_size);
+      now_ - gang.summoned_at >= kTimeoutScaling.stretch(kSummonsInterval, settings_.cluster_size);
+  const Seconds silence_limit = kTimeoutScaling.stretch(kSilenceLimit, settings_.cluster_size);
   if (summon_again) gang.summoned_at = now_;
   for (Rank rank = 0; rank < gang.size(); ++rank) {
     Seat& seat = gang.seats[rank];

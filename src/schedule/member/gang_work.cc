@@ -12,7 +12,6 @@
 #include "schedule/member/assembly.h"
 #include "schedule/member/gang_link.h"
 #include "schedule/member/overseer.h"
-#include "schedule/patience.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -73,7 +72,8 @@ class GangWork {
       spec.members.push_back(Address::parse(one.address));
     if (const auto self = parts_.self()) spec.memory_cap = self->profile.memory_cap;
     spec.threads = threads();
-    return parts_.gang_port.form(spec, patient(kFormingTimeout, parts_.cluster_size()), stop_);
+    return parts_.gang_port.form(
+        spec, kTimeoutScaling.stretch(kFormingTimeout, parts_.cluster_size()), stop_);
   }
 
   unsigned threads() const {

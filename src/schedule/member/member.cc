@@ -7,7 +7,7 @@
 #include "base/vitals/tunables.h"
 #include "schedule/eviction.h"
 #include "schedule/member/gang_work.h"
-#include "schedule/patience.h"
+#include "schedule/silence.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -71,7 +71,7 @@ void Member::serve_gangs(std::stop_token stop) {
 // cause, it is told so instead, and `work` stays as it is.
 void Member::await_last_work(std::future<void>& work, Mailbox& mailbox) const {
   if (!work.valid()) return;
-  const Seconds limit = patient(kWindDownLimit, parts_.cluster_size());
+  const Seconds limit = kTimeoutScaling.stretch(kWindDownLimit, parts_.cluster_size());
   if (work.wait_for(limit) == std::future_status::ready || !parts_.symptoms().disk_delays_work) {
     return work.get();
   }
@@ -86,8 +86,8 @@ void Member::report_until_dismissed(const std::shared_ptr<Enlistment>& enlistmen
   Mailbox& mailbox = enlistment->mailbox;
   const std::stop_token stop = enlistment->end.get_token();
   const Address coordinator = Address::parse(enlistment->summons.address);
-  const Seconds timeout = patient(kCallTimeout, parts_.cluster_size());
-  const Seconds abandon_after = patient(kAbandonAfter, parts_.cluster_size());
+  const Seconds timeout = kTimeoutScaling.stretch(kCallTimeout, parts_.cluster_size());
+  const Seconds abandon_after = kTimeoutScaling.stretch(kAbandonAfter, parts_.cluster_size());
   const Clock::time_point joined_at = Clock::now();
   Clock::time_point answered_at = joined_at;
   bool failing = false;

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "schedule/eviction.h"
-#include "schedule/patience.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -36,7 +35,7 @@ void Courier::deliver(std::stop_token stop) {
   HttpBatch::Tag next_tag = 0;
   while (!stop.stop_requested()) {
     try {
-      const Seconds timeout = patient(kCallTimeout, parts_.cluster_size());
+      const Seconds timeout = kTimeoutScaling.stretch(kCallTimeout, parts_.cluster_size());
       while (std::optional<Letter> letter = next_letter()) {
         const Address address = Address::parse(letter->to.address);
         batch_.start(next_tag, make_call(address, letter->summons, timeout));
