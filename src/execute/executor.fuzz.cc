@@ -29,7 +29,7 @@ constexpr std::size_t kVersionBytes = 1;
 std::optional<Plan> try_to_decode(std::string_view input) {
   if (input.empty()) return std::nullopt;
   try {
-    return decode_plan(input.front() + sealed(input.substr(kVersionBytes)));
+    return decode_plan(input.front() + with_checksum(input.substr(kVersionBytes)));
   } catch (const Corrupt&) {
     return std::nullopt;
   }
@@ -48,7 +48,7 @@ std::vector<std::string> seeds() {
     for (Rank nodes : {1, 5}) {
       const ClusterProfile profile{.nodes = nodes, .memory = 64 * MiB};
       const Plan plan = lay_out(network, path, slicing, profile, {.gang_size = nodes}).plan.value();
-      inputs.push_back(encode_plan(plan).front() + unsealed(plan));
+      inputs.push_back(encode_plan(plan).front() + without_checksum(plan));
     }
   }
   return inputs;

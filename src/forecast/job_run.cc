@@ -79,21 +79,22 @@ bool JobRun::hear_from(Epoch epoch, ModelGang& gang, Seconds now) {
 void JobRun::act(Seconds now) {
   while (true) {
     const Actions actions = coordinator_->take_actions();
-    form_gangs(actions.letters, now);
+    form_gangs(actions.messages, now);
     if (!actions.write) break;
     coordinator_->on_written(ledger_.commit(*actions.write), now);
   }
   if (coordinator_->over()) outcome_.done_at = now;
 }
 
-void JobRun::form_gangs(const std::vector<Letter>& letters, Seconds now) {
-  std::map<Epoch, std::vector<NodeRef>> summoned;
-  for (const auto& [to, summons, has_reported] : letters) {
-    if (summons.purpose != Summons::Purpose::kJoin || gangs_.contains(summons.gang)) continue;
-    summoned[summons.gang].push_back(to.node);
+void JobRun::form_gangs(const std::vector<Message>& messages, Seconds now) {
+  std::map<Epoch, std::vector<NodeRef>> joining;
+  for (const auto& [to, join_request, has_reported] : messages) {
+    if (join_request.purpose != JoinRequest::Purpose::kJoin || gangs_.contains(join_request.gang))
+      continue;
+    joining[join_request.gang].push_back(to.node);
   }
-  if (summoned.empty()) return;
-  for (const auto& [epoch, members] : summoned) {
+  if (joining.empty()) return;
+  for (const auto& [epoch, members] : joining) {
     const Rank size = members.size();
     const Timetable& times = timetables_.try_emplace(size, plan_, site_, size).first->second;
     ModelGang& gang =

@@ -1,5 +1,5 @@
 // One job during a forecast: its real coordinator, writing to a ledger in memory, and its model
-// gangs. This is the shell that schedule/coordinator/shell/post.cc is on a node.
+// gangs. This is the shell that schedule/coordinator/shell/coordinator_shell.cc is on a node.
 #pragma once
 
 #include <map>
@@ -38,7 +38,7 @@ class JobRun {
  private:
   bool hear_from(Epoch epoch, ModelGang& gang, Seconds now);
   void act(Seconds now);
-  void form_gangs(const std::vector<schedule::Letter>& letters, Seconds now);
+  void form_gangs(const std::vector<schedule::Message>& messages, Seconds now);
   void lose_coordinator();
 
   const JobId id_;

@@ -55,7 +55,7 @@ Report ModelGang::report(const JobId& job, Epoch epoch, Rank rank) const {
                 .gang = epoch,
                 .rank = rank,
                 .nonce = 1,
-                .briefed = true,
+                .has_setup = true,
                 .serial = assignment_.serial,
                 .step = step(),
                 .costs = {.computing = age_}};

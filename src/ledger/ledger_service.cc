@@ -61,10 +61,10 @@ struct LedgerService::Parts {
   WitnessedLedger witnessed{ledger};
   RosterKeeper rosters{config.folder / "roster"};
   const LedgerContext context{node, founders, peers, gateway, ledger, witnessed, rosters};
-  Seat seat{{config.folder / "member", node, config.may_found}, gateway, rosters};
+  LocalMember local_member{{config.folder / "member", node, config.may_found}, gateway, rosters};
   Presence presence{context, config.self, parse_all(config.contacts), config.ailment,
                     config.turned_away};
-  Voter voter{context, seat, presence};
+  Voter voter{context, local_member, presence};
 };
 
 LedgerService::LedgerService(LedgerConfig config, HttpServer& server)
@@ -81,11 +81,12 @@ LedgerService::LedgerService(LedgerConfig config, HttpServer& server)
     parts->rosters.hear(news.roster);
     return Done{};
   });
-  serve<AskReport>(server, Lane::kDisk, [parts](const AskReport&) { return parts->seat.report(); });
+  serve<AskReport>(server, Lane::kDisk,
+                   [parts](const AskReport&) { return parts->local_member.report(); });
   serve<Freeze>(server, Lane::kDisk,
-                [parts](const Freeze& order) { return parts->seat.freeze(order.ballot); });
+                [parts](const Freeze& order) { return parts->local_member.freeze(order.ballot); });
   serve<StartMember>(server, Lane::kDisk, [parts](const StartMember& order) {
-    parts->seat.start(order);
+    parts->local_member.start(order);
     return Done{};
   });
 }

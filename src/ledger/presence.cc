@@ -172,7 +172,8 @@ void Presence::follow_roster() {
       voters.front() == roster->leader ? std::nullopt : std::optional(roster->leader));
 }
 
-// If the steward does not hear, the doubt will arise again, or its regular audit will come.
+// If the membership manager does not hear, the doubt will arise again, or its regular audit will
+// come.
 void Presence::ask_for_audit(std::stop_token stop) {
   const auto roster = context_.rosters.get();
   if (roster) {

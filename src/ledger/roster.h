@@ -1,5 +1,5 @@
-// Who the voters are. The steward writes it in the ledger; every node keeps the newest that it has
-// heard of on its disk, and tells any peer who asks.
+// Who the voters are. The membership manager writes it in the ledger; every node keeps the newest
+// that it has heard of on its disk, and tells any peer who asks.
 #pragma once
 
 #include <mutex>

@@ -21,18 +21,18 @@ inline constexpr Seconds kConnectTimeout{1};
 inline constexpr Seconds kReadTimeout{1.2};
 inline constexpr Seconds kWriteTimeout{2.5};
 
-// A large cluster does not wait for the first timeout. Its leniency, by which the times above are
-// multiplied, is 1 and one more for every so many nodes,
-inline constexpr std::size_t kNodesPerLeniency = 400;
+// A large cluster does not wait for the first timeout. Its timeout scale, by which the times above
+// are multiplied, is 1 and one more for every so many nodes,
+inline constexpr std::size_t kNodesPerTimeoutScale = 400;
 // up to this.
-inline constexpr std::size_t kMostLeniencyForSize = 3;
+inline constexpr std::size_t kMostTimeoutScaleForSize = 3;
 
-// Each timeout multiplies the leniency for connecting and reading by this.
-inline constexpr double kLeniencyGrowth = 1.5;
+// Each timeout multiplies the timeout scale for connecting and reading by this.
+inline constexpr double kTimeoutScaleGrowth = 1.5;
 // Three silent members in a row must not cost a lease.
-inline constexpr double kMostLeniency = 4;
+inline constexpr double kMostTimeoutScale = 4;
 // It fades again, down to what the cluster's size calls for.
-inline constexpr Seconds kLeniencyHalfLife{15};
+inline constexpr Seconds kTimeoutScaleHalfLife{15};
 
 // Longer than a read's: moving on takes a new connection, which a busy member is slow to give.
 inline constexpr Seconds kRenewalTimeout{2.5};
@@ -134,7 +134,7 @@ inline constexpr Seconds kWatchdogInterval{1};
 inline constexpr Seconds kLongestWatchdogRound{2};
 
 // It stops its member once that has been late, and the others not, for this long.
-inline constexpr Seconds kArrearsAllowance{10};
+inline constexpr Seconds kLatenessAllowance{10};
 // Seconds taken off for each in which it is not: a member must be late over a third of the time.
 inline constexpr double kForgiveness = 0.5;
 
@@ -143,7 +143,7 @@ inline constexpr double kForgiveness = 0.5;
 inline constexpr Seconds kSlowSync{0.4};
 inline constexpr double kSlowSyncRatio = 5;
 
-// A voter whose node has been unfit for this long gives up its seat. It outlasts a renewal, and the
+// A voter whose node has been unfit for this long gives up its vote. It outlasts a renewal, and the
 // absence that follows a hang which ends at once.
 inline constexpr Seconds kAilingVoterTime{8};
 
@@ -156,7 +156,7 @@ inline constexpr Seconds kCatchUpAllowance{60};
 // long.
 inline constexpr Seconds kShunTime{20};
 
-// How often the steward compares the members' contents, and calls on absent founders.
+// How often the membership manager compares the members' contents, and calls on absent founders.
 inline constexpr Seconds kAuditInterval{30};
 inline constexpr Seconds kFounderCallInterval{2};
 

@@ -56,8 +56,9 @@ std::vector<std::string> seeds() {
 bool run(std::string_view input) {
   const bool whole = take_byte(input) % kForms == kFile;
   try {
-    read_ends(write_scratch(
-        "leaves", whole ? std::string(input) : sample().pages + sealed(input) + sample().trailer));
+    read_ends(
+        write_scratch("leaves", whole ? std::string(input)
+                                      : sample().pages + with_checksum(input) + sample().trailer));
     return true;
   } catch (const Corrupt&) {
     return false;

@@ -54,8 +54,8 @@ TEST(Format, ARecordOrAMessageChangesOnlyTogetherWithTheFormat) {
       layout_of_all<Plan, JobRecord, JobEnd, Progress, GangStatus, QueueEntry, Loan>() +
       layout_of_all<NodeProfile, Roster, Tenure, HostRecord, TokenRecord, Quota>() +
       layout_of_all<Report, Freeze, StartMember, TellRoster, Way>() +
-      layout_of_all<schedule::TaskSet, schedule::Manifest, schedule::Summons, schedule::Assignment,
-                    schedule::Order, schedule::Report>();
+      layout_of_all<schedule::TaskSet, schedule::Manifest, schedule::JoinRequest,
+                    schedule::Assignment, schedule::Order, schedule::Report>();
   EXPECT_EQ(fmt::format("format {}: {:x}", own_version().format, checksum(bytes_of(layout))),
             "format 3: 4525d00ff2ad54d0")
       << "Raise HARROW_FORMAT in CMakeLists.txt, and then note the new pair here.";

@@ -10,10 +10,10 @@
 #include "ledger/ledger_service.h"
 #include "node/api/client_api.h"
 #include "node/api/usage_api.h"
-#include "node/care/caretaker.h"
 #include "node/care/collector.h"
 #include "node/care/disk_watch.h"
 #include "node/care/hang_watch.h"
+#include "node/care/repairer.h"
 #include "node/machine.h"
 #include "node/metrics/metrics.h"
 #include "node/page/page.h"
@@ -98,12 +98,12 @@ void attempt(std::string_view chore, const std::function<void()>& work) {
 }
 
 void do_chores(const NodeParts& parts, const NodeId& self, std::stop_token stop) {
-  Caretaker caretaker(parts);
+  Repairer repairer(parts);
   Collector collector(parts, self);
   DiskWatch disk_watch(parts);
   while (rest(kRepairPeriod, stop)) {
     attempt("watching the disk", [&] { disk_watch.look(); });
-    attempt("repair", [&] { caretaker.tend(stop); });
+    attempt("repair", [&] { repairer.tend(stop); });
     attempt("collection", [&] { collector.collect(); });
     release_free_memory();
   }

@@ -105,14 +105,15 @@ inline constexpr std::size_t kKnownTokens = 512;
 // since sending it again would cost more.
 inline constexpr Bytes kQueuedUploadBytes = 64 * MiB;
 
-// Submissions and lists of nodes that a large cluster begins at once. A pass lapses, since a
+// Submissions and lists of nodes that a large cluster begins at once. A permit lapses, since a
 // submission that takes longer is being planned, and does not load the ledger meanwhile.
-inline constexpr std::size_t kPasses = 16;
-inline constexpr Seconds kPassLifetime{2};
-inline constexpr Seconds kPassTimeout{2};
-// How long a node goes on asking the same node for passes.
+inline constexpr std::size_t kPermits = 16;
+inline constexpr Seconds kPermitLifetime{2};
+inline constexpr Seconds kPermitTimeout{2};
+// How long a node goes on asking the same node for permits.
 inline constexpr Seconds kKeeperMemory{60};
-// While that node is silent, one attempt in this many passes. A client makes a few each second.
+// While that node is silent, one attempt in this many is admitted. A client makes a few each
+// second.
 inline constexpr std::uint64_t kOddsWithoutKeeper = 16;
 
 // The longest wait for a job's end in one request. Proxies tend to cut longer ones.
@@ -145,7 +146,7 @@ inline constexpr double kWorkToTrustPace = 0.1;
 
 // --- Background care (care/)
 
-// The caretaker looks for missing copies this often, and has sound-looking ones read through at
+// The repairer looks for missing copies this often, and has sound-looking ones read through at
 // most this often. On a large store each takes at most the given share of its time.
 inline constexpr Seconds kRepairPeriod{1};
 inline constexpr Seconds kScrubPeriod{10};
@@ -161,7 +162,7 @@ inline constexpr Bytes kRoomAgainFactor = 2;
 // The list of fewer nodes is a single page of the ledger, and as quick to read as their census.
 inline constexpr std::size_t kNodesForACensus = 64;
 
-// Nodes asked at once whether they are there. The caretaker asks this many holders in each round,
+// Nodes asked at once whether they are there. The repairer asks this many holders in each round,
 // so that a small cluster need not wait for a dead holder's lease to end.
 inline constexpr std::size_t kRollCallSize = 32;
 

@@ -98,9 +98,10 @@ Rooms rooms_of(const Plan& plan, Bytes member_bytes, const std::vector<Bytes>& c
 // With the largest nodes first. The plan's own figure stands if not even all of them suffice.
 Rank fewest_nodes(JobShape shape, const std::vector<Bytes>& caps) {
   const Rank planned = std::exchange(shape.min_nodes, 1);
-  schedule::Muster muster(shape);
-  for (auto cap = caps.rbegin(); cap != caps.rend() && !muster.holds_job(); ++cap) muster.add(*cap);
-  return muster.holds_job() ? muster.nodes() : planned;
+  schedule::GangCapacity gang_capacity(shape);
+  for (auto cap = caps.rbegin(); cap != caps.rend() && !gang_capacity.holds_job(); ++cap)
+    gang_capacity.add(*cap);
+  return gang_capacity.holds_job() ? gang_capacity.nodes() : planned;
 }
 
 }  // namespace

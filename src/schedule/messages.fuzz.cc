@@ -14,8 +14,8 @@ using schedule::Order;
 
 using Record = std::variant<JobRecord, JobEnd, Progress, QueueEntry, Loan, std::vector<GangStatus>,
                             BlobRecord, Content, Manifest, NodeProfile, Tenure, Roster,
-                            schedule::Summons, schedule::Report, Order, Assignment, harrow::Report,
-                            Freeze, StartMember, TellRoster, Way>;
+                            schedule::JoinRequest, schedule::Report, Order, Assignment,
+                            harrow::Report, Freeze, StartMember, TellRoster, Way>;
 
 template <std::size_t... kinds>
 std::vector<Record> one_of_each(std::index_sequence<kinds...>) {
@@ -28,18 +28,18 @@ std::vector<std::string> seeds() {
   std::vector<Record> records =
       one_of_each(std::make_index_sequence<std::variant_size_v<Record>>());
   const Manifest manifest{.position = {3, 4}, .captures = {{100, {{"a"}, {"b"}, {"c"}}}}};
-  records.push_back(Order{.briefing = schedule::Briefing{.members = {{.host = "host"}}},
+  records.push_back(Order{.setup = schedule::GangSetup{.members = {{.host = "host"}}},
                           .assignment = Assignment{.resume_from = manifest}});
   records.push_back(schedule::Report{.finished = schedule::Finished{.result = JobResult{{2, 3}}}});
   std::vector<std::string> inputs;
-  for (const Record& record : records) inputs.push_back(unsealed(record));
+  for (const Record& record : records) inputs.push_back(without_checksum(record));
   return inputs;
 }
 
 bool run(std::string_view input) {
   Record record;
   try {
-    record = decode<Record>(sealed(input));
+    record = decode<Record>(with_checksum(input));
   } catch (const Corrupt&) {
     return false;
   }

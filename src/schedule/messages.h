@@ -1,8 +1,8 @@
 // What a coordinator and the members of its gangs say to each other.
 //
 // A member sends its whole state in each Report, and the Order in reply says all that it should
-// do. So any message may be lost, doubled or late, and the next one puts things right. A Summons
-// only makes a member report now.
+// do. So any message may be lost, doubled or late, and the next one puts things right. A
+// JoinRequest only makes a member report now.
 #pragma once
 
 #include <algorithm>
@@ -37,7 +37,7 @@ struct Manifest {
   Weights weights;         // Of the gang that took it.
 };
 
-struct Summons {
+struct JoinRequest {
   static constexpr char kName[] = "summons";
   using Reply = Done;
 
@@ -52,12 +52,12 @@ struct Summons {
   NodeRef coordinator;
   std::string address;  // The coordinator's.
 
-  bool outranks(const Summons& other) const {
+  bool outranks(const JoinRequest& other) const {
     return std::tie(loan, gang) > std::tie(other.loan, other.gang);
   }
 };
 
-struct Briefing {
+struct GangSetup {
   Digest plan;
   std::vector<Borrowed> members;  // By rank.
   Weights weights;
@@ -80,7 +80,7 @@ struct Assignment {
 
 struct Order {
   bool dismissed = true;
-  std::optional<Briefing> briefing;      // Until the member has one.
+  std::optional<GangSetup> setup;        // Until the member has one.
   std::optional<Assignment> assignment;  // Until rank 0 has it.
   Seconds checkpoint_interval{};         // Zero asks for one at the next place that suits.
   Seconds report_interval{};
@@ -145,7 +145,7 @@ struct Report {
   Rank rank = 0;
   // Differs each time that a node joins. One that joins twice has lost what it held.
   std::uint64_t nonce = 0;
-  bool briefed = false;
+  bool has_setup = false;
   std::uint64_t serial = 0;  // Of the newest assignment that it has.
   std::uint64_t step = 0;    // Within that assignment.
   Seconds waiting{};         // For its peers, with no byte from any, up to now.

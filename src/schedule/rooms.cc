@@ -14,23 +14,23 @@ bool has_even_room(const JobShape& shape, Bytes cap, std::size_t gang_size) {
   return room_of(shape, cap) * gang_size >= shape.rooms.whole;
 }
 
-Muster::Muster(const JobShape& shape, std::span<const Borrowed> nodes) : shape_(shape) {
+GangCapacity::GangCapacity(const JobShape& shape, std::span<const Borrowed> nodes) : shape_(shape) {
   for (const Borrowed& one : nodes) add(one.memory_cap);
 }
 
-void Muster::add(Bytes cap) {
+void GangCapacity::add(Bytes cap) {
   const std::uint64_t room = room_of(shape_, cap);
   nodes_ += room > 0;
   room_ += room;
 }
 
 std::size_t gang_from(const JobShape& shape, std::span<const Borrowed> nodes, std::size_t size) {
-  Muster muster(shape);
+  GangCapacity gang_capacity(shape);
   std::size_t taken = 0;
-  while (taken < nodes.size() && (taken < size || !muster.holds_job())) {
-    muster.add(nodes[taken++].memory_cap);
+  while (taken < nodes.size() && (taken < size || !gang_capacity.holds_job())) {
+    gang_capacity.add(nodes[taken++].memory_cap);
   }
-  return muster.holds_job() ? taken : 0;
+  return gang_capacity.holds_job() ? taken : 0;
 }
 
 }  // namespace harrow::schedule

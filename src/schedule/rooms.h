@@ -15,10 +15,10 @@ std::uint64_t room_of(const JobShape& shape, Bytes cap);
 bool has_even_room(const JobShape& shape, Bytes cap, std::size_t gang_size);
 
 // Counts nodes towards a gang.
-class Muster {
+class GangCapacity {
  public:
-  explicit Muster(const JobShape& shape) : shape_(shape) {}
-  Muster(const JobShape& shape, std::span<const Borrowed> nodes);
+  explicit GangCapacity(const JobShape& shape) : shape_(shape) {}
+  GangCapacity(const JobShape& shape, std::span<const Borrowed> nodes);
 
   void add(Bytes cap);
 

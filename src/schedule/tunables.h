@@ -64,7 +64,7 @@ inline constexpr Seconds kAbandonAfter{10};
 inline constexpr Seconds kGraceWhilePeersHear{20};
 inline constexpr Seconds kCallTimeout{2};
 inline constexpr Seconds kCallRetryInterval{0.1};
-inline constexpr Seconds kSummonsInterval{1};
+inline constexpr Seconds kJoinRequestInterval{1};
 // Longer than kSilenceLimit, so that a silent member is named before its peers are suspected.
 inline constexpr Seconds kFormingTimeout{7};
 // A large cluster has large gangs on crowded machines, where a call may wait seconds for its turn.
@@ -81,7 +81,7 @@ inline constexpr Seconds kReplacementWait{1};
 // A node that failed a job is kept from it this long; doubled, up to twice, if it does so again.
 inline constexpr Seconds kShunTime{10};
 // For this long afterwards it is no reason to regroup a running gang, and a repeat counts.
-inline constexpr Seconds kGrudgeTime{300};
+inline constexpr Seconds kFailureMemory{300};
 // A job's broken gangs are forgotten when it saves work this long after the last of them.
 inline constexpr Seconds kSteadyTime{120};
 // A coordinator whose gangs have fallen silent on it for this long may itself be the one cut off.
@@ -157,7 +157,7 @@ inline constexpr double kLeastSlownessOnSharedHost = 1.75;
 inline constexpr double kCrowdedShare = 0.1;
 // A throttled node looks faster once it has less to do, so it must improve by this factor.
 inline constexpr double kLeastRecovery = 1.5;
-// A gang is dealt again only to save this share of its time.
+// A gang is rebalanced only to save this share of its time.
 inline constexpr double kLeastGain = 0.08;
 // The usual pace of a job's gangs is the median over this many ranges.
 inline constexpr std::size_t kPacesKept = 15;

@@ -23,7 +23,7 @@ GangPort::GangPort(HttpServer& server)
     : own_ip_(server.address().ip),
       lobby_(std::make_unique<wire::Lobby>(
           wire::Signer(server.cluster_secret(),
-                       server.uses_tls() ? wire::SealKind::kMac : wire::SealKind::kChecksum))) {
+                       server.uses_tls() ? wire::MacKind::kGmac : wire::MacKind::kChecksum))) {
   server.divert(wire::kGangFirstByte, [this](Socket socket) { lobby_->admit(std::move(socket)); });
 }
 

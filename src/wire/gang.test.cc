@@ -297,10 +297,10 @@ TEST(Gang, DamageToAnyByteOnTheWireBreaksTheGang) {
     auto links = wire::link_up(gang.spec(0, Epoch{damaged}), "127.0.0.1", lobby, 60s, {});
     Message frame(kFrame + 1), in(kContent);
     frame[0] = std::byte{kContent};
-    wire::Seal seal(links[1][0].send_key);
-    seal.begin_message();
-    seal.add(std::span(frame).first(8 + kContent));
-    const std::uint64_t sum = seal.finish();
+    wire::Mac mac(links[1][0].send_key);
+    mac.begin_message();
+    mac.add(std::span(frame).first(8 + kContent));
+    const std::uint64_t sum = mac.finish();
     std::memcpy(&frame[8 + kContent], &sum, sizeof sum);
     frame[damaged] ^= std::byte{0x10};
     links[1][0].socket.write(frame);
@@ -325,16 +325,16 @@ TEST(Gang, WithTlsALinkTakesOnlyMessagesWithItsOwnMacInTheirOwnPlace) {
   for (const Trick trick : {kNone, kChanged, kRepeated, kReflected, kOnlyChecksummed}) {
     auto forming =
         std::async([&] { return gang.port(1).form(gang.spec(1, Epoch{9u + trick}), 60s); });
-    wire::Lobby lobby{wire::Signer(gang.kSecret, wire::SealKind::kMac)};
+    wire::Lobby lobby{wire::Signer(gang.kSecret, wire::MacKind::kGmac)};
     auto links = wire::link_up(gang.spec(0, Epoch{9u + trick}), "127.0.0.1", lobby, 60s, {});
-    wire::SealKey key = trick == kReflected ? links[1][0].receive_key : links[1][0].send_key;
-    if (trick == kOnlyChecksummed) key.kind = wire::SealKind::kChecksum;
-    wire::Seal seal(key);
+    wire::MacKey key = trick == kReflected ? links[1][0].receive_key : links[1][0].send_key;
+    if (trick == kOnlyChecksummed) key.kind = wire::MacKind::kChecksum;
+    wire::Mac mac(key);
     std::array<std::uint64_t, 3> frame{8, 42, 0};
     for (const bool second : {false, true}) {
-      seal.begin_message();
-      seal.add(std::as_bytes(std::span(frame).first(2)));
-      if (!second || trick != kRepeated) frame[2] = seal.finish();
+      mac.begin_message();
+      mac.add(std::as_bytes(std::span(frame).first(2)));
+      if (!second || trick != kRepeated) frame[2] = mac.finish();
       if (second && trick == kChanged) ++frame[1];
       links[1][0].socket.write(std::as_bytes(std::span(frame)));
     }

@@ -3,7 +3,7 @@
 //   wire_transport_perf MEMBERS MESSAGE_SIZE STRETCHES THREADS [mac|plain]
 //
 // `plain` is the yardstick: the same bytes between two processes through bare sockets, with no
-// seal. It has THREADS connections, and a thread for each direction of each.
+// MAC. It has THREADS connections, and a thread for each direction of each.
 #include <fcntl.h>
 
 #include <thread>

@@ -25,7 +25,8 @@ inline constexpr std::size_t kHandshakes = 16;
 inline constexpr std::size_t kHandshakesPerAddress = 4;
 // One that has taken this long, several round trips of any network, gives way to one that waits.
 inline constexpr Seconds kHandshakePatience{1};
-inline constexpr Seconds kDoorwayPeriod{0.05};  // How often that is looked for, while any wait.
+// How often that is looked for, while any wait.
+inline constexpr Seconds kHandshakeQueuePeriod{0.05};
 // All that a client may send in a handshake. A hello with post-quantum keys has 2 KiB.
 inline constexpr Bytes kHandshakeLimit = 8 * KiB;
 // Users' sessions that are kept between requests. For peers', see HttpServerOptions.

@@ -19,11 +19,11 @@ bool run(std::string_view input);
 
 // No fuzzer guesses a checksum. So seeds leave a record's off, and `run` puts the right one on.
 template <typename T>
-std::string unsealed(const T& record) {
+std::string without_checksum(const T& record) {
   return std::string(checked_record(encode(record)));
 }
 
-inline std::string sealed(std::string_view record) {
+inline std::string with_checksum(std::string_view record) {
   const Checksum sum = checksum(bytes_of(record));
   return std::string(record).append(reinterpret_cast<const char*>(&sum), sizeof sum);
 }

@@ -9,7 +9,7 @@
 namespace harrow {
 namespace {
 
-// Pieces often lie side by side in the pool, and the kernel and the seal pay for each stretch.
+// Pieces often lie side by side in the pool, and the kernel and the MAC pay for each stretch.
 void append_joined(Transport::Buffers& buffers, const Allocation& piece) {
   for (const std::span<std::byte> stretch : piece.stretches()) {
     std::span<std::byte>& last = buffers.back();

@@ -166,10 +166,10 @@ void EtcdLedger::watch(const std::string& prefix, Revision after, const ChangeVi
   gateway_.send({.url = client_url(choice.voter) + "/v3/watch",
                  .body = etcd::watch_request(prefix, after),
                  .timeout = kWatchLifetime,
-                 .connect_timeout = kConnectTimeout * kMostLeniency,
+                 .connect_timeout = kConnectTimeout * kMostTimeoutScale,
                  .take_line = take_line,
                  .stop = end.get_token()});
-  rest(leniency_.pause(Clock::now()), stop);
+  rest(timeout_scale_.pause(Clock::now()), stop);
 }
 
 LeaseId EtcdLedger::grant_lease(std::chrono::seconds lifetime) {
@@ -184,7 +184,7 @@ bool EtcdLedger::renew_lease(LeaseId lease) {
   Route route;
   {
     std::lock_guard lock(mutex_);
-    if (leniency_.strained(Clock::now())) route.first = renewed_at_;
+    if (timeout_scale_.strained(Clock::now())) route.first = renewed_at_;
     route.second = second_for_renewals_;
   }
   return renew_lease(lease, route);
@@ -219,7 +219,7 @@ GatewayReply EtcdLedger::send(std::string_view path, GatewayRequest request, con
                               Route& route) {
   const auto deadline = Clock::now() + kLedgerPatience;
   const Seconds least_timeout =
-      request.repeat == Repeat::kNever ? kWriteTimeout * leniency_.least() : request.timeout;
+      request.repeat == Repeat::kNever ? kWriteTimeout * timeout_scale_.least() : request.timeout;
   request.stop = shutdown_.get_token();
   if (request.repeat == Repeat::kHarmless) request.if_late = IfLate::kLeave;
   for (std::size_t attempts = 1;; ++attempts) {
@@ -240,7 +240,7 @@ GatewayReply EtcdLedger::send(std::string_view path, GatewayRequest request, con
                            choice.voter.text(), *fault);
     }
     if (reply.timed_out && request.line == Line::kShared) {
-      rest(leniency_.pause(Clock::now()), request.stop);
+      rest(timeout_scale_.pause(Clock::now()), request.stop);
     }
     if (attempts % choice.among == 0) rest(kRetryInterval, request.stop);
     if (Clock::now() >= deadline || request.stop.stop_requested()) {
@@ -251,11 +251,11 @@ GatewayReply EtcdLedger::send(std::string_view path, GatewayRequest request, con
 }
 
 GatewayReply EtcdLedger::send_once(GatewayRequest& request, Seconds least_timeout) {
-  const double factor = leniency_.factor(Clock::now());
+  const double factor = timeout_scale_.factor(Clock::now());
   request.connect_timeout = kConnectTimeout * factor;
   request.timeout = std::max(least_timeout, kReadTimeout * factor);
   GatewayReply reply = gateway_.send(request);
-  if (reply.timed_out) leniency_.note_timeout(factor, Clock::now());
+  if (reply.timed_out) timeout_scale_.note_timeout(factor, Clock::now());
   return reply;
 }
 

@@ -7,7 +7,7 @@
 #include <mutex>
 
 #include "ledger/etcd/gateway.h"
-#include "ledger/etcd/leniency.h"
+#include "ledger/etcd/timeout_scale.h"
 #include "ledger/ledger.h"
 #include "wire/address.h"
 
@@ -32,7 +32,9 @@ class EtcdLedger : public Ledger {
   std::size_t voters() const;
 
   // The more nodes there are, the slower each is to give up on a member.
-  void set_cluster_size(std::size_t nodes) { leniency_.set_cluster_size(cluster_size_ = nodes); }
+  void set_cluster_size(std::size_t nodes) {
+    timeout_scale_.set_cluster_size(cluster_size_ = nodes);
+  }
   std::size_t cluster_size() const { return cluster_size_; }
 
   // Two silent followers in a row would cost the lease. A silent leader does not, since its
@@ -96,7 +98,7 @@ class EtcdLedger : public Ledger {
   std::optional<Address> renewed_at_;
   std::optional<Address> second_for_renewals_;
   std::atomic<std::size_t> cluster_size_ = 0;
-  Leniency leniency_;
+  TimeoutScale timeout_scale_;
   std::atomic<bool> doubted_ = false;
 };
 

@@ -72,7 +72,7 @@ Strings command_line(const EtcdLaunch& launch, const Credentials& credentials) {
       "--listen-peer-urls=" + peer_url(launch.node),
       // A member that was cut off does not unseat the leader when it returns.
       "--pre-vote",
-      // etcd's check forbids adding a member while one is down. voters/steward_rules.h has ours.
+      // etcd's check forbids adding a member while one is down. voters/membership_rules.h has ours.
       "--strict-reconfig-check=false",
       fmt::format("--max-txn-ops={}", kMaxOperations),
       fmt::format("--max-request-bytes={}", kMaxTransactionBytes),

@@ -1,6 +1,6 @@
 #include "ledger/etcd/gateway.h"
 
-#include "ledger/etcd/switchboard.h"
+#include "ledger/etcd/connection_pool.h"
 #include "ledger/tunables.h"
 
 namespace harrow {
@@ -14,7 +14,7 @@ Gateway::~Gateway() = default;
 
 GatewayReply Gateway::send(const GatewayRequest& request) {
   auto& idle = request.line == Line::kReserved ? reserved_ : shared_;
-  std::unique_ptr<Switchboard> connections = idle.take(identity_);
+  std::unique_ptr<ConnectionPool> connections = idle.take(identity_);
   GatewayReply reply = connections->send(request);
   idle.give_back(std::move(connections));
   return reply;

@@ -56,7 +56,7 @@ struct GatewayReply {
   bool ok() const { return fate == Fate::kAnswered && status == 200; }
 };
 
-class Switchboard;
+class ConnectionPool;
 
 // For any number of threads.
 class Gateway {
@@ -71,8 +71,8 @@ class Gateway {
  private:
   const Credentials credentials_;
   const ClientIdentity identity_{credentials_};
-  wire::IdlePool<Switchboard> shared_;
-  wire::IdlePool<Switchboard> reserved_;
+  wire::IdlePool<ConnectionPool> shared_;
+  wire::IdlePool<ConnectionPool> reserved_;
 };
 
 }  // namespace harrow

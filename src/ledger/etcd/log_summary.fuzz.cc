@@ -48,7 +48,7 @@ std::vector<std::string> seeds() {
   const std::string store = R"({"Root":{"Children":{"0":{"Children":{"members":{"Children":{"7":)"
                             R"({"Children":{"raftAttributes":{"Value":")" +
                             member_json(7, "\\\"") + "\"}}}}}}}}}}";
-  return {unsealed(DiskContent{
+  return {without_checksum(DiskContent{
       .records = {{WalRecord::kIdentity, number_field(1, 7)},
                   {WalRecord::kEntry, entry},
                   {WalRecord::kState, number_field(1, 1) + number_field(3, 1)}},
@@ -58,7 +58,7 @@ std::vector<std::string> seeds() {
 
 bool run(std::string_view input) {
   try {
-    write_disk(decode<DiskContent>(sealed(input)));
+    write_disk(decode<DiskContent>(with_checksum(input)));
     const std::optional<LogSummary> before = summarize_log(scratch_folder());
     if (!before) return false;
     commit_whole_log(scratch_folder());

@@ -47,14 +47,14 @@ Json one_key(const std::string& key) {
 }
 
 // etcd's database has no checksums, and a running member serves whatever it finds there.
-std::string sealed(const std::string& key, const std::string& value) {
-  const Checksum seal = checksum(bytes_of(value), checksum(bytes_of(key)));
-  return value + std::string(reinterpret_cast<const char*>(&seal), sizeof seal);
+std::string with_checksum(const std::string& key, const std::string& value) {
+  const Checksum sum = checksum(bytes_of(value), checksum(bytes_of(key)));
+  return value + std::string(reinterpret_cast<const char*>(&sum), sizeof sum);
 }
 
-std::string unsealed(const std::string& key, const std::string& stored) {
+std::string without_checksum(const std::string& key, const std::string& stored) {
   std::string value = stored.substr(0, stored.size() - sizeof(Checksum));
-  if (sealed(key, value) != stored) throw Corrupt("an entry is damaged");
+  if (with_checksum(key, value) != stored) throw Corrupt("an entry is damaged");
   return value;
 }
 
@@ -68,8 +68,8 @@ Json comparison(const Condition& condition) {
       json.update({{"target", "MOD"}, {"mod_revision", condition.revision}});
       break;
     case Condition::Kind::kValueIs:
-      json.update(
-          {{"target", "VALUE"}, {"value", to_base64(sealed(condition.key, condition.value))}});
+      json.update({{"target", "VALUE"},
+                   {"value", to_base64(with_checksum(condition.key, condition.value))}});
       break;
   }
   return json;
@@ -82,7 +82,7 @@ Entry deletion_of(const Json& pair) {
 Entry entry_of(const Json& pair) {
   const std::string key = from_base64(pair.at("key"));
   return {.key = key,
-          .value = unsealed(key, from_base64(pair.value("value", ""))),
+          .value = without_checksum(key, from_base64(pair.value("value", ""))),
           .created = number(pair, "create_revision"),
           .modified = number(pair, "mod_revision"),
           .lease = LeaseId{static_cast<std::int64_t>(number(pair, "lease"))}};
@@ -107,7 +107,7 @@ std::string transaction_request(const Transaction& transaction, Revision read_at
   }
   for (const Put& put : transaction.puts) {
     Json request = one_key(put.key);
-    request.update({{"value", to_base64(sealed(put.key, put.value))},
+    request.update({{"value", to_base64(with_checksum(put.key, put.value))},
                     {"lease", std::to_string(put.lease.value)}});
     changes.push_back(operation("request_put", request));
   }

@@ -1,4 +1,4 @@
-// Three real members and no steward, so that a damaged one stays.
+// Three real members and no membership manager, so that a damaged one stays.
 #include "ledger/etcd/witnessed_ledger.h"
 
 #include <gmock/gmock.h>

@@ -66,7 +66,7 @@ struct TellRoster {
   Roster roster;
 };
 
-// To the steward, from a node that has had a doubtful answer from a member.
+// To the membership manager, from a node that has had a doubtful answer from a member.
 struct AskAudit {
   static constexpr char kName[] = "ledger-audit";
   using Reply = Done;

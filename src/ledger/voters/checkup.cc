@@ -73,7 +73,7 @@ bool Checkup::audit(const Members& members) {
     try {
       hashes[member.id] = MemberClient(gateway_, member.node).hash(common);
     } catch (const Unavailable& error) {
-      // An idle ledger does this routinely: see Steward::audit.
+      // An idle ledger does this routinely: see MembershipManager::audit.
       const bool compacted = std::string_view(error.what()).ends_with("has been compacted");
       spdlog::log(compacted ? spdlog::level::debug : spdlog::level::warn,
                   "left out of the ledger's audit: {}", error.what());

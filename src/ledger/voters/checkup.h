@@ -1,7 +1,7 @@
-// The steward's knowledge of each member's health, gathered from the members themselves.
+// The membership manager's knowledge of each member's health, gathered from the members themselves.
 #pragma once
 
-#include "ledger/voters/steward_rules.h"
+#include "ledger/voters/membership_rules.h"
 
 namespace harrow {
 

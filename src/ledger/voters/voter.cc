@@ -11,9 +11,9 @@
 
 namespace harrow {
 
-Voter::Voter(const LedgerContext& context, Seat& seat, const Presence& presence)
+Voter::Voter(const LedgerContext& context, LocalMember& local_member, const Presence& presence)
     : context_(context),
-      seat_(seat),
+      local_member_(local_member),
       presence_(presence),
       thread_([this](std::stop_token stop) { run(stop); }) {}
 
@@ -35,21 +35,21 @@ void Voter::run(std::stop_token stop) {
 }
 
 Seconds Voter::attend(std::stop_token stop) {
-  if (!seat_.occupied()) {
+  if (!local_member_.occupied()) {
     watchdog_.reset();
   } else if (!watchdog_) {
-    watchdog_.emplace(context_, seat_, presence_);
+    watchdog_.emplace(context_, local_member_, presence_);
   }
-  const std::optional<Serving> serving = seat_.observe();
+  const std::optional<Serving> serving = local_member_.observe();
   votes_ = serving && !serving->status.learner;
-  if (!serving || !serving->status.leads()) steward_.reset();
+  if (!serving || !serving->status.leads()) membership_manager_.reset();
   if (serving) {
     set_diagnosis("");
     set_mark(serving);
     if (!serving->status.leads()) return mark_ ? kVoterInterval : kBusyVoterInterval;
-    if (!steward_) steward_.emplace(context_, seat_, serving->era);
-    if (audit_wanted_.exchange(false)) steward_->audit_soon();
-    return steward_->tend(stop);
+    if (!membership_manager_) membership_manager_.emplace(context_, local_member_, serving->era);
+    if (audit_wanted_.exchange(false)) membership_manager_->audit_soon();
+    return membership_manager_->tend(stop);
   }
   if (is_concerned()) {
     seek_quorum(stop);
@@ -57,19 +57,19 @@ Seconds Voter::attend(std::stop_token stop) {
   }
   set_diagnosis("");
   set_mark(std::nullopt);
-  seat_.occupied(kBystanderInterval, stop);
+  local_member_.occupied(kBystanderInterval, stop);
   return kBusyVoterInterval;
 }
 
 bool Voter::is_concerned() {
-  if (seat_.occupied()) return true;
+  if (local_member_.occupied()) return true;
   const auto roster = context_.rosters.get();
   return roster ? find_member(roster->members, context_.node) != nullptr
                 : std::ranges::count(context_.founders, context_.node) > 0;
 }
 
 void Voter::seek_quorum(std::stop_token stop) {
-  const Report own = seat_.report();
+  const Report own = local_member_.report();
   std::set<Address> nodes(context_.founders.begin(), context_.founders.end());
   nodes.insert(context_.node);
   const Reports reports = survey(context_.peers, nodes, stop);
@@ -94,7 +94,7 @@ void Voter::retire_if_removed(const Report& own) {
   set_mark(std::nullopt);
   // The roster stays on this disk, as proof that the log discarded was obsolete.
   const auto roster = context_.rosters.refresh(context_.ledger);
-  if (roster && !find_member(roster->members, context_.node)) seat_.vacate(own.ballot);
+  if (roster && !find_member(roster->members, context_.node)) local_member_.vacate(own.ballot);
 }
 
 void Voter::set_mark(const std::optional<Serving>& serving) {

@@ -1,20 +1,20 @@
 // A node's part in keeping five voters, on one thread that sleeps unless the node is one. While its
-// member leads it is the steward. While its member does not serve it finds out why, and then either
-// retires, waits to be invited as a learner, or helps to restart the ledger.
+// member leads it is the membership manager. While its member does not serve it finds out why, and
+// then either retires, waits to be invited as a learner, or helps to restart the ledger.
 #pragma once
 
 #include <atomic>
 #include <thread>
 
 #include "ledger/presence.h"
-#include "ledger/voters/steward.h"
+#include "ledger/voters/membership_manager.h"
 #include "ledger/voters/watchdog.h"
 
 namespace harrow {
 
 class Voter {
  public:
-  Voter(const LedgerContext& context, Seat& seat, const Presence& presence);
+  Voter(const LedgerContext& context, LocalMember& local_member, const Presence& presence);
 
   bool votes() const { return votes_; }
 
@@ -41,9 +41,9 @@ class Voter {
   void set_diagnosis(std::string diagnosis);
 
   const LedgerContext& context_;
-  Seat& seat_;
+  LocalMember& local_member_;
   const Presence& presence_;
-  std::optional<Steward> steward_;
+  std::optional<MembershipManager> membership_manager_;
   std::optional<Watchdog> watchdog_;  // Only with a member: most nodes need not pay for its thread.
   std::optional<Mark> mark_;
   std::atomic<bool> votes_ = false;

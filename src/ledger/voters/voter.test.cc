@@ -209,7 +209,8 @@ TEST_F(VoterTest, ABypassedVoterCanBeOneOfTheThreeThatRestart) {
   cluster_->kill({voters_[3], voters_[4]});
   ASSERT_TRUE(writers_->progress());
   Gateway gateway(ledger_credentials(kTestSecret, "127.0.0.1"));
-  // With only its node stopped, the steward cannot undo this, and its member still leads.
+  // With only its node stopped, the membership manager cannot undo this, and its member still
+  // leads.
   cluster_->signal_node_alone(voters_[0], SIGSTOP);
   MemberClient(gateway, cluster_->address(voters_[0])).update(member);
   cluster_->kill(cluster_->all());

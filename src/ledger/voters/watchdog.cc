@@ -10,9 +10,10 @@
 
 namespace harrow {
 
-Watchdog::Watchdog(const LedgerContext& context, Seat& seat, const Presence& presence)
+Watchdog::Watchdog(const LedgerContext& context, LocalMember& local_member,
+                   const Presence& presence)
     : context_(context),
-      seat_(seat),
+      local_member_(local_member),
       presence_(presence),
       thread_([this](std::stop_token stop) { run(stop); }) {}
 
@@ -20,7 +21,7 @@ void Watchdog::run(std::stop_token stop) {
   std::optional<Watch> watch;
   while (rest(kWatchdogInterval, stop)) {
     if (!presence_.ails()) fit_at_ = Clock::now();
-    const std::optional<pid_t> pid = seat_.running();
+    const std::optional<pid_t> pid = local_member_.running();
     const auto roster = context_.rosters.get();
     if (!pid || !roster) continue;
     if (!watch || watch->pid != *pid) watch = {*pid, Lateness(quorum_of(context_.founders.size()))};
@@ -45,15 +46,15 @@ void Watchdog::check(Watch& watch, const Members& members, std::stop_token stop)
   if (status && status->leads()) own.sync = recent_sync(context_.node);
   watch.lateness.note(own, probe_other_voters(own, members, stop), elapsed);
   if (watch.lateness.dispensable() && ails_alone()) {
-    seat_.abandon(watch.pid);
+    local_member_.abandon(watch.pid);
     return spdlog::warn("stopped the etcd of this withdrawn node, so that another votes instead");
   }
   if (!watch.lateness.useless()) return;
   // Without a quorum the ledger must restart, and it would wait for good for a voter that is gone.
   if (!watch.lateness.dispensable() && !all_voters_answer(members, stop)) return;
-  seat_.abandon(watch.pid);
+  local_member_.abandon(watch.pid);
   spdlog::error("stopped this node's etcd: it has hung, or lagged behind the others, for {} s",
-                kArrearsAllowance.count());
+                kLatenessAllowance.count());
 }
 
 std::vector<Sighting> Watchdog::probe_other_voters(const Sighting& own, const Members& members,

@@ -1,8 +1,10 @@
 // Stops this node's member when it is alive but useless, as watchdog_rules.h decides. Raft deposes
-// only a leader that sends no heartbeats, and the steward is the leader's own node, so nobody else
-// would. Stopping is a crash like any other: no data is touched, and the disk keeps its say.
+// only a leader that sends no heartbeats, and the membership manager is the leader's own node, so
+// nobody else would. Stopping is a crash like any other: no data is touched, and the disk keeps its
+// say.
 //
-// It also stops the member of a node that has withdrawn, whose steward may be what hangs.
+// It also stops the member of a node that has withdrawn, whose membership manager may be what
+// hangs.
 //
 // It has a thread of its own and waits for no disk, since the disk may be what hangs.
 #pragma once
@@ -12,14 +14,14 @@
 
 #include "ledger/context.h"
 #include "ledger/presence.h"
-#include "ledger/voters/seat.h"
+#include "ledger/voters/local_member.h"
 #include "ledger/voters/watchdog_rules.h"
 
 namespace harrow {
 
 class Watchdog {
  public:
-  Watchdog(const LedgerContext& context, Seat& seat, const Presence& presence);
+  Watchdog(const LedgerContext& context, LocalMember& local_member, const Presence& presence);
 
  private:
   // What is known of one run of the member.
@@ -27,7 +29,7 @@ class Watchdog {
     pid_t pid;
     Lateness lateness;
     Clock::time_point last_round = Clock::now();
-    bool votes = false;  // A learner is behind by nature, and the steward's to judge.
+    bool votes = false;  // A learner is behind by nature, and the membership manager's to judge.
   };
 
   void run(std::stop_token stop);
@@ -39,7 +41,7 @@ class Watchdog {
   bool all_voters_answer(const Members& members, std::stop_token stop);
 
   const LedgerContext& context_;
-  Seat& seat_;
+  LocalMember& local_member_;
   std::map<Address, LogSyncs> syncs_;  // As last read.
   const Presence& presence_;
   Clock::time_point fit_at_ = Clock::now();  // When the node was last seen without an ailment.

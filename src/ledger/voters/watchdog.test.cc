@@ -103,7 +103,7 @@ TEST_F(WatchdogTest, ALeaderOnASlowDiskGivesWayToAnotherNode) {
 }
 
 // A hung disk can take the node with it. The old leader then claims to lead for good.
-TEST_F(WatchdogTest, TheStewardReplacesMembersThatAnswerButApplyNothingIfTheirNodesCannot) {
+TEST_F(WatchdogTest, TheLeaderReplacesMembersThatAnswerButApplyNothingIfTheirNodesCannot) {
   found(7);
   const Nodes hung = {voters_[0], voters_[1]};
   for (const std::size_t node : hung) {

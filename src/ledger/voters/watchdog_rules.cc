@@ -22,7 +22,8 @@ void Lateness::note(const Sighting& own, const std::vector<Sighting>& others, Se
       (slow_disk || !keeps_up(own)) && prompt_others_ > 0 && prompt_others_ + ended >= quorum_;
 
   const Seconds weight = std::min(elapsed, kLongestWatchdogRound);
-  arrears_ = std::max(Seconds::zero(), arrears_ + (to_blame_ ? weight : -weight * kForgiveness));
+  late_time_ =
+      std::max(Seconds::zero(), late_time_ + (to_blame_ ? weight : -weight * kForgiveness));
 
   most_applied_ = own.probe.status ? own.probe.status->applied : 0;
   for (const Sighting& other : others) {
@@ -31,7 +32,7 @@ void Lateness::note(const Sighting& own, const std::vector<Sighting>& others, Se
 }
 
 bool Lateness::useless() const {
-  return to_blame_ && arrears_ >= kArrearsAllowance;
+  return to_blame_ && late_time_ >= kLatenessAllowance;
 }
 
 }  // namespace harrow

@@ -37,7 +37,7 @@ class Lateness {
   LogIndex most_applied_ = 0;
   std::size_t prompt_others_ = 0;
   bool to_blame_ = false;  // In the last round.
-  Seconds arrears_{};      // Rises while the member is to blame, and falls otherwise.
+  Seconds late_time_{};    // Rises while the member is to blame, and falls otherwise.
 };
 
 }  // namespace harrow

@@ -6,7 +6,7 @@
 #include "node/accept/profile.h"
 #include "node/tunables.h"
 #include "plan/memory_bound.h"
-#include "schedule/coordinator/dealing.h"
+#include "schedule/coordinator/weights.h"
 #include "schedule/job_shape.h"
 #include "schedule/rooms.h"
 
@@ -26,7 +26,7 @@ ClusterProfile pool(std::vector<NodeProfile> nodes, Bytes least_cap, const Rates
 }
 
 bool holds(const std::vector<Bytes>& caps, const JobShape& shape) {
-  schedule::Muster all(shape);
+  schedule::GangCapacity all(shape);
   for (const Bytes cap : caps) all.add(cap);
   return all.holds_job();
 }
@@ -36,11 +36,11 @@ bool holds(const std::vector<Bytes>& caps, const JobShape& shape) {
 std::optional<Seconds> real_time(const Plan& pooled, const std::vector<Bytes>& caps) {
   const JobShape shape = shape_of(pooled, caps);
   if (!holds(caps, shape)) return std::nullopt;
-  std::vector<schedule::Hand> hands;
+  std::vector<schedule::MemberCapacity> capacities;
   for (const Bytes cap : caps) {
-    if (const std::uint64_t room = schedule::room_of(shape, cap)) hands.push_back({room});
+    if (const std::uint64_t room = schedule::room_of(shape, cap)) capacities.push_back({room});
   }
-  const Weights weights = schedule::choose_weights(shape.rooms, hands);
+  const Weights weights = schedule::choose_weights(shape.rooms, capacities);
   const double mean = std::reduce(weights.begin(), weights.end(), 0.0) / weights.size();
   return pooled.prediction.time * (std::ranges::max(weights) / mean);
 }

@@ -76,7 +76,7 @@ TEST_F(WhoIsAsking, StrangersAndTheAdministratorCostNone) {
   EXPECT_EQ(ledger_.calls, 0);
 }
 
-TEST_F(WhoIsAsking, ASealAloneOpensNothing) {
+TEST_F(WhoIsAsking, ASignatureAloneOpensNothing) {
   EXPECT_EQ(owner(make_token("ada.l", "secret")), "nobody");
 }
 

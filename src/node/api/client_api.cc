@@ -37,7 +37,7 @@ ClientApi::ClientApi(const NodeConfig& config, const NodeParts& parts,
     : parts_(parts),
       ledger_service_(ledger_service),
       callers_(callers),
-      turnstile_(parts),
+      admission_(parts),
       acceptance_(config, parts),
       waiters_(parts.ledger, parts.cluster_size),
       planner_("planner", 1),
@@ -151,7 +151,7 @@ void ClientApi::submit(const HttpRequest& request, const HttpReply& reply) {
       const JobId id = acceptance_.accept(upload, stop.get_token());
       return job_response(id, read_job_status(parts_.ledger, id));
     };
-    HttpResponse response = answer([&] { return may_queue ? accept() : turnstile_.pass(accept); });
+    HttpResponse response = answer([&] { return may_queue ? accept() : admission_.admit(accept); });
     --submissions_;  // Before the reply, so that the same client's next job finds us free.
     reply(std::move(response));
   });
@@ -236,7 +236,7 @@ void ClientApi::list_jobs(const HttpRequest& request, const HttpReply& reply) {
 }
 
 void ClientApi::list_nodes(const HttpRequest& request, const HttpReply& reply) {
-  reply(turnstile_.pass([&] { return node_list(request); }));
+  reply(admission_.admit([&] { return node_list(request); }));
 }
 
 HttpResponse ClientApi::node_list(const HttpRequest& request) const {

@@ -8,9 +8,9 @@
 
 #include "ledger/ledger_service.h"
 #include "node/accept/acceptance.h"
+#include "node/api/admission_control.h"
 #include "node/api/callers.h"
 #include "node/api/job_waiters.h"
-#include "node/api/turnstile.h"
 
 namespace harrow {
 
@@ -50,7 +50,7 @@ class ClientApi {
   const NodeParts& parts_;
   const LedgerService& ledger_service_;
   Callers& callers_;
-  Turnstile turnstile_;
+  AdmissionControl admission_;
   Acceptance acceptance_;
   std::atomic<unsigned> submissions_ = 0;  // Being planned, or waiting for that.
   std::stop_source stop_;

@@ -13,12 +13,12 @@ namespace {
 
 constexpr std::string_view kPrefix = "hrw.";
 constexpr std::size_t kRandomBytes = 24;
-constexpr std::size_t kSealDigits = 16;
+constexpr std::size_t kSignatureDigits = 16;
 
-// The secret comes last, so that no seal can be extended to a longer text.
-std::string sealed(std::string_view text, std::string_view cluster_secret) {
-  const Digest seal = digest(bytes_of(fmt::format("{}\n{}", text, cluster_secret)));
-  return fmt::format("{}.{}", text, seal.hex().substr(0, kSealDigits));
+// The secret comes last, so that no signature can be extended to a longer text.
+std::string with_signature(std::string_view text, std::string_view cluster_secret) {
+  const Digest signature = digest(bytes_of(fmt::format("{}\n{}", text, cluster_secret)));
+  return fmt::format("{}.{}", text, signature.hex().substr(0, kSignatureDigits));
 }
 
 std::string_view without_last_part(std::string_view text) {
@@ -42,12 +42,13 @@ void check_user_name(std::string_view user) {
 }
 
 std::string make_token(std::string_view user, std::string_view cluster_secret) {
-  return sealed(fmt::format("{}{}.{}", kPrefix, user, random_hex(kRandomBytes)), cluster_secret);
+  return with_signature(fmt::format("{}{}.{}", kPrefix, user, random_hex(kRandomBytes)),
+                        cluster_secret);
 }
 
 std::optional<std::string> user_of_token(std::string_view token, std::string_view cluster_secret) {
   const std::string_view text = without_last_part(token);
-  if (!text.starts_with(kPrefix) || !secrets_match(token, sealed(text, cluster_secret))) {
+  if (!text.starts_with(kPrefix) || !secrets_match(token, with_signature(text, cluster_secret))) {
     return std::nullopt;
   }
   return std::string(without_last_part(text.substr(kPrefix.size())));

@@ -1,6 +1,6 @@
-// A user's token as text: "hrw.USER.RANDOM.SEAL". The seal is made with the cluster's secret, so a
-// node turns a stranger's guesses away without troubling the ledger. A seal alone opens nothing:
-// the token's digest must also be in the ledger.
+// A user's token as text: "hrw.USER.RANDOM.SIGNATURE". The signature is made with the cluster's
+// secret, so a node turns a stranger's guesses away without troubling the ledger. A signature alone
+// opens nothing: the token's digest must also be in the ledger.
 #pragma once
 
 #include <optional>

@@ -1,5 +1,6 @@
 // Draining a node, so that it can be stopped at no cost. An operator only marks it in the ledger.
-// The allocator, the steward and the caretaker each see the mark, and move what is theirs to move.
+// The allocator, the membership manager and the repairer each see the mark, and move what is theirs
+// to move.
 //
 // Safety never rests on this: stopping a node too soon is one more failure. All throw Unavailable.
 #pragma once

@@ -9,7 +9,7 @@
 #include "ledger/roles/election.h"
 #include "node/api/json_forms.h"
 #include "node/api/json_list.h"
-#include "node/care/caretaker.h"
+#include "node/care/repairer.h"
 #include "node/metrics/exposition.h"
 
 namespace harrow {
@@ -88,15 +88,15 @@ HttpResponse cluster_page(const NodeConfig& config, Ledger& ledger) {
   return page.finish();
 }
 
-// The caretaker is marked, since there is one, and another within seconds if it fails.
+// The repairer is marked, since there is one, and another within seconds if it fails.
 HttpResponse targets_page(const NodeParts& parts) {
-  const auto caretaker = find_tenure(parts.ledger, kCaretakerRole);
+  const auto repairer = find_tenure(parts.ledger, kRepairerRole);
   JsonList list(parts.disk);
   for (const NodeStatus& node : read_all_nodes(parts.ledger)) {
     const NodeProfile& profile = node.profile;
     if (!node.alive && profile.draining) continue;
     nlohmann::json labels{{"node", profile.id.value}, {"host", profile.host}};
-    if (caretaker && caretaker->holder == profile.id) labels["__meta_harrow_caretaker"] = "true";
+    if (repairer && repairer->holder == profile.id) labels["__meta_harrow_caretaker"] = "true";
     list.add(to_text({{"targets", nlohmann::json::array({profile.address})}, {"labels", labels}}));
   }
   return list.finish();

@@ -38,9 +38,9 @@ bool meet_needs(std::vector<Applicant>& jobs, IdleNodes& idle) {
     if (job.target > 0) {
       // Nodes that are too few for it are still kept from the jobs behind it.
       const std::vector<Borrowed> found = idle.take_enough(job);
-      Muster muster(job.entry->shape, job.loan.nodes);
-      for (const Borrowed& one : found) muster.add(one.memory_cap);
-      if (job.is_served_by(muster)) {
+      GangCapacity gang_capacity(job.entry->shape, job.loan.nodes);
+      for (const Borrowed& one : found) gang_capacity.add(one.memory_cap);
+      if (job.is_served_by(gang_capacity)) {
         lend(job, found);
         // Those that were idle may be smaller than those that it was admitted with.
         job.enough_nodes = job.held();

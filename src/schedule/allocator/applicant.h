@@ -24,7 +24,7 @@ struct Applicant {
 
   // Adding up its sums takes one node, however large the job.
   bool needs_gang() const { return demand().wanted >= entry->shape.min_nodes; }
-  bool is_served_by(const Muster& nodes) const {
+  bool is_served_by(const GangCapacity& nodes) const {
     return needs_gang() ? nodes.holds_job() : nodes.nodes() >= need();
   }
 

@@ -72,7 +72,7 @@ std::size_t Capacity::usable_by(const Applicant& job) const {
 
 bool Capacity::needs_full_nodes(const Applicant& job) const {
   if (most_are_full()) return true;
-  Muster others(job.entry->shape);
+  GangCapacity others(job.entry->shape);
   for (const LiveNode* node : by_cap_) {
     if (job.can_use(*node) && !full_disks_.contains(node->profile.id)) {
       others.add(node->profile.memory_cap);
@@ -83,7 +83,7 @@ bool Capacity::needs_full_nodes(const Applicant& job) const {
 }
 
 double Capacity::fraction_held(const Applicant& job) const {
-  Muster all(job.entry->shape);
+  GangCapacity all(job.entry->shape);
   for (const LiveNode* node : by_cap_) {
     if (job.can_use(*node)) all.add(node->profile.memory_cap);
   }
@@ -92,14 +92,14 @@ double Capacity::fraction_held(const Applicant& job) const {
 
 std::size_t Capacity::enough_for(const Applicant& job, const std::vector<Borrowed>& own) const {
   if (const std::size_t enough = gang_from(job.entry->shape, own, 1)) return enough;
-  Muster muster(job.entry->shape, own);
+  GangCapacity gang_capacity(job.entry->shape, own);
   std::set<NodeId> counted;
   for (const Borrowed& one : own) counted.insert(one.node.id);
-  for (auto node = by_cap_.begin(); node != by_cap_.end() && !muster.holds_job(); ++node) {
+  for (auto node = by_cap_.begin(); node != by_cap_.end() && !gang_capacity.holds_job(); ++node) {
     const NodeProfile& profile = (*node)->profile;
-    if (job.can_use(**node) && !counted.contains(profile.id)) muster.add(profile.memory_cap);
+    if (job.can_use(**node) && !counted.contains(profile.id)) gang_capacity.add(profile.memory_cap);
   }
-  return muster.nodes() + !muster.holds_job();
+  return gang_capacity.nodes() + !gang_capacity.holds_job();
 }
 
 const LiveNode* find_live(const Nodes& nodes, const NodeRef& node) {

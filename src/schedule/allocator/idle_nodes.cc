@@ -40,10 +40,10 @@ std::vector<Borrowed> IdleNodes::take(const Applicant& job, std::size_t count) {
 }
 
 std::vector<Borrowed> IdleNodes::take_enough(const Applicant& job) {
-  Muster muster(job.entry->shape, job.loan.nodes);
+  GangCapacity gang_capacity(job.entry->shape, job.loan.nodes);
   return take_until(job, [&](const auto& taken) {
-    if (!taken.empty()) muster.add(taken.back().memory_cap);
-    return job.is_served_by(muster);
+    if (!taken.empty()) gang_capacity.add(taken.back().memory_cap);
+    return job.is_served_by(gang_capacity);
   });
 }
 

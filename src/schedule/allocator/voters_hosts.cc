@@ -23,12 +23,12 @@ std::set<NodeId> named_in(const Loans& loans, const Queue& queue) {
 
 // Every second node must do, which leaves room for those that the job shuns or that are full.
 bool hold_with_ease(const Nodes& nodes, const JobShape& shape) {
-  Muster muster(shape);
+  GangCapacity gang_capacity(shape);
   bool counts = false;
   for (const auto& [id, node] : nodes) {
     if (node.profile.draining || room_of(shape, node.profile.memory_cap) == 0) continue;
-    if (std::exchange(counts, !counts)) muster.add(node.profile.memory_cap);
-    if (muster.holds_job()) return true;
+    if (std::exchange(counts, !counts)) gang_capacity.add(node.profile.memory_cap);
+    if (gang_capacity.holds_job()) return true;
   }
   return false;
 }

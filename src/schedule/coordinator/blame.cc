@@ -13,23 +13,24 @@ using Cause = Finding::Cause;
 // Names the members that failed in this way, with the words of the first.
 Finding failures_of(const Gang& gang, Failure::Kind kind, Cause cause) {
   Finding finding;
-  for (const Seat& seat : gang.seats) {
-    if (!seat.failure || seat.failure->kind != kind) continue;
+  for (const GangMember& member : gang.members) {
+    if (!member.failure || member.failure->kind != kind) continue;
     if (finding.culprits.empty()) {
-      finding = {cause, fmt::format("node {}: {}", seat.member.node.id, seat.failure->message)};
+      finding = {cause,
+                 fmt::format("node {}: {}", member.borrowed.node.id, member.failure->message)};
     }
-    finding.culprits.push_back(seat.member.node);
+    finding.culprits.push_back(member.borrowed.node);
   }
   return finding;
 }
 
 Finding lost_members(const Gang& gang) {
   Finding finding;
-  for (const Seat& seat : gang.seats) {
-    if (!seat.lost) continue;
+  for (const GangMember& member : gang.members) {
+    if (!member.lost) continue;
     finding.cause = Cause::kLostMembers;
-    finding.message = fmt::format("node {} stopped answering", seat.member.node.id);
-    finding.culprits.push_back(seat.member.node);
+    finding.message = fmt::format("node {} stopped answering", member.borrowed.node.id);
+    finding.culprits.push_back(member.borrowed.node);
   }
   return finding;
 }
@@ -38,12 +39,12 @@ Finding lost_members(const Gang& gang) {
 Finding cut_links(const Gang& gang, const NodeId& coordinator, LinkRecord& record) {
   std::set<std::pair<Rank, Rank>> links;
   for (Rank rank = 0; rank < gang.size(); ++rank) {
-    if (!gang.seats[rank].failure) continue;
-    for (const Rank other : gang.seats[rank].failure->unlinked) {
+    if (!gang.members[rank].failure) continue;
+    for (const Rank other : gang.members[rank].failure->unlinked) {
       if (other < gang.size()) links.insert(std::minmax(rank, other));
     }
   }
-  const auto node = [&](Rank rank) -> const NodeRef& { return gang.seats[rank].member.node; };
+  const auto node = [&](Rank rank) -> const NodeRef& { return gang.members[rank].borrowed.node; };
   Finding finding;
   if (links.empty()) return finding;
   finding = {Cause::kCutLinks,
@@ -92,30 +93,31 @@ Finding examine(const Gang& gang, const NodeId& coordinator, LinkRecord& record)
   return {.message = broken.culprits.empty() ? "its gang stalled" : broken.message};
 }
 
-void ShunList::add(const NodeRef& node, Seconds now) {
-  Grudge& grudge = grudges_[node];
-  if (!grudge.shunned) {
-    grudge = {true, now + backed_off(kShunTime, grudge.strikes), grudge.strikes + 1};
+void NodeBackoff::add(const NodeRef& node, Seconds now) {
+  Backoff& backoff = backoffs_[node];
+  if (!backoff.shunned) {
+    backoff = {true, now + backed_off(kShunTime, backoff.strikes), backoff.strikes + 1};
   }
 }
 
-bool ShunList::expire(Seconds now) {
+bool NodeBackoff::expire(Seconds now) {
   bool let_back = false;
-  for (auto& [node, grudge] : grudges_) {
-    if (grudge.until <= now) let_back |= std::exchange(grudge.shunned, false);
+  for (auto& [node, backoff] : backoffs_) {
+    if (backoff.until <= now) let_back |= std::exchange(backoff.shunned, false);
   }
-  std::erase_if(grudges_, [&](const auto& one) { return one.second.until + kGrudgeTime <= now; });
+  std::erase_if(backoffs_,
+                [&](const auto& one) { return one.second.until + kFailureMemory <= now; });
   return let_back;
 }
 
-bool ShunList::contains(const NodeRef& node) const {
-  return suspects(node) && grudges_.at(node).shunned;
+bool NodeBackoff::contains(const NodeRef& node) const {
+  return suspects(node) && backoffs_.at(node).shunned;
 }
 
-std::vector<NodeRef> ShunList::nodes() const {
+std::vector<NodeRef> NodeBackoff::nodes() const {
   std::vector<NodeRef> nodes;
-  for (const auto& [node, grudge] : grudges_) {
-    if (grudge.shunned) nodes.push_back(node);
+  for (const auto& [node, backoff] : backoffs_) {
+    if (backoff.shunned) nodes.push_back(node);
   }
   return nodes;
 }

@@ -34,7 +34,7 @@ Finding examine(const Gang& gang, const NodeId& coordinator, LinkRecord& record)
 
 // Nodes that failed the job lately. It is forgiving, because it may be wrong about who was at
 // fault.
-class ShunList {
+class NodeBackoff {
  public:
   void add(const NodeRef& node, Seconds now);
   // Returns whether any was let back.
@@ -42,17 +42,17 @@ class ShunList {
 
   bool contains(const NodeRef& node) const;
   // Shunned now, or not long ago.
-  bool suspects(const NodeRef& node) const { return grudges_.contains(node); }
+  bool suspects(const NodeRef& node) const { return backoffs_.contains(node); }
   std::vector<NodeRef> nodes() const;
 
  private:
-  struct Grudge {
+  struct Backoff {
     bool shunned = false;
     Seconds until{};  // Of its last shunning.
     unsigned strikes = 0;
   };
 
-  std::map<NodeRef, Grudge> grudges_;
+  std::map<NodeRef, Backoff> backoffs_;
 };
 
 // `time`, doubled for each repeat, at most twice.

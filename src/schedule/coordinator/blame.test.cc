@@ -16,7 +16,8 @@ NodeRef node(int number) {
 // Every member has seen its links break.
 Gang broken_gang(int size) {
   Gang gang;
-  for (int i = 0; i < size; ++i) gang.seats.push_back({.member = {node(i)}, .failure = Failure{}});
+  for (int i = 0; i < size; ++i)
+    gang.members.push_back({.borrowed = {node(i)}, .failure = Failure{}});
   return gang;
 }
 
@@ -27,7 +28,7 @@ Finding examine_afresh(const Gang& gang, int coordinator) {
 
 TEST(Blame, TheMemberWithAnErrorOfItsOwnIsBlamedAndNotItsBystanders) {
   Gang gang = broken_gang(4);
-  gang.seats[2].failure = Failure{Failure::Kind::kOwn, "the disk is full"};
+  gang.members[2].failure = Failure{Failure::Kind::kOwn, "the disk is full"};
   const Finding finding = examine_afresh(gang, 0);
   EXPECT_THAT(finding.culprits, ElementsAre(node(2)));
   EXPECT_EQ(finding.message, "node 2: the disk is full");
@@ -35,13 +36,13 @@ TEST(Blame, TheMemberWithAnErrorOfItsOwnIsBlamedAndNotItsBystanders) {
 
 TEST(Blame, TheNodeOnTheMostCutLinksIsLeftOut) {
   Gang gang = broken_gang(5);
-  for (const int rank : {0, 1, 4}) gang.seats[rank].failure->unlinked = {3};
+  for (const int rank : {0, 1, 4}) gang.members[rank].failure->unlinked = {3};
   EXPECT_THAT(examine_afresh(gang, 0).culprits, ElementsAre(node(3)));
 }
 
 TEST(Blame, OfOneCutLinkTheCoordinatorsEndIsSpared) {
   Gang gang = broken_gang(3);
-  gang.seats[2].failure->unlinked = {0};
+  gang.members[2].failure->unlinked = {0};
   EXPECT_THAT(examine_afresh(gang, 0).culprits, ElementsAre(node(2)));
   EXPECT_THAT(examine_afresh(gang, 2).culprits, ElementsAre(node(0)));
 }
@@ -49,13 +50,13 @@ TEST(Blame, OfOneCutLinkTheCoordinatorsEndIsSpared) {
 TEST(Blame, ANodeAtTheEndOfOneBadLinkAfterAnotherIsLeftOutThoughItCoordinates) {
   LinkRecord record;
   Gang first = broken_gang(3), second = first;
-  first.seats[1].failure->unlinked = second.seats[2].failure->unlinked = {0};
+  first.members[1].failure->unlinked = second.members[2].failure->unlinked = {0};
   EXPECT_THAT(examine(first, node(0).id, record).culprits, ElementsAre(node(1)));
   EXPECT_THAT(examine(second, node(0).id, record).culprits, ElementsAre(node(0)));
 }
 
-TEST(ShunList, ANodeThatFailsAgainIsShunnedForLonger) {
-  ShunList list;
+TEST(NodeBackoff, ANodeThatFailsAgainIsShunnedForLonger) {
+  NodeBackoff list;
   list.add(node(1), Seconds{0});
   EXPECT_TRUE(list.expire(kShunTime));
   list.add(node(1), kShunTime);

@@ -148,9 +148,9 @@ GangStatus Coordinator::status_of(const Gang& gang) const {
                     .resumed_time = gang.resumed_time,
                     .shares = gang.shares(),
                     .duplicate = gang.duplicate};
-  for (const Seat& seat : gang.seats) {
-    status.members.push_back(seat.member.node.id);
-    if (gang.size() > 1) status.waits.push_back(seat.waits);
+  for (const GangMember& member : gang.members) {
+    status.members.push_back(member.borrowed.node.id);
+    if (gang.size() > 1) status.waits.push_back(member.waits);
   }
   return status;
 }

@@ -16,10 +16,10 @@
 #pragma once
 
 #include "schedule/coordinator/checkpoint_policy.h"
-#include "schedule/coordinator/dealing.h"
 #include "schedule/coordinator/fault_policy.h"
 #include "schedule/coordinator/job_book.h"
 #include "schedule/coordinator/speeds.h"
+#include "schedule/coordinator/weights.h"
 
 namespace harrow::schedule {
 
@@ -31,16 +31,16 @@ struct CoordinatorSettings {
   std::size_t cluster_size = 0;
 };
 
-struct Letter {
+struct Message {
   Borrowed to;
-  Summons summons;
+  JoinRequest join_request;
   bool has_reported = false;  // In this gang: see schedule/eviction.h.
 };
 
-enum class LetterFailure { kRefused, kUnanswered };
+enum class SendFailure { kRefused, kUnanswered };
 
 struct Actions {
-  std::vector<Letter> letters;       // Tell of those that fail: on_unreachable.
+  std::vector<Message> messages;     // Tell of those that fail: on_unreachable.
   std::optional<Transaction> write;  // Tell its outcome: on_written. No other comes until then.
   std::vector<Discard> discards;
 };
@@ -51,7 +51,7 @@ class Coordinator {
 
   void on_loan(const Loan& loan, Revision revision, Seconds now);
   Order on_report(const Report& report, Seconds now);
-  void on_unreachable(const Letter& letter, LetterFailure failure, Seconds now);
+  void on_unreachable(const Message& message, SendFailure failure, Seconds now);
   void on_written(const Outcome& outcome, Seconds now);
   void on_tick(Seconds now);  // Every kTickInterval.
   // Dismisses its gangs, and is over.
@@ -94,7 +94,7 @@ class Coordinator {
   std::size_t members_worth_dropping(const Gang& gang) const;
   void disband(Epoch epoch);
   void disband_all();
-  void summon(const Gang& gang, Rank rank, Summons::Purpose purpose);
+  void ask_member(const Gang& gang, Rank rank, JoinRequest::Purpose purpose);
   void update_demand();
   Rank nodes_wanted() const;
   std::vector<NodeId> nodes_in_use() const;
@@ -110,13 +110,13 @@ class Coordinator {
 
   // rebalancing.cc
   void sort_by_fitness(std::vector<Borrowed>& nodes) const;
-  std::vector<Hand> hands_of(std::span<const Borrowed> nodes) const;
+  std::vector<MemberCapacity> capacities_of(std::span<const Borrowed> nodes) const;
   std::size_t count_slow_members(const Gang& gang) const;
-  bool worth_dealing_again(const Gang& gang, std::span<const Borrowed> spares) const;
+  bool worth_rebalancing(const Gang& gang, std::span<const Borrowed> spares) const;
   std::size_t spares_worth_asking_for(const Gang& gang) const;
-  bool worth_changing_to(const Gang& gang, const std::vector<Hand>& hands) const;
+  bool worth_changing_to(const Gang& gang, const std::vector<MemberCapacity>& capacities) const;
   std::uint64_t invariant_steps_at_stake(const Gang& gang) const;
-  bool should_deal_again(Gang& gang, std::span<const Borrowed> spares);
+  bool should_rebalance(Gang& gang, std::span<const Borrowed> spares);
   void log_slow_members(const Gang& gang) const;
 
   // duplicates.cc
@@ -137,7 +137,7 @@ class Coordinator {
   void check_gangs();
   void check_members(Gang& gang);
   void mark_lost_loans();
-  void drop_crawling_member(Gang& gang, Seat& seat);
+  void drop_member_with_slow_disk(Gang& gang, GangMember& member);
   void open_inquiry(Gang& gang);
   void close_inquiry(Epoch epoch);
   void give_up_checkpoint(const Manifest& manifest);
@@ -167,7 +167,7 @@ class Coordinator {
 
   // Slow members and gangs.
   Speeds speeds_;
-  unsigned deals_changed_ = 0;
+  unsigned times_rebalanced_ = 0;
   std::deque<Seconds> paces_;  // For a step, in the latest ranges to finish.
   Seconds usual_pace_{};
 

@@ -10,7 +10,7 @@ TEST(Coordinator, AGangIsNotRetiredOntoACheckpointThatWasLongDelayed) {
   const NodeRef node{{"n0"}};
   Coordinator coordinator({.epoch = {1}, .entry = {.shape = {.slice_steps = 10'000}}}, {node}, {});
   coordinator.on_loan({.nodes = {{node}}}, 1, {});
-  Report report{.gang = coordinator.take_actions().letters.at(0).summons.gang, .serial = 1};
+  Report report{.gang = coordinator.take_actions().messages.at(0).join_request.gang, .serial = 1};
   coordinator.on_loan({.recalled = {node}}, 2, Seconds{7});
 
   const auto dismissed_by = [&](std::uint64_t number, std::uint64_t step, Seconds cost) {
@@ -29,7 +29,8 @@ bool is_given_up_after(Seconds silence, std::size_t cluster_size) {
   Coordinator coordinator({.epoch = {1}, .entry = {.shape = {.slice_steps = 10'000}}},
                           {.self = node, .cluster_size = cluster_size}, {});
   coordinator.on_loan({.nodes = {{node}}}, 1, {});
-  const Report report{.gang = coordinator.take_actions().letters.at(0).summons.gang, .serial = 1};
+  const Report report{.gang = coordinator.take_actions().messages.at(0).join_request.gang,
+                      .serial = 1};
   coordinator.on_report(report, {});
   for (Seconds now{}; now <= silence; now += Seconds{1}) coordinator.on_tick(now);
   return coordinator.on_report(report, silence).dismissed;
@@ -47,7 +48,7 @@ Seconds time_to_give_up(Seconds heard_for) {
   const JobShape shape{.slice_steps = 10'000, .min_nodes = 2, .gang_size = 2};
   Coordinator coordinator({.epoch = {1}, .entry = {.shape = shape}}, {node}, {});
   coordinator.on_loan({.nodes = {{node}, {other}}}, 1, {});
-  Report report{.gang = coordinator.take_actions().letters.at(0).summons.gang, .serial = 1};
+  Report report{.gang = coordinator.take_actions().messages.at(0).join_request.gang, .serial = 1};
   coordinator.on_report({.gang = report.gang, .rank = 1}, {});
   for (Seconds now{};; now += Seconds{1}) {
     report.heard = now <= heard_for ? std::vector<Rank>{1} : std::vector<Rank>{};
@@ -56,22 +57,22 @@ Seconds time_to_give_up(Seconds heard_for) {
   }
 }
 
-bool breaks_its_gang(LetterFailure failure) {
+bool breaks_its_gang(SendFailure failure) {
   const NodeRef self{{"n0"}}, one{{"n1"}}, other{{"n2"}};
   const JobShape shape{.slice_steps = 10'000, .min_nodes = 2, .gang_size = 2};
   Coordinator coordinator({.epoch = {1}, .entry = {.shape = shape}}, {self}, {});
   coordinator.on_loan({.nodes = {{one}, {other}}}, 1, {});
-  const Letter second = coordinator.take_actions().letters.at(1);
-  const Report report{.gang = second.summons.gang, .serial = 1};
+  const Message second = coordinator.take_actions().messages.at(1);
+  const Report report{.gang = second.join_request.gang, .serial = 1};
   coordinator.on_report(report, {});
   coordinator.on_unreachable(second, failure, Seconds{2});
   coordinator.on_tick(Seconds{2});
   return coordinator.on_report(report, Seconds{2}).dismissed;
 }
 
-TEST(Coordinator, OneSummonsThatTimesOutBreaksNoGangButOneThatIsRefusedDoes) {
-  EXPECT_FALSE(breaks_its_gang(LetterFailure::kUnanswered));
-  EXPECT_TRUE(breaks_its_gang(LetterFailure::kRefused));
+TEST(Coordinator, OneJoinRequestThatTimesOutBreaksNoGangButOneThatIsRefusedDoes) {
+  EXPECT_FALSE(breaks_its_gang(SendFailure::kUnanswered));
+  EXPECT_TRUE(breaks_its_gang(SendFailure::kRefused));
 }
 
 TEST(Coordinator, ASilentMemberIsKeptWhileItsPeersHearFromItButNotForEver) {

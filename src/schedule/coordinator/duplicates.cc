@@ -31,7 +31,8 @@ double Coordinator::work_of_run(const Gang& gang) const {
 // the one that it is in, and time to form.
 bool Coordinator::worth_duplicating(const Gang& gang, Seconds pace) const {
   if (!gang.has_task() || gang.broken_at || gang.duplicate || gang.duplicated) return false;
-  const Seconds spent = gang.seats.front().heard_at - gang.assigned_at;  // On the steps we know of.
+  const Seconds spent =
+      gang.members.front().heard_at - gang.assigned_at;  // On the steps we know of.
   const Seconds usual = usual_pace_ * work_of_run(gang);
   const std::uint64_t credited =
       std::min(gang.last_step, std::max(gang.step, shape_.invariant_steps) + shape_.slice_steps);
@@ -91,7 +92,7 @@ void Coordinator::end_duplicates_in_the_way() {
     if (gang.duplicate) duplicates.push_back(epoch);
   }
   for (const Epoch epoch : duplicates) {
-    const bool work_waits = !pending_.empty() && !Muster(shape_, idle_nodes()).holds_job();
+    const bool work_waits = !pending_.empty() && !GangCapacity(shape_, idle_nodes()).holds_job();
     if (work_waits || has_recalled_member(gangs_.at(epoch))) disband(epoch);
   }
 }
@@ -110,7 +111,7 @@ void Coordinator::end_twin_of(const Gang& winner) {
   Gang* loser = twin_of(winner);
   if (!loser) return;
   if (winner.duplicate && loser->size() == 1) {
-    speeds_.set_slowness(loser->seats.front().member.node, kLeastLag);
+    speeds_.set_slowness(loser->members.front().borrowed.node, kLeastLag);
   }
   loser->assignment.kind = Assignment::Kind::kNone;
   disband(loser->epoch);

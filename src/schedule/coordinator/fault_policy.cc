@@ -59,7 +59,7 @@ Remedy FaultPolicy::respond_to(const Finding& finding, const Gang& broken, std::
       // leaving out each member in turn.
       if (++unexplained_failures_ <= kAttempts) break;
       last_trouble_ = finding.message;
-      shun(broken.seats[unexplained_failures_ % broken.size()].member.node, now);
+      shun(broken.members[unexplained_failures_ % broken.size()].borrowed.node, now);
   }
   return Remedy::kOnlyRegroup;
 }
@@ -67,7 +67,7 @@ Remedy FaultPolicy::respond_to(const Finding& finding, const Gang& broken, std::
 // A slow disk is a fault only if other nodes do better. So this stops when too many are slow, and a
 // member that the job may be unable to do without is dropped only once.
 bool FaultPolicy::should_drop_for_slow_disk(const NodeId& member, bool needed, Seconds now) {
-  if (now - std::exchange(slow_disk_at_, now) > kGrudgeTime) slow_disks_.clear();
+  if (now - std::exchange(slow_disk_at_, now) > kFailureMemory) slow_disks_.clear();
   const bool repeat = slow_disks_.contains(member);
   return !too_many_with(slow_disks_, member) && !(repeat && needed);
 }

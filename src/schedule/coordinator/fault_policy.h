@@ -52,7 +52,7 @@ class FaultPolicy {
   bool expire_backoffs(Seconds now) { return shunned_.expire(now); }
 
   // What follows for forming gangs.
-  const ShunList& shunned() const { return shunned_; }
+  const NodeBackoff& shunned() const { return shunned_; }
   // A node was shunned just now, so the allocator may be about to lend another in its place.
   bool expects_replacement(Seconds now) const { return now < replacement_due_; }
   // Node after node has failed, so the job forms no gang for a while.
@@ -75,7 +75,7 @@ class FaultPolicy {
   const std::size_t cluster_size_;
 
   // Nodes to do without.
-  ShunList shunned_;
+  NodeBackoff shunned_;
   Seconds replacement_due_{};
   std::string last_trouble_;  // Why nodes that are alive were shunned.
   LinkRecord bad_links_;

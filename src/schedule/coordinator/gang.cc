@@ -14,7 +14,7 @@ T gain(T& seen, T total) {
 
 }  // namespace
 
-JobCosts Seat::account(const JobCosts& totals) {
+JobCosts GangMember::account(const JobCosts& totals) {
   return {.flops = gain(costs.flops, totals.flops),
           .bytes_sent = gain(costs.bytes_sent, totals.bytes_sent),
           .checkpoint_bytes = gain(costs.checkpoint_bytes, totals.checkpoint_bytes),
@@ -25,10 +25,10 @@ JobCosts Seat::account(const JobCosts& totals) {
           .work = gain(costs.work, totals.work)};
 }
 
-std::vector<Borrowed> Gang::members() const {
-  std::vector<Borrowed> members;
-  for (const Seat& seat : seats) members.push_back(seat.member);
-  return members;
+std::vector<Borrowed> Gang::nodes() const {
+  std::vector<Borrowed> nodes;
+  for (const GangMember& member : members) nodes.push_back(member.borrowed);
+  return nodes;
 }
 
 bool Gang::is_even() const {
@@ -45,15 +45,16 @@ std::vector<float> Gang::shares() const {
 
 Headway Gang::headway() const {
   Headway sum{assignment.task};
-  double members = 0;
-  for (const Seat& seat : seats) {
-    if (!seat.headway || seat.headway->task != assignment.task) continue;
-    sum.steps += seat.headway->steps;
-    sum.work += seat.headway->work;
-    ++members;
+  double reporting = 0;
+  for (const GangMember& member : members) {
+    if (!member.headway || member.headway->task != assignment.task) continue;
+    sum.steps += member.headway->steps;
+    sum.work += member.headway->work;
+    ++reporting;
   }
-  members = std::max(members, 1.0);
-  return {sum.task, std::clamp<double>(sum.steps / members, step, last_step), sum.work / members};
+  reporting = std::max(reporting, 1.0);
+  return {sum.task, std::clamp<double>(sum.steps / reporting, step, last_step),
+          sum.work / reporting};
 }
 
 Seconds Gang::time_left(Seconds now) const {
@@ -62,26 +63,29 @@ Seconds Gang::time_left(Seconds now) const {
 }
 
 bool Gang::stalled(Seconds limit) const {
-  return std::ranges::all_of(seats, [&](const Seat& seat) { return seat.waiting >= limit; });
+  return std::ranges::all_of(members,
+                             [&](const GangMember& member) { return member.waiting >= limit; });
 }
 
 bool Gang::all_accounted_for() const {
-  return std::ranges::all_of(seats, [](const Seat& seat) { return seat.failure || seat.lost; });
+  return std::ranges::all_of(
+      members, [](const GangMember& member) { return member.failure || member.lost; });
 }
 
 // A member takes no new capture until its last one was received here, and the gang takes none
 // unless all can. So only the captures of one checkpoint are ever outstanding.
 std::vector<Capture> Gang::add_capture(Rank rank, const Capture& capture) {
   if (capture.number != checkpoints + 1) return {};
-  seats[rank].capture = capture;
-  if (!std::ranges::all_of(seats, [](const Seat& seat) { return seat.capture.has_value(); })) {
+  members[rank].capture = capture;
+  if (!std::ranges::all_of(members,
+                           [](const GangMember& member) { return member.capture.has_value(); })) {
     return {};
   }
   ++checkpoints;
   std::vector<Capture> captures;
-  for (Seat& seat : seats) {
-    seat.cannot_save = seat.capture->unwritten;
-    captures.push_back(*std::exchange(seat.capture, std::nullopt));
+  for (GangMember& member : members) {
+    member.cannot_save = member.capture->unwritten;
+    captures.push_back(*std::exchange(member.capture, std::nullopt));
   }
   return captures;
 }

@@ -7,8 +7,8 @@
 
 namespace harrow::schedule {
 
-struct Seat {
-  Borrowed member;
+struct GangMember {
+  Borrowed borrowed;
   std::optional<std::uint64_t> nonce;  // Once it has reported.
   Seconds heard_at{};
   std::optional<Seconds> heard_by_peer_at;
@@ -30,10 +30,10 @@ struct Seat {
 struct Gang {
   Epoch epoch;
   Revision loan = 0;
-  std::vector<Seat> seats;  // By rank.
+  std::vector<GangMember> members;  // By rank.
   Weights weights;
   Seconds formed_at{};
-  Seconds summoned_at{};
+  Seconds asked_to_join_at{};
 
   Assignment assignment;
   Seconds assigned_at{};
@@ -50,15 +50,15 @@ struct Gang {
   Seconds spell_began{};
   Seconds time_on_blocks{};  // Of its busiest member.
   std::optional<Seconds> unbalanced_since;
-  bool dealing_again = false;
+  bool rebalancing = false;
 
   std::uint64_t checkpoints = 0;  // Those that every member has reported on.
   bool retiring = false;          // It ends at its next checkpoint, to be formed anew.
   std::optional<Seconds> broken_at;
 
-  Rank size() const { return seats.size(); }
+  Rank size() const { return members.size(); }
   bool has_task() const { return assignment.kind == Assignment::Kind::kTask; }
-  std::vector<Borrowed> members() const;
+  std::vector<Borrowed> nodes() const;
   bool is_even() const;
   std::vector<float> shares() const;  // None if it is even.
 

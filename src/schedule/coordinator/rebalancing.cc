@@ -19,41 +19,43 @@ void Coordinator::sort_by_fitness(std::vector<Borrowed>& nodes) const {
   });
 }
 
-std::vector<Hand> Coordinator::hands_of(std::span<const Borrowed> nodes) const {
-  std::vector<Hand> hands;
+std::vector<MemberCapacity> Coordinator::capacities_of(std::span<const Borrowed> nodes) const {
+  std::vector<MemberCapacity> capacities;
   for (const Borrowed& one : nodes) {
-    hands.push_back({room_of(shape_, one.memory_cap), speeds_.slowness(one.node)});
+    capacities.push_back({room_of(shape_, one.memory_cap), speeds_.slowness(one.node)});
   }
-  return hands;
+  return capacities;
 }
 
 std::size_t Coordinator::count_slow_members(const Gang& gang) const {
-  return std::ranges::count_if(
-      gang.seats, [&](const Seat& seat) { return speeds_.slowness(seat.member.node) > 1; });
+  return std::ranges::count_if(gang.members, [&](const GangMember& member) {
+    return speeds_.slowness(member.borrowed.node) > 1;
+  });
 }
 
-bool Coordinator::worth_dealing_again(const Gang& gang, std::span<const Borrowed> spares) const {
+bool Coordinator::worth_rebalancing(const Gang& gang, std::span<const Borrowed> spares) const {
   if (count_slow_members(gang) == 0 && gang.is_even()) return false;
-  std::vector<Borrowed> nodes = gang.members();
+  std::vector<Borrowed> nodes = gang.nodes();
   nodes.insert(nodes.end(), spares.begin(), spares.end());
   sort_by_fitness(nodes);
   nodes.resize(gang_from(shape_, nodes, gang.size()));
-  return !nodes.empty() && worth_changing_to(gang, hands_of(nodes));
+  return !nodes.empty() && worth_changing_to(gang, capacities_of(nodes));
 }
 
 std::size_t Coordinator::spares_worth_asking_for(const Gang& gang) const {
   const std::size_t slow = count_slow_members(gang);
   if (slow == 0) return 0;
-  std::vector<Hand> sound = hands_of(gang.members());
-  for (Hand& hand : sound) hand.slowness = 1;
+  std::vector<MemberCapacity> sound = capacities_of(gang.nodes());
+  for (MemberCapacity& capacity : sound) capacity.slowness = 1;
   return worth_changing_to(gang, sound) ? slow : 0;
 }
 
-bool Coordinator::worth_changing_to(const Gang& gang, const std::vector<Hand>& hands) const {
+bool Coordinator::worth_changing_to(const Gang& gang,
+                                    const std::vector<MemberCapacity>& capacities) const {
   if (!gang.has_task() || gang.duplicate || gang.steps_worked == 0) return false;
   const Rooms& rooms = shape_.rooms;
-  const double at_present = time_for_blocks(rooms, hands_of(gang.members()), gang.weights);
-  const double changed = time_for_blocks(rooms, hands, choose_weights(rooms, hands));
+  const double at_present = time_for_blocks(rooms, capacities_of(gang.nodes()), gang.weights);
+  const double changed = time_for_blocks(rooms, capacities, choose_weights(rooms, capacities));
   // Only the time on blocks is known to shrink. A slow member's traffic may, but need not.
   const Seconds age = now_ - gang.formed_at;
   const double gain = (1 - changed / at_present) * std::min(1.0, gang.time_on_blocks / age);
@@ -64,7 +66,7 @@ bool Coordinator::worth_changing_to(const Gang& gang, const std::vector<Hand>& h
                                shape_.slice_steps / std::max<std::size_t>(gangs_.size(), 1);
   const Seconds left = per_step * (gang.last_step - gang.step + steps_pending);
   const Seconds cost = checkpoints_.regroup_time() + per_step * invariant_steps_at_stake(gang);
-  return left * gain > 2 * backed_off(cost, deals_changed_);
+  return left * gain > 2 * backed_off(cost, times_rebalanced_);
 }
 
 // A gang that ends with its range leaves its successor to compute the invariants again.
@@ -74,9 +76,9 @@ std::uint64_t Coordinator::invariant_steps_at_stake(const Gang& gang) const {
 }
 
 // Waits a moment for the spares that it has asked for, so as not to regroup twice.
-bool Coordinator::should_deal_again(Gang& gang, std::span<const Borrowed> spares) {
-  if (gang.dealing_again) return true;
-  if (!worth_dealing_again(gang, spares)) {
+bool Coordinator::should_rebalance(Gang& gang, std::span<const Borrowed> spares) {
+  if (gang.rebalancing) return true;
+  if (!worth_rebalancing(gang, spares)) {
     gang.unbalanced_since.reset();
     return false;
   }
@@ -85,17 +87,17 @@ bool Coordinator::should_deal_again(Gang& gang, std::span<const Borrowed> spares
       now_ - *gang.unbalanced_since < kReplacementWait) {
     return false;
   }
-  ++deals_changed_;
+  ++times_rebalanced_;
   log_slow_members(gang);
-  return gang.dealing_again = true;
+  return gang.rebalancing = true;
 }
 
 void Coordinator::log_slow_members(const Gang& gang) const {
   std::string slow;
-  for (const Seat& seat : gang.seats) {
-    const double slowness = speeds_.slowness(seat.member.node);
+  for (const GangMember& member : gang.members) {
+    const double slowness = speeds_.slowness(member.borrowed.node);
     if (slowness == 1) continue;
-    slow += fmt::format("; {} takes {:.1f} times as long", seat.member.node.id, slowness);
+    slow += fmt::format("; {} takes {:.1f} times as long", member.borrowed.node.id, slowness);
   }
   spdlog::info("job {}: gang {} will be dealt again after step {}{}", job_, gang.epoch, gang.step,
                slow);

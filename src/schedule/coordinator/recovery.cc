@@ -16,31 +16,33 @@ namespace {
 
 // Many late members point at the coordinator or its link, and one at that member.
 void log_silence(const JobId& job, const Gang& gang, Seconds now) {
-  const Seat& lost = *std::ranges::find_if(gang.seats, &Seat::lost);
-  const auto is_late = [&](const Seat& seat) { return now - seat.heard_at > kSilenceLimit; };
+  const GangMember& lost = *std::ranges::find_if(gang.members, &GangMember::lost);
+  const auto is_late = [&](const GangMember& member) {
+    return now - member.heard_at > kSilenceLimit;
+  };
   spdlog::info("job {}: node {} {} {:.1f} s ago, and {} of the {} members are silent for over {} s",
-               job, lost.member.node.id, lost.nonce ? "last reported" : "was summoned",
-               (now - lost.heard_at).count(), std::ranges::count_if(gang.seats, is_late),
+               job, lost.borrowed.node.id, lost.nonce ? "last reported" : "was summoned",
+               (now - lost.heard_at).count(), std::ranges::count_if(gang.members, is_late),
                gang.size(), kSilenceLimit.count());
 }
 
 }  // namespace
 
-void Coordinator::on_unreachable(const Letter& letter, LetterFailure failure, Seconds now) {
-  const auto found = gangs_.find(letter.summons.gang);
+void Coordinator::on_unreachable(const Message& message, SendFailure failure, Seconds now) {
+  const auto found = gangs_.find(message.join_request.gang);
   if (found == gangs_.end()) return;
   now_ = now;
   Gang& gang = found->second;
-  Seat& seat = gang.seats[letter.summons.rank];
-  // Unless its gang has broken, one lost letter says little about a member that is reporting, or
+  GangMember& member = gang.members[message.join_request.rank];
+  // Unless its gang has broken, one lost message says little about a member that is reporting, or
   // that may only be busy while others have come. If it stays silent, that will tell.
-  const auto has_come = [&](const Seat& one) {
-    return one.nonce && one.member.node != settings_.self;
+  const auto has_come = [&](const GangMember& one) {
+    return one.nonce && one.borrowed.node != settings_.self;
   };
   const bool may_be_busy =
-      failure == LetterFailure::kUnanswered && std::ranges::any_of(gang.seats, has_come);
-  if (seat.failure || ((seat.nonce || may_be_busy) && !gang.broken_at)) return;
-  seat.lost = true;
+      failure == SendFailure::kUnanswered && std::ranges::any_of(gang.members, has_come);
+  if (member.failure || ((member.nonce || may_be_busy) && !gang.broken_at)) return;
+  member.lost = true;
   open_inquiry(gang);
   write_if_due();
 }
@@ -51,11 +53,11 @@ void Coordinator::check_gangs() {
   std::vector<Epoch> failed;
   for (auto& [epoch, gang] : gangs_) {
     if (slept) {
-      for (Seat& seat : gang.seats) seat.heard_at = now_;
+      for (GangMember& member : gang.members) member.heard_at = now_;
     }
     check_members(gang);
     // The members of a stalled gang, or of one with a silent member, have nothing more to tell.
-    const bool has_lost = std::ranges::any_of(gang.seats, &Seat::lost);
+    const bool has_lost = std::ranges::any_of(gang.members, &GangMember::lost);
     if (has_lost || gang.stalled(faults_.stall_limit()) ||
         (gang.broken_at && now_ - *gang.broken_at >= kInquiryTime)) {
       failed.push_back(epoch);
@@ -65,15 +67,15 @@ void Coordinator::check_gangs() {
 }
 
 void Coordinator::check_members(Gang& gang) {
-  const bool summon_again =
-      now_ - gang.summoned_at >= kTimeoutScaling.stretch(kSummonsInterval, settings_.cluster_size);
+  const bool ask_again = now_ - gang.asked_to_join_at >=
+                         kTimeoutScaling.stretch(kJoinRequestInterval, settings_.cluster_size);
   const Seconds silence_limit = kTimeoutScaling.stretch(kSilenceLimit, settings_.cluster_size);
-  if (summon_again) gang.summoned_at = now_;
+  if (ask_again) gang.asked_to_join_at = now_;
   for (Rank rank = 0; rank < gang.size(); ++rank) {
-    Seat& seat = gang.seats[rank];
-    const Seconds among_peers = now_ - seat.heard_by_peer_at.value_or(seat.heard_at);
-    if (is_given_up(now_ - seat.heard_at, among_peers, silence_limit)) seat.lost = true;
-    if (summon_again && !seat.nonce) summon(gang, rank, Summons::Purpose::kJoin);
+    GangMember& member = gang.members[rank];
+    const Seconds among_peers = now_ - member.heard_by_peer_at.value_or(member.heard_at);
+    if (is_given_up(now_ - member.heard_at, among_peers, silence_limit)) member.lost = true;
+    if (ask_again && !member.nonce) ask_member(gang, rank, JoinRequest::Purpose::kJoin);
   }
 }
 
@@ -83,19 +85,19 @@ void Coordinator::mark_lost_loans() {
   for (const Borrowed& borrowed : loan_.nodes) held.insert(borrowed.node);
   std::vector<Epoch> failed;
   for (auto& [epoch, gang] : gangs_) {
-    for (Seat& seat : gang.seats) seat.lost |= !held.contains(seat.member.node);
-    if (std::ranges::any_of(gang.seats, &Seat::lost)) failed.push_back(epoch);
+    for (GangMember& member : gang.members) member.lost |= !held.contains(member.borrowed.node);
+    if (std::ranges::any_of(gang.members, &GangMember::lost)) failed.push_back(epoch);
   }
   for (const Epoch epoch : failed) close_inquiry(epoch);
 }
 
-void Coordinator::drop_crawling_member(Gang& gang, Seat& seat) {
-  std::vector<Borrowed> others = gang.members();
-  std::erase(others, seat.member);
-  const bool needed = gang.size() > 1 && !Muster(shape_, others).holds_job();
-  if (!faults_.should_drop_for_slow_disk(seat.member.node.id, needed, now_)) return;
+void Coordinator::drop_member_with_slow_disk(Gang& gang, GangMember& member) {
+  std::vector<Borrowed> others = gang.nodes();
+  std::erase(others, member.borrowed);
+  const bool needed = gang.size() > 1 && !GangCapacity(shape_, others).holds_job();
+  if (!faults_.should_drop_for_slow_disk(member.borrowed.node.id, needed, now_)) return;
   if (gang.broken_at) return;
-  seat.failure = Failure{Failure::Kind::kOwn, "its disk is too slow"};
+  member.failure = Failure{Failure::Kind::kOwn, "its disk is too slow"};
   close_inquiry(gang.epoch);
 }
 
@@ -104,7 +106,7 @@ void Coordinator::open_inquiry(Gang& gang) {
   if (gang.broken_at) return;
   gang.broken_at = now_;
   for (Rank rank = 0; rank < gang.size(); ++rank) {
-    if (!gang.seats[rank].failure) summon(gang, rank, Summons::Purpose::kReport);
+    if (!gang.members[rank].failure) ask_member(gang, rank, JoinRequest::Purpose::kReport);
   }
 }
 

@@ -16,7 +16,7 @@ std::string describe_unsaved(const Gang& gang, const std::vector<Capture>& captu
   if (first == captures.end()) return "";
   return fmt::format("its checkpoint at step {} could not be saved by {} of {} nodes (node {}: {})",
                      first->step, std::ranges::count_if(captures, troubled), gang.size(),
-                     gang.seats[first - captures.begin()].member.node.id, first->trouble);
+                     gang.members[first - captures.begin()].borrowed.node.id, first->trouble);
 }
 
 }  // namespace
@@ -26,24 +26,24 @@ Order Coordinator::on_report(const Report& report, Seconds now) {
   if (found == gangs_.end() || report.rank >= found->second.size()) return {};
   now_ = now;
   Gang& gang = found->second;
-  Seat& seat = gang.seats[report.rank];
-  if (seat.nonce.value_or(report.nonce) != report.nonce) {
-    seat.failure = Failure{.message = "it joined its gang twice"};
+  GangMember& member = gang.members[report.rank];
+  if (member.nonce.value_or(report.nonce) != report.nonce) {
+    member.failure = Failure{.message = "it joined its gang twice"};
     open_inquiry(gang);
     return {};
   }
-  seat.nonce = report.nonce;
-  seat.heard_at = now;
-  seat.lost = false;
+  member.nonce = report.nonce;
+  member.heard_at = now;
+  member.lost = false;
   for (const Rank peer : report.heard) {
-    if (peer < gang.size()) gang.seats[peer].heard_by_peer_at = now;
+    if (peer < gang.size()) gang.members[peer].heard_by_peer_at = now;
   }
-  faults_.note_report(seat.member.node, now);
-  seat.waiting = report.waiting;
-  seat.waits = report.waits;
-  seat.headway = report.headway;
-  if (report.block_work.time > seat.block_work.time) seat.block_work = report.block_work;
-  progress_.costs.add(seat.account(report.costs));
+  faults_.note_report(member.borrowed.node, now);
+  member.waiting = report.waiting;
+  member.waits = report.waits;
+  member.headway = report.headway;
+  if (report.block_work.time > member.block_work.time) member.block_work = report.block_work;
+  progress_.costs.add(member.account(report.costs));
   if (report.rank == 0 && report.serial == gang.assignment.serial) note_step(gang, report.step);
 
   // Each of these may end the gang.
@@ -51,10 +51,10 @@ Order Coordinator::on_report(const Report& report, Seconds now) {
   if (report.capture) note_capture(gang, report.rank, *report.capture);
   if (lives() && report.finished) note_finished(gang, *report.finished);
   if (lives() && report.failure) {
-    seat.failure = report.failure;
+    member.failure = report.failure;
     open_inquiry(gang);
   }
-  if (lives() && report.disk_crawls) drop_crawling_member(gang, seat);
+  if (lives() && report.disk_crawls) drop_member_with_slow_disk(gang, member);
   const Order order = lives() ? order_for(gang, report) : Order{};
   write_if_due();
   return order;
@@ -114,7 +114,7 @@ void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
 void Coordinator::note_finished(Gang& gang, const Finished& finished) {
   if (finished.serial != gang.assignment.serial) return;
   for (Rank rank = 0; rank < std::min<std::size_t>(gang.size(), finished.costs.size()); ++rank) {
-    progress_.costs.add(gang.seats[rank].account(finished.costs[rank]));
+    progress_.costs.add(gang.members[rank].account(finished.costs[rank]));
   }
   if (!gang.has_task()) {
     if (finished.result) return end_job(JobState::kDone, "", finished.result);
@@ -176,8 +176,8 @@ Order Coordinator::order_for(const Gang& gang, const Report& report) const {
       .report_interval = followed_closely ? kLeaderReportInterval : usual_interval,
   };
   if (gang.duplicate) order.checkpoint_interval = Seconds::max();
-  if (!report.briefed) {
-    order.briefing = Briefing{plan_, gang.members(), gang.weights, relay_for(gang, report.rank)};
+  if (!report.has_setup) {
+    order.setup = GangSetup{plan_, gang.nodes(), gang.weights, relay_for(gang, report.rank)};
   }
   if (report.rank == 0 && report.serial < gang.assignment.serial) {
     order.assignment = gang.assignment;
@@ -185,7 +185,7 @@ Order Coordinator::order_for(const Gang& gang, const Report& report) const {
   return order;
 }
 
-// The members of all gangs, in the order of their summons, form a tree whose roots go to the
+// The members of all gangs, in the order of their join requests, form a tree whose roots go to the
 // holders. A relay always comes earlier, so none waits for itself.
 std::optional<Borrowed> Coordinator::relay_for(const Gang& gang, Rank rank) const {
   std::size_t place = rank;
@@ -196,7 +196,7 @@ std::optional<Borrowed> Coordinator::relay_for(const Gang& gang, Rank rank) cons
   std::size_t relay = place / kFetchersPerRelay - 1;
   auto holder = gangs_.begin();
   for (; relay >= holder->second.size(); ++holder) relay -= holder->second.size();
-  return holder->second.seats[relay].member;
+  return holder->second.members[relay].borrowed;
 }
 
 }  // namespace harrow::schedule

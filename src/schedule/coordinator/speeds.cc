@@ -7,8 +7,8 @@
 namespace harrow::schedule {
 namespace {
 
-BlockWork work_in_spell(const Seat& seat) {
-  const BlockWork &now = seat.block_work, &before = seat.before_spell;
+BlockWork work_in_spell(const GangMember& member) {
+  const BlockWork &now = member.block_work, &before = member.before_spell;
   return {now.flops - before.flops, now.time - before.time, now.without_core - before.without_core};
 }
 
@@ -24,9 +24,9 @@ using Hosts = std::map<std::string_view, Host>;
 
 Hosts hosts_in_spell(const Gang& gang) {
   Hosts hosts;
-  for (const Seat& seat : gang.seats) {
-    const BlockWork work = work_in_spell(seat);
-    Host& host = hosts[seat.member.host];
+  for (const GangMember& member : gang.members) {
+    const BlockWork work = work_in_spell(member);
+    Host& host = hosts[member.borrowed.host];
     ++host.members;
     host.short_of_cores += work.without_core >= kCrowdedShare * work.time;
   }
@@ -37,8 +37,8 @@ Hosts hosts_in_spell(const Gang& gang) {
 std::map<Rank, double> costs_in_spell(const Gang& gang, const Hosts& hosts) {
   std::map<Rank, double> costs;
   for (Rank rank = 0; rank < gang.size(); ++rank) {
-    BlockWork work = work_in_spell(gang.seats[rank]);
-    if (hosts.at(gang.seats[rank].member.host).crowded()) work.time -= work.without_core;
+    BlockWork work = work_in_spell(gang.members[rank]);
+    if (hosts.at(gang.members[rank].borrowed.host).crowded()) work.time -= work.without_core;
     if (work.flops > 0 && work.time > Seconds{0}) costs[rank] = work.time.count() / work.flops;
   }
   return costs;
@@ -62,12 +62,12 @@ void Speeds::measure(Gang& gang, Seconds now) {
   const double sound = sound_cost(costs);
   Seconds busiest{};
   for (const auto& [rank, cost] : costs) {
-    Seat& seat = gang.seats[rank];
-    const bool shares_host = hosts.at(seat.member.host).shared();
-    nodes_[seat.member.node].add(cost / sound,
-                                 shares_host ? kLeastSlownessOnSharedHost : kLeastSlowness);
-    busiest = std::max(busiest, seat.block_work.time);
-    seat.before_spell = seat.block_work;
+    GangMember& member = gang.members[rank];
+    const bool shares_host = hosts.at(member.borrowed.host).shared();
+    nodes_[member.borrowed.node].add(cost / sound,
+                                     shares_host ? kLeastSlownessOnSharedHost : kLeastSlowness);
+    busiest = std::max(busiest, member.block_work.time);
+    member.before_spell = member.block_work;
   }
   gang.time_on_blocks = busiest;
   gang.spell_began = now;

@@ -10,16 +10,17 @@ namespace {
 // What is thought of the last of four members on one host, after enough spells like this one.
 double slowness_after(BlockWork others, BlockWork last) {
   Gang gang;
-  for (const char* id : {"a", "b", "c", "d"}) gang.seats.push_back({.member = {{{id}}, "host"}});
+  for (const char* id : {"a", "b", "c", "d"})
+    gang.members.push_back({.borrowed = {{{id}}, "host"}});
   Speeds speeds;
   for (std::size_t spell = 1; spell <= kSpellsToJudge; ++spell) {
-    for (Seat& seat : gang.seats) {
-      const BlockWork& work = &seat == &gang.seats.back() ? last : others;
-      seat.block_work = {spell * work.flops, spell * work.time, spell * work.without_core};
+    for (GangMember& member : gang.members) {
+      const BlockWork& work = &member == &gang.members.back() ? last : others;
+      member.block_work = {spell * work.flops, spell * work.time, spell * work.without_core};
     }
     speeds.measure(gang, spell * kSpell);
   }
-  return speeds.slowness(gang.seats.back().member.node);
+  return speeds.slowness(gang.members.back().borrowed.node);
 }
 
 TEST(Speeds, WaitsForACoreCountOnlyIfTheOthersHaveTheirs) {

@@ -40,12 +40,15 @@ Gang& Coordinator::form_gang(std::span<const Borrowed> members) {
   Gang& gang = gangs_[epoch] = {.epoch = epoch,
                                 .loan = loan_revision_,
                                 .formed_at = now_,
-                                .summoned_at = now_,
+                                .asked_to_join_at = now_,
                                 .spell_began = now_};
-  for (const Borrowed& member : members) gang.seats.push_back({.member = member, .heard_at = now_});
+  for (const Borrowed& member : members)
+    gang.members.push_back({.borrowed = member, .heard_at = now_});
   // Adding up the sums takes one node, however small.
-  gang.weights = gang.size() == 1 ? Weights{1} : choose_weights(shape_.rooms, hands_of(members));
-  for (Rank rank = 0; rank < gang.size(); ++rank) summon(gang, rank, Summons::Purpose::kJoin);
+  gang.weights =
+      gang.size() == 1 ? Weights{1} : choose_weights(shape_.rooms, capacities_of(members));
+  for (Rank rank = 0; rank < gang.size(); ++rank)
+    ask_member(gang, rank, JoinRequest::Purpose::kJoin);
   if (!progress_.started_at) progress_.started_at = wall_time();
   formed_at_ = now_;
   if (!all_committed()) write_within({});
@@ -92,15 +95,15 @@ void Coordinator::mark_retiring(std::span<const Borrowed> idle) {
     const std::size_t size = std::min<std::size_t>(shape_.gang_size, gang.size() + idle.size());
     const bool grows = worth_growing(gang, size);
     if (grows) idle = idle.subspan(size - gang.size());
-    const bool dealt_again = !grows && should_deal_again(gang, idle);
-    if (dealt_again) idle = idle.subspan(std::min(idle.size(), count_slow_members(gang)));
+    const bool rebalances = !grows && should_rebalance(gang, idle);
+    if (rebalances) idle = idle.subspan(std::min(idle.size(), count_slow_members(gang)));
     const bool was_retiring =
-        std::exchange(gang.retiring, grows || dealt_again || has_recalled_member(gang));
+        std::exchange(gang.retiring, grows || rebalances || has_recalled_member(gang));
     if (!gang.retiring || was_retiring) continue;
     if (has_recalled_member(gang)) {
       spdlog::info("job {}: gang {} will stop, since a member is recalled", job_, epoch);
     }
-    summon(gang, 0, Summons::Purpose::kReport);
+    ask_member(gang, 0, JoinRequest::Purpose::kReport);
   }
 }
 
@@ -110,17 +113,18 @@ void Coordinator::drop_members_that_cannot_save() {
   for (auto& [epoch, gang] : gangs_) {
     const std::size_t dropped = members_worth_dropping(gang);
     if (dropped == 0) continue;
-    Muster left(shape_);
+    GangCapacity left(shape_);
     for (const Borrowed& one : idle_nodes()) {
       if (!faults_.shunned().suspects(one.node)) left.add(one.memory_cap);
     }
-    for (const Seat& seat : gang.seats) {
-      if (!seat.cannot_save && !is_recalled(seat.member.node)) left.add(seat.member.memory_cap);
+    for (const GangMember& member : gang.members) {
+      if (!member.cannot_save && !is_recalled(member.borrowed.node))
+        left.add(member.borrowed.memory_cap);
     }
     if (!left.holds_job()) continue;
-    for (Seat& seat : gang.seats) {
-      if (!seat.cannot_save) continue;
-      seat.failure = Failure{Failure::Kind::kOwn, "its disk has no room for a checkpoint"};
+    for (GangMember& member : gang.members) {
+      if (!member.cannot_save) continue;
+      member.failure = Failure{Failure::Kind::kOwn, "its disk has no room for a checkpoint"};
     }
     return close_inquiry(epoch);
   }
@@ -128,7 +132,7 @@ void Coordinator::drop_members_that_cannot_save() {
 
 // None if so many lack room that others would too, or if more would be redone than is left to do.
 std::size_t Coordinator::members_worth_dropping(const Gang& gang) const {
-  const std::size_t count = std::ranges::count_if(gang.seats, &Seat::cannot_save);
+  const std::size_t count = std::ranges::count_if(gang.members, &GangMember::cannot_save);
   if (count == 0 || !faults_.could_blame(count)) return 0;
   if (!gang.has_task() || gang.broken_at) return 0;
   const std::uint64_t unsaved = gang.step - std::min(gang.step, saved_step(gang.assignment.task));
@@ -143,9 +147,9 @@ void Coordinator::disband(Epoch epoch) {
   }
   std::vector<CapturePlacement> unfinished;
   for (Rank rank = 0; rank < gang.size(); ++rank) {
-    const Seat& seat = gang.seats[rank];
-    if (seat.capture) std::ranges::copy(seat.capture->sections, std::back_inserter(unfinished));
-    summon(gang, rank, Summons::Purpose::kReport);
+    const GangMember& member = gang.members[rank];
+    if (member.capture) std::ranges::copy(member.capture->sections, std::back_inserter(unfinished));
+    ask_member(gang, rank, JoinRequest::Purpose::kReport);
   }
   if (unfinished.empty()) return;
   actions_.discards.push_back(discard_of({job_, epoch, gang.checkpoints + 1}, unfinished));
@@ -155,11 +159,11 @@ void Coordinator::disband_all() {
   while (!gangs_.empty()) disband(gangs_.begin()->first);
 }
 
-void Coordinator::summon(const Gang& gang, Rank rank, Summons::Purpose purpose) {
-  const Seat& seat = gang.seats[rank];
-  const Summons summons{purpose,   job_,           gang.epoch,       rank,
-                        gang.loan, settings_.self, settings_.address};
-  actions_.letters.push_back({seat.member, summons, seat.nonce.has_value()});
+void Coordinator::ask_member(const Gang& gang, Rank rank, JoinRequest::Purpose purpose) {
+  const GangMember& member = gang.members[rank];
+  const JoinRequest join_request{purpose,   job_,           gang.epoch,       rank,
+                                 gang.loan, settings_.self, settings_.address};
+  actions_.messages.push_back({member.borrowed, join_request, member.nonce.has_value()});
 }
 
 void Coordinator::update_demand() {
@@ -192,7 +196,7 @@ Rank Coordinator::nodes_wanted() const {
     const bool may_grow = gang.step == gang.first_step || worth_growing(gang, shape_.gang_size);
     wanted += gang.has_task() && may_grow ? std::max(shape_.gang_size, gang.size()) : gang.size();
     wanted += members_worth_dropping(gang);
-    wanted += gang.dealing_again ? count_slow_members(gang) : spares_worth_asking_for(gang);
+    wanted += gang.rebalancing ? count_slow_members(gang) : spares_worth_asking_for(gang);
   }
   return std::clamp<std::uint64_t>(wanted, 1, UINT32_MAX);
 }
@@ -201,7 +205,7 @@ Rank Coordinator::nodes_wanted() const {
 std::vector<NodeId> Coordinator::nodes_in_use() const {
   std::vector<NodeId> nodes;
   for (const auto& [epoch, gang] : gangs_) {
-    for (const Seat& seat : gang.seats) nodes.push_back(seat.member.node.id);
+    for (const GangMember& member : gang.members) nodes.push_back(member.borrowed.node.id);
   }
   std::ranges::sort(nodes);
   return nodes;
@@ -210,7 +214,7 @@ std::vector<NodeId> Coordinator::nodes_in_use() const {
 std::vector<Borrowed> Coordinator::idle_nodes() const {
   std::set<std::string_view> busy;
   for (const auto& [epoch, gang] : gangs_) {
-    for (const Seat& seat : gang.seats) busy.insert(seat.member.node.id.value);
+    for (const GangMember& member : gang.members) busy.insert(member.borrowed.node.id.value);
   }
   std::vector<Borrowed> idle;
   std::ranges::copy_if(loan_.nodes, std::back_inserter(idle), [&](const Borrowed& borrowed) {
@@ -231,8 +235,8 @@ bool Coordinator::worth_growing(const Gang& gang, std::size_t size) const {
 }
 
 bool Coordinator::has_recalled_member(const Gang& gang) const {
-  return std::ranges::any_of(gang.seats,
-                             [&](const Seat& seat) { return is_recalled(seat.member.node); });
+  return std::ranges::any_of(
+      gang.members, [&](const GangMember& member) { return is_recalled(member.borrowed.node); });
 }
 
 bool Coordinator::is_recalled(const NodeRef& node) const {

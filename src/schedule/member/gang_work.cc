@@ -19,14 +19,14 @@ namespace {
 
 class GangWork {
  public:
-  GangWork(const NodeParts& parts, const Summons& summons, const Briefing& briefing,
+  GangWork(const NodeParts& parts, const JoinRequest& join_request, const GangSetup& setup,
            Mailbox& mailbox, std::stop_token stop)
       : parts_(parts),
-        summons_(summons),
-        briefing_(briefing),
+        join_request_(join_request),
+        setup_(setup),
         mailbox_(mailbox),
         stop_(stop),
-        files_(parts, summons.job, briefing.members, stop) {}
+        files_(parts, join_request.job, setup.members, stop) {}
 
   // Ends only by throwing.
   void run() {
@@ -47,7 +47,7 @@ class GangWork {
  private:
   void form_and_work() {
     // Forming comes before fetching, whose time differs from member to member.
-    if (briefing_.members.size() > 1) {
+    if (setup_.members.size() > 1) {
       link_.emplace(form(), mailbox_);
       // Rank 0 must not start, and report progress, while two others are still unlinked.
       link_->gather({});
@@ -60,16 +60,15 @@ class GangWork {
       const Assignment assignment = next_assignment();
       Finished finished = assignment.kind == Assignment::Kind::kAssembly ? run_assembly(assignment)
                                                                          : run_task(assignment);
-      if (summons_.rank != 0) continue;
+      if (join_request_.rank != 0) continue;
       mailbox_.update(Mailbox::Urgency::kUrgent,
                       [&](Report& report) { report.finished = std::move(finished); });
     }
   }
 
   std::unique_ptr<Transport> form() {
-    GangSpec spec{summons_.job, summons_.gang, summons_.rank};
-    for (const Borrowed& one : briefing_.members)
-      spec.members.push_back(Address::parse(one.address));
+    GangSpec spec{join_request_.job, join_request_.gang, join_request_.rank};
+    for (const Borrowed& one : setup_.members) spec.members.push_back(Address::parse(one.address));
     if (const auto self = parts_.self()) spec.memory_cap = self->profile.memory_cap;
     spec.threads = threads();
     return parts_.gang_port.form(
@@ -82,7 +81,7 @@ class GangWork {
   }
 
   Assignment next_assignment() {
-    if (summons_.rank != 0) return link_->listen();
+    if (join_request_.rank != 0) return link_->listen();
     const seats::Away idle;
     const Assignment assignment = mailbox_.next_assignment(stop_);
     if (link_) link_->announce(assignment);
@@ -90,8 +89,8 @@ class GangWork {
   }
 
   Finished run_assembly(const Assignment& assignment) {
-    const Plan plan = files_.fetch_plan(briefing_.plan);
-    return assemble(parts_, files_, summons_.job, plan, assignment);
+    const Plan plan = files_.fetch_plan(setup_.plan);
+    return assemble(parts_, files_, join_request_.job, plan, assignment);
   }
 
   Finished run_task(const Assignment& assignment) {
@@ -99,31 +98,31 @@ class GangWork {
     const Plan& plan = inputs_->plan;
     const SliceRange slices = plan.range(assignment.task % plan.ranges());
     // A want of room shows now, and not after the work. Only rank 0 writes the sum.
-    const ScratchFile sum(parts_.disk, summons_.rank == 0 ? sum_file_size(plan, slices) : 0);
+    const ScratchFile sum(parts_.disk, join_request_.rank == 0 ? sum_file_size(plan, slices) : 0);
     execute(assignment, slices, sum.path());
     overseer_->end();
     const JobCosts costs = overseer_->count_costs(executor_->stats());
     Finished finished{.serial = assignment.serial,
                       .costs = link_ ? link_->gather(costs) : std::vector{costs}};
     const auto check = [&](const File& file) { check_sum_file(plan, slices, file.path()); };
-    if (summons_.rank == 0) finished.sum = files_.keep(sum, check);
+    if (join_request_.rank == 0) finished.sum = files_.keep(sum, check);
     return finished;
   }
 
   void start_executor() {
     const auto self = parts_.self();
     if (!self) throw Unavailable("it has lost its place in the cluster");
-    const Plan& plan = inputs_.emplace(files_.fetch_inputs(briefing_.plan, briefing_.relay)).plan;
-    const Portion portion = Deal(briefing_.weights).portion(summons_.rank);
+    const Plan& plan = inputs_.emplace(files_.fetch_inputs(setup_.plan, setup_.relay)).plan;
+    const Portion portion = Deal(setup_.weights).portion(join_request_.rank);
     const Bytes needed = bound_memory(plan.program, portion).total();
     const Bytes allowed = gang_allowance(self->profile.memory_cap);
     if (needed > allowed) {
       throw Unavailable("its share in a gang of {} needs {}, but it can spare only {}",
-                        briefing_.members.size(), format_bytes(needed), format_bytes(allowed));
+                        setup_.members.size(), format_bytes(needed), format_bytes(allowed));
     }
-    overseer_.emplace(parts_, summons_, briefing_, plan, mailbox_, stop_);
+    overseer_.emplace(parts_, join_request_, setup_, plan, mailbox_, stop_);
     executor_.emplace(ExecutorSetup{plan, inputs_->leaf_file, link_ ? &*link_ : nullptr, *overseer_,
-                                    self->profile.threads, briefing_.weights});
+                                    self->profile.threads, setup_.weights});
   }
 
   void execute(const Assignment& assignment, SliceRange slices, const Path& sum_file) {
@@ -140,8 +139,8 @@ class GangWork {
   }
 
   const NodeParts& parts_;
-  const Summons& summons_;
-  const Briefing& briefing_;
+  const JoinRequest& join_request_;
+  const GangSetup& setup_;
   Mailbox& mailbox_;
   const std::stop_token stop_;
   JobFiles files_;
@@ -181,14 +180,14 @@ Failure current_failure() {
 
 }  // namespace
 
-void work_in_gang(const NodeParts& parts, const Summons& summons, const Briefing& briefing,
+void work_in_gang(const NodeParts& parts, const JoinRequest& join_request, const GangSetup& setup,
                   Mailbox& mailbox, std::stop_token stop) {
   pthread_setname_np(pthread_self(), "compute");
   bind_thread(parts.bound_cores);
   const GangMemory::Hold memory = parts.gang_memory.take(stop);
   if (!memory) return;
   // The failure is reported before the work is taken down, which may wait for a capture.
-  std::optional<GangWork> work(std::in_place, parts, summons, briefing, mailbox, stop);
+  std::optional<GangWork> work(std::in_place, parts, join_request, setup, mailbox, stop);
   try {
     const vitals::Duty duty;
     const vitals::Allowance allowance(kMostCpuBesideSteps);

@@ -7,7 +7,7 @@
 namespace harrow::schedule {
 
 // Throws nothing: a failure goes to the mailbox. All its memory is given back when it returns.
-void work_in_gang(const NodeParts& parts, const Summons& summons, const Briefing& briefing,
+void work_in_gang(const NodeParts& parts, const JoinRequest& join_request, const GangSetup& setup,
                   Mailbox& mailbox, std::stop_token stop);
 
 }  // namespace harrow::schedule

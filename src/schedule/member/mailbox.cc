@@ -4,8 +4,8 @@
 #include "base/vitals/duty.h"
 
 namespace harrow::schedule {
-Mailbox::Mailbox(const Summons& summons)
-    : report_{summons.job, summons.gang, summons.rank, random_word()} {}
+Mailbox::Mailbox(const JoinRequest& join_request)
+    : report_{join_request.job, join_request.gang, join_request.rank, random_word()} {}
 
 void Mailbox::update(Urgency urgency, const std::function<void(Report&)>& change) {
   std::lock_guard lock(mutex_);
@@ -49,7 +49,7 @@ Report Mailbox::outgoing() {
 void Mailbox::delivered(const Report& report, const Order& order) {
   std::lock_guard lock(mutex_);
   checkpoint_interval_ = order.checkpoint_interval;
-  if (order.briefing) report_.briefed = true;
+  if (order.setup) report_.has_setup = true;
   if (report.capture) {
     report_.capture.reset();
     capturing_ = false;

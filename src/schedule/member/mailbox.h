@@ -14,7 +14,7 @@ namespace harrow::schedule {
 
 class Mailbox {
  public:
-  explicit Mailbox(const Summons& summons);
+  explicit Mailbox(const JoinRequest& join_request);
 
   // For the work. News that is `kUrgent` is reported at once.
   enum class Urgency { kRoutine, kUrgent };

@@ -26,30 +26,32 @@ void add_symptoms(const vitals::Symptoms& symptoms, Report& report) {
 
 Member::Member(const NodeParts& parts)
     : parts_(parts), thread_([this](std::stop_token stop) { serve_gangs(stop); }) {
-  serve<Summons>(parts.server, Lane::kQuick, [this](const Summons& summons) {
-    on_summons(summons);
+  serve<JoinRequest>(parts.server, Lane::kQuick, [this](const JoinRequest& join_request) {
+    on_join_request(join_request);
     return Done{};
   });
 }
 
-void Member::on_summons(const Summons& summons) {
+void Member::on_join_request(const JoinRequest& join_request) {
   std::lock_guard lock(mutex_);
-  if (newest_ && newest_->summons.job == summons.job && newest_->summons.gang == summons.gang) {
+  if (newest_ && newest_->join_request.job == join_request.job &&
+      newest_->join_request.gang == join_request.gang) {
     return newest_->mailbox.update(Mailbox::Urgency::kUrgent, [](Report&) {});
   }
-  if (summons.purpose != Summons::Purpose::kJoin) return;
+  if (join_request.purpose != JoinRequest::Purpose::kJoin) return;
   if (newest_) {
-    if (!summons.outranks(newest_->summons)) return;
+    if (!join_request.outranks(newest_->join_request)) return;
     newest_->end.request_stop();
   }
-  newest_ = std::make_shared<Enlistment>(summons);
-  summoned_.notify_one();
+  newest_ = std::make_shared<Enlistment>(join_request);
+  asked_to_join_.notify_one();
 }
 
 void Member::serve_gangs(std::stop_token stop) {
   std::future<void> work;  // May outlast its gang for a while.
   std::unique_lock lock(mutex_);
-  while (summoned_.wait(lock, stop, [&] { return newest_ != nullptr; }) && !stop.stop_requested()) {
+  while (asked_to_join_.wait(lock, stop, [&] { return newest_ != nullptr; }) &&
+         !stop.stop_requested()) {
     const std::shared_ptr<Enlistment> enlistment = newest_;
     lock.unlock();
     {
@@ -58,7 +60,7 @@ void Member::serve_gangs(std::stop_token stop) {
         await_last_work(work, enlistment->mailbox);
         report_until_dismissed(enlistment, work);
       } catch (const std::exception& error) {
-        spdlog::warn("job {}: leaving its gang: {}", enlistment->summons.job, error.what());
+        spdlog::warn("job {}: leaving its gang: {}", enlistment->join_request.job, error.what());
       }
       enlistment->end.request_stop();
     }
@@ -85,7 +87,7 @@ void Member::report_until_dismissed(const std::shared_ptr<Enlistment>& enlistmen
   const vitals::Duty duty;
   Mailbox& mailbox = enlistment->mailbox;
   const std::stop_token stop = enlistment->end.get_token();
-  const Address coordinator = Address::parse(enlistment->summons.address);
+  const Address coordinator = Address::parse(enlistment->join_request.address);
   const Seconds timeout = kTimeoutScaling.stretch(kCallTimeout, parts_.cluster_size());
   const Seconds abandon_after = kTimeoutScaling.stretch(kAbandonAfter, parts_.cluster_size());
   const Clock::time_point joined_at = Clock::now();
@@ -104,7 +106,7 @@ void Member::report_until_dismissed(const std::shared_ptr<Enlistment>& enlistmen
       order = call(parts_.client, coordinator, report,
                    {std::clamp(unanswered, timeout, 2 * timeout), stop});
     } catch (const ConnectionRefused&) {
-      if (report.briefed) evict_dead(parts_.ledger, enlistment->summons.coordinator);
+      if (report.has_setup) evict_dead(parts_.ledger, enlistment->join_request.coordinator);
       throw;
     } catch (const Error& error) {
       const Clock::time_point now = Clock::now();
@@ -121,9 +123,9 @@ void Member::report_until_dismissed(const std::shared_ptr<Enlistment>& enlistmen
     answered_at = Clock::now();
     failing = false;
     mailbox.delivered(report, order);
-    if (order.briefing && !work.valid()) {
-      work = std::async(std::launch::async, [this, enlistment, stop, briefing = *order.briefing] {
-        work_in_gang(parts_, enlistment->summons, briefing, enlistment->mailbox, stop);
+    if (order.setup && !work.valid()) {
+      work = std::async(std::launch::async, [this, enlistment, stop, setup = *order.setup] {
+        work_in_gang(parts_, enlistment->join_request, setup, enlistment->mailbox, stop);
       });
     }
     mailbox.wait_to_report(order.report_interval, stop);

@@ -18,14 +18,15 @@ class Member {
 
  private:
   struct Enlistment {
-    explicit Enlistment(const Summons& summons) : summons(summons), mailbox(summons) {}
+    explicit Enlistment(const JoinRequest& join_request)
+        : join_request(join_request), mailbox(join_request) {}
 
-    const Summons summons;
+    const JoinRequest join_request;
     Mailbox mailbox;
     std::stop_source end;
   };
 
-  void on_summons(const Summons& summons);
+  void on_join_request(const JoinRequest& join_request);
   void serve_gangs(std::stop_token stop);
   void await_last_work(std::future<void>& work, Mailbox& mailbox) const;
   void report_until_dismissed(const std::shared_ptr<Enlistment>& enlistment,
@@ -33,7 +34,7 @@ class Member {
 
   const NodeParts& parts_;
   std::mutex mutex_;
-  std::condition_variable_any summoned_;
+  std::condition_variable_any asked_to_join_;
   std::shared_ptr<Enlistment> newest_;  // Being served, or next to be.
   std::jthread thread_;
 };

@@ -30,11 +30,11 @@ void count_work(const JobCosts& before, const JobCosts& now) {
 
 }  // namespace
 
-Overseer::Overseer(const NodeParts& parts, const Summons& summons, const Briefing& briefing,
+Overseer::Overseer(const NodeParts& parts, const JoinRequest& join_request, const GangSetup& setup,
                    const Plan& plan, Mailbox& mailbox, std::stop_token stop)
     : parts_(parts),
-      summons_(summons),
-      briefing_(briefing),
+      join_request_(join_request),
+      setup_(setup),
       plan_(plan),
       mailbox_(mailbox),
       stop_(std::move(stop)),
@@ -68,7 +68,7 @@ JobCosts Overseer::count_costs(const ExecutionStats& so_far) {
                        so_far.computing,
                        so_far.waiting,
                        so_far.checkpointing,
-                       work_run_ / briefing_.members.size()};
+                       work_run_ / setup_.members.size()};
   count_work(std::exchange(counted_, costs), costs);
   return costs;
 }
@@ -86,7 +86,7 @@ void Overseer::reached(const Position& position, const ExecutionStats& so_far) {
   report_headway(so_far);
   BlockWork block_work = so_far.block_work;
   block_work.without_core = core_waits_.sample(so_far);
-  const bool urgent = resumed && summons_.rank == 0;
+  const bool urgent = resumed && join_request_.rank == 0;
   mailbox_.update(urgent ? Mailbox::Urgency::kUrgent : Mailbox::Urgency::kRoutine,
                   [&](Report& report) {
                     report.step = step;
@@ -132,7 +132,7 @@ void Overseer::check_alive() {
 // Rank 0 alone keeps the time.
 Supervisor::Wish Overseer::checkpoint_wish(const Position& position) {
   if (mailbox_.capturing()) return Wish::kBusy;
-  if (summons_.rank != 0) return Wish::kNone;
+  if (join_request_.rank != 0) return Wish::kNone;
   const Seconds interval = mailbox_.checkpoint_interval();
   const Seconds since = Clock::now() - saved_at_;
   if (interval == Seconds{0}) {
@@ -145,7 +145,7 @@ Supervisor::Wish Overseer::checkpoint_wish(const Position& position) {
 }
 
 std::size_t Overseer::count_sections(Bytes checkpoint_size) {
-  const std::size_t members = briefing_.members.size();
+  const std::size_t members = setup_.members.size();
   const std::size_t most = std::min(kMostSectionsOfAMember, kMostSectionsOfAGang / members);
   return std::max<std::size_t>(std::min(checkpoint_size / members / kLeastSectionBytes, most), 1);
 }
@@ -163,7 +163,7 @@ std::vector<File> Overseer::capture_files(std::span<const Bytes> section_sizes) 
       unused_files_.emplace_back(files.back().path());
       shards += shard_bytes(size);
     }
-    room_for_shards_ = parts_.disk.prove_room(shards, 2 * briefing_.members.size());
+    room_for_shards_ = parts_.disk.prove_room(shards, 2 * setup_.members.size());
     return files;
   } catch (const Unavailable& error) {
     lack_of_room_ = error.what();
@@ -210,7 +210,7 @@ void Overseer::protect(Capture capture, std::unique_ptr<CaptureImage> image,
     capture.unwritten = !own_failure.empty();
     capture.trouble = capture.unwritten ? own_failure : error.what();
     if (!stop_.stop_requested()) {
-      spdlog::warn("job {}: going on without a checkpoint: {}", summons_.job, capture.trouble);
+      spdlog::warn("job {}: going on without a checkpoint: {}", join_request_.job, capture.trouble);
     }
   }
   image.reset();
@@ -222,7 +222,7 @@ void Overseer::send_sections(Capture& capture, CaptureImage& image) const {
   const std::size_t sections = image.sections();
   capture.sections.resize(sections);
   const std::vector<Peer> outsiders = outside_holders();
-  const Portion portion = Deal(briefing_.weights).portion(summons_.rank);
+  const Portion portion = Deal(setup_.weights).portion(join_request_.rank);
   const unsigned streams = bound_memory(plan_.program, portion).large_streams;
   std::atomic<bool> failed = false;
   Workers(std::clamp<std::size_t>(streams, 1, sections))
@@ -232,9 +232,10 @@ void Overseer::send_sections(Capture& capture, CaptureImage& image) const {
         const BodySource bytes{image.size(section),
                                std::bind_front(&CaptureImage::read, &image, section)};
         try {
-          CapturePlacement placement = parts_.captures.protect(
-              {summons_.job, summons_.gang, capture.number}, summons_.rank * sections + section,
-              bytes, shard_holders(section, outsiders), stop_);
+          CapturePlacement placement =
+              parts_.captures.protect({join_request_.job, join_request_.gang, capture.number},
+                                      join_request_.rank * sections + section, bytes,
+                                      shard_holders(section, outsiders), stop_);
           image.finish(section);
           capture.sections[section] = std::move(placement);
         } catch (...) {
@@ -248,8 +249,8 @@ void Overseer::send_sections(Capture& capture, CaptureImage& image) const {
 // borrows disks on the others, so that its checkpoints outlive a host.
 std::vector<Peer> Overseer::outside_holders() const {
   std::set<std::string_view> hosts;
-  for (const Borrowed& member : briefing_.members) hosts.insert(member.host);
-  const bool large = briefing_.members.size() >= kSelfSufficientGang;
+  for (const Borrowed& member : setup_.members) hosts.insert(member.host);
+  const bool large = setup_.members.size() >= kSelfSufficientGang;
   if (large && hosts.size() >= kSelfSufficientHosts) return {};
   std::vector<Peer> peers = store::in_random_order(sample_peers(parts_.ledger));
   std::erase_if(peers, [&](const Peer& peer) { return large && hosts.contains(peer.host); });
@@ -261,12 +262,12 @@ std::vector<Peer> Overseer::outside_holders() const {
 // random, some would get twice the mean, and the gang would wait for their links.
 std::vector<Peer> Overseer::shard_holders(std::size_t section,
                                           const std::vector<Peer>& outsiders) const {
-  const std::size_t size = briefing_.members.size();
+  const std::size_t size = setup_.members.size();
   const std::size_t first = section * (store::kMostDataShards + store::kParityShards - 1);
   std::vector<Peer> peers;
   for (std::size_t i = 0; i + 1 < size; ++i) {
     const std::size_t distance = 1 + (first + i) % (size - 1);
-    peers.push_back(peer_of(briefing_.members[(summons_.rank + distance) % size]));
+    peers.push_back(peer_of(setup_.members[(join_request_.rank + distance) % size]));
   }
   peers.insert(peers.end(), outsiders.begin(), outsiders.end());
   return peers;

@@ -16,7 +16,7 @@ namespace harrow::schedule {
 
 class Overseer : public Supervisor {
  public:
-  Overseer(const NodeParts& parts, const Summons& summons, const Briefing& briefing,
+  Overseer(const NodeParts& parts, const JoinRequest& join_request, const GangSetup& setup,
            const Plan& plan, Mailbox& mailbox, std::stop_token stop);
 
   void begin(const Assignment& assignment);
@@ -48,8 +48,8 @@ class Overseer : public Supervisor {
   std::vector<Peer> shard_holders(std::size_t section, const std::vector<Peer>& outsiders) const;
 
   const NodeParts& parts_;
-  const Summons& summons_;
-  const Briefing& briefing_;
+  const JoinRequest& join_request_;
+  const GangSetup& setup_;
   const Plan& plan_;
   Mailbox& mailbox_;
   const std::stop_token stop_;

@@ -1,6 +1,6 @@
 // A simulated cluster: the real allocator, coordinator and ledger transactions, in shells that
-// follow schedule/allocator/allocator.cc and schedule/coordinator/shell/post.cc, around model
-// members.
+// follow schedule/allocator/allocator.cc and schedule/coordinator/shell/coordinator_shell.cc,
+// around model members.
 #pragma once
 
 #include <memory>
@@ -52,7 +52,7 @@ class Cluster {
     Cluster& cluster_;
   };
 
-  struct Post {
+  struct CoordinatorShell {
     Revision duty_created = 0;
     std::uint64_t placement = 0;
     std::optional<schedule::Coordinator> coordinator;
@@ -65,7 +65,7 @@ class Cluster {
     vitals::Diagnosis diagnosis;
     std::optional<schedule::LoanBook> book;
     bool allocating = false;
-    std::map<JobId, Post> posts;
+    std::map<JobId, CoordinatorShell> shells;
     std::unique_ptr<FullDiskMark> disk_mark;
   };
 
@@ -85,7 +85,7 @@ class Cluster {
   void handle(MachineNumber machine, const JobId& job, const CoordinatorEvent& event);
   void keep_time(MachineNumber machine, const JobId& job, std::uint64_t term);
   bool in_office(MachineNumber machine, const JobId& job, std::uint64_t term) const;
-  void deliver(MachineNumber from, const schedule::Letter& letter);
+  void deliver(MachineNumber from, const schedule::Message& message);
 
   const ClusterSettings settings_;
   Checker checker_;

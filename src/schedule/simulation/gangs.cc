@@ -30,19 +30,18 @@ Position position_at(const JobShape& shape, std::uint64_t task, std::uint64_t st
 
 }  // namespace
 
-void Members::come_to_form(MachineNumber machine, const Briefing& briefing) {
+void Members::come_to_form(MachineNumber machine, const GangSetup& setup) {
   const Report& report = enlistments_.at(machine).report;
   const GangName name{report.job, report.gang};
   const auto [found, is_first] = gangs_.try_emplace(name);
   Gang& gang = found->second;
   if (is_first) {
-    for (const Borrowed& one : briefing.members)
-      gang.members.push_back(world_.number_of(one.address));
+    for (const Borrowed& one : setup.members) gang.members.push_back(world_.number_of(one.address));
     const JobShape& shape = checker_.jobs().at(report.job).shape;
-    const std::span all_but_one = std::span(briefing.members).first(gang.members.size() - 1);
-    require(gang.members.size() <= shape.gang_size || !Muster(shape, all_but_one).holds_job(),
+    const std::span all_but_one = std::span(setup.members).first(gang.members.size() - 1);
+    require(gang.members.size() <= shape.gang_size || !GangCapacity(shape, all_but_one).holds_job(),
             "a gang is too large");
-    gang.weights = briefing.weights;
+    gang.weights = setup.weights;
     gang.nonces.resize(gang.members.size());
     gang.began_at = world_.now();
     world_.after(Seconds{0.02}, [=, this] { advance(name); });

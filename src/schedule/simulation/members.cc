@@ -17,15 +17,19 @@ Members::Members(World& world, Ledger& ledger, const Checker& checker,
       natures_(natures),
       answer_(std::move(answer)) {}
 
-void Members::on_summons(MachineNumber machine, const Summons& summons) {
+void Members::on_join_request(MachineNumber machine, const JoinRequest& join_request) {
   const auto current = enlistments_.find(machine);
-  const Summons* held = current == enlistments_.end() ? nullptr : &current->second.summons;
-  if (held && held->job == summons.job && held->gang == summons.gang) return report(machine);
-  if (summons.purpose != Summons::Purpose::kJoin || (held && !summons.outranks(*held))) return;
-  enlistments_[machine] = {.summons = summons,
-                           .report = {summons.job, summons.gang, summons.rank, ++nonces_},
-                           .joined_at = world_.now(),
-                           .answered_at = world_.now()};
+  const JoinRequest* held = current == enlistments_.end() ? nullptr : &current->second.join_request;
+  if (held && held->job == join_request.job && held->gang == join_request.gang)
+    return report(machine);
+  if (join_request.purpose != JoinRequest::Purpose::kJoin ||
+      (held && !join_request.outranks(*held)))
+    return;
+  enlistments_[machine] = {
+      .join_request = join_request,
+      .report = {join_request.job, join_request.gang, join_request.rank, ++nonces_},
+      .joined_at = world_.now(),
+      .answered_at = world_.now()};
   report(machine);
 }
 
@@ -35,7 +39,7 @@ void Members::report(MachineNumber machine) {
   report_after(machine, kCallTimeout);
   enlistment.report.disk_crawls =
       world_.disk_crawls(machine) && world_.now() - enlistment.joined_at >= vitals::kCrawlsAfter;
-  const MachineNumber coordinator = world_.number_of(enlistment.summons.address);
+  const MachineNumber coordinator = world_.number_of(enlistment.join_request.address);
   if (world_.refuses(machine, coordinator)) return leave_dead_coordinator(machine);
   world_.send(machine, coordinator, [=, this, round = enlistment.round, sent = enlistment.report] {
     world_.send(coordinator, machine, [=, this, order = answer_(coordinator, sent)] {
@@ -47,8 +51,8 @@ void Members::report(MachineNumber machine) {
 
 void Members::leave_dead_coordinator(MachineNumber machine) {
   const Enlistment left = enlistments_.extract(machine).mapped();
-  if (left.report.briefed && world_.reaches_ledger(machine))
-    evict_dead(ledger_, left.summons.coordinator);
+  if (left.report.has_setup && world_.reaches_ledger(machine))
+    evict_dead(ledger_, left.join_request.coordinator);
 }
 
 // Takes the place of any report that was planned or awaited.
@@ -73,8 +77,7 @@ void Members::on_order(MachineNumber machine, const Report& sent, const Order& o
     report.serial = order.assignment->serial;
     report.step = 0;
   }
-  if (order.briefing && !std::exchange(report.briefed, true))
-    come_to_form(machine, *order.briefing);
+  if (order.setup && !std::exchange(report.has_setup, true)) come_to_form(machine, *order.setup);
   report_after(machine, order.report_interval);
 }
 

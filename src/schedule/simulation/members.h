@@ -24,7 +24,7 @@ class Members {
   Members(World& world, Ledger& ledger, const Checker& checker,
           const std::map<JobId, Nature>& natures, Answer answer);
 
-  void on_summons(MachineNumber machine, const schedule::Summons& summons);
+  void on_join_request(MachineNumber machine, const schedule::JoinRequest& join_request);
   void on_death(MachineNumber machine) { enlistments_.erase(machine); }
   // As when too many of their holders lose their disks.
   void lose_checkpoints() { stored_.clear(); }
@@ -32,7 +32,7 @@ class Members {
 
  private:
   struct Enlistment {
-    schedule::Summons summons;
+    schedule::JoinRequest join_request;
     schedule::Report report;
     schedule::Order order;
     std::optional<schedule::Assignment> assignment;
@@ -70,7 +70,7 @@ class Members {
   Enlistment* enlisted(MachineNumber machine, std::uint64_t nonce);
 
   // gangs.cc
-  void come_to_form(MachineNumber machine, const schedule::Briefing& briefing);
+  void come_to_form(MachineNumber machine, const schedule::GangSetup& setup);
   void advance(const GangName& name);
   bool hold_together(Gang& gang);
   std::vector<Rank> unlinked(const Gang& gang, Rank rank) const;

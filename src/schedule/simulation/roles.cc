@@ -77,11 +77,11 @@ void Cluster::follow_duties(MachineNumber machine) {
   std::map<JobId, Entry> duties;
   ledger_.scan(prefix, [&](Entry entry) { duties[job_keys::job_in(entry.key, prefix)] = entry; });
 
-  std::erase_if(processes_[machine].posts, [&](const auto& held) {
-    const auto& [job, post] = held;
+  std::erase_if(processes_[machine].shells, [&](const auto& held) {
+    const auto& [job, shell] = held;
     const auto duty = duties.find(job);
-    if (duty != duties.end() && duty->second.created == post.duty_created &&
-        decode<Loan>(duty->second.value).placement == post.placement) {
+    if (duty != duties.end() && duty->second.created == shell.duty_created &&
+        decode<Loan>(duty->second.value).placement == shell.placement) {
       return false;
     }
     handle(machine, job, [](Coordinator& it) { it.on_relieved(); });
@@ -89,9 +89,10 @@ void Cluster::follow_duties(MachineNumber machine) {
   });
   for (const auto& [job, duty] : duties) {
     const auto loan = decode<Loan>(duty.value);
-    const Post fresh{duty.created, loan.placement};
-    const Post& post = processes_[machine].posts.try_emplace(job, fresh).first->second;
-    if (!post.coordinator && loan.coordinator == ref_of(world_.machines[machine].self)) {
+    const CoordinatorShell fresh{duty.created, loan.placement};
+    const CoordinatorShell& shell =
+        processes_[machine].shells.try_emplace(job, fresh).first->second;
+    if (!shell.coordinator && loan.coordinator == ref_of(world_.machines[machine].self)) {
       take_office(machine, job, duty);
     }
     handle(machine, job, [&](Coordinator& it) { it.on_loan(loan, duty.modified, world_.now()); });
@@ -108,13 +109,13 @@ void Cluster::take_office(MachineNumber machine, const JobId& job, const Entry& 
   }
   if (!claim) return;
   const LiveNode& self = world_.machines[machine].self;
-  Post& post = processes_[machine].posts.at(job);
-  post.coordinator.emplace(
+  CoordinatorShell& shell = processes_[machine].shells.at(job);
+  shell.coordinator.emplace(
       *claim,
       CoordinatorSettings{ref_of(self), self.profile.address, settings_.checkpoint_interval},
       world_.now());
-  post.term = ++terms_;
-  keep_time(machine, job, post.term);
+  shell.term = ++terms_;
+  keep_time(machine, job, shell.term);
 }
 
 void Cluster::keep_time(MachineNumber machine, const JobId& job, std::uint64_t term) {
@@ -127,19 +128,19 @@ void Cluster::keep_time(MachineNumber machine, const JobId& job, std::uint64_t t
 }
 
 bool Cluster::in_office(MachineNumber machine, const JobId& job, std::uint64_t term) const {
-  const auto post = processes_[machine].posts.find(job);
-  return post != processes_[machine].posts.end() && post->second.coordinator &&
-         post->second.term == term;
+  const auto shell = processes_[machine].shells.find(job);
+  return shell != processes_[machine].shells.end() && shell->second.coordinator &&
+         shell->second.term == term;
 }
 
 void Cluster::handle(MachineNumber machine, const JobId& job, const CoordinatorEvent& event) {
-  const auto found = processes_[machine].posts.find(job);
-  if (found == processes_[machine].posts.end() || !found->second.coordinator) return;
-  Post& post = found->second;
-  event(*post.coordinator);
-  Actions actions = post.coordinator->take_actions();
-  if (post.coordinator->over()) post.coordinator.reset();
-  for (const Letter& letter : actions.letters) deliver(machine, letter);
+  const auto found = processes_[machine].shells.find(job);
+  if (found == processes_[machine].shells.end() || !found->second.coordinator) return;
+  CoordinatorShell& shell = found->second;
+  event(*shell.coordinator);
+  Actions actions = shell.coordinator->take_actions();
+  if (shell.coordinator->over()) shell.coordinator.reset();
+  for (const Message& message : actions.messages) deliver(machine, message);
   for (const Discard& discard : actions.discards) {
     checker_.discarded(discard.checkpoint);
     members_.on_discard(discard.checkpoint);
@@ -148,28 +149,28 @@ void Cluster::handle(MachineNumber machine, const JobId& job, const CoordinatorE
   const Seconds hang =
       std::max(world_.machines[machine].roles_hung_until - world_.now(), Seconds{});
   world_.on(machine, hang + kLedgerLatency,
-            [=, this, term = post.term, write = std::move(*actions.write)] {
+            [=, this, term = shell.term, write = std::move(*actions.write)] {
               const Outcome outcome = world_.commit_from(machine, write);
               if (!in_office(machine, job, term)) return;
               handle(machine, job, [&](Coordinator& it) { it.on_written(outcome, world_.now()); });
             });
 }
 
-void Cluster::deliver(MachineNumber from, const Letter& letter) {
-  const MachineNumber to = world_.number_of(letter.to.address);
+void Cluster::deliver(MachineNumber from, const Message& message) {
+  const MachineNumber to = world_.number_of(message.to.address);
   const auto acknowledged = std::make_shared<bool>(false);
   world_.send(from, to, [=, this] {
-    members_.on_summons(to, letter.summons);
+    members_.on_join_request(to, message.join_request);
     world_.send(to, from, [=] { *acknowledged = true; });
   });
   world_.on(from, world_.refuses(from, to) ? Seconds{0.001} : kCallTimeout, [=, this] {
     if (*acknowledged) return;
-    if (letter.has_reported && world_.refuses(from, to) && world_.reaches_ledger(from))
-      evict_dead(ledger_, letter.to.node);
+    if (message.has_reported && world_.refuses(from, to) && world_.reaches_ledger(from))
+      evict_dead(ledger_, message.to.node);
     const auto failure =
-        world_.refuses(from, to) ? LetterFailure::kRefused : LetterFailure::kUnanswered;
-    handle(from, letter.summons.job,
-           [&](Coordinator& it) { it.on_unreachable(letter, failure, world_.now()); });
+        world_.refuses(from, to) ? SendFailure::kRefused : SendFailure::kUnanswered;
+    handle(from, message.join_request.job,
+           [&](Coordinator& it) { it.on_unreachable(message, failure, world_.now()); });
   });
 }
 

@@ -68,13 +68,13 @@ std::string read(const Trial& trial) {
 
 std::vector<std::string> seeds() {
   const CapturePlacement& placement = stored().placement;
-  return {unsealed(Trial{placement, 0, 100}),
-          unsealed(Trial{placement, 30000, 40000, {{0, 5, "x"}, {1, 40000, ""}}})};
+  return {without_checksum(Trial{placement, 0, 100}),
+          without_checksum(Trial{placement, 30000, 40000, {{0, 5, "x"}, {1, 40000, ""}}})};
 }
 
 bool run(std::string_view input) {
   try {
-    const Trial trial = decode<Trial>(sealed(input));
+    const Trial trial = decode<Trial>(with_checksum(input));
     write_shards(trial.damages);
     const std::string bytes = read(trial);
     HARROW_CHECK(bytes.empty() || bytes == stored().content.substr(trial.offset, trial.length));

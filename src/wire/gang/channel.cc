@@ -33,7 +33,7 @@ void Channel::walk(Cursor& cursor, Bytes end, Visit visit) {
     if (cursor.within == buffer.size()) cursor = {cursor.offset, cursor.buffer + 1, 0};
   }
   if (cursor.offset < end)
-    take(bytes_of_field(seal_field_).subspan(cursor.offset - content_end), end);
+    take(bytes_of_field(mac_field_).subspan(cursor.offset - content_end), end);
 }
 
 void Channel::advance(Socket& socket, Bytes most, std::vector<Transport::Ticket>& completed) {
@@ -59,14 +59,14 @@ void Channel::begin_stripe() {
   while (moved_.within > 0 && moved_.within >= buffers[moved_.buffer].size()) {
     moved_.within -= buffers[moved_.buffer++].size();
   }
-  sealed_ = moved_;
+  authenticated_ = moved_;
   length_field_ = stripe.message->size;
-  seal_.begin_message();
+  mac_.begin_message();
   begun_ = true;
 }
 
 Bytes Channel::move_some(Socket& socket) {
-  // The seal goes with the content's last bytes, rather than in a packet of its own.
+  // The MAC goes with the content's last bytes, rather than in a packet of its own.
   const Bytes left = queue_.front().size + 2 * kFieldSize - moved_.offset;
   const Bytes end = moved_.offset + (left <= kLinkTurn + 2 * kFieldSize ? left : kLinkTurn);
   boost::container::static_vector<iovec, IOV_MAX> parts;
@@ -76,22 +76,22 @@ Bytes Channel::move_some(Socket& socket) {
   });
 
   const std::span<const iovec> offered(parts.data(), parts.size());
-  if (direction_ == Direction::kOut) seal_up_to(end);
+  if (direction_ == Direction::kOut) authenticate_up_to(end);
   const Bytes count = direction_ == Direction::kOut ? socket.write(offered) : socket.read(offered);
   walk(moved_, moved_.offset + count, [](std::span<std::byte>) {});
   if (direction_ == Direction::kIn) {
-    seal_up_to(moved_.offset);
+    authenticate_up_to(moved_.offset);
     check_received();
   }
   return count;
 }
 
-void Channel::seal_up_to(Bytes offset) {
+void Channel::authenticate_up_to(Bytes offset) {
   const Bytes covered = kFieldSize + queue_.front().size;
-  if (sealed_.offset >= std::min(offset, covered)) return;
-  walk(sealed_, std::min(offset, covered), [this](auto stretch) { seal_.add(stretch); });
-  if (sealed_.offset < covered) return;
-  (direction_ == Direction::kOut ? seal_field_ : expected_seal_) = seal_.finish();
+  if (authenticated_.offset >= std::min(offset, covered)) return;
+  walk(authenticated_, std::min(offset, covered), [this](auto stretch) { mac_.add(stretch); });
+  if (authenticated_.offset < covered) return;
+  (direction_ == Direction::kOut ? mac_field_ : expected_mac_) = mac_.finish();
 }
 
 void Channel::check_received() const {
@@ -100,7 +100,7 @@ void Channel::check_received() const {
   if (moved_.offset >= kFieldSize && length_field_ != expected) {
     throw Corrupt("a message has {} bytes where {} were expected", length_field_, expected);
   }
-  if (moved_.offset == stripe.size + 2 * kFieldSize && seal_field_ != expected_seal_) {
+  if (moved_.offset == stripe.size + 2 * kFieldSize && mac_field_ != expected_mac_) {
     throw Corrupt("a message of {} bytes arrived damaged", expected);
   }
 }

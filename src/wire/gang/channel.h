@@ -2,7 +2,7 @@
 //
 // A *stripe* is a message, or one of the consecutive parts into which a large one is cut to travel
 // on several streams at once. On the wire it is the whole message's length (8 bytes), its own
-// content, and a seal (8 bytes) on both. Nothing is read until a receive is posted, so TCP's own
+// content, and a MAC (8 bytes) on both. Nothing is read until a receive is posted, so TCP's own
 // window holds the sender back, and nothing is ever written outside the posted buffers.
 #pragma once
 
@@ -10,7 +10,7 @@
 #include <deque>
 #include <memory>
 
-#include "wire/gang/seal.h"
+#include "wire/gang/mac.h"
 #include "wire/socket.h"
 #include "wire/transport.h"
 
@@ -32,7 +32,7 @@ struct Stripe {
 // For one thread at a time. Must not move.
 class Channel {
  public:
-  Channel(Direction direction, const SealKey& key) : direction_(direction), seal_(key) {}
+  Channel(Direction direction, const MacKey& key) : direction_(direction), mac_(key) {}
 
   bool idle() const { return queue_.empty(); }
   Bytes next_size() const { return queue_.front().size; }  // Unless idle.
@@ -61,21 +61,21 @@ class Channel {
 
   void begin_stripe();
   Bytes move_some(Socket& socket);
-  void seal_up_to(Bytes offset);
+  void authenticate_up_to(Bytes offset);
   void check_received() const;
 
   const Direction direction_;
-  Seal seal_;
+  Mac mac_;
   std::deque<Stripe> queue_;
   std::atomic<Clock::time_point> moved_at_{};
 
   // Of the front stripe, once begun.
   bool begun_ = false;
-  Cursor moved_;   // Through the socket.
-  Cursor sealed_;  // Into the seal.
+  Cursor moved_;          // Through the socket.
+  Cursor authenticated_;  // Into the MAC.
   std::uint64_t length_field_ = 0;
-  std::uint64_t seal_field_ = 0;
-  std::uint64_t expected_seal_ = 0;  // When receiving.
+  std::uint64_t mac_field_ = 0;
+  std::uint64_t expected_mac_ = 0;  // When receiving.
 };
 
 }  // namespace harrow::wire

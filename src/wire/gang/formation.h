@@ -9,8 +9,8 @@ namespace harrow::wire {
 
 struct ProvenStream {
   Socket socket;
-  SealKey send_key;
-  SealKey receive_key;
+  MacKey send_key;
+  MacKey receive_key;
 };
 
 using ProvenLink = std::vector<ProvenStream>;  // In the same order at both ends.

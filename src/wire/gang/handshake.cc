@@ -62,8 +62,8 @@ bool Signer::genuine(const Hello& hello, const Answer& answer, const Proof& give
   return same(given, proof(hello, answer));
 }
 
-SealKey Signer::seal_key(const Hello& hello, const Answer& answer, Rank sender) const {
-  return {seals_, sign(fmt::format("seal of {}", sender), hello, answer.nonce)};
+MacKey Signer::mac_key(const Hello& hello, const Answer& answer, Rank sender) const {
+  return {mac_kind_, sign(fmt::format("seal of {}", sender), hello, answer.nonce)};
 }
 
 Digest Signer::sign(std::string_view purpose, const Hello& hello, const Nonce& second_nonce) const {

@@ -4,9 +4,8 @@
 
 namespace harrow::wire {
 
-LinkStream::LinkStream(ProvenStream proven, Sentry& sentry, std::uint32_t number,
-                       Bytes callers_limit)
-    : sentry_(sentry),
+LinkStream::LinkStream(ProvenStream proven, Epoll& epoll, std::uint32_t number, Bytes callers_limit)
+    : epoll_(epoll),
       number_(number),
       descriptor_(proven.socket.descriptor()),
       callers_limit_(callers_limit),
@@ -54,7 +53,7 @@ LinkStream::Outcome LinkStream::move(Directions directions, Bytes most, bool ale
   const std::lock_guard moving(moving_);
   std::unique_lock posting(posting_);
   if (closed_ || busy_) return {};
-  if (alerted) watched_ = {};  // The sentry alerts only once.
+  if (alerted) watched_ = {};  // The epoll set alerts only once.
   busy_ = true;
   posting.unlock();
 
@@ -74,7 +73,7 @@ LinkStream::Outcome LinkStream::move(Directions directions, Bytes most, bool ale
 bool LinkStream::hand_on() {
   const bool callers = !in_.idle() && in_.next_size() <= callers_limit_;
   const Directions wanted{.in = !in_.idle() && !callers, .out = !out_.idle()};
-  if (std::exchange(watched_, wanted) != wanted) sentry_.watch(number_, descriptor_, wanted);
+  if (std::exchange(watched_, wanted) != wanted) epoll_.watch(number_, descriptor_, wanted);
   return !caller_reads_.exchange(callers) && callers;
 }
 

@@ -12,7 +12,7 @@
 
 namespace harrow::wire {
 
-// Stripes that are not finished are either watched by the sentry, or left for the transport's
+// Stripes that are not finished are either watched by the epoll set, or left for the transport's
 // caller to read. All methods but close() may throw Unavailable or Corrupt.
 class LinkStream {
  public:
@@ -21,12 +21,12 @@ class LinkStream {
     bool passed_to_caller = false;  // It has just become the caller's to read.
   };
 
-  // The sentry knows it as `number`. Stripes of up to `callers_limit` are the caller's to read.
-  LinkStream(ProvenStream proven, Sentry& sentry, std::uint32_t number, Bytes callers_limit);
+  // The epoll set knows it as `number`. Stripes of up to `callers_limit` are the caller's to read.
+  LinkStream(ProvenStream proven, Epoll& epoll, std::uint32_t number, Bytes callers_limit);
 
   // With `at_once`, the calling thread also moves what it can, unless the stripe must wait anyway.
   Outcome post(Direction direction, Stripe stripe, bool at_once);
-  // For a thread that the sentry has alerted.
+  // For a thread that the epoll set has alerted.
   Outcome serve(Directions ready);
   // For the caller, once the descriptor can be read.
   Outcome read();
@@ -42,7 +42,7 @@ class LinkStream {
   Outcome move(Directions directions, Bytes most, bool alerted);
   bool hand_on();
 
-  Sentry& sentry_;
+  Epoll& epoll_;
   const std::uint32_t number_;
   const int descriptor_;
   const Bytes callers_limit_;

@@ -33,21 +33,21 @@ void Lobby::admit(Socket socket) {
     visitors_.pop_front();
   }
   visitors_.push_back({hello, std::move(socket)});
-  const auto bell = bells_.find(host_of(visitors_.back()));
-  if (bell != bells_.end()) bell->second();
+  const auto listener = listeners_.find(host_of(visitors_.back()));
+  if (listener != listeners_.end()) listener->second();
 }
 
-void Lobby::expect(const Member& member, std::function<void()> ring) {
+void Lobby::expect(const Member& member, std::function<void()> notify) {
   const std::lock_guard lock(mutex_);
   visitors_.remove_if(has_left);
-  if (!bells_.emplace(member, std::move(ring)).second) {
+  if (!listeners_.emplace(member, std::move(notify)).second) {
     throw GangBroken("rank {} of this gang is being formed twice", member.second);
   }
 }
 
 void Lobby::stop_expecting(const Member& member) {
   const std::lock_guard lock(mutex_);
-  bells_.erase(member);
+  listeners_.erase(member);
 }
 
 std::list<Visitor> Lobby::take(const Member& member) {

@@ -25,9 +25,9 @@ class Lobby {
   // Closes the socket unless a genuine Hello has arrived on it, whole. Never blocks.
   void admit(Socket socket);
 
-  // `ring` is called, under the lobby's lock, whenever a visitor comes for this member.
+  // `notify` is called, under the lobby's lock, whenever a visitor comes for this member.
   using Member = std::pair<Digest, Rank>;
-  void expect(const Member& member, std::function<void()> ring);
+  void expect(const Member& member, std::function<void()> notify);
   void stop_expecting(const Member& member);
 
   std::list<Visitor> take(const Member& member);
@@ -36,7 +36,7 @@ class Lobby {
   const Signer signer_;
   std::mutex mutex_;
   std::list<Visitor> visitors_;  // Oldest first.
-  std::map<Member, std::function<void()>> bells_;
+  std::map<Member, std::function<void()>> listeners_;
 };
 
 }  // namespace harrow::wire

@@ -14,7 +14,7 @@
 namespace harrow::wire {
 namespace {
 
-constexpr StreamNumber kBell = ~StreamNumber{0};
+constexpr StreamNumber kWakeup = ~StreamNumber{0};
 
 int checked(int result, std::string_view action) {
   if (result >= 0) return result;
@@ -28,34 +28,35 @@ int sleep_until_ready(std::span<pollfd> entries) {
 
 }  // namespace
 
-Bell::Bell() : descriptor_(checked(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an event")) {}
+EventFd::EventFd()
+    : descriptor_(checked(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an event")) {}
 
-Bell::~Bell() {
+EventFd::~EventFd() {
   ::close(descriptor_);
 }
 
-void Bell::ring() {
+void EventFd::notify() {
   ::eventfd_write(descriptor_, 1);
 }
 
-void Bell::silence() {
-  eventfd_t rings = 0;
-  ::eventfd_read(descriptor_, &rings);
+void EventFd::reset() {
+  eventfd_t count = 0;
+  ::eventfd_read(descriptor_, &count);
 }
 
-void Glance::add(StreamNumber stream, int descriptor) {
+void PollSet::add(StreamNumber stream, int descriptor) {
   streams_.push_back(stream);
   entries_.push_back({.fd = descriptor, .events = POLLIN});
 }
 
-std::vector<StreamNumber> Glance::take_ready(Patience patience) {
+std::vector<StreamNumber> PollSet::take_ready(Patience patience) {
   std::vector<StreamNumber> ready;
   if (patience == Patience::kNone && streams_.empty()) return ready;
-  entries_.push_back({.fd = bell_.descriptor(), .events = POLLIN});
+  entries_.push_back({.fd = wakeup_.descriptor(), .events = POLLIN});
   const int found = patience == Patience::kNone ? ::poll(entries_.data(), entries_.size(), 0)
                                                 : sleep_until_ready(entries_);
   HARROW_CHECK(found >= 0 || errno == EINTR);
-  if (entries_.back().revents != 0) bell_.silence();
+  if (entries_.back().revents != 0) wakeup_.reset();
   for (std::size_t i = 0; i < streams_.size(); ++i) {
     if (entries_[i].revents != 0) ready.push_back(streams_[i]);
   }
@@ -64,40 +65,41 @@ std::vector<StreamNumber> Glance::take_ready(Patience patience) {
   return ready;
 }
 
-Sentry::Sentry() : epoll_(checked(::epoll_create1(EPOLL_CLOEXEC), "make a set of sockets")) {
+Epoll::Epoll() : descriptor_(checked(::epoll_create1(EPOLL_CLOEXEC), "make a set of sockets")) {
   try {
-    epoll_event event{.events = EPOLLIN, .data = {.u32 = kBell}};  // It wakes every thread.
-    checked(::epoll_ctl(epoll_, EPOLL_CTL_ADD, bell_.descriptor(), &event), "watch an event");
+    epoll_event event{.events = EPOLLIN, .data = {.u32 = kWakeup}};  // It wakes every thread.
+    checked(::epoll_ctl(descriptor_, EPOLL_CTL_ADD, wakeup_.descriptor(), &event),
+            "watch an event");
   } catch (const Unavailable&) {
-    ::close(epoll_);
+    ::close(descriptor_);
     throw;
   }
 }
 
-Sentry::~Sentry() {
-  ::close(epoll_);
+Epoll::~Epoll() {
+  ::close(descriptor_);
 }
 
 // A stream joins the set only when it is first needed, since every packet costs more from then on.
-void Sentry::watch(StreamNumber stream, int descriptor, Directions wanted) {
+void Epoll::watch(StreamNumber stream, int descriptor, Directions wanted) {
   epoll_event event{.events = EPOLLONESHOT, .data = {.u32 = stream}};
   if (wanted.in) event.events |= EPOLLIN;
   if (wanted.out) event.events |= EPOLLOUT;
-  if (::epoll_ctl(epoll_, EPOLL_CTL_MOD, descriptor, &event) == 0) return;
-  checked(::epoll_ctl(epoll_, EPOLL_CTL_ADD, descriptor, &event), "watch a socket");
+  if (::epoll_ctl(descriptor_, EPOLL_CTL_MOD, descriptor, &event) == 0) return;
+  checked(::epoll_ctl(descriptor_, EPOLL_CTL_ADD, descriptor, &event), "watch a socket");
 }
 
-std::optional<std::vector<Sentry::Alert>> Sentry::sleep(std::size_t most_alerts,
-                                                        std::optional<Seconds> patience) {
+std::optional<std::vector<Epoll::Alert>> Epoll::sleep(std::size_t most_alerts,
+                                                      std::optional<Seconds> patience) {
   const int milliseconds = patience ? patience->count() * 1000 : -1;
   std::array<epoll_event, kMostAlerts> events;
   int count = 0;
-  while ((count = ::epoll_wait(epoll_, events.data(), most_alerts, milliseconds)) < 0) {
+  while ((count = ::epoll_wait(descriptor_, events.data(), most_alerts, milliseconds)) < 0) {
     HARROW_CHECK(errno == EINTR);
   }
   std::vector<Alert> alerts;
   for (const epoll_event& event : std::span(events).first(count)) {
-    if (event.data.u32 == kBell) return std::nullopt;
+    if (event.data.u32 == kWakeup) return std::nullopt;
     const bool in = event.events & ~EPOLLOUT, out = event.events & ~EPOLLIN;
     alerts.push_back({event.data.u32, {in, out}});
   }

@@ -13,23 +13,23 @@ namespace harrow::wire {
 
 using StreamNumber = std::uint32_t;  // Among all of a member's streams.
 
-// Ends a sleep from another thread. It stays rung until it is silenced.
-class Bell {
+// Ends a sleep from another thread. It stays readable until it is reset.
+class EventFd {
  public:
-  Bell();  // Throws Unavailable.
-  Bell(const Bell&) = delete;
-  ~Bell();
+  EventFd();  // Throws Unavailable.
+  EventFd(const EventFd&) = delete;
+  ~EventFd();
 
   int descriptor() const { return descriptor_; }
-  void ring();
-  void silence();
+  void notify();
+  void reset();
 
  private:
   const int descriptor_;
 };
 
 // Finds which of a few streams can be read. For one thread, though any may interrupt it.
-class Glance {
+class PollSet {
  public:
   enum class Patience { kNone, kUntilReady };
 
@@ -37,10 +37,10 @@ class Glance {
   // Forgets the streams that were added. One that has failed counts as ready.
   std::vector<StreamNumber> take_ready(Patience patience);
   // Ends the present sleep, or else the next.
-  void interrupt() { bell_.ring(); }
+  void interrupt() { wakeup_.notify(); }
 
  private:
-  Bell bell_;
+  EventFd wakeup_;
   std::vector<StreamNumber> streams_;
   std::vector<pollfd> entries_;
 };
@@ -53,7 +53,7 @@ struct Directions {
 };
 
 // Watches streams for threads that sleep. For any thread.
-class Sentry {
+class Epoll {
  public:
   struct Alert {
     StreamNumber stream = 0;
@@ -62,20 +62,20 @@ class Sentry {
 
   static constexpr std::size_t kMostAlerts = 64;
 
-  Sentry();  // Throws Unavailable.
-  Sentry(const Sentry&) = delete;
-  ~Sentry();
+  Epoll();  // Throws Unavailable.
+  Epoll(const Epoll&) = delete;
+  ~Epoll();
 
   // Reports the stream once, when it is ready in one of those directions or has failed. Throws
   // Unavailable.
   void watch(StreamNumber stream, int descriptor, Directions wanted);
   // Returns nothing once dismissed, and no alerts if `patience` runs out.
   std::optional<std::vector<Alert>> sleep(std::size_t most_alerts, std::optional<Seconds> patience);
-  void dismiss() { bell_.ring(); }
+  void dismiss() { wakeup_.notify(); }
 
  private:
-  Bell bell_;
-  const int epoll_;
+  EventFd wakeup_;
+  const int descriptor_;
 };
 
 }  // namespace harrow::wire

@@ -46,7 +46,7 @@ class TcpTransport : public Transport {
     for (Rank peer = 0; peer < size(); ++peer) {
       links_.push_back({.first = streams_.size(), .streams = links[peer].size()});
       for (ProvenStream& proven : links[peer]) {
-        streams_.emplace_back(std::move(proven), sentry_, peers_.size(), callers_limit(spec, peer));
+        streams_.emplace_back(std::move(proven), epoll_, peers_.size(), callers_limit(spec, peer));
         peers_.push_back(peer);
       }
     }
@@ -56,7 +56,7 @@ class TcpTransport : public Transport {
         threads_.emplace_back([this, first = threads_.empty()] { move_in_background(first); });
       }
     } catch (...) {
-      sentry_.dismiss();
+      epoll_.dismiss();
       throw;
     }
     on_stop_.emplace(std::move(stop), [this] { abort(); });
@@ -64,7 +64,7 @@ class TcpTransport : public Transport {
 
   ~TcpTransport() override {
     on_stop_.reset();
-    sentry_.dismiss();
+    epoll_.dismiss();
   }
 
   Rank rank() const override { return spec_.rank; }
@@ -79,7 +79,7 @@ class TcpTransport : public Transport {
   }
 
   std::vector<Ticket> poll() override {
-    read_small_messages(Glance::Patience::kNone);
+    read_small_messages(PollSet::Patience::kNone);
     const std::lock_guard lock(mutex_);
     return take_completed();
   }
@@ -89,7 +89,7 @@ class TcpTransport : public Transport {
       if (broken_ || !completed_.empty()) return take_completed();
       caller_sleeps_ = true;
       lock.unlock();
-      read_small_messages(Glance::Patience::kUntilReady);
+      read_small_messages(PollSet::Patience::kUntilReady);
     }
   }
 
@@ -133,12 +133,12 @@ class TcpTransport : public Transport {
     }
   }
 
-  void read_small_messages(Glance::Patience patience) {
+  void read_small_messages(PollSet::Patience patience) {
     for (std::size_t number = 0; number < streams_.size(); ++number) {
       const LinkStream& stream = streams_[number];
-      if (stream.caller_reads()) glance_.add(number, stream.descriptor());
+      if (stream.caller_reads()) poll_set_.add(number, stream.descriptor());
     }
-    const std::vector<StreamNumber> ready = glance_.take_ready(patience);
+    const std::vector<StreamNumber> ready = poll_set_.take_ready(patience);
     caller_sleeps_ = false;
     for (const StreamNumber number : ready) attend(number, std::mem_fn(&LinkStream::read));
   }
@@ -150,10 +150,10 @@ class TcpTransport : public Transport {
     keeps_time &= limiter_.has_connections();
     const auto patience = keeps_time ? std::optional(kSendWindowPeriod) : std::nullopt;
     // One of several threads takes only what it can serve at once, and leaves the rest to others.
-    const std::size_t most_alerts = link_threads(spec_) == 1 ? Sentry::kMostAlerts : 1;
-    while (const auto alerts = sentry_.sleep(most_alerts, patience)) {
+    const std::size_t most_alerts = link_threads(spec_) == 1 ? Epoll::kMostAlerts : 1;
+    while (const auto alerts = epoll_.sleep(most_alerts, patience)) {
       if (keeps_time) limit_bytes_in_flight();
-      for (const Sentry::Alert& alert : *alerts) {
+      for (const Epoll::Alert& alert : *alerts) {
         attend(alert.stream, [&](LinkStream& stream) { return stream.serve(alert.ready); });
       }
     }
@@ -172,7 +172,7 @@ class TcpTransport : public Transport {
       if (outcome.completed.empty() && !outcome.passed_to_caller) return;
       const std::lock_guard lock(mutex_);
       completed_.insert(completed_.end(), outcome.completed.begin(), outcome.completed.end());
-      if (caller_sleeps_.exchange(false)) glance_.interrupt();
+      if (caller_sleeps_.exchange(false)) poll_set_.interrupt();
     } catch (const std::exception& error) {
       const Rank peer = peers_[number];
       GangBroken reason = lost_link(peer, spec_.members[peer], error.what());
@@ -189,7 +189,7 @@ class TcpTransport : public Transport {
     for (LinkStream& stream : streams_) stream.close();
     const std::lock_guard lock(mutex_);
     if (!broken_) broken_ = reason;
-    glance_.interrupt();
+    poll_set_.interrupt();
   }
 
   std::vector<Ticket> take_completed() {
@@ -198,8 +198,8 @@ class TcpTransport : public Transport {
   }
 
   const GangSpec spec_;
-  Glance glance_;  // The caller's.
-  Sentry sentry_;  // The threads'.
+  PollSet poll_set_;  // The caller's.
+  Epoll epoll_;       // The threads'.
   std::deque<LinkStream> streams_;
   std::vector<Rank> peers_;  // By stream.
   std::vector<Link> links_;  // By rank.

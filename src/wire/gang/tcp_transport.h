@@ -1,9 +1,9 @@
 // The gang's transport over TCP. A link between two members is one or more connections, its
 // *streams*, and each member has as many threads to move their bytes as it has to compute.
 //
-// One thread copies and seals 1 to 3 GB/s, and a large node's link carries ten times that. So a
-// large message is cut into stripes, which take the link's streams in turn, and any idle thread
-// serves any stream that is ready.
+// One thread copies and authenticates 1 to 3 GB/s, and a large node's link carries ten times that.
+// So a large message is cut into stripes, which take the link's streams in turn, and any idle
+// thread serves any stream that is ready.
 //
 // A member with one thread works differently, since there a wake-up costs more than a small copy.
 // Posting a send moves at once whatever the socket will take, while the data is still in the

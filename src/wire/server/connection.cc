@@ -57,12 +57,12 @@ void Connection::detect_protocol() {
   if (first != kTlsFirstByte) {
     return refuse(HttpResponse::error(400, "this node speaks only TLS; use https, with ca.pem"));
   }
-  ip_at_doorway_ = stream_.socket().remote_ip();
-  core_.doorway.arrive(*this, *ip_at_doorway_);
-  core_.attend_doorway();
+  handshake_ip_ = stream_.socket().remote_ip();
+  core_.handshakes.arrive(*this, *handshake_ip_);
+  core_.admit_handshakes();
 }
 
-void Connection::let_in() {
+void Connection::on_admitted() {
   run_on_loop(&Connection::begin_tls);
 }
 
@@ -327,9 +327,9 @@ void Connection::stop_being_expendable() {
   fixed_deadline_.reset();
   head_share_.set(0);
   (serves_peer_ ? core_.resting_peers : core_.resting_users).remove(this);
-  if (!ip_at_doorway_) return;
-  core_.doorway.leave(*this, *std::exchange(ip_at_doorway_, std::nullopt));
-  core_.attend_doorway();
+  if (!handshake_ip_) return;
+  core_.handshakes.leave(*this, *std::exchange(handshake_ip_, std::nullopt));
+  core_.admit_handshakes();
 }
 
 bool Connection::keep_session() {

@@ -15,7 +15,7 @@
 namespace harrow::wire {
 
 // Its public functions are for the loop's thread.
-class Connection final : public std::enable_shared_from_this<Connection>, Doorway::Guest {
+class Connection final : public std::enable_shared_from_this<Connection>, HandshakeLimiter::Client {
  public:
   Connection(ServerCore& core, Socket socket);
 
@@ -25,8 +25,8 @@ class Connection final : public std::enable_shared_from_this<Connection>, Doorwa
  private:
   using Step = void (Connection::*)();
 
-  void let_in() override;
-  void put_out() override { close(); }
+  void on_admitted() override;
+  void on_evicted() override { close(); }
 
   // The steps, in order.
   void detect_protocol();
@@ -74,7 +74,7 @@ class Connection final : public std::enable_shared_from_this<Connection>, Doorwa
   boost::asio::steady_timer timer_;
   std::optional<Clock::time_point> fixed_deadline_;  // Unlike silence, progress does not move it.
   std::optional<std::list<Connection*>::iterator> expendable_entry_;
-  std::optional<std::string> ip_at_doorway_;
+  std::optional<std::string> handshake_ip_;
   bool serves_peer_ = false;
   Clock::time_point resting_since_;
   bool waiting_ = false;

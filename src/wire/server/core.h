@@ -9,7 +9,7 @@
 
 #include "base/deadline.h"
 #include "wire/server/budget.h"
-#include "wire/server/doorway.h"
+#include "wire/server/handshake_limiter.h"
 #include "wire/server/router.h"
 #include "wire/server/thread_lane.h"
 #include "wire/server/uploaders.h"
@@ -45,12 +45,14 @@ struct ServerCore {
     return kind == Lane::kQuick ? quick : kind == Lane::kDisk ? disk : slow;
   }
 
-  // Has the loop look at the doorway after `delay`, and on for as long as anyone waits there.
-  void attend_doorway(Seconds delay = Seconds(0)) {
-    if (!doorway.has_queue()) return;
-    doorway_timer.expires_at(deadline_after(delay));
-    doorway_timer.async_wait([this](boost::system::error_code cancelled) {
-      if (!cancelled) attend_doorway(doorway.admit_one(Clock::now()) ? Seconds(0) : kDoorwayPeriod);
+  // Has the loop look at the queue of handshakes after `delay`, and on for as long as anyone waits
+  // there.
+  void admit_handshakes(Seconds delay = Seconds(0)) {
+    if (!handshakes.has_queue()) return;
+    handshake_timer.expires_at(deadline_after(delay));
+    handshake_timer.async_wait([this](boost::system::error_code cancelled) {
+      if (!cancelled)
+        admit_handshakes(handshakes.admit_one(Clock::now()) ? Seconds(0) : kHandshakeQueuePeriod);
     });
   }
 
@@ -80,8 +82,8 @@ struct ServerCore {
   // Those of them that keep a TLS session for another request.
   std::list<Connection*> resting_peers;
   std::list<Connection*> resting_users;
-  Doorway doorway;
-  boost::asio::steady_timer doorway_timer{loop};
+  HandshakeLimiter handshakes;
+  boost::asio::steady_timer handshake_timer{loop};
   std::unordered_map<Connection*, std::shared_ptr<Connection>> connections;
 };
 

@@ -6,24 +6,24 @@ namespace harrow::schedule {
 
 Coordinators::Coordinators(const NodeParts& parts)
     : parts_(parts),
-      courier_(parts,
-               [this](const Letter& letter, LetterFailure failure) {
-                 if (const auto post = find(letter.summons.job))
-                   post->on_unreachable(letter, failure);
-               }),
+      sender_(parts,
+              [this](const Message& message, SendFailure failure) {
+                if (const auto shell = find(message.join_request.job))
+                  shell->on_unreachable(message, failure);
+              }),
       starter_([this](std::stop_token stop) { follow_duties(stop); }) {
   serve<Report>(parts.server, Lane::kQuick, [this](const Report& report) {
-    const auto post = find(report.job);
-    return post ? post->on_report(report) : Order{};
+    const auto shell = find(report.job);
+    return shell ? shell->on_report(report) : Order{};
   });
 }
 
-// The posts use the courier, and the courier finds posts.
+// The shells use the sender, and the sender finds shells.
 Coordinators::~Coordinators() {
   starter_ = {};
   duties_.reset();
   on_duties({});
-  for (const auto& post : leaving_) post->join();
+  for (const auto& shell : leaving_) shell->join();
 }
 
 // The node's name is known once it has registered.
@@ -39,27 +39,27 @@ void Coordinators::follow_duties(std::stop_token stop) {
 
 void Coordinators::on_duties(const Duties& duties) {
   std::lock_guard lock(mutex_);
-  std::erase_if(leaving_, [](const auto& post) { return post->has_stopped(); });
-  std::erase_if(posts_, [&](const auto& entry) {
-    const auto& [job, post] = entry;
-    if (duties.contains(job) && post->serves(duties.at(job))) return false;
-    post->relieve();
-    leaving_.push_back(post);
+  std::erase_if(leaving_, [](const auto& shell) { return shell->has_stopped(); });
+  std::erase_if(shells_, [&](const auto& entry) {
+    const auto& [job, shell] = entry;
+    if (duties.contains(job) && shell->serves(duties.at(job))) return false;
+    shell->relieve();
+    leaving_.push_back(shell);
     return true;
   });
   for (const auto& [job, duty] : duties) {
-    if (std::shared_ptr<Post>& post = posts_[job]) {
-      post->on_duty(duty);
+    if (std::shared_ptr<CoordinatorShell>& shell = shells_[job]) {
+      shell->on_duty(duty);
     } else {
-      post = std::make_shared<Post>(parts_, courier_, job, duty);
+      shell = std::make_shared<CoordinatorShell>(parts_, sender_, job, duty);
     }
   }
 }
 
-std::shared_ptr<Post> Coordinators::find(const JobId& job) {
+std::shared_ptr<CoordinatorShell> Coordinators::find(const JobId& job) {
   std::lock_guard lock(mutex_);
-  const auto found = posts_.find(job);
-  return found == posts_.end() ? nullptr : found->second;
+  const auto found = shells_.find(job);
+  return found == shells_.end() ? nullptr : found->second;
 }
 
 }  // namespace harrow::schedule

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "schedule/coordinator/shell/post.h"
+#include "schedule/coordinator/shell/coordinator_shell.h"
 
 namespace harrow::schedule {
 
@@ -18,13 +18,14 @@ class Coordinators {
 
   void follow_duties(std::stop_token stop);
   void on_duties(const Duties& duties);
-  std::shared_ptr<Post> find(const JobId& job);
+  std::shared_ptr<CoordinatorShell> find(const JobId& job);
 
   const NodeParts& parts_;
   std::mutex mutex_;
-  std::map<JobId, std::shared_ptr<Post>> posts_;
-  std::vector<std::shared_ptr<Post>> leaving_;  // Relieved, but perhaps still in a ledger call.
-  Courier courier_;
+  std::map<JobId, std::shared_ptr<CoordinatorShell>> shells_;
+  std::vector<std::shared_ptr<CoordinatorShell>>
+      leaving_;  // Relieved, but perhaps still in a ledger call.
+  MessageSender sender_;
   std::optional<Follower<Loan>> duties_;
   std::jthread starter_;
 };

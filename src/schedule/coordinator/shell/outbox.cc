@@ -2,30 +2,30 @@
 
 namespace harrow::schedule {
 
-void Outbox::add(Letter letter) {
-  Line& line = line_of(letter);
-  const auto [place, is_new] = places_.try_emplace({letter.summons.job, letter.to.node});
+void Outbox::add(Message message) {
+  Line& line = line_of(message);
+  const auto [place, is_new] = places_.try_emplace({message.join_request.job, message.to.node});
   if (is_new) {
-    place->second = line.insert(line.end(), std::move(letter));
+    place->second = line.insert(line.end(), std::move(message));
     return;
   }
-  Letter& older = *place->second;
+  Message& older = *place->second;
   if (&line_of(older) != &line) line.splice(line.end(), line_of(older), place->second);
-  letter.has_reported |= older.has_reported;
-  older = std::move(letter);
+  message.has_reported |= older.has_reported;
+  older = std::move(message);
 }
 
-Letter Outbox::take() {
+Message Outbox::take() {
   HARROW_CHECK(!empty());
   Line& line = joins_.empty() ? others_ : joins_;
-  Letter letter = std::move(line.front());
+  Message message = std::move(line.front());
   line.pop_front();
-  places_.erase({letter.summons.job, letter.to.node});
-  return letter;
+  places_.erase({message.join_request.job, message.to.node});
+  return message;
 }
 
-Outbox::Line& Outbox::line_of(const Letter& letter) {
-  return letter.summons.purpose == Summons::Purpose::kJoin ? joins_ : others_;
+Outbox::Line& Outbox::line_of(const Message& message) {
+  return message.join_request.purpose == JoinRequest::Purpose::kJoin ? joins_ : others_;
 }
 
 }  // namespace harrow::schedule

@@ -1,7 +1,7 @@
-// The letters that wait to be sent. With TLS each costs a handshake, so a large gang's take
+// The messages that wait to be sent. With TLS each costs a handshake, so a large gang's take
 // seconds, and its members are given up if those that summon them are held up by others.
 //
-// So a node has at most one letter waiting for each job, the newest, and those that make a node
+// So a node has at most one message waiting for each job, the newest, and those that make a node
 // join go first. No I/O.
 #pragma once
 
@@ -14,14 +14,14 @@ namespace harrow::schedule {
 
 class Outbox {
  public:
-  void add(Letter letter);
+  void add(Message message);
   bool empty() const { return places_.empty(); }
-  Letter take();
+  Message take();
 
  private:
-  using Line = std::list<Letter>;
+  using Line = std::list<Message>;
 
-  Line& line_of(const Letter& letter);
+  Line& line_of(const Message& message);
 
   Line joins_;
   Line others_;

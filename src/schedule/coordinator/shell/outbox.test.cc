@@ -6,49 +6,49 @@ namespace harrow::schedule {
 namespace {
 
 using ::testing::ElementsAre;
-using enum Summons::Purpose;
+using enum JoinRequest::Purpose;
 
-Letter letter(std::string node, Summons::Purpose purpose, std::uint64_t gang) {
+Message message(std::string node, JoinRequest::Purpose purpose, std::uint64_t gang) {
   return {.to = {.node = {.id = {std::move(node)}}},
-          .summons = {.purpose = purpose, .job = {"job"}, .gang = {gang}},
+          .join_request = {.purpose = purpose, .job = {"job"}, .gang = {gang}},
           .has_reported = purpose == kReport};
 }
 
 std::vector<std::string> drain(Outbox& outbox) {
   std::vector<std::string> sent;
   while (!outbox.empty()) {
-    const Letter next = outbox.take();
+    const Message next = outbox.take();
     sent.push_back(fmt::format("{} {} {}", next.to.node.id,
-                               next.summons.purpose == kJoin ? "joins" : "leaves",
-                               next.summons.gang));
+                               next.join_request.purpose == kJoin ? "joins" : "leaves",
+                               next.join_request.gang));
   }
   return sent;
 }
 
-TEST(Outbox, ANewGangIsSummonedBeforeTheRestOfTheOldOneIsDismissed) {
+TEST(Outbox, ANewGangIsAskedToJoinBeforeTheRestOfTheOldOneIsDismissed) {
   Outbox outbox;
-  for (const char* node : {"a", "b", "c"}) outbox.add(letter(node, kReport, 1));
-  for (const char* node : {"b", "c", "d"}) outbox.add(letter(node, kJoin, 2));
+  for (const char* node : {"a", "b", "c"}) outbox.add(message(node, kReport, 1));
+  for (const char* node : {"b", "c", "d"}) outbox.add(message(node, kJoin, 2));
   EXPECT_THAT(drain(outbox), ElementsAre("b joins 2", "c joins 2", "d joins 2", "a leaves 1"));
 }
 
-TEST(Outbox, ARepeatedSummonsKeepsItsPlaceAndIsSentOnce) {
+TEST(Outbox, ARepeatedJoinRequestKeepsItsPlaceAndIsSentOnce) {
   Outbox outbox;
-  for (const char* node : {"a", "b", "c", "b", "a"}) outbox.add(letter(node, kJoin, 1));
+  for (const char* node : {"a", "b", "c", "b", "a"}) outbox.add(message(node, kJoin, 1));
   EXPECT_THAT(drain(outbox), ElementsAre("a joins 1", "b joins 1", "c joins 1"));
 }
 
-TEST(Outbox, NobodyIsSummonedToAGangThatHasEnded) {
+TEST(Outbox, NobodyIsAskedToJoinAGangThatHasEnded) {
   Outbox outbox;
-  outbox.add(letter("a", kJoin, 1));
-  outbox.add(letter("a", kReport, 1));
+  outbox.add(message("a", kJoin, 1));
+  outbox.add(message("a", kReport, 1));
   EXPECT_THAT(drain(outbox), ElementsAre("a leaves 1"));
 }
 
-TEST(Outbox, AMemberThatHasDiedCanStillBeEvictedByTheLetterThatReplacesItsDismissal) {
+TEST(Outbox, AMemberThatHasDiedCanStillBeEvictedByTheMessageThatReplacesItsDismissal) {
   Outbox outbox;
-  outbox.add(letter("a", kReport, 1));
-  outbox.add(letter("a", kJoin, 2));
+  outbox.add(message("a", kReport, 1));
+  outbox.add(message("a", kJoin, 2));
   EXPECT_TRUE(outbox.take().has_reported);
 }
 

@@ -1,4 +1,4 @@
-#include "schedule/coordinator/shell/courier.h"
+#include "schedule/coordinator/shell/message_sender.h"
 
 #include <spdlog/spdlog.h>
 
@@ -8,19 +8,19 @@
 namespace harrow::schedule {
 
 // The threads start at first use: most nodes of a large cluster never coordinate.
-Courier::Courier(const NodeParts& parts,
-                 std::function<void(const Letter&, LetterFailure)> on_failure)
+MessageSender::MessageSender(const NodeParts& parts,
+                             std::function<void(const Message&, SendFailure)> on_failure)
     : parts_(parts), on_failure_(std::move(on_failure)), batch_(parts.client) {}
 
-void Courier::post(std::vector<Letter> letters) {
-  if (letters.empty()) return;
+void MessageSender::send(std::vector<Message> messages) {
+  if (messages.empty()) return;
   std::lock_guard lock(mutex_);
-  for (Letter& letter : letters) outbox_.add(std::move(letter));
+  for (Message& message : messages) outbox_.add(std::move(message));
   batch_.wake();
   if (!deliverer_.joinable()) deliverer_ = std::jthread([this](auto stop) { deliver(stop); });
 }
 
-void Courier::discard(std::vector<Discard> discards) {
+void MessageSender::discard(std::vector<Discard> discards) {
   for (Discard& discard : discards) {
     add_chore([this, discard = std::move(discard)] {
       const auto holders = peers_of(find_live_nodes(parts_.ledger, discard.holders));
@@ -29,22 +29,22 @@ void Courier::discard(std::vector<Discard> discards) {
   }
 }
 
-void Courier::deliver(std::stop_token stop) {
+void MessageSender::deliver(std::stop_token stop) {
   const std::stop_callback wake_to_stop(stop, [&] { batch_.wake(); });
-  std::map<HttpBatch::Tag, Letter> under_way;
+  std::map<HttpBatch::Tag, Message> under_way;
   HttpBatch::Tag next_tag = 0;
   while (!stop.stop_requested()) {
     try {
       const Seconds timeout = kTimeoutScaling.stretch(kCallTimeout, parts_.cluster_size());
-      while (std::optional<Letter> letter = next_letter()) {
-        const Address address = Address::parse(letter->to.address);
-        batch_.start(next_tag, make_call(address, letter->summons, timeout));
-        under_way[next_tag++] = std::move(*letter);
+      while (std::optional<Message> message = next_message()) {
+        const Address address = Address::parse(message->to.address);
+        batch_.start(next_tag, make_call(address, message->join_request, timeout));
+        under_way[next_tag++] = std::move(*message);
       }
       const auto finished = batch_.next(std::chrono::minutes(1));
       if (!finished) continue;
-      const auto letter = under_way.extract(finished->tag);
-      if (!finished->result.ok()) failed(letter.mapped(), finished->result);
+      const auto message = under_way.extract(finished->tag);
+      if (!finished->result.ok()) failed(message.mapped(), finished->result);
     } catch (const Error& error) {
       spdlog::debug("delivering letters: {}", error.what());
     }
@@ -52,26 +52,26 @@ void Courier::deliver(std::stop_token stop) {
 }
 
 // Only if it would leave at once: in the outbox it can still be passed or replaced.
-std::optional<Letter> Courier::next_letter() {
+std::optional<Message> MessageSender::next_message() {
   std::lock_guard lock(mutex_);
   if (outbox_.empty() || !batch_.has_room()) return std::nullopt;
   return outbox_.take();
 }
 
-void Courier::failed(const Letter& letter, const HttpResult& result) {
+void MessageSender::failed(const Message& message, const HttpResult& result) {
   try {
     result.check();
   } catch (const ConnectionRefused&) {
-    on_failure_(letter, LetterFailure::kRefused);
-    if (letter.has_reported) {
-      add_chore([this, node = letter.to.node] { evict_dead(parts_.ledger, node); });
+    on_failure_(message, SendFailure::kRefused);
+    if (message.has_reported) {
+      add_chore([this, node = message.to.node] { evict_dead(parts_.ledger, node); });
     }
   } catch (const Error&) {
-    on_failure_(letter, LetterFailure::kUnanswered);
+    on_failure_(message, SendFailure::kUnanswered);
   }
 }
 
-void Courier::add_chore(std::function<void()> chore) {
+void MessageSender::add_chore(std::function<void()> chore) {
   std::lock_guard lock(mutex_);
   chores_.push_back(std::move(chore));
   chore_added_.notify_one();
@@ -81,7 +81,7 @@ void Courier::add_chore(std::function<void()> chore) {
 }
 
 // A chore that fails is dropped: leases and the collection of old data do the same, more slowly.
-void Courier::do_chores(std::stop_token stop) {
+void MessageSender::do_chores(std::stop_token stop) {
   while (true) {
     std::unique_lock lock(mutex_);
     chore_added_.wait(lock, stop, [&] { return !chores_.empty(); });

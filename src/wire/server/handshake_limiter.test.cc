@@ -1,4 +1,4 @@
-#include "wire/server/doorway.h"
+#include "wire/server/handshake_limiter.h"
 
 #include <gtest/gtest.h>
 
@@ -10,32 +10,32 @@
 namespace harrow::wire {
 namespace {
 
-struct Visitor : Doorway::Guest {
-  void let_in() override { inside = true; }
-  void put_out() override { inside = false; }
+struct Visitor : HandshakeLimiter::Client {
+  void on_admitted() override { inside = true; }
+  void on_evicted() override { inside = false; }
   bool inside = false;
 };
 
-class DoorwayTest : public testing::Test {
+class HandshakeLimiterTest : public testing::Test {
  protected:
   Visitor& arrive(const std::string& ip) {
-    doorway.arrive(visitors.emplace_back(), ip);
+    handshakes.arrive(visitors.emplace_back(), ip);
     return visitors.back();
   }
 
   std::size_t inside_after(Seconds time) {
     now += std::chrono::duration_cast<Clock::duration>(time);
-    while (doorway.admit_one(now)) {
+    while (handshakes.admit_one(now)) {
     }
     return std::ranges::count(visitors, true, &Visitor::inside);
   }
 
-  Doorway doorway;
+  HandshakeLimiter handshakes;
   std::deque<Visitor> visitors;
   Clock::time_point now;
 };
 
-TEST_F(DoorwayTest, AFloodFromOneAddressDelaysNoOther) {
+TEST_F(HandshakeLimiterTest, AFloodFromOneAddressDelaysNoOther) {
   for (int i = 0; i < 500; ++i) arrive("flood");
   EXPECT_EQ(inside_after(Seconds(0)), kHandshakesPerAddress);
   const Visitor& honest = arrive("other");
@@ -43,7 +43,7 @@ TEST_F(DoorwayTest, AFloodFromOneAddressDelaysNoOther) {
   EXPECT_TRUE(honest.inside);
 }
 
-TEST_F(DoorwayTest, OnlyThoseWhoStallArePutOutAndAddressesTakeTurns) {
+TEST_F(HandshakeLimiterTest, OnlyThoseWhoStallAreEvictedAndAddressesTakeTurns) {
   for (std::size_t i = 0; i < 500; ++i) arrive(std::to_string(i % 10));
   EXPECT_EQ(inside_after(Seconds(0)), kHandshakes);
   const Visitor& honest = arrive("other");

@@ -11,14 +11,14 @@
 namespace harrow {
 
 // For any number of threads.
-class Leniency {
+class TimeoutScale {
  public:
   void set_cluster_size(std::size_t nodes);
 
   // What the cluster's size alone calls for.
   double least() const { return least_; }
 
-  // From least() to kMostLeniency.
+  // From least() to kMostTimeoutScale.
   double factor(Clock::time_point now) const;
 
   // Whether several calls in a row have timed out lately, which one silent member would not cause.

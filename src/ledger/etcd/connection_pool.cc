@@ -1,4 +1,4 @@
-#include "ledger/etcd/switchboard.h"
+#include "ledger/etcd/connection_pool.h"
 
 #include <algorithm>
 #include <optional>
@@ -34,7 +34,7 @@ CURLcode reason_to_give_up(const GatewayRequest& request) {
 }  // namespace
 
 // One request after another. Connections outlive it.
-class Switchboard::Transfer {
+class ConnectionPool::Transfer {
  public:
   Transfer(wire::CurlConnections& connections, const ClientIdentity& identity)
       : connections_(connections),
@@ -122,12 +122,12 @@ class Switchboard::Transfer {
   Progress now_;
 };
 
-Switchboard::Switchboard(const ClientIdentity& identity)
+ConnectionPool::ConnectionPool(const ClientIdentity& identity)
     : identity_(identity), connections_(kConnectionsKept) {}
 
-Switchboard::~Switchboard() = default;
+ConnectionPool::~ConnectionPool() = default;
 
-GatewayReply Switchboard::send(const GatewayRequest& request) {
+GatewayReply ConnectionPool::send(const GatewayRequest& request) {
   const bool may_leave = request.if_late == IfLate::kLeave;
   HARROW_CHECK(!may_leave || request.repeat == Repeat::kHarmless);
   const std::stop_callback wake(request.stop, [this] { connections_.wake(); });
@@ -148,7 +148,7 @@ GatewayReply Switchboard::send(const GatewayRequest& request) {
   return transfer.take_reply();
 }
 
-bool Switchboard::await_turn(const GatewayRequest& request) {
+bool ConnectionPool::await_turn(const GatewayRequest& request) {
   if (unheard_.empty()) return true;
   const auto deadline = deadline_after(request.timeout);
   while (true) {
@@ -161,7 +161,7 @@ bool Switchboard::await_turn(const GatewayRequest& request) {
   }
 }
 
-void Switchboard::advance() {
+void ConnectionPool::advance() {
   if (connections_.advance() != CURLM_OK && current_) current_->end(CURLE_ABORTED_BY_CALLBACK);
   while (const auto ended = connections_.take_ended()) {
     static_cast<Transfer*>(ended->owner)->end(ended->code);
@@ -169,7 +169,7 @@ void Switchboard::advance() {
   unheard_.remove_if([](auto& each) { return each->ended() || Clock::now() >= each->deadline(); });
 }
 
-bool Switchboard::wait_until(Clock::time_point deadline, const std::stop_token& stop) {
+bool ConnectionPool::wait_until(Clock::time_point deadline, const std::stop_token& stop) {
   const Seconds left = deadline - Clock::now();
   if (left <= Seconds::zero() || stop.stop_requested()) return false;
   connections_.wait(left);

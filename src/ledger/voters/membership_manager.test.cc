@@ -1,4 +1,4 @@
-#include "ledger/voters/steward.h"
+#include "ledger/voters/membership_manager.h"
 
 #include <gtest/gtest.h>
 
@@ -19,7 +19,7 @@ void damage(const Path& database, const std::string& text) {
   }
 }
 
-TEST(Steward, FindsOutADamagedMemberOfAnIdleLedger) {
+TEST(MembershipManager, FindsOutADamagedMemberOfAnIdleLedger) {
   TestCluster cluster(std::vector<std::string>(5, "host"));
   cluster.start(cluster.all());
   const TestCluster::Nodes voters = cluster.settle();

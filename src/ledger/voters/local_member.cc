@@ -1,4 +1,4 @@
-#include "ledger/voters/seat.h"
+#include "ledger/voters/local_member.h"
 
 #include <spdlog/spdlog.h>
 
@@ -24,18 +24,18 @@ void create_folder_durably(const Path& folder) {
 
 }  // namespace
 
-Seat::Seat(SeatConfig config, Gateway& gateway, RosterKeeper& rosters)
+LocalMember::LocalMember(LocalMemberConfig config, Gateway& gateway, RosterKeeper& rosters)
     : config_(std::move(config)),
       gateway_(gateway),
       rosters_(rosters),
       occupied_(std::filesystem::exists(etcd_data_in(config_.folder))) {}
 
-Report Seat::report() {
+Report LocalMember::report() {
   std::lock_guard lock(mutex_);
   return make_report();
 }
 
-Report Seat::freeze(Ballot ballot) {
+Report LocalMember::freeze(Ballot ballot) {
   std::lock_guard lock(mutex_);
   notice_exit();
   stop();
@@ -43,7 +43,7 @@ Report Seat::freeze(Ballot ballot) {
   return make_report();
 }
 
-void Seat::start(const StartMember& order) {
+void LocalMember::start(const StartMember& order) {
   std::lock_guard lock(mutex_);
   if (order.ballot != ballot_) {
     throw Unavailable("the node at {} has restarted or had another order since",
@@ -71,7 +71,7 @@ void Seat::start(const StartMember& order) {
   started_.notify_all();
 }
 
-std::optional<Serving> Seat::observe() {
+std::optional<Serving> LocalMember::observe() {
   std::unique_lock lock(mutex_);
   notice_exit();
   if (!process_) return std::nullopt;
@@ -91,25 +91,25 @@ std::optional<Serving> Seat::observe() {
   return Serving{*status, era_, process_->pid()};
 }
 
-void Seat::condemn() {
+void LocalMember::condemn() {
   std::lock_guard lock(mutex_);
   stop();
   failed_at_ = Clock::now();
 }
 
-std::optional<pid_t> Seat::running() const {
+std::optional<pid_t> LocalMember::running() const {
   std::lock_guard lock(process_mutex_);
   return process_ && process_->running() ? std::optional(process_->pid()) : std::nullopt;
 }
 
-void Seat::abandon(pid_t pid) {
+void LocalMember::abandon(pid_t pid) {
   std::lock_guard lock(process_mutex_);
   if (!process_ || process_->pid() != pid) return;
   hung_at_ = Clock::now();
   process_->kill();
 }
 
-void Seat::vacate(Ballot ballot) {
+void LocalMember::vacate(Ballot ballot) {
   std::lock_guard lock(mutex_);
   if (ballot != ballot_ || !occupied_) return;
   spdlog::info("this node is no longer a voter");
@@ -117,12 +117,12 @@ void Seat::vacate(Ballot ballot) {
   discard();
 }
 
-bool Seat::occupied(Seconds time, std::stop_token stop) {
+bool LocalMember::occupied(Seconds time, std::stop_token stop) {
   std::unique_lock lock(mutex_);
   return started_.wait_for(lock, stop, time, [this] { return occupied_; });
 }
 
-Report Seat::make_report() {
+Report LocalMember::make_report() {
   notice_exit();
   Report report{
       .ballot = ballot_, .state = state(), .hung = hung_lately(), .may_found = config_.may_found};
@@ -136,24 +136,24 @@ Report Seat::make_report() {
   return report;
 }
 
-Report::State Seat::state() const {
+Report::State LocalMember::state() const {
   if (!process_) return Report::State::kStopped;
   if (!leaderless_since_) return Report::State::kServing;
   return Clock::now() < *leaderless_since_ + kElectionAllowance ? Report::State::kElecting
                                                                 : Report::State::kStuck;
 }
 
-bool Seat::hung_lately() const {
+bool LocalMember::hung_lately() const {
   std::lock_guard lock(process_mutex_);
   return hung_at_ && Clock::now() < *hung_at_ + kShunTime;
 }
 
-std::unique_ptr<EtcdProcess> Seat::exchange_process(std::unique_ptr<EtcdProcess> next) {
+std::unique_ptr<EtcdProcess> LocalMember::exchange_process(std::unique_ptr<EtcdProcess> next) {
   std::lock_guard lock(process_mutex_);
   return std::exchange(process_, std::move(next));
 }
 
-void Seat::read_disk() {
+void LocalMember::read_disk() {
   try {
     disk_ = {summarize_log(etcd_data_in(config_.folder))};
     if (disk_->log) era_ = decode<Era>(read_file(era_file(config_.folder)));
@@ -163,7 +163,7 @@ void Seat::read_disk() {
   }
 }
 
-void Seat::notice_exit() {
+void LocalMember::notice_exit() {
   if (!process_ || process_->running()) return;
   spdlog::warn("etcd has ended {}; see {}", process_->ending(),
                (config_.folder / "etcd.log").string());
@@ -171,12 +171,12 @@ void Seat::notice_exit() {
   stop();
 }
 
-void Seat::stop() {
+void LocalMember::stop() {
   exchange_process(nullptr);
   disk_.reset();
 }
 
-void Seat::discard() {
+void LocalMember::discard() {
   // Renamed first, so that a crash cannot leave half of it to pass for a log.
   const Path data = etcd_data_in(config_.folder);
   const Path discarded = config_.folder / "discarded";

@@ -1,4 +1,4 @@
-#include "ledger/voters/steward.h"
+#include "ledger/voters/membership_manager.h"
 
 #include <spdlog/spdlog.h>
 
@@ -41,15 +41,16 @@ bool is_due(Clock::time_point& last, Seconds interval) {
 
 }  // namespace
 
-Steward::Steward(const LedgerContext& context, Seat& seat, Era era)
+MembershipManager::MembershipManager(const LedgerContext& context, LocalMember& local_member,
+                                     Era era)
     : context_(context),
-      seat_(seat),
+      local_member_(local_member),
       era_(era),
       own_(context.gateway, context.node),
       checkup_(context.gateway, last_leader(context)),
       live_(context.ledger) {}
 
-Seconds Steward::tend(std::stop_token stop) {
+Seconds MembershipManager::tend(std::stop_token stop) {
   const auto nodes = live_.snapshot();
   if (!nodes) return kBusyVoterInterval;
   const Members members = own_.members();
@@ -69,7 +70,7 @@ Seconds Steward::tend(std::stop_token stop) {
     // A leader whose log hangs never learns that it has been deposed.
     if (view.member.node != context_.node && view.health == Health::kLost) view.leads = false;
     if (view.member.node == context_.node && view.health == Health::kDiverged) {
-      seat_.condemn();
+      local_member_.condemn();
       return kVoterInterval;
     }
   }
@@ -84,7 +85,7 @@ Seconds Steward::tend(std::stop_token stop) {
 
 // An idle ledger is compacted right up to its present revision, and etcd will not hash that one. So
 // the roster is written again as it is, to make a newer one, and the audit is repeated once.
-void Steward::audit(const Members& members) {
+void MembershipManager::audit(const Members& members) {
   audit_interval_ = kAuditInterval;
   const bool is_repeat = std::exchange(repeats_audit_, false);
   if (checkup_.audit(members)) return;
@@ -98,7 +99,7 @@ void Steward::audit(const Members& members) {
   audit_soon();
 }
 
-std::vector<Candidate> Steward::candidates(const Nodes& nodes) {
+std::vector<Candidate> MembershipManager::candidates(const Nodes& nodes) {
   std::erase_if(shunned_, [](const auto& each) { return Clock::now() > each.second + kShunTime; });
   std::vector<Candidate> candidates;
   for (const auto& [id, node] : nodes) {
@@ -111,8 +112,8 @@ std::vector<Candidate> Steward::candidates(const Nodes& nodes) {
   return candidates;
 }
 
-void Steward::change_members(const Move& move, const Members& members, const Nodes& nodes,
-                             std::stop_token stop) {
+void MembershipManager::change_members(const Move& move, const Members& members, const Nodes& nodes,
+                                       std::stop_token stop) {
   Report invited;
   try {
     if (move.add) invited = call(context_.peers, *move.add, AskReport{}, {kProbeTimeout, stop});
@@ -135,8 +136,8 @@ void Steward::change_members(const Move& move, const Members& members, const Nod
   }
 }
 
-void Steward::add_learner(const Address& node, Ballot ballot, const Nodes& nodes,
-                          std::stop_token stop) {
+void MembershipManager::add_learner(const Address& node, Ballot ballot, const Nodes& nodes,
+                                    std::stop_token stop) {
   spdlog::info("adding the node at {} to the ledger as a learner", node.text());
   const Members joined = own_.add_learner({.node = node, .tag = random_word()});
   if (std::ranges::count(joined, node, &Member::node) > 1) {
@@ -146,7 +147,7 @@ void Steward::add_learner(const Address& node, Ballot ballot, const Nodes& nodes
   call(context_.peers, node, order, {kOrderTimeout, stop});
 }
 
-void Steward::adjust_members(const Move& move, const Members& members) {
+void MembershipManager::adjust_members(const Move& move, const Members& members) {
   if (move.update) {
     spdlog::info("{} the voter at {}", move.update->bypassed ? "bypassing" : "no longer bypassing",
                  move.update->node.text());
@@ -163,11 +164,11 @@ void Steward::adjust_members(const Move& move, const Members& members) {
   }
 }
 
-void Steward::shun(const Address& node, const Nodes& nodes) {
+void MembershipManager::shun(const Address& node, const Nodes& nodes) {
   if (const LiveNode* live = node_at(node, nodes)) shunned_[live->incarnation] = Clock::now();
 }
 
-Roster Steward::publish_roster(const Nodes& nodes) {
+Roster MembershipManager::publish_roster(const Nodes& nodes) {
   const auto entry = context_.ledger.get(kRosterKey);
   // Read before the members, so that they are at least as new as the index claims.
   const auto status = own_.probe().status;
@@ -189,7 +190,7 @@ Roster Steward::publish_roster(const Nodes& nodes) {
 }
 
 // A founder that returns with an empty disk knows only the other founders, and all may be gone.
-void Steward::call_absent_founders(const Nodes& nodes, std::stop_token stop) {
+void MembershipManager::call_absent_founders(const Nodes& nodes, std::stop_token stop) {
   std::vector<Address> absent = context_.founders;
   std::erase_if(absent, [&](const Address& founder) { return node_at(founder, nodes); });
   call_all(context_.peers, absent, TellRoster{*published_}, {kVoterInterval, stop});

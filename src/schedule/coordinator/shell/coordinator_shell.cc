@@ -1,4 +1,4 @@
-#include "schedule/coordinator/shell/post.h"
+#include "schedule/coordinator/shell/coordinator_shell.h"
 
 #include <pthread.h>
 
@@ -14,20 +14,21 @@ Seconds steady_now() {
 
 }  // namespace
 
-Post::Post(const NodeParts& parts, Courier& courier, JobId job, const Versioned<Loan>& duty)
+CoordinatorShell::CoordinatorShell(const NodeParts& parts, MessageSender& sender, JobId job,
+                                   const Versioned<Loan>& duty)
     : parts_(parts),
-      courier_(courier),
+      sender_(sender),
       job_(std::move(job)),
       duty_created_(duty.created),
       placement_(duty.record.placement),
       duty_(duty),
       writer_([this](std::stop_token stop) { work(stop); }) {}
 
-bool Post::serves(const Versioned<Loan>& duty) const {
+bool CoordinatorShell::serves(const Versioned<Loan>& duty) const {
   return duty.created == duty_created_ && duty.record.placement == placement_;
 }
 
-void Post::on_duty(const Versioned<Loan>& duty) {
+void CoordinatorShell::on_duty(const Versioned<Loan>& duty) {
   {
     std::lock_guard lock(mutex_);
     duty_ = duty;
@@ -35,24 +36,24 @@ void Post::on_duty(const Versioned<Loan>& duty) {
   handle([&](Coordinator& it, Seconds now) { it.on_loan(duty.record, duty.modified, now); });
 }
 
-Order Post::on_report(const Report& report) {
+Order CoordinatorShell::on_report(const Report& report) {
   Order order;
   handle([&](Coordinator& it, Seconds now) { order = it.on_report(report, now); });
   return order;
 }
 
-void Post::on_unreachable(const Letter& letter, LetterFailure failure) {
-  handle([&](Coordinator& it, Seconds now) { it.on_unreachable(letter, failure, now); });
+void CoordinatorShell::on_unreachable(const Message& message, SendFailure failure) {
+  handle([&](Coordinator& it, Seconds now) { it.on_unreachable(message, failure, now); });
 }
 
-void Post::relieve() {
+void CoordinatorShell::relieve() {
   writer_.request_stop();
   handle([](Coordinator& it, Seconds) { it.on_relieved(); });
 }
 
 // A coordinator that is deposed while its duty stands, by a predecessor's late claim say, claims
 // the job again.
-void Post::work(std::stop_token stop) {
+void CoordinatorShell::work(std::stop_token stop) {
   pthread_setname_np(pthread_self(), "coordinator");
   const vitals::Duty duty(kMostCpuPerRound);
   do {
@@ -69,7 +70,7 @@ void Post::work(std::stop_token stop) {
   stopped_ = true;
 }
 
-bool Post::take_office(std::stop_token stop) {
+bool CoordinatorShell::take_office(std::stop_token stop) {
   std::unique_lock lock(mutex_);
   const NodeRef placed = *duty_.record.coordinator;
   lock.unlock();
@@ -90,7 +91,7 @@ bool Post::take_office(std::stop_token stop) {
   return true;
 }
 
-void Post::write_until_over(std::stop_token stop) {
+void CoordinatorShell::write_until_over(std::stop_token stop) {
   while (true) {
     std::unique_lock lock(mutex_);
     {
@@ -106,7 +107,7 @@ void Post::write_until_over(std::stop_token stop) {
   }
 }
 
-void Post::keep_time(std::stop_token stop) {
+void CoordinatorShell::keep_time(std::stop_token stop) {
   const vitals::Duty duty(kMostCpuPerRound);
   while (rest(kTickInterval, stop)) {
     handle([](Coordinator& it, Seconds now) { it.on_tick(now); });
@@ -114,14 +115,14 @@ void Post::keep_time(std::stop_token stop) {
   }
 }
 
-void Post::handle(const std::function<void(Coordinator&, Seconds now)>& event) {
+void CoordinatorShell::handle(const std::function<void(Coordinator&, Seconds now)>& event) {
   std::lock_guard lock(mutex_);
   if (!coordinator_) return;
   try {
     event(*coordinator_, steady_now());
     Actions actions = coordinator_->take_actions();
-    courier_.post(std::move(actions.letters));
-    courier_.discard(std::move(actions.discards));
+    sender_.send(std::move(actions.messages));
+    sender_.discard(std::move(actions.discards));
     if (actions.write) write_ = std::move(actions.write);
     if (coordinator_->over()) coordinator_.reset();
   } catch (const Error& error) {

@@ -1,4 +1,4 @@
-#include "ledger/voters/steward_rules.h"
+#include "ledger/voters/membership_rules.h"
 
 #include <algorithm>
 #include <ranges>

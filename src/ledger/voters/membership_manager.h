@@ -1,19 +1,19 @@
-// The duties of the node whose member leads: it replaces lost voters, as steward_rules.h decides,
-// and writes the roster. One that has lost the lead without knowing it can do no harm, since every
-// change goes through Raft.
+// The duties of the node whose member leads: it replaces lost voters, as membership_rules.h
+// decides, and writes the roster. One that has lost the lead without knowing it can do no harm,
+// since every change goes through Raft.
 #pragma once
 
 #include "ledger/context.h"
 #include "ledger/nodes/live_nodes.h"
 #include "ledger/tunables.h"
 #include "ledger/voters/checkup.h"
-#include "ledger/voters/seat.h"
+#include "ledger/voters/local_member.h"
 
 namespace harrow {
 
-class Steward {
+class MembershipManager {
  public:
-  Steward(const LedgerContext& context, Seat& seat, Era era);
+  MembershipManager(const LedgerContext& context, LocalMember& local_member, Era era);
 
   // One round. Returns how soon the next is due. Throws Unavailable.
   Seconds tend(std::stop_token stop);
@@ -36,7 +36,7 @@ class Steward {
   void call_absent_founders(const Nodes& nodes, std::stop_token stop);
 
   const LedgerContext& context_;
-  Seat& seat_;
+  LocalMember& local_member_;
   const Era era_;
   MemberClient own_;
   Checkup checkup_;

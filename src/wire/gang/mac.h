@@ -12,19 +12,19 @@ struct evp_cipher_ctx_st;
 
 namespace harrow::wire {
 
-enum class SealKind {
+enum class MacKind {
   kChecksum,  // XXH3. It finds damage and strays, which is all that loopback can bring.
-  kMac,       // AES-GMAC. It also defeats one who can read and rewrite the connection.
+  kGmac,      // AES-GMAC. It also defeats one who can read and rewrite the connection.
 };
 
-struct SealKey {
-  SealKind kind = SealKind::kChecksum;
+struct MacKey {
+  MacKind kind = MacKind::kChecksum;
   Digest secret;
 };
 
-class Seal {
+class Mac {
  public:
-  explicit Seal(const SealKey& key);
+  explicit Mac(const MacKey& key);
 
   void begin_message();
   void add(std::span<const std::byte> bytes);
@@ -35,7 +35,7 @@ class Seal {
   std::uint64_t number_ = 0;
   std::uint64_t seed_ = 0;
   std::optional<ChecksumStream> checksum_;
-  std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> mac_;
+  std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> gmac_;
 };
 
 }  // namespace harrow::wire

@@ -1,4 +1,4 @@
-#include "node/care/caretaker.h"
+#include "node/care/repairer.h"
 
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
@@ -15,10 +15,10 @@
 
 namespace harrow {
 
-Caretaker::Caretaker(const NodeParts& parts)
-    : parts_(parts), office_(parts.ledger, kCaretakerRole, parts.self, parts.may_allocate) {}
+Repairer::Repairer(const NodeParts& parts)
+    : parts_(parts), office_(parts.ledger, kRepairerRole, parts.self, parts.may_allocate) {}
 
-void Caretaker::tend(std::stop_token stop) {
+void Repairer::tend(std::stop_token stop) {
   if (!office_.hold()) return leave_office();
   const vitals::Duty duty;
   if (!live_) {
@@ -35,29 +35,28 @@ void Caretaker::tend(std::stop_token stop) {
 }
 
 // Once begun it is kept up, though the cluster shrinks.
-void Caretaker::keep_census(const std::shared_ptr<const LiveNodes::Snapshot>& live) {
+void Repairer::keep_census(const std::shared_ptr<const LiveNodes::Snapshot>& live) {
   const auto self = parts_.self();
   if (!self || live == counted_ || (!counted_ && live->size() < kNodesForACensus)) return;
   publish_census(parts_.ledger, *self);
   counted_ = live;
 }
 
-bool Caretaker::step_aside() {
+bool Repairer::step_aside() {
   if (!office_.step_aside()) return false;
   spdlog::info("leaving repairs to another voter");
   leave_office();
   return true;
 }
 
-void Caretaker::leave_office() {
+void Repairer::leave_office() {
   surveyor_.reset();
   checkpoints_.reset();
   live_.reset();
   counted_.reset();
 }
 
-LiveNodes::Snapshot Caretaker::without_dead_holders(LiveNodes::Snapshot live,
-                                                    std::stop_token stop) {
+LiveNodes::Snapshot Repairer::without_dead_holders(LiveNodes::Snapshot live, std::stop_token stop) {
   std::vector<Peer> asked;
   while (!unasked_holders_.empty() && asked.size() < kRollCallSize) {
     const auto node = live.find(unasked_holders_.extract(unasked_holders_.begin()).value());
@@ -67,7 +66,7 @@ LiveNodes::Snapshot Caretaker::without_dead_holders(LiveNodes::Snapshot live,
   return live;
 }
 
-void Caretaker::repair_doubtful(const LiveNodes::Snapshot& live, std::stop_token stop) {
+void Repairer::repair_doubtful(const LiveNodes::Snapshot& live, std::stop_token stop) {
   Seconds reading{};
   std::set<std::string> forgotten = failed_;
   std::set<NodeId> holders;
@@ -99,8 +98,8 @@ void Caretaker::repair_doubtful(const LiveNodes::Snapshot& live, std::stop_token
 
 // For one period at most, so that lost copies never wait long behind it. The better places may be
 // full or out of reach, so it rests if it gets nowhere.
-void Caretaker::move_some(const std::vector<BlobEntry>& misplaced, const LiveNodes::Snapshot& live,
-                          std::stop_token stop) {
+void Repairer::move_some(const std::vector<BlobEntry>& misplaced, const LiveNodes::Snapshot& live,
+                         std::stop_token stop) {
   const auto began = Clock::now();
   bool moved = false;
   for (const BlobEntry& entry : misplaced) {
@@ -111,7 +110,7 @@ void Caretaker::move_some(const std::vector<BlobEntry>& misplaced, const LiveNod
 }
 
 // Finds what no restart announces: rot, and files removed under a running node.
-void Caretaker::scrub_some(const LiveNodes::Snapshot& live, std::stop_token stop) {
+void Repairer::scrub_some(const LiveNodes::Snapshot& live, std::stop_token stop) {
   const auto began = Clock::now();
   const auto page = read_blobs_after(parts_.ledger, scrubbed_up_to_, kBlobsPerPage);
   for (const BlobEntry& entry : page) {
@@ -123,8 +122,8 @@ void Caretaker::scrub_some(const LiveNodes::Snapshot& live, std::stop_token stop
   next_scrub_ = after_rest(Clock::now() - began, page.empty() ? kScrubPeriod : Seconds::zero());
 }
 
-Caretaker::Repair Caretaker::repair(const BlobEntry& entry, const LiveNodes::Snapshot& live,
-                                    std::stop_token stop) {
+Repairer::Repair Repairer::repair(const BlobEntry& entry, const LiveNodes::Snapshot& live,
+                                  std::stop_token stop) {
   vitals::beat();
   try {
     const auto holders =

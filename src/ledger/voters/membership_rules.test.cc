@@ -1,4 +1,4 @@
-#include "ledger/voters/steward_rules.h"
+#include "ledger/voters/membership_rules.h"
 
 #include <gmock/gmock.h>
 
@@ -15,9 +15,9 @@ Address node(std::uint16_t number) {
   return {"10.0.0.1", number};
 }
 
-class StewardRulesTest : public testing::Test {
+class MembershipRulesTest : public testing::Test {
  protected:
-  StewardRulesTest() {
+  MembershipRulesTest() {
     for (std::uint16_t i = 0; i < 5; ++i) {
       views_.push_back({{{i}, node(i)}, Health::kSound, std::to_string(i), i == 0});
     }
@@ -43,7 +43,7 @@ class StewardRulesTest : public testing::Test {
   std::uint64_t next_id_ = 100;
 };
 
-TEST_F(StewardRulesTest, ALostVoterGivesWayToALearnerOnAFreshHostOnceThereIsOne) {
+TEST_F(MembershipRulesTest, ALostVoterGivesWayToALearnerOnAFreshHostOnceThereIsOne) {
   views_[1].health = Health::kLost;
   EXPECT_EQ(next(), Move{});
   candidates_ = {{node(5), "0"}, {node(6), "fresh"}};
@@ -56,7 +56,7 @@ TEST_F(StewardRulesTest, ALostVoterGivesWayToALearnerOnAFreshHostOnceThereIsOne)
   EXPECT_EQ(next(), Move{.remove = MemberId{100}});
 }
 
-TEST_F(StewardRulesTest, TheNodeOfAHungMemberIsTheLastChoiceToSucceedIt) {
+TEST_F(MembershipRulesTest, TheNodeOfAHungMemberIsTheLastChoiceToSucceedIt) {
   views_[1].health = Health::kLost;
   views_[1].silent = true;
   candidates_ = {{node(1), "1"}};
@@ -65,14 +65,14 @@ TEST_F(StewardRulesTest, TheNodeOfAHungMemberIsTheLastChoiceToSucceedIt) {
   EXPECT_EQ(next(), (Move{.remove = MemberId{1}, .add = node(5)}));
 }
 
-TEST_F(StewardRulesTest, AMemberThatHasEndedGoesBeforeOneThatMayOnlyBeSlow) {
+TEST_F(MembershipRulesTest, AMemberThatHasEndedGoesBeforeOneThatMayOnlyBeSlow) {
   views_[1].health = views_[2].health = Health::kLost;
   views_[1].silent = views_[1].member.bypassed = true;
   candidates_ = {{node(5), "fresh"}};
   EXPECT_EQ(next(), (Move{.remove = MemberId{2}, .add = node(5)}));
 }
 
-TEST_F(StewardRulesTest, AVoterThatWasOnlySilentKeepsItsPlace) {
+TEST_F(MembershipRulesTest, AVoterThatWasOnlySilentKeepsItsPlace) {
   candidates_ = {{node(5), "fresh"}};
   views_[1].health = Health::kDoubtful;
   EXPECT_EQ(next(), Move{});
@@ -84,7 +84,7 @@ TEST_F(StewardRulesTest, AVoterThatWasOnlySilentKeepsItsPlace) {
   EXPECT_EQ(next(), (Move{.remove = MemberId{1}, .promote = MemberId{100}}));
 }
 
-TEST_F(StewardRulesTest, ASilentVoterIsBypassedOnlyWhileAnotherJoins) {
+TEST_F(MembershipRulesTest, ASilentVoterIsBypassedOnlyWhileAnotherJoins) {
   for (const int place : {1, 2}) {
     views_[place].health = Health::kLost;
     views_[place].silent = true;
@@ -110,7 +110,7 @@ TEST_F(StewardRulesTest, ASilentVoterIsBypassedOnlyWhileAnotherJoins) {
   EXPECT_EQ(next(), restoring);
 }
 
-TEST_F(StewardRulesTest, ASoundVoterLeavesACrowdedHostOnlyWhenNothingElseIsWrong) {
+TEST_F(MembershipRulesTest, ASoundVoterLeavesACrowdedHostOnlyWhenNothingElseIsWrong) {
   views_[1].host = "0";
   candidates_ = {{node(5), "fresh"}};
   EXPECT_EQ(next(), Move{.add = node(5)});
@@ -120,7 +120,7 @@ TEST_F(StewardRulesTest, ASoundVoterLeavesACrowdedHostOnlyWhenNothingElseIsWrong
   EXPECT_EQ(next(), Move{.remove = MemberId{100}});
 }
 
-TEST_F(StewardRulesTest, ADrainingLeaderHandsOverAndGoesOnlyOnceItsSuccessorHasCaughtUp) {
+TEST_F(MembershipRulesTest, ADrainingLeaderHandsOverAndGoesOnlyOnceItsSuccessorHasCaughtUp) {
   candidates_ = {{node(5), "5", false, true}, {node(6), "1"}};
   views_[0].draining = true;
   EXPECT_EQ(next(), Move{.hand_over = MemberId{1}});
@@ -130,27 +130,27 @@ TEST_F(StewardRulesTest, ADrainingLeaderHandsOverAndGoesOnlyOnceItsSuccessorHasC
   EXPECT_EQ(next(), (Move{.remove = MemberId{0}, .promote = MemberId{100}}));
 }
 
-TEST_F(StewardRulesTest, OnlyAFollowerIsDefragmentedAndOnlyWhileAllAreSound) {
+TEST_F(MembershipRulesTest, OnlyAFollowerIsDefragmentedAndOnlyWhileAllAreSound) {
   views_[0].bloated = views_[3].bloated = true;
   EXPECT_EQ(next(), Move{.defragment = MemberId{3}});
   views_[2].health = Health::kDoubtful;
   EXPECT_EQ(next(), Move{});
 }
 
-TEST_F(StewardRulesTest, AReturningNodeFirstLosesItsOwnOldMember) {
+TEST_F(MembershipRulesTest, AReturningNodeFirstLosesItsOwnOldMember) {
   views_[1].health = views_[2].health = Health::kLost;
   candidates_ = {{node(0), "0"}, {node(2), "2"}};
   EXPECT_EQ(next(), (Move{.remove = MemberId{2}, .add = node(2)}));
 }
 
-TEST_F(StewardRulesTest, AVoterThatTheQuorumNeedsIsKeptThoughItDiverges) {
+TEST_F(MembershipRulesTest, AVoterThatTheQuorumNeedsIsKeptThoughItDiverges) {
   views_[1].health = views_[2].health = Health::kDoubtful;
   views_[3].health = Health::kDiverged;
   candidates_ = {{node(3), "3"}, {node(5), "5"}};
   EXPECT_EQ(next(), Move{});
 }
 
-TEST_F(StewardRulesTest, AlwaysEndsWithFiveSoundVotersAndNeverHasFewerThanFour) {
+TEST_F(MembershipRulesTest, AlwaysEndsWithFiveSoundVotersAndNeverHasFewerThanFour) {
   std::mt19937 random(1);
   const auto votes = [](const MemberView& view) { return !view.member.learner; };
   for (int trial = 0; trial < 2000; ++trial) {

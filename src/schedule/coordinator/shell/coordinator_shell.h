@@ -1,4 +1,4 @@
-// A *post*, in the sense of an office: one job's coordinator at work on this node, with the clock
+// A *shell*, in the sense of an office: one job's coordinator at work on this node, with the clock
 // and the I/O that it lacks. Events reach it under one lock, which is never held during I/O. One
 // thread keeps its time, and one speaks to the ledger.
 #pragma once
@@ -8,21 +8,22 @@
 #include <mutex>
 #include <thread>
 
-#include "schedule/coordinator/shell/courier.h"
+#include "schedule/coordinator/shell/message_sender.h"
 #include "schedule/follower.h"
 
 namespace harrow::schedule {
 
-class Post {
+class CoordinatorShell {
  public:
-  Post(const NodeParts& parts, Courier& courier, JobId job, const Versioned<Loan>& duty);
+  CoordinatorShell(const NodeParts& parts, MessageSender& sender, JobId job,
+                   const Versioned<Loan>& duty);
 
-  // Whether `duty` is the placement that this post was made for.
+  // Whether `duty` is the placement that this shell was made for.
   bool serves(const Versioned<Loan>& duty) const;
 
   void on_duty(const Versioned<Loan>& duty);
   Order on_report(const Report& report);
-  void on_unreachable(const Letter& letter, LetterFailure failure);
+  void on_unreachable(const Message& message, SendFailure failure);
 
   // Dismisses its gangs, and lets its threads end. Does not wait for them.
   void relieve();
@@ -39,7 +40,7 @@ class Post {
   void handle(const std::function<void(Coordinator&, Seconds now)>& event);
 
   const NodeParts& parts_;
-  Courier& courier_;
+  MessageSender& sender_;
   const JobId job_;
   const Revision duty_created_;
   const std::uint64_t placement_;

@@ -14,10 +14,10 @@
 
 namespace harrow {
 
-class Switchboard {
+class ConnectionPool {
  public:
-  explicit Switchboard(const ClientIdentity& identity);
-  ~Switchboard();
+  explicit ConnectionPool(const ClientIdentity& identity);
+  ~ConnectionPool();
 
   GatewayReply send(const GatewayRequest& request);
 

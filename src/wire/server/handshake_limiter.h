@@ -14,21 +14,21 @@
 
 namespace harrow::wire {
 
-class Doorway {
+class HandshakeLimiter {
  public:
-  class Guest {
+  class Client {
    public:
     // Either may call leave().
-    virtual void let_in() = 0;
-    virtual void put_out() = 0;
+    virtual void on_admitted() = 0;
+    virtual void on_evicted() = 0;
 
    protected:
-    ~Guest() = default;
+    ~Client() = default;
   };
 
-  void arrive(Guest& guest, const std::string& ip);
+  void arrive(Client& client, const std::string& ip);
   // Whether it is inside, waiting or neither.
-  void leave(Guest& guest, const std::string& ip);
+  void leave(Client& client, const std::string& ip);
 
   bool has_queue() const { return !queues_.empty(); }
   // Lets in the next, if there is or can be made a place for it.
@@ -36,7 +36,7 @@ class Doorway {
 
  private:
   struct Place {
-    Guest* guest;
+    Client* client;
     std::string ip;
     Clock::time_point since;
   };
@@ -44,9 +44,9 @@ class Doorway {
   std::size_t places_of(const std::string& ip) const;
   bool make_room_for(const std::string& ip, Clock::time_point now);
 
-  std::vector<Place> places_;                        // The oldest first.
-  std::map<std::string, std::list<Guest*>> queues_;  // By address. None is empty.
-  std::string last_served_;                          // Addresses take turns.
+  std::vector<Place> places_;                         // The oldest first.
+  std::map<std::string, std::list<Client*>> queues_;  // By address. None is empty.
+  std::string last_served_;                           // Addresses take turns.
 };
 
 }  // namespace harrow::wire

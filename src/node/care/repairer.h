@@ -2,7 +2,7 @@
 // failures can be survived, or the loss of a host. Since it follows the live nodes, it also keeps
 // their census, and has their hosts surveyed.
 //
-// One voter is elected for this. Two caretakers at once would only waste work: holders change by
+// One voter is elected for this. Two repairers at once would only waste work: holders change by
 // compare-and-swap, and only to nodes that have just checked and synced their copy.
 #pragma once
 
@@ -17,12 +17,12 @@
 
 namespace harrow {
 
-inline constexpr char kCaretakerRole[] = "caretaker";
+inline constexpr char kRepairerRole[] = "caretaker";
 
 // For one thread.
-class Caretaker {
+class Repairer {
  public:
-  explicit Caretaker(const NodeParts& parts);
+  explicit Repairer(const NodeParts& parts);
 
   // Does what is due, if this node has the office. Throws Unavailable.
   void tend(std::stop_token stop);

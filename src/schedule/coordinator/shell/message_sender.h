@@ -1,5 +1,5 @@
-// Carries out what coordinators need not wait for: letters, evictions, and the removal of old
-// checkpoints. Many letters are under way at once, so a peer that does not answer holds up none.
+// Carries out what coordinators need not wait for: messages, evictions, and the removal of old
+// checkpoints. Many messages are under way at once, so a peer that does not answer holds up none.
 #pragma once
 
 #include <condition_variable>
@@ -12,23 +12,24 @@
 
 namespace harrow::schedule {
 
-class Courier {
+class MessageSender {
  public:
   // `on_failure` runs on this object's thread.
-  Courier(const NodeParts& parts, std::function<void(const Letter&, LetterFailure)> on_failure);
+  MessageSender(const NodeParts& parts,
+                std::function<void(const Message&, SendFailure)> on_failure);
 
-  void post(std::vector<Letter> letters);
+  void send(std::vector<Message> messages);
   void discard(std::vector<Discard> discards);
 
  private:
   void deliver(std::stop_token stop);
-  std::optional<Letter> next_letter();
-  void failed(const Letter& letter, const HttpResult& result);
+  std::optional<Message> next_message();
+  void failed(const Message& message, const HttpResult& result);
   void add_chore(std::function<void()> chore);
   void do_chores(std::stop_token stop);
 
   const NodeParts& parts_;
-  const std::function<void(const Letter&, LetterFailure)> on_failure_;
+  const std::function<void(const Message&, SendFailure)> on_failure_;
   std::mutex mutex_;
   std::condition_variable_any chore_added_;
   Outbox outbox_;

@@ -12,8 +12,8 @@
 
 namespace harrow {
 
-struct SeatConfig {
-  Path folder;  // For the seat alone.
+struct LocalMemberConfig {
+  Path folder;  // For this member alone.
   Address node;
   bool may_found = false;
 };
@@ -26,9 +26,9 @@ struct Serving {
 };
 
 // For any number of threads.
-class Seat {
+class LocalMember {
  public:
-  Seat(SeatConfig config, Gateway& gateway, RosterKeeper& rosters);
+  LocalMember(LocalMemberConfig config, Gateway& gateway, RosterKeeper& rosters);
 
   Report report();
   Report freeze(Ballot ballot);
@@ -63,7 +63,7 @@ class Seat {
   void stop();
   void discard();
 
-  const SeatConfig config_;
+  const LocalMemberConfig config_;
   Gateway& gateway_;
   RosterKeeper& rosters_;
   PriorityKeeper launcher_;  // etcd would inherit the low priority of the thread that is ordered.

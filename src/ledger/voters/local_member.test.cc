@@ -1,0 +1,38 @@
+#include "ledger/voters/local_member.h"
+
+#include <gmock/gmock.h>
+
+#include "ledger/testing/eventually.h"
+#include "ledger/testing/loopback.h"
+
+namespace harrow {
+namespace {
+
+using Mode = EtcdLaunch::Mode;
+
+TEST(LocalMember, StartsOnlyOnItsLatestBallotAndNeverByItself) {
+  const TemporaryFolder folder;
+  const Address node = random_loopback_addresses(1)[0];
+  Gateway gateway(ledger_credentials("test", node.ip));
+  RosterKeeper rosters(folder.path() / "roster");
+  const LocalMemberConfig config{folder.path() / "member", node};
+  std::optional<LocalMember> local_member(std::in_place, config, gateway, rosters);
+
+  const StartMember found{local_member->report().ballot, Mode::kFound, 0, {{.node = node}}};
+  local_member->start(found);
+  ASSERT_TRUE(eventually([&] { return local_member->observe().has_value(); }));
+  EXPECT_THROW(local_member->start(found), Unavailable);
+
+  local_member->freeze(Ballot{1});
+  local_member->freeze(Ballot{2});
+  EXPECT_THROW(local_member->start({Ballot{1}, Mode::kResume}), Unavailable);
+  local_member->vacate(Ballot{1});
+
+  local_member.emplace(config, gateway, rosters);
+  EXPECT_THROW(local_member->start({Ballot{2}, Mode::kResume}), Unavailable);
+  EXPECT_EQ(local_member->report().state, Report::State::kStopped);
+  EXPECT_TRUE(local_member->report().log);
+}
+
+}  // namespace
+}  // namespace harrow

@@ -1,0 +1,77 @@
+#include "node/api/admission_control.h"
+
+#include "base/random.h"
+#include "ledger/nodes/census.h"
+#include "node/tunables.h"
+#include "wire/call.h"
+
+namespace harrow {
+namespace {
+
+struct TakePermit {
+  static constexpr char kName[] = "take-pass";
+  using Reply = bool;
+  std::uint64_t permit = 0;
+};
+
+struct ReturnPermit {
+  static constexpr char kName[] = "return-pass";
+  using Reply = Done;
+  std::uint64_t permit = 0;
+};
+
+}  // namespace
+
+AdmissionControl::AdmissionControl(const NodeParts& parts) : parts_(parts) {
+  serve<TakePermit>(parts.server, Lane::kQuick,
+                    [this](const TakePermit& request) { return grant(request.permit); });
+  serve<ReturnPermit>(parts.server, Lane::kQuick, [this](const ReturnPermit& request) {
+    const std::lock_guard lock(mutex_);
+    permits_.erase(request.permit);
+    return Done{};
+  });
+}
+
+// A permit whose work throws is left to lapse.
+HttpResponse AdmissionControl::admit(const std::function<HttpResponse()>& work) {
+  const std::optional<Address> keeper = find_keeper();
+  if (!keeper) return work();
+  const std::uint64_t permit = random_word();
+  const auto granted =
+      call_all(parts_.client, {*keeper}, TakePermit{permit}, {kPermitTimeout})[0].reply;
+  keeper_failed_ = !granted;
+  if (!granted.value_or(random_word() % kOddsWithoutKeeper == 0)) {
+    return HttpResponse::error(429, "the cluster is serving many such requests; try again shortly");
+  }
+  const auto began = Clock::now();
+  HttpResponse response = work();
+  if (granted && Clock::now() - began < kPermitLifetime) {
+    call_all(parts_.client, {*keeper}, ReturnPermit{permit}, {kPermitTimeout});
+  }
+  return response;
+}
+
+// One that was found lately serves until the census has a successor.
+std::optional<Address> AdmissionControl::find_keeper() {
+  std::unique_lock lock(mutex_);
+  const auto now = Clock::now();
+  if (keeper_ && now - looked_at_ < (keeper_failed_ ? kPermitTimeout : kKeeperMemory))
+    return keeper_;
+  looked_at_ = now;
+  lock.unlock();
+  const std::optional<Address> found = find_census_keeper(parts_.ledger);
+  lock.lock();
+  if (found) found_at_ = now;
+  if (found || now - found_at_ > kKeeperMemory) keeper_ = found;
+  return keeper_;
+}
+
+bool AdmissionControl::grant(std::uint64_t permit) {
+  const std::lock_guard lock(mutex_);
+  const auto now = Clock::now();
+  std::erase_if(permits_, [&](const auto& each) { return now - each.second > kPermitLifetime; });
+  if (permits_.size() < kPermits) permits_[permit] = now;
+  return permits_.contains(permit);
+}
+
+}  // namespace harrow
