@@ -117,3 +117,20 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [One job on separate machines](separate-machines.md) | `strip` and `fat` scale, and the network sets their pace. |
 | [The night on separate machines](night-on-machines.md) | Each of 64 machines gave 94% of what each of 16 did. 1,000 nodes overwhelmed the ledger at first. |
 | [The forecast](forecast.md) | Predict production with the real scheduler and model gangs. That showed five bad decisions. |
+
+## Older names
+
+Entries keep the names that the code had when they were written.
+
+| then | now |
+|---|---|
+| turnstile, and its passes; doorway | `AdmissionControl`, and its permits; `HandshakeLimiter` |
+| bell, glance, sentry | `EventFd`, `PollSet`, `Epoll` |
+| switchboard; seal | `ConnectionPool`; `Mac`, or a token's signature |
+| leniency; patience, pace | `TimeoutScale`; `kTimeoutScaling`, `kIntervalScaling` |
+| steward; caretaker | `MembershipManager`; `Repairer` |
+| a voter's seat; a gang's seat | `LocalMember`; `GangMember` |
+| summons, letter, courier, briefing | `JoinRequest`, `Message`, `MessageSender`, `GangSetup` |
+| post | `CoordinatorShell` |
+| shun list, grudge | `NodeBackoff` |
+| hand, muster | `MemberCapacity`, `GangCapacity` |
