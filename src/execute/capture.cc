@@ -62,10 +62,7 @@ class Contents {
     for (ValueId value : scope.context.values.live_before(position.operation)) {
       (program_.values[value].blocked() ? blocked : replicated).push_back(value);
     }
-    if (position.slice > range.begin) {
-      sum_chunks = {scope.sum_layout.first_chunk(range.begin),
-                    scope.sum_layout.chunks_before(*position.slice)};
-    }
+    if (position.slice) sum_chunks = scope.sum_layout.chunks_begun(range, *position.slice);
     for (ValueId value : replicated) head.push_back({1, record_bytes(replicated_bytes(value))});
     head.push_back({sum_chunks.size(), record_bytes(scope.sum_layout.chunk_bytes())});
   }

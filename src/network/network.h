@@ -25,7 +25,12 @@ struct Network {
   std::vector<std::string> labels;   // By index: what the user called it.
   // Real or complex doubles. It is real if no value has an imaginary part, whatever its type was.
   ElementType element = ElementType::kComplex128;
+  // The tensors that came in Fortran order, whose axes are listed here last to first.
+  std::vector<std::uint32_t> reversed;
 };
+
+// Of an array with these axes.
+double count_elements(const Network& network, const Indices& axes);
 
 // Leaves are numbered from 0, and each step's result takes the next number.
 using SsaPath = std::vector<std::pair<std::uint32_t, std::uint32_t>>;

@@ -47,8 +47,9 @@ struct PlanOptions {
   std::optional<SsaPath> path;  // The user's own order, which is then followed.
   Indices sliced;               // Indices that the user wants sliced.
   std::uint64_t min_slices = 1;
-  std::optional<double> max_width;  // log2 of the largest tensor that a slice may have.
-  std::optional<Rank> gang_size;    // Distribute over this many nodes, however small the job is.
+  std::optional<double> max_width;    // log2 of the largest tensor that a slice may have.
+  std::optional<Rank> gang_size;      // Distribute over this many nodes, however small the job is.
+  std::vector<Indices> environments;  // If they are wanted: see Program::environments.
 };
 
 struct SliceRange {
@@ -92,6 +93,9 @@ struct Plan {
   Prediction prediction;
   Checks checks;
   ComplexResult complex_result = ComplexResult::kNone;
+  // If it gives the environments of a real form: the user's network, encoded, whose values follow
+  // the plan's own in the leaf file.
+  std::string given_network;
 
   std::uint64_t ranges() const { return divide_up(slices, slices_per_range); }
   SliceRange range(std::uint64_t number) const {

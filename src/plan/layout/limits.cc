@@ -50,7 +50,8 @@ Limits limits_for(const Problem& problem, Rank gang_size, double block, double k
       .spare = std::min(problem.widest, spare_elements(problem, gang_size)),
       .kept = kept,
       .threads = problem.profile.threads,
-      .valleys = restores_slowly(problem)};
+      .valleys = restores_slowly(problem) ? Limits::Valleys::kSome : Limits::Valleys::kNone};
+  if (!problem.environments.empty()) limits.valleys = Limits::Valleys::kAll;
   if (const double threads = gang_size * problem.profile.threads; threads > 1) {
     limits.blocks =
         std::clamp<double>(problem.widest / block, gang_size, kBlocksPerThread * threads);
