@@ -12,7 +12,7 @@ struct LedgerContext {
   std::vector<Address> founders;  // As many as there should be voters.
   HttpClient& peers;
   Gateway& gateway;
-  EtcdLedger& ledger;  // One member's word, which must do while there may be no second.
+  EtcdLedger& ledger;  // Believes a single member. For times when no second one may be up.
   WitnessedLedger& witnessed;
   RosterKeeper& rosters;
 };

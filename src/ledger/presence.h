@@ -1,6 +1,7 @@
-// Keeps a node registered, and its ledger client pointed at the voters of the day. In good
-// standing that costs one renewal every two seconds. The thread that renews never waits for a read:
-// on a busy ledger one can outlast the lease, so a second thread makes them.
+// Keeps a node registered in the ledger, and its ledger client pointed at the current voters. While
+// all is well that costs one lease renewal every two seconds. The thread that renews never waits
+// for a read, since on a busy ledger a read can outlast the lease. A second thread does the
+// reading.
 #pragma once
 
 #include <atomic>

@@ -29,7 +29,7 @@ inline constexpr std::size_t kMostTimeoutScaleForSize = 3;
 
 // Each timeout multiplies the timeout scale for connecting and reading by this.
 inline constexpr double kTimeoutScaleGrowth = 1.5;
-// Three silent members in a row must not cost a lease.
+// The limit on the scale. Waiting for three silent members in a row must not outlast a lease.
 inline constexpr double kMostTimeoutScale = 4;
 // It fades again, down to what the cluster's size calls for.
 inline constexpr Seconds kTimeoutScaleHalfLife{15};
@@ -135,7 +135,8 @@ inline constexpr Seconds kLongestWatchdogRound{2};
 
 // It stops its member once that has been late, and the others not, for this long.
 inline constexpr Seconds kLatenessAllowance{10};
-// Seconds taken off for each in which it is not: a member must be late over a third of the time.
+// For each second in which it is not late, this much is taken off that time. So a member is stopped
+// only if it is late more than a third of the time.
 inline constexpr double kForgiveness = 0.5;
 
 // A leader is late too if its log's syncs take this long, and this many times as long as the

@@ -114,7 +114,7 @@ inline constexpr Seconds kPermitLifetime{2};
 inline constexpr Seconds kPermitTimeout{2};
 // How long a node goes on asking the same node for permits.
 inline constexpr Seconds kKeeperMemory{60};
-// While that node is silent, one attempt in this many is admitted. A client makes a few each
+// While that node is silent, one request in this many is admitted. A client tries a few times a
 // second.
 inline constexpr std::uint64_t kOddsWithoutKeeper = 16;
 

@@ -6,8 +6,9 @@
 
 namespace harrow::schedule {
 
-// For a node whose port refuses connections, though it has spoken to us in this gang. A firewall
-// can look the same, but not twice running, and a mistake costs only time. Throws Unavailable.
+// For a node that has spoken to us in this gang, and whose port now refuses connections. A firewall
+// can look the same, but then the node registers again, so a mistake costs only time. Throws
+// Unavailable.
 inline void evict_dead(Ledger& ledger, const NodeRef& node) {
   const auto live = find_live_node(ledger, node.id);
   if (live && ref_of(*live) == node) evict(ledger, *live);

@@ -41,7 +41,8 @@ struct JoinRequest {
   static constexpr char kName[] = "summons";
   using Reply = Done;
 
-  // kJoin takes a node from a gang of an older loan. kReport is for a node that is in the gang.
+  // kJoin asks a node to join, and to leave any gang of an older loan. kReport only asks a node
+  // that is already in the gang to report now.
   enum class Purpose { kJoin, kReport };
 
   Purpose purpose = Purpose::kJoin;

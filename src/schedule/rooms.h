@@ -14,7 +14,7 @@ std::uint64_t room_of(const JobShape& shape, Bytes cap);
 // Whether such a node can take an equal part in a gang of this size.
 bool has_even_room(const JobShape& shape, Bytes cap, std::size_t gang_size);
 
-// Counts nodes towards a gang.
+// Adds up what some nodes could hold of a job, as one gang.
 class GangCapacity {
  public:
   explicit GangCapacity(const JobShape& shape) : shape_(shape) {}
@@ -23,7 +23,7 @@ class GangCapacity {
   void add(Bytes cap);
 
   std::size_t nodes() const { return nodes_; }
-  // Of the job's blocks, that they have room for.
+  // The fraction of the job's blocks that they have room for.
   double fraction() const { return static_cast<double>(room_) / shape_.rooms.whole; }
   bool holds_job() const { return nodes_ >= shape_.min_nodes && room_ >= shape_.rooms.whole; }
 

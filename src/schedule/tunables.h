@@ -80,7 +80,8 @@ inline constexpr Seconds kInquiryTime{1};
 inline constexpr Seconds kReplacementWait{1};
 // A node that failed a job is kept from it this long; doubled, up to twice, if it does so again.
 inline constexpr Seconds kShunTime{10};
-// For this long afterwards it is no reason to regroup a running gang, and a repeat counts.
+// For this long afterwards, a further failure counts as a repeat, and no running gang is regrouped
+// to take the node in.
 inline constexpr Seconds kFailureMemory{300};
 // A job's broken gangs are forgotten when it saves work this long after the last of them.
 inline constexpr Seconds kSteadyTime{120};

@@ -92,7 +92,7 @@ struct Route {
   int status_beyond_limit = 413;  // Or 503, if another node's limit may be higher.
   // For `authenticate`: a token that was valid lately will do while it cannot be checked.
   bool tolerates_outage = false;
-  // Likewise: the handler finds out for itself whether the token is revoked, before it answers.
+  // Also for `authenticate`: the handler checks for itself that the token has not been revoked.
   bool confirms_token = false;
   // For a handler that may work for long: see HttpRequest::abandoned.
   bool watches_client = false;

@@ -23,16 +23,18 @@ inline constexpr std::size_t kMaxTlsConnections = 1024;
 // Sessions that have not yet brought a request's head, at up to 60 KiB each.
 inline constexpr std::size_t kHandshakes = 16;
 inline constexpr std::size_t kHandshakesPerAddress = 4;
-// One that has taken this long, several round trips of any network, gives way to one that waits.
+// A handshake that has taken this long, which is several round trips of any network, is evicted in
+// favour of one that waits.
 inline constexpr Seconds kHandshakePatience{1};
-// How often that is looked for, while any wait.
+// How often the server looks for such a handshake, while any client waits.
 inline constexpr Seconds kHandshakeQueuePeriod{0.05};
 // All that a client may send in a handshake. A hello with post-quantum keys has 2 KiB.
 inline constexpr Bytes kHandshakeLimit = 8 * KiB;
 // Users' sessions that are kept between requests. For peers', see HttpServerOptions.
 inline constexpr std::size_t kUsersSessions = 24;
-// When all are taken, one gives way only after this long. Members report to their coordinator in
-// turn, so closing the longest idle would always close the one that is needed next.
+// When all the places for kept sessions are taken, a session is closed for a new one only once it
+// has been idle this long. Members report to their coordinator in turn, so plain
+// least-recently-used eviction would always close the session that is needed next.
 inline constexpr Seconds kSessionTenure{3};
 // What a request is charged for its session, and for a record that is part way in or out.
 inline constexpr Bytes kTlsSession = 16 * KiB;

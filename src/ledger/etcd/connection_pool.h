@@ -1,9 +1,10 @@
 // One thread's connections to the ledger's members, at most a few to each.
 //
-// Hanging up on a request loses its connection, and the member drops the work that it has done.
-// The next request then costs a handshake, several times its own price, just when the member has
-// no time. So a request may be left to finish unheard. The next of that kind to the same member
-// waits for it, which also keeps a node from piling requests on a member that is behind.
+// Cancelling a request closes its connection, and the member drops the work that it has done. The
+// next request then needs a TLS handshake, which costs several times as much as the request, just
+// when the member is overloaded. So a request that has timed out may instead be left to finish,
+// with its reply ignored ("unheard"). The next such request to the same member waits for that one,
+// which also keeps a node from piling requests on a member that is behind.
 #pragma once
 
 #include <list>

@@ -37,8 +37,9 @@ class EtcdLedger : public Ledger {
   }
   std::size_t cluster_size() const { return cluster_size_; }
 
-  // Two silent followers in a row would cost the lease. A silent leader does not, since its
-  // successor extends every lease. So a renewal that a follower fails should go to the leader.
+  // Says where a lease renewal is sent again after a follower has failed it. That should be the
+  // leader: waiting for two silent followers in a row would outlast the lease, whereas a silent
+  // leader is replaced, and its successor extends every lease.
   void set_second_for_renewals(std::optional<Address> voter);
 
   // Counts the times that a member has failed a call.

@@ -1,6 +1,10 @@
-// How much longer than usual a client waits for the ledger's members. A call that is given up loses
-// its connection, and the next costs both sides a TLS handshake. With fixed timeouts, many clients
-// of a busy ledger would do nothing else. So each timeout lengthens the next, and time undoes that.
+// The factor by which a client lengthens its timeouts for calls to the ledger. A call that times
+// out loses its connection, and the next one costs both sides a TLS handshake. With fixed timeouts,
+// many clients of a busy ledger would do nothing but handshakes. So each timeout raises the factor,
+// and it then decays.
+//
+// For example, on a small cluster two timeouts in a row raise it from 1 to 1.5 and to 2.25, so that
+// a read waits 2.7 s instead of 1.2 s. After 15 s without another, it is back at about 1.1.
 #pragma once
 
 #include <atomic>

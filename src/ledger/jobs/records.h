@@ -79,7 +79,7 @@ struct JobShape {
   double work_of_run(std::uint64_t run) const { return run == 1 ? check_work : 1; }
   double work_of_runs() const { return runs - 1 + check_work; }
 
-  // Once the first runs have left a doubt about the answer's accuracy.
+  // The shape once so many runs have been added, because the first ones left the accuracy in doubt.
   JobShape with_further_runs(std::uint32_t further) const;
 
   bool operator==(const JobShape&) const = default;
@@ -146,7 +146,7 @@ struct Progress {
   Breaks breaks;
   std::string unsaved;       // Why its last checkpoint was not saved; otherwise empty.
   double fraction_done = 0;  // Of its predicted time.
-  double work_left = 0;      // In runs of the job. It is no mark: a failure raises it.
+  double work_left = 0;      // In runs of the job. Unlike the others, a failure sets it back.
 
   bool operator==(const Progress&) const = default;
 };
@@ -224,7 +224,8 @@ struct Demand {
   std::uint64_t loan_number = 0;  // Of the newest loan with a recall that it has seen.
   std::vector<NodeId> in_use;     // The members of its gangs, sorted.
   std::vector<NodeRef> shunned;   // Nodes that have failed it lately.
-  // It gets nowhere from where it is, and asks for a successor on another node.
+  // Set when the coordinator seems cut off, and asks for a successor on another node. It is the
+  // Loan::placement that it gives up.
   std::optional<std::uint64_t> resigned_placement;
   std::vector<NodeRef> resigned;  // The last few nodes that asked so, the latest last.
 
@@ -259,7 +260,7 @@ struct Loan {
   std::uint64_t placement = 0;  // The loan's number when that coordinator was placed.
   std::vector<Borrowed> nodes;
   std::vector<NodeRef> recalled;           // To be given back at the next range or checkpoint.
-  bool paused = false;                     // With no nodes: it lacks more than its turn.
+  bool paused = false;                     // Too few usable nodes are alive for it.
   std::string reason;                      // Why it has no nodes,
   std::optional<WallTime> expected_start;  // and when it should get them.
   std::optional<WallTime> running_since;

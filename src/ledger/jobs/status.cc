@@ -22,7 +22,8 @@ void describe_ended(JobStatus& status, JobEnd end, Parts parts) {
   if (status.result) status.result->mantissa.blob = decode_entry<BlobRecord>(parts[kResultBlob]);
 }
 
-// A coordinator that dies leaves its list behind, for its successor. The loan is the newer word.
+// A coordinator that dies leaves its list of gangs behind, for its successor. The loan is more
+// recent, so it decides which of them still exist.
 std::vector<GangStatus> living_gangs(const Entry& listed, const Loan& loan) {
   auto gangs = decode<std::vector<GangStatus>>(listed.value);
   const std::set<NodeId> out = loan.nodes_out();

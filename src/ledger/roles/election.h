@@ -1,6 +1,7 @@
-// Roles that one node holds at a time, such as the allocator's. A role is a key under its holder's
-// lease, so it falls vacant with that incarnation. A deposed holder may not know it yet: only
-// writes that carry its fence are safe.
+// Leader election, for roles that one node holds at a time, such as the allocator's. A role is a
+// key under its holder's lease, so it falls vacant when that lease ends. A *tenure* is one holder's
+// time in the role. A holder that was deposed may not know it yet, so its writes are safe only if
+// they carry its *fence*: a condition that fails once the tenure has ended.
 #pragma once
 
 #include <optional>

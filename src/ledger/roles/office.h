@@ -1,5 +1,6 @@
-// A role, from one candidate's side. A holder that keeps its lease may still be unfit, with a full
-// disk or a bad link, so one whose work fails lets another try.
+// One node's candidacy for an elected role (election.h). A holder can keep its lease and still be
+// unable to do the work, with a full disk or a bad link. So a holder whose work fails steps aside,
+// and lets another node try.
 #pragma once
 
 #include <functional>

@@ -12,8 +12,8 @@
 
 namespace harrow {
 
-// Random. A node holds one in memory: the last that froze it, or a fresh one once it, or its etcd,
-// has started since.
+// A random number that lets an order to start a member work once at most. A node holds one in
+// memory: that of the last Freeze, or a fresh one if the node or its etcd has started since.
 using Ballot = Id<struct BallotTag, std::uint64_t>;
 
 // A node's account of its etcd member, if any.
@@ -30,7 +30,7 @@ struct Report {
   Era era = 0;                    // Of the log.
   std::optional<LogSummary> log;  // Left out while serving. Exact only when stopped.
   bool damaged = false;           // The log cannot be read, or etcd has lately failed on this disk.
-  bool hung = false;  // Lately stopped for that. Only a clock says so, so its log still counts.
+  bool hung = false;  // Lately stopped as hung. That is judged by time alone, so its log is valid.
   bool may_found = false;
   std::optional<Roster> roster;
 };
@@ -77,7 +77,7 @@ struct Way {
   std::string diagnosis;  // From a voter: why the ledger does not serve.
 };
 
-// From a node that cannot reach the ledger.
+// From a node that cannot reach the ledger: who are the voters now, and why do they not serve?
 struct AskWay {
   static constexpr char kName[] = "ledger-way";
   using Reply = Way;

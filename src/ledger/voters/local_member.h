@@ -1,5 +1,7 @@
-// A node's place for one etcd member: the process and its data. It never starts the member of its
-// own accord, not even after a crash, because it cannot tell that its disk is old.
+// This node's etcd member, if it has one: the process and its data. The member is started only on
+// an order, and never of the node's own accord, not even after a crash. A node cannot tell by
+// itself whether its disk has been rolled back, and a member with an old log could vote away
+// committed writes.
 #pragma once
 
 #include <condition_variable>

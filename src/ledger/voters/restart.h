@@ -1,4 +1,5 @@
-// The talking that goes with restart_rules.h: hearing the voters, stopping them, starting some.
+// The I/O around restart_rules.h: collecting the voters' reports, stopping their members, and
+// starting the chosen ones.
 #pragma once
 
 #include "ledger/voters/restart_rules.h"

@@ -4,6 +4,11 @@
 // every voter has been heard, the newest log holds every such write. We start that member and only
 // as many more as make a quorum. Every election then needs its vote, and Raft gives that vote to no
 // log behind its own. docs/ledger.md has the whole argument.
+//
+// For example, write 100 is acknowledged on A, B and C, and then the power fails. B and C come back
+// with old disks, so the five logs end at 100, 80, 80, 95 and 95. If all five were started, the
+// last four could elect a leader among themselves, and write 100 would be lost. With only A and two
+// others running, no leader is elected without A's vote, and so only A can win.
 #pragma once
 
 #include <set>

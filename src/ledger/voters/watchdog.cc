@@ -81,8 +81,8 @@ std::optional<Seconds> Watchdog::recent_sync(const Address& node) {
   return (now->time - before.time) / (now->count - before.count);
 }
 
-// A disk that the voters share may hang them all. They have all lost their marks by the time we
-// ask.
+// A disk that the voters share may hang them all, and then none should be stopped. By the time we
+// ask, they have all lost their leases, and with them their marks as voters.
 bool Watchdog::ails_alone() {
   if (Clock::now() - fit_at_ < kAilingVoterTime || !presence_.ails()) return false;
   std::size_t marks = 0;

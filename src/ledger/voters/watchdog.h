@@ -1,10 +1,10 @@
-// Stops this node's member when it is alive but useless, as watchdog_rules.h decides. Raft deposes
-// only a leader that sends no heartbeats, and the membership manager is the leader's own node, so
-// nobody else would. Stopping is a crash like any other: no data is touched, and the disk keeps its
-// say.
+// Stops this node's etcd member when it is alive but useless, as watchdog_rules.h decides. Nobody
+// else would: Raft deposes only a leader that sends no heartbeats, and the membership manager runs
+// on the leader's own node. To the others this is a crash like any other. No data is touched, so
+// the member's log still counts at a restart.
 //
-// It also stops the member of a node that has withdrawn, whose membership manager may be what
-// hangs.
+// It also stops the member of a node that has withdrawn as hung, since what hangs may be the
+// membership manager.
 //
 // It has a thread of its own and waits for no disk, since the disk may be what hangs.
 #pragma once

@@ -15,7 +15,8 @@ void Lateness::note(const Sighting& own, const std::vector<Sighting>& others, Se
     return keeps_up(other) &&
            (!slow_disk || (other.sync && *other.sync * kSlowSyncRatio <= own.sync));
   });
-  // A member that has ended is no sign of overload. Two have, after every restart of the ledger.
+  // A member whose process has ended is no sign of overload. After every restart of the ledger, two
+  // of the five are in that state.
   const std::size_t ended =
       std::ranges::count_if(others, [](const Sighting& other) { return other.probe.refused; });
   to_blame_ =

@@ -31,8 +31,8 @@ Plan plan_in_full(const Network& network, const ClusterProfile& profile, const P
   throw HttpError(429, "this node had to stop planning; try another node");
 }
 
-// Each owner has plans of their own: a quick acceptance would tell that another has this network.
-// A pooled plan is of no use to a cluster that only has the same even nodes.
+// Owners do not share cached plans: a quick acceptance would reveal that another user has submitted
+// the same network.
 Digest key_for(const std::string& owner, const Network& network, const ClusterView& cluster,
                const PlanOptions& options) {
   const std::string even = plan_key(network, cluster.even, options).hex() + encode(owner);

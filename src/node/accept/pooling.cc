@@ -13,8 +13,8 @@
 namespace harrow {
 namespace {
 
-// Whatever fits k small nodes fits one with k times their allowance, which holds the parts that
-// every member has only once.
+// A node with k times the smallest allowance counts as k small nodes. That is safe, since it needs
+// only one copy of what every member holds.
 ClusterProfile pool(std::vector<NodeProfile> nodes, Bytes least_cap, const Rates& rates) {
   Rank units = 0;
   for (NodeProfile& node : nodes) {

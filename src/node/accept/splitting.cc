@@ -7,7 +7,7 @@
 namespace harrow {
 namespace {
 
-// Such requests speak of the network as the user gave it.
+// These requests refer to the tensors as the user gave them, so none may be split.
 bool shapes_the_plan(const PlanRequest& request) {
   return request.path || !request.sliced_indices.empty() || request.min_slices > 1 ||
          request.max_width || request.gang_size || request.environments;

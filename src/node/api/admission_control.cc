@@ -51,7 +51,7 @@ HttpResponse AdmissionControl::admit(const std::function<HttpResponse()>& work) 
   return response;
 }
 
-// One that was found lately serves until the census has a successor.
+// If the census has just lost its keeper, the last known one is asked until it has a successor.
 std::optional<Address> AdmissionControl::find_keeper() {
   std::unique_lock lock(mutex_);
   const auto now = Clock::now();

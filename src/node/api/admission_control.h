@@ -1,8 +1,10 @@
-// Limits how many dear requests the whole cluster serves at once. Each node accepts only one job at
-// a time, but 1,000 nodes that do so together stall the ledger, and then lose their leases.
+// Cluster-wide admission control for expensive requests (submitting a job, listing the nodes), so
+// that a burst cannot overload etcd. Each node accepts only one job at a time, but 1,000 nodes that
+// do so together would stall the ledger, and then lose their leases.
 //
-// The node that keeps the census hands out the permits, from its memory. Nothing rests on them: a
-// small cluster has no census and needs none, and while that node does not answer, lots are drawn.
+// One elected node, the repairer, grants permits from its memory. It is found through the census
+// that it keeps. This is best effort: a small cluster has no census and admits everything, and
+// while that node is silent, a random share of the requests is admitted.
 #pragma once
 
 #include <atomic>

@@ -27,7 +27,8 @@ void Collector::collect_blobs(Seconds elapsed) {
   Copies due;
   for (const JobId& job : parts_.blobs.jobs()) {
     std::vector<LocalBlob> copies = parts_.blobs.list(job);
-    // By the youngest, since a job that still adds files would otherwise always be asked about.
+    // A job is as old as its youngest file. Otherwise a job that still adds files would be asked
+    // about in every round.
     const auto youngest = std::ranges::min_element(copies, {}, &LocalBlob::age);
     // A folder without copies has no age; the node's own clock spaces the questions then.
     const Seconds age = copies.empty() ? Clock::now().time_since_epoch() : youngest->age;

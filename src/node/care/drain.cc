@@ -81,7 +81,8 @@ void start_drain(Ledger& ledger, const NodeId& node) {
                   node, staying);
   }
   mark_as_draining(ledger, node);
-  // It cannot stand again. Its successors rebuild themselves from the ledger.
+  // A node that is being drained cannot be elected again. Its successors need nothing from it,
+  // since they read their state from the ledger.
   for (const Tenure& tenure : read_tenures(ledger)) {
     if (tenure.holder == node) resign(ledger, tenure);
   }

@@ -1,6 +1,6 @@
-// Looks at the node's threads, and says when one has hung. The node then gives up its lease, and
-// with it every gang, office and copy, so that the others meet a failure that they know: an absent
-// node. It returns by itself when the thread does.
+// Samples the node's threads, and says when one has hung. The node then gives up its lease, and
+// with it its gang, its elected roles and its copies. So the other nodes need no handling for
+// hangs: they see a node that is absent. It rejoins by itself once the thread moves again.
 #pragma once
 
 #include <mutex>

@@ -7,7 +7,7 @@
 
 namespace harrow {
 
-// Whether all are live, and none has started anew since `trusted`.
+// Whether all the holders are live, and none has restarted since the incarnation `trusted`.
 bool all_trusted(const std::vector<NodeId>& holders, const LiveNodes::Snapshot& live,
                  Incarnation trusted);
 

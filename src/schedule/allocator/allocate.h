@@ -1,5 +1,12 @@
-// The allocator's one decision: which nodes each job may use, and where its coordinator runs. It
-// is a pure function of what the ledger holds, so a new allocator has nothing to rebuild.
+// The allocator's one decision: which nodes each job may use, and where its coordinator runs. It is
+// a pure function of what the ledger holds, so a new allocator has nothing to rebuild.
+//
+// Each round goes through these steps:
+//   1. Drop from each loan the nodes that have died, failed the job, or been given back.
+//   2. Order the jobs (shares.h), and stop running ones for one that must not wait (preemption.h).
+//   3. Admit jobs at the fewest nodes that they need, and share out the rest (shares.h).
+//   4. Lend idle nodes up to those targets (idle_nodes.h). If too few are idle, recall some.
+//   5. Place coordinators, and estimate when the waiting jobs start (expected_starts.h).
 //
 // No node is in two loans. A node that is taken back stays `recalled`, and is lent to nobody else,
 // until the job's coordinator says that it has let go. See journal/scheduling.md.

@@ -36,11 +36,13 @@ struct Applicant {
   std::size_t most() const { return std::max<std::size_t>(demand().wanted, need()); }
   std::size_t held() const { return loan.nodes.size(); }
   bool running() const { return held() >= need() && !demand().resting; }
-  // It lacks more than its turn.
+  // Waiting for its turn would not help it: too few nodes can serve it, or it is backing off.
   bool stranded() const { return loan.paused || demand().resting; }
-  // If it does not run, it goes before all that have not begun.
+  // It has begun, and has not given up its place in the queue. So it goes before any job that has
+  // not begun.
   bool interrupted() const { return demand().started && loan.yield != Yield::kItsPlace; }
-  // If it does not run, that is a failure's doing: it has made way for no other job.
+  // It has begun, and has made way for no other job. So if it is not running, a failure stopped it,
+  // and the promise to resume applies.
   bool owed_a_resume() const { return demand().started && loan.yield == Yield::kNone; }
 
   Seconds time_on(std::size_t nodes) const { return demand().remaining_work / nodes; }

@@ -36,16 +36,16 @@ class Capacity {
     return needed_by_others + job.need() <= open_to(job);
   }
 
-  // So many are not lent for growing either, while several jobs are admitted. Taking one back needs
-  // a checkpoint, which at terabytes is longer than a job may take to resume. A job that is alone
-  // has its own to spare.
+  // How many spare nodes are kept idle while several jobs are admitted, and not even lent for
+  // growing. Recalling a node needs a checkpoint, which at terabytes takes longer than a job is
+  // allowed for resuming. A job that runs alone can replace a failed node from its own surplus.
   std::size_t kept_idle(const std::vector<Applicant>& jobs) const;
 
   std::size_t with_memory_for(const Applicant& job) const;
   std::size_t usable_by(const Applicant& job) const;
   bool needs_full_nodes(const Applicant& job) const;
 
-  // Of its blocks, that the nodes which it can use have room for.
+  // The fraction of the job's blocks that would fit on all the nodes which it can use.
   double fraction_held(const Applicant& job) const;
   // How many nodes hold the job, if the largest are added to `own` as far as needed. If all of
   // them do not, one more than there are.

@@ -10,9 +10,9 @@
 
 namespace harrow::schedule {
 
-// Takes jobs in their order of precedence, with their targets. A job that runs, or that lacks more
-// than its turn, has no expected start. An earlier estimate stands while it is roughly right, since
-// each change is a write to the ledger.
+// Takes jobs in their order of precedence, with their targets. A job that runs, or is stranded, has
+// no expected start. An earlier estimate stands while it is roughly right, since each change is a
+// write to the ledger.
 void estimate_starts(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime now);
 
 }  // namespace harrow::schedule

@@ -3,6 +3,10 @@
 // Jobs are admitted at the fewest nodes that they need, while there are nodes and processors for
 // them. What is left is then shared out. So a job never waits because another has more than it
 // needs.
+//
+// For example, take 16 machines. Ann has two long jobs that need 2 nodes each, and Bob has one that
+// needs 6. All three can use more. Admission takes 10 nodes. The other 6 go one at a time to the
+// owner who has fewest, so Ann ends with 8 between her two jobs, and Bob with 8.
 #pragma once
 
 #include <vector>

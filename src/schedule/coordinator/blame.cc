@@ -35,7 +35,7 @@ Finding lost_members(const Gang& gang) {
   return finding;
 }
 
-// Few members that between them are on every cut link: each time, the one that is on the most.
+// Blames a few members that between them touch every cut link: a greedy vertex cover.
 Finding cut_links(const Gang& gang, const NodeId& coordinator, LinkRecord& record) {
   std::set<std::pair<Rank, Rank>> links;
   for (Rank rank = 0; rank < gang.size(); ++rank) {

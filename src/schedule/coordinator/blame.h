@@ -1,4 +1,5 @@
-// Why a gang broke, from all that its members said, and which nodes to do without for a while.
+// Works out why a gang broke, from all that its members reported, and keeps the backoff of the
+// nodes that were blamed.
 #pragma once
 
 #include <map>
@@ -28,12 +29,14 @@ struct Finding {
 // How many bad links each node has been an end of.
 using LinkRecord = std::map<NodeRef, unsigned>;
 
-// The first cause that applies, in the order above. Of the two ends of a bad link it blames the one
-// with the worse record, which it keeps up, and otherwise spares `coordinator`.
+// Returns the first cause that applies, in the order above. A cut link does not show which of its
+// ends is at fault, so this blames the end that is on more of the gang's cut links, then the one
+// with the worse `record`, and otherwise spares `coordinator`. It adds the links to `record`.
 Finding examine(const Gang& gang, const NodeId& coordinator, LinkRecord& record);
 
-// Nodes that failed the job lately. It is forgiving, because it may be wrong about who was at
-// fault.
+// The nodes that a job *shuns*, which means does without, because they have just failed it. Each is
+// let back after a time that doubles if it fails again. None is shunned for good, since the blame
+// may have been wrong.
 class NodeBackoff {
  public:
   void add(const NodeRef& node, Seconds now);

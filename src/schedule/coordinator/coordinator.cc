@@ -113,7 +113,8 @@ void Coordinator::write_if_due() {
   const bool repeat = book_.has_write_in_flight();
   actions_.write = book_.write(snapshot());
   writing_ = actions_.write.has_value();
-  // A repeat carries none of the news that was due.
+  // A transaction that is being sent again holds none of what has happened since, so the next write
+  // is still due.
   if (repeat) return;
   const Seconds steady = (now_ - formed_at_) * kProgressIntervalPerAge;
   write_due_ =

@@ -1,6 +1,7 @@
-// The last ranges of a job. Once none is pending, one whose gang lags is also given to a second
-// gang, a *duplicate*. The first to finish ends the other in the same event, so only one sum ever
-// reaches the book. A duplicate saves no checkpoints, and its failure interrupts nothing.
+// Backup tasks for stragglers, as in MapReduce. Once no range is pending, a range whose gang lags
+// is also given to a second gang, a *duplicate*. The first of the two to finish ends the other in
+// the same event, so only one sum is ever committed. A duplicate saves no checkpoints, and its
+// failure does not count as an interruption.
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -11,7 +12,8 @@
 
 namespace harrow::schedule {
 
-// Paces are kept as if in doubles, so that no gang seems to lag beside one in single precision.
+// A pace is a gang's time for a step. It is scaled to a run in double precision, so that no gang
+// seems to lag merely because another runs in single precision.
 void Coordinator::note_pace(Gang& gang) {
   if (gang.last_step <= gang.first_step) return;
   gang.last_pace =
@@ -27,8 +29,8 @@ double Coordinator::work_of_run(const Gang& gang) const {
   return shape_.work_of_run(gang.assignment.task / shape_.ranges());
 }
 
-// Steps differ in length, so only whole slices show that a gang lags: it is given the benefit of
-// the one that it is in, and time to form.
+// Steps differ in length, so only whole slices show that a gang lags. It is therefore credited with
+// all of the slice that it is in, and with the time that forming takes.
 bool Coordinator::worth_duplicating(const Gang& gang, Seconds pace) const {
   if (!gang.has_task() || gang.broken_at || gang.duplicate || gang.duplicated) return false;
   const Seconds spent =

@@ -14,7 +14,7 @@
 namespace harrow::schedule {
 namespace {
 
-// Many late members point at the coordinator or its link, and one at that member.
+// If many members are late, the coordinator or its link is the likelier cause.
 void log_silence(const JobId& job, const Gang& gang, Seconds now) {
   const GangMember& lost = *std::ranges::find_if(gang.members, &GangMember::lost);
   const auto is_late = [&](const GangMember& member) {

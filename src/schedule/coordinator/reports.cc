@@ -143,8 +143,9 @@ void Coordinator::note_finished(Gang& gang, const Finished& finished) {
   staff();
 }
 
-// The ledger learns of it no later than of the run's first sum or checkpoint. A successor that
-// has not learnt of it assembles again, and comes to the same doubt.
+// The added run reaches the ledger with its first sum or checkpoint at the latest. If this
+// coordinator is replaced before that, its successor adds up the sums again, finds the same doubt,
+// and adds the same run.
 void Coordinator::add_run(std::uint32_t run) {
   shape_ = shape_.with_further_runs(1);
   progress_.further_runs.push_back(run);

@@ -1,6 +1,10 @@
-// How slow each of a job's nodes is, from the time that it takes over its blocks beside the other
-// members of its gang. A node counts as sound until several spells in a row say otherwise, so that
-// the luck of a busy host moves nothing.
+// Finds stragglers. Over each *spell* of about a second, it takes every member's time for a flop,
+// and divides it by that of a *sound* member: one that a third of the gang outruns. The quotient is
+// the node's *slowness*.
+//
+// A node is judged slow only when three spells in a row agree, so that bad luck on a busy host
+// moves no blocks. For example, spells of 2.1, 1.0 and 2.3 change nothing, while 2.1, 1.9 and 2.3
+// give it their median, 2.1.
 #pragma once
 
 #include <deque>

@@ -1,5 +1,11 @@
-// Chooses the weights with which a gang's blocks are dealt: so that its members finish together,
-// as nearly as their rooms allow. No member ever gets more than its room.
+// Chooses the weights by which a gang's blocks are divided among its members (the block map): so
+// that they finish together, as nearly as their memory allows. No member ever gets more than its
+// room.
+//
+// It bisects on the finishing time. In a given time a member can do time / slowness blocks, but no
+// more than it has room for. The answer is the shortest time in which they do all the blocks. For
+// example, 100 blocks on four members, of which one is three times as slow, go 30, 30, 30 and 10,
+// and take a time of 30. With equal parts the slow member would take 75.
 #pragma once
 
 #include <vector>
@@ -9,13 +15,14 @@
 
 namespace harrow::schedule {
 
-// A member, as far as the deal goes.
+// How much a member can hold, and how fast it works.
 struct MemberCapacity {
   std::uint64_t room = 0;
   double slowness = 1;  // Its time for a block, against a sound member's.
 };
 
-// Their rooms must hold the job. Members that are alike, or that all have room, are dealt evenly.
+// Their rooms together must hold the job. Members of equal speed that all have room for an equal
+// part get equal weights.
 Weights choose_weights(const Rooms& rooms, const std::vector<MemberCapacity>& capacities);
 
 // The time that the last member takes over its blocks, in a sound member's times for a block.

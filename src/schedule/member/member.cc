@@ -69,8 +69,9 @@ void Member::serve_gangs(std::stop_token stop) {
   }
 }
 
-// Meanwhile the new coordinator hears nothing, and will take this node for lost. If the disk is the
-// cause, it is told so instead, and `work` stays as it is.
+// Waits for the work of the last gang to end. Meanwhile the new coordinator hears nothing, and will
+// take this node for lost. If a slow disk is the cause, the coordinator is told so instead, and
+// `work` is left running.
 void Member::await_last_work(std::future<void>& work, Mailbox& mailbox) const {
   if (!work.valid()) return;
   const Seconds limit = kTimeoutScaling.stretch(kWindDownLimit, parts_.cluster_size());
@@ -95,7 +96,7 @@ void Member::report_until_dismissed(const std::shared_ptr<Enlistment>& enlistmen
   bool failing = false;
   while (!stop.stop_requested()) {
     Report report = mailbox.outgoing();
-    // Until the node has looked again, its findings are about the work of the gang before.
+    // Until hang detection has looked again, its findings are about the work of the previous gang.
     if (Clock::now() - joined_at >= 2 * vitals::kLookInterval) {
       add_symptoms(parts_.symptoms(), report);
     }

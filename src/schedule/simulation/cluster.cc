@@ -101,7 +101,8 @@ void Cluster::start(MachineNumber machine) {
   world_.every(machine, vitals::kLookInterval, [=, this] { look_at_threads(machine); });
 }
 
-// One thread stands for all. While it is well it is starved, which must not count against it.
+// One model thread stands for all of a node's. While healthy it is runnable but gets no processor,
+// which must never be taken for a hang.
 void Cluster::look_at_threads(MachineNumber machine) {
   using State = vitals::ThreadSample::State;
   const bool hangs = roles_hang(machine) || world_.machines[machine].work_hung_until > world_.now();

@@ -1,4 +1,6 @@
-// Where dialled links wait until the member that they are meant for begins to form its gang.
+// Holds the gang connections that arrive too early. Members start forming their gang at different
+// moments, so one may dial this node before this node has heard of the gang. The connection then
+// waits here, as a *visitor*, until the local member asks for it.
 #pragma once
 
 #include <functional>
@@ -11,7 +13,7 @@
 namespace harrow::wire {
 
 struct Visitor {
-  Hello hello;  // Genuine, but perhaps a recording.
+  Hello hello;  // Correctly signed, but an attacker may be replaying it.
   Socket socket;
 };
 

@@ -1,6 +1,6 @@
-// The eight bytes that end each stripe on one direction of a stream. They depend on its content, on
-// the stream's key and on its number, so it cannot be changed, repeated, skipped or moved
-// elsewhere.
+// The message authentication code: eight bytes that end each stripe on one direction of a stream.
+// They depend on the stripe's content, on its sequence number and on the stream's key. So the
+// receiver notices a stripe that was changed, repeated, skipped, or taken from another stream.
 #pragma once
 
 #include <memory>

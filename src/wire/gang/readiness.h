@@ -1,5 +1,6 @@
-// Two ways for a thread to sleep until some sockets are ready. In neither does a packet wake a
-// thread that has not asked for it, as it would in an Asio loop, which listens to every socket.
+// Thin wrappers of eventfd, poll and epoll, with which a thread sleeps until some sockets are
+// ready. An Asio loop would listen to every socket all the time. Here a packet wakes a thread only
+// if that thread has asked for it.
 #pragma once
 
 #include <poll.h>

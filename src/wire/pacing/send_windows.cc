@@ -21,7 +21,8 @@ void SendWindows::update(std::span<const Delivery> totals, Seconds elapsed) {
   for (std::size_t link = 0; link < totals.size(); ++link) {
     Delivery now = totals[link];
     const Delivery& before = last_[link];
-    // A queue that has stood for minutes must not pass for distance, which would lengthen it.
+    // A queue that has stood for minutes raises even the least round trip. It must not be mistaken
+    // for the length of the path, or the window would grow and make the queue longer still.
     if (before.least_round_trip > Seconds{0}) {
       now.least_round_trip = std::min(now.least_round_trip, before.least_round_trip);
     }

@@ -72,7 +72,7 @@ class Connection final : public std::enable_shared_from_this<Connection>, Handsh
   Stream stream_;
   Watcher watcher_;
   boost::asio::steady_timer timer_;
-  std::optional<Clock::time_point> fixed_deadline_;  // Unlike silence, progress does not move it.
+  std::optional<Clock::time_point> fixed_deadline_;  // Traffic does not put this one off.
   std::optional<std::list<Connection*>::iterator> expendable_entry_;
   std::optional<std::string> handshake_ip_;
   bool serves_peer_ = false;

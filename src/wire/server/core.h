@@ -45,8 +45,7 @@ struct ServerCore {
     return kind == Lane::kQuick ? quick : kind == Lane::kDisk ? disk : slow;
   }
 
-  // Has the loop look at the queue of handshakes after `delay`, and on for as long as anyone waits
-  // there.
+  // Admits waiting handshakes after `delay`, and again and again for as long as any client waits.
   void admit_handshakes(Seconds delay = Seconds(0)) {
     if (!handshakes.has_queue()) return;
     handshake_timer.expires_at(deadline_after(delay));
@@ -63,7 +62,7 @@ struct ServerCore {
 
   BudgetShare::Total head_bytes = std::make_shared<std::atomic<Bytes>>();
   BudgetShare::Total message_bytes = std::make_shared<std::atomic<Bytes>>();
-  // Parts of the last.
+  // The parts of `message_bytes` that users hold, and that calls from other nodes hold.
   BudgetShare::Total users_bytes = std::make_shared<std::atomic<Bytes>>();
   BudgetShare::Total calls_bytes = std::make_shared<std::atomic<Bytes>>();
 

@@ -1,8 +1,10 @@
-// Decides who may hold a TLS session before having shown a token. Such a session costs fifty times
-// a bare connection, so only a few are inside at once, and the rest wait their turn without one.
+// Limits how many TLS handshakes a server has under way. A client can show its token only after the
+// handshake, and until then its session costs fifty times as much memory as a bare connection. So
+// only kHandshakes clients are admitted at once, and the others wait in a queue with no session.
 //
-// A crowd of honest clients is only delayed. One who stalls inside is put out when another waits,
-// and no one address gets more than a part of the places. No I/O: the caller gives the time.
+// A crowd of honest clients is only delayed. A client that stalls in its handshake is evicted once
+// another waits. IP addresses take turns, and none gets more than kHandshakesPerAddress of the
+// places. No I/O: the caller gives the time.
 #pragma once
 
 #include <list>
@@ -27,11 +29,11 @@ class HandshakeLimiter {
   };
 
   void arrive(Client& client, const std::string& ip);
-  // Whether it is inside, waiting or neither.
+  // Forgets the client, whether it was admitted, is waiting, or is unknown.
   void leave(Client& client, const std::string& ip);
 
   bool has_queue() const { return !queues_.empty(); }
-  // Lets in the next, if there is or can be made a place for it.
+  // Admits the next client if a place is free, or can be freed. Returns whether it did.
   bool admit_one(Clock::time_point now);
 
  private:

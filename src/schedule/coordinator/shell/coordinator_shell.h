@@ -1,6 +1,9 @@
-// A *shell*, in the sense of an office: one job's coordinator at work on this node, with the clock
-// and the I/O that it lacks. Events reach it under one lock, which is never held during I/O. One
-// thread keeps its time, and one speaks to the ledger.
+// Runs one job's Coordinator on this node, and gives it the clock and the I/O that it lacks. Events
+// reach it under one lock, which is never held during I/O. One thread sends it ticks, and another
+// commits its transactions.
+//
+// A *duty* is the ledger key by which the allocator tells a node to coordinate a job. It holds a
+// copy of the job's loan.
 #pragma once
 
 #include <atomic>

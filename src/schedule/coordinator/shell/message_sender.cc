@@ -51,7 +51,8 @@ void MessageSender::deliver(std::stop_token stop) {
   }
 }
 
-// Only if it would leave at once: in the outbox it can still be passed or replaced.
+// A message is taken only when it can be sent at once. Until then it stays in the outbox, where a
+// more urgent one can overtake it, or a newer one replace it.
 std::optional<Message> MessageSender::next_message() {
   std::lock_guard lock(mutex_);
   if (outbox_.empty() || !batch_.has_room()) return std::nullopt;

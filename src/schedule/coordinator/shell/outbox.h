@@ -1,8 +1,9 @@
-// The messages that wait to be sent. With TLS each costs a handshake, so a large gang's take
-// seconds, and its members are given up if those that summon them are held up by others.
+// The messages from coordinators to members that wait to be sent. With TLS each costs a handshake,
+// so those for a large gang take seconds. If the requests to join waited behind other messages, the
+// members would be given up as silent before they had even been asked.
 //
-// So a node has at most one message waiting for each job, the newest, and those that make a node
-// join go first. No I/O.
+// So at most one message waits for each node and job, the newest, and requests to join go first. No
+// I/O.
 #pragma once
 
 #include <list>
