@@ -5,16 +5,39 @@
 #include <algorithm>
 #include <set>
 
+#include "base/codec.h"
 #include "base/priority.h"
 #include "base/random.h"
 #include "base/rest.h"
 #include "base/version.h"
-#include "ledger/ledger_format.h"
 #include "ledger/nodes/keys.h"
 #include "ledger/tunables.h"
 #include "ledger/voters/calls.h"
 
 namespace harrow {
+namespace {
+
+constexpr char kFormatKey[] = "ledger/format";
+
+// The first node to arrive writes the format of the ledger's records, for good. Every node checks
+// it before it writes anything else. Throws Incompatible, or Unavailable.
+void agree_on_format(Ledger& ledger) {
+  const Version own = own_version();
+  std::optional<Entry> entry = ledger.get(kFormatKey);
+  if (!entry) {
+    const Outcome outcome = ledger.commit_or_throw(
+        {.conditions = {absent(kFormatKey)}, .puts = {{kFormatKey, encode(own)}}});
+    if (outcome.committed()) return;
+    entry = ledger.get(kFormatKey);
+  }
+  const auto founder = decode<Version>(entry.value().value);
+  if (founder.format == own.format) return;
+  throw Incompatible(
+      "this node runs Harrow {}, but its cluster was founded by {}; install a release of format {}",
+      own.text(), founder.text(), founder.format);
+}
+
+}  // namespace
 
 Presence::Presence(const LedgerContext& context, NodeProfile profile, std::vector<Address> contacts,
                    std::function<std::string()> ailment,

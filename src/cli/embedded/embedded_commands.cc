@@ -4,8 +4,8 @@
 #include <numeric>
 #include <thread>
 
+#include "cli/client/cluster_client.h"
 #include "cli/doctor/host_checks.h"
-#include "cli/embedded/live_cluster.h"
 #include "cli/embedded/plan_picture.h"
 #include "cli/embedded/plan_report.h"
 #include "cli/local/processes.h"
@@ -28,6 +28,37 @@ namespace harrow {
 namespace {
 
 using nlohmann::json;
+
+// A running cluster's nodes and rates, read back from its API, for `harrow plan` to plan for.
+struct LiveCluster {
+  std::vector<NodeProfile> nodes;  // At least one.
+  HostRates hosts;
+};
+
+Rates parse_rates(const json& known) {
+  Rates rates;
+  for (const auto& [name, rate] : kRateFields) rates.*rate = known.value(name, 0.0);
+  return rates;
+}
+
+LiveCluster read_live_cluster(const ClusterAccess& access) {
+  const json reply = ClusterClient(access).request("GET", "/v1/nodes");
+  LiveCluster cluster;
+  for (const json& node : reply.at("nodes")) {
+    if (node.at("alive") != true) continue;
+    const json& room = node.at("disk_room");
+    cluster.nodes.push_back(
+        {.host = node.at("host"),
+         .memory_cap = node.at("memory"),
+         .threads = node.at("threads"),
+         .host_cores = node.at("host_cores"),
+         .pinned = parse_rates(node.at("pinned")),
+         .disk_room = {room.at("own"), room.at("file_system"), room.at("device")}});
+    cluster.hosts[node.at("host")].rates = parse_rates(node.at("rates"));
+  }
+  if (cluster.nodes.empty()) throw Unavailable("the cluster lists no live node");
+  return cluster;
+}
 
 Planning planning_for(const ClusterProfile& profile, const SearchResources& resources) {
   const auto search = [&profile, resources](const Network& network, const PlanRequest& request) {

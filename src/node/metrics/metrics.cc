@@ -1,6 +1,7 @@
 #include "node/metrics/metrics.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/counters.h"
 #include "base/version.h"
@@ -10,10 +11,40 @@
 #include "node/api/json_forms.h"
 #include "node/api/json_list.h"
 #include "node/care/repairer.h"
-#include "node/metrics/exposition.h"
 
 namespace harrow {
 namespace {
+
+// A page in Prometheus's text format. Names get the prefix "harrow_". One that ends in "_total" is
+// a counter, and any other a gauge.
+class Exposition {
+ public:
+  void add(std::string_view name, std::string_view help, double value) {
+    describe(name, help);
+    text_ += fmt::format("harrow_{} {}\n", name, value);
+  }
+
+  // One series for each value of `label`. These values are our own words, and are not escaped.
+  void add(std::string_view name, std::string_view help, std::string_view label,
+           const std::map<std::string, double>& values) {
+    describe(name, help);
+    for (const auto& [word, value] : values) {
+      text_ += fmt::format("harrow_{}{{{}=\"{}\"}} {}\n", name, label, word, value);
+    }
+  }
+
+  HttpResponse finish() {
+    return {.content_type = "text/plain; version=0.0.4; charset=utf-8", .body = std::move(text_)};
+  }
+
+ private:
+  void describe(std::string_view name, std::string_view help) {
+    text_ += fmt::format("# HELP harrow_{0} {1}\n# TYPE harrow_{0} {2}\n", name, help,
+                         name.ends_with("_total") ? "counter" : "gauge");
+  }
+
+  std::string text_;
+};
 
 void add_work(Exposition& page) {
   page.add("node_flops_total", "Flops computed, work that was lost included.", counters.flops);
