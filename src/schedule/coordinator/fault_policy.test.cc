@@ -1,0 +1,56 @@
+#include "schedule/coordinator/fault_policy.h"
+
+#include <gtest/gtest.h>
+
+namespace harrow::schedule {
+namespace {
+
+NodeRef node(int number) {
+  return {NodeId{std::to_string(number)}};
+}
+
+class FaultPolicyTest : public testing::Test {
+ protected:
+  FaultPolicyTest() { gang_.assignment.resume_from.emplace(); }
+
+  Remedy fail(Finding::Cause cause, int culprit) {
+    return policy_.respond_to({.cause = cause, .culprits = {node(culprit)}}, gang_, 0, now_);
+  }
+
+  Seconds now_{};
+  Gang gang_;
+  FaultPolicy policy_{{}, node(0), 5, now_};
+};
+
+TEST_F(FaultPolicyTest, ACheckpointIsGivenUpOnlyOnceThreeDifferentNodesCannotReadIt) {
+  for (const int reader : {3, 3, 5}) {
+    EXPECT_EQ(fail(Finding::Cause::kRestore, reader), Remedy::kOnlyRegroup);
+    EXPECT_TRUE(policy_.shunned().contains(node(reader)));
+  }
+  EXPECT_EQ(fail(Finding::Cause::kRestore, 8), Remedy::kGiveUpCheckpoint);
+}
+
+TEST_F(FaultPolicyTest, AJobRestsWhenNodeAfterNodeFailsUntilWorkIsSaved) {
+  for (const int troubled : {1, 2, 3}) {
+    EXPECT_FALSE(policy_.resting(now_));
+    fail(Finding::Cause::kOwnTrouble, troubled);
+  }
+  EXPECT_TRUE(policy_.resting(now_));
+  policy_.note_work_saved();
+  EXPECT_FALSE(policy_.resting(now_));
+}
+
+TEST_F(FaultPolicyTest, ACoordinatorThatLosesManyMembersResignsOnlyIfItHearsNoOtherNode) {
+  now_ = Seconds{5};
+  for (const int lost : {1, 2}) fail(Finding::Cause::kLostMembers, lost);
+  policy_.note_report(node(4), now_);
+  now_ = Seconds{9};
+  for (const int lost : {3, 4}) {
+    EXPECT_EQ(fail(Finding::Cause::kLostMembers, lost), Remedy::kOnlyRegroup);
+  }
+  policy_.note_report(node(0), now_);  // Its own.
+  EXPECT_EQ(fail(Finding::Cause::kLostMembers, 5), Remedy::kResign);
+}
+
+}  // namespace
+}  // namespace harrow::schedule
