@@ -9,7 +9,7 @@
 
 #include "base/deadline.h"
 #include "wire/server/budget.h"
-#include "wire/server/doorway.h"
+#include "wire/server/handshake_limiter.h"
 #include "wire/server/router.h"
 #include "wire/server/thread_lane.h"
 #include "wire/server/uploaders.h"
@@ -45,12 +45,13 @@ struct ServerCore {
     return kind == Lane::kQuick ? quick : kind == Lane::kDisk ? disk : slow;
   }
 
-  // Has the loop look at the doorway after `delay`, and on for as long as anyone waits there.
-  void attend_doorway(Seconds delay = Seconds(0)) {
-    if (!doorway.has_queue()) return;
-    doorway_timer.expires_at(deadline_after(delay));
-    doorway_timer.async_wait([this](boost::system::error_code cancelled) {
-      if (!cancelled) attend_doorway(doorway.admit_one(Clock::now()) ? Seconds(0) : kDoorwayPeriod);
+  // Admits waiting handshakes after `delay`, and again and again for as long as any client waits.
+  void admit_handshakes(Seconds delay = Seconds(0)) {
+    if (!handshakes.has_queue()) return;
+    handshake_timer.expires_at(deadline_after(delay));
+    handshake_timer.async_wait([this](boost::system::error_code cancelled) {
+      if (!cancelled)
+        admit_handshakes(handshakes.admit_one(Clock::now()) ? Seconds(0) : kHandshakeQueuePeriod);
     });
   }
 
@@ -61,7 +62,7 @@ struct ServerCore {
 
   BudgetShare::Total head_bytes = std::make_shared<std::atomic<Bytes>>();
   BudgetShare::Total message_bytes = std::make_shared<std::atomic<Bytes>>();
-  // Parts of the last.
+  // The parts of `message_bytes` that users hold, and that calls from other nodes hold.
   BudgetShare::Total users_bytes = std::make_shared<std::atomic<Bytes>>();
   BudgetShare::Total calls_bytes = std::make_shared<std::atomic<Bytes>>();
 
@@ -80,8 +81,8 @@ struct ServerCore {
   // Those of them that keep a TLS session for another request.
   std::list<Connection*> resting_peers;
   std::list<Connection*> resting_users;
-  Doorway doorway;
-  boost::asio::steady_timer doorway_timer{loop};
+  HandshakeLimiter handshakes;
+  boost::asio::steady_timer handshake_timer{loop};
   std::unordered_map<Connection*, std::shared_ptr<Connection>> connections;
 };
 
