@@ -3,14 +3,12 @@
 #pragma once
 
 #include <functional>
-#include <memory>
-#include <mutex>
 #include <stop_token>
 #include <string>
-#include <vector>
 
 #include "base/units.h"
 #include "ledger/tunables.h"
+#include "wire/idle_pool.h"
 #include "wire/tls/credentials.h"
 #include "wire/tls/trust.h"
 
@@ -58,7 +56,7 @@ struct GatewayReply {
   bool ok() const { return fate == Fate::kAnswered && status == 200; }
 };
 
-class Switchboard;
+class ConnectionPool;
 
 // For any number of threads.
 class Gateway {
@@ -73,9 +71,8 @@ class Gateway {
  private:
   const Credentials credentials_;
   const ClientIdentity identity_{credentials_};
-  std::mutex mutex_;
-  std::vector<std::unique_ptr<Switchboard>> idle_;
-  std::vector<std::unique_ptr<Switchboard>> reserved_;
+  wire::IdlePool<ConnectionPool> shared_;
+  wire::IdlePool<ConnectionPool> reserved_;
 };
 
 }  // namespace harrow

@@ -1,4 +1,6 @@
-// Where dialled links wait until the member that they are meant for begins to form its gang.
+// Holds the gang connections that arrive too early. Members start forming their gang at different
+// moments, so one may dial this node before this node has heard of the gang. The connection then
+// waits here, as a *visitor*, until the local member asks for it.
 #pragma once
 
 #include <functional>
@@ -11,7 +13,7 @@
 namespace harrow::wire {
 
 struct Visitor {
-  Hello hello;  // Genuine, but perhaps a recording.
+  Hello hello;  // Correctly signed, but an attacker may be replaying it.
   Socket socket;
 };
 
@@ -25,9 +27,9 @@ class Lobby {
   // Closes the socket unless a genuine Hello has arrived on it, whole. Never blocks.
   void admit(Socket socket);
 
-  // `ring` is called, under the lobby's lock, whenever a visitor comes for this member.
+  // `notify` is called, under the lobby's lock, whenever a visitor comes for this member.
   using Member = std::pair<Digest, Rank>;
-  void expect(const Member& member, std::function<void()> ring);
+  void expect(const Member& member, std::function<void()> notify);
   void stop_expecting(const Member& member);
 
   std::list<Visitor> take(const Member& member);
@@ -36,7 +38,7 @@ class Lobby {
   const Signer signer_;
   std::mutex mutex_;
   std::list<Visitor> visitors_;  // Oldest first.
-  std::map<Member, std::function<void()>> bells_;
+  std::map<Member, std::function<void()>> listeners_;
 };
 
 }  // namespace harrow::wire
