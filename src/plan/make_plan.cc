@@ -118,7 +118,8 @@ class Planner {
     }
     Candidate& best = *std::ranges::min_element(finalists, {}, &Candidate::score);
     return {std::move(best.path), flops_per_multiply_add(network_.element) * best.totals.work,
-            best.score.excess, Seconds(best.score.seconds)};
+            best.score.excess, Seconds(best.score.seconds),
+            static_cast<Rank>(std::ceil(scoring_.least_gang(best.totals)))};
   }
 
  private:

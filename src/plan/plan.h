@@ -113,6 +113,7 @@ struct RoughPlan {
   double flops = INFINITY;   // If the objective is flops. A good order may have ten times fewer.
   double excess = INFINITY;  // Bits by which it is too wide for the cluster.
   Seconds time{INFINITY};    // By the search's own estimate, with no layout.
+  Rank fewest_nodes = 1;     // Likewise.
 
   bool beats(const RoughPlan& other) const {
     return std::tie(excess, time) < std::tie(other.excess, other.time);

@@ -84,7 +84,7 @@ ExitCode RunCommand::run() const {
   Network given = unpack_network(network, leaves, {.value_bytes = scratch.free_bytes()});
   Planning planning = planning_for(profile, resources);
   planning.sum_disks = disk_of(scratch);
-  planning.room_for_leaves = kLeafShareOfDisk * scratch.free_bytes();
+  planning.room_for_leaves = [&](Rank) -> Bytes { return kLeafShareOfDisk * scratch.free_bytes(); };
   const auto began = Clock::now();
   const Plan plan = prepare_job(std::move(given), leaves, submission, planning);
   const Seconds planning_time = Clock::now() - began;

@@ -39,8 +39,8 @@ Digest key_for(const std::string& owner, const Network& network, const ClusterVi
   return digest(bytes_of(cluster.pooled ? even + encode(cluster.caps) : even));
 }
 
-Bytes room_for_leaves(const ClusterCensus& census, Bytes own_room) {
-  return kLeafShareOfDisk * std::min(own_room, census.disks.room_of_member(census.live.even.nodes));
+Bytes room_for_leaves(const ClusterCensus& census, Bytes own_room, Rank gang_size) {
+  return kLeafShareOfDisk * std::min(own_room, census.disks.room_of_member(gang_size));
 }
 
 ClusterProfile gang_profile(const ClusterCensus& census, Rank gang_size) {
@@ -80,7 +80,10 @@ NewJob JobPlanner::prepare(const Upload& upload, const Submission& submission, c
       .rates_measured = census.rates.known(),
       .sum_disks = census.disks_for_sums(std::filesystem::file_size(folder / kLeafFile)),
       .memory = memory.size(),
-      .room_for_leaves = room_for_leaves(census, parts_.disk.available()),
+      .room_for_leaves =
+          [&](Rank gang_size) {
+            return room_for_leaves(census, parts_.disk.available(), gang_size);
+          },
       .share = share,
       .stop = memory.stop(),
       .disks = census.disks};

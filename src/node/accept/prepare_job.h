@@ -25,8 +25,9 @@ struct Planning {
   bool rates_measured = false;
   std::optional<SumDisks> sum_disks;  // None if the job is only predicted.
   std::optional<Bytes> memory;        // What planning itself may hold.
-  Bytes room_for_leaves = 0;          // The largest leaf file that may replace the given one.
-  double share = 1;                   // As in PlanOptions.
+  // The largest leaf file that may replace the given one, if each member of such a gang holds it.
+  std::function<Bytes(Rank gang_size)> room_for_leaves = [](Rank) { return Bytes{0}; };
+  double share = 1;  // As in PlanOptions.
   std::stop_token stop;
   std::optional<ClusterDisks> disks;  // That its checkpoints must fit.
 };

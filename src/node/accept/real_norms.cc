@@ -58,7 +58,7 @@ class Chooser {
   // One node computes the leaves, and then every member gets them and loads them.
   void offer(RealForm form, RoughPlan plan) {
     const norms::LeafCost leaves = norms::cost_of_leaves(given_, form);
-    if (leaves.elements * sizeof(Complex) > planning_.room_for_leaves) return;
+    if (leaves.elements * sizeof(Complex) > planning_.room_for_leaves(plan.fewest_nodes)) return;
     plan.time += leaves.products * kLeafProductTime + leaves.elements * kLeafElementTime;
     if (!best_ || plan.beats(best_->plan)) best_ = {std::move(form), std::move(plan)};
   }

@@ -91,6 +91,9 @@ class Scoring {
 
   Score score(const Totals& totals) const;
 
+  // The fewest nodes whose memory holds a slice, or all of them if none do.
+  double least_gang(const Totals& totals) const;
+
   // What a plan's time is multiplied by, for the fewest nodes that it can run on.
   double holding_penalty(double least_gang) const;
 
@@ -117,7 +120,6 @@ class Scoring {
   double min_slices() const { return min_slices_; }
 
  private:
-  double least_gang(const Totals& totals) const;
   double run_seconds(const Totals& totals) const;
   double seconds_on(double nodes, double work) const;
 
