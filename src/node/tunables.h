@@ -51,9 +51,7 @@ inline constexpr Bytes kOptionsExpansion = 32;
 inline constexpr std::size_t kMaxListedValues = 4096;
 inline constexpr Bytes kOptionsTokenMemory = 1 * MiB;
 
-// A network is split if a rough order then has so many times fewer flops, which is more than the
-// luck of those orders, and if it would otherwise take over half a second of one core.
-inline constexpr double kLeastSplitGain = 8;
+// A network is split only if it would otherwise take over half a second of one core.
 inline constexpr double kLeastFlopsToSplit = 2e10;
 // What the leaves of a norm's real form add to a job: for each product in computing them, and for
 // each element to be stored, sent and loaded.

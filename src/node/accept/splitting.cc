@@ -19,11 +19,13 @@ double most_change(const AccuracyGoal& goal) {
   return may_round ? kMostSplitChange : 0;
 }
 
-bool is_far_cheaper(const Network& split, const Network& whole, std::stop_token stop) {
+// Rough orders can be ten times off, and yet no margin is asked for. Every order of the whole
+// network is also one of the split network, so a needless split costs little, and a missed one
+// much.
+bool is_cheaper(const Network& split, const Network& whole, std::stop_token stop) {
   const PlanOptions options{.objective = Objective::kFlops};
   const double flops = rough_plan(whole, {}, options, stop).flops;
-  return flops > kLeastFlopsToSplit &&
-         kLeastSplitGain * rough_plan(split, {}, options, stop).flops < flops;
+  return flops > kLeastFlopsToSplit && rough_plan(split, {}, options, stop).flops < flops;
 }
 
 }  // namespace
@@ -35,7 +37,7 @@ Network split_if_cheaper(Network network, const Path& leaf_file, const Submissio
   const Path split_file = scratch.path() / "split";
   std::optional<Network> split =
       split_tensors(network, leaf_file, split_file, most_change(submission.accuracy));
-  if (!split || planning_need(*split) > memory || !is_far_cheaper(*split, network, stop)) {
+  if (!split || planning_need(*split) > memory || !is_cheaper(*split, network, stop)) {
     return network;
   }
   std::filesystem::rename(split_file, leaf_file);
