@@ -1,6 +1,7 @@
 // The ledger's tunables. None of the times bears on safety: a wrong one costs only time.
 #pragma once
 
+#include "base/cluster_scaling.h"
 #include "base/units.h"
 
 namespace harrow {
@@ -20,18 +21,18 @@ inline constexpr Seconds kConnectTimeout{1};
 inline constexpr Seconds kReadTimeout{1.2};
 inline constexpr Seconds kWriteTimeout{2.5};
 
-// A large cluster does not wait for the first timeout. Its leniency, by which the times above are
-// multiplied, is 1 and one more for every so many nodes,
-inline constexpr std::size_t kNodesPerLeniency = 400;
+// A large cluster does not wait for the first timeout. Its timeout scale, by which the times above
+// are multiplied, is 1 and one more for every so many nodes,
+inline constexpr std::size_t kNodesPerTimeoutScale = 400;
 // up to this.
-inline constexpr std::size_t kMostLeniencyForSize = 3;
+inline constexpr std::size_t kMostTimeoutScaleForSize = 3;
 
-// Each timeout multiplies the leniency for connecting and reading by this.
-inline constexpr double kLeniencyGrowth = 1.5;
-// Three silent members in a row must not cost a lease.
-inline constexpr double kMostLeniency = 4;
+// Each timeout multiplies the timeout scale for connecting and reading by this.
+inline constexpr double kTimeoutScaleGrowth = 1.5;
+// The limit on the scale. Waiting for three silent members in a row must not outlast a lease.
+inline constexpr double kMostTimeoutScale = 4;
 // It fades again, down to what the cluster's size calls for.
-inline constexpr Seconds kLeniencyHalfLife{15};
+inline constexpr Seconds kTimeoutScaleHalfLife{15};
 
 // Longer than a read's: moving on takes a new connection, which a busy member is slow to give.
 inline constexpr Seconds kRenewalTimeout{2.5};
@@ -73,10 +74,9 @@ inline constexpr int kMostCrowdWaits = 3;
 // Until it has counted the nodes, it presumes this many.
 inline constexpr std::size_t kPresumedCrowd = 1000;
 
-// Beyond this many nodes, routine intervals grow with the cluster, by up to kSlowestPace.
-inline constexpr double kNodesAtFullPace = 300;
-inline constexpr double kSlowestPace = 3;
-
+// A large cluster runs more jobs at once on the same five voters, so each node does its routine
+// work with the ledger less often. See journal/ledger-under-load.md.
+inline constexpr ClusterScaling kIntervalScaling{.from_nodes = 300, .most = 3};
 // From this many nodes on, the followers serve them, unless all share one host anyway. At 1,000 a
 // leader with two cores fell behind: see journal/ledger-under-load.md.
 inline constexpr std::size_t kNodesToRelieveLeader = 400;
@@ -134,8 +134,9 @@ inline constexpr Seconds kWatchdogInterval{1};
 inline constexpr Seconds kLongestWatchdogRound{2};
 
 // It stops its member once that has been late, and the others not, for this long.
-inline constexpr Seconds kArrearsAllowance{10};
-// Seconds taken off for each in which it is not: a member must be late over a third of the time.
+inline constexpr Seconds kLatenessAllowance{10};
+// For each second in which it is not late, this much is taken off that time. So a member is stopped
+// only if it is late more than a third of the time.
 inline constexpr double kForgiveness = 0.5;
 
 // A leader is late too if its log's syncs take this long, and this many times as long as the
@@ -143,7 +144,7 @@ inline constexpr double kForgiveness = 0.5;
 inline constexpr Seconds kSlowSync{0.4};
 inline constexpr double kSlowSyncRatio = 5;
 
-// A voter whose node has been unfit for this long gives up its seat. It outlasts a renewal, and the
+// A voter whose node has been unfit for this long gives up its vote. It outlasts a renewal, and the
 // absence that follows a hang which ends at once.
 inline constexpr Seconds kAilingVoterTime{8};
 
@@ -156,7 +157,7 @@ inline constexpr Seconds kCatchUpAllowance{60};
 // long.
 inline constexpr Seconds kShunTime{20};
 
-// How often the steward compares the members' contents, and calls on absent founders.
+// How often the membership manager compares the members' contents, and calls on absent founders.
 inline constexpr Seconds kAuditInterval{30};
 inline constexpr Seconds kFounderCallInterval{2};
 

@@ -15,14 +15,16 @@ void Lateness::note(const Sighting& own, const std::vector<Sighting>& others, Se
     return keeps_up(other) &&
            (!slow_disk || (other.sync && *other.sync * kSlowSyncRatio <= own.sync));
   });
-  // A member that has ended is no sign of overload. Two have, after every restart of the ledger.
+  // A member whose process has ended is no sign of overload. After every restart of the ledger, two
+  // of the five are in that state.
   const std::size_t ended =
       std::ranges::count_if(others, [](const Sighting& other) { return other.probe.refused; });
   to_blame_ =
       (slow_disk || !keeps_up(own)) && prompt_others_ > 0 && prompt_others_ + ended >= quorum_;
 
   const Seconds weight = std::min(elapsed, kLongestWatchdogRound);
-  arrears_ = std::max(Seconds::zero(), arrears_ + (to_blame_ ? weight : -weight * kForgiveness));
+  late_time_ =
+      std::max(Seconds::zero(), late_time_ + (to_blame_ ? weight : -weight * kForgiveness));
 
   most_applied_ = own.probe.status ? own.probe.status->applied : 0;
   for (const Sighting& other : others) {
@@ -31,7 +33,7 @@ void Lateness::note(const Sighting& own, const std::vector<Sighting>& others, Se
 }
 
 bool Lateness::useless() const {
-  return to_blame_ && arrears_ >= kArrearsAllowance;
+  return to_blame_ && late_time_ >= kLatenessAllowance;
 }
 
 }  // namespace harrow

@@ -1,0 +1,40 @@
+// Cluster-wide admission control for expensive requests (submitting a job, listing the nodes), so
+// that a burst cannot overload etcd. Each node accepts only one job at a time, but 1,000 nodes that
+// do so together would stall the ledger, and then lose their leases.
+//
+// One elected node, the repairer, grants permits from its memory. It is found through the census
+// that it keeps. This is best effort: a small cluster has no census and admits everything, and
+// while that node is silent, a random share of the requests is admitted.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+
+#include "schedule/node_parts.h"
+
+namespace harrow {
+
+// For any number of threads.
+class AdmissionControl {
+ public:
+  // Adds its routes, so before server.start(). Stop the server before destroying this.
+  explicit AdmissionControl(const NodeParts& parts);
+
+  // Returns what `work` does, or 429 if too many requests are being served.
+  HttpResponse admit(const std::function<HttpResponse()>& work);
+
+ private:
+  std::optional<Address> find_keeper();
+  bool grant(std::uint64_t permit);
+
+  const NodeParts& parts_;
+  std::atomic<bool> keeper_failed_ = false;
+  std::mutex mutex_;
+  std::optional<Address> keeper_;
+  Clock::time_point looked_at_;
+  Clock::time_point found_at_;
+  std::map<std::uint64_t, Clock::time_point> permits_;  // Those that this node has granted.
+};
+
+}  // namespace harrow
