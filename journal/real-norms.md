@@ -56,6 +56,10 @@ together can carry two real halves of the tensor as one complex tensor. `parted_
 of an idle bond is threaded through the factors as their real and imaginary part. It costs 8 D², and 2 D² for each bond that changes its basis.
 Such a network is cheap in only one order, so it is made from the rough order of the merged form, and a shortest path chooses which sites to part.
 
+**The merged sites must fit the disks.** With bonds of 3 they are 46 MB for a lattice of 441 sites, and each member holds a copy. We first asked
+that they fit if *every* node held one. Where 512 nodes share a disk, that kept the largest such lattice of the night in complex numbers, at twice the flops and bytes. Now
+the rough plan's own gang is counted.
+
 ## Environments
 
 The real form's backward sweep gives the environments of its sites, and the user wants those of the kets and bras. We could have had the runs merge each

@@ -82,9 +82,19 @@ low ranks and scales from 2^-1060 to 2^1015: no false alarm, and errors of at mo
 
 Planning both networks in full would never choose wrongly, but doubles the planning of the deep circuits for nothing. The
 search's first round, by flops, tells the two kinds apart at once: it gave 23 to 680 times fewer flops on four compact circuits,
-and 20 to 1,100 times *more* on three deep ones. So a network is split if that round finds 8 times fewer, and only one is planned.
+and 20 to 1,100 times *more* on three deep ones. So a network was split if that round found 8 times fewer, and only one is planned.
 Every order of the whole network is one of the split network too. The plan cache is keyed by the structure that is planned, so
 it needed no change.
+
+**That margin was a cliff, and is gone.** A profile of `night --plain` showed one circuit doing 17.8 TFlop, a quarter of the half night that was run.
+Its rough orders had 5.0e12 flops whole and 6.7e11 split, a ratio of 7.4, so it stayed whole. The rough order of a split network is poor,
+and the full search then finds another factor of 6 to 20. The two mistakes are not alike: a needless split of a deep circuit costs about a tenth. Now any gain will do.
+
+| TFlop of one run | `compact-00` | `-05` | `-07` | `deep-00` | `-04` |
+|---|---|---|---|---|---|
+| rough order, whole over split | 7.4 | 3.8 | 1.6 | 0.88 | 0.88 |
+| planned, with the margin | 5.2 to 8.9 | 1.4 | 1.0 | 1.07 | 1.77 |
+| planned, without | 0.08 to 0.11 | 0.01 to 0.05 | 0.03 | the same | the same |
 
 Deciding takes 0.05 CPU s for a compact job, 0.12 to 0.19 for a deep one and at most 0.09 for a lattice, in under 4.4 MiB.
 `harrow plan` sees no values, so it and the forecast predict the whole network.
