@@ -97,4 +97,4 @@ and the full search then finds another factor of 6 to 20. The two mistakes are n
 | planned, without | 0.08 to 0.11 | 0.01 to 0.05 | 0.03 | the same | the same |
 
 Deciding takes 0.05 CPU s for a compact job, 0.12 to 0.19 for a deep one and at most 0.09 for a lattice, in under 4.4 MiB.
-`harrow plan` sees no values, so it and the forecast predict the whole network.
+The forecast sees no values, so it predicts the whole network, as does `harrow plan` if it is given only the structure.

@@ -79,6 +79,10 @@ SumDisks disk_of(const ScratchFolder& scratch) {
           .remedy = "choose a larger disk with TMPDIR or --out"};
 }
 
+std::function<Bytes(Rank)> room_for_leaves_in(const ScratchFolder& scratch) {
+  return [&scratch](Rank) -> Bytes { return kLeafShareOfDisk * scratch.free_bytes(); };
+}
+
 // Runs the plan into `mantissa`, and describes that as a cluster would describe a job.
 JobStatus run_plan(const Plan& plan, const ClusterProfile& profile, const Path& leaves,
                    const Path& mantissa) {
@@ -115,7 +119,7 @@ ExitCode RunCommand::run() const {
   Network given = unpack_network(network, leaves, {.value_bytes = scratch.free_bytes()});
   Planning planning = planning_for(profile, resources);
   planning.sum_disks = disk_of(scratch);
-  planning.room_for_leaves = [&](Rank) -> Bytes { return kLeafShareOfDisk * scratch.free_bytes(); };
+  planning.room_for_leaves = room_for_leaves_in(scratch);
   const auto began = Clock::now();
   const Plan plan = prepare_job(std::move(given), leaves, submission, planning);
   const Seconds planning_time = Clock::now() - began;
@@ -148,7 +152,7 @@ ExitCode PlanCommand::run() const {
   }
   Planning planning = planning_for(profile, search);
   planning.disks = disks;
-  if (scratch) planning.room_for_leaves = kLeafShareOfDisk * scratch->free_bytes();
+  if (scratch) planning.room_for_leaves = room_for_leaves_in(*scratch);
   if (rates) {
     planning.profile_for = [&](Rank gang_size) {
       profile.rates = rates->of_gang(gang_size);
