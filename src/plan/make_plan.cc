@@ -167,10 +167,13 @@ class Planner {
     return found_.spent < (acceptable ? budget : std::max(budget, kLeastBudgetToRefuse));
   }
 
-  // A compact network is always sliced at some cost, and its one search has allowed for that.
+  // A compact network is always sliced at some cost, and its one search has allowed for that. So
+  // there only slicing that the search did not foresee counts.
   bool is_disappointing(const Candidate& best) const {
-    return found_.nearest->totals.is_long() && searches_without_gain_ < kFutileSearches &&
-           best.score.seconds > kDisappointment * found_.least_seconds;
+    const double expected =
+        found_.nearest->totals.is_long() ? found_.least_seconds : found_.leader_seconds;
+    return searches_without_gain_ < kFutileSearches &&
+           best.score.seconds > kDisappointment * expected;
   }
 
   // Two plans are much memory, so only one exists at a time and the winner may be laid out twice.

@@ -83,6 +83,7 @@ void Findings::include(Findings earlier) {
   if (finalists.empty()) finalists = std::move(earlier.finalists);
   least_work = std::min(least_work, earlier.least_work);
   least_seconds = std::min(least_seconds, earlier.least_seconds);
+  leader_seconds = std::min(leader_seconds, earlier.leader_seconds);
   hopeless &= earlier.hopeless;
   spent += earlier.spent;
 }
@@ -153,8 +154,10 @@ std::vector<Candidate> Contest::leaders() const {
 
 Findings Contest::findings() const {
   const std::vector<Candidate> sure = leaders();
+  const double leader_seconds = best_seconds();
   const std::lock_guard lock(mutex_);
   Findings findings = findings_;
+  findings.leader_seconds = leader_seconds;
   std::ranges::copy_if(gambles_, std::back_inserter(findings.finalists), [&](const auto& gamble) {
     return is_progress(gamble.score, candidates_.front().score);
   });

@@ -32,6 +32,7 @@ struct Findings {
   // The least of any tree that is sliced as the user asked, whether it fits or not.
   double least_work = INFINITY;
   double least_seconds = INFINITY;
+  double leader_seconds = INFINITY;  // Of the best tree that seemed sure to fit.
   // Whether every tree was far beyond the cluster's memory, or beyond a year of its time.
   bool hopeless = true;
   Seconds spent{};  // By the first thread.
