@@ -276,9 +276,10 @@ def test_an_error_in_a_term_that_single_precision_drops_is_not_missed():
 
 
 def test_the_default_check_sends_half_the_bytes_of_one_in_doubles(client):
-    problem = strip(8, 12)
+    # It needs both nodes. A smaller job's check might run on fewer, which would send less.
+    problem = strip(10, 14)
     once, default, doubles = (
-        solve(client, problem, gang_size=4, verify=verify).stats.bytes_sent
+        solve(client, problem, gang_size=2, verify=verify).stats.bytes_sent
         for verify in (False, None, True)
     )
     assert (default / once, doubles / once) == pytest.approx((1.5, 2), abs=0.1)
