@@ -9,6 +9,7 @@ import json
 import os
 import resource
 import sys
+from dataclasses import replace
 
 import numpy as np
 
@@ -20,14 +21,17 @@ from .formulation import formulate
 
 CONTRACTORS = {"numpy": pairwise.with_numpy, "tblis": pairwise.with_tblis}
 SIMULATORS = {"qulacs": state_vector.with_qulacs, "aer": state_vector.with_aer}
+# By workload, the field of its shape that says how long it is.
+LENGTHS = {"strip": "length", "deep": "cycles", "fat": "multiplies"}
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="bench/run peers", description=__doc__)
-    parser.add_argument("name", choices=["strip", "deep", "fat"])
+    parser.add_argument("name", choices=LENGTHS)
     parser.add_argument("--library", choices=[*CONTRACTORS, *SIMULATORS], default="numpy")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--small", action="store_true", help="the same widths, a tenth of the work")
+    parser.add_argument("--length", type=int, help="only this many rows, cycles or multiplies")
     parser.add_argument("--real", action="store_true", help="a real lattice, in real arithmetic")
     parser.add_argument(
         "--merge",
@@ -57,6 +61,8 @@ def run(library: str, shape: Shape, seed: int, merge: int, real: bool) -> tuple[
 def main() -> int:
     arguments = parse_arguments()
     shape = standard_workload(arguments.name, arguments.seed, arguments.small).recipes[0].shape
+    if arguments.length:
+        shape = replace(shape, **{LENGTHS[arguments.name]: arguments.length})
     error, seconds = run(arguments.library, shape, arguments.seed, arguments.merge, arguments.real)
     figures = {
         "ok": error <= TOLERANCE,

@@ -1,7 +1,7 @@
 """Times Harrow and its peers in turn on this machine, and prints rows for results.csv.
 
-Run it on a machine that does nothing else, after `.venv/bin/pip install '.[peers]'`. Each round
-has a new seed, and a wrong answer ends the comparison.
+Run it on a machine that does nothing else, after `.venv/bin/pip install '.[peers]'`. Each peer is
+first tuned on a short network. Each round has a new seed, and a wrong answer ends the comparison.
 """
 
 import argparse
@@ -12,26 +12,30 @@ import random
 import subprocess
 import sys
 from pathlib import Path
+from typing import NamedTuple
+
+
+class Peer(NamedTuple):
+    name: str
+    library: str
+    merges: tuple[int, ...] = (16,)  # The values of --merge that come near its best.
+    tuning_length: int = 0  # Rows or cycles that take it about a second.
+
 
 RUN = Path(__file__).parents[1] / "run"
 HARROW = {"Harrow": "", "Harrow, unchecked": "--verify no"}
-# By workload, each peer's fastest options. journal/peers.md has what else was tried.
+NUMPY, TBLIS = ("cotengra + numpy", "numpy"), ("cotengra + TBLIS", "tblis")
+ON_A_STRIP = [Peer(*NUMPY, (12, 16), 6), Peer(*TBLIS, (12, 16), 6)]
 PEERS = {
-    "strip --small": {
-        "cotengra + numpy": "--library numpy --merge 16",
-        "cotengra + TBLIS": "--library tblis --merge 16",
-    },
-    "strip --small --real": {
-        "cotengra + numpy": "--library numpy --merge 16",
-        "cotengra + TBLIS": "--library tblis --merge 16",
-    },
-    "deep": {
-        "cotengra + numpy": "--library numpy --merge 16",
-        "cotengra + TBLIS": "--library tblis --merge 14",
-        "Qulacs": "--library qulacs --merge 4",
-        "Qiskit Aer": "--library aer --merge 4",
-    },
-    "fat --small": {"cotengra + numpy": "--library numpy", "cotengra + TBLIS": "--library tblis"},
+    "strip --small": ON_A_STRIP,
+    "strip --small --real": ON_A_STRIP,
+    "deep": [
+        Peer(*NUMPY, (14, 16), 32),
+        Peer(*TBLIS, (12, 14, 16), 32),
+        Peer("Qulacs", "qulacs", (4, 6), 10),
+        Peer("Qiskit Aer", "aer", (6, 8, 10), 10),
+    ],
+    "fat --small": [Peer(*NUMPY), Peer(*TBLIS)],
 }
 # Huge pages, a heap that never shrinks, and BLAS threads that soon stop spinning: twice the speed.
 PEERS_ENVIRONMENT = {
@@ -43,19 +47,32 @@ PEERS_ENVIRONMENT = {
 UNSET = ("OPENBLAS_CORETYPE", "OPENBLAS_L2_SIZE")
 
 
-def seconds_of(workload: str, system: str, seed: int) -> float:
+def seconds_of(arguments: str) -> float:
+    """Of `bench/run` with these arguments."""
     environment = {name: value for name, value in os.environ.items() if name not in UNSET}
-    if system in HARROW:
-        # With a limit given, bench/run does not take the time to measure one.
-        arguments = f"{workload} {HARROW[system]} --limit 1"
-    else:
-        arguments = f"peers {workload} {PEERS[workload][system]}"
+    if arguments.startswith("peers"):
         environment |= PEERS_ENVIRONMENT
-    command = [RUN, *arguments.split(), "--seed", str(seed)]
+    command = [RUN, *arguments.split()]
     done = subprocess.run(command, env=environment, capture_output=True, text=True)
     if done.returncode:
-        sys.exit(f"bench/run {arguments} --seed {seed} failed:\n{done.stderr}{done.stdout}")
+        sys.exit(f"bench/run {arguments} failed:\n{done.stderr}{done.stdout}")
     return json.loads(done.stdout.splitlines()[-1])["seconds"]
+
+
+def tuned(workload: str, peer: Peer) -> str:
+    """The arguments with which the peer is fastest here."""
+    options = [f"peers {workload} --library {peer.library} --merge {x}" for x in peer.merges]
+    if len(options) == 1:
+        return options[0]
+    seconds = [seconds_of(f"{option} --length {peer.tuning_length}") for option in options]
+    print(workload, peer.library, dict(zip(peer.merges, seconds, strict=True)), file=sys.stderr)
+    return options[seconds.index(min(seconds))]
+
+
+def contenders(workload: str) -> dict[str, str]:
+    """Each system's arguments. Given a limit, bench/run does not take the time to measure one."""
+    harrow = {name: f"{workload} {options} --limit 1" for name, options in HARROW.items()}
+    return harrow | {peer.name: tuned(workload, peer) for peer in PEERS[workload]}
 
 
 def main() -> None:
@@ -64,12 +81,11 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=3)
     arguments = parser.parse_args()
     rows = csv.writer(sys.stdout, lineterminator="\n")
+    workloads = {workload: contenders(workload) for workload in PEERS}
     for seed in random.sample(range(100_000), arguments.rounds):
-        for workload, peers in PEERS.items():
-            systems = [*HARROW, *peers]
-            random.shuffle(systems)
-            for system in systems:
-                seconds = seconds_of(workload, system, seed)
+        for workload, systems in workloads.items():
+            for system in random.sample(list(systems), len(systems)):
+                seconds = seconds_of(f"{systems[system]} --seed {seed}")
                 rows.writerow([arguments.machine, workload, system, seed, seconds])
                 sys.stdout.flush()
 
