@@ -1,6 +1,7 @@
 #include "node/metrics/metrics.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/counters.h"
 #include "base/version.h"
@@ -9,11 +10,41 @@
 #include "ledger/roles/election.h"
 #include "node/api/json_forms.h"
 #include "node/api/json_list.h"
-#include "node/care/caretaker.h"
-#include "node/metrics/exposition.h"
+#include "node/care/repairer.h"
 
 namespace harrow {
 namespace {
+
+// A page in Prometheus's text format. Names get the prefix "harrow_". One that ends in "_total" is
+// a counter, and any other a gauge.
+class Exposition {
+ public:
+  void add(std::string_view name, std::string_view help, double value) {
+    describe(name, help);
+    text_ += fmt::format("harrow_{} {}\n", name, value);
+  }
+
+  // One series for each value of `label`. These values are our own words, and are not escaped.
+  void add(std::string_view name, std::string_view help, std::string_view label,
+           const std::map<std::string, double>& values) {
+    describe(name, help);
+    for (const auto& [word, value] : values) {
+      text_ += fmt::format("harrow_{}{{{}=\"{}\"}} {}\n", name, label, word, value);
+    }
+  }
+
+  HttpResponse finish() {
+    return {.content_type = "text/plain; version=0.0.4; charset=utf-8", .body = std::move(text_)};
+  }
+
+ private:
+  void describe(std::string_view name, std::string_view help) {
+    text_ += fmt::format("# HELP harrow_{0} {1}\n# TYPE harrow_{0} {2}\n", name, help,
+                         name.ends_with("_total") ? "counter" : "gauge");
+  }
+
+  std::string text_;
+};
 
 void add_work(Exposition& page) {
   page.add("node_flops_total", "Flops computed, work that was lost included.", counters.flops);
@@ -88,15 +119,15 @@ HttpResponse cluster_page(const NodeConfig& config, Ledger& ledger) {
   return page.finish();
 }
 
-// The caretaker is marked, since there is one, and another within seconds if it fails.
+// The repairer is marked, since there is one, and another within seconds if it fails.
 HttpResponse targets_page(const NodeParts& parts) {
-  const auto caretaker = find_tenure(parts.ledger, kCaretakerRole);
+  const auto repairer = find_tenure(parts.ledger, kRepairerRole);
   JsonList list(parts.disk);
   for (const NodeStatus& node : read_all_nodes(parts.ledger)) {
     const NodeProfile& profile = node.profile;
     if (!node.alive && profile.draining) continue;
     nlohmann::json labels{{"node", profile.id.value}, {"host", profile.host}};
-    if (caretaker && caretaker->holder == profile.id) labels["__meta_harrow_caretaker"] = "true";
+    if (repairer && repairer->holder == profile.id) labels["__meta_harrow_caretaker"] = "true";
     list.add(to_text({{"targets", nlohmann::json::array({profile.address})}, {"labels", labels}}));
   }
   return list.finish();
