@@ -1,7 +1,7 @@
 # The peers at their best
 
 A comparison with a badly used library says nothing. This is how the settings in
-[docs/performance.md](../docs/performance.md#beside-the-peers) were chosen. All figures are single runs on the 32-core Xeon, in
+[docs/performance.md](../docs/performance.md#beside-the-peers) were chosen. [The second comparison](#the-second-comparison) is the present one. In the first, all figures are single runs on the 32-core Xeon, in
 useful GFlop/s, on 4 rows of `strip`, 16 cycles of `deep` and one multiply of `fat`, unless said otherwise.
 Every answer was right.
 
@@ -47,7 +47,7 @@ change of layout between multiplies besides.
 
 ## On all 32 cores, quiet
 
-One short run of each setting chose those of [the table](../docs/performance.md#beside-the-peers). GFlop/s:
+One short run of each setting chose those of [the first comparison](#the-first-comparison). GFlop/s:
 
 | | tried | `strip` | `deep` | `fat` |
 |---|---|---|---|---|
@@ -59,3 +59,58 @@ One short run of each setting chose those of [the table](../docs/performance.md#
 
 The settings that we had chosen under load would have cost numpy half its speed. A first table, taken at a load of
 190 to 410, ranked nothing; it is in commit 4ad0a86.
+
+## The first comparison
+
+One job, at an older commit, `a50d0c6`, on another machine: 32 virtual cores of a Xeon (AVX-512) with 125 GiB, under Debian 12.
+Medians over the rounds, with the least and the most in brackets. Nothing else ran on the machine.
+
+| workload | system | what ran | seconds | GFlop/s | % of the limit | peak MiB × processes | error |
+|---|---|---|---|---|---|---|---|
+| `strip` | Harrow, `a50d0c6` | all | 26.1 (25.6–27.0) | 553 (535–563) | 32.4 (28.1–32.6) | 56 × 32 | 5e-14 |
+|  | baseline, `fbad079` | all | 33.9 (33.2–36.0) | 425 (400–435) | 24.7 (20.3–26.3) | 55 × 32 | 5e-14 |
+|  | cotengra + numpy | 6 of 167 rows, **scaled up** | 91.6 (88.8–94.7) | 157 (152–162) | 9.1 (8.2–9.2) | 3,935 × 1 | 4e-15 |
+|  | Cyclops | 6 of 167 rows, **scaled up** | 168.5 (155.8–168.9) | 85 (85–92) | 5.0 (4.3–5.6) | 143 × 32 | 4e-15 |
+| `deep` | Harrow, `a50d0c6` | all | 3.2 (3.1–3.2) | 340 (338–350) | 19.7 (17.1–21.2) | 32 × 32 | 1e-14 |
+|  | baseline, `fbad079` | all | 4.0 (3.7–4.1) | 269 (264–292) | 15.6 (14.8–16.0) | 30 × 32 | 9e-15 |
+|  | cotengra + numpy | 28 of 113 cycles, **scaled up** | 7.4 (7.2–8.2) | 146 (133–151) | 8.5 (6.7–9.1) | 2,158 × 1 | 6e-15 |
+|  | Cyclops | 28 of 113 cycles, **scaled up** | 16.5 (15.5–20.2) | 65 (54–70) | 3.5 (3.2–3.8) | 134 × 32 | 6e-15 |
+| `fat --small` | Harrow, `a50d0c6` | all | 4.1 (4.1–4.2) | 1,264 (1,246–1,264) | 73.3 (63.2–76.5) | 47 × 64 | 5e-15 |
+|  | baseline, `fbad079` | all | 6.1 (6.0–7.1) | 853 (733–864) | 49.4 (37.2–52.3) | 46 × 64 | 3e-15 |
+|  | cotengra + numpy | all | 4.7 (4.7–4.9) | 1,098 (1,064–1,103) | 63.7 (55.9–64.4) | 3,378 × 1 | 2e-15 |
+|  | Cyclops | all | 6.2 (6.0–6.5) | 829 (800–857) | 48.1 (40.6–51.9) | 230 × 32 | 1e-15 |
+
+Seeds: 98434, 98435, 98436. The zgemm limit before each round, in GFlop/s: 1,652, 1,972, 1,725.
+
+So on `strip` Harrow is 1.3 times as fast as the baseline, 3.5 times numpy and 6.5 times Cyclops: short of the
+tenfold that we aim at. On `fat --small` numpy, which needs the whole problem in one process, is only 15% slower.
+The limit moved by 19% between rounds while the times barely did, so trust the seconds.
+
+Cyclops did better in the single, shorter runs by which we chose its settings: 94, 116 and 1,276 GFlop/s, on 4 rows, 20 cycles
+and two multiplies. The last equals our rate. We did not find why it slows on the longer networks.
+
+**Scaled up** means that the peer ran a whole network of the same width but shorter. Its rate is the flops
+of a plain sweep of that network, a site or a gate at a time, over its time. Its seconds are the full
+workload's flops at that rate. Counting the merged steps' own arithmetic, this is true to 4% for `strip` (6 rows against
+20), and favours the peers by about a quarter for `deep`, whose ends merge better than its middle.
+
+## The second comparison
+
+It adds TBLIS, two circuit simulators and a real lattice, and shows Harrow with and without its check. Every system now runs the whole of a workload, so nothing is scaled up.
+The rows for the EPYC (32 virtual cores, AVX2) in `bench/peers/results.csv` are from commit 0975d22. We meant to make three rounds, but the time allotted ran out in the third, so most have two.
+
+Settings chosen on a busy machine had misled us before, so `bench/peers/compare.py` now tunes each peer on the machine at hand. Seconds on the EPYC, for a short network, by log2 of an operand's elements:
+
+| | numpy | TBLIS | Qulacs | Aer |
+|---|---|---|---|---|
+| `strip`, 6 rows | 12: 3.26, **16: 2.87** | **12: 1.45**, 16: 2.03 | | |
+| the same, real | 12: 1.58, **16: 1.26** | **12: 0.49**, 16: 0.75 | | |
+| `deep`, 32 cycles; 10 for the simulators | **14: 2.88**, 16: 3.33 | **12: 1.45**, 14: 1.85, 16: 2.42 | **4: 0.88**, 6: 1.32 | 6: 1.57, 8: 1.57, **10: 1.56** |
+
+TBLIS's best was the smallest size tried there. On 8 cores of a busy Xeon, smaller ones were no faster (3.05 s at 2^8 against 2.19 at 2^12 on `strip`, and 1.94 at 2^10 against 1.88 on `deep`).
+The comparison now tries those too.
+
+**Our wrong guess was that numpy stood for cotengra.** TBLIS is about twice as fast, because it never transposes, and so can afford smaller operands with less wasted arithmetic. Against it,
+the 3.5 times of the first comparison becomes 1.7 on a short strip, and 1.2 with the check.
+
+Qulacs's wheel has no AVX instructions. Compiled for the processor it took 10.5 s against 18.0, in one pair of runs on a very busy machine, so the table uses that build.

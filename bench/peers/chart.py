@@ -1,10 +1,11 @@
-"""Draws docs/pictures/peers.svg from results.csv, and prints the same figures as a table.
+"""Draws docs/pictures/peers.svg from results.csv, and rewrites the table in docs/performance.md.
 
 Seconds on different machines cannot be compared, so each bar is a system's median time over that
 of unchecked Harrow on the same machine. A system that ran on several gets the first one's bar.
 """
 
 import csv
+import re
 from collections import defaultdict
 from pathlib import Path
 from statistics import median
@@ -13,15 +14,16 @@ import matplotlib.pyplot as plt
 
 RESULTS = Path(__file__).with_name("results.csv")
 PICTURE = Path(__file__).parents[2] / "docs/pictures/peers.svg"
+PAGE = Path(__file__).parents[2] / "docs/performance.md"
+TABLE_HEAD = "| workload | machine | system | seconds, median (range) | runs | relative time |"
 UNIT = "Harrow, unchecked"  # Like the peers, it then contracts the network only once.
 COLOURS = {"Harrow": "#4477aa", UNIT: "#99bbdd"}
 PEER_COLOUR = "#bbbbbb"
 TITLES = {
-    "strip": "Norm of a complex PEPS, 12 x 167, D = 2",
     "strip --small": "Norm of a complex PEPS, 12 x 23, D = 2",
     "strip --small --real": "Norm of a real PEPS, 12 x 23, D = 2",
     "deep": "Amplitude of 25 qubits, 113 cycles",
-    "fat --small": "Three products of 6000 x 6000 matrices",
+    "fat --small": "Three matrix products of size 6000",
 }
 
 Runs = dict[tuple[str, str], list[float]]  # One workload's seconds, by machine and system.
@@ -65,7 +67,10 @@ def draw(results: dict[str, Runs]) -> None:
             axes, bars = axes_of[name], panels[name]
             colours = [COLOURS.get(system, PEER_COLOUR) for system in bars]
             drawn = axes.barh(list(bars), list(bars.values()), height=0.75, color=colours)
-            axes.bar_label(drawn, fmt="%.1f", padding=3)
+            labels = [f"{ratio:.1f}" for ratio in bars.values()]
+            machine, _ = next(iter(results[name]))
+            labels[list(bars).index(UNIT)] += f"  ({median(results[name][machine, UNIT]):.1f} s)"
+            axes.bar_label(drawn, labels, padding=3)
             axes.set_title(TITLES[name], loc="left", fontsize=9, fontweight="bold")
             axes.set(xlim=(0, 1.12 * longest), ylim=(height - 0.5, -0.5), xticks=[])
             axes.tick_params(length=0)
@@ -74,18 +79,22 @@ def draw(results: dict[str, Runs]) -> None:
     figure.savefig(PICTURE, metadata={"Date": None})
 
 
-def print_table(results: dict[str, Runs]) -> None:
-    print("| workload | machine | system | seconds, median (range) | relative time |")
-    print("|---|---|---|---|---|")
+def table(results: dict[str, Runs]) -> str:
+    lines = [TABLE_HEAD, "|---|---|---|---|---|---|"]
     for name, runs in results.items():
         for machine, system in sorted(runs, key=lambda key: (key[0], median(runs[key]))):
             times = runs[machine, system]
             spread = f"{median(times):.2f} ({min(times):.2f} to {max(times):.2f})"
             ratio = relative_time(runs, machine, system)
-            print(f"| `{name}` | {machine} | {system} | {spread} | {ratio:.2f} |")
+            lines += [
+                f"| `{name}` | {machine} | {system} | {spread} | {len(times)} | {ratio:.2f} |"
+            ]
+    return "\n".join(lines) + "\n"
 
 
 if __name__ == "__main__":
     results = read_results()
     draw(results)
-    print_table(results)
+    old_table = re.escape(TABLE_HEAD) + r"\n(\|.*\n)*"
+    PAGE.write_text(re.sub(old_table, table(results), PAGE.read_text()))
+    print(table(results), end="")

@@ -25,13 +25,13 @@ class Peer(NamedTuple):
 RUN = Path(__file__).parents[1] / "run"
 HARROW = {"Harrow": "", "Harrow, unchecked": "--verify no"}
 NUMPY, TBLIS = ("cotengra + numpy", "numpy"), ("cotengra + TBLIS", "tblis")
-ON_A_STRIP = [Peer(*NUMPY, (12, 16), 6), Peer(*TBLIS, (12, 16), 6)]
+ON_A_STRIP = [Peer(*NUMPY, (12, 16), 6), Peer(*TBLIS, (8, 12, 16), 6)]
 PEERS = {
     "strip --small": ON_A_STRIP,
     "strip --small --real": ON_A_STRIP,
     "deep": [
         Peer(*NUMPY, (14, 16), 32),
-        Peer(*TBLIS, (12, 14, 16), 32),
+        Peer(*TBLIS, (10, 12, 14), 32),
         Peer("Qulacs", "qulacs", (4, 6), 10),
         Peer("Qiskit Aer", "aer", (6, 8, 10), 10),
     ],
