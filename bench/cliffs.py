@@ -9,6 +9,7 @@ one that was run gave a wrong answer.
 import argparse
 import json
 import math
+import multiprocessing
 import os
 import statistics
 import sys
@@ -77,7 +78,7 @@ def compare(seed: int) -> Comparison:
 
 def compare_all(seeds: range, cores: int) -> list[Comparison]:
     comparisons = []
-    with ProcessPoolExecutor(cores) as pool:
+    with ProcessPoolExecutor(cores, multiprocessing.get_context("spawn")) as pool:
         for comparison in pool.map(compare, seeds):
             if comparison.ratio > WORST_RATIO:
                 say(str(comparison))

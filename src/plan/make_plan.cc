@@ -94,7 +94,7 @@ class Planner {
       ++searches_without_gain_;
       take_in(options_.path ? follow_path() : search(searches));
       lay_out_finalists();
-    } while (!options_.path && ++searches < kMostSearches && worth_searching_again());
+    } while (!options_.path && ++searches < kMostSearches && worth_searching_again(searches));
     if (!found_.nearest) {
       throw Refused("{}: each made a tensor of over 2^{} elements, which no cluster can hold",
                     what_failed("fit"), kHopelessWidth);
@@ -156,12 +156,13 @@ class Planner {
 
   // A slightly leaner order could spare a refusal, or the slicing of a long network. Only a layout
   // tells whether one fits, so the search cannot know when it has to go on.
-  bool worth_searching_again() const {
+  bool worth_searching_again(std::size_t searches) const {
     if (search_deadline_.passed()) return false;
     if (found_.hopeless) return search_deadline_.elapsed() < kHopelessBudget / 2;
     const bool acceptable =
         best_ && !(scoring_.limits_time() && Seconds(best_->score.seconds) > kAbsurdTime);
     if (acceptable && !is_disappointing(*best_)) return false;
+    if (!best_ && searches < kLeastSearchesToRefuse) return true;
     if (options_.budget) return search_deadline_.elapsed() < *options_.budget;
     const Seconds run_time((best_ ? best_ : found_.nearest)->score.seconds);
     const Seconds budget = kBudgetShare * options_.share * run_time;
@@ -201,7 +202,9 @@ class Planner {
 
   double cost_of(const Plan& plan) const {
     if (options_.objective == Objective::kFlops) return plan.prediction.flops;
-    return plan.prediction.time.count() * scoring_.holding_penalty(plan.min_nodes);
+    const double overhead = plan.prediction.flops / std::max(1.0, plan.prediction.unsliced_flops);
+    return plan.prediction.time.count() * scoring_.holding_penalty(plan.min_nodes) *
+           std::pow(std::max(1.0, overhead), kBusyNodesExponent);
   }
 
   Plan best_plan() {

@@ -123,6 +123,17 @@ TEST(MakePlan, TheEndsOfAShortStripCostLessThanASweepOnNoMoreNodes) {
   EXPECT_LE(plan.min_nodes, by_rows.min_nodes + 1);
 }
 
+TEST(MakePlan, FindsALayoutThatOnlyJustFitsWithNoTimeToSearch) {
+  const Network network = peps_norm(Lattice::kSquare, 10, 60);
+  PlanOptions options{.budget = Seconds(), .path = path_in_given_order(network), .gang_size = 6};
+  ClusterProfile cluster{.nodes = 6, .memory = 28 * MiB};
+  while (refusal(network, cluster, options) != "accepted") *cluster.memory += 128 * KiB;
+  options.path.reset();
+  for (options.seed = 0; options.seed < 8; ++options.seed) {
+    EXPECT_EQ(refusal(shuffled(network), cluster, options), "accepted") << options.seed;
+  }
+}
+
 void expect_to_cost_about(const Plan& norm, const Plan& plan) {
   EXPECT_LT(plan.prediction.flops, 1.15 * norm.prediction.flops);
   EXPECT_LT(plan.prediction.bytes_sent, 1.15 * norm.prediction.bytes_sent);

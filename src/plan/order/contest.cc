@@ -43,6 +43,7 @@ void rank(std::vector<Candidate>& ranking, const Candidate& entrant, const Tree&
 void rank_gamble(std::vector<Candidate>& gambles, const Candidate& entrant, const Tree& tree) {
   const auto outdoes = [](const Candidate& one, const Candidate& other) {
     return one.score <= other.score &&
+           one.totals.has_large_operand <= other.totals.has_large_operand &&
            (one.start == Start::kPlainSweep || other.start != Start::kPlainSweep) &&
            one.totals.peak_width < other.totals.peak_width + kDistinctPeak;
   };
@@ -55,7 +56,8 @@ void rank_gamble(std::vector<Candidate>& gambles, const Candidate& entrant, cons
   if (gambles.size() <= kGambles) return;
   // The fastest stays, and so do plain sweeps, which are the likeliest to fit.
   const auto worth = [&](std::size_t i) {
-    return std::pair(gambles[i].start == Start::kPlainSweep, -gambles[i].totals.peak_width);
+    return std::tuple(gambles[i].start == Start::kPlainSweep, -gambles[i].totals.peak_width,
+                      !gambles[i].totals.has_large_operand);
   };
   gambles.erase(gambles.begin() +
                 std::ranges::min(std::views::iota(std::size_t{1}, gambles.size()), {}, worth));
@@ -95,6 +97,12 @@ void Contest::enter(const Tree& tree, const Totals& totals, Start start, Seconds
   const Candidate entrant{.totals = totals, .score = score, .start = start};
   note(entrant, tree);
   rank(candidates_, entrant, tree);
+  if (start == Start::kPlainSweep && score.excess == 0) {
+    const auto key = [](const Candidate& one) {
+      return std::pair(one.totals.has_large_operand, one.score);
+    };
+    if (!plain_ || key(entrant) < key(*plain_)) plain_ = with_tree(entrant, tree);
+  }
   if (score.excess > 0 && scoring.might_fit(totals)) {
     rank_gamble(gambles_,
                 {.totals = totals, .score = {0, score.seconds}, .start = start, .gamble = true},
@@ -162,6 +170,7 @@ Findings Contest::findings() const {
     return is_progress(gamble.score, candidates_.front().score);
   });
   findings.finalists.insert(findings.finalists.end(), sure.begin(), sure.end());
+  if (plain_) findings.finalists.push_back(*plain_);
   return findings;
 }
 

@@ -52,8 +52,8 @@ class Contest {
   // Best first, unlike each other, and all with a chance of being the fastest.
   std::vector<Candidate> leaders() const;
 
-  // Its finalists are the leaders, after those that would be faster still if they turned out to
-  // fit.
+  // Its finalists are first the gambles, which would beat the leaders if they turned out to fit;
+  // then the leaders; and then a plain sweep, in case memory is so short that none of those does.
   Findings findings() const;
 
   // Infinite until some candidate fits.
@@ -70,7 +70,8 @@ class Contest {
   mutable std::mutex mutex_;
   std::vector<Candidate> candidates_;  // Best first.
   std::vector<Candidate> gambles_;     // Fastest first, and each needs less memory than the last.
-  Findings findings_;                  // But for the finalists.
+  std::optional<Candidate> plain_;  // Of the plain sweeps that seem sure to fit, the likeliest to.
+  Findings findings_;               // But for the finalists.
   std::optional<Score> last_progress_;
   Seconds spent_at_progress_{};
   Seconds least_search_{};  // That the job's length justifies, even without progress.

@@ -30,6 +30,7 @@ Scoring::Scoring(const ClusterProfile& profile, const PlanOptions& options, Elem
       sent_element_(objective_ == Objective::kFlops ? 0
                                                     : size_of(element) * multiply_adds_per_core_ *
                                                           threads_ / weighed_network_rate(profile)),
+      fixed_gang_(options.gang_size.has_value()),
       least_gang_(options.gang_size.value_or(1)),
       min_slices_(options.min_slices),
       max_width_(options.max_width.value_or(kHopelessWidth)),
@@ -70,8 +71,10 @@ double Scoring::run_seconds(const Totals& totals) const {
     const double rounding = std::ceil(totals.slices / gangs) * gangs / totals.slices;
     const double exchanging = kExchangeOverhead * totals.exchanging * (1 - 1 / gang);
     const double work = totals.work + exchanging + kSliceOverhead * totals.slices * gang;
-    return seconds_on(gangs * gang, work * rounding);
+    const double busy_share = std::min(1.0, gangs * gang / std::min(nodes_, cores_ / threads_));
+    return seconds_on(gangs * gang, work * rounding) * std::pow(busy_share, kBusyNodesExponent);
   };
+  if (fixed_gang_) return with_gangs_of(least_gang_);
   const double least = least_gang(totals);
   const double useful = std::min(nodes_ / std::min(totals.slices, std::floor(nodes_ / least)),
                                  std::exp2(totals.width) / kLeastShare);

@@ -145,6 +145,7 @@ class Scoring {
   double most_gangs_;
   double multiply_adds_per_core_;  // Per second.
   double sent_element_;            // Multiply-adds that sending one costs.
+  bool fixed_gang_;
   double least_gang_;
   double min_slices_;
   double max_width_;

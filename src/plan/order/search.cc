@@ -104,6 +104,7 @@ class Searcher {
       Indices cut = start == Start::kCutOpenSweep ? seam_ : Indices();
       for (const SlicedIndex& sliced : problem_.required) cut.push_back(sliced.index);
       sweep.emplace(cut_open(problem_.graph, cut), problem_.scoring, random_, effort_);
+      enter_plain_sweeps(sweep->path(), start);
     }
     sweep->improve(std::min(passes / kFirstPasses, kLargestRepairScale));
     return sweep->path();
@@ -111,10 +112,12 @@ class Searcher {
 
   void try_start(Start start, std::size_t passes) {
     if (passes < kFirstPasses || (start == Start::kCutOpenSweep && seam_.empty())) return;
-    try_path(first_path(start, passes), start, passes);
+    const SsaPath path = first_path(start, passes);
+    if (is_sweep(start)) enter_plain_sweeps(path, start);
+    try_path(path, start, passes);
     if (!is_sweep(start) || trails(start) || is_small_and_compact()) return;
-    if (const std::optional<SsaPath> path = sweeps_[start]->path_with_cheaper_ends()) {
-      try_path(*path, start, passes);
+    if (const std::optional<SsaPath> other = sweeps_[start]->path_with_cheaper_ends()) {
+      try_path(*other, start, passes);
     }
   }
 
@@ -132,16 +135,24 @@ class Searcher {
     least = std::min(least, develop(tree, start, passes));
   }
 
+  // Annealing makes operands larger, which may cost more memory than the estimate shows. So where
+  // memory is short, the sweep is also a candidate as it is.
+  void enter_plain_sweeps(const SsaPath& path, Start start) {
+    if (widest_step(problem_.graph, path).width > kHopelessWidth) return;
+    const auto enter_if_tight = [&](const SsaPath& plain) {
+      const Tree tree(problem_.graph, problem_.scoring, plain, problem_.required);
+      const Totals totals = tree.totals();
+      const bool tight = totals.peak_width + kWidening > problem_.scoring.cluster_width();
+      if (tight) enter(tree, totals, Start::kPlainSweep);
+      return tight;
+    };
+    if (!enter_if_tight(path)) return;
+    if (const std::optional<SsaPath> parted = sweeps_[start]->parted_path())
+      enter_if_tight(*parted);
+  }
+
   void anneal_sweep(Tree& tree, Start start, std::size_t passes) {
     const Totals found = tree.totals();
-    // Annealing makes operands larger, which may cost more memory than the estimate shows.
-    if (found.peak_width + kWidening > problem_.scoring.cluster_width()) {
-      enter(tree, found, Start::kPlainSweep);
-      if (const std::optional<SsaPath> path = sweeps_[start]->parted_path()) {
-        const Tree parted(problem_.graph, problem_.scoring, *path, problem_.required);
-        enter(parted, parted.totals(), Start::kPlainSweep);
-      }
-    }
     // First as narrow as it was found, and then free to part kets from bras.
     anneal(tree, {kCold, passes / 2, found.width}, random_, effort_);
     enter(tree, tree.totals(), start);

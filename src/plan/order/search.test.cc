@@ -47,6 +47,15 @@ TEST(Search, EveryStartJoinsAllTheTensorsOfAnyNetwork) {
   }
 }
 
+TEST(Search, SlicingThatDoublesTheWorkDoesNotWinByAHair) {
+  const Scoring scoring({.nodes = 6, .memory = 2 * GiB}, {.gang_size = 1});
+  const Totals whole{.work = 1e12, .width = 26, .peak_width = 26};
+  Totals sliced{.work = 1.98e12, .slices = 2, .width = 26, .peak_width = 26};
+  EXPECT_LT(scoring.score(whole), scoring.score(sliced));
+  sliced.work = 1.8e12;
+  EXPECT_GT(scoring.score(whole), scoring.score(sliced));
+}
+
 TEST(Search, FindsWidth26ForTheShuffledStrip) {
   const Network network = shuffled(peps_norm(Lattice::kSquare, 12, 167));
   const PathCost cost = cost_of(network, best_path(network));

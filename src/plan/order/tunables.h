@@ -29,8 +29,10 @@ inline constexpr Seconds kAbsurdOverheadTime{3600};
 // No search makes up for this ratio of memory or of time, so it is given up after so long.
 inline constexpr double kHopelessRatio = 1e6;
 inline constexpr Seconds kHopelessBudget{4};
-// Any other refusal has had at least this long a search.
+// Any other refusal has had at least this long a search, unless the user set its budget. However
+// short that is, or however busy the machine, it has had so many searches with different seeds.
 inline constexpr Seconds kLeastBudgetToRefuse{6};
+inline constexpr std::size_t kLeastSearchesToRefuse = 4;
 
 // A rough plan that may not fit counts as this many times as slow, for each bit that is in doubt.
 inline constexpr double kGamblePenalty = 4;
@@ -137,6 +139,9 @@ inline constexpr double kTransientWidth = 4.5;
 inline constexpr double kLeastShare = 1 << 17;
 // Nodes held are lost to other jobs, so each doubling of the least gang counts as this much time.
 inline constexpr double kGangDoublingPenalty = 0.12;
+// Processors are lost to them too. A time is multiplied by this power of the share of them that it
+// keeps busy, so that slicing which doubles the work must save over 3% of the time.
+inline constexpr double kBusyNodesExponent = 0.05;
 // A job that needs nearly all the nodes pauses when one fails, which counts as this ratio of time.
 inline constexpr double kTightShare = 0.95;
 inline constexpr double kTightPenalty = 1.25;
