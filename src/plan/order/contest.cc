@@ -14,8 +14,10 @@ bool is_progress(const Score& score, const Score& before) {
   return Score{score.excess, score.seconds * kProgress} < before;
 }
 
+// log2 of its memory times its work. A large operand takes memory that the peak does not show.
 double burden(const Candidate& candidate) {
-  return candidate.totals.peak_width + std::log2(candidate.totals.work);
+  const Totals& totals = candidate.totals;
+  return totals.peak_width + totals.has_large_operand + std::log2(totals.work);
 }
 
 Candidate with_tree(Candidate entrant, const Tree& tree) {
