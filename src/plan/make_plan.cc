@@ -1,4 +1,7 @@
-// Planning from end to end: simplify, search, then lay out the finalists and keep the fastest.
+// Planning from end to end. The order search (order/search.h) proposes a few finalists, each an
+// order with a slicing. Each is laid out (layout/lay_out.h), which tells its real time and memory,
+// and the fastest is kept. If none fits, or memory has made the best much slower than it could be,
+// the search begins again with more effort, for as long as the budget lasts.
 #include <cmath>
 #include <optional>
 
@@ -65,7 +68,7 @@ void check_request(const Network& network, const ClusterProfile& profile,
   if (options.path) check_path(*options.path, network.inputs.size());
 }
 
-// All of the nodes, for their memory, but only some of the cores.
+// What a job can expect of a busy cluster: the memory of any nodes, but only a share of the cores.
 ClusterProfile share_of(ClusterProfile profile, double share) {
   if (share >= 1) return profile;
   const double cores = profile.cores > 0 ? profile.cores : profile.nodes * profile.threads;
@@ -178,7 +181,7 @@ class Planner {
            best.score.seconds > kDisappointment * expected;
   }
 
-  // Two plans are much memory, so only one exists at a time and the winner may be laid out twice.
+  // A small node has memory for only one plan at a time, so the winner may be laid out twice.
   void lay_out_finalists() {
     for (Candidate& finalist : found_.finalists) {
       if (best_ && !worth_trying(finalist)) continue;
@@ -209,7 +212,8 @@ class Planner {
 
   Plan best_plan() {
     if (best_ && !plan_) plan_ = lay_out_candidate(*best_).plan;
-    // Whoever ranks by flops gets a plan however long it would take.
+    // A user who ranks by flops, or sets no memory cap, gets a plan however long it would take to
+    // run.
     if (!plan_ && !scoring_.limits_time()) {
       plan_ = slice_until_it_fits(found_.finalists.back(), INFINITY);
     }
@@ -223,7 +227,8 @@ class Planner {
     return whole;
   }
 
-  // The others may end, and the job then grows as far as its program allows.
+  // The plan was shaped for a share of a busy cluster. But the other jobs may end, so its gang and
+  // its prediction are for the whole cluster.
   void size_for_whole_cluster(Plan& plan) const {
     const CostModel model(plan.program, cluster_);
     if (!options_.gang_size) {
@@ -254,8 +259,9 @@ class Planner {
     return plan;
   }
 
-  // Each attempt takes a layout, so when time is short the strides double. Gives up once slicing
-  // multiplies the work by over `most_overhead`, if the job is then long.
+  // Slices one bit more at a time until a layout fits. After the deadline it takes 2, 4, 8 bits at
+  // once, to need fewer layouts. Gives up once slicing multiplies the work by over `most_overhead`,
+  // unless the job would still be short.
   std::optional<Plan> slice_until_it_fits(Candidate& finalist, double most_overhead) {
     if (finalist.score.excess > 0 && !slice_as_asked(finalist, 1)) return std::nullopt;
     for (double bits = 1;; bits *= layout_deadline_.passed() ? 2 : 1) {
@@ -268,7 +274,8 @@ class Planner {
     }
   }
 
-  // The search did not see the tensors and indices that simplifying hid.
+  // Slices until the user's min_slices and max_width hold, and the tree is `narrowing` bits
+  // narrower. The search could not ensure the first two, since it saw only the simplified network.
   bool slice_as_asked(Candidate& finalist, double narrowing) {
     Tree tree(graph_, scoring_, finalist.path, finalist.slicing);
     slice_to_count(tree, options_.min_slices, random_);
@@ -303,7 +310,8 @@ class Planner {
         "{:.3g} flops in {} slices would take {:.3g} hours on {} nodes", prediction.flops,
         plan.slices, prediction.time / std::chrono::hours(1), profile_.nodes);
     if (is_oversliced(prediction.flops / prediction.unsliced_flops, prediction.time)) {
-      whole_plan_or_refusal("slicing is no help: " + cost);  // If that fits, the user chose these.
+      // Throws, unless the job fits unsliced. The user then asked for these slices, and gets them.
+      whole_plan_or_refusal("slicing is no help: " + cost);
     } else if (prediction.time > kAbsurdTime) {
       throw Refused("{}: it is too much work, since {}", what_failed("end within a year"), cost);
     }

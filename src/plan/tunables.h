@@ -45,7 +45,8 @@ inline constexpr Bytes kPieceRecordBytes = 128;
 inline constexpr std::uint64_t kRecordsPerSend = 2;
 // A multiply asks for at most so many operand blocks beyond those of its round, however small.
 inline constexpr std::uint64_t kMostBlocksAhead = 256;
-// A multiply's records of one result block, its product and its two needs are as much as so many.
+// For each block of its result, a multiply keeps records of the block, of its product and of the
+// two operand blocks that it needs. Together those take as much as so many records of a piece.
 inline constexpr std::uint64_t kRecordsPerProduct = 8;
 
 // What a run in single precision takes of one in doubles. Its arithmetic and its traffic are

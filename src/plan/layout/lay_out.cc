@@ -30,8 +30,8 @@ struct Candidate {
   double score = 0;
 };
 
-// Lower is better: the time of a program shaped for `gang_size`, charged for the nodes that it
-// holds.
+// Lower is better: the time of a program shaped for `gang_size`, with a penalty for the nodes that
+// it keeps from other jobs.
 //
 // Judges by two neighbouring gangs, since one size may divide the blocks evenly by luck. A
 // multiply sends far less on a gang that matches its grid, so there the best gang counts as much.

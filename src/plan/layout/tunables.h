@@ -35,7 +35,8 @@ inline constexpr double kWholeShareOfBlock = 0.25;
 inline constexpr double kSmallPieceElements = 512;
 // However small the pieces get, a block may be cut in so many: a second exchange would cost more.
 inline constexpr double kPiecesAlwaysAllowed = 16;
-// The pool has no large holes while it holds this share of a stem's widest tensor.
+// The pool counts as full while it holds this share of the widest tensor. It then has no large
+// holes, and no room for the three tensors of a multiply.
 inline constexpr double kFullShare = 0.5;
 // To fit those holes, a piece is cut only if it is over the first size, and not below the second:
 // smaller pieces would cost more to keep track of than to copy.
@@ -60,8 +61,9 @@ inline constexpr double kSpareShareOfMemory = 0.5;
 inline constexpr double kMostGroupBlocks = 1024;
 // zgemm falls off below about this inner extent.
 inline constexpr double kThinInnerExtent = 64;
-// Splitting the inner extent costs a pass and an exchange of the result, so it has to be this much
-// longer than the others: for the cuts that make the grid, and for the finer ones.
+// Splitting a multiply's inner extent costs a pass and an exchange of the result. So that extent
+// must be kSplitRatio times as long as the others while there are fewer blocks than members, and
+// kFineSplitRatio times after that.
 inline constexpr double kSplitRatio = 2, kFineSplitRatio = 16;
 
 // Bounds a run's tables, and the distance between places for a checkpoint.

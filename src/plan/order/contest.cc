@@ -134,8 +134,9 @@ void Contest::note(const Candidate& entrant, const Tree& tree) {
   }
 }
 
-// It follows the candidate that is likely to be run. Where the whole tree only just fits, or not at
-// all, the best that surely fits may be sliced into years.
+// The budget is a share of the time of the candidate that is likely to be run. That need not be the
+// best one that surely fits: if the unsliced tree is slightly too wide, that one may be sliced so
+// far that it would take years.
 void Contest::set_budget(const Scoring& scoring) {
   const Candidate& best = candidates_.front();
   const Seconds time(best.score.seconds);

@@ -1,4 +1,8 @@
 // The best candidates so far, shared by the search's threads.
+//
+// The search knows a tree's memory only roughly: a tensor that lives inside one phase is never
+// whole, and a multiply needs room besides its tensors. So it keeps *leaders*, which seem sure to
+// fit, and also *gambles*, which seem a little too wide but would be faster if they did fit.
 #pragma once
 
 #include <mutex>

@@ -25,7 +25,7 @@ class Budget {
   // job that would really be run.
   void set_default(Seconds amount, bool would_run);
 
-  // While it is, the search has only kHopelessBudget.
+  // While every tree is hopeless, the search has only kHopelessBudget.
   void set_hopeless(bool hopeless) { hopeless_ = hopeless; }
 
   double cluster_share() const { return options_.share; }

@@ -3,7 +3,7 @@
 // A row in the middle of a strip leaves no choice. The first few rows do: they are cheaper as two
 // narrow halves, which one matrix product then joins.
 //
-//      +--------+--------+        In a strip of 12 sites, each half of 4 rows has 6 + 4 open bonds.
+//      +--------+--------+        In a strip of 12 sites, each half of 4 rows has 6 + 4 bonds.
 //      |  left  | right  |        Joining them takes less than half the work of one more row, and
 //      +-||||||-+-||||||-+        the four rows need no exchange of the wide tensor.
 //        sweep from here on

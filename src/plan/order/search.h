@@ -1,9 +1,12 @@
 // The search for an order and a slicing together.
 //
-// It goes in rounds of growing effort. In each, every method makes a tree, which is annealed and
-// then sliced one index at a time for as long as that could pay; then a leading candidate is
-// annealed again with its slicing. With one thread and the default budget, the seed decides the
-// result. make_plan() searches again if nothing that it returns turns out to fit.
+// It goes in rounds of growing effort. In each, a sweep (sweep.h), recursive bisection (bisect.h)
+// and a greedy order (greedy.h) each make a tree. That is annealed, and then sliced one index at a
+// time for as long as slicing could pay. Every stage is a candidate, so the same loop decides
+// between slicing a job and distributing it. The round ends by annealing a leading candidate again.
+//
+// Candidates are ranked by an estimate (scoring.h). make_plan() lays out the best few, and searches
+// again if none of them fits. With one thread and the default budget, the seed decides the result.
 #pragma once
 
 #include <vector>

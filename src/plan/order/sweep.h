@@ -1,13 +1,27 @@
-// Sweeps, found from the graph alone: trees in which one large tensor absorbs small ones, with a
-// branch for each side arm, and which meet at the open indices.
+// Finds a sweep from the graph alone: a contraction tree in which one large tensor absorbs small
+// ones in turn, as a boundary moves along a lattice. The indices of the large tensor are the bonds
+// that cross the *front* between what is absorbed and what is not, and each further bond multiplies
+// the work. So the task is to keep the front short all the way, with no coordinates to go by.
 //
-// 1. Kets are merged with their bras, and the tensors are listed breadth first from a far end.
-//    That has the right direction, but a slanting front.
-// 2. The list is improved from a narrow cut near its middle (arranger.h), and made into a tree.
-// 3. The dearest steps of that tree are repaired, one after another (repair.h).
+// Here are two orders for the start of a strip that is four sites wide. After 10 steps the first
+// has a front of 7 bonds, and the second never has more than 5.
+//
+//      breadth first:   1  3  6 10 14 ...      straightened:   1  8  9 16 17 ...
+//                       2  5  9 13 17                          2  7 10 15 18
+//                       4  8 12 16 20                          3  6 11 14 19
+//                       7 11 15 19 23                          4  5 12 13 20
+//
+// 1. Kets are merged with their bras (twins.h), and the tensors are listed breadth first from a far
+//    end. That has the right direction, but its front is diagonal.
+// 2. A minimum cut near the middle of the list is a straight front. Beam searches carry it to both
+//    ends (arranger.h), and the list becomes a tree (arrangement.h). That tree has a branch for
+//    each side arm, and comes from both ends to meet at any open indices.
+// 3. Behind a hole or a neck a beam spreads as an arc, whose steps are then the dearest of the
+//    tree. The steps around the dearest are ordered anew, again and again (repair.h).
+// 4. The first and last rows are tried in other orders (ends.h).
 //
 // Nothing here knows of holes, necks or junctions. Each shows as a dear step, and is repaired as
-// one.
+// one. search.h then anneals the tree, which parts kets from bras again where that pays.
 #pragma once
 
 #include <optional>

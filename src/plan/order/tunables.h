@@ -12,7 +12,7 @@ namespace harrow::order {
 // Widths are sums of logarithms, so equal ones may differ by rounding.
 inline constexpr double kWidthTolerance = 1e-6;
 
-// A row that only seems cheaper by so little may run the wrong way for its neighbours.
+// Costs within this ratio count as equal, so that rounding alone never replaces an order.
 inline constexpr double kNearlyOne = 1 + 1e-9;
 
 // ---- What is hopeless
@@ -37,7 +37,7 @@ inline constexpr std::size_t kLeastSearchesToRefuse = 4;
 // A rough plan that may not fit counts as this many times as slow, for each bit that is in doubt.
 inline constexpr double kGamblePenalty = 4;
 
-// ---- Starts
+// ---- First trees, and sweeps
 
 // Simplifying takes only steps that are too cheap to matter: log2 of their multiply-adds.
 inline constexpr double kNegligibleStep = 12;
@@ -51,14 +51,14 @@ inline constexpr std::size_t kDetourTensors = 128;
 inline constexpr double kMostShortcutShare = 0.2;
 // In a drawing, such a bond pulls its ends together only so much as any other.
 inline constexpr double kShortcutConductance = 0.02;
-// On a square of n sites the two slowest modes decay by 2.5 / n in a step, and the next by twice
-// that. A drawing damps those that decay by over the first figure / n, in the second times sqrt(n)
-// steps, which also leaves the third mode at a fiftieth of the first two.
+// A drawing of n tensors diffuses for kDiffusionSteps * sqrt(n) steps, and damps the modes that
+// decay by over kSlowModeGap / n in a step. On a square, the two slowest decay by 2.5 / n and the
+// third by twice that, which leaves it at a fiftieth of their size.
 inline constexpr double kSlowModeGap = 20, kDiffusionSteps = 10;
 // A search of a whole sweep starts from the narrowest cut in a window with this share of it.
 inline constexpr double kCutWindowShare = 0.35;
-// A hill ends at a cut that no narrower one follows for a while: for 2 to a random power between
-// these figures of steps. That is from a part of a row to a square room of a wide lattice.
+// log2 of a hill's look-ahead (hill.h), in steps, is drawn between these. The hills then range from
+// a part of one row to a square patch of a wide lattice.
 inline constexpr double kLeastLookAhead = 3, kMostLookAhead = 8.5;
 // This share of the repairs starts from a drawing, and the others from the tree's own order.
 inline constexpr double kDrawnShare = 0.65;
@@ -66,18 +66,22 @@ inline constexpr double kDrawnShare = 0.65;
 inline constexpr std::size_t kDirections = 8;
 // So many places are tried for going back from a beam's order to the old one.
 inline constexpr std::size_t kHandovers = 8;
-// A repair has failed unless it lowers the sweep's cost by this ratio. The first round ends after
-// so many failures in a row, or so much effort for each tensor, and later ones in proportion.
+// A repair has failed unless it lowers the sweep's cost by this ratio.
 inline constexpr double kRepairGain = 1.01;
+// The first round's repairs end after so many failures in a row, or so much effort for each tensor.
 inline constexpr std::size_t kFirstFailures = 6;
-// They grow only to this multiple, so that a long search goes mostly to annealing.
-inline constexpr std::size_t kLargestRepairScale = 16;
-// A failure counts less, by up to this share, on a small hill that has most of the cost.
-inline constexpr double kCliffForgiveness = 0.85;
 inline constexpr Seconds kFirstRepairTimePerTensor{200e-6};
-// A network of fewer tensors gets less, by the square: annealing can rearrange all of it.
+// Later rounds get multiples of both, but only up to this one, so that a long search goes mostly to
+// annealing.
+inline constexpr std::size_t kLargestRepairScale = 16;
+// A failure counts less, by up to this share, on a small hill that has most of the cost: that is
+// a sign of a front gone wrong, and is worth more attempts.
+inline constexpr double kCliffForgiveness = 0.85;
+// Annealing can rearrange all of a network with fewer tensors than this. Its effort for repairs is
+// therefore cut, by the square of its size over this one.
 inline constexpr double kLargeNetwork = 1500;
-// The widest steps are then narrowed, as far as they have less than this share of the work.
+// A few wide steps decide how many nodes a job needs. Repairs try to narrow the widest, as many as
+// together have less than this share of the work.
 inline constexpr double kRareWork = 0.1;
 // An end of a sweep begins after its last step with this share of a typical step's work. So many
 // hills are tried there, with a look-ahead of up to 2 to this power; each is bisected so many
@@ -97,7 +101,8 @@ inline constexpr std::size_t kBandTensorsPerLeg = 16;
 // In a sweep each bit that would not fit the cluster counts as so many doublings of a step's work,
 // so that one step too wide outweighs the rows of work that it might save.
 inline constexpr double kSweepExcessPenalty = 6;
-// An operand counts as up to one bit more, as its own width goes from the first to the second.
+// A step with a large operand cannot work in place, and counts as up to one bit wider. That rises
+// evenly as the operand's width goes from kLightOperand to kHeavyOperand.
 inline constexpr double kLightOperand = 10, kHeavyOperand = 16;
 // A beam ranks its states by work so far plus this many multiply-adds for each boundary element.
 inline constexpr double kBeamHorizon = 256;
@@ -117,8 +122,9 @@ inline constexpr double kLeastSideShare = 0.05;
 inline constexpr double kFusedElement = 1.5;
 inline constexpr double kPassElement = 15;
 inline constexpr double kPanelElement = 27;
-// Bits that a stem sums in one pass over memory, and for each time that it sends all of its tensor.
-// Far more than a tile or a block holds, since steps often sum what the ones before them added.
+// A run of steps passes over memory once for every kSummedPerPass bits of indices that it sums, and
+// sends its whole tensor once for every kSummedPerExchange. Both are far more than a tile or a
+// block holds, since steps often sum what the ones before them added.
 inline constexpr double kSummedPerPass = 60;
 inline constexpr double kSummedPerExchange = 100;
 // Elements of the largest operand that still fuses, and of the largest tensor that stays in cache.
@@ -201,13 +207,14 @@ inline constexpr Seconds kCompactBudget{0.5};
 inline constexpr Seconds kBusyClusterBudget{2};
 // A smaller gain than this ratio is not progress.
 inline constexpr double kProgress = 1.03;
-// The search has converged when it has spent this many times the effort that its last progress
-// took: on a long network, otherwise, and when the user has set the budget.
+// If the search last made progress after an effort of E, it has converged at patience * E. The
+// three figures are for a long network, for a compact one, and for a budget that the user set.
 inline constexpr double kLongPatience = 3;
 inline constexpr double kPatience = 16;
 inline constexpr double kGivenBudgetPatience = 256;
-// A gain that comes late still pays if the job is long. So it has not converged before this share
-// of the run time, on a long network and otherwise, unless it has waited so many times that effort.
+// A late gain still pays if the job runs for hours. So the search goes on for at least a share of
+// the run time, one for long networks and one for compact ones, but no longer than kMostPatience *
+// E.
 inline constexpr double kLongLeastShare = 0.01;
 inline constexpr double kLeastShareOfRun = 0.02;
 inline constexpr double kMostPatience = 1024;
@@ -215,9 +222,9 @@ inline constexpr double kMostPatience = 1024;
 // search begins again, up to so many times, each with twice the effort.
 inline constexpr double kDisappointment = 1.3;
 inline constexpr std::size_t kMostSearches = 12;
-// The same goes for a layout that is slower than its estimate by over this ratio.
+// A layout that is slower than its estimate by over this ratio also leads to another search.
 inline constexpr double kWorstEstimate = 3;
-// If there is a plan, it is kept after so many of those have not bettered it.
+// A plan that so many further searches in a row have not bettered is kept.
 inline constexpr std::size_t kFutileSearches = 3;
 // The user's own path has few good slicings, and so many attempts find one.
 inline constexpr std::size_t kSlicingAttempts = 16;
@@ -230,12 +237,12 @@ inline constexpr std::size_t kFinalists = 3;
 inline constexpr double kFinalistRatio = 1.6;
 inline constexpr double kDistinctWidth = 0.5;
 inline constexpr double kLargeOperand = 1 << 16;
-// So many are kept of those that may or may not fit, if their peaks differ by so many bits.
+// So many gambles (contest.h) are kept, if their peaks differ by so many bits.
 inline constexpr std::size_t kGambles = 4;
 inline constexpr double kDistinctPeak = 0.02;
-// What laying out one takes. The others get their turn only if the budget has room for it.
+// What one layout takes. Finalists after the first are laid out only if the budget is larger.
 inline constexpr Seconds kLayoutTimePerTensor{20e-6};
-// And what it takes when every size of block has to be tried, because none fits.
+// What a layout takes when every size of block has to be tried, because none fits.
 inline constexpr Seconds kFailedLayoutTimePerTensor{100e-6};
 // What one search thread holds for each tensor: a tree, or a beam.
 inline constexpr Bytes kThreadBytesPerTensor = 1 * KiB;
