@@ -41,7 +41,7 @@ class Searcher {
     if (contest_.leaders().empty()) try_start(Start::kBisection, kFirstPasses);
     // The first sweeps of one compact network differ a thousandfold in cost, and are quickly made.
     for (std::size_t more = 0; more < kMoreCompactSweeps && is_small_and_compact(); ++more) {
-      sweeps_.erase(Start::kSweep);
+      forget_sweep();
       try_start(Start::kSweep, kFirstPasses);
     }
   }
@@ -52,6 +52,9 @@ class Searcher {
     for (Seconds last_round{}; !done();) {
       if (last_round < kLongestRoundShare * budget_.amount()) passes *= 2;
       const Seconds before = effort_.spent();
+      // If a few steps have most of a large network's work, that is most often a front gone wrong,
+      // which the repairs have failed to mend. Another sweep has other mistakes.
+      if (is_large() && is_compact()) forget_sweep();
       for (Start start : {Start::kSweep, Start::kCutOpenSweep, Start::kBisection, Start::kGreedy}) {
         if (!effort_.exhausted()) try_start(start, passes / (trails(start) ? kTrailingDivisor : 1));
       }
@@ -82,10 +85,18 @@ class Searcher {
  private:
   bool done() const { return effort_.exhausted() || contest_.converged(effort_.spent()); }
 
-  bool is_small_and_compact() const {
-    if (problem_.graph.size() >= kLargeNetwork) return false;
+  // Whether a few steps have most of the best tree's work.
+  bool is_compact() const {
     const std::vector<Candidate> leaders = contest_.leaders();
     return !leaders.empty() && !leaders.front().totals.is_long();
+  }
+
+  bool is_large() const { return problem_.graph.size() >= kLargeNetwork; }
+  bool is_small_and_compact() const { return !is_large() && is_compact(); }
+
+  void forget_sweep() {
+    sweeps_.erase(Start::kSweep);
+    least_seconds_.erase(Start::kSweep);
   }
 
   bool trails(Start start) const {
