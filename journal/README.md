@@ -14,7 +14,8 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | **[Order search](order-search.md)** | Make trees by sweeps, by bisection and greedily; anneal and slice each; keep the one predicted to be fastest. |
 | **[Layouts](layouts.md)** | Reorder steps that commute, and place the exchanges by a shortest path. Cheap exchanges beat few. |
 | [No cliffs](planner-cliffs.md) | Sweeps are repaired where they are dearest, and meet at the open indices. A refusal comes only after the whole budget. |
-| [Cheaper plans](cheaper-plans.md) | Sweeps turn at the end of a row. Light cones and separate ends were built, and removed. |
+| [Cheaper plans](cheaper-plans.md) | Sweeps turn at the end of a row. Light cones were built, and removed. |
+| [The ends of a sweep](sweep-ends.md) | The first and last rows are two halves and a matrix product, which no longer costs nodes. A tensor that lives inside a phase is not charged for traffic. |
 | [Splitting gates](splitting.md) | Split small tensors of low rank, where that is no more than a rounding and saves flops. |
 | [Real norms](real-norms.md) | Rewrite a ket and its conjugate as a real network: with merged sites for small bonds, and two real halves as one complex tensor for large ones. |
 | [The memory bound](memory-bound.md) | Report two bounds: for the plan's own gang, and for the smallest. |

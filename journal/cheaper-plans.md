@@ -53,7 +53,7 @@ against 136, 146 and 144, and `deep` 8.3 against 9.2. But run side by side on th
 **Ends as two halves** (7a544b55, removed in 0bb95125). The first four or five rows are cheaper as two narrow halves and one fat step:
 by hand, `lattice-00` came to 9.8 TFlop and 99 GiB. Bisecting just the ends of the winning tree found that, but a fat step needs
 memory. `lattice-00` took smaller blocks and gained 4% of its predicted time. Five others gained 1 to 2% for 16 to 57% more nodes, and
-were not chosen. Planning the lattices took 3 s more, for 12 s saved.
+were not chosen. Planning the lattices took 3 s more, for 12 s saved. ([A later attempt](sweep-ends.md) found why it needed the memory, and was kept.)
 
 **Pieces of 4 KiB**, to spare `lattice-00` its second hop. On a strip of 13 × 14 they took 134 and 121 CPU s against 127 and 111.
 

@@ -39,7 +39,7 @@ Printing the width along each sweep showed three causes.
 | and drawings, and long bonds left out | 518 | 6 | 3 |
 | repairs of the tree (a00fcb4), and searching again before refusing | 518 | 2 | 5 |
 
-In the last three rows nearly all the misses are on clusters with no node to spare, where the first bit too wide is a refusal.
+In the last three rows, nearly all the misses are on clusters with no node to spare, where the first bit too wide is a refusal.
 
 **Minimum cuts alone were not enough.** In a room between two necks every minimum cut slides into a neck, and the cut that is needed, straight across the room, is a saddle.
 
@@ -55,7 +55,8 @@ Drawing in 20%, 50% and 80% of the repairs gave 81, 41 and 40 of 1,162. What hel
 
 **Repairs took the budget of compact circuits,** where annealing is what pays: the night's eight were predicted 20% slower. A network of under 1,500 tensors now gets far less repair, and the repairs of a long search stop growing. Before that they also took `sycamore-m10` from 9.80 to 9.83.
 
-**Repairs made the ends of plain strips into two halves,** which saves 1% and needs more nodes, as [we had found before](cheaper-plans.md). Now no repair may need more memory than the tree already does.
+**Repairs made the ends of plain strips into two halves,** which saves 1% and needed more nodes, as [we had found before](cheaper-plans.md). Now no repair may need more memory than the tree already does.
+The ends have [a search of their own](sweep-ends.md).
 
 ## Rings
 
@@ -64,6 +65,8 @@ A sweep of a torus has two fronts. By hand one stays still, and slicing its indi
 without all but the widest (`seam.h`).
 
 ## Open indices
+
+[The planner's page](../docs/planner.md#against-sweeps-by-hand) has the costs. Two neighbours in the middle of a 12 × 167 strip were contracted on 32 nodes of 128 MiB: right to 8e-14, with at most 112 MiB on a node.
 
 Three things besides the order were needed.
 
@@ -85,8 +88,30 @@ Annealing enlarges operands, which every member holds whole, and so could turn a
 - The search used to stop when it had seen no gain for a while, however long the job. It now goes on for 1% of a long network's run time and 2% of a compact one's, unless it has waited 1,024 times as long as its last gain took. A job that
   a real cluster would run may have 5 minutes. We reasoned these shares and did not measure them on jobs of hours.
 
+## What new seeds found
+
+Each run of 520 networks on a new seed was checked for the causes of its misses.
+
+| first seed | refused | over 1.5 times | of those misses, on 64 nodes | what was then mended |
+|---|---|---|---|---|
+| 90000 | 1 | 2 | 1 | Layouts that could not fit tried every size of window: 5 s of planning for a job of 2.5. They now try the thinnest first. |
+| 91000 | 3 | 2 | 0 | A plan that was sliced 2,600-fold after the search was accepted, since its tree counted as compact. It now leads to another search. |
+| 92000 | 0 | 2 | 1 | One first sweep was 8 bits too wide for most of a fork, where other seeds had none such. Repairs never mended it, so a large network whose work is in a few steps now gets a new sweep in each round. |
+| 94000 | 0 | 0 | 0 | The worst was 1.28 times its sweep, and the median 0.65. |
+
+With all those changes, three of the ten earlier misses remain (seeds 91061, 91166 and 92510), on 3 to 8 nodes. We traced the misses named in the table to their causes; the
+others that went away may have done so by luck.
+
+Two more faults showed in the tests.
+
+- **A strip within 0.1 MiB of its nodes' cap was refused on 39 seeds of 48.** Annealing had made its operands slightly larger, and the plain sweep was kept only if the estimate doubted the fit. It is now always a finalist where memory is
+  short, and every refusal has had four searches, whatever its budget. All 48 fit.
+- **A job on gangs of one was cut into two slices, for twice the work,** since two nodes were then a hair faster than one. Nothing had charged for the processors. Doubling them must now save over 3% of the time. We saw this in a test on a cluster,
+  and could not make it happen again, so the cause is reasoned.
+
 ## Open
 
-- On a cluster that the sweep by hand fits with no node to spare, the planner can miss by a megabyte, since it cannot see what a layout will need. It then refuses, or slices.
+- On a cluster that the sweep by hand fits with no node to spare, the planner can miss by a few megabytes, and then refuses or slices. The search takes a tree's widest tensor for its memory, but a layout holds only the tensors between its phases.
+  A 3D bar that the hand fits in that way has the same widest tensor as one that does not fit. An estimate of the width between phases would be the cure.
 - A plan's flops count an invariant step once even if memory makes the layout repeat it. Its bytes and its time are right.
 - If even the first sweep is over 2^120 wide it is not repaired, so the refusal of a 40 × 40 norm does not give the 2^82 of a row sweep.
