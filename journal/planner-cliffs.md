@@ -96,7 +96,7 @@ Each run of 520 networks on a new seed was checked for the causes of its misses.
 |---|---|---|---|---|
 | 90000 | 1 | 2 | 1 | Layouts that could not fit tried every size of window: 5 s of planning for a job of 2.5. They now try the thinnest first. |
 | 91000 | 3 | 2 | 0 | A plan that was sliced 2,600-fold after the search was accepted, since its tree counted as compact. It now leads to another search. |
-| 92000 | 0 | 2 | 1 | One first sweep was 8 bits too wide for most of a fork, where other seeds had none such. Repairs never mended it, so a large network whose work is in a few steps now gets a new sweep in each round. |
+| 92000 | 0 | 2 | 1 | One first sweep was 8 bits too wide for most of a fork, where other seeds had none such. It trailed, and so got no more effort. Such a sweep of a large network is now replaced. (Replacing it in every round lost the repairs that short rooms between necks need.) |
 | 94000 | 0 | 0 | 0 | The worst was 1.28 times its sweep, and the median 0.65. |
 
 With all those changes, three of the ten earlier misses remain (seeds 91061, 91166 and 92510), on 3 to 8 nodes. We traced the misses named in the table to their causes; the

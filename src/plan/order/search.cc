@@ -52,9 +52,9 @@ class Searcher {
     for (Seconds last_round{}; !done();) {
       if (last_round < kLongestRoundShare * budget_.amount()) passes *= 2;
       const Seconds before = effort_.spent();
-      // If a few steps have most of a large network's work, that is most often a front gone wrong,
-      // which the repairs have failed to mend. Another sweep has other mistakes.
-      if (is_large() && is_compact()) forget_sweep();
+      // A sweep of a large network that trails has usually gone wrong somewhere, and would now get
+      // too little effort to be repaired. A new one is cheap, and has other mistakes.
+      if (is_large() && is_compact() && trails(Start::kSweep)) forget_sweep();
       for (Start start : {Start::kSweep, Start::kCutOpenSweep, Start::kBisection, Start::kGreedy}) {
         if (!effort_.exhausted()) try_start(start, passes / (trails(start) ? kTrailingDivisor : 1));
       }
