@@ -97,9 +97,10 @@ Each run of 520 networks on a new seed was checked for the causes of its misses.
 | 90000 | 1 | 2 | 1 | Layouts that could not fit tried every size of window: 5 s of planning for a job of 2.5. They now try the thinnest first. |
 | 91000 | 3 | 2 | 0 | A plan that was sliced 2,600-fold after the search was accepted, since its tree counted as compact. It now leads to another search. |
 | 92000 | 0 | 2 | 1 | One first sweep was 8 bits too wide for most of a fork, where other seeds had none such. It trailed, and so got no more effort. Such a sweep of a large network is now replaced. (Replacing it in every round lost the repairs that short rooms between necks need.) |
-| 94000 | 0 | 0 | 0 | The worst was 1.28 times its sweep, and the median 0.65. |
+| 94000 | 0 | 0 | 0 | This run had the sweep replaced in every round. |
+| 95000 | 0 | 2 | 2 | Nothing. The first sweep of a job of 1 s went wrong, and a tenth of the job's time allows no other. They cost 2.1 times the sweep's time, and 6.2 times its flops. |
 
-With all those changes, three of the ten earlier misses remain (seeds 91061, 91166 and 92510), on 3 to 8 nodes. We traced the misses named in the table to their causes; the
+With all those changes, three of the first ten misses remain (seeds 91061, 91166 and 92510), on 3 to 8 nodes. We traced the misses named in the table to their causes; the
 others that went away may have done so by luck.
 
 Two more faults showed in the tests.
