@@ -84,6 +84,12 @@ inline constexpr std::uint64_t kProductDepth = 192, kProductPanelBytes = 576 * 1
 inline constexpr std::uint64_t kLeastTermsForThree = 48;
 inline constexpr double kLeastMixing = 0.125;
 
+// A pass takes three only for a step of at least these sizes. Preparing an element of the operand
+// must be repaid by the rows, and finding a row's differences by the columns. The most terms keep
+// those differences to 16 KiB of the stack.
+inline constexpr std::uint64_t kLeastRowsForThree = 64, kLeastColumnsForThree = 4;
+inline constexpr std::uint64_t kLeastRowTermsForThree = 6, kMostRowTermsForThree = 128;
+
 // The cost model, in multiply-adds of complex doubles at zgemm's speed. Fitted to tensor_run_perf
 // and to the phases of real plans, with AVX-512.
 inline constexpr double kCostOfRowTerm = 2;    // A row times a real number; a complex one is two.

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "tensor/noise.h"
+#include "tensor/simd/three.h"
 
 namespace harrow {
 namespace {
@@ -110,6 +111,7 @@ class PanelPass::Panel {
     constexpr RowOffset kOneBatch[] = {0};
     simd_.multiply({.input = packed_rows_,
                     .matrix = packed_columns_,
+                    .shared = shared_,
                     .output = sums_,
                     .inner = inner_,
                     .batch_rows = kOneBatch,
@@ -137,6 +139,9 @@ class PanelPass::Panel {
     const MatrixPlaces places{.columns = std::span(factor_columns_).first(columns_),
                               .terms = std::span(column_terms_).first(inner_)};
     simd_.pack(factor, places, packed_columns_, weights_.data());
+    if (pass_.seed_for_three_) {
+      shared_ = simd_.prepare_three(packed_columns_, columns_, inner_, *pass_.seed_for_three_);
+    }
     if (first_row_ > 0) return;
     for (std::uint64_t k = 0; k < inner_; ++k) tally_.column_factor += weights_[k];
   }
@@ -161,6 +166,7 @@ class PanelPass::Panel {
   std::uint64_t first_row_, first_column_, rows_, columns_, groups_, inner_ = 0;
   Row *sums_, *packed_rows_;
   std::byte* packed_columns_;
+  const std::byte* shared_ = nullptr;  // As in RowProduct.
   RowLocations factor_lanes_, output_lanes_;
   std::array<Location, kPanelColumns> factor_columns_;
   std::array<RowPlace, kPanelColumns> output_columns_;
@@ -187,7 +193,7 @@ ProductShape PanelPass::panel_of(const ProductShape& shape, unsigned threads) {
 
 std::uint64_t PanelPass::scratch_rows(const ProductShape& panel) {
   return panel.rows * panel.columns + std::min(panel.rows, kChunkGroups) * panel.inner +
-         divide_up(panel.columns * panel.inner, lanes_of(panel.element));
+         divide_up(room_for_matrix(panel.element, panel.columns * panel.inner), sizeof(Row));
 }
 
 PanelPass::PanelPass(const PassPlan& plan, const Layout& input, const Layout& output)
@@ -210,6 +216,9 @@ PanelPass::PanelPass(const PassPlan& plan, const Layout& input, const Layout& ou
             plan.first_shape.element};
   panel_ = plan.panel;
   panel_.rows *= lanes_of(whole_.element);
+  ProductShape by_panels = whole_;
+  by_panels.inner = panel_.inner;
+  if (three_would_pay(by_panels)) seed_for_three_ = rounding_seed(step.operand);
 }
 
 Magnitude PanelPass::execute(const PassData& data, Workers& workers) const {

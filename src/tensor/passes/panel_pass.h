@@ -5,6 +5,8 @@
 // the *columns*.
 #pragma once
 
+#include <optional>
+
 #include <array>
 
 #include "tensor/matrix_product.h"
@@ -34,6 +36,7 @@ class PanelPass : public Pass {
   Loops batch_, rows_, inner_, columns_;
   ProductShape whole_, panel_;
   bool operand_has_rows_;
+  std::optional<std::uint64_t> seed_for_three_;  // If three multiplications would pay.
   std::uint64_t thread_rows_;
   unsigned threads_;
 };

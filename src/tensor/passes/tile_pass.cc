@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "tensor/noise.h"
+#include "tensor/simd/three.h"
 
 namespace harrow {
 namespace {
@@ -40,9 +41,13 @@ double pack(ElementType type, const TileStep& step, const Part& operand, PackedO
     packed.squares += squares;
     most_squares = std::max(most_squares, squares);
   }
-  packed.underflowed = watch.underflowed();
   packed.type = drop_zero_parts(type, packed.elements, matrices * matrix_bytes / size_of(type));
   packed.multiply = simd(packed.type).multiply;
+  if (step.seed_for_three && !is_real(packed.type)) {
+    packed.shared = kernels.prepare_three(packed.elements, matrices * step.column_offsets.size(),
+                                          step.inner, *step.seed_for_three);
+  }
+  packed.underflowed = watch.underflowed();
   return most_squares;
 }
 
@@ -62,7 +67,7 @@ PackedOperands pack_all(const std::vector<TileStep>& steps, const PassData& data
         operands.emplace_back(PackedOperand{.magnitude = with_exponent(level, level.exp2 + shift),
                                             .elements = free + terms * sizeof(double),
                                             .weights = reinterpret_cast<double*>(free)});
-    free = packed.elements + round_up(terms * columns * size_of(data.element), sizeof(double));
+    free = packed.elements + round_up(room_for_matrix(data.element, terms * columns), sizeof(double));
 
     const double most_squares = pack(data.element, steps[i], data.operands[i], packed);
     if (i + 1 == steps.size() || packed.squares == 0) continue;
@@ -106,7 +111,7 @@ Magnitude after_tile_step(const Magnitude& input, const ProductShape& shape,
 std::uint64_t TilePass::scratch_rows(const PassPlan& plan, std::uint64_t operand_elements) {
   // An element of an operand has at most one weight, and is aligned for it.
   const Bytes element =
-      sizeof(double) + round_up(size_of(plan.first_shape.element), sizeof(double));
+      sizeof(double) + round_up(room_for_matrix(plan.first_shape.element, 1), sizeof(double));
   return TileWorker::scratch_rows(plan.tile_rows) * plan.threads +
          divide_up(operand_elements * element, sizeof(Row));
 }

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "tensor/passes/arrangement.h"
+#include "tensor/simd/three.h"
 
 namespace harrow {
 namespace {
@@ -173,6 +174,12 @@ TileTables::TileTables(const PassPlan& plan, const Layout& input, const Layout& 
       const StepModes modes(without(cutter.tile(i), across), without(step.operand, across),
                             step.summed);
       steps[i] = tables_of(step, modes, across, next);
+      const ProductShape shape{
+          .rows = volume(outer) * volume(without(across, step.operand)) * volume(modes.rest),
+          .inner = steps[i].inner,
+          .columns = steps[i].column_rows.size(),
+          .element = type};
+      if (three_would_pay(shape)) steps[i].seed_for_three = rounding_seed(step.operand);
       next = Layout::dense(order_before(modes));
     }
     if (s == 0) input_chunks = chunks_of(across, next, input, type);

@@ -13,6 +13,7 @@
 // them in sequence. It writes each row where the next step wants it.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "tensor/passes/pass.h"
@@ -41,6 +42,7 @@ struct TileStep {
   std::vector<RowOffset> batch_rows, group_rows, column_rows;
   // The operand has a matrix for each choice of its batch modes. Each chunk's start at this one.
   std::vector<std::uint16_t> first_matrices;
+  std::optional<std::uint64_t> seed_for_three;  // If three multiplications would pay.
   // Where the operand's elements are.
   Loops matrices;
   std::vector<Location> column_offsets, inner_offsets;

@@ -141,6 +141,7 @@ void TileWorker::apply_step(std::size_t index, std::size_t chunk, Row* input, Ro
   const Bytes matrix = first_term * step.column_rows.size() * size_of(operand.type);
   operand.multiply({.input = input,
                     .matrix = operand.elements + matrix,
+                    .shared = operand.shared ? operand.shared + matrix / 2 : nullptr,
                     .output = output,
                     .inner = step.inner,
                     .batch_rows = step.batch_rows,

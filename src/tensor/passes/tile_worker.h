@@ -15,6 +15,7 @@ struct PackedOperand {
   // number does the same to both parts of an element, so the real kernel serves, in half the time.
   ElementType type = ElementType::kComplex128;
   std::byte* elements = nullptr;
+  const std::byte* shared = nullptr;              // As in RowProduct.
   void (*multiply)(const RowProduct&) = nullptr;  // The kernel for that type.
   double* weights = nullptr;  // For each matrix and term, the squares of its columns.
   double squares = 0;

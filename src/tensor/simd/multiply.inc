@@ -1,13 +1,4 @@
-// Part of simd.cc: rows times a small matrix, a *block* of groups and columns at a time.
-//
-// A block's sums stay in the registers: 24 of the 32 with AVX-512, and 12 of the 16 with AVX2.
-//
-// Complex numbers stay interleaved. To multiply (a, b) by c + di, a block first sums all its
-// (ad, bd), exchanges the two parts once, and goes on to add (ac, bc) to (-bd, ad). So it is the
-// real loop twice, with one shuffle between.
-
-constexpr std::size_t kBlockGroups = 4 / kRowVectors;
-constexpr std::size_t kBlockColumns = kRowVectors == 1 ? 6 : 3;
+// Part of simd.cc: rows times a small matrix, a block at a time.
 
 // Spreads the requests for some cache lines over a product's blocks. All at once they would stall
 // the core.
@@ -36,126 +27,91 @@ class Requests {
   std::ptrdiff_t per_block_;
 };
 
-// What a term does with the sum so far.
-enum class Sum { kStarted, kContinued, kTurned };
-
-template <class T, std::size_t kGroups, std::size_t kColumns>
-class Block {
- public:
-  HWY_INLINE Block(const Row* rows, const T* factors, std::size_t inner) {
-    const Real* real_parts = reinterpret_cast<const Real*>(factors);
-    if constexpr (kParts == 1) {
-      add_terms<Sum::kStarted>(rows, real_parts, inner);
-    } else {
-      add_terms<Sum::kStarted>(rows, real_parts + 1, inner);
-      add_terms<Sum::kTurned>(rows, real_parts, inner);
-    }
-  }
-
-  template <bool kAdds>
-  HWY_INLINE void write(std::byte* output, const RowOffset* groups, const RowOffset* columns) const {
-#pragma GCC unroll 4
-    for (std::size_t g = 0; g < kGroups; ++g) {
-      std::byte* const group = output + groups[g];
-#pragma GCC unroll 12
-      for (std::size_t i = 0; i < kColumns * kRowVectors; ++i) {
-        const V sum = sums_[i / kRowVectors][g * kRowVectors + i % kRowVectors];
-        std::byte* const target = group + columns[i / kRowVectors] + offset_in_row(i);
-        store(kAdds ? load<V>(target) + sum : sum, target);
-      }
-    }
-  }
-
- private:
-  using Real = RealOf<T>;
-  using V = Vector<Real>;
-  static constexpr std::size_t kParts = sizeof(T) / sizeof(Real);
-  static constexpr std::size_t kVectors = kGroups * kRowVectors;
-
-  static constexpr std::size_t offset_in_row(std::size_t v) { return v % kRowVectors * sizeof(V); }
-
-  template <Sum kFirst>
-  HWY_INLINE void add_terms(const Row* rows, const Real* factors, std::size_t inner) {
-    add_term<kFirst>(rows, factors, inner);
-#pragma GCC unroll 1
-    for (std::size_t k = 1; k < inner; ++k) {
-      add_term<Sum::kContinued>(rows + k, factors + k * kParts, inner);
-    }
-  }
-
-  // With 16 registers there is room for the factors and one value at a time.
-  template <Sum kSum>
-  HWY_INLINE void add_term(const Row* rows, const Real* factors, std::size_t inner) {
-    constexpr bool kByValue = kRowVectors > 1;
-#pragma GCC unroll 24
-    for (std::size_t i = 0; i < kColumns * kVectors; ++i) {
-      const std::size_t v = kByValue ? i / kColumns : i % kVectors;
-      const std::size_t c = kByValue ? i % kColumns : i / kVectors;
-      const V value = load<V>(rows[v / kRowVectors * inner].bytes + offset_in_row(v));
-      const V factor = broadcast(factors[c * inner * kParts]);
-      V& sum = sums_[c][v];
-      if (kSum == Sum::kStarted) sum = value * factor;
-      if (kSum == Sum::kContinued) sum = multiply_add(value, factor, sum);
-      if (kSum == Sum::kTurned) sum = multiply_alternate(value, factor, swap_parts(sum));
-    }
-  }
-
-  V sums_[kColumns][kVectors];
-};
-
-// The blocks of some groups and of kColumns columns.
-template <class T>
-struct Strip {
-  const Row* rows;
-  const T* factors;
-  std::size_t inner;
-  std::byte* output;
-  const RowOffset *groups, *groups_end, *columns;
-  Requests &reads, &writes;
-};
-
-// Kept out of line, so that nothing else competes for the registers.
-template <class T, bool kAdds, std::size_t kGroups, std::size_t kColumns>
-HWY_NOINLINE void multiply_strip(const Strip<T>& strip) {
-  const std::size_t inner = strip.inner;
-  const Row* rows = strip.rows;
-  const RowOffset* groups = strip.groups;
-  do {
-    strip.reads.make_some();
-    strip.writes.make_some();
-    const Block<T, kGroups, kColumns> block(rows, strip.factors, inner);
-    RowOffset columns[kColumns];
-#pragma GCC unroll 6
-    for (std::size_t c = 0; c < kColumns; ++c) columns[c] = strip.columns[c];
-    block.template write<kAdds>(strip.output, groups, columns);
-    rows += kGroups * inner;
-  } while ((groups += kGroups) != strip.groups_end);
-}
-
-// One function for each size of block.
-template <class T, bool kAdds, std::size_t... kShapes>
-constexpr auto list_block_functions(std::index_sequence<kShapes...>) {
-  return std::array{
-      &multiply_strip<T, kAdds, kShapes / kBlockColumns + 1, kShapes % kBlockColumns + 1>...};
-}
-
 // Cuts groups or columns into the fewest blocks of at most kMost, as even as can be: 16 columns
 // are 6, 5 and 5.
 template <std::size_t kMost>
 struct EvenBlocks {
   explicit EvenBlocks(std::uint32_t total)
-      : count(divide_up(total, kMost)), least(total / count), in_larger(total % count * (least + 1)) {}
+      : count(divide_up(total, kMost)),
+        larger(divide_up(total, count)),
+        in_larger((total - count * (larger - 1)) * larger) {}
 
-  std::size_t size_at(std::size_t first) const { return least + (first < in_larger); }
-
-  std::uint32_t count, least, in_larger;
+  std::uint32_t count, larger, in_larger;
 };
 
+// Some blocks of groups, each times all the columns.
 template <class T>
-void multiply(const RowProduct& product) {
+struct Strip {
+  const Row* rows;
+  const T* factors;
+  const RealOf<T>* shared;
+  std::size_t inner;
+  std::byte* output;
+  const RowOffset *groups, *groups_end;
+  const RowOffset *columns, *narrower_columns, *columns_end;
+  Requests &reads, &writes;
+};
+
+template <class T, Multiplications kKind, bool kAdds, std::size_t kGroups, std::size_t kColumns>
+HWY_INLINE void multiply_blocks(const Strip<T>& strip, auto inner) {
+  using Rows = Groups<T, kKind, kGroups, decltype(inner)>;
+  typename Rows::Differences differences;
+  const Row* first_row = strip.rows;
+  const RowOffset* groups = strip.groups;
+  do {
+    const Rows rows(first_row, inner, differences);
+    const T* factors = strip.factors;
+    const RealOf<T>* shared = strip.shared;
+    const RowOffset* columns = strip.columns;
+    const auto take_columns = [&](auto width) HARROW_INLINE_LAMBDA {
+      strip.reads.make_some();
+      strip.writes.make_some();
+      typename Rows::V sums[decltype(width)::value][Rows::kVectors];
+      rows.multiply(factors, shared, sums);
+      write_block<kAdds>(sums, strip.output, groups, columns);
+      factors += width * inner;
+      if (kKind == Multiplications::kThree) shared += width * inner;
+      columns += width;
+    };
+    do {
+      take_columns(kFixed<kColumns>);
+    } while (columns != strip.narrower_columns);
+    if constexpr (kColumns > 1) {
+      while (columns != strip.columns_end) take_columns(kFixed<kColumns - 1>);
+    }
+    first_row += kGroups * inner;
+  } while ((groups += kGroups) != strip.groups_end);
+}
+
+// Kept out of line, so that nothing else competes for the registers. Short sums spend much of their
+// time on addresses and counters, unless their length is known. So large blocks have loops of their
+// own for the lengths that qubits and bonds of 2 or 4 give.
+template <class T, Multiplications kKind, bool kAdds, std::size_t kGroups, std::size_t kColumns>
+HWY_NOINLINE void multiply_strip(const Strip<T>& strip) {
+  const auto with = [&](auto inner) HARROW_INLINE_LAMBDA {
+    multiply_blocks<T, kKind, kAdds, kGroups, kColumns>(strip, inner);
+  };
+  if constexpr (kVectorBytes > 16 && !kAdds && kGroups == kBlockGroups &&
+                2 * kColumns > kBlockColumns) {
+    if (kKind != Multiplications::kThree && strip.inner == 4) return with(kFixed<4>);
+    if (strip.inner == 8) return with(kFixed<8>);
+    if (strip.inner == 16) return with(kFixed<16>);
+  }
+  with(strip.inner);
+}
+
+// One function for each size of block.
+template <class T, Multiplications kKind, bool kAdds, std::size_t... kShapes>
+constexpr auto list_strip_functions(std::index_sequence<kShapes...>) {
+  return std::array{&multiply_strip<T, kKind, kAdds, kShapes / kBlockColumns + 1,
+                                    kShapes % kBlockColumns + 1>...};
+}
+
+template <class T, Multiplications kKind>
+void multiply_with(const RowProduct& product) {
   constexpr std::make_index_sequence<kBlockGroups * kBlockColumns> kShapes;
-  static constexpr auto kReplacing = list_block_functions<T, false>(kShapes);
-  static constexpr auto kAdding = list_block_functions<T, true>(kShapes);
+  static constexpr auto kReplacing = list_strip_functions<T, kKind, false>(kShapes);
+  static constexpr auto kAdding = list_strip_functions<T, kKind, true>(kShapes);
   const auto& functions = product.adds ? kAdding : kReplacing;
   const std::size_t groups = product.group_rows.size(), columns = product.column_rows.size();
   const EvenBlocks<kBlockGroups> group_blocks(groups);
@@ -165,21 +121,33 @@ void multiply(const RowProduct& product) {
 
   const std::size_t inner = product.inner;
   const RowOffset* const group_rows = product.group_rows.data();
+  const RowOffset* const column_rows = product.column_rows.data();
   const Row* rows = product.input;
   const T* factors = reinterpret_cast<const T*>(product.matrix);
+  const auto* shared = reinterpret_cast<const RealOf<T>*>(product.shared);
   for (const RowOffset batch_row : product.batch_rows) {
-    for (std::size_t column = 0, width; column < columns; column += width) {
-      width = column_blocks.size_at(column);
-      const auto multiply_groups = [&](std::size_t first, std::size_t end) {
-        if (first == end) return;
-        functions[(group_blocks.size_at(first) - 1) * kBlockColumns + width - 1](
-            {rows + first * inner, factors, inner, product.output->bytes + batch_row,
-             group_rows + first, group_rows + end, &product.column_rows[column], reads, writes});
-      };
-      multiply_groups(0, group_blocks.in_larger);
-      multiply_groups(group_blocks.in_larger, groups);
-      factors += width * inner;
-    }
+    const auto multiply_groups = [&](std::size_t first, std::size_t end, std::size_t height) {
+      if (first == end) return;
+      functions[(height - 1) * kBlockColumns + column_blocks.larger - 1](
+          {rows + first * inner, factors, shared, inner, product.output->bytes + batch_row,
+           group_rows + first, group_rows + end, column_rows, column_rows + column_blocks.in_larger,
+           column_rows + columns, reads, writes});
+    };
+    multiply_groups(0, group_blocks.in_larger, group_blocks.larger);
+    multiply_groups(group_blocks.in_larger, groups, group_blocks.larger - 1);
+    factors += columns * inner;
+    if (kKind == Multiplications::kThree) shared += columns * inner;
     rows += groups * inner;
+  }
+}
+
+template <class T>
+void multiply(const RowProduct& product) {
+  if constexpr (is_real(kTypeOf<T>)) {
+    multiply_with<T, Multiplications::kOne>(product);
+  } else if (product.shared) {
+    multiply_with<T, Multiplications::kThree>(product);
+  } else {
+    multiply_with<T, Multiplications::kFour>(product);
   }
 }

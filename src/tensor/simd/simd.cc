@@ -13,21 +13,26 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#define HARROW_INLINE_LAMBDA __attribute__((always_inline))
+
 HWY_BEFORE_NAMESPACE();
 namespace harrow::HWY_NAMESPACE {
 namespace {
 
 #include "tensor/simd/vector.inc"
 
+#include "tensor/simd/block.inc"
 #include "tensor/simd/copy.inc"
 #include "tensor/simd/measure.inc"
 #include "tensor/simd/multiply.inc"
 #include "tensor/simd/pack.inc"
+#include "tensor/simd/three.inc"
 
 template <class T>
 const SimdKernels kKernels{gather<T>,
                            scatter<T>,
                            pack<T>,
+                           prepare_three<T>,
                            multiply<T>,
                            weigh<RealOf<T>>,
                            measure<RealOf<T>>,

@@ -73,6 +73,7 @@ struct LinesAhead {
 struct RowProduct {
   const Row* input = nullptr;
   const std::byte* matrix = nullptr;
+  const std::byte* shared = nullptr;  // Only if the matrix was prepared for three multiplications.
   Row* output = nullptr;
   std::size_t inner = 0;
   std::span<const RowOffset> batch_rows, group_rows, column_rows;
@@ -93,6 +94,10 @@ struct SimdKernels {
   // Writes matrix[column][term], and for each term the sum of its squares over the columns.
   void (*pack)(const Source& source, const MatrixPlaces& places, std::byte* matrix,
                double* weights);
+  // Rewrites a packed matrix for three multiplications, if its numbers allow them, and returns its
+  // shared factors. Otherwise it changes nothing, and returns null. It needs room_for_matrix().
+  const std::byte* (*prepare_three)(std::byte* matrix, std::size_t columns, std::size_t terms,
+                                    std::uint64_t seed);
   void (*multiply)(const RowProduct& product);
   // Each group has a row for each weight.
   WeighedRows (*weigh)(const Row* rows, std::size_t groups, std::span<const double> weights);

@@ -84,7 +84,74 @@ HWY_INLINE V multiply_alternate(V a, V b, V c) {
 #endif
 }
 
+// A complex number's two parts, again and again.
+template <class Real>
+HWY_INLINE Vector<Real> broadcast_pair(const std::complex<Real>* pair) {
+  const auto* const bytes = reinterpret_cast<const std::byte*>(pair);
+  if constexpr (sizeof(Real) == sizeof(float)) {
+    return Vector<Real>(broadcast(load<double>(bytes)));
+  } else {
+#if HWY_TARGET == HWY_AVX3 || HWY_TARGET == HWY_AVX3_DL
+    return _mm512_broadcast_f64x2(load<__m128d>(bytes));
+#elif HWY_TARGET == HWY_AVX2
+    return _mm256_broadcast_pd(reinterpret_cast<const __m128d*>(bytes));
+#else
+    return load<Vector<Real>>(bytes);
+#endif
+  }
+}
+
 #undef HARROW_INTRINSIC
+
+// Left to itself, the compiler would load the vector again for each use.
+template <class V>
+HWY_INLINE V in_register(V vector) {
+#if HWY_ARCH_X86_64
+  asm("" : "+v"(vector));
+#endif
+  return vector;
+}
+
+// Hides what the pointer is. Otherwise the compiler keeps what it loaded, or the addresses that it
+// worked out, from one loop to the next, and spills them.
+template <class T>
+HWY_INLINE T* opaque(T* pointer) {
+  asm volatile("" : "+r"(pointer));
+  return pointer;
+}
+
+template <std::size_t kNumber>
+constexpr std::integral_constant<std::size_t, kNumber> kFixed;
+
+// One part of each complex number in two vectors. Each 16 bytes have those of `a` and then those of
+// `b` from the same 16 bytes, since shuffles within them are the cheapest.
+template <std::size_t kPart, class V, std::size_t... kPlaces>
+HWY_INLINE V parts_of(V a, V b, std::index_sequence<kPlaces...>) {
+  constexpr std::size_t kAll = 16 / sizeof(a[0]), kHalf = kAll / 2;
+  return __builtin_shufflevector(
+      a, b,
+      (kPlaces / kAll * kAll + kPlaces % kHalf * 2 + kPart + (kPlaces & kHalf ? sizeof...(kPlaces) : 0))...);
+}
+
+// The real parts less the imaginary parts, in that order.
+template <class V>
+HWY_INLINE V part_differences(V a, V b) {
+  constexpr std::make_index_sequence<kNumbersIn<V>> kPlaces;
+  return parts_of<0>(a, b, kPlaces) - parts_of<1>(a, b, kPlaces);
+}
+
+// The way back: each number that came from the first or the second vector, in both its parts.
+template <std::size_t kWhich, class V, std::size_t... kPlaces>
+HWY_INLINE V in_both_parts(V vector, std::index_sequence<kPlaces...>) {
+  constexpr std::size_t kAll = 16 / sizeof(vector[0]);
+  return __builtin_shufflevector(vector, vector,
+                                 (kPlaces / kAll * kAll + kWhich * kAll / 2 + kPlaces % kAll / 2)...);
+}
+
+template <std::size_t kWhich, class V>
+HWY_INLINE V in_both_parts(V vector) {
+  return in_both_parts<kWhich>(vector, std::make_index_sequence<kNumbersIn<V>>());
+}
 
 // Takes turns between two vectors, kUnit numbers at a time, starting kFirst numbers into both. With
 // units of one and a start of zero, abcd and ABCD give aAcC.
