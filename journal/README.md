@@ -15,7 +15,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | **[Layouts](layouts.md)** | Reorder steps that commute, and place the exchanges by a shortest path. Cheap exchanges beat few. |
 | [No cliffs](planner-cliffs.md) | Sweeps are repaired where they are dearest, and meet at the open indices. A refusal comes only after the whole budget. |
 | [Cheaper plans](cheaper-plans.md) | Sweeps turn at the end of a row. Light cones and separate ends were built, and removed. |
-| [Splitting gates](splitting.md) | Split small tensors of low rank, where that is no more than a rounding and saves 8 times the flops. |
+| [Splitting gates](splitting.md) | Split small tensors of low rank, where that is no more than a rounding and saves flops. |
 | [Real norms](real-norms.md) | Rewrite a ket and its conjugate as a real network: with merged sites for small bonds, and two real halves as one complex tensor for large ones. |
 | [The memory bound](memory-bound.md) | Report two bounds: for the plan's own gang, and for the smallest. |
 | [Measured rates](rates.md) | Time each idle host with the engine's own kernels and transport, and predict from that. |
@@ -118,3 +118,20 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [One job on separate machines](separate-machines.md) | `strip` and `fat` scale, and the network sets their pace. |
 | [The night on separate machines](night-on-machines.md) | Each of 64 machines gave 94% of what each of 16 did. 1,000 nodes overwhelmed the ledger at first. |
 | [The forecast](forecast.md) | Predict production with the real scheduler and model gangs. That showed five bad decisions. |
+
+## Older names
+
+Entries keep the names that the code had when they were written.
+
+| then | now |
+|---|---|
+| turnstile, and its passes; doorway | `AdmissionControl`, and its permits; `HandshakeLimiter` |
+| bell, glance, sentry | `EventFd`, `PollSet`, `Epoll` |
+| switchboard; seal | `ConnectionPool`; `Mac`, or a token's signature |
+| leniency; patience, pace | `TimeoutScale`; `kTimeoutScaling`, `kIntervalScaling` |
+| steward; caretaker | `MembershipManager`; `Repairer` |
+| a voter's seat; a gang's seat | `LocalMember`; `GangMember` |
+| summons, letter, courier, briefing | `JoinRequest`, `Message`, `MessageSender`, `GangSetup` |
+| post | `CoordinatorShell` |
+| shun list, grudge | `NodeBackoff` |
+| hand, muster | `MemberCapacity`, `GangCapacity` |

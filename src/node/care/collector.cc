@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "ledger/pace.h"
+#include "ledger/tunables.h"
 #include "node/care/policy.h"
 #include "node/tunables.h"
 #include "schedule/scheduler.h"
@@ -27,7 +27,8 @@ void Collector::collect_blobs(Seconds elapsed) {
   Copies due;
   for (const JobId& job : parts_.blobs.jobs()) {
     std::vector<LocalBlob> copies = parts_.blobs.list(job);
-    // By the youngest, since a job that still adds files would otherwise always be asked about.
+    // A job is as old as its youngest file. Otherwise a job that still adds files would be asked
+    // about in every round.
     const auto youngest = std::ranges::min_element(copies, {}, &LocalBlob::age);
     // A folder without copies has no age; the node's own clock spaces the questions then.
     const Seconds age = copies.empty() ? Clock::now().time_since_epoch() : youngest->age;
@@ -38,7 +39,8 @@ void Collector::collect_blobs(Seconds elapsed) {
 }
 
 void Collector::collect_checkpoints(Seconds elapsed) {
-  const Seconds least_age = paced(kCheckpointCollectionAge, parts_.cluster_size());
+  const Seconds least_age =
+      kIntervalScaling.stretch(kCheckpointCollectionAge, parts_.cluster_size());
   for (const LocalCheckpoint& checkpoint : parts_.captures.list()) {
     if (checkpoint.age >= least_age && collection_is_due(checkpoint.age, elapsed) &&
         !checkpoint_is_needed(parts_.ledger, checkpoint.id)) {

@@ -55,7 +55,7 @@ double score(const Problem& problem, const Program& program, const Limits& limit
   const double share = held / profile.nodes;
   const Rank spares =
       min_nodes == 1 ? kSpareNodes : std::min(kSpareNodes, profile.nodes - min_nodes);
-  const double exponent = has_multiply(program) ? kMultiplyNodesExponent : kNodesExponent;
+  const double exponent = limits.multiplies_matter ? kMultiplyNodesExponent : kNodesExponent;
   return time * std::pow(share + kNegligibleShare, exponent) *
          std::pow(kMissingSparePenalty, kSpareNodes - spares);
 }
@@ -169,6 +169,7 @@ class Search {
       Limits limits = for_all_threads;
       limits.threads = threads;
       limits.block = limits.whole = std::min(limits.block, kLoneBlockElementsPerThread * threads);
+      limits.product_block = limits.block;
       limits.blocks = std::min(limits.blocks, threads == 1 ? 1 : kBlocksPerThread * threads);
       const Program program = build(limits);
       const GangRates rates(problem_.profile, program.element, 1);
@@ -198,8 +199,15 @@ class Search {
   // A multiply can trade memory for time: by copies of its result, and by the size of its window.
   bool try_multiplies(Limits limits) {
     if (hurried()) return false;
-    bool improved = try_program(build(limits), limits);
-    if (!limits.multiplies_matter || gang_size_ == 1 || hurried()) return improved;
+    if (!limits.multiplies_matter || gang_size_ == 1) return try_program(build(limits), limits);
+    bool improved = false;
+    if (!best_) {  // If the thinnest window does not fit, no other will.
+      Limits leanest = limits;
+      leanest.window = kLeastWindowBlocks * limits.block;
+      improved = try_program(build(leanest), leanest);
+      if (!best_ || hurried()) return improved;
+    }
+    improved |= try_program(build(limits), limits);
     improved |= try_thinner_windows(limits);
     const double most_spare =
         std::min(spare_elements(problem_, gang_size_), problem_.widest * std::cbrt(gang_size_));

@@ -1,6 +1,8 @@
 // The sizes that shape one candidate program. lay_out() tries several and keeps the fastest.
 #pragma once
 
+#include <algorithm>
+
 #include "plan/layout/problem.h"
 
 namespace harrow::layout {
@@ -24,6 +26,12 @@ struct Limits {
   enum class Valleys { kNone, kSome, kAll } valleys = Valleys::kNone;
   // Whether multiplies take enough of the time to be tuned. If not, they get the least memory.
   bool multiplies_matter = false;
+  double product_block = 0;  // Of a block of a multiply.
+
+  // Of a tensor of so many elements. Balance may ask for smaller blocks than memory does.
+  double usual_block(double elements) const {
+    return std::min(block, std::max(small_block, elements / blocks));
+  }
 };
 
 // Those to try first with blocks of this size.

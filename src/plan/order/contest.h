@@ -32,6 +32,7 @@ struct Findings {
   // The least of any tree that is sliced as the user asked, whether it fits or not.
   double least_work = INFINITY;
   double least_seconds = INFINITY;
+  double leader_seconds = INFINITY;  // Of the best tree that seemed sure to fit.
   // Whether every tree was far beyond the cluster's memory, or beyond a year of its time.
   bool hopeless = true;
   Seconds spent{};  // By the first thread.
@@ -48,7 +49,7 @@ class Contest {
   // `spent` is the effort of the thread that found the tree.
   void enter(const Tree& tree, const Totals& totals, Start start, Seconds spent);
 
-  // Best first, of different widths, and all with a chance of being the fastest.
+  // Best first, unlike each other, and all with a chance of being the fastest.
   std::vector<Candidate> leaders() const;
 
   // Its finalists are the leaders, after those that would be faster still if they turned out to

@@ -1,0 +1,93 @@
+// This node's etcd member, if it has one: the process and its data. The member is started only on
+// an order, and never of the node's own accord, not even after a crash. A node cannot tell by
+// itself whether its disk has been rolled back, and a member with an old log could vote away
+// committed writes.
+#pragma once
+
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+
+#include "base/priority.h"
+#include "ledger/etcd/member_client.h"
+#include "ledger/voters/calls.h"
+
+namespace harrow {
+
+struct LocalMemberConfig {
+  Path folder;  // For this member alone.
+  Address node;
+  bool may_found = false;
+};
+
+// A member that is running and has a leader.
+struct Serving {
+  MemberStatus status;
+  Era era = 0;
+  pid_t pid = 0;
+};
+
+// For any number of threads.
+class LocalMember {
+ public:
+  LocalMember(LocalMemberConfig config, Gateway& gateway, RosterKeeper& rosters);
+
+  Report report();
+  Report freeze(Ballot ballot);
+  // Throws Unavailable if the ballot is void.
+  void start(const StartMember& order);
+
+  // Asks the member how it is. Call it regularly, from one thread: reports rest on it.
+  std::optional<Serving> observe();
+
+  // Stops a member whose content is wrong.
+  void condemn();
+
+  // The member's process, and a way to kill it as hung if it is still that one. Neither waits for
+  // the disk, nor for a thread that does.
+  std::optional<pid_t> running() const;
+  void abandon(pid_t pid);
+
+  // Discards the member and its data, unless it has been started or frozen since `ballot`.
+  void vacate(Ballot ballot);
+
+  // Whether there is a member or data, after waiting at most `time` for there to be.
+  bool occupied(Seconds time = {}, std::stop_token stop = {});
+
+ private:
+  // These need the mutex held.
+  Report make_report();
+  Report::State state() const;
+  bool hung_lately() const;
+  std::unique_ptr<EtcdProcess> exchange_process(std::unique_ptr<EtcdProcess> next);
+  void read_disk();
+  void notice_exit();
+  void stop();
+  void discard();
+
+  const LocalMemberConfig config_;
+  Gateway& gateway_;
+  RosterKeeper& rosters_;
+  PriorityKeeper launcher_;  // etcd would inherit the low priority of the thread that is ordered.
+
+  std::mutex mutex_;
+  std::condition_variable_any started_;
+  Ballot ballot_{random_word()};
+  Era era_ = 0;
+  bool occupied_ = false;
+  bool on_trial_ = false;  // Resumed from its disk, and not yet seen to serve.
+  std::optional<Clock::time_point> leaderless_since_;
+  std::optional<Clock::time_point> failed_at_;
+
+  mutable std::mutex process_mutex_;      // Taken after the other, and never held for long.
+  std::unique_ptr<EtcdProcess> process_;  // Changed under both.
+  std::optional<Clock::time_point> hung_at_;
+
+  struct Disk {
+    std::optional<LogSummary> log;
+    bool unreadable = false;
+  };
+  std::optional<Disk> disk_;  // Read when first needed.
+};
+
+}  // namespace harrow

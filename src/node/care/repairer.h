@@ -1,0 +1,59 @@
+// Keeps three good copies of every blob in the ledger, and every checkpoint whole, so that two more
+// failures can be survived, or the loss of a host. Since it follows the live nodes, it also keeps
+// their census, and has their hosts surveyed.
+//
+// One voter is elected for this. Two repairers at once would only waste work: holders change by
+// compare-and-swap, and only to nodes that have just checked and synced their copy.
+#pragma once
+
+#include <memory>
+#include <set>
+
+#include "ledger/jobs/blobs.h"
+#include "ledger/nodes/live_nodes.h"
+#include "ledger/roles/office.h"
+#include "node/care/checkpoint_care.h"
+#include "node/survey/surveyor.h"
+
+namespace harrow {
+
+inline constexpr char kRepairerRole[] = "caretaker";
+
+// For one thread.
+class Repairer {
+ public:
+  explicit Repairer(const NodeParts& parts);
+
+  // Does what is due, if this node has the office. Throws Unavailable.
+  void tend(std::stop_token stop);
+
+ private:
+  enum class Repair { kUnchanged, kMoved, kFailed };
+
+  void keep_census(const std::shared_ptr<const LiveNodes::Snapshot>& live);
+  bool step_aside();
+  void leave_office();
+  LiveNodes::Snapshot without_dead_holders(LiveNodes::Snapshot live, std::stop_token stop);
+  void repair_doubtful(const LiveNodes::Snapshot& live, std::stop_token stop);
+  void scrub_some(const LiveNodes::Snapshot& live, std::stop_token stop);
+  void move_some(const std::vector<BlobEntry>& misplaced, const LiveNodes::Snapshot& live,
+                 std::stop_token stop);
+  Repair repair(const BlobEntry& entry, const LiveNodes::Snapshot& live, std::stop_token stop);
+
+  const NodeParts& parts_;
+  Office office_;
+  std::optional<LiveNodes> live_;  // These three exist while in office.
+  std::optional<CheckpointCare> checkpoints_;
+  std::optional<survey::Surveyor> surveyor_;
+
+  std::shared_ptr<const LiveNodes::Snapshot> counted_;  // In the last census.
+  std::set<NodeId> unasked_holders_;
+  Incarnation trusted_;           // The copies of nodes up to this one have been checked,
+  std::set<std::string> failed_;  // but for these entries.
+  std::string scrubbed_up_to_;
+  Clock::time_point next_scan_;
+  Clock::time_point next_scrub_;
+  Clock::time_point next_move_;
+};
+
+}  // namespace harrow
