@@ -19,7 +19,8 @@ The table has the relative error of <0|U|0> against a state vector in long doubl
 
 ## The decision
 
-Runs, in tiles and in panels, always take four. Their sums are short, so three gained least there, and their operands are the gates that repeat.
+Runs, in tiles and in panels, take four. Their sums are short, so three gained least there, and their operands are the gates that repeat.
+(Later they got [a safe way to take three](three-in-passes.md) for dense operands.)
 
 The product of two large blocks is different. Three make it about 1.2 times as fast as zgemm, and four no faster than zgemm. So it looks at the
 numbers as it packs them, and takes three only where no part can be small by its nature. `src/tensor/simd/product.h` has the rule.

@@ -34,7 +34,7 @@ A row used to be eight real parts and then eight imaginary parts. Now it is 64 b
 tensors keep one format everywhere, and complex doubles need only four spectators to fill their lanes. The complex product is the real loop twice, with one shuffle between.
 
 The price is that shuffle, and about a quarter more loads for each multiply-add. Keeping the parts apart in memory would have won that back, but loads, checkpoints, sums and the
-large multiply would all have needed two formats, and complex64 sixteen spectators. That was not built. It is the next thing to try for complex doubles.
+large multiply would all have needed two formats, and complex64 sixteen spectators. That was not built. [Three multiplications on interleaved rows](three-in-passes.md) later won back most of the loss.
 
 ## Changing lanes
 

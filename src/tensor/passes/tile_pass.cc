@@ -67,7 +67,8 @@ PackedOperands pack_all(const std::vector<TileStep>& steps, const PassData& data
         operands.emplace_back(PackedOperand{.magnitude = with_exponent(level, level.exp2 + shift),
                                             .elements = free + terms * sizeof(double),
                                             .weights = reinterpret_cast<double*>(free)});
-    free = packed.elements + round_up(room_for_matrix(data.element, terms * columns), sizeof(double));
+    free =
+        packed.elements + round_up(room_for_matrix(data.element, terms * columns), sizeof(double));
 
     const double most_squares = pack(data.element, steps[i], data.operands[i], packed);
     if (i + 1 == steps.size() || packed.squares == 0) continue;

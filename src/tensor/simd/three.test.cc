@@ -101,8 +101,9 @@ TEST(Three, ARepeatedDenseGateDoesNotRepeatItsRoundingError) {
   for (std::uint32_t row = 0; row < kSide; ++row) {
     const double phase = angle(random);
     for (std::uint32_t column = 0; column < kSide; ++column) {
-      gate.push_back(std::polar(1 / std::sqrt(kSide),
-                                phase + 0.3 * column + 2 * std::numbers::pi * row * column / kSide));
+      gate.push_back(
+          std::polar(1 / std::sqrt(kSide),
+                     phase + 0.3 * column + 2 * std::numbers::pi * row * column / kSide));
     }
   }
   ASSERT_TRUE(takes_three(ElementType::kComplex128, gate, kSide));
