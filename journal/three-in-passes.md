@@ -27,6 +27,8 @@ The differences a - b are found once for a few groups, and then serve all the co
 
 In the 3,432 trials of `bench.accuracy`, all 692 errors above 1e-10 raised an alarm, and 11 of 1,953 below 1e-12 did. The median ratio to numpy's error was 1.00, and 1.57 in the worst family.
 Those networks are small, and we did not count how many of their steps took three.
+So we also tried 16 qubits, before and after. The three 4 × 4 quenches of complex-products.md kept their errors to two digits. Twelve kicked Ising circuits of 40 steps, whose large
+angles give well-mixed operands that repeat, had a median error of 1.5e-14 both times.
 
 ## Speed
 
