@@ -94,10 +94,13 @@ class BlockedMemory {
     const Holding read = consumed(gradient.phase.input) + consumed(gradient.phase.result);
     const Holding made = gradient.input_adjoint ? share(*gradient.input_adjoint) : Holding{};
     Holding worked{std::max(read.elements, made.elements), read.pieces + made.pieces};
-    // An operand's adjoint has a record for each choice of the block modes that it has.
+    // A lane lists the parts of its block. For each operand it has a few records, and one for each
+    // choice of the block modes that the operand has.
+    std::uint64_t in_lane = (block(gradient.phase.input) + block(gradient.phase.result)).pieces;
     for (ValueId id : gradient.operand_adjoints) {
-      worked.pieces += volume(shared_with(gradient.phase.block_modes, program_.values[id].modes));
+      in_lane += 3 + volume(shared_with(gradient.phase.block_modes, program_.values[id].modes));
     }
+    worked.pieces += gradient.phase.blocks_at_once * in_lane;
     return {.worked = worked};
   }
 
@@ -190,7 +193,10 @@ MemoryBound bound_memory(const Program& program, Portion portion) {
                                    ? program.threads * kPackingBytesPerThread
                                    : 0,
                     .process = fixed_overhead(program.threads)};
-  if (!program.environments.empty()) bound.process += kGradientTableBytes + kGradientShapeBytes;
+  if (!program.environments.empty()) {
+    bound.process +=
+        kGradientTableBytes + kGradientShapeBytes + (program.threads - 1) * kRunTableBytes;
+  }
   bound.process += program.cache_bytes;
   BlockedMemory(program, portion).walk([&](std::size_t number, const Holdings& holdings) {
     bound.piece_records = std::max(bound.piece_records, holdings.pieces() * kPieceRecordBytes);
@@ -236,7 +242,8 @@ std::uint64_t needed_workspace(const Program& program) {
     } else if (const auto* multiply = std::get_if<Multiply>(&operation.action)) {
       needed = block(multiply->left) + block(multiply->right) + block(multiply->result);
     } else if (const auto* gradient = std::get_if<Gradient>(&operation.action)) {
-      needed = gradient_cost(program, gradient->phase).workspace_elements;
+      const Phase& reversed = gradient->phase;
+      needed = reversed.blocks_at_once * gradient_cost(program, reversed).workspace_elements;
     } else if (const auto* collect = std::get_if<Collect>(&operation.action)) {
       if (program.values[collect->adjoint].blocked()) needed = block(collect->adjoint);
     } else if (std::holds_alternative<Load>(operation.action)) {

@@ -103,7 +103,7 @@ struct Ones {
 // layouts.
 struct Gradient {
   // The forward phase, except that `result` is read: it is the adjoint, with the phase's block
-  // modes.
+  // modes. Its `blocks_at_once` are the Gradient's lanes.
   Phase phase;
   // With the phase's block modes. A phase that has some has a blocked input, or else a replicated
   // scalar, whose adjoint is not wanted.

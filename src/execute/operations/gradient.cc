@@ -5,6 +5,7 @@
 
 #include "base/vitals/duty.h"
 #include "execute/allowance.h"
+#include "execute/operations/block_threads.h"
 #include "execute/transfers.h"
 #include "plan/backward/gradient_shape.h"
 #include "plan/geometry.h"
@@ -13,39 +14,85 @@
 namespace harrow {
 namespace {
 
-class BackwardPhase {
+// The runs of a Gradient. They are compiled once, as far as the memory bound allows for their
+// tables, and the others for each use.
+class Runs {
  public:
-  BackwardPhase(Context& context, const Gradient& gradient)
-      : context_(context),
-        values_(context.values),
-        gradient_(gradient),
-        phase_(gradient.phase),
-        shape_(gradient_shape(context.program, phase_, values_.element())),
-        cost_(gradient_cost(context.program, phase_)),
+  Runs(const GradientShape& shape, unsigned threads) : threads_(threads) {
+    keep(shape.last_adjoint);
+    for (const GradientStep& step : shape.steps) {
+      keep(step.forward);
+      keep(step.backward);
+    }
+  }
+
+  std::shared_ptr<const Run> operator[](const RunShape& shape) const {
+    const auto found = kept_.find(&shape);
+    return found != kept_.end() ? found->second : std::make_shared<const Run>(shape, threads_);
+  }
+
+ private:
+  void keep(const RunShape& shape) {
+    if (table_bytes_ > kGradientTableBytes) return;
+    auto run = (*this)[shape];
+    if ((table_bytes_ += run->table_bytes()) <= kGradientTableBytes) kept_.emplace(&shape, run);
+  }
+
+  unsigned threads_;
+  std::unordered_map<const RunShape*, std::shared_ptr<const Run>> kept_;
+  Bytes table_bytes_ = 0;
+};
+
+// What the lanes of one Gradient have in common.
+struct Shared {
+  Context& context;
+  const Gradient& gradient;
+  const GradientShape shape{
+      gradient_shape(context.program, gradient.phase, context.values.element())};
+  const RunCost cost{gradient_cost(context.program, gradient.phase)};
+  const Runs runs{shape, context.program.threads_per_run(gradient.phase)};
+  const bool blocked = !gradient.phase.block_modes.empty();
+  const BlockRange blocks{blocked
+                              ? context.deal.owned(context.rank, volume(gradient.phase.block_modes))
+                              : BlockRange{0, 1}};
+  BlockThreads threads{context, gradient.phase};
+};
+
+// Takes blocks forward and backward in its own part of the workspace, and adds up what they give
+// to the operands' adjoints. Of n lanes each takes every nth block, so no sum depends on timing.
+class Lane {
+ public:
+  Lane(Shared& shared, unsigned number, Workers& workers)
+      : shared_(shared),
+        context_(shared.context),
+        values_(context_.values),
+        phase_(shared.gradient.phase),
+        shape_(shared.shape),
+        number_(number),
+        workers_(workers),
+        workspace_(
+            values_.workspace().subspan(values_.bytes(number * shared.cost.workspace_elements),
+                                        values_.bytes(shared.cost.workspace_elements))),
         tape_(shape_.steps.size()) {
     for (std::size_t i = 0; i < shape_.steps.size(); ++i) start_operand(i);
   }
 
-  void execute() {
-    const bool blocked = !phase_.block_modes.empty();
-    const BlockRange mine =
-        blocked ? context_.deal.owned(context_.rank, volume(phase_.block_modes)) : BlockRange{0, 1};
-    if (blocked && gradient_.input_adjoint) values_.start_share(*gradient_.input_adjoint);
-    for (std::uint64_t block = mine.begin; block < mine.end; ++block) {
+  // Returns its sum for each operand. Those of lane 0 lie where the adjoints belong.
+  std::vector<Part> execute() {
+    const BlockRange mine = shared_.blocks;
+    for (auto block = mine.begin + number_; block < mine.end; block += phase_.blocks_at_once) {
       const vitals::Allowance allowance(
-          allowance_for(cost_.weighted_multiply_adds, cost_.elements_moved));
+          allowance_for(shared_.cost.weighted_multiply_adds, shared_.cost.elements_moved));
       go_forward(block);
       go_backward(block);
-      if (blocked || context_.rank == 0) {
-        context_.stats.flops += flops_per_multiply_add(values_.element()) * cost_.multiply_adds;
-      }
-      if (blocked) context_.count_done(1.0 / mine.size());
-      context_.supervisor.check_alive();
+      shared_.threads.exclusively([&] { count_block(); });
     }
-    for (std::size_t i = 0; i < operands_.size(); ++i) finish_operand(i);
-    if (blocked) add_across_gang();
-    values_.release(phase_.input);
-    values_.release(phase_.result);
+    std::vector<Part> sums;
+    for (const Operand& operand : operands_) {
+      sums.push_back({operand.adjoint.front().data,
+                      unify(values_.element(), operand.adjoint, operand.part_elements)});
+    }
+    return sums;
   }
 
  private:
@@ -63,7 +110,8 @@ class BackwardPhase {
                     .part = {phase_.block_modes, step.operand_blocks},
                     .adjoint = std::vector<Part>(volume(step.operand_blocks)),
                     .part_elements = volume(modes) / volume(step.operand_blocks)};
-    std::byte* data = values_.replicated(gradient_.operand_adjoints[i]).data;
+    std::byte* data = number_ == 0 ? values_.replicated(shared_.gradient.operand_adjoints[i]).data
+                                   : place(step.sum_offset);
     std::fill_n(data, values_.bytes(volume(modes)), std::byte());
     for (Part& part : operand.adjoint) {
       part.data = std::exchange(data, data + values_.bytes(operand.part_elements));
@@ -71,9 +119,13 @@ class BackwardPhase {
     operands_.push_back(std::move(operand));
   }
 
-  void finish_operand(std::size_t i) {
-    values_.replicated(gradient_.operand_adjoints[i]).magnitude =
-        unify(values_.element(), operands_[i].adjoint, operands_[i].part_elements);
+  void count_block() {
+    if (shared_.blocked || context_.rank == 0) {
+      context_.stats.flops +=
+          flops_per_multiply_add(values_.element()) * shared_.cost.multiply_adds;
+    }
+    if (shared_.blocked) context_.count_done(1.0 / shared_.blocks.size());
+    context_.supervisor.check_alive();
   }
 
   void go_forward(std::uint64_t block) {
@@ -89,19 +141,21 @@ class BackwardPhase {
                               shape_.adjoint_offsets[tape_.size() % 2]);
     for (std::size_t i = tape_.size(); i-- > 0;) {
       Part& sum = operands_[i].adjoint[operands_[i].part(block)];
-      add_product(shape_.steps[i].product, tape_[i], adjoint, sum, context_.workers);
-      if (i == 0 && !gradient_.input_adjoint) return;
+      add_product(shape_.steps[i].product, tape_[i], adjoint, sum, workers_);
+      if (i == 0 && !shared_.gradient.input_adjoint) return;
       adjoint = absorb(shape_.steps[i].backward, adjoint, i, block, shape_.adjoint_offsets[i % 2]);
     }
     keep_input_adjoint(block, adjoint);
   }
 
   void keep_input_adjoint(std::uint64_t block, const Part& adjoint) {
-    const ValueId id = *gradient_.input_adjoint;
+    const ValueId id = *shared_.gradient.input_adjoint;
     const Value& value = context_.program.values[id];
     if (value.blocked()) {
-      Piece& piece = values_.share(id).block(block).front();
-      piece.elements = values_.pool().allocate(values_.share(id).piece_bytes);
+      Share& share = values_.share(id);
+      Piece& piece = share.block(block).front();
+      shared_.threads.exclusively(
+          [&] { piece.elements = values_.pool().allocate(share.piece_bytes); });
       return piece.update(adjoint);
     }
     std::copy_n(adjoint.data, values_.bytes(volume(value.modes)), values_.replicated(id).data);
@@ -110,7 +164,7 @@ class BackwardPhase {
 
   // Brings a block of a value into the workspace, and lets it go unless it is needed later.
   Part take_block(const RunShape& shape, ValueId id, std::uint64_t block, std::uint64_t offset) {
-    const std::shared_ptr<const Run> run = compiled(shape);
+    const std::shared_ptr<const Run> run = shared_.runs[shape];
     if (!context_.program.values[id].blocked()) {
       return execute_run(*run, {&values_.replicated(id), 1}, {}, offset);
     }
@@ -121,7 +175,9 @@ class BackwardPhase {
       parts.push_back(piece.contiguous(staging + parts.size() * share.piece_bytes));
     }
     const Part taken = execute_run(*run, parts, {}, offset);
-    if (!values_.kept(id)) std::ranges::generate(share.block(block), [] { return Piece{}; });
+    if (values_.kept(id)) return taken;
+    shared_.threads.exclusively(
+        [&] { std::ranges::generate(share.block(block), [] { return Piece{}; }); });
     return taken;
   }
 
@@ -129,27 +185,69 @@ class BackwardPhase {
               std::uint64_t offset) {
     Part operand = values_.replicated(phase_.steps[step].operand);
     operand.data += values_.bytes(operands_[step].start(block));
-    return execute_run(*compiled(shape), {&input, 1}, {&operand, 1}, offset);
+    return execute_run(*shared_.runs[shape], {&input, 1}, {&operand, 1}, offset);
   }
 
   Part execute_run(const Run& run, std::span<const Part> input, std::span<const Part> operands,
                    std::uint64_t offset) {
     Part output{place(offset)};
     run.execute(input, operands, {&output, 1},
-                values_.workspace().subspan(values_.bytes(shape_.runs_offset)), context_.workers);
+                workspace_.subspan(values_.bytes(shape_.runs_offset)), workers_);
     return output;
   }
 
-  // Runs are kept for the next block as far as the memory bound allows for their tables.
-  std::shared_ptr<const Run> compiled(const RunShape& shape) {
-    if (const auto found = runs_.find(&shape); found != runs_.end()) return found->second;
-    auto run = std::make_shared<const Run>(shape, context_.program.threads);
-    if ((table_bytes_ += run->table_bytes()) <= kGradientTableBytes) runs_.emplace(&shape, run);
-    return run;
+  std::byte* place(std::uint64_t offset) const { return workspace_.data() + values_.bytes(offset); }
+
+  Shared& shared_;
+  Context& context_;
+  Values& values_;
+  const Phase& phase_;
+  const GradientShape& shape_;
+  const unsigned number_;
+  Workers& workers_;  // They share each pass.
+  const std::span<std::byte> workspace_;
+  std::vector<Operand> operands_;
+  std::vector<Part> tape_;
+};
+
+class BackwardPhase {
+ public:
+  BackwardPhase(Context& context, const Gradient& gradient)
+      : context_(context), values_(context.values), gradient_(gradient) {}
+
+  void execute() {
+    const Phase& phase = gradient_.phase;
+    const bool blocked = !phase.block_modes.empty();
+    if (blocked && gradient_.input_adjoint) values_.start_share(*gradient_.input_adjoint);
+    add_up(run_lanes());
+    if (blocked) add_across_gang();
+    values_.release(phase.input);
+    values_.release(phase.result);
   }
 
-  std::byte* place(std::uint64_t offset) const {
-    return values_.workspace().data() + values_.bytes(offset);
+ private:
+  using LaneSums = std::vector<std::vector<Part>>;  // By lane, and then by operand.
+
+  LaneSums run_lanes() {
+    Shared shared{context_, gradient_};
+    const unsigned lanes = gradient_.phase.blocks_at_once;
+    if (lanes == 1) return {Lane(shared, 0, context_.workers).execute()};
+    LaneSums sums(lanes);
+    context_.workers.for_each(lanes, [&](std::uint64_t lane) {
+      Workers alone(1);
+      sums[lane] = Lane(shared, lane, alone).execute();
+    });
+    return sums;
+  }
+
+  void add_up(const LaneSums& sums) {
+    for (std::size_t i = 0; i < gradient_.operand_adjoints.size(); ++i) {
+      const ValueId id = gradient_.operand_adjoints[i];
+      values_.replicated(id).magnitude = sums[0][i].magnitude;
+      for (const std::vector<Part>& of_lane : std::span(sums).subspan(1)) {
+        add_to(values_.element(), values_.replicated(id), of_lane[i], elements_of(id));
+      }
+    }
   }
 
   // Up a binomial tree to rank 0 and down again, so that all members end with the same sums.
@@ -182,7 +280,8 @@ class BackwardPhase {
     Transport::Buffers buffers;
     std::uint64_t offset = 0;
     for (std::size_t i = 0; i < ids.size(); ++i) {
-      terms[i].data = place(std::exchange(offset, offset + elements_of(ids[i])));
+      terms[i].data = values_.workspace().data() + values_.bytes(offset);
+      offset += elements_of(ids[i]);
       append_part(buffers, terms[i], values_.bytes(elements_of(ids[i])));
     }
     Transfers transfers(context_);
@@ -198,13 +297,6 @@ class BackwardPhase {
   Context& context_;
   Values& values_;
   const Gradient& gradient_;
-  const Phase& phase_;
-  const GradientShape shape_;
-  const RunCost cost_;
-  std::vector<Operand> operands_;
-  std::vector<Part> tape_;
-  std::unordered_map<const RunShape*, std::shared_ptr<const Run>> runs_;
-  Bytes table_bytes_ = 0;
 };
 
 }  // namespace

@@ -73,7 +73,6 @@ class Differentiator {
     replay_.obtain(inputs);
     Gradient gradient{.phase = phase};
     Phase& copy = gradient.phase;
-    copy.blocks_at_once = 1;
     copy.result = adjoint_of(phase.result, phase.block_modes);
     copy.input = replay_.copy_of(phase.input);
     for (Absorb& step : copy.steps) step.operand = replay_.copy_of(step.operand);
@@ -224,7 +223,7 @@ double working_bytes(const Program& forward, Rank gang_size) {
       running = without(followed_by(running, without(step.operand, running)), step.summed);
       widest = std::max(widest, volume(running));
     }
-    workspace = std::max(workspace, tape + kBlocksBesideTape * widest);
+    workspace = std::max(workspace, phase->blocks_at_once * (tape + kBlocksBesideTape * widest));
   }
   const MemoryBound bound = bound_memory(forward, gang_size);
   return bound.total() + bound.blocked.worked + bound.blocked.waiting + bound.replicated +

@@ -72,6 +72,11 @@ GradientShape gradient_shape(const Program& program, const Phase& phase, Element
   shape.adjoint_offsets[0] = tape;
   shape.adjoint_offsets[1] = tape + widest;
   shape.runs_offset = tape + 2 * widest;
+  if (phase.blocks_at_once == 1) return shape;
+  for (GradientStep& step : shape.steps) {
+    step.sum_offset = shape.runs_offset;
+    shape.runs_offset += room_for(step.operand_adjoint);
+  }
   return shape;
 }
 
@@ -79,7 +84,7 @@ RunCost gradient_cost(const Program& program, const Phase& phase) {
   const GradientShape shape = gradient_shape(program, phase, program.element);
   RunCost total;
   const auto count = [&](const RunShape& run) {
-    const RunCost cost = run_cost(run, program.threads);
+    const RunCost cost = run_cost(run, program.threads_per_run(phase));
     total.workspace_elements = std::max(total.workspace_elements, cost.workspace_elements);
     total.multiply_adds += cost.multiply_adds;
     total.weighted_multiply_adds += cost.weighted_multiply_adds;
@@ -95,8 +100,8 @@ RunCost gradient_cost(const Program& program, const Phase& phase) {
     operand_adjoints += room_for(step.operand_adjoint);
   }
   // Afterwards the workspace receives another member's share of the operands' adjoints.
-  total.workspace_elements =
-      std::max(shape.runs_offset + total.workspace_elements, operand_adjoints);
+  total.workspace_elements = round_up(
+      std::max(shape.runs_offset + total.workspace_elements, operand_adjoints), 2 * kGrainElements);
   return total;
 }
 

@@ -26,9 +26,12 @@ struct GradientStep {
   Modes operand_blocks;   // The phase's block modes that the operand has,
   Modes operand_adjoint;  // which lead this layout.
   std::uint64_t tape_offset = 0;
+  std::uint64_t sum_offset =
+      0;  // With several lanes: of a lane's own sum of the operand's adjoint.
 };
 
-// Offsets are in elements of the workspace.
+// A member has a *lane* for each block that it runs at once, with an equal part of the workspace.
+// Offsets are in elements of that part.
 struct GradientShape {
   std::vector<GradientStep> steps;
   RunShape last_adjoint;             // Brings the block of the result's adjoint into its layout.
@@ -39,7 +42,7 @@ struct GradientShape {
 // `phase.result` is the adjoint of the result. The phase has a step.
 GradientShape gradient_shape(const Program& program, const Phase& phase, ElementType element);
 
-// Of one block, with the workspace for everything.
+// Of one block, with all the workspace of one lane.
 RunCost gradient_cost(const Program& program, const Phase& phase);
 
 }  // namespace harrow

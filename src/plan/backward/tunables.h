@@ -24,6 +24,9 @@ inline constexpr double kTypicalGrowth = 5;
 inline constexpr std::uint64_t kBlocksBesideTape = 4;
 inline constexpr double kSnapshotShare = 0.9;
 
+// A Gradient usually holds so many blocks, with its tape, for each that it runs at once.
+inline constexpr double kBlocksInLane = 16;
+
 // Its gang is first sized for so many of the widest tensor: the running one, its adjoint, the tape
 // of a block, and a few snapshots.
 inline constexpr double kWidestTensorsHeld = 6;

@@ -86,11 +86,7 @@ double block_seconds(const Program&, const Ones&, const GangRates&) {
 }
 
 double block_seconds(const Program& program, const Gradient& gradient, const GangRates& rates) {
-  const double runs = kRunsPerGradientStep * gradient.phase.steps.size();
-  RunCost mean = gradient_cost(program, gradient.phase);
-  mean.weighted_multiply_adds /= runs;
-  mean.elements_moved /= runs;
-  return runs * rates.run(mean, 1, program.threads);
+  return gradient_seconds(program, gradient.phase, rates);
 }
 
 // One member does it for the whole gang: see cost_of_collecting().
@@ -115,6 +111,14 @@ Cost cost_of_collecting(const Program& program, const Collect& collect, const Ga
 
 }  // namespace
 
+double gradient_seconds(const Program& program, const Phase& phase, const GangRates& rates) {
+  const double runs = kRunsPerGradientStep * phase.steps.size();
+  RunCost mean = gradient_cost(program, phase);
+  mean.weighted_multiply_adds /= runs;
+  mean.elements_moved /= runs;
+  return runs * rates.run(mean, 1, program.threads_per_run(phase));
+}
+
 double weighted_multiply_adds(const ProductShape& shape) {
   return time_per_multiply_add(shape.element) * shape.multiply_adds() *
          (1 + kRampRows / shape.rows + kRampInner / shape.inner + kRampColumns / shape.columns);
@@ -137,6 +141,7 @@ Cost CostModel::operation(std::size_t number, const GangRates& rates) const {
   if (phase) cost = cost_of(*phase, rates);
   if (const auto* fat = std::get_if<Multiply>(&operation.action)) cost = cost_of(*fat, rates);
   if (const auto* gradient = std::get_if<Gradient>(&operation.action)) {
+    phase = &gradient->phase;
     cost = cost_of_adding(program_, *gradient, rates);
   }
   if (const auto* collect = std::get_if<Collect>(&operation.action)) {

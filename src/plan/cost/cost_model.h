@@ -24,6 +24,9 @@ struct ProgramCost {
 };
 
 // Asks the kernels about each run once, and then answers quickly for any gang.
+// Of one block of a Gradient with this phase.
+double gradient_seconds(const Program& program, const Phase& phase, const GangRates& rates);
+
 class CostModel {
  public:
   // The program must outlive it.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "plan/backward/gradient_shape.h"
+#include "plan/backward/tunables.h"
 #include "plan/cost/cost_model.h"
 #include "plan/geometry.h"
 #include "plan/layout/fit.h"
@@ -43,6 +45,23 @@ unsigned choose_blocks_at_once(const Program& program, const Phase& phase, const
   return divide_up(blocks, at_once) * seconds(1) < blocks * seconds(program.threads) ? at_once : 1;
 }
 
+// Threads share a Gradient's short passes badly, so fewer lanes than threads may still be faster.
+void choose_lanes(const Program& program, Phase& phase, const Problem& problem, Rank gang_size) {
+  const std::uint64_t blocks = divide_up(volume(phase.block_modes), gang_size);
+  phase.blocks_at_once = 1;
+  if (blocks == 1) return;
+  const GangRates rates(problem.profile, program.element, 1);
+  const double shared_seconds = blocks * gradient_seconds(program, phase, rates);
+
+  phase.blocks_at_once = 2;
+  const double fitting = kThreadsShareOfPool * pool_of_slice(program, problem) /
+                         gradient_cost(program, phase).workspace_elements;
+  const auto lanes = static_cast<unsigned>(
+      std::clamp<double>(fitting, 1, std::min<std::uint64_t>(program.threads, blocks)));
+  const double seconds = divide_up(blocks, lanes) * gradient_seconds(program, phase, rates);
+  phase.blocks_at_once = seconds < shared_seconds ? lanes : 1;
+}
+
 }  // namespace
 
 void assign_threads(Program& program, unsigned threads, const Problem& problem, Rank gang_size) {
@@ -52,12 +71,15 @@ void assign_threads(Program& program, unsigned threads, const Problem& problem, 
 
   const Lifetimes lifetimes(program);
   for (std::size_t number = 0; number < program.operations.size(); ++number) {
-    auto* phase = std::get_if<Phase>(&program.operations[number].action);
-    // The two sides of a valley run as one, a block at a time. Only large tensors have valleys.
-    if (runs_with_next(program, number, lifetimes)) {
+    auto& action = program.operations[number].action;
+    // The two sides of a valley run as one, a block at a time. Only large tensors have valleys,
+    // unless they are for the snapshots of a backward sweep.
+    if (problem.environments.empty() && runs_with_next(program, number, lifetimes)) {
       ++number;
-    } else if (phase) {
+    } else if (auto* phase = std::get_if<Phase>(&action)) {
       phase->blocks_at_once = choose_blocks_at_once(program, *phase, problem, gang_size);
+    } else if (auto* gradient = std::get_if<Gradient>(&action)) {
+      choose_lanes(program, gradient->phase, problem, gang_size);
     }
   }
 }
@@ -69,10 +91,11 @@ void fill_with_slices(Program& program, const Problem& problem) {
     at_once -= divide_up(at_once, 8);
 }
 
-// Two blocks of workspace, one in transit, and tiles.
+// Two blocks of workspace, one in transit, and tiles; or else a lane of a Gradient.
 bool suits_a_thread(double block, const Problem& problem) {
   const unsigned threads = problem.profile.threads;
-  return threads == 1 || 4 * block * threads <= kThreadsShareOfPool * problem.pool;
+  const double blocks = problem.environments.empty() ? 4 : backward::kBlocksInLane;
+  return threads == 1 || blocks * block * threads <= kThreadsShareOfPool * problem.pool;
 }
 
 std::vector<unsigned> threads_for_small_slices(const Problem& problem) {

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "plan/backward/tunables.h"
 #include "plan/layout/fit.h"
 #include "tensor/matrix_product.h"
 
@@ -27,6 +28,7 @@ Scoring::Scoring(const ClusterProfile& profile, const PlanOptions& options, Elem
       most_gangs_(objective_ == Objective::kFlops ? 1
                                                   : std::min(nodes_, std::ceil(cores_ / threads_))),
       multiply_adds_per_core_(profile.rates.flops_per_core / kFlopsPerMultiplyAdd),
+      sweeps_(options.environments.empty() ? 1 : backward::kTypicalGrowth),
       sent_element_(objective_ == Objective::kFlops ? 0
                                                     : size_of(element) * multiply_adds_per_core_ *
                                                           threads_ / weighed_network_rate(profile)),
@@ -48,7 +50,7 @@ double Scoring::step_elements(const StepSizes& sizes) const {
 }
 
 double Scoring::seconds_on(double nodes, double work) const {
-  return work / (multiply_adds_per_core_ * std::min(cores_, nodes * threads_));
+  return sweeps_ * work / (multiply_adds_per_core_ * std::min(cores_, nodes * threads_));
 }
 
 double Scoring::least_seconds(const Totals& totals) const {

@@ -129,7 +129,8 @@ class Scoring {
   double element_weight_;
   double most_gangs_;
   double multiply_adds_per_core_;  // Per second.
-  double sent_element_;            // Multiply-adds that sending one costs.
+  double sweeps_;  // How many times a job does the tree's work: more than once for environments.
+  double sent_element_;  // Multiply-adds that sending one costs.
   double least_gang_;
   double min_slices_;
   double max_width_;
