@@ -56,7 +56,8 @@ def energy(client: harrow.Client, seed: int) -> dict:
 
     state = qtn.PEPS.rand(WIDTH, SMALL_LENGTH, bond_dim=2, seed=seed, dtype="complex128")
     terms = dict.fromkeys(state.gen_bond_coos(), quimb.ham_heis(2))
-    _, one = timed(lambda: client.submit(state.make_norm(), verify=False).result())
+    norm = state.make_norm()
+    _, one = timed(lambda: client.submit(norm, verify=False).result())
     _, many = timed(lambda: harrow.expectations(state, terms, client, verify=False))
     return ratios(many, one) | {"terms": len(terms)}
 
@@ -73,9 +74,10 @@ def amplitudes(client: harrow.Client, seed: int, small: bool) -> dict:
         for pair in grid.pairs(cycle):
             circuit.apply_gate("ISWAP", *pair)
     bitstrings = rng.integers(2, size=(BITSTRINGS, grid.qubits))
-    options = {"client": client, "verify": False, "progress": False}
-    first, one = timed(lambda: harrow.amplitude(circuit, bitstrings[0], **options))
-    result, many = timed(lambda: harrow.amplitudes(circuit, bitstrings, **options))
+    alone = harrow.amplitude_network(circuit, bitstrings[0])
+    together = harrow.amplitudes_network(circuit, bitstrings)
+    first, one = timed(lambda: client.submit(alone, verify=False).result())
+    result, many = timed(lambda: client.submit(together, verify=False).result())
     error = abs(result.value[0] - first.value) / abs(result.value).max()
     assert error < 1e-10, error
     return ratios(many, one) | {"error": error}

@@ -13,15 +13,20 @@ void BlockThreads::for_each_block(const Work& work) {
     for (std::uint64_t block = next++; block < mine.end; block = next++) work(block, scratch);
   };
 
-  const std::span<std::byte> workspace = context_.values.workspace();
-  if (phase_.blocks_at_once == 1) return take_blocks({workspace, context_.workers});
+  if (phase_.blocks_at_once == 1) return take_blocks({workspace_of(0), context_.workers});
 
-  const Bytes each = workspace.size() / phase_.blocks_at_once / Pool::kGrain * Pool::kGrain;
   const unsigned threads = std::min(phase_.blocks_at_once, context_.workers.threads());
   context_.workers.for_each(threads, [&](std::uint64_t thread) {
     Workers alone(1);
-    take_blocks({workspace.subspan(thread * each, each), alone});
+    take_blocks({workspace_of(thread), alone});
   });
+}
+
+std::span<std::byte> BlockThreads::workspace_of(unsigned thread) const {
+  const std::span<std::byte> workspace = context_.values.workspace();
+  if (phase_.blocks_at_once == 1) return workspace;
+  const Bytes each = workspace.size() / phase_.blocks_at_once / Pool::kGrain * Pool::kGrain;
+  return workspace.subspan(thread * each, each);
 }
 
 void BlockThreads::exclusively(const std::function<void()>& action) {

@@ -29,6 +29,9 @@ class BlockThreads {
   // Blocks are begun in ascending order, and may end in any.
   void for_each_block(const Work& work);
 
+  // One of the equal parts of the member's workspace, of which each block in hand has one.
+  std::span<std::byte> workspace_of(unsigned thread) const;
+
   // Calls `action` while no other thread is in here. Once one has thrown, all later calls throw the
   // same, since it may have left its work half done.
   void exclusively(const std::function<void()>& action);

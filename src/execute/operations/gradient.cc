@@ -70,9 +70,7 @@ class Lane {
         shape_(shared.shape),
         number_(number),
         workers_(workers),
-        workspace_(
-            values_.workspace().subspan(values_.bytes(number * shared.cost.workspace_elements),
-                                        values_.bytes(shared.cost.workspace_elements))),
+        workspace_(shared.threads.workspace_of(number)),
         tape_(shape_.steps.size()) {
     for (std::size_t i = 0; i < shape_.steps.size(); ++i) start_operand(i);
   }

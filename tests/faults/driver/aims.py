@@ -162,6 +162,25 @@ def real_form(scene: Scene) -> list[str]:
     return _at_work_on(scene, ("-norm",))
 
 
+def backward_sweep(scene: Scene) -> list[str]:
+    """Members of a gang that gives environments, and has a checkpoint in its backward sweep."""
+
+    def nodes(job: dict) -> list[str]:
+        if not job["name"].endswith(("-long-environments", "-environments-of-norm")):
+            return []
+        # The forward sweep is at most half of a run's steps, and there are at least two runs.
+        gangs = [gang for gang in job["gangs"] if 4 * gang["checkpoint_step"] > job["steps_total"]]
+        return [node for gang in gangs for node in gang["nodes"]]
+
+    job = scene.running(nodes)
+    return scene.shuffled(nodes(job)) if job else []
+
+
+def sliced_environments(scene: Scene) -> list[str]:
+    """Members of a gang whose range's sum has some of every environment."""
+    return _at_work_on(scene, ("-sliced-environments",))
+
+
 def large_result(scene: Scene) -> list[str]:
     """The coordinator and the members of a job that has begun to store its large sums."""
 

@@ -319,6 +319,10 @@ VARIED = _aimed(
     (blackout, [aims.further_run, aims.between_runs, aims.large_result]),
     (throttle_then_fail, [aims.second_run, aims.further_run]),
     (drain_then_wipe, [aims.second_run]),
+    (at_work, [aims.backward_sweep, aims.sliced_environments]),
+    (any_two, [aims.backward_sweep, aims.sliced_environments]),
+    (blackout, [aims.backward_sweep]),
+    (throttle_then_fail, [aims.backward_sweep]),
 )
 DRAWN = SPECIAL | STORIES | HANGS | AIMED
 # These take five minutes each, so they run only when named.

@@ -36,6 +36,7 @@ VARIED_SUBMITTERS = {
         ["irregular", "small-bonds-norm", "large-result", "irregular-real", "large-bonds-norm"],
         0.5,
     ),
+    "environments": (["long-environments", "environments-of-norm", "sliced-environments"], 1),
     "doubts": (["doubtful", "doubtful", "lossy"], 1),
 }
 USERS_KINDS = ["fat-long", "small-slices"]

@@ -3,7 +3,7 @@
 import io
 import json
 import zipfile
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cache, cached_property, partial
 
@@ -21,6 +21,7 @@ from bench.workloads.standard import Recipe, Shape
 RING_TENSORS = 16
 RING_BOND = 16
 UNKNOWN_COST = Cost(flops=0, largest=0)
+ENVIRONMENTS = {"environments": True}
 
 
 def ring_of_slices(rng: Generator) -> Problem:
@@ -115,6 +116,16 @@ KINDS: dict[str, tuple[Callable[[Generator], Problem], dict]] = {
     "small-bonds-norm": (_plain_norm(Lattice("square", 10, 100), opened=1), {"gang_size": 3}),
     "large-bonds-norm": (_plain_norm(Lattice("square", 4, 60, (4, 5))), {}),
     "large-result": (_large_product, {"sliced_indices": ["s"]}),
+    # These three give every tensor's environment too. The first keeps snapshots and computes again.
+    "long-environments": (_standard(Lattice("square", 9, 40)), {"gang_size": 3, **ENVIRONMENTS}),
+    "sliced-environments": (
+        _standard(Grid(6, 6, 10)),
+        {"min_slices": 64, "gang_size": 2, **ENVIRONMENTS},
+    ),
+    "environments-of-norm": (
+        _plain_norm(Lattice("square", 9, 70)),
+        {"gang_size": 4, **ENVIRONMENTS},
+    ),
     # The first check leaves a doubt, which further runs settle.
     "doubtful": (partial(_losing, digits=4, lattice=Lattice("square", 9, 40)), {"gang_size": 3}),
     # Its answer is wrong, and must say so.
@@ -128,6 +139,7 @@ class Submission:
     kind: str
     body: bytes
     reference: Scaled
+    arrays: Sequence[np.ndarray] = ()  # Needed only to check environments.
 
 
 def make_submission(kind: str, key: str, rng: Generator) -> Submission:
@@ -136,14 +148,15 @@ def make_submission(kind: str, key: str, rng: Generator) -> Submission:
     draw = rng.random()
     factor = 1 + draw if kind.endswith(("-real", "-norm")) else np.exp(2j * np.pi * draw)
     scaled = _tensors_to_scale(kind, problem)
+    arrays = [a * factor if n in scaled else a for n, a in enumerate(problem.arrays)]
     npz = io.BytesIO(other_tensors)
     with zipfile.ZipFile(npz, "a") as archive:
         for number in scaled:
             with archive.open(f"t{number}.npy", "w") as entry:
-                np.save(entry, problem.arrays[number] * factor)
+                np.save(entry, arrays[number])
     options = {"name": key, "path": problem.ssa_path, **KINDS[kind][1]}
     body = json.dumps(options).encode() + b"\n" + npz.getvalue()
-    return Submission(key, kind, body, problem.reference.times(factor ** len(scaled)))
+    return Submission(key, kind, body, problem.reference.times(factor ** len(scaled)), arrays)
 
 
 def _tensors_to_scale(kind: str, problem: Problem) -> list[int]:
