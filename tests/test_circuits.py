@@ -1,12 +1,13 @@
-"""Circuits from qiskit, and many amplitudes in one job, against qiskit's own state vector."""
+"""Circuits from qiskit, and many amplitudes in one job, against qiskit and its Aer."""
 
 import numpy as np
 import pytest
-from qiskit import QuantumCircuit
+from qiskit import QuantumCircuit, transpile
 from qiskit.circuit import Parameter
 from qiskit.circuit.library import QFTGate, RYGate
 from qiskit.circuit.random import random_circuit
 from qiskit.quantum_info import Statevector, random_unitary
+from qiskit_aer import AerSimulator
 
 import harrow
 
@@ -53,6 +54,20 @@ def test_many_amplitudes_come_from_one_job_in_their_order(client, options):
     bitstrings[:, 4], bitstrings[5] = 1, bitstrings[6]
     found = harrow.amplitudes(circuit, bitstrings, client=client, **options)
     assert np.abs(found.value - state_of(circuit)[tuple(bitstrings.T)]).max() < 1e-13
+
+
+@pytest.mark.parametrize(("qubits", "depth"), [(14, 60), (20, 4)], ids=["deep", "shallow"])
+def test_many_amplitudes_agree_with_aers(client, qubits, depth):
+    circuit = random_circuit(qubits, depth, max_operands=2, seed=1)
+    simulator = AerSimulator(method="statevector", max_parallel_threads=1)
+    native = transpile(circuit, basis_gates=["u", "cx"], optimization_level=0)
+    native.save_statevector()
+    state = np.asarray(simulator.run(native).result().get_statevector())
+    # Drawn by their probabilities, since most amplitudes of a shallow circuit are zero.
+    drawn = np.random.default_rng(0).choice(len(state), size=200, p=abs(state) ** 2)
+    bitstrings = drawn[:, None] >> np.arange(qubits) & 1
+    found = harrow.amplitudes(circuit, bitstrings, client=client)
+    np.testing.assert_allclose(found.value, state[drawn], rtol=1e-10)
 
 
 def test_many_amplitudes_may_leave_the_same_qubits_open():

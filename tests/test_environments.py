@@ -147,28 +147,34 @@ def steps_resumed_from(cluster: harrow.LocalCluster) -> list[int]:
     return list(map(int, re.findall(r"has resumed from step (\d+)", logs)))
 
 
-def test_a_node_killed_in_the_backward_sweep_costs_only_the_work_since_a_checkpoint():
-    problem = real_strip(7, 20)
-    # Cores that are said to be slow get places for checkpoints all through so short a job.
-    with harrow.LocalCluster(7, "64MiB", checkpoint_seconds=0.05, core_flops=1e7) as cluster:
+# With no checkpoint, the snapshots that die with the node have to be computed again.
+@pytest.mark.parametrize(
+    ("checkpoint_seconds", "position"), [(0.05, "checkpoint_step"), (1e6, "current_step")]
+)
+def test_a_node_killed_in_the_backward_sweep_costs_only_the_work_since_a_checkpoint(
+    checkpoint_seconds, position
+):
+    # Its snapshots do not all fit, and it has the work for hundreds of a hold's moves.
+    problem = real_strip(9, 40)
+    with harrow.LocalCluster(7, "64MiB", checkpoint_seconds=checkpoint_seconds) as cluster:
         client = cluster.client()
         nodes = client.nodes()
         with MemoryWatch(nodes) as watch:
-            job = submit(client, problem, environments=True, gang_size=5, verify=False)
+            job = submit(client, problem, environments=True, gang_size=3, verify=False)
 
-            def saved_steps() -> int:
-                return max((gang.checkpoint_step for gang in job.status().gangs), default=0)
+            def in_backward_sweep() -> list:
+                gangs = job.status().gangs
+                return [g for g in gangs if getattr(g, position) > 1.25 * len(problem.arrays)]
 
             with held_job(nodes) as hold:
-                hold.advance_until(lambda: saved_steps() > len(problem.arrays))
-                saved, before = saved_steps(), Counter(steps_resumed_from(cluster))
-                victim, *_ = hold.wait_until(
-                    lambda: [n for n in client.nodes() if job.id in n.jobs]
-                )
+                [gang] = hold.advance_until(in_backward_sweep)
+                before = Counter(steps_resumed_from(cluster))
+                # The first member also has the sums of the environments so far.
+                [victim] = [node for node in nodes if node.id == gang.nodes[0]]
                 os.killpg(victim.pid, signal.SIGKILL)
             result = job.result(PATIENCE_SECONDS)
         since = Counter(steps_resumed_from(cluster)) - before
-        assert since and min(since) >= saved > len(problem.arrays)
+        assert since and min(since) >= gang.checkpoint_step
         assert result.stats.recoveries >= 1
         eventually(lambda: [node.id for node in client.nodes() if not node.alive] == [victim.id])
         assert_each_gives_the_value(problem, result)

@@ -39,6 +39,15 @@ def test_sites_bonds_and_distant_groups_of_a_peps_agree_with_its_dense_vector(cl
     assert result.assurance == "measured"
 
 
+def test_the_bonds_of_a_peps_too_large_for_a_dense_vector_agree_with_quimbs(client):
+    state = qtn.PEPS.rand(5, 7, bond_dim=2, seed=2, dtype="complex128")
+    terms = random_terms(dict.fromkeys(state.gen_bond_coos(), 2), 2)
+    found = harrow.expectations(state, terms, client).value
+    for number, (bond, operator) in list(enumerate(terms.items()))[::7]:
+        expected = state.local_expectation_exact(operator, bond, optimize="greedy")
+        assert abs(found[number] - expected) < 1e-10
+
+
 def test_a_real_chain_of_qutrits_far_beyond_a_float_agrees_too():
     state = qtn.MPS_rand_state(6, 4, phys_dim=3, seed=1)
     terms = random_terms({2: 1, (0, 1): 2, (3, 2): 2, (0, 5): 2, (0, 3): 2}, 3)

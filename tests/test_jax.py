@@ -1,17 +1,19 @@
-"""jax differentiates through a contraction. These run only where jax is installed."""
+"""jax differentiates through a contraction."""
 
+import math
+
+import jax
 import numpy as np
 import pytest
 
+import harrow.jax
+
 from .test_environments import closed_network
 
-jax = pytest.importorskip("jax")
 jax.config.update("jax_enable_x64", True)
 
-import harrow.jax  # noqa: E402
 
-
-def assert_same_gradients(arrays, inputs, output) -> None:
+def assert_same_gradients(arrays, inputs, output, **options) -> None:
     arrays = [array.astype(np.result_type(array, float)) for array in arrays]
 
     def by_einsum(arrays):
@@ -21,7 +23,7 @@ def assert_same_gradients(arrays, inputs, output) -> None:
     def gradient(contract):
         return jax.grad(lambda arrays: jax.numpy.sum(abs(contract(arrays) + 1) ** 2))
 
-    ours = jax.jit(gradient(lambda arrays: harrow.jax.contract(arrays, inputs, output)))
+    ours = jax.jit(gradient(lambda arrays: harrow.jax.contract(arrays, inputs, output, **options)))
     for found, expected in zip(ours(arrays), gradient(by_einsum)(arrays), strict=True):
         assert found.dtype == expected.dtype
         assert abs(found - expected).max() <= 1e-10 * abs(expected).max()
@@ -31,6 +33,14 @@ def assert_same_gradients(arrays, inputs, output) -> None:
 def test_gradients_of_random_networks_agree_with_jaxs_own(seed):
     problem = closed_network(seed)
     assert_same_gradients(problem.arrays, problem.inputs, ())
+
+
+@pytest.mark.parametrize("seed", range(8, 14))
+def test_so_do_those_from_slices_on_odd_gangs(client, seed):
+    problem = closed_network(seed)
+    slices = min(3 + seed % 4, math.prod(problem.size_dict.values()))
+    options = {"client": client, "gang_size": [3, 5][seed % 2], "min_slices": slices}
+    assert_same_gradients(problem.arrays, problem.inputs, (), **options)
 
 
 def test_so_do_those_through_open_indices():

@@ -220,9 +220,10 @@ TEST_F(ExecutorTest, ResumesFromAnyCheckpointOnAGangOfAnotherSize) {
 bool give_threads_whole_blocks(Plan& plan, unsigned threads) {
   bool any = false;
   plan.program.threads = threads;
-  plan.program.slices_at_once = 2;
+  if (plan.program.environments.empty()) plan.program.slices_at_once = 2;
   for (Operation& operation : plan.program.operations) {
-    auto* phase = std::get_if<Phase>(&operation.action);
+    auto* gradient = std::get_if<Gradient>(&operation.action);
+    auto* phase = gradient ? &gradient->phase : std::get_if<Phase>(&operation.action);
     if (!phase) continue;
     phase->blocks_at_once = std::min<std::uint64_t>(threads, volume(phase->block_modes));
     any |= phase->blocks_at_once > 1;
@@ -578,6 +579,30 @@ TEST_F(ExecutorTest, GivesEnvironmentsOnAnyDealAndResumesThemFromAnyOperationOnA
     expect_right_environments(problem, plan, task);
   }
   EXPECT_GT(multiplied, 5);
+}
+
+TEST_F(ExecutorTest, TheLanesOfABackwardSweepGiveTheSameBitsOnAnyNumberOfThreads) {
+  for (std::uint64_t seed = 9000, tried = 0; tried < 40 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Problem problem(seed);
+    problem.network.output.clear();
+    problem.environments = true;
+    Plan plan = problem.plan(8 + problem.below(5));
+    plan.slices_per_range = plan.slices;
+    if (!give_threads_whole_blocks(plan, 2 + problem.below(3))) continue;
+    ++tried;
+    const RangeTask task = all_ranges(problem, plan)[0];
+    const Rank size = 1 + problem.below(3);
+    threads_ = 1;
+    run_gang(problem, plan, size, {task});
+    const std::string alone = read_file(task.sum_file);
+    std::filesystem::remove(task.sum_file);
+
+    threads_ = 2 + problem.below(5);
+    take_checkpoints(problem, plan, size, task);
+    expect_right_environments(problem, plan, task);
+    EXPECT_TRUE(read_file(task.sum_file) == alone);
+  }
 }
 
 struct CostWatcher : EagerSupervisor {
