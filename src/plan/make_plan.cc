@@ -118,7 +118,8 @@ class Planner {
     }
     Candidate& best = *std::ranges::min_element(finalists, {}, &Candidate::score);
     return {std::move(best.path), flops_per_multiply_add(network_.element) * best.totals.work,
-            best.score.excess, Seconds(best.score.seconds)};
+            best.score.excess, Seconds(best.score.seconds),
+            static_cast<Rank>(std::ceil(scoring_.least_gang(best.totals)))};
   }
 
  private:
@@ -232,7 +233,7 @@ class Planner {
     const Seconds budget = options_.budget.value_or(kBudgetShare * Seconds(best_->score.seconds));
     return options_.objective == Objective::kTime && ratio < kFinalistRatio &&
            budget > kLayoutTimePerTensor * graph_.size() &&
-           std::abs(finalist.totals.width - best_->totals.width) >= kDistinctWidth;
+           !finalist.totals.resembles(best_->totals);
   }
 
   LayoutOutcome lay_out_candidate(const Candidate& candidate) const {
