@@ -12,7 +12,7 @@ partner, which costs the square of its dimension however many partners there are
 
 import math
 from collections import Counter
-from collections.abc import Hashable, Mapping
+from collections.abc import Callable, Hashable, Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -20,7 +20,7 @@ import numpy as np
 
 from .client import Client
 from .embedded import contract
-from .errors import Inexact, Refused
+from .errors import Inexact, JobFailed, Refused
 from .result import Result, Stats
 from .scaled import largest
 
@@ -82,9 +82,8 @@ def expectations(
     options["tolerance"] = tolerance / (2 * max(len(operator) for _, operator in wanted))
     sweeps = _plan_sweeps(state, [sites for sites, _ in wanted])
     networks = [_norm_with_identities(state, sweep) for sweep in sweeps]
-    densities, stats = {}, Counter[str]()
-    for sweep, result in zip(sweeps, _contract_all(networks, client, options), strict=True):
-        stats.update(result.stats)
+    densities, results = {}, _contract_all(networks, client, options)
+    for sweep, result in zip(sweeps, results, strict=True):
         for group, environment in zip(sweep.groups, result.environments or (), strict=False):
             density = _density(sweep.anchor, group, environment)
             for site in density.sites:
@@ -98,7 +97,7 @@ def expectations(
         errors.append(error)
         if not error <= tolerance * np.linalg.norm(operator, 2):
             doubtful.append((sites, error))
-    result = _as_result(np.array(values), max(errors), Stats(stats), density.assurance)
+    result = _as_result(np.array(values), max(errors), _total_stats(results), density.assurance)
     if doubtful:
         sites, error = doubtful[0]
         reason = f"{len(doubtful)} terms are in doubt: that on {sites} may be off by {error:.1e}"
@@ -200,21 +199,33 @@ def _norm_with_identities(state: Any, sweep: _Sweep) -> tuple[list[np.ndarray], 
 
 
 def _contract_all(networks: list, client: Client | None, options: dict[str, Any]) -> list[Result]:
-    """An inexact result is judged later, by the few environments that are used."""
     options = options | {"environments": True}
     progress = options.pop("progress", None)
-    jobs = [client.submit(*network, (), **options) for network in networks] if client else []
-    results = []
-    for number, network in enumerate(networks):
-        try:
-            results.append(
-                jobs[number].result(progress=progress)
-                if jobs
-                else contract(*network, (), **options)
-            )
-        except Inexact as alarm:
-            results.append(alarm.result)
-    return results
+    if client is None:
+        return [_even_if_inexact(contract, *network, (), **options) for network in networks]
+    jobs = []
+    try:
+        for network in networks:
+            jobs.append(client.submit(*network, (), **options))
+        return [_even_if_inexact(job.result, progress=progress) for job in jobs]
+    except (Refused, JobFailed):
+        for job in jobs:  # Nobody would collect them.
+            job.cancel()
+        raise
+
+
+def _even_if_inexact(compute: Callable[..., Result], *arguments: Any, **options: Any) -> Result:
+    """It is judged later, by the few environments that are used."""
+    try:
+        return compute(*arguments, **options)
+    except Inexact as alarm:
+        return alarm.result
+
+
+def _total_stats(results: list[Result]) -> Stats:
+    total = Stats({name: sum(one.stats[name] for one in results) for name in results[0].stats})
+    total["peak_node_bytes"] = max(one.stats.peak_node_bytes for one in results)
+    return total
 
 
 def _density(anchor: Sites, group: Sites, environment: Result) -> _Density:
