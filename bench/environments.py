@@ -74,10 +74,10 @@ def amplitudes(client: harrow.Client, seed: int, small: bool) -> dict:
         for pair in grid.pairs(cycle):
             circuit.apply_gate("ISWAP", *pair)
     bitstrings = rng.integers(2, size=(BITSTRINGS, grid.qubits))
-    alone = harrow.amplitude_network(circuit, bitstrings[0])
-    together = harrow.amplitudes_network(circuit, bitstrings)
-    first, one = timed(lambda: client.submit(alone, verify=False).result())
-    result, many = timed(lambda: client.submit(together, verify=False).result())
+    harrow.amplitude_network(circuit, bitstrings[0])  # So that neither time includes an import.
+    options = {"client": client, "verify": False}
+    first, one = timed(lambda: harrow.amplitude(circuit, bitstrings[0], **options))
+    result, many = timed(lambda: harrow.amplitudes(circuit, bitstrings, **options))
     error = abs(result.value[0] - first.value) / abs(result.value).max()
     assert error < 1e-10, error
     return ratios(many, one) | {"error": error}

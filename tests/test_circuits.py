@@ -70,6 +70,17 @@ def test_many_amplitudes_agree_with_aers(client, qubits, depth):
     np.testing.assert_allclose(found.value, state[drawn], rtol=1e-10)
 
 
+@pytest.mark.parametrize("count", [2, 63, 500])
+def test_bitstrings_that_are_sorted_into_groups_come_back_in_their_order(count):
+    circuit = random_circuit(8, 10, max_operands=2, seed=count)
+    circuit.cz(0, 1)  # These two indices are on several tensors,
+    circuit.cp(0.3, 1, 2)  # which also have those of other qubits.
+    bitstrings = np.random.default_rng(count).integers(2, size=(count, 7))
+    found = harrow.amplitudes(circuit, [[*bits, "*"] for bits in bitstrings])
+    assert found.labels == ("bitstring", "k7") and found.stats.flops > 0
+    assert np.abs(found.value - state_of(circuit)[tuple(bitstrings.T)]).max() < 1e-13
+
+
 def test_many_amplitudes_may_leave_the_same_qubits_open():
     circuit = random_circuit(3, 6, seed=1)
     state = state_of(circuit)

@@ -1,5 +1,6 @@
 """Amplitudes of quantum circuits."""
 
+import dataclasses
 from collections.abc import Container, Iterable, Sequence
 from typing import Any
 
@@ -8,7 +9,7 @@ import numpy as np
 from .circuit_formats import as_circuit
 from .circuit_state import exact_state
 from .embedded import contract
-from .errors import Refused
+from .errors import Inexact, Refused
 from .network import Network, as_network
 from .result import Result
 
@@ -16,6 +17,7 @@ Bits = str | Sequence[int | str]
 
 _OPEN = "*"
 _BITSTRING = "bitstring"  # The label of the axis that runs over many.
+_MOST_PADDING = 1.05  # Grouping bitstrings may compute so many times the amplitudes asked for.
 
 
 def amplitude(circuit: Any, bits: Bits, **options: Any) -> Result:
@@ -29,9 +31,33 @@ def amplitude(circuit: Any, bits: Bits, **options: Any) -> Result:
 def amplitudes(circuit: Any, bitstrings: Iterable[Bits], **options: Any) -> Result:
     """Many amplitudes in one job: entry i is <bitstrings[i]|circuit|0...0>.
 
-    Otherwise like `amplitude`. The error estimate is relative to the largest of them.
+    Otherwise like `amplitude`. The error estimate is relative to the largest of them. It first
+    sorts the bitstrings into groups, which makes it cheaper than `amplitudes_network`.
     """
-    return contract(amplitudes_network(circuit, bitstrings), **options)
+    circuit = as_circuit(circuit)
+    columns, output, count = _read_bitstrings(bitstrings, circuit.N)
+    # An order that the user gives is for `amplitudes_network`, which has no groups.
+    keys = _group_keys(columns, count) if options.get("optimize") is None else []
+    groups = _group_numbers(columns, keys, count)
+    members = [np.flatnonzero(groups == group) for group in range(2 ** len(keys))]
+    slots, width = np.zeros(count, int), max(map(len, members))
+    for own in members:
+        slots[own] = range(len(own))
+    # A smaller group repeats its own bitstrings, so no other amplitude can hide an error.
+    table = np.reshape([np.resize(own, width) for own in members], [2] * len(keys) + [width])
+    tables = {label: bits[table] for label, bits in columns.items() if label not in keys}
+    network = _closed_network(circuit, tables, [*keys, _BITSTRING], table.shape, output)
+
+    def in_order(result: Result) -> Result:
+        entries = result.mantissa.reshape(len(members), *result.shape[len(keys) :])[groups, slots]
+        return dataclasses.replace(
+            result._with_entries(entries, (_BITSTRING, *output)), stats=result.stats
+        )
+
+    try:
+        return in_order(contract(network, **options))
+    except Inexact as alarm:
+        raise Inexact(in_order(alarm.result), alarm.cause, alarm.reason) from None
 
 
 def amplitude_network(circuit: Any, bits: Bits) -> Network:
@@ -55,7 +81,9 @@ def amplitude_network(circuit: Any, bits: Bits) -> Network:
 
 
 def amplitudes_network(circuit: Any, bitstrings: Iterable[Bits]) -> Network:
-    """The network of `amplitudes`, for `Client.submit`. All must leave the same qubits open.
+    """A network for the same result as `amplitudes`, for `Client.submit`.
+
+    All bitstrings must leave the same qubits open.
 
     It has one more open index, which runs over the bitstrings. Where a tensor had a qubit's index,
     it now has that one: for "00", "01" and "11", the entries t[0], t[1] of qubit 0 become t[0],
@@ -64,29 +92,73 @@ def amplitudes_network(circuit: Any, bitstrings: Iterable[Bits]) -> Network:
     one that is only ever a control, keeps it. It is closed by a matrix instead, which here would
     be [[1, 0], [1, 0], [0, 1]].
     """
-    from quimb.tensor import Tensor
-
     circuit = as_circuit(circuit)
+    columns, output, count = _read_bitstrings(bitstrings, circuit.N)
+    return _closed_network(circuit, columns, [_BITSTRING], (count,), output)
+
+
+def _read_bitstrings(
+    bitstrings: Iterable[Bits], qubits: int
+) -> tuple[dict[str, np.ndarray], list[str], int]:
+    """The values of each fixed qubit by its label, the labels of the open ones, and the count."""
     if isinstance(bitstrings, str):
         raise TypeError("give a list of bitstrings; `amplitude` takes a single one")
-    rows = [_read_bits(bits, circuit.N) for bits in bitstrings]
+    rows = [_read_bits(bits, qubits) for bits in bitstrings]
     first, output = rows[0] if rows else ({}, [])
     if any(open_labels != output for _, open_labels in rows):
         raise Refused(f"all bitstrings must have {_OPEN} in the same places")
-    columns = {label: [fixed[label] for fixed, _ in rows] for label in first}
-    common = {label: bits[0] for label, bits in columns.items() if len(set(bits)) == 1}
+    columns = {label: np.array([fixed[label] for fixed, _ in rows]) for label in first}
+    return columns, output, len(rows)
 
+
+def _group_keys(columns: dict[str, np.ndarray], count: int) -> list[str]:
+    """Qubits whose values divide the bitstrings into groups of nearly equal size.
+
+    Reading n amplitudes off a state vector costs n products with all of it. But if k qubits are
+    left open, a group needs only its own 2^-k of the vector.
+    """
+    keys: list[str] = []
+
+    def padded(label: str) -> float:
+        groups = _group_numbers(columns, [*keys, label], count)
+        sizes = np.bincount(groups, minlength=2 ** (len(keys) + 1))
+        return len(sizes) * sizes.max() if sizes.all() else np.inf
+
+    while others := [label for label in columns if label not in keys]:
+        if padded(best := min(others, key=padded)) > _MOST_PADDING * count:
+            break
+        keys.append(best)
+    return keys
+
+
+def _group_numbers(columns: dict[str, np.ndarray], keys: list[str], count: int) -> np.ndarray:
+    numbers = np.zeros(count, int)
+    for key in keys:
+        numbers = 2 * numbers + columns[key]
+    return numbers
+
+
+def _closed_network(
+    circuit: Any, tables: dict[str, np.ndarray], axes: list[str], shape: tuple, output: list[str]
+) -> Network:
+    """Each table has a qubit's value in every bitstring, with these `axes` and this `shape`."""
+    from quimb.tensor import Tensor
+
+    common = {label: bits.flat[0] for label, bits in tables.items() if bits.min() == bits.max()}
     network = exact_state(circuit).isel(common)
-    for label in _deep_labels(network, columns):
-        network |= Tensor(np.eye(2)[columns.pop(label)], [_BITSTRING, label])
+    tables = dict(tables)
+    for label in _deep_labels(network, tables):
+        network |= Tensor(np.eye(2)[tables.pop(label)], [*axes, label])
     for tensor in network:
-        if varying := [label for label in tensor.inds if label in columns]:
-            others = [label for label in tensor.inds if label not in columns]
-            entries = tensor.transpose(*varying, *others).data
-            selected = entries[tuple(columns[label] for label in varying)]
-            tensor.modify(data=selected, inds=[_BITSTRING, *others])
-    network |= Tensor(np.ones(len(rows)), [_BITSTRING])  # In case they differ in no qubit.
-    return as_network(network, None, [_BITSTRING, *output])
+        if varying := [label for label in tensor.inds if label in tables]:
+            own = [label for label in tensor.inds if label in axes]
+            others = [label for label in tensor.inds if label not in varying + own]
+            places = dict(zip(axes, np.indices(shape), strict=True)) | tables
+            entries = tensor.transpose(*varying, *own, *others).data
+            selected = entries[tuple(places[label] for label in varying + own)]
+            tensor.modify(data=selected, inds=[*axes, *others])
+    network |= Tensor(np.ones(shape), axes)  # In case they differ in no qubit.
+    return as_network(network, None, [*axes, *output])
 
 
 def _deep_labels(network: Any, labels: Container[str]) -> list[str]:
