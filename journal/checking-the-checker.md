@@ -99,6 +99,7 @@ Their history was read independently of the code's writing. Only what was commit
 | A status hides gangs that have lost a member (c3412c1) | It weakens `drained_nodes_are_left_alone`: a drain and a status now apply one test, so the check still sees a node that is lent again, but not a coordinator that uses one it has given back. The simulator now checks that on the list itself, and catches a coordinator that was changed to do so. The checks of liveness can only get stricter, since a hidden gang neither advances nor excuses. |
 | Gates of low rank are split (6ffef0d) | No fault test got easier: each of their circuits names slices or a gang, and so stays whole. The test of intermediates larger than a node asks for whole tensors, to stay as it was. So no fault test runs a split job; two were run by hand with a member killed, and were right. [The night's check](soaks.md#under-the-night) now has them. |
 | The test of memory bounds waits for the survey of rates (4c881ef) | The test was wrong: on a busy host it counted the survey's buffers, from before the job, against the job's bound. Its bounds, plans and seeds are kept, and where the survey ends within the 10 s that `harrow up` waits, nothing changes. Lost is a case that it met only by chance: a gang that interrupts a survey, and must then be within its bound. No test aims at that. |
+| The test of a kill in the backward sweep had an assertion replaced after it failed, and its job shrunk (59eca05, d6cb972, 71a4b60) | The new assertion is right. The old one demanded exactly one resume, but a held member looks slow, so its gang may be dealt again, which is no fault. The bound became stricter: every resume is from the checkpoint that was seen, or a later one. But the smaller job was not as strict. All its snapshots fitted, so nothing was computed again, and it raced its job: in a trial run the kill came at step 515 of 563. It was replaced by one with about 70 times the work, which repeats steps and was struck at step 938 of 1,951. That also strikes the member that holds the sums, and has a second case with no checkpoints. |
 
 From 3168571 to fe319d9, the fault tests outside `tests/faults` and `src` only gained cases.
 Up to 983cf0f, the store's tests only gained cases. So did `tests/test_failing_nodes.py`, except that its

@@ -46,8 +46,59 @@ environment's largest entry is an error relative to the operator's norm, and a t
 Bonds were first packed into whichever job had their sites free. The edge columns' bonds then fell out of step with the others, and the ragged pattern made
 one job 16 times as dear: the energy of 8 × 23 complex sites took 367 times the flops of its norm. With only parallel bonds in one job it takes 55.
 
-**The target for a whole energy, 50 norms, is missed.** For a complex PEPS of 12 × 17 on 64 nodes of 128 MiB, the two jobs for bonds along the sweep's cut are planned at 9 norms
-each. The two for bonds across it need tensors four times as large, no longer fit, are sliced, and take about 110 norms each. The next idea is
-to carry one site's open indices through only the next row, inside the backward sweep, instead of through an identity that the whole sweep must make room for.
+### The target of 50 norms for an energy is missed
+
+For 12 × 23 complex sites on 64 nodes of 128 MiB it takes 77. The two jobs for bonds along the sweep's cut take 8 or 9 norms each. The two for bonds
+across it must absorb two rows at once, which makes the tensor four times as large, 2 GiB. Its adjoint is as large, so no wide tensor can be a snapshot, and most of a
+pair of rows is computed four times. These are the planner's flops for the four jobs, over those of the norm:
+
+| | norms |
+|---|---|
+| before sweeps repaired their dearest steps, when the wide jobs had to be sliced (12 × 17) | about 240 |
+| now | 80 |
+| with the memory that the finished program leaves idle given to snapshots (not kept: it costs two more layouts) | 79 |
+| with `objective="flops"` | 69 |
+| with both | 67 |
+| with `objective="flops"` and nodes of 2 GiB, where every snapshot fits | 48 |
+
+So snapshots on disk could at best just reach the target. The better idea is that an identity on two sites is a product of two. Only the product that gives its
+environment needs the sites joined; the sweeps could take them one after the other, at half the cost. We estimate 43 norms for that. It needs
+a Gradient that joins two of its steps, and an order that keeps them together.
 
 The central bond of 30 × 11 sites of Hasik's D = 2 Heisenberg state gave -0.66023109179 a site, against the published -0.66023109348 of the infinite lattice.
+
+## Threads
+
+At first a node's threads shared each pass of a Gradient. Those passes are one step long, and the product has 4 to 16 rows, so eight threads were hardly faster than one. Now each
+thread is a *lane*, which takes every nth block and has its own tape and its own sums. Blocks are not handed to whichever thread is free, as they are in a phase, because the sums
+would then depend on timing. For a real norm of 10 × 80 on eight threads of a busy host, that took 14.3 s down to 6.6 s.
+
+The search for an order compared the time of a whole plan with its own estimate for the forward sweep, and so was always disappointed: on one lattice it took 17 s
+instead of 0.8. Its estimates now allow for the backward sweep. The longer search had found an order for one of the energy's wide jobs that was a fifth cheaper.
+
+## Measured
+
+`bench/run environments`: 64 nodes of 128 MiB with 512 MiB of disk, on one host of 32 cores, over TCP, with checkpoints every 5 s and `verify=False`. Times run from submission
+to answer. Each row is a single run unless it says otherwise.
+
+| | alone | with all | flops (target) | time (target) |
+|---|---|---|---|---|
+| `strip --plain`, 4,008 environments (bf83e7d) | 17.4 s | 135.5 s | 6.0 (7) | 7.8 (10) |
+@STRIP@
+| `strip --small`, 552 environments (4d03811) | 4.3 s | 31.9 s | 4.9 | 7.5 |
+| the energy of 12 × 23, 517 bonds (bf83e7d) | 2.4 s | 84.7 s | **77** (50) | 35 (70) |
+| 1,000 amplitudes in the shape of `deep`, median of three (4d03811) | 3.5 s | 5.0 s | **1.66** (1.3) | 1.44 (1.5) |
+| the same [in groups](results-and-amplitudes.md), median of three (46bf2d1) | 3.8 s | 4.8 s | **1.44** (1.3) | 1.27 (1.5) |
+
+The amplitudes miss their target for flops because jobs of four seconds get only a brief search. That found an order of 0.73 TFlop for one amplitude, but
+1.0 for all. With `planning_seconds=3` they are planned at 0.74 and 0.84, which is 1.13 times; the search then costs more time than it saves.
+
+## Under faults
+
+Three kinds of job in the varied soak give environments: a long one, a sliced one, and a norm in its real form. The checker sums every environment against its own
+tensor, which must give the known value. Seeds 17001 and 17002 (e8b818a) had 38 faults under 341 jobs, and broke no promise. 22 of the faults struck a gang that had a checkpoint
+in its backward sweep. @SOAK@
+
+The first attempt, with 720 tensors, tested nothing and was stopped: its job was not accepted in five minutes. A plan for environments takes eight times the usual memory, so on nodes of 64 MiB
+a job of over about 450 tensors needs an idle node, and the soak's nodes are never idle for long. The soak's jobs are now smaller, and the weakness remains. A node could lend the planner
+whatever its gang does not use, instead of all or nothing.

@@ -40,6 +40,20 @@ These are the planner's flops for 1,000 random bitstrings, over those for one am
 | 6 × 6, 16 cycles of CZ | 6,680 | 699 | 548 |
 | 4 × 5, 60 cycles of CZ, with one qubit that is only ever a control | not planned | 517 | 3.8 |
 
+What is left for a deep circuit is reading the amplitudes off: each costs a product with the whole state vector. So `amplitudes` now leaves a few qubits open, and sorts the
+bitstrings into groups by those qubits. A group then needs only its own part of the vector. Groups are padded to one size, so qubits are added only while that
+wastes under 5%: three of them, for 1,000 random bitstrings. The planner's flops on 64 nodes of 128 MiB, from one search each, over those for one amplitude:
+
+| circuit | without groups | with groups |
+|---|---|---|
+| 5 × 5, 113 cycles of iSWAP | 1.30 | 1.13 |
+| 5 × 5, 23 cycles of iSWAP | 5.5 | 2.1 |
+| 6 × 6, 10 cycles of fSim | 752 | 800 |
+| 7 × 7, 10 cycles of fSim | 1,090 | 1,061 |
+| 6 × 6, 16 cycles of CZ | 1,452 | 1,031 |
+
+[The measured times](environments.md#measured) are beside those of environments.
+
 A job that takes well under a second gets only a brief search, which can miss the sharing: 200 amplitudes of a chain of 14 qubits, one of them only a control, were
 planned at 19 and 36 times the flops of one, and at about 4 times after a search of one second.
 
