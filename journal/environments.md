@@ -84,7 +84,7 @@ to answer. Each row is a single run unless it says otherwise.
 | | alone | with all | flops (target) | time (target) |
 |---|---|---|---|---|
 | `strip --plain`, 4,008 environments (bf83e7d) | 17.4 s | 135.5 s | 6.0 (7) | 7.8 (10) |
-@STRIP@
+| `strip`, 4,008 environments (e8b818a) | | stopped after 6 minutes | 6.8, as planned (7) | not measured; 8.6 to 12 are predicted (10) |
 | `strip --small`, 552 environments (4d03811) | 4.3 s | 31.9 s | 4.9 | 7.5 |
 | the energy of 12 × 23, 517 bonds (bf83e7d) | 2.4 s | 84.7 s | **77** (50) | 35 (70) |
 | 1,000 amplitudes in the shape of `deep`, median of three (4d03811) | 3.5 s | 5.0 s | **1.66** (1.3) | 1.44 (1.5) |
@@ -97,7 +97,7 @@ The amplitudes miss their target for flops because jobs of four seconds get only
 
 Three kinds of job in the varied soak give environments: a long one, a sliced one, and a norm in its real form. The checker sums every environment against its own
 tensor, which must give the known value. Seeds 17001 and 17002 (e8b818a) had 38 faults under 341 jobs, and broke no promise. 22 of the faults struck a gang that had a checkpoint
-in its backward sweep. @SOAK@
+in its backward sweep.
 
 The first attempt, with 720 tensors, tested nothing and was stopped: its job was not accepted in five minutes. A plan for environments takes eight times the usual memory, so on nodes of 64 MiB
 a job of over about 450 tensors needs an idle node, and the soak's nodes are never idle for long. The soak's jobs are now smaller, and the weakness remains. A node could lend the planner
