@@ -144,7 +144,8 @@ class Scoring {
   double element_weight_;
   double most_gangs_;
   double multiply_adds_per_core_;  // Per second.
-  double sent_element_;            // Multiply-adds that sending one costs.
+  double sweeps_;  // How many times a job does the tree's work: more than once for environments.
+  double sent_element_;  // Multiply-adds that sending one costs.
   bool fixed_gang_;
   double least_gang_;
   double min_slices_;
