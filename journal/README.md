@@ -136,3 +136,7 @@ Entries keep the names that the code had when they were written.
 | post | `CoordinatorShell` |
 | shun list, grudge | `NodeBackoff` |
 | hand, muster | `MemberCapacity`, `GangCapacity` |
+| deal, portion | `BlockMap`, `BlockShare` |
+| vitals; duty, arrears | `hang_detection`; `WatchedThread`, `LostTime` |
+| overseer | `MemberSupervisor` |
+| a pass of annealing | an iteration; a *pass* is now only a trip through memory |

@@ -12,8 +12,8 @@
 #include <algorithm>
 #include "base/checksum.h"
 #include "base/error.h"
-#include "base/vitals/duty.h"
-#include "base/vitals/tunables.h"
+#include "base/hang_detection/tunables.h"
+#include "base/hang_detection/watched_thread.h"
 
 namespace harrow {
 namespace {
@@ -25,12 +25,12 @@ namespace {
 
 // No one call moves much, so that a long transfer can be told from a hung one.
 Bytes piece_of(Bytes size) {
-  return std::min(size, vitals::kLeastBytes);
+  return std::min(size, hang_detection::kLeastBytes);
 }
 
 // Leaves a sync little to wait for. Several pieces are under way, to keep the disk busy.
 void write_back_in_pieces(const File& file) {
-  constexpr Bytes kPiece = vitals::kLeastBytes, kAhead = 4 * kPiece;
+  constexpr Bytes kPiece = hang_detection::kLeastBytes, kAhead = 4 * kPiece;
   const auto write_back = [&](Bytes offset, unsigned flags) {
     // An error is reported only once, so the sync would not see it again.
     if (::sync_file_range(file.descriptor(), offset, kPiece, flags) != 0 && errno != ENOSYS) {
@@ -43,7 +43,7 @@ void write_back_in_pieces(const File& file) {
     if (offset < size) write_back(offset, SYNC_FILE_RANGE_WRITE);
     if (offset < kAhead) continue;
     write_back(offset - kAhead, SYNC_FILE_RANGE_WAIT_BEFORE);
-    vitals::count_file_bytes(kPiece);
+    hang_detection::count_file_bytes(kPiece);
   }
 }
 
@@ -87,7 +87,7 @@ void File::read(Bytes offset, std::span<std::byte> into) const {
     if (count == 0) throw Corrupt("{} ends before byte {}", path_.string(), offset + into.size());
     offset += count;
     into = into.subspan(count);
-    vitals::count_file_bytes(count);
+    hang_detection::count_file_bytes(count);
   }
 }
 
@@ -98,7 +98,7 @@ void File::write(Bytes offset, std::span<const std::byte> from) {
     if (count < 0) fail("write", path_);
     offset += count;
     from = from.subspan(count);
-    vitals::count_file_bytes(count);
+    hang_detection::count_file_bytes(count);
   }
 }
 

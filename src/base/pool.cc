@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/hang_detection/watched_thread.h"
 #include "base/pages.h"
-#include "base/vitals/duty.h"
 
 namespace harrow {
 
@@ -106,7 +106,7 @@ bool Pool::is_pinned(std::uint64_t pin) const {
 
 void Pool::await_release(std::uint64_t pin) {
   if (!is_pinned(pin)) return;
-  const vitals::Waiting for_reader;
+  const hang_detection::Waiting for_reader;
   const Clock::time_point start = Clock::now();
   pins_->raise_urge(Pins::Urge::kHurry);
   pins_->await_release(pin - first_pin_);

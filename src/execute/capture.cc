@@ -4,7 +4,7 @@
 #include <atomic>
 
 #include "base/codec.h"
-#include "base/vitals/duty.h"
+#include "base/hang_detection/watched_thread.h"
 #include "execute/transfers.h"
 #include "execute/tunables.h"
 
@@ -81,11 +81,11 @@ class Contents {
   }
 
   // The records of a capture, up to its share of the first so many blocked values.
-  std::vector<RecordRun> records(Rank rank, const Deal& deal, std::size_t shares) const {
+  std::vector<RecordRun> records(Rank rank, const BlockMap& block_map, std::size_t shares) const {
     std::vector<RecordRun> runs;
     if (rank == 0) runs = head;
     for (ValueId value : std::span(blocked).first(shares)) {
-      const Share share = share_shape(program_.values[value], element_, rank, deal);
+      const Share share = share_shape(program_.values[value], element_, rank, block_map);
       runs.push_back(
           {share.blocks.size() * share.pieces_per_block, record_bytes(share.piece_bytes)});
     }
@@ -172,7 +172,7 @@ class RecordReader {
 
   void fetch(std::span<std::byte> into) {
     read_(rank_, next_, into);
-    vitals::beat();
+    hang_detection::beat();
     next_ += into.size();
   }
 
@@ -194,7 +194,7 @@ class Restore {
         context_(scope.context),
         checkpoint_(checkpoint),
         contents_(scope, checkpoint.position()),
-        writers_(checkpoint.deal()),
+        writers_(checkpoint.block_map()),
         streams_(std::max(kReadersPerStream * context_.bound.large_streams, 1u)) {}
 
   void run() {
@@ -266,7 +266,7 @@ class Restore {
   Context& context_;
   Checkpoint& checkpoint_;
   const Contents contents_;
-  const Deal writers_;
+  const BlockMap writers_;
   const unsigned streams_;
   std::atomic<bool> failed_ = false;
 };
@@ -278,9 +278,9 @@ std::vector<Bytes> section_sizes(const CaptureScope& scope, const Position& posi
   const Context& context = scope.context;
   const Contents contents(scope, position);
   const std::size_t shares = contents.blocked.size();
-  const Bytes whole = total_bytes(contents.records(0, Deal(1), shares));
+  const Bytes whole = total_bytes(contents.records(0, BlockMap(1), shares));
   std::vector<Bytes> sizes(context.supervisor.count_sections(whole));
-  const std::vector<RecordRun> runs = contents.records(context.rank, context.deal, shares);
+  const std::vector<RecordRun> runs = contents.records(context.rank, context.block_map, shares);
   const Bytes even = divide_up(total_bytes(runs), sizes.size());
   Bytes offset = 0;
   for (const RecordRun& run : runs) {

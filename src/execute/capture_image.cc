@@ -5,7 +5,7 @@
 
 #include "base/error.h"
 #include "base/file_chunks.h"
-#include "base/vitals/duty.h"
+#include "base/hang_detection/watched_thread.h"
 #include "execute/tunables.h"
 
 namespace harrow {
@@ -137,11 +137,11 @@ void CaptureImage::flush_written() {
 void CaptureImage::spill_when_urged() {
   pins_->await_urge();
   // The gang waits for this thread, so a slow disk must show as it would under the gang's own work.
-  const vitals::Duty duty;
-  const vitals::Allowance allowance(kLeastAllowance);
+  const hang_detection::WatchedThread watched;
+  const hang_detection::Allowance allowance(kLeastAllowance);
   Appender appender;
   for (std::size_t i = next_to_spill_++; i < sections_.size(); i = next_to_spill_++) {
-    while (spill_some(sections_[i], appender)) vitals::beat();
+    while (spill_some(sections_[i], appender)) hang_detection::beat();
   }
 }
 

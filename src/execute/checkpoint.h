@@ -10,7 +10,7 @@
 #include "base/checksum.h"
 #include "base/file.h"
 #include "base/ids.h"
-#include "plan/deal.h"
+#include "plan/block_map.h"
 #include "plan/plan.h"
 
 namespace harrow {
@@ -35,7 +35,7 @@ class Checkpoint {
   virtual ~Checkpoint() = default;
 
   virtual Position position() const = 0;
-  virtual Deal deal() const = 0;  // Of the gang that took it.
+  virtual BlockMap block_map() const = 0;  // Of the gang that took it.
 
   // Reads bytes of the capture that `rank` wrote. Throws Unavailable or Corrupt.
   using Reader = std::function<void(Rank rank, Bytes offset, std::span<std::byte> into)>;

@@ -17,12 +17,12 @@ struct Context {
         transport(setup.transport),
         rank(transport ? transport->rank() : 0),
         gang_size(transport ? transport->size() : 1),
-        deal(setup.weights.empty() ? Deal(gang_size) : Deal(setup.weights)),
+        block_map(setup.weights.empty() ? BlockMap(gang_size) : BlockMap(setup.weights)),
         supervisor(setup.supervisor),
         workers(std::min(setup.threads, program.threads)),
-        values(program, rank, deal),
+        values(program, rank, block_map),
         modes_by_index(program) {
-    HARROW_CHECK(deal.size() == gang_size);
+    HARROW_CHECK(block_map.size() == gang_size);
     // Any thread may take any block or slice, so no page has a core that it should be near.
     if (setup.threads > 1) interleave_among_own_numa_nodes(values.pool().whole());
   }
@@ -32,10 +32,10 @@ struct Context {
   Transport* const transport;
   const Rank rank;
   const Rank gang_size;
-  const Deal deal;
+  const BlockMap block_map;
   Supervisor& supervisor;
   Workers workers;
-  const MemoryBound bound{bound_memory(program, deal.portion(rank))};
+  const MemoryBound bound{bound_memory(program, block_map.block_share(rank))};
   Values values;
   const ModesByIndex modes_by_index;
   ExecutionStats stats;

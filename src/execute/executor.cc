@@ -2,7 +2,7 @@
 
 #include <unordered_map>
 
-#include "base/vitals/duty.h"
+#include "base/hang_detection/watched_thread.h"
 #include "execute/accuracy/rounding_mode.h"
 #include "execute/allowance.h"
 #include "execute/batch.h"
@@ -38,7 +38,7 @@ class Executor::Member {
   void run(const RangeTask& task) {
     HARROW_CHECK(task.slices.begin < task.slices.end && task.slices.end <= context_.plan.slices);
     // Kernels have their own. Whatever lies between them passes over the pool, or through a file.
-    const vitals::Allowance allowance(
+    const hang_detection::Allowance allowance(
         allowance_for(0, context_.values.pool().size() / context_.values.bytes(1)));
     const RoundingMode mode(context_.plan.checks.runs.at(task.run));
     counted_until_ = Clock::now();
@@ -126,7 +126,7 @@ class Executor::Member {
          first = first_operation(++slice)) {
       for (std::uint32_t number = first; number < operations.size(); ++number) {
         execute(operations[number], task, {slice, number});
-        vitals::beat();
+        hang_detection::beat();
         context_.supervisor.check_alive();
       }
       if (slice + 1 < stretch.end) held_.hold(context_);
@@ -173,11 +173,11 @@ class Executor::Member {
 
   void advance(const RangeTask& task, Position& position, std::size_t end) {
     while (position.operation < end) {
-      const bool passes_valley = position.operation + 1 < end && can_pass_valley(position);
+      const bool crosses_valley = position.operation + 1 < end && can_cross_valley(position);
       const ExecutionStats before = context_.stats;
-      in_hand_ = {position, passes_valley ? 2u : 1u};
-      if (passes_valley) {
-        pass_valley(position);
+      in_hand_ = {position, crosses_valley ? 2u : 1u};
+      if (crosses_valley) {
+        cross_valley(position);
       } else {
         execute(context_.program.operations[position.operation], task, position);
       }
@@ -197,7 +197,7 @@ class Executor::Member {
   }
 
   // The gang must know before a valley whether it will stop there for a checkpoint.
-  bool can_pass_valley(Position position) {
+  bool can_cross_valley(Position position) {
     const Program& program = context_.program;
     if (context_.gang_size == 1) return false;
     if (!runs_with_next(program, position.operation, context_.values.lifetimes())) return false;
@@ -205,7 +205,7 @@ class Executor::Member {
     return !may_stop || !gang_wants_checkpoint(position);
   }
 
-  void pass_valley(const Position& position) {
+  void cross_valley(const Position& position) {
     const Operation* both = &context_.program.operations[position.operation];
     context_.values.begin_operation(position.operation + 1);
     CompiledPhase first(context_, std::get<Phase>(both[0].action));

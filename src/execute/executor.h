@@ -72,7 +72,7 @@ struct ExecutorSetup {
   Transport* transport = nullptr;  // None for a gang of one.
   Supervisor& supervisor;
   unsigned threads = 1;
-  Weights weights;  // The same on every member. None: an even deal.
+  Weights weights;  // The same on every member. None: equal weights.
 };
 
 struct RangeTask {
@@ -85,7 +85,7 @@ struct RangeTask {
 
 class Executor {
  public:
-  // Maps the pool: bound_memory(program, its portion).pool() bytes, until it is destroyed. There
+  // Maps the pool: bound_memory(program, its share).pool() bytes, until it is destroyed. There
   // is one for each slice that it runs at once.
   explicit Executor(const ExecutorSetup& setup);
   ~Executor();

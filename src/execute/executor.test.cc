@@ -122,7 +122,7 @@ TEST_F(ExecutorTest, MatchesTheSumOverAllIndicesOnGangsOfAnySize) {
   }
 }
 
-TEST_F(ExecutorTest, AMultiplyNeedsNoWindowWhateverItsGroupsAndItsDeal) {
+TEST_F(ExecutorTest, AMultiplyNeedsNoWindowWhateverItsGroupsAndItsBlockMap) {
   int multiplied = 0;
   for (std::uint64_t seed = 5000; multiplied < 100 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
@@ -169,17 +169,17 @@ TEST_F(ExecutorTest, PiecesMayBeSmallerThanAnExchangeNeeds) {
   }
 }
 
-// Each member's pool is only as large as its own portion needs.
-TEST_F(ExecutorTest, AnyDealGivesTheSameSumAndRestoresFromAnyOther) {
+// Each member's pool is only as large as its own share needs.
+TEST_F(ExecutorTest, AnyBlockMapGivesTheSameSumAndRestoresFromAnyOther) {
   for (std::uint64_t seed = 2000; seed < 2200 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Problem problem(seed);
-    const auto draw_deal = [&]() -> Rank {
+    const auto draw_block_map = [&]() -> Rank {
       weights_.resize(2 + problem.below(6));
       for (std::uint64_t& weight : weights_) weight = 1 + problem.below(1 << problem.below(8));
       return weights_.size();
     };
-    const Rank size = draw_deal();
+    const Rank size = draw_block_map();
     Plan plan = problem.plan(size);
     plan.slices_per_range = plan.slices;
     std::vector<RangeTask> tasks = all_ranges(problem, plan);
@@ -188,7 +188,7 @@ TEST_F(ExecutorTest, AnyDealGivesTheSameSumAndRestoresFromAnyOther) {
     if (checkpoints.empty()) continue;
     std::filesystem::remove(tasks[0].sum_file);
     tasks[0].resume_from = &checkpoints[problem.below(checkpoints.size())];
-    run_gang(problem, plan, draw_deal(), tasks);
+    run_gang(problem, plan, draw_block_map(), tasks);
     expect_right(problem, plan, tasks);
   }
 }
@@ -555,12 +555,12 @@ TEST_F(ExecutorTest, GivesEnvironmentsOnAnyDealAndResumesThemFromAnyOperationOnA
     Problem problem(seed);
     problem.network.output.clear();
     problem.environments = true;
-    const auto draw_deal = [&]() -> Rank {
+    const auto draw_block_map = [&]() -> Rank {
       weights_.resize(1 + problem.below(6));
       for (std::uint64_t& weight : weights_) weight = 1 + problem.below(4);
       return weights_.size();
     };
-    const Rank size = draw_deal();
+    const Rank size = draw_block_map();
     Plan plan =
         seed % 2 ? problem.plan(size) : environments_without_snapshots(problem.network, size);
     multiplied += has_multiply(plan.program);
@@ -574,7 +574,7 @@ TEST_F(ExecutorTest, GivesEnvironmentsOnAnyDealAndResumesThemFromAnyOperationOnA
     if (checkpoints.empty()) continue;
     std::filesystem::remove(task.sum_file);
     task.resume_from = &checkpoints[problem.below(checkpoints.size())];
-    run_gang(problem, plan, draw_deal(), {task});
+    run_gang(problem, plan, draw_block_map(), {task});
     expect_right_environments(problem, plan, task);
   }
   EXPECT_GT(multiplied, 5);

@@ -7,7 +7,7 @@
 
 #include "base/checksum.h"
 #include "base/file.h"
-#include "plan/deal.h"
+#include "plan/block_map.h"
 #include "plan/plan.h"
 #include "tensor/magnitude.h"
 

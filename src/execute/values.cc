@@ -26,22 +26,22 @@ void Piece::update(const Part& part) {
   magnitude = part.magnitude;
 }
 
-Share share_shape(const Value& value, ElementType element, Rank rank, const Deal& deal) {
+Share share_shape(const Value& value, ElementType element, Rank rank, const BlockMap& block_map) {
   const auto first_inner = value.modes.begin() + value.piece_modes;
   const std::uint64_t piece_elements = volume({first_inner, value.modes.end()});
-  return {.blocks = deal.owned(rank, volume(value.block_modes)),
+  return {.blocks = block_map.owned(rank, volume(value.block_modes)),
           .pieces_per_block = count_block_pieces(value),
           .piece_elements = piece_elements,
           .piece_bytes = piece_elements * size_of(element)};
 }
 
-Values::Values(const Program& program, Rank rank, const Deal& deal)
+Values::Values(const Program& program, Rank rank, const BlockMap& block_map)
     : program_(program),
       element_(program.element),
       rank_(rank),
-      deal_(deal),
+      block_map_(block_map),
       pool_(replicated_bytes(program) + bytes(program.workspace_elements),
-            bound_memory(program, deal.portion(rank)).blocked.total()),
+            bound_memory(program, block_map.block_share(rank)).blocked.total()),
       replicated_(program.values.size()),
       lifetimes_(program) {
   for (ValueId value = 0; value < program.values.size(); ++value) {
@@ -62,7 +62,7 @@ void Values::start_again(ElementType element) {
 }
 
 Share& Values::start_share(ValueId value) {
-  Share& share = shares_[value] = share_shape(program_.values[value], element_, rank_, deal_);
+  Share& share = shares_[value] = share_shape(program_.values[value], element_, rank_, block_map_);
   share.pieces.resize(share.blocks.size() * share.pieces_per_block);
   return share;
 }

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/pool.h"
-#include "plan/deal.h"
+#include "plan/block_map.h"
 #include "plan/liveness.h"
 #include "plan/program.h"
 #include "tensor/magnitude.h"
@@ -39,12 +39,12 @@ struct Share {
 };
 
 // The share of `rank`, with no pieces.
-Share share_shape(const Value& value, ElementType element, Rank rank, const Deal& deal);
+Share share_shape(const Value& value, ElementType element, Rank rank, const BlockMap& block_map);
 
 class Values {
  public:
-  // The program and the deal must outlive it.
-  Values(const Program& program, Rank rank, const Deal& deal);
+  // The program and the block map must outlive it.
+  Values(const Program& program, Rank rank, const BlockMap& block_map);
 
   Pool& pool() { return pool_; }
   std::span<std::byte> workspace() const;
@@ -86,7 +86,7 @@ class Values {
   const Program& program_;
   ElementType element_;
   Rank rank_;
-  const Deal& deal_;
+  const BlockMap& block_map_;
   Pool pool_;
   std::vector<Part> replicated_;
   std::unordered_map<ValueId, Share> shares_;

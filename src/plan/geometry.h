@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "plan/deal.h"
+#include "plan/block_map.h"
 #include "plan/program.h"
 #include "tensor/run.h"
 

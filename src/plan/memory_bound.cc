@@ -46,8 +46,8 @@ struct Holdings {
 
 class BlockedMemory {
  public:
-  BlockedMemory(const Program& program, Portion portion)
-      : program_(program), portion_(portion), lifetimes_(program) {}
+  BlockedMemory(const Program& program, BlockShare block_share)
+      : program_(program), block_share_(block_share), lifetimes_(program) {}
 
   // Calls `visit(number, holdings)` for each operation in turn.
   template <typename Visit>
@@ -70,7 +70,7 @@ class BlockedMemory {
 
  private:
   std::uint64_t most_blocks(const Modes& block_modes) const {
-    return portion_.most_blocks(volume(block_modes));
+    return block_share_.most_blocks(volume(block_modes));
   }
 
   Holding block(ValueId id) const {
@@ -141,7 +141,7 @@ class BlockedMemory {
   }
 
   const Program& program_;
-  Portion portion_;
+  BlockShare block_share_;
   Lifetimes lifetimes_;
   std::size_t number_ = 0;  // Of the operation in hand.
 };
@@ -182,7 +182,7 @@ Bytes plan_bytes(const Program& program) {
 
 }  // namespace
 
-MemoryBound bound_memory(const Program& program, Portion portion) {
+MemoryBound bound_memory(const Program& program, BlockShare block_share) {
   MemoryBound bound{.replicated = program.replicated_elements * size_of(program.element),
                     .workspace = program.workspace_elements * size_of(program.element),
                     .plan = plan_bytes(program),
@@ -192,7 +192,7 @@ MemoryBound bound_memory(const Program& program, Portion portion) {
                     .process = fixed_overhead(program.threads)};
   if (!program.environments.empty()) bound.process += kGradientTableBytes + kGradientShapeBytes;
   bound.process += program.cache_bytes;
-  BlockedMemory(program, portion).walk([&](std::size_t number, const Holdings& holdings) {
+  BlockedMemory(program, block_share).walk([&](std::size_t number, const Holdings& holdings) {
     bound.piece_records = std::max(bound.piece_records, holdings.pieces() * kPieceRecordBytes);
     if (holdings.bytes(program.element).total() <= bound.blocked.total()) return;
     bound.blocked = holdings.bytes(program.element);
@@ -202,7 +202,7 @@ MemoryBound bound_memory(const Program& program, Portion portion) {
   bound.pinned_pieces = std::min(divide_up(bound.blocked.total(), kBlockBytesPerPin),
                                  bound.piece_records / kPieceRecordBytes);
   bound.process += bound.large_streams * kStreamBytes + bound.pinned_pieces * kPinRecordBytes;
-  if (portion.weight == portion.total && program.slices_at_once > 1) {
+  if (block_share.weight == block_share.total && program.slices_at_once > 1) {
     bound.further_slices = (program.slices_at_once - 1) * (bound.total() - kProcessBytes) +
                            program.slices_at_once * kHeldResultBytes;
   }
@@ -211,7 +211,7 @@ MemoryBound bound_memory(const Program& program, Portion portion) {
 
 std::vector<BlockedBytes> blocked_memory_over_time(const Program& program, Rank gang_size) {
   std::vector<BlockedBytes> by_operation;
-  BlockedMemory(program, Portion{1, gang_size}).walk([&](std::size_t, const Holdings& holdings) {
+  BlockedMemory(program, BlockShare{1, gang_size}).walk([&](std::size_t, const Holdings& holdings) {
     by_operation.push_back(holdings.bytes(program.element));
   });
   return by_operation;

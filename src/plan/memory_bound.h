@@ -6,13 +6,13 @@
 
 #include "base/ids.h"
 #include "base/units.h"
-#include "plan/deal.h"
+#include "plan/block_map.h"
 #include "plan/program.h"
 
 namespace harrow {
 
 // What the executor needs of the pool's allocated part, counting each piece rounded up to
-// kGrainElements. With n(v) = ceil(blocks of v * portion), and besides all other live blocked
+// kGrainElements. With n(v) = ceil(blocks of v * share), and besides all other live blocked
 // values (a kept invariant input is one of those, and then counts as `in` = 0):
 //
 //   Load      n(result) * block
@@ -54,12 +54,12 @@ struct MemoryBound {
   Bytes total() const { return pool() + plan + piece_records + packing + process + further_slices; }
 };
 
-// Of one member. Its total never shrinks as the portion grows.
-MemoryBound bound_memory(const Program& program, Portion portion);
+// Of one member. Its total never shrinks as the share grows.
+MemoryBound bound_memory(const Program& program, BlockShare block_share);
 
 // Of each member of an even gang.
 inline MemoryBound bound_memory(const Program& program, Rank gang_size) {
-  return bound_memory(program, Portion{1, gang_size});
+  return bound_memory(program, BlockShare{1, gang_size});
 }
 
 // By operation. The rest of the bound is the same throughout.

@@ -54,15 +54,16 @@ MultiplyGeometry::MultiplyGeometry(const Program& program, const Multiply& multi
   right_ = operand(multiply.right);
 }
 
-std::uint64_t MultiplyGeometry::term(Rank rank, const Deal& deal, std::uint64_t turn) const {
+std::uint64_t MultiplyGeometry::term(Rank rank, const BlockMap& block_map,
+                                     std::uint64_t turn) const {
   const auto own_term = [&](const Operand& operand) {
-    return operand.to_term(deal.nearest_block(rank, operand.blocks));
+    return operand.to_term(block_map.nearest_block(rank, operand.blocks));
   };
   return (own_term(left_) + own_term(right_) + scattered_(turn)) % terms_;
 }
 
-std::vector<BlockRange> MultiplyGeometry::groups(Rank rank, const Deal& deal) const {
-  const BlockRange owned = deal.owned(rank, result_blocks_);
+std::vector<BlockRange> MultiplyGeometry::groups(Rank rank, const BlockMap& block_map) const {
+  const BlockRange owned = block_map.owned(rank, result_blocks_);
   std::vector<BlockRange> groups;
   for (std::uint64_t begin = owned.begin; begin < owned.end; begin += blocks_per_group_) {
     groups.push_back({begin, std::min(owned.end, begin + blocks_per_group_)});

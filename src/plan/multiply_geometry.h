@@ -47,10 +47,10 @@ class MultiplyGeometry {
   // The term of a member's round number `turn` for any group. Successive terms are far apart, so
   // that they have different owners and many links are busy at once. As in Cannon's algorithm, the
   // members of a row or a column of the grid start at different owners.
-  std::uint64_t term(Rank rank, const Deal& deal, std::uint64_t turn) const;
+  std::uint64_t term(Rank rank, const BlockMap& block_map, std::uint64_t turn) const;
 
   // A member's result blocks, cut into the groups that it works on at once.
-  std::vector<BlockRange> groups(Rank rank, const Deal& deal) const;
+  std::vector<BlockRange> groups(Rank rank, const BlockMap& block_map) const;
 
   Round round(BlockRange group) const;
 

@@ -28,8 +28,8 @@ using ValueId = std::uint32_t;
 // for environments. Sliced modes are on no value.
 //
 // A replicated value is whole on every member, at a planned place. A blocked value is cut along
-// `block_modes`: the block numbered by their digits is held by Deal::owner(). Blocks are also what
-// lets a gang of one work in place.
+// `block_modes`: the block numbered by their digits is held by BlockMap::owner(). Blocks are also
+// what lets a gang of one work in place.
 struct Value {
   Modes block_modes;              // Empty for a replicated value.
   Modes modes;                    // The layout of the value, or of each block.

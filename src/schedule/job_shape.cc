@@ -59,7 +59,7 @@ std::vector<Rank> aligned_sizes(const Program& program, const JobShape& shape) {
 std::uint64_t largest_room(const Program& program, Bytes allowance, std::uint64_t whole,
                            std::uint64_t fits, std::uint64_t most) {
   const auto would_fit = [&](std::uint64_t room) {
-    return bound_memory(program, Portion{room, whole}).total() <= allowance;
+    return bound_memory(program, BlockShare{room, whole}).total() <= allowance;
   };
   if (fits >= most || would_fit(most)) return std::max(fits, most);
   while (most - fits > std::max(1.0, schedule::kRoomPrecision * most)) {
@@ -137,7 +137,7 @@ JobShape shape_of(const Plan& plan, std::vector<Bytes> caps) {
   shape.min_nodes = fewest_nodes(shape, caps);
   shape.gang_size = std::max<Rank>(shape.min_nodes, std::min<std::size_t>(gang_size, caps.size()));
   // Its fullest member may then hold as much as the largest node has room for.
-  const Portion largest{schedule::room_of(shape, caps.back()), shape.rooms.whole};
+  const BlockShare largest{schedule::room_of(shape, caps.back()), shape.rooms.whole};
   shape.member_bytes = std::max(shape.member_bytes, bound_memory(program, largest).total());
   if (shape.gang_size != gang_size) shape.peak_node_bytes = shape.member_bytes;
   return shape;

@@ -4,7 +4,7 @@
 #include <functional>
 #include <optional>
 
-#include "base/vitals/symptoms.h"
+#include "base/hang_detection/symptoms.h"
 #include "ledger/ledger.h"
 #include "ledger/nodes/membership.h"
 #include "schedule/gang_memory.h"
@@ -29,8 +29,8 @@ struct NodeParts {
   std::function<bool()> may_allocate;             // LedgerService::is_voter
   // The cluster's `checkpoint_seconds`. Without it the interval follows from cost and failures.
   std::optional<Seconds> checkpoint_interval;
-  std::function<vitals::Symptoms()> symptoms;  // HangWatch::symptoms
-  std::vector<unsigned> bound_cores;           // For its work in gangs. Empty for any.
+  std::function<hang_detection::Symptoms()> symptoms;  // HangWatch::symptoms
+  std::vector<unsigned> bound_cores;                   // For its work in gangs. Empty for any.
   std::function<std::size_t()> cluster_size = [] { return 0; };  // LedgerService::cluster_size
 };
 

@@ -7,7 +7,7 @@
 #include <thread>
 #include <utility>
 #include <vector>
-#include "base/vitals/duty.h"
+#include "base/hang_detection/watched_thread.h"
 
 namespace harrow {
 
@@ -30,17 +30,17 @@ struct Workers::State {
   }
 
   void help(std::unique_lock<std::mutex>& lock) {
-    const vitals::Allowance like_the_callers(allowance);
+    const hang_detection::Allowance like_the_callers(allowance);
     std::fesetround(rounding_mode);
     drain(lock);
   }
 
   void serve() {
-    const vitals::Duty duty;
+    const hang_detection::WatchedThread watched;
     std::unique_lock lock(mutex);
     while (!stopping) {
       help(lock);
-      const vitals::Waiting for_tasks;
+      const hang_detection::Waiting for_tasks;
       if (!stopping) posted.wait(lock);
     }
   }
@@ -81,12 +81,12 @@ void Workers::for_each(std::uint64_t tasks, const std::function<void(std::uint64
   std::unique_lock lock(state.mutex);
   state.work = &work;
   state.tasks = tasks;
-  state.allowance = vitals::Allowance::current();
+  state.allowance = hang_detection::Allowance::current();
   state.rounding_mode = std::fegetround();
   state.next_task = state.finished_tasks = 0;
   state.posted.notify_all();
   state.drain(lock);
-  const vitals::Waiting for_helpers;
+  const hang_detection::Waiting for_helpers;
   state.finished.wait(lock, [&] { return state.finished_tasks == tasks; });
   if (state.failure) std::rethrow_exception(std::exchange(state.failure, nullptr));
 }

@@ -4,7 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/deadline.h"
-#include "base/vitals/duty.h"
+#include "base/hang_detection/watched_thread.h"
 #include "wire/server/connection.h"
 
 namespace harrow {
@@ -59,7 +59,7 @@ class HttpServer::Listener {
  private:
   void run_loop() {
     pthread_setname_np(pthread_self(), "http");
-    const vitals::Duty duty;
+    const hang_detection::WatchedThread watched;
     while (!core.loop.stopped()) {
       try {
         core.loop.run();

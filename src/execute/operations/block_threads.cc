@@ -2,12 +2,12 @@
 
 #include <atomic>
 
-#include "base/vitals/duty.h"
+#include "base/hang_detection/watched_thread.h"
 
 namespace harrow {
 
 void BlockThreads::for_each_block(const Work& work) {
-  const BlockRange mine = context_.deal.owned(context_.rank, volume(phase_.block_modes));
+  const BlockRange mine = context_.block_map.owned(context_.rank, volume(phase_.block_modes));
   std::atomic<std::uint64_t> next = mine.begin;
   const auto take_blocks = [&](BlockScratch scratch) {
     for (std::uint64_t block = next++; block < mine.end; block = next++) work(block, scratch);
@@ -28,7 +28,7 @@ void BlockThreads::exclusively(const std::function<void()>& action) {
   std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) {
     // The holder may itself be waiting, for a checkpoint to let go of the pool.
-    const vitals::Waiting for_holder;
+    const hang_detection::Waiting for_holder;
     lock.lock();
   }
   if (failure_) std::rethrow_exception(failure_);

@@ -46,7 +46,7 @@ void collect_output(Context& context, const SumLayout& layout, std::size_t outpu
   const OutputAdder adder(context.plan, context.modes_by_index, layout, output, value, slice);
   const std::uint64_t blocks = volume(value.block_modes);
   for (std::uint64_t block = 0; block < blocks; ++block) {
-    const Rank owner = context.deal.owner(block, blocks);
+    const Rank owner = context.block_map.owner(block, blocks);
     const Part part = value.blocked() ? fetch_block(context, values.share(id), block, owner).front()
                                       : values.replicated(id);
     adder.add(block, values.element(), part, *sum);
@@ -88,7 +88,7 @@ void collect_result(Context& context, const SumLayout& layout, std::uint64_t sli
   if (!sum) send_blocks(context, share);
   const std::uint64_t blocks = volume(value.block_modes);
   for (std::uint64_t block = 0; sum && block < blocks; ++block) {
-    const Rank owner = context.deal.owner(block, blocks);
+    const Rank owner = context.block_map.owner(block, blocks);
     for (const Part& part : fetch_block(context, share, block, owner)) {
       add_to_sum(context, layout, *sum, chunk, part, share.piece_elements);
       chunk += share.piece_elements / layout.chunk_elements;

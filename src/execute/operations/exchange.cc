@@ -28,7 +28,7 @@ Exchange::Exchange(Context& context, const Phase& phase, Bytes freed_per_block)
       result_(context.values.start_share(phase.result)),
       phase_blocks_(volume(phase.block_modes)),
       result_blocks_(volume(context.program.values[phase.result].block_modes)),
-      blocks_to_compute_(context.deal.owned(context.rank, phase_blocks_).size()),
+      blocks_to_compute_(context.block_map.owned(context.rank, phase_blocks_).size()),
       blocks_at_once_(phase.blocks_at_once),
       transfers_(context) {
   const ExchangeShape shape = exchange_shape(context.program, phase);
@@ -71,7 +71,8 @@ void Exchange::deliver(std::uint64_t block, std::vector<Piece> pieces) {
     HARROW_CHECK(std::memcmp(&piece.magnitude, &pieces[0].magnitude, sizeof(Magnitude)) == 0);
   }
   for (std::uint64_t first = 0; first < pieces.size();) {
-    const Rank member = context_.deal.owner(staying_(block) + arriving_(first), result_blocks_);
+    const Rank member =
+        context_.block_map.owner(staying_(block) + arriving_(first), result_blocks_);
     const std::uint64_t end = pieces_for(member, block).end;
     if (member == context_.rank) {
       for (std::uint64_t i = first; i < end; ++i) destination(block, i) = std::move(pieces[i]);
@@ -105,15 +106,16 @@ std::uint64_t Exchange::choose_blocks_per_message(const ExchangeShape& shape,
   const Modes arriving = shared_with(shape.cutting, result.block_modes);
   if (arriving.empty()) return 1;
   const std::uint64_t spacing = strides_in(arriving, result.block_modes).back();
-  const std::uint64_t blocks_fed = divide_up(context_.deal.most_blocks(result_blocks_), spacing);
+  const std::uint64_t blocks_fed =
+      divide_up(context_.block_map.most_blocks(result_blocks_), spacing);
   const std::uint64_t most_pieces = blocks_fed * (pieces_per_block_ / volume(arriving));
   return blocks_per_message(pieces_per_block_ * piece_bytes(), most_pieces * piece_bytes(),
-                            context_.deal.most_blocks(phase_blocks_));
+                            context_.block_map.most_blocks(phase_blocks_));
 }
 
 // The cutting modes are in the result's order, so a block's pieces go to ascending blocks.
 BlockRange Exchange::pieces_for(Rank member, std::uint64_t block) const {
-  const BlockRange owned = context_.deal.owned(member, result_blocks_);
+  const BlockRange owned = context_.block_map.owned(member, result_blocks_);
   const std::uint64_t base = staying_(block);
   const auto pieces = std::views::iota(std::uint32_t{0}, std::uint32_t(pieces_per_block_));
   const auto pieces_before = [&](std::uint64_t result_block) -> std::uint64_t {
@@ -124,7 +126,7 @@ BlockRange Exchange::pieces_for(Rank member, std::uint64_t block) const {
 }
 
 Exchange::Message Exchange::message_from(Rank peer, std::uint64_t turn) const {
-  const BlockRange theirs = context_.deal.owned(peer, phase_blocks_);
+  const BlockRange theirs = context_.block_map.owned(peer, phase_blocks_);
   const std::uint64_t first = theirs.begin + turn * blocks_per_message_;
   Message message{.blocks = {first, std::min(first + blocks_per_message_, theirs.end)}};
   for (std::uint64_t block = first; block < message.blocks.end; ++block) {
@@ -140,7 +142,7 @@ std::vector<Exchange::Message> Exchange::list_incoming() const {
   const Rank size = context_.gang_size;
   if (result_.pieces.empty()) return incoming;
   const std::uint64_t turns =
-      divide_up(context_.deal.most_blocks(phase_blocks_), blocks_per_message_);
+      divide_up(context_.block_map.most_blocks(phase_blocks_), blocks_per_message_);
   for (std::uint64_t turn = 0; turn < turns; ++turn) {
     for (Rank distance = 1; distance < size; ++distance) {
       const Message message = message_from((context_.rank + distance) % size, turn);
@@ -184,8 +186,8 @@ void Exchange::receive(const Message& message) {
     piece.elements = context_.values.pool().allocate(piece_bytes());
     append_joined(buffers, piece.elements);
   });
-  transfers_.receive(context_.deal.owner(message.blocks.begin, phase_blocks_), std::move(buffers),
-                     [this, &message] { on_arrival(message); });
+  transfers_.receive(context_.block_map.owner(message.blocks.begin, phase_blocks_),
+                     std::move(buffers), [this, &message] { on_arrival(message); });
 }
 
 void Exchange::on_arrival(const Message& message) {

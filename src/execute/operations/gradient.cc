@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "base/vitals/duty.h"
+#include "base/hang_detection/watched_thread.h"
 #include "execute/allowance.h"
 #include "execute/transfers.h"
 #include "plan/backward/gradient_shape.h"
@@ -29,10 +29,11 @@ class BackwardPhase {
   void execute() {
     const bool blocked = !phase_.block_modes.empty();
     const BlockRange mine =
-        blocked ? context_.deal.owned(context_.rank, volume(phase_.block_modes)) : BlockRange{0, 1};
+        blocked ? context_.block_map.owned(context_.rank, volume(phase_.block_modes))
+                : BlockRange{0, 1};
     if (blocked && gradient_.input_adjoint) values_.start_share(*gradient_.input_adjoint);
     for (std::uint64_t block = mine.begin; block < mine.end; ++block) {
-      const vitals::Allowance allowance(
+      const hang_detection::Allowance allowance(
           allowance_for(cost_.weighted_multiply_adds, cost_.elements_moved));
       go_forward(block);
       go_backward(block);

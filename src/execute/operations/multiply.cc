@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "base/vitals/duty.h"
+#include "base/hang_detection/watched_thread.h"
 #include "execute/allowance.h"
 #include "execute/transfers.h"
 #include "plan/cost/cost_model.h"
@@ -29,7 +29,7 @@ class Summa {
     for (Piece& block : result_.pieces) {
       block.elements = context.values.pool().allocate(result_.piece_bytes);
     }
-    for (BlockRange group : geometry_.groups(context.rank, context.deal)) {
+    for (BlockRange group : geometry_.groups(context.rank, context.block_map)) {
       rounds_.push_back(geometry_.round(group));
     }
   }
@@ -63,10 +63,10 @@ class Summa {
 
   // Both ends of a link follow the order of the receiver's rounds and needs.
   void send_operands(Rank member) {
-    for (BlockRange group : geometry_.groups(member, context_.deal)) {
+    for (BlockRange group : geometry_.groups(member, context_.block_map)) {
       const Round round = geometry_.round(group);
       for (std::uint64_t turn = 0; turn < geometry_.terms(); ++turn) {
-        send_round(member, round, geometry_.term(member, context_.deal, turn));
+        send_round(member, round, geometry_.term(member, context_.block_map, turn));
       }
     }
   }
@@ -93,7 +93,7 @@ class Summa {
   bool try_request() {
     if (requested_.size() >= 2 * result_.blocks.size() + kMostBlocksAhead) return false;
     const Round::Need& need = rounds_[next_.round].needs[next_.need];
-    const std::uint64_t term = geometry_.term(context_.rank, context_.deal, next_.turn);
+    const std::uint64_t term = geometry_.term(context_.rank, context_.block_map, next_.turn);
     const std::uint64_t block = need.block + geometry_.shift(need.side, term);
     if (Share& own = share(need.side); own.blocks.contains(block)) {
       requested_.push_back({.piece = &own.block(block).front()});
@@ -108,8 +108,8 @@ class Summa {
     entry.received.elements = std::move(elements);
     Transport::Buffers buffers;
     append_piece(buffers, entry.received);
-    transfers_.receive(context_.deal.owner(block, geometry_.blocks(need.side)), std::move(buffers),
-                       [&entry] { entry.piece = &entry.received; });
+    transfers_.receive(context_.block_map.owner(block, geometry_.blocks(need.side)),
+                       std::move(buffers), [&entry] { entry.piece = &entry.received; });
     return true;
   }
 
@@ -142,7 +142,8 @@ class Summa {
     shape.element = context_.values.element();
     const double elements =
         result_.piece_elements + shape.batch * shape.inner * (shape.rows + shape.columns);
-    const vitals::Allowance allowance(allowance_for(weighted_multiply_adds(shape), elements));
+    const hang_detection::Allowance allowance(
+        allowance_for(weighted_multiply_adds(shape), elements));
     std::byte* left_staging = context_.values.workspace().data();
     std::byte* right_staging = left_staging + share(Side::kLeft).piece_bytes;
     std::byte* sum_staging = right_staging + share(Side::kRight).piece_bytes;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "base/vitals/duty.h"
+#include "base/hang_detection/watched_thread.h"
 #include "execute/allowance.h"
 #include "execute/operations/exchange.h"
 #include "execute/transfers.h"
@@ -79,7 +79,7 @@ void CompiledPhase::execute_with(CompiledPhase& next) {
 }
 
 void CompiledPhase::execute_replicated() {
-  const vitals::Allowance allowance(allowance_per_block_);
+  const hang_detection::Allowance allowance(allowance_per_block_);
   Values& values = context_.values;
   for (std::size_t i = 0; i < operands_.size(); ++i) {
     operands_[i] = values.replicated(phase_.steps[i].operand);
@@ -105,11 +105,11 @@ void CompiledPhase::execute_and_gather() {
   // Members that finish early need not wait for this one to take their blocks.
   Transfers transfers(context_);
   for (Rank peer = 0; peer < size; ++peer) {
-    const BlockRange theirs = context_.deal.owned(peer, blocks);
+    const BlockRange theirs = context_.block_map.owned(peer, blocks);
     if (peer != context_.rank && theirs.size() > 0) transfers.receive(peer, buffers_of(theirs));
   }
 
-  const BlockRange mine = context_.deal.owned(context_.rank, blocks);
+  const BlockRange mine = context_.block_map.owned(context_.rank, blocks);
   BlockThreads threads(context_, phase_);
   threads.for_each_block([&](std::uint64_t block, BlockScratch& scratch) {
     Part output{result.data + block * bytes};
@@ -142,7 +142,7 @@ void CompiledPhase::execute_and_exchange() {
   };
   // It outlives the threads, so that one that throws frees nothing while another uses the pool.
   std::map<std::uint64_t, Undelivered> undelivered;
-  std::uint64_t next = context_.deal.owned(context_.rank, volume(phase_.block_modes)).begin;
+  std::uint64_t next = context_.block_map.owned(context_.rank, volume(phase_.block_modes)).begin;
   Exchange exchange(context_, phase_, freed_per_block());
   BlockThreads threads(context_, phase_);
   threads.for_each_block([&](std::uint64_t block, BlockScratch& scratch) {
@@ -191,7 +191,7 @@ void CompiledPhase::compute_pieces(std::uint64_t block, BlockScratch& scratch,
 
 void CompiledPhase::run_block(std::uint64_t block, BlockScratch& scratch, std::span<Part> output,
                               const std::function<void()>& before_writing) const {
-  const vitals::Allowance allowance(allowance_per_block_);
+  const hang_detection::Allowance allowance(allowance_per_block_);
   Values& values = context_.values;
   find_input(block, scratch);
   scratch.operands.clear();

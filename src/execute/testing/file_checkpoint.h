@@ -11,7 +11,9 @@ namespace harrow {
 // A checkpoint whose captures are local files.
 struct FileCheckpoint : Checkpoint {
   Position position() const override { return at; }
-  Deal deal() const override { return weights.empty() ? Deal(captures.size()) : Deal(weights); }
+  BlockMap block_map() const override {
+    return weights.empty() ? BlockMap(captures.size()) : BlockMap(weights);
+  }
   Reader open(Bytes /*read_ahead*/) override {
     return [this](Rank rank, Bytes offset, std::span<std::byte> into) {
       File::open(captures[rank]).read(offset, into);
@@ -20,7 +22,7 @@ struct FileCheckpoint : Checkpoint {
 
   Position at;
   std::vector<Path> captures;
-  Weights weights;  // None: an even deal.
+  Weights weights;  // None: equal weights.
 };
 
 // Takes a checkpoint at every chance, though only one member asks for it. It reads each capture

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/hang_detection/watched_thread.h"
 #include "base/rest.h"
-#include "base/vitals/duty.h"
 #include "ledger/nodes/census.h"
 #include "node/accept/planning_mark.h"
 #include "node/accept/profile.h"
@@ -63,7 +63,7 @@ ClusterCensus take_measured_census(const NodeParts& parts, const NodeId& self,
     ClusterCensus census = take_census(parts, self);
     if (census.rates.known() || count_unfinished_jobs(parts.ledger) > 0) return census;
     if (Clock::now() >= deadline || !rest(kRatesPollInterval, stop)) return census;
-    vitals::beat();
+    hang_detection::beat();
   }
 }
 

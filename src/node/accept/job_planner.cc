@@ -1,8 +1,8 @@
 #include "node/accept/job_planner.h"
 
 #include "base/codec.h"
+#include "base/hang_detection/watched_thread.h"
 #include "base/random.h"
-#include "base/vitals/duty.h"
 #include "network/network_file.h"
 #include "node/accept/planning_mark.h"
 #include "node/accept/prepare_job.h"
@@ -22,7 +22,7 @@ JobId new_job_id(WallTime now) {
 Plan plan_in_full(const Network& network, const ClusterProfile& profile, const PlanOptions& options,
                   std::stop_token stop) {
   try {
-    const vitals::Waiting for_searchers;
+    const hang_detection::Waiting for_searchers;
     Plan plan = make_plan(network, profile, options, stop);
     if (!stop.stop_requested()) return plan;
   } catch (const Refused&) {

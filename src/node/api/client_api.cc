@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/hang_detection/watched_thread.h"
 #include "base/priority.h"
-#include "base/vitals/duty.h"
 #include "ledger/nodes/full_disks.h"
 #include "ledger/nodes/host_rates.h"
 #include "node/api/drain_api.h"
@@ -142,7 +142,7 @@ void ClientApi::submit(const HttpRequest& request, const HttpReply& reply) {
   }
   planner_.post([this, upload, reply, may_queue, abandoned = request.abandoned] {
     step_back_to(Priority::kPlanning);
-    const vitals::Duty duty;
+    const hang_detection::WatchedThread watched;
     const auto accept = [&] {
       std::stop_source stop;
       const auto request_stop = [&] { stop.request_stop(); };

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/hang_detection/watched_thread.h"
 #include "base/rest.h"
-#include "base/vitals/duty.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/tunables.h"
 #include "node/care/placement.h"
@@ -37,7 +37,7 @@ CheckpointCare::CheckpointCare(const NodeParts& parts, const LiveNodes& live)
 
 // A checkpoint is only noted at first sight, since many are superseded before the second.
 void CheckpointCare::tend_all(std::stop_token stop) {
-  const vitals::Duty duty;
+  const hang_detection::WatchedThread watched;
   std::map<CheckpointId, Inspection> seen;
   const auto visit = [&](Entry entry) {
     const auto manifest = decode<Manifest>(entry.value);

@@ -7,8 +7,8 @@
 #include <string>
 #include <thread>
 
+#include "base/hang_detection/symptoms.h"
 #include "base/units.h"
-#include "base/vitals/symptoms.h"
 
 namespace harrow {
 
@@ -19,14 +19,14 @@ class HangWatch {
   // Empty while the node is fit for work. Otherwise a sentence for clients. For any thread.
   std::string ailment() const;
   // As of the last look. For any thread.
-  vitals::Symptoms symptoms() const;
+  hang_detection::Symptoms symptoms() const;
 
  private:
   void watch(std::stop_token stop);
 
   mutable std::mutex mutex_;  // Never held during a look, or a write to the log.
   std::string found_;
-  vitals::Symptoms symptoms_;
+  hang_detection::Symptoms symptoms_;
   Clock::time_point looked_at_ = Clock::now();
   std::jthread thread_;
 };

@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "base/vitals/duty.h"
+#include "base/hang_detection/watched_thread.h"
 #include "ledger/nodes/census.h"
 #include "node/care/placement.h"
 #include "node/care/policy.h"
@@ -20,7 +20,7 @@ Repairer::Repairer(const NodeParts& parts)
 
 void Repairer::tend(std::stop_token stop) {
   if (!office_.hold()) return leave_office();
-  const vitals::Duty duty;
+  const hang_detection::WatchedThread watched;
   if (!live_) {
     spdlog::info("taking care of repairs");
     checkpoints_.emplace(parts_, live_.emplace(parts_.ledger));
@@ -124,7 +124,7 @@ void Repairer::scrub_some(const LiveNodes::Snapshot& live, std::stop_token stop)
 
 Repairer::Repair Repairer::repair(const BlobEntry& entry, const LiveNodes::Snapshot& live,
                                   std::stop_token stop) {
-  vitals::beat();
+  hang_detection::beat();
   try {
     const auto holders =
         parts_.blobs.repair(stored_blob(entry.job, entry.blob), peers_of(live), stop);

@@ -23,13 +23,13 @@ struct Traffic {
 };
 
 // Adds what a member receives for a group over all terms, `times` over.
-void add_received(const MultiplyGeometry& geometry, const Deal& deal, Rank member, BlockRange group,
-                  double times, Traffic& traffic) {
+void add_received(const MultiplyGeometry& geometry, const BlockMap& block_map, Rank member,
+                  BlockRange group, double times, Traffic& traffic) {
   if (times == 0) return;
   const std::uint64_t samples = std::min(geometry.terms(), kSampledTerms);
   const Round round = geometry.round(group);
   for (Side side : {Side::kLeft, Side::kRight}) {
-    const BlockRange own = deal.owned(member, geometry.blocks(side));
+    const BlockRange own = block_map.owned(member, geometry.blocks(side));
     double blocks = 0;
     for (std::uint64_t sample = 0; sample < samples; ++sample) {
       const std::uint64_t shift = geometry.shift(side, sample * geometry.terms() / samples);
@@ -44,15 +44,15 @@ void add_received(const MultiplyGeometry& geometry, const Deal& deal, Rank membe
 }
 
 // How many owners a member's first window asks at once.
-double count_owners_asked(const MultiplyGeometry& geometry, const Deal& deal, Rank member,
+double count_owners_asked(const MultiplyGeometry& geometry, const BlockMap& block_map, Rank member,
                           std::uint64_t window) {
-  const Round round = geometry.round(geometry.groups(member, deal).front());
+  const Round round = geometry.round(geometry.groups(member, block_map).front());
   std::set<Rank> owners;
   std::uint64_t asked = 0;
   for (std::uint64_t turn = 0; turn < std::min(geometry.terms(), kSampledTerms); ++turn) {
-    const std::uint64_t term = geometry.term(member, deal, turn);
+    const std::uint64_t term = geometry.term(member, block_map, turn);
     for (const auto& [side, block, last_product] : round.needs) {
-      const Rank owner = deal.owner(block + geometry.shift(side, term), geometry.blocks(side));
+      const Rank owner = block_map.owner(block + geometry.shift(side, term), geometry.blocks(side));
       if (owner == member) continue;
       asked += geometry.block_elements(side);
       if (asked > window) return owners.size();
@@ -178,23 +178,23 @@ Cost CostModel::cost_of(const Phase& phase, const GangRates& rates) const {
 Cost CostModel::cost_of(const Multiply& multiply, const GangRates& rates) const {
   const MultiplyGeometry geometry(program_, multiply);
   const Rank gang_size = rates.gang_size();
-  const Deal deal(gang_size);
+  const BlockMap block_map(gang_size);
   const Rank samples = std::min(gang_size, kSampledMembers);
   const std::uint64_t blocks = volume(program_.values[multiply.result].block_modes);
   Traffic mean;  // Of the members that have blocks.
   for (Rank sample = 0; sample < samples; ++sample) {
-    const Rank member = deal.owner((2 * sample + 1) * blocks / (2 * samples), blocks);
-    const BlockRange owned = deal.owned(member, blocks);
+    const Rank member = block_map.owner((2 * sample + 1) * blocks / (2 * samples), blocks);
+    const BlockRange owned = block_map.owned(member, blocks);
     // Its first group stands for all the full ones.
     const std::uint64_t full = multiply.blocks_per_group;
     const double full_groups = owned.size() / full;
-    add_received(geometry, deal, member, {owned.begin, owned.begin + full}, full_groups / samples,
-                 mean);
-    add_received(geometry, deal, member, {owned.end - owned.size() % full, owned.end},
+    add_received(geometry, block_map, member, {owned.begin, owned.begin + full},
+                 full_groups / samples, mean);
+    add_received(geometry, block_map, member, {owned.end - owned.size() % full, owned.end},
                  1.0 / samples, mean);
   }
-  const double owners =
-      count_owners_asked(geometry, deal, deal.owner(blocks / 2, blocks), multiply.window_elements);
+  const double owners = count_owners_asked(geometry, block_map, block_map.owner(blocks / 2, blocks),
+                                           multiply.window_elements);
   const double seconds = rates.network(mean.elements, mean.messages, kBusyShareOfOwners * owners);
   return {.time = Seconds(rates.replicated_turns() * seconds),
           .bytes_sent =

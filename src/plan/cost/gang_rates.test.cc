@@ -12,10 +12,11 @@ namespace {
 double count_share_sent(const Modes& from, const Modes& to, Rank gang_size) {
   const Modes all = followed_by(from, without(to, from));
   const Projection source(all, from), target(all, to);
-  const Deal deal(gang_size);
+  const BlockMap block_map(gang_size);
   double moved = 0;
   for (std::uint64_t piece = 0; piece < volume(all); ++piece) {
-    moved += deal.owner(source(piece), volume(from)) != deal.owner(target(piece), volume(to));
+    moved +=
+        block_map.owner(source(piece), volume(from)) != block_map.owner(target(piece), volume(to));
   }
   return moved / volume(all);
 }

@@ -59,14 +59,14 @@ bool descend(Tree& tree, double width_limit) {
 }
 
 void settle(Tree& tree, double width_limit, Effort& effort) {
-  for (std::size_t pass = 0; pass < kMostDescents; ++pass) {
+  for (std::size_t iteration = 0; iteration < kMostDescents; ++iteration) {
     effort.spend(tree.graph().size());
     if (!descend(tree, width_limit)) return;
   }
 }
 
-double temperature_at(const Cooling& cooling, std::size_t pass) {
-  return std::lerp(cooling.temperature, kCold, static_cast<double>(pass) / cooling.passes);
+double temperature_at(const Cooling& cooling, std::size_t iteration) {
+  return std::lerp(cooling.temperature, kCold, static_cast<double>(iteration) / cooling.iterations);
 }
 
 }  // namespace
@@ -77,9 +77,10 @@ void anneal(Tree& tree, const Cooling& cooling, Random& random, Effort& effort) 
 
 void anneal_with_slicing(Tree& tree, const Cooling& cooling, std::size_t fixed, Random& random,
                          Effort& effort) {
-  for (std::size_t pass = 0; pass < cooling.passes && effort.spend(tree.graph().size()); ++pass) {
-    shake(tree, temperature_at(cooling, pass), cooling.width_limit, random);
-    if (pass % kPassesPerTrade != 0 || tree.slicing().size() == fixed) continue;
+  for (std::size_t iteration = 0;
+       iteration < cooling.iterations && effort.spend(tree.graph().size()); ++iteration) {
+    shake(tree, temperature_at(cooling, iteration), cooling.width_limit, random);
+    if (iteration % kIterationsPerTrade != 0 || tree.slicing().size() == fixed) continue;
     trade_slice(tree, {fixed, cooling.width_limit, tree.scoring().min_slices()}, random);
     effort.spend(kRotationsPerSlicingTensor * tree.graph().size());
   }

@@ -13,8 +13,8 @@
 namespace harrow::order {
 
 struct Cooling {
-  double temperature = 0;  // At the start. It falls to kCold, and the last passes are at zero.
-  std::size_t passes = 0;  // Each tries one rotation at every step.
+  double temperature = 0;  // At the start. It falls to kCold, and the last iterations are at zero.
+  std::size_t iterations = 0;  // Each tries one rotation at every step.
   double width_limit = 0;
 };
 

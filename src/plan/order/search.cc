@@ -35,27 +35,28 @@ class Searcher {
 
   // Needs little time, and a poor order costs much, so no budget cuts it short.
   void run_first_round() {
-    try_start(Start::kSweep, kFirstPasses);
-    try_start(Start::kCutOpenSweep, kFirstPasses);
-    try_start(Start::kGreedy, kFirstPasses);
-    if (contest_.leaders().empty()) try_start(Start::kBisection, kFirstPasses);
+    try_start(Start::kSweep, kFirstIterations);
+    try_start(Start::kCutOpenSweep, kFirstIterations);
+    try_start(Start::kGreedy, kFirstIterations);
+    if (contest_.leaders().empty()) try_start(Start::kBisection, kFirstIterations);
     // The first sweeps of one compact network differ a thousandfold in cost, and are quickly made.
     for (std::size_t more = 0; more < kMoreCompactSweeps && is_small_and_compact(); ++more) {
       sweeps_.erase(Start::kSweep);
-      try_start(Start::kSweep, kFirstPasses);
+      try_start(Start::kSweep, kFirstIterations);
     }
   }
 
   void run_rounds() {
     effort_.heed_budget();
-    std::size_t passes = kFirstPasses;
+    std::size_t iterations = kFirstIterations;
     for (Seconds last_round{}; !done();) {
-      if (last_round < kLongestRoundShare * budget_.amount()) passes *= 2;
+      if (last_round < kLongestRoundShare * budget_.amount()) iterations *= 2;
       const Seconds before = effort_.spent();
       for (Start start : {Start::kSweep, Start::kCutOpenSweep, Start::kBisection, Start::kGreedy}) {
-        if (!effort_.exhausted()) try_start(start, passes / (trails(start) ? kTrailingDivisor : 1));
+        if (!effort_.exhausted())
+          try_start(start, iterations / (trails(start) ? kTrailingDivisor : 1));
       }
-      if (!effort_.exhausted()) reheat_leader(passes);
+      if (!effort_.exhausted()) reheat_leader(iterations);
       last_round = effort_.spent() - before;
     }
   }
@@ -95,7 +96,7 @@ class Searcher {
     return least->second > kTrailing * std::min(own_best, contest_.best_seconds());
   }
 
-  SsaPath first_path(Start start, std::size_t passes) {
+  SsaPath first_path(Start start, std::size_t iterations) {
     effort_.spend(kRotationsPerStartTensor * problem_.graph.size());
     if (start == Start::kGreedy) return greedy_path(problem_.graph, random_);
     if (start == Start::kBisection) return bisection_path(problem_.graph, random_, effort_);
@@ -106,33 +107,33 @@ class Searcher {
       sweep.emplace(cut_open(problem_.graph, cut), problem_.scoring, random_, effort_);
       enter_plain_sweeps(sweep->path(), start);
     }
-    sweep->improve(std::min(passes / kFirstPasses, kLargestRepairScale));
+    sweep->improve(std::min(iterations / kFirstIterations, kLargestRepairScale));
     return sweep->path();
   }
 
-  void try_start(Start start, std::size_t passes) {
-    if (passes < kFirstPasses || (start == Start::kCutOpenSweep && seam_.empty())) return;
-    const SsaPath path = first_path(start, passes);
+  void try_start(Start start, std::size_t iterations) {
+    if (iterations < kFirstIterations || (start == Start::kCutOpenSweep && seam_.empty())) return;
+    const SsaPath path = first_path(start, iterations);
     if (is_sweep(start)) enter_plain_sweeps(path, start);
-    try_path(path, start, passes);
+    try_path(path, start, iterations);
     if (!is_sweep(start) || trails(start) || is_small_and_compact()) return;
     if (const std::optional<SsaPath> other = sweeps_[start]->path_with_cheaper_ends()) {
-      try_path(*other, start, passes);
+      try_path(*other, start, iterations);
     }
   }
 
-  void try_path(const SsaPath& path, Start start, std::size_t passes) {
+  void try_path(const SsaPath& path, Start start, std::size_t iterations) {
     double& least = least_seconds_.try_emplace(start, kNever).first->second;
     const double width = widest_step(problem_.graph, path).width;
     if (width > kHopelessWidth) return;
     Tree tree(problem_.graph, problem_.scoring, path, problem_.required);
     if (start == Start::kSweep) seam_ = find_seam(tree);
     if (is_sweep(start)) {
-      anneal_sweep(tree, start, passes);
+      anneal_sweep(tree, start, iterations);
     } else {
-      anneal(tree, {kHot, passes, width}, random_, effort_);
+      anneal(tree, {kHot, iterations, width}, random_, effort_);
     }
-    least = std::min(least, develop(tree, start, passes));
+    least = std::min(least, develop(tree, start, iterations));
   }
 
   // Annealing makes operands larger, which may cost more memory than the estimate shows. So where
@@ -151,23 +152,23 @@ class Searcher {
       enter_if_tight(*parted);
   }
 
-  void anneal_sweep(Tree& tree, Start start, std::size_t passes) {
+  void anneal_sweep(Tree& tree, Start start, std::size_t iterations) {
     const Totals found = tree.totals();
     // First as narrow as it was found, and then free to part kets from bras.
-    anneal(tree, {kCold, passes / 2, found.width}, random_, effort_);
+    anneal(tree, {kCold, iterations / 2, found.width}, random_, effort_);
     enter(tree, tree.totals(), start);
-    anneal(tree, {kCold, passes / 2, found.width + kWidening}, random_, effort_);
+    anneal(tree, {kCold, iterations / 2, found.width + kWidening}, random_, effort_);
   }
 
-  void reheat_leader(std::size_t passes) {
+  void reheat_leader(std::size_t iterations) {
     const std::vector<Candidate> leaders = contest_.leaders();
     if (leaders.empty()) return;
     const Candidate& leader = leaders[random_.below(leaders.size())];
     Tree tree(problem_.graph, problem_.scoring, leader.path, leader.slicing);
     const double slack = leader.slicing.empty() ? random_.below(3) - 1.0 : 0;
-    const Cooling cooling{random_.between(kCold, kHot), passes, leader.totals.width + slack};
+    const Cooling cooling{random_.between(kCold, kHot), iterations, leader.totals.width + slack};
     anneal_with_slicing(tree, cooling, problem_.required.size(), random_, effort_);
-    develop(tree, leader.start == Start::kPlainSweep ? Start::kSweep : leader.start, passes);
+    develop(tree, leader.start == Start::kPlainSweep ? Start::kSweep : leader.start, iterations);
   }
 
   void enter(const Tree& tree, const Totals& totals, Start start) {
@@ -175,12 +176,13 @@ class Searcher {
     contest_.enter(tree, totals, start, effort_.spent());
   }
 
-  double develop(Tree& tree, Start start, std::size_t passes) {
+  double develop(Tree& tree, Start start, std::size_t iterations) {
     const double temperature = is_sweep(start) ? kCold : kWarm;
     reroot(tree);
     lighten_meeting(tree, effort_);
     return enter_slicings(tree, start, [&] {
-      anneal(tree, {temperature, passes / kRepairDivisor, tree.totals().width}, random_, effort_);
+      anneal(tree, {temperature, iterations / kRepairDivisor, tree.totals().width}, random_,
+             effort_);
       reroot(tree);
     });
   }

@@ -38,7 +38,7 @@ TEST(Tree, AfterRotationsAndSlicesHasTheFiguresOfOneBuiltAfresh) {
     Effort effort(budget);
     Tree tree(graph, scoring, path_in_given_order(network), {});
     slice_to_count(tree, seed % 8, random);
-    anneal(tree, {.temperature = 5, .passes = 30, .width_limit = 100}, random, effort);
+    anneal(tree, {.temperature = 5, .iterations = 30, .width_limit = 100}, random, effort);
 
     check_path(tree.path(), graph.size());
     const Totals afresh = Tree(graph, scoring, tree.path(), tree.slicing()).totals();

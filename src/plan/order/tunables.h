@@ -159,8 +159,8 @@ inline constexpr double kExchangeCharge = 0.5;
 inline constexpr std::size_t kRepairDivisor = 2;
 // Bits by which annealing may widen a sweep: room for a physical index.
 inline constexpr double kWidening = 2;
-// Passes over the tree between two attempts to trade one sliced index for another.
-inline constexpr std::size_t kPassesPerTrade = 16;
+// Annealing iterations between two attempts to trade one sliced index for another.
+inline constexpr std::size_t kIterationsPerTrade = 16;
 
 // ---- Effort
 
@@ -186,8 +186,9 @@ inline constexpr double kLayoutShare = 0.125;
 inline constexpr double kLeastBoughtShare = 0.25;
 // A shorter search is over before more threads would help.
 inline constexpr Seconds kLeastThreadedBudget{0.02};
-// Annealing passes of the first round. Later ones double, until one takes this share of the budget.
-inline constexpr std::size_t kFirstPasses = 8;
+// Annealing iterations of the first round. Later ones double, until one takes this share of the
+// budget.
+inline constexpr std::size_t kFirstIterations = 8;
 inline constexpr double kLongestRoundShare = 0.06;
 // The first round of a small, compact network has so many more sweeps.
 inline constexpr std::size_t kMoreCompactSweeps = 3;

@@ -2,7 +2,7 @@
 
 #include <pthread.h>
 
-#include "base/vitals/duty.h"
+#include "base/hang_detection/watched_thread.h"
 #include "ledger/nodes/full_disks.h"
 #include "ledger/nodes/keys.h"
 #include "ledger/nodes/live_nodes.h"
@@ -88,10 +88,10 @@ Allocator::Allocator(Ledger& ledger, Office office)
 
 void Allocator::stand(std::stop_token stop) {
   pthread_setname_np(pthread_self(), "allocator");
-  const vitals::Duty duty(kMostCpuPerRound);
+  const hang_detection::WatchedThread watched(kMostCpuPerRound);
   bool failed = false;  // In office, and has not yet managed to step aside.
   do {
-    vitals::beat();
+    hang_detection::beat();
     try {
       if (failed && office_.step_aside()) spdlog::info("leaving allocation to another voter");
       failed = false;
@@ -114,7 +114,7 @@ void Allocator::serve(std::stop_token stop) {
   const auto read_by = Clock::now() + kLedgerPatience;
   spdlog::info("allocating, in epoch {}", tenure.epoch);
   while (!stop.stop_requested() && office_.held()) {
-    vitals::beat();
+    hang_detection::beat();
     const auto [queue, nodes] = inputs.next(stop);
     if (!queue || !nodes) {
       if (Clock::now() > read_by) throw Unavailable("the queue or the nodes cannot be read");

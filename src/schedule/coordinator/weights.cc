@@ -46,10 +46,11 @@ Weights choose_weights(const Rooms& rooms, const std::vector<MemberCapacity>& ca
 
 double time_for_blocks(const Rooms& rooms, const std::vector<MemberCapacity>& capacities,
                        const Weights& weights) {
-  const Deal deal(weights);
+  const BlockMap block_map(weights);
   double longest = 0;
-  for (Rank rank = 0; rank < deal.size(); ++rank) {
-    longest = std::max(longest, deal.owned(rank, rooms.blocks).size() * capacities[rank].slowness);
+  for (Rank rank = 0; rank < block_map.size(); ++rank) {
+    longest =
+        std::max(longest, block_map.owned(rank, rooms.blocks).size() * capacities[rank].slowness);
   }
   return longest;
 }

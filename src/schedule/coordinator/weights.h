@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "ledger/jobs/records.h"
-#include "plan/deal.h"
+#include "plan/block_map.h"
 
 namespace harrow::schedule {
 

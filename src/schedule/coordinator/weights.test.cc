@@ -19,7 +19,7 @@ TEST(ChooseWeights, AMemberThreeTimesAsSlowGetsAThirdAsMuch) {
   const Rooms rooms{.whole = kWhole, .blocks = 100};
   const std::vector<MemberCapacity> capacities{{kWhole}, {kWhole}, {kWhole}, {kWhole, 3}};
   const Weights weights = choose_weights(rooms, capacities);
-  EXPECT_EQ(Deal(weights).owned(3, 100).size(), 10u);
+  EXPECT_EQ(BlockMap(weights).owned(3, 100).size(), 10u);
   EXPECT_EQ(time_for_blocks(rooms, capacities, weights), 30);
 }
 
@@ -35,8 +35,8 @@ TEST(ChooseWeights, NoMemberGetsMoreThanItsRoomAndNoOtherWeightsEndSooner) {
     }
     const Weights weights = choose_weights(rooms, capacities);
     for (Rank rank = 0; rank < capacities.size(); ++rank) {
-      const Portion portion = Deal(weights).portion(rank);
-      ASSERT_LE(portion.weight * kWhole, capacities[rank].room * portion.total);
+      const BlockShare block_share = BlockMap(weights).block_share(rank);
+      ASSERT_LE(block_share.weight * kWhole, capacities[rank].room * block_share.total);
     }
     ASSERT_LE(time_for_blocks(rooms, capacities, weights),
               time_for_blocks(rooms, capacities, by_room) + 1e-6);

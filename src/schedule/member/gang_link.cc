@@ -1,6 +1,6 @@
 #include "schedule/member/gang_link.h"
 
-#include "base/vitals/duty.h"
+#include "base/hang_detection/watched_thread.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -44,7 +44,7 @@ std::vector<Transport::Ticket> GangLink::poll() {
 }
 
 std::vector<Transport::Ticket> GangLink::wait() {
-  const vitals::Waiting for_peers;
+  const hang_detection::Waiting for_peers;
   const Clock::time_point began = Clock::now();
   mailbox_.begin_waiting();
   std::vector<Ticket> tickets = transport_->wait();

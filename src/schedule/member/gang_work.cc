@@ -4,14 +4,14 @@
 #include <pthread.h>
 
 #include "base/cores.h"
+#include "base/hang_detection/watched_thread.h"
 #include "base/priority.h"
 #include "base/seats/seat.h"
-#include "base/vitals/duty.h"
 #include "execute/sum_file.h"
 #include "plan/memory_bound.h"
 #include "schedule/member/assembly.h"
 #include "schedule/member/gang_link.h"
-#include "schedule/member/overseer.h"
+#include "schedule/member/member_supervisor.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -35,7 +35,7 @@ class GangWork {
     } catch (const Corrupt& error) {
       // A damaged copy is fetched anew by the next gang, and a damaged checkpoint is given up.
       if (!files_.verify_copies()) throw GangBroken("{}", error.what());
-      if (restoring_ && !overseer_->has_advanced()) throw CheckpointLost("{}", error.what());
+      if (restoring_ && !supervisor_->has_advanced()) throw CheckpointLost("{}", error.what());
       throw;
     }
   }
@@ -100,8 +100,8 @@ class GangWork {
     // A want of room shows now, and not after the work. Only rank 0 writes the sum.
     const ScratchFile sum(parts_.disk, join_request_.rank == 0 ? sum_file_size(plan, slices) : 0);
     execute(assignment, slices, sum.path());
-    overseer_->end();
-    const JobCosts costs = overseer_->count_costs(executor_->stats());
+    supervisor_->end();
+    const JobCosts costs = supervisor_->count_costs(executor_->stats());
     Finished finished{.serial = assignment.serial,
                       .costs = link_ ? link_->gather(costs) : std::vector{costs}};
     const auto check = [&](const File& file) { check_sum_file(plan, slices, file.path()); };
@@ -113,22 +113,22 @@ class GangWork {
     const auto self = parts_.self();
     if (!self) throw Unavailable("it has lost its place in the cluster");
     const Plan& plan = inputs_.emplace(files_.fetch_inputs(setup_.plan, setup_.relay)).plan;
-    const Portion portion = Deal(setup_.weights).portion(join_request_.rank);
-    const Bytes needed = bound_memory(plan.program, portion).total();
+    const BlockShare block_share = BlockMap(setup_.weights).block_share(join_request_.rank);
+    const Bytes needed = bound_memory(plan.program, block_share).total();
     const Bytes allowed = gang_allowance(self->profile.memory_cap);
     if (needed > allowed) {
       throw Unavailable("its share in a gang of {} needs {}, but it can spare only {}",
                         setup_.members.size(), format_bytes(needed), format_bytes(allowed));
     }
-    overseer_.emplace(parts_, join_request_, setup_, plan, mailbox_, stop_);
-    executor_.emplace(ExecutorSetup{plan, inputs_->leaf_file, link_ ? &*link_ : nullptr, *overseer_,
-                                    self->profile.threads, setup_.weights});
+    supervisor_.emplace(parts_, join_request_, setup_, plan, mailbox_, stop_);
+    executor_.emplace(ExecutorSetup{plan, inputs_->leaf_file, link_ ? &*link_ : nullptr,
+                                    *supervisor_, self->profile.threads, setup_.weights});
   }
 
   void execute(const Assignment& assignment, SliceRange slices, const Path& sum_file) {
     const Plan& plan = inputs_->plan;
     const auto checkpoint = assignment.resume_from ? files_.open(*assignment.resume_from) : nullptr;
-    overseer_->begin(assignment);
+    supervisor_->begin(assignment);
     restoring_ = checkpoint != nullptr;
     executor_->run({
         .slices = slices,
@@ -146,7 +146,7 @@ class GangWork {
   JobFiles files_;
   std::optional<GangLink> link_;
   std::optional<JobFiles::Inputs> inputs_;
-  std::optional<Overseer> overseer_;
+  std::optional<MemberSupervisor> supervisor_;
   std::optional<Executor> executor_;
   bool restoring_ = false;
 };
@@ -189,8 +189,8 @@ void work_in_gang(const NodeParts& parts, const JoinRequest& join_request, const
   // The failure is reported before the work is taken down, which may wait for a capture.
   std::optional<GangWork> work(std::in_place, parts, join_request, setup, mailbox, stop);
   try {
-    const vitals::Duty duty;
-    const vitals::Allowance allowance(kMostCpuBesideSteps);
+    const hang_detection::WatchedThread watched;
+    const hang_detection::Allowance allowance(kMostCpuBesideSteps);
     work->run();
   } catch (...) {
     const Failure failure = current_failure();

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/hang_detection/watched_thread.h"
 #include "base/rest.h"
-#include "base/vitals/duty.h"
 #include "ledger/jobs/keys.h"
 #include "schedule/tunables.h"
 #include "store/roll_call.h"
@@ -21,7 +21,7 @@ class StoredCheckpoint : public Checkpoint {
         stop_(std::move(stop)) {}
 
   Position position() const override { return manifest_.position; }
-  Deal deal() const override { return Deal(manifest_.weights); }
+  BlockMap block_map() const override { return BlockMap(manifest_.weights); }
 
   Reader open(Bytes read_ahead) override {
     const std::shared_ptr reader =
@@ -74,7 +74,7 @@ auto patiently(std::stop_token stop, const Read& read) {
       return read();
     } catch (const Unavailable&) {
       if (Clock::now() >= deadline || !rest(kCallRetryInterval, stop)) throw;
-      vitals::beat();
+      hang_detection::beat();
     }
   }
 }

@@ -1,7 +1,7 @@
 #include "schedule/member/mailbox.h"
 
+#include "base/hang_detection/watched_thread.h"
 #include "base/random.h"
-#include "base/vitals/duty.h"
 
 namespace harrow::schedule {
 Mailbox::Mailbox(const JoinRequest& join_request)
@@ -16,7 +16,7 @@ void Mailbox::update(Urgency urgency, const std::function<void(Report&)>& change
 }
 
 Assignment Mailbox::next_assignment(std::stop_token stop) {
-  const vitals::Waiting for_coordinator;
+  const hang_detection::Waiting for_coordinator;
   std::unique_lock lock(mutex_);
   if (!changed_.wait(lock, stop, [&] { return assignment_.has_value(); })) {
     throw Unavailable("the gang was dismissed");

@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/hang_detection/tunables.h"
+#include "base/hang_detection/watched_thread.h"
 #include "base/rest.h"
-#include "base/vitals/duty.h"
-#include "base/vitals/tunables.h"
 #include "schedule/eviction.h"
 #include "schedule/member/gang_work.h"
 #include "schedule/silence.h"
@@ -14,7 +14,7 @@ namespace harrow::schedule {
 namespace {
 
 // What the node has found wrong with the work, whose own thread cannot say.
-void add_symptoms(const vitals::Symptoms& symptoms, Report& report) {
+void add_symptoms(const hang_detection::Symptoms& symptoms, Report& report) {
   report.disk_crawls = symptoms.disk_crawls;
   if (!symptoms.work_spins) return;
   report.failure = Failure{Failure::Kind::kSpinning,
@@ -85,7 +85,7 @@ void Member::await_last_work(std::future<void>& work, Mailbox& mailbox) const {
 
 void Member::report_until_dismissed(const std::shared_ptr<Enlistment>& enlistment,
                                     std::future<void>& work) {
-  const vitals::Duty duty;
+  const hang_detection::WatchedThread watched;
   Mailbox& mailbox = enlistment->mailbox;
   const std::stop_token stop = enlistment->end.get_token();
   const Address coordinator = Address::parse(enlistment->join_request.address);
@@ -97,7 +97,7 @@ void Member::report_until_dismissed(const std::shared_ptr<Enlistment>& enlistmen
   while (!stop.stop_requested()) {
     Report report = mailbox.outgoing();
     // Until hang detection has looked again, its findings are about the work of the previous gang.
-    if (Clock::now() - joined_at >= 2 * vitals::kLookInterval) {
+    if (Clock::now() - joined_at >= 2 * hang_detection::kLookInterval) {
       add_symptoms(parts_.symptoms(), report);
     }
     Order order;

@@ -1,6 +1,6 @@
 #include "schedule/simulation/cluster.h"
 
-#include "base/vitals/tunables.h"
+#include "base/hang_detection/tunables.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/jobs/lifecycle.h"
 #include "ledger/tunables.h"
@@ -98,13 +98,13 @@ void Cluster::start(MachineNumber machine) {
   // What a watch missed while the ledger was out of reach is read afresh.
   world_.every(machine, Seconds{3}, [=, this] { follow_duties(machine); });
   world_.every(machine, Seconds{3}, [=, this] { watch_disk(machine); });
-  world_.every(machine, vitals::kLookInterval, [=, this] { look_at_threads(machine); });
+  world_.every(machine, hang_detection::kLookInterval, [=, this] { look_at_threads(machine); });
 }
 
 // One model thread stands for all of a node's. While healthy it is runnable but gets no processor,
 // which must never be taken for a hang.
 void Cluster::look_at_threads(MachineNumber machine) {
-  using State = vitals::ThreadSample::State;
+  using State = hang_detection::ThreadSample::State;
   const bool hangs = roles_hang(machine) || world_.machines[machine].work_hung_until > world_.now();
   processes_[machine].diagnosis.look({{.state = hangs ? State::kHeld : State::kRunnable}},
                                      world_.now());

@@ -5,7 +5,7 @@
 
 #include <memory>
 
-#include "base/vitals/diagnosis.h"
+#include "base/hang_detection/diagnosis.h"
 #include "ledger/nodes/full_disks.h"
 #include "schedule/allocator/loan_book.h"
 #include "schedule/coordinator/coordinator.h"
@@ -62,7 +62,7 @@ class Cluster {
   // All that a process holds in memory.
   struct Process {
     Seconds renewed_at{};
-    vitals::Diagnosis diagnosis;
+    hang_detection::Diagnosis diagnosis;
     std::optional<schedule::LoanBook> book;
     bool allocating = false;
     std::map<JobId, CoordinatorShell> shells;

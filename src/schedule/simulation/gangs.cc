@@ -140,11 +140,11 @@ void Members::begin(Gang& gang, Enlistment& leader) {
 
 void Members::check_rooms(const Gang& gang, const JobShape& shape) const {
   for (Rank rank = 0; rank < gang.members.size(); ++rank) {
-    const Portion portion = Deal(gang.weights).portion(rank);
+    const BlockShare block_share = BlockMap(gang.weights).block_share(rank);
     const Bytes cap = world_.machines[gang.members[rank]].self.profile.memory_cap;
-    require(portion.weight * shape.rooms.whole <= room_of(shape, cap) * portion.total,
-            "a node of {} was dealt {} parts in {}", format_bytes(cap), portion.weight,
-            portion.total);
+    require(block_share.weight * shape.rooms.whole <= room_of(shape, cap) * block_share.total,
+            "a node of {} was dealt {} parts in {}", format_bytes(cap), block_share.weight,
+            block_share.total);
   }
 }
 

@@ -1,7 +1,7 @@
 // The model members' side of the protocol, after schedule/member/member.cc and mailbox.cc.
 #include "schedule/simulation/members.h"
 
-#include "base/vitals/tunables.h"
+#include "base/hang_detection/tunables.h"
 #include "schedule/eviction.h"
 #include "schedule/tunables.h"
 
@@ -38,7 +38,8 @@ void Members::report(MachineNumber machine) {
   if (world_.now() - enlistment.answered_at >= kAbandonAfter) return on_death(machine);
   report_after(machine, kCallTimeout);
   enlistment.report.disk_crawls =
-      world_.disk_crawls(machine) && world_.now() - enlistment.joined_at >= vitals::kCrawlsAfter;
+      world_.disk_crawls(machine) &&
+      world_.now() - enlistment.joined_at >= hang_detection::kCrawlsAfter;
   const MachineNumber coordinator = world_.number_of(enlistment.join_request.address);
   if (world_.refuses(machine, coordinator)) return leave_dead_coordinator(machine);
   world_.send(machine, coordinator, [=, this, round = enlistment.round, sent = enlistment.report] {

@@ -7,7 +7,7 @@
 #include <mutex>
 #include <thread>
 
-#include "base/vitals/duty.h"
+#include "base/hang_detection/watched_thread.h"
 #include "wire/gang/link_stream.h"
 #include "wire/gang/sizing.h"
 #include "wire/pacing/send_limiter.h"
@@ -146,7 +146,7 @@ class TcpTransport : public Transport {
   void move_in_background(bool keeps_time) {
     pthread_setname_np(pthread_self(), "gang");
     wake_without_interrupting();
-    const vitals::Duty duty;
+    const hang_detection::WatchedThread watched;
     keeps_time &= limiter_.has_connections();
     const auto patience = keeps_time ? std::optional(kSendWindowPeriod) : std::nullopt;
     // One of several threads takes only what it can serve at once, and leaves the rest to others.

@@ -66,7 +66,7 @@ MUTATIONS = {
     "no_checkpoints_in_checks": Mutation(
         edits=[
             Edit(
-                "src/schedule/member/overseer.cc",
+                "src/schedule/member/member_supervisor.cc",
                 "return ours_to_save && since",
                 "return task_ < plan_.ranges() && ours_to_save && since",
             )

@@ -2,7 +2,7 @@
 
 #include <pthread.h>
 
-#include "base/vitals/duty.h"
+#include "base/hang_detection/watched_thread.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -55,9 +55,9 @@ void CoordinatorShell::relieve() {
 // the job again.
 void CoordinatorShell::work(std::stop_token stop) {
   pthread_setname_np(pthread_self(), "coordinator");
-  const vitals::Duty duty(kMostCpuPerRound);
+  const hang_detection::WatchedThread watched(kMostCpuPerRound);
   do {
-    vitals::beat();
+    hang_detection::beat();
     try {
       if (!take_office(stop)) continue;
       const std::jthread clock([this](std::stop_token stop_clock) { keep_time(stop_clock); });
@@ -95,23 +95,23 @@ void CoordinatorShell::write_until_over(std::stop_token stop) {
   while (true) {
     std::unique_lock lock(mutex_);
     {
-      const vitals::Waiting for_a_write;
+      const hang_detection::Waiting for_a_write;
       changed_.wait(lock, stop, [&] { return write_ || !coordinator_; });
     }
     if (stop.stop_requested() || !coordinator_) return;
     const Transaction transaction = *std::exchange(write_, std::nullopt);
     lock.unlock();
-    vitals::beat();
+    hang_detection::beat();
     const Outcome outcome = parts_.ledger.commit(transaction);
     handle([&](Coordinator& it, Seconds now) { it.on_written(outcome, now); });
   }
 }
 
 void CoordinatorShell::keep_time(std::stop_token stop) {
-  const vitals::Duty duty(kMostCpuPerRound);
+  const hang_detection::WatchedThread watched(kMostCpuPerRound);
   while (rest(kTickInterval, stop)) {
     handle([](Coordinator& it, Seconds now) { it.on_tick(now); });
-    vitals::beat();
+    hang_detection::beat();
   }
 }
 

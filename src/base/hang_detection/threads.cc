@@ -1,4 +1,4 @@
-#include "base/vitals/threads.h"
+#include "base/hang_detection/threads.h"
 
 #include <fcntl.h>
 #include <sys/syscall.h>
@@ -10,7 +10,7 @@
 #include <ctime>
 #include <filesystem>
 
-namespace harrow::vitals {
+namespace harrow::hang_detection {
 namespace {
 
 using State = ThreadSample::State;
@@ -90,7 +90,7 @@ std::optional<ThreadSample> sample_thread(const std::filesystem::path& folder) {
 }
 
 // It would have to run to enter a call, or to stop. If it has been woken and not yet run, it is
-// not hung either. That does not hold on duty, where to sleep is to be stuck.
+// not hung either. That does not hold watched, where to sleep is to be stuck.
 bool is_still_idle(const ThreadSample& last) {
   const bool idle = last.state == State::kAsleep || last.state == State::kListening;
   return idle && !last.pulse && cpu_time(last.id) == last.cpu;
@@ -115,4 +115,4 @@ std::vector<ThreadSample> sample_threads(const std::vector<ThreadSample>& earlie
   return samples;
 }
 
-}  // namespace harrow::vitals
+}  // namespace harrow::hang_detection

@@ -1,4 +1,4 @@
-#include "base/vitals/diagnosis.h"
+#include "base/hang_detection/diagnosis.h"
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
@@ -10,15 +10,15 @@
 #include <thread>
 
 #include "base/file.h"
-#include "base/vitals/tunables.h"
+#include "base/hang_detection/tunables.h"
 
-namespace harrow::vitals {
+namespace harrow::hang_detection {
 namespace {
 
 using State = ThreadSample::State;
 using testing::HasSubstr;
 
-class Vitals : public testing::Test {
+class HangDetection : public testing::Test {
  protected:
   // The ailment after `time`, in which `thread_` changes like this between two looks.
   std::string after(
@@ -45,7 +45,7 @@ class Vitals : public testing::Test {
 
 constexpr Seconds kHour{3600}, kSoon = kHungAfter + 2 * kLookInterval;
 
-TEST_F(Vitals, AStarvedThreadALongStepAndALongWaitAreNotHangs) {
+TEST_F(HangDetection, AStarvedThreadALongStepAndALongWaitAreNotHangs) {
   EXPECT_EQ(after(kHour), "");
   EXPECT_EQ(after(kHour, [&] { thread_.cpu += kLookInterval; }), "");
   thread_.state = State::kAsleep;
@@ -55,31 +55,31 @@ TEST_F(Vitals, AStarvedThreadALongStepAndALongWaitAreNotHangs) {
   EXPECT_EQ(after(kHour), "");
 }
 
-TEST_F(Vitals, ADiskThatGetsNowhereIsHungThoughItsThreadWakes) {
+TEST_F(HangDetection, ADiskThatGetsNowhereIsHungThoughItsThreadWakes) {
   thread_.state = State::kHeld;
   EXPECT_EQ(after(kHour, [&] { ++thread_.pulse->beats; }), "");
   EXPECT_THAT(after(kSoon, [&] { thread_.cpu += Seconds{1e-4}; }), HasSubstr("disk"));
 }
 
-TEST_F(Vitals, ACrawlIsNotExcusedByAWordWithAPeerNowAndThen) {
+TEST_F(HangDetection, ACrawlIsNotExcusedByAWordWithAPeerNowAndThen) {
   int looks = 0;
   const auto crawl = [&] { thread_.state = ++looks % 8 ? State::kHeld : State::kListening; };
   EXPECT_THAT(after(kSoon + 4 * kLookInterval, crawl), HasSubstr("disk"));
 }
 
-TEST_F(Vitals, AThreadThatIsStoppedAgainAndAgainIsHung) {
+TEST_F(HangDetection, AThreadThatIsStoppedAgainAndAgainIsHung) {
   thread_.state = State::kStopped;
   EXPECT_THAT(after(kSoon, [&] { thread_.cpu += Seconds{1e-4}; }), HasSubstr("stopped"));
 }
 
-TEST_F(Vitals, TheDiskIsNamedRatherThanTheThreadThatWaitsBehindIt) {
+TEST_F(HangDetection, TheDiskIsNamedRatherThanTheThreadThatWaitsBehindIt) {
   thread_.state = State::kAsleep;
   const ThreadSample holder{.id = 8, .name = "http-disk", .state = State::kHeld};
   while (now_ < kSoon) diagnosis_.look({thread_, holder}, now_ += kLookInterval);
   EXPECT_THAT(diagnosis_.ailment(), HasSubstr("(http-disk) waited for a disk"));
 }
 
-TEST_F(Vitals, ASlowDiskCrawlsButIsNotHung) {
+TEST_F(HangDetection, ASlowDiskCrawlsButIsNotHung) {
   thread_.state = State::kHeld;
   EXPECT_EQ(after(kHour, [&] { thread_.pulse->file_bytes += 40 * MiB; }), "");
   EXPECT_FALSE(diagnosis_.symptoms().disk_crawls);
@@ -88,7 +88,7 @@ TEST_F(Vitals, ASlowDiskCrawlsButIsNotHung) {
   EXPECT_TRUE(diagnosis_.symptoms().disk_crawls);
 }
 
-TEST_F(Vitals, AtAnyDelayADiskThatHoldsUpTheWorkCrawlsBeforeItIsHung) {
+TEST_F(HangDetection, AtAnyDelayADiskThatHoldsUpTheWorkCrawlsBeforeItIsHung) {
   thread_.state = State::kHeld;
   thread_.pulse->computes = true;
   for (const double delay : {0.01, 0.1, 0.3, 1.0, 3.0, 10.0, 14.0, 1e6}) {
@@ -106,13 +106,13 @@ TEST_F(Vitals, AtAnyDelayADiskThatHoldsUpTheWorkCrawlsBeforeItIsHung) {
   }
 }
 
-TEST_F(Vitals, ADeadlockIsNotBlamedOnTheDisk) {
+TEST_F(HangDetection, ADeadlockIsNotBlamedOnTheDisk) {
   thread_.state = State::kAsleep;
   EXPECT_THAT(after(kSoon), HasSubstr("waited for a lock"));
   EXPECT_FALSE(diagnosis_.symptoms().disk_crawls);
 }
 
-TEST_F(Vitals, WorkThatIsStarvedAndOftenAtTheDiskDoesNotCrawl) {
+TEST_F(HangDetection, WorkThatIsStarvedAndOftenAtTheDiskDoesNotCrawl) {
   thread_.pulse->computes = true;
   for (int looks = 0; looks < 10'000; ++looks) {
     thread_.state = looks % 14 < 7 ? State::kHeld : State::kRunnable;
@@ -121,7 +121,7 @@ TEST_F(Vitals, WorkThatIsStarvedAndOftenAtTheDiskDoesNotCrawl) {
   }
 }
 
-TEST_F(Vitals, WorkSpinsOncePastItsAllowanceAndIsHungOnlyLater) {
+TEST_F(HangDetection, WorkSpinsOncePastItsAllowanceAndIsHungOnlyLater) {
   thread_.pulse = {.most_cpu_per_beat = kHour, .computes = true};
   const auto run = [&] { thread_.cpu += kLookInterval; };
   after(10 * kHour);  // Starved.
@@ -136,8 +136,8 @@ TEST_F(Vitals, WorkSpinsOncePastItsAllowanceAndIsHungOnlyLater) {
   EXPECT_THAT(after(kHungAfter, run), HasSubstr("without getting anywhere"));
 }
 
-TEST_F(Vitals, TheInnermostAllowanceHolds) {
-  const Duty duty;
+TEST_F(HangDetection, TheInnermostAllowanceHolds) {
+  const WatchedThread watched;
   const auto pulse = [] { return read_pulses().at(::gettid()); };
   {
     const Allowance outer(kHour);
@@ -151,21 +151,21 @@ TEST_F(Vitals, TheInnermostAllowanceHolds) {
   EXPECT_FALSE(pulse().computes);
 }
 
-TEST_F(Vitals, ALoopThatSpinsIsHung) {
+TEST_F(HangDetection, ALoopThatSpinsIsHung) {
   thread_.pulse->most_cpu_per_beat = kHungAfter;
   const auto run = [&] { thread_.cpu += kLookInterval; };
   EXPECT_EQ(after(kHour, [&] { run(), ++thread_.pulse->beats; }), "");
   EXPECT_THAT(after(kSoon + kLookInterval, run), HasSubstr("without getting anywhere"));
 }
 
-TEST_F(Vitals, APauseOfTheWholeProcessIsNotAHang) {
+TEST_F(HangDetection, APauseOfTheWholeProcessIsNotAHang) {
   thread_.state = State::kHeld;
   after(kLookInterval);
   now_ += kHour;
   EXPECT_EQ(after(kLookInterval), "");
 }
 
-TEST_F(Vitals, ANodeThatHangsAgainStaysAwayForLonger) {
+TEST_F(HangDetection, ANodeThatHangsAgainStaysAwayForLonger) {
   for (Seconds away = kFirstProbation; away <= kLongestProbation; away *= 2) {
     thread_.state = State::kStopped;
     EXPECT_THAT(after(kSoon), HasSubstr("7 (compute) was stopped"));
@@ -175,11 +175,11 @@ TEST_F(Vitals, ANodeThatHangsAgainStaysAwayForLonger) {
   }
 }
 
-TEST_F(Vitals, ARealDeadlockIsFound) {
+TEST_F(HangDetection, ARealDeadlockIsFound) {
   std::mutex mutex;
   std::unique_lock held(mutex);
   const std::jthread thread([&] {
-    const Duty duty;
+    const WatchedThread watched;
     const std::lock_guard lock(mutex);
   });
   EXPECT_THAT(ailment_of_this_process(), HasSubstr("waited for a lock"));
@@ -187,7 +187,7 @@ TEST_F(Vitals, ARealDeadlockIsFound) {
 }
 
 // Opening a pipe sleeps as a call to a file system in user space does.
-TEST_F(Vitals, ARealCallThatNeverReturnsIsFoundOnAnyThread) {
+TEST_F(HangDetection, ARealCallThatNeverReturnsIsFoundOnAnyThread) {
   const TemporaryFolder folder;
   const Path pipe = folder.path() / "pipe";
   ASSERT_EQ(::mkfifo(pipe.c_str(), 0600), 0);
@@ -196,9 +196,9 @@ TEST_F(Vitals, ARealCallThatNeverReturnsIsFoundOnAnyThread) {
   ::close(::open(pipe.c_str(), O_WRONLY));
 }
 
-TEST_F(Vitals, ALargeFileIsCountedAsItIsWrittenAndSynced) {
+TEST_F(HangDetection, ALargeFileIsCountedAsItIsWrittenAndSynced) {
   const TemporaryFolder folder;
-  const Duty duty;
+  const WatchedThread watched;
   const auto counted = [] { return read_pulses().at(::gettid()).file_bytes; };
   File file = File::create(folder.path() / "large");
   file.write(0, std::vector<std::byte>(3 * kLeastBytes));
@@ -208,4 +208,4 @@ TEST_F(Vitals, ALargeFileIsCountedAsItIsWrittenAndSynced) {
 }
 
 }  // namespace
-}  // namespace harrow::vitals
+}  // namespace harrow::hang_detection

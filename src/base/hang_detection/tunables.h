@@ -3,9 +3,9 @@
 
 #include "base/units.h"
 
-namespace harrow::vitals {
+namespace harrow::hang_detection {
 
-// Longer than a busy disk keeps a sync waiting, and than any timed wait of a thread on duty. Short
+// Longer than a busy disk keeps a sync waiting, and than any timed wait of a watched thread. Short
 // enough to leave about 40 of the promised 60 s for a restore.
 inline constexpr Seconds kHungAfter{15};
 // A disk crawls two looks before it would be hung. Were both found at once, it would be luck
@@ -26,4 +26,4 @@ inline constexpr Seconds kLongestProbation{32};
 // A hang this long after the last is no repeat.
 inline constexpr Seconds kForgiveAfter{300};
 
-}  // namespace harrow::vitals
+}  // namespace harrow::hang_detection

@@ -1,12 +1,12 @@
 // Troubles that do not yet make a node unfit, but on which the coordinator of its gang may act.
 #pragma once
 
-namespace harrow::vitals {
+namespace harrow::hang_detection {
 
 struct Symptoms {
   // A thread that computes has lately waited for its disk more than not.
   bool disk_delays_work = false;
-  // A thread on duty would be hung, were its disk held to the pace of a sound one. Beats do not
+  // A watched thread would be hung, were its disk held to the pace of a sound one. Beats do not
   // excuse one that computes: with a step between any two slow calls, its job still crawls.
   bool disk_crawls = false;
   // A thread that computes is past its Allowance. It is hung only kHungAfter later, so that its job
@@ -14,4 +14,4 @@ struct Symptoms {
   bool work_spins = false;
 };
 
-}  // namespace harrow::vitals
+}  // namespace harrow::hang_detection

@@ -22,7 +22,7 @@ struct BlockRange {
 using Weights = std::vector<std::uint64_t>;
 
 // One member's part of every blocked value. Its memory bound depends on nothing else.
-struct Portion {
+struct BlockShare {
   std::uint64_t weight = 1;
   std::uint64_t total = 1;
 
@@ -32,15 +32,15 @@ struct Portion {
   }
 };
 
-class Deal {
+class BlockMap {
  public:
   // Ranges that differ by at most one block.
-  explicit Deal(Rank gang_size) : Deal(Weights(gang_size, 1)) {}
+  explicit BlockMap(Rank gang_size) : BlockMap(Weights(gang_size, 1)) {}
   // Throws Corrupt if there are none, or one is zero.
-  explicit Deal(const Weights& weights);
+  explicit BlockMap(const Weights& weights);
 
   Rank size() const { return static_cast<Rank>(before_.size() - 1); }
-  Portion portion(Rank rank) const { return {before_[rank + 1] - before_[rank], total()}; }
+  BlockShare block_share(Rank rank) const { return {before_[rank + 1] - before_[rank], total()}; }
 
   BlockRange owned(Rank rank, std::uint64_t blocks) const {
     return {divide_up(before_[rank] * blocks, total()),
@@ -50,7 +50,7 @@ class Deal {
 
   // No member owns more.
   std::uint64_t most_blocks(std::uint64_t blocks) const {
-    return Portion{heaviest_, total()}.most_blocks(blocks);
+    return BlockShare{heaviest_, total()}.most_blocks(blocks);
   }
 
   // The block in which a member's exact part begins, even if the member owns none.

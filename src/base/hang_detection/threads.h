@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "base/vitals/duty.h"
+#include "base/hang_detection/watched_thread.h"
 
-namespace harrow::vitals {
+namespace harrow::hang_detection {
 
 struct ThreadSample {
   enum class State {
@@ -22,11 +22,11 @@ struct ThreadSample {
   std::string name;
   State state = State::kRunnable;
   Seconds cpu{};
-  std::optional<Pulse> pulse;  // If it is on duty.
+  std::optional<Pulse> pulse;  // If it is watched.
 };
 
 // Leaves out what the system does not show. A thread that was harmlessly idle in an `earlier`
 // sample, and has not run since, is not looked up again.
 std::vector<ThreadSample> sample_threads(const std::vector<ThreadSample>& earlier = {});
 
-}  // namespace harrow::vitals
+}  // namespace harrow::hang_detection

@@ -9,7 +9,7 @@
 
 #include "base/units.h"
 
-namespace harrow::vitals {
+namespace harrow::hang_detection {
 
 struct Pulse {
   std::uint64_t beats = 0;
@@ -22,11 +22,11 @@ struct Pulse {
 // While this lives, others depend on its thread. The thread promises never to sleep on a lock or a
 // condition for kHungAfter unless it is Waiting, and not to spend that long mostly on a disk
 // between two beats. A loop with short rounds can also bound the processor time between two beats.
-class Duty {
+class WatchedThread {
  public:
-  explicit Duty(Seconds most_cpu_per_beat = Seconds::max());
-  Duty(const Duty&) = delete;
-  ~Duty();
+  explicit WatchedThread(Seconds most_cpu_per_beat = Seconds::max());
+  WatchedThread(const WatchedThread&) = delete;
+  ~WatchedThread();
 
  private:
   friend class Allowance;
@@ -44,7 +44,7 @@ class Duty {
   std::atomic<Bytes> file_bytes_ = 0;
 };
 
-// The rest do nothing on a thread that is not on duty.
+// The rest do nothing on a thread that is not watched.
 
 // A wait, of any length, for another thread or node that is watched in its own right.
 class Waiting {
@@ -75,7 +75,7 @@ class Allowance {
 void beat();
 void count_file_bytes(Bytes moved);
 
-// Of the threads on duty, by their ids.
+// Of the watched threads, by their ids.
 std::map<pid_t, Pulse> read_pulses();
 
-}  // namespace harrow::vitals
+}  // namespace harrow::hang_detection

@@ -1,4 +1,4 @@
-#include "plan/deal.h"
+#include "plan/block_map.h"
 
 #include <algorithm>
 
@@ -6,7 +6,7 @@
 
 namespace harrow {
 
-Deal::Deal(const Weights& weights) {
+BlockMap::BlockMap(const Weights& weights) {
   if (weights.empty() || std::ranges::min(weights) == 0) {
     throw Corrupt("a deal to {} members needs a weight above zero for each", weights.size());
   }
@@ -16,7 +16,7 @@ Deal::Deal(const Weights& weights) {
   for (std::uint64_t weight : weights) before_.push_back(before_.back() + weight);
 }
 
-Rank Deal::owner(std::uint64_t block, std::uint64_t blocks) const {
+Rank BlockMap::owner(std::uint64_t block, std::uint64_t blocks) const {
   const std::uint64_t place = block * total() / blocks;
   if (heaviest_ * size() == total()) return static_cast<Rank>(place / heaviest_);
   return static_cast<Rank>(std::ranges::upper_bound(before_, place) - before_.begin() - 1);

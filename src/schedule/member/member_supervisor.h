@@ -14,10 +14,10 @@
 
 namespace harrow::schedule {
 
-class Overseer : public Supervisor {
+class MemberSupervisor : public Supervisor {
  public:
-  Overseer(const NodeParts& parts, const JoinRequest& join_request, const GangSetup& setup,
-           const Plan& plan, Mailbox& mailbox, std::stop_token stop);
+  MemberSupervisor(const NodeParts& parts, const JoinRequest& join_request, const GangSetup& setup,
+                   const Plan& plan, Mailbox& mailbox, std::stop_token stop);
 
   void begin(const Assignment& assignment);
   // Whether an operation has been completed since.

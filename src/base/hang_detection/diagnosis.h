@@ -1,17 +1,18 @@
 // Whether a process is fit for work, from successive looks at its threads. It does no I/O and reads
-// no clock. A thread is *stuck* at a look if it is stopped or held by a disk; or, on duty, if it
+// no clock. A thread is *stuck* at a look if it is stopped or held by a disk; or, watched, if it
 // has slept since the last look without Waiting. It is hung once, since its last beat, it has been
-// stuck for kHungAfter longer than not. For a thread that is not on duty, to run at all is a beat.
+// stuck for kHungAfter longer than not. For a thread that is not watched, to run at all is a beat.
 //
-// So is one that has spent more processor time without a beat than its duty allows. A thread that
-// could run is never hung for want of a processor, and a long step is never hung for its length.
+// So is one that has spent more processor time without a beat than its WatchedThread allows. A
+// thread that could run is never hung for want of a processor, and a long step is never hung for
+// its length.
 #pragma once
 
-#include "base/vitals/symptoms.h"
-#include "base/vitals/threads.h"
-#include "base/vitals/tunables.h"
+#include "base/hang_detection/symptoms.h"
+#include "base/hang_detection/threads.h"
+#include "base/hang_detection/tunables.h"
 
-namespace harrow::vitals {
+namespace harrow::hang_detection {
 
 class Diagnosis {
  public:
@@ -25,7 +26,7 @@ class Diagnosis {
 
  private:
   // The time that a thread has lost, on balance, since it last got somewhere.
-  struct Arrears {
+  struct LostTime {
     Bytes enough = 0;  // Moving this much to or from files clears them.
     Seconds most = kHungAfter;
     Seconds time{};
@@ -37,12 +38,13 @@ class Diagnosis {
 
   struct History {
     ThreadSample last;
-    Arrears hang{kLeastBytes};
-    Arrears crawl{kLeastBytesOfASoundDisk};
-    Arrears spin{kLeastBytes, Seconds::max()};
+    LostTime hang{kLeastBytes};
+    LostTime crawl{kLeastBytesOfASoundDisk};
+    LostTime spin{kLeastBytes, Seconds::max()};
 
     bool computes() const { return last.pulse && last.pulse->computes; }
-    Seconds excess_cpu() const;  // Over what its duty allows. Negative if it is within that.
+    Seconds excess_cpu()
+        const;  // Over what its WatchedThread allows. Negative if it is within that.
   };
 
   static History continued(History history, const ThreadSample& thread, Seconds elapsed);
@@ -56,4 +58,4 @@ class Diagnosis {
   Seconds probation_{};
 };
 
-}  // namespace harrow::vitals
+}  // namespace harrow::hang_detection

@@ -1,12 +1,12 @@
-#include "schedule/member/overseer.h"
+#include "schedule/member/member_supervisor.h"
 
 #include <spdlog/spdlog.h>
 
 #include <set>
 
 #include "base/counters.h"
+#include "base/hang_detection/watched_thread.h"
 #include "base/seats/seat.h"
-#include "base/vitals/duty.h"
 #include "plan/memory_bound.h"
 #include "schedule/tunables.h"
 #include "store/shards/shard_code.h"
@@ -30,8 +30,9 @@ void count_work(const JobCosts& before, const JobCosts& now) {
 
 }  // namespace
 
-Overseer::Overseer(const NodeParts& parts, const JoinRequest& join_request, const GangSetup& setup,
-                   const Plan& plan, Mailbox& mailbox, std::stop_token stop)
+MemberSupervisor::MemberSupervisor(const NodeParts& parts, const JoinRequest& join_request,
+                                   const GangSetup& setup, const Plan& plan, Mailbox& mailbox,
+                                   std::stop_token stop)
     : parts_(parts),
       join_request_(join_request),
       setup_(setup),
@@ -41,7 +42,7 @@ Overseer::Overseer(const NodeParts& parts, const JoinRequest& join_request, cons
       invariant_steps_(count_steps(plan.program, 0, plan.program.invariant_operations)),
       work_(plan) {}
 
-void Overseer::begin(const Assignment& assignment) {
+void MemberSupervisor::begin(const Assignment& assignment) {
   task_ = assignment.task;
   saves_invariants_ = assignment.saves_invariants;
   advanced_ = false;
@@ -55,12 +56,12 @@ void Overseer::begin(const Assignment& assignment) {
   mailbox_.update(Mailbox::Urgency::kRoutine, [&](Report& report) { report.headway = headway_; });
 }
 
-void Overseer::end() {
+void MemberSupervisor::end() {
   const std::uint64_t last_slice = plan_.range(task_ % plan_.ranges()).end - 1;
   move_to({last_slice, static_cast<std::uint32_t>(plan_.program.operations.size())}, 0);
 }
 
-JobCosts Overseer::count_costs(const ExecutionStats& so_far) {
+JobCosts MemberSupervisor::count_costs(const ExecutionStats& so_far) {
   const JobCosts costs{so_far.flops,
                        so_far.bytes_sent,
                        so_far.checkpoint_bytes,
@@ -73,8 +74,8 @@ JobCosts Overseer::count_costs(const ExecutionStats& so_far) {
   return costs;
 }
 
-void Overseer::reached(const Position& position, const ExecutionStats& so_far) {
-  vitals::beat();
+void MemberSupervisor::reached(const Position& position, const ExecutionStats& so_far) {
+  hang_detection::beat();
   advanced_ = true;
   const Clock::time_point now = Clock::now();
   if (!awaited_step_ && now - sampled_at_ < kStepSampleInterval) return;
@@ -94,7 +95,8 @@ void Overseer::reached(const Position& position, const ExecutionStats& so_far) {
                   });
 }
 
-void Overseer::part_way(const Position& position, double share, const ExecutionStats& so_far) {
+void MemberSupervisor::part_way(const Position& position, double share,
+                                const ExecutionStats& so_far) {
   if (Clock::now() - std::max(sampled_at_, headway_sampled_at_) < kHeadwaySampleInterval) return;
   headway_sampled_at_ = Clock::now();
   move_to(position, share);
@@ -103,7 +105,7 @@ void Overseer::part_way(const Position& position, double share, const ExecutionS
 
 // A phase takes each block through all of its steps, so none is complete until all are. They are
 // counted in proportion to the blocks that are done.
-void Overseer::move_to(const Position& position, double share_of_next) {
+void MemberSupervisor::move_to(const Position& position, double share_of_next) {
   Headway now{task_, static_cast<double>(step_at(position)), work_at(position)};
   if (share_of_next > 0) {
     now.steps += share_of_next * plan_.program.operations[position.operation].steps;
@@ -114,7 +116,7 @@ void Overseer::move_to(const Position& position, double share_of_next) {
       work_of_run(plan_, task_ / plan_.ranges()) * (now.work - std::exchange(headway_, now).work);
 }
 
-void Overseer::report_headway(const ExecutionStats& so_far) {
+void MemberSupervisor::report_headway(const ExecutionStats& so_far) {
   const JobCosts costs = count_costs(so_far);
   mailbox_.update(Mailbox::Urgency::kRoutine, [&](Report& report) {
     const Bytes peak = std::max(report.costs.peak_node_bytes, costs.peak_node_bytes);
@@ -124,13 +126,13 @@ void Overseer::report_headway(const ExecutionStats& so_far) {
   });
 }
 
-void Overseer::check_alive() {
+void MemberSupervisor::check_alive() {
   if (stop_.stop_requested()) throw GangBroken("the gang was dismissed");
   seats::move_if_crowded();
 }
 
 // Rank 0 alone keeps the time.
-Supervisor::Wish Overseer::checkpoint_wish(const Position& position) {
+Supervisor::Wish MemberSupervisor::checkpoint_wish(const Position& position) {
   if (mailbox_.capturing()) return Wish::kBusy;
   if (join_request_.rank != 0) return Wish::kNone;
   const Seconds interval = mailbox_.checkpoint_interval();
@@ -144,14 +146,14 @@ Supervisor::Wish Overseer::checkpoint_wish(const Position& position) {
   return ours_to_save && since >= wait ? Wish::kDue : Wish::kNone;
 }
 
-std::size_t Overseer::count_sections(Bytes checkpoint_size) {
+std::size_t MemberSupervisor::count_sections(Bytes checkpoint_size) {
   const std::size_t members = setup_.members.size();
   const std::size_t most = std::min(kMostSectionsOfAMember, kMostSectionsOfAGang / members);
   return std::max<std::size_t>(std::min(checkpoint_size / members / kLeastSectionBytes, most), 1);
 }
 
 // A member is sent about as many bytes of shards as it sends, so it needs room for those too.
-std::vector<File> Overseer::capture_files(std::span<const Bytes> section_sizes) {
+std::vector<File> MemberSupervisor::capture_files(std::span<const Bytes> section_sizes) {
   mailbox_.begin_capture();
   saved_at_ = Clock::now();
   has_captured_ = true;
@@ -171,7 +173,7 @@ std::vector<File> Overseer::capture_files(std::span<const Bytes> section_sizes) 
   }
 }
 
-void Overseer::captured(const Position& position, std::unique_ptr<CaptureImage> image) {
+void MemberSupervisor::captured(const Position& position, std::unique_ptr<CaptureImage> image) {
   if (image) std::ranges::for_each(unused_files_, &store::Discarder::spare);
   unused_files_.clear();
   room_for_shards_.reset();
@@ -184,25 +186,25 @@ void Overseer::captured(const Position& position, std::unique_ptr<CaptureImage> 
                         .trouble = std::exchange(lack_of_room_, {})};
   // The coordinator must never see a checkpoint ahead of the gang that took it.
   mailbox_.update(Mailbox::Urgency::kRoutine, [&](Report& report) { report.step = capture.step; });
-  protector_ = std::jthread(&Overseer::protect, this, capture, std::move(image), saved_at_);
+  protector_ = std::jthread(&MemberSupervisor::protect, this, capture, std::move(image), saved_at_);
 }
 
-std::uint64_t Overseer::step_at(const Position& position) const {
+std::uint64_t MemberSupervisor::step_at(const Position& position) const {
   if (position.invariant()) return count_steps(plan_.program, 0, position.operation);
   const SliceRange slices = plan_.range(task_ % plan_.ranges());
   return invariant_steps_ + steps_before(plan_.program, slices, position);
 }
 
-double Overseer::work_at(const Position& position) const {
+double MemberSupervisor::work_at(const Position& position) const {
   if (position.invariant()) return work_.of(0, position.operation);
   const std::uint64_t slices = *position.slice - plan_.range(task_ % plan_.ranges()).begin;
   return work_.invariant() + slices * work_.slice() +
          work_.of(plan_.program.invariant_operations, position.operation);
 }
 
-void Overseer::protect(Capture capture, std::unique_ptr<CaptureImage> image,
-                       Clock::time_point began) {
-  const vitals::Duty duty;
+void MemberSupervisor::protect(Capture capture, std::unique_ptr<CaptureImage> image,
+                               Clock::time_point began) {
+  const hang_detection::WatchedThread watched;
   try {
     if (image) send_sections(capture, *image);
   } catch (const std::exception& error) {
@@ -218,12 +220,12 @@ void Overseer::protect(Capture capture, std::unique_ptr<CaptureImage> image,
   mailbox_.update(Mailbox::Urgency::kUrgent, [&](Report& report) { report.capture = capture; });
 }
 
-void Overseer::send_sections(Capture& capture, CaptureImage& image) const {
+void MemberSupervisor::send_sections(Capture& capture, CaptureImage& image) const {
   const std::size_t sections = image.sections();
   capture.sections.resize(sections);
   const std::vector<Peer> outsiders = outside_holders();
-  const Portion portion = Deal(setup_.weights).portion(join_request_.rank);
-  const unsigned streams = bound_memory(plan_.program, portion).large_streams;
+  const BlockShare block_share = BlockMap(setup_.weights).block_share(join_request_.rank);
+  const unsigned streams = bound_memory(plan_.program, block_share).large_streams;
   std::atomic<bool> failed = false;
   Workers(std::clamp<std::size_t>(streams, 1, sections))
       .for_each(sections, [&](std::uint64_t turn) {
@@ -247,7 +249,7 @@ void Overseer::send_sections(Capture& capture, CaptureImage& image) const {
 
 // Where it can, a gang keeps its checkpoints to itself, and disturbs no other job. One on few hosts
 // borrows disks on the others, so that its checkpoints outlive a host.
-std::vector<Peer> Overseer::outside_holders() const {
+std::vector<Peer> MemberSupervisor::outside_holders() const {
   std::set<std::string_view> hosts;
   for (const Borrowed& member : setup_.members) hosts.insert(member.host);
   const bool large = setup_.members.size() >= kSelfSufficientGang;
@@ -260,8 +262,8 @@ std::vector<Peer> Overseer::outside_holders() const {
 // Every member sends a section to the members at the same distances from itself, and the next
 // section to the next ones. So all get equally many shards, at every moment; with holders drawn at
 // random, some would get twice the mean, and the gang would wait for their links.
-std::vector<Peer> Overseer::shard_holders(std::size_t section,
-                                          const std::vector<Peer>& outsiders) const {
+std::vector<Peer> MemberSupervisor::shard_holders(std::size_t section,
+                                                  const std::vector<Peer>& outsiders) const {
   const std::size_t size = setup_.members.size();
   const std::size_t first = section * (store::kMostDataShards + store::kParityShards - 1);
   std::vector<Peer> peers;

@@ -1,4 +1,4 @@
-#include "base/vitals/diagnosis.h"
+#include "base/hang_detection/diagnosis.h"
 
 #include <fmt/format.h>
 
@@ -6,12 +6,12 @@
 #include <ranges>
 #include <utility>
 
-namespace harrow::vitals {
+namespace harrow::hang_detection {
 namespace {
 
 using State = ThreadSample::State;
 
-// A thread that is not on duty has no other beat than running.
+// A thread that is not watched has no other beat than running.
 bool has_advanced(const ThreadSample& before, const ThreadSample& after) {
   if (!before.pulse || !after.pulse) return after.cpu != before.cpu;
   return after.pulse->beats != before.pulse->beats;
@@ -61,15 +61,15 @@ Symptoms Diagnosis::symptoms() const {
   return found;
 }
 
-void Diagnosis::Arrears::add(Seconds change, Bytes file_bytes) {
+void Diagnosis::LostTime::add(Seconds change, Bytes file_bytes) {
   time = std::clamp(time + change, Seconds{}, most);
-  // The count of bytes starts again with each duty.
+  // The count of bytes starts again with each WatchedThread.
   if (time == Seconds{} || file_bytes < file_bytes_then || file_bytes - file_bytes_then >= enough) {
     clear(file_bytes);
   }
 }
 
-void Diagnosis::Arrears::clear(Bytes file_bytes) {
+void Diagnosis::LostTime::clear(Bytes file_bytes) {
   time = {};
   file_bytes_then = file_bytes;
 }
@@ -129,4 +129,4 @@ void Diagnosis::conclude(const std::string& hang, Seconds now) {
   last_hung_at_ = now;
 }
 
-}  // namespace harrow::vitals
+}  // namespace harrow::hang_detection
