@@ -10,8 +10,9 @@
 //     batch 1:  2-3    4-7    8-11
 //     batch 2:  12-15  16-19  20-23
 //
-// The last column is the member's own pool. After a batch that holds what it would had it done all
-// the slices itself, so a checkpoint is taken from it alone, and any gang can resume from that.
+// The last column is the member's own pool. After a batch, that pool is in the same state as if it
+// had done all the slices itself. So a checkpoint is taken from it alone, and any gang can resume
+// from that.
 #pragma once
 
 #include <vector>

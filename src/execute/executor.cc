@@ -37,7 +37,8 @@ class Executor::Member {
 
   void run(const RangeTask& task) {
     HARROW_CHECK(task.slices.begin < task.slices.end && task.slices.end <= context_.plan.slices);
-    // Kernels have their own. Whatever lies between them passes over the pool, or through a file.
+    // Kernels set allowances of their own. This one covers the work between them, which moves at
+    // most the pool's content, in memory or through a file.
     const hang_detection::Allowance allowance(
         allowance_for(0, context_.values.pool().size() / context_.values.bytes(1)));
     const RoundingMode mode(context_.plan.checks.runs.at(task.run));

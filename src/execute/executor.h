@@ -85,7 +85,7 @@ struct RangeTask {
 
 class Executor {
  public:
-  // Maps the pool: bound_memory(program, its share).pool() bytes, until it is destroyed. There
+  // Maps the pool: bound_memory(program, its BlockShare).pool() bytes, until it is destroyed. There
   // is one for each slice that it runs at once.
   explicit Executor(const ExecutorSetup& setup);
   ~Executor();

@@ -148,7 +148,7 @@ void RangeSum::start(std::uint64_t chunk) {
   changed_ = true;
 }
 
-// Covers what the record is a sum of, so that it cannot pass for another range's or chunk's.
+// The checksum also covers the range and the chunk, so that a misplaced record is detected.
 Checksum RangeSum::record_checksum(std::uint64_t chunk) const {
   const std::uint64_t identity[] = {kSumFormat, range_.begin, range_.end, chunk};
   Checksum sum = checksum(std::as_bytes(std::span(identity)));

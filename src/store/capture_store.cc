@@ -47,8 +47,8 @@ std::size_t choose_shard_count(Bytes size, const std::vector<Peer>& candidates) 
   return std::max(std::min(worthwhile + kParityShards, places), 1 + kParityShards);
 }
 
-// A silent node gets a rival only if there is one to spare. Otherwise it would hold up every
-// checkpoint until it was given up, so it is better found beforehand.
+// A request to a silent node can be hedged only if there is a spare node. Without one, a silent
+// node would hold up every checkpoint until it timed out, so a roll call finds it beforehand.
 void leave_out_silent(HttpClient& client, Bytes size, std::vector<Peer>& candidates,
                       std::stop_token stop) {
   if (candidates.size() >= choose_shard_count(size, candidates) + kParityShards) return;

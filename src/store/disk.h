@@ -11,9 +11,9 @@
 
 namespace harrow {
 
-// A store vouches for bytes only from the moment that it reads them, and they may have lain on the
-// disk for long before. So their writer checks them once more after that moment, and throws
-// Corrupt.
+// A store takes a file's checksum when it reads the file, and the disk may have damaged it before
+// that. So the store then calls this, in which the file's writer compares the file with what it
+// wrote, and throws Corrupt if they differ.
 using WritersCheck = std::function<void(const File&)>;
 
 WritersCheck has_checksum(Checksum expected);

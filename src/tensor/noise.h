@@ -2,9 +2,13 @@
 // docs/accuracy.md says what it sees and what it cannot.
 //
 // A step amplifies noise, relative to the signal, by the factor by which its terms cancel. Doing
-// that to all the noise at every step would cry wolf, because old noise has been shaped by the same
-// tensors as the signal, and cancels as the signal does. So only *fresh* noise is amplified, and
-// some of it settles at each step. Settled noise keeps its ratio to the signal.
+// that to all the noise at every step would raise false alarms, because old noise has been shaped
+// by the same tensors as the signal, and cancels as the signal does. So only *fresh* noise is
+// amplified, and some of it settles at each step. Settled noise keeps its ratio to the signal.
+//
+// For example, take 100 steps in each of which the terms cancel by a factor of 2. The worst-case
+// bound is 2^100 roundings. The amplification estimated here approaches 2^4, and stays there. But a
+// single step that cancels by 10^12 shows in full.
 #pragma once
 
 #include "tensor/magnitude.h"

@@ -1,11 +1,17 @@
-// Whether a process is fit for work, from successive looks at its threads. It does no I/O and reads
-// no clock. A thread is *stuck* at a look if it is stopped or held by a disk; or, watched, if it
-// has slept since the last look without Waiting. It is hung once, since its last beat, it has been
-// stuck for kHungAfter longer than not. For a thread that is not watched, to run at all is a beat.
+// Decides whether a process has hung, from samples of its threads that are taken every
+// kLookInterval. It does no I/O and reads no clock.
 //
-// So is one that has spent more processor time without a beat than its WatchedThread allows. A
-// thread that could run is never hung for want of a processor, and a long step is never hung for
-// its length.
+// A thread is *stuck* in a sample if it is stopped or waits for a disk. A watched thread (see
+// watched_thread.h) is also stuck if it has slept since the last sample without saying that it is
+// Waiting. Each thread has a count of lost time, which rises while it is stuck, falls while it is
+// not, and is cleared by a *beat*: a sign of progress. The thread is hung once that count reaches
+// kHungAfter. For a thread that is not watched, any running counts as a beat.
+//
+// For example, a thread that waits for a failing disk in three samples of four, and never beats,
+// loses 2 s in every 4, and is hung after 30 s. One that waits in every second sample never is.
+//
+// A thread is also hung if it has spent more processor time without a beat than it said it could.
+// But one that is merely starved of a processor is never hung, and nor is a long step.
 #pragma once
 
 #include "base/hang_detection/symptoms.h"
@@ -27,7 +33,7 @@ class Diagnosis {
  private:
   // The time that a thread has lost, on balance, since it last got somewhere.
   struct LostTime {
-    Bytes enough = 0;  // Moving this much to or from files clears them.
+    Bytes enough = 0;  // Moving this much to or from files counts as progress.
     Seconds most = kHungAfter;
     Seconds time{};
     Bytes file_bytes_then = 0;
@@ -43,8 +49,8 @@ class Diagnosis {
     LostTime spin{kLeastBytes, Seconds::max()};
 
     bool computes() const { return last.pulse && last.pulse->computes; }
-    Seconds excess_cpu()
-        const;  // Over what its WatchedThread allows. Negative if it is within that.
+    // Over what its WatchedThread allows. Negative if it is within that.
+    Seconds excess_cpu() const;
   };
 
   static History continued(History history, const ThreadSample& thread, Seconds elapsed);

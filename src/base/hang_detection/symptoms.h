@@ -6,8 +6,9 @@ namespace harrow::hang_detection {
 struct Symptoms {
   // A thread that computes has lately waited for its disk more than not.
   bool disk_delays_work = false;
-  // A watched thread would be hung, were its disk held to the pace of a sound one. Beats do not
-  // excuse one that computes: with a step between any two slow calls, its job still crawls.
+  // The disk moves data, but far more slowly than a healthy one, and holds a watched thread up. For
+  // a thread that computes, beats do not clear this: even if it completes a step between any two
+  // slow calls, its job is far too slow.
   bool disk_crawls = false;
   // A thread that computes is past its Allowance. It is hung only kHungAfter later, so that its job
   // hears the cause before the node withdraws.

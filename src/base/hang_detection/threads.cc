@@ -89,8 +89,8 @@ std::optional<ThreadSample> sample_thread(const std::filesystem::path& folder) {
                       state_of(stat[close + 2], folder), *cpu};
 }
 
-// It would have to run to enter a call, or to stop. If it has been woken and not yet run, it is
-// not hung either. That does not hold watched, where to sleep is to be stuck.
+// It would have to run to enter a call, or to stop. If it has been woken and not yet run, it is not
+// hung either. That does not hold for a watched thread, which is stuck if it merely sleeps.
 bool is_still_idle(const ThreadSample& last) {
   const bool idle = last.state == State::kAsleep || last.state == State::kListening;
   return idle && !last.pulse && cpu_time(last.id) == last.cpu;

@@ -1,5 +1,7 @@
-// What a thread says about itself, so that a hang can be told from a rest. The kernel shows that a
-// thread is stopped or waits for a disk, but a deadlock looks like idleness, and a crawl like work.
+// What a thread says about itself, so that a hang can be told from idleness. The kernel shows that
+// a thread is stopped or waits for a disk. But to the kernel a deadlock looks like an idle thread,
+// and an endless loop like work. So each thread that others depend on holds a WatchedThread, and
+// calls beat() whenever it has made progress.
 #pragma once
 
 #include <sys/types.h>

@@ -6,10 +6,10 @@
 // number is moved by a few units in its last place besides, so that terms which cancelled exactly
 // no longer do.
 //
-// A run in single precision is too coarse to see the answer's own error, so it has to imitate it.
-// Equal tensors, such as the gates of a Trotter circuit, are rounded alike in the answer, and those
-// errors add up in step. So its leaves are first rounded to about single precision, which changes
-// equal numbers alike.
+// A run in single precision is too coarse to see the answer's own error, so it has to make errors
+// of the same kind. In the answer, equal tensors, such as the gates of a Trotter circuit, are
+// rounded alike, and those errors add up coherently. To imitate that, the leaves are first rounded
+// to about single precision, which changes equal numbers alike.
 #pragma once
 
 #include <cstdint>

@@ -1,5 +1,15 @@
-// The exchange that ends a phase: in place, and overlapped with the phase's computing.
-// docs/engine.md shows why it cannot deadlock.
+// The all-to-all that ends a phase, and lays a tensor out for the next one. It is done in place,
+// and overlaps the phase's computing.
+//
+// Each block that a member computes is written as *pieces*, one for each block of the next layout
+// that it feeds. For example, let T[a, b, c] be cut into blocks by a, and let the next phase sum
+// over a, so that it wants blocks by b. Block a = 0 is then written as the pieces T[0, 0, :], T[0,
+// 1, :] and so on, and each goes to the owner of its b. A piece is never unpacked: the next phase
+// reads it where it arrived.
+//
+// A block's output takes the room that its input frees, so computing never waits for the network. A
+// member posts a receive whenever it has room to spare, and gets room back as its own pieces leave.
+// docs/engine.md shows why this cannot deadlock.
 #pragma once
 
 #include <list>
@@ -77,7 +87,8 @@ class Exchange {
   std::uint64_t blocks_to_compute_;
   std::uint64_t blocks_to_allocate_ = blocks_to_compute_;
   const std::uint64_t blocks_at_once_;
-  // Of the phase's progress. Either computing or receiving may set its pace, so each counts half.
+  // What one block adds to the phase's progress. Computing and receiving each count half, since
+  // either may set the pace.
   double share_per_block_ = 0;
   std::uint64_t blocks_per_message_ = 1;
   std::uint64_t blocks_gathered_ = 0;

@@ -1,5 +1,6 @@
-// The small leaves of a slice, as loading made them. A leaf has few sliced modes and so takes few
-// forms; once each has been seen, loading it reads no file and allocates nothing.
+// Caches small leaves from one slice to the next. A leaf has few sliced modes, and so only a few
+// *forms*: one for each choice of their values. Once a form has been loaded, loading it again reads
+// no file and allocates nothing.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,10 @@
-// One member's part of a fat step: SUMMA over blocks.
+// One member's part of a *fat step*, in which both operands are too large for one node: a
+// distributed matrix product, by SUMMA over blocks.
+//
+// Each member owns some blocks of the result, and fetches the operand blocks that they need, one
+// term of the inner sum in each round. For example, with 2 x 2 blocks on four members, the owner of
+// C00 computes A00 B00 in one round and adds A01 B10 in the other. It owns A00 and B00, and fetches
+// A01 and B10. plan/multiply_geometry.h says who needs what, and in which order.
 #pragma once
 
 #include "execute/context.h"

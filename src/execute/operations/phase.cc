@@ -133,8 +133,8 @@ void CompiledPhase::execute_and_gather() {
   result.magnitude = unify(context_.values.element(), parts, elements);
 }
 
-// Peers expect the blocks' messages in order, so a block that ends early waits in the pool. Its
-// thread does not.
+// Peers expect the blocks' messages in order. So the output of a block that ends early waits in the
+// pool, while its thread goes on to the next block.
 void CompiledPhase::execute_and_exchange() {
   struct Undelivered {
     std::vector<Piece> pieces;

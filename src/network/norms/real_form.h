@@ -15,7 +15,7 @@
 //     o---+---o---+---o          .  the chain
 //          ........... (re, im)
 //
-// Merged sites are dear where bonds are large: parted_form.h then takes them apart again.
+// Merged sites are costly where bonds are large: parted_form.h then takes them apart again.
 //
 // The new leaves are the only numbers that this rounds. Each is computed to well beyond its own
 // last bit, and then rounded up or down at random. So the errors are independent, also between

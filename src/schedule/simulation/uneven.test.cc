@@ -67,8 +67,8 @@ TEST_F(Uneven, ASlowMemberGetsFewerBlocksIfThereIsNoSpare) {
   slow_down(member(2), 3);
   watch(Seconds{20});
   EXPECT_NEAR(status().gangs.at(0).shares.at(7), 1.0 / 22, 0.01);
-  EXPECT_LT(watch(kForEver),
-            125);  // 300 s at its pace, and 109 s with the best weights throughout.
+  // 300 s at its pace, and 109 s with the best weights throughout.
+  EXPECT_LT(watch(kForEver), 125);
   EXPECT_EQ(epochs_.size(), 2u);
   EXPECT_EQ(status().progress.recoveries, 0u);
 }

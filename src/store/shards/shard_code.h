@@ -1,8 +1,10 @@
 // How a capture is cut into shards: Reed-Solomon with two parity shards, on ISA-L. No I/O.
 //
 // The capture is a sequence of *stripes*, each of one *cell* for every data shard; the last is
-// padded with zeros. A shard holds one *record* for each stripe: a cell and its checksum. With one
-// data shard, the code is three plain copies. See docs/formats/store.md.
+// padded with zeros. A shard holds one *record* for each stripe: a cell and its checksum. For
+// example, with six data shards, shard 0 holds cells 0, 6, 12, ... of the capture, and shards 6 and
+// 7 hold the parity of each stripe. Any six of the eight give the capture back. With one data
+// shard, the code is three plain copies. See docs/formats/store.md.
 #pragma once
 
 #include "base/checksum.h"

@@ -1,6 +1,7 @@
-// When a transfer is worth trying elsewhere. A node with a slow disk is never silent for long: it
-// trickles. So a transfer is also held to a least rate. That only brings in another node, and never
-// ends a transfer that nobody else could take over: on a slow network they all trickle.
+// Decides when a transfer is slow enough to be hedged, which means started on a second node as
+// well. A node with a slow disk is never silent for long: it sends a trickle. So besides its
+// silence, a transfer is measured against a least rate. Lagging only brings in a *rival*, and never
+// ends the transfer, since on a slow network every node would lag.
 #pragma once
 
 #include <algorithm>

@@ -3,7 +3,7 @@
 // A row moves fastest when its lanes are one cache line of the tensor. But a pass cannot have a
 // mode in its lanes that one of its steps touches, so the lanes must change from time to time. That
 // is cheap if the tensor's innermost modes are all in the tile, since whole squares of rows and
-// lanes can then be transposed (simd/copy.inc). It is dear if those modes are a mixture. The
+// lanes can then be transposed (simd/copy.inc). It is slow if those modes are a mixture. The
 // choices here avoid mixtures. They affect the speed alone.
 #pragma once
 

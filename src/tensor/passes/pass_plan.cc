@@ -32,7 +32,7 @@ PassKind kind_of(const ProductShape& shape, const TileFit& first_step) {
   return fills_lanes ? PassKind::kPanel : PassKind::kDirect;
 }
 
-// What a step costs: a part that a slow tile makes dearer, and a part that it does not.
+// What a step costs, in two parts: one that grows if its tile is slow, and one that does not.
 struct StepCost {
   double at_full_speed = 0, fixed = 0;
 };

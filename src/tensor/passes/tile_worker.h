@@ -24,7 +24,7 @@ struct PackedOperand {
 };
 using PackedOperands = boost::container::static_vector<PackedOperand, kStepsPerPass>;
 
-// Weighing a tile at each step, for the error estimate, is too dear to do for all. With
+// Weighing a tile at each step, for the error estimate, is too slow to do for all. With
 // kHeavyTiles the first is weighed, and then each one that is much heavier, coming or going, than
 // those weighed so far.
 enum class Weigh { kNoTiles, kHeavyTiles, kAllTiles };

@@ -57,7 +57,7 @@ export class Cluster {
     return body;
   }
 
-  // A busy cluster turns dear requests away. What is shown then waits for the next refresh.
+  // A busy cluster turns expensive requests away. What is shown then waits for the next refresh.
   async #getUnlessBusy(path) {
     try {
       return await this.#get(path);
