@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "base/vitals/duty.h"
+#include "base/hang_detection/watched_thread.h"
 #include "execute/allowance.h"
 #include "execute/operations/block_threads.h"
 #include "execute/transfers.h"
@@ -52,9 +52,9 @@ struct Shared {
   const RunCost cost{gradient_cost(context.program, gradient.phase)};
   const Runs runs{shape, context.program.threads_per_run(gradient.phase)};
   const bool blocked = !gradient.phase.block_modes.empty();
-  const BlockRange blocks{blocked
-                              ? context.deal.owned(context.rank, volume(gradient.phase.block_modes))
-                              : BlockRange{0, 1}};
+  const BlockRange blocks{
+      blocked ? context.block_map.owned(context.rank, volume(gradient.phase.block_modes))
+              : BlockRange{0, 1}};
   BlockThreads threads{context, gradient.phase};
 };
 
@@ -79,7 +79,7 @@ class Lane {
   std::vector<Part> execute() {
     const BlockRange mine = shared_.blocks;
     for (auto block = mine.begin + number_; block < mine.end; block += phase_.blocks_at_once) {
-      const vitals::Allowance allowance(
+      const hang_detection::Allowance allowance(
           allowance_for(shared_.cost.weighted_multiply_adds, shared_.cost.elements_moved));
       go_forward(block);
       go_backward(block);
