@@ -43,6 +43,7 @@ def run_trial(folder: Path, seed: int, slot: int, *arguments: str) -> Record:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python -m tests.faults.soak", description=__doc__)
     parser.add_argument("--faults", type=int, default=500, help="at least this many, in all")
+    parser.add_argument("--seconds", default="inf", help="after which no episode begins")
     parser.add_argument("--clusters", type=int, default=max(1, len(CORES) // 4))
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="of the first")
     parser.add_argument("--out", type=Path, help="for the records; by default a temporary folder")
@@ -72,6 +73,7 @@ def main() -> None:
     options = ["--faults", str(math.ceil(arguments.faults / arguments.clusters))]
     if arguments.episodes:
         options = ["--episodes", *arguments.episodes]
+    options += ["--seconds", arguments.seconds]
 
     def run(seed: int) -> Record:
         varied = ["--varied"] if VARIED_SEEDS[arguments.varied](seed) else []

@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import json
+import math
 import os
 import subprocess
 import sys
@@ -35,7 +36,8 @@ def recording(cluster: Cluster, history: Path, seed: int, options: list[str]) ->
             recorder.terminate()
 
 
-def inject(driver: Driver, episodes: Iterable[str], seed: int, faults: int) -> None:
+def inject(driver: Driver, episodes: Iterable[str], seed: int, faults: int, seconds: float) -> None:
+    deadline = time.monotonic() + seconds
     for number, name in enumerate(episodes):
         driver.begin(name, f"{seed}.{number}")
         time.sleep(driver.rng.uniform(0, 1))
@@ -44,7 +46,7 @@ def inject(driver: Driver, episodes: Iterable[str], seed: int, faults: int) -> N
         finally:
             driver.heal_all()
         driver.wait_for_repair()
-        if faults and driver.faults >= faults:
+        if (faults and driver.faults >= faults) or time.monotonic() > deadline:
             return
 
 
@@ -53,6 +55,7 @@ def main() -> None:
     parser.add_argument("folder", type=Path)
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--faults", type=int, default=0)
+    parser.add_argument("--seconds", type=float, default=math.inf)
     parser.add_argument("--episodes", nargs="*")
     parser.add_argument("--with-user", dest="options", action="append_const", const="--with-user")
     parser.add_argument("--varied", dest="options", action="append_const", const="--varied")
@@ -72,7 +75,7 @@ def main() -> None:
         for node in cluster.nodes.values():
             node.disk.remember()
         with recording(cluster, history, seed, options):
-            inject(driver, episodes, seed, arguments.faults)
+            inject(driver, episodes, seed, arguments.faults, arguments.seconds)
 
 
 if __name__ == "__main__":

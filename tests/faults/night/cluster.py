@@ -84,6 +84,7 @@ class NightCluster:
             os.link(entry["log"], folder / f"{entry['id']}.log")
         with local.client() as client:
             self._first_lives = MemoryWatch(client.nodes())
+        self.caps = {node.id: node.memory for node in self._first_lives.nodes}
         self._log = log
         self._stopped = threading.Event()
         self._watch = threading.Thread(target=self._watch_nodes, daemon=True)
