@@ -55,7 +55,7 @@ Report ModelGang::report(const JobId& job, Epoch epoch, Rank rank) const {
                 .gang = epoch,
                 .rank = rank,
                 .nonce = 1,
-                .briefed = true,
+                .has_setup = true,
                 .serial = assignment_.serial,
                 .step = step(),
                 .costs = {.computing = age_}};
@@ -126,7 +126,7 @@ bool ModelGang::complete_operation() {
   }
   if (done.checkpoint_after) offer_checkpoint();
   enter_operation();
-  return done.checkpoint_after || (done.steps > 0 && program.values[result_of(done)].blocked());
+  return done.checkpoint_after || (done.steps > 0 && makes_blocks(program, done));
 }
 
 void ModelGang::offer_checkpoint() {

@@ -86,12 +86,6 @@ void check_shape(const Network& network, const Indices& axes, const NpyHeader& h
   }
 }
 
-double count_elements(const Network& network, const Indices& axes) {
-  double elements = 1;
-  for (IndexId index : axes) elements *= static_cast<double>(network.sizes[index]);
-  return elements;
-}
-
 using TakeValues = std::function<void(std::span<const Complex>)>;
 
 void read_values(const NpyHeader& header, const ByteSource& source, std::uint64_t elements,
@@ -167,12 +161,16 @@ void check_axis_counts(const Network& network) {
 
 }  // namespace
 
-Network read_structure(const Path& file) {
+bool holds_values(const Path& file) {
   if (!std::filesystem::is_regular_file(file)) throw Refused("there is no file {}", file.string());
   const File opened = File::open(file);
   std::string magic(std::min<Bytes>(2, opened.size()), '\0');
   opened.read(0, std::as_writable_bytes(std::span(magic)));
-  if (magic != "PK") return parse_network(read_file(file));
+  return magic == "PK";
+}
+
+Network read_structure(const Path& file) {
+  if (!holds_values(file)) return parse_network(read_file(file));
   Allowance allowance(NetworkLimits().memory);
   Archive archive(file, allowance);
   Network network = structure_in(archive, allowance);
@@ -192,6 +190,7 @@ Network unpack_network(const Path& npz, const Path& leaf_file, const NetworkLimi
   for (std::size_t tensor = 0; tensor < network.inputs.size(); ++tensor) {
     if (read_tensor(archive, network, tensor, [&](auto batch) { writer.append(batch); })) {
       std::ranges::reverse(network.inputs[tensor]);
+      network.reversed.push_back(tensor);
     }
     writer.end_tensor();
   }

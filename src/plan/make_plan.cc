@@ -49,6 +49,10 @@ void check_request(const Network& network, const ClusterProfile& profile,
     throw Refused("a gang of {} was asked for, but there are {} nodes", *options.gang_size,
                   profile.nodes);
   }
+  if (!options.environments.empty() && !network.output.empty()) {
+    throw Refused("environments are derivatives of a number, but the network has {} open indices",
+                  network.output.size());
+  }
   if (options.max_width && !(*options.max_width >= 0)) {
     throw Refused("max_width is {}, but no tensor has less than 2^0 elements", *options.max_width);
   }
@@ -228,7 +232,7 @@ class Planner {
     const Seconds budget = options_.budget.value_or(kBudgetShare * Seconds(best_->score.seconds));
     return options_.objective == Objective::kTime && ratio < kFinalistRatio &&
            budget > kLayoutTimePerTensor * graph_.size() &&
-           std::abs(finalist.totals.width - best_->totals.width) >= kDistinctWidth;
+           !finalist.totals.resembles(best_->totals);
   }
 
   LayoutOutcome lay_out_candidate(const Candidate& candidate) const {

@@ -19,11 +19,11 @@ namespace {
 std::uint64_t usual_blocks(const Program& program) {
   std::map<std::uint64_t, double> elements{{1, 0}};
   for (const Operation& operation : program.operations) {
-    const Value& result = program.values[result_of(operation)];
-    if (!result.blocked()) continue;
-    const auto* phase = std::get_if<Phase>(&operation.action);
-    const double size = static_cast<double>(volume(result.block_modes)) * volume(result.modes);
-    elements[volume(phase ? phase->block_modes : result.block_modes)] += size * operation.steps;
+    for (const ValueId id : results_of(operation)) {
+      if (!program.values[id].blocked()) continue;
+      const double size = whole_elements(program.values[id]);
+      elements[volume(worked_blocks(program, operation))] += size * operation.steps;
+    }
   }
   return std::ranges::max_element(elements, {}, [](auto& entry) { return entry.second; })->first;
 }
@@ -98,9 +98,10 @@ Rooms rooms_of(const Plan& plan, Bytes member_bytes, const std::vector<Bytes>& c
 // With the largest nodes first. The plan's own figure stands if not even all of them suffice.
 Rank fewest_nodes(JobShape shape, const std::vector<Bytes>& caps) {
   const Rank planned = std::exchange(shape.min_nodes, 1);
-  schedule::Muster muster(shape);
-  for (auto cap = caps.rbegin(); cap != caps.rend() && !muster.holds_job(); ++cap) muster.add(*cap);
-  return muster.holds_job() ? muster.nodes() : planned;
+  schedule::GangCapacity gang_capacity(shape);
+  for (auto cap = caps.rbegin(); cap != caps.rend() && !gang_capacity.holds_job(); ++cap)
+    gang_capacity.add(*cap);
+  return gang_capacity.holds_job() ? gang_capacity.nodes() : planned;
 }
 
 }  // namespace

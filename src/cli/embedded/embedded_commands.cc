@@ -4,8 +4,8 @@
 #include <numeric>
 #include <thread>
 
+#include "cli/client/cluster_client.h"
 #include "cli/doctor/host_checks.h"
-#include "cli/embedded/live_cluster.h"
 #include "cli/embedded/plan_picture.h"
 #include "cli/embedded/plan_report.h"
 #include "cli/local/processes.h"
@@ -28,6 +28,37 @@ namespace harrow {
 namespace {
 
 using nlohmann::json;
+
+// A running cluster's nodes and rates, read back from its API, for `harrow plan` to plan for.
+struct LiveCluster {
+  std::vector<NodeProfile> nodes;  // At least one.
+  HostRates hosts;
+};
+
+Rates parse_rates(const json& known) {
+  Rates rates;
+  for (const auto& [name, rate] : kRateFields) rates.*rate = known.value(name, 0.0);
+  return rates;
+}
+
+LiveCluster read_live_cluster(const ClusterAccess& access) {
+  const json reply = ClusterClient(access).request("GET", "/v1/nodes");
+  LiveCluster cluster;
+  for (const json& node : reply.at("nodes")) {
+    if (node.at("alive") != true) continue;
+    const json& room = node.at("disk_room");
+    cluster.nodes.push_back(
+        {.host = node.at("host"),
+         .memory_cap = node.at("memory"),
+         .threads = node.at("threads"),
+         .host_cores = node.at("host_cores"),
+         .pinned = parse_rates(node.at("pinned")),
+         .disk_room = {room.at("own"), room.at("file_system"), room.at("device")}});
+    cluster.hosts[node.at("host")].rates = parse_rates(node.at("rates"));
+  }
+  if (cluster.nodes.empty()) throw Unavailable("the cluster lists no live node");
+  return cluster;
+}
 
 Planning planning_for(const ClusterProfile& profile, const SearchResources& resources) {
   const auto search = [&profile, resources](const Network& network, const PlanRequest& request) {
@@ -61,7 +92,8 @@ JobStatus run_plan(const Plan& plan, const ClusterProfile& profile, const Path& 
   job.result = {.shape = result.summary.shape,
                 .exp2 = result.summary.exp2,
                 .accuracy = result.accuracy,
-                .element = result.summary.element};
+                .element = result.summary.element,
+                .environments = result.summary.environments.size()};
   job.ended_at = wall_now();
   return job;
 }
@@ -96,7 +128,13 @@ ExitCode RunCommand::run() const {
 
 ExitCode PlanCommand::run() const {
   if (parent) exit_with(*parent);
-  Network structure = read_structure(network);
+  // The values decide in what form the job would run, and how it would be checked.
+  std::optional<ScratchFolder> scratch;
+  std::optional<Path> leaves;
+  if (holds_values(network) && !real) leaves = scratch.emplace(Path()).path() / "leaves";
+  Network structure = leaves
+                          ? unpack_network(network, *leaves, {.value_bytes = scratch->free_bytes()})
+                          : read_structure(network);
   if (real) structure.element = ElementType::kFloat64;
   ClusterProfile profile = described;
   profile.rates = completed(pinned.rates(), kNominalRates);
@@ -110,6 +148,7 @@ ExitCode PlanCommand::run() const {
   }
   Planning planning = planning_for(profile, search);
   planning.disks = disks;
+  if (scratch) planning.room_for_leaves = kLeafShareOfDisk * scratch->free_bytes();
   if (rates) {
     planning.profile_for = [&](Rank gang_size) {
       profile.rates = rates->of_gang(gang_size);
@@ -118,7 +157,7 @@ ExitCode PlanCommand::run() const {
     planning.rates_measured = rates->known();
   }
   const auto began = Clock::now();
-  const Plan plan = prepare_job(structure, std::nullopt, submission, planning);
+  const Plan plan = prepare_job(structure, leaves, submission, planning);
   const Seconds planning_time = Clock::now() - began;
   if (!picture.empty()) File::create(picture).write(0, bytes_of(draw_plan(plan, profile)));
   const PlanReport report{plan, structure, profile, planning_time, disks};

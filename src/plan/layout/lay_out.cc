@@ -4,9 +4,12 @@
 #include <bit>
 #include <cmath>
 
+#include "plan/backward/differentiate.h"
+#include "plan/backward/tunables.h"
 #include "plan/geometry.h"
 #include "plan/layout/build_program.h"
 #include "plan/layout/finish.h"
+#include "plan/layout/fit.h"
 #include "plan/layout/gang_size.h"
 #include "plan/layout/invariants.h"
 #include "plan/layout/nearest_miss.h"
@@ -52,7 +55,7 @@ double score(const Problem& problem, const Program& program, const Limits& limit
   const double share = held / profile.nodes;
   const Rank spares =
       min_nodes == 1 ? kSpareNodes : std::min(kSpareNodes, profile.nodes - min_nodes);
-  const double exponent = has_multiply(program) ? kMultiplyNodesExponent : kNodesExponent;
+  const double exponent = limits.multiplies_matter ? kMultiplyNodesExponent : kNodesExponent;
   return time * std::pow(share + kNegligibleShare, exponent) *
          std::pow(kMissingSparePenalty, kSpareNodes - spares);
 }
@@ -93,8 +96,11 @@ class Search {
   void try_gangs() {
     if (problem_.fixed_gang) return try_gang(*problem_.fixed_gang);
     const TreeNode& root = problem_.tree[problem_.tree.root()];
-    const auto for_memory = static_cast<Rank>(
-        std::clamp<double>(std::ceil(kMemorySlack * root.peak / problem_.pool), 1, kMostNodes));
+    const auto nodes_for = [&](double tensors) {
+      return static_cast<Rank>(std::clamp<double>(
+          std::ceil(kMemorySlack * tensors * root.peak / problem_.pool), 1, kMostNodes));
+    };
+    const Rank for_memory = nodes_for(wants_environments() ? backward::kWidestTensorsHeld : 1);
     const ElementType element = problem_.network.element;
     const double work = GangRates(problem_.profile, element, 1)
                             .arithmetic(time_per_multiply_add(element) * root.multiply_adds);
@@ -140,6 +146,7 @@ class Search {
   // Keeps fewer slice-invariant values only if they would make the gang larger, or its blocks tiny.
   void try_gang(Rank size) {
     gang_size_ = size;
+    if (wants_environments()) return try_block_sizes(0);
     const double all = invariant_elements(problem_.tree);
     double last = INFINITY;
     for (double most : {problem_.pool * size, problem_.pool * size / 2, problem_.pool / 8, 0.0}) {
@@ -149,15 +156,20 @@ class Search {
     }
   }
 
+  // Slices then share no work, since even what they have in common has an adjoint for each.
+  bool wants_environments() const { return !problem_.environments.empty(); }
+
   // Slices side by side stop for a checkpoint only when all of them have ended, so they must be
   // short. Their layout is the one that suits a node of so few threads.
   void try_slices_side_by_side() {
+    if (wants_environments()) return;  // Each would add to the range's sum all along.
     const Limits for_all_threads = best_->limits;
     for (const unsigned threads : threads_for_small_slices(problem_)) {
       if (hurried()) return;
       Limits limits = for_all_threads;
       limits.threads = threads;
       limits.block = limits.whole = std::min(limits.block, kLoneBlockElementsPerThread * threads);
+      limits.product_block = limits.block;
       limits.blocks = std::min(limits.blocks, threads == 1 ? 1 : kBlocksPerThread * threads);
       const Program program = build(limits);
       const GangRates rates(problem_.profile, program.element, 1);
@@ -187,8 +199,15 @@ class Search {
   // A multiply can trade memory for time: by copies of its result, and by the size of its window.
   bool try_multiplies(Limits limits) {
     if (hurried()) return false;
-    bool improved = try_program(build(limits), limits);
-    if (!limits.multiplies_matter || gang_size_ == 1 || hurried()) return improved;
+    if (!limits.multiplies_matter || gang_size_ == 1) return try_program(build(limits), limits);
+    bool improved = false;
+    if (!best_) {  // If the thinnest window does not fit, no other will.
+      Limits leanest = limits;
+      leanest.window = kLeastWindowBlocks * limits.block;
+      improved = try_program(build(leanest), leanest);
+      if (!best_ || hurried()) return improved;
+    }
+    improved |= try_program(build(limits), limits);
     improved |= try_thinner_windows(limits);
     const double most_spare =
         std::min(spare_elements(problem_, gang_size_), problem_.widest * std::cbrt(gang_size_));
@@ -227,12 +246,27 @@ class Search {
     program.element = problem_.network.element;
     assign_threads(program, limits.threads, problem_, size);
     assign_memory(program);
+    if (wants_environments()) return with_backward_sweep(program);
     fill_with_slices(program, problem_);
+    return program;
+  }
+
+  // Snapshots fill the gang that they are planned for, so it leaves the cluster its spare nodes.
+  Program with_backward_sweep(const Program& forward) const {
+    const ClusterProfile& profile = problem_.profile;
+    const bool fits = gang_size_ <= profile.nodes && !profile.embedded;
+    const Rank holders =
+        fits ? std::clamp<Rank>(nodes_without_spares(profile), 1, gang_size_) : gang_size_;
+    Program program =
+        backward::differentiate(forward, problem_.environments, holders, allowance(profile));
+    assign_threads(program, forward.threads, problem_, gang_size_);
+    assign_memory(program);
     return program;
   }
 
   // Periods are no longer than the ranges would have been anyway, and must cost no node more.
   Plan with_reuse(Plan plan) const {
+    if (wants_environments()) return plan;
     const Seconds plain_time = plan.prediction.time;
     const std::uint64_t most_period = plan.slices_per_range / plan.program.slices_at_once;
     if (!reuse_between_slices(plan.program, problem_.network, most_period)) return plan;

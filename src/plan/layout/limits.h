@@ -1,6 +1,8 @@
 // The sizes that shape one candidate program. lay_out() tries several and keeps the fastest.
 #pragma once
 
+#include <algorithm>
+
 #include "plan/layout/problem.h"
 
 namespace harrow::layout {
@@ -19,9 +21,17 @@ struct Limits {
   double kept = 0;         // Of all the slice-invariant values that are kept.
   unsigned threads = 1;    // That work on one slice.
   unsigned ways = 1;       // That the search for phases remembers to each place.
+  // Where phases stop because the tensor is narrow: nowhere, often enough for checkpoints, or
+  // wherever they can, for the snapshots of a backward sweep.
+  enum class Valleys { kNone, kSome, kAll } valleys = Valleys::kNone;
   // Whether multiplies take enough of the time to be tuned. If not, they get the least memory.
   bool multiplies_matter = false;
-  bool valleys = false;  // Whether phases stop where the tensor is narrow, for checkpoints.
+  double product_block = 0;  // Of a block of a multiply.
+
+  // Of a tensor of so many elements. Balance may ask for smaller blocks than memory does.
+  double usual_block(double elements) const {
+    return std::min(block, std::max(small_block, elements / blocks));
+  }
 };
 
 // Those to try first with blocks of this size.

@@ -11,15 +11,15 @@
 //   staffing.cc     forming, growing and retiring gangs
 //   rebalancing.cc  slow members
 //   duplicates.cc   gangs that lag at the end
-//   recovery.cc     failures
+//   recovery.cc     noticing failures, and doing what fault_policy.h decides
 // shell/ runs it on a node.
 #pragma once
 
-#include "schedule/coordinator/blame.h"
 #include "schedule/coordinator/checkpoint_policy.h"
-#include "schedule/coordinator/dealing.h"
+#include "schedule/coordinator/fault_policy.h"
 #include "schedule/coordinator/job_book.h"
 #include "schedule/coordinator/speeds.h"
+#include "schedule/coordinator/weights.h"
 
 namespace harrow::schedule {
 
@@ -31,16 +31,16 @@ struct CoordinatorSettings {
   std::size_t cluster_size = 0;
 };
 
-struct Letter {
+struct Message {
   Borrowed to;
-  Summons summons;
+  JoinRequest join_request;
   bool has_reported = false;  // In this gang: see schedule/eviction.h.
 };
 
-enum class LetterFailure { kRefused, kUnanswered };
+enum class SendFailure { kRefused, kUnanswered };
 
 struct Actions {
-  std::vector<Letter> letters;       // Tell of those that fail: on_unreachable.
+  std::vector<Message> messages;     // Tell of those that fail: on_unreachable.
   std::optional<Transaction> write;  // Tell its outcome: on_written. No other comes until then.
   std::vector<Discard> discards;
 };
@@ -51,7 +51,7 @@ class Coordinator {
 
   void on_loan(const Loan& loan, Revision revision, Seconds now);
   Order on_report(const Report& report, Seconds now);
-  void on_unreachable(const Letter& letter, LetterFailure failure, Seconds now);
+  void on_unreachable(const Message& message, SendFailure failure, Seconds now);
   void on_written(const Outcome& outcome, Seconds now);
   void on_tick(Seconds now);  // Every kTickInterval.
   // Dismisses its gangs, and is over.
@@ -94,7 +94,7 @@ class Coordinator {
   std::size_t members_worth_dropping(const Gang& gang) const;
   void disband(Epoch epoch);
   void disband_all();
-  void summon(const Gang& gang, Rank rank, Summons::Purpose purpose);
+  void ask_member(const Gang& gang, Rank rank, JoinRequest::Purpose purpose);
   void update_demand();
   Rank nodes_wanted() const;
   std::vector<NodeId> nodes_in_use() const;
@@ -110,13 +110,13 @@ class Coordinator {
 
   // rebalancing.cc
   void sort_by_fitness(std::vector<Borrowed>& nodes) const;
-  std::vector<Hand> hands_of(std::span<const Borrowed> nodes) const;
+  std::vector<MemberCapacity> capacities_of(std::span<const Borrowed> nodes) const;
   std::size_t count_slow_members(const Gang& gang) const;
-  bool worth_dealing_again(const Gang& gang, std::span<const Borrowed> spares) const;
+  bool worth_rebalancing(const Gang& gang, std::span<const Borrowed> spares) const;
   std::size_t spares_worth_asking_for(const Gang& gang) const;
-  bool worth_changing_to(const Gang& gang, const std::vector<Hand>& hands) const;
+  bool worth_changing_to(const Gang& gang, const std::vector<MemberCapacity>& capacities) const;
   std::uint64_t invariant_steps_at_stake(const Gang& gang) const;
-  bool should_deal_again(Gang& gang, std::span<const Borrowed> spares);
+  bool should_rebalance(Gang& gang, std::span<const Borrowed> spares);
   void log_slow_members(const Gang& gang) const;
 
   // duplicates.cc
@@ -137,16 +137,13 @@ class Coordinator {
   void check_gangs();
   void check_members(Gang& gang);
   void mark_lost_loans();
-  void drop_crawling_member(Gang& gang, Seat& seat);
+  void drop_member_with_slow_disk(Gang& gang, GangMember& member);
   void open_inquiry(Gang& gang);
   void close_inquiry(Epoch epoch);
-  void act_on(const Finding& finding, const Gang& gang);
   void give_up_checkpoint(const Manifest& manifest);
-  void rest_if_all_fail(const NodeRef& troubled);
+  void resign();
   void note_work_saved();
-  bool resting() const { return now_ < rest_until_; }
-  void shun(const NodeRef& node);
-  void resign_if_cut_off(const std::vector<NodeRef>& lost);
+  bool resting() const { return faults_.resting(now_); }
 
   const JobId job_;
   const Epoch epoch_;
@@ -170,7 +167,7 @@ class Coordinator {
 
   // Slow members and gangs.
   Speeds speeds_;
-  unsigned deals_changed_ = 0;
+  unsigned times_rebalanced_ = 0;
   std::deque<Seconds> paces_;  // For a step, in the latest ranges to finish.
   Seconds usual_pace_{};
 
@@ -186,23 +183,8 @@ class Coordinator {
   bool writing_ = false;
 
   // Failures.
-  ShunList shunned_;
-  Seconds form_not_before_{};
-  std::string last_trouble_;             // Why nodes that are alive were shunned.
+  FaultPolicy faults_;
   std::set<std::uint64_t> interrupted_;  // Tasks that have not advanced since a failure.
-  LinkRecord bad_links_;
-  std::map<CheckpointId, unsigned> failed_restores_;
-  std::map<CheckpointId, std::set<NodeId>> failed_readers_;
-  std::map<std::uint64_t, unsigned> deterministic_failures_;  // By task.
-  unsigned unexplained_failures_ = 0;                         // Since work was last saved.
-  std::set<NodeId> troubled_;  // Likewise: nodes that failed with troubles of their own,
-  unsigned rests_ = 0;         // and how often the job has paused for that.
-  Seconds rest_until_{};
-  std::set<NodeId> crawlers_;                    // Members whose disks have crawled lately,
-  Seconds crawled_at_{};                         // and when the last one did.
-  Seconds heard_another_at_;                     // Of the last report from another node,
-  std::set<NodeId> unheard_;                     // and the members lost since.
-  std::optional<Seconds> losing_members_since_;  // Unless a gang has advanced since.
 };
 
 }  // namespace harrow::schedule
