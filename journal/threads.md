@@ -32,6 +32,24 @@ and the member's own pool takes the last stretch of each batch. It then holds ju
 the rule of exactly one commit did not change. The price is that threads wait for each other after each batch, and that the work which all slices share is done once with a slice's
 few threads, and then copied. The cost model counts the second. Slices of over 2 s never go side by side, since no checkpoint can be taken inside a batch.
 
+## What it gave
+
+Five nodes of six threads and 768 MiB against thirty of one thread and 128 MiB, on a quiet machine with 32 hardware threads of an AMD EPYC, at 5e68d3a:
+
+    bench/run NAME --small --verify no --nodes 5 --threads 6 --memory 768MiB
+
+Seconds from submitting to the answer; medians and ranges of three runs in alternation, each with a new seed.
+
+| | 30 × 1 | 5 × 6 | running alone, 30 × 1 and 5 × 6 | predicted for 5 × 6 |
+|---|---|---|---|---|
+| `strip` | 4.66 (4.63 to 4.73) | 4.57 (4.18 to 5.05) | 4.36, 3.58 | 4.36 |
+| `deep` | 0.88 (0.84 to 0.94) | 0.80 (0.68 to 0.83) | 0.54, 0.39 | 0.57 |
+| `fat` | 8.30 (8.30 to 8.64) | 8.00 (7.95 to 8.30) | 8.11, 7.86 | 9.98 |
+| `slices` | 2.85 (2.62 to 3.20) | 2.75 (2.70 to 3.42) | 1.91, 1.58 | 2.08 |
+
+So the larger nodes are no slower. Only `strip` compares like with like, since with 768 MiB the planner fits `deep` and `fat` into single nodes.
+It runs 18% faster on them, and gives most of that back in planning, which takes 1.0 s instead of 0.3.
+
 ## What is still shared
 
 A phase without blocks, the two sides of a valley, and each product of a fat step. The cost model, which the planner and the forecast both use, now charges for that:
