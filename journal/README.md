@@ -117,6 +117,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [The peers at their best](peers.md) | How cotengra + numpy and Cyclops were tuned for the comparison. |
 | [One job on separate machines](separate-machines.md) | `strip` and `fat` scale, and the network sets their pace. |
 | [The night on separate machines](night-on-machines.md) | Each of 64 machines gave 94% of what each of 16 did. 1,000 nodes overwhelmed the ledger at first. |
+| [A norm of 2.47 TB](large-run.md) | Right on 104 machines, through the loss of one. It resumed in 28 s, and showed that sound members were dropped for a few shards too many. |
 | [The forecast](forecast.md) | Predict production with the real scheduler and model gangs. That showed five bad decisions. |
 
 ## Older names

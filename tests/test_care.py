@@ -16,7 +16,10 @@ import numpy as np
 import pytest
 
 import harrow
+from bench.workloads.circuit import Grid
+from bench.workloads.standard import Recipe
 
+from .holding import held_job
 from .support import PATIENCE_SECONDS, assert_right, eventually, request, strip, submit
 
 DISK = 4 << 30
@@ -227,3 +230,28 @@ def test_one_small_disk_does_not_refuse_a_job_that_the_others_can_hold(cluster, 
         assert reply.status_code == 503, reply.text
         assert re.search("this disk has|the limit is", reply.text)
     assert client.submit([ones], ["a"], "").result(PATIENCE_SECONDS).value == ones.size
+
+
+def test_a_member_is_not_dropped_for_holding_more_than_its_share_of_a_checkpoint():
+    members, capture, reserve = 10, (64 << 20) // 10, 64 << 20
+    problem = Recipe("deep", Grid(2, 11, 400)).make(seed=0)  # Its checkpoints have 64 MiB.
+    with harrow.LocalCluster(members, "64MiB", disk=DISK, checkpoint_seconds=3) as cluster:
+        client, node = cluster.client(), cluster.layout["nodes"][-1]
+        fill(node, leaving=2 * reserve)  # With little room, it measures its disk often.
+        nodes = client.nodes()
+        job = submit(client, problem, gang_size=members, planning_seconds=0.2)
+
+        def saved_step() -> int:
+            return sum(gang.checkpoint_step for gang in job.status().gangs)
+
+        with held_job(nodes) as hold:
+            hold.advance_until(lambda: job.status().fraction_done > 0.02)
+            before = hold.advance_until(saved_step)
+            # This leaves room for its own next capture, but not for its share of the shards too.
+            files = Path(node["data"], "store").rglob("*")
+            free = DISK - sum(file.stat().st_size for file in files if file.is_file())
+            with (max(checkpoints_of(node)) / "surplus").open("wb") as surplus:
+                surplus.truncate(free - reserve - 2 * capture)
+            hold.advance_until(lambda: saved_step() > before)
+            assert node["id"] in job.status().gangs[0].nodes
+        assert not logging(cluster, "its disk has no room for a checkpoint")

@@ -48,6 +48,13 @@ void Overseer::begin(const Assignment& assignment) {
   awaited_step_ = assignment.resumed_at;
   saved_at_ = Clock::now();
   has_captured_ = false;
+  if (assignment.resume_from) {
+    Bytes shards = 0;
+    for (const CapturePlacement& one : assignment.resume_from->captures) {
+      shards += shard_bytes(one.size);
+    }
+    kept_ = {assignment.resume_from->id, shards / setup_.members.size()};
+  }
 
   const Position start = assignment.resume_from ? assignment.resume_from->position : Position{};
   headway_ = {task_, static_cast<double>(step_at(start)), work_at(start)};
@@ -150,7 +157,18 @@ std::size_t Overseer::count_sections(Bytes checkpoint_size) {
   return std::max<std::size_t>(std::min(checkpoint_size / members / kLeastSectionBytes, most), 1);
 }
 
-// A member is sent about as many bytes of shards as it sends, so it needs room for those too.
+// Shards that a slow or lost holder did not take went to others, which so hold more than the mean.
+Bytes Overseer::surplus_of_shards() const {
+  if (!kept_) return 0;
+  for (const LocalCheckpoint& local : parts_.captures.list()) {
+    if (local.id == kept_->id) return local.bytes - std::min(local.bytes, kept_->mean_shard_bytes);
+  }
+  return 0;
+}
+
+// A member is sent about as many bytes of shards as it sends, so it needs room for those too. Its
+// surplus of the last checkpoint counts as room: others have that much more, and will take what it
+// must refuse.
 std::vector<File> Overseer::capture_files(std::span<const Bytes> section_sizes) {
   mailbox_.begin_capture();
   saved_at_ = Clock::now();
@@ -163,6 +181,7 @@ std::vector<File> Overseer::capture_files(std::span<const Bytes> section_sizes) 
       unused_files_.emplace_back(files.back().path());
       shards += shard_bytes(size);
     }
+    shards -= std::min(shards, surplus_of_shards());
     room_for_shards_ = parts_.disk.prove_room(shards, 2 * setup_.members.size());
     return files;
   } catch (const Unavailable& error) {
@@ -182,6 +201,13 @@ void Overseer::captured(const Position& position, std::unique_ptr<CaptureImage> 
                         .step = step_at(position),
                         .unwritten = !lack_of_room_.empty(),
                         .trouble = std::exchange(lack_of_room_, {})};
+  if (image) {
+    Bytes shards = 0;
+    for (std::size_t i = 0; i < image->sections(); ++i) shards += shard_bytes(image->size(i));
+    const Portion portion = Deal(setup_.weights).portion(join_request_.rank);
+    kept_ = {{join_request_.job, join_request_.gang, capture.number},
+             shards / portion.weight * portion.total / setup_.members.size()};
+  }
   // The coordinator must never see a checkpoint ahead of the gang that took it.
   mailbox_.update(Mailbox::Urgency::kRoutine, [&](Report& report) { report.step = capture.step; });
   protector_ = std::jthread(&Overseer::protect, this, capture, std::move(image), saved_at_);

@@ -43,6 +43,7 @@ class Overseer : public Supervisor {
   void move_to(const Position& position, double share_of_next);
   void report_headway(const ExecutionStats& so_far);
   void protect(Capture capture, std::unique_ptr<CaptureImage> image, Clock::time_point began);
+  Bytes surplus_of_shards() const;
   void send_sections(Capture& capture, CaptureImage& image) const;
   std::vector<Peer> outside_holders() const;
   std::vector<Peer> shard_holders(std::size_t section, const std::vector<Peer>& outsiders) const;
@@ -69,6 +70,12 @@ class Overseer : public Supervisor {
   bool has_captured_ = false;   // In this assignment.
   std::uint64_t captures_ = 0;
   bool skipped_ = false;  // The last checkpoint that was due.
+  // The last that the gang wrote or resumed from, and what a member holds of it on average.
+  struct KeptCheckpoint {
+    CheckpointId id;
+    Bytes mean_shard_bytes = 0;
+  };
+  std::optional<KeptCheckpoint> kept_;
   // From capture_files() to captured().
   std::deque<store::Discarder> unused_files_;
   std::optional<File> room_for_shards_;
