@@ -69,7 +69,7 @@ and went on without it, from the checkpoint before. That threw away 124 s of wor
 - **Computing and sending overlap too little.** The aim was 1.15 times the longer of the two. In the first rehearsal a machine sent 145 GB, shards included, which takes 250 s at the 580 MB/s of its exchanges.
   It computed for 107 s, and the job ran for about 390 s besides its recovery: 1.55 times. Links are idle during the products at the start of the sweep, and after each exchange all wait for the slowest member.
   The next idea is to begin a phase on those blocks that have arrived whole.
-- **Standing still for checkpoints** took 4 to 8%, not 3%. The widest step follows a row's end at once and needs the pool, so the capture is spilled to disk while the gang waits.
+- **Standing still for checkpoints** took 4 to 8%, not 3%. The widest step follows a row's end at once and needs the pool, so the gang probably waits for the capture to be spilled to disk.
 - **A checkpoint counts late,** since it shares the link with an exchange. That is why 137 s were lost, with a checkpoint due every 60.
-- **The predictions are 1.5 to 1.8 times too long.** The survey's short exchanges ran at 240 to 300 MB/s, and the job's long ones at up to twice that.
+- **The predictions are 1.5 to 1.8 times too long.** The survey's short exchanges ran at 240 to 300 MB/s, and the job's long ones at 580 on 16 machines and 350 to 400 on 104.
 - **The time left was too short** early on, by up to 47% after a fifth of the first rehearsal. The early steps are bound by computing, and were further ahead of their prediction than the exchanges.
