@@ -80,4 +80,15 @@ for which they had advertised room, about one a second on each machine, and we s
 a stream goes unread, the longer that wait. Bounding the window below the buffer (`TCP_WINDOW_CLAMP`) did not help, since the kernel overrides it.
 A gang's streams now cap the wait at 3 s. That needs Linux 6.15. We reproduced the fault with bare sockets, left unread for 8 s, across a tunnel with
 packets of 60,000 bytes on one host. In six reads of sixteen the bytes came 6.2 to 7.6 s late; with the cap, those six came 1.4 to 1.9 s late. Neither loopback nor a
-`veth` pair showed it. A gather, too, now posts its receives before it computes. The night was not run again after these changes.
+`veth` pair showed it. A gather, too, now posts its receives before it computes.
+
+## And once more
+
+At 90ec151, with those changes, the same night ran once on 64 such machines, with no fault injected. Every job was now checked by a second run.
+All 160 answers were right to 8e-14, in 1,042 s, on links of 64 MB/s by the survey. No lease was lost and no voter removed.
+**No gang stalled, and no member was taken for silent. Three gangs broke, where twenty had:**
+
+| gangs | what the logs show | the cost |
+|---|---|---|
+| 1 | Two of 37 members could not reach each other while their gang formed, in the first minute. Unexplained. | 15 s |
+| 2 | A gang that was making way saved a last checkpoint just as its successor began to read the one before, which was then removed. Not mended. | about 1 s each |

@@ -63,6 +63,20 @@ In five nights each, no resume was late at the nominal rates (of 14) or on slow 
 took 325 s. The 17.6 TB strip now needs 175 nodes, not 164, and on disks of 0.5 GB/s 284, not 274. On 4,096 nodes the allocator's longest
 round took 39 ms, and had taken 23 to 31.
 
+## With checking and threads
+
+At 90ec151 the night on 512 nodes takes 127 minutes, not 82. That is about the factor of 1.6 that the checking run now costs. The model also charges for threads that share a pass, and times
+a checkpoint by its streams. We compared its constants with [the large runs](large-run.md), and changed none:
+
+| | model | measured |
+|---|---|---|
+| the checking run, over the first | 0.6 | 0.59 |
+| a restore's rate, over that of the link in a long exchange | 0.6 | about 0.6 on 16 machines, and 0.9 on 104 |
+| a checkpoint until it counts, on 16 and on 104 machines, s | 42 and 56 | 44 to 69, and 80 to 91 |
+| `strip --small` on five nodes of six threads, s | 4.4 | 3.6 |
+
+The largest error is in the link's rate, which the survey of a large node finds up to half too low. That is for the survey to mend, and not for a factor in the model.
+
 ## Not done
 
 - Our first guess does happen, rarely. In the resume of 334 s one spare had failed, and the other was still with a
@@ -70,4 +84,3 @@ round took 39 ms, and had taken 23 to 31.
 - A job that lacks the nodes to resume in time should run on those that its memory needs, rather than wait.
 - Young's rule is given a checkpoint's whole duration as its cost, though the gang stands still for a third of it. With
   a failure every five minutes, the largest job was struck ten times before its first checkpoint.
-- Restoring and protecting on several threads would let fast disks count.

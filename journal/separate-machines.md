@@ -131,3 +131,23 @@ on other seeds. On 32, `strip` still waits most for one member, and `fat` for un
 
 `strip` sends 13 bytes for each 1,000 flops. On links like these, only a layout that sends less can bring it near
 the limit: even at 455 MB/s, its 188 GB would take 13 s on 32 machines, against 4 s of arithmetic.
+
+## Against fe8854a
+
+Both commits' clusters stood on the same 32 two-core virtual machines, with TLS and the options above, and ran in turn. The newer one is 90ec151, with `--verify no`; fe8854a had
+its defaults. Seconds are from submitting to the answer: medians and ranges of seeds 1 to 3, or one run. All answers were right to 5e-14.
+
+| | commit | s | running | planning | sent, GB | TFlop | predicted running |
+|---|---|---|---|---|---|---|---|
+| `strip --plain` | fe8854a | 55.9 (54.5 to 56.5) | 53.4 | 1.8 | 168 | 13.9 | 58.1 |
+| | 90ec151 | 36.7 (35.2 to 37.3) | 31.7 | 4.5 | 84 | 3.5 | 29.9 |
+| `strip`, one run | fe8854a | 53.5 | 51.9 | 1.0 | 168 | 13.9 | 58.1 |
+| | 90ec151 | 72.4 | 59.5 | 12.2 | 166 | 13.9 | 68.4 |
+| `strip`, checked, one run | 90ec151 | 105.2 | 94.3 | 10.1 | 253 | 28.1 | 109.3 |
+
+- **The plain strip is 1.52 times as fast, where the aim was 1.8.** [In real numbers](real-norms.md) it sends half the bytes, so 2 is the most that these links allow. It runs 1.68 times as fast, and planning takes the rest.
+- **The disguised strip became slower.** It was planned for 11 s longer, to send as much as before, and each byte took 15% longer. We did not find out why. The bound on
+  [bytes in flight](bulk-and-control.md), [two streams](streams.md) for each link, and [two blocks at once](threads.md) are all new, and each should be turned off in turn.
+- **Computing and sending do not overlap here.** A member of the plain strip computed for 11 s, and its bytes take 16 s at the survey's 165 MB/s, yet it ran for twice that. The aim was 1.15 times.
+  The tunnels compete with the computing: the busiest machine's two cores were over 80% busy, and the median's 57%.
+- **The check** took 0.59 of the first run's time. The cost model assumes 0.6.
