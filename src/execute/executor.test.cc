@@ -326,7 +326,8 @@ TEST_F(ExecutorTest, SendsDuringBothSidesOfAValleyUnlessACheckpointIsTakenThere)
   ClusterProfile profile{.nodes = 3, .memory = 256 * MiB};
   profile.rates.disk_bytes_per_node = 1e5;     // Restores are slow, so valleys are worth having,
   profile.rates.network_bytes_per_node = 1e4;  // and there is time for many.
-  const Plan plan = make_plan(problem.network, profile, {.budget = Seconds{0.2}, .gang_size = 3});
+  const SsaPath by_rows = order::testing::path_in_given_order(problem.network);
+  const Plan plan = make_plan(problem.network, profile, {.path = by_rows, .gang_size = 3});
   std::set<std::size_t> valleys;
   for (std::size_t number = 0; number < plan.program.operations.size(); ++number) {
     if (runs_with_next(plan.program, number, Lifetimes(plan.program))) valleys.insert(number);
