@@ -84,11 +84,15 @@ to answer. Each row is a single run unless it says otherwise.
 | | alone | with all | flops (target) | time (target) |
 |---|---|---|---|---|
 | `strip --plain`, 4,008 environments (bf83e7d) | 17.4 s | 135.5 s | 6.0 (7) | 7.8 (10) |
-| `strip`, 4,008 environments (e8b818a) | | stopped after 6 minutes | 6.8, as planned (7) | not measured; 8.6 to 12 are predicted (10) |
+| `strip`, 4,008 environments, on 8 cores of an overloaded host (e8b818a) | 61 s | 1,393 s | 6.85 (7) | **23** (10) |
 | `strip --small`, 552 environments (4d03811) | 4.3 s | 31.9 s | 4.9 | 7.5 |
 | the energy of 12 × 23, 517 bonds (bf83e7d) | 2.4 s | 84.7 s | **77** (50) | 35 (70) |
 | 1,000 amplitudes in the shape of `deep`, median of three (4d03811) | 3.5 s | 5.0 s | **1.66** (1.3) | 1.44 (1.5) |
 | the same [in groups](results-and-amplitudes.md), median of three (46bf2d1) | 3.8 s | 4.8 s | **1.44** (1.3) | 1.27 (1.5) |
+
+**The target for the time of `strip` is not shown to be met.** The host's load average rose from about 60 to over 250 during that run, so 23 is too high by an unknown factor. On the quiet host the
+pair of jobs was stopped unfinished after six minutes, and the planner predicts 8.6 to 12. All the environments were right to 6e-14. What differs most from the norm is the checkpoints:
+510 GB against 12, since each holds all the snapshots again. The next idea is to save only those that are new.
 
 The amplitudes miss their target for flops because jobs of four seconds get only a brief search. That found an order of 0.73 TFlop for one amplitude, but
 1.0 for all. With `planning_seconds=3` they are planned at 0.74 and 0.84, which is 1.13 times; the search then costs more time than it saves.
@@ -97,7 +101,7 @@ The amplitudes miss their target for flops because jobs of four seconds get only
 
 Three kinds of job in the varied soak give environments: a long one, a sliced one, and a norm in its real form. The checker sums every environment against its own
 tensor, which must give the known value. Seeds 17001 and 17002 (e8b818a) had 38 faults under 341 jobs, and broke no promise. 22 of the faults struck a gang that had a checkpoint
-in its backward sweep.
+in its backward sweep. Seeds 17003 and 17004 (46bf2d1) had 32 more under 369 jobs, 12 of them in a sliced job's gang, and broke none either. Both runs named their episodes.
 
 The first attempt, with 720 tensors, tested nothing and was stopped: its job was not accepted in five minutes. A plan for environments takes eight times the usual memory, so on nodes of 64 MiB
 a job of over about 450 tensors needs an idle node, and the soak's nodes are never idle for long. The soak's jobs are now smaller, and the weakness remains. A node could lend the planner
