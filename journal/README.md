@@ -14,7 +14,8 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | **[Order search](order-search.md)** | Make trees by sweeps, by bisection and greedily; anneal and slice each; keep the one predicted to be fastest. |
 | **[Layouts](layouts.md)** | Reorder steps that commute, and place the exchanges by a shortest path. Cheap exchanges beat few. |
 | [No cliffs](planner-cliffs.md) | Sweeps are repaired where they are dearest, and meet at the open indices. A refusal comes only after the whole budget. |
-| [Cheaper plans](cheaper-plans.md) | Sweeps turn at the end of a row. Light cones and separate ends were built, and removed. |
+| [Cheaper plans](cheaper-plans.md) | Sweeps turn at the end of a row. Light cones were built, and removed. |
+| [The ends of a sweep](sweep-ends.md) | The first and last rows are two halves and a matrix product, which no longer costs nodes. A tensor that lives inside a phase is not charged for traffic. |
 | [Splitting gates](splitting.md) | Split small tensors of low rank, where that is no more than a rounding and saves flops. |
 | [Real norms](real-norms.md) | Rewrite a ket and its conjugate as a real network: with merged sites for small bonds, and two real halves as one complex tensor for large ones. |
 | [The memory bound](memory-bound.md) | Report two bounds: for the plan's own gang, and for the smallest. |
@@ -37,6 +38,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | **[The distributed multiply](distributed-multiply.md)** | SUMMA with one panel streamed and the inner extent split, which sends 1.09 times COSMA's bytes. |
 | [Idle cores](idle-cores.md) | On a crowded host, computing threads move themselves to shorter queues. Binding them lost. |
 | [One kernel for four element types](one-kernel.md) | Rows of one cache line, and lanes changed by transposing. Real and single runs are 2 to 5 times as fast; complex doubles are no faster. |
+| [Three multiplications in the passes](three-in-passes.md) | For well-mixed operands, rounded so that their sums are exact. With tighter loops, complex passes are 7 to 13% faster. |
 | [Element types outside the kernels](element-types.md) | The executor moves bytes. A plan is for real or complex doubles, and any run of it can be in single precision. |
 | [Environments](environments.md) | Differentiate the finished program, keep snapshots at narrow places, and read expectation values off identities. |
 
@@ -135,3 +137,7 @@ Entries keep the names that the code had when they were written.
 | post | `CoordinatorShell` |
 | shun list, grudge | `NodeBackoff` |
 | hand, muster | `MemberCapacity`, `GangCapacity` |
+| deal, portion | `BlockMap`, `BlockShare` |
+| vitals; duty, arrears | `hang_detection`; `WatchedThread`, `LostTime` |
+| overseer | `MemberSupervisor` |
+| a pass of annealing | an iteration; a *pass* is now only a trip through memory |

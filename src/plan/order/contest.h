@@ -1,4 +1,8 @@
 // The best candidates so far, shared by the search's threads.
+//
+// The search knows a tree's memory only roughly: a tensor that lives inside one phase is never
+// whole, and a multiply needs room besides its tensors. So it keeps *leaders*, which seem sure to
+// fit, and also *gambles*, which seem a little too wide but would be faster if they did fit.
 #pragma once
 
 #include <mutex>
@@ -52,8 +56,8 @@ class Contest {
   // Best first, unlike each other, and all with a chance of being the fastest.
   std::vector<Candidate> leaders() const;
 
-  // Its finalists are the leaders, after those that would be faster still if they turned out to
-  // fit.
+  // Its finalists are first the gambles, which would beat the leaders if they turned out to fit;
+  // then the leaders; and then a plain sweep, in case memory is so short that none of those does.
   Findings findings() const;
 
   // Infinite until some candidate fits.
@@ -70,7 +74,8 @@ class Contest {
   mutable std::mutex mutex_;
   std::vector<Candidate> candidates_;  // Best first.
   std::vector<Candidate> gambles_;     // Fastest first, and each needs less memory than the last.
-  Findings findings_;                  // But for the finalists.
+  std::optional<Candidate> plain_;  // Of the plain sweeps that seem sure to fit, the likeliest to.
+  Findings findings_;               // But for the finalists.
   std::optional<Score> last_progress_;
   Seconds spent_at_progress_{};
   Seconds least_search_{};  // That the job's length justifies, even without progress.

@@ -146,6 +146,7 @@ class Scoring {
   double multiply_adds_per_core_;  // Per second.
   double sweeps_;  // How many times a job does the tree's work: more than once for environments.
   double sent_element_;  // Multiply-adds that sending one costs.
+  bool fixed_gang_;
   double least_gang_;
   double min_slices_;
   double max_width_;

@@ -15,6 +15,7 @@ struct PackedOperand {
   // number does the same to both parts of an element, so the real kernel serves, in half the time.
   ElementType type = ElementType::kComplex128;
   std::byte* elements = nullptr;
+  const std::byte* shared = nullptr;              // As in RowProduct.
   void (*multiply)(const RowProduct&) = nullptr;  // The kernel for that type.
   double* weights = nullptr;  // For each matrix and term, the squares of its columns.
   double squares = 0;
@@ -23,7 +24,7 @@ struct PackedOperand {
 };
 using PackedOperands = boost::container::static_vector<PackedOperand, kStepsPerPass>;
 
-// Weighing a tile at each step, for the error estimate, is too dear to do for all. With
+// Weighing a tile at each step, for the error estimate, is too slow to do for all. With
 // kHeavyTiles the first is weighed, and then each one that is much heavier, coming or going, than
 // those weighed so far.
 enum class Weigh { kNoTiles, kHeavyTiles, kAllTiles };
