@@ -1,12 +1,13 @@
-"""Circuits from qiskit, and many amplitudes in one job, against qiskit's own state vector."""
+"""Circuits from qiskit, and many amplitudes in one job, against qiskit and its Aer."""
 
 import numpy as np
 import pytest
-from qiskit import QuantumCircuit
+from qiskit import QuantumCircuit, transpile
 from qiskit.circuit import Parameter
 from qiskit.circuit.library import QFTGate, RYGate
 from qiskit.circuit.random import random_circuit
 from qiskit.quantum_info import Statevector, random_unitary
+from qiskit_aer import AerSimulator
 
 import harrow
 
@@ -52,6 +53,31 @@ def test_many_amplitudes_come_from_one_job_in_their_order(client, options):
     bitstrings = np.random.default_rng(0).integers(2, size=(37, 10))
     bitstrings[:, 4], bitstrings[5] = 1, bitstrings[6]
     found = harrow.amplitudes(circuit, bitstrings, client=client, **options)
+    assert np.abs(found.value - state_of(circuit)[tuple(bitstrings.T)]).max() < 1e-13
+
+
+@pytest.mark.parametrize(("qubits", "depth"), [(14, 60), (20, 4)], ids=["deep", "shallow"])
+def test_many_amplitudes_agree_with_aers(client, qubits, depth):
+    circuit = random_circuit(qubits, depth, max_operands=2, seed=1)
+    simulator = AerSimulator(method="statevector", max_parallel_threads=1)
+    native = transpile(circuit, basis_gates=["u", "cx"], optimization_level=0)
+    native.save_statevector()
+    state = np.asarray(simulator.run(native).result().get_statevector())
+    # Drawn by their probabilities, since most amplitudes of a shallow circuit are zero.
+    drawn = np.random.default_rng(0).choice(len(state), size=200, p=abs(state) ** 2)
+    bitstrings = drawn[:, None] >> np.arange(qubits) & 1
+    found = harrow.amplitudes(circuit, bitstrings, client=client)
+    np.testing.assert_allclose(found.value, state[drawn], rtol=1e-10)
+
+
+@pytest.mark.parametrize("count", [2, 63, 500])
+def test_bitstrings_that_are_sorted_into_groups_come_back_in_their_order(count):
+    circuit = random_circuit(8, 10, max_operands=2, seed=count)
+    circuit.cz(0, 1)  # These two indices are on several tensors,
+    circuit.cp(0.3, 1, 2)  # which also have those of other qubits.
+    bitstrings = np.random.default_rng(count).integers(2, size=(count, 7))
+    found = harrow.amplitudes(circuit, [[*bits, "*"] for bits in bitstrings])
+    assert found.labels == ("bitstring", "k7") and found.stats.flops > 0
     assert np.abs(found.value - state_of(circuit)[tuple(bitstrings.T)]).max() < 1e-13
 
 

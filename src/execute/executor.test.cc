@@ -122,7 +122,7 @@ TEST_F(ExecutorTest, MatchesTheSumOverAllIndicesOnGangsOfAnySize) {
   }
 }
 
-TEST_F(ExecutorTest, AMultiplyNeedsNoWindowWhateverItsGroupsAndItsDeal) {
+TEST_F(ExecutorTest, AMultiplyNeedsNoWindowWhateverItsGroupsAndItsBlockMap) {
   int multiplied = 0;
   for (std::uint64_t seed = 5000; multiplied < 100 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
@@ -169,17 +169,17 @@ TEST_F(ExecutorTest, PiecesMayBeSmallerThanAnExchangeNeeds) {
   }
 }
 
-// Each member's pool is only as large as its own portion needs.
-TEST_F(ExecutorTest, AnyDealGivesTheSameSumAndRestoresFromAnyOther) {
+// Each member's pool is only as large as its own share needs.
+TEST_F(ExecutorTest, AnyBlockMapGivesTheSameSumAndRestoresFromAnyOther) {
   for (std::uint64_t seed = 2000; seed < 2200 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Problem problem(seed);
-    const auto draw_deal = [&]() -> Rank {
+    const auto draw_block_map = [&]() -> Rank {
       weights_.resize(2 + problem.below(6));
       for (std::uint64_t& weight : weights_) weight = 1 + problem.below(1 << problem.below(8));
       return weights_.size();
     };
-    const Rank size = draw_deal();
+    const Rank size = draw_block_map();
     Plan plan = problem.plan(size);
     plan.slices_per_range = plan.slices;
     std::vector<RangeTask> tasks = all_ranges(problem, plan);
@@ -188,7 +188,7 @@ TEST_F(ExecutorTest, AnyDealGivesTheSameSumAndRestoresFromAnyOther) {
     if (checkpoints.empty()) continue;
     std::filesystem::remove(tasks[0].sum_file);
     tasks[0].resume_from = &checkpoints[problem.below(checkpoints.size())];
-    run_gang(problem, plan, draw_deal(), tasks);
+    run_gang(problem, plan, draw_block_map(), tasks);
     expect_right(problem, plan, tasks);
   }
 }
@@ -220,9 +220,10 @@ TEST_F(ExecutorTest, ResumesFromAnyCheckpointOnAGangOfAnotherSize) {
 bool give_threads_whole_blocks(Plan& plan, unsigned threads) {
   bool any = false;
   plan.program.threads = threads;
-  plan.program.slices_at_once = 2;
+  if (plan.program.environments.empty()) plan.program.slices_at_once = 2;
   for (Operation& operation : plan.program.operations) {
-    auto* phase = std::get_if<Phase>(&operation.action);
+    auto* gradient = std::get_if<Gradient>(&operation.action);
+    auto* phase = gradient ? &gradient->phase : std::get_if<Phase>(&operation.action);
     if (!phase) continue;
     phase->blocks_at_once = std::min<std::uint64_t>(threads, volume(phase->block_modes));
     any |= phase->blocks_at_once > 1;
@@ -325,7 +326,8 @@ TEST_F(ExecutorTest, SendsDuringBothSidesOfAValleyUnlessACheckpointIsTakenThere)
   ClusterProfile profile{.nodes = 3, .memory = 256 * MiB};
   profile.rates.disk_bytes_per_node = 1e5;     // Restores are slow, so valleys are worth having,
   profile.rates.network_bytes_per_node = 1e4;  // and there is time for many.
-  const Plan plan = make_plan(problem.network, profile, {.budget = Seconds{0.2}, .gang_size = 3});
+  const SsaPath by_rows = order::testing::path_in_given_order(problem.network);
+  const Plan plan = make_plan(problem.network, profile, {.path = by_rows, .gang_size = 3});
   std::set<std::size_t> valleys;
   for (std::size_t number = 0; number < plan.program.operations.size(); ++number) {
     if (runs_with_next(plan.program, number, Lifetimes(plan.program))) valleys.insert(number);
@@ -555,12 +557,12 @@ TEST_F(ExecutorTest, GivesEnvironmentsOnAnyDealAndResumesThemFromAnyOperationOnA
     Problem problem(seed);
     problem.network.output.clear();
     problem.environments = true;
-    const auto draw_deal = [&]() -> Rank {
+    const auto draw_block_map = [&]() -> Rank {
       weights_.resize(1 + problem.below(6));
       for (std::uint64_t& weight : weights_) weight = 1 + problem.below(4);
       return weights_.size();
     };
-    const Rank size = draw_deal();
+    const Rank size = draw_block_map();
     Plan plan =
         seed % 2 ? problem.plan(size) : environments_without_snapshots(problem.network, size);
     multiplied += has_multiply(plan.program);
@@ -574,10 +576,34 @@ TEST_F(ExecutorTest, GivesEnvironmentsOnAnyDealAndResumesThemFromAnyOperationOnA
     if (checkpoints.empty()) continue;
     std::filesystem::remove(task.sum_file);
     task.resume_from = &checkpoints[problem.below(checkpoints.size())];
-    run_gang(problem, plan, draw_deal(), {task});
+    run_gang(problem, plan, draw_block_map(), {task});
     expect_right_environments(problem, plan, task);
   }
   EXPECT_GT(multiplied, 5);
+}
+
+TEST_F(ExecutorTest, TheLanesOfABackwardSweepGiveTheSameBitsOnAnyNumberOfThreads) {
+  for (std::uint64_t seed = 9000, tried = 0; tried < 40 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Problem problem(seed);
+    problem.network.output.clear();
+    problem.environments = true;
+    Plan plan = problem.plan(8 + problem.below(5));
+    plan.slices_per_range = plan.slices;
+    if (!give_threads_whole_blocks(plan, 2 + problem.below(3))) continue;
+    ++tried;
+    const RangeTask task = all_ranges(problem, plan)[0];
+    const Rank size = 1 + problem.below(3);
+    threads_ = 1;
+    run_gang(problem, plan, size, {task});
+    const std::string alone = read_file(task.sum_file);
+    std::filesystem::remove(task.sum_file);
+
+    threads_ = 2 + problem.below(5);
+    take_checkpoints(problem, plan, size, task);
+    expect_right_environments(problem, plan, task);
+    EXPECT_TRUE(read_file(task.sum_file) == alone);
+  }
 }
 
 struct CostWatcher : EagerSupervisor {

@@ -1,4 +1,4 @@
-#include "base/vitals/threads.h"
+#include "base/hang_detection/threads.h"
 
 #include <fcntl.h>
 #include <sys/syscall.h>
@@ -10,7 +10,7 @@
 #include <ctime>
 #include <filesystem>
 
-namespace harrow::vitals {
+namespace harrow::hang_detection {
 namespace {
 
 using State = ThreadSample::State;
@@ -89,8 +89,8 @@ std::optional<ThreadSample> sample_thread(const std::filesystem::path& folder) {
                       state_of(stat[close + 2], folder), *cpu};
 }
 
-// It would have to run to enter a call, or to stop. If it has been woken and not yet run, it is
-// not hung either. That does not hold on duty, where to sleep is to be stuck.
+// It would have to run to enter a call, or to stop. If it has been woken and not yet run, it is not
+// hung either. That does not hold for a watched thread, which is stuck if it merely sleeps.
 bool is_still_idle(const ThreadSample& last) {
   const bool idle = last.state == State::kAsleep || last.state == State::kListening;
   return idle && !last.pulse && cpu_time(last.id) == last.cpu;
@@ -115,4 +115,4 @@ std::vector<ThreadSample> sample_threads(const std::vector<ThreadSample>& earlie
   return samples;
 }
 
-}  // namespace harrow::vitals
+}  // namespace harrow::hang_detection
