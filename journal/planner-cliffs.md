@@ -110,6 +110,10 @@ Two more faults showed in the tests.
 - **A job on gangs of one was cut into two slices, for twice the work,** since two nodes were then a hair faster than one. Nothing had charged for the processors. Doubling them must now save over 3% of the time. We saw this in a test on a cluster,
   and could not make it happen again, so the cause is reasoned.
 
+One more showed on separate machines. **`strip` was planned for 12 s there, and not for 1.** The search never weighs a link as slower than 1.5 GB/s, so on links of 0.1 GB/s every layout
+was five times its estimate. That was taken for a bad tree, and three more searches found the same one. The test now allows for the links, which took planning from 6.7 s to 1.6 s on one core
+for the same predicted time. Commit fe8854a took 0.5 s.
+
 ## Open
 
 - On a cluster that the sweep by hand fits with no node to spare, the planner can miss by a few megabytes, and then refuses or slices. The search takes a tree's widest tensor for its memory, but a layout holds only the tensors between its phases.

@@ -195,7 +195,8 @@ class Planner {
         least_cost_ = cost_of(*plan_);
         // Where the estimate was far too low, other finalists and other searches may do better.
         if (options_.objective == Objective::kTime) {
-          best_->score.seconds = std::max(best_->score.seconds, least_cost_ / kWorstEstimate);
+          const double excused = kWorstEstimate * scoring_.link_optimism();
+          best_->score.seconds = std::max(best_->score.seconds, least_cost_ / excused);
         }
       } else {
         plan_.reset();

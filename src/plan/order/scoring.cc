@@ -32,6 +32,7 @@ Scoring::Scoring(const ClusterProfile& profile, const PlanOptions& options, Elem
       sent_element_(objective_ == Objective::kFlops ? 0
                                                     : size_of(element) * multiply_adds_per_core_ *
                                                           threads_ / weighed_network_rate(profile)),
+      link_optimism_(weighed_network_rate(profile) / profile.rates.network_bytes_per_node),
       fixed_gang_(options.gang_size.has_value()),
       least_gang_(options.gang_size.value_or(1)),
       min_slices_(options.min_slices),

@@ -128,6 +128,10 @@ class Scoring {
   // log2 of the most elements that surely fit the whole cluster.
   double cluster_width() const { return cluster_width_; }
 
+  // How many times faster the links are taken to be than they are. Every estimate may be so much
+  // too low, with no fault of its tree.
+  double link_optimism() const { return link_optimism_; }
+
   double cores() const { return cores_; }
 
   double min_slices() const { return min_slices_; }
@@ -146,6 +150,7 @@ class Scoring {
   double multiply_adds_per_core_;  // Per second.
   double sweeps_;  // How many times a job does the tree's work: more than once for environments.
   double sent_element_;  // Multiply-adds that sending one costs.
+  double link_optimism_;
   bool fixed_gang_;
   double least_gang_;
   double min_slices_;
