@@ -232,12 +232,15 @@ def test_steps_between_slow_calls_do_not_keep_a_member_in_its_gang(cluster, clie
 def test_a_member_whose_disk_crawls_is_left_out(cluster, client, seconds):
     """The coordinator acts, and for that reason, before the node is found hung or silent."""
     vector = np.arange(1.0, 2001)
-    client.submit([vector, vector], ["a", "b"], "ab").result(PATIENCE_SECONDS)
+    # In one slice. Of several, a lagging one would be run twice, and might end the job first.
+    whole = {"objective": "flops"}
+    client.submit([vector, vector], ["a", "b"], "ab", **whole).result(PATIENCE_SECONDS)
     first_lent = logged(cluster, "coordinating")
     store = Path(layout_of(cluster, first_lent)["data"], "store")
     other = next(node for node in client.nodes() if node.id != first_lent.id)
     with cluster.client(other.id) as elsewhere, slow_disk(store, first_lent, seconds):
-        job = elsewhere.submit([vector, vector], ["a", "b"], "ab")
+        job = elsewhere.submit([vector, vector], ["a", "b"], "ab", **whole)
+        assert job.status().slices_total == 1
         result = job.result(PROMISED_SECONDS)
     np.testing.assert_array_equal(result.value, np.outer(vector, vector))
     assert logged(cluster, f"node {first_lent.id}: its disk is too slow")
