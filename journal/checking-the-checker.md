@@ -105,6 +105,7 @@ Their history was read independently of the code's writing. Only what was commit
 | The test of a result with no room accepts KiB in the reason (510c1d5) | As strict. It still demands the pause, both figures, and the exact answer afterwards, and no unit was ever promised. The job became real, so its sums fell from 1 MiB to 516 KiB. With a complex vector the old pattern still matches. Either way the reason begins "it needs 1 nodes", and names the disk only at its end. |
 | The soak's jobs of environments were shrunk after one was never accepted (e8b818a) | **Not as strict:** it steps round a weakness of the system, which is [documented](../docs/environments.md#limits) but not cured. No check would have reported it, since other clients' jobs got through. Jobs of 540 to 640 tensors were [soaked separately](soaks.md#the-runs). |
 | Their check sums each environment against its tensor (0358f81) | An addition. It divides the error by the sum's cancellation, which is sound but lenient. The separate soak did not divide. |
+| The test of a crawling disk has one slice (001c9e4) | As strict. With four slices a duplicate could finish the job, correctly, before the disk was diagnosed, so the test was wrong to demand the diagnosis. Its delays, limit and assertions are kept, and the job now has no way round the slow member. Lost is that member's crawl beside other ranges, which only the soak's slow disks now meet. |
 | The random networks gain a second generator (`tests/networks.py`) | The old seeds draw the same networks. |
 
 The night's check could not start from 2af962a on, when the driver began to ask for the nodes' caps. No suite runs it, so nothing noticed until it was next needed.

@@ -3,7 +3,7 @@
 [A soak's](soaks.md) nodes share a clock, and their disks are in memory, so it cannot show a missing fsync or a trust in clocks.
 So the same recorder (`--load 2`) and checker ran on 9 two-core virtual machines, with the clients on a tenth.
 Each node had 64 MiB, one compute thread and a checkpoint every 0.7 s. A power loss there kills the node and
-drops its unsynced writes. These are all the runs, each on a fresh cluster; the last two were larger.
+drops its unsynced writes. These are all the runs, each on a fresh cluster; the last three were larger.
 
 | commit | seed | minutes | faults | jobs | violations |
 |---|---|---|---|---|---|
@@ -14,7 +14,34 @@ drops its unsynced writes. These are all the runs, each on a fresh cluster; the 
 | c74221f | 5 | 17 | 17 | 732 | none |
 | 758ce42 | 6 | 14 | 15 | 679 | none |
 | 4c881ef | 7 | 14 | 13 | 798 | one, with 14 machines away |
-| **ea2b036** | **8** | **13** | **13** | **704** | **one, with 14 machines away** |
+| ea2b036 | 8 | 13 | 13 | 704 | one, with 14 machines away |
+| **e4334f6** | **9** | **22** | **16** | **1,020** | **two runs without a checkpoint; ten reports from a late fault log** |
+
+## The ninth run
+
+This one had 16 machines, each a node of 256 MiB and two threads, with TLS and a checkpoint every 2 s. It was checked independently of the code. It had the varied trials' clients
+and the second owner, and three more took turns through 36 jobs of `night --small`. Of the jobs, 276 were the night's, and 59 gave environments. The checks were the night's, and
+for the first time here included `long_jobs_take_checkpoints`. Most strikes waited up to 6 s for a victim to be in a gang with a checkpoint. *Repaired* does not count copies, and takes 2 s to confirm.
+
+| fault | count | | to repaired, s |
+|---|---|---|---|
+| Power loss on all machines | 4 | Three came just after an acceptance, and one during the restart from the second. | 12 to 26, once power returned |
+| Two voters' disks wiped during such a loss | 1 | | 15 |
+| Power loss on one or two machines | 4 | For 77 to 93 s. The last pair were voters, after two others had been destroyed. | 3 to 14; not measured for the last |
+| Two machines cut off, unheard, or paused | 3 | For 78 s each. | 14 to 17 |
+| Two disks capped | 1 | 20 operations and 2 MiB a second, for 78 s. | 23 |
+| Six machines cut from the other ten | 1 | For 74 s. | 4, once healed |
+| Clocks 7 minutes ahead on five machines and behind on five | 1 | For 277 s, through four of the other faults. | |
+| Two voters destroyed | 1 | For good. | 24 |
+
+Within the model, a strike met a running job 15 times, and it resumed in 6.7 s at the median and 23.9 s at worst. Every answer was within 2.6e-12, no node crashed, and none was seen
+above 246.8 of its 256 MiB. One job lost its checkpoint, to the partition of six. The destroyed machines' last 20 s or so of memory samples went with them.
+
+**Two runs had no checkpoint that counted, for 13 and 16 s, while no node was down.** Each was the first run of a job on its fewest nodes, and far slower than its plan, which gave
+1.8 and 4.0 s for the whole job on its best gang. The planner marks places for checkpoints by predicted time, which is the likely cause. Neither job was struck. It is not fixed.
+
+Ten more reports, of a gang that listed a failed node, are the fault log's error. Twice a node was back, and had joined a new gang, in the second before the log recorded its healing.
+The record is kept as it was.
 
 ## The eighth run
 

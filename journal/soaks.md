@@ -36,6 +36,10 @@ Each seed is a cluster of seven nodes. They ran side by side, on a 32-core host 
 | **18f75079** | **11000 to 11009** | **547** | **3,404** | 118 to 671 | **None.** It drew 113 of the 115 episodes. Its largest error was 5e-14, and its highest peak 59.2 of 64 MiB. |
 | **173d5f5** | **12000 to 12009** | **545** | **3,712** | 106 to 237 | **None.** It drew 114 of the 115 episodes. Over 282 recoveries, resuming took 6.9 s at the median and 41.7 s at worst, and regaining progress 7.7 and 95.9 s. |
 | **ea2b036** | **13000 to 13009** | **542** | **3,265** | 33 to 273 | **None.** It drew 114 of the 115 episodes. Its largest error was 5e-14, and its highest peak 60.1 of 64 MiB. |
+| 0766172 | 15000 to 15002, all varied | 47 | 379 | 148 to 302 | One: [a run went unsaved for 6 s](#what-the-soak-at-e4334f6-found) (seed 15001). Not a full soak. |
+| 0766172 | 15010 and 15011, all varied | 59 | 357 | about 200 | None. Not a full soak: it was aimed at 21 jobs of environments with 540 to 640 tensors, of which 16 had to recover. They waited up to 79 s to be accepted, for want of an idle node to plan them. |
+| e4334f6 | 15100 to 15103, all varied | 83 | 710 | about 140 | None. Not a full soak. Over 58 recoveries, resuming took 8.5 s at the median and 52.8 s at worst. |
+| **e4334f6** | **16000 to 16014** | **620** | **3,656** | 6 to 98, on 8 cores | **Eight, [of three kinds](#what-the-soak-at-e4334f6-found), and none is fixed.** It ran on five virtual machines, three clusters to each, and drew 133 different episodes. Its largest error was 5e-14 in the even seeds, and 3e-12 in the varied ones, which have jobs that are made to lose digits. Its highest peak was 97% of a cap. |
 
 Beside the full soak at 758ce42, a fixed trial found that a struck job for seven nodes waited 124 s for one that had taken
 its nodes; 08395bf mends that. That soak drew each of the 115 episodes. Its largest error was 5e-14, and its highest peak 61.7 of 64 MiB.
@@ -45,6 +49,29 @@ The first trial of the newest episodes is not in the table: it had 25 faults, an
 Nor are the shorter runs made with the fixes. Those for hangs had 37 faults and three violations, all of one slow disk
 (0.1 s a call) before 7d200ad, and none on that seed after it. Those for [rotting ledgers](ledger-and-voters.md) and
 [full disks](faults-found.md#a-wide-job-starved-and-full-disks) had 24 and 48 faults, and no violation.
+
+## What the soak at e4334f6 found
+
+It was checked independently of the code, so the causes below are read from the logs. No seed was run again, and no check was changed.
+
+**A job stood still for 74 s, which breaks promise 4** (seed 16002, *pair:cut_all_but_ledger*). Two nodes were cut from the others but kept their leases.
+The job's coordinator was sound. It was lent those two in turn, lost three members, and asked to be moved. Its successor was one of the two, which
+took 31 s to ask the same, and then came the other. The job went on only after the healing, and its answer was right.
+[An earlier fix](faults-found.md#two-cut-off-nodes-handed-a-coordinator-back-and-forth) keeps the office from the last two coordinators, but not from the members that they lost.
+
+**A wide job was passed for 75 s by far later ones** (seed 16003, *leader:drain_then_wipe*). It had not yet started, needed four of the mixed nodes, and said
+that it was waiting for its turn while two were away. It ended seven minutes after its acceptance, through nine faults. No time is promised for a first turn, but
+[the rule](../docs/scheduling.md#who-runs) is that later jobs pass only if they cost it nothing.
+
+**Six gangs computed for 6 to 16 s with no checkpoint that counted,** at an interval of 0.7 s (seeds 16001, 16005, 16007 twice, 16011 and 16013). All six were in varied trials, with one or two nodes
+down. Saves that the logs show nearby took up to 7 s, which is as long as a whole run of most of these jobs. In seed 15001 the checkpoint was begun on time and took 5.6 s. Whether a save waits for a processor or for an absent
+node was not found out. The same check fired [on separate machines](faults-on-machines.md#the-ninth-run) with no node down, and three times in a rehearsal without faults, at a load of over 200.
+No gang resumed from before a checkpoint that it had reported.
+
+Two recoveries took longer than 60 s from their strikes and were not reported: 120.5 s after a slow disk, and 68.1 s after a wiped one. The checker counts from the healing
+for a job that needs the failed node, which would explain them. They were not looked into.
+
+In a run of the test suite beside seeds 15100 to 15103, `tests/test_busy_processors.py` failed with one lost lease. The soak was sharing its four cores. The test is unchanged.
 
 ## The varied trials
 
@@ -64,7 +91,7 @@ first waiting job then seems about to start, and nothing may pass it.
 ## Under the night
 
 `python -m tests.faults.night` makes the same checks while the whole night runs on 512 nodes, on loopback and a real disk.
-The first two runs were at 4c881ef and the third at ea2b036, after the last fixes. All were checked independently of the code. Times are from a strike on a running job's member or coordinator
+The first two runs were at 4c881ef, the third at ea2b036 and the fourth at e4334f6. All were checked independently of the code. Times are from a strike on a running job's member or coordinator
 until it went on, median / worst.
 
 | seed | a checkpoint every | the night took | faults | jobs | split, and of those struck | times a job was struck | resumed, s | violations |
@@ -72,6 +99,7 @@ until it went on, median / worst.
 | 8001 | 30 s, the night's own | 175 s | 25 | 122 | 14, 3 | 13 | 1.1 / 11.5 | None. |
 | 8002 | 4 s | 190 s | 27 | 120 | 16, 2 | 16 | 1.7 / 12.0 | None. |
 | 8003 | 4 s | 212 s | 23 | 96 | 17, 2 | 16 | 3.1 / 19.1 | None. |
+| 8004 | 4 s | 425 s, on 20 shared cores | 35 | 185 | 0 | 24 | 9.3 / 11.9 | 25 reports, of one wait that the documents allow. |
 
 Of the first two runs' 52 faults, 18 were empty disks, 10 old disks, 12 kills and 12 pauses, nearly all in pairs. Every answer was within 6.5e-14, and no node
 was seen above 55.9 MiB. Two trials of the tool before that, on a quarter of the small night, had 17 and 33 faults and no violation.
@@ -81,6 +109,12 @@ that found no target went to a node at random. Hence the second, in which seven 
 
 The third repeated the second, with 9 empty disks, 4 old disks, 5 kills and 5 pauses. Five of its seven measured recoveries began from a checkpoint.
 Every answer was within 5.7e-14, and no node was seen above 54.0 MiB. Its slowest resume, 19.1 s, was a circuit's after an empty disk; the cause was not looked into.
+
+The fourth had 12 empty disks, 7 old disks, 7 kills and 9 pauses. Every answer was within 7e-14, and no node was seen above 54.9 MiB.
+Its 25 reports are of jobs that had not yet started, all in the one gap of over 60 s between two strikes. They said that they were waiting for processors, and
+[a host lends only so many nodes](../docs/scheduling.md#who-runs): 40 to 66 were computing, and 34 jobs ended meanwhile. The check counts only memory, so it took the idle nodes for room.
+No promise was broken, but the check is unchanged and the reports stand. The gap arose because the driver did not see that a struck job of small slices had gone on, 10 s after the strike.
+No circuit was split, since a checked job now makes only exact splits. A trial of the tool before it, with 33 faults on 64 nodes, was cut short with jobs under way; nothing else was reported of it.
 
 Two things had to differ from a soak. Its check of promise 4 starts every job's 60 s afresh at any strike, and here one comes every
 15 s, so that check could never fail: each struck job now has its own clock as well. The same gap means that these runs do not judge
@@ -93,6 +127,41 @@ In those two, each resume of 10 s or so followed a pause, or a fault that came w
 
 Each row is the jobs of one slice whose gang was struck and replaced. Times run from the strike to what a client saw, and include
 any wait for nodes that other jobs held. Figures are median / worst; the kinds are in `faults.py` and `hangs.py` of `tests/faults/driver`.
+
+### At e4334f6
+
+Over all 326 recoveries, **resuming took 11.2 / 120.5 s, and regaining progress 13.6 / 279.6 s**, on overloaded virtual machines. Seven of its 15 trials were varied,
+and those have more jobs to wait for, so these figures do not compare with the earlier ones.
+
+| fault | recoveries | from a checkpoint | to resuming, s | to progress regained, s | steps redone |
+|---|---|---|---|---|---|
+| corrupt | 12 | 8 | 6.7 / 52.2 | 10.6 / 52.2 | 4 / 504 |
+| cut_all_but_ledger | 8 | 6 | 8.3 / 15.6 | 10.2 / 18.0 | 84 / 558 |
+| cut_ledger | 7 | 4 | 16.0 / 40.9 | 27.1 / 58.8 | 40 / 340 |
+| cut_link | 5 | 4 | 10.7 / 21.5 | 12.9 / 21.5 | 3 / 80 |
+| damage_wire | 6 | 4 | 11.7 / 21.0 | 17.0 / 102.2 | 70 / 143 |
+| drain | 2 | 2 | 3.6 / 5.8 | 4.2 / 6.9 | 80 / 160 |
+| fill | 3 | 3 | 3.6 / 4.6 | 5.6 / 8.4 | 62 / 200 |
+| hang_allocator | 1 | 1 | 19.7 / 19.7 | 24.3 / 24.3 | 60 / 60 |
+| hang_any_thread | 9 | 9 | 7.9 / 15.6 | 9.6 / 15.6 | 100 / 470 |
+| hang_busiest_thread | 5 | 5 | 16.1 / 17.6 | 16.3 / 17.6 | 20 / 40 |
+| hang_coordinator | 1 | 1 | 1.5 / 1.5 | 2.0 / 2.0 | 2 / 2 |
+| hang_disk | 8 | 7 | 21.1 / 32.1 | 22.6 / 32.7 | 8 / 73 |
+| hang_store | 2 | 2 | 23.9 / 28.5 | 30.2 / 31.8 | 130 / 260 |
+| isolate | 6 | 4 | 11.8 / 34.7 | 18.5 / 39.9 | 130 / 213 |
+| kill | 30 | 27 | 7.9 / 38.7 | 13.0 / 39.3 | 14 / 308 |
+| more than two | 49 | 33 | 10.2 / 34.9 | 11.3 / 50.4 | 28 / 2573 |
+| one_way | 9 | 7 | 14.6 / 28.3 | 18.5 / 28.3 | 12 / 265 |
+| one_way_calls | 5 | 5 | 11.3 / 19.5 | 19.5 / 42.7 | 6 / 184 |
+| pause | 21 | 18 | 13.2 / 46.7 | 15.9 / 116.1 | 5 / 320 |
+| roll_back | 10 | 9 | 6.0 / 20.6 | 7.6 / 279.6 | 2 / 140 |
+| rot | 12 | 11 | 6.8 / 24.9 | 12.0 / 24.9 | 24 / 486 |
+| slow_disk | 9 | 7 | 25.9 / 120.5 | 28.0 / 124.1 | 20 / 780 |
+| stop_etcd | 6 | 5 | 9.4 / 41.9 | 9.4 / 98.8 | 20 / 240 |
+| throttle | 1 | 1 | 5.4 / 5.4 | 9.3 / 9.3 | 6 / 6 |
+| two at once | 66 | 55 | 11.7 / 50.1 | 13.4 / 56.5 | 28 / 376 |
+| vanish | 22 | 17 | 13.8 / 45.2 | 17.5 / 65.4 | 106 / 1553 |
+| wipe | 11 | 9 | 12.5 / 68.1 | 16.6 / 84.3 | 70 / 240 |
 
 ### At ea2b036
 
