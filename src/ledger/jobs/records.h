@@ -227,7 +227,8 @@ struct Demand {
   // Set when the coordinator seems cut off, and asks for a successor on another node. It is the
   // Loan::placement that it gives up.
   std::optional<std::uint64_t> resigned_placement;
-  std::vector<NodeRef> resigned;  // The last few nodes that asked so, the latest last.
+  // The last few nodes that asked so, each after the members that it had lost. The latest is last.
+  std::vector<NodeRef> maybe_cut_off;
 
   bool operator==(const Demand&) const = default;
 };

@@ -71,7 +71,7 @@ bool grow(std::vector<Applicant>& jobs, IdleNodes& idle, std::size_t kept_idle) 
 // On one of the job's own nodes if possible: that spreads coordinators, and a failure that strikes
 // one would have stopped a gang of the job anyway. A job with no nodes needs a coordinator only to
 // stop shunning nodes, or resting, in due time. A node that had to give the office up may be cut
-// off, and would take long to find that out again.
+// off, or else the members that it lost, and any of them would take long to find that out again.
 void place_coordinators(std::vector<Applicant>& jobs, const Nodes& nodes, const NodeId& allocator) {
   std::map<NodeId, std::size_t> duties;
   for (const Applicant& job : jobs) {
@@ -82,13 +82,13 @@ void place_coordinators(std::vector<Applicant>& jobs, const Nodes& nodes, const 
     std::vector<NodeRef> candidates;
     for (const Borrowed& borrowed : job.loan.nodes) candidates.push_back(borrowed.node);
     if (candidates.empty() && job.demand().shunned.empty() && !job.demand().resting) continue;
-    const auto unfit = [&](const NodeRef& node) { return job.could_not_coordinate(node); };
-    if (std::ranges::all_of(candidates, unfit)) {
+    const auto suspicion = [&](const NodeRef& node) { return job.suspicion_of(node); };
+    if (std::ranges::all_of(candidates, suspicion)) {
       for (const auto& [id, node] : nodes) candidates.push_back(ref_of(node));
     }
     if (candidates.empty()) continue;
     job.loan.coordinator = std::ranges::min(candidates, {}, [&](const NodeRef& node) {
-      return std::tuple(unfit(node), job.shuns(node), node.id == allocator, duties[node.id]);
+      return std::tuple(job.shuns(node), suspicion(node), node.id == allocator, duties[node.id]);
     });
     job.loan.placement = job.loan.number + 1;
     ++duties[job.loan.coordinator->id];

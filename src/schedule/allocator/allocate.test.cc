@@ -138,13 +138,26 @@ TEST_F(Allocate, TwoNodesThatAreCutOffDoNotHandTheCoordinatorBackAndForth) {
     Demand& demand = submit(job, "ann", gang, gang).demand;
     settle();
     for (int turn = 0; turn < 2; ++turn) {
-      demand.resigned.push_back(*loan(job).coordinator);
-      demand.shunned = {demand.resigned.back()};
+      demand.maybe_cut_off.push_back(*loan(job).coordinator);
+      demand.shunned = {demand.maybe_cut_off.back()};
       demand.resigned_placement = loan(job).placement;
       settle();
-      EXPECT_THAT(demand.resigned, testing::Not(testing::Contains(*loan(job).coordinator))) << gang;
+      EXPECT_THAT(demand.maybe_cut_off, testing::Not(testing::Contains(*loan(job).coordinator)))
+          << gang;
     }
   }
+}
+
+TEST_F(Allocate, WhenEveryNodeIsSuspectedTheCoordinatorGoesToTheOneSuspectedLongestAgo) {
+  add_nodes(5);
+  Demand& demand = submit("a", "ann", 1, 1).demand;
+  settle();
+  for (const auto& [id, node] : nodes_) {
+    demand.maybe_cut_off.insert(demand.maybe_cut_off.begin(), ref_of(node));
+  }
+  demand.resigned_placement = loan("a").placement;
+  settle();
+  EXPECT_EQ(loan("a").coordinator, demand.maybe_cut_off.front());
 }
 
 TEST_F(Allocate, WithTooFewNodesAJobPausesWithFiguresAndGoesOnWhenTheyReturn) {

@@ -71,8 +71,11 @@ struct Applicant {
     return std::ranges::find(demand().shunned, node) != demand().shunned.end();
   }
 
-  bool could_not_coordinate(const NodeRef& node) const {
-    return std::ranges::find(demand().resigned, node) != demand().resigned.end();
+  // Zero unless the node may be cut off. The more lately that seemed so, the higher.
+  std::size_t suspicion_of(const NodeRef& node) const {
+    const std::vector<NodeRef>& listed = demand().maybe_cut_off;
+    const auto place = std::ranges::find(listed, node);
+    return place == listed.end() ? 0 : place - listed.begin() + 1;
   }
 
   bool can_use(const LiveNode& node) const {

@@ -80,6 +80,7 @@ void FaultPolicy::note_report(const NodeRef& from, Seconds now) {
 
 void FaultPolicy::note_step_done() {
   losing_members_since_.reset();
+  lost_since_step_.clear();
   last_trouble_.clear();
 }
 
@@ -92,6 +93,15 @@ void FaultPolicy::note_work_saved() {
 
 bool FaultPolicy::could_blame(std::size_t more_nodes) const {
   return troubled_.size() + more_nodes <= kFaultyNodes;
+}
+
+// Either this node is cut off, or the members that it lost are, if they are few enough for that.
+std::vector<NodeRef> FaultPolicy::maybe_cut_off() const {
+  std::vector<NodeRef> nodes(lost_since_step_.begin(), lost_since_step_.end());
+  std::erase(nodes, self_);
+  if (nodes.size() > kFaultyNodes) nodes.clear();
+  nodes.push_back(self_);
+  return nodes;
 }
 
 Seconds FaultPolicy::stall_limit() const {
@@ -119,6 +129,7 @@ bool FaultPolicy::seems_cut_off(const std::vector<NodeRef>& lost, std::size_t ga
   for (const NodeRef& node : lost) too_many = too_many_with(lost_since_heard_, node.id);
   const bool hears_nobody =
       too_many && now - heard_another_at_ >= kTimeoutScaling.stretch(kCallTimeout, cluster_size_);
+  lost_since_step_.insert(lost.begin(), lost.end());
   if (!losing_members_since_) losing_members_since_ = now;
   const bool gets_nowhere = now - *losing_members_since_ >= kResignAfter && gangs_left == 0;
   return hears_nobody || gets_nowhere;

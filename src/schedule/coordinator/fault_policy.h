@@ -62,6 +62,9 @@ class FaultPolicy {
   // A gang whose members have all waited this long for each other counts as broken.
   Seconds stall_limit() const;
 
+  // After kResign: the nodes that should not coordinate next, the likeliest to be cut off last.
+  std::vector<NodeRef> maybe_cut_off() const;
+
   // For the job's status.
   const std::string& last_trouble() const { return last_trouble_; }
   std::uint64_t spins() const { return spins_; }
@@ -100,6 +103,7 @@ class FaultPolicy {
   Seconds heard_another_at_;                     // The last report from another node.
   std::set<NodeId> lost_since_heard_;            // The members lost since then.
   std::optional<Seconds> losing_members_since_;  // Unless a gang has advanced since.
+  std::set<NodeRef> lost_since_step_;            // The members lost since then.
 };
 
 }  // namespace harrow::schedule

@@ -52,5 +52,15 @@ TEST_F(FaultPolicyTest, ACoordinatorThatLosesManyMembersResignsOnlyIfItHearsNoOt
   EXPECT_EQ(fail(Finding::Cause::kLostMembers, 5), Remedy::kResign);
 }
 
+TEST_F(FaultPolicyTest, ACoordinatorThatResignsAlsoSuspectsTheFewMembersThatItLost) {
+  fail(Finding::Cause::kLostMembers, 4);
+  policy_.note_step_done();
+  fail(Finding::Cause::kOwnTrouble, 3);
+  for (const int lost : {1, 2, 1}) fail(Finding::Cause::kLostMembers, lost);
+  EXPECT_EQ(policy_.maybe_cut_off(), (std::vector{node(1), node(2), node(0)}));
+  fail(Finding::Cause::kLostMembers, 3);
+  EXPECT_EQ(policy_.maybe_cut_off(), std::vector{node(0)});
+}
+
 }  // namespace
 }  // namespace harrow::schedule

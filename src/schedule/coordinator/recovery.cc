@@ -144,9 +144,13 @@ void Coordinator::note_work_saved() {
 void Coordinator::resign() {
   spdlog::warn("job {}: its coordinator keeps losing members, and asks to be moved", job_);
   demand_.resigned_placement = loan_.placement;
-  std::erase(demand_.resigned, settings_.self);
-  demand_.resigned.push_back(settings_.self);
-  if (demand_.resigned.size() > kFaultyNodes) demand_.resigned.erase(demand_.resigned.begin());
+  std::vector<NodeRef>& listed = demand_.maybe_cut_off;
+  for (const NodeRef& node : faults_.maybe_cut_off()) {
+    std::erase(listed, node);
+    listed.push_back(node);
+  }
+  // Room for what each faulty node lists in turn.
+  while (listed.size() > kFaultyNodes * (kFaultyNodes + 1)) listed.erase(listed.begin());
   demand_.shunned = {settings_.self};
   demand_.in_use.clear();
 }
