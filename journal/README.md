@@ -114,6 +114,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | | what was decided, or found |
 |---|---|
 | [The baseline](baseline.md) | Speed is measured against `fbad079`, where the workloads were frozen. |
+| [The night with every answer checked](checked-night.md) | Faster than before where the networks have structure, and slower where they hide it. Every run, a profile, and what holds it back. |
 | [The night](night.md) | Every run against the baseline, a profile, and why two threads share a core. |
 | [One job](one-job.md) | Every run of the single workloads against their targets. |
 | [The peers at their best](peers.md) | How cotengra + numpy and Cyclops were tuned for the comparison. |

@@ -1,6 +1,6 @@
 # One job against its targets
 
-[Performance](../docs/performance.md#the-targets) sets the medians of these runs beside the targets. They were made at `49ec0a1`,
+[The last section](#the-targets) sets the medians of these runs beside the targets. They were made at `49ec0a1`,
 on 32 virtual cores of an AMD EPYC that ran nothing else, on a shared host. [bench/README.md](../bench/README.md#the-figures) defines the figures.
 
 These are all the runs, in the order made, each with `--seed S`. Every answer was right to 2e-14, every cap held, and there
@@ -26,3 +26,23 @@ was no recovery. The virtual cores waited 18 s for real ones over the first thre
 | 52103 | `strip --nodes 8 --threads 4 --memory 512MiB` | 35.29 | 38.0% | 1,075 | 149.4 | 34.27 | 36.16 (+6%) | 0.69 | 238.5 |
 | 52103 | `deep` | 4.06 | 25.6% | 1,040 | 9.6 | 3.32 | 2.69 (-19%) | 0.47 | 31.1 |
 | 52103 | `strip --nodes 12` | 73.17 | 19.6% | 1,007 | 172.9 | 72.01 | 51.91 (-28%) | 0.83 | 105.6 |
+
+## The targets
+
+At an older commit, `49ec0a1`, on 32 virtual cores of an AMD EPYC, running nothing else, on a shared host.
+Medians of three seeds, with the least and the most in brackets, unless it says one run.
+
+| `bench/run ...` | target | measured | |
+|---|---|---|---|
+| `strip` | 35% of the zgemm limit | 36.0% (34.9–36.2), in 38.6 s | met by the median; **one run of three missed it** |
+| `strip-3`, `strip-mixed` | 25% | 37.4% and 59.7%, one run each | met |
+| `deep` | 15%, with planning reported apart | 25.6% (25.4–26.2), in 4.06 s, of which planning took 0.49 | met |
+| `fat` | 60%; bytes within 1.25 times those of COSMA's schedule | 74% (71–81) and 1.09 times, at `abd3862` ([every run](distributed-multiply.md)) | met there; not repeated |
+| `strip --nodes 12` | finishes within the cap | a peak of 105.6 MiB out of 128, in 73 s, one run | met |
+| `strip --nodes 31` | within 10% of the time on 32 | 3.8% slower (2.9–5.2) | met |
+| `strip --nodes 8 --threads 4 --memory 512MiB` | no slower than on 32 nodes of one thread | 8.8% less time (8.6–9.3) | met |
+| `strip`, checkpoints every 5 s | at most 10% of its time | 2.5% slower than with none (0.1–5.4) | met |
+| all 18 runs | predicted time within 25% | 17 of 18 within 19%; on 12 nodes the prediction was 28% too low | **missed once** |
+
+Times are compared on the same seed. `strip-mixed` is flattered: the planner found an order of 10.6 TFlop, and the share
+counts the best known 13.8. By the flops done it is 46%.

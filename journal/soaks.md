@@ -59,6 +59,11 @@ The job's coordinator was sound. It was lent those two in turn, lost three membe
 took 31 s to ask the same, and then came the other. The job went on only after the healing, and its answer was right.
 [An earlier fix](faults-found.md#two-cut-off-nodes-handed-a-coordinator-back-and-forth) keeps the office from the last two coordinators, but not from the members that they lost.
 
+Since ac75577 a coordinator that resigns also lists those members, if they are at most two, and the allocator prefers the node that was suspected least lately. A first version listed every node
+that the job had recently shunned, and let an old suspicion outweigh a fresh failure; an independent reading found both mistakes. That episode alone, in four clusters (seeds 18000 to 18003), then had
+92 faults under 395 jobs and no violation, and the slowest resume took 42.6 s. We do not know how often the old code would have failed there, and **the full soak was not repeated.** The reading also
+pointed out a price: a coordinator that is cut off together with another node lists sound nodes, and so makes that other node its likelier successor.
+
 **A wide job was passed for 75 s by far later ones** (seed 16003, *leader:drain_then_wipe*). It had not yet started, needed four of the mixed nodes, and said
 that it was waiting for its turn while two were away. It ended seven minutes after its acceptance, through nine faults. No time is promised for a first turn, but
 [the rule](../docs/scheduling.md#who-runs) is that later jobs pass only if they cost it nothing.
