@@ -71,3 +71,10 @@ other work on the coordinator's traffic. Status took 1.3 s at the 99th percentil
 | `SCHED_IDLE` for computing | It would widen the range, but every packet would interrupt the computing again. |
 | The leader's node renews all leases while its etcd starves | The only way to go far below a core. But dead nodes would be kept too, on just the hosts where the 60 s have least slack. |
 | A node takes its old place again after its lease has ended | Its roles and gangs have been given away by then. |
+
+## Waiting in the file system
+
+The test of 300 nodes on four cores later failed in two of four runs of the whole suite, and in 6 of 32 runs made four at a time. We first blamed other load, and then a slow disk, but heavy writing did not
+bring it on. The logs showed that no renewal was late: nodes withdrew because their computing thread had "waited for a disk for 15 s", early in the job, when all fetch its files. We infer that they queued for a lock
+of the file system, held by a thread of the lowest priority. A member now steps back only after it has fetched its inputs, and 20 of 20 runs passed, with the test unchanged. Restores and sums
+still use the file system at the lowest priority, so it can happen there.

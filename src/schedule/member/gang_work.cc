@@ -52,8 +52,6 @@ class GangWork {
       // Rank 0 must not start, and report progress, while two others are still unlinked.
       link_->gather({});
     }
-    // Threads inherit this, so the transport's own keeps the node's usual priority.
-    step_back_to(Priority::kComputing);
     // Further threads would not be counted, and this one could move in beside them.
     const seats::Seat seat(threads() == 1 ? seats::Table::of_host() : nullptr);
     while (true) {
@@ -90,6 +88,7 @@ class GangWork {
 
   Finished run_assembly(const Assignment& assignment) {
     const Plan plan = files_.fetch_plan(setup_.plan);
+    step_back_to(Priority::kComputing);
     return assemble(parts_, files_, join_request_.job, plan, assignment);
   }
 
@@ -113,6 +112,9 @@ class GangWork {
     const auto self = parts_.self();
     if (!self) throw Unavailable("it has lost its place in the cluster");
     const Plan& plan = inputs_.emplace(files_.fetch_inputs(setup_.plan, setup_.relay)).plan;
+    // Not before fetching: a starved thread that holds a lock of the file system stops every node
+    // on the host. The executor's threads inherit this, and the transport's do not.
+    step_back_to(Priority::kComputing);
     const BlockShare block_share = BlockMap(setup_.weights).block_share(join_request_.rank);
     const Bytes needed = bound_memory(plan.program, block_share).total();
     const Bytes allowed = gang_allowance(self->profile.memory_cap);
