@@ -9,6 +9,9 @@ from real runs. All figures here are its predictions.
 | a formula for each job | It would not show what the scheduler decides, which was the point. Only reasoned about. |
 | **the real allocator and coordinators in equal strides, with gangs that follow the cost model** | A night takes seconds to tens of seconds once it is planned. |
 
+At first each simulator had its own clock and its own shell around the coordinator. They now share both (`schedule/simulation/shell.h`), and
+differ only in how messages and transactions travel, and in their model of a gang. No seeded schedule and no forecast changed with that.
+
 ## Bad decisions that only this scale shows
 
 | seen | cause | after the fix |

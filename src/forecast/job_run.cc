@@ -9,13 +9,15 @@ namespace harrow::forecast {
 using namespace schedule;
 
 JobRun::JobRun(JobId id, const Plan& plan, const Site& site, const Scenario& scenario,
-               Ledger& ledger, const std::set<NodeRef>& dead)
+               Ledger& ledger, const simulation::Timeline& timeline, const std::set<NodeRef>& dead)
     : id_(std::move(id)),
       plan_(plan),
       site_(site),
       scenario_(scenario),
       ledger_(ledger),
-      dead_(dead) {}
+      timeline_(timeline),
+      dead_(dead),
+      shell_(timeline, id_, io()) {}
 
 double JobRun::demand() const {
   double demand = 0;
@@ -23,22 +25,19 @@ double JobRun::demand() const {
   return demand;
 }
 
-void JobRun::on_loan(const Loan& loan, Seconds now) {
+void JobRun::on_loan(const Loan& loan) {
   if (loan.number == loan_.number) return;
   if (loan.placement != loan_.placement || !loan.coordinator) lose_coordinator();
   loan_ = loan;
   if (!loan.coordinator || dead_.contains(*loan.coordinator)) return;
-  if (!coordinator_) {
-    const auto claim = claim_job(ledger_, id_, created_at(job_keys::end(id_), 0));
-    coordinator_.emplace(claim.value(),
-                         CoordinatorSettings{*loan.coordinator, "", scenario_.checkpoint_interval},
-                         now);
+  if (!shell_.in_office()) {
+    shell_.take_office(ledger_, created_at(job_keys::end(id_), 0),
+                       {*loan.coordinator, "", scenario_.checkpoint_interval});
   }
-  coordinator_->on_loan(loan, loan.number, now);
-  act(now);
+  handle([&](Coordinator& it, Seconds now) { it.on_loan(loan, loan.number, now); });
 }
 
-void JobRun::on_death(const NodeRef& node, Seconds now) {
+void JobRun::on_death(const NodeRef& node) {
   const auto has_live_gang = [&] {
     return std::ranges::any_of(gangs_, [](auto& one) { return !one.second.halted(); });
   };
@@ -47,46 +46,49 @@ void JobRun::on_death(const NodeRef& node, Seconds now) {
     if (std::ranges::count(gang.members(), node) > 0) gang.halt();
   }
   if (loan_.coordinator == node) lose_coordinator();
-  if (was_running && !has_live_gang() && !stopped_at_) stopped_at_ = now;
+  if (was_running && !has_live_gang() && !stopped_at_) stopped_at_ = timeline_.now();
 }
 
-void JobRun::advance(Seconds now, double crowding) {
-  if (!coordinator_) return;
-  for (auto at = gangs_.begin(); at != gangs_.end();) {
-    auto& [epoch, gang] = *at;
-    if (gang.advance(scenario_.stride, crowding) && stopped_at_) {
-      outcome_.resume_times.push_back(now - *std::exchange(stopped_at_, std::nullopt));
+void JobRun::advance(double crowding) {
+  if (!shell_.in_office()) return;
+  handle([&](Coordinator& coordinator, Seconds now) {
+    for (auto at = gangs_.begin(); at != gangs_.end();) {
+      auto& [epoch, gang] = *at;
+      if (gang.advance(scenario_.stride, crowding) && stopped_at_) {
+        outcome_.resume_times.push_back(now - *std::exchange(stopped_at_, std::nullopt));
+      }
+      at = hear_from(coordinator, epoch, gang) ? std::next(at) : gangs_.erase(at);
     }
-    at = hear_from(epoch, gang, now) ? std::next(at) : gangs_.erase(at);
-  }
-  coordinator_->on_tick(now);
-  act(now);
+    coordinator.on_tick(now);
+  });
+}
+
+simulation::CoordinatorShell::Io JobRun::io() {
+  return {.send = [this](const std::vector<Message>& messages) { form_gangs(messages); },
+          .discard = [](const Discard&) {},
+          .commit = [this](auto write, auto on_outcome) { on_outcome(ledger_.commit(write)); }};
+}
+
+// Nobody deposes a coordinator here, so one that leaves office has finished its job.
+void JobRun::handle(const simulation::CoordinatorShell::CoordinatorEvent& event) {
+  shell_.handle(event);
+  if (!shell_.in_office()) outcome_.done_at = timeline_.now();
 }
 
 // Returns whether the gang goes on. Rank 0 reports last, and so hears what the others brought
 // about.
-bool JobRun::hear_from(Epoch epoch, ModelGang& gang, Seconds now) {
+bool JobRun::hear_from(Coordinator& coordinator, Epoch epoch, ModelGang& gang) {
   Order order;
   for (Rank rank = gang.members().size(); rank-- > 0;) {
     if (gang.halted() && dead_.contains(gang.members()[rank])) continue;
-    order = coordinator_->on_report(gang.report(id_, epoch, rank), now);
+    order = coordinator.on_report(gang.report(id_, epoch, rank), timeline_.now());
   }
   gang.obey(order);
   if (order.dismissed) gang.disband();
   return !order.dismissed;
 }
 
-void JobRun::act(Seconds now) {
-  while (true) {
-    const Actions actions = coordinator_->take_actions();
-    form_gangs(actions.messages, now);
-    if (!actions.write) break;
-    coordinator_->on_written(ledger_.commit(*actions.write), now);
-  }
-  if (coordinator_->over()) outcome_.done_at = now;
-}
-
-void JobRun::form_gangs(const std::vector<Message>& messages, Seconds now) {
+void JobRun::form_gangs(const std::vector<Message>& messages) {
   std::map<Epoch, std::vector<NodeRef>> joining;
   for (const auto& [to, join_request, has_reported] : messages) {
     if (join_request.purpose != JoinRequest::Purpose::kJoin || gangs_.contains(join_request.gang))
@@ -101,7 +103,7 @@ void JobRun::form_gangs(const std::vector<Message>& messages, Seconds now) {
         gangs_.try_emplace(epoch, plan_, times, members, outcome_.account).first->second;
     if (std::ranges::any_of(members, [&](auto& node) { return dead_.contains(node); })) gang.halt();
   }
-  if (!outcome_.started_at) outcome_.started_at = now;
+  if (!outcome_.started_at) outcome_.started_at = timeline_.now();
   outcome_.most_nodes = std::max<Rank>(outcome_.most_nodes, loan_.nodes.size());
 }
 
@@ -112,7 +114,7 @@ void JobRun::lose_coordinator() {
     gang.disband();
   }
   gangs_.clear();
-  coordinator_.reset();
+  shell_.crash();
 }
 
 }  // namespace harrow::forecast

@@ -1,5 +1,5 @@
-// One job during a forecast: its real coordinator, writing to a ledger in memory, and its model
-// gangs. This is the shell that schedule/coordinator/shell/coordinator_shell.cc is on a node.
+// One job during a forecast: its real coordinator, whose messages and transactions take no time,
+// and its model gangs.
 #pragma once
 
 #include <map>
@@ -7,7 +7,7 @@
 
 #include "forecast/model_gang.h"
 #include "forecast/planning.h"
-#include "schedule/coordinator/coordinator.h"
+#include "schedule/simulation/shell.h"
 
 namespace harrow::forecast {
 
@@ -24,21 +24,22 @@ class JobRun {
  public:
   // `dead` grows as nodes fail.
   JobRun(JobId id, const Plan& plan, const Site& site, const Scenario& scenario, Ledger& ledger,
-         const std::set<NodeRef>& dead);
+         const simulation::Timeline& timeline, const std::set<NodeRef>& dead);
   JobRun(const JobRun&) = delete;
 
   const JobOutcome& outcome() const { return outcome_; }
   double demand() const;
 
-  void on_loan(const Loan& loan, Seconds now);
-  void on_death(const NodeRef& node, Seconds now);
-  // The stride that ends `now`.
-  void advance(Seconds now, double crowding);
+  void on_loan(const Loan& loan);
+  void on_death(const NodeRef& node);
+  // Through the stride that has just ended.
+  void advance(double crowding);
 
  private:
-  bool hear_from(Epoch epoch, ModelGang& gang, Seconds now);
-  void act(Seconds now);
-  void form_gangs(const std::vector<schedule::Message>& messages, Seconds now);
+  simulation::CoordinatorShell::Io io();
+  void handle(const simulation::CoordinatorShell::CoordinatorEvent& event);
+  bool hear_from(schedule::Coordinator& coordinator, Epoch epoch, ModelGang& gang);
+  void form_gangs(const std::vector<schedule::Message>& messages);
   void lose_coordinator();
 
   const JobId id_;
@@ -46,9 +47,10 @@ class JobRun {
   const Site& site_;
   const Scenario& scenario_;
   Ledger& ledger_;
+  const simulation::Timeline& timeline_;
   const std::set<NodeRef>& dead_;
 
-  std::optional<schedule::Coordinator> coordinator_;
+  simulation::CoordinatorShell shell_;
   Loan loan_;
   std::map<Rank, Timetable> timetables_;  // By gang size.
   std::map<Epoch, ModelGang> gangs_;

@@ -3,12 +3,10 @@
 #include <random>
 
 #include "base/error.h"
-#include "ledger/jobs/keys.h"
 #include "ledger/jobs/lifecycle.h"
 #include "ledger/memory_ledger.h"
 #include "ledger/tunables.h"
 #include "plan/cost/gang_rates.h"
-#include "schedule/allocator/allocate.h"
 
 namespace harrow::forecast {
 namespace {
@@ -33,30 +31,29 @@ class Night {
 
   NightOutcome run() {
     while (accepted_ < jobs_.size() || !runs_.empty()) {
-      now_ += scenario_.stride;
-      if (now_ > kLongestNight) throw Unavailable("{} jobs are left after a week", runs_.size());
-      while (!events_.empty() && events_.begin()->first <= now_) {
-        events_.extract(events_.begin()).mapped()();
-      }
+      timeline_.advance(scenario_.stride);
+      if (now() > kLongestNight) throw Unavailable("{} jobs are left after a week", runs_.size());
       accept_jobs();
       advance_jobs();
       lend_nodes();
       ledger_.compact();
     }
-    outcome_.length = now_;
+    outcome_.length = now();
     return std::move(outcome_);
   }
 
  private:
+  Seconds now() const { return timeline_.now(); }
+
   void join(const NodeProfile& profile) {
     nodes_[profile.id] = {.profile = profile, .incarnation = {++incarnations_}};
-    allocate_at_ = now_;
+    allocate_at_ = now();
   }
 
   void plan_next_failure() {
     if (!scenario_.failures.mean_gap) return;
     const Seconds gap = *scenario_.failures.mean_gap * std::exponential_distribution()(random_);
-    events_.emplace(now_ + gap, [this] {
+    timeline_.after(gap, [this] {
       if (!nodes_.empty()) fail(std::next(nodes_.begin(), random_() % nodes_.size())->second);
       plan_next_failure();
     });
@@ -65,11 +62,11 @@ class Night {
   void fail(const LiveNode& node) {
     if (!dead_.insert(ref_of(node)).second) return;
     ++outcome_.failures;
-    for (auto& [id, run] : runs_) run.on_death(ref_of(node), now_);
-    events_.emplace(now_ + kLeaseLifetime, [this, profile = node.profile] {
+    for (auto& [id, run] : runs_) run.on_death(ref_of(node));
+    timeline_.after(kLeaseLifetime, [this, profile = node.profile] {
       nodes_.erase(profile.id);
-      allocate_at_ = now_;
-      events_.emplace(now_ + scenario_.failures.repair_time, [=, this] { join(profile); });
+      allocate_at_ = now();
+      timeline_.after(scenario_.failures.repair_time, [=, this] { join(profile); });
     });
   }
 
@@ -77,12 +74,12 @@ class Night {
     for (; accepted_ < jobs_.size(); ++accepted_) {
       const Arrival& arrival = scenario_.arrivals[accepted_];
       const PlannedJob& job = jobs_[accepted_];
-      if (arrival.at + scenario_.planning_time > now_) return;
+      if (arrival.at + scenario_.planning_time > now()) return;
       if (!job.refusal.empty()) continue;
       const JobId id{fmt::format("{:06}", accepted_)};
       create_job(ledger_,
-                 {{.id = id, .owner = arrival.owner, .shape = job.shape, .accepted_at = now_}});
-      runs_.try_emplace(id, id, job.plan, site_, scenario_, ledger_, dead_);
+                 {{.id = id, .owner = arrival.owner, .shape = job.shape, .accepted_at = now()}});
+      runs_.try_emplace(id, id, job.plan, site_, scenario_, ledger_, timeline_, dead_);
     }
   }
 
@@ -91,7 +88,7 @@ class Night {
     double demand = 0;
     for (const auto& [id, run] : runs_) demand += run.demand();
     const double crowding = std::max(1.0, demand / concurrent_nodes(site_.for_search()));
-    for (auto& [id, run] : runs_) run.advance(now_, crowding);
+    for (auto& [id, run] : runs_) run.advance(crowding);
     std::erase_if(runs_, [&](const auto& entry) {
       const JobOutcome& outcome = entry.second.outcome();
       if (outcome.done_at) outcome_.jobs[std::stoul(entry.first.value)] = outcome;
@@ -100,35 +97,28 @@ class Night {
   }
 
   void lend_nodes() {
-    std::vector<Entry> entries;
+    const std::vector<Entry> entries = simulation::read_queue_entries(ledger_);
     std::vector<Revision> revisions;
-    ledger_.scan(job_keys::kQueue, [&](Entry entry) {
-      revisions.push_back(entry.modified);
-      entries.push_back(std::move(entry));
-    });
-    if (revisions == queue_revisions_ && now_ < allocate_at_) return;
+    for (const Entry& entry : entries) revisions.push_back(entry.modified);
+    if (revisions == queue_revisions_ && now() < allocate_at_) return;
     queue_revisions_ = std::move(revisions);
-    allocate_at_ = now_ + kQuietAllocationInterval;
+    allocate_at_ = now() + kQuietAllocationInterval;
 
-    Queue queue;
-    for (const Entry& entry : entries) {
-      queue[job_keys::job_in(entry.key, job_keys::kQueue)] = decode<QueueEntry>(entry.value);
-    }
+    const Queue queue = simulation::decode_queue(entries);
     const auto began = Clock::now();
-    Loans loans = allocate(queue, loans_, nodes_, {}, site_.nodes().front().id, now_);
+    Loans loans = allocate(queue, loans_, nodes_, {}, site_.nodes().front().id, now());
     outcome_.longest_allocation =
         std::max<Seconds>(outcome_.longest_allocation, Clock::now() - began);
-    if (loans != loans_) allocate_at_ = now_;
+    if (loans != loans_) allocate_at_ = now();
     loans_ = std::move(loans);
-    for (auto& [id, run] : runs_) run.on_loan(loans_.at(id), now_);
+    for (auto& [id, run] : runs_) run.on_loan(loans_.at(id));
   }
 
   const Scenario& scenario_;
   const std::vector<PlannedJob>& jobs_;
   const Site site_;
   std::mt19937_64 random_;
-  Seconds now_{};
-  std::multimap<Seconds, std::function<void()>> events_;
+  simulation::Timeline timeline_;
 
   MemoryLedger ledger_;
   Nodes nodes_;  // Those that have a lease.

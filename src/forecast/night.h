@@ -1,8 +1,9 @@
 // The forecast of one night. The allocator, the coordinators and their transactions are the real
 // ones; the gangs are models. The clock moves in equal strides, and all follows from the scenario.
 //
-// Unlike schedule/simulation, which hunts for broken promises among a few nodes, this loses no
-// message and asks only how long things take. See docs/capacity.md.
+// It shares schedule/simulation/shell.h with the seeded simulator, which hunts for broken promises
+// among a few nodes. This one loses no message, and asks only how long things take. See
+// docs/capacity.md.
 #pragma once
 
 #include "forecast/job_run.h"

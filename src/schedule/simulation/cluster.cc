@@ -31,7 +31,7 @@ Cluster::Cluster(ClusterSettings settings)
                [this](MachineNumber machine, const schedule::Report& report) {
                  schedule::Order order;
                  handle(machine, report.job,
-                        [&](auto& it) { order = it.on_report(report, world_.now()); });
+                        [&](auto& it, Seconds now) { order = it.on_report(report, now); });
                  return order;
                }),
       processes_(settings_.nodes) {

@@ -1,6 +1,5 @@
-// A simulated cluster: the real allocator, coordinator and ledger transactions, in shells that
-// follow schedule/allocator/allocator.cc and schedule/coordinator/shell/coordinator_shell.cc,
-// around model members.
+// The seeded simulator's cluster: the real allocator, coordinators and ledger transactions, on the
+// failing machines of world.h, with the model members of members.h.
 #pragma once
 
 #include <memory>
@@ -8,7 +7,6 @@
 #include "base/hang_detection/diagnosis.h"
 #include "ledger/nodes/full_disks.h"
 #include "schedule/allocator/loan_book.h"
-#include "schedule/coordinator/coordinator.h"
 #include "schedule/simulation/members.h"
 
 namespace harrow::simulation {
@@ -52,11 +50,11 @@ class Cluster {
     Cluster& cluster_;
   };
 
-  struct CoordinatorShell {
-    Revision duty_created = 0;
+  // A job that the allocator has told a machine to coordinate.
+  struct Duty {
+    Revision created = 0;
     std::uint64_t placement = 0;
-    std::optional<schedule::Coordinator> coordinator;
-    std::uint64_t term = 0;  // Counts claims, so that an outcome reaches only who asked for it.
+    std::unique_ptr<CoordinatorShell> shell;
   };
 
   // All that a process holds in memory.
@@ -65,7 +63,7 @@ class Cluster {
     hang_detection::Diagnosis diagnosis;
     std::optional<schedule::LoanBook> book;
     bool allocating = false;
-    std::map<JobId, CoordinatorShell> shells;
+    std::map<JobId, Duty> duties;
     std::unique_ptr<FullDiskMark> disk_mark;
   };
 
@@ -80,11 +78,12 @@ class Cluster {
   void watch_disk(MachineNumber machine);
 
   void follow_duties(MachineNumber machine);
-  void take_office(MachineNumber machine, const JobId& job, const Entry& duty);
-  using CoordinatorEvent = std::function<void(schedule::Coordinator&)>;
-  void handle(MachineNumber machine, const JobId& job, const CoordinatorEvent& event);
-  void keep_time(MachineNumber machine, const JobId& job, std::uint64_t term);
-  bool in_office(MachineNumber machine, const JobId& job, std::uint64_t term) const;
+  CoordinatorShell::Io io_of(MachineNumber machine);
+  void take_office(MachineNumber machine, CoordinatorShell& shell, const Entry& duty);
+  void keep_time(MachineNumber machine, CoordinatorShell& shell);
+  // For the job's coordinator on that machine, if it has one.
+  void handle(MachineNumber machine, const JobId& job,
+              const CoordinatorShell::CoordinatorEvent& event);
   void deliver(MachineNumber from, const schedule::Message& message);
 
   const ClusterSettings settings_;
@@ -94,7 +93,6 @@ class Cluster {
   std::map<JobId, Nature> natures_;
   Members members_;
   std::vector<Process> processes_;
-  std::uint64_t terms_ = 0;
   bool ledger_changed_ = false;
 };
 

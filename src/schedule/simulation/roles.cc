@@ -1,5 +1,6 @@
-// The simulated shells of the allocator and the coordinators. Between deciding on a transaction and
-// its reaching the ledger there is always a gap, in which the machine may pause and be deposed.
+// Runs the allocator and the coordinators on the simulated machines. Between deciding on a
+// transaction and its reaching the ledger there is always a gap, in which the machine may pause and
+// be deposed.
 #include "ledger/jobs/keys.h"
 #include "schedule/allocator/allocator.h"
 #include "schedule/eviction.h"
@@ -39,10 +40,7 @@ void Cluster::allocate(MachineNumber machine) {
   Process& process = processes_[machine];
   if (!process.book || process.allocating || !world_.reaches_ledger(machine)) return;
   if (roles_hang(machine)) return;
-  Queue queue;
-  ledger_.scan(job_keys::kQueue, [&](Entry entry) {
-    queue[job_keys::job_in(entry.key, job_keys::kQueue)] = decode<QueueEntry>(entry.value);
-  });
+  const Queue queue = decode_queue(read_queue_entries(ledger_));
   if (queue.empty() && process.book->loans().empty()) return;
   Nodes nodes;
   for (LiveNode& node : read_live_nodes(ledger_)) nodes[node.profile.id] = node;
@@ -77,83 +75,74 @@ void Cluster::follow_duties(MachineNumber machine) {
   std::map<JobId, Entry> duties;
   ledger_.scan(prefix, [&](Entry entry) { duties[job_keys::job_in(entry.key, prefix)] = entry; });
 
-  std::erase_if(processes_[machine].shells, [&](const auto& held) {
-    const auto& [job, shell] = held;
+  std::map<JobId, Duty>& held = processes_[machine].duties;
+  std::erase_if(held, [&](const auto& one) {
+    const auto& [job, known] = one;
     const auto duty = duties.find(job);
-    if (duty != duties.end() && duty->second.created == shell.duty_created &&
-        decode<Loan>(duty->second.value).placement == shell.placement) {
+    if (duty != duties.end() && duty->second.created == known.created &&
+        decode<Loan>(duty->second.value).placement == known.placement) {
       return false;
     }
-    handle(machine, job, [](Coordinator& it) { it.on_relieved(); });
+    known.shell->handle([](Coordinator& it, Seconds) { it.on_relieved(); });
     return true;
   });
   for (const auto& [job, duty] : duties) {
     const auto loan = decode<Loan>(duty.value);
-    const CoordinatorShell fresh{duty.created, loan.placement};
-    const CoordinatorShell& shell =
-        processes_[machine].shells.try_emplace(job, fresh).first->second;
-    if (!shell.coordinator && loan.coordinator == ref_of(world_.machines[machine].self)) {
-      take_office(machine, job, duty);
+    if (!held.contains(job)) {
+      held[job] = {duty.created, loan.placement,
+                   std::make_unique<CoordinatorShell>(world_, job, io_of(machine))};
     }
-    handle(machine, job, [&](Coordinator& it) { it.on_loan(loan, duty.modified, world_.now()); });
+    CoordinatorShell& shell = *held[job].shell;
+    if (!shell.in_office() && loan.coordinator == ref_of(world_.machines[machine].self)) {
+      take_office(machine, shell, duty);
+    }
+    shell.handle([&](Coordinator& it, Seconds now) { it.on_loan(loan, duty.modified, now); });
   }
 }
 
-void Cluster::take_office(MachineNumber machine, const JobId& job, const Entry& duty) {
-  std::optional<Claim> claim;
+CoordinatorShell::Io Cluster::io_of(MachineNumber machine) {
+  const auto send = [=, this](const std::vector<Message>& messages) {
+    for (const Message& message : messages) deliver(machine, message);
+  };
+  const auto discard = [this](const Discard& discard) {
+    checker_.discarded(discard.checkpoint);
+    members_.on_discard(discard.checkpoint);
+  };
+  const auto commit = [=, this](Transaction write, CoordinatorShell::OnOutcome on_outcome) {
+    const Seconds hang =
+        std::max(world_.machines[machine].roles_hung_until - world_.now(), Seconds{});
+    world_.on(machine, hang + kLedgerLatency, [=, this, write = std::move(write)] {
+      on_outcome(world_.commit_from(machine, write));
+    });
+  };
+  return {send, discard, commit};
+}
+
+void Cluster::take_office(MachineNumber machine, CoordinatorShell& shell, const Entry& duty) {
+  const LiveNode& self = world_.machines[machine].self;
+  const CoordinatorSettings settings{ref_of(self), self.profile.address,
+                                     settings_.checkpoint_interval};
   try {
     LedgerLink link(world_, ledger_, machine);
-    claim = claim_job(link, job, created_at(duty.key, duty.created));
+    if (shell.take_office(link, created_at(duty.key, duty.created), settings))
+      keep_time(machine, shell);
   } catch (const Unavailable&) {
     world_.on(machine, kTick, [=, this] { follow_duties(machine); });
   }
-  if (!claim) return;
-  const LiveNode& self = world_.machines[machine].self;
-  CoordinatorShell& shell = processes_[machine].shells.at(job);
-  shell.coordinator.emplace(
-      *claim,
-      CoordinatorSettings{ref_of(self), self.profile.address, settings_.checkpoint_interval},
-      world_.now());
-  shell.term = ++terms_;
-  keep_time(machine, job, shell.term);
 }
 
-void Cluster::keep_time(MachineNumber machine, const JobId& job, std::uint64_t term) {
-  world_.on(machine, kTick, [=, this] {
-    if (!in_office(machine, job, term)) return;
-    if (!roles_hang(machine))
-      handle(machine, job, [&](Coordinator& it) { it.on_tick(world_.now()); });
-    keep_time(machine, job, term);
-  });
+void Cluster::keep_time(MachineNumber machine, CoordinatorShell& shell) {
+  const auto tick = [=, this, &shell] {
+    if (!roles_hang(machine)) shell.handle([](Coordinator& it, Seconds now) { it.on_tick(now); });
+    keep_time(machine, shell);
+  };
+  world_.on(machine, kTick, shell.while_in_office(tick));
 }
 
-bool Cluster::in_office(MachineNumber machine, const JobId& job, std::uint64_t term) const {
-  const auto shell = processes_[machine].shells.find(job);
-  return shell != processes_[machine].shells.end() && shell->second.coordinator &&
-         shell->second.term == term;
-}
-
-void Cluster::handle(MachineNumber machine, const JobId& job, const CoordinatorEvent& event) {
-  const auto found = processes_[machine].shells.find(job);
-  if (found == processes_[machine].shells.end() || !found->second.coordinator) return;
-  CoordinatorShell& shell = found->second;
-  event(*shell.coordinator);
-  Actions actions = shell.coordinator->take_actions();
-  if (shell.coordinator->over()) shell.coordinator.reset();
-  for (const Message& message : actions.messages) deliver(machine, message);
-  for (const Discard& discard : actions.discards) {
-    checker_.discarded(discard.checkpoint);
-    members_.on_discard(discard.checkpoint);
-  }
-  if (!actions.write) return;
-  const Seconds hang =
-      std::max(world_.machines[machine].roles_hung_until - world_.now(), Seconds{});
-  world_.on(machine, hang + kLedgerLatency,
-            [=, this, term = shell.term, write = std::move(*actions.write)] {
-              const Outcome outcome = world_.commit_from(machine, write);
-              if (!in_office(machine, job, term)) return;
-              handle(machine, job, [&](Coordinator& it) { it.on_written(outcome, world_.now()); });
-            });
+void Cluster::handle(MachineNumber machine, const JobId& job,
+                     const CoordinatorShell::CoordinatorEvent& event) {
+  const auto duty = processes_[machine].duties.find(job);
+  if (duty != processes_[machine].duties.end()) duty->second.shell->handle(event);
 }
 
 void Cluster::deliver(MachineNumber from, const Message& message) {
@@ -170,7 +159,7 @@ void Cluster::deliver(MachineNumber from, const Message& message) {
     const auto failure =
         world_.refuses(from, to) ? SendFailure::kRefused : SendFailure::kUnanswered;
     handle(from, message.join_request.job,
-           [&](Coordinator& it) { it.on_unreachable(message, failure, world_.now()); });
+           [&](Coordinator& it, Seconds now) { it.on_unreachable(message, failure, now); });
   });
 }
 

@@ -12,19 +12,9 @@ constexpr double kLatestSeconds = 20;
 
 World::World(std::uint64_t seed, Commit commit) : random_(seed), commit_(std::move(commit)) {}
 
-void World::step() {
-  const auto next = events_.extract(events_.begin());
-  now_ = next.key();
-  next.mapped()();
-}
-
 // Not std::uniform_real_distribution, whose results differ between libraries.
 double World::uniform(double low, double high) {
   return low + (high - low) * static_cast<double>(random_() >> 11) * 0x1p-53;
-}
-
-void World::after(Seconds delay, Event event) {
-  events_.emplace(now_ + delay, std::move(event));
 }
 
 void World::on(MachineNumber machine, Seconds delay, Event event) {
@@ -43,8 +33,8 @@ void World::every(MachineNumber machine, Seconds interval, Event event) {
 void World::run_on(MachineNumber number, std::uint64_t generation, const Event& event) {
   const Machine& machine = machines[number];
   if (!machine.up || machine.generation != generation) return;
-  if (machine.paused_until <= now_) return event();
-  events_.emplace(machine.paused_until, [=, this] { run_on(number, generation, event); });
+  if (machine.paused_until <= now()) return event();
+  at(machine.paused_until, [=, this] { run_on(number, generation, event); });
 }
 
 void World::send(MachineNumber from, MachineNumber to, Event arrival) {
@@ -54,12 +44,12 @@ void World::send(MachineNumber from, MachineNumber to, Event arrival) {
 }
 
 void World::cut(MachineNumber from, MachineNumber to, Seconds time) {
-  if (from != to) cut_until_[{from, to}] = now_ + time;
+  if (from != to) cut_until_[{from, to}] = now() + time;
 }
 
 bool World::linked(MachineNumber from, MachineNumber to) const {
   const auto cut = cut_until_.find({from, to});
-  return cut == cut_until_.end() || cut->second <= now_;
+  return cut == cut_until_.end() || cut->second <= now();
 }
 
 bool World::refuses(MachineNumber from, MachineNumber to) const {
@@ -67,11 +57,11 @@ bool World::refuses(MachineNumber from, MachineNumber to) const {
 }
 
 bool World::awake(MachineNumber machine) const {
-  return machines[machine].up && machines[machine].paused_until <= now_;
+  return machines[machine].up && machines[machine].paused_until <= now();
 }
 
 bool World::reaches_ledger(MachineNumber machine) const {
-  return machines[machine].off_ledger_until <= now_;
+  return machines[machine].off_ledger_until <= now();
 }
 
 Outcome World::commit_from(MachineNumber machine, const Transaction& transaction) {

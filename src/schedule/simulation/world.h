@@ -9,10 +9,10 @@
 
 #include "ledger/jobs/records.h"
 #include "ledger/memory_ledger.h"
+#include "schedule/simulation/shell.h"
 
 namespace harrow::simulation {
 
-using Event = std::function<void()>;
 using MachineNumber = std::size_t;
 
 struct Machine {
@@ -37,21 +37,16 @@ struct Weather {
   double unknown_outcome = 0;
 };
 
-class World {
+class World : public Timeline {
  public:
   // The ledger is reached through `commit`, which is where a checker stands.
   using Commit = std::function<Outcome(const Transaction&)>;
   World(std::uint64_t seed, Commit commit);
 
-  Seconds now() const { return now_; }
-  // Runs the next event.
-  void step();
-
   bool chance(double probability) { return uniform(0, 1) < probability; }
   double uniform(double low, double high);
   std::uint64_t below(std::uint64_t limit) { return random_() % limit; }
 
-  void after(Seconds delay, Event event);
   // In the machine's present process. A pause puts it off.
   void on(MachineNumber machine, Seconds delay, Event event);
   // Runs `event` in the machine's present process, again and again.
@@ -64,7 +59,7 @@ class World {
   bool refuses(MachineNumber from, MachineNumber to) const;
   bool awake(MachineNumber machine) const;
   bool disk_crawls(MachineNumber machine) const {
-    return machines[machine].disk_crawls_until > now_;
+    return machines[machine].disk_crawls_until > now();
   }
   bool reaches_ledger(MachineNumber machine) const;
 
@@ -82,8 +77,6 @@ class World {
 
   std::mt19937_64 random_;
   const Commit commit_;
-  Seconds now_{};
-  std::multimap<Seconds, Event> events_;  // Those of one time run in the order made.
   std::map<std::pair<MachineNumber, MachineNumber>, Seconds> cut_until_;
 };
 
