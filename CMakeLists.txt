@@ -2,7 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(harrow VERSION 0.1.0 LANGUAGES C CXX)
 
 # Raise it with any change to what nodes store or send to each other: docs/formats/versions.md.
-set(HARROW_FORMAT 3)
+set(HARROW_FORMAT 4)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -20,7 +20,7 @@ include(cmake/Layer.cmake)
 
 find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
-find_package(Boost 1.81 REQUIRED)
+find_package(Boost 1.81 REQUIRED CONFIG)
 find_package(fmt REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(nlohmann_json REQUIRED)

@@ -137,7 +137,7 @@ Entries keep the names that the code had when they were written.
 | a voter's seat; a gang's seat | `LocalMember`; `GangMember` |
 | summons, letter, courier, briefing | `JoinRequest`, `Message`, `MessageSender`, `GangSetup` |
 | post | `CoordinatorShell` |
-| shun list, grudge | `NodeBackoff` |
+| shun list, grudge; to shun | `NodeBackoff`; to exclude |
 | hand, muster | `MemberCapacity`, `GangCapacity` |
 | deal, portion | `BlockMap`, `BlockShare` |
 | vitals; duty, arrears | `hang_detection`; `WatchedThread`, `LostTime` |

@@ -127,11 +127,11 @@ def test_a_job_for_absent_nodes_waits_and_too_few_nodes_refuse(cluster, client):
     assert_right(problem, job.result(PATIENCE_SECONDS))
 
 
-def test_a_caretaker_whose_disk_is_full_leaves_the_repairs_to_another(cluster):
-    (caretaker,) = eventually(lambda: logging(cluster, "taking care of repairs"))
-    fill(caretaker)
+def test_a_repairer_whose_disk_is_full_leaves_the_repairs_to_another(cluster):
+    (repairer,) = eventually(lambda: logging(cluster, "taking care of repairs"))
+    fill(repairer)
     vector = np.arange(1.0, 301.0)
-    other = next(node for node in cluster.layout["nodes"] if node != caretaker)
+    other = next(node for node in cluster.layout["nodes"] if node != repairer)
     job = cluster.client(other["id"]).submit([vector, vector], ["a", "b"], "ab")
     status = f"/v1/jobs/{job.id}"
     sha256 = eventually(lambda: request(cluster, "GET", status).json()["result"])["sha256"]

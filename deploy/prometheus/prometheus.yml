@@ -32,7 +32,7 @@ scrape_configs:
     tls_config: *tls
     http_sd_configs: *discovery
     relabel_configs:
-      - {action: keep, source_labels: [__meta_harrow_caretaker], regex: "true"}
+      - {action: keep, source_labels: [__meta_harrow_repairer], regex: "true"}
       # The series stay the same when another node takes over.
       - {action: labeldrop, regex: node|host}
       - {target_label: instance, replacement: cluster}

@@ -24,7 +24,7 @@ from .tls import is_untrusted, require_loopback, trusting
 FIRST_TIMEOUT_SECONDS = 3
 LONGEST_TIMEOUT_SECONDS = 12
 # How long a node that failed us is tried last.
-SHUN_SECONDS = 30
+BACKOFF_SECONDS = 30
 # How long the other nodes of its host are avoided, if it was silent and most nodes are elsewhere.
 # Each node of a dead machine would otherwise cost a timeout of its own, again and again.
 SILENT_HOST_SECONDS = 300
@@ -90,10 +90,10 @@ class Connection:
             verify=trusting(ca_file),
         )
         self._lock = threading.Lock()
-        self._shunned_until = dict.fromkeys(addresses, 0.0)  # By address.
+        self._backoff_until = dict.fromkeys(addresses, 0.0)  # By address.
         self._avoided_until: dict[str, float] = {}  # By host.
         if not ca_file:
-            require_loopback(self._shunned_until)
+            require_loopback(self._backoff_until)
 
     def close(self) -> None:
         self._http.close()
@@ -101,9 +101,9 @@ class Connection:
     def learn(self, alive_by_address: dict[str, bool]) -> None:
         with self._lock:
             for address, alive in alive_by_address.items():
-                self._shunned_until.setdefault(address, 0.0)
+                self._backoff_until.setdefault(address, 0.0)
                 if not alive:
-                    self._shunned_until[address] = time.monotonic() + SHUN_SECONDS
+                    self._backoff_until[address] = time.monotonic() + BACKOFF_SECONDS
 
     def call(
         self,
@@ -147,7 +147,7 @@ class Connection:
                 # One impostor is no reason to give up. If all seem so, the mistake is ours.
                 if isinstance(error, _Untrusted):
                     untrusted.add(address)
-                    if len(untrusted) == len(self._shunned_until):
+                    if len(untrusted) == len(self._backoff_until):
                         raise Unauthorized(f"{error}; check ca_file") from None
                 deadline = min(deadline, time.monotonic() + patience, latest)
                 if not isinstance(error, _Busy):
@@ -195,15 +195,15 @@ class Connection:
         return future.result()
 
     def _choose(self, usual: str | None) -> str:
-        """A node that is not shunned, the usual one first; or else the longest shunned."""
+        """A node that has not failed lately, the usual one first; else the first to be let back."""
         now = time.monotonic()
         with self._lock:
-            if usual and self._shunned_until[usual] <= now:
+            if usual and self._backoff_until[usual] <= now:
                 return usual
-            trusted = [address for address, until in self._shunned_until.items() if until <= now]
+            trusted = [address for address, until in self._backoff_until.items() if until <= now]
             if trusted:
                 return _RANDOM.choice(self._on_sound_hosts(trusted, now))
-            return min(self._shunned_until, key=self._shunned_until.__getitem__)
+            return min(self._backoff_until, key=self._backoff_until.__getitem__)
 
     def _on_sound_hosts(self, addresses: list[str], now: float) -> list[str]:
         sound = [one for one in addresses if self._avoided_until.get(_host_of(one), 0) <= now]

@@ -155,7 +155,7 @@ inline constexpr Seconds kCatchUpAllowance{60};
 
 // A node that failed to become a voter, or a disk that etcd failed or hung on, is passed over this
 // long.
-inline constexpr Seconds kShunTime{20};
+inline constexpr Seconds kExclusionTime{20};
 
 // How often the membership manager compares the members' contents, and calls on absent founders.
 inline constexpr Seconds kAuditInterval{30};

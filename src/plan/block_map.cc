@@ -8,7 +8,7 @@ namespace harrow {
 
 BlockMap::BlockMap(const Weights& weights) {
   if (weights.empty() || std::ranges::min(weights) == 0) {
-    throw Corrupt("a deal to {} members needs a weight above zero for each", weights.size());
+    throw Corrupt("a block map for {} members needs a weight above zero for each", weights.size());
   }
   heaviest_ = std::ranges::max(weights);
   before_.reserve(weights.size() + 1);

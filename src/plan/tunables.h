@@ -5,7 +5,7 @@
 
 namespace harrow {
 
-// A larger prime factor is padded away: as a mode it would make blocks too coarse to fit or deal.
+// A larger prime factor is padded away: as a mode it would make blocks too coarse to fit or share.
 inline constexpr std::uint64_t kLargestPrime = 64;
 // Padding aims at these primes, which costs at most 8% of an index.
 inline constexpr std::uint64_t kLargestPaddingPrime = 7;

@@ -38,7 +38,7 @@ struct Manifest {
 };
 
 struct JoinRequest {
-  static constexpr char kName[] = "summons";
+  static constexpr char kName[] = "join-request";
   using Reply = Done;
 
   // kJoin asks a node to join, and to leave any gang of an older loan. kReport only asks a node

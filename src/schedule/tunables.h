@@ -79,7 +79,7 @@ inline constexpr Seconds kInquiryTime{1};
 // How long a new gang waits for the allocator to replace a failed node, before it does without.
 inline constexpr Seconds kReplacementWait{1};
 // A node that failed a job is kept from it this long; doubled, up to twice, if it does so again.
-inline constexpr Seconds kShunTime{10};
+inline constexpr Seconds kExclusionTime{10};
 // For this long afterwards, a further failure counts as a repeat, and no running gang is regrouped
 // to take the node in.
 inline constexpr Seconds kFailureMemory{300};

@@ -223,7 +223,7 @@ struct Demand {
   bool resting = false;  // Node after node has failed it. It wants none until it tries again.
   std::uint64_t loan_number = 0;  // Of the newest loan with a recall that it has seen.
   std::vector<NodeId> in_use;     // The members of its gangs, sorted.
-  std::vector<NodeRef> shunned;   // Nodes that have failed it lately.
+  std::vector<NodeRef> excluded;  // Nodes that have failed it lately.
   // Set when the coordinator seems cut off, and asks for a successor on another node. It is the
   // Loan::placement that it gives up.
   std::optional<std::uint64_t> resigned_placement;

@@ -129,7 +129,8 @@ Report LocalMember::make_report() {
   if (report.state != Report::State::kServing) {
     if (!disk_) read_disk();
     report.log = disk_->log;
-    report.damaged = disk_->unreadable || (failed_at_ && Clock::now() < *failed_at_ + kShunTime);
+    report.damaged =
+        disk_->unreadable || (failed_at_ && Clock::now() < *failed_at_ + kExclusionTime);
   }
   report.era = era_;
   report.roster = rosters_.get();
@@ -145,7 +146,7 @@ Report::State LocalMember::state() const {
 
 bool LocalMember::hung_lately() const {
   std::lock_guard lock(process_mutex_);
-  return hung_at_ && Clock::now() < *hung_at_ + kShunTime;
+  return hung_at_ && Clock::now() < *hung_at_ + kExclusionTime;
 }
 
 std::unique_ptr<EtcdProcess> LocalMember::exchange_process(std::unique_ptr<EtcdProcess> next) {

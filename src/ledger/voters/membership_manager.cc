@@ -100,10 +100,11 @@ void MembershipManager::audit(const Members& members) {
 }
 
 std::vector<Candidate> MembershipManager::candidates(const Nodes& nodes) {
-  std::erase_if(shunned_, [](const auto& each) { return Clock::now() > each.second + kShunTime; });
+  std::erase_if(excluded_,
+                [](const auto& each) { return Clock::now() > each.second + kExclusionTime; });
   std::vector<Candidate> candidates;
   for (const auto& [id, node] : nodes) {
-    if (shunned_.contains(node.incarnation)) continue;
+    if (excluded_.contains(node.incarnation)) continue;
     const Address address = Address::parse(node.profile.address);
     candidates.push_back({address, node.profile.host,
                           std::ranges::count(context_.founders, address) > 0,
@@ -118,14 +119,14 @@ void MembershipManager::change_members(const Move& move, const Members& members,
   try {
     if (move.add) invited = call(context_.peers, *move.add, AskReport{}, {kProbeTimeout, stop});
   } catch (const Unavailable&) {
-    return shun(*move.add, nodes);
+    return exclude(*move.add, nodes);
   }
   // Its disk may be to blame, so it is asked again at once only if there is nobody else.
-  if (invited.hung && nodes.size() > context_.founders.size()) return shun(*move.add, nodes);
+  if (invited.hung && nodes.size() > context_.founders.size()) return exclude(*move.add, nodes);
   if (move.remove) {
     const Member& leaving = *find_member(members, *move.remove);
     spdlog::info("removing the ledger's member at {}", leaving.node.text());
-    if (leaving.learner) shun(leaving.node, nodes);
+    if (leaving.learner) exclude(leaving.node, nodes);
     own_.remove(leaving.id);
   }
   if (move.add) add_learner(*move.add, invited.ballot, nodes, stop);
@@ -141,7 +142,7 @@ void MembershipManager::add_learner(const Address& node, Ballot ballot, const No
   spdlog::info("adding the node at {} to the ledger as a learner", node.text());
   const Members joined = own_.add_learner({.node = node, .tag = random_word()});
   if (std::ranges::count(joined, node, &Member::node) > 1) {
-    throw Unavailable("another steward has added {} meanwhile", node.text());
+    throw Unavailable("another membership manager has added {} meanwhile", node.text());
   }
   const StartMember order{ballot, EtcdLaunch::Mode::kJoin, era_, joined, publish_roster(nodes)};
   call(context_.peers, node, order, {kOrderTimeout, stop});
@@ -164,8 +165,8 @@ void MembershipManager::adjust_members(const Move& move, const Members& members)
   }
 }
 
-void MembershipManager::shun(const Address& node, const Nodes& nodes) {
-  if (const LiveNode* live = node_at(node, nodes)) shunned_[live->incarnation] = Clock::now();
+void MembershipManager::exclude(const Address& node, const Nodes& nodes) {
+  if (const LiveNode* live = node_at(node, nodes)) excluded_[live->incarnation] = Clock::now();
 }
 
 Roster MembershipManager::publish_roster(const Nodes& nodes) {

@@ -31,7 +31,7 @@ class MembershipManager {
                       std::stop_token stop);
   void adjust_members(const Move& move, const Members& members);
   void add_learner(const Address& node, Ballot ballot, const Nodes& nodes, std::stop_token stop);
-  void shun(const Address& node, const Nodes& nodes);
+  void exclude(const Address& node, const Nodes& nodes);
   Roster publish_roster(const Nodes& nodes);
   void call_absent_founders(const Nodes& nodes, std::stop_token stop);
 
@@ -42,7 +42,7 @@ class MembershipManager {
   Checkup checkup_;
   LiveNodes live_;
   std::optional<Roster> published_;
-  std::map<Incarnation, Clock::time_point> shunned_;  // Since when.
+  std::map<Incarnation, Clock::time_point> excluded_;  // Since when.
   Clock::time_point last_audit_;
   Seconds audit_interval_ = kAuditInterval;
   bool repeats_audit_ = false;  // The next is the second try.

@@ -9,13 +9,13 @@ namespace harrow {
 namespace {
 
 struct TakePermit {
-  static constexpr char kName[] = "take-pass";
+  static constexpr char kName[] = "take-permit";
   using Reply = bool;
   std::uint64_t permit = 0;
 };
 
 struct ReturnPermit {
-  static constexpr char kName[] = "return-pass";
+  static constexpr char kName[] = "return-permit";
   using Reply = Done;
   std::uint64_t permit = 0;
 };

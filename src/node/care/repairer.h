@@ -17,7 +17,7 @@
 
 namespace harrow {
 
-inline constexpr char kRepairerRole[] = "caretaker";
+inline constexpr char kRepairerRole[] = "repairer";
 
 // For one thread.
 class Repairer {

@@ -127,7 +127,7 @@ HttpResponse targets_page(const NodeParts& parts) {
     const NodeProfile& profile = node.profile;
     if (!node.alive && profile.draining) continue;
     nlohmann::json labels{{"node", profile.id.value}, {"host", profile.host}};
-    if (repairer && repairer->holder == profile.id) labels["__meta_harrow_caretaker"] = "true";
+    if (repairer && repairer->holder == profile.id) labels["__meta_harrow_repairer"] = "true";
     list.add(to_text({{"targets", nlohmann::json::array({profile.address})}, {"labels", labels}}));
   }
   return list.finish();

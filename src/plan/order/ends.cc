@@ -49,7 +49,7 @@ void reorder_end(Tree& tree, const Hill& hill, Random& random, Effort& effort) {
     const SsaPath path = first_path(tree, hill, network, random, effort);
     if (widest_step(network, path).width > kHopelessWidth) continue;
     Tree rival(network, scoring, path, {});
-    anneal(rival, {kHot, kEndPasses, totals.width}, random, effort);
+    anneal(rival, {kHot, kEndIterations, totals.width}, random, effort);
     reroot(rival);
     const Totals changed = totals_with(tree, totals, hill, rival);
     const Score score = scoring.score(changed);

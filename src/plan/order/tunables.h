@@ -85,11 +85,11 @@ inline constexpr double kLargeNetwork = 1500;
 inline constexpr double kRareWork = 0.1;
 // An end of a sweep begins after its last step with this share of a typical step's work. So many
 // hills are tried there, with a look-ahead of up to 2 to this power; each is bisected so many
-// times, and annealed for so many passes.
+// times, and annealed for so many iterations.
 inline constexpr double kShoulderShare = 0.25;
 inline constexpr std::size_t kEndHills = 3;
 inline constexpr double kMostEndLookAhead = 6;
-inline constexpr std::size_t kEndAttempts = 8, kEndPasses = 32;
+inline constexpr std::size_t kEndAttempts = 8, kEndIterations = 32;
 // A larger hill, as in a deep circuit, would take too long for what it gains.
 inline constexpr std::size_t kMostEndTensors = 160;
 // Other ends make one more candidate to anneal and lay out, so they must save this ratio of work.

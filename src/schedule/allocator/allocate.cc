@@ -12,7 +12,9 @@ namespace {
 // Drops from a loan what has died, failed the job, or been given back.
 void prune(Applicant& job, const Nodes& nodes) {
   Loan& loan = job.loan;
-  const auto gone = [&](const NodeRef& node) { return !find_live(nodes, node) || job.shuns(node); };
+  const auto gone = [&](const NodeRef& node) {
+    return !find_live(nodes, node) || job.excludes(node);
+  };
   if (loan.coordinator &&
       (!find_live(nodes, *loan.coordinator) || job.demand().resigned_placement == loan.placement)) {
     loan.coordinator.reset();
@@ -70,7 +72,7 @@ bool grow(std::vector<Applicant>& jobs, IdleNodes& idle, std::size_t kept_idle) 
 
 // On one of the job's own nodes if possible: that spreads coordinators, and a failure that strikes
 // one would have stopped a gang of the job anyway. A job with no nodes needs a coordinator only to
-// stop shunning nodes, or resting, in due time. A node that had to give the office up may be cut
+// stop excluding nodes, or resting, in due time. A node that had to give the office up may be cut
 // off, or else the members that it lost, and any of them would take long to find that out again.
 void place_coordinators(std::vector<Applicant>& jobs, const Nodes& nodes, const NodeId& allocator) {
   std::map<NodeId, std::size_t> duties;
@@ -81,14 +83,14 @@ void place_coordinators(std::vector<Applicant>& jobs, const Nodes& nodes, const 
     if (job.loan.coordinator) continue;
     std::vector<NodeRef> candidates;
     for (const Borrowed& borrowed : job.loan.nodes) candidates.push_back(borrowed.node);
-    if (candidates.empty() && job.demand().shunned.empty() && !job.demand().resting) continue;
+    if (candidates.empty() && job.demand().excluded.empty() && !job.demand().resting) continue;
     const auto suspicion = [&](const NodeRef& node) { return job.suspicion_of(node); };
     if (std::ranges::all_of(candidates, suspicion)) {
       for (const auto& [id, node] : nodes) candidates.push_back(ref_of(node));
     }
     if (candidates.empty()) continue;
     job.loan.coordinator = std::ranges::min(candidates, {}, [&](const NodeRef& node) {
-      return std::tuple(job.shuns(node), suspicion(node), node.id == allocator, duties[node.id]);
+      return std::tuple(job.excludes(node), suspicion(node), node.id == allocator, duties[node.id]);
     });
     job.loan.placement = job.loan.number + 1;
     ++duties[job.loan.coordinator->id];

@@ -117,16 +117,16 @@ TEST_F(Allocate, ARecalledNodeIsNotLentUntilItsGangHasLetGo) {
   EXPECT_EQ(held("large"), 7u);
 }
 
-TEST_F(Allocate, ADeadOrShunnedNodeIsReplacedInOneStep) {
+TEST_F(Allocate, ADeadOrExcludedNodeIsReplacedInOneStep) {
   add_nodes(10);
   Demand& demand = submit("a", "ann", 4, 4).demand;
   settle();
-  const NodeRef shunned = loan("a").nodes[2].node;
-  demand.shunned = {shunned};
+  const NodeRef excluded = loan("a").nodes[2].node;
+  demand.excluded = {excluded};
   nodes_.erase(loan("a").nodes[1].node.id);
   decide();
   EXPECT_EQ(held("a"), 4u);
-  for (const Borrowed& one : loan("a").nodes) EXPECT_NE(one.node, shunned);
+  for (const Borrowed& one : loan("a").nodes) EXPECT_NE(one.node, excluded);
 }
 
 TEST_F(Allocate, TwoNodesThatAreCutOffDoNotHandTheCoordinatorBackAndForth) {
@@ -139,7 +139,7 @@ TEST_F(Allocate, TwoNodesThatAreCutOffDoNotHandTheCoordinatorBackAndForth) {
     settle();
     for (int turn = 0; turn < 2; ++turn) {
       demand.maybe_cut_off.push_back(*loan(job).coordinator);
-      demand.shunned = {demand.maybe_cut_off.back()};
+      demand.excluded = {demand.maybe_cut_off.back()};
       demand.resigned_placement = loan(job).placement;
       settle();
       EXPECT_THAT(demand.maybe_cut_off, testing::Not(testing::Contains(*loan(job).coordinator)))

@@ -67,8 +67,8 @@ struct Applicant {
     for (; held() > count; loan.nodes.pop_back()) loan.recalled.push_back(loan.nodes.back().node);
   }
 
-  bool shuns(const NodeRef& node) const {
-    return std::ranges::find(demand().shunned, node) != demand().shunned.end();
+  bool excludes(const NodeRef& node) const {
+    return std::ranges::find(demand().excluded, node) != demand().excluded.end();
   }
 
   // Zero unless the node may be cut off. The more lately that seemed so, the higher.
@@ -79,7 +79,7 @@ struct Applicant {
   }
 
   bool can_use(const LiveNode& node) const {
-    return room_of(entry->shape, node.profile.memory_cap) > 0 && !shuns(ref_of(node));
+    return room_of(entry->shape, node.profile.memory_cap) > 0 && !excludes(ref_of(node));
   }
 };
 

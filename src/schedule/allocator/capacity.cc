@@ -63,11 +63,11 @@ std::size_t Capacity::with_memory_for(const Applicant& job) const {
 }
 
 std::size_t Capacity::usable_by(const Applicant& job) const {
-  const auto would_serve = [&](const NodeRef& shunned) {
-    const LiveNode* node = find_live(nodes_, shunned);
+  const auto would_serve = [&](const NodeRef& excluded) {
+    const LiveNode* node = find_live(nodes_, excluded);
     return node && room_of(job.entry->shape, node->profile.memory_cap) > 0;
   };
-  return with_memory_for(job) - std::ranges::count_if(job.demand().shunned, would_serve);
+  return with_memory_for(job) - std::ranges::count_if(job.demand().excluded, would_serve);
 }
 
 bool Capacity::needs_full_nodes(const Applicant& job) const {

@@ -9,11 +9,11 @@ IdleNodes::IdleNodes(const Nodes& nodes, const FullDisks& full, const std::vecto
                      const NodeId& allocator)
     : full_(full) {
   std::set<std::string_view> lent;
-  std::set<NodeRef> shunned;
+  std::set<NodeRef> excluded;
   for (const Applicant& job : jobs) {
     for (const Borrowed& borrowed : job.loan.nodes) lent.insert(borrowed.node.id.value);
     for (const NodeRef& recalled : job.loan.recalled) lent.insert(recalled.id.value);
-    shunned.insert(job.demand().shunned.begin(), job.demand().shunned.end());
+    excluded.insert(job.demand().excluded.begin(), job.demand().excluded.end());
   }
   std::map<std::string_view, double> threads_on_host;
   for (const auto& [id, node] : nodes) {
@@ -28,7 +28,7 @@ IdleNodes::IdleNodes(const Nodes& nodes, const FullDisks& full, const std::vecto
     const NodeProfile& profile = node.profile;
     const double threads = threads_on_host[profile.host] += profile.threads;
     const double crowding = threads / std::max(profile.host_cores, 1u);
-    ranked.emplace(std::tuple(full.contains(id), shunned.contains(ref_of(node)), id == allocator,
+    ranked.emplace(std::tuple(full.contains(id), excluded.contains(ref_of(node)), id == allocator,
                               crowding, profile.memory_cap),
                    &node);
   }

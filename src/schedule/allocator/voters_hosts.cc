@@ -21,7 +21,7 @@ std::set<NodeId> named_in(const Loans& loans, const Queue& queue) {
   return named;
 }
 
-// Every second node must do, which leaves room for those that the job shuns or that are full.
+// Every second node must do, which leaves room for those that the job excludes or that are full.
 bool hold_with_ease(const Nodes& nodes, const JobShape& shape) {
   GangCapacity gang_capacity(shape);
   bool counts = false;

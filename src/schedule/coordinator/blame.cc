@@ -95,15 +95,15 @@ Finding examine(const Gang& gang, const NodeId& coordinator, LinkRecord& record)
 
 void NodeBackoff::add(const NodeRef& node, Seconds now) {
   Backoff& backoff = backoffs_[node];
-  if (!backoff.shunned) {
-    backoff = {true, now + backed_off(kShunTime, backoff.strikes), backoff.strikes + 1};
+  if (!backoff.excluded) {
+    backoff = {true, now + backed_off(kExclusionTime, backoff.strikes), backoff.strikes + 1};
   }
 }
 
 bool NodeBackoff::expire(Seconds now) {
   bool let_back = false;
   for (auto& [node, backoff] : backoffs_) {
-    if (backoff.until <= now) let_back |= std::exchange(backoff.shunned, false);
+    if (backoff.until <= now) let_back |= std::exchange(backoff.excluded, false);
   }
   std::erase_if(backoffs_,
                 [&](const auto& one) { return one.second.until + kFailureMemory <= now; });
@@ -111,13 +111,13 @@ bool NodeBackoff::expire(Seconds now) {
 }
 
 bool NodeBackoff::contains(const NodeRef& node) const {
-  return suspects(node) && backoffs_.at(node).shunned;
+  return suspects(node) && backoffs_.at(node).excluded;
 }
 
 std::vector<NodeRef> NodeBackoff::nodes() const {
   std::vector<NodeRef> nodes;
   for (const auto& [node, backoff] : backoffs_) {
-    if (backoff.shunned) nodes.push_back(node);
+    if (backoff.excluded) nodes.push_back(node);
   }
   return nodes;
 }

@@ -34,8 +34,8 @@ using LinkRecord = std::map<NodeRef, unsigned>;
 // with the worse `record`, and otherwise spares `coordinator`. It adds the links to `record`.
 Finding examine(const Gang& gang, const NodeId& coordinator, LinkRecord& record);
 
-// The nodes that a job *shuns*, which means does without, because they have just failed it. Each is
-// let back after a time that doubles if it fails again. None is shunned for good, since the blame
+// The nodes that a job excludes, because they have just failed it. Each is
+// let back after a time that doubles if it fails again. None is excluded for good, since the blame
 // may have been wrong.
 class NodeBackoff {
  public:
@@ -44,14 +44,14 @@ class NodeBackoff {
   bool expire(Seconds now);
 
   bool contains(const NodeRef& node) const;
-  // Shunned now, or not long ago.
+  // Excluded now, or not long ago.
   bool suspects(const NodeRef& node) const { return backoffs_.contains(node); }
   std::vector<NodeRef> nodes() const;
 
  private:
   struct Backoff {
-    bool shunned = false;
-    Seconds until{};  // Of its last shunning.
+    bool excluded = false;
+    Seconds until{};  // Of its last exclusion.
     unsigned strikes = 0;
   };
 

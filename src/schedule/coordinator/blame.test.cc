@@ -55,13 +55,13 @@ TEST(Blame, ANodeAtTheEndOfOneBadLinkAfterAnotherIsLeftOutThoughItCoordinates) {
   EXPECT_THAT(examine(second, node(0).id, record).culprits, ElementsAre(node(0)));
 }
 
-TEST(NodeBackoff, ANodeThatFailsAgainIsShunnedForLonger) {
+TEST(NodeBackoff, ANodeThatFailsAgainIsExcludedForLonger) {
   NodeBackoff list;
   list.add(node(1), Seconds{0});
-  EXPECT_TRUE(list.expire(kShunTime));
-  list.add(node(1), kShunTime);
-  EXPECT_FALSE(list.expire(2 * kShunTime));
-  EXPECT_TRUE(list.expire(3 * kShunTime));
+  EXPECT_TRUE(list.expire(kExclusionTime));
+  list.add(node(1), kExclusionTime);
+  EXPECT_FALSE(list.expire(2 * kExclusionTime));
+  EXPECT_TRUE(list.expire(3 * kExclusionTime));
   EXPECT_TRUE(list.suspects(node(1)));
 }
 

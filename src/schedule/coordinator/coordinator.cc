@@ -127,9 +127,9 @@ Snapshot Coordinator::snapshot() {
   progress_.work_left = std::max(shape_.work_of_runs() - work_done(), 0.0);
   progress_.fraction_done =
       std::max(progress_.fraction_done, 1 - progress_.work_left / shape_.work_of_runs());
-  // A job that may at once get a node in place of a shunned one is not held up yet.
+  // A job that may at once get a node in place of an excluded one is not held up yet.
   const bool short_of_nodes =
-      !demand_.shunned.empty() && (!faults_.expects_replacement(now_) || loan_.paused);
+      !demand_.excluded.empty() && (!faults_.expects_replacement(now_) || loan_.paused);
   const bool held_up = !end_ && gangs_.empty() && (short_of_nodes || resting());
   progress_.trouble = held_up ? faults_.last_trouble() : "";
   progress_.spins = faults_.spins();

@@ -22,12 +22,12 @@ FaultPolicy::FaultPolicy(const Claim& claim, NodeRef self, std::size_t cluster_s
       cluster_size_(cluster_size),
       spins_(claim.progress.spins),
       heard_another_at_(now) {
-  for (const NodeRef& node : claim.entry.demand.shunned) shunned_.add(node, now);
+  for (const NodeRef& node : claim.entry.demand.excluded) excluded_.add(node, now);
 }
 
 Remedy FaultPolicy::respond_to(const Finding& finding, const Gang& broken, std::size_t gangs_left,
                                Seconds now) {
-  for (const NodeRef& culprit : finding.culprits) shun(culprit, now);
+  for (const NodeRef& culprit : finding.culprits) exclude(culprit, now);
   const std::optional<Manifest>& checkpoint = broken.assignment.resume_from;
   switch (finding.cause) {
     case Finding::Cause::kSpinning:
@@ -59,7 +59,7 @@ Remedy FaultPolicy::respond_to(const Finding& finding, const Gang& broken, std::
       // leaving out each member in turn.
       if (++unexplained_failures_ <= kAttempts) break;
       last_trouble_ = finding.message;
-      shun(broken.members[unexplained_failures_ % broken.size()].borrowed.node, now);
+      exclude(broken.members[unexplained_failures_ % broken.size()].borrowed.node, now);
   }
   return Remedy::kOnlyRegroup;
 }
@@ -108,8 +108,8 @@ Seconds FaultPolicy::stall_limit() const {
   return backed_off(kStallLimit, unexplained_failures_);
 }
 
-void FaultPolicy::shun(const NodeRef& node, Seconds now) {
-  shunned_.add(node, now);
+void FaultPolicy::exclude(const NodeRef& node, Seconds now) {
+  excluded_.add(node, now);
   replacement_due_ = now + kReplacementWait;
 }
 

@@ -24,7 +24,7 @@ namespace harrow::schedule {
 
 // What a broken gang calls for.
 enum class Remedy {
-  kOnlyRegroup,       // Form a new gang, without the nodes that are now shunned.
+  kOnlyRegroup,       // Form a new gang, without the nodes that are now excluded.
   kGiveUpCheckpoint,  // Also drop the checkpoint from which the broken gang was to resume.
   kResign,            // Ask the allocator for a coordinator on another node.
   kFailJob,
@@ -37,7 +37,7 @@ class FaultPolicy {
 
   // Failures.
   Finding find_cause(const Gang& broken) { return examine(broken, self_.id, bad_links_); }
-  // Shuns the culprits. `gangs_left` are the job's gangs that still run.
+  // Excludes the culprits. `gangs_left` are the job's gangs that still run.
   Remedy respond_to(const Finding& finding, const Gang& broken, std::size_t gangs_left,
                     Seconds now);
   // Notes that this member's disk is slow, and returns whether to go on without it. It is `needed`
@@ -49,11 +49,11 @@ class FaultPolicy {
   void note_step_done();
   void note_work_saved();
   // Lets back the nodes whose backoff is over, and returns whether there were any.
-  bool expire_backoffs(Seconds now) { return shunned_.expire(now); }
+  bool expire_backoffs(Seconds now) { return excluded_.expire(now); }
 
   // What follows for forming gangs.
-  const NodeBackoff& shunned() const { return shunned_; }
-  // A node was shunned just now, so the allocator may be about to lend another in its place.
+  const NodeBackoff& excluded() const { return excluded_; }
+  // A node was excluded just now, so the allocator may be about to lend another in its place.
   bool expects_replacement(Seconds now) const { return now < replacement_due_; }
   // Node after node has failed, so the job forms no gang for a while.
   bool resting(Seconds now) const { return now < rest_until_; }
@@ -70,7 +70,7 @@ class FaultPolicy {
   std::uint64_t spins() const { return spins_; }
 
  private:
-  void shun(const NodeRef& node, Seconds now);
+  void exclude(const NodeRef& node, Seconds now);
   void rest_if_all_fail(const NodeRef& troubled, Seconds now);
   bool seems_cut_off(const std::vector<NodeRef>& lost, std::size_t gangs_left, Seconds now);
 
@@ -78,9 +78,9 @@ class FaultPolicy {
   const std::size_t cluster_size_;
 
   // Nodes to do without.
-  NodeBackoff shunned_;
+  NodeBackoff excluded_;
   Seconds replacement_due_{};
-  std::string last_trouble_;  // Why nodes that are alive were shunned.
+  std::string last_trouble_;  // Why nodes that are alive were excluded.
   LinkRecord bad_links_;
 
   // Failures that may be the job's own, or a checkpoint's.

@@ -25,7 +25,7 @@ class FaultPolicyTest : public testing::Test {
 TEST_F(FaultPolicyTest, ACheckpointIsGivenUpOnlyOnceThreeDifferentNodesCannotReadIt) {
   for (const int reader : {3, 3, 5}) {
     EXPECT_EQ(fail(Finding::Cause::kRestore, reader), Remedy::kOnlyRegroup);
-    EXPECT_TRUE(policy_.shunned().contains(node(reader)));
+    EXPECT_TRUE(policy_.excluded().contains(node(reader)));
   }
   EXPECT_EQ(fail(Finding::Cause::kRestore, 8), Remedy::kGiveUpCheckpoint);
 }

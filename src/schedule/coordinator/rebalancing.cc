@@ -14,7 +14,7 @@ namespace harrow::schedule {
 // the nodes beyond a gang's size are left out.
 void Coordinator::sort_by_fitness(std::vector<Borrowed>& nodes) const {
   std::ranges::stable_sort(nodes, {}, [&](const Borrowed& one) {
-    return std::tuple(faults_.shunned().suspects(one.node), speeds_.slowness(one.node),
+    return std::tuple(faults_.excluded().suspects(one.node), speeds_.slowness(one.node),
                       !has_even_room(shape_, one.memory_cap, shape_.gang_size));
   });
 }
@@ -99,8 +99,8 @@ void Coordinator::log_slow_members(const Gang& gang) const {
     if (slowness == 1) continue;
     slow += fmt::format("; {} takes {:.1f} times as long", member.borrowed.node.id, slowness);
   }
-  spdlog::info("job {}: gang {} will be dealt again after step {}{}", job_, gang.epoch, gang.step,
-               slow);
+  spdlog::info("job {}: gang {} will get a new block map after step {}{}", job_, gang.epoch,
+               gang.step, slow);
 }
 
 }  // namespace harrow::schedule

@@ -21,7 +21,7 @@ void log_silence(const JobId& job, const Gang& gang, Seconds now) {
     return now - member.heard_at > kSilenceLimit;
   };
   spdlog::info("job {}: node {} {} {:.1f} s ago, and {} of the {} members are silent for over {} s",
-               job, lost.borrowed.node.id, lost.nonce ? "last reported" : "was summoned",
+               job, lost.borrowed.node.id, lost.nonce ? "last reported" : "was asked to join",
                (now - lost.heard_at).count(), std::ranges::count_if(gang.members, is_late),
                gang.size(), kSilenceLimit.count());
 }
@@ -151,7 +151,7 @@ void Coordinator::resign() {
   }
   // Room for what each faulty node lists in turn.
   while (listed.size() > kFaultyNodes * (kFaultyNodes + 1)) listed.erase(listed.begin());
-  demand_.shunned = {settings_.self};
+  demand_.excluded = {settings_.self};
   demand_.in_use.clear();
 }
 

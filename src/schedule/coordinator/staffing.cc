@@ -14,10 +14,10 @@ void Coordinator::staff() {
   end_duplicates_in_the_way();
   const std::vector<Borrowed> idle = idle_nodes();
   std::span<const Borrowed> left = idle;
-  // The allocator drops a shunned node and lends its replacement in one step.
+  // The allocator drops an excluded node and lends its replacement in one step.
   const bool awaiting_replacement = faults_.expects_replacement(now_) &&
                                     std::ranges::any_of(loan_.nodes, [&](const Borrowed& borrowed) {
-                                      return faults_.shunned().contains(borrowed.node);
+                                      return faults_.excluded().contains(borrowed.node);
                                     });
   while (!awaiting_replacement && has_work_to_give()) {
     const std::size_t size = gang_from(shape_, left, shape_.gang_size);
@@ -30,7 +30,7 @@ void Coordinator::staff() {
     assign(form_gang(left.first(1)));
   }
   mark_retiring(left.first(std::ranges::count_if(
-      left, [&](const Borrowed& one) { return !faults_.shunned().suspects(one.node); })));
+      left, [&](const Borrowed& one) { return !faults_.excluded().suspects(one.node); })));
   update_demand();
 }
 
@@ -115,7 +115,7 @@ void Coordinator::drop_members_that_cannot_save() {
     if (dropped == 0) continue;
     GangCapacity left(shape_);
     for (const Borrowed& one : idle_nodes()) {
-      if (!faults_.shunned().suspects(one.node)) left.add(one.memory_cap);
+      if (!faults_.excluded().suspects(one.node)) left.add(one.memory_cap);
     }
     for (const GangMember& member : gang.members) {
       if (!member.cannot_save && !is_recalled(member.borrowed.node))
@@ -172,7 +172,7 @@ void Coordinator::update_demand() {
   next.in_use = nodes_in_use();
   next.started = progress_.started_at.has_value();
   next.resting = resting() && gangs_.empty();
-  next.shunned = faults_.shunned().nodes();
+  next.excluded = faults_.excluded().nodes();
   if (!loan_.recalled.empty()) next.loan_number = loan_.number;
 
   const double done =
@@ -180,7 +180,8 @@ void Coordinator::update_demand() {
   const Seconds remaining = shape_.work * (1 - done);
   if (remaining < kRemainingWorkStep * next.remaining_work) next.remaining_work = remaining;
 
-  const bool allocator_waits = next.shunned != demand_.shunned || next.resting != demand_.resting ||
+  const bool allocator_waits = next.excluded != demand_.excluded ||
+                               next.resting != demand_.resting ||
                                next.loan_number != demand_.loan_number ||
                                (!loan_.recalled.empty() && next.in_use != demand_.in_use);
   if (next != demand_) write_within(allocator_waits ? Seconds{} : kCommitInterval);
@@ -218,7 +219,7 @@ std::vector<Borrowed> Coordinator::idle_nodes() const {
   }
   std::vector<Borrowed> idle;
   std::ranges::copy_if(loan_.nodes, std::back_inserter(idle), [&](const Borrowed& borrowed) {
-    return !busy.contains(borrowed.node.id.value) && !faults_.shunned().contains(borrowed.node);
+    return !busy.contains(borrowed.node.id.value) && !faults_.excluded().contains(borrowed.node);
   });
   sort_by_fitness(idle);
   return idle;

@@ -67,7 +67,7 @@ class StoredCheckpoint : public Checkpoint {
 // A ledger that stalls does so for every node, so breaking the gang would gain nothing. If this
 // node alone is cut off, its lease ends and its gang is dismissed.
 template <typename Read>
-auto patiently(std::stop_token stop, const Read& read) {
+auto with_retries(std::stop_token stop, const Read& read) {
   const auto deadline = Clock::now() + kLedgerStallLimit;
   while (true) {
     try {
@@ -125,7 +125,7 @@ Path JobFiles::fetch_once(const std::string& key, const ScratchFile& scratch) {
 
 std::vector<BlobRecord> JobFiles::read_records(const std::vector<std::string>& keys) {
   std::vector<BlobRecord> records;
-  for (const auto& entry : patiently(stop_, [&] { return parts_.ledger.get_all(keys); })) {
+  for (const auto& entry : with_retries(stop_, [&] { return parts_.ledger.get_all(keys); })) {
     if (!entry) throw Unavailable("job {} has ended", job_);
     records.push_back(decode<BlobRecord>(entry->value));
   }
@@ -168,12 +168,12 @@ Content JobFiles::keep(const ScratchFile& file, const WritersCheck& check) {
     check(small);
     return content;
   }
-  const std::vector<Peer> live = patiently(stop_, [&] { return sample_peers(parts_.ledger); });
+  const std::vector<Peer> live = with_retries(stop_, [&] { return sample_peers(parts_.ledger); });
   return {.blob = record_of(parts_.blobs.put(job_, file.path(), live, stop_, check))};
 }
 
 std::unique_ptr<Checkpoint> JobFiles::open(const Manifest& first_placed) {
-  Manifest manifest = patiently(stop_, [&] { return as_repaired(parts_.ledger, first_placed); });
+  Manifest manifest = with_retries(stop_, [&] { return as_repaired(parts_.ledger, first_placed); });
   std::set<NodeId> holders;
   for (const CapturePlacement& capture : manifest.captures) {
     holders.insert(capture.holders.begin(), capture.holders.end());
@@ -202,7 +202,7 @@ std::vector<Peer> JobFiles::live_among(std::set<NodeId> nodes) {
     if (nodes.erase(member.node.id)) live.push_back(peer_of(member));
   }
   if (nodes.empty()) return live;
-  const auto others = patiently(stop_, [&] { return find_live_nodes(parts_.ledger, nodes); });
+  const auto others = with_retries(stop_, [&] { return find_live_nodes(parts_.ledger, nodes); });
   std::ranges::move(peers_of(others), std::back_inserter(live));
   return live;
 }
@@ -211,7 +211,7 @@ std::vector<Peer> JobFiles::live_among(std::set<NodeId> nodes) {
 void JobFiles::add_unlisted(const std::set<NodeId>& holders, std::vector<Peer>& live) {
   std::set<NodeId> missing = holders;
   for (const Peer& peer : live) missing.erase(peer.id);
-  const auto known = patiently(stop_, [&] { return find_known_nodes(parts_.ledger, missing); });
+  const auto known = with_retries(stop_, [&] { return find_known_nodes(parts_.ledger, missing); });
   std::vector<Peer> unlisted;
   for (const NodeProfile& node : known) unlisted.push_back(peer_of(node));
   std::ranges::move(call_roll(parts_.client, unlisted, stop_).present, std::back_inserter(live));

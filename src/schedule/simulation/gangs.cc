@@ -131,7 +131,8 @@ void Members::begin(Gang& gang, Enlistment& leader) {
     }
     require(manifest->position.invariant() || stored->second.task == assignment.task,
             "task {} resumes from a checkpoint of task {}", assignment.task, stored->second.task);
-    require(manifest->weights == stored->second.weights, "a checkpoint is read by another deal");
+    require(manifest->weights == stored->second.weights,
+            "a checkpoint is read with another block map");
     gang.step = manifest->step;
   }
   gang.working = true;
@@ -143,7 +144,7 @@ void Members::check_rooms(const Gang& gang, const JobShape& shape) const {
     const BlockShare block_share = BlockMap(gang.weights).block_share(rank);
     const Bytes cap = world_.machines[gang.members[rank]].self.profile.memory_cap;
     require(block_share.weight * shape.rooms.whole <= room_of(shape, cap) * block_share.total,
-            "a node of {} was dealt {} parts in {}", format_bytes(cap), block_share.weight,
+            "a node of {} was given {} parts in {}", format_bytes(cap), block_share.weight,
             block_share.total);
   }
 }

@@ -63,7 +63,7 @@ bool Signer::genuine(const Hello& hello, const Answer& answer, const Proof& give
 }
 
 MacKey Signer::mac_key(const Hello& hello, const Answer& answer, Rank sender) const {
-  return {mac_kind_, sign(fmt::format("seal of {}", sender), hello, answer.nonce)};
+  return {mac_kind_, sign(fmt::format("key of {}", sender), hello, answer.nonce)};
 }
 
 Digest Signer::sign(std::string_view purpose, const Hello& hello, const Nonce& second_nonce) const {

@@ -46,7 +46,7 @@ void MessageSender::deliver(std::stop_token stop) {
       const auto message = under_way.extract(finished->tag);
       if (!finished->result.ok()) failed(message.mapped(), finished->result);
     } catch (const Error& error) {
-      spdlog::debug("delivering letters: {}", error.what());
+      spdlog::debug("sending messages: {}", error.what());
     }
   }
 }
