@@ -64,3 +64,17 @@ but holds a second copy of a large network; that was only reasoned about.
 - **The bar is our own**, in about 100 lines. tqdm's notebook bar needs the widget extension, and its estimate is the second row above.
 - **`as_completed` asks after each unfinished job in turn**, and rests for as long as a round took. A listing would be one
   request, but it reads every job that the cluster has kept. A long poll for each job would hold a thousand sockets.
+
+## Tried as a new user would
+
+About 120 one-line uses, and a reading of quimb's parser, found these. All are mended.
+
+| tried | what happened | now |
+|---|---|---|
+| QASM with `gphase`, or with a gate after a measurement | quimb's reader skips both with only a warning, so the amplitude was wrong. | It is refused. |
+| The QASM 2 that qiskit writes | quimb does not know `rzz`. | qiskit reads what quimb cannot. |
+| `np.log(z)` of a partition function | `OverflowError` | It works at any scale. |
+| `rho / rho.trace()`, `.sum()`, `.T`, `round()` | They did not exist. | They do. `@` between two results still does not: it would have to choose between matching axes by place and by label. |
+| A mistyped keyword to `Optimizer` or `harrow.jax.contract` | It failed only later, or as jax's own error. | `TypeError`, at once. |
+| `harrow.plan(arrays, inputs)`; a quimb network in `harrow.jax.contract` | `TypeError` | Both are taken. |
+| The environment of an empty tensor | It had one entry on the empty axis. | It is empty. |

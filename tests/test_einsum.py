@@ -109,6 +109,13 @@ def test_axes_of_size_0_are_as_in_numpy(client, equation, shapes):
         assert found.shape == expected.shape and not found.any()
 
 
+def test_the_environment_of_an_empty_tensor_is_empty(client):
+    for options in ({}, {"client": client}):
+        network = [np.ones((3, 0)), np.ones(3)], ["ab", "a"], ""
+        empty, other = harrow.contract(*network, environments=True, **options).environments
+        assert empty.shape == (3, 0) and other.value.tolist() == [0, 0, 0]
+
+
 def test_an_empty_result_makes_no_job(client):
     with pytest.raises(harrow.Refused, match=r"shape \(0, 3\) is empty"):
         client.submit([np.ones((0, 3))], ["ab"], "ab")

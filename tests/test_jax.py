@@ -5,6 +5,7 @@ import math
 import jax
 import numpy as np
 import pytest
+import quimb.tensor as qtn
 
 import harrow.jax
 
@@ -43,6 +44,16 @@ def test_so_do_those_from_slices_on_odd_gangs(client, seed):
     assert_same_gradients(problem.arrays, problem.inputs, (), **options)
 
 
-def test_so_do_those_through_open_indices():
+def test_a_quimb_network_may_hold_the_arrays():
+    def trace(matrix):
+        network = qtn.Tensor(matrix, "ab") & qtn.Tensor(matrix, "ba")
+        network.exponent = 1.0
+        return harrow.jax.contract(network)
+
+    matrix = np.arange(4.0).reshape(2, 2)
+    assert np.allclose(jax.grad(trace)(matrix), 20 * matrix.T)
+
+
+def test_gradients_go_through_open_indices():
     a, b, c = np.random.default_rng(0).standard_normal((3, 4, 4))
     assert_same_gradients([a, b + 1j * c], [(0, 1), (1, 2)], (2, 0))

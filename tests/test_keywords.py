@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 import yaml
 
-import harrow
+import harrow.jax
 from harrow.options import PLAN_OPTIONS, RUN_OPTIONS, SUBMIT_OPTIONS
 
 from .support import run_command
@@ -25,6 +25,9 @@ def test_a_mistyped_keyword_is_a_type_error_that_suggests_the_right_one(client, 
         lambda **options: harrow.contract(*PAIR, client=client, **options),
         lambda **options: harrow.einsum("a,a", *PAIR[0], **options),
         lambda **options: harrow.plan(["a", "a"], "", {"a": 2}, **options),
+        lambda **options: harrow.contract([np.ones(0)], ["a"], client=client, **options),
+        lambda **options: harrow.jax.contract(*PAIR, **options),
+        harrow.Optimizer,
     ):
         with pytest.raises(TypeError, match="'min_slice'; did you mean 'min_slices'"):
             call(min_slice=value)

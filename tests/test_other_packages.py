@@ -6,6 +6,9 @@ import sys
 
 import numpy as np
 import pytest
+import qiskit.qasm2
+import qiskit.qasm3
+from qiskit.quantum_info import Statevector
 
 import harrow
 
@@ -129,6 +132,31 @@ def test_an_amplitude_comes_from_a_circuit_file(name, tmp_path):
         harrow.amplitude(file, "11")
 
 
+@pytest.mark.filterwarnings("error::SyntaxWarning")
+@pytest.mark.parametrize("dumps", [qiskit.qasm2.dumps, qiskit.qasm3.dumps])
+def test_the_qasm_that_qiskit_writes_is_read_without_warnings(dumps):
+    circuit = qiskit.QuantumCircuit(2)
+    circuit.h([0, 1])
+    circuit.rzz(0.3, 0, 1)
+    circuit.ry(0.5, 1)
+    expected = Statevector(circuit).data[0b10]
+    circuit.measure_all()
+    assert harrow.amplitude(dumps(circuit), [False, True]).value == pytest.approx(expected)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        'OPENQASM 2.0; include "qelib1.inc"; qreg q[1]; creg c[1]; measure q -> c; h q[0];',
+        "OPENQASM 3.0; qubit[1] q; bit[1] c; c[0] = measure q[0]; h q[0];",
+        "OPENQASM 3.0; qubit[1] q; gphase(0.3);",
+    ],
+)
+def test_qasm_is_refused_if_a_statement_would_be_skipped(text):
+    with pytest.raises(harrow.Refused, match=r"measurement|global phase"):
+        harrow.amplitude(text, "0")
+
+
 def test_open_qubits_are_axes_in_the_order_of_the_qubits():
     gates = [("RY", 0.3 + qubit, qubit) for qubit in range(4)]
     gates += [("CZ", 3, 0), ("T", 0), ("SWAP", 0, 2), ("CX", 3, 1), ("RX", 0.7, 3), ("CZ", 1, 2)]
@@ -169,6 +197,11 @@ def test_amplitudes_follow_an_initial_state_controls_and_later_gates(gate_contra
             circuit.apply_gate("RX", 0.4, 2, controls=controls)
         state = circuit.psi.to_dense(optimize="greedy").reshape([2] * 4)
         assert np.allclose(harrow.amplitude(circuit, "****").value, state)
+
+
+def test_plan_takes_arrays_as_contract_does():
+    network = [np.ones((2, 3)), np.ones((3, 4))], ["ij", "jk"]
+    assert harrow.plan(*network).flops == harrow.plan(*network, "ki").flops == 2 * 2 * 3 * 4
 
 
 def test_plan_takes_a_quimb_network_and_contract_a_single_tensor():

@@ -139,6 +139,29 @@ def test_a_result_converts_to_plain_numbers_but_never_drops_an_imaginary_part():
         float(result(1, 5000))
 
 
+def test_a_result_rounds_to_an_integer():
+    count = result(0.75 - 1e-15, 4)
+    assert (round(count), int(count), round(count / 7, 2)) == (12, 11, 1.71)
+
+
+def test_numpy_takes_logarithms_at_any_scale_and_gives_plain_numbers_otherwise():
+    huge = harrow.contract([np.full(2, 1e200)] * 3, ["a"] * 3, "")
+    assert np.log10(huge) == pytest.approx(600 + math.log10(2))
+    assert np.log(huge) == pytest.approx(huge.log()) and np.isrealobj(np.log(huge))
+    assert (np.ones(2) * huge > np.float64(1)).all()
+    matrix = result([[1, 2], [3, -4]], 1)
+    assert np.abs(matrix).max() == 8 and (np.eye(2) @ matrix == matrix.value).all()
+
+
+def test_sums_and_traces_keep_the_scale_the_labels_and_the_error():
+    rho = result([[1, 2], [3, 4]], 9000, error=1e-12, labels=("ket", "bra"))
+    assert float((rho / rho.trace())[1, 1]) == pytest.approx(0.8)
+    assert float(np.sum(rho) / rho[0, 0]) == pytest.approx(10)
+    assert rho.sum(-1).labels == ("ket",) and rho.T.labels == ("bra", "ket")
+    assert rho.transpose()[0, 1] == rho[1, 0]
+    assert rho.sum().error_estimate >= 4 * 4e-12 / 10  # Each entry may be off by 1e-12 of 4.
+
+
 def test_labels_follow_indexing_and_decide_which_axes_meet():
     values = np.arange(8).reshape(2, 2, 2)
     tensor = result(values, 0, labels=("a", "b", 7))

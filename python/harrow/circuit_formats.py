@@ -1,8 +1,10 @@
 """From a circuit in any form to a quimb Circuit. quimb and qiskit are imported only when needed."""
 
 import cmath
+import importlib.util
 import os
 import re
+import warnings
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -34,9 +36,35 @@ def _parse(text: str, is_qasm: bool) -> Any:
     header = re.search(r"^\s*OPENQASM\s+(\d)", text, re.MULTILINE)
     if header is None and not is_qasm:
         return Circuit.from_qsim_str(text)
-    if header and header[1] == "2":
-        return Circuit.from_openqasm2_str(text)
-    return Circuit.from_openqasm3_str(text)  # In which the header is optional.
+    version = int(header[1]) if header else 3  # Only there is the header optional.
+    code = re.sub(r"//.*|/\*(?s:.*?)\*/", "", text)
+    try:
+        _require_nothing_that_quimb_ignores(code)
+        with warnings.catch_warnings():
+            warnings.filterwarnings("ignore", "Unsupported operation ignored")
+            return (Circuit.from_openqasm2_str if version == 2 else Circuit.from_openqasm3_str)(
+                text
+            )
+    except NotImplementedError as error:
+        if version != 2 or importlib.util.find_spec("qiskit") is None:
+            raise Refused(
+                f"quimb cannot read this OpenQASM; give a qiskit circuit. {error}"
+            ) from None
+    from qiskit import QuantumCircuit  # It writes gates that only it knows, such as rzz.
+
+    return _from_qiskit(QuantumCircuit.from_qasm_str(text))
+
+
+def _require_nothing_that_quimb_ignores(code: str) -> None:
+    """It skips these with only a warning, and the amplitudes would be wrong."""
+    if re.search(r"\bgphase\b", code):
+        raise NotImplementedError("It has a global phase.")
+    measured = False
+    for statement in filter(str.strip, code.split(";")):
+        if re.search(r"\bmeasure\b", statement):
+            measured = True
+        elif measured and not re.match(r"\s*(barrier|bit|creg)\b", statement):
+            raise NotImplementedError(f"'{statement.strip()}' follows a measurement.")
 
 
 def _from_qiskit(circuit: Any) -> Any:

@@ -175,7 +175,7 @@ def _deep_labels(network: Any, labels: Container[str]) -> list[str]:
 
 def _read_bits(bits: Bits, qubits: int) -> tuple[dict[str, int], list[str]]:
     """The values of the fixed qubits by their labels, and the labels of the open ones."""
-    values = [str(bit) for bit in bits]
+    values = [str(int(bit) if isinstance(bit, bool | np.bool_) else bit) for bit in bits]
     if len(values) != qubits or not set(values) <= {"0", "1", _OPEN}:
         raise Refused(f"give 0, 1 or * for each of {qubits} qubits, not {bits!r:.80}")
     by_label = {f"k{qubit}": value for qubit, value in enumerate(values)}

@@ -124,13 +124,7 @@ class Client:
             except KeyboardInterrupt:
                 print("\nThe job may yet be accepted: see client.jobs().", file=sys.stderr)
                 raise
-        return Job(
-            self._connection,
-            job["id"],
-            job["name"],
-            network.structure.output,
-            network.structure.inputs,
-        )
+        return Job(self._connection, job["id"], job["name"], network.structure)
 
     def job(self, id_or_name: str, *, owner: str | None = None) -> Job:
         """Picks up a job that was submitted earlier, from anywhere. Raises NotFound.

@@ -7,7 +7,7 @@ child ends with its parent and removes its own scratch files.
 import bisect
 import json
 import os
-from collections.abc import Hashable, Iterable, Mapping
+from collections.abc import Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from tempfile import TemporaryFile
 from typing import IO, Any, Literal
@@ -18,7 +18,7 @@ from . import command
 from .client import Client
 from .environments import read_environments
 from .network import Labels, as_network, as_structure
-from .options import PLAN_OPTIONS, RUN_OPTIONS, check_keywords, engine_options
+from .options import PLAN_OPTIONS, check_job_keywords, check_keywords, engine_options
 from .records import from_json
 from .result import Result, Stats, checked_result
 
@@ -90,8 +90,7 @@ def contract(
     progress bar, and `memory` (such as "2GiB") and `threads` limit what is used; by default that
     is most of it. Raises Refused or Inexact.
     """
-    if client is None:
-        check_keywords("contract", options, RUN_OPTIONS)
+    check_job_keywords("contract", options | {"client": client})
     network = as_network(arrays, inputs, output, optimize)
     labels = network.structure.output
     if 0 in network.shape:
@@ -105,7 +104,7 @@ def contract(
         network.write(source)
         if options.get("environments"):
             summary = _report("run", source, "--out-environments", target, options=options)
-            return read_environments(summary, target.read(), network.structure.inputs)
+            return read_environments(summary, target.read(), network.structure)
         summary = _report("run", source, "--out", target, options=options)
         return checked_result(summary, np.load(target), labels)
 
@@ -113,7 +112,7 @@ def contract(
 def plan(
     inputs: Any,
     output: Labels | None = None,
-    size_dict: Mapping[Hashable, int] | None = None,
+    size_dict: Mapping[Hashable, int] | Labels | None = None,
     *,
     nodes: int = 1,
     memory: str | int | None = None,
@@ -124,8 +123,9 @@ def plan(
 ) -> Plan:
     """Plans for a cluster of `nodes` with `memory` each, which need not exist.
 
-    `inputs` has each tensor's labels, and `size_dict` their sizes; or it is a quimb TensorNetwork
-    or what `amplitude_network` gives, and `size_dict` is left out.
+    The network is given as to `contract`: arrays with their labels, a quimb TensorNetwork, or what
+    `amplitude_network` gives. If there are no values, `inputs` has each tensor's labels, and
+    `size_dict` their sizes.
 
     `memory=None` sets no bound. `seconds` is the planner's budget; by default it follows the job.
     `real=True` says that all the tensors are real, which halves the memory. A network with
@@ -135,6 +135,8 @@ def plan(
     each node, `disk_rate` and `search_threads`. Raises Refused if the network cannot fit.
     """
     check_keywords("plan", options, PLAN_OPTIONS)
+    if _are_arrays(inputs) and not isinstance(size_dict, Mapping):
+        inputs, output, size_dict = as_network(inputs, output, size_dict), None, None
     structure = as_structure(inputs, output, size_dict)
     options |= {"nodes": nodes, "memory": memory, "objective": objective}
     options.setdefault("planning_seconds", seconds)
@@ -150,6 +152,10 @@ def plan(
     report["sliced_indices"] = [labels[name] for name in report["sliced_indices"]]
     report["ssa_path"] = [tuple(pair) for pair in report["ssa_path"]]
     return from_json(Plan, report)
+
+
+def _are_arrays(tensors: Any) -> bool:
+    return isinstance(tensors, Sequence) and all(hasattr(one, "shape") for one in tensors)
 
 
 def _report(*arguments: str | IO[bytes], options: dict[str, Any]) -> Any:

@@ -2,12 +2,12 @@
 
 import dataclasses
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Hashable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
 
-from .network import Labels
+from .network import Labels, Structure
 from .result import Result, Stats, unless_inexact
 
 
@@ -16,20 +16,29 @@ def element_type(summary: dict[str, Any]) -> np.dtype:
 
 
 def read_environments(
-    summary: dict[str, Any], content: bytes, inputs: Sequence[Labels] | None
+    summary: dict[str, Any], content: bytes, structure: Structure | None
 ) -> Result:
-    """`inputs` has the labels of the user's tensors, if they are known. Raises Inexact."""
+    """`structure` has the user's labels, if they are known. Raises Inexact."""
     value, *environments = _outputs(summary, content)
-    if inputs is not None:
+    if structure is not None:
         # Any further ones are of the scalars that stand for a quimb network's exponent.
         environments = [
-            dataclasses.replace(one, labels=tuple(axes) if len(set(axes)) == len(axes) else None)
-            for one, axes in zip(environments, inputs, strict=False)
+            _as_given(one, axes, structure.sizes)
+            for one, axes in zip(environments, structure.inputs, strict=False)
         ]
     result = dataclasses.replace(
         value, stats=Stats(summary["stats"]), labels=(), environments=tuple(environments)
     )
     return unless_inexact(summary, result)
+
+
+def _as_given(environment: Result, axes: Labels, sizes: Mapping[Hashable, int]) -> Result:
+    """With its tensor's labels. The engine took an axis of size 0 for one of size 1."""
+    return dataclasses.replace(
+        environment,
+        mantissa=environment.mantissa[(*(slice(sizes[label]) for label in axes), ...)],
+        labels=tuple(axes) if len(set(axes)) == len(axes) else None,
+    )
 
 
 def _outputs(summary: dict[str, Any], content: bytes) -> Iterator[Result]:

@@ -3,7 +3,7 @@
 >>> jax.grad(lambda arrays: harrow.jax.contract(arrays, inputs).real)(arrays)
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from typing import Any
 
 import jax
@@ -11,18 +11,29 @@ import jax.numpy as jnp
 import numpy as np
 
 from . import embedded
-from .network import Labels
+from .network import Labels, Structure, is_from_quimb
+from .options import check_job_keywords
 
 
 def contract(
-    arrays: Sequence[Any], inputs: Iterable[Labels], output: Labels = (), **options: Any
+    arrays: Any,
+    inputs: Iterable[Labels] | None = None,
+    output: Labels | None = None,
+    **options: Any,
 ) -> jax.Array:
     """The network's value, in the arrays' common type. The options are those of `harrow.contract`.
 
     A number and its gradient take one job. With open indices, each vector-Jacobian product takes
     one more. The value must be within the range of that type.
+
+    `arrays` with `inputs` have no open index unless `output` names some. A quimb TensorNetwork,
+    whose data may be jax's, keeps its outer indices open, as for `harrow.contract`.
     """
-    arrays, inputs, output = [jnp.asarray(array) for array in arrays], list(inputs), tuple(output)
+    check_job_keywords("contract", options)  # Within jax's callback it would be jax's own error.
+    if inputs is None:
+        return _contract_quimb(arrays, output, options)
+    arrays = [jnp.asarray(array) for array in arrays]
+    inputs, output = list(inputs), tuple(output or ())
     sizes = {
         label: size
         for array, labels in zip(arrays, inputs, strict=True)
@@ -59,6 +70,15 @@ def contract(
 
     contracted.defvjp(forward, backward)
     return contracted([array.astype(dtype) for array in arrays])
+
+
+def _contract_quimb(network: Any, output: Labels | None, options: dict[str, Any]) -> jax.Array:
+    if not is_from_quimb(network):
+        raise TypeError("give arrays with `inputs`, or a quimb TensorNetwork")
+    network = network.as_network()
+    inputs = [tensor.inds for tensor in network.tensors]
+    output = Structure(inputs, output, {}).output
+    return contract(network.arrays, inputs, output, **options) * 10.0**network.exponent
 
 
 def _call(function: Any, result_types: Any, values: list[Any]) -> Any:

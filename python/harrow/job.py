@@ -14,7 +14,7 @@ import numpy as np
 from .connection import Connection, Habit
 from .environments import element_type, read_environments
 from .errors import JobFailed, NotFound, Unavailable
-from .network import Labels
+from .network import Structure
 from .progress import ProgressBar, describe
 from .records import JobStatus
 from .result import Result, checked_result
@@ -38,17 +38,11 @@ class Job:
     """The job lives in the cluster, whatever becomes of this object: see `Client.job`."""
 
     def __init__(
-        self,
-        connection: Connection,
-        id: str,
-        name: str = "",
-        labels: Labels | None = None,
-        inputs: list[Labels] | None = None,
+        self, connection: Connection, id: str, name: str = "", structure: Structure | None = None
     ):
         self.id = id
         self.name = name
-        self._labels = labels  # Of the result's axes. The cluster does not keep them.
-        self._inputs = inputs  # Likewise for its environments, if it has any.
+        self._structure = structure  # For its labels, which the cluster does not keep.
         self._connection = connection
         self._path = f"/v1/jobs/{id}"
 
@@ -77,9 +71,10 @@ class Job:
         summary = job["result"]
         content = self._download(summary)
         if summary["environments"]:
-            return read_environments(summary, content, self._inputs)
+            return read_environments(summary, content, self._structure)
         mantissa = np.frombuffer(content, element_type(summary)).reshape(summary["shape"])
-        return checked_result(summary, mantissa.copy(), self._labels)
+        labels = self._structure.output if self._structure else None
+        return checked_result(summary, mantissa.copy(), labels)
 
     def cancel(self) -> JobStatus:
         """Stops the job. One that has ended stays as it is."""

@@ -87,7 +87,7 @@ def as_network(
             raise TypeError("a Network has its own `inputs` and `output`")
         return arrays
     factors = []
-    if inputs is None and _is_from_quimb(arrays):
+    if inputs is None and is_from_quimb(arrays):
         arrays = arrays.as_network()
         factors = _factors_of_power_of_ten(float(arrays.exponent))
         inputs = [tensor.inds for tensor in arrays.tensors]
@@ -112,13 +112,16 @@ def as_structure(
         return Structure(inputs, output, sizes)
     if isinstance(inputs, Network):
         return as_network(inputs, None, output).structure
-    if _is_from_quimb(inputs):
+    if is_from_quimb(inputs):
         network = inputs.as_network()
         return Structure((tensor.inds for tensor in network.tensors), output, network.ind_sizes())
-    raise TypeError("give `inputs` with `size_dict`, a quimb TensorNetwork or an amplitude_network")
+    raise TypeError(
+        "give arrays with their labels, labels with `size_dict`, a quimb TensorNetwork "
+        "or an amplitude_network"
+    )
 
 
-def _is_from_quimb(network: Any) -> bool:
+def is_from_quimb(network: Any) -> bool:
     """Whether it is a TensorNetwork or a single Tensor."""
     return hasattr(network, "as_network")
 

@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Any
 
 from .embedded import Plan, plan
 from .errors import Refused
+from .options import PLAN_OPTIONS, check_keywords
 
 if TYPE_CHECKING:
     PathOptimizer = object
@@ -26,6 +27,7 @@ class Optimizer(PathOptimizer):
     """
 
     def __init__(self, seconds: float | None = None, **options: Any):
+        check_keywords("Optimizer", options, PLAN_OPTIONS | {"optimize", "seconds"})
         self._options: dict[str, Any] = {"seconds": seconds, "objective": "flops"} | options
 
     def __call__(

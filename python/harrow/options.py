@@ -41,15 +41,21 @@ def check_keywords(function: str, given: Iterable[str], known: set[str]) -> None
     for name in given:
         if name in known:
             continue
-        if function == "contract" and name in SUBMIT_OPTIONS:
+        if known >= RUN_OPTIONS and name in SUBMIT_OPTIONS:
             hint = "it needs `client=`"
-        elif function == "submit" and name in RUN_OPTIONS:
+        elif known >= SUBMIT_OPTIONS and name in RUN_OPTIONS:
             hint = "a cluster's operator sets that"
         elif close := difflib.get_close_matches(name, [*known, "optimize", "output"], n=1):
             hint = f"did you mean {close[0]!r}?"
         else:
             hint = f"the options are {', '.join(sorted(known))}"
         raise TypeError(f"{function}() got an unexpected keyword argument {name!r}; {hint}")
+
+
+def check_job_keywords(function: str, options: dict[str, Any]) -> None:
+    """For a function that passes `options` on to `contract`, perhaps much later."""
+    known = RUN_OPTIONS if options.get("client") is None else SUBMIT_OPTIONS
+    check_keywords(function, options, known | {"client", "optimize", "progress"})
 
 
 def engine_options(

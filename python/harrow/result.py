@@ -3,6 +3,7 @@
 import decimal
 import math
 import numbers
+import operator
 from collections.abc import Callable, Hashable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any
@@ -18,6 +19,20 @@ _ASSURANCES_WEAKEST_FIRST = ("unchecked", "measured", "bounded")
 _DEFAULT_FORMAT = ".6g"
 # Relative to its entry. However poor a result is, printing it hides no more than this.
 _LARGEST_HIDDEN_PART = 1e-10
+# What numpy calls for `array * result` and the like.
+_OPERATORS_BY_UFUNC: dict[np.ufunc, Callable[..., Any]] = {
+    np.add: operator.add,
+    np.divide: operator.truediv,
+    np.equal: operator.eq,
+    np.greater: operator.gt,
+    np.greater_equal: operator.ge,
+    np.less: operator.lt,
+    np.less_equal: operator.le,
+    np.multiply: operator.mul,
+    np.not_equal: operator.ne,
+    np.subtract: operator.sub,
+}
+_LOGARITHMS = (np.log, np.log2, np.log10)
 
 
 class Stats(dict[str, float]):
@@ -55,8 +70,6 @@ class Result:
     # Of the absolute error. It is needed if all entries are 0, since the relative one is infinite.
     _log2_error: float | None = field(default=None, kw_only=True)
 
-    __array_priority__ = 100  # So that `array * result` is ours to compute.
-
     @property
     def value(self) -> Any:
         """The tensor in doubles: an array, or a number if there is no open index.
@@ -90,6 +103,14 @@ class Result:
         return self.mantissa.ndim
 
     @property
+    def size(self) -> int:
+        return self.mantissa.size
+
+    @property
+    def dtype(self) -> np.dtype:
+        return self.mantissa.dtype
+
+    @property
     def real(self) -> "Result":
         return self._with_entries(self.mantissa.real, self.labels)
 
@@ -103,9 +124,31 @@ class Result:
     conjugate = conj
 
     def transpose(self, *labels: Hashable) -> "Result":
-        """The same tensor, with its axes in the order of `labels`."""
+        """The same tensor, with its axes in the order of `labels`; without any, reversed."""
+        if not labels:
+            return self.T
         axes = [self._axis_of(label) for label in labels]
         return self._with_entries(self.mantissa.transpose(axes), labels)
+
+    @property
+    def T(self) -> "Result":
+        return self._with_entries(self.mantissa.T, self.labels and self.labels[::-1])
+
+    def sum(self, axis: int | tuple[int, ...] | None = None, out: None = None) -> "Result":
+        """As in numpy, whose `sum` calls this."""
+        if out is not None:
+            raise TypeError("the sum of a result is a new result, so it takes no `out`")
+        summed = np.atleast_1d(np.arange(self.ndim) if axis is None else axis) % max(self.ndim, 1)
+        labels = self.labels and tuple(
+            label for place, label in enumerate(self.labels) if place not in summed
+        )
+        return _derived(scaled.total(self._scaled(), axis), self.assurance, labels)
+
+    def trace(self) -> "Result":
+        """Of a matrix, as in `rho / rho.trace()`."""
+        if self.ndim != 2:
+            raise ValueError(f"only a matrix has a trace, and this has the shape {self.shape}")
+        return self._with_entries(self.mantissa.diagonal(), None).sum()
 
     def __getitem__(self, index: Any) -> "Result":
         """As in numpy, or by label: `result[{"k0": 1}]`. The absolute error stays the same."""
@@ -130,8 +173,28 @@ class Result:
         """Raises TypeError if the imaginary part is more than rounding error."""
         return float(self._as_real().value)
 
+    def __int__(self) -> int:
+        return int(float(self))
+
+    def __round__(self, digits: int | None = None) -> float:
+        """`round(result)` is the nearest integer, as for a network that counts something."""
+        return round(float(self), digits)
+
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> np.ndarray:
         return np.asarray(self.value, dtype=dtype)
+
+    def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:
+        """Arithmetic and logarithms work at any scale. numpy's other functions get `.value`."""
+        if method == "__call__" and not options:
+            if ufunc in _LOGARITHMS:
+                return ufunc(self.mantissa) + self.exp2 * ufunc(2)
+            if ufunc in _OPERATORS_BY_UFUNC:
+                operands = list(map(_as_result, inputs))
+                if any(operand is None for operand in operands):
+                    return NotImplemented
+                return _OPERATORS_BY_UFUNC[ufunc](*operands)
+        plain = (one.value if isinstance(one, Result) else one for one in inputs)
+        return getattr(ufunc, method)(*plain, **options)
 
     def __neg__(self) -> "Result":
         return self._with_entries(-self.mantissa, self.labels)
@@ -232,10 +295,8 @@ class Result:
         return self.labels.index(label)
 
     def _combine(self, other: Any, operation: Callable[[Scaled, Scaled], Scaled]) -> "Result":
-        if not isinstance(other, Result):
-            if (plain := scaled.exact(other)) is None:
-                return NotImplemented
-            other = _derived(plain, "bounded", None)
+        if (other := _as_result(other)) is None:
+            return NotImplemented
         if self.labels and other.labels and self.labels != other.labels:
             if set(self.labels) != set(other.labels):
                 raise ValueError(f"the labels {self.labels} and {other.labels} do not match")
@@ -281,6 +342,14 @@ def _derived(value: Scaled, assurance: str, labels: tuple[Hashable, ...] | None)
         labels=labels,
         _log2_error=value.exp2 + math.log2(value.error) if 0 < value.error < math.inf else None,
     )
+
+
+def _as_result(operand: Any) -> Result | None:
+    """A plain number or array is exact. None stands for anything else."""
+    if isinstance(operand, Result):
+        return operand
+    plain = scaled.exact(operand)
+    return None if plain is None else _derived(plain, "bounded", None)
 
 
 def _labels_left(labels: tuple[Hashable, ...] | None, index: Any) -> tuple[Hashable, ...] | None:

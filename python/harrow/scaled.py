@@ -78,6 +78,14 @@ def add(a: Scaled, b: Scaled) -> Scaled:
     return _rounded(total, exp2, error)
 
 
+def total(a: Scaled, axis: int | tuple[int, ...] | None) -> Scaled:
+    """The sum along `axis`. In whatever order numpy adds n terms, each is rounded under n times."""
+    sums = np.asarray(a.mantissa.sum(axis))
+    terms = a.mantissa.size // max(sums.size, 1)
+    rounding = (terms - 1) * _ROUNDING * np.abs(a.mantissa).sum(axis)
+    return normalised(sums, a.exp2, terms * a.error + rounding)
+
+
 def subtract(a: Scaled, b: Scaled) -> Scaled:
     return add(a, Scaled(-b.mantissa, b.exp2, b.error))
 
