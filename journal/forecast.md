@@ -1,7 +1,7 @@
 # Forecasting production, and what it showed
 
 Production cannot be run here. [The capacity guide](../docs/capacity.md) has the results, and how far the forecast is
-from real runs. All figures here are its predictions.
+from real runs. All figures here are its predictions. The guide's table of nights was made at 90ec151.
 
 | option | |
 |---|---|
