@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <set>
 
 #include "network/leaf_file.h"
 #include "network/low_rank.h"
@@ -67,7 +68,7 @@ std::optional<Split> best_split(const Network& network, const Indices& axes,
 }
 
 bool is_junction(const Indices& axes) {
-  return axes.size() >= 2 * kLeastSideAxes;
+  return std::set(axes.begin(), axes.end()).size() >= 2 * kLeastSideAxes;
 }
 
 class Splitter {

@@ -35,6 +35,7 @@ Plan plan_cheapest_form(Network network, const std::optional<Path>& leaf_file,
 Plan prepare_job(Network network, const std::optional<Path>& leaf_file,
                  const Submission& submission, const Planning& planning) {
   if (planning.sum_disks) require_room_for_result(network, *planning.sum_disks);
+  if (leaf_file) network = with_diagonals_joined(std::move(network), *leaf_file, submission);
   Plan plan = plan_cheapest_form(std::exchange(network, {}), leaf_file, submission, planning);
   // The leaves of a norm's real form were rounded, so its error is measured whatever their signs.
   const std::optional<Path> exact_leaves =

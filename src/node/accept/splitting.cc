@@ -1,5 +1,6 @@
 #include "node/accept/splitting.h"
 
+#include "network/diagonals.h"
 #include "network/split_tensors.h"
 #include "node/accept/planning_memory.h"
 #include "node/tunables.h"
@@ -29,6 +30,14 @@ bool is_cheaper(const Network& split, const Network& whole, std::stop_token stop
 }
 
 }  // namespace
+
+// No order is dearer for it, so there is nothing to compare.
+Network with_diagonals_joined(Network network, const Path& leaf_file,
+                              const Submission& submission) {
+  if (submission.whole_tensors || shapes_the_plan(submission.plan)) return network;
+  std::optional<Network> joined = join_diagonals(network, leaf_file);
+  return std::move(joined ? *joined : network);
+}
 
 Network split_if_cheaper(Network network, const Path& leaf_file, const Submission& submission,
                          Bytes memory, std::stop_token stop) {

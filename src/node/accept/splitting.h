@@ -9,6 +9,9 @@
 
 namespace harrow {
 
+// See network/diagonals.h. The leaf file serves the result as it is.
+Network with_diagonals_joined(Network network, const Path& leaf_file, const Submission& submission);
+
 // Returns the network to plan and to run, and replaces `leaf_file` if it splits. The result can be
 // planned in `memory` if `network` can.
 Network split_if_cheaper(Network network, const Path& leaf_file, const Submission& submission,
