@@ -26,7 +26,8 @@ inline constexpr std::uint64_t kLargestSplitTensor = 81;
 inline constexpr std::size_t kMostSplitAxes = 6;
 // Splitting copies the leaf file, which must cost next to no time or disk.
 inline constexpr Bytes kLargestSplitFile = 64 * MiB;
-// It is given up once this share of the tensors with four axes or more has stayed whole.
+// It is given up once this share of the tensors with four axes or more has stayed whole. Joining
+// diagonals is given up likewise.
 inline constexpr double kMostWholeShare = 0.75;
 // An entry's terms may be this much larger than it. Random gates seldom need more.
 inline constexpr double kMostCancellation = 128;

@@ -42,7 +42,8 @@ inline constexpr double kGamblePenalty = 4;
 // Simplifying takes only steps that are too cheap to matter: log2 of their multiply-adds.
 inline constexpr double kNegligibleStep = 12;
 // An index on more tensors says little about which are neighbours, and has too many pairs to try.
-inline constexpr std::size_t kMostNeighbours = 24;
+// It leaves room for a qubit that has a diagonal gate with each other qubit of a state vector.
+inline constexpr std::size_t kMostNeighbours = 64;
 // Twins are chance, not kets and bras, unless this share of the tensors has one.
 inline constexpr double kTwinShare = 0.6;
 // A bond is a shortcut if a search of so many tensors finds no other way between its ends.
