@@ -131,6 +131,17 @@ def test_open_indices_and_too_little_memory_are_refused_with_the_figures():
         harrow.plan(*structure, **cluster, optimize=path, environments=True)
 
 
+def test_a_plan_keeps_snapshots_on_disk_within_its_budget():
+    problem = strip(10, 60)
+    structure = (problem.inputs, (), problem.size_dict)
+    options = {"nodes": 6, "memory": "128MiB", "environments": True}
+    options["optimize"] = harrow.plan(*structure, nodes=6, memory="128MiB").ssa_path
+    without, with_disk = (harrow.plan(*structure, **options, disk=d) for d in (None, "512MiB"))
+    assert with_disk.flops < without.flops
+    assert with_disk.checkpoints_fit
+    assert without.node_disk_bytes < with_disk.node_disk_bytes <= 512 << 20
+
+
 def test_a_long_sweep_computes_again_what_it_cannot_keep():
     problem = strip(8, 40)
     once = contract(problem, verify=False).stats.flops

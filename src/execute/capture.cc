@@ -60,6 +60,7 @@ class Contents {
     seed_ = checksum(
         bytes_of(encode(CaptureIdentity{kCaptureFormat, position, range, scope.task.run})));
     for (ValueId value : scope.context.values.live_before(position.operation)) {
+      if (program_.values[value].keeping != Keeping::kSaved) continue;
       (program_.values[value].blocked() ? blocked : replicated).push_back(value);
     }
     if (position.slice) sum_chunks = scope.sum_layout.chunks_begun(range, *position.slice);
@@ -189,8 +190,10 @@ class RecordReader {
 // they come from different holders.
 class Restore {
  public:
-  Restore(const CaptureScope& scope, Checkpoint& checkpoint)
+  // Of the `wanted` values, and of the sum if the scope has one.
+  Restore(const CaptureScope& scope, Checkpoint& checkpoint, const std::set<ValueId>& wanted)
       : scope_(scope),
+        wanted_(wanted),
         context_(scope.context),
         checkpoint_(checkpoint),
         contents_(scope, checkpoint.position()),
@@ -198,7 +201,9 @@ class Restore {
         streams_(std::max(kReadersPerStream * context_.bound.large_streams, 1u)) {}
 
   void run() {
+    const Clock::time_point start = Clock::now();
     for (ValueId value : contents_.blocked) {
+      if (!wanted_.contains(value)) continue;
       Share& share = context_.values.start_share(value);
       for (Piece& piece : share.pieces) {
         piece.elements = context_.values.pool().allocate(share.piece_bytes);
@@ -212,6 +217,7 @@ class Restore {
         throw;
       }
     });
+    context_.stats.checkpointing += Clock::now() - start;
   }
 
  private:
@@ -220,16 +226,22 @@ class Restore {
     RecordReader reader(contents_, checkpoint_.open(large ? kLargeReadAhead : 0));
     if (stream == 0) read_head(reader);
     for (std::size_t place = 0; place < contents_.blocked.size(); ++place) {
-      read_share(reader, place, stream);
+      if (wanted_.contains(contents_.blocked[place])) read_share(reader, place, stream);
     }
   }
 
   void read_head(RecordReader& reader) {
-    const auto wanted = std::span(contents_.head).first(contents_.head.size() - !scope_.sum);
-    reader.seek(0, 0, total_bytes(wanted));
-    for (ValueId value : contents_.replicated) {
-      Part& part = context_.values.replicated(value);
-      reader.read(value, 0, buffers_of(part, contents_.replicated_bytes(value)));
+    const Bytes end =
+        total_bytes(std::span(contents_.head).first(contents_.head.size() - !scope_.sum));
+    reader.seek(0, 0, end);
+    for (Bytes offset = 0; ValueId value : contents_.replicated) {
+      const Bytes size = contents_.replicated_bytes(value);
+      offset += record_bytes(size);
+      if (wanted_.contains(value)) {
+        reader.read(value, 0, buffers_of(context_.values.replicated(value), size));
+      } else {
+        reader.seek(0, offset, end - offset);
+      }
     }
     if (!scope_.sum) return;
     std::vector<std::byte> elements(scope_.sum_layout.chunk_bytes());
@@ -263,6 +275,7 @@ class Restore {
   }
 
   const CaptureScope& scope_;
+  const std::set<ValueId>& wanted_;
   Context& context_;
   Checkpoint& checkpoint_;
   const Contents contents_;
@@ -316,8 +329,22 @@ std::unique_ptr<CaptureImage> take_capture(const CaptureScope& scope, const Posi
   return image;
 }
 
-void restore_capture(const CaptureScope& scope, Checkpoint& checkpoint) {
-  Restore(scope, checkpoint).run();
+Restorer::Restorer(const CaptureScope& scope, Checkpoint& checkpoint)
+    : scope_(scope), checkpoint_(checkpoint) {
+  const Contents contents(scope, checkpoint.position());
+  rest_.insert(contents.blocked.begin(), contents.blocked.end());
+  rest_.insert(contents.replicated.begin(), contents.replicated.end());
+}
+
+void Restorer::restore(const std::vector<ValueId>& values) {
+  std::set<ValueId> wanted;
+  for (const ValueId value : values) wanted.insert(rest_.extract(value));
+  const CaptureScope without_sum{scope_.context, scope_.task, scope_.sum_layout, nullptr};
+  if (!wanted.empty()) Restore(without_sum, checkpoint_, wanted).run();
+}
+
+void Restorer::restore_rest() {
+  Restore(scope_, checkpoint_, rest_).run();
 }
 
 }  // namespace harrow

@@ -2,6 +2,8 @@
 // (docs/formats/capture.md). Where each record lies follows from the plan and the position alone.
 #pragma once
 
+#include <set>
+
 #include "execute/checkpoint.h"
 #include "execute/context.h"
 #include "execute/range_sum.h"
@@ -25,6 +27,18 @@ std::unique_ptr<CaptureImage> take_capture(const CaptureScope& scope, const Posi
                                            std::vector<File> files);
 
 // Fills the member's values, and its sum, which must both be empty. Throws Corrupt or Unavailable.
-void restore_capture(const CaptureScope& scope, Checkpoint& checkpoint);
+class Restorer {
+ public:
+  Restorer(const CaptureScope& scope, Checkpoint& checkpoint);
+
+  // Those of these values that the checkpoint holds, unless they have been restored.
+  void restore(const std::vector<ValueId>& values);
+  void restore_rest();
+
+ private:
+  const CaptureScope scope_;
+  Checkpoint& checkpoint_;
+  std::set<ValueId> rest_;
+};
 
 }  // namespace harrow

@@ -27,9 +27,6 @@ struct Position {
   auto operator<=>(const Position&) const = default;
 };
 
-// Steps of `range` that lie before `position`, not counting the invariant ones.
-std::uint64_t steps_before(const Program& program, SliceRange range, const Position& position);
-
 class Checkpoint {
  public:
   virtual ~Checkpoint() = default;

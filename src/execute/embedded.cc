@@ -17,7 +17,10 @@ EmbeddedResult run_embedded(const Plan& plan, const ClusterProfile& profile, con
     Supervisor unsupervised;
     Executor executor({plan, leaf_file, nullptr, unsupervised, profile.threads});
     for (std::uint64_t range = 0; range < plan.ranges(); ++range) {
-      executor.run({.slices = plan.range(range), .sum_file = sums(run)(range), .run = run});
+      executor.run({.slices = plan.range(range),
+                    .sum_file = sums(run)(range),
+                    .run = run,
+                    .snapshot_file = scratch.path() / "snapshots"});
     }
     total.flops += executor.stats().flops;
     total.computing += executor.stats().computing;

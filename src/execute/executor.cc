@@ -12,9 +12,12 @@
 #include "execute/operations/load.h"
 #include "execute/operations/multiply.h"
 #include "execute/operations/phase.h"
+#include "execute/operations/snapshot_file.h"
 #include "execute/range_sum.h"
 #include "execute/transfers.h"
 #include "execute/tunables.h"
+#include "plan/backward/remaking.h"
+#include "plan/geometry.h"
 #include "plan/liveness.h"
 
 namespace harrow {
@@ -67,6 +70,7 @@ class Executor::Member {
 
     if (sum_) sum_->flush();
     sum_.reset();
+    snapshots_.reset();
     count_time();
   }
 
@@ -152,11 +156,30 @@ class Executor::Member {
     start_again(element_of_run(context_.plan, task.run));
     if (checkpoint) {
       check_position(task, saved);
-      const Clock::time_point start = Clock::now();
-      restore_capture(capture_scope(task), *checkpoint);
-      context_.stats.checkpointing += Clock::now() - start;
+      Restorer restorer(capture_scope(task), *checkpoint);
+      if (sum_layout_.has_environments()) remake_snapshots(task, saved, restorer);
+      restorer.restore_rest();
     }
     return saved;
+  }
+
+  // See plan/backward/remaking.h. It reports no progress, since all this has been reported before.
+  void remake_snapshots(const RangeTask& task, const Position& position, Restorer& restorer) {
+    const Program& program = context_.program;
+    const std::vector<bool> repeated = backward::repeated_operations(program, position.operation);
+    in_hand_ = {.operations = 0};
+    for (std::uint32_t number = 0; number < position.operation; ++number) {
+      const std::vector<ValueId> inputs = inputs_of(program.operations[number]);
+      if (repeated[number]) {
+        restorer.restore(inputs);
+        execute(program.operations[number], task, {position.slice, number});
+        hang_detection::beat();
+        context_.supervisor.check_alive();
+      } else {
+        context_.values.begin_operation(number);
+        for (const ValueId input : inputs) context_.values.release(input);
+      }
+    }
   }
 
   void check_position(const RangeTask& task, const Position& position) const {
@@ -226,6 +249,9 @@ class Executor::Member {
       execute_gradient(context_, *gradient);
     } else if (const auto* collect = std::get_if<Collect>(&operation.action)) {
       collect_environment(context_, sum_layout_, *collect, *position.slice, sum());
+    } else if (const auto* copy = std::get_if<Copy>(&operation.action)) {
+      if (!snapshots_) snapshots_.emplace(context_, task.snapshot_file);
+      snapshots_->execute(*copy, *position.slice);
     } else {
       execute_phase(std::get<Phase>(operation.action), position);
     }
@@ -296,9 +322,10 @@ class Executor::Member {
   }
 
   bool works_on_blocks(const Operation& operation) const {
-    const bool moves_leaf = std::holds_alternative<Load>(operation.action) ||
-                            std::holds_alternative<Collect>(operation.action);
-    return !moves_leaf && !worked_blocks(context_.program, operation).empty();
+    const bool uses_disk = std::holds_alternative<Load>(operation.action) ||
+                           std::holds_alternative<Collect>(operation.action) ||
+                           std::holds_alternative<Copy>(operation.action);
+    return !uses_disk && !worked_blocks(context_.program, operation).empty();
   }
 
   void count_block_work(const ExecutionStats& before) {
@@ -311,6 +338,7 @@ class Executor::Member {
   Loader loader_;
   const SumLayout sum_layout_;
   std::optional<RangeSum> sum_;
+  std::optional<SnapshotFile> snapshots_;
   std::optional<std::uint32_t> invariants_;  // The run whose invariant values we hold.
   std::unordered_map<std::uint32_t, CompiledPhase> phases_;
   Bytes phase_bytes_ = 0;

@@ -81,6 +81,8 @@ struct RangeTask {
   // A checkpoint of this run, at this range or of the invariant values alone, taken by any gang.
   Checkpoint* resume_from = nullptr;
   std::uint32_t run = 0;  // Its place in Checks::runs.
+  // Needed if the program keeps snapshots on disk: layout::place_on_disk() gives its size.
+  Path snapshot_file;
 };
 
 class Executor {

@@ -1,113 +1,21 @@
-// Gangs here are threads, linked by the real transport and running the real planner's programs.
 #include "execute/executor.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <future>
 
 #include "execute/accuracy/perturbation.h"
 #include "execute/embedded.h"
 #include "execute/sum_file.h"
-#include "execute/testing/file_checkpoint.h"
-#include "execute/testing/problem.h"
-#include "plan/backward/differentiate.h"
+#include "execute/testing/executor_test.h"
 #include "plan/geometry.h"
-#include "plan/layout/placement.h"
 #include "plan/liveness.h"
 #include "plan/memory_bound.h"
 #include "plan/testing/examples.h"
 #include "plan/testing/networks.h"
-#include "wire/gang.h"
 
 namespace harrow {
 namespace {
-
-class ExecutorTest : public testing::Test {
- protected:
-  static constexpr Rank kLargestGang = 12;
-
-  struct Host {
-    Host() { server.start(); }
-    ~Host() { server.stop(); }
-
-    HttpServer server{{.address = {"127.0.0.1", 0}, .cluster_secret = "secret"}};
-    GangPort port{server};
-  };
-
-  // Runs the tasks on a new gang. Rethrows the failure that broke it, if any.
-  template <std::derived_from<Supervisor> Kind>
-  void run_gang(const Problem& problem, const Plan& plan, std::vector<Kind>& supervisors,
-                const std::vector<RangeTask>& tasks) {
-    GangSpec spec{.job = {"job"}, .epoch = {++epochs_}};
-    for (Rank rank = 0; rank < supervisors.size(); ++rank) {
-      spec.members.push_back(hosts_[rank].server.address());
-    }
-    std::vector<std::unique_ptr<Transport>> transports(supervisors.size());
-    std::vector<std::future<void>> members;
-    for (; spec.rank < supervisors.size(); ++spec.rank) {
-      members.push_back(std::async(std::launch::async, [&, spec] {
-        std::unique_ptr<Transport>& transport = transports[spec.rank];
-        if (supervisors.size() > 1) transport = hosts_[spec.rank].port.form(spec, Seconds(60));
-        Executor executor(
-            {plan, problem.leaf_file, transport.get(), supervisors[spec.rank], threads_, weights_});
-        for (const RangeTask& task : tasks) executor.run(task);
-      }));
-    }
-    for (auto& member : members) member.wait();
-    for (auto& member : members) {
-      try {
-        member.get();
-      } catch (const GangBroken&) {
-        // Follows from another member's failure, or else shows as a wrong result.
-      }
-    }
-  }
-
-  void run_gang(const Problem& problem, const Plan& plan, Rank size,
-                const std::vector<RangeTask>& tasks) {
-    std::vector<EagerSupervisor> supervisors(size);
-    run_gang(problem, plan, supervisors, tasks);
-  }
-
-  std::vector<FileCheckpoint> take_checkpoints(const Problem& problem, const Plan& plan, Rank size,
-                                               const RangeTask& task) {
-    supervisors_ = std::vector<EagerSupervisor>(size);
-    supervisors_.back().asks = true;
-    run_gang(problem, plan, supervisors_, {task});
-    std::vector<FileCheckpoint> checkpoints;
-    for (const auto& [position, file] : supervisors_.front().captures) {
-      FileCheckpoint& checkpoint = checkpoints.emplace_back();
-      checkpoint.at = position;
-      checkpoint.weights = weights_;
-      for (auto& member : supervisors_) checkpoint.captures.push_back(member.captures.at(position));
-    }
-    return checkpoints;
-  }
-
-  static std::vector<RangeTask> all_ranges(const Problem& problem, const Plan& plan) {
-    std::vector<RangeTask> tasks;
-    for (std::uint64_t range = 0; range < plan.ranges(); ++range) {
-      tasks.push_back({plan.range(range), problem.folder.path() / fmt::format("sum{}", range)});
-    }
-    return tasks;
-  }
-
-  static void expect_right(const Problem& problem, const Plan& plan,
-                           const std::vector<RangeTask>& tasks) {
-    const Path file = problem.folder.path() / "result";
-    const ResultSummary summary = assemble_result(
-        plan, [&](std::uint64_t range) { return tasks[range].sum_file; }, file);
-    EXPECT_LT(problem.error_of(summary, file), 1e-10);
-  }
-
-  Host hosts_[kLargestGang];
-  std::vector<EagerSupervisor> supervisors_;
-  std::uint64_t epochs_ = 0;
-  // Of the next gangs.
-  Weights weights_;
-  unsigned threads_ = 1;
-};
 
 TEST_F(ExecutorTest, MatchesTheSumOverAllIndicesOnGangsOfAnySize) {
   for (std::uint64_t seed = 0; seed < 600 && !HasFailure(); ++seed) {
@@ -214,23 +122,6 @@ TEST_F(ExecutorTest, ResumesFromAnyCheckpointOnAGangOfAnotherSize) {
     }
   }
   EXPECT_GT(resumed, 100u);
-}
-
-// Returns whether any phase now runs several blocks at once.
-bool give_threads_whole_blocks(Plan& plan, unsigned threads) {
-  bool any = false;
-  plan.program.threads = threads;
-  if (plan.program.environments.empty()) plan.program.slices_at_once = 2;
-  for (Operation& operation : plan.program.operations) {
-    auto* gradient = std::get_if<Gradient>(&operation.action);
-    auto* phase = gradient ? &gradient->phase : std::get_if<Phase>(&operation.action);
-    if (!phase) continue;
-    phase->blocks_at_once = std::min<std::uint64_t>(threads, volume(phase->block_modes));
-    any |= phase->blocks_at_once > 1;
-  }
-  plan.program.workspace_elements = needed_workspace(plan.program);
-  plan = decode_plan(encode_plan(plan));
-  return any;
 }
 
 TEST_F(ExecutorTest, ThreadsThatTakeWholeBlocksGiveTheBitsOfOneThread) {
@@ -515,95 +406,6 @@ TEST_F(ExecutorTest, ACaptureOutlivesItsRunAndARunInAnotherPrecision) {
   std::filesystem::remove(plain.sum_file);
   run_gang(problem, plan, 2, {plain});
   EXPECT_TRUE(read_file(plain.sum_file) == expected);
-}
-
-// The value is linear in each leaf, so a random one in its place tests all of its environment.
-void expect_right_environments(Problem& problem, const Plan& plan, const RangeTask& task) {
-  const Path file = problem.folder.path() / "result";
-  const ResultSummary summary = assemble_result(
-      plan, [&](auto) { return task.sum_file; }, file);
-  EXPECT_LT(problem.error_of(summary, file), 1e-10);
-  for (std::size_t leaf = 0; leaf < problem.leaves.size(); ++leaf) {
-    const ResultSummary& output = summary.environments.at(leaf);
-    std::vector<Complex> environment(output.elements()), other(output.elements());
-    read_elements(File::open(file), output.element, output.first_element, environment);
-    Complex value = 0;
-    double size = 0;
-    for (std::size_t i = 0; i < other.size(); ++i) {
-      other[i] = std::normal_distribution()(problem.random);
-      const Complex term = other[i] * environment[i] * std::ldexp(1.0, output.exp2);
-      value += term;
-      size += std::abs(term);
-    }
-    std::swap(problem.leaves[leaf], other);
-    EXPECT_LE(std::abs(value - problem.reference()[0]), 1e-10 * size) << "leaf " << leaf;
-    std::swap(problem.leaves[leaf], other);
-  }
-}
-
-// With no room for snapshots, so that whatever can be computed again is.
-Plan environments_without_snapshots(const Network& network, Rank size) {
-  Plan plan = make_plan(network, {.nodes = size}, {.gang_size = size});
-  plan.program = backward::differentiate(plan.program, network.inputs, size, 0);
-  plan.program.workspace_elements = needed_workspace(plan.program);
-  layout::place_replicated_values(plan.program);
-  return decode_plan(encode_plan(plan));
-}
-
-TEST_F(ExecutorTest, GivesEnvironmentsOnAnyDealAndResumesThemFromAnyOperationOnAnother) {
-  int multiplied = 0;
-  for (std::uint64_t seed = 8000; seed < 8150 && !HasFailure(); ++seed) {
-    SCOPED_TRACE(seed);
-    Problem problem(seed);
-    problem.network.output.clear();
-    problem.environments = true;
-    const auto draw_block_map = [&]() -> Rank {
-      weights_.resize(1 + problem.below(6));
-      for (std::uint64_t& weight : weights_) weight = 1 + problem.below(4);
-      return weights_.size();
-    };
-    const Rank size = draw_block_map();
-    Plan plan =
-        seed % 2 ? problem.plan(size) : environments_without_snapshots(problem.network, size);
-    multiplied += has_multiply(plan.program);
-    plan.slices_per_range = plan.slices;
-    for (Operation& operation : plan.program.operations) {
-      operation.checkpoint_after = problem.below(8) == 0;
-    }
-    RangeTask task = all_ranges(problem, plan)[0];
-    std::vector<FileCheckpoint> checkpoints = take_checkpoints(problem, plan, size, task);
-    expect_right_environments(problem, plan, task);
-    if (checkpoints.empty()) continue;
-    std::filesystem::remove(task.sum_file);
-    task.resume_from = &checkpoints[problem.below(checkpoints.size())];
-    run_gang(problem, plan, draw_block_map(), {task});
-    expect_right_environments(problem, plan, task);
-  }
-  EXPECT_GT(multiplied, 5);
-}
-
-TEST_F(ExecutorTest, TheLanesOfABackwardSweepGiveTheSameBitsOnAnyNumberOfThreads) {
-  for (std::uint64_t seed = 9000, tried = 0; tried < 40 && !HasFailure(); ++seed) {
-    SCOPED_TRACE(seed);
-    Problem problem(seed);
-    problem.network.output.clear();
-    problem.environments = true;
-    Plan plan = problem.plan(8 + problem.below(5));
-    plan.slices_per_range = plan.slices;
-    if (!give_threads_whole_blocks(plan, 2 + problem.below(3))) continue;
-    ++tried;
-    const RangeTask task = all_ranges(problem, plan)[0];
-    const Rank size = 1 + problem.below(3);
-    threads_ = 1;
-    run_gang(problem, plan, size, {task});
-    const std::string alone = read_file(task.sum_file);
-    std::filesystem::remove(task.sum_file);
-
-    threads_ = 2 + problem.below(5);
-    take_checkpoints(problem, plan, size, task);
-    expect_right_environments(problem, plan, task);
-    EXPECT_TRUE(read_file(task.sum_file) == alone);
-  }
 }
 
 struct CostWatcher : EagerSupervisor {

@@ -61,6 +61,9 @@ inline constexpr Seconds kLeafElementTime{60e-9};
 inline constexpr double kFixedOrderPenalty = 1.05;
 // The leaves may take this share of a disk, since every member of the job holds them.
 inline constexpr double kLeafShareOfDisk = 0.1;
+// The snapshots of a backward sweep may take this share. The rest is for checkpoints and other
+// jobs.
+inline constexpr double kSnapshotShareOfDisk = 0.5;
 // In an unchecked job, a split may change an entry by this share of its terms: a few roundings.
 inline constexpr double kMostSplitChange = 0x1p-49;
 

@@ -19,7 +19,7 @@ struct Place {
 };
 
 std::vector<Place> places_of(const Program& program) {
-  const std::vector<double> live = live_elements(program);
+  const std::vector<double> live = saved_elements(program);
   std::vector<Place> places;
   Seconds time{};
   for (std::size_t i = 0; i < live.size(); ++i) {

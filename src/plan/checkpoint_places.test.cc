@@ -29,7 +29,7 @@ TEST(CheckpointPlaces, APlanWhoseCheckpointsFitIsLeftAlone) {
 TEST(CheckpointPlaces, OnlyTheNarrowPlacesAreKeptIfTheWideOnesDoNotFit) {
   Plan plan = plan_strip();
   for (Operation& operation : plan.program.operations) operation.checkpoint_after = true;
-  const Bytes widest = std::ranges::max(live_elements(plan.program)) * sizeof(Complex);
+  const Bytes widest = std::ranges::max(saved_elements(plan.program)) * sizeof(Complex);
   plan.prediction.checkpoint_bytes = widest;
   const Rank fewest = plan.min_nodes;
 

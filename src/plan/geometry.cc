@@ -52,6 +52,8 @@ std::vector<ValueId> inputs_of(const Operation& operation) {
     for (const Absorb& step : gradient->phase.steps) inputs.push_back(step.operand);
   } else if (const auto* collect = std::get_if<Collect>(&operation.action)) {
     inputs = {collect->adjoint};
+  } else if (const auto* copy = std::get_if<Copy>(&operation.action)) {
+    inputs = {copy->input};
   }
   return inputs;
 }

@@ -38,7 +38,7 @@ class Projection {
 // The values that an operation reads, and those that it makes.
 std::vector<ValueId> inputs_of(const Operation& operation);
 std::vector<ValueId> results_of(const Operation& operation);
-// Of a Load, a Phase or a Multiply, which make one.
+// Of a Load, a Phase, a Multiply or a Copy, which make one.
 ValueId result_of(const Operation& operation);
 
 bool makes_blocks(const Program& program, const Operation& operation);

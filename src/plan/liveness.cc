@@ -1,5 +1,6 @@
 #include "plan/liveness.h"
 
+#include "base/checksum.h"
 #include "plan/geometry.h"
 
 namespace harrow {
@@ -48,9 +49,17 @@ std::uint64_t stored_elements(const Value& value) {
   return pieces * round_up(volume(value.modes) / pieces, kGrainElements);
 }
 
-std::vector<double> live_elements(const Program& program) {
+Bytes block_bytes_on_disk(const Value& value, ElementType element) {
+  return count_block_pieces(value) * sizeof(Magnitude) + sizeof(Checksum) +
+         volume(value.modes) * size_of(element);
+}
+
+std::vector<double> saved_elements(const Program& program) {
   const Lifetimes lifetimes(program);
-  const auto elements = [&](ValueId id) { return whole_elements(program.values[id]); };
+  const auto elements = [&](ValueId id) {
+    const Value& value = program.values[id];
+    return value.keeping == Keeping::kSaved ? whole_elements(value) : 0;
+  };
   std::vector<double> after;
   after.reserve(program.operations.size());
   std::uint64_t live = 0;

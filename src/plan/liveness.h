@@ -36,10 +36,13 @@ std::uint64_t whole_elements(const Value& value);
 // The elements of a replicated value, or of one block with each piece rounded up for the pool.
 std::uint64_t stored_elements(const Value& value);
 
+// Of one block of a snapshot, with its pieces' magnitudes and a checksum.
+Bytes block_bytes_on_disk(const Value& value, ElementType element);
+
 // The pieces of one block.
 std::uint64_t count_block_pieces(const Value& value);
 
-// By operation: the elements of all the values that are live after it.
-std::vector<double> live_elements(const Program& program);
+// By operation: the elements of the values that a checkpoint after it would hold.
+std::vector<double> saved_elements(const Program& program);
 
 }  // namespace harrow

@@ -75,7 +75,7 @@ class BlockedMemory {
 
   Holding block(ValueId id) const {
     const Value& value = program_.values[id];
-    if (!value.blocked()) return {};
+    if (!value.blocked() || value.on_disk()) return {};
     return {stored_elements(value), count_block_pieces(value)};
   }
 
@@ -89,6 +89,11 @@ class BlockedMemory {
 
   Holdings during(const Ones&) const { return {}; }
   Holdings during(const Collect& collect) const { return {.worked = consumed(collect.adjoint)}; }
+  Holdings during(const Copy& copy) const {
+    // It also lists the magnitudes of one block.
+    const Holding list{0, count_block_pieces(program_.values[copy.result])};
+    return {.worked = consumed(copy.input) + share(copy.result) + list};
+  }
 
   Holdings during(const Gradient& gradient) const {
     const Holding read = consumed(gradient.phase.input) + consumed(gradient.phase.result);
@@ -177,6 +182,8 @@ Bytes plan_bytes(const Program& program) {
       bytes += heap_bytes(*phase);
     } else if (const auto* gradient = std::get_if<Gradient>(&operation.action)) {
       bytes += heap_bytes(gradient->phase) + heap_bytes(gradient->operand_adjoints);
+    } else if (std::holds_alternative<Copy>(operation.action)) {
+      bytes += 4 * sizeof(Bytes);  // Its place in the file.
     }
   }
   for (const Indices& axes : program.environments) bytes += 2 * sizeof axes + heap_bytes(axes);
@@ -246,6 +253,8 @@ std::uint64_t needed_workspace(const Program& program) {
       needed = reversed.blocks_at_once * gradient_cost(program, reversed).workspace_elements;
     } else if (const auto* collect = std::get_if<Collect>(&operation.action)) {
       if (program.values[collect->adjoint].blocked()) needed = block(collect->adjoint);
+    } else if (const auto* copy = std::get_if<Copy>(&operation.action)) {
+      needed = block(copy->result);
     } else if (std::holds_alternative<Load>(operation.action)) {
       // A Load brings a scattered block together, and may then convert it to single precision.
       const ValueId loaded = result_of(operation);

@@ -50,6 +50,7 @@ struct PlanOptions {
   std::optional<double> max_width;    // log2 of the largest tensor that a slice may have.
   std::optional<Rank> gang_size;      // Distribute over this many nodes, however small the job is.
   std::vector<Indices> environments;  // If they are wanted: see Program::environments.
+  Bytes snapshot_disk = 0;            // What their snapshots may take of each member's disk.
 };
 
 struct SliceRange {
@@ -71,6 +72,7 @@ struct Prediction {
   Seconds time{};               // Of the whole job, alone on the cluster.
   Seconds work{};          // For which it keeps nodes computing, summed over a gang of `min_nodes`.
   Seconds restore_time{};  // To form a gang of `gang_size` and read that checkpoint.
+  Seconds remake_time{};   // To compute again what a checkpoint leaves out, at worst.
   Seconds resume_time{};   // From a failure to the next step done, on a gang of `min_nodes`.
   std::string disk_warning;  // Empty unless its checkpoints cannot be made to fit the disks.
 };

@@ -24,6 +24,14 @@ inline constexpr std::uint64_t kGrainElements = 8;
 
 using ValueId = std::uint32_t;
 
+// Where a value lies, and how it outlives its gang. Only a blocked value of a program for
+// environments can be other than saved: see backward/remaking.h.
+enum class Keeping : std::uint8_t {
+  kSaved,   // In memory, and in checkpoints.
+  kRemade,  // In memory. A new gang computes it again.
+  kOnDisk,  // Likewise, but on its owners' own disks. Only a Copy makes it or reads it.
+};
+
 // A tensor that one operation makes and one later operation uses, or several of them in a program
 // for environments. Sliced modes are on no value.
 //
@@ -35,8 +43,10 @@ struct Value {
   Modes modes;                    // The layout of the value, or of each block.
   std::uint64_t offset = 0;       // Of a replicated value, in elements.
   std::uint32_t piece_modes = 0;  // Of a blocked value: how many of `modes` choose a piece.
+  Keeping keeping = Keeping::kSaved;
 
   bool blocked() const { return !block_modes.empty(); }
+  bool on_disk() const { return keeping == Keeping::kOnDisk; }
 };
 
 // Reads a leaf: fixes its sliced modes, takes diagonals, and sums the modes that `result` lacks.
@@ -90,7 +100,7 @@ struct Multiply {
   std::uint64_t window_elements = 0;
 };
 
-// The other three are for environments alone: see backward/differentiate.h. A value's *adjoint* is
+// The other four are for environments alone: see backward/differentiate.h. A value's *adjoint* is
 // the derivative of the network's value by it.
 
 // Fills a replicated value with 1.
@@ -118,8 +128,14 @@ struct Collect {
   std::uint32_t leaf = 0;
 };
 
+// Writes a snapshot to disk, or reads it back. Both values have the same blocks and pieces.
+struct Copy {
+  ValueId input = 0;
+  ValueId result = 0;
+};
+
 struct Operation {
-  std::variant<Load, Phase, Multiply, Ones, Gradient, Collect> action;
+  std::variant<Load, Phase, Multiply, Ones, Gradient, Collect, Copy> action;
   std::uint32_t steps = 0;        // Steps of the contraction tree that it completes.
   bool checkpoint_after = false;  // Live data is small here, compared with the neighbourhood.
   // Its result is the same for so many slices in a row, from each multiple of this number, and is

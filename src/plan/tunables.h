@@ -57,6 +57,9 @@ inline constexpr double kSingleRunWork = 0.6;
 inline constexpr Seconds kPromisedResumeTime{60};
 // Of that, what passes before a new gang forms: a paused coordinator's lease, and a new loan.
 inline constexpr Seconds kFailureNoticeTime{15};
+// Of the rest, the plan may spend half on computing snapshots again. The other half is for
+// restoring, for a step, and for a gang that is slower than predicted.
+inline constexpr Seconds kMostRemakeTime = (kPromisedResumeTime - kFailureNoticeTime) / 2;
 // One stream moves no more than this many bytes of a checkpoint in a second, however fast the disk
 // and the link. From store_capture_store_perf.
 inline constexpr double kStreamRate = 1e9;

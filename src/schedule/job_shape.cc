@@ -122,6 +122,7 @@ JobShape shape_of(const Plan& plan, std::vector<Bytes> caps) {
       .checkpoint_bytes = plan.prediction.checkpoint_bytes,
       .peak_node_bytes = plan.prediction.peak_node_bytes,
       .resume_time = plan.prediction.resume_time,
+      .remake_time = plan.prediction.remake_time,
       .invariant_work = WorkScale(plan).invariant(),
       .check_work = plan.checks.first_runs > 1 ? work_of_run(plan, 1) : 1,
   };

@@ -60,9 +60,12 @@ LiveCluster read_live_cluster(const ClusterAccess& access) {
   return cluster;
 }
 
-Planning planning_for(const ClusterProfile& profile, const SearchResources& resources) {
-  const auto search = [&profile, resources](const Network& network, const PlanRequest& request) {
+Planning planning_for(const ClusterProfile& profile, const SearchResources& resources,
+                      const std::optional<ClusterDisks>& disks) {
+  const Bytes snapshot_disk = disks ? disks->room_for_snapshots(profile.nodes) : 0;
+  const auto search = [=, &profile](const Network& network, const PlanRequest& request) {
     PlanOptions options = plan_options(request, network);
+    options.snapshot_disk = snapshot_disk;
     options.search_threads = resources.threads;
     options.search_memory = resources.memory;
     const PlanningNotice notice;
@@ -117,7 +120,7 @@ ExitCode RunCommand::run() const {
   const Path leaves = scratch.path() / "leaves";
   const Path mantissa = scratch.path() / "mantissa";
   Network given = unpack_network(network, leaves, {.value_bytes = scratch.free_bytes()});
-  Planning planning = planning_for(profile, resources);
+  Planning planning = planning_for(profile, resources, ClusterDisks(scratch.free_bytes()));
   planning.sum_disks = disk_of(scratch);
   planning.room_for_leaves = room_for_leaves_in(scratch);
   const auto began = Clock::now();
@@ -150,7 +153,7 @@ ExitCode PlanCommand::run() const {
     profile = profile_of(cluster.nodes, rates.emplace(cluster.nodes, cluster.hosts).for_search());
     if (!disks) disks.emplace(cluster.nodes);
   }
-  Planning planning = planning_for(profile, search);
+  Planning planning = planning_for(profile, search, disks);
   planning.disks = disks;
   if (scratch) planning.room_for_leaves = room_for_leaves_in(*scratch);
   if (rates) {

@@ -7,6 +7,7 @@
 
 #include "node/api/json_forms.h"
 #include "plan/cost/resuming.h"
+#include "plan/layout/placement.h"
 #include "plan/memory_bound.h"
 #include "store/capture_store.h"
 #include "wire/gang.h"
@@ -66,8 +67,13 @@ std::uint64_t worst_step(const Plan& plan, const MemoryBound& bound) {
   return count_steps(plan.program, 0, bound.worst_operation + 1);
 }
 
+Bytes snapshots_on_disk(const Plan& plan, Rank gang_size) {
+  return layout::place_on_disk(plan.program, {1, gang_size}).size;
+}
+
 Bytes disk_need(const Plan& plan, Rank gang_size) {
-  return checkpoint_disk_need(divide_up(plan.prediction.checkpoint_bytes, gang_size));
+  return checkpoint_disk_need(divide_up(plan.prediction.checkpoint_bytes, gang_size)) +
+         snapshots_on_disk(plan, gang_size);
 }
 
 // A job may run as a cheaper network of the same value: see prepare_job().
@@ -154,6 +160,15 @@ std::string fit_text(const PlanReport& report) {
                      report.plan.prediction.disk_warning.empty() ? "fit" : "do not fit");
 }
 
+std::string snapshots_text(const Plan& plan) {
+  if (plan.program.environments.empty()) return "";
+  return line("snapshots",
+              fmt::format("{} on each member's disk; a new gang computes for up to {:.1f} s to get "
+                          "back those that no checkpoint holds",
+                          format_bytes(snapshots_on_disk(plan, plan.gang_size)),
+                          plan.prediction.remake_time.count()));
+}
+
 std::string recovery_text(const PlanReport& report) {
   const Plan& plan = report.plan;
   const Prediction& predicted = plan.prediction;
@@ -187,8 +202,8 @@ std::optional<std::string> warning_of(const PlanReport& report) {
 std::string PlanReport::text() const {
   const std::optional<std::string> warning = warning_of(*this);
   return time_and_nodes_text(plan, planning_time) + (warning ? line("warning", *warning) : "") +
-         work_text(plan, network) + memory_text(plan, profile) + recovery_text(*this) +
-         rates_text(profile);
+         work_text(plan, network) + memory_text(plan, profile) + snapshots_text(plan) +
+         recovery_text(*this) + rates_text(profile);
 }
 
 std::string PlanReport::json() const {

@@ -62,6 +62,7 @@ struct JobShape {
   Bytes checkpoint_bytes = 0;
   Bytes peak_node_bytes = 0;  // The memory bound for an even gang of `gang_size`.
   Seconds resume_time{};      // Predicted, for a gang of `min_nodes`.
+  Seconds remake_time{};      // The part of that which computes snapshots again.
   double invariant_work = 0;  // As a share of one run: see plan/work_scale.h.
   double check_work = 1;      // Of the second run, against each other: less in single precision.
   Rooms rooms;

@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <map>
 
+#include "node/tunables.h"
 #include "plan/checkpoint_places.h"
 #include "plan/layout/gang_size.h"
+#include "plan/layout/placement.h"
 #include "store/capture_store.h"
 
 namespace harrow {
@@ -31,12 +33,26 @@ Bytes ClusterDisks::room_of_member(Rank gang_size) const {
   return *median;
 }
 
+Bytes ClusterDisks::room_for_snapshots(Rank gang_size) const {
+  return kSnapshotShareOfDisk * room_of_member(gang_size);
+}
+
 void ClusterDisks::fit(Plan& plan, const ClusterProfile& profile, bool fixed) const {
-  const auto room = [&](Rank size) { return size * largest_capture(room_of_member(size)); };
+  const auto snapshots = [&](Rank size) {
+    return layout::place_on_disk(plan.program, {1, size}).size;
+  };
+  const auto room = [&](Rank size) {
+    const Bytes all = room_of_member(size);
+    return size * largest_capture(all - std::min(all, snapshots(size)));
+  };
   const Rank most =
       std::max(plan.min_nodes, fixed ? plan.gang_size : layout::nodes_without_spares(profile));
+  while (plan.min_nodes < most && snapshots(plan.min_nodes) > room_for_snapshots(plan.min_nodes)) {
+    plan.gang_size = std::max(plan.gang_size, ++plan.min_nodes);
+  }
   if (fit_checkpoints(plan, profile, room, most)) return;
-  const Bytes needed = checkpoint_disk_need(divide_up(least_checkpoint_room(plan), most));
+  const Bytes needed =
+      checkpoint_disk_need(divide_up(least_checkpoint_room(plan), most)) + snapshots(most);
   plan.prediction.disk_warning = fmt::format(
       "its checkpoints do not fit the disks: on {} nodes they need {} of each, but {} is free, so "
       "a failure may cost all its work; that takes larger disks, or more nodes",

@@ -19,8 +19,12 @@ class ClusterDisks {
   // What each member of such a gang may fill.
   Bytes room_of_member(Rank gang_size) const;
 
-  // Changes the plan so that its checkpoints fit: see plan/checkpoint_places.h. It gets more nodes
-  // only if its gang size is not `fixed`. If they cannot be made to, its prediction gets a warning.
+  // Of that, what the snapshots of a backward sweep may.
+  Bytes room_for_snapshots(Rank gang_size) const;
+
+  // Changes the plan so that its snapshots and checkpoints fit: see plan/checkpoint_places.h. It
+  // gets more nodes only if its gang size is not `fixed`. If they cannot be made to, its prediction
+  // gets a warning.
   void fit(Plan& plan, const ClusterProfile& profile, bool fixed) const;
 
  private:

@@ -74,6 +74,9 @@ NewJob JobPlanner::prepare(const Upload& upload, const Submission& submission, c
           [&](const Network& network, const PlanRequest& request) {
             PlanOptions options = plan_options(request, network);
             options.share = share;
+            if (request.environments) {
+              options.snapshot_disk = census.disks.room_for_snapshots(census.known.caps.size());
+            }
             return plan_job(network, std::move(options), submission, census, memory);
           },
       .profile_for = [&](Rank gang_size) { return gang_profile(census, gang_size); },

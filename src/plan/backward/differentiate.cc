@@ -22,7 +22,7 @@ Modes all_modes(const Value& value) {
 
 class Differentiator {
  public:
-  Differentiator(const Program& forward, const SnapshotRoom& room)
+  Differentiator(const Program& forward, Replay replay)
       : forward_(forward),
         program_{.origins = forward.origins,
                  .modes = forward.modes,
@@ -30,13 +30,14 @@ class Differentiator {
                  .element = forward.element,
                  .threads = forward.threads,
                  .cache_bytes = forward.cache_bytes},
-        replay_(forward, program_, room),
+        replay_(std::move(replay)),
+        copies_(forward.values.size()),
+        on_disk_(forward.values.size()),
         adjoints_(forward.values.size()) {}
 
-  // None if it would have over `most_operations`.
-  std::optional<Program> run(double most_operations) {
-    replay_.obtain({forward_.result});
-    program_.result = replay_.copy_of(forward_.result);
+  Program run() {
+    obtain({forward_.result});
+    program_.result = copies_[forward_.result];
     adjoints_[forward_.result] = add_ones({});
     for (const Operation& operation : forward_.operations | std::views::reverse) {
       if (const auto* phase = std::get_if<Phase>(&operation.action)) {
@@ -47,16 +48,43 @@ class Differentiator {
         reverse(std::get<Load>(operation.action));
       }
       replay_.let_go(inputs_of(operation));
-      if (program_.operations.size() > most_operations) return std::nullopt;
     }
     program_.operations.shrink_to_fit();
     program_.values.shrink_to_fit();
     return std::move(program_);
   }
 
-  double work() const { return replay_.work(); }
-
  private:
+  void obtain(const std::vector<ValueId>& values) {
+    for (const auto [kind, id, saved] : replay_.obtain(values)) {
+      Value value = forward_.values[id];
+      if (kind == ReplayStep::Kind::kWrite) {
+        value.keeping = Keeping::kOnDisk;
+        on_disk_[id] = add_value(std::move(value));
+        program_.operations.push_back({Copy{copies_[id], on_disk_[id]}});
+        continue;
+      }
+      if (!saved) value.keeping = Keeping::kRemade;
+      copies_[id] = add_value(std::move(value));
+      program_.operations.push_back(kind == ReplayStep::Kind::kRead
+                                        ? Operation{Copy{on_disk_[id], copies_[id]}}
+                                        : on_copies(forward_.operations[replay_.maker(id)]));
+    }
+  }
+
+  Operation on_copies(Operation operation) const {
+    if (auto* load = std::get_if<Load>(&operation.action)) {
+      load->result = copies_[load->result];
+    } else if (auto* multiply = std::get_if<Multiply>(&operation.action)) {
+      for (ValueId* id : {&multiply->left, &multiply->right, &multiply->result}) *id = copies_[*id];
+    } else {
+      Phase& phase = std::get<Phase>(operation.action);
+      for (ValueId* id : {&phase.input, &phase.result}) *id = copies_[*id];
+      for (Absorb& step : phase.steps) step.operand = copies_[step.operand];
+    }
+    return operation;
+  }
+
   void reverse(const Load& load) {
     const Value& loaded = forward_.values[load.result];
     ValueId adjoint = adjoint_of(load.result, loaded.block_modes);
@@ -70,12 +98,12 @@ class Differentiator {
       return;
     }
     const std::vector<ValueId> inputs = inputs_of({phase});
-    replay_.obtain(inputs);
+    obtain(inputs);
     Gradient gradient{.phase = phase};
     Phase& copy = gradient.phase;
     copy.result = adjoint_of(phase.result, phase.block_modes);
-    copy.input = replay_.copy_of(phase.input);
-    for (Absorb& step : copy.steps) step.operand = replay_.copy_of(step.operand);
+    copy.input = copies_[phase.input];
+    for (Absorb& step : copy.steps) step.operand = copies_[step.operand];
     const bool input_is_operand =
         !phase.block_modes.empty() && !forward_.values[phase.input].blocked();
     if (input_is_operand) make_input_an_operand(copy);
@@ -116,9 +144,9 @@ class Differentiator {
                 columns = without(right.modes, left.modes);
     const ValueId adjoint = repacked(adjoint_of(multiply.result, result.block_modes), result.modes);
     const auto transposed = [&](ValueId operand, const Modes& first, const Modes& second) {
-      replay_.obtain({operand});
+      obtain({operand});
       const ValueId value =
-          repacked(replay_.copy_of(operand), followed_by(followed_by(batch, first), second));
+          repacked(copies_[operand], followed_by(followed_by(batch, first), second));
       replay_.let_go({operand});
       return value;
     };
@@ -187,25 +215,49 @@ class Differentiator {
   const Program& forward_;
   Program program_;
   Replay replay_;
-  std::vector<ValueId> adjoints_;  // By forward value, once its user has been reversed.
+  // By forward value: its latest copies, and its adjoint once its user has been reversed.
+  std::vector<ValueId> copies_, on_disk_, adjoints_;
 };
 
-// Tries each guess at the snapshots' size, and holds only one program at a time.
-Program differentiate_within(const Program& forward, Rank gang_size, double elements) {
-  for (; std::isfinite(elements); elements = kRoomGrowth * elements + kGrainElements) {
-    std::optional<SnapshotRoom> best;
-    double least_work = INFINITY;
-    for (const double narrowness : kNarrownesses) {
-      const SnapshotRoom room{gang_size, elements, narrowness};
-      Differentiator trial(forward, room);
-      if (!trial.run(kMostGrowth * forward.operations.size()) || trial.work() >= least_work)
-        continue;
-      least_work = trial.work();
-      best = room;
+// Asks of the replay what a Differentiator would, and builds nothing. Infinite if the program would
+// have over `most_operations`.
+double seconds_of_replay(const Program& forward, Replay replay, double most_operations) {
+  std::size_t operations = forward.operations.size() + replay.obtain({forward.result}).size();
+  for (const Operation& operation : forward.operations | std::views::reverse) {
+    const std::vector<ValueId> inputs = inputs_of(operation);
+    if (std::holds_alternative<Multiply>(operation.action)) {
+      for (ValueId operand : inputs) {
+        operations += replay.obtain({operand}).size();
+        replay.let_go({operand});
+      }
+    } else if (operation.steps > 0) {
+      operations += replay.obtain(inputs).size();
     }
-    if (best) return *Differentiator(forward, *best).run(INFINITY);
+    replay.let_go(inputs);
+    if (operations > most_operations) return INFINITY;
   }
-  return *Differentiator(forward, {gang_size, INFINITY}).run(INFINITY);
+  return replay.seconds();
+}
+
+// Tries each guess at how to space the snapshots.
+SnapshotRoom best_use_of(SnapshotRoom room, const Program& forward,
+                         std::span<const ForwardValue> values) {
+  for (; std::isfinite(room.memory); room.memory = kRoomGrowth * room.memory + kGrainElements) {
+    std::optional<SnapshotRoom> best;
+    double least = INFINITY;
+    for (const double disk_share : kDiskShares) {
+      if (disk_share > 0 && room.disk == 0) break;
+      for (const double narrowness : kNarrownesses) {
+        room.disk_share = disk_share;
+        room.narrowness = narrowness;
+        const double seconds =
+            seconds_of_replay(forward, {values, room}, kMostGrowth * forward.operations.size());
+        if (seconds < std::exchange(least, std::min(least, seconds))) best = room;
+      }
+    }
+    if (best) return *best;
+  }
+  return room;
 }
 
 // What each member needs besides snapshots, roughly: an adjoint beside each forward value, a tape,
@@ -234,11 +286,17 @@ double working_bytes(const Program& forward, Rank gang_size) {
 
 }  // namespace
 
-Program differentiate(const Program& forward, const std::vector<Indices>& axes, Rank gang_size,
-                      std::optional<Bytes> allowance) {
-  const double spare = allowance ? *allowance - working_bytes(forward, gang_size) : INFINITY;
-  const double room = kSnapshotShare * std::max(spare, 0.0) / size_of(forward.element);
-  Program program = differentiate_within(forward, gang_size, room);
+Program differentiate(const Program& forward, const std::vector<Indices>& axes,
+                      const Resources& resources) {
+  const double size = size_of(forward.element);
+  const double spare =
+      resources.memory ? *resources.memory - working_bytes(forward, resources.gang_size) : INFINITY;
+  const SnapshotRoom room{.memory = kSnapshotShare * std::max(spare, 0.0) / size,
+                          .disk = resources.disk / size,
+                          .disk_seconds = size / resources.disk_rate,
+                          .remake_seconds = resources.remake_time.count()};
+  const std::vector<ForwardValue> values = forward_values(forward, resources.gang_size);
+  Program program = Differentiator(forward, {values, best_use_of(room, forward, values)}).run();
   program.environments = axes;
   return program;
 }

@@ -15,11 +15,20 @@
 
 namespace harrow::backward {
 
-// `forward` has a scalar result, no invariant operations and no periods. `axes` become
-// Program::environments. Snapshots get what `gang_size` members can spare of their `allowance`, or
-// more if that would repeat too much work. Values have no places yet.
-Program differentiate(const Program& forward, const std::vector<Indices>& axes, Rank gang_size,
-                      std::optional<Bytes> allowance);
+// What each member of the gang has.
+struct Resources {
+  Rank gang_size = 1;
+  std::optional<Bytes> memory;  // In all.
+  Bytes disk = 0;               // For snapshots.
+  double disk_rate = INFINITY;  // In bytes a second.
+  Seconds remake_time{};        // The most that a new gang may spend: see remaking.h.
+};
+
+// `forward` is timed, and has a scalar result, no invariant operations and no periods. `axes`
+// become Program::environments. Snapshots get the memory that can be spared, or more if that would
+// repeat too much work. Values have no places yet.
+Program differentiate(const Program& forward, const std::vector<Indices>& axes,
+                      const Resources& resources);
 
 // Of one slice, with all that it repeats.
 double count_multiply_adds(const Program& program);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <optional>
 #include <utility>
 
 #include "plan/backward/tunables.h"
@@ -22,116 +23,187 @@ double first_stretch(double steps, double snapshots) {
 
 }  // namespace
 
-Replay::Replay(const Program& forward, Program& target, const SnapshotRoom& room)
-    : forward_(forward),
-      target_(target),
-      gang_size_(room.gang_size),
-      narrowness_(room.narrowness),
-      room_(room.elements),
-      maker_(forward.values.size()),
-      user_(forward.values.size(), forward.operations.size()),
-      held_(forward.values.size()) {
-  for (std::uint32_t number = 0; number < forward.operations.size(); ++number) {
-    maker_[result_of(forward.operations[number])] = number;
-    for (ValueId input : inputs_of(forward.operations[number])) user_[input] = number;
+// One value of a chain, and the place after it. A *cut* there keeps the values that cross it: those
+// that the chain has made and not yet used.
+struct Replay::Link {
+  ValueId value = 0;
+  double made = 0;      // The elements of all values up to here,
+  double seconds = 0;   // and their time.
+  double crossing = 0;  // Elements.
+  double to_write = 0;  // Of those, the ones that are worth writing.
+};
+
+std::vector<ForwardValue> forward_values(const Program& forward, Rank gang_size) {
+  const auto count = static_cast<std::uint32_t>(forward.operations.size());
+  std::vector<ForwardValue> values(forward.values.size());
+  for (std::uint32_t number = 0; number < count; ++number) {
+    const Operation& operation = forward.operations[number];
+    const Value& value = forward.values[result_of(operation)];
+    const double blocks = divide_up(volume(value.block_modes), gang_size);
+    const double on_disk =
+        divide_up(block_bytes_on_disk(value, forward.element), size_of(forward.element));
+    values[result_of(operation)] = {.maker = number,
+                                    .user = count,
+                                    .inputs = inputs_of(operation),
+                                    .seconds = operation.seconds,
+                                    .elements = blocks * stored_elements(value),
+                                    .disk_elements = blocks * on_disk,
+                                    .blocked = value.blocked()};
+    for (ValueId input : inputs_of(operation)) {
+      values[input].user = number;
+      values[input].needed = operation.steps > 0;
+    }
   }
+  return values;
 }
 
-void Replay::obtain(const std::vector<ValueId>& values) {
+Replay::Replay(std::span<const ForwardValue> values, const SnapshotRoom& room)
+    : values_(values), room_(room), states_(values.size()) {}
+
+std::vector<ReplayStep> Replay::obtain(const std::vector<ValueId>& values) {
+  using Kind = ReplayStep::Kind;
   const Chain chain = chain_to(values);
-  if (chain.empty()) return;
-  const std::vector<std::size_t> cuts = choose_cuts(chain);
-  std::vector<ValueId> passing;
-  auto cut = cuts.begin();
+  if (chain.empty()) return {};
+  const bool saved = chain.back().seconds > room_.remake_seconds;
+  const Cuts for_disk = saved ? Cuts{} : cut_for_disk(chain);
+  const std::size_t first = for_disk.empty() ? 0 : for_disk.back() + 1;
+  const Cuts for_memory = cut_for_memory(chain, first);
+
+  std::vector<ReplayStep> steps;
+  double kept_until = 0;  // The time of the last value that is kept.
   for (std::size_t place = 0; place < chain.size(); ++place) {
-    append_copy(forward_.operations[chain[place]]);
-    const ValueId made = result_of(forward_.operations[chain[place]]);
-    while (cut != cuts.end() && *cut < place) ++cut;
-    const bool crosses_cut = cut != cuts.end() && user_[made] > chain[*cut];
-    if (!crosses_cut && std::ranges::count(values, made) == 0) passing.push_back(made);
+    const ValueId id = chain[place].value;
+    const ForwardValue& value = values_[id];
+    State& state = states_[id];
+    const auto crosses = [&](const Cuts& cuts) {
+      const auto cut = std::ranges::lower_bound(cuts, place);
+      return cut != cuts.end() && value.user > values_[chain[*cut].value].maker;
+    };
+    steps.push_back({state.on_disk ? Kind::kRead : Kind::kMake, id, saved || !value.blocked});
+    state.in_memory = crosses(for_memory) || std::ranges::count(values, id) > 0;
+    if (state.in_memory) room_.memory -= value.elements;
+    const bool written = !state.in_memory && is_worth_writing(id) && crosses(for_disk);
+    if (written) {
+      steps.push_back({Kind::kWrite, id, false});
+      state.on_disk = true;
+      room_.disk -= value.disk_elements;
+      seconds_ += value.elements * room_.disk_seconds;
+    }
+    if (saved || !(written || (state.in_memory && value.blocked))) continue;
+    const double debt = chain[place].seconds - std::exchange(kept_until, chain[place].seconds);
+    state.debt += debt;
+    room_.remake_seconds -= debt;
   }
-  let_go(passing);
+  seconds_ += chain.back().seconds;
+  return steps;
 }
 
 void Replay::let_go(const std::vector<ValueId>& values) {
-  for (ValueId value : values) {
-    if (std::exchange(held_[value], std::nullopt)) room_ += size_of(value);
+  for (ValueId id : values) {
+    const State state = std::exchange(states_[id], {});
+    if (state.in_memory) room_.memory += values_[id].elements;
+    if (state.on_disk) room_.disk += values_[id].disk_elements;
+    room_.remake_seconds += state.debt;
   }
 }
 
-// On one member.
-double Replay::size_of(ValueId id) const {
-  const Value& value = forward_.values[id];
-  return stored_elements(value) * divide_up(volume(value.block_modes), gang_size_);
+bool Replay::is_worth_writing(ValueId id) const {
+  return values_[id].blocked && values_[id].needed && !states_[id].on_disk;
 }
 
 Replay::Chain Replay::chain_to(const std::vector<ValueId>& values) const {
   Chain chain;
   for (std::vector<ValueId> wanted = values; !wanted.empty();) {
-    const ValueId value = wanted.back();
+    const ValueId id = wanted.back();
     wanted.pop_back();
-    if (held_[value]) continue;
-    chain.push_back(maker_[value]);
-    for (ValueId input : inputs_of(forward_.operations[chain.back()])) wanted.push_back(input);
+    if (states_[id].in_memory) continue;
+    chain.push_back({id});
+    if (!states_[id].on_disk) std::ranges::copy(values_[id].inputs, std::back_inserter(wanted));
   }
-  std::ranges::sort(chain);
+  std::ranges::sort(chain, {}, [&](const Link& link) { return values_[link.value].maker; });
+
+  Link sums;
+  const auto count_as_crossing = [&](ValueId id, double sign) {
+    if (states_[id].in_memory) return;
+    sums.crossing += sign * values_[id].elements;
+    if (is_worth_writing(id)) sums.to_write += sign * values_[id].disk_elements;
+  };
+  for (Link& link : chain) {
+    const ForwardValue& value = values_[sums.value = link.value];
+    if (states_[link.value].on_disk) {
+      sums.seconds += value.elements * room_.disk_seconds;
+    } else {
+      sums.seconds += value.seconds;
+      for (ValueId input : value.inputs) count_as_crossing(input, -1);
+    }
+    count_as_crossing(link.value, 1);
+    sums.made += value.elements;
+    link = sums;
+  }
   return chain;
 }
 
-// The places in the chain after which every value that it has made, and not yet used, is kept.
-std::vector<std::size_t> Replay::choose_cuts(const Chain& chain) const {
-  std::vector<double> made, crossing;  // Up to each place: all the memory, and what is still live.
-  double all = 0, live = 0, typical = 0;
-  for (const std::uint32_t number : chain) {
-    const Operation& operation = forward_.operations[number];
-    for (ValueId input : inputs_of(operation)) live -= held_[input] ? 0 : size_of(input);
-    const double size = size_of(result_of(operation));
-    made.push_back(all += size);
-    crossing.push_back(live += size);
-    typical += size * live;
+// As many cuts as the disk has room for, unless the stretches already fit in memory, or writing and
+// reading would take longer than computing the whole chain again.
+Replay::Cuts Replay::cut_for_disk(const Chain& chain) const {
+  const double most =
+      std::min(room_.disk_share * room_.disk, chain.back().seconds / (2 * room_.disk_seconds));
+  if (!(most > 0)) return {};
+  const double mean = chain.back().made / chain.size();
+  for (double stride = std::max(room_.memory, mean);; stride *= kStrideGrowth) {
+    const Cuts cuts = cut_evenly(chain, stride);
+    double elements = 0;
+    for (const std::size_t cut : cuts) elements += chain[cut].to_write;
+    if (elements <= most) return cuts;
   }
-  typical /= all;
+}
 
-  std::vector<std::size_t> cuts;
-  double room = room_, start = 0;
-  const double end = all - crossing.back();  // What is asked for is not a snapshot.
-  std::size_t next = 0;
+Replay::Cuts Replay::cut_evenly(const Chain& chain, double stride) const {
+  const double end = chain.back().made - chain.back().crossing;
+  Cuts cuts;
+  for (double start = 0; end - start > stride; start = chain[cuts.back()].made) {
+    std::optional<std::size_t> best;
+    for (auto place = cuts.empty() ? 0 : cuts.back() + 1; chain[place].made <= end; ++place) {
+      const Link& link = chain[place];
+      if (link.made - start < (1 - kSnapshotLeeway) * stride || link.to_write == 0) continue;
+      if (best && link.made - start > (1 + kSnapshotLeeway) * stride) break;
+      if (!best || link.to_write < chain[*best].to_write) best = place;
+    }
+    if (!best) break;
+    cuts.push_back(*best);
+  }
+  return cuts;
+}
+
+Replay::Cuts Replay::cut_for_memory(const Chain& chain, std::size_t first) const {
+  double start = first == 0 ? 0 : chain[first - 1].made, typical = 0;
+  for (const Link& link : std::span(chain).subspan(first)) {
+    typical += values_[link.value].elements * link.crossing / (chain.back().made - start);
+  }
+
+  Cuts cuts;
+  double room = room_.memory;
+  // What is asked for is not a snapshot.
+  const double end = chain.back().made - chain.back().crossing;
+  std::size_t next = first;
   while (end - start > room) {
-    const double snapshots = std::max(1.0, std::floor(room / (narrowness_ * typical)));
+    const double snapshots = std::max(1.0, std::floor(room / (room_.narrowness * typical)));
     const double stride = (end - start) * first_stretch((end - start) / typical, snapshots);
     std::optional<std::size_t> best;
-    for (std::size_t place = next; place < chain.size() && made[place] <= end; ++place) {
-      if (made[place] - start < (1 - kSnapshotLeeway) * stride || crossing[place] > room) continue;
-      if (best && made[place] - start > (1 + kSnapshotLeeway) * stride) break;
-      if (!best || crossing[place] < crossing[*best]) best = place;
+    for (std::size_t place = next; chain[place].made <= end; ++place) {
+      const Link& link = chain[place];
+      if (link.made - start < (1 - kSnapshotLeeway) * stride || link.crossing > room) continue;
+      if (best && link.made - start > (1 + kSnapshotLeeway) * stride) break;
+      if (!best || link.crossing < chain[*best].crossing) best = place;
     }
     if (!best) return cuts;
     cuts.push_back(*best);
-    room -= crossing[*best];
-    start = made[*best];
+    room -= chain[*best].crossing;
+    start = chain[*best].made;
     next = *best + 1;
   }
   for (; next < chain.size(); ++next) cuts.push_back(next);
   return cuts;
-}
-
-void Replay::append_copy(const Operation& operation) {
-  const ValueId made = result_of(operation);
-  held_[made] = target_.values.size();
-  room_ -= size_of(made);
-  work_ += size_of(made);
-  target_.values.push_back(forward_.values[made]);
-
-  Operation& copy = target_.operations.emplace_back(operation);
-  if (auto* load = std::get_if<Load>(&copy.action)) {
-    load->result = copy_of(made);
-  } else if (auto* multiply = std::get_if<Multiply>(&copy.action)) {
-    for (ValueId* id : {&multiply->left, &multiply->right, &multiply->result}) *id = copy_of(*id);
-  } else {
-    Phase& phase = std::get<Phase>(copy.action);
-    for (ValueId* id : {&phase.input, &phase.result}) *id = copy_of(*id);
-    for (Absorb& step : phase.steps) step.operand = copy_of(step.operand);
-  }
 }
 
 }  // namespace harrow::backward

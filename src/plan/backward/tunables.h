@@ -10,6 +10,10 @@ inline constexpr double kSnapshotLeeway = 0.3;
 // The guesses that are tried at how narrow that is. A circuit has no narrow places, and a lattice
 // is narrower by a bond at the end of each row.
 inline constexpr double kNarrownesses[] = {1, 0.5, 0.25};
+// Those that are tried for the share of the free disk that one chain of snapshots may take.
+inline constexpr double kDiskShares[] = {0, 0.6, 0.9};
+// Snapshots on disk move apart by this factor until they fit.
+inline constexpr double kStrideGrowth = 1.1;
 
 // A program for environments has at most this many times the forward one's operations. Every member
 // holds it, and with more repeats the job would take too long anyway. It asks for more nodes

@@ -86,6 +86,9 @@ void check_values(const Program& program) {
     require(shared_with(all, program.sliced).empty(), "a value has a sliced mode");
     require(value.piece_modes <= (value.blocked() ? value.modes.size() : 0),
             "a value has too many piece modes");
+    require(value.keeping == Keeping::kSaved || (value.keeping <= Keeping::kOnDisk &&
+                                                 value.blocked() && !program.environments.empty()),
+            "a value that is no snapshot is not saved");
   }
 }
 
@@ -161,7 +164,8 @@ void check_environments(const Network& network, const Program& program) {
 void check_prediction(const Prediction& prediction) {
   for (double figure :
        {prediction.flops, prediction.width, prediction.bytes_sent, prediction.slice_time.count(),
-        prediction.work.count(), prediction.time.count(), prediction.restore_time.count()}) {
+        prediction.work.count(), prediction.time.count(), prediction.restore_time.count(),
+        prediction.remake_time.count()}) {
     require(std::isfinite(figure) && figure >= 0, "a predicted figure is not a number");
   }
 }

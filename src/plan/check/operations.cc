@@ -38,6 +38,7 @@ class Walk {
     for (std::size_t i = 0; i < program_.operations.size(); ++i) {
       const Operation& operation = program_.operations[i];
       invariant_ = i < program_.invariant_operations;
+      copies_ = std::holds_alternative<Copy>(operation.action);
       std::vector<ValueId> inputs = inputs_of(operation);
       std::ranges::sort(inputs);
       require(std::ranges::adjacent_find(inputs) == inputs.end(), "a value is used twice at once");
@@ -50,6 +51,7 @@ class Walk {
     require(program_.result >= states_.size() || states_[program_.result] != State::kUsed,
             "the result is used");
     require(is_tree_ || std::ranges::count(collected_, false) == 0, "an environment is missing");
+    copies_ = false;
     require(same_set(all_modes(use(program_.result)), unsliced(modes_on(network_.output))),
             "the result does not have the output's modes");
     require(std::ranges::count(loaded_, false) == 0, "a leaf is never loaded");
@@ -74,6 +76,7 @@ class Walk {
 
   const Value& change(ValueId id, State from, State to) {
     require(id < states_.size() && states_[id] == from, "a value is made or used out of turn");
+    require(copies_ || !program_.values[id].on_disk(), "a value on disk is not just copied");
     states_[id] = to;
     return program_.values[id];
   }
@@ -231,6 +234,15 @@ class Walk {
     return 0;
   }
 
+  std::size_t check(const Copy& copy) {
+    const Value& input = use(copy.input);
+    const Value& result = make(copy.result);
+    require(input.on_disk() != result.on_disk() && input.block_modes == result.block_modes &&
+                input.modes == result.modes && input.piece_modes == result.piece_modes,
+            "a copy is not of one tensor, between memory and disk");
+    return 0;
+  }
+
   const Network& network_;
   const Program& program_;
   std::vector<Modes> modes_of_index_;
@@ -240,6 +252,7 @@ class Walk {
   std::vector<State> states_;
   const bool is_tree_;
   bool invariant_ = false;
+  bool copies_ = false;  // Whether the operation in hand is a Copy.
 };
 
 }  // namespace

@@ -94,6 +94,10 @@ double block_seconds(const Program&, const Collect&, const GangRates&) {
   return 0;
 }
 
+double block_seconds(const Program& program, const Copy& copy, const GangRates& rates) {
+  return rates.disk(volume(program.values[copy.result].modes));
+}
+
 // Members add up the operands' adjoints along a tree, and then pass them back down.
 Cost cost_of_adding(const Program& program, const Gradient& gradient, const GangRates& rates) {
   if (gradient.phase.block_modes.empty()) return {};

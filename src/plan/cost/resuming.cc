@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "plan/backward/remaking.h"
 #include "plan/geometry.h"
 #include "plan/liveness.h"
 #include "plan/tunables.h"
@@ -19,7 +20,7 @@ Seconds time_to_restore(double elements, const GangRates& rates) {
 
 ResumeModel::ResumeModel(const Program& program, const CostModel& model,
                          const ClusterProfile& profile)
-    : program_(program), model_(model), profile_(profile), live_(live_elements(program)) {}
+    : program_(program), model_(model), profile_(profile), live_(saved_elements(program)) {}
 
 Bytes ResumeModel::largest_checkpoint() const {
   double elements = 0;
@@ -34,10 +35,25 @@ Seconds ResumeModel::restore_time(Rank gang_size) const {
                          GangRates(profile_, program_.element, gang_size));
 }
 
+std::vector<double> ResumeModel::remaking_seconds(const GangRates& rates) const {
+  std::vector<double> seconds(live_.size());
+  if (program_.environments.empty()) return seconds;
+  for (std::size_t i = 0; i < seconds.size(); ++i) {
+    seconds[i] = model_.operation(i, rates).time.count();
+  }
+  return backward::remaking_seconds(program_, seconds);
+}
+
+Seconds ResumeModel::remake_time(Rank gang_size) const {
+  const GangRates rates(profile_, program_.element, gang_size);
+  return Seconds(std::ranges::max(remaking_seconds(rates)));
+}
+
 // A phase makes its operands first, whose steps say nothing of the checkpoint. So the step that
 // counts is in the first operation that is shared out, if there is one before the next mark.
 Seconds ResumeModel::resume_time(Rank gang_size) const {
   const GangRates rates(profile_, program_.element, gang_size);
+  const std::vector<double> remaking = remaking_seconds(rates);
   Seconds worst{}, elapsed = time_to_restore(0, rates);
   bool resumed = false;
   for (std::size_t i = 0; i < live_.size(); ++i) {
@@ -48,7 +64,7 @@ Seconds ResumeModel::resume_time(Rank gang_size) const {
       resumed = operation.steps > 0 && makes_blocks(program_, operation);
     }
     if (operation.checkpoint_after) {
-      elapsed = time_to_restore(live_[i], rates);
+      elapsed = time_to_restore(live_[i], rates) + Seconds(remaking[i]);
       resumed = false;
     }
   }

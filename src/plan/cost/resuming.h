@@ -20,6 +20,9 @@ class ResumeModel {
   // To form a gang and read the largest checkpoint.
   Seconds restore_time(Rank gang_size) const;
 
+  // To compute again what a checkpoint leaves out, at worst.
+  Seconds remake_time(Rank gang_size) const;
+
   // From a failure until a new gang has completed a step, from the worst checkpoint.
   Seconds resume_time(Rank gang_size) const;
 
@@ -27,10 +30,12 @@ class ResumeModel {
   std::optional<Rank> fewest_nodes(Rank least, Rank most) const;
 
  private:
+  std::vector<double> remaking_seconds(const GangRates& rates) const;  // After each operation.
+
   const Program& program_;
   const CostModel& model_;
   const ClusterProfile& profile_;
-  std::vector<double> live_;  // Elements after each operation.
+  std::vector<double> live_;  // Elements to save after each operation.
 };
 
 // A sentence for the user if `resume_time` breaks the promise, and otherwise nothing.

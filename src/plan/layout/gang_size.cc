@@ -74,6 +74,7 @@ void predict_times(Plan& plan, const CostModel& model, const ClusterProfile& pro
   prediction.work = (on_fewest.invariant.time + slices * on_fewest.slice.time) *
                     std::min<double>(plan.min_nodes, concurrent_nodes(profile));
   prediction.restore_time = resuming.restore_time(plan.gang_size);
+  prediction.remake_time = resuming.remake_time(plan.gang_size);
   prediction.resume_time = resuming.resume_time(plan.min_nodes);
 }
 

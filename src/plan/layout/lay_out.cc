@@ -6,6 +6,7 @@
 
 #include "plan/backward/differentiate.h"
 #include "plan/backward/tunables.h"
+#include "plan/checkpoint_places.h"
 #include "plan/geometry.h"
 #include "plan/layout/build_program.h"
 #include "plan/layout/finish.h"
@@ -18,6 +19,7 @@
 #include "plan/layout/threads.h"
 #include "plan/layout/tunables.h"
 #include "plan/memory_bound.h"
+#include "plan/tunables.h"
 #include "tensor/matrix_product.h"
 
 namespace harrow {
@@ -246,19 +248,27 @@ class Search {
     program.element = problem_.network.element;
     assign_threads(program, limits.threads, problem_, size);
     assign_memory(program);
-    if (wants_environments()) return with_backward_sweep(program);
+    if (wants_environments()) return with_backward_sweep(std::move(program));
     fill_with_slices(program, problem_);
     return program;
   }
 
   // Snapshots fill the gang that they are planned for, so it leaves the cluster its spare nodes.
-  Program with_backward_sweep(const Program& forward) const {
+  Program with_backward_sweep(Program forward) const {
     const ClusterProfile& profile = problem_.profile;
     const bool fits = gang_size_ <= profile.nodes && !profile.embedded;
     const Rank holders =
         fits ? std::clamp<Rank>(nodes_without_spares(profile), 1, gang_size_) : gang_size_;
-    Program program =
-        backward::differentiate(forward, problem_.environments, holders, allowance(profile));
+    const GangRates rates(profile, forward.element, holders,
+                          count_gangs(profile, holders, problem_.table.slices()));
+    time_operations(forward, CostModel(forward, profile), rates);
+    Program program = backward::differentiate(
+        forward, problem_.environments,
+        {.gang_size = holders,
+         .memory = allowance(profile),
+         .disk = problem_.snapshot_disk,
+         .disk_rate = profile.rates.disk_bytes_per_node,
+         .remake_time = profile.embedded ? Seconds(INFINITY) : kMostRemakeTime});
     assign_threads(program, forward.threads, problem_, gang_size_);
     assign_memory(program);
     return program;

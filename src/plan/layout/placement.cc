@@ -1,5 +1,6 @@
 #include "plan/layout/placement.h"
 
+#include <algorithm>
 #include <array>
 #include <map>
 
@@ -72,6 +73,28 @@ void place_replicated_values(Program& program) {
     if (!program.values[id].blocked()) program.values[id].offset += bases[region_of(id)];
   }
   program.replicated_elements = bases[kKept] + regions[kKept].size();
+}
+
+DiskPlaces place_on_disk(const Program& program, BlockShare block_share) {
+  if (std::ranges::none_of(program.values, &Value::on_disk)) return {};
+  const auto bytes = [&](ValueId id) {
+    return block_share.most_blocks(volume(program.values[id].block_modes)) *
+           block_bytes_on_disk(program.values[id], program.element);
+  };
+  const Lifetimes lifetimes(program);
+  DiskPlaces places;
+  Region region;
+  for (std::size_t number = 0; number < program.operations.size(); ++number) {
+    const auto* copy = std::get_if<Copy>(&program.operations[number].action);
+    if (!copy) continue;
+    if (program.values[copy->result].on_disk()) {
+      places.offsets[copy->result] = region.take(bytes(copy->result));
+    } else if (!lifetimes.outlives(copy->input, number)) {
+      region.give_back(places.offsets[copy->input], bytes(copy->input));
+    }
+  }
+  places.size = region.size();
+  return places;
 }
 
 }  // namespace harrow::layout

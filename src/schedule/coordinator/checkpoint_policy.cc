@@ -8,6 +8,7 @@ namespace harrow::schedule {
 
 CheckpointPolicy::CheckpointPolicy(const JobShape& shape, std::optional<Seconds> fixed_interval)
     : fixed_interval_(fixed_interval),
+      remake_time_(shape.remake_time),
       cost_(shape.checkpoint_bytes / (kAssumedCheckpointRate * shape.gang_size)) {}
 
 Seconds CheckpointPolicy::interval(Seconds gang_time, std::uint64_t failures) const {
@@ -19,7 +20,7 @@ Seconds CheckpointPolicy::interval(Seconds gang_time, std::uint64_t failures) co
 }
 
 Seconds CheckpointPolicy::regroup_time() const {
-  return kRegroupTime + 2 * cost_;
+  return kRegroupTime + 2 * cost_ + remake_time_;
 }
 
 }  // namespace harrow::schedule

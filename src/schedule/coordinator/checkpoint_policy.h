@@ -18,11 +18,12 @@ class CheckpointPolicy {
   // and redone work together. `gang_time` is how long gangs ran while `failures` struck.
   Seconds interval(Seconds gang_time, std::uint64_t failures) const;
 
-  // Taking a checkpoint, forming a new gang, and restoring.
+  // Taking a checkpoint, forming a new gang, restoring, and computing snapshots again.
   Seconds regroup_time() const;
 
  private:
   std::optional<Seconds> fixed_interval_;
+  Seconds remake_time_;
   Seconds cost_;
 };
 

@@ -8,6 +8,7 @@
 #include "base/priority.h"
 #include "base/seats/seat.h"
 #include "execute/sum_file.h"
+#include "plan/layout/placement.h"
 #include "plan/memory_bound.h"
 #include "schedule/member/assembly.h"
 #include "schedule/member/gang_link.h"
@@ -78,6 +79,10 @@ class GangWork {
     return self ? self->profile.threads : 1;
   }
 
+  BlockShare block_share() const {
+    return BlockMap(setup_.weights).block_share(join_request_.rank);
+  }
+
   Assignment next_assignment() {
     if (join_request_.rank != 0) return link_->listen();
     const seats::Away idle;
@@ -115,8 +120,7 @@ class GangWork {
     // Not before fetching: a starved thread that holds a lock of the file system stops every node
     // on the host. The executor's threads inherit this, and the transport's do not.
     step_back_to(Priority::kComputing);
-    const BlockShare block_share = BlockMap(setup_.weights).block_share(join_request_.rank);
-    const Bytes needed = bound_memory(plan.program, block_share).total();
+    const Bytes needed = bound_memory(plan.program, block_share()).total();
     const Bytes allowed = gang_allowance(self->profile.memory_cap);
     if (needed > allowed) {
       throw Unavailable("its share in a gang of {} needs {}, but it can spare only {}",
@@ -130,6 +134,11 @@ class GangWork {
   void execute(const Assignment& assignment, SliceRange slices, const Path& sum_file) {
     const Plan& plan = inputs_->plan;
     const auto checkpoint = assignment.resume_from ? files_.open(*assignment.resume_from) : nullptr;
+    // It holds its room from the start, lest checkpoints or other jobs take it.
+    const Bytes size = layout::place_on_disk(plan.program, block_share()).size;
+    const Path snapshot_file =
+        size == 0 ? Path() : parts_.disk.create_scratch(size, Disk::Need::kRecomputable).path();
+    const store::Discarder discarder(snapshot_file);
     supervisor_->begin(assignment);
     restoring_ = checkpoint != nullptr;
     executor_->run({
@@ -137,6 +146,7 @@ class GangWork {
         .sum_file = sum_file,
         .resume_from = checkpoint.get(),
         .run = static_cast<std::uint32_t>(assignment.task / plan.ranges()),
+        .snapshot_file = snapshot_file,
     });
   }
 

@@ -39,7 +39,6 @@ MemberSupervisor::MemberSupervisor(const NodeParts& parts, const JoinRequest& jo
       plan_(plan),
       mailbox_(mailbox),
       stop_(std::move(stop)),
-      invariant_steps_(count_steps(plan.program, 0, plan.program.invariant_operations)),
       work_(plan) {}
 
 void MemberSupervisor::begin(const Assignment& assignment) {
@@ -216,9 +215,11 @@ void MemberSupervisor::captured(const Position& position, std::unique_ptr<Captur
 }
 
 std::uint64_t MemberSupervisor::step_at(const Position& position) const {
-  if (position.invariant()) return count_steps(plan_.program, 0, position.operation);
-  const SliceRange slices = plan_.range(task_ % plan_.ranges());
-  return invariant_steps_ + steps_before(plan_.program, slices, position);
+  const std::uint64_t steps = work_.steps(0, position.operation);
+  if (position.invariant()) return steps;
+  const Program& program = plan_.program;
+  const std::uint64_t slices = *position.slice - plan_.range(task_ % plan_.ranges()).begin;
+  return steps + slices * work_.steps(program.invariant_operations, program.operations.size());
 }
 
 double MemberSupervisor::work_at(const Position& position) const {

@@ -54,7 +54,6 @@ class MemberSupervisor : public Supervisor {
   const Plan& plan_;
   Mailbox& mailbox_;
   const std::stop_token stop_;
-  const std::uint64_t invariant_steps_;
   const WorkScale work_;
 
   std::uint64_t task_ = 0;

@@ -1,0 +1,221 @@
+#include "execute/environments.h"
+
+#include <numeric>
+
+#include "execute/testing/executor_test.h"
+#include "plan/backward/differentiate.h"
+#include "plan/backward/remaking.h"
+#include "plan/geometry.h"
+#include "plan/layout/placement.h"
+#include "plan/testing/examples.h"
+
+namespace harrow {
+namespace {
+
+// The value is linear in each leaf, so a random one in its place tests all of its environment.
+void expect_right_environments(Problem& problem, const Plan& plan, const RangeTask& task) {
+  const Path file = problem.folder.path() / "result";
+  const ResultSummary summary = assemble_result(
+      plan, [&](auto) { return task.sum_file; }, file);
+  EXPECT_LT(problem.error_of(summary, file), 1e-10);
+  for (std::size_t leaf = 0; leaf < problem.leaves.size(); ++leaf) {
+    const ResultSummary& output = summary.environments.at(leaf);
+    std::vector<Complex> environment(output.elements()), other(output.elements());
+    read_elements(File::open(file), output.element, output.first_element, environment);
+    Complex value = 0;
+    double size = 0;
+    for (std::size_t i = 0; i < other.size(); ++i) {
+      other[i] = std::normal_distribution()(problem.random);
+      const Complex term = other[i] * environment[i] * std::ldexp(1.0, output.exp2);
+      value += term;
+      size += std::abs(term);
+    }
+    std::swap(problem.leaves[leaf], other);
+    EXPECT_LE(std::abs(value - problem.reference()[0]), 1e-10 * size) << "leaf " << leaf;
+    std::swap(problem.leaves[leaf], other);
+  }
+}
+
+// Each forward operation counts as a second.
+Plan with_backward_sweep(Plan plan, const backward::Resources& resources) {
+  for (Operation& operation : plan.program.operations) operation.seconds = 1;
+  plan.program = backward::differentiate(plan.program, plan.network.inputs, resources);
+  plan.program.workspace_elements = needed_workspace(plan.program);
+  layout::place_replicated_values(plan.program);
+  return decode_plan(encode_plan(plan));
+}
+
+// With no memory for snapshots, so that whatever is not on disk is computed again.
+Plan plan_without_memory(Problem& problem, Rank size) {
+  return with_backward_sweep(make_plan(problem.network, {.nodes = size}, {.gang_size = size}),
+                             {.gang_size = size,
+                              .memory = 0,
+                              .disk = problem.below(2) * MiB,
+                              .remake_time = Seconds(problem.below(30))});
+}
+
+TEST_F(ExecutorTest, GivesEnvironmentsOnAnyDealAndResumesThemFromAnyOperationOnAnother) {
+  int multiplied = 0;
+  for (std::uint64_t seed = 8000; seed < 8150 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Problem problem(seed);
+    problem.network.output.clear();
+    problem.environments = true;
+    const auto draw_block_map = [&]() -> Rank {
+      weights_.resize(1 + problem.below(6));
+      for (std::uint64_t& weight : weights_) weight = 1 + problem.below(4);
+      return weights_.size();
+    };
+    const Rank size = draw_block_map();
+    Plan plan = seed % 2 ? problem.plan(size) : plan_without_memory(problem, size);
+    multiplied += has_multiply(plan.program);
+    plan.slices_per_range = plan.slices;
+    for (Operation& operation : plan.program.operations) {
+      operation.checkpoint_after = problem.below(8) == 0;
+    }
+    RangeTask task = all_ranges(problem, plan)[0];
+    std::vector<FileCheckpoint> checkpoints = take_checkpoints(problem, plan, size, task);
+    expect_right_environments(problem, plan, task);
+    if (checkpoints.empty()) continue;
+    std::filesystem::remove(task.sum_file);
+    task.resume_from = &checkpoints[problem.below(checkpoints.size())];
+    run_gang(problem, plan, draw_block_map(), {task});
+    expect_right_environments(problem, plan, task);
+  }
+  EXPECT_GT(multiplied, 5);
+}
+
+TEST_F(ExecutorTest, TheLanesOfABackwardSweepGiveTheSameBitsOnAnyNumberOfThreads) {
+  for (std::uint64_t seed = 9000, tried = 0; tried < 40 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Problem problem(seed);
+    problem.network.output.clear();
+    problem.environments = true;
+    Plan plan = problem.plan(8 + problem.below(5));
+    plan.slices_per_range = plan.slices;
+    if (!give_threads_whole_blocks(plan, 2 + problem.below(3))) continue;
+    ++tried;
+    const RangeTask task = all_ranges(problem, plan)[0];
+    const Rank size = 1 + problem.below(3);
+    threads_ = 1;
+    run_gang(problem, plan, size, {task});
+    const std::string alone = read_file(task.sum_file);
+    std::filesystem::remove(task.sum_file);
+
+    threads_ = 2 + problem.below(5);
+    take_checkpoints(problem, plan, size, task);
+    expect_right_environments(problem, plan, task);
+    EXPECT_TRUE(read_file(task.sum_file) == alone);
+  }
+}
+
+// A lattice that is long enough for snapshots of every kind.
+class SnapshotTest : public ExecutorTest {
+ protected:
+  static constexpr Rank kSize = 3;
+
+  Plan plan_with(Bytes disk, double remake_seconds) const {
+    return with_backward_sweep(
+        forward_,
+        {.gang_size = kSize, .memory = 0, .disk = disk, .remake_time = Seconds(remake_seconds)});
+  }
+
+  // All environments, in units of the value's exponent.
+  std::vector<Complex> take_outputs(const Plan& plan) {
+    const Path file = problem_.folder.path() / "result";
+    const ResultSummary summary = assemble_result(
+        plan, [&](auto) { return task_.sum_file; }, file);
+    std::filesystem::remove(task_.sum_file);
+    std::vector<Complex> all;
+    for (const ResultSummary& output : summary.environments) {
+      std::vector<Complex> entries(output.elements());
+      read_elements(File::open(file), output.element, output.first_element, entries);
+      for (const Complex entry : entries) {
+        all.push_back(entry * std::ldexp(1.0, output.exp2 - summary.exp2));
+      }
+    }
+    return all;
+  }
+
+  const layout::Example strip_ = layout::strip_example(4, 16, 2);
+  Problem problem_{strip_.network};
+  const Plan forward_ =
+      make_plan(strip_.network, {.nodes = kSize}, {.path = strip_.path, .gang_size = kSize});
+  RangeTask task_ = all_ranges(problem_, forward_)[0];
+};
+
+double distance(const std::vector<Complex>& found, const std::vector<Complex>& expected) {
+  double error = 0, size = 0;
+  for (std::size_t i = 0; i < expected.size(); ++i) {
+    error += std::abs(found.at(i) - expected[i]);
+    size += std::abs(expected[i]);
+  }
+  return error / size;
+}
+
+TEST_F(SnapshotTest, TheDiskSparesWorkAndIsUsedWithinItsRoom) {
+  double last = backward::count_multiply_adds(plan_with(0, INFINITY).program);
+  for (const Bytes disk : {8 * KiB, 1 * MiB}) {
+    const Program program = plan_with(disk, INFINITY).program;
+    EXPECT_LT(backward::count_multiply_adds(program), last);
+    last = backward::count_multiply_adds(program);
+    EXPECT_LE(layout::place_on_disk(program, {1, kSize}).size, disk);
+  }
+}
+
+TEST_F(SnapshotTest, ANewGangComputesAgainWhatItsCheckpointLeftOut) {
+  const Plan roomy = with_backward_sweep(forward_, {.gang_size = kSize});
+  run_gang(problem_, roomy, kSize, {task_});
+  const std::vector<Complex> expected = take_outputs(roomy);
+
+  for (const double remake_seconds : {40, 100, 1000}) {
+    SCOPED_TRACE(remake_seconds);
+    Plan plan = plan_with(64 * KiB, remake_seconds);
+    EXPECT_TRUE(std::ranges::any_of(plan.program.values, &Value::on_disk));
+    for (Operation& operation : plan.program.operations) {
+      operation.checkpoint_after = problem_.below(plan.program.operations.size()) < 12;
+    }
+    task_.resume_from = nullptr;
+    std::vector<FileCheckpoint> checkpoints = take_checkpoints(problem_, plan, kSize, task_);
+    EXPECT_LT(distance(take_outputs(plan), expected), 1e-11);
+    for (FileCheckpoint& checkpoint : checkpoints) {
+      task_.resume_from = &checkpoint;
+      run_gang(problem_, plan, 1 + problem_.below(5), {task_});
+      EXPECT_LT(distance(take_outputs(plan), expected), 1e-11) << checkpoint.at.operation;
+    }
+  }
+}
+
+TEST_F(SnapshotTest, ComputingAgainTakesAsLongAsPredictedAndNoLongerThanAllowed) {
+  for (const double allowed : {0, 40, 100, 1000}) {
+    const Program program = plan_with(64 * KiB, allowed).program;
+    std::vector<double> seconds;
+    for (const Operation& operation : program.operations) seconds.push_back(operation.seconds);
+    const std::vector<double> predicted = backward::remaking_seconds(program, seconds);
+    EXPECT_LE(std::ranges::max(predicted), allowed);
+    for (std::size_t done = 1; done <= seconds.size(); done += 7) {
+      const std::vector<bool> repeated = backward::repeated_operations(program, done);
+      ASSERT_EQ(std::inner_product(repeated.begin(), repeated.end(), seconds.begin(), 0.0),
+                predicted[done - 1]);
+    }
+  }
+}
+
+struct Vandal : Supervisor {
+  void reached(const Position&, const ExecutionStats&) override {
+    if (!std::filesystem::exists(file)) return;
+    File snapshots = File::reopen(file);
+    snapshots.write(snapshots.size() - 1, bytes_of(std::string_view("x")));
+  }
+
+  Path file;
+};
+
+TEST_F(SnapshotTest, ASnapshotThatItsDiskHasDamagedIsNeverUsed) {
+  std::vector<Vandal> vandals(kSize);
+  vandals[1].file = snapshot_file(problem_, 1);
+  EXPECT_THROW(run_gang(problem_, plan_with(64 * KiB, INFINITY), vandals, {task_}), Unavailable);
+}
+
+}  // namespace
+}  // namespace harrow
