@@ -35,7 +35,7 @@ test: build .venv/tools.stamp
 	.venv/bin/pytest --numprocesses $(TESTS_AT_ONCE) --dist loadfile
 
 # At least 500 faults under load; SOAK="--seed 7 --clusters 2" passes options.
-soak: build
+soak: build .venv/tools.stamp
 	.venv/bin/python -m tests.faults.soak $(SOAK)
 
 # Shows that the checker catches builds that each lack a safeguard; MUTANTS="--only NAME" picks one.

@@ -31,6 +31,7 @@ from .support import (
     real_strip,
     strip,
     submit,
+    submit_endless_job,
 )
 
 THREADS = min(CORES, 4)
@@ -151,6 +152,20 @@ def test_a_long_sweep_computes_again_what_it_cannot_keep():
     assert roomy.stats.flops < tight.stats.flops < 10 * once
     assert tight.stats.peak_node_bytes <= 80 << 20
     assert_each_gives_the_value(problem, tight)
+
+
+def test_a_node_plans_a_large_job_in_the_memory_that_its_gang_leaves_free():
+    """Its reserve is 10 MiB, and these 1,280 tensors are allowed 19."""
+    with harrow.LocalCluster(5, "64MiB") as cluster, cluster.client() as client:
+        endless = submit_endless_job(client)
+        eventually(lambda: sum(len(gang.nodes) for gang in endless.status().gangs) == 5)
+        with MemoryWatch(client.nodes()) as watch:
+            problem = strip(8, 80)
+            job = submit(cluster.client(client.nodes()[0].id), problem, environments=True)
+        assert not endless.status().ended
+        endless.cancel()
+        assert_each_gives_the_value(problem, job.result(PATIENCE_SECONDS))
+        assert_within_caps(watch)
 
 
 def steps_resumed_from(cluster: harrow.LocalCluster) -> list[int]:

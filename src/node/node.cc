@@ -130,7 +130,7 @@ struct Node::Parts {
                    .cluster_secret = config.secret,
                    .ledger_trouble = [this] { return ledger_service.trouble(); }}};
   GangPort gang_port{server};
-  GangMemory gang_memory;
+  GangMemory gang_memory{gang_allowance(config.memory_cap)};
   Disk disk{config.data / "store", config.disk_budget};
   BlobStore blobs{self, disk, server, client};
   CaptureStore captures{self, disk, server, client};

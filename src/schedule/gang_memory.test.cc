@@ -10,35 +10,48 @@
 namespace harrow {
 namespace {
 
-TEST(GangMemory, IsNotLentWhileAGangHasIt) {
-  GangMemory memory;
-  GangMemory::Hold gang = memory.take({});
-  EXPECT_FALSE(memory.borrow({}));
+TEST(GangMemory, LendsOnlyWhatItsGangDoesNotUse) {
+  GangMemory memory(100);
+  GangMemory::Hold gang = memory.take(70, {});
+  EXPECT_FALSE(memory.borrow(31, 50, {}));
+  EXPECT_EQ(memory.borrow(10, 50, {})->bytes, 30);
   gang.reset();
-  EXPECT_TRUE(memory.borrow({}));
+  EXPECT_EQ(memory.borrow(31, 50, {})->bytes, 50);
 }
 
-TEST(GangMemory, AGangRecallsItAndWaitsForItsReturn) {
-  GangMemory memory;
+TEST(GangMemory, AGangThatFitsBesideTheLoanLeavesItAlone) {
+  GangMemory memory(100);
   const std::stop_source recall;
-  GangMemory::Hold loan = memory.borrow(recall);
-  std::atomic<bool> returned = false;
-  const std::jthread gang([&] {
-    EXPECT_TRUE(memory.take({}));
-    EXPECT_TRUE(returned);
-  });
-  EXPECT_FALSE(rest(Seconds(60), recall.get_token()));
-  returned = true;
-  loan.reset();
+  const auto loan = memory.borrow(30, 30, recall);
+  EXPECT_TRUE(memory.take(70, {}));
+  EXPECT_FALSE(recall.stop_requested());
+}
+
+TEST(GangMemory, AGangThatNeedsMoreRecallsTheLoanAndWaitsForItsReturn) {
+  for (const Bytes at_first : {70, 71}) {
+    GangMemory memory(100);
+    const std::stop_source recall;
+    auto loan = memory.borrow(30, 30, recall);
+    std::atomic<bool> returned = false;
+    const std::jthread gang([&] {
+      const GangMemory::Hold hold = memory.take(at_first, {});
+      EXPECT_TRUE(hold && memory.take_more(71, {}));
+      EXPECT_TRUE(returned);
+    });
+    EXPECT_FALSE(rest(Seconds(60), recall.get_token()));
+    returned = true;
+    loan.reset();
+  }
 }
 
 TEST(GangMemory, AStoppedGangLeavesTheLoanInPlace) {
-  GangMemory memory;
-  const GangMemory::Hold loan = memory.borrow({});
+  GangMemory memory(100);
+  const auto loan = memory.borrow(50, 50, {});
   std::stop_source dismissed;
   dismissed.request_stop();
-  EXPECT_FALSE(memory.take(dismissed.get_token()));
-  EXPECT_FALSE(memory.borrow({}));
+  EXPECT_FALSE(memory.take(100, dismissed.get_token()));
+  EXPECT_FALSE(memory.has_gang());
+  EXPECT_FALSE(memory.borrow(1, 1, {}));
 }
 
 }  // namespace

@@ -63,6 +63,7 @@ struct GangSetup {
   std::vector<Borrowed> members;  // By rank.
   Weights weights;
   std::optional<Borrowed> relay;  // Another of the job's nodes, to fetch the job's inputs from.
+  Bytes usual_memory = 0;         // Of a member. It holds no more until it has read the plan.
 };
 
 // One piece of work. Rank 0 gets it, and passes it on to the gang.

@@ -120,7 +120,7 @@ Network JobPlanner::unpack(const Upload& upload, const Path& leaf_file, const Cl
   try {
     return unpack_in_memory();
   } catch (const TooLarge&) {
-    memory.enlarge();
+    memory.enlarge(memory.largest_size(), memory.largest_size());
     return unpack_in_memory();
   }
 }
@@ -140,7 +140,9 @@ void JobPlanner::make_room_to_plan(const Network& network, const PlanRequest& re
     if (fits_another) throw TooLarge("{}", figures);
     throw Refused("{}", figures);
   }
-  if (need > memory.size()) memory.enlarge();
+  // Further threads and other forms of the network can use more, but the less is borrowed, the less
+  // likely it is to be recalled.
+  memory.enlarge(need, planning_need(network) * kEnvironmentPlanningFactor);
 }
 
 // A plan for the live nodes runs now. Failing that, one for all known nodes waits for the others.

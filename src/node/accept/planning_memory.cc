@@ -40,13 +40,14 @@ Bytes PlanningMemory::largest_size() const {
   return most_planning_memory(cap_);
 }
 
-void PlanningMemory::enlarge() {
-  if (!loan_) loan_ = gang_memory_.borrow(stop_);
+void PlanningMemory::enlarge(Bytes least, Bytes most) {
+  if (least <= size_) return;
+  loan_ = gang_memory_.borrow(least - size_, std::min(most, largest_size()) - size_, stop_);
   if (!loan_) {
-    throw HttpError(429, "this node is computing, and has only {} to plan in; try another node",
-                    format_bytes(size_));
+    throw HttpError(429, "this node is computing, and cannot spare {} to plan in; try another node",
+                    format_bytes(least));
   }
-  size_ = largest_size();
+  size_ += loan_->bytes;
 }
 
 }  // namespace harrow

@@ -1,5 +1,5 @@
 // The memory in which one job is unpacked and planned. That is the part of the cap which is held
-// back from gangs, and for a larger network the gang's part too, if the node has no gang.
+// back from gangs, and for a larger network also what the node's gang does not use.
 #pragma once
 
 #include <functional>
@@ -26,10 +26,11 @@ class PlanningMemory {
   // With the gang's part.
   Bytes largest_size() const;
 
-  // Borrows the gang's part. If a gang has it, throws a 429, since another node may be idle.
-  void enlarge();
+  // Borrows from the gang's part until it has at least `least`, and up to `most` if that is free.
+  // Otherwise throws a 429, since another node may have more to spare.
+  void enlarge(Bytes least, Bytes most);
 
-  // Stops with the constructor's, and when a gang wants its part back.
+  // Stops with the constructor's, and when a gang needs what was borrowed.
   std::stop_token stop() const { return stop_.get_token(); }
 
  private:
@@ -38,7 +39,7 @@ class PlanningMemory {
   GangMemory& gang_memory_;
   std::stop_source stop_;
   const std::stop_callback<std::function<void()>> forward_stop_;
-  GangMemory::Hold loan_{nullptr, nullptr};
+  std::optional<GangMemory::Loan> loan_;
 };
 
 }  // namespace harrow

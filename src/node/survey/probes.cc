@@ -102,7 +102,8 @@ Rates Probes::take_part(const Survey& survey, std::stop_token stop) const {
   const GangSpec spec{{survey.name},  {}, survey.rank, survey.members, config_.memory_cap,
                       config_.threads};
   const auto transport = parts_.gang_port.form(spec, kFormingTimeout, end.get_token());
-  const GangMemory::Hold memory = parts_.gang_memory.borrow(end);
+  const Bytes all = parts_.gang_memory.size();
+  const auto memory = parts_.gang_memory.borrow(all, all, end);
   if (!memory) throw Unavailable("it is busy");
   pthread_setname_np(pthread_self(), "survey");
   step_back_to(Priority::kPlanning);

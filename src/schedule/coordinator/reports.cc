@@ -178,7 +178,8 @@ Order Coordinator::order_for(const Gang& gang, const Report& report) const {
   };
   if (gang.duplicate) order.checkpoint_interval = Seconds::max();
   if (!report.has_setup) {
-    order.setup = GangSetup{plan_, gang.nodes(), gang.weights, relay_for(gang, report.rank)};
+    order.setup = GangSetup{plan_, gang.nodes(), gang.weights, relay_for(gang, report.rank),
+                            shape_.peak_node_bytes};
   }
   if (report.rank == 0 && report.serial < gang.assignment.serial) {
     order.assignment = gang.assignment;

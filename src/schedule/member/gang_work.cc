@@ -91,7 +91,12 @@ class GangWork {
     return assignment;
   }
 
+  void take_memory(Bytes bytes) {
+    if (!parts_.gang_memory.take_more(bytes, stop_)) throw GangBroken("the gang was dismissed");
+  }
+
   Finished run_assembly(const Assignment& assignment) {
+    take_memory(parts_.gang_memory.size());
     const Plan plan = files_.fetch_plan(setup_.plan);
     step_back_to(Priority::kComputing);
     return assemble(parts_, files_, join_request_.job, plan, assignment);
@@ -126,6 +131,7 @@ class GangWork {
       throw Unavailable("its share in a gang of {} needs {}, but it can spare only {}",
                         setup_.members.size(), format_bytes(needed), format_bytes(allowed));
     }
+    take_memory(needed);
     supervisor_.emplace(parts_, join_request_, setup_, plan, mailbox_, stop_);
     executor_.emplace(ExecutorSetup{plan, inputs_->leaf_file, link_ ? &*link_ : nullptr,
                                     *supervisor_, self->profile.threads, setup_.weights});
@@ -196,7 +202,7 @@ void work_in_gang(const NodeParts& parts, const JoinRequest& join_request, const
                   Mailbox& mailbox, std::stop_token stop) {
   pthread_setname_np(pthread_self(), "compute");
   bind_thread(parts.bound_cores);
-  const GangMemory::Hold memory = parts.gang_memory.take(stop);
+  const GangMemory::Hold memory = parts.gang_memory.take(setup.usual_memory, stop);
   if (!memory) return;
   // The failure is reported before the work is taken down, which may wait for a capture.
   std::optional<GangWork> work(std::in_place, parts, join_request, setup, mailbox, stop);

@@ -50,7 +50,7 @@ class Restoring : public testing::Test {
   StallingLedger ledger_;
   HttpServer unstarted_{{{"127.0.0.1", 0}, "secret"}};
   GangPort port_{unstarted_};
-  GangMemory memory_;
+  GangMemory memory_{0};
   const NodeParts parts_{ledger_, reader_.server, reader_.client, port_,
                          memory_, reader_.disk,   reader_.blobs,  reader_.captures};
   Manifest manifest_{.id = {JobId{"job"}, Epoch{1}, 1}, .weights = {1}};

@@ -181,6 +181,11 @@ def sliced_environments(scene: Scene) -> list[str]:
     return _at_work_on(scene, ("-sliced-environments",))
 
 
+def observables(scene: Scene) -> list[str]:
+    """Members of a gang that works for a call of `expectations` or `amplitudes`."""
+    return _at_work_on(scene, ("-expectations", "-amplitudes"))
+
+
 def large_result(scene: Scene) -> list[str]:
     """The coordinator and the members of a job that has begun to store its large sums."""
 

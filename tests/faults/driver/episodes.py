@@ -319,8 +319,8 @@ VARIED = _aimed(
     (blackout, [aims.further_run, aims.between_runs, aims.large_result]),
     (throttle_then_fail, [aims.second_run, aims.further_run]),
     (drain_then_wipe, [aims.second_run]),
-    (at_work, [aims.backward_sweep, aims.sliced_environments]),
-    (any_two, [aims.backward_sweep, aims.sliced_environments]),
+    (at_work, [aims.backward_sweep, aims.sliced_environments, aims.observables]),
+    (any_two, [aims.backward_sweep, aims.sliced_environments, aims.observables]),
     (blackout, [aims.backward_sweep]),
     (throttle_then_fail, [aims.backward_sweep]),
 )

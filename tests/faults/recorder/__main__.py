@@ -19,7 +19,15 @@ from pathlib import Path
 
 from ..api import Api
 from ..events import EventLog
-from .clients import Shared, audit_old_jobs, poll_one_node, submit_jobs, use_the_library
+from .clients import (
+    LibraryCall,
+    Shared,
+    audit_old_jobs,
+    poll_one_node,
+    record_unfinished_calls,
+    submit_jobs,
+    use_the_library,
+)
 from .users import issue_tokens, pry
 from .workloads import prepared
 
@@ -83,7 +91,20 @@ def be_a_user(admins: Shared, apis: dict[str, Api]) -> None:
     auditor.join()
 
 
-def record(shared: Shared, clients: dict, users: dict[str, Api], load: int, seconds: float) -> None:
+def varied_calls() -> list[LibraryCall]:
+    from . import observables  # Only these need quimb.
+
+    return [observables.expectations, observables.amplitudes]
+
+
+def record(
+    shared: Shared,
+    clients: dict,
+    calls: list[LibraryCall],
+    users: dict[str, Api],
+    load: int,
+    seconds: float,
+) -> None:
     for node in shared.api.addresses:
         start(poll_one_node, shared, node)
     auditors = [start(audit_old_jobs, shared, f"auditor{n}") for n in range(AUDITORS * load)]
@@ -92,6 +113,8 @@ def record(shared: Shared, clients: dict, users: dict[str, Api], load: int, seco
         for name, (kinds, rest_seconds) in clients.items()
         for number in range(load)
     ]
+    if calls:
+        submitters.append(start(use_the_library, shared, calls))
     if users:
         submitters.append(start(be_a_user, shared, users))
     # In short naps: a signal that lands on another thread does not wake this one.
@@ -108,6 +131,7 @@ def record(shared: Shared, clients: dict, users: dict[str, Api], load: int, seco
     for thread in auditors:
         thread.join(deadline - time.monotonic())
     shared.over.set()
+    record_unfinished_calls(shared)
     shared.history.write("end")
 
 
@@ -119,13 +143,14 @@ def main() -> None:
     clients = SUBMITTERS | (VARIED_SUBMITTERS if arguments.varied else {})
     for kind in itertools.chain(USERS_KINDS, *(kinds for kinds, _ in clients.values())):
         prepared(kind)
+    calls = varied_calls() if arguments.varied else []
     users = issue_tokens(api) if arguments.with_user else {}
     history = EventLog(arguments.history, nodes=list(api.addresses), seed=arguments.seed)
     folders = {node: Path(folder) for node, folder in arguments.folders.items()}
     shared = Shared(api, history, arguments.seed, folders)
     for number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(number, lambda *_: shared.stopping.set())
-    record(shared, clients, users, arguments.load, arguments.seconds)
+    record(shared, clients, calls, users, arguments.load, arguments.seconds)
 
 
 if __name__ == "__main__":

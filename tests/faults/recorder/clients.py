@@ -5,7 +5,7 @@ import queue
 import random
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
@@ -37,6 +37,7 @@ class Shared:
     over: threading.Event = field(default_factory=threading.Event)  # Ask no more.
     watched: set[str] = field(default_factory=set)
     ended: queue.Queue = field(default_factory=queue.Queue)  # Of (time, job, submission).
+    calls_under_way: dict[str, float] = field(default_factory=dict)  # When each was invoked.
 
 
 class Client:
@@ -130,16 +131,35 @@ def audit_old_jobs(shared: Shared, name: str) -> None:
         client.until_served(lambda node, job=job: client.requests.delete(node, job))
 
 
-def use_the_library(shared: Shared) -> None:
-    """What a user does. The library hides its attempts, so only the outcome is recorded."""
+# From a client, the name for its jobs and a source of values, to the error of its answer.
+LibraryCall = Callable[[harrow.Client, str, np.random.Generator], float]
+
+
+def tiny(client: harrow.Client, _name: str, _rng: np.random.Generator) -> float:
     problem, _ = prepared("tiny")
-    api = shared.api
+    result = client.submit(problem.arrays, problem.inputs, problem.output).result(180)
+    return problem.reference.error_of(result.mantissa, result.exp2)
+
+
+def use_the_library(shared: Shared, calls: Sequence[LibraryCall] = (tiny,)) -> None:
+    """What a user does. The library hides its attempts, so only the outcome is recorded."""
+    api, values = shared.api, np.random.default_rng(shared.seed)
     with harrow.connect(list(api.addresses.values()), api.token, ca_file=api.ca_file) as client:
-        while not shared.stopping.wait(3):
-            invoked = time.monotonic()
+        for number, call in enumerate(itertools.cycle(calls)):
+            if shared.stopping.wait(3):
+                return
+            name, invoked = f"{shared.seed}-library-{number}-{call.__name__}", time.monotonic()
+            shared.calls_under_way[name] = invoked
             try:
-                result = client.submit(problem.arrays, problem.inputs, problem.output).result(180)
-                outcome = {"error": problem.reference.error_of(result.mantissa, result.exp2)}
+                outcome = {"error": call(client, name, values)}
             except (harrow.HarrowError, TimeoutError) as error:
                 outcome = {"raised": type(error).__name__, "complaint": str(error)}
-            shared.history.write("library", invoked=invoked, **outcome)
+            shared.history.write("library", invoked=invoked, name=name, **outcome)
+            del shared.calls_under_way[name]
+
+
+def record_unfinished_calls(shared: Shared) -> None:
+    """Some have no timeout, and one that never returns must not pass unseen."""
+    for name, invoked in list(shared.calls_under_way.items()):
+        outcome = {"raised": "TimeoutError", "complaint": f"{name} never returned"}
+        shared.history.write("library", invoked=invoked, name=name, **outcome)

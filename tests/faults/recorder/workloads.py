@@ -117,14 +117,13 @@ KINDS: dict[str, tuple[Callable[[Generator], Problem], dict]] = {
     "large-bonds-norm": (_plain_norm(Lattice("square", 4, 60, (4, 5))), {}),
     "large-result": (_large_product, {"sliced_indices": ["s"]}),
     # These three give every tensor's environment too. The first keeps snapshots and computes again.
-    # They have few enough tensors for a node to plan them while it computes.
-    "long-environments": (_standard(Lattice("square", 9, 22)), {"gang_size": 3, **ENVIRONMENTS}),
+    "long-environments": (_standard(Lattice("square", 9, 40)), {"gang_size": 3, **ENVIRONMENTS}),
     "sliced-environments": (
-        _standard(Grid(5, 6, 10)),
+        _standard(Grid(6, 6, 10)),
         {"min_slices": 64, "gang_size": 2, **ENVIRONMENTS},
     ),
     "environments-of-norm": (
-        _plain_norm(Lattice("square", 10, 20)),
+        _plain_norm(Lattice("square", 9, 70)),
         {"gang_size": 4, **ENVIRONMENTS},
     ),
     # The first check leaves a doubt, which further runs settle.
