@@ -423,7 +423,7 @@ components:
         atol_exp2: {type: integer, default: 0}
         verify: {type: boolean, description: "Left out, the error is bounded or measured, whichever is cheaper. True always measures it in doubles; false runs once, unchecked (accuracy.md)."}
         environments: {type: boolean, default: false, description: "Also gives the value's derivative by every tensor (environments.md). No index may be open."}
-        whole_tensors: {type: boolean, default: false, description: "Never splits tensors of low rank in two, nor writes a norm in real numbers (accuracy.md)."}
+        whole_tensors: {type: boolean, default: false, description: "Never splits tensors of low rank in two, joins the indices of diagonal ones, or writes a norm in real numbers (accuracy.md)."}
         path:
           description: Your own order, as an SSA path.
           type: array

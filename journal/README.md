@@ -16,6 +16,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [No cliffs](planner-cliffs.md) | Sweeps are repaired where they are dearest, and meet at the open indices. A refusal comes only after the whole budget. |
 | [Cheaper plans](cheaper-plans.md) | Sweeps turn at the end of a row. Light cones were built, and removed. |
 | [The ends of a sweep](sweep-ends.md) | The first and last rows are two halves and a matrix product, which no longer costs nodes. A tensor that lives inside a phase is not charged for traffic. |
+| [Diagonal gates](diagonals.md) | Join the indices on which a tensor is diagonal, so that such gates merge, commute and need no exchange. |
 | [Splitting gates](splitting.md) | Split small tensors of low rank, where that is no more than a rounding and saves flops. |
 | [Real norms](real-norms.md) | Rewrite a ket and its conjugate as a real network: with merged sites for small bonds, and two real halves as one complex tensor for large ones. |
 | [The memory bound](memory-bound.md) | Report two bounds: for the plan's own gang, and for the smallest. |

@@ -15,7 +15,9 @@ from harrow.network import as_network
 from .support import CORES, assert_right, contract, for_each_seed, solve
 
 WIDE = Recipe("wide", Grid(7, 7, 10)).make(seed=0)
-CZ = np.diag([1.0, 1, 1, -1])
+# In the basis of X, where it is diagonal on no pair of axes.
+HADAMARDS = np.kron([[1, 1], [1, -1]], [[1, 1], [1, -1]]) / 2
+CZ = HADAMARDS @ np.diag([1.0, 1, 1, -1]) @ HADAMARDS
 
 
 @cache

@@ -99,8 +99,8 @@ class Client:
                     always measures it in doubles. False runs once, and leaves it unchecked.
                 environments: Also give the value's derivative by every tensor, in the result's
                     `environments`. The network must have no open index.
-                whole_tensors: Contract the tensors as they are: split no gate of low rank, such as
-                    CZ, and write no norm in real numbers.
+                whole_tensors: Contract the tensors as they are: make no use of diagonal gates or
+                    of those of low rank, and write no norm in real numbers.
                 min_slices, max_width, sliced_indices: Slice at least this much.
                 gang_size: Distribute each slice over this many nodes.
                 planning_seconds, seed, objective, reuse_plan: For the planner.

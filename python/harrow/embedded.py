@@ -30,9 +30,9 @@ class Plan:
     docs/planner.md describes each field.
     """
 
-    # "real" or "split" if the values let a cheaper network run. The figures are then that one's,
+    # Other than "given" if the values let a cheaper network run. The figures are then that one's,
     # `sliced_indices` is empty, and `ssa_path` is only a rough order.
-    form: Literal["given", "real", "split"]
+    form: Literal["given", "real", "split", "joined"]
     ssa_path: list[tuple[int, int]] = field(repr=False)  # Always over the given tensors.
     sliced_indices: list[Hashable]
     slices: int

@@ -61,7 +61,7 @@ void add_plan_request(CLI::App& flags, PlanRequest& request) {
 
 void add_whole_tensors(CLI::App& flags, Submission& submission) {
   flags.add_flag("--whole-tensors", submission.whole_tensors,
-                 "Split no tensor of low rank, and merge no ket with its bra");
+                 "Use no tensor's diagonal form or low rank, and merge no ket with its bra");
 }
 
 void add_verify(CLI::App& flags, AccuracyGoal& goal) {

@@ -91,6 +91,9 @@ Form form_of(const Plan& plan, const Network& given) {
   if (plan.network.inputs.size() != given.inputs.size()) {
     return {"split", "tensors of low rank are split in two"};
   }
+  if (plan.network.sizes.size() != given.sizes.size()) {
+    return {"joined", "indices on which a tensor is diagonal are joined into one"};
+  }
   return {};
 }
 

@@ -29,7 +29,7 @@ struct Submission {
   std::int32_t priority = 0;
   AccuracyGoal accuracy;
   bool reuse_plan = true;
-  bool whole_tensors = false;  // None is to be split, or merged with its conjugate.
+  bool whole_tensors = false;  // None is to lose indices, or be split or merged with its conjugate.
   PlanRequest plan;
 };
 
