@@ -141,5 +141,7 @@ Entries keep the names that the code had when they were written.
 | hand, muster | `MemberCapacity`, `GangCapacity` |
 | deal, portion | `BlockMap`, `BlockShare` |
 | vitals; duty, arrears | `hang_detection`; `WatchedThread`, `LostTime` |
+| presence, checkup, the way | `Registration`, `HealthCheck`, `RosterReply` |
+| an upload's allowance | `MemoryBudget` |
 | overseer | `MemberSupervisor` |
 | a pass of annealing | an iteration; a *pass* is now only a trip through memory |

@@ -12,7 +12,7 @@ struct LedgerContext {
   std::vector<Address> founders;  // As many as there should be voters.
   HttpClient& peers;
   Gateway& gateway;
-  EtcdLedger& ledger;  // Believes a single member. For times when no second one may be up.
+  EtcdLedger& ledger;  // Has no witness, so it works while only one member is up.
   WitnessedLedger& witnessed;
   RosterKeeper& rosters;
 };

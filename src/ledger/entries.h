@@ -1,4 +1,4 @@
-// Between reading a key, which may be absent, and writing it back.
+// Helpers for read-modify-write on a key that may be absent.
 #pragma once
 
 #include <optional>

@@ -62,16 +62,16 @@ struct LedgerService::Parts {
   RosterKeeper rosters{config.folder / "roster"};
   const LedgerContext context{node, founders, peers, gateway, ledger, witnessed, rosters};
   LocalMember local_member{{config.folder / "member", node, config.may_found}, gateway, rosters};
-  Presence presence{context, config.self, parse_all(config.contacts), config.ailment,
-                    config.turned_away};
-  Voter voter{context, local_member, presence};
+  Registration registration{context, config.self, parse_all(config.contacts), config.ailment,
+                            config.turned_away};
+  Voter voter{context, local_member, registration};
 };
 
 LedgerService::LedgerService(LedgerConfig config, HttpServer& server)
     : parts_(new Parts{completed(std::move(config))}) {
   Parts* parts = parts_.get();
-  serve<AskWay>(server, Lane::kQuick, [parts](const AskWay&) {
-    return Way{parts->rosters.get(), parts->voter.diagnosis()};
+  serve<AskRoster>(server, Lane::kQuick, [parts](const AskRoster&) {
+    return RosterReply{parts->rosters.get(), parts->voter.diagnosis()};
   });
   serve<AskAudit>(server, Lane::kQuick, [parts](const AskAudit&) {
     parts->voter.want_audit();
@@ -96,7 +96,7 @@ LedgerService::~LedgerService() {
 }
 
 void LedgerService::leave() {
-  const auto farewell = std::async(std::launch::async, [this] { parts_->presence.leave(); });
+  const auto farewell = std::async(std::launch::async, [this] { parts_->registration.leave(); });
   farewell.wait_for(kFarewellTimeout);
   parts_->ledger.shut_down();
 }
@@ -110,7 +110,7 @@ const NodeProfile& LedgerService::profile() const {
 }
 
 std::optional<LiveNode> LedgerService::self() const {
-  return parts_->presence.self();
+  return parts_->registration.self();
 }
 
 std::size_t LedgerService::cluster_size() const {
@@ -123,7 +123,7 @@ bool LedgerService::is_voter() const {
 
 std::string LedgerService::trouble() const {
   if (std::string ailment = parts_->config.ailment(); !ailment.empty()) return ailment;
-  const std::string trouble = parts_->presence.trouble();
+  const std::string trouble = parts_->registration.trouble();
   const std::string diagnosis = parts_->voter.diagnosis();
   return trouble.empty() || diagnosis.empty() ? trouble : diagnosis;
 }

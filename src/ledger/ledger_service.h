@@ -26,7 +26,7 @@ struct LedgerConfig {
   // start. A node whose own address is among them is a founder. etcd takes the ports 1000 and 2000
   // above. A lone founder gives a ledger that survives nothing, for tests.
   std::vector<std::string> founders;
-  // Further nodes to ask for the way, for joining when no founder is left.
+  // Further nodes to ask who the voters are, for joining when no founder is left.
   std::vector<std::string> contacts;
 
   // The folder is all that a founder has, so five empty ones look like a new cluster. Only with

@@ -21,17 +21,16 @@ inline constexpr Seconds kConnectTimeout{1};
 inline constexpr Seconds kReadTimeout{1.2};
 inline constexpr Seconds kWriteTimeout{2.5};
 
-// A large cluster does not wait for the first timeout. Its timeout scale, by which the times above
-// are multiplied, is 1 and one more for every so many nodes,
+// The times above are multiplied by the timeout scale (etcd/timeout_scale.h). Even before any
+// timeout, it is 2 from 400 nodes on, and 3 from 800.
 inline constexpr std::size_t kNodesPerTimeoutScale = 400;
-// up to this.
 inline constexpr std::size_t kMostTimeoutScaleForSize = 3;
 
 // Each timeout multiplies the timeout scale for connecting and reading by this.
 inline constexpr double kTimeoutScaleGrowth = 1.5;
 // The limit on the scale. Waiting for three silent members in a row must not outlast a lease.
 inline constexpr double kMostTimeoutScale = 4;
-// It fades again, down to what the cluster's size calls for.
+// How fast the scale decays, down to what the cluster's size calls for.
 inline constexpr Seconds kTimeoutScaleHalfLife{15};
 
 // Longer than a read's: moving on takes a new connection, which a busy member is slow to give.
@@ -48,7 +47,8 @@ inline constexpr Seconds kRetryInterval{0.25};
 inline constexpr Seconds kWatchHeartbeat{12};
 // A watch ends after this much silence, or as soon as another call leaves its member.
 inline constexpr Seconds kLongestSilence{30};
-// And after this long in any case. A new one costs a handshake and a scan, and every node has one.
+// A watch also ends after this long in any case. A new one costs a handshake and a scan, and every
+// node has one.
 inline constexpr Seconds kWatchLifetime{600};
 
 // Each saves a TLS handshake, and costs about 100 KiB here and 60 KiB in etcd.
@@ -66,9 +66,9 @@ inline constexpr Seconds kRosterInterval{30};
 // A node counts the cluster once the others have had time to start, and then ever less often.
 inline constexpr std::chrono::seconds kFirstCountDelay{20}, kCountInterval{300};
 
-// A node that has not yet registered takes so slow a read to mean that a crowd is starting.
+// If a read is this slow before a node has registered, many nodes are probably starting at once.
 inline constexpr Seconds kCrowdedRead{0.25};
-// It then waits for a random time up to this, but only so many times.
+// The node then backs off for a random time of up to 15 s, at most three times.
 inline constexpr Seconds kCrowdWait{15};
 inline constexpr int kMostCrowdWaits = 3;
 // Until it has counted the nodes, it presumes this many.
@@ -91,7 +91,7 @@ inline constexpr std::size_t kSampledNodes = 64;
 // Each page of a list of nodes is two round trips. One of this size has about 150 KiB.
 inline constexpr std::size_t kNodesPerPage = 512;
 
-// How many nodes are asked for the way at a time, when the ledger cannot be reached.
+// How many nodes are asked for their roster at a time, when the ledger cannot be reached.
 inline constexpr std::size_t kAskedAtOnce = 8;
 
 // How long a node that stops tries to say so. Its lease would expire anyway.

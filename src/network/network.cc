@@ -21,7 +21,7 @@ constexpr std::string_view kSubject = "the network's structure";
 // the network's own memory, on a node that has little to spare.
 class NetworkBuilder {
  public:
-  explicit NetworkBuilder(Allowance allowance) : allowance_(allowance) {}
+  explicit NetworkBuilder(MemoryBudget budget) : budget_(budget) {}
 
   // Called for each event. Containers are entered, and nothing is kept in a tree.
   bool operator()(int depth, Json::parse_event_t event, const Json& token) {
@@ -70,7 +70,7 @@ class NetworkBuilder {
   };
 
   void spend_on(const std::string& label) {
-    allowance_.spend(1, kBytesPerLabel + 2 * label.size(), kSubject);
+    budget_.spend(1, kBytesPerLabel + 2 * label.size(), kSubject);
   }
 
   Known& entry_of(const std::string& label) {
@@ -92,7 +92,7 @@ class NetworkBuilder {
     if (depth <= 2) {
       if (!is_array(event)) throw Refused("`inputs` must be a list of lists of index labels");
       if (depth == 2 && event == Json::parse_event_t::array_start) {
-        allowance_.spend(1, kBytesPerTensor, kSubject);
+        budget_.spend(1, kBytesPerTensor, kSubject);
         network_.inputs.emplace_back();
       }
       return;
@@ -102,7 +102,7 @@ class NetworkBuilder {
       throw Refused("tensor t{} has a label that is neither a string nor an integer",
                     network_.inputs.size() - 1);
     }
-    allowance_.spend(1, kBytesPerAxis, kSubject);
+    budget_.spend(1, kBytesPerAxis, kSubject);
     Known& known = entry_of(*label);
     if (!known.index) {
       known.index = network_.labels.size();
@@ -137,7 +137,7 @@ class NetworkBuilder {
     entry_of(sized_label_).size = token.get<std::uint64_t>();
   }
 
-  Allowance allowance_;
+  MemoryBudget budget_;
   Network network_;
   std::unordered_map<std::string, Known> known_;
   std::vector<std::string> output_labels_;
@@ -154,9 +154,9 @@ double count_elements(const Network& network, const Indices& axes) {
   return elements;
 }
 
-Network parse_network(std::string_view json, Allowance allowance) {
-  allowance.spend_on_tokens(json, kSubject);
-  NetworkBuilder builder(allowance);
+Network parse_network(std::string_view json, MemoryBudget budget) {
+  budget.spend_on_tokens(json, kSubject);
+  NetworkBuilder builder(budget);
   try {
     const Json discarded = Json::parse(json, std::ref(builder));
   } catch (const Json::exception& error) {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/element.h"
-#include "network/allowance.h"
+#include "network/memory_budget.h"
 
 namespace harrow {
 
@@ -37,6 +37,6 @@ using SsaPath = std::vector<std::pair<std::uint32_t, std::uint32_t>>;
 
 // Reads {"inputs", "output", "size_dict"}. Labels are strings or integers; other keys are ignored.
 // Throws Refused, naming the tensor or the index at fault.
-Network parse_network(std::string_view json, Allowance allowance = Allowance());
+Network parse_network(std::string_view json, MemoryBudget budget = MemoryBudget());
 
 }  // namespace harrow

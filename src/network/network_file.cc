@@ -19,8 +19,8 @@ constexpr std::size_t kMostAxes = 64;
 
 class Archive {
  public:
-  Archive(const Path& path, Allowance& allowance) {
-    spend_on_directories(File::open(path), allowance);
+  Archive(const Path& path, MemoryBudget& budget) {
+    spend_on_directories(File::open(path), budget);
     zip_.reset(zip_open(path.c_str(), ZIP_RDONLY, nullptr));
     if (!zip_) throw Refused("the network file is truncated, or is not an .npz archive");
   }
@@ -65,12 +65,12 @@ class Archive {
   std::unique_ptr<zip_t, Close> zip_;
 };
 
-Network structure_in(Archive& archive, Allowance allowance) {
+Network structure_in(Archive& archive, MemoryBudget budget) {
   std::string json;
   archive.read_entry("network", "the entry `network`", [&](const ByteSource& source) {
-    json = read_npy_text(read_npy_header(source), source, allowance);
+    json = read_npy_text(read_npy_header(source), source, budget);
   });
-  return parse_network(json, allowance);
+  return parse_network(json, budget);
 }
 
 void check_shape(const Network& network, const Indices& axes, const NpyHeader& header) {
@@ -171,18 +171,18 @@ bool holds_values(const Path& file) {
 
 Network read_structure(const Path& file) {
   if (!holds_values(file)) return parse_network(read_file(file));
-  Allowance allowance(NetworkLimits().memory);
-  Archive archive(file, allowance);
-  Network network = structure_in(archive, allowance);
+  MemoryBudget budget(NetworkLimits().memory);
+  Archive archive(file, budget);
+  Network network = structure_in(archive, budget);
   if (holds_real_arrays(archive, network)) network.element = ElementType::kFloat64;
   return network;
 }
 
 Network unpack_network(const Path& npz, const Path& leaf_file, const NetworkLimits& limits) {
   if (!std::filesystem::is_regular_file(npz)) throw Refused("there is no file {}", npz.string());
-  Allowance allowance(limits.memory);
-  Archive archive(npz, allowance);
-  Network network = structure_in(archive, allowance);
+  MemoryBudget budget(limits.memory);
+  Archive archive(npz, budget);
+  Network network = structure_in(archive, budget);
   check_axis_counts(network);
   check_total_size(network, limits);
 

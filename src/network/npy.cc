@@ -115,12 +115,12 @@ void read_npy_numbers(const NpyHeader& header, const ByteSource& source, std::sp
   throw Refused("has the unsupported type {}{}; save it as complex128", header.kind, header.width);
 }
 
-std::string read_npy_text(const NpyHeader& header, const ByteSource& source, Allowance& allowance) {
+std::string read_npy_text(const NpyHeader& header, const ByteSource& source, MemoryBudget& budget) {
   const bool one_string = header.shape.empty() && (header.kind == 'S' || header.kind == 'U');
   const bool byte_array = header.shape.size() == 1 && header.kind == 'u' && header.width == 1;
   if (!one_string && !byte_array) throw Refused("must be one string of JSON");
   const std::uint64_t length = one_string ? header.width : header.shape[0];
-  allowance.spend(length, 1, "has text that");
+  budget.spend(length, 1, "has text that");
   if (header.kind != 'U') return read_string(source, length);
 
   std::string text;
@@ -131,7 +131,7 @@ std::string read_npy_text(const NpyHeader& header, const ByteSource& source, All
     source(std::as_writable_bytes(batch));
     // A character beyond ASCII takes up to four bytes.
     if (text.size() + sizeof codes > text.capacity()) {
-      allowance.spend(2, text.capacity() + sizeof codes, "has text that");
+      budget.spend(2, text.capacity() + sizeof codes, "has text that");
       text.reserve(2 * (text.capacity() + sizeof codes));
     }
     for (std::uint32_t code : batch) {

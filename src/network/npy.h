@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/units.h"
-#include "network/allowance.h"
+#include "network/memory_budget.h"
 
 namespace harrow {
 
@@ -26,6 +26,6 @@ struct NpyHeader {
 // These throw Refused, with a message that continues a sentence about the array.
 NpyHeader read_npy_header(const ByteSource& source);
 void read_npy_numbers(const NpyHeader& header, const ByteSource& source, std::span<Complex> into);
-std::string read_npy_text(const NpyHeader& header, const ByteSource& source, Allowance& allowance);
+std::string read_npy_text(const NpyHeader& header, const ByteSource& source, MemoryBudget& budget);
 
 }  // namespace harrow

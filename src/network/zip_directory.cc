@@ -45,15 +45,15 @@ Directory directory_named_at(const File& archive, Bytes end) {
 }  // namespace
 
 // libzip tries each end record in the tail, not just the last.
-void spend_on_directories(const File& archive, Allowance& allowance) {
+void spend_on_directories(const File& archive, MemoryBudget& budget) {
   std::string tail(std::min(archive.size(), kLongestComment + kEndRecord + kLocator), '\0');
   const Bytes start = archive.size() - tail.size();
   archive.read(start, std::as_writable_bytes(std::span(tail)));
   for (std::size_t at = tail.find(kEndMark); at != tail.npos && at + kEndRecord <= tail.size();
        at = tail.find(kEndMark, at + 1)) {
     const auto [entries, size] = directory_named_at(archive, start + at);
-    allowance.spend(std::max(entries, divide_up(std::min(size, archive.size()), kShortestEntry)),
-                    kShortestEntry * kBytesPerDirectoryByte, "the .npz file's list of arrays");
+    budget.spend(std::max(entries, divide_up(std::min(size, archive.size()), kShortestEntry)),
+                 kShortestEntry * kBytesPerDirectoryByte, "the .npz file's list of arrays");
   }
 }
 

@@ -2,11 +2,11 @@
 #pragma once
 
 #include "base/file.h"
-#include "network/allowance.h"
+#include "network/memory_budget.h"
 
 namespace harrow {
 
 // Pays for every directory that libzip would read on opening `archive`. Throws TooLarge.
-void spend_on_directories(const File& archive, Allowance& allowance);
+void spend_on_directories(const File& archive, MemoryBudget& budget);
 
 }  // namespace harrow

@@ -28,7 +28,7 @@ struct NodeConfig {
   Address address;   // As others reach it.
   Address listen;
   std::vector<Address> founders;  // The first voters.
-  std::vector<Address> contacts;  // Other nodes that know the way to the ledger.
+  std::vector<Address> contacts;  // Other nodes that know who the voters are.
   bool may_found = true;
 
   Path data;

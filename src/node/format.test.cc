@@ -53,7 +53,7 @@ TEST(Format, ARecordOrAMessageChangesOnlyTogetherWithTheFormat) {
   const std::string layout =
       layout_of_all<Plan, JobRecord, JobEnd, Progress, GangStatus, QueueEntry, Loan>() +
       layout_of_all<NodeProfile, Roster, Tenure, HostRecord, TokenRecord, Quota>() +
-      layout_of_all<Report, Freeze, StartMember, TellRoster, Way>() +
+      layout_of_all<VoterReport, Freeze, StartMember, TellRoster, RosterReply>() +
       layout_of_all<schedule::TaskSet, schedule::Manifest, schedule::JoinRequest,
                     schedule::Assignment, schedule::Order, schedule::Report>();
   EXPECT_EQ(fmt::format("format {}: {:x}", own_version().format, checksum(bytes_of(layout))),

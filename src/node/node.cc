@@ -109,7 +109,8 @@ void do_chores(const NodeParts& parts, const NodeId& self, std::stop_token stop)
   }
 }
 
-// The parts before this keep the node's lease and its etcd. Threads of all later ones give way.
+// The parts above keep the node's lease and its etcd. The threads of all later parts run at a lower
+// priority.
 struct StepBack {
   StepBack() { step_back_to(Priority::kService); }
 };

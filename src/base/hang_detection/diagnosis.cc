@@ -82,7 +82,8 @@ Diagnosis::History Diagnosis::continued(History history, const ThreadSample& thr
                                         Seconds elapsed) {
   const ThreadSample before = std::exchange(history.last, thread);
   const Bytes file_bytes = thread.pulse.value_or(Pulse{}).file_bytes;
-  // A thread that crawls is now and then seen at something else, which must not acquit it.
+  // A thread that a slow disk holds up is now and then sampled doing something else. That must not
+  // clear the symptom.
   const Seconds lost = is_stuck(before, thread) ? elapsed : -elapsed;
   history.hang.add(lost, file_bytes);
   history.crawl.add(lost, file_bytes);
@@ -106,7 +107,8 @@ std::string Diagnosis::find_hang() const {
     hung |= one.hang.time == kHungAfter;
   }
   if (!hung) return "";
-  // One that waits for a lock is seldom the cause, if another is stuck too.
+  // If several threads are stuck, one that waits for a lock is seldom the cause, so another is
+  // named.
   const History cause = std::ranges::max(histories, {}, [](const History& one) {
     return std::pair(one.hang.time > Seconds{} && is_held_up(one.last), one.hang.time);
   });

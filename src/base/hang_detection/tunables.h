@@ -8,8 +8,8 @@ namespace harrow::hang_detection {
 // Longer than a busy disk keeps a sync waiting, and than any timed wait of a watched thread. Short
 // enough to leave about 40 of the promised 60 s for a restore.
 inline constexpr Seconds kHungAfter{15};
-// A disk crawls two looks before it would be hung. Were both found at once, it would be luck
-// whether the coordinator heard of the one before the node withdrew for the other.
+// A disk is reported as slow two samples before it would count as hung, so that the coordinator
+// hears the cause before the node withdraws.
 inline constexpr Seconds kCrawlsAfter{12};
 // A thread is hung only if at least ten looks find it stuck.
 inline constexpr Seconds kLookInterval{1.5};

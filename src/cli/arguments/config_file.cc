@@ -38,9 +38,9 @@ void add_config_file(CLI::App& flags) {
   });
 }
 
-void add_config_file(CLI::App& flags, std::vector<Borrowing> borrowings) {
-  add_config_option(flags, [&flags, borrowings](const CLI::ConfigItem& item, const Path&) {
-    for (const auto& [setting, option, suffix] : borrowings) {
+void add_config_file(CLI::App& flags, std::vector<SettingAlias> aliases) {
+  add_config_option(flags, [&flags, aliases](const CLI::ConfigItem& item, const Path&) {
+    for (const auto& [setting, option, suffix] : aliases) {
       if (setting == item.fullname()) fill_in(*flags.get_option(option), item, suffix);
     }
   });

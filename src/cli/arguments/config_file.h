@@ -14,7 +14,7 @@ namespace harrow {
 // Each setting stands for the option of its name. Any other is refused.
 void add_config_file(CLI::App& flags);
 
-struct Borrowing {
+struct SettingAlias {
   std::string setting;
   std::string option;
   std::string suffix;  // Added to the value.
@@ -22,6 +22,6 @@ struct Borrowing {
 
 // For commands that only speak to the cluster: these settings stand for these options, and the rest
 // are ignored.
-void add_config_file(CLI::App& flags, std::vector<Borrowing> borrowings);
+void add_config_file(CLI::App& flags, std::vector<SettingAlias> aliases);
 
 }  // namespace harrow

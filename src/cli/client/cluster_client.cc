@@ -99,7 +99,8 @@ HttpResult ClusterClient::send(const std::function<HttpCall()>& make_call,
     }
     if (result.ok()) return result;
     throw_if_final(result);
-    // One impostor is no reason to give up. If all seem so, the mistake is ours.
+    // One node with a wrong certificate is no reason to give up. If all have one, our ca.pem is
+    // wrong.
     untrusted = is_untrusted(result) ? untrusted + 1 : 0;
     if (untrusted == nodes_.size()) throw Refused("{}; check --ca-file", result.error_message());
 

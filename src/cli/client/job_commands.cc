@@ -43,7 +43,7 @@ std::string roughly(const json& seconds) {
   return fmt::format("about {:.0f} s", std::max(time.count(), 1.0));
 }
 
-// With what a reader must know before trusting its result.
+// Adds a note if the result is inexact or unchecked.
 std::string state_of(const json& job) {
   std::string state = text(job, "state");
   const json& result = job.at("result");

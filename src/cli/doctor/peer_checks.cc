@@ -50,7 +50,7 @@ std::string remedy_for(const HttpResult& result, const Address& node) {
 
 Findings call_on(HttpClient& client, const std::vector<Address>& nodes) {
   const auto results = client.send_all(nodes.size(), [&](std::size_t i) {
-    return make_call(nodes[i], AskWay{}, kPeerProbeTimeout);
+    return make_call(nodes[i], AskRoster{}, kPeerProbeTimeout);
   });
   Findings findings;
   std::size_t answers = 0;

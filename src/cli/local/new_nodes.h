@@ -9,7 +9,7 @@
 
 namespace harrow {
 
-// Is in every command line that restarts a node, and must be left out of its first start.
+// This flag is in every command line that restarts a node, and must be left out of its first start.
 inline constexpr char kRejoinFlag[] = "--rejoin";
 
 // Whether a node could listen there.

@@ -29,7 +29,8 @@ bool lease_has_ended(const GatewayReply& reply) {
   return says(reply, "lease not found");
 }
 
-// Reads wait for all that has committed, so this member or the one that gave the revision is wrong.
+// A read waits for all that has committed. So if this member does not know the revision, either it
+// or the member that named that revision is corrupt.
 bool lacks_revision(const GatewayReply& reply) {
   return says(reply, "is a future revision");
 }
@@ -201,7 +202,9 @@ bool EtcdLedger::renew_lease(LeaseId lease, Route& route) {
   bool renewed = false;
   const GatewayReply reply = send(
       "/v3/lease/keepalive",
-      {.body = etcd::id_request(lease), .timeout = kRenewalTimeout, .line = Line::kReserved},
+      {.body = etcd::id_request(lease),
+       .timeout = kRenewalTimeout,
+       .connections = Connections::kReserved},
       [&](std::string_view body) { renewed = etcd::read_renewal(body); }, route);
   if (!reply.ok()) throw Unavailable("the ledger declined: {}", etcd::read_error(reply.body));
   std::lock_guard lock(mutex_);
@@ -239,7 +242,7 @@ GatewayReply EtcdLedger::send(std::string_view path, GatewayRequest request, con
       throw OutcomeUnknown("the voter at {} did not confirm a write to the ledger: {}",
                            choice.voter.text(), *fault);
     }
-    if (reply.timed_out && request.line == Line::kShared) {
+    if (reply.timed_out && request.connections == Connections::kShared) {
       rest(timeout_scale_.pause(Clock::now()), request.stop);
     }
     if (attempts % choice.among == 0) rest(kRetryInterval, request.stop);

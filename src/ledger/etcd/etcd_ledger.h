@@ -15,7 +15,7 @@ namespace harrow {
 
 class EtcdLedger : public Ledger {
  public:
-  // Lets a caller hear two different members.
+  // Steers a call to a particular member, so that a caller can compare the answers of two.
   struct Route {
     std::optional<Address> except;  // In: not this one.
     std::optional<Address> first;   // In: this one, before the chosen one.

@@ -14,7 +14,7 @@
 #include "ledger/etcd/wal.h"
 #include "ledger/testing/eventually.h"
 #include "ledger/testing/loopback.h"
-#include "ledger/voters/checkup.h"
+#include "ledger/voters/health_check.h"
 #include "wire/http_client.h"
 
 namespace harrow {
@@ -111,7 +111,7 @@ TEST_F(EtcdTest, AnEntryThatRotsInARunningMemberIsNeverHandedOut) {
 
 TEST_F(EtcdTest, ASilentMemberIsGivenTimeUnlessItWasTheLeader) {
   const Members members = MemberClient(gateway_, node_).members();
-  Checkup after_another(gateway_, nobody_), after_it(gateway_, node_), heard(gateway_, node_);
+  HealthCheck after_another(gateway_, nobody_), after_it(gateway_, node_), heard(gateway_, node_);
   ASSERT_TRUE(eventually([&] { return heard.examine(members)[0].health == Health::kSound; }));
   pause();
   EXPECT_EQ(heard.examine(members)[0].health, Health::kDoubtful);

@@ -13,7 +13,7 @@ Gateway::Gateway(Credentials credentials)
 Gateway::~Gateway() = default;
 
 GatewayReply Gateway::send(const GatewayRequest& request) {
-  auto& idle = request.line == Line::kReserved ? reserved_ : shared_;
+  auto& idle = request.connections == Connections::kReserved ? reserved_ : shared_;
   std::unique_ptr<ConnectionPool> connections = idle.take(identity_);
   GatewayReply reply = connections->send(request);
   idle.give_back(std::move(connections));

@@ -20,7 +20,7 @@ enum class Repeat { kHarmless, kNever };
 enum class Needs { kLeader, kOnlyThisMember };
 
 // The reserved connections serve renewals alone, so no other call can occupy or lose them.
-enum class Line { kShared, kReserved };
+enum class Connections { kShared, kReserved };
 
 // What becomes of a request whose time is up. Only a harmless one may be left to finish unheard.
 enum class IfLate { kHangUp, kLeave };
@@ -30,7 +30,7 @@ struct GatewayRequest {
   std::string body;
   Seconds timeout{};
   Seconds connect_timeout = kConnectTimeout;
-  Line line = Line::kShared;
+  Connections connections = Connections::kShared;
   Repeat repeat = Repeat::kHarmless;
   IfLate if_late = IfLate::kHangUp;
   Needs needs = Needs::kLeader;

@@ -1,4 +1,4 @@
-// The habits of etcd's JSON, for the two files that read it.
+// The quirks of etcd's JSON, for the two files that read it.
 #pragma once
 
 #include <nlohmann/json.hpp>

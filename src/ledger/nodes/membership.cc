@@ -14,7 +14,8 @@ std::string shuffled_key(const NodeId& id) {
   return fmt::format("{}{:016x}-{}", kShuffledPrefix, checksum(bytes_of(id.value)), id);
 }
 
-// In the shuffled order, from where a node of this name would be, and round its end.
+// Reads in the shuffled order, starting where a node of this name would be, and wrapping around at
+// the end.
 std::vector<NodeProfile> nodes_following(Ledger& ledger, const std::string& name,
                                          std::size_t count) {
   const std::string start = shuffled_key({name});

@@ -23,11 +23,12 @@ class Office {
   // Stands for the role if it is vacant. Returns whether this node has it.
   bool hold();
 
-  // Whether the tenure that `hold` last found is this node's still, as far as it knows itself.
+  // Whether this node still has the tenure that `hold` last found. It does not ask the ledger, so
+  // it may be out of date.
   bool held() const;
 
-  // Resigns, and does not stand for a while. If it has done so lately, the others did no better,
-  // and it stays. Returns whether it resigned.
+  // Resigns, and does not stand for a while. A node that resigned lately and was elected again
+  // stays in office, since evidently no other can do better. Returns whether it resigned.
   bool step_aside();
 
   const Tenure& tenure() const { return tenure_.value(); }

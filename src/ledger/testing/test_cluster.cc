@@ -120,12 +120,12 @@ std::optional<TestCluster::Nodes> TestCluster::settled_voters() {
   return settled ? std::optional(voters) : std::nullopt;
 }
 
-Report TestCluster::report(std::size_t node) {
+VoterReport TestCluster::report(std::size_t node) {
   return call(client_, address(node), AskReport{});
 }
 
 std::string TestCluster::diagnosis(std::size_t node) {
-  return call(client_, address(node), AskWay{}).diagnosis;
+  return call(client_, address(node), AskRoster{}).diagnosis;
 }
 
 std::string TestCluster::logs() const {

@@ -41,7 +41,7 @@ class TestCluster {
   // first. Throws, with the nodes' logs, if that never happens.
   Nodes settle();
 
-  Report report(std::size_t node);
+  VoterReport report(std::size_t node);
   std::string diagnosis(std::size_t node);
   std::string logs() const;
 

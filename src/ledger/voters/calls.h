@@ -17,7 +17,7 @@ namespace harrow {
 using Ballot = Id<struct BallotTag, std::uint64_t>;
 
 // A node's account of its etcd member, if any.
-struct Report {
+struct VoterReport {
   enum class State {
     kStopped,
     kElecting,  // Running, without a leader.
@@ -35,17 +35,17 @@ struct Report {
   std::optional<Roster> roster;
 };
 
-using Reports = std::map<Address, Report>;  // Of the nodes that answered.
+using VoterReports = std::map<Address, VoterReport>;  // Of the nodes that answered.
 
 struct AskReport {
   static constexpr char kName[] = "ledger-report";
-  using Reply = Report;
+  using Reply = VoterReport;
 };
 
 // Stops the member, and voids every earlier ballot.
 struct Freeze {
   static constexpr char kName[] = "ledger-freeze";
-  using Reply = Report;
+  using Reply = VoterReport;
   Ballot ballot;
 };
 
@@ -72,15 +72,15 @@ struct AskAudit {
   using Reply = Done;
 };
 
-struct Way {
+struct RosterReply {
   std::optional<Roster> roster;
   std::string diagnosis;  // From a voter: why the ledger does not serve.
 };
 
 // From a node that cannot reach the ledger: who are the voters now, and why do they not serve?
-struct AskWay {
-  static constexpr char kName[] = "ledger-way";
-  using Reply = Way;
+struct AskRoster {
+  static constexpr char kName[] = "ledger-roster";
+  using Reply = RosterReply;
 };
 
 }  // namespace harrow

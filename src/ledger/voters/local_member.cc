@@ -30,12 +30,12 @@ LocalMember::LocalMember(LocalMemberConfig config, Gateway& gateway, RosterKeepe
       rosters_(rosters),
       occupied_(std::filesystem::exists(etcd_data_in(config_.folder))) {}
 
-Report LocalMember::report() {
+VoterReport LocalMember::report() {
   std::lock_guard lock(mutex_);
   return make_report();
 }
 
-Report LocalMember::freeze(Ballot ballot) {
+VoterReport LocalMember::freeze(Ballot ballot) {
   std::lock_guard lock(mutex_);
   notice_exit();
   stop();
@@ -58,7 +58,8 @@ void LocalMember::start(const StartMember& order) {
     create_folder_durably(etcd_data_in(config_.folder) / "member");
     write_file_durably(era_file(config_.folder), encode(order.era));
   }
-  failed_at_ = Clock::now();  // Stands if the disk is full, so that another is chosen next time.
+  // This stays set if the disk is full, so that another node is chosen next time.
+  failed_at_ = Clock::now();
   const EtcdLaunch launch{order.mode, config_.folder, config_.node, order.members};
   launcher_.run(
       [&] { exchange_process(std::make_unique<EtcdProcess>(launch, gateway_.credentials())); });
@@ -122,11 +123,11 @@ bool LocalMember::occupied(Seconds time, std::stop_token stop) {
   return started_.wait_for(lock, stop, time, [this] { return occupied_; });
 }
 
-Report LocalMember::make_report() {
+VoterReport LocalMember::make_report() {
   notice_exit();
-  Report report{
+  VoterReport report{
       .ballot = ballot_, .state = state(), .hung = hung_lately(), .may_found = config_.may_found};
-  if (report.state != Report::State::kServing) {
+  if (report.state != VoterReport::State::kServing) {
     if (!disk_) read_disk();
     report.log = disk_->log;
     report.damaged =
@@ -137,11 +138,11 @@ Report LocalMember::make_report() {
   return report;
 }
 
-Report::State LocalMember::state() const {
-  if (!process_) return Report::State::kStopped;
-  if (!leaderless_since_) return Report::State::kServing;
-  return Clock::now() < *leaderless_since_ + kElectionAllowance ? Report::State::kElecting
-                                                                : Report::State::kStuck;
+VoterReport::State LocalMember::state() const {
+  if (!process_) return VoterReport::State::kStopped;
+  if (!leaderless_since_) return VoterReport::State::kServing;
+  return Clock::now() < *leaderless_since_ + kElectionAllowance ? VoterReport::State::kElecting
+                                                                : VoterReport::State::kStuck;
 }
 
 bool LocalMember::hung_lately() const {

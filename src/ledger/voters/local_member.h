@@ -32,8 +32,8 @@ class LocalMember {
  public:
   LocalMember(LocalMemberConfig config, Gateway& gateway, RosterKeeper& rosters);
 
-  Report report();
-  Report freeze(Ballot ballot);
+  VoterReport report();
+  VoterReport freeze(Ballot ballot);
   // Throws Unavailable if the ballot is void.
   void start(const StartMember& order);
 
@@ -56,8 +56,8 @@ class LocalMember {
 
  private:
   // These need the mutex held.
-  Report make_report();
-  Report::State state() const;
+  VoterReport make_report();
+  VoterReport::State state() const;
   bool hung_lately() const;
   std::unique_ptr<EtcdProcess> exchange_process(std::unique_ptr<EtcdProcess> next);
   void read_disk();

@@ -30,7 +30,7 @@ TEST(LocalMember, StartsOnlyOnItsLatestBallotAndNeverByItself) {
 
   local_member.emplace(config, gateway, rosters);
   EXPECT_THROW(local_member->start({Ballot{2}, Mode::kResume}), Unavailable);
-  EXPECT_EQ(local_member->report().state, Report::State::kStopped);
+  EXPECT_EQ(local_member->report().state, VoterReport::State::kStopped);
   EXPECT_TRUE(local_member->report().log);
 }
 

@@ -47,7 +47,7 @@ MembershipManager::MembershipManager(const LedgerContext& context, LocalMember& 
       local_member_(local_member),
       era_(era),
       own_(context.gateway, context.node),
-      checkup_(context.gateway, last_leader(context)),
+      health_check_(context.gateway, last_leader(context)),
       live_(context.ledger) {}
 
 Seconds MembershipManager::tend(std::stop_token stop) {
@@ -56,7 +56,7 @@ Seconds MembershipManager::tend(std::stop_token stop) {
   const Members members = own_.members();
   if (!published_ || published_->members != members) publish_roster(*nodes);
 
-  std::vector<MemberView> views = checkup_.examine(members);
+  std::vector<MemberView> views = health_check_.examine(members);
   if (is_due(last_audit_, audit_interval_)) {
     audit(members);  // Before any move, because a new member copies the leader.
     publish_roster(*nodes);
@@ -88,7 +88,7 @@ Seconds MembershipManager::tend(std::stop_token stop) {
 void MembershipManager::audit(const Members& members) {
   audit_interval_ = kAuditInterval;
   const bool is_repeat = std::exchange(repeats_audit_, false);
-  if (checkup_.audit(members)) return;
+  if (health_check_.audit(members)) return;
   if (is_repeat) return spdlog::warn("no member of the ledger could be audited");
 
   const auto entry = context_.ledger.get(kRosterKey);
@@ -115,13 +115,14 @@ std::vector<Candidate> MembershipManager::candidates(const Nodes& nodes) {
 
 void MembershipManager::change_members(const Move& move, const Members& members, const Nodes& nodes,
                                        std::stop_token stop) {
-  Report invited;
+  VoterReport invited;
   try {
     if (move.add) invited = call(context_.peers, *move.add, AskReport{}, {kProbeTimeout, stop});
   } catch (const Unavailable&) {
     return exclude(*move.add, nodes);
   }
-  // Its disk may be to blame, so it is asked again at once only if there is nobody else.
+  // The invited node's last member hung, perhaps because of its disk. So another node is preferred,
+  // if there is one.
   if (invited.hung && nodes.size() > context_.founders.size()) return exclude(*move.add, nodes);
   if (move.remove) {
     const Member& leaving = *find_member(members, *move.remove);
@@ -132,7 +133,8 @@ void MembershipManager::change_members(const Move& move, const Members& members,
   if (move.add) add_learner(*move.add, invited.ballot, nodes, stop);
   if (move.promote) {
     own_.promote(*move.promote);
-    last_audit_ = {};  // It may have copied our damage, and a third such copy would be a majority.
+    // A learner may have copied our corrupt database, and three corrupt copies would be a majority.
+    last_audit_ = {};
     spdlog::info("the node at {} now votes", find_member(members, *move.promote)->node.text());
   }
 }

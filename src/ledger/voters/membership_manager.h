@@ -6,7 +6,7 @@
 #include "ledger/context.h"
 #include "ledger/nodes/live_nodes.h"
 #include "ledger/tunables.h"
-#include "ledger/voters/checkup.h"
+#include "ledger/voters/health_check.h"
 #include "ledger/voters/local_member.h"
 
 namespace harrow {
@@ -39,7 +39,7 @@ class MembershipManager {
   LocalMember& local_member_;
   const Era era_;
   MemberClient own_;
-  Checkup checkup_;
+  HealthCheck health_check_;
   LiveNodes live_;
   std::optional<Roster> published_;
   std::map<Incarnation, Clock::time_point> excluded_;  // Since when.

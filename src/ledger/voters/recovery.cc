@@ -8,17 +8,19 @@
 namespace harrow {
 namespace {
 
-Reports survey_without_quorum(HttpClient& client, const std::vector<std::string>& addresses) {
+VoterReports survey_without_quorum(HttpClient& client, const std::vector<std::string>& addresses) {
   std::set<Address> nodes;
   for (const std::string& address : addresses) nodes.insert(Address::parse(address));
-  Reports reports = survey(client, nodes);
+  VoterReports reports = survey(client, nodes);
   if (has_quorum(reports)) throw Refused("the ledger has a quorum, so there is nothing to recover");
   return reports;
 }
 
 // A learner's log would do as well, but etcd cannot start one alone.
-Address choose_survivor(const Reports& reports) {
-  const auto rank = [](const Report& report) { return std::pair(report.era, report.log->end); };
+Address choose_survivor(const VoterReports& reports) {
+  const auto rank = [](const VoterReport& report) {
+    return std::pair(report.era, report.log->end);
+  };
   const Address* best = nullptr;
   for (const auto& [node, report] : reports) {
     if (!report.log || report.damaged) continue;
@@ -32,9 +34,9 @@ Address choose_survivor(const Reports& reports) {
   return *best;
 }
 
-std::string describe(const Address& node, const Reports& reports) {
+std::string describe(const Address& node, const VoterReports& reports) {
   if (!reports.contains(node)) return "does not answer";
-  const Report& report = reports.at(node);
+  const VoterReport& report = reports.at(node);
   if (report.damaged) return "has a damaged disk";
   if (!report.log) return "has no log";
   return fmt::format("has a log to entry {} (term {}, era {})", report.log->end.index,
@@ -46,7 +48,7 @@ std::string describe(const Address& node, const Reports& reports) {
 RecoveryPlan plan_recovery(const std::vector<std::string>& addresses,
                            const HttpClientOptions& access) {
   HttpClient client(access);
-  const Reports reports = survey_without_quorum(client, addresses);
+  const VoterReports reports = survey_without_quorum(client, addresses);
   const Address survivor = choose_survivor(reports);
   RecoveryPlan plan{.survivor = survivor.text()};
   for (const Address& node : members_mentioned(reports)) {
@@ -63,10 +65,10 @@ RecoveryPlan plan_recovery(const std::vector<std::string>& addresses,
 
 void force_recovery(const RecoveryPlan& plan, const HttpClientOptions& access) {
   HttpClient client(access);
-  const Reports reports = survey_without_quorum(client, {plan.survivor});
+  const VoterReports reports = survey_without_quorum(client, {plan.survivor});
   const auto answering = std::views::keys(reports);
   const Ballot ballot{random_word()};
-  const Reports frozen = freeze_all(client, {answering.begin(), answering.end()}, ballot);
+  const VoterReports frozen = freeze_all(client, {answering.begin(), answering.end()}, ballot);
   const Address survivor = choose_survivor(frozen);
   if (survivor.text() != plan.survivor) {
     throw Refused("the newest log is now at {}, not at {}; look again", survivor.text(),

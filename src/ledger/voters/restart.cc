@@ -43,8 +43,8 @@ void found(HttpClient& client, std::set<Address> founders, Ballot ballot, std::s
 
 }  // namespace
 
-Reports survey(HttpClient& client, std::set<Address> nodes, std::stop_token stop) {
-  Reports reports;
+VoterReports survey(HttpClient& client, std::set<Address> nodes, std::stop_token stop) {
+  VoterReports reports;
   std::set<Address> asked;
   while (!nodes.empty()) {
     const std::vector<Address> list(nodes.begin(), nodes.end());
@@ -59,9 +59,9 @@ Reports survey(HttpClient& client, std::set<Address> nodes, std::stop_token stop
   return reports;
 }
 
-Reports freeze_all(HttpClient& client, const std::set<Address>& nodes, Ballot ballot,
-                   std::stop_token stop) {
-  const Reports frozen = order_all(client, nodes, Freeze{ballot}, stop);
+VoterReports freeze_all(HttpClient& client, const std::set<Address>& nodes, Ballot ballot,
+                        std::stop_token stop) {
+  const VoterReports frozen = order_all(client, nodes, Freeze{ballot}, stop);
   // Each held the ballot before this second round began, and still holds it after.
   for (const auto& [node, report] : order_all(client, nodes, AskReport{}, stop)) {
     if (report.ballot != ballot) {
@@ -71,7 +71,7 @@ Reports freeze_all(HttpClient& client, const std::set<Address>& nodes, Ballot ba
   return frozen;
 }
 
-void carry_out(HttpClient& client, const Restart& restart, Reports reports,
+void carry_out(HttpClient& client, const Restart& restart, VoterReports reports,
                const std::vector<Address>& founders, std::stop_token stop) {
   const Ballot ballot{random_word()};
   for (const auto& [node, report] : freeze_all(client, restart.stopping, ballot, stop)) {

@@ -7,16 +7,16 @@
 namespace harrow {
 
 // Asks `nodes`, and then whoever their answers take for a member.
-Reports survey(HttpClient& client, std::set<Address> nodes, std::stop_token stop = {});
+VoterReports survey(HttpClient& client, std::set<Address> nodes, std::stop_token stop = {});
 
 // Stops the members of `nodes`, and returns their exact reports. Throws Unavailable unless there
 // was a moment when all were stopped and held `ballot`: no earlier order can start one after that.
-Reports freeze_all(HttpClient& client, const std::set<Address>& nodes, Ballot ballot,
-                   std::stop_token stop = {});
+VoterReports freeze_all(HttpClient& client, const std::set<Address>& nodes, Ballot ballot,
+                        std::stop_token stop = {});
 
 // Acts on a decision made from `reports`, if it still holds once the members have stopped. Safe
 // even if several nodes do it at once. Throws Unavailable.
-void carry_out(HttpClient& client, const Restart& restart, Reports reports,
+void carry_out(HttpClient& client, const Restart& restart, VoterReports reports,
                const std::vector<Address>& founders, std::stop_token stop);
 
 }  // namespace harrow

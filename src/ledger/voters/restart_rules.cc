@@ -6,7 +6,7 @@
 namespace harrow {
 namespace {
 
-using State = Report::State;
+using State = VoterReport::State;
 using Addresses = std::set<Address>;
 
 constexpr char kWayOut[] = "an operator can run `harrow recover`, which says what that risks";
@@ -23,7 +23,7 @@ Addresses nodes_of(const Members& members) {
 }
 
 // As a list for a sentence; empty if all have answered.
-std::string unheard(const Addresses& nodes, const Reports& reports) {
+std::string unheard(const Addresses& nodes, const VoterReports& reports) {
   std::vector<std::string> names;
   for (const Address& node : nodes) {
     if (!reports.contains(node)) names.push_back(node.text());
@@ -31,7 +31,7 @@ std::string unheard(const Addresses& nodes, const Reports& reports) {
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
-bool can_elect(const Addresses& voters, const Reports& reports) {
+bool can_elect(const Addresses& voters, const VoterReports& reports) {
   const std::size_t electing = std::ranges::count_if(voters, [&](const Address& node) {
     return reports.contains(node) && reports.at(node).state == State::kElecting;
   });
@@ -39,11 +39,11 @@ bool can_elect(const Addresses& voters, const Reports& reports) {
 }
 
 // The first leader's term is 2, so a log that ends before it has never taken a write.
-bool remembers_nothing(const Report& report) {
+bool remembers_nothing(const VoterReport& report) {
   return !report.roster && !report.damaged && (!report.log || report.log->end.term < 2);
 }
 
-Restart decide_founding(const Reports& reports, const Addresses& founders) {
+Restart decide_founding(const VoterReports& reports, const Addresses& founders) {
   if (can_elect(founders, reports)) return wait_because("the ledger is being founded");
   if (const std::string missing = unheard(founders, reports); !missing.empty()) {
     return wait_because("the ledger cannot start until all its voters answer; missing: {}",
@@ -70,7 +70,7 @@ struct Evidence {
   LogIndex committed = 0;
 };
 
-Evidence weigh(const Reports& reports) {
+Evidence weigh(const VoterReports& reports) {
   Evidence evidence{.era = newest_era(reports)};
   for (const auto& [node, report] : reports) {
     if (report.roster && report.roster->era == evidence.era) {
@@ -98,7 +98,7 @@ Addresses voters_to_hear(const Evidence& evidence) {
 // The members that could be started: the newest, and then the others by preference. Each votes
 // whichever way a pending change goes, and none believes in a quorum so small that it could do
 // without the newest.
-std::vector<Address> fit_to_resume(const Reports& reports, const Evidence& evidence,
+std::vector<Address> fit_to_resume(const VoterReports& reports, const Evidence& evidence,
                                    std::size_t quorum) {
   const Members settled = voters_among(evidence.newest->settled);
   std::vector<Address> fit;
@@ -119,7 +119,8 @@ std::vector<Address> fit_to_resume(const Reports& reports, const Evidence& evide
   return fit;
 }
 
-Restart choose_members(const Reports& reports, const Evidence& evidence, const Addresses& voters) {
+Restart choose_members(const VoterReports& reports, const Evidence& evidence,
+                       const Addresses& voters) {
   const std::size_t quorum = quorum_of(voters.size());
   const std::vector<Address> fit = fit_to_resume(reports, evidence, quorum);
   if (fit.size() < quorum) {
@@ -148,7 +149,7 @@ Restart choose_members(const Reports& reports, const Evidence& evidence, const A
 
 }  // namespace
 
-Restart decide_restart(const Reports& reports, const std::vector<Address>& founders) {
+Restart decide_restart(const VoterReports& reports, const std::vector<Address>& founders) {
   if (has_quorum(reports)) return wait_because("the ledger has a leader, but is out of reach");
   if (std::ranges::all_of(std::views::values(reports), remembers_nothing)) {
     return decide_founding(reports, {founders.begin(), founders.end()});
@@ -168,7 +169,7 @@ Restart decide_restart(const Reports& reports, const std::vector<Address>& found
   return choose_members(reports, evidence, voters);
 }
 
-Addresses members_mentioned(const Reports& reports) {
+Addresses members_mentioned(const VoterReports& reports) {
   Addresses nodes;
   for (const auto& [node, report] : reports) {
     if (report.roster) nodes.merge(nodes_of(report.roster->members));
@@ -178,7 +179,7 @@ Addresses members_mentioned(const Reports& reports) {
   return nodes;
 }
 
-Era newest_era(const Reports& reports) {
+Era newest_era(const VoterReports& reports) {
   Era era = 0;
   for (const auto& [node, report] : reports) {
     era = std::max({era, report.era, report.roster ? report.roster->era : 0});
@@ -186,9 +187,9 @@ Era newest_era(const Reports& reports) {
   return era;
 }
 
-bool has_quorum(const Reports& reports) {
+bool has_quorum(const VoterReports& reports) {
   const Era era = newest_era(reports);
-  return std::ranges::any_of(std::views::values(reports), [&](const Report& report) {
+  return std::ranges::any_of(std::views::values(reports), [&](const VoterReport& report) {
     return report.state == State::kServing && report.era == era;
   });
 }

@@ -28,14 +28,14 @@ struct Restart {
   std::set<Address> starting;  // and then these are started.
 };
 
-Restart decide_restart(const Reports& reports, const std::vector<Address>& founders);
+Restart decide_restart(const VoterReports& reports, const std::vector<Address>& founders);
 
 // Every node that some report takes for a member.
-std::set<Address> members_mentioned(const Reports& reports);
+std::set<Address> members_mentioned(const VoterReports& reports);
 
-Era newest_era(const Reports& reports);
+Era newest_era(const VoterReports& reports);
 
 // Whether some member of the newest era has a leader.
-bool has_quorum(const Reports& reports);
+bool has_quorum(const VoterReports& reports);
 
 }  // namespace harrow

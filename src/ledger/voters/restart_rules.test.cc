@@ -30,7 +30,7 @@ class RestartRulesTest : public testing::Test {
     }
   }
 
-  Report& at(std::uint16_t number) { return reports_[node(number)]; }
+  VoterReport& at(std::uint16_t number) { return reports_[node(number)]; }
   Restart decide() const { return decide_restart(reports_, founders_); }
 
   void expect_wait(const std::string& phrase) const {
@@ -40,7 +40,7 @@ class RestartRulesTest : public testing::Test {
 
   const Members five_ = voters({1, 2, 3, 4, 5});
   std::vector<Address> founders_;
-  Reports reports_;
+  VoterReports reports_;
 };
 
 TEST_F(RestartRulesTest, StartsTheNewestAndOnlyAQuorum) {
@@ -60,18 +60,18 @@ TEST_F(RestartRulesTest, AMemberThatHungIsStartedOnlyIfItIsNeeded) {
 }
 
 TEST_F(RestartRulesTest, WaitsForEveryVoterEvenWhenTwoNeverStopped) {
-  at(1).state = at(2).state = Report::State::kElecting;
+  at(1).state = at(2).state = VoterReport::State::kElecting;
   EXPECT_EQ(decide().stopping.size(), 5);
   reports_.erase(node(3));
   expect_wait("missing: 10.0.0.1:3");
 }
 
 TEST_F(RestartRulesTest, LeavesAQuorumAloneUntilItIsStuck) {
-  at(1).state = at(2).state = at(3).state = Report::State::kElecting;
+  at(1).state = at(2).state = at(3).state = VoterReport::State::kElecting;
   expect_wait("electing");
-  at(1).state = Report::State::kStuck;
+  at(1).state = VoterReport::State::kStuck;
   EXPECT_EQ(decide().kind, Kind::kResume);
-  at(1).state = Report::State::kServing;
+  at(1).state = VoterReport::State::kServing;
   expect_wait("has a leader");
 }
 
@@ -142,7 +142,7 @@ TEST_F(RestartRulesTest, WhicheverTwoDisksAreSpoiltEveryAcknowledgedWriteIsKept)
     }
     std::ranges::sort(ends);
     for (int spoilt = 0; spoilt < 2; ++spoilt) {
-      Report& report = at(1 + random() % 5);
+      VoterReport& report = at(1 + random() % 5);
       if (report.log) report.log->end.index -= random() % (report.log->end.index - 5);
       if (random() % 3 == 0) report = {.damaged = random() % 2 == 0};
     }

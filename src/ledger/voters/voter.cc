@@ -11,10 +11,11 @@
 
 namespace harrow {
 
-Voter::Voter(const LedgerContext& context, LocalMember& local_member, const Presence& presence)
+Voter::Voter(const LedgerContext& context, LocalMember& local_member,
+             const Registration& registration)
     : context_(context),
       local_member_(local_member),
-      presence_(presence),
+      registration_(registration),
       thread_([this](std::stop_token stop) { run(stop); }) {}
 
 std::string Voter::diagnosis() const {
@@ -38,7 +39,7 @@ Seconds Voter::attend(std::stop_token stop) {
   if (!local_member_.occupied()) {
     watchdog_.reset();
   } else if (!watchdog_) {
-    watchdog_.emplace(context_, local_member_, presence_);
+    watchdog_.emplace(context_, local_member_, registration_);
   }
   const std::optional<Serving> serving = local_member_.observe();
   votes_ = serving && !serving->status.learner;
@@ -69,10 +70,10 @@ bool Voter::is_concerned() {
 }
 
 void Voter::seek_quorum(std::stop_token stop) {
-  const Report own = local_member_.report();
+  const VoterReport own = local_member_.report();
   std::set<Address> nodes(context_.founders.begin(), context_.founders.end());
   nodes.insert(context_.node);
-  const Reports reports = survey(context_.peers, nodes, stop);
+  const VoterReports reports = survey(context_.peers, nodes, stop);
   for (const auto& [node, report] : reports) {
     if (report.roster) context_.rosters.hear(*report.roster);
   }
@@ -89,8 +90,8 @@ void Voter::seek_quorum(std::stop_token stop) {
   if (has_quorum(reports)) retire_if_removed(own);
 }
 
-void Voter::retire_if_removed(const Report& own) {
-  if (own.state != Report::State::kStopped && own.state != Report::State::kStuck) return;
+void Voter::retire_if_removed(const VoterReport& own) {
+  if (own.state != VoterReport::State::kStopped && own.state != VoterReport::State::kStuck) return;
   set_mark(std::nullopt);
   // The roster stays on this disk, as proof that the log discarded was obsolete.
   const auto roster = context_.rosters.refresh(context_.ledger);
@@ -98,7 +99,7 @@ void Voter::retire_if_removed(const Report& own) {
 }
 
 void Voter::set_mark(const std::optional<Serving>& serving) {
-  const auto self = presence_.self();
+  const auto self = registration_.self();
   if (!self) return;
   std::optional<Mark> mark;
   if (serving && !serving->status.learner) mark = {self->lease, serving->pid};

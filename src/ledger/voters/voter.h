@@ -6,7 +6,7 @@
 #include <atomic>
 #include <thread>
 
-#include "ledger/presence.h"
+#include "ledger/registration.h"
 #include "ledger/voters/membership_manager.h"
 #include "ledger/voters/watchdog.h"
 
@@ -14,7 +14,7 @@ namespace harrow {
 
 class Voter {
  public:
-  Voter(const LedgerContext& context, LocalMember& local_member, const Presence& presence);
+  Voter(const LedgerContext& context, LocalMember& local_member, const Registration& registration);
 
   bool votes() const { return votes_; }
 
@@ -36,13 +36,13 @@ class Voter {
   Seconds attend(std::stop_token stop);
   bool is_concerned();
   void seek_quorum(std::stop_token stop);
-  void retire_if_removed(const Report& own);
+  void retire_if_removed(const VoterReport& own);
   void set_mark(const std::optional<Serving>& serving);
   void set_diagnosis(std::string diagnosis);
 
   const LedgerContext& context_;
   LocalMember& local_member_;
-  const Presence& presence_;
+  const Registration& registration_;
   std::optional<MembershipManager> membership_manager_;
   std::optional<Watchdog> watchdog_;  // Only with a member: most nodes need not pay for its thread.
   std::optional<Mark> mark_;

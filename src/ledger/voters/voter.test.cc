@@ -87,7 +87,7 @@ TEST_F(VoterTest, AWriteOnThreeDisksSurvivesOneRolledBackAndOneWiped) {
     ASSERT_TRUE(comes_to_say(node, "missing: " + cluster_->address(knowing[0]).text() + ";"));
   }
   for (const std::size_t node : present) {
-    EXPECT_EQ(cluster_->report(node).state, Report::State::kStopped);
+    EXPECT_EQ(cluster_->report(node).state, VoterReport::State::kStopped);
   }
   cluster_->start({knowing[0]});
   cluster_->settle();

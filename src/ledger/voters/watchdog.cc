@@ -11,16 +11,16 @@
 namespace harrow {
 
 Watchdog::Watchdog(const LedgerContext& context, LocalMember& local_member,
-                   const Presence& presence)
+                   const Registration& registration)
     : context_(context),
       local_member_(local_member),
-      presence_(presence),
+      registration_(registration),
       thread_([this](std::stop_token stop) { run(stop); }) {}
 
 void Watchdog::run(std::stop_token stop) {
   std::optional<Watch> watch;
   while (rest(kWatchdogInterval, stop)) {
-    if (!presence_.ails()) fit_at_ = Clock::now();
+    if (!registration_.ails()) fit_at_ = Clock::now();
     const std::optional<pid_t> pid = local_member_.running();
     const auto roster = context_.rosters.get();
     if (!pid || !roster) continue;
@@ -34,7 +34,7 @@ void Watchdog::run(std::stop_token stop) {
 }
 
 void Watchdog::check(Watch& watch, const Members& members, std::stop_token stop) {
-  Sighting own{MemberClient(context_.gateway, context_.node).probe()};
+  Observation own{MemberClient(context_.gateway, context_.node).probe()};
   const std::optional<MemberStatus>& status = own.probe.status;
   const Member* listed = find_member(members, context_.node);
   watch.votes |= status ? !status->learner : listed && !listed->learner;
@@ -57,19 +57,20 @@ void Watchdog::check(Watch& watch, const Members& members, std::stop_token stop)
                 kLatenessAllowance.count());
 }
 
-std::vector<Sighting> Watchdog::probe_other_voters(const Sighting& own, const Members& members,
-                                                   std::stop_token stop) {
-  std::vector<Sighting> sightings;
+std::vector<Observation> Watchdog::probe_other_voters(const Observation& own,
+                                                      const Members& members,
+                                                      std::stop_token stop) {
+  std::vector<Observation> observations;
   for (const Member& member : members) {
     if (member.node == context_.node || stop.stop_requested()) continue;
     const Probe probe = MemberClient(context_.gateway, member.node).probe();
     // The roster may be older than a promotion.
     if (probe.status ? probe.status->learner : member.learner) continue;
-    sightings.push_back({probe});
+    observations.push_back({probe});
     // The metrics are bulky, so the others' are read only when they could matter.
-    if (probe.status && own.sync >= kSlowSync) sightings.back().sync = recent_sync(member.node);
+    if (probe.status && own.sync >= kSlowSync) observations.back().sync = recent_sync(member.node);
   }
-  return sightings;
+  return observations;
 }
 
 // The mean since the last call for that node.
@@ -84,7 +85,7 @@ std::optional<Seconds> Watchdog::recent_sync(const Address& node) {
 // A disk that the voters share may hang them all, and then none should be stopped. By the time we
 // ask, they have all lost their leases, and with them their marks as voters.
 bool Watchdog::ails_alone() {
-  if (Clock::now() - fit_at_ < kAilingVoterTime || !presence_.ails()) return false;
+  if (Clock::now() - fit_at_ < kAilingVoterTime || !registration_.ails()) return false;
   std::size_t marks = 0;
   context_.witnessed.scan(kVoterPrefix, [&](Entry) { ++marks; });
   return marks >= quorum_of(context_.founders.size());

@@ -13,7 +13,7 @@
 #include <thread>
 
 #include "ledger/context.h"
-#include "ledger/presence.h"
+#include "ledger/registration.h"
 #include "ledger/voters/local_member.h"
 #include "ledger/voters/watchdog_rules.h"
 
@@ -21,7 +21,8 @@ namespace harrow {
 
 class Watchdog {
  public:
-  Watchdog(const LedgerContext& context, LocalMember& local_member, const Presence& presence);
+  Watchdog(const LedgerContext& context, LocalMember& local_member,
+           const Registration& registration);
 
  private:
   // What is known of one run of the member.
@@ -29,13 +30,13 @@ class Watchdog {
     pid_t pid;
     Lateness lateness;
     Clock::time_point last_round = Clock::now();
-    bool votes = false;  // A learner is behind by nature, and the membership manager's to judge.
+    bool votes = false;  // A learner always lags, so the watchdog leaves it alone.
   };
 
   void run(std::stop_token stop);
   void check(Watch& watch, const Members& members, std::stop_token stop);
-  std::vector<Sighting> probe_other_voters(const Sighting& own, const Members& members,
-                                           std::stop_token stop);
+  std::vector<Observation> probe_other_voters(const Observation& own, const Members& members,
+                                              std::stop_token stop);
   std::optional<Seconds> recent_sync(const Address& node);
   bool ails_alone();
   bool all_voters_answer(const Members& members, std::stop_token stop);
@@ -43,7 +44,7 @@ class Watchdog {
   const LedgerContext& context_;
   LocalMember& local_member_;
   std::map<Address, LogSyncs> syncs_;  // As last read.
-  const Presence& presence_;
+  const Registration& registration_;
   Clock::time_point fit_at_ = Clock::now();  // When the node was last seen without an ailment.
   std::jthread thread_;
 };

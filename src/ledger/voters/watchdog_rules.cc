@@ -6,19 +6,20 @@
 
 namespace harrow {
 
-void Lateness::note(const Sighting& own, const std::vector<Sighting>& others, Seconds elapsed) {
-  const auto keeps_up = [this](const Sighting& member) {
+void Lateness::note(const Observation& own, const std::vector<Observation>& others,
+                    Seconds elapsed) {
+  const auto keeps_up = [this](const Observation& member) {
     return member.probe.status && member.probe.status->applied >= most_applied_;
   };
   const bool slow_disk = keeps_up(own) && own.sync >= kSlowSync;
-  prompt_others_ = std::ranges::count_if(others, [&](const Sighting& other) {
+  prompt_others_ = std::ranges::count_if(others, [&](const Observation& other) {
     return keeps_up(other) &&
            (!slow_disk || (other.sync && *other.sync * kSlowSyncRatio <= own.sync));
   });
   // A member whose process has ended is no sign of overload. After every restart of the ledger, two
   // of the five are in that state.
   const std::size_t ended =
-      std::ranges::count_if(others, [](const Sighting& other) { return other.probe.refused; });
+      std::ranges::count_if(others, [](const Observation& other) { return other.probe.refused; });
   to_blame_ =
       (slow_disk || !keeps_up(own)) && prompt_others_ > 0 && prompt_others_ + ended >= quorum_;
 
@@ -27,7 +28,7 @@ void Lateness::note(const Sighting& own, const std::vector<Sighting>& others, Se
       std::max(Seconds::zero(), late_time_ + (to_blame_ ? weight : -weight * kForgiveness));
 
   most_applied_ = own.probe.status ? own.probe.status->applied : 0;
-  for (const Sighting& other : others) {
+  for (const Observation& other : others) {
     if (other.probe.status) most_applied_ = std::max(most_applied_, other.probe.status->applied);
   }
 }

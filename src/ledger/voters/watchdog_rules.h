@@ -12,7 +12,7 @@
 namespace harrow {
 
 // What one round has found of one member.
-struct Sighting {
+struct Observation {
   Probe probe;
   std::optional<Seconds> sync;  // How long a sync of its log has lately taken, if that is known.
 };
@@ -24,7 +24,7 @@ class Lateness {
   // One round of probes, of this node's member and of the other voters, `elapsed` after the last.
   // A member is prompt if it answers, and has applied all that any had applied in the last round.
   // A leader on a slow disk holds the others back with it, so there the syncs are compared as well.
-  void note(const Sighting& own, const std::vector<Sighting>& others, Seconds elapsed);
+  void note(const Observation& own, const std::vector<Observation>& others, Seconds elapsed);
 
   // Whether the member should be stopped, provided that the ledger can go on or restart.
   bool useless() const;

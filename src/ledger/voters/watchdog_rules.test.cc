@@ -16,7 +16,7 @@ class LatenessTest : public testing::Test {
     bool useless = false;
     for (int i = 0; i < count; ++i) {
       applied_ += 10;
-      std::vector<Sighting> others;
+      std::vector<Observation> others;
       for (const char letter : members.substr(1)) others.push_back(pulse(letter));
       lateness_.note(pulse(members[0]), others, each);
       useless |= lateness_.useless();
@@ -24,7 +24,7 @@ class LatenessTest : public testing::Test {
     return useless;
   }
 
-  Sighting pulse(char letter) const {
+  Observation pulse(char letter) const {
     if (letter == 's' || letter == 'e') return {{.refused = letter == 'e'}};
     return {{.status = MemberStatus{.applied = letter == 'b' ? applied_ - 30 : applied_}},
             Seconds(letter == 'd' ? 0.9 : 0.01)};

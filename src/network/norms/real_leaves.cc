@@ -88,7 +88,7 @@ LeafCost cost_of_leaves(const Network& given, const RealForm& form) {
   LeafCost cost;
   for (std::size_t tensor = 0; tensor < form.recipes.size(); ++tensor) {
     const Recipe& recipe = form.recipes[tensor];
-    const double elements = elements_of(form.network, form.network.inputs[tensor]);
+    const double elements = count_elements(form.network, form.network.inputs[tensor]);
     cost.elements += elements;
     if (!recipe.site) continue;
     const double computed = recipe.link == Link::kMiddle ? elements / 2 : elements;

@@ -146,7 +146,7 @@ std::optional<Ball> SiteEntries::part(Part part, std::span<const std::int64_t> v
 
 double SiteEntries::products_for(const Network& network, const Site& site,
                                  const std::vector<Leg>& legs) {
-  double terms = elements_of(network, summed_indices(network, site, legs));
+  double terms = count_elements(network, summed_indices(network, site, legs));
   for (const Leg& leg : legs) terms *= leg.is_bond() ? 2 - 1.0 / network.sizes[leg.index] : 1;
   return site.hermitian ? terms : 2 * terms;
 }

@@ -27,12 +27,6 @@ std::vector<std::int64_t> strides_of(const Network& network, const Indices& axes
   return strides;
 }
 
-double elements_of(const Network& network, const Indices& axes) {
-  double elements = 1;
-  for (const IndexId index : axes) elements *= network.sizes[index];
-  return elements;
-}
-
 Indices distinct(const Indices& indices) {
   Indices found;
   for (const IndexId index : indices) {

@@ -19,8 +19,6 @@ std::int64_t stride_of(const Network& network, const Indices& axes, IndexId inde
 std::vector<std::int64_t> strides_of(const Network& network, const Indices& axes,
                                      const Indices& indices);
 
-double elements_of(const Network& network, const Indices& axes);
-
 // Without repeats, in the order of first appearance.
 Indices distinct(const Indices& indices);
 

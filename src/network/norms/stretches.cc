@@ -81,7 +81,7 @@ class Chooser {
 
   Running take(TensorId tensor) {
     if (tensor >= real_.inputs.size()) return std::move(live_.extract(tensor).mapped());
-    Boundary boundary{.elements = elements_of(real_, real_.inputs[tensor])};
+    Boundary boundary{.elements = count_elements(real_, real_.inputs[tensor])};
     for (const IndexId index : real_.inputs[tensor]) boundary.ends[index] = {1, tensor};
     return {boundary};
   }
@@ -105,8 +105,8 @@ class Chooser {
     const Indices& axes = real_.inputs[leaf];
     std::ranges::copy_if(axes, std::back_inserter(step.incoming),
                          [&](IndexId index) { return before.ends.contains(index); });
-    const double entries = elements_of(real_, axes);
-    const double multiply_adds = before.elements * entries / elements_of(real_, step.incoming);
+    const double entries = count_elements(real_, axes);
+    const double multiply_adds = before.elements * entries / count_elements(real_, step.incoming);
     step.merged_cost =
         step_cost(multiply_adds, before.elements, after.elements) + kMergedEntryCost * entries;
     step.parted_cost = parted_cost(step);
@@ -126,15 +126,15 @@ class Chooser {
     for (const IndexId index : axes_of(given_, recipe.site->ket)) {
       (has(present, index) ? summed : fresh).push_back(index);
     }
-    const double terms = step.elements_before * elements_of(given_, fresh);
+    const double terms = step.elements_before * count_elements(given_, fresh);
     if (!recipe.site->bra) return step_cost(2 * terms, step.elements_before, step.elements_after);
 
-    const double between = terms / elements_of(given_, summed);
+    const double between = terms / count_elements(given_, summed);
     Indices bra_fresh = axes_of(given_, *recipe.site->bra);
     std::erase_if(bra_fresh,
                   [&](IndexId index) { return has(present, index) || has(fresh, index); });
     return step_cost(2 * terms, step.elements_before, between) +
-           step_cost(2 * between * elements_of(given_, bra_fresh), between, step.elements_after);
+           step_cost(2 * between * count_elements(given_, bra_fresh), between, step.elements_after);
   }
 
   double change_of_basis_cost(IndexId bond, double elements) const {

@@ -125,7 +125,7 @@ class Example {
       });
       if (left == path.back().first) kept = network_.output;
 
-      Values product(elements_of(network_, kept));
+      Values product(count_elements(network_, kept));
       const auto in_left = strides_of(network_, left_axes, all),
                  in_right = strides_of(network_, right_axes, all),
                  in_product = strides_of(network_, kept, all);

@@ -14,7 +14,8 @@
 namespace harrow {
 namespace {
 
-// Plans are for the nodes that are not being drained, and are made by them, unless too few live.
+// Nodes that are being drained are left out of plans, and make none, unless too few others are
+// alive.
 std::vector<NodeStatus> nodes_to_plan_for(std::vector<NodeStatus> nodes, const NodeId& self) {
   const auto drains = [](const NodeStatus& node) { return node.profile.draining; };
   const auto stays = [&](const NodeStatus& node) { return node.alive && !drains(node); };

@@ -28,7 +28,7 @@ class PlanningMark {
   ~PlanningMark();
 
   // The last quarter of the nodes is kept for users who have no job being planned. Throws a 429 if
-  // this mark takes one of those for a user who has.
+  // this node is among that quarter, and its user already has a job being planned.
   void require_fair_share(std::size_t live_nodes) const;
 
  private:

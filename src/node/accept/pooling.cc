@@ -56,7 +56,7 @@ std::optional<Plan> try_pooled(const ClusterView& cluster, const PlanFor& plan_f
     Plan plan = plan_for_profile(*cluster.pooled);
     if (real_time(plan, cluster.caps).value_or(to_beat) < to_beat) return plan;
   } catch (const Refused&) {
-    // It counts nodes that do not exist, so the other refusal is the one to show.
+    // This refusal would count imaginary small nodes, so the user is shown the other one.
   }
   return std::nullopt;
 }
@@ -80,7 +80,7 @@ Plan plan_for(const ClusterView& cluster, const PlanOptions& options,
   if (!cluster.pooled || options.gang_size > cluster.caps.size()) {
     return plan_for_profile(cluster.even);
   }
-  std::string even;  // Encoded, since two plans are much memory.
+  std::string even;  // Kept encoded, since two whole plans would take too much memory.
   Seconds even_time{};
   try {
     Plan plan = plan_for_profile(cluster.even);

@@ -16,7 +16,8 @@ using nlohmann::json;
 constexpr int kMaxDepth = 4;
 
 json parse_json(std::string_view text, std::string_view what) {
-  Allowance(kOptionsTokenMemory).spend_on_tokens(text, fmt::format("a string or gap in {}", what));
+  MemoryBudget(kOptionsTokenMemory)
+      .spend_on_tokens(text, fmt::format("a string or gap in {}", what));
   std::size_t listed = 0;
   const auto check = [&](int depth, json::parse_event_t event, json&) {
     // No option is an object, and for each one in a list the parser would search the whole list.

@@ -6,11 +6,11 @@
 #include "base/priority.h"
 #include "ledger/nodes/full_disks.h"
 #include "ledger/nodes/host_rates.h"
-#include "node/api/drain_api.h"
 #include "node/api/json_forms.h"
 #include "node/api/json_list.h"
 #include "node/api/parameters.h"
 #include "node/api/users_api.h"
+#include "node/care/drain.h"
 #include "node/tunables.h"
 #include "schedule/peers.h"
 
@@ -28,6 +28,26 @@ HttpError busy() {
 HttpResponse job_response(const JobId& id, const std::optional<JobStatus>& job) {
   if (!job) throw no_such_job(id);
   return json_response(job_json(*job));
+}
+
+// POST starts a drain and DELETE ends it. Each, and GET, answers with how far it has come.
+HttpResponse answer_drain_request(const NodeParts& parts, const HttpRequest& request) {
+  require_administrator(request.caller, "drain nodes");
+  Ledger& ledger = parts.ledger;
+  const NodeId node{request.parameter("id")};
+  if (!find_known_node(ledger, node)) throw HttpError(404, "there is no node {:.64}", node.value);
+  if (request.method == "POST") {
+    start_drain(ledger, node);
+    spdlog::info("node {} is being drained", node);
+  } else if (request.method == "DELETE") {
+    mark_as_staying(ledger, node);
+    spdlog::info("node {} is in service again", node);
+  }
+  const Drain drain = read_drain(ledger, node).value();
+  return json_response({{"node", node.value},
+                        {"draining", drain.draining},
+                        {"safe_to_stop", drain.safe_to_stop()},
+                        {"duties", drain.duties}});
 }
 
 }  // namespace

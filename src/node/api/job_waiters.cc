@@ -85,8 +85,8 @@ std::optional<JobId> JobWaiters::next_due() {
   return std::nullopt;
 }
 
-// A read may answer only those who asked before it began: a later asker may have seen more
-// progress elsewhere.
+// A read may answer only the requests that arrived before it began. A later client may have seen
+// more progress on another node, and progress must never go back.
 void JobWaiters::look_at(const JobId& job) {
   const Seconds recheck = kIntervalScaling.stretch(kWaitRecheck, cluster_size_());
   std::vector<Waiters::iterator> asked;

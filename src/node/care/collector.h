@@ -1,8 +1,8 @@
 // Removes from this node's disk what no job will ask for again.
 //
-// It looks at the disk first and asks the ledger afterwards. A file is written only once the ledger
-// says that it may be needed, and that never becomes true a second time. So "not needed" is final
-// for any file already seen, however long either side pauses.
+// It looks at the disk first and asks the ledger afterwards. A file is written only after the
+// ledger has said that its job may need it, and a job that has ceased to need a file never needs it
+// again. So "not needed" is final for any file already seen, however long either side pauses.
 #pragma once
 
 #include <map>

@@ -34,7 +34,7 @@ void Repairer::tend(std::stop_token stop) {
   if (live_ && Clock::now() >= next_scrub_) scrub_some(*live, stop);
 }
 
-// Once begun it is kept up, though the cluster shrinks.
+// Once there is a census it is kept up to date, even if the cluster shrinks.
 void Repairer::keep_census(const std::shared_ptr<const LiveNodes::Snapshot>& live) {
   const auto self = parts_.self();
   if (!self || live == counted_ || (!counted_ && live->size() < kNodesForACensus)) return;

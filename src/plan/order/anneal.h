@@ -1,5 +1,8 @@
 // Simulated annealing of a tree by rotations.
 //
+// A rotation turns two steps (A B) C into (A C) B or (B C) A. Only the one intermediate changes, so
+// it is quick to judge, and any tree can be reached by a series of them.
+//
 // A rotation is judged by the ratio in which it changes the work of its own two steps, not of the
 // whole tree. Cheap parts of the tree are thus kept as well ordered as dear ones.
 #pragma once

@@ -5,6 +5,8 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <list>
+#include <mutex>
+#include <set>
 #include <unordered_map>
 
 #include "base/deadline.h"
@@ -12,11 +14,34 @@
 #include "wire/server/handshake_limiter.h"
 #include "wire/server/router.h"
 #include "wire/server/thread_lane.h"
-#include "wire/server/uploaders.h"
 #include "wire/tls/session.h"
 #include "wire/tunables.h"
 
 namespace harrow::wire {
+
+// The users who are sending this server an upload. Each may send one at a time, so that a user with
+// many stalled connections holds no more of its memory and disk than a user with one.
+// For any number of threads. It must outlive its places.
+class Uploaders {
+ public:
+  // Held while the user's body arrives.
+  using Place = std::shared_ptr<const std::string>;
+
+  // Null if the user has a place already.
+  Place enter(const std::string& user) {
+    const std::lock_guard lock(mutex_);
+    const auto [entry, is_new] = users_.insert(user);
+    if (!is_new) return nullptr;
+    return Place(&*entry, [this, entry](const std::string*) {
+      const std::lock_guard lock(mutex_);
+      users_.erase(entry);
+    });
+  }
+
+ private:
+  std::mutex mutex_;
+  std::set<std::string> users_;
+};
 
 class Connection;
 

@@ -1,4 +1,4 @@
-#include "ledger/voters/checkup.h"
+#include "ledger/voters/health_check.h"
 
 #include <spdlog/spdlog.h>
 
@@ -18,7 +18,7 @@ bool is_bloated(const MemberStatus& status) {
 
 }  // namespace
 
-std::vector<MemberView> Checkup::examine(const Members& members) {
+std::vector<MemberView> HealthCheck::examine(const Members& members) {
   std::erase_if(histories_, [&](const auto& known) { return !find_member(members, known.first); });
   std::vector<MemberView> views;
   for (const Member& member : members) {
@@ -39,7 +39,7 @@ std::vector<MemberView> Checkup::examine(const Members& members) {
   return views;
 }
 
-Health Checkup::judge(const Member& member, const Probe& probe, History& history) {
+Health HealthCheck::judge(const Member& member, const Probe& probe, History& history) {
   history.revision.reset();
   if (probe.status && member.node == deposed_) deposed_.reset();
   const bool follows = probe.status && probe.status->id == member.id && probe.status->has_leader();
@@ -62,7 +62,7 @@ Health Checkup::judge(const Member& member, const Probe& probe, History& history
   return Clock::now() >= history.last_sound + allowance ? Health::kLost : Health::kDoubtful;
 }
 
-bool Checkup::audit(const Members& members) {
+bool HealthCheck::audit(const Members& members) {
   Revision common = std::numeric_limits<Revision>::max();
   for (const auto& [id, history] : histories_) {
     common = std::min(common, history.revision.value_or(common));

@@ -5,13 +5,13 @@
 
 namespace harrow {
 
-class Checkup {
+class HealthCheck {
  public:
   // `deposed` is the node whose member led before this one.
-  Checkup(Gateway& gateway, std::optional<Address> deposed)
+  HealthCheck(Gateway& gateway, std::optional<Address> deposed)
       : gateway_(gateway), deposed_(std::move(deposed)) {}
 
-  // Asks each member. The views lack their hosts.
+  // Asks each member. The caller fills in each view's host.
   std::vector<MemberView> examine(const Members& members);
 
   // Compares the content of those that answered last time: etcd's database has no checksums. Those

@@ -8,9 +8,9 @@
 
 namespace harrow {
 
-class Allowance {
+class MemoryBudget {
  public:
-  explicit Allowance(Bytes limit = UINT64_MAX) : limit_(limit), left_(limit) {}
+  explicit MemoryBudget(Bytes limit = UINT64_MAX) : limit_(limit), left_(limit) {}
 
   // For `count` things of `each` bytes. Throws TooLarge, naming the `subject`.
   void spend(std::uint64_t count, Bytes each, std::string_view subject);

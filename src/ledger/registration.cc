@@ -1,4 +1,4 @@
-#include "ledger/presence.h"
+#include "ledger/registration.h"
 
 #include <spdlog/spdlog.h>
 
@@ -39,9 +39,9 @@ void agree_on_format(Ledger& ledger) {
 
 }  // namespace
 
-Presence::Presence(const LedgerContext& context, NodeProfile profile, std::vector<Address> contacts,
-                   std::function<std::string()> ailment,
-                   std::function<void(std::string)> turned_away)
+Registration::Registration(const LedgerContext& context, NodeProfile profile,
+                           std::vector<Address> contacts, std::function<std::string()> ailment,
+                           std::function<void(std::string)> turned_away)
     : context_(context),
       profile_(std::move(profile)),
       contacts_(std::move(contacts)),
@@ -51,17 +51,17 @@ Presence::Presence(const LedgerContext& context, NodeProfile profile, std::vecto
       renewer_([this](std::stop_token stop) { keep_renewing(stop); }),
       reader_([this](std::stop_token stop) { look_after_ledger(stop); }) {}
 
-std::optional<LiveNode> Presence::self() const {
+std::optional<LiveNode> Registration::self() const {
   std::lock_guard lock(mutex_);
   return self_;
 }
 
-std::string Presence::trouble() const {
+std::string Registration::trouble() const {
   std::lock_guard lock(mutex_);
   return trouble_;
 }
 
-void Presence::leave() {
+void Registration::leave() {
   renewer_.request_stop();
   reader_.request_stop();
   try {
@@ -71,10 +71,11 @@ void Presence::leave() {
   }
 }
 
-void Presence::keep_renewing(std::stop_token stop) {
+void Registration::keep_renewing(std::stop_token stop) {
   step_back_to(Priority::kLiveness);
-  // A node that starts may have been away for long, and asking is quicker than failing.
-  ask_the_way(trouble(), stop);
+  // A node that starts may have an old roster. Asking its peers for a newer one is quicker than
+  // timing out on former voters.
+  ask_for_roster(trouble(), stop);
   Seconds pause = kRetryInterval;
   do {
     try {
@@ -90,13 +91,13 @@ void Presence::keep_renewing(std::stop_token stop) {
       set_trouble(error.what());
       return turned_away_(error.what());
     } catch (const std::exception& error) {
-      ask_the_way(error.what(), stop);
+      ask_for_roster(error.what(), stop);
       pause = self() || missing_witness().empty() ? kRetryInterval : kRenewalInterval;
     }
   } while (rest(pause, stop));
 }
 
-void Presence::look_after_ledger(std::stop_token stop) {
+void Registration::look_after_ledger(std::stop_token stop) {
   step_back_to(Priority::kService);
   while (rest(roster_read_at_ ? kRenewalInterval : kRetryInterval, stop)) {
     try {
@@ -111,7 +112,7 @@ void Presence::look_after_ledger(std::stop_token stop) {
   }
 }
 
-void Presence::check_witness() {
+void Registration::check_witness() {
   std::string failure;
   if (context_.witnessed.lacks_witness()) {
     const Outcome outcome = context_.witnessed.commit({});
@@ -121,7 +122,7 @@ void Presence::check_witness() {
   no_witness_ = std::move(failure);
 }
 
-void Presence::refresh_roster() {
+void Registration::refresh_roster() {
   const std::uint64_t failovers = context_.ledger.failovers();
   const bool recent = roster_read_at_ && Clock::now() < *roster_read_at_ + kRosterInterval;
   if (recent && failovers == failovers_seen_) return;
@@ -129,19 +130,19 @@ void Presence::refresh_roster() {
   failovers_seen_ = failovers;
 }
 
-std::string Presence::missing_witness() const {
+std::string Registration::missing_witness() const {
   std::lock_guard lock(mutex_);
   return context_.witnessed.lacks_witness() ? no_witness_ : "";
 }
 
 // A node that reaches one member alone can do no work, so its lease should end. But a busy ledger
 // also leaves reads unconfirmed, and then renewals still get through two members in turn.
-bool Presence::renew(LeaseId lease) {
+bool Registration::renew(LeaseId lease) {
   return missing_witness().empty() ? context_.ledger.renew_lease(lease)
                                    : context_.ledger.renew_lease_elsewhere(lease);
 }
 
-void Presence::stay_registered(std::stop_token stop) {
+void Registration::stay_registered(std::stop_token stop) {
   if (const auto node = self()) {
     if (renew(node->lease) || stop.stop_requested()) return;
     spdlog::warn("this node's lease has ended; it registers again");
@@ -157,7 +158,7 @@ void Presence::stay_registered(std::stop_token stop) {
 
 // When a whole cluster starts at once, registering overwhelms the ledger, and the first leases end
 // before they can be renewed. A node that has none yet loses little by waiting.
-void Presence::let_crowd_pass(std::stop_token stop) {
+void Registration::let_crowd_pass(std::stop_token stop) {
   while (crowd_waits_left_ > 0) {
     const auto began = Clock::now();
     context_.ledger.get(kRosterKey);
@@ -170,8 +171,9 @@ void Presence::let_crowd_pass(std::stop_token stop) {
   }
 }
 
-// Of those known, since the live ones are fewest just when the ledger is overwhelmed.
-void Presence::count_nodes() {
+// Counts all known nodes and not the live ones, which are fewest just when the ledger is
+// overwhelmed and the count matters.
+void Registration::count_nodes() {
   if (Clock::now() < count_at_.load()) return;
   const Page known = context_.ledger.read_page({.prefix = kKnownPrefix, .limit = 1});
   context_.ledger.set_cluster_size(known.total);
@@ -180,13 +182,13 @@ void Presence::count_nodes() {
 }
 
 // If the ledger does not hear of it, the lease runs out.
-void Presence::withdraw() {
+void Registration::withdraw() {
   const auto node = self();
   set_self(std::nullopt);
   if (node) evict(context_.ledger, *node);
 }
 
-void Presence::follow_roster() {
+void Registration::follow_roster() {
   const auto roster = context_.rosters.get();
   if (!roster) return;
   const auto voters = order_of_asking(*roster, profile_.id, context_.ledger.cluster_size());
@@ -197,14 +199,14 @@ void Presence::follow_roster() {
 
 // If the membership manager does not hear, the doubt will arise again, or its regular audit will
 // come.
-void Presence::ask_for_audit(std::stop_token stop) {
+void Registration::ask_for_audit(std::stop_token stop) {
   const auto roster = context_.rosters.get();
   if (roster) {
     call_all(context_.peers, std::vector{roster->leader}, AskAudit{}, {kProbeTimeout, stop});
   }
 }
 
-void Presence::ask_the_way(const std::string& failure, std::stop_token stop) {
+void Registration::ask_for_roster(const std::string& failure, std::stop_token stop) {
   std::set<Address> known(context_.founders.begin(), context_.founders.end());
   known.insert(contacts_.begin(), contacts_.end());
   known.insert(followed_.begin(), followed_.end());
@@ -216,7 +218,7 @@ void Presence::ask_the_way(const std::string& failure, std::stop_token stop) {
                       std::mt19937_64(random_word()));
   std::string diagnosis = failure;
   try {
-    for (const auto& answer : call_all(context_.peers, asked, AskWay{}, {kProbeTimeout, stop})) {
+    for (const auto& answer : call_all(context_.peers, asked, AskRoster{}, {kProbeTimeout, stop})) {
       if (is_format_complaint(answer.error)) diagnosis = answer.error;
       if (!answer.reply) continue;
       if (answer.reply->roster) context_.rosters.hear(*answer.reply->roster);
@@ -228,12 +230,12 @@ void Presence::ask_the_way(const std::string& failure, std::stop_token stop) {
   set_trouble(diagnosis);
 }
 
-void Presence::set_self(std::optional<LiveNode> self) {
+void Registration::set_self(std::optional<LiveNode> self) {
   std::lock_guard lock(mutex_);
   self_ = std::move(self);
 }
 
-void Presence::set_trouble(std::string trouble) {
+void Registration::set_trouble(std::string trouble) {
   std::lock_guard lock(mutex_);
   if (trouble != trouble_) spdlog::info("{}", trouble.empty() ? "the ledger answers" : trouble);
   trouble_ = std::move(trouble);

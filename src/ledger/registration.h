@@ -15,12 +15,12 @@
 
 namespace harrow {
 
-class Presence {
+class Registration {
  public:
   // The node stays out of the cluster while `ailment` says anything, and for good once it has been
   // `turned_away`.
-  Presence(const LedgerContext& context, NodeProfile profile, std::vector<Address> contacts,
-           std::function<std::string()> ailment, std::function<void(std::string)> turned_away);
+  Registration(const LedgerContext& context, NodeProfile profile, std::vector<Address> contacts,
+               std::function<std::string()> ailment, std::function<void(std::string)> turned_away);
 
   std::optional<LiveNode> self() const;
 
@@ -47,7 +47,7 @@ class Presence {
   bool renew(LeaseId lease);
   void follow_roster();
   void ask_for_audit(std::stop_token stop);
-  void ask_the_way(const std::string& failure, std::stop_token stop);
+  void ask_for_roster(const std::string& failure, std::stop_token stop);
   void set_self(std::optional<LiveNode> self);
   void set_trouble(std::string trouble);
 

@@ -1,4 +1,4 @@
-#include "network/allowance.h"
+#include "network/memory_budget.h"
 
 #include <algorithm>
 
@@ -27,7 +27,7 @@ Bytes longest_token(std::string_view json) {
 
 }  // namespace
 
-void Allowance::spend(std::uint64_t count, Bytes each, std::string_view subject) {
+void MemoryBudget::spend(std::uint64_t count, Bytes each, std::string_view subject) {
   if (count > left_ / each) {
     throw TooLarge("{} takes too much memory to read ({} so far); the limit is {}", subject,
                    format_bytes(static_cast<double>(count) * each + (limit_ - left_)),
@@ -36,7 +36,7 @@ void Allowance::spend(std::uint64_t count, Bytes each, std::string_view subject)
   left_ -= count * each;
 }
 
-void Allowance::spend_on_tokens(std::string_view json, std::string_view subject) {
+void MemoryBudget::spend_on_tokens(std::string_view json, std::string_view subject) {
   spend(longest_token(json), kBytesPerTokenByte, subject);
 }
 
