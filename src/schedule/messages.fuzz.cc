@@ -14,8 +14,8 @@ using schedule::Order;
 
 using Record = std::variant<JobRecord, JobEnd, Progress, QueueEntry, Loan, std::vector<GangStatus>,
                             BlobRecord, Content, Manifest, NodeProfile, Tenure, Roster,
-                            schedule::JoinRequest, schedule::Report, Order, Assignment,
-                            harrow::Report, Freeze, StartMember, TellRoster, Way>;
+                            schedule::JoinRequest, schedule::Report, Order, Assignment, VoterReport,
+                            Freeze, StartMember, TellRoster, RosterReply>;
 
 template <std::size_t... kinds>
 std::vector<Record> one_of_each(std::index_sequence<kinds...>) {
