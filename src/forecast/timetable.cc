@@ -29,7 +29,7 @@ Timetable::Timetable(const Plan& plan, const Site& site, Rank gang_size)
   const GangRates alone(profile, plan.program.element, gang_size);
 
   forming_ = Seconds(alone.forming());
-  const std::vector<double> live = live_elements(plan.program);
+  const std::vector<double> live = saved_elements(plan.program);
   for (std::size_t i = 0; i < live.size(); ++i) {
     const Operation& operation = plan.program.operations[i];
     operations_.push_back(model.operation(i, alone).time / operation.period);
