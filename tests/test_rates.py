@@ -88,6 +88,11 @@ def next_node_in_a_survey(folder: Path) -> int:
     raise TimeoutError("no survey began")
 
 
+def test_python_plans_for_a_running_cluster(cluster):
+    structure = ["ab", "bc"], "ac", dict.fromkeys("abc", 512)
+    assert harrow.plan(*structure, dir=cluster.directory, gang_size=13).gang_size == 13
+
+
 def test_a_node_paused_in_a_survey_stops_neither_jobs_nor_the_next_survey(tmp_path):
     flags = ["--dir", tmp_path, "--nodes", "7", "--memory", "64MiB", "--parent", str(os.getpid())]
     with subprocess.Popen([find_program(), "up", *flags]):

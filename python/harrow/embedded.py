@@ -114,7 +114,7 @@ def plan(
     output: Labels | None = None,
     size_dict: Mapping[Hashable, int] | Labels | None = None,
     *,
-    nodes: int = 1,
+    nodes: int | None = None,
     memory: str | int | None = None,
     seconds: float | None = None,
     objective: Literal["time", "flops"] = "time",
@@ -122,6 +122,9 @@ def plan(
     **options: Any,
 ) -> Plan:
     """Plans for a cluster of `nodes` with `memory` each, which need not exist.
+
+    By default that is one node. With `dir`, or `address` and `token_file`, it is that running
+    cluster, at its measured rates.
 
     The network is given as to `contract`: arrays with their labels, a quimb TensorNetwork, or what
     `amplitude_network` gives. If there are no values, `inputs` has each tensor's labels, and
@@ -138,6 +141,8 @@ def plan(
     if _are_arrays(inputs) and not isinstance(size_dict, Mapping):
         inputs, output, size_dict = as_network(inputs, output, size_dict), None, None
     structure = as_structure(inputs, output, size_dict)
+    if nodes is None and not any(options.get(name) for name in ("address", "config", "dir")):
+        nodes = 1  # And not the cluster that the environment may name.
     options |= {"nodes": nodes, "memory": memory, "objective": objective}
     options.setdefault("planning_seconds", seconds)
     options = engine_options(structure, optimize, options)
