@@ -137,6 +137,7 @@ class Searcher {
     double& least = least_seconds_.try_emplace(start, kNever).first->second;
     const double width = widest_step(problem_.graph, path).width;
     if (width > kHopelessWidth) return;
+    if (is_sweep(start)) enter_descended_sweep(path, start, width);
     Tree tree(problem_.graph, problem_.scoring, path, problem_.required);
     if (start == Start::kSweep) seam_ = find_seam(tree);
     if (is_sweep(start)) {
@@ -161,6 +162,14 @@ class Searcher {
     if (!enter_if_tight(path)) return;
     if (const std::optional<SsaPath> parted = sweeps_[start]->parted_path())
       enter_if_tight(*parted);
+  }
+
+  // A circuit's gates may fuse best if each just takes its best rotation, in the sweep's own order.
+  // Random ones, however cold, paired those of one deep circuit so badly that it cost 30% more.
+  void enter_descended_sweep(const SsaPath& path, Start start, double width) {
+    Tree tree(problem_.graph, problem_.scoring, path, problem_.required);
+    anneal(tree, {.iterations = 0, .width_limit = width}, random_, effort_);
+    enter(tree, tree.totals(), start);
   }
 
   void anneal_sweep(Tree& tree, Start start, std::size_t iterations) {
