@@ -5,6 +5,7 @@ answer.
 """
 
 import itertools
+from typing import Any
 
 import numpy as np
 import quimb.tensor as qtn
@@ -17,6 +18,16 @@ from bench.workloads.disguise import gaussian
 ROWS, COLUMNS = 14, 8
 GRID = Grid(3, 7, 12)
 BITSTRINGS = 200
+
+
+class _NamingClient:
+    """Gives each job of one call a name of its own, since the checker takes a name for a key."""
+
+    def __init__(self, client: harrow.Client, name: str):
+        self._client, self._names = client, (f"{number}.{name}" for number in itertools.count())
+
+    def submit(self, *network: Any, **options: Any) -> harrow.Job:
+        return self._client.submit(*network, name=next(self._names), **options)
 
 
 def _unitary(rng: Generator, size: int) -> np.ndarray:
@@ -64,7 +75,7 @@ def expectations(client: harrow.Client, name: str, rng: Generator) -> float:
         else:
             density = np.kron(_density(rows[row], column, 1), _density(rows[other_row], column, 1))
         expected.append(np.trace(operator @ density))
-    found = harrow.expectations(state, terms, client, name=name, gang_size=3)
+    found = harrow.expectations(state, terms, _NamingClient(client, name), gang_size=3)
     return float(np.abs(found.value - expected).max())
 
 
