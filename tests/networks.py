@@ -32,6 +32,17 @@ WIDE = Family(width=1 << 18, tensors=30)
 BULKY = Family(1 << 23, 12, 1 << 19, (1, 2, 3, 5, 6, 7, 8, 10, 12, 13, 16, 17, 23, 30, 37))
 
 
+def closed_network(seed: int, family: Family = SMALL) -> Problem:
+    """Its tensors are in the order of a sweep, and some arrays are in Fortran order."""
+    problem = replace(plain_network(seed, family), output=())
+    problem.arrays = [
+        array.copy(order="F") if number % 3 == 0 else array
+        for number, array in enumerate(problem.arrays)
+    ]
+    problem.reference = Scaled(contract_with_numpy(problem))
+    return problem
+
+
 def contract_with_numpy(
     problem: Problem, damage: Callable[[int, np.ndarray], np.ndarray] | None = None
 ) -> np.ndarray:

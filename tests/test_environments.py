@@ -15,11 +15,11 @@ import harrow
 from bench.memory import MemoryWatch
 from bench.workloads.disguise import gaussian
 from bench.workloads.lattice import Lattice
-from bench.workloads.problem import Problem, Scaled
+from bench.workloads.problem import Problem
 from bench.workloads.standard import Recipe
 
 from .holding import held_job
-from .networks import BULKY, SMALL, WIDE, Family, contract_with_numpy, plain_network
+from .networks import BULKY, SMALL, WIDE, closed_network, contract_with_numpy
 from .support import (
     CORES,
     PATIENCE_SECONDS,
@@ -35,17 +35,6 @@ from .support import (
 )
 
 THREADS = min(CORES, 4)
-
-
-def closed_network(seed: int, family: Family = SMALL) -> Problem:
-    """Its tensors are in the order of a sweep, and some arrays are in Fortran order."""
-    problem = replace(plain_network(seed, family), output=())
-    problem.arrays = [
-        array.copy(order="F") if number % 3 == 0 else array
-        for number, array in enumerate(problem.arrays)
-    ]
-    problem.reference = Scaled(contract_with_numpy(problem))
-    return problem
 
 
 def assert_environments_right(problem: Problem, result: harrow.Result, most: int = 100) -> None:

@@ -9,7 +9,7 @@ import quimb.tensor as qtn
 
 import harrow.jax
 
-from .test_environments import closed_network
+from .networks import closed_network
 
 jax.config.update("jax_enable_x64", True)
 

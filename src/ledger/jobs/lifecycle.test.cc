@@ -13,7 +13,11 @@ namespace {
 class JobLifecycle : public testing::Test {
  protected:
   JobId create(std::string id, std::string owner, std::string key) {
-    return create_job(ledger_, {.record = {.id = {id}, .owner = owner}, .idempotency_key = key});
+    NewJob job;
+    job.idempotency_key = key;
+    job.record.id = {id};
+    job.record.owner = owner;
+    return create_job(ledger_, job);
   }
 
   std::vector<BlobEntry> blobs() { return read_blobs_after(ledger_, "", 10); }

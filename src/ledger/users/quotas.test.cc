@@ -31,7 +31,10 @@ class Quotas : public testing::Test {
   }
 
   std::optional<JobId> create(std::string id, std::string key = "", Transaction with = {}) {
-    const NewJob job{.record = {.id = {id}, .owner = "ada"}, .idempotency_key = key};
+    NewJob job;
+    job.idempotency_key = key;
+    job.record.id = {id};
+    job.record.owner = "ada";
     return create_users_job(ledger_, job, token_.id(), with);
   }
 
