@@ -17,6 +17,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Cheaper plans](cheaper-plans.md) | Sweeps turn at the end of a row. Light cones were built, and removed. |
 | [The ends of a sweep](sweep-ends.md) | The first and last rows are two halves and a matrix product, which no longer costs nodes. A tensor that lives inside a phase is not charged for traffic. |
 | [Splitting gates](splitting.md) | Split small tensors of low rank, where that is no more than a rounding and saves flops. |
+| [Checking a rounded split](checked-splits.md) | Pairs of runs with shifted halves have the whole network's value as their mean, so it need not be contracted. A doubt falls back to it. |
 | [Real norms](real-norms.md) | Rewrite a ket and its conjugate as a real network: with merged sites for small bonds, and two real halves as one complex tensor for large ones. |
 | [The memory bound](memory-bound.md) | Report two bounds: for the plan's own gang, and for the smallest. |
 | [Measured rates](rates.md) | Time each idle host with the engine's own kernels and transport, and predict from that. |

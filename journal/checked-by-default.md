@@ -125,6 +125,6 @@ A leaf's traces are taken before it is perturbed, so a check repeats them. They 
 in long double, good for 38 digits of cancellation: 1 + 1e-25 + 1e-50 - 1 - 1e-25 came out as an exact-looking
 zero. Perturbing the terms first would have turned every zero trace into an alarm. The sums are now exact instead.
 
-No further run can see what a rounded split has dropped, so a checked job splits only exactly. For the
+No further run can see what a rounded split has dropped, so a checked job split only exactly, until [runs were found that can](checked-splits.md). For the
 same reason `harrow.amplitude` builds its network from the gates' matrices: quimb's own state has
 them split by singular values, and its simplification multiplied them together.

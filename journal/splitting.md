@@ -1,6 +1,6 @@
 # Splitting gates of low rank
 
-*A split that rounds is now made only for an unchecked job, and nothing raises its estimate: see [checked by default](checked-by-default.md).*
+*A split that rounds is now checked [in another way](checked-splits.md) than this entry describes.*
 
 ## The problem
 

@@ -15,7 +15,8 @@ from .support import CORES, for_each_seed
 
 SOUND = Outcome("f", 0, "plain", 0, 1e-14, 1e-14, estimate=1e-13, alarm=False, bytes_sent=0)
 # quimb's circuits take long to load, and the widest families long to judge.
-SAMPLED = [name for name in FAMILIES if not name.startswith(("amplitude", "contrived", "wide"))]
+LEFT_OUT = ("amplitude", "contrived", "split", "wide")
+SAMPLED = [name for name in FAMILIES if not name.startswith(LEFT_OUT)]
 
 
 def test_a_sample_of_ordinary_physics_has_no_wrong_number_without_an_alarm(cluster, tmp_path):

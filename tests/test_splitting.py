@@ -1,21 +1,24 @@
 """Tensors of low rank are split where that spares most of the work, and cost no accuracy unseen."""
 
+import time
+from collections.abc import Callable
 from functools import cache
 
 import numpy as np
 import pytest
 
 import harrow
-from bench.workloads.circuit import ISWAP, Grid
+from bench.workloads import low_rank
+from bench.workloads.circuit import Grid
+from bench.workloads.low_rank import CZ, between, dressed, equal_gates, with_ballast
 from bench.workloads.lossy import Field, Wires
 from bench.workloads.problem import Cost, Problem, Scaled
 from bench.workloads.standard import Recipe
 from harrow.network import as_network
 
-from .support import CORES, assert_right, contract, for_each_seed, solve
+from .support import CORES, PATIENCE_SECONDS, assert_right, contract, for_each_seed, solve, submit
 
 WIDE = Recipe("wide", Grid(7, 7, 10)).make(seed=0)
-CZ = np.diag([1.0, 1, 1, -1])
 
 
 @cache
@@ -56,19 +59,6 @@ def error_and_result(problem: Problem) -> tuple[float, harrow.Result]:
     return problem.reference.error_of(result.mantissa, result.exp2), result
 
 
-def dressed(field: Field, gate: np.ndarray) -> np.ndarray:
-    before, after = (np.kron(field.unitary(2), field.unitary(2)) for _ in range(2))
-    return before @ gate.reshape(4, 4) @ after
-
-
-def equal_gates(field: Field, count: int) -> Problem:
-    """What splitting rounds away is the same in each."""
-    gate, wires = dressed(field, ISWAP), Wires(list(field.gaussian(3, 2)), np.eye)
-    for _ in range(count // 2):
-        wires.row(lambda: gate)
-    return wires.close(list(field.gaussian(3, 2)))
-
-
 def badly_scaled(field: Field) -> Problem:
     wires = Wires(
         list(field.gaussian(4, 2)), lambda size: np.diag(10 ** field.rng.uniform(-12, 12, size))
@@ -76,30 +66,6 @@ def badly_scaled(field: Field) -> Problem:
     for _ in range(20):
         wires.row(lambda: dressed(field, CZ))
     return wires.close(list(field.gaussian(4, 2)))
-
-
-def between(gate: np.ndarray, left: np.ndarray, right: np.ndarray) -> Problem:
-    value = np.asarray(left.astype(np.clongdouble) @ gate @ right, complex)
-    arrays = [gate.reshape(2, 2, 2, 2), left.reshape(2, 2), right.reshape(2, 2)]
-    return Problem(arrays, [tuple("abcd"), tuple("ab"), tuple("cd")], (), Scaled(value), Cost(0, 0))
-
-
-def cancelling_on_both_sides(field: Field, digits: float) -> Problem:
-    """Each half loses only half of the digits, but the whole gate's rounding counts in full."""
-    rows, columns = field.unitary(4), field.unitary(4)
-    mix = np.array([10 ** (-digits / 2), 0, 1, 0])
-    return between(rows[:, :2] @ columns[:2], mix @ rows.conj().T, columns.conj().T @ mix)
-
-
-def cancelling_and_picked_out_later(field: Field, weight: float) -> Problem:
-    """Both halves give nothing to the first of two terms, so no change to either shows in it."""
-    rows, columns = field.unitary(4), field.unitary(4)
-    gate, weights = rows[:, :2] @ columns[:2], np.diag([weight, 1])
-    left, right = rows.conj().T[[2, 0]], columns.conj()[[2, 0]]
-    value = np.asarray((left.astype(np.clongdouble) @ gate @ right.T * weights).sum(), complex)
-    arrays = [gate.reshape(2, 2, 2, 2), left.reshape(2, 2, 2), right.reshape(2, 2, 2), weights]
-    inputs = [tuple("abcd"), tuple("sab"), tuple("tcd"), tuple("st")]
-    return Problem(arrays, inputs, (), Scaled(value), Cost(0, 0))
 
 
 def test_a_circuit_is_split_on_a_cluster_unless_the_user_says_otherwise(client):
@@ -114,8 +80,14 @@ def test_a_network_stays_whole_on_request_or_if_the_user_shapes_the_plan(option)
     assert not was_split(contract(WIDE, verify=False, **option))
 
 
-def test_a_checked_job_is_split_only_where_that_is_exact():
-    assert not was_split(contract(WIDE))
+def test_a_checked_job_is_split_with_rounding_and_measured_in_pairs_of_runs(client):
+    result = solve(client, WIDE)
+    assert was_split(result)
+    assert result.assurance == "measured" and result.stats.runs in (3, 5, 7, 9)
+
+
+def test_a_job_that_asks_for_more_care_is_split_only_where_that_is_exact():
+    assert not was_split(contract(WIDE, verify=True))
 
 
 def test_a_tight_tolerance_that_whole_tensors_meet_raises_no_alarm():
@@ -140,17 +112,19 @@ def test_a_deep_circuit_gains_nothing_and_stays_whole():
 def test_the_estimate_covers_4000_equal_gates_that_would_not_split_exactly():
     def check(seed):
         field = Field("complex", np.random.default_rng(seed))
-        error, result = error_and_result(beside_wide(equal_gates(field, 4000)))
-        assert error < result.error_estimate < 1e-9
+        problem = with_ballast(equal_gates(field, 4000))
+        result = contract(problem, threads=1)
+        assert result.stats.flops < 1e9
+        assert problem.reference.error_of(result.mantissa, result.exp2) < result.error_estimate
 
     for_each_seed(check, range(3), CORES)
 
 
 def test_entries_of_very_different_sizes_all_keep_their_digits():
-    problem = beside_wide(badly_scaled(Field("complex", np.random.default_rng(0))))
+    problem = with_ballast(badly_scaled(Field("complex", np.random.default_rng(0))))
     error, result = error_and_result(problem)
     assert error < min(result.error_estimate, 1e-12)
-    assert was_split(result)
+    assert result.stats.runs == 3
 
 
 def test_a_tiny_entry_that_decides_the_answer_is_not_dropped():
@@ -161,23 +135,55 @@ def test_a_tiny_entry_that_decides_the_answer_is_not_dropped():
     assert was_split(result)
 
 
-def test_cancellation_that_each_half_shows_only_in_part_is_not_missed():
+@pytest.mark.parametrize("family", low_rank.FAMILIES)
+def test_the_estimate_covers_what_a_split_has_dropped(family):
     def check(digits):
-        field = Field("complex", np.random.default_rng(digits))
-        error, result = error_and_result(beside_wide(cancelling_on_both_sides(field, digits)))
-        assert error < result.error_estimate
-
-    for_each_seed(check, range(4, 14, 2), CORES)
-
-
-def test_cancellation_that_neither_half_shows_is_not_missed():
-    def check(digits):
-        field = Field("complex", np.random.default_rng(digits))
-        problem = beside_wide(cancelling_and_picked_out_later(field, 10.0**digits))
+        field = Field(["real", "complex"][digits % 2], np.random.default_rng(digits))
+        problem = with_ballast(low_rank.FAMILIES[family](field, digits))
         error, result = error_and_result(problem)
+        assert result.stats.runs == 3 and result.stats.flops < 1e9
         assert error < result.error_estimate
 
-    for_each_seed(check, [8, 12], CORES)
+    for_each_seed(check, range(4, 12), CORES)
+
+
+@pytest.fixture(params=["embedded", "cluster"])
+def run(request):
+    if request.param == "embedded":
+        return contract
+    client = request.getfixturevalue("client")
+    return lambda problem: submit(client, problem).result(PATIENCE_SECONDS)
+
+
+def needing_whole_tensors(family: Callable) -> Problem:
+    return with_ballast(family(Field("real", np.random.default_rng(0)), 11))
+
+
+def test_a_doubt_that_only_splitting_has_raised_is_settled_with_whole_tensors(run):
+    problem = needing_whole_tensors(low_rank.doubtful_only_if_split)
+    result = run(problem)
+    assert_right(problem, result)
+    assert result.stats.runs >= 3 + 2
+
+
+def test_digits_that_whole_tensors_lose_too_raise_an_alarm(run):
+    with pytest.raises(harrow.Inexact) as alarm:
+        run(needing_whole_tensors(low_rank.cancelling_and_picked_out_later))
+    assert alarm.value.result.stats.runs >= 3 + 3
+
+
+def test_progress_goes_on_through_a_fallback_and_ends_at_its_totals(client):
+    job = submit(client, needing_whole_tensors(low_rank.doubtful_only_if_split))
+    seen = [job.status()]
+    while not seen[-1].ended:
+        time.sleep(0.02)
+        seen.append(job.status())
+    for figure in ("slices_done", "slices_total", "steps_done", "steps_total", "fraction_done"):
+        figures = [getattr(status, figure) for status in seen]
+        assert figures == sorted(figures)
+    last = seen[-1]
+    assert (last.slices_done, last.steps_done) == (last.slices_total, last.steps_total)
+    assert job.result().stats.recoveries == 0
 
 
 def test_a_plan_from_values_is_that_of_the_split_circuit():

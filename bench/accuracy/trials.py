@@ -12,7 +12,7 @@ from numpy.random import Generator
 
 import harrow
 
-from ..workloads import lossy, sectors
+from ..workloads import lossy, low_rank, sectors
 from ..workloads.disguise import shuffle
 from ..workloads.problem import Labels, Problem
 from . import circuits, classical, dynamics, states
@@ -33,6 +33,7 @@ class Way(NamedTuple):
     sliced: bool = False
     distributed: bool = False
     widened: bool = False  # By an idle wire: a large job whose reference is as cheap as before.
+    split: bool = False  # Beside a lattice that makes it pay to split gates of low rank.
 
     def __str__(self) -> str:
         words = (name.replace("_", " ") for name, on in self._asdict().items() if on)
@@ -73,9 +74,11 @@ def _families() -> dict[str, Family]:
         for name, make in families.items()
     }
     physical |= {name: Family(make, ()) for name, make in circuits.FAMILIES.items()}
+    contrived = {"contrived": lossy.FAMILIES | sectors.FAMILIES, "split": low_rank.FAMILIES}
     return dict(sorted(physical.items())) | {
-        f"contrived: {name}": Family(make, ("real", "complex"))
-        for name, make in (lossy.FAMILIES | sectors.FAMILIES).items()
+        f"{kind}: {name}": Family(make, ("real", "complex"))
+        for kind, families in contrived.items()
+        for name, make in families.items()
     }
 
 
@@ -110,6 +113,8 @@ def run_trial(setting: Setting, family: str, number: int) -> Outcome:
     rng = np.random.default_rng([setting.seed, number, *family.encode()])
     digits = float(np.interp((number + rng.random()) / setting.trials, SHARES, DIGITS))
     way, (make, fields) = WAYS[(number + len(family)) % len(WAYS)], FAMILIES[family]
+    if family.startswith("split"):
+        way = Way(split=True)  # A job that shapes its plan is never split.
     if fields:
         problem = make(lossy.Field(fields[number % len(fields)], rng), digits)
         problem, sliced, contract = _as_network(problem, way, rng)
@@ -148,6 +153,8 @@ def _as_network(problem: Problem, way: Way, rng: Generator) -> tuple[Problem, La
         given = lossy.widen(problem, 2 ** min(max(round(doublings), 1), 12))
     else:
         given = problem = shuffle(problem, rng)
+    if way.split:
+        given = low_rank.with_ballast(problem)
     closed = [label for label in problem.size_dict if label not in problem.output]
     sliced = _some_to_slice(closed, problem, rng) if way.sliced else ()
     network = given.arrays, given.inputs, given.output

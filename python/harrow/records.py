@@ -44,7 +44,8 @@ class JobPlan:
 class JobStatus:
     """A job at one moment. `slices_done`, `steps_done` and `fraction_done` never go back.
 
-    `steps_total` grows if the first runs leave the accuracy in doubt, and another is added.
+    `steps_total` grows if the first runs leave the accuracy in doubt, and another is added. So does
+    `slices_total`, and `plan` changes, if a job with split gates falls back to whole tensors.
     """
 
     id: str

@@ -181,21 +181,26 @@ double WideFactor::in_units_of(std::int64_t unit_exp2) const {
 }
 
 double largest_difference(const ResultSummary& output, const Path& first_file,
-                          const Path& second_file, WideFactor factor) {
+                          std::span<const ScaledResult> others) {
   using Wide = std::complex<long double>;
-  const File files[] = {File::open(first_file), File::open(second_file)};
-  const long double scale = shifted(factor.mantissa, factor.exp2);
+  const File first = File::open(first_file);
+  std::vector<File> files;
+  for (const ScaledResult& other : others) files.push_back(File::open(other.file));
 
   long double square = 0;
-  std::vector<Complex> ours, theirs;
+  std::vector<Complex> read;
   const std::uint64_t elements = output.elements();
-  for (std::uint64_t done = 0; done < elements; done += ours.size()) {
-    ours.resize(std::min(kSumChunkElements, elements - done));
-    theirs.resize(ours.size());
-    read_elements(files[0], output.element, output.first_element + done, ours);
-    read_elements(files[1], output.element, output.first_element + done, theirs);
-    for (std::size_t i = 0; i < ours.size(); ++i) {
-      const Wide difference = Wide(ours[i]) - scale * Wide(theirs[i]);
+  for (std::uint64_t done = 0; done < elements; done += read.size()) {
+    read.resize(std::min(kSumChunkElements, elements - done));
+    read_elements(first, output.element, output.first_element + done, read);
+    std::vector<Wide> differences(read.begin(), read.end());
+    for (std::size_t other = 0; other < others.size(); ++other) {
+      const WideFactor& factor = others[other].factor;
+      const long double scale = shifted(factor.mantissa / others.size(), factor.exp2);
+      read_elements(files[other], output.element, output.first_element + done, read);
+      for (std::size_t i = 0; i < read.size(); ++i) differences[i] -= scale * Wide(read[i]);
+    }
+    for (const Wide difference : differences) {
       if (std::isnan(difference.real() + difference.imag())) return INFINITY;
       square = std::max(
           square, difference.real() * difference.real() + difference.imag() * difference.imag());

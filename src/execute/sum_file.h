@@ -67,9 +67,14 @@ struct WideFactor {
   double in_units_of(std::int64_t unit_exp2) const;
 };
 
-// The largest modulus of first - factor * second, for one output in two results of a plan. It is
-// zero only if they are equal.
+struct ScaledResult {
+  Path file;
+  WideFactor factor;
+};
+
+// The largest modulus of the first result minus the mean of the others, for one output of a plan.
+// It is zero only if those are equal.
 double largest_difference(const ResultSummary& output, const Path& first_file,
-                          const Path& second_file, WideFactor factor);
+                          std::span<const ScaledResult> others);
 
 }  // namespace harrow

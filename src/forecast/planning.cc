@@ -36,7 +36,8 @@ PlannedJob plan_job(const Arrival& arrival, std::size_t earlier_jobs, const Site
                               },
                           .profile_for = [&](Rank gang_size) { return site.for_gang(gang_size); },
                           .rates_measured = true};
-  Plan plan = prepare_job(arrival.network, std::nullopt, {.accuracy = arrival.accuracy}, planning);
+  Plan plan =
+      prepare_job(arrival.network, std::nullopt, {.accuracy = arrival.accuracy}, planning).plan;
   const JobShape shape = shape_of(plan, {site.hardware().memory});
   return {.plan = std::move(plan), .shape = shape};
 } catch (const Refused& refusal) {

@@ -4,7 +4,7 @@
 #include <bit>
 
 #include "network/leaf_file.h"
-#include "network/low_rank.h"
+#include "network/shifted_halves.h"
 #include "network/tunables.h"
 
 namespace harrow {
@@ -23,6 +23,7 @@ struct Unfolding {
 struct Split {
   Indices left_axes, right_axes;  // Without the new index, which comes last and first.
   Factors factors;
+  std::optional<ShiftedHalves> shifts;
 
   std::size_t elements() const { return factors.left.size() + factors.right.size(); }
 };
@@ -51,16 +52,21 @@ Unfolding unfold(const Network& network, const Indices& axes, std::span<const Co
 
 // Of all the ways to part the axes, the one with the smallest halves.
 std::optional<Split> best_split(const Network& network, const Indices& axes,
-                                std::span<const Complex> values, double most_change) {
+                                std::span<const Complex> values, const SplitRules& rules) {
   std::optional<Split> best;
   for (unsigned in_rows = 1; in_rows < 1u << axes.size(); in_rows += 2) {
     const std::size_t row_axes = std::popcount(in_rows);
     if (std::min(row_axes, axes.size() - row_axes) < kLeastSideAxes) continue;
     Unfolding unfolding = unfold(network, axes, values, in_rows);
-    std::optional<Factors> factors = factor_low_rank(unfolding.matrix, unfolding.rows, most_change);
+    std::optional<Factors> factors =
+        factor_low_rank(unfolding.matrix, unfolding.rows, rules.most_change);
     if (!factors) continue;
     Split split{std::move(unfolding.row_axes), std::move(unfolding.column_axes),
                 std::move(*factors)};
+    if (split.factors.change > 0 && rules.shifted_pairs > 0) {
+      split.shifts = ShiftedHalves::of(unfolding.matrix, split.factors);
+      if (!split.shifts) continue;
+    }
     if (!best || split.elements() < best->elements()) best = std::move(split);
   }
   return best;
@@ -72,21 +78,23 @@ bool is_junction(const Indices& axes) {
 
 class Splitter {
  public:
-  Splitter(const Network& network, const Path& leaf_file, const Path& split_file)
+  Splitter(const Network& network, const Path& leaf_file, const Path& split_file,
+           const SplitRules& rules)
       : network_(network),
+        rules_(rules),
         reader_(leaf_file),
         writer_(split_file),
         result_{.output = network.output, .sizes = network.sizes, .labels = network.labels} {}
 
   // Returns whether the tensor was split.
-  bool add(std::size_t tensor, double most_change) {
+  bool add(std::size_t tensor) {
     const Indices& axes = network_.inputs[tensor];
     std::optional<Split> split;
     if (is_junction(axes) && axes.size() <= kMostSplitAxes &&
         reader_.elements(tensor) <= kLargestSplitTensor) {
       std::vector<Complex> values;
       read(tensor, [&](auto part) { values.insert(values.end(), part.begin(), part.end()); });
-      split = best_split(network_, axes, values, most_change);
+      split = best_split(network_, axes, values, rules_);
     }
     if (split) {
       add_halves(*split);
@@ -97,10 +105,10 @@ class Splitter {
     return split.has_value();
   }
 
-  Network finish() {
+  SplitNetwork finish() {
     writer_.finish();
     result_.element = writer_.element();
-    return std::move(result_);
+    return {std::move(result_), has_shifted_copies_};
   }
 
  private:
@@ -119,9 +127,15 @@ class Splitter {
     result_.labels.emplace_back();
     split.left_axes.push_back(bond);
     split.right_axes.insert(split.right_axes.begin(), bond);
-    writer_.append(split.factors.left);
+    std::vector copies{split.factors};
+    for (std::uint32_t pair = 0; split.shifts && pair < rules_.shifted_pairs; ++pair) {
+      const auto [plus, minus] = split.shifts->draw(random_);
+      copies.insert(copies.end(), {plus, minus});
+      has_shifted_copies_ = true;
+    }
+    for (const Factors& copy : copies) writer_.append(copy.left);
     end_tensor(split.left_axes);
-    writer_.append(split.factors.right);
+    for (const Factors& copy : copies) writer_.append(copy.right);
     end_tensor(split.right_axes);
   }
 
@@ -131,23 +145,26 @@ class Splitter {
   }
 
   const Network& network_;
+  const SplitRules rules_;
   LeafReader reader_;
   LeafWriter writer_;
   Network result_;
+  bool has_shifted_copies_ = false;
+  std::mt19937_64 random_;
 };
 
 }  // namespace
 
-std::optional<Network> split_tensors(const Network& network, const Path& leaf_file,
-                                     const Path& split_file, double most_change) {
+std::optional<SplitNetwork> split_tensors(const Network& network, const Path& leaf_file,
+                                          const Path& split_file, const SplitRules& rules) {
   const double junctions = std::ranges::count_if(network.inputs, is_junction);
   if (junctions == 0 || std::filesystem::file_size(leaf_file) > kLargestSplitFile) {
     return std::nullopt;
   }
-  Splitter splitter(network, leaf_file, split_file);
+  Splitter splitter(network, leaf_file, split_file, rules);
   std::size_t whole = 0;
   for (std::size_t tensor = 0; tensor < network.inputs.size(); ++tensor) {
-    whole += !splitter.add(tensor, most_change) && is_junction(network.inputs[tensor]);
+    whole += !splitter.add(tensor) && is_junction(network.inputs[tensor]);
     if (whole > kMostWholeShare * junctions) return std::nullopt;
   }
   return splitter.finish();

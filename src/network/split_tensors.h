@@ -9,9 +9,20 @@
 
 namespace harrow {
 
-// Writes the new network's values to `split_file`. None if too few tensors split to matter. The old
-// indices keep their numbers, and the tensors their order. For `most_change` see low_rank.h.
-std::optional<Network> split_tensors(const Network& network, const Path& leaf_file,
-                                     const Path& split_file, double most_change);
+struct SplitRules {
+  double most_change = 0;  // See low_rank.h.
+  // In the leaf file, each half of a split that rounds is followed by so many pairs of shifted
+  // copies (shifted_halves.h), as if it had one more axis in front.
+  std::uint32_t shifted_pairs = 0;
+};
+
+struct SplitNetwork {
+  Network network;  // The old indices keep their numbers, and the tensors their order.
+  bool has_shifted_copies = false;
+};
+
+// Writes the new network's values to `split_file`. None if too few tensors split to matter.
+std::optional<SplitNetwork> split_tensors(const Network& network, const Path& leaf_file,
+                                          const Path& split_file, const SplitRules& rules);
 
 }  // namespace harrow

@@ -30,6 +30,9 @@ inline constexpr Bytes kLargestSplitFile = 64 * MiB;
 inline constexpr double kMostWholeShare = 0.75;
 // An entry's terms may be this much larger than it. Random gates seldom need more.
 inline constexpr double kMostCancellation = 128;
+// Halves are shifted only if their entries lie between this and its inverse, so that a product of
+// two, and 1e-32 of that, is an ordinary double.
+inline constexpr double kLargestShiftedEntry = 0x1p400;
 
 // ---- The real form of a norm (journal/real-norms.md)
 

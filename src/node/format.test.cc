@@ -51,7 +51,7 @@ std::string layout_of() {
 
 TEST(Format, ARecordOrAMessageChangesOnlyTogetherWithTheFormat) {
   const std::string layout =
-      layout_of_all<Plan, JobRecord, JobEnd, Progress, GangStatus, QueueEntry, Loan>() +
+      layout_of_all<Plan, JobRecord, JobEnd, Progress, GangStatus, QueueEntry, Loan, Fallback>() +
       layout_of_all<NodeProfile, Roster, Tenure, HostRecord, TokenRecord, Quota>() +
       layout_of_all<Report, Freeze, StartMember, TellRoster, Way>() +
       layout_of_all<schedule::TaskSet, schedule::Manifest, schedule::JoinRequest,

@@ -61,8 +61,12 @@ inline constexpr Seconds kLeafElementTime{60e-9};
 inline constexpr double kFixedOrderPenalty = 1.05;
 // The leaves may take this share of a disk, since every member of the job holds them.
 inline constexpr double kLeafShareOfDisk = 0.1;
-// In an unchecked job, a split may change an entry by this share of its terms: a few roundings.
+// A split may change an entry by this share of its terms: a few roundings.
 inline constexpr double kMostSplitChange = 0x1p-49;
+// A checked job is split with rounding only if whole tensors would be this much more work than its
+// first three runs, since it often needs five. Those runs' sums may take this share of the disks.
+inline constexpr double kLeastGainOfRoundedSplit = 2;
+inline constexpr double kRoundedSplitShareOfDisk = 0.1;
 
 // What planning holds. On lattices it was measured at 1.4 KiB for a tensor of four axes.
 inline constexpr Bytes kPlanningBytesPerTensor = 1 * KiB;

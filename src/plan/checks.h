@@ -33,10 +33,18 @@ enum class Rounding {
   kUpward,     // These two take the leaves' moduli, and enclose the exact value of that network.
   kDownward,
   kSingle,  // Perturbed, and in single precision: about half the time, and half the bytes sent.
+  // Perturbed, and from the copy of each leaf that has the run's number, if it has several: see
+  // network/shifted_halves.h. Runs 1 and 2 are a pair, whose mean counts as one check, and so on.
+  kShifted,
 };
 
+// A job with shifted runs has at most so many pairs. Its margin is then 8 (accuracy/tunables.h),
+// and further pairs would narrow that little.
+inline constexpr std::uint32_t kShiftedPairs = 4;
+
 constexpr bool is_perturbed(Rounding rounding) {
-  return rounding == Rounding::kPerturbed || rounding == Rounding::kSingle;
+  return rounding == Rounding::kPerturbed || rounding == Rounding::kSingle ||
+         rounding == Rounding::kShifted;
 }
 
 // The part of a plan that depends on the leaves' values and on the user's goal.

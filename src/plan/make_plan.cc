@@ -363,17 +363,17 @@ void retime(Plan& plan, const ClusterProfile& profile) {
   time_operations(plan.program, model, GangRates(profile, model.element(), plan.gang_size));
   layout::predict_times(plan, model, profile, plan.slices);
   if (plan.checks.first_runs > 1) {
-    // With gangs to spare, the check runs beside the answer. Otherwise the same gangs do it after
-    // the answer, its invariant operations included.
+    // With gangs to spare, the checks run beside the answer. Otherwise the same gangs do them after
+    // the answer, their invariant operations included.
     const Prediction once = plan.prediction;
-    const double slices = 2.0 * plan.slices;
+    const double runs = plan.checks.first_runs, slices = runs * plan.slices;
     if (layout::count_gangs(profile, plan.gang_size, slices) == slices) {
       layout::predict_times(plan, model, profile, slices);
     } else {
-      plan.prediction.time *= 2;
+      plan.prediction.time *= runs;
     }
     plan.prediction.time = once.time + work_of_run(plan, 1) * (plan.prediction.time - once.time);
-    plan.prediction.work = (1 + work_of_run(plan, 1)) * once.work;
+    plan.prediction.work = (1 + (runs - 1) * work_of_run(plan, 1)) * once.work;
   }
   plan.prediction.time += kJobTime;
 }

@@ -83,16 +83,24 @@ std::function<Bytes(Rank)> room_for_leaves_in(const ScratchFolder& scratch) {
   return [&scratch](Rank) -> Bytes { return kLeafShareOfDisk * scratch.free_bytes(); };
 }
 
-// Runs the plan into `mantissa`, and describes that as a cluster would describe a job.
-JobStatus run_plan(const Plan& plan, const ClusterProfile& profile, const Path& leaves,
-                   const Path& mantissa) {
+// Runs the job into `mantissa`, and describes it as a cluster would.
+JobStatus run_job(const PreparedJob& prepared, const ClusterProfile& profile, const Path& leaves,
+                  const Path& mantissa) {
   JobStatus job{.record = {.accepted_at = wall_now()}};
   job.progress.started_at = job.record.accepted_at;
-  const EmbeddedResult result = run_embedded(plan, profile, leaves, mantissa);
-  job.record.shape.runs = result.runs;
-  job.progress.costs = {.flops = result.stats.flops,
-                        .peak_node_bytes = peak_private_memory(),
-                        .computing = result.stats.computing};
+  job.record.shape.runs = 0;
+  const auto run = [&](const Plan& plan, const Path& leaf_file) {
+    const EmbeddedResult result = run_embedded(plan, profile, leaf_file, mantissa);
+    job.record.shape.runs += result.runs;
+    job.progress.costs.add({.flops = result.stats.flops,
+                            .peak_node_bytes = peak_private_memory(),
+                            .computing = result.stats.computing});
+    return result;
+  };
+  EmbeddedResult result = run(prepared.plan, leaves);
+  if (prepared.fallback && result.accuracy.inexactness != Inexactness::kNone) {
+    result = run(*prepared.fallback, fallback_leaves(leaves));
+  }
   job.result = {.shape = result.summary.shape,
                 .exp2 = result.summary.exp2,
                 .accuracy = result.accuracy,
@@ -121,11 +129,11 @@ ExitCode RunCommand::run() const {
   planning.sum_disks = disk_of(scratch);
   planning.room_for_leaves = room_for_leaves_in(scratch);
   const auto began = Clock::now();
-  const Plan plan = prepare_job(std::move(given), leaves, submission, planning);
+  const PreparedJob prepared = prepare_job(std::move(given), leaves, submission, planning);
   const Seconds planning_time = Clock::now() - began;
   release_free_memory();
 
-  JobStatus job = run_plan(plan, profile, leaves, mantissa);
+  JobStatus job = run_job(prepared, profile, leaves, mantissa);
   job.record.planning_time = planning_time;
   return report_result(result_json(job), mantissa, output);
 }
@@ -161,7 +169,7 @@ ExitCode PlanCommand::run() const {
     planning.rates_measured = rates->known();
   }
   const auto began = Clock::now();
-  const Plan plan = prepare_job(structure, leaves, submission, planning);
+  const Plan plan = prepare_job(structure, leaves, submission, planning).plan;
   const Seconds planning_time = Clock::now() - began;
   if (!picture.empty()) File::create(picture).write(0, bytes_of(draw_plan(plan, profile)));
   const PlanReport report{plan, structure, profile, planning_time, disks};

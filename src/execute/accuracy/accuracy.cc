@@ -50,24 +50,37 @@ class Adder {
   std::optional<GivenEnvironments> given_;
 };
 
-// Each output of a later run with that of `first`, and in its units.
+struct LaterRun {
+  std::uint32_t run = 0;
+  Path file;
+  ResultSummary summary;
+};
+
+// Each output of `first` with the mean of the later runs', and in its units.
 std::vector<Comparison> compare_outputs(const Plan& plan, const ResultSummary& first,
-                                        const Path& first_file, std::uint32_t run,
-                                        const ResultSummary& second, const Path& second_file) {
-  const WideFactor inverse = inverse_of_leaf_factors(plan, run);
-  std::vector<Comparison> comparisons;
+                                        const Path& first_file,
+                                        const std::vector<LaterRun>& later) {
+  std::vector<WideFactor> inverses;
+  for (const LaterRun& one : later) inverses.push_back(inverse_of_leaf_factors(plan, one.run));
+  std::vector<Comparison> comparisons(first.outputs());
   for (std::size_t i = 0; i < first.outputs(); ++i) {
-    const ResultSummary &ours = first.output(i), &theirs = second.output(i);
-    WideFactor factor{inverse.mantissa, inverse.exp2 + theirs.exp2 - ours.running.exp2};
-    // An environment does not contain its own leaf.
-    if (i > 0 && is_perturbed(plan.checks.runs[run]))
-      factor.mantissa *= leaf_factor(run, ours.leaf);
-    const WideFactor lost{factor.mantissa * theirs.running.underflow,
-                          factor.exp2 + theirs.running.exp2 - theirs.exp2};
-    comparisons.push_back(
-        {largest_difference(ours, first_file, second_file, factor), lost.in_units_of(0)});
+    const ResultSummary& ours = first.output(i);
+    std::vector<ScaledResult> others;
+    for (const auto& [run, file, summary] : later) {
+      const ResultSummary& theirs = summary.output(i);
+      WideFactor factor = inverses[others.size()];
+      factor.exp2 += theirs.exp2 - ours.running.exp2;
+      // An environment does not contain its own leaf.
+      if (i > 0 && is_perturbed(plan.checks.runs[run]))
+        factor.mantissa *= leaf_factor(run, ours.leaf);
+      const WideFactor lost{factor.mantissa * theirs.running.underflow,
+                            factor.exp2 + theirs.running.exp2 - theirs.exp2};
+      comparisons[i].underflow += lost.in_units_of(0);
+      others.push_back({file, factor});
+    }
+    comparisons[i].distance = largest_difference(ours, first_file, others);
   }
-  check_result_file(second, second_file);
+  for (const LaterRun& one : later) check_result_file(one.summary, one.file);
   return comparisons;
 }
 
@@ -110,6 +123,12 @@ Checks choose_checks(const Plan& plan, const std::optional<Path>& leaf_file,
   return checks;
 }
 
+Checks shifted_checks(const AccuracyGoal& goal) {
+  Checks checks{.goal = goal, .assurance = Assurance::kMeasured, .first_runs = 3};
+  checks.runs.insert(checks.runs.end(), 2 * kShiftedPairs, Rounding::kShifted);
+  return checks;
+}
+
 std::uint32_t least_runs(const Checks& checks) {
   return std::min<std::size_t>(checks.runs.size(), checks.first_runs + kLeastFurtherRuns);
 }
@@ -118,6 +137,7 @@ void keep_runs(Checks& checks, std::uint32_t most) {
   HARROW_CHECK(most >= least_runs(checks));
   if (most >= checks.runs.size()) return;
   checks.runs.resize(most);
+  if (checks.runs.back() == Rounding::kShifted && most % 2 == 0) checks.runs.pop_back();
   if (checks.runs.back() == Rounding::kUpward) checks.runs.pop_back();
 }
 
@@ -134,7 +154,8 @@ Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_
            std::views::filter([&, rounding](auto run) { return roundings.at(run) == rounding; });
   };
   const auto compare = [&](const ResultSummary& first, std::uint32_t run) {
-    return compare_outputs(plan, first, result_file, run, add_up(run, scratch_file), scratch_file);
+    return compare_outputs(plan, first, result_file,
+                           {{run, scratch_file, add_up(run, scratch_file)}});
   };
 
   // The enclosure comes first, so that the answer is what stays in `result_file`.
@@ -157,6 +178,18 @@ Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_
     const std::vector<Comparison> found = compare(answer, run);
     for (std::size_t i = 0; i < found.size(); ++i)
       evidence[i].distances.push_back(found[i].distance);
+  }
+  // The runs of a pair are made in order. They can lose terms to underflow that the answer lacks.
+  for (const std::uint32_t run : made(Rounding::kShifted)) {
+    if (run % 2 == 1) continue;
+    const TemporaryFolder scratch(std::filesystem::absolute(scratch_file).parent_path());
+    const Path twin_file = scratch.path() / "twin";
+    const std::vector<Comparison> found =
+        compare_outputs(plan, answer, result_file,
+                        {{run - 1, twin_file, add_up(run - 1, twin_file)},
+                         {run, scratch_file, add_up(run, scratch_file)}});
+    for (std::size_t i = 0; i < found.size(); ++i)
+      evidence[i].distances.push_back(found[i].distance + found[i].underflow);
   }
   if (evidence[0].distances.empty() && plan.checks.assurance == Assurance::kMeasured) {
     const std::vector<Comparison> found = compare(answer, made(Rounding::kSingle).front());

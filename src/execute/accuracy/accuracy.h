@@ -12,6 +12,10 @@
 //   than the tolerance asks, it passes. If not, further runs in doubles narrow that margin until it
 //   passes or no longer can (verdict.h).
 //
+//   A network whose tensors were split with rounding is not quite the user's. Its checks are pairs
+//   of runs in doubles, whose mean is the user's network's value plus noise
+//   (network/shifted_halves.h). If they leave a doubt, the job falls back to whole tensors.
+//
 //   All of these runs may lose the same numbers to underflow. Where that could matter, two more,
 //   which round upward and downward, enclose what was lost.
 #pragma once
@@ -29,6 +33,9 @@ namespace harrow {
 // Reads the leaves through. Without them it assumes the usual case, that some are negative.
 Checks choose_checks(const Plan& plan, const std::optional<Path>& leaf_file,
                      const AccuracyGoal& goal);
+
+// For a plan whose leaf file has shifted copies.
+Checks shifted_checks(const AccuracyGoal& goal);
 
 // For a job whose disks cannot hold the sums of all its runs. With fewer, a doubt ends sooner in an
 // alarm. At least least_runs() must be kept.

@@ -47,7 +47,7 @@ class Judge {
     const double least = least_rounding();
     std::optional<NextRun> next;
     if (least + lost <= allowed_error()) {
-      next = unmade(Rounding::kPerturbed);
+      next = unmade(is_shifted() ? Rounding::kShifted : Rounding::kPerturbed);
     } else if (least <= allowed_error()) {
       next = enclosing_run();
     }
@@ -88,8 +88,11 @@ class Judge {
   }
 
   double least_rounding() const {
-    return with_margin(std::ranges::count(checks_.runs, Rounding::kPerturbed));
+    return with_margin(is_shifted() ? checks_.runs.size() / 2
+                                    : std::ranges::count(checks_.runs, Rounding::kPerturbed));
   }
+
+  bool is_shifted() const { return checks_.runs.back() == Rounding::kShifted; }
 
   Accuracy accuracy(double rounding, double underflow) const {
     const double error = rounding + underflow;

@@ -43,7 +43,7 @@ struct Evidence {
   std::vector<std::uint32_t> runs;  // Those that have been made.
   double largest = 0;               // The answer's largest modulus.
   RunningErrors running;
-  std::vector<double> distances;     // From the answer, of each perturbed run.
+  std::vector<double> distances;     // From the answer, of each perturbed run or shifted pair.
   std::optional<Comparison> single;  // With the run in single precision, while there is no other.
   std::optional<double> enclosure;   // Between the upward run and the downward one.
 };

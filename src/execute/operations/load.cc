@@ -208,9 +208,13 @@ void Loader::load(const Load& load, std::uint64_t slice, std::uint32_t run) {
 void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, std::uint32_t run) {
   const Value& value = context_.program.values[load.result];
   const Modes& sliced = context_.program.sliced;
-  HARROW_CHECK(map.elements() == reader_.elements(load.leaf));
+  const bool has_copies = reader_.elements(load.leaf) != map.elements();
+  HARROW_CHECK(!has_copies ||
+               reader_.elements(load.leaf) == (1 + 2 * kShiftedPairs) * map.elements());
+  HARROW_CHECK(!has_copies || run == 0 || context_.plan.checks.runs[run] == Rounding::kShifted);
   const std::uint64_t elements = volume(value.modes);
-  const Place slice_start = map.locator(sliced)(slice);
+  Place slice_start = map.locator(sliced)(slice);
+  if (has_copies) slice_start.offset += run * map.elements();
   Values& values = context_.values;
 
   const std::vector<Target> targets = make_targets(context_, load.result, map, slice_start);

@@ -75,6 +75,10 @@ inline std::string plan_hash(const JobId& job) {
   return work(job) + "plan-hash";
 }
 
+inline std::string fallback(const JobId& job) {
+  return work(job) + "fallback";
+}
+
 // Holds the job's id. A condition can ask for a key's value, but not for its mere presence.
 inline std::string unfinished(const JobId& job) {
   return work(job) + "unfinished";
@@ -109,16 +113,21 @@ inline std::string work_blobs(const JobId& job) {
   return fmt::format("{}{}/work/", kBlobs, job);
 }
 
-inline std::string leaves_blob(const JobId& job) {
-  return work_blobs(job) + "leaves";
+// A job may have two plans, each with its own leaves.
+inline std::string leaves_blob(const JobId& job, const Digest& plan) {
+  return work_blobs(job) + "leaves-" + plan.hex();
 }
 
-inline std::string plan_blob(const JobId& job) {
-  return work_blobs(job) + "plan";
+inline std::string plan_blob(const JobId& job, const Digest& plan) {
+  return work_blobs(job) + "plan-" + plan.hex();
+}
+
+inline std::string sum_blobs(const JobId& job) {
+  return work_blobs(job) + "sum-";
 }
 
 inline std::string sum_blob(const JobId& job, std::uint64_t task) {
-  return fmt::format("{}sum-{}", work_blobs(job), task);
+  return sum_blobs(job) + std::to_string(task);
 }
 
 inline std::string result_blob(const JobId& job) {

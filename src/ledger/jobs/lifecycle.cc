@@ -32,8 +32,16 @@ std::optional<JobId> try_to_create_job(Ledger& ledger, const NewJob& job, Transa
   transaction.puts.push_back({job_keys::queue(id), encode(queue_entry_of(job.record))});
   transaction.puts.push_back({job_keys::unfinished(id), id.value});
   transaction.puts.push_back({job_keys::plan_hash(id), job.plan.digest.hex()});
-  transaction.puts.push_back({job_keys::leaves_blob(id), encode(job.leaves)});
-  transaction.puts.push_back({job_keys::plan_blob(id), encode(job.plan)});
+  const auto put_blobs = [&](const BlobRecord& leaves, const BlobRecord& plan) {
+    transaction.puts.push_back({job_keys::leaves_blob(id, plan.digest), encode(leaves)});
+    transaction.puts.push_back({job_keys::plan_blob(id, plan.digest), encode(plan)});
+  };
+  put_blobs(job.leaves, job.plan);
+  if (const auto& second = job.fallback) {
+    put_blobs(second->leaves, second->plan);
+    transaction.puts.push_back(
+        {job_keys::fallback(id), encode(Fallback{second->record, second->plan.digest})});
+  }
   transaction.reads = {job_keys::record(id)};
   if (!job.idempotency_key.empty()) {
     const std::string key = job_keys::idempotency(job.record.owner, job.idempotency_key);
@@ -74,6 +82,18 @@ bool delete_job(Ledger& ledger, const JobId& job) {
   if (entries[1]) transaction.deletes.push_back(entries[1]->value);
   ledger.commit_or_throw(transaction);
   return true;
+}
+
+Transaction falling_back(const Fallback& fallback) {
+  const JobId& job = fallback.record.id;
+  QueueEntry entry = queue_entry_of(fallback.record);
+  entry.demand.started = true;
+  return {.puts = {{job_keys::record(job), encode(fallback.record)},
+                   {job_keys::queue(job), encode(entry)},
+                   {job_keys::plan_hash(job), fallback.plan.hex()}},
+          .deletes = {job_keys::fallback(job), job_keys::done_tasks(job), job_keys::gangs(job)},
+          .prefix_deletes = {job_keys::sums(job), job_keys::sum_blobs(job),
+                             job_keys::checkpoints(job)}};
 }
 
 Transaction ending(const JobId& job, const JobEnd& end) {

@@ -8,10 +8,17 @@
 
 namespace harrow {
 
-struct NewJob {
+struct StoredPlan {
   JobRecord record;
   BlobRecord leaves;  // Both are already synced on their holders.
   BlobRecord plan;
+};
+
+struct NewJob {
+  JobRecord record;
+  BlobRecord leaves;  // As in StoredPlan.
+  BlobRecord plan;
+  std::optional<StoredPlan> fallback;
   std::string idempotency_key;  // Empty for none. Each owner has keys of their own.
 };
 
@@ -30,6 +37,11 @@ void cancel_job(Ledger& ledger, const JobId& job);
 
 // Forgets a job, its result and its key. False, with nothing changed, unless it has ended.
 bool delete_job(Ledger& ledger, const JobId& job);
+
+// Gives a job its second plan, and drops the sums and checkpoints of the first. It has no
+// conditions, and leaves the job's progress to the caller. No coordinator of the first plan can
+// write after this.
+Transaction falling_back(const Fallback& fallback);
 
 // Ends a job that has not ended, and drops all that only served to run it. No coordinator can
 // write after this.

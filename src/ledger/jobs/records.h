@@ -85,7 +85,7 @@ struct JobShape {
   bool operator==(const JobShape&) const = default;
 };
 
-// Written at acceptance, and never changed.
+// Written at acceptance, and changed only by a Fallback.
 struct JobRecord {
   JobId id;  // Has no '/'.
   std::string owner;
@@ -99,6 +99,22 @@ struct JobRecord {
   // To run, alone on the cluster and without failures. None if its rates were not yet known.
   std::optional<Seconds> predicted_time;
   std::string disk_warning;  // Empty unless its checkpoints were not expected to fit the disks.
+};
+
+// What a job goes on with if its first plan leaves the accuracy in doubt: see prepare_job().
+struct Fallback {
+  JobRecord record;  // Differs only in what it says of the plan.
+  Digest plan;
+};
+
+// What a job had done when it fell back. Its progress and its totals go on from there.
+struct FirstAttempt {
+  std::uint32_t runs = 0;
+  std::uint64_t tasks = 0;
+  std::uint64_t slices = 0;
+  std::uint64_t steps = 0;
+
+  bool operator==(const FirstAttempt&) const = default;
 };
 
 // Work that was lost to failures is counted too.
@@ -147,6 +163,7 @@ struct Progress {
   std::string unsaved;       // Why its last checkpoint was not saved; otherwise empty.
   double fraction_done = 0;  // Of its predicted time.
   double work_left = 0;      // In runs of the job. Unlike the others, a failure sets it back.
+  FirstAttempt first_attempt;
 
   bool operator==(const Progress&) const = default;
 };

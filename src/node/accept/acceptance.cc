@@ -11,6 +11,7 @@
 #include "ledger/users/quotas.h"
 #include "network/leaf_file.h"
 #include "node/accept/planning_mark.h"
+#include "node/accept/prepare_job.h"
 #include "node/tunables.h"
 #include "plan/memory_bound.h"
 #include "schedule/peers.h"
@@ -116,12 +117,21 @@ JobId Acceptance::store_and_commit(NewJob job, const Caller& caller, const Path&
 
   const AcceptanceMark mark(parts_.ledger, id, parts_.self());
   const auto check_leaves = [](const File& file) { LeafReader(file.path()).read_through(); };
-  const auto check_plan = [&](const File& file) {
-    if (digest_of(file) != job.plan.digest) throw Corrupt("this node's disk has damaged the plan");
+  const auto store = [&](const Path& leaf_file, BlobRecord& leaves, const Path& plan_file,
+                         BlobRecord& plan) {
+    const auto check_plan = [&](const File& file) {
+      if (digest_of(file) != plan.digest) throw Corrupt("this node's disk has damaged the plan");
+    };
+    leaves = record_of(parts_.blobs.put(id, leaf_file, live, stop, check_leaves));
+    plan = record_of(parts_.blobs.put(id, plan_file, live, stop, check_plan));
   };
-  job.leaves = record_of(parts_.blobs.put(id, folder / kLeafFile, live, stop, check_leaves));
-  job.plan = record_of(parts_.blobs.put(id, folder / kPlanFile, live, stop, check_plan));
+  store(folder / kLeafFile, job.leaves, folder / kPlanFile, job.plan);
+  if (job.fallback) {
+    store(fallback_leaves(folder / kLeafFile), job.fallback->leaves, folder / kFallbackPlanFile,
+          job.fallback->plan);
+  }
   job.record.accepted_at = wall_now();
+  if (job.fallback) job.fallback->record.accepted_at = job.record.accepted_at;
   const JobId accepted = create_for(caller, parts_.ledger, job, {.conditions = {mark.stands()}});
   if (accepted == id) {
     counters.jobs_accepted += 1;

@@ -49,6 +49,16 @@ ClusterProfile gang_profile(const ClusterCensus& census, Rank gang_size) {
   return profile;
 }
 
+StoredPlan write_plan(const Plan& plan, const Path& file, JobRecord record,
+                      const ClusterCensus& census) {
+  const std::string encoded = encode_plan(plan);
+  File::create(file).write(0, bytes_of(encoded));
+  record.shape = shape_on(plan, census.live, census.known);
+  record.disk_warning = plan.prediction.disk_warning;
+  if (census.rates.known()) record.predicted_time = plan.prediction.time;
+  return {.record = std::move(record), .plan = {digest(bytes_of(encoded))}};
+}
+
 }  // namespace
 
 JobPlanner::JobPlanner(const NodeConfig& config, const NodeParts& parts)
@@ -87,22 +97,23 @@ NewJob JobPlanner::prepare(const Upload& upload, const Submission& submission, c
       .share = share,
       .stop = memory.stop(),
       .disks = census.disks};
-  const Plan plan = prepare_job(std::move(given), folder / kLeafFile, submission, planning);
-  const std::string encoded = encode_plan(plan);
-  File::create(folder / kPlanFile).write(0, bytes_of(encoded));
-  JobRecord record{.id = new_job_id(upload.arrived_at),
-                   .owner = submission.owner,
-                   .name = submission.name,
-                   .priority = submission.priority,
-                   .tolerance = submission.accuracy.tolerance,
-                   .shape = shape_on(plan, census.live, census.known),
-                   .submitted_at = upload.arrived_at,
-                   .planning_time = Clock::now() - began,
-                   .disk_warning = plan.prediction.disk_warning};
-  if (census.rates.known()) record.predicted_time = plan.prediction.time;
-  return {.record = std::move(record),
-          .plan = {digest(bytes_of(encoded))},
-          .idempotency_key = upload.idempotency_key};
+  const PreparedJob prepared =
+      prepare_job(std::move(given), folder / kLeafFile, submission, planning);
+  const JobRecord common{.id = new_job_id(upload.arrived_at),
+                         .owner = submission.owner,
+                         .name = submission.name,
+                         .priority = submission.priority,
+                         .tolerance = submission.accuracy.tolerance,
+                         .submitted_at = upload.arrived_at,
+                         .planning_time = Clock::now() - began};
+  StoredPlan first = write_plan(prepared.plan, folder / kPlanFile, common, census);
+  NewJob job{.record = std::move(first.record),
+             .plan = first.plan,
+             .idempotency_key = upload.idempotency_key};
+  if (prepared.fallback) {
+    job.fallback = write_plan(*prepared.fallback, folder / kFallbackPlanFile, common, census);
+  }
+  return job;
 }
 
 Network JobPlanner::unpack(const Upload& upload, const Path& leaf_file, const ClusterCensus& census,

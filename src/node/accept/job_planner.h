@@ -15,6 +15,7 @@ namespace harrow {
 // What `prepare` leaves in its folder.
 inline constexpr char kLeafFile[] = "leaves";
 inline constexpr char kPlanFile[] = "plan";
+inline constexpr char kFallbackPlanFile[] = "plan-fallback";  // Beside its fallback_leaves().
 
 // For one thread.
 class JobPlanner {

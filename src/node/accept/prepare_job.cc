@@ -1,5 +1,6 @@
 #include "node/accept/prepare_job.h"
 
+#include <cmath>
 #include <limits>
 #include <utility>
 
@@ -7,42 +8,23 @@
 #include "execute/accuracy/accuracy.h"
 #include "node/accept/real_norms.h"
 #include "node/accept/splitting.h"
+#include "node/tunables.h"
+#include "plan/order/tunables.h"
 
 namespace harrow {
 namespace {
 
-Plan plan_cheapest_form(Network network, const std::optional<Path>& leaf_file,
-                        const Submission& submission, const Planning& planning) {
-  if (!leaf_file) return planning.search(network, submission.plan);
-  const Bytes memory = planning.memory.value_or(std::numeric_limits<Bytes>::max());
-  network = split_if_cheaper(std::move(network), *leaf_file, submission, memory, planning.stop);
-  std::optional<RealNetwork> real = make_real_if_cheaper(network, *leaf_file, submission, planning);
-  if (!real) return planning.search(network, submission.plan);
-
-  network.labels.clear();
-  const std::string given = submission.plan.environments ? encode(network) : "";
-  network = {};
-  PlanRequest request = submission.plan;
-  request.path = std::move(real->path);
-  Plan plan = planning.search(real->network, request);
-  plan.complex_result = real->complex_result;
-  plan.given_network = given;
-  return plan;
+Bytes memory_of(const Planning& planning) {
+  return planning.memory.value_or(std::numeric_limits<Bytes>::max());
 }
 
-}  // namespace
-
-Plan prepare_job(Network network, const std::optional<Path>& leaf_file,
-                 const Submission& submission, const Planning& planning) {
-  if (planning.sum_disks) require_room_for_result(network, *planning.sum_disks);
-  Plan plan = plan_cheapest_form(std::exchange(network, {}), leaf_file, submission, planning);
-  // The leaves of a norm's real form were rounded, so its error is measured whatever their signs.
-  const std::optional<Path> exact_leaves =
-      plan.complex_result == ComplexResult::kNone ? leaf_file : std::nullopt;
+// Gives a plan its checks, its ranges and its times.
+Plan finish(Plan plan, const std::function<Checks(const Plan&)>& checks_for,
+            const Submission& submission, const Planning& planning) {
   // The runs decide how long the ranges must be, and longer sums may need other checks.
   for (std::uint64_t checked = 0; checked != plan.slices_per_range;) {
     checked = plan.slices_per_range;
-    plan.checks = choose_checks(plan, exact_leaves, submission.accuracy);
+    plan.checks = checks_for(plan);
     if (planning.sum_disks) fit_sums(plan, least_runs(plan.checks), *planning.sum_disks);
   }
   if (planning.sum_disks) {
@@ -54,6 +36,133 @@ Plan prepare_job(Network network, const std::optional<Path>& leaf_file,
   if (planning.rates_measured && !submission.plan.gang_size) keep_resume_promise(plan, profile);
   retime(plan, profile);
   return plan;
+}
+
+Plan plan_as_given(const Network& network, const std::optional<Path>& leaf_file,
+                   const Submission& submission, const Planning& planning) {
+  const auto checks_for = [&](const Plan& plan) {
+    return choose_checks(plan, leaf_file, submission.accuracy);
+  };
+  return finish(planning.search(network, submission.plan), checks_for, submission, planning);
+}
+
+Plan plan_real_or_as_given(Network network, const Path& leaf_file, const Submission& submission,
+                           const Planning& planning) {
+  std::optional<RealNetwork> real = make_real_if_cheaper(network, leaf_file, submission, planning);
+  if (!real) return plan_as_given(network, leaf_file, submission, planning);
+
+  network.labels.clear();
+  const std::string given = submission.plan.environments ? encode(network) : "";
+  network = {};
+  PlanRequest request = submission.plan;
+  request.path = std::move(real->path);
+  Plan plan = planning.search(real->network, request);
+  plan.complex_result = real->complex_result;
+  plan.given_network = given;
+  // The leaves of a norm's real form were rounded, so its error is measured whatever their signs.
+  const auto checks_for = [&](const Plan& plan) {
+    return choose_checks(plan, std::nullopt, submission.accuracy);
+  };
+  return finish(std::move(plan), checks_for, submission, planning);
+}
+
+// With no split that rounds.
+Plan plan_exact_form(Network network, const Path& leaf_file, const Submission& submission,
+                     const Planning& planning) {
+  const TemporaryFolder scratch(leaf_file.parent_path());
+  const Path split_file = scratch.path() / "split";
+  if (auto split = split_if_cheaper(network, leaf_file, split_file, submission, {},
+                                    memory_of(planning), planning.stop)) {
+    std::filesystem::rename(split_file, leaf_file);
+    network = std::move(split->network);
+  }
+  return plan_real_or_as_given(std::move(network), leaf_file, submission, planning);
+}
+
+// The sums of a job's first plan stay on the disks while its fallback runs.
+Planning with_share_of_disks(Planning planning, double share) {
+  if (planning.sum_disks) {
+    for (Bytes& room : planning.sum_disks->room) room *= share;
+  }
+  return planning;
+}
+
+std::optional<Plan> plan_shifted(Network network, const Submission& submission,
+                                 const Planning& planning) try {
+  return finish(
+      planning.search(network, submission.plan),
+      [&](const Plan&) { return shifted_checks(submission.accuracy); }, submission,
+      with_share_of_disks(planning, kRoundedSplitShareOfDisk));
+} catch (const Refused&) {
+  return std::nullopt;
+}
+
+// It will seldom run, so it is searched for only about as long as a job of `first_time` deserves.
+// That is a power of two, so that the plan can be reused. None if whole tensors do not fit.
+std::optional<Plan> plan_fallback(const Network& network, const Path& leaf_file, Seconds first_time,
+                                  const Submission& submission, const Planning& planning) {
+  Submission briefly = submission;
+  const double deserved = order::kBudgetShare * planning.share * first_time.count();
+  briefly.plan.planning_seconds =
+      submission.plan.planning_seconds.value_or(std::exp2(std::ilogb(deserved)));
+  for (const Submission* request : {&std::as_const(briefly), &submission}) {
+    std::filesystem::copy_file(leaf_file, fallback_leaves(leaf_file),
+                               std::filesystem::copy_options::overwrite_existing);
+    try {
+      return plan_exact_form(network, fallback_leaves(leaf_file), *request,
+                             with_share_of_disks(planning, 1 - kRoundedSplitShareOfDisk));
+    } catch (const Refused&) {
+      if (submission.plan.planning_seconds) break;
+    }
+  }
+  return std::nullopt;
+}
+
+// None if the network is better left whole.
+std::optional<PreparedJob> prepare_rounded(const Network& given, Network split,
+                                           const Path& leaf_file, const Submission& submission,
+                                           const Planning& planning) {
+  std::optional<Plan> plan = plan_shifted(std::move(split), submission, planning);
+  if (!plan) return std::nullopt;
+  const Prediction predicted = plan->prediction;
+  // Encoded, it leaves nearly all the memory to the second search.
+  const std::string encoded = encode_plan(*std::exchange(plan, std::nullopt));
+  std::optional<Plan> fallback =
+      plan_fallback(given, leaf_file, predicted.time, submission, planning);
+  if (fallback && fallback->prediction.work < kLeastGainOfRoundedSplit * predicted.work) {
+    return std::nullopt;
+  }
+  return PreparedJob{decode_plan(encoded), std::move(fallback)};
+}
+
+}  // namespace
+
+Path fallback_leaves(const Path& leaf_file) {
+  return Path(leaf_file).concat("-fallback");
+}
+
+PreparedJob prepare_job(Network network, const std::optional<Path>& leaf_file,
+                        const Submission& submission, const Planning& planning) {
+  if (planning.sum_disks) require_room_for_result(network, *planning.sum_disks);
+  if (!leaf_file) return {plan_as_given(network, leaf_file, submission, planning)};
+
+  const TemporaryFolder scratch(leaf_file->parent_path());
+  const Path split_file = scratch.path() / "split";
+  std::optional<SplitNetwork> split =
+      split_if_cheaper(network, *leaf_file, split_file, submission,
+                       split_rules(submission.accuracy), memory_of(planning), planning.stop);
+  if (split && split->has_shifted_copies) {
+    std::optional<PreparedJob> job =
+        prepare_rounded(network, std::move(split->network), *leaf_file, submission, planning);
+    if (!job) return {plan_exact_form(std::move(network), *leaf_file, submission, planning)};
+    std::filesystem::rename(split_file, *leaf_file);
+    return std::move(*job);
+  }
+  if (split) {
+    std::filesystem::rename(split_file, *leaf_file);
+    network = std::move(split->network);
+  }
+  return {plan_real_or_as_given(std::move(network), *leaf_file, submission, planning)};
 }
 
 }  // namespace harrow

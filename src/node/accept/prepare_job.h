@@ -32,9 +32,18 @@ struct Planning {
   std::optional<ClusterDisks> disks;  // That its checkpoints must fit.
 };
 
+struct PreparedJob {
+  Plan plan;
+  // The job begins again with this one if the first leaves its accuracy in doubt. Its leaves are in
+  // fallback_leaves(). Only a network that was split with rounding has one.
+  std::optional<Plan> fallback;
+};
+
+Path fallback_leaves(const Path& leaf_file);
+
 // May replace `leaf_file` with the leaves of a cheaper network of the same value, which is then the
 // plan's. With no leaf file only the structure is known, and the plan is a prediction.
-Plan prepare_job(Network network, const std::optional<Path>& leaf_file,
-                 const Submission& submission, const Planning& planning);
+PreparedJob prepare_job(Network network, const std::optional<Path>& leaf_file,
+                        const Submission& submission, const Planning& planning);
 
 }  // namespace harrow

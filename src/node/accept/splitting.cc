@@ -1,6 +1,5 @@
 #include "node/accept/splitting.h"
 
-#include "network/split_tensors.h"
 #include "node/accept/planning_memory.h"
 #include "node/tunables.h"
 
@@ -11,12 +10,6 @@ namespace {
 bool shapes_the_plan(const PlanRequest& request) {
   return request.path || !request.sliced_indices.empty() || request.min_slices > 1 ||
          request.max_width || request.gang_size || request.environments;
-}
-
-// No further run can see what a split has rounded away, so a checked job splits only exactly.
-double most_change(const AccuracyGoal& goal) {
-  const bool may_round = goal.verify == false && goal.tolerance >= AccuracyGoal().tolerance;
-  return may_round ? kMostSplitChange : 0;
 }
 
 // Rough orders can be ten times off, and yet no margin is asked for. Every order of the whole
@@ -30,18 +23,24 @@ bool is_cheaper(const Network& split, const Network& whole, std::stop_token stop
 
 }  // namespace
 
-Network split_if_cheaper(Network network, const Path& leaf_file, const Submission& submission,
-                         Bytes memory, std::stop_token stop) {
-  if (submission.whole_tensors || shapes_the_plan(submission.plan)) return network;
-  const TemporaryFolder scratch(leaf_file.parent_path());
-  const Path split_file = scratch.path() / "split";
-  std::optional<Network> split =
-      split_tensors(network, leaf_file, split_file, most_change(submission.accuracy));
-  if (!split || planning_need(*split) > memory || !is_cheaper(*split, network, stop)) {
-    return network;
+// A split that rounds makes the error a few times larger, and its estimate about ten times. So it
+// is not for those who ask for more than the usual care.
+SplitRules split_rules(const AccuracyGoal& goal) {
+  if (goal.verify == true || goal.tolerance < AccuracyGoal().tolerance) return {};
+  return {kMostSplitChange, goal.verify == false ? 0 : kShiftedPairs};
+}
+
+std::optional<SplitNetwork> split_if_cheaper(const Network& network, const Path& leaf_file,
+                                             const Path& split_file, const Submission& submission,
+                                             const SplitRules& rules, Bytes memory,
+                                             std::stop_token stop) {
+  if (submission.whole_tensors || shapes_the_plan(submission.plan)) return std::nullopt;
+  std::optional<SplitNetwork> split = split_tensors(network, leaf_file, split_file, rules);
+  if (!split || planning_need(split->network) > memory ||
+      !is_cheaper(split->network, network, stop)) {
+    return std::nullopt;
   }
-  std::filesystem::rename(split_file, leaf_file);
-  return std::move(*split);
+  return split;
 }
 
 }  // namespace harrow

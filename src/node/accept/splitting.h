@@ -4,14 +4,19 @@
 
 #include <stop_token>
 
-#include "base/file.h"
+#include "network/split_tensors.h"
 #include "node/accept/submission.h"
 
 namespace harrow {
 
-// Returns the network to plan and to run, and replaces `leaf_file` if it splits. The result can be
-// planned in `memory` if `network` can.
-Network split_if_cheaper(Network network, const Path& leaf_file, const Submission& submission,
-                         Bytes memory, std::stop_token stop = {});
+// The most that the job's check allows. If that rounds and the job is checked, it has shifted
+// pairs.
+SplitRules split_rules(const AccuracyGoal& goal);
+
+// Writes the values to `split_file`. None unless it can be planned in `memory`, and seems cheaper.
+std::optional<SplitNetwork> split_if_cheaper(const Network& network, const Path& leaf_file,
+                                             const Path& split_file, const Submission& submission,
+                                             const SplitRules& rules, Bytes memory,
+                                             std::stop_token stop = {});
 
 }  // namespace harrow

@@ -180,11 +180,15 @@ void check_modes(const Program& program, const Modes& modes) {
 }
 
 void check_runs(const Checks& checks) {
-  const std::uint32_t first_runs = checks.assurance == Assurance::kMeasured ? 2 : 1;
+  const auto count = [&](Rounding rounding) { return std::ranges::count(checks.runs, rounding); };
+  const std::size_t shifted = count(Rounding::kShifted);
+  const std::uint32_t first_runs = checks.assurance != Assurance::kMeasured ? 1 : shifted ? 3 : 2;
   require(checks.first_runs == first_runs && first_runs <= checks.runs.size(), "runs are missing");
   require(checks.runs[0] == Rounding::kPlain, "the first run is not the plain one");
-  const auto count = [&](Rounding rounding) { return std::ranges::count(checks.runs, rounding); };
-  require(first_runs == 1 || (is_perturbed(checks.runs[1]) && count(Rounding::kPerturbed) > 0),
+  require(shifted == 0 || (shifted % 2 == 0 && shifted <= 2 * kShiftedPairs &&
+                           shifted + 1 == checks.runs.size()),
+          "the checks are shifted, but not all, or not in pairs");
+  require(first_runs != 2 || (is_perturbed(checks.runs[1]) && count(Rounding::kPerturbed) > 0),
           "no run measures the error");
   require(count(Rounding::kUpward) == count(Rounding::kDownward) && count(Rounding::kUpward) <= 1 &&
               (checks.assurance != Assurance::kBounded || count(Rounding::kUpward) == 1),

@@ -8,7 +8,7 @@ namespace harrow::schedule {
 namespace {
 
 // The order of the reads.
-enum Part { kEpoch, kPlanHash, kQueue, kProgress, kDone, kGangs };
+enum Part { kEpoch, kPlanHash, kQueue, kProgress, kDone, kGangs, kFallback };
 
 // Names the epoch that it replaces, so that it cannot land late and depose our own next claim.
 Transaction claiming(const JobId& job, const Condition& duty, Revision last_epoch) {
@@ -17,7 +17,8 @@ Transaction claiming(const JobId& job, const Condition& duty, Revision last_epoc
                      modified_at(job_keys::epoch(job), last_epoch)},
       .puts = {{job_keys::epoch(job), ""}},
       .reads = {job_keys::epoch(job), job_keys::plan_hash(job), job_keys::queue(job),
-                job_keys::progress(job), job_keys::done_tasks(job), job_keys::gangs(job)},
+                job_keys::progress(job), job_keys::done_tasks(job), job_keys::gangs(job),
+                job_keys::fallback(job)},
   };
 }
 
@@ -35,7 +36,8 @@ std::optional<Claim> claim_job(Ledger& ledger, const JobId& job, const Condition
               .epoch = Epoch{outcome.revision},
               .plan = Digest::from_hex(reads[kPlanHash]->value),
               .entry = decode<QueueEntry>(reads[kQueue]->value),
-              .done = decode_entry<TaskSet>(reads[kDone]).value_or(TaskSet{})};
+              .done = decode_entry<TaskSet>(reads[kDone]).value_or(TaskSet{}),
+              .fallback = decode_entry<Fallback>(reads[kFallback])};
   if (reads[kProgress]) {
     claim.progress = decode<Progress>(reads[kProgress]->value);
     claim.progress_revision = reads[kProgress]->modified;

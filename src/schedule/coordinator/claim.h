@@ -25,6 +25,7 @@ struct Claim {
   TaskSet done;
   Manifests manifests;
   std::size_t gangs_cut_short = 0;  // Those of the last coordinator.
+  std::optional<Fallback> fallback;
 };
 
 // `duty` holds while the allocator wants this node to coordinate the job. Returns nothing if it

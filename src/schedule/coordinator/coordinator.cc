@@ -9,6 +9,19 @@
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
+namespace {
+
+// The progress of a job that has made all runs of `first`, and begins again with `second`.
+Progress carried_over(Progress progress, const JobShape& first, const JobShape& second) {
+  progress.first_attempt = {first.runs, first.tasks(), first.slices, first.steps()};
+  progress.further_runs.clear();
+  progress.work_left = second.work_of_runs();
+  progress.costs.work = second.work_of_runs() * (first.work / second.work);
+  progress.unsaved.clear();
+  return progress;
+}
+
+}  // namespace
 
 Coordinator::Coordinator(const Claim& claim, CoordinatorSettings settings, Seconds now)
     : job_(claim.job),
@@ -23,6 +36,7 @@ Coordinator::Coordinator(const Claim& claim, CoordinatorSettings settings, Secon
       book_(claim),
       progress_(claim.progress),
       demand_(claim.entry.demand),
+      fallback_(claim.fallback),
       write_due_(now + kCommitInterval),
       formed_at_(now),
       faults_(claim, settings_.self, settings_.cluster_size, now) {
@@ -38,8 +52,12 @@ Coordinator::Coordinator(const Claim& claim, CoordinatorSettings settings, Secon
   if (claim.gangs_cut_short > 0) ++progress_.recoveries;
   // Tasks are handed out in order, so those that were running are the first pending ones. One was
   // cut short even if the last coordinator had lost its gang before its own end.
-  const std::size_t cut_short =
-      progress_.started_at ? std::max<std::size_t>(claim.gangs_cut_short, 1) : 0;
+  // A fallback's first claim follows no failure.
+  const bool has_begun =
+      progress_.started_at &&
+      (progress_.first_attempt.runs == 0 || progress_.steps_done > progress_.first_attempt.steps ||
+       claim.gangs_cut_short > 0);
+  const std::size_t cut_short = has_begun ? std::max<std::size_t>(claim.gangs_cut_short, 1) : 0;
   for (TaskSet rest = pending_; !rest.empty() && interrupted_.size() < cut_short;) {
     interrupted_.insert(rest.take_first());
   }
@@ -66,7 +84,7 @@ void Coordinator::on_written(const Outcome& outcome, Seconds now) {
       write_not_before_ = now + kCallRetryInterval;
       return write_within({});
     case JobBook::Fate::kApplied:
-      if (end_ || book_.waiting_sums() >= kSumsPerCommit) write_within({});
+      if (has_concluded() || book_.waiting_sums() >= kSumsPerCommit) write_within({});
       staff();
       write_if_due();
   }
@@ -104,6 +122,14 @@ void Coordinator::end_job(JobState state, std::string reason, std::optional<JobR
   write_within({});
 }
 
+// This is its last write. The job is then claimed afresh, with the other plan.
+void Coordinator::fall_back() {
+  spdlog::info("job {}: its accuracy is in doubt, so it begins again with whole tensors", job_);
+  falling_back_ = true;
+  disband_all();
+  write_within({});
+}
+
 void Coordinator::write_within(Seconds delay) {
   write_due_ = std::min(write_due_, now_ + delay);
 }
@@ -123,26 +149,31 @@ void Coordinator::write_if_due() {
 }
 
 Snapshot Coordinator::snapshot() {
-  progress_.steps_done = std::max(progress_.steps_done, steps_done());
+  progress_.steps_done =
+      std::max(progress_.steps_done, progress_.first_attempt.steps + steps_done());
   progress_.work_left = std::max(shape_.work_of_runs() - work_done(), 0.0);
   progress_.fraction_done =
       std::max(progress_.fraction_done, 1 - progress_.work_left / shape_.work_of_runs());
   // A job that may at once get a node in place of a shunned one is not held up yet.
   const bool short_of_nodes =
       !demand_.shunned.empty() && (!faults_.expects_replacement(now_) || loan_.paused);
-  const bool held_up = !end_ && gangs_.empty() && (short_of_nodes || resting());
+  const bool held_up = !has_concluded() && gangs_.empty() && (short_of_nodes || resting());
   progress_.trouble = held_up ? faults_.last_trouble() : "";
   progress_.spins = faults_.spins();
   Snapshot snapshot{.progress = progress_, .demand = demand_, .end = end_};
   for (const auto& [epoch, gang] : gangs_) {
     if (gang.has_task()) snapshot.gangs.push_back(status_of(gang));
   }
+  if (falling_back_ && !end_) {
+    snapshot.fallback = fallback_;
+    snapshot.progress = carried_over(progress_, shape_, fallback_->record.shape);
+  }
   return snapshot;
 }
 
 GangStatus Coordinator::status_of(const Gang& gang) const {
   GangStatus status{.epoch = gang.epoch,
-                    .range = gang.assignment.task,
+                    .range = progress_.first_attempt.tasks + gang.assignment.task,
                     .current_step = gang.step,
                     .checkpoint_step = saved_step(gang.assignment.task),
                     .resumed_at = gang.resumed_at,

@@ -59,12 +59,14 @@ class Coordinator {
 
   Actions take_actions();
 
-  // It was relieved or deposed, or the job has ended. Only its last actions remain.
+  // It was relieved or deposed, or the job has ended or fallen back. Only its last actions remain.
   bool over() const { return over_; }
 
  private:
   // coordinator.cc
   void end_job(JobState state, std::string reason, std::optional<JobResult> result);
+  void fall_back();
+  bool has_concluded() const { return end_ || falling_back_; }
   void write_within(Seconds delay);
   void write_if_due();
   Snapshot snapshot();
@@ -176,6 +178,8 @@ class Coordinator {
   Progress progress_;
   Demand demand_;
   std::optional<JobEnd> end_;
+  const std::optional<Fallback> fallback_;
+  bool falling_back_ = false;
   Seconds write_due_;
   Seconds formed_at_;  // Of the newest gang.
   Seconds staffing_due_{};

@@ -74,8 +74,8 @@ void JobBook::drop_checkpoint(std::uint64_t slot) {
 const std::optional<Transaction>& JobBook::write(Snapshot snapshot) {
   if (in_flight_) return in_flight_;
   Transaction transaction;
-  if (snapshot.end) {
-    transaction = ending(job_, *snapshot.end);
+  if (snapshot.is_last()) {
+    transaction = snapshot.end ? ending(job_, *snapshot.end) : falling_back(*snapshot.fallback);
     while (!manifests_.empty()) drop_checkpoint(manifests_.begin()->first);
   } else {
     write_sums(transaction);
@@ -84,7 +84,8 @@ const std::optional<Transaction>& JobBook::write(Snapshot snapshot) {
 
   snapshot.progress.epoch = epoch_;
   snapshot.progress.sequence = written_.progress.sequence;
-  snapshot.progress.slices_done = std::min(slices_run_ / entry_.shape.runs, entry_.shape.slices);
+  snapshot.progress.slices_done = written_.progress.first_attempt.slices +
+                                  std::min(slices_run_ / entry_.shape.runs, entry_.shape.slices);
   if (transaction.puts.empty() && transaction.deletes.empty() && !is_news(snapshot)) {
     return in_flight_;
   }
@@ -108,7 +109,7 @@ JobBook::Fate JobBook::settle(const Outcome& outcome) {
   in_flight_.reset();
   sums_in_flight_ = 0;
   std::ranges::move(std::exchange(discards_in_flight_, {}), std::back_inserter(discards_ready_));
-  return written_.end ? Fate::kOver : Fate::kApplied;
+  return written_.is_last() ? Fate::kOver : Fate::kApplied;
 }
 
 std::vector<Discard> JobBook::take_discards() {
@@ -145,7 +146,7 @@ void JobBook::write_snapshot(const Snapshot& snapshot, Transaction& transaction)
   HARROW_CHECK(snapshot.progress.slices_done >= written_.progress.slices_done);
   HARROW_CHECK(snapshot.progress.steps_done >= written_.progress.steps_done);
   transaction.puts.push_back({job_keys::progress(job_), encode(snapshot.progress)});
-  if (snapshot.end) return;
+  if (snapshot.is_last()) return;
   if (snapshot.gangs != written_.gangs) {
     transaction.puts.push_back({job_keys::gangs(job_), encode(snapshot.gangs)});
   }

@@ -27,6 +27,9 @@ struct Snapshot {
   std::vector<GangStatus> gangs;
   Demand demand;
   std::optional<JobEnd> end;
+  std::optional<Fallback> fallback;  // To go on with, under another coordinator.
+
+  bool is_last() const { return end || fallback; }
 };
 
 class JobBook {
@@ -46,7 +49,7 @@ class JobBook {
 
   bool has_write_in_flight() const { return in_flight_.has_value(); }
 
-  enum class Fate { kApplied, kUndecided, kOver };  // kOver: deposed, or the job has ended.
+  enum class Fate { kApplied, kUndecided, kOver };  // kOver: deposed, or it wrote its last.
   Fate settle(const Outcome& outcome);
 
   // Checkpoints whose removal from the ledger has been committed.

@@ -117,6 +117,10 @@ void Coordinator::note_finished(Gang& gang, const Finished& finished) {
     progress_.costs.add(gang.members[rank].account(finished.costs[rank]));
   }
   if (!gang.has_task()) {
+    if (finished.result && fallback_ &&
+        finished.result->accuracy.inexactness != Inexactness::kNone) {
+      return fall_back();
+    }
     if (finished.result) return end_job(JobState::kDone, "", finished.result);
     disband(gang.epoch);
     return add_run(finished.next_run);

@@ -10,7 +10,7 @@
 namespace harrow::schedule {
 
 void Coordinator::staff() {
-  if (over_ || end_ || demand_.resigned_placement == loan_.placement) return;
+  if (over_ || has_concluded() || demand_.resigned_placement == loan_.placement) return;
   end_duplicates_in_the_way();
   const std::vector<Borrowed> idle = idle_nodes();
   std::span<const Borrowed> left = idle;

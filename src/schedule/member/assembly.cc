@@ -48,8 +48,8 @@ class CommittedSums {
 
 }  // namespace
 
-Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job, const Plan& plan,
-                  const Assignment& assignment) {
+Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job,
+                  const Digest& plan_hash, const Plan& plan, const Assignment& assignment) {
   CommittedSums committed(parts, files, job);
   const RunSums sums = [&](std::uint32_t run) -> SumFiles {
     return [&, run](std::uint64_t range) { return committed.file_of(run * plan.ranges() + range); };
@@ -57,7 +57,7 @@ Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job, con
   const Bytes size = sum_file_size(plan, {0, plan.slices});
   const ScratchFile mantissa(parts.disk, 2 * size);  // With the total that it is made from.
   const ScratchFile other_run(parts.disk, plan.checks.runs.size() > 1 ? size : 0);
-  const Path leaves = plan.given_network.empty() ? Path() : files.fetch_leaves();
+  const Path leaves = plan.given_network.empty() ? Path() : files.fetch_leaves(plan_hash);
   const Conclusion conclusion =
       conclude(plan, assignment.further_runs, sums, leaves, mantissa.path(), other_run.path());
   if (const auto* next = std::get_if<NextRun>(&conclusion.verdict)) {

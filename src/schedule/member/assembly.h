@@ -8,7 +8,7 @@ namespace harrow::schedule {
 
 // The result is that of the first run, and the others tell its accuracy. If they leave a doubt, it
 // names the run that is needed instead.
-Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job, const Plan& plan,
-                  const Assignment& assignment);
+Finished assemble(const NodeParts& parts, JobFiles& files, const JobId& job,
+                  const Digest& plan_hash, const Plan& plan, const Assignment& assignment);
 
 }  // namespace harrow::schedule

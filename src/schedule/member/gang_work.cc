@@ -89,7 +89,7 @@ class GangWork {
   Finished run_assembly(const Assignment& assignment) {
     const Plan plan = files_.fetch_plan(setup_.plan);
     step_back_to(Priority::kComputing);
-    return assemble(parts_, files_, join_request_.job, plan, assignment);
+    return assemble(parts_, files_, join_request_.job, setup_.plan, plan, assignment);
   }
 
   Finished run_task(const Assignment& assignment) {

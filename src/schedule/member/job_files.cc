@@ -105,16 +105,16 @@ JobFiles::JobFiles(const NodeParts& parts, JobId job, std::span<const Borrowed> 
 
 JobFiles::Inputs JobFiles::fetch_inputs(const Digest& plan, const std::optional<Borrowed>& relay) {
   const std::vector<Path> files =
-      fetch_all({job_keys::plan_blob(job_), job_keys::leaves_blob(job_)}, relay);
+      fetch_all({job_keys::plan_blob(job_, plan), job_keys::leaves_blob(job_, plan)}, relay);
   return {read_plan(files[0], plan), files[1]};
 }
 
 Plan JobFiles::fetch_plan(const Digest& plan) {
-  return read_plan(fetch_all({job_keys::plan_blob(job_)}).front(), plan);
+  return read_plan(fetch_all({job_keys::plan_blob(job_, plan)}).front(), plan);
 }
 
-Path JobFiles::fetch_leaves() {
-  return fetch_all({job_keys::leaves_blob(job_)}).front();
+Path JobFiles::fetch_leaves(const Digest& plan) {
+  return fetch_all({job_keys::leaves_blob(job_, plan)}).front();
 }
 
 Path JobFiles::fetch_once(const std::string& key, const ScratchFile& scratch) {

@@ -47,7 +47,7 @@ class JobFiles {
   // The plan must be the one with this hash.
   Inputs fetch_inputs(const Digest& plan, const std::optional<Borrowed>& relay = {});
   Plan fetch_plan(const Digest& plan);
-  Path fetch_leaves();
+  Path fetch_leaves(const Digest& plan);
   // The blob whose record is at `key` in the ledger. Unless this node holds it, it is put in
   // `scratch`, so that reading all of a job's sums takes the room of one.
   Path fetch_once(const std::string& key, const ScratchFile& scratch);

@@ -157,6 +157,22 @@ def between_runs(scene: Scene) -> list[str]:
     return [job["coordinator"]] if job else []
 
 
+def split_gates(scene: Scene) -> list[str]:
+    """Nodes that contract a circuit whose gates were split with rounding."""
+    return _at_work_on(scene, ("-split",))
+
+
+def falling_back(scene: Scene) -> list[str]:
+    """The coordinator and the members of a job that is about to change its plan, or just has."""
+
+    def suits(job: dict) -> bool:
+        return job["name"].endswith("-falling-back") and job["fraction_done"] > 0.5
+
+    if not (job := scene.running(lambda job: job["coordinator"] and suits(job))):
+        return []
+    return [job["coordinator"], *(node for gang in job["gangs"] for node in gang["nodes"])]
+
+
 def real_form(scene: Scene) -> list[str]:
     """Members of a gang that contracts a complex norm in real numbers."""
     return _at_work_on(scene, ("-norm",))

@@ -323,6 +323,9 @@ VARIED = _aimed(
     (any_two, [aims.backward_sweep, aims.sliced_environments]),
     (blackout, [aims.backward_sweep]),
     (throttle_then_fail, [aims.backward_sweep]),
+    (at_work, [aims.split_gates, aims.falling_back]),
+    (any_two, [aims.split_gates, aims.falling_back]),
+    (blackout, [aims.falling_back]),
 )
 DRAWN = SPECIAL | STORIES | HANGS | AIMED
 # These take five minutes each, so they run only when named.

@@ -10,7 +10,7 @@ from functools import cache, cached_property, partial
 import numpy as np
 from numpy.random import Generator
 
-from bench.workloads import lossy
+from bench.workloads import lossy, low_rank
 from bench.workloads.chain import Chain
 from bench.workloads.circuit import Grid
 from bench.workloads.disguise import gaussian, shuffle
@@ -74,6 +74,11 @@ def _losing(rng: Generator, digits: float, lattice: Lattice) -> Problem:
     return shuffle(lossy.woven_into_peps(field, digits, lattice, column=0), rng)
 
 
+def _doubtful_if_split(rng: Generator) -> Problem:
+    narrow = low_rank.doubtful_only_if_split(lossy.Field("complex", rng), digits=11)
+    return shuffle(low_rank.with_ballast(narrow), rng)
+
+
 def _plain_norm(shape: Lattice, opened: int = 0) -> Callable[[Generator], Problem]:
     recipe = Recipe("faults", shape, opened, plain=True)
     return lambda rng: recipe.make(seed=int(rng.integers(1 << 30)))
@@ -131,6 +136,9 @@ KINDS: dict[str, tuple[Callable[[Generator], Problem], dict]] = {
     "doubtful": (partial(_losing, digits=4, lattice=Lattice("square", 9, 40)), {"gang_size": 3}),
     # Its answer is wrong, and must say so.
     "lossy": (partial(_losing, digits=9, lattice=Lattice("square", 8, 40)), {"gang_size": 2}),
+    # The gates of these two are split with rounding. The second then falls back to whole tensors.
+    "split": (_standard(Grid(7, 7, 11), opened=2), {}),
+    "falling-back": (_doubtful_if_split, {}),
 }
 
 
