@@ -10,8 +10,8 @@ import pytest
 import harrow
 from bench.workloads import low_rank
 from bench.workloads.circuit import Grid
-from bench.workloads.low_rank import CZ, between, dressed, equal_gates, with_ballast
 from bench.workloads.lossy import Field, Wires
+from bench.workloads.low_rank import CZ, between, dressed, equal_gates, with_ballast
 from bench.workloads.problem import Cost, Problem, Scaled
 from bench.workloads.standard import Recipe
 from harrow.network import as_network

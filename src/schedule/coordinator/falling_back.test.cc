@@ -42,7 +42,8 @@ class FallingBack : public testing::Test {
       report.serial = work->serial;
       report.finished = Finished{.serial = work->serial};
       if (work->kind == Assignment::Kind::kAssembly) {
-        report.finished->result = JobResult{.accuracy = {.inexactness = Inexactness::kCancellation}};
+        report.finished->result =
+            JobResult{.accuracy = {.inexactness = Inexactness::kCancellation}};
       }
     }
   }
