@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "network/norms/site_by_site.h"
 #include "network/norms/small_tensor.h"
@@ -21,6 +22,7 @@ class Parter {
   }
 
   RealForm part(const std::vector<Stretch>& stretches, const SsaPath& path) {
+    separate_classes(stretches);
     // Backward, since each stretch lengthens its bond's chain at the end nearer to its source.
     std::vector<Chain> chains;
     for (const Stretch& stretch : stretches | std::views::reverse)
@@ -53,6 +55,24 @@ class Parter {
     }
   };
 
+  // Such a bond keeps its number for y. One that is halved needs an even size, or its padding would
+  // cost more than is gained.
+  void separate_classes(const std::vector<Stretch>& stretches) {
+    std::set<std::optional<IndexId>> idle;
+    for (const Stretch& stretch : stretches) idle.insert(stretch.idle_bond);
+    for (TensorId leaf = 0; leaf < merged_.recipes.size(); ++leaf) {
+      const std::vector<Leg>& legs = merged_.recipes[leaf].legs;
+      for (std::size_t axis = 0; axis < legs.size(); ++axis) {
+        const IndexId index = merged_.network.inputs[leaf][axis];
+        const std::uint64_t size = given_.sizes[legs[axis].index];
+        if (!legs[axis].is_bond() || classes_.contains(index)) continue;
+        if (!is_changed_by_class(size * size) || (idle.contains(index) && size % 2 == 1)) continue;
+        classes_[index] = form_.add_index(size);
+        form_.network.sizes[index] = size;
+      }
+    }
+  }
+
   Chain thread(const Stretch& stretch) {
     if (!stretch.idle_bond) return {};
     const IndexId index = *stretch.idle_bond;
@@ -60,7 +80,7 @@ class Parter {
     Halved& bond = entry->second;
     if (is_new) {
       bond.middle = form_.add_index(2);
-      form_.network.sizes[index] = divide_up(merged_.network.sizes[index], 2);
+      form_.network.sizes[index] = divide_up(form_.network.sizes[index], 2);
     }
     const Chain chain{form_.add_index(2), bond.half_at(stretch.idle_bond_from)};
     bond.at_leaf[stretch.idle_bond_from] = *chain.first;
@@ -85,6 +105,10 @@ class Parter {
 
     std::optional<IndexId> before = chain.first;
     for (Factor& factor : factors) {
+      if (factor.recipe.change == Change::kOfClass) {  // It is real, and never the last.
+        add(factor.site, std::move(factor.recipe), factor.axes);
+        continue;
+      }
       const auto after = &factor == &factors.back() ? chain.last : form_.add_index(2);
       if (before) factor.axes.push_back(*before);
       if (after) factor.axes.push_back(*after);
@@ -106,14 +130,24 @@ class Parter {
       const IndexId index = merged_.network.inputs[step.site][axis];
       if (!leg.is_bond()) own_indices_[leg.index] = index;
       if (!leg.is_bond() || ends_inside.at(index) == 2) continue;
-      (std::ranges::count(step.incoming, index) > 0 ? factors : outgoing)
-          .push_back({step.site,
-                      change_of_basis(given_, leg),
-                      {index, own_index(leg.index), own_index(leg.image)}});
+      const std::vector<Factor> change = factors_of_change(step.site, leg, index);
+      if (std::ranges::count(step.incoming, index) > 0) {
+        factors.insert(factors.end(), change.begin(), change.end());
+      } else {
+        outgoing.insert(outgoing.end(), change.rbegin(), change.rend());
+      }
     }
     factors.push_back(layer_factor(step.site, recipe.site->ket));
     if (recipe.site->bra) factors.push_back(layer_factor(step.site, *recipe.site->bra));
     std::ranges::move(outgoing, std::back_inserter(factors));
+  }
+
+  // From the real basis to the user's.
+  std::vector<Factor> factors_of_change(TensorId site, const Leg& leg, IndexId bond) {
+    const IndexId x = own_index(leg.index), y = own_index(leg.image);
+    if (!classes_.contains(bond)) return {{site, change_of_basis(given_, leg), {bond, x, y}}};
+    return {{site, change_of_basis(given_, leg, Change::kWithinClass), {bond, y}},
+            {site, change_of_basis(given_, leg, Change::kOfClass), {classes_.at(bond), x, y}}};
   }
 
   Factor layer_factor(TensorId site, const Layer& layer) {
@@ -136,10 +170,11 @@ class Parter {
   void add(TensorId leaf, Recipe recipe, const Indices& axes) {
     Indices& cut = form_.network.inputs.emplace_back();
     for (std::size_t axis = 0; axis < axes.size(); ++axis) {
+      if (classes_.contains(axes[axis])) cut.push_back(classes_.at(axes[axis]));
       cut.push_back(axes[axis]);
       if (!halved_.contains(axes[axis])) continue;
       cut.push_back(halved_.at(axes[axis]).half_at(leaf));
-      recipe.shape[axis] = 2 * form_.network.sizes[axes[axis]];
+      recipe.shape[axis] += recipe.shape[axis] % 2;
     }
     pieces_[leaf].push_back(form_.recipes.size());
     form_.recipes.push_back(std::move(recipe));
@@ -181,6 +216,7 @@ class Parter {
   RealForm form_;
   std::vector<std::vector<TensorId>> pieces_;  // By tensor of the merged form.
   std::map<IndexId, Halved> halved_;
+  std::map<IndexId, IndexId> classes_;  // Of the bonds that are two indices.
   std::map<IndexId, IndexId> own_indices_;
 };
 

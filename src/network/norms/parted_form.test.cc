@@ -59,6 +59,8 @@ TEST(PartedForm, KeepsTheValueWithEvenAndOddBonds) {
   expect_parted(strip(3, 4, 2, 2), sweep(12));
   expect_parted(strip(3, 4, 2, 3), sweep(12));
   expect_parted(strip(2, 5, 4, 3), sweep(10));
+  expect_parted(strip(2, 4, 5, 4), sweep(8));
+  expect_parted(strip(2, 4, 2, 5), sweep(8));
 }
 
 TEST(PartedForm, TwoSweepsMayMeetAnywhere) {

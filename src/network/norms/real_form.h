@@ -37,19 +37,25 @@ enum class Link {
   kLast,    // (a, -b), along the index to the previous leaf: the chain's product is real.
 };
 
+// A bond's change of basis, or one of its two factors (parted_form.h), and the legs of each.
+enum class Change {
+  kWhole,        // The bond, the index and its image.
+  kWithinClass,  // The bond and the image.
+  kOfClass,      // The class, the index and its image. It is 1 where the first is the others' class.
+};
+
 // How the values of one real leaf are made. Its axes are its legs, and then those of a chain.
 struct Recipe {
-  // None for the matrix that changes a bond's basis. Its legs are the bond, the index and its
-  // image.
-  std::optional<Site> site;
+  std::optional<Site> site;  // None if it is a `change`.
   std::vector<Leg> legs;
   // By leg. Where it is more than the leg's size, the rest is zeros.
   std::vector<std::int64_t> shape;
   Link link = Link::kNone;
+  Change change = Change::kWhole;
 };
 
 Recipe recipe_for(const Network& given, std::optional<Site> site, std::vector<Leg> legs);
-Recipe change_of_basis(const Network& given, const Leg& bond);
+Recipe change_of_basis(const Network& given, const Leg& bond, Change change = Change::kWhole);
 
 // A form for environments absorbs no matrices and has no chain, and its leaves are followed by the
 // given ones: see pull_back.h.

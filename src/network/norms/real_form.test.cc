@@ -155,7 +155,7 @@ TEST(RealForm, AnEntryIsRightToItsLastBitHoweverMuchItsTermsCancel) {
     const std::optional<Example> real = example.shuffle().real_form();
     ASSERT_TRUE(real);
     const auto off_diagonal = [&](const Values& leaf) {
-      return (leaf[1] == -e * e || leaf[1] == -2 * e * e) && leaf[2] == 0.0;
+      return (leaf[3] == -e * e || leaf[3] == -2 * e * e) && leaf[2] == 0.0;
     };
     EXPECT_EQ(std::ranges::count_if(real->values(), off_diagonal), 1) << e;
   }

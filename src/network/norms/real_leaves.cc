@@ -7,12 +7,16 @@
 namespace harrow::norms {
 namespace {
 
-// The table of site_entries.h, where X is 1 at (values[1], values[2]) and otherwise 0.
-Ball change_of_basis_entry(const Network& given, const Leg& bond, Part part,
+// The table of site_entries.h, where X is 1 at the given values of the index and its image, and
+// otherwise 0.
+Ball change_of_basis_entry(const Network& given, const Recipe& recipe, Part part,
                            std::span<const std::int64_t> values) {
-  const std::int64_t size = given.sizes[bond.index], x = values[0] / size, y = values[0] % size;
-  const double straight = values[1] == x && values[2] == y;
-  const double swapped = values[1] == y && values[2] == x;
+  const Leg& bond = recipe.legs[0];
+  const std::int64_t size = given.sizes[bond.index], image = values.back();
+  if (recipe.change == Change::kOfClass) return {1.0 * (values[0] == (values[1] + image) % size)};
+  if (recipe.change == Change::kWhole && values[0] / size != (values[1] + image) % size) return {};
+  const auto [x, y] = ends_of_bond(values[0], size);
+  const double straight = image == y, swapped = image == x;
   if ((part == Part::kImaginary) != (x > y)) return {};
   if (x == y) return {straight};
   if (x < y) return {(straight + swapped) * (bond.second_end ? 0.5 : 1)};
@@ -36,7 +40,7 @@ class Writer {
     const auto entry = [&](Part part) -> std::optional<Ball> {
       if (is_padding(recipe, place)) return Ball();
       if (site) return site->part(part, place.values());
-      return change_of_basis_entry(given_, recipe.legs[0], part, place.values());
+      return change_of_basis_entry(given_, recipe, part, place.values());
     };
     do {
       const std::optional<Ball> real = entry(Part::kReal);

@@ -21,10 +21,17 @@
 
 namespace harrow::norms {
 
+// A bond of this size D has the value s * D + y, where s = x + y modulo D is its *class*. The table
+// above then stays within a class, which parted_form.h makes use of.
+inline std::pair<std::int64_t, std::int64_t> ends_of_bond(std::int64_t value, std::int64_t size) {
+  const std::int64_t y = value % size;
+  return {(value / size + size - y) % size, y};
+}
+
 // An axis of a site's real tensor.
 struct Leg {
   IndexId index = 0;
-  IndexId image = 0;  // If it differs, the leg is a bond, with the value x * size + y.
+  IndexId image = 0;  // If it differs, the leg is a bond.
   bool second_end = false;
 
   bool is_bond() const { return index != image; }

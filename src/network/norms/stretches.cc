@@ -1,6 +1,7 @@
 #include "network/norms/stretches.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "network/norms/small_tensor.h"
@@ -32,6 +33,15 @@ struct Step {
 
 double step_cost(double multiply_adds, double input, double output) {
   return multiply_adds + kMovedElementCost * (input + output);
+}
+
+// For each element of the running tensor. A factor on the chain has twice the terms.
+double dense_change_cost(double size) {
+  return step_cost(2 * size, 1, 1);
+}
+
+double change_by_class_cost(double size) {
+  return step_cost(2 * std::sqrt(size), 1, 1) + step_cost(std::sqrt(size), 1, 1);
 }
 
 bool has(const Indices& indices, IndexId index) {
@@ -138,7 +148,8 @@ class Chooser {
   }
 
   double change_of_basis_cost(IndexId bond, double elements) const {
-    return step_cost(2 * elements * real_.sizes[bond], elements, elements);
+    const double size = real_.sizes[bond];
+    return elements * std::min(dense_change_cost(size), change_by_class_cost(size));
   }
 
   // The shortest path. least[end] is the cost of the steps before `end`, whose last edge is from
@@ -216,6 +227,10 @@ class Chooser {
 };
 
 }  // namespace
+
+bool is_changed_by_class(std::uint64_t size) {
+  return change_by_class_cost(size) < dense_change_cost(size);
+}
 
 std::vector<Stretch> choose_stretches(const Network& given, const RealForm& merged,
                                       const SsaPath& path) {

@@ -24,6 +24,9 @@ struct Stretch {
   TensorId idle_bond_from = 0;  // The leaf that gave it to the running tensor.
 };
 
+// Whether the basis of a bond of this size, D^2, is changed faster in two steps than in one.
+bool is_changed_by_class(std::uint64_t size);
+
 // Those of one running tensor are in the path's order.
 std::vector<Stretch> choose_stretches(const Network& given, const RealForm& merged,
                                       const SsaPath& path);
