@@ -57,7 +57,7 @@ def _picked_out(field: Field, weight: float, cancelling: list[tuple[bool, bool]]
     In that one, each gate's left or right half gives nothing but rounding, as `cancelling` says.
     """
     terms = np.array([weight, 1], np.clongdouble)
-    arrays, inputs = [np.array([weight, 1])], [("term",)]
+    arrays, inputs = [np.diag([weight, 1])], [("s", "t")]
     for number, sides in enumerate(cancelling):
         rows, columns = field.unitary(4), field.unitary(4)
         gate = rows[:, :2] @ columns[:2]
@@ -65,7 +65,7 @@ def _picked_out(field: Field, weight: float, cancelling: list[tuple[bool, bool]]
         terms *= (left.astype(np.clongdouble) @ gate @ right.T).diagonal()
         a, b, c, d = (f"{axis}{number}" for axis in "abcd")
         arrays += [gate.reshape(2, 2, 2, 2), left.reshape(2, 2, 2), right.reshape(2, 2, 2)]
-        inputs += [(a, b, c, d), ("term", a, b), ("term", c, d)]
+        inputs += [(a, b, c, d), ("s", a, b), ("t", c, d)]
     return Problem(arrays, inputs, (), Scaled(np.asarray(terms.sum(), complex)), Cost(0, 0))
 
 

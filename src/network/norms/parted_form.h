@@ -12,9 +12,10 @@
 // basis. That is one complex sweep over half as many elements, at 8 D^2 for ket and bra and 2 D^2
 // for each change of basis. A bond between two sites of the same stretch needs no change.
 //
-// A change of basis only mixes the entry (x, y) with (y, x), and both have one *class*, x + y modulo
-// D. So a large bond is written as two indices, its class and y. Its change is then a D x D matrix for
-// each class, and a permutation that turns the class into x for each y, at 3 D in place of 2 D^2.
+// A change of basis only mixes the entry (x, y) with (y, x), and both have one *class*, x + y
+// modulo D. So a large bond is written as two indices, its class and y. Its change is then a D x D
+// matrix for each class, and a permutation that turns the class into x for each y, at 3 D in place
+// of 2 D^2.
 //
 // The engine needs to know nothing of this. The idle bond is written as two indices, one of them of
 // size 2, and that one is threaded through the factors as a chain (real_form.h):

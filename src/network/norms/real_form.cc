@@ -95,7 +95,9 @@ Recipe recipe_for(const Network& given, std::optional<Site> site, std::vector<Le
 Recipe change_of_basis(const Network& given, const Leg& bond, Change change) {
   const Leg index{bond.index, bond.index}, image{bond.image, bond.image};
   Recipe recipe = recipe_for(given, std::nullopt,
-                    change == Change::kWhole ? std::vector{bond, index, image} : change == Change::kWithinClass ? std::vector{bond, image} : std::vector{index, index, image});
+                             change == Change::kWhole         ? std::vector{bond, index, image}
+                             : change == Change::kWithinClass ? std::vector{bond, image}
+                                                              : std::vector{index, index, image});
   recipe.change = change;
   return recipe;
 }

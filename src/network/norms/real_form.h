@@ -41,7 +41,7 @@ enum class Link {
 enum class Change {
   kWhole,        // The bond, the index and its image.
   kWithinClass,  // The bond and the image.
-  kOfClass,      // The class, the index and its image. It is 1 where the first is the others' class.
+  kOfClass,  // The class, the index and its image. It is 1 where the first is the others' class.
 };
 
 // How the values of one real leaf are made. Its axes are its legs, and then those of a chain.

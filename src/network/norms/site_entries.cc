@@ -105,7 +105,8 @@ void EntryTerms::list(std::span<const std::int64_t> values, bool may_halve) {
     const auto [index_stride, image_stride] = leg_strides_[axis];
     const std::int64_t size = network_.sizes[leg.index];
     const bool is_bond = leg.is_bond();
-    const auto [x, y] = is_bond ? ends_of_bond(values[axis], size) : std::pair(values[axis], values[axis]);
+    const auto [x, y] =
+        is_bond ? ends_of_bond(values[axis], size) : std::pair(values[axis], values[axis]);
     const Offsets straight = index_stride * x + image_stride * (is_bond ? y : 0);
     const std::size_t count = terms.size();
     if (x != y && std::exchange(may_halve, false)) {
