@@ -53,4 +53,6 @@ The time falls by less than the flops, since the passes over memory and the byte
 - **We expected to have to teach the planner about hyper-indices in a tile.** Counting them when steps are reordered changed no predicted time by more than 1%. Charging for them in the order search
   moved the times both ways, by no more than another seed does. Neither was kept.
 
+A norm whose own sites or gates are diagonal is joined, and then stays complex. That was far cheaper in the one case tried, but the two forms are not compared.
+
 A tile still holds the hyper-indices that its steps only read. Leaving those outside would make passes longer; by the profile that could save up to a tenth of these jobs.

@@ -105,7 +105,8 @@ void EntryTerms::list(std::span<const std::int64_t> values, bool may_halve) {
     const auto [index_stride, image_stride] = leg_strides_[axis];
     const std::int64_t size = network_.sizes[leg.index];
     const bool is_bond = leg.is_bond();
-    const std::int64_t x = is_bond ? values[axis] / size : values[axis], y = values[axis] % size;
+    const auto [x, y] =
+        is_bond ? ends_of_bond(values[axis], size) : std::pair(values[axis], values[axis]);
     const Offsets straight = index_stride * x + image_stride * (is_bond ? y : 0);
     const std::size_t count = terms.size();
     if (x != y && std::exchange(may_halve, false)) {
@@ -146,7 +147,7 @@ std::optional<Ball> SiteEntries::part(Part part, std::span<const std::int64_t> v
 
 double SiteEntries::products_for(const Network& network, const Site& site,
                                  const std::vector<Leg>& legs) {
-  double terms = elements_of(network, summed_indices(network, site, legs));
+  double terms = count_elements(network, summed_indices(network, site, legs));
   for (const Leg& leg : legs) terms *= leg.is_bond() ? 2 - 1.0 / network.sizes[leg.index] : 1;
   return site.hermitian ? terms : 2 * terms;
 }

@@ -1,6 +1,7 @@
 #include "network/norms/stretches.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "network/norms/small_tensor.h"
@@ -32,6 +33,15 @@ struct Step {
 
 double step_cost(double multiply_adds, double input, double output) {
   return multiply_adds + kMovedElementCost * (input + output);
+}
+
+// For each element of the running tensor. A factor on the chain has twice the terms.
+double dense_change_cost(double size) {
+  return step_cost(2 * size, 1, 1);
+}
+
+double change_by_class_cost(double size) {
+  return step_cost(2 * std::sqrt(size), 1, 1) + step_cost(std::sqrt(size), 1, 1);
 }
 
 bool has(const Indices& indices, IndexId index) {
@@ -81,7 +91,7 @@ class Chooser {
 
   Running take(TensorId tensor) {
     if (tensor >= real_.inputs.size()) return std::move(live_.extract(tensor).mapped());
-    Boundary boundary{.elements = elements_of(real_, real_.inputs[tensor])};
+    Boundary boundary{.elements = count_elements(real_, real_.inputs[tensor])};
     for (const IndexId index : real_.inputs[tensor]) boundary.ends[index] = {1, tensor};
     return {boundary};
   }
@@ -105,8 +115,8 @@ class Chooser {
     const Indices& axes = real_.inputs[leaf];
     std::ranges::copy_if(axes, std::back_inserter(step.incoming),
                          [&](IndexId index) { return before.ends.contains(index); });
-    const double entries = elements_of(real_, axes);
-    const double multiply_adds = before.elements * entries / elements_of(real_, step.incoming);
+    const double entries = count_elements(real_, axes);
+    const double multiply_adds = before.elements * entries / count_elements(real_, step.incoming);
     step.merged_cost =
         step_cost(multiply_adds, before.elements, after.elements) + kMergedEntryCost * entries;
     step.parted_cost = parted_cost(step);
@@ -126,19 +136,20 @@ class Chooser {
     for (const IndexId index : axes_of(given_, recipe.site->ket)) {
       (has(present, index) ? summed : fresh).push_back(index);
     }
-    const double terms = step.elements_before * elements_of(given_, fresh);
+    const double terms = step.elements_before * count_elements(given_, fresh);
     if (!recipe.site->bra) return step_cost(2 * terms, step.elements_before, step.elements_after);
 
-    const double between = terms / elements_of(given_, summed);
+    const double between = terms / count_elements(given_, summed);
     Indices bra_fresh = axes_of(given_, *recipe.site->bra);
     std::erase_if(bra_fresh,
                   [&](IndexId index) { return has(present, index) || has(fresh, index); });
     return step_cost(2 * terms, step.elements_before, between) +
-           step_cost(2 * between * elements_of(given_, bra_fresh), between, step.elements_after);
+           step_cost(2 * between * count_elements(given_, bra_fresh), between, step.elements_after);
   }
 
   double change_of_basis_cost(IndexId bond, double elements) const {
-    return step_cost(2 * elements * real_.sizes[bond], elements, elements);
+    const double size = real_.sizes[bond];
+    return elements * std::min(dense_change_cost(size), change_by_class_cost(size));
   }
 
   // The shortest path. least[end] is the cost of the steps before `end`, whose last edge is from
@@ -216,6 +227,10 @@ class Chooser {
 };
 
 }  // namespace
+
+bool is_changed_by_class(std::uint64_t size) {
+  return change_by_class_cost(size) < dense_change_cost(size);
+}
 
 std::vector<Stretch> choose_stretches(const Network& given, const RealForm& merged,
                                       const SsaPath& path) {
