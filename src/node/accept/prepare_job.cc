@@ -146,6 +146,7 @@ PreparedJob prepare_job(Network network, const std::optional<Path>& leaf_file,
   if (planning.sum_disks) require_room_for_result(network, *planning.sum_disks);
   if (!leaf_file) return {plan_as_given(network, leaf_file, submission, planning)};
 
+  network = with_diagonals_joined(std::move(network), *leaf_file, submission);
   const TemporaryFolder scratch(leaf_file->parent_path());
   const Path split_file = scratch.path() / "split";
   std::optional<SplitNetwork> split =

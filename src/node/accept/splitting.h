@@ -1,5 +1,6 @@
-// Decides whether a job is contracted as it was given, or with its tensors of low rank split in
-// two. docs/accuracy.md has the rules, and journal/splitting.md the figures.
+// Decides whether a job is contracted as it was given, with the indices of its diagonal tensors
+// joined (network/diagonals.h), or with its tensors of low rank split in two. docs/accuracy.md has
+// the rules for splitting, and journal/splitting.md the figures.
 #pragma once
 
 #include <stop_token>
@@ -8,6 +9,9 @@
 #include "node/accept/submission.h"
 
 namespace harrow {
+
+// The leaf file serves the result as it is.
+Network with_diagonals_joined(Network network, const Path& leaf_file, const Submission& submission);
 
 // The most that the job's check allows. If that rounds and the job is checked, it has shifted
 // pairs.
