@@ -173,6 +173,11 @@ def falling_back(scene: Scene) -> list[str]:
     return [job["coordinator"], *(node for gang in job["gangs"] for node in gang["nodes"])]
 
 
+def joined_gates(scene: Scene) -> list[str]:
+    """Nodes that contract a circuit whose diagonal gates have become hyper-indices."""
+    return _at_work_on(scene, ("-joined",))
+
+
 def real_form(scene: Scene) -> list[str]:
     """Members of a gang that contracts a complex norm in real numbers."""
     return _at_work_on(scene, ("-norm",))

@@ -323,8 +323,8 @@ VARIED = _aimed(
     (any_two, [aims.backward_sweep, aims.sliced_environments, aims.observables]),
     (blackout, [aims.backward_sweep]),
     (throttle_then_fail, [aims.backward_sweep]),
-    (at_work, [aims.split_gates, aims.falling_back]),
-    (any_two, [aims.split_gates, aims.falling_back]),
+    (at_work, [aims.split_gates, aims.falling_back, aims.joined_gates]),
+    (any_two, [aims.split_gates, aims.falling_back, aims.joined_gates]),
     (blackout, [aims.falling_back]),
 )
 DRAWN = SPECIAL | STORIES | HANGS | AIMED

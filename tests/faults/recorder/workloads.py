@@ -79,7 +79,7 @@ def _doubtful_if_split(rng: Generator) -> Problem:
     return shuffle(low_rank.with_ballast(narrow), rng)
 
 
-def _plain_norm(shape: Lattice, opened: int = 0) -> Callable[[Generator], Problem]:
+def _plain(shape: Shape, opened: int = 0) -> Callable[[Generator], Problem]:
     recipe = Recipe("faults", shape, opened, plain=True)
     return lambda rng: recipe.make(seed=int(rng.integers(1 << 30)))
 
@@ -118,8 +118,8 @@ KINDS: dict[str, tuple[Callable[[Generator], Problem], dict]] = {
         {"gang_size": 2, "verify": True},
     ),
     # These two are contracted in real numbers: the first with merged sites, the second without.
-    "small-bonds-norm": (_plain_norm(Lattice("square", 10, 100), opened=1), {"gang_size": 3}),
-    "large-bonds-norm": (_plain_norm(Lattice("square", 4, 60, (4, 5))), {}),
+    "small-bonds-norm": (_plain(Lattice("square", 10, 100), opened=1), {"gang_size": 3}),
+    "large-bonds-norm": (_plain(Lattice("square", 4, 60, (4, 5))), {}),
     "large-result": (_large_product, {"sliced_indices": ["s"]}),
     # These three give every tensor's environment too. The first keeps snapshots and computes again.
     "long-environments": (_standard(Lattice("square", 9, 40)), {"gang_size": 3, **ENVIRONMENTS}),
@@ -128,7 +128,7 @@ KINDS: dict[str, tuple[Callable[[Generator], Problem], dict]] = {
         {"min_slices": 64, "gang_size": 2, **ENVIRONMENTS},
     ),
     "environments-of-norm": (
-        _plain_norm(Lattice("square", 9, 70)),
+        _plain(Lattice("square", 9, 70)),
         {"gang_size": 4, **ENVIRONMENTS},
     ),
     # The first check leaves a doubt, which further runs settle.
@@ -138,6 +138,8 @@ KINDS: dict[str, tuple[Callable[[Generator], Problem], dict]] = {
     # The gates of these two are split with rounding. The second then falls back to whole tensors.
     "split": (_standard(Grid(7, 7, 11), opened=2), {}),
     "falling-back": (_doubtful_if_split, {}),
+    # Its gates are in their own basis, so their indices are joined. Any option would prevent that.
+    "joined": (_plain(Grid(3, 7, 120), opened=2), {}),
 }
 
 
