@@ -185,9 +185,17 @@ def real_form(scene: Scene) -> list[str]:
 
 def backward_sweep(scene: Scene) -> list[str]:
     """Members of a gang that gives environments, and has a checkpoint in its backward sweep."""
+    return _in_backward_sweep(scene, ("-long-environments", "-environments-of-norm"))
 
+
+def snapshots_on_disk(scene: Scene) -> list[str]:
+    """The same, for a job whose checkpoint leaves out the snapshots on its members' disks."""
+    return _in_backward_sweep(scene, ("-environments-on-disk-norm",))
+
+
+def _in_backward_sweep(scene: Scene, kinds: tuple[str, ...]) -> list[str]:
     def nodes(job: dict) -> list[str]:
-        if not job["name"].endswith(("-long-environments", "-environments-of-norm")):
+        if not job["name"].endswith(kinds):
             return []
         # The forward sweep is at most half of a run's steps, and there are at least two runs.
         gangs = [gang for gang in job["gangs"] if 4 * gang["checkpoint_step"] > job["steps_total"]]

@@ -325,7 +325,9 @@ VARIED = _aimed(
     (throttle_then_fail, [aims.backward_sweep]),
     (at_work, [aims.split_gates, aims.falling_back, aims.joined_gates]),
     (any_two, [aims.split_gates, aims.falling_back, aims.joined_gates]),
-    (blackout, [aims.falling_back]),
+    (blackout, [aims.falling_back, aims.snapshots_on_disk]),
+    (at_work, [aims.snapshots_on_disk]),
+    (any_two, [aims.snapshots_on_disk]),
 )
 DRAWN = SPECIAL | STORIES | HANGS | AIMED
 # These take five minutes each, so they run only when named.

@@ -47,7 +47,7 @@ VARIED_SUBMITTERS = {
     "environments": (["long-environments", "environments-of-norm", "sliced-environments"], 1),
     "doubts": (["doubtful", "doubtful", "lossy"], 1),
     "splits": (["split", "falling-back"], 1),
-    "diagonals": (["joined"], 3),
+    "diagonals-and-disks": (["joined", "environments-on-disk-norm"], 2),
 }
 USERS_KINDS = ["fat-long", "small-slices"]
 USERS_REST_SECONDS = 2

@@ -131,6 +131,11 @@ KINDS: dict[str, tuple[Callable[[Generator], Problem], dict]] = {
         _plain(Lattice("square", 9, 70)),
         {"gang_size": 4, **ENVIRONMENTS},
     ),
+    # On nodes of 64 MiB this one keeps snapshots on disk, which a new gang must compute again.
+    "environments-on-disk-norm": (
+        _plain(Lattice("square", 10, 40)),
+        {"gang_size": 3, **ENVIRONMENTS},
+    ),
     # The first check leaves a doubt, which further runs settle.
     "doubtful": (partial(_losing, digits=4, lattice=Lattice("square", 9, 40)), {"gang_size": 3}),
     # Its answer is wrong, and must say so.
