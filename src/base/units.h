@@ -24,6 +24,9 @@ Bytes parse_bytes(std::string_view text);
 // Prints "9.1 GiB". Takes a double because a hopeless plan's figures exceed 64 bits.
 std::string format_bytes(double bytes);
 
+// Prints "1 node" or "7 nodes".
+std::string format_count(std::uint64_t count, std::string_view noun);
+
 constexpr std::uint64_t divide_up(std::uint64_t amount, std::uint64_t unit) {
   return (amount + unit - 1) / unit;
 }

@@ -24,5 +24,10 @@ TEST(Units, PrintsThreeDigits) {
   EXPECT_EQ(format_bytes(1000 * MiB), "1000 MiB");
 }
 
+TEST(Units, CountsOneThingInTheSingular) {
+  EXPECT_EQ(format_count(1, "node"), "1 node");
+  EXPECT_EQ(format_count(0, "node"), "0 nodes");
+}
+
 }  // namespace
 }  // namespace harrow

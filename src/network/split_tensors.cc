@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <random>
 
 #include "network/leaf_file.h"
 #include "network/low_rank.h"
@@ -80,21 +81,25 @@ class Splitter {
 
   // Returns whether the tensor was split.
   bool add(std::size_t tensor, double most_change) {
-    const Indices& axes = network_.inputs[tensor];
-    std::optional<Split> split;
-    if (is_junction(axes) && axes.size() <= kMostSplitAxes &&
-        reader_.elements(tensor) <= kLargestSplitTensor) {
-      std::vector<Complex> values;
-      read(tensor, [&](auto part) { values.insert(values.end(), part.begin(), part.end()); });
-      split = best_split(network_, axes, values, most_change);
-    }
+    std::optional<Split> split = split_of(tensor, most_change);
     if (split) {
       add_halves(*split);
     } else {
       read(tensor, [&](auto part) { writer_.append(part); });
-      end_tensor(axes);
+      end_tensor(network_.inputs[tensor]);
     }
     return split.has_value();
+  }
+
+  std::optional<Split> split_of(std::size_t tensor, double most_change) {
+    const Indices& axes = network_.inputs[tensor];
+    if (!is_junction(axes) || axes.size() > kMostSplitAxes ||
+        reader_.elements(tensor) > kLargestSplitTensor) {
+      return std::nullopt;
+    }
+    std::vector<Complex> values;
+    read(tensor, [&](auto part) { values.insert(values.end(), part.begin(), part.end()); });
+    return best_split(network_, axes, values, most_change);
   }
 
   Network finish() {
@@ -140,15 +145,26 @@ class Splitter {
 
 std::optional<Network> split_tensors(const Network& network, const Path& leaf_file,
                                      const Path& split_file, double most_change) {
-  const double junctions = std::ranges::count_if(network.inputs, is_junction);
-  if (junctions == 0 || std::filesystem::file_size(leaf_file) > kLargestSplitFile) {
+  std::vector<std::size_t> junctions;
+  for (std::size_t tensor = 0; tensor < network.inputs.size(); ++tensor) {
+    if (is_junction(network.inputs[tensor])) junctions.push_back(tensor);
+  }
+  if (junctions.empty() || std::filesystem::file_size(leaf_file) > kLargestSplitFile) {
     return std::nullopt;
   }
   Splitter splitter(network, leaf_file, split_file);
+  // Most networks have nothing to split, and a sample shows that. Its seed is always the same.
+  std::vector<std::size_t> sample;
+  std::ranges::sample(junctions, std::back_inserter(sample), kSplitSample, std::mt19937());
+  const auto splits = [&](std::size_t tensor) {
+    return splitter.split_of(tensor, most_change).has_value();
+  };
+  if (std::ranges::none_of(sample, splits)) return std::nullopt;
+
   std::size_t whole = 0;
   for (std::size_t tensor = 0; tensor < network.inputs.size(); ++tensor) {
     whole += !splitter.add(tensor, most_change) && is_junction(network.inputs[tensor]);
-    if (whole > kMostWholeShare * junctions) return std::nullopt;
+    if (whole > kMostWholeShare * junctions.size()) return std::nullopt;
   }
   return splitter.finish();
 }

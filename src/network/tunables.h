@@ -28,6 +28,8 @@ inline constexpr std::size_t kMostSplitAxes = 6;
 inline constexpr Bytes kLargestSplitFile = 64 * MiB;
 // It is given up once this share of the tensors with four axes or more has stayed whole.
 inline constexpr double kMostWholeShare = 0.75;
+// Or if none of so many random ones splits. A quarter that do would be missed once in 10^8 times.
+inline constexpr std::size_t kSplitSample = 64;
 // An entry's terms may be this much larger than it. Random gates seldom need more.
 inline constexpr double kMostCancellation = 128;
 

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <optional>
 
+#include "base/codec.h"
 #include "base/error.h"
 #include "plan/checkpoint_places.h"
 #include "plan/layout/gang_size.h"
@@ -49,8 +50,8 @@ void check_request(const Network& network, const ClusterProfile& profile,
     throw Refused("cannot plan for {} nodes of {} threads", profile.nodes, profile.threads);
   }
   if (options.gang_size && (*options.gang_size == 0 || *options.gang_size > profile.nodes)) {
-    throw Refused("a gang of {} was asked for, but there are {} nodes", *options.gang_size,
-                  profile.nodes);
+    throw Refused("a gang of {} was asked for, but the cluster has {}", *options.gang_size,
+                  format_count(profile.nodes, "node"));
   }
   if (!options.environments.empty() && !network.output.empty()) {
     throw Refused("environments are derivatives of a number, but the network has {} open indices",
@@ -93,7 +94,7 @@ class Planner {
   Plan plan() {
     std::size_t searches = 0;
     do {
-      plan_.reset();
+      put_plan_aside();
       ++searches_without_gain_;
       take_in(options_.path ? follow_path() : search(searches));
       lay_out_finalists();
@@ -181,11 +182,16 @@ class Planner {
            best.score.seconds > kDisappointment * expected;
   }
 
-  // A small node has memory for only one plan at a time, so the winner may be laid out twice.
+  // A small node has memory for only one whole plan at a time.
+  void put_plan_aside() {
+    if (plan_) encoded_plan_ = encode(*plan_);
+    plan_.reset();
+  }
+
   void lay_out_finalists() {
     for (Candidate& finalist : found_.finalists) {
       if (best_ && !worth_trying(finalist)) continue;
-      plan_.reset();
+      put_plan_aside();
       // Slicing further than the search meant to is a last resort.
       plan_ = best_ || finalist.gamble ? lay_out_as_it_is(finalist)
                                        : slice_until_it_fits(finalist, kAbsurdOverhead);
@@ -212,7 +218,7 @@ class Planner {
   }
 
   Plan best_plan() {
-    if (best_ && !plan_) plan_ = lay_out_candidate(*best_).plan;
+    if (best_ && !plan_) plan_ = decode<Plan>(encoded_plan_);
     // A user who ranks by flops, or sets no memory cap, gets a plan however long it would take to
     // run.
     if (!plan_ && !scoring_.limits_time()) {
@@ -242,9 +248,10 @@ class Planner {
     const double ratio = finalist.score.seconds / best_->score.seconds;
     if (layout_deadline_.passed()) return false;
     if (ratio * kDisappointment < 1) return finalist.score.excess == 0;
-    const Seconds budget = options_.budget.value_or(kBudgetShare * Seconds(best_->score.seconds));
+    const double gain = best_->totals.is_long() ? kPolishGain : kCompactFinalistGain;
+    const Seconds worth = worth_of_run(Seconds(best_->score.seconds), scoring_.cores(), options_);
     return options_.objective == Objective::kTime && ratio < kFinalistRatio &&
-           budget > kLayoutTimePerTensor * graph_.size() &&
+           gain * worth > kLayoutTimePerTensor * graph_.size() &&
            !finalist.totals.resembles(best_->totals);
   }
 
@@ -308,8 +315,8 @@ class Planner {
     if (!scoring_.limits_time()) return;
     const Prediction& prediction = plan.prediction;
     const std::string cost = fmt::format(
-        "{:.3g} flops in {} slices would take {:.3g} hours on {} nodes", prediction.flops,
-        plan.slices, prediction.time / std::chrono::hours(1), profile_.nodes);
+        "{:.3g} flops in {} slices would take {:.3g} hours on {}", prediction.flops, plan.slices,
+        prediction.time / std::chrono::hours(1), format_count(profile_.nodes, "node"));
     if (is_oversliced(prediction.flops / prediction.unsliced_flops, prediction.time)) {
       // Throws, unless the job fits unsliced. The user then asked for these slices, and gets them.
       whole_plan_or_refusal("slicing is no help: " + cost);
@@ -333,7 +340,8 @@ class Planner {
   std::optional<Candidate> best_;  // Of those that were laid out and fit.
   double least_cost_ = INFINITY;   // By cost_of().
   std::size_t searches_without_gain_ = 0;
-  std::optional<Plan> plan_;  // Its plan, or none.
+  std::optional<Plan> plan_;  // Its plan, unless that was put aside,
+  std::string encoded_plan_;  // to here.
 };
 
 }  // namespace

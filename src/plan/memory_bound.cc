@@ -232,12 +232,17 @@ unsigned count_large_streams(Bytes blocks, unsigned threads) {
 }
 
 std::uint64_t needed_workspace(const Program& program) {
+  RunCosts runs;
+  return needed_workspace(program, runs);
+}
+
+std::uint64_t needed_workspace(const Program& program, RunCosts& runs) {
   const auto block = [&](ValueId id) { return stored_elements(program.values[id]); };
   std::uint64_t elements = 2 * block(program.result);
   for (const Operation& operation : program.operations) {
     std::uint64_t needed = 0;
     if (const auto* phase = std::get_if<Phase>(&operation.action)) {
-      const RunCost cost = run_cost(run_shape(program, *phase), program.threads_per_run(*phase));
+      const RunCost cost = runs.of(run_shape(program, *phase), program.threads_per_run(*phase));
       needed = phase->blocks_at_once * round_up(cost.workspace_elements, kGrainElements);
     } else if (const auto* multiply = std::get_if<Multiply>(&operation.action)) {
       needed = block(multiply->left) + block(multiply->right) + block(multiply->result);

@@ -8,6 +8,7 @@
 #include "base/units.h"
 #include "plan/block_map.h"
 #include "plan/program.h"
+#include "plan/run_costs.h"
 
 namespace harrow {
 
@@ -73,6 +74,7 @@ unsigned count_large_streams(Bytes blocks, unsigned threads);
 
 // The least workspace that serves a program on its `threads`.
 std::uint64_t needed_workspace(const Program& program);
+std::uint64_t needed_workspace(const Program& program, RunCosts& runs);
 
 // The part of a node's cap that a gang may use. The rest is for planning and uploads meanwhile.
 Bytes gang_allowance(Bytes cap);

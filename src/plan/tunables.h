@@ -49,6 +49,9 @@ inline constexpr std::uint64_t kMostBlocksAhead = 256;
 // two operand blocks that it needs. Together those take as much as so many records of a piece.
 inline constexpr std::uint64_t kRecordsPerProduct = 8;
 
+// Bounds the planner's memory of what runs cost, at 64 bytes each.
+inline constexpr std::size_t kMostKnownRuns = 4096;
+
 // What a run in single precision takes of one in doubles. Its arithmetic and its traffic are
 // halved, but not what each step and each message costs besides.
 inline constexpr double kSingleRunWork = 0.6;

@@ -69,7 +69,7 @@ std::string describe_job(const json& job, Format format) {
       "{} {}{}: {} slices, {} steps{}{}", text(job, "id"), state_of(job),
       left.is_null() ? "" : fmt::format(", {} left", roughly(left)),
       fraction(job, "slices_done", "slices_total"), fraction(job, "steps_done", "steps_total"),
-      nodes > 0 ? fmt::format(", on {} nodes", nodes) : "", reason.empty() ? "" : "; " + reason);
+      nodes > 0 ? ", on " + format_count(nodes, "node") : "", reason.empty() ? "" : "; " + reason);
 }
 
 ExitCode print_job(const json& job, Format format) {

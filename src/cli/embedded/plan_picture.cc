@@ -140,11 +140,11 @@ Chart draw_memory(const Plan& plan, const ClusterProfile& profile) {
 }  // namespace
 
 std::string draw_plan(const Plan& plan, const ClusterProfile& profile) {
-  const std::string heading = fmt::format(
-      "{} tensors, {:.3g} flops in {} slice{}, {} sent: {:.4g} s predicted on {} node{}",
-      plan.network.inputs.size(), plan.prediction.flops, plan.slices, plan.slices == 1 ? "" : "s",
-      format_bytes(plan.prediction.bytes_sent), plan.prediction.time.count(), profile.nodes,
-      profile.nodes == 1 ? "" : "s");
+  const std::string heading =
+      fmt::format("{} tensors, {:.3g} flops in {}, {} sent: {:.4g} s predicted on {}",
+                  plan.network.inputs.size(), plan.prediction.flops,
+                  format_count(plan.slices, "slice"), format_bytes(plan.prediction.bytes_sent),
+                  plan.prediction.time.count(), format_count(profile.nodes, "node"));
   return Chart::picture(heading, {draw_tree(plan), draw_memory(plan, profile)});
 }
 

@@ -66,11 +66,6 @@ double block_seconds(const Program& program, const Load& load, const GangRates& 
   return rates.disk(volume(program.values[load.result].modes));
 }
 
-double block_seconds(const Program& program, const Phase& phase, const GangRates& rates) {
-  const unsigned threads = program.threads_per_run(phase);
-  return rates.run(run_cost(run_shape(program, phase), threads), phase.steps.size(), threads);
-}
-
 double block_seconds(const Program& program, const Multiply& multiply, const GangRates& rates) {
   const MultiplyGeometry geometry(program, multiply);
   // Threads take strips of the rows, and each packs the right operand for itself.
@@ -104,6 +99,26 @@ Cost cost_of_adding(const Program& program, const Gradient& gradient, const Gang
           .bytes_sent = 2.0 * (rates.gang_size() - 1) * elements * size_of(program.element)};
 }
 
+// By operation: one member's own work on one block.
+std::vector<double> time_blocks(const Program& program, const ClusterProfile& profile,
+                                RunCosts& runs) {
+  const GangRates rates(profile, program.element, 1);
+  const auto seconds_of = [&]<typename Action>(const Action& action) {
+    if constexpr (std::is_same_v<Action, Phase>) {
+      const unsigned threads = program.threads_per_run(action);
+      return rates.run(runs.of(run_shape(program, action), threads), action.steps.size(), threads);
+    } else {
+      return block_seconds(program, action, rates);
+    }
+  };
+  std::vector<double> seconds;
+  seconds.reserve(program.operations.size());
+  for (const Operation& operation : program.operations) {
+    seconds.push_back(std::visit(seconds_of, operation.action));
+  }
+  return seconds;
+}
+
 Cost cost_of_collecting(const Program& program, const Collect& collect, const GangRates& rates) {
   const double elements = whole_elements(program.values[collect.adjoint]);
   return {.time = kCollectTime + elements * kCollectTimePerElement + Seconds(rates.disk(elements))};
@@ -125,14 +140,12 @@ double weighted_multiply_adds(const ProductShape& shape) {
 }
 
 CostModel::CostModel(const Program& program, const ClusterProfile& profile) : program_(program) {
-  const GangRates rates(profile, program.element, 1);
-  block_seconds_.reserve(program.operations.size());
-  for (const Operation& operation : program.operations) {
-    block_seconds_.push_back(
-        std::visit([&](const auto& action) { return block_seconds(program, action, rates); },
-                   operation.action));
-  }
+  RunCosts runs;
+  block_seconds_ = time_blocks(program, profile, runs);
 }
+
+CostModel::CostModel(const Program& program, const ClusterProfile& profile, RunCosts& runs)
+    : program_(program), block_seconds_(time_blocks(program, profile, runs)) {}
 
 Cost CostModel::operation(std::size_t number, const GangRates& rates) const {
   const Operation& operation = program_.operations[number];

@@ -5,6 +5,7 @@
 
 #include "plan/cost/gang_rates.h"
 #include "plan/plan.h"
+#include "plan/run_costs.h"
 #include "tensor/matrix_product.h"
 
 namespace harrow {
@@ -23,14 +24,15 @@ struct ProgramCost {
   Cost slice;
 };
 
-// Asks the kernels about each run once, and then answers quickly for any gang.
 // Of one block of a Gradient with this phase.
 double gradient_seconds(const Program& program, const Phase& phase, const GangRates& rates);
 
+// Asks the kernels about each run once, and then answers quickly for any gang.
 class CostModel {
  public:
   // The program must outlive it.
   CostModel(const Program& program, const ClusterProfile& profile);
+  CostModel(const Program& program, const ClusterProfile& profile, RunCosts& runs);
 
   ElementType element() const { return program_.element; }
 

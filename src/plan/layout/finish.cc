@@ -87,7 +87,7 @@ Plan finish_plan(const Problem& problem, const Limits& limits, Program program, 
                   .sizes = problem.network.sizes,
                   .element = problem.network.element};
   plan.path = problem.path;
-  const CostModel model(plan.program, profile);
+  const CostModel model(plan.program, profile, problem.runs);
   const auto choose_gang = [&] {
     return problem.fixed_gang
                ? *problem.fixed_gang

@@ -14,10 +14,10 @@ std::string describe(const Shortfall& shortfall, const ClusterProfile& profile) 
                                        format_bytes(shortfall.tensor_bytes));
   if (!profile.memory) return need + ", which no machine could hold";
   const std::string remedy = shortfall.nodes
-                                 ? fmt::format("{} such nodes would fit it", *shortfall.nodes)
+                                 ? format_count(*shortfall.nodes, "such node") + " would fit it"
                                  : "more such nodes would not fit this order";
-  return fmt::format("{}, so on {} node{} of {} each would need {} but can give a job {}; {}", need,
-                     profile.nodes, profile.nodes == 1 ? "" : "s", format_bytes(*profile.memory),
+  return fmt::format("{}, so on {} of {} each would need {} but can give a job {}; {}", need,
+                     format_count(profile.nodes, "node"), format_bytes(*profile.memory),
                      format_bytes(shortfall.node_bytes), format_bytes(shortfall.allowance), remedy);
 }
 

@@ -38,7 +38,7 @@ struct Candidate {
 double score(const Problem& problem, const Program& program, const Limits& limits, Rank gang_size,
              Rank min_nodes) {
   const ClusterProfile& profile = problem.profile;
-  const CostModel model(program, profile);
+  const CostModel model(program, profile, problem.runs);
   const Rank expected = std::clamp(gang_size, min_nodes, problem.most_nodes);
   Rank neighbour = expected > min_nodes ? expected - 1 : expected + 1;
   if (expected == 1) neighbour = 1;
@@ -60,11 +60,6 @@ double score(const Problem& problem, const Program& program, const Limits& limit
          std::pow(kMissingSparePenalty, kSpareNodes - spares);
 }
 
-void assign_memory(Program& program) {
-  program.workspace_elements = needed_workspace(program);
-  place_replicated_values(program);
-}
-
 class Search {
  public:
   Search(const Problem& problem, const Deadline& deadline)
@@ -81,7 +76,8 @@ class Search {
       Limits thorough = best_->limits;
       thorough.ways = kThoroughWays;
       Program program = build(thorough);
-      if (try_program(program, thorough)) return {.plan = finish(std::move(program))};
+      if (try_program(program, thorough, 1 / kWorthwhileGain))
+        return {.plan = finish(std::move(program))};
     }
     // Building the winner again is what keeps only one program in memory at a time.
     if (best_->min_nodes == 1 && gang_size_ == 1) try_slices_side_by_side();
@@ -188,12 +184,22 @@ class Search {
     for (double block = largest_block(problem_, gang_size_);
          block >= 1 && failures < kBlockSizeFailures; block /= 2) {
       failures = try_multiplies(limits_for(problem_, gang_size_, block, kept)) ? 0 : failures + 1;
-      if (best_ && !suits_a_thread(block, problem_)) failures = 0;
+      if (best_ && !suits_a_thread(block, problem_)) {
+        failures = 0;
+      } else if (failures > 0 && is_past_the_best_size()) {
+        break;
+      }
       if (block <= (best_ ? kSmallBlockElements : kLeastBlockElements)) break;
       if (best_ && gang_size_ == 1 && best_->min_nodes == 1 && problem_.widest <= kCacheElements) {
         break;
       }
     }
+  }
+
+  // Slices and grids make the score jump from one size to the next. Without them it has one valley.
+  bool is_past_the_best_size() const {
+    return best_ && problem_.table.slices() == 1 && !best_->limits.multiplies_matter &&
+           last_score_ > kClearLoss * best_->score;
   }
 
   // A multiply can trade memory for time: by copies of its result, and by the size of its window.
@@ -227,13 +233,15 @@ class Search {
   }
 
   // Returns whether this is the best so far, or while none fits, the closest.
-  bool try_program(const Program& program, const Limits& limits) {
+  bool try_program(const Program& program, const Limits& limits,
+                   double least_gain = kWorthwhileGain) {
     const std::optional<Rank> min_nodes =
         fewest_nodes(program, problem_.profile, problem_.most_nodes);
     if (!min_nodes) return !best_ && miss_.note(program);
     const Candidate candidate{limits, *min_nodes,
                               score(problem_, program, limits, gang_size_, *min_nodes)};
-    if (best_ && best_->score <= candidate.score * kWorthwhileGain) return false;
+    last_score_ = candidate.score;
+    if (best_ && best_->score <= candidate.score * least_gain) return false;
     best_ = candidate;
     return true;
   }
@@ -249,6 +257,11 @@ class Search {
     if (wants_environments()) return with_backward_sweep(program);
     fill_with_slices(program, problem_);
     return program;
+  }
+
+  void assign_memory(Program& program) const {
+    program.workspace_elements = needed_workspace(program, problem_.runs);
+    place_replicated_values(program);
   }
 
   // Snapshots fill the gang that they are planned for, so it leaves the cluster its spare nodes.
@@ -288,6 +301,7 @@ class Search {
   const Deadline& deadline_;
   Rank gang_size_ = 1;  // That programs are being shaped for.
   std::optional<Candidate> best_;
+  double last_score_ = 0;  // Of the last program that fitted.
   NearestMiss miss_;
 };
 

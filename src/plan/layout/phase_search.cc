@@ -46,6 +46,16 @@ void offer(Ways& ways, Way way, std::size_t most) {
   ways.insert(place, std::make_shared<const Way>(std::move(way)));
 }
 
+// As are nearly all the stems of a program: those that make its operands.
+bool is_one_small_phase(const Stem& stem, const StemEnds& ends, const Limits& limits) {
+  if (stem.steps.empty() || stem.steps.size() > kMostPhaseSteps) return false;
+  if ((ends.start && !ends.start->empty()) || (ends.finish && !ends.finish->empty())) return false;
+  double operands = 0;
+  for (const StemStep& step : stem.steps) operands += step.operand_elements();
+  const double widest = std::ranges::max(sizes_along(elements_of(stem.start), stem.steps));
+  return operands <= kPhaseOperandElements && widest <= std::min(limits.whole, limits.small_block);
+}
+
 class PhaseSearch {
  public:
   PhaseSearch(const Stem& stem, const StemEnds& ends, const Limits& limits, const GangRates& rates)
@@ -283,6 +293,9 @@ class PhaseSearch {
 
 std::vector<Segment> find_phases(const Stem& stem, const StemEnds& ends, const Limits& limits,
                                  const GangRates& rates) {
+  if (is_one_small_phase(stem, ends, limits)) {
+    return {{.end = static_cast<std::uint32_t>(stem.steps.size())}};
+  }
   return PhaseSearch(stem, ends, limits, rates).run();
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "plan/layout/mode_tree.h"
+#include "plan/run_costs.h"
 
 namespace harrow::layout {
 
@@ -24,6 +25,8 @@ struct Problem {
   ModeTree tree;
   double widest;  // Elements of a slice's largest tensor,
   double pool;    // and roughly of one node's pool.
+
+  mutable RunCosts runs;  // Of all the programs that were built for it.
 };
 
 }  // namespace harrow::layout

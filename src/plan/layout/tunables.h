@@ -100,6 +100,8 @@ inline constexpr double kCacheElements = 0x1p15;
 // The search for a block size ends after so many in a row that were not better by this factor.
 inline constexpr int kBlockSizeFailures = 2;
 inline constexpr double kWorthwhileGain = 1.002;
+// Or after one that was worse by this factor.
+inline constexpr double kClearLoss = 1.03;
 
 // The best block size is tried once more, with a search for phases that remembers so many ways.
 inline constexpr unsigned kThoroughWays = 8;

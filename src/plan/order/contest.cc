@@ -147,6 +147,7 @@ void Contest::set_budget(const Scoring& scoring) {
   const Seconds run_time(likely.score.seconds);
   const bool would_run = (gamble_leads || fits) && scoring.limits_time() && run_time < kAbsurdTime;
   budget_.set_default(default_budget(likely, scoring, budget_), would_run);
+  budget_.set_run(budget_.persistence() * run_time, scoring.cores());
   const double share = likely.totals.is_long() ? kLongLeastShare : kLeastShareOfRun;
   least_search_ = would_run ? share * budget_.cluster_share() * run_time : Seconds();
 }

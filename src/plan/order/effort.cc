@@ -11,6 +11,11 @@ Seconds ordinary_search_time(const PlanOptions& options) {
                   options.budget.value_or(Seconds()));
 }
 
+Seconds worth_of_run(Seconds run_time, double cores, const PlanOptions& options) {
+  if (options.budget) return *options.budget / kGivenBudgetShare;
+  return options.share < 1 ? cores * run_time : run_time;
+}
+
 Budget::Budget(const PlanOptions& options, const Deadline& deadline, double persistence)
     : options_(options),
       deadline_(deadline),

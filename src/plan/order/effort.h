@@ -14,6 +14,10 @@ namespace harrow::order {
 // The longest that the search for an ordinary job may take, by the clock.
 Seconds ordinary_search_time(const PlanOptions& options);
 
+// The planning that takes as much from the user as a run of so long. Alone on a cluster the user
+// waits for both. On a busy one, planning takes one core from other jobs, and the run all of its.
+Seconds worth_of_run(Seconds run_time, double cores, const PlanOptions& options);
+
 // Shared by the threads.
 class Budget {
  public:
@@ -24,6 +28,12 @@ class Budget {
   // Has no effect on a budget that the user gave. It goes beyond ordinary_search_time() only for a
   // job that would really be run.
   void set_default(Seconds amount, bool would_run);
+
+  // Whether to spend so much on what is likely to save only this share of the run.
+  bool justifies(Seconds effort, double saved_share) const {
+    return effort <= saved_share * worth_.load();
+  }
+  void set_run(Seconds time, double cores) { worth_ = worth_of_run(time, cores, options_); }
 
   // While every tree is hopeless, the search has only kHopelessBudget.
   void set_hopeless(bool hopeless) { hopeless_ = hopeless; }
@@ -47,6 +57,7 @@ class Budget {
   const Deadline deadline_;
   const double persistence_;
   std::atomic<Seconds> amount_;
+  std::atomic<Seconds> worth_{};
   std::atomic<bool> hopeless_ = false;
   std::atomic<double> counted_ = 0;  // Seconds, by all threads.
 };

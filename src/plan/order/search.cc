@@ -1,6 +1,7 @@
 #include "plan/order/search.h"
 
 #include <algorithm>
+#include <cmath>
 #include <future>
 #include <limits>
 #include <map>
@@ -56,8 +57,8 @@ class Searcher {
       // too little effort to be repaired. A new one is cheap, and has other mistakes.
       if (is_large() && is_compact() && trails(Start::kSweep)) forget_sweep();
       for (Start start : {Start::kSweep, Start::kCutOpenSweep, Start::kBisection, Start::kGreedy}) {
-        if (!effort_.exhausted())
-          try_start(start, iterations / (trails(start) ? kTrailingDivisor : 1));
+        if (effort_.exhausted()) return;
+        try_start(start, iterations / (trails(start) ? kTrailingDivisor : 1));
       }
       if (!effort_.exhausted()) reheat_leader(iterations);
       last_round = effort_.spent() - before;
@@ -84,7 +85,34 @@ class Searcher {
   Seconds spent() const { return effort_.spent(); }
 
  private:
-  bool done() const { return effort_.exhausted() || contest_.converged(effort_.spent()); }
+  bool done() const {
+    if (effort_.exhausted() || contest_.converged(effort_.spent())) return true;
+    // The next round would take about twice as long as all before it.
+    return has_sound_sweep() && !budget_.justifies(2 * effort_.spent(), kPolishGain);
+  }
+
+  // The best tree, if its work is spread over many steps and it is sure to fit.
+  std::optional<Totals> long_leader() const {
+    const std::vector<Candidate> leaders = contest_.leaders();
+    if (leaders.empty() || leaders.front().score.excess > 0) return std::nullopt;
+    const Totals& totals = leaders.front().totals;
+    return totals.is_long() ? std::optional(totals) : std::nullopt;
+  }
+
+  // Whether all that is left to do is polishing.
+  bool has_sound_sweep() const {
+    const auto sweep = sweeps_.find(Start::kSweep);
+    return sweep != sweeps_.end() && sweep->second->is_settled() && !trails(Start::kSweep) &&
+           long_leader();
+  }
+
+  bool ends_are_worth_a_search() const {
+    const std::vector<Candidate> leaders = contest_.leaders();
+    if (leaders.empty()) return false;
+    const Totals& best = leaders.front().totals;
+    const double steps = kEndSteps * std::pow(kFurtherEndsGain, searches_of_ends_);
+    return budget_.justifies(kEndsTime, steps * best.typical_step() / best.work);
+  }
 
   // Whether a few steps have most of the best tree's work.
   bool is_compact() const {
@@ -102,7 +130,7 @@ class Searcher {
 
   bool trails(Start start) const {
     const auto least = least_seconds_.find(start);
-    if (least == least_seconds_.end()) return false;
+    if (least == least_seconds_.end()) return start == Start::kBisection && has_sound_sweep();
     const double own_best = std::ranges::min(least_seconds_ | std::views::values);
     return least->second > kTrailing * std::min(own_best, contest_.best_seconds());
   }
@@ -128,6 +156,8 @@ class Searcher {
     if (is_sweep(start)) enter_plain_sweeps(path, start);
     try_path(path, start, iterations);
     if (!is_sweep(start) || trails(start) || is_small_and_compact()) return;
+    if (!ends_are_worth_a_search()) return;
+    ++searches_of_ends_;
     if (const std::optional<SsaPath> other = sweeps_[start]->path_with_cheaper_ends()) {
       try_path(*other, start, iterations);
     }
@@ -141,10 +171,18 @@ class Searcher {
     if (start == Start::kSweep) seam_ = find_seam(tree);
     if (is_sweep(start)) {
       anneal_sweep(tree, start, iterations);
+    } else if (is_outclassed(tree)) {
+      least = std::min(least, problem_.scoring.least_seconds(tree.totals()));
+      return;
     } else {
       anneal(tree, {kHot, iterations, width}, random_, effort_);
     }
     least = std::min(least, develop(tree, start, iterations));
+  }
+
+  bool is_outclassed(const Tree& tree) const {
+    const std::optional<Totals> leader = long_leader();
+    return leader && tree.totals().work > kOutclassed * leader->work;
   }
 
   // Annealing makes operands larger, which may cost more memory than the estimate shows. So where
@@ -235,6 +273,7 @@ class Searcher {
   Effort effort_;
   Random random_;
   std::map<Start, std::optional<Sweep>> sweeps_;
+  std::size_t searches_of_ends_ = 0;
   Indices seam_;  // Of the last sweep.
   std::map<Start, double> least_seconds_;
 };

@@ -75,7 +75,9 @@ bool Sweep::can_be_repaired() const {
 void Sweep::improve(std::size_t scale) {
   if (!can_be_repaired()) return;
   Tree tree(graph_, scoring_, path_, {});
+  const double before = tree.totals().work;
   repair_tree(tree, shortcuts_, scale, random_, effort_);
+  settled_ = tree.totals().work * kProgress > before;
   path_ = tree.path();
 }
 

@@ -43,6 +43,9 @@ class Sweep {
   // Stage 3, until repairs fail. `scale` is 1 at first, and widens the beams and adds attempts.
   void improve(std::size_t scale);
 
+  // Whether the last repairs found nothing to mend, as in a regular lattice.
+  bool is_settled() const { return settled_; }
+
   SsaPath path() const { return merged_.expand(path_); }
 
   // The same with kets and bras apart, if it has any.
@@ -63,6 +66,7 @@ class Sweep {
   Random& random_;
   Effort& effort_;
   SsaPath path_;
+  bool settled_ = false;
 };
 
 }  // namespace harrow::order

@@ -94,6 +94,10 @@ inline constexpr std::size_t kEndAttempts = 8, kEndPasses = 32;
 inline constexpr std::size_t kMostEndTensors = 160;
 // Other ends make one more candidate to anneal and lay out, so they must save this ratio of work.
 inline constexpr double kEndGain = 1.015;
+// Their search takes about so long, and is likely to save so many typical steps. Each further one
+// saves only this share of what the last did.
+inline constexpr Seconds kEndsTime{0.05};
+inline constexpr double kEndSteps = 16, kFurtherEndsGain = 0.25;
 // A sweep passes a narrow cut at least once in so many steps. Two legs of that cut are on the same
 // front if they are connected through the tensors nearest to it, so many for each leg.
 inline constexpr std::size_t kRowSteps = 64;
@@ -182,6 +186,13 @@ inline constexpr double kRotationsPerStartTensor = 25;
 inline constexpr double kRotationsPerSlicingTensor = 6;
 
 inline constexpr double kBudgetShare = 0.1;  // Of the predicted run time.
+// A budget that the user set is taken to be this share of what the run is worth.
+inline constexpr double kGivenBudgetShare = 0.01;
+// What polishing a long tree is likely to save, as a share of its run: one more round, once repairs
+// have found nothing to mend, or the layout of one more finalist.
+inline constexpr double kPolishGain = 0.005;
+// The finalists of a compact network differ far more from their estimates.
+inline constexpr double kCompactFinalistGain = 0.1;
 // Only a job that a real cluster would accept, and that would run for long, may use more than this
 // share of the ceiling.
 inline constexpr double kOrdinaryShare = 0.15;
@@ -232,6 +243,8 @@ inline constexpr std::size_t kSlicingAttempts = 16;
 // A method that trails the best by this ratio gets only this fraction of a round's effort.
 inline constexpr double kTrailing = 3;
 inline constexpr std::size_t kTrailingDivisor = 8;
+// Annealing has never made up for this ratio of work against a long tree.
+inline constexpr double kOutclassed = 1e4;
 // So many candidates are laid out, if their scores are within this ratio of the best and their
 // widths differ by so many bits, or only one of two has an operand of over so many elements.
 inline constexpr std::size_t kFinalists = 3;
@@ -241,8 +254,8 @@ inline constexpr double kLargeOperand = 1 << 16;
 // So many gambles (contest.h) are kept, if their peaks differ by so many bits.
 inline constexpr std::size_t kGambles = 4;
 inline constexpr double kDistinctPeak = 0.02;
-// What one layout takes. Finalists after the first are laid out only if the budget is larger.
-inline constexpr Seconds kLayoutTimePerTensor{20e-6};
+// What one layout takes.
+inline constexpr Seconds kLayoutTimePerTensor{30e-6};
 // What a layout takes when every size of block has to be tried, because none fits.
 inline constexpr Seconds kFailedLayoutTimePerTensor{100e-6};
 // What one search thread holds for each tensor: a tree, or a beam.

@@ -48,8 +48,8 @@ bool meet_needs(std::vector<Applicant>& jobs, IdleNodes& idle) {
         continue;
       }
       short_of_nodes = true;
-      job.loan.reason =
-          fmt::format("waiting for {} nodes that it can use, which other jobs hold", job.need());
+      job.loan.reason = fmt::format("waiting for {} that it can use, which other jobs hold",
+                                    format_count(job.need(), "node"));
     }
     job.recall_down_to(0);
   }

@@ -69,30 +69,32 @@ class Admission {
     const JobShape& shape = job.entry->shape;
     if (capacity_.caps_differ() && capacity_.usable_by(job) > 0 && job.needs_gang()) {
       return fmt::format(
-          "it needs {} nodes with {} of memory each for computing, or more that are smaller, but "
+          "it needs {} with {} of memory each for computing, or more that are smaller, but "
           "only {} of the {} live nodes can serve it, with room for {:.0f}% of it; it will go on "
           "when there are enough",
-          shape.min_nodes, format_bytes(shape.member_bytes), capacity_.usable_by(job),
-          capacity_.live(), std::floor(100 * capacity_.fraction_held(job)));
+          format_count(shape.min_nodes, "node"), format_bytes(shape.member_bytes),
+          capacity_.usable_by(job), capacity_.live(),
+          std::floor(100 * capacity_.fraction_held(job)));
     }
     const std::size_t large_enough = capacity_.with_memory_for(job);
     const std::size_t failing = large_enough - capacity_.usable_by(job);
     std::string present =
         large_enough == capacity_.live()
-            ? fmt::format("{} nodes are alive", large_enough)
+            ? fmt::format("{} {} alive", large_enough, large_enough == 1 ? "node is" : "nodes are")
             : fmt::format("{} of the {} live nodes have that", large_enough, capacity_.live());
     if (failing > 0) present += fmt::format(", and {} of those have just failed it", failing);
     return fmt::format(
-        "it needs {} nodes with {} of memory each for computing, but only {}; it will go on when "
-        "there are enough",
-        job.need(), format_bytes(shape.member_bytes), present);
+        "it needs {} with {} of memory{} for computing, but only {}; it will go on when there are "
+        "enough",
+        format_count(job.need(), "node"), format_bytes(shape.member_bytes),
+        job.need() > 1 ? " each" : "", present);
   }
 
   // Empty if there is none.
   std::string obstacle(const Applicant& job) {
     if (job.demand().resting) {
-      return fmt::format(
-          "it needs {} nodes, but one after another has failed it; it will try again", job.need());
+      return fmt::format("it needs {}, but one after another has failed it; it will try again",
+                         format_count(job.need(), "node"));
     }
     if (!capacity_.has_nodes_for(job, needed_)) {
       if (!reservation_) reservation_ = reserve_for(job);
@@ -110,9 +112,9 @@ class Admission {
   std::string turn(const Applicant& job) const {
     const std::size_t closed = job.takes_full_nodes ? 0 : capacity_.set_aside();
     return fmt::format(
-        "{}waiting for its turn at {} node{}{}",
+        "{}waiting for its turn at {}{}",
         job.loan.yield == Yield::kNone ? "" : "it has made way for another job, and is ",
-        job.need(), job.need() == 1 ? "" : "s",
+        format_count(job.need(), "node"),
         closed > 0 ? fmt::format(", while {} have full disks", closed) : "");
   }
 
