@@ -5,13 +5,23 @@ import os
 import numpy as np
 import pytest
 
-from bench.cliffs import WORST_RATIO, compare_all, error_on_cluster
+from bench.cliffs import WORST_RATIO, compare, compare_all, error_on_cluster
 from bench.planner.irregular import FAMILIES, Network, draw
 
 
 def test_no_irregular_network_is_refused_or_planned_much_worse_than_its_sweep():
     comparisons = compare_all(range(2 * len(FAMILIES)), min(8, len(os.sched_getaffinity(0))))
     assert [str(one) for one in comparisons if one.ratio > WORST_RATIO] == []
+
+
+@pytest.mark.parametrize("seed", [92510, 97276])
+def test_a_cluster_too_small_for_any_multiply_gets_a_wider_sweep_without_them(seed):
+    assert compare(seed).ratio <= WORST_RATIO
+
+
+@pytest.mark.parametrize("seed", [95030, 95478])
+def test_a_short_job_whose_first_sweep_went_wrong_gets_another(seed):
+    assert compare(seed).ratio <= WORST_RATIO
 
 
 def test_the_known_value_of_a_network_is_its_contraction():

@@ -170,16 +170,25 @@ class Planner {
     if (options_.budget) return search_deadline_.elapsed() < *options_.budget;
     const Seconds run_time((best_ ? best_ : found_.nearest)->score.seconds);
     const Seconds budget = kBudgetShare * options_.share * run_time;
+    // The second search looks for orders of another kind, and is likely to mend what was lost.
+    if (acceptable && searches == 1) {
+      const double lost_share = 1 - expected_seconds() / best_->score.seconds;
+      if (found_.spent < lost_share * worth_of_run(best_time_, scoring_.cores(), options_))
+        return true;
+    }
     return found_.spent < (acceptable ? budget : std::max(budget, kLeastBudgetToRefuse));
   }
 
-  // A compact network is always sliced at some cost, and its one search has allowed for that. So
-  // there only slicing that the search did not foresee counts.
+  // A small, compact network is always sliced at some cost, and its one search has allowed for
+  // that. So there only slicing that the search did not foresee counts.
+  double expected_seconds() const {
+    return found_.is_large || found_.nearest->totals.is_long() ? found_.least_seconds
+                                                               : found_.leader_seconds;
+  }
+
   bool is_disappointing(const Candidate& best) const {
-    const double expected =
-        found_.nearest->totals.is_long() ? found_.least_seconds : found_.leader_seconds;
     return searches_without_gain_ < kFutileSearches &&
-           best.score.seconds > kDisappointment * expected;
+           best.score.seconds > kDisappointment * expected_seconds();
   }
 
   // A small node has memory for only one whole plan at a time.
@@ -199,6 +208,7 @@ class Planner {
         if (cost_of(*plan_) * kProgress < least_cost_) searches_without_gain_ = 0;
         best_ = finalist;
         least_cost_ = cost_of(*plan_);
+        best_time_ = plan_->prediction.time;
         // Where the estimate was far too low, other finalists and other searches may do better.
         if (options_.objective == Objective::kTime) {
           const double excused = kWorstEstimate * scoring_.link_optimism();
@@ -339,6 +349,7 @@ class Planner {
   Findings found_;                 // The last search's finalists, and the figures of all searches.
   std::optional<Candidate> best_;  // Of those that were laid out and fit.
   double least_cost_ = INFINITY;   // By cost_of().
+  Seconds best_time_{};            // By its layout.
   std::size_t searches_without_gain_ = 0;
   std::optional<Plan> plan_;  // Its plan, unless that was put aside,
   std::string encoded_plan_;  // to here.

@@ -150,6 +150,7 @@ TEST(MakePlan, ADensityMatrixCostsWhatTheNormDoes) {
     const Plan norm = plan_with_open({});
     const std::size_t site = 800 / width * width + width / 2;
     expect_to_cost_about(norm, plan_with_open({site}));
+    expect_to_cost_about(norm, plan_with_open({3 * width + 1}));
     expect_to_cost_about(norm, plan_with_open({site, site + (bond == 3 ? 1 : width)}));
   }
 }

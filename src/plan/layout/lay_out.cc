@@ -71,7 +71,9 @@ class Search {
     }
     try_gangs();
     if (!best_) return {.shortfall = miss_.shortfall()};
-    reshape_for_multiplies();
+    if (best_->min_nodes > gang_size_ && !hurried()) {
+      best_->limits.multiplies_matter ? reshape_for_multiplies() : reshape_phases();
+    }
     if (gang_size_ > 1 && !hurried()) {
       Limits thorough = best_->limits;
       thorough.ways = kThoroughWays;
@@ -119,11 +121,19 @@ class Search {
     try_gang(for_memory);
   }
 
+  // Steps are gathered into stretches that fit a member's share. On a gang that is twice as large,
+  // every such stretch of a circuit would need one more exchange.
+  void reshape_phases() {
+    if (std::bit_ceil(best_->min_nodes) == std::bit_ceil(gang_size_)) return;
+    const Rank first_size = std::exchange(gang_size_, best_->min_nodes);
+    const Limits limits = best_->limits;
+    if (!try_program(build(limits), limits)) gang_size_ = first_size;
+  }
+
   // A multiply needs more nodes than its tensors first suggest, and its grid should be chosen for
   // the memory of the gang that will run it. Grids are cut in halves first, and so suit powers
   // of 2.
   void reshape_for_multiplies() {
-    if (!best_->limits.multiplies_matter || best_->min_nodes <= gang_size_ || hurried()) return;
     Candidate first = *best_;
     const Rank first_size = gang_size_;
     {

@@ -58,7 +58,9 @@ double largest_needed_operand(const Problem& problem, double most) {
 void spare_memory_in_rare_steps(const Problem& problem, Limits& limits) {
   const double needed = largest_needed_operand(problem, limits.operand);
   if (share_of_multiplies(problem, needed) <= kMinorShareOfMultiplies) limits.operand = needed;
-  limits.product_block = std::max(limits.small_block, limits.usual_block(problem.widest) / 2);
+  const double product_block =
+      std::min(limits.usual_block(problem.widest) / 2, kMinorProductShare * problem.pool);
+  limits.product_block = std::max(limits.small_block, product_block);
 }
 
 }  // namespace

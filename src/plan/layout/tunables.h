@@ -52,6 +52,9 @@ inline constexpr double kWindowBlocks = 8, kLeastWindowBlocks = 2;
 // But each size means building the whole program again, so multiplies are not tuned if they are
 // less than this share of the work, with so many multiply-adds for each element that they send.
 inline constexpr double kMinorShareOfMultiplies = 0.1, kWorkOfSentElement = 80;
+// Their blocks are then at most this share of the pool, or their window and workspace would make
+// the whole job choose small blocks, and so more exchanges.
+inline constexpr double kMinorProductShare = 1.0 / 64;
 // Idle memory then doubles it so many times, while the job still fits this share of its gang.
 inline constexpr int kWindowDoublings = 3;
 inline constexpr double kWidenedShareOfGang = 0.5;

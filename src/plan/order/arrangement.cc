@@ -93,11 +93,11 @@ Graph with_output(const Graph& graph) {
   return Graph(graph.indices(), std::move(tensors));
 }
 
-std::vector<double> step_costs(const Graph& closed, const Tensors& order, double fitting) {
+std::vector<double> step_costs(const Graph& closed, const Tensors& order, const Room& room) {
   Forest forest(closed);
   std::vector<double> costs;
   costs.reserve(order.size());
-  for (TensorId tensor : order) costs.push_back(step_cost(forest.take(tensor), fitting));
+  for (TensorId tensor : order) costs.push_back(step_cost(forest.take(tensor), room));
   return costs;
 }
 

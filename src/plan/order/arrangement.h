@@ -22,22 +22,34 @@ namespace harrow::order {
 // `graph`, and then one more tensor that has the missing pins of its open indices.
 Graph with_output(const Graph& graph);
 
-// Roughly, log2 of the elements that a step holds at once. It absorbs a small operand in place.
-inline double held_width(const StepWidths& step) {
-  const auto [operand, running] = std::minmax(step.left, step.right);
-  const double heaviness = (operand - kLightOperand) / (kHeavyOperand - kLightOperand);
-  return std::max(running, step.result) + std::clamp(heaviness, 0.0, 1.0);
-}
+// The memory that a sweep should fit, in log2 of elements.
+//
+// A step with a large operand holds its three tensors whole. One with a small operand works in
+// place, inside a phase, and the tensor is whole only between phases, where it may be far narrower.
+struct Room {
+  double width = 0;
+  double transient = 0;  // Bits by which it is taken to be narrower there.
 
-// What a step counts for: its multiply-adds, and far more if it holds more than `fitting`.
-inline double step_cost(const StepWidths& step, double fitting) {
+  // Roughly, what the step holds at once.
+  double held_by(const StepWidths& step) const {
+    const auto [operand, running] = std::minmax(step.left, step.right);
+    const double heaviness = (operand - kLightOperand) / (kHeavyOperand - kLightOperand);
+    return std::max(running, step.result) - transient +
+           (1 + transient) * std::clamp(heaviness, 0.0, 1.0);
+  }
+
+  Room narrowed_to(double most) const { return {std::min(width, most), transient}; }
+};
+
+// What a step counts for: its multiply-adds, and far more if it does not fit.
+inline double step_cost(const StepWidths& step, const Room& room) {
   constexpr double kMostCounted = 1000;  // Sums of such costs must stay finite.
-  const double excess = std::max(0.0, held_width(step) - fitting);
+  const double excess = std::max(0.0, room.held_by(step) - room.width);
   return std::exp2(std::min(step.work + kSweepExcessPenalty * excess, kMostCounted));
 }
 
 // By place in `order`: the cost of taking in its tensor. `closed` is from with_output().
-std::vector<double> step_costs(const Graph& closed, const Tensors& order, double fitting);
+std::vector<double> step_costs(const Graph& closed, const Tensors& order, const Room& room);
 
 // By place: the width of the cut after it.
 std::vector<double> cut_widths(const Graph& closed, const Tensors& order);

@@ -40,9 +40,9 @@ Window wide_window(std::size_t tensors, Random& random) {
   return Window{0, tensors}.part(from, from + kCutWindowShare);
 }
 
-Arranger::Arranger(const Graph& closed, const Shortcuts& shortcuts, double fitting, Random& random,
+Arranger::Arranger(const Graph& closed, const Shortcuts& shortcuts, Room room, Random& random,
                    Effort& effort)
-    : closed_(closed), shortcuts_(shortcuts), fitting_(fitting), random_(random), effort_(effort) {}
+    : closed_(closed), shortcuts_(shortcuts), room_(room), random_(random), effort_(effort) {}
 
 Tensors Arranger::drawn_order() {
   const std::vector<Point> points = draw(closed_, shortcuts_, random_, effort_);
@@ -67,7 +67,7 @@ Tensors Arranger::search_outwards(Tensors order, Window window, std::size_t stat
       .states =
           std::clamp<std::size_t>(kMostBeamTrail / order.size(), 1, std::min(states, kWidestBeam)),
       .horizon = kBeamHorizon * std::exp2(random_.between(-5, 3)),
-      .fitting = fitting_};
+      .room = room_};
   order = reversed(search_onwards(order, settings, Direction::kForwards));
   settings.kept = order.size() - settings.kept;
   return with_best_arms(reversed(search_onwards(order, settings, Direction::kBackwards)));
@@ -111,7 +111,7 @@ Tensors Arranger::with_best_arms(Tensors order) {
 
 double Arranger::cost_of(const Tensors& order) {
   effort_.spend(kRotationsPerListedTensor * order.size());
-  const std::vector<double> costs = step_costs(closed_, order, fitting_);
+  const std::vector<double> costs = step_costs(closed_, order, room_);
   return std::reduce(costs.begin(), costs.end());
 }
 

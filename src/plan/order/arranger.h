@@ -35,8 +35,8 @@ Window wide_window(std::size_t tensors, Random& random);
 
 class Arranger {
  public:
-  // `closed` is from with_output(), and `fitting` is for step_cost(). All must outlive it.
-  Arranger(const Graph& closed, const Shortcuts& shortcuts, double fitting, Random& random,
+  // `closed` is from with_output(). All but `room` must outlive it.
+  Arranger(const Graph& closed, const Shortcuts& shortcuts, Room room, Random& random,
            Effort& effort);
 
   // Along that direction of a drawing in which the cuts are narrowest, of a few.
@@ -56,7 +56,7 @@ class Arranger {
 
   const Graph& closed_;
   const Shortcuts& shortcuts_;
-  const double fitting_;
+  const Room room_;
   Random& random_;
   Effort& effort_;
 };

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "plan/order/arrangement.h"
 #include "plan/order/random.h"
 #include "plan/order/tunables.h"
 
@@ -106,7 +105,7 @@ class Beam {
 
   // Its elements, with the same penalty as a step has.
   double holding_cost(double width) const {
-    return step_cost({.result = width, .work = width}, settings_.fitting);
+    return step_cost({.result = width, .work = width}, settings_.room);
   }
 
   // The boundary's neighbours, and the old order's next tensor so that there is always a move.
@@ -125,7 +124,7 @@ class Beam {
       if (!may_widen && step.result > width + kWidthTolerance) return;
       offered_[tensor] = offer_round_;
       const double work =
-          state.work + step_cost(step, settings_.fitting) + age_charge * oldest_of(legs);
+          state.work + step_cost(step, settings_.room) + age_charge * oldest_of(legs);
       const double rank = work + settings_.horizon * holding_cost(step.result);
       moves_.push_back({rank, work, place_[tensor], number});
     };

@@ -6,6 +6,7 @@
 
 #include <cstddef>
 
+#include "plan/order/arrangement.h"
 #include "plan/order/effort.h"
 #include "plan/order/shortcuts.h"
 
@@ -15,7 +16,7 @@ struct BeamSettings {
   std::size_t kept = 0;    // Tensors at the start of the order that stay in place.
   std::size_t states = 1;  // The beam's width.
   double horizon = 0;      // See kBeamHorizon.
-  double fitting = 0;      // See step_cost().
+  Room room;
 };
 
 // The first `settings.kept` tensors of `order`, and then those that should follow. It ends early if

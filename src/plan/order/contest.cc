@@ -58,8 +58,8 @@ void rank_gamble(std::vector<Candidate>& gambles, const Candidate& entrant, cons
   if (gambles.size() <= kGambles) return;
   // The fastest stays, and so do plain sweeps, which are the likeliest to fit.
   const auto worth = [&](std::size_t i) {
-    return std::tuple(gambles[i].start == Start::kPlainSweep, -gambles[i].totals.peak_width,
-                      !gambles[i].totals.has_large_operand);
+    return std::tuple(gambles[i].start == Start::kPlainSweep, !gambles[i].totals.has_large_operand,
+                      -gambles[i].totals.peak_width);
   };
   gambles.erase(gambles.begin() +
                 std::ranges::min(std::views::iota(std::size_t{1}, gambles.size()), {}, worth));

@@ -39,7 +39,8 @@ struct Findings {
   double leader_seconds = INFINITY;  // Of the best tree that seemed sure to fit.
   // Whether every tree was far beyond the cluster's memory, or beyond a year of its time.
   bool hopeless = true;
-  Seconds spent{};  // By the first thread.
+  bool is_large = false;  // Whether the network is beyond what annealing can rearrange.
+  Seconds spent{};        // By the first thread.
 
   // Takes in the figures of an earlier search.
   void include(Findings earlier);

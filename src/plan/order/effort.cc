@@ -13,7 +13,7 @@ Seconds ordinary_search_time(const PlanOptions& options) {
 
 Seconds worth_of_run(Seconds run_time, double cores, const PlanOptions& options) {
   if (options.budget) return *options.budget / kGivenBudgetShare;
-  return options.share < 1 ? cores * run_time : run_time;
+  return options.share < 1 || options.objective == Objective::kFlops ? cores * run_time : run_time;
 }
 
 Budget::Budget(const PlanOptions& options, const Deadline& deadline, double persistence)

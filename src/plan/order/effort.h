@@ -16,6 +16,7 @@ Seconds ordinary_search_time(const PlanOptions& options);
 
 // The planning that takes as much from the user as a run of so long. Alone on a cluster the user
 // waits for both. On a busy one, planning takes one core from other jobs, and the run all of its.
+// So it is for a user who ranks by flops.
 Seconds worth_of_run(Seconds run_time, double cores, const PlanOptions& options);
 
 // Shared by the threads.

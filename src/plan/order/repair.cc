@@ -5,7 +5,6 @@
 #include <functional>
 #include <map>
 
-#include "plan/order/arrangement.h"
 #include "plan/order/arranger.h"
 #include "plan/order/hill.h"
 #include "plan/order/tunables.h"
@@ -25,10 +24,10 @@ StepWidths widths_of(const Tree& tree, TensorId step) {
 
 class Repairer {
  public:
-  Repairer(Tree& tree, const Shortcuts& shortcuts, double fitting, Random& random, Effort& effort)
+  Repairer(Tree& tree, const Shortcuts& shortcuts, Room room, Random& random, Effort& effort)
       : tree_(tree),
         shortcuts_(shortcuts),
-        fitting_(fitting),
+        room_(room),
         random_(random),
         effort_(effort),
         promise_(tree.nodes().size(), 1) {
@@ -49,7 +48,7 @@ class Repairer {
     }
   }
 
-  bool fits() const { return held_ <= fitting_ + kWidthTolerance; }
+  bool fits() const { return held_ <= room_.width + kWidthTolerance; }
 
  private:
   // Returns how much of a failure it was, from 0 to 1.
@@ -72,9 +71,9 @@ class Repairer {
     double most_appeal = 0;
     for (TensorId step = tree_.graph().size(); step < promise_.size(); ++step) {
       const StepWidths widths = widths_of(tree_, step);
-      const double cost = step_cost(widths, fitting_);
+      const double cost = step_cost(widths, room_);
       cost_ += cost;
-      held_ = std::max(held_, held_width(widths));
+      held_ = std::max(held_, room_.held_by(widths));
       const double appeal = cost * promise_[step] * random_.between(1, kRepairGain);
       if (appeal >= most_appeal) std::tie(dearest_, most_appeal) = std::pair(step, appeal);
     }
@@ -83,7 +82,7 @@ class Repairer {
 
   double cost_of(const Hill& hill) const {
     double cost = 0;
-    for (TensorId step : hill.steps) cost += step_cost(widths_of(tree_, step), fitting_);
+    for (TensorId step : hill.steps) cost += step_cost(widths_of(tree_, step), room_);
     return cost;
   }
 
@@ -109,7 +108,7 @@ class Repairer {
     const Graph network = network_of(tree_, hill);
     const Graph closed = with_output(network);
     // Memory costs nodes, so no repair may need more of it than the tree does already.
-    Arranger arranger(closed, shortcuts_, std::min(fitting_, held_), random_, effort_);
+    Arranger arranger(closed, shortcuts_, room_.narrowed_to(held_), random_, effort_);
     const Tensors order = search(arranger, hill, origin, states);
     const double new_cost = arranger.cost_of(order);
     if (new_cost * kNearlyOne >= old_cost) return;
@@ -119,21 +118,21 @@ class Repairer {
 
   Tree& tree_;
   const Shortcuts& shortcuts_;
-  const double fitting_;
+  const Room room_;
   Random& random_;
   Effort& effort_;
   // By step. It halves around each failure, so that a step which must be dear hides no others.
   std::vector<double> promise_;
   TensorId dearest_ = 0;  // Step, by its cost times its promise.
   double cost_ = 0;       // Of the whole tree.
-  double held_ = 0;       // The most of any step, by held_width().
+  double held_ = 0;       // The most of any step, by Room::held_by().
 };
 
 // The least width that is enough for nearly all of the tree's work.
-double usual_width(const Tree& tree) {
+double usual_width(const Tree& tree, Room room) {
   std::map<double, double, std::greater<>> work_by_width;
   for (TensorId step = tree.graph().size(); step < tree.nodes().size(); ++step) {
-    work_by_width[held_width(widths_of(tree, step))] += tree.nodes()[step].figures.work;
+    work_by_width[room.held_by(widths_of(tree, step))] += tree.nodes()[step].figures.work;
   }
   double rare = kRareWork * tree.totals().work;
   for (auto [width, work] : work_by_width) {
@@ -150,20 +149,20 @@ Seconds repair_time(const Tree& tree, std::size_t scale) {
 
 }  // namespace
 
-void repair_tree(Tree& tree, const Shortcuts& shortcuts, std::size_t scale, Random& random,
-                 Effort& effort) {
+void repair_tree(Tree& tree, const Shortcuts& shortcuts, Room room, std::size_t scale,
+                 Random& random, Effort& effort) {
   const Scoring& scoring = tree.scoring();
   const Seconds end = effort.spent() + repair_time(tree, scale);
   const auto out_of_time = [&] { return effort.spent() >= end; };
-  Repairer cheapen(tree, shortcuts, scoring.cluster_width(), random, effort);
+  Repairer cheapen(tree, shortcuts, room, random, effort);
   if (scale > 1) cheapen.repair_all(scale * kFirstBeam);
   cheapen.repair_until(scale * kFirstFailures, scale, out_of_time);
 
   // A few wide steps add little work, but decide how many nodes the job needs.
   const SsaPath cheapest = tree.path();
   const Score before = scoring.score(tree.totals());
-  Repairer narrow(tree, shortcuts, usual_width(tree), random, effort);
-  narrow.repair_until(scale * kFirstFailures / 2, scale,
+  Repairer narrow(tree, shortcuts, {usual_width(tree, room), room.transient}, random, effort);
+  narrow.repair_until(scale * kFirstFailures, scale,
                       [&] { return narrow.fits() || out_of_time(); });
   if (before < scoring.score(tree.totals())) tree = Tree(tree.graph(), scoring, cheapest, {});
 }

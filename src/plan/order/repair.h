@@ -8,6 +8,7 @@
 
 #include <cstddef>
 
+#include "plan/order/arrangement.h"
 #include "plan/order/effort.h"
 #include "plan/order/random.h"
 #include "plan/order/shortcuts.h"
@@ -17,7 +18,7 @@ namespace harrow::order {
 
 // Goes on until several repairs in a row have failed. `scale` is 1 at first; a larger one allows
 // more failures, wider beams and larger hills. The tree must not be sliced.
-void repair_tree(Tree& tree, const Shortcuts& shortcuts, std::size_t scale, Random& random,
-                 Effort& effort);
+void repair_tree(Tree& tree, const Shortcuts& shortcuts, Room room, std::size_t scale,
+                 Random& random, Effort& effort);
 
 }  // namespace harrow::order

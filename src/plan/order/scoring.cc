@@ -4,6 +4,7 @@
 
 #include "plan/backward/tunables.h"
 #include "plan/layout/fit.h"
+#include "plan/layout/tunables.h"
 #include "tensor/matrix_product.h"
 
 namespace harrow::order {
@@ -51,6 +52,11 @@ double Scoring::step_elements(const StepSizes& sizes) const {
   return widest + members * operand;
 }
 
+double Scoring::least_step_elements(const StepSizes& sizes) const {
+  const bool multiplies = sizes.operand() > node_elements_ * std::exp2(-kLeastReplicatedMargin);
+  return multiplies ? sizes.elements() : 0;
+}
+
 double Scoring::seconds_on(double nodes, double work) const {
   return sweeps_ * work / (multiply_adds_per_core_ * std::min(cores_, nodes * threads_));
 }
@@ -90,7 +96,8 @@ double Scoring::holding_penalty(double least_gang) const {
 }
 
 bool Scoring::might_fit(const Totals& totals) const {
-  return narrow_enough(totals) && totals.peak_width <= cluster_width_ + kTransientWidth;
+  return narrow_enough(totals) && totals.peak_width <= cluster_width_ + kTransientWidth &&
+         totals.least_peak_width <= cluster_width_ + std::log2(layout::kMemorySlack);
 }
 
 Score Scoring::score(const Totals& totals) const {

@@ -34,6 +34,7 @@ struct Totals {
   double slices = 1;
   double width = 0;                // Of a slice's largest tensor.
   double peak_width = 0;           // log2 of the most elements that are live at once.
+  double least_peak_width = 0;     // Likewise, in the leanest layout that there could be.
   bool has_large_operand = false;  // Whether some step's smaller tensor is over kLargeOperand.
 
   // Whether the search's estimate can be trusted to rank the two. If not, only layouts can.
@@ -95,6 +96,9 @@ class Scoring {
 
   // Elements held during the step. A tensor absorbs a replicated operand in place.
   double step_elements(const StepSizes& sizes) const;
+
+  // The same if its running tensor may be far narrower between phases. A multiply's never is.
+  double least_step_elements(const StepSizes& sizes) const;
 
   // How often a step that touches no sliced index runs: once on each gang. If the step needs
   // a gang, the layout can make that as large as the cluster.

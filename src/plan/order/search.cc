@@ -31,8 +31,14 @@ bool is_sweep(Start start) {
 // One thread's part of the search.
 class Searcher {
  public:
-  Searcher(const Problem& problem, Budget& budget, Contest& contest, std::uint64_t seed)
-      : problem_(problem), budget_(budget), contest_(contest), effort_(budget), random_(seed) {}
+  Searcher(const Problem& problem, Budget& budget, Contest& contest, std::uint64_t seed,
+           double transient = 0)
+      : problem_(problem),
+        room_{problem.scoring.cluster_width(), transient},
+        budget_(budget),
+        contest_(contest),
+        effort_(budget),
+        random_(seed) {}
 
   // Needs little time, and a poor order costs much, so no budget cuts it short.
   void run_first_round() {
@@ -40,8 +46,7 @@ class Searcher {
     try_start(Start::kCutOpenSweep, kFirstIterations);
     try_start(Start::kGreedy, kFirstIterations);
     if (contest_.leaders().empty()) try_start(Start::kBisection, kFirstIterations);
-    // The first sweeps of one compact network differ a thousandfold in cost, and are quickly made.
-    for (std::size_t more = 0; more < kMoreCompactSweeps && is_small_and_compact(); ++more) {
+    for (std::size_t more = 0; more < kMoreFirstSweeps && wants_another_sweep(); ++more) {
       forget_sweep();
       try_start(Start::kSweep, kFirstIterations);
     }
@@ -123,6 +128,15 @@ class Searcher {
   bool is_large() const { return problem_.graph.size() >= kLargeNetwork; }
   bool is_small_and_compact() const { return !is_large() && is_compact(); }
 
+  // The first sweeps of one small, compact network differ a thousandfold in cost, and are quickly
+  // made. On a large network a sweep that loses to the greedy order has usually gone wrong.
+  bool wants_another_sweep() const {
+    if (!is_large()) return is_compact();
+    const std::vector<Candidate> leaders = contest_.leaders();
+    const bool beaten = !leaders.empty() && leaders.front().start == Start::kGreedy;
+    return beaten && budget_.justifies(effort_.spent(), kNewSweepGain);
+  }
+
   void forget_sweep() {
     sweeps_.erase(Start::kSweep);
     least_seconds_.erase(Start::kSweep);
@@ -143,7 +157,7 @@ class Searcher {
     if (!sweep) {
       Indices cut = start == Start::kCutOpenSweep ? seam_ : Indices();
       for (const SlicedIndex& sliced : problem_.required) cut.push_back(sliced.index);
-      sweep.emplace(cut_open(problem_.graph, cut), problem_.scoring, random_, effort_);
+      sweep.emplace(cut_open(problem_.graph, cut), problem_.scoring, room_, random_, effort_);
       enter_plain_sweeps(sweep->path(), start);
     }
     sweep->improve(std::min(iterations / kFirstIterations, kLargestRepairScale));
@@ -268,6 +282,7 @@ class Searcher {
   }
 
   const Problem& problem_;
+  const Room room_;
   const Budget& budget_;
   Contest& contest_;
   Effort effort_;
@@ -292,18 +307,20 @@ Findings search_orders(const Problem& problem, const Deadline& deadline, std::si
   Budget budget(problem.options, deadline, std::exp2(attempt));
   Contest contest(budget);
   Random seeds(problem.options.seed + (attempt << 32));
-  Searcher searcher(problem, budget, contest, seeds.bits());
+  const double transient = kTransientWidths[attempt % kTransientWidths.size()];
+  Searcher searcher(problem, budget, contest, seeds.bits(), transient);
   searcher.run_first_round();
 
   std::vector<std::future<void>> others;
   while (others.size() + 1 < thread_count(problem) && searcher.worth_more_threads()) {
     others.push_back(std::async(std::launch::async, [&, seed = seeds.bits()] {
-      Searcher(problem, budget, contest, seed).run_rounds();
+      Searcher(problem, budget, contest, seed, transient).run_rounds();
     }));
   }
   searcher.run_rounds();
   for (std::future<void>& other : others) other.get();
   Findings findings = contest.findings();
+  findings.is_large = problem.graph.size() >= kLargeNetwork;
   findings.spent = searcher.spent();
   return findings;
 }

@@ -22,7 +22,8 @@ struct Problem {
   const PlanOptions& options;
 };
 
-// `attempt` counts the searches before this one. Each has other seeds, and twice the effort.
+// `attempt` counts the searches before this one. Each has other seeds and twice the effort, and
+// its sweeps make another guess at how much of a tensor is held between phases.
 Findings search_orders(const Problem& problem, const Deadline& deadline, std::size_t attempt = 0);
 
 // The same for a path that must stay as it is.

@@ -37,7 +37,7 @@ TEST(Search, EveryStartJoinsAllTheTensorsOfAnyNetwork) {
     Random random(seed);
     Effort effort(budget);
     const Scoring scoring({}, {});
-    Sweep sweep(graph, scoring, random, effort);
+    Sweep sweep(graph, scoring, {scoring.cluster_width()}, random, effort);
     sweep.improve(1);
     check_path(sweep.path(), graph.size());
     check_path(greedy_path(graph, random), graph.size());

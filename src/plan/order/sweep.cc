@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "plan/order/arrangement.h"
 #include "plan/order/arranger.h"
 #include "plan/order/ends.h"
 #include "plan/order/repair.h"
@@ -36,10 +35,11 @@ Tensors first_order(const Graph& graph, const Legs& open, const Shortcuts& short
 
 }  // namespace
 
-Sweep::Sweep(const Graph& graph, const Scoring& scoring, Random& random, Effort& effort)
+Sweep::Sweep(const Graph& graph, const Scoring& scoring, Room room, Random& random, Effort& effort)
     : merged_(merge_twins(graph)),
       graph_(merged_.core()),
       scoring_(scoring),
+      room_(room),
       shortcuts_(find_shortcuts(with_output(graph_))),
       random_(random),
       effort_(effort),
@@ -48,7 +48,7 @@ Sweep::Sweep(const Graph& graph, const Scoring& scoring, Random& random, Effort&
 SsaPath Sweep::first_path() {
   const Graph closed = with_output(graph_);
   const Tensors order =
-      Arranger(closed, shortcuts_, scoring_.cluster_width(), random_, effort_)
+      Arranger(closed, shortcuts_, room_, random_, effort_)
           .search_outwards(first_order(graph_, closed.legs(graph_.size()), shortcuts_, random_),
                            wide_window(closed.size(), random_), kFirstBeam);
   return arranged_path(graph_, closed, order);
@@ -76,7 +76,7 @@ void Sweep::improve(std::size_t scale) {
   if (!can_be_repaired()) return;
   Tree tree(graph_, scoring_, path_, {});
   const double before = tree.totals().work;
-  repair_tree(tree, shortcuts_, scale, random_, effort_);
+  repair_tree(tree, shortcuts_, room_, scale, random_, effort_);
   settled_ = tree.totals().work * kProgress > before;
   path_ = tree.path();
 }

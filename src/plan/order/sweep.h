@@ -26,6 +26,7 @@
 
 #include <optional>
 
+#include "plan/order/arrangement.h"
 #include "plan/order/effort.h"
 #include "plan/order/random.h"
 #include "plan/order/scoring.h"
@@ -36,9 +37,9 @@ namespace harrow::order {
 
 class Sweep {
  public:
-  // Stages 1 and 2. Tensors that would not fit the cluster are avoided even at the cost of work.
+  // Stages 1 and 2. Tensors that would not fit the room are avoided even at the cost of work.
   // `scoring`, `random` and `effort` must outlive the sweep.
-  Sweep(const Graph& graph, const Scoring& scoring, Random& random, Effort& effort);
+  Sweep(const Graph& graph, const Scoring& scoring, Room room, Random& random, Effort& effort);
 
   // Stage 3, until repairs fail. `scale` is 1 at first, and widens the beams and adds attempts.
   void improve(std::size_t scale);
@@ -62,6 +63,7 @@ class Sweep {
   const Simplified merged_;
   const Graph& graph_;  // Its core.
   const Scoring& scoring_;
+  const Room room_;
   const Shortcuts shortcuts_;
   Random& random_;
   Effort& effort_;

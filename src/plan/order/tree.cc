@@ -134,6 +134,7 @@ Totals Tree::totals() const {
   for (const Node& node : nodes_) totals.width = std::max(totals.width, node.figures.width);
   double work_saved = 0;          // By making invariant results only once on each gang.
   double invariant_elements = 0;  // Of the results that the slices use.
+  double multiplied = 1;
   for (TensorId step : steps) {
     const Figures& made = nodes_[step].figures;
     totals.work += made.work;
@@ -142,12 +143,17 @@ Totals Tree::totals() const {
     const auto [left, right] = nodes_[step].children;
     totals.has_large_operand |=
         std::min(nodes_[left].figures.elements, nodes_[right].figures.elements) > kLargeOperand;
+    multiplied = std::max(
+        multiplied, scoring_->least_step_elements({nodes_[left].figures.elements,
+                                                   nodes_[right].figures.elements, made.elements}));
     work_saved += made.work * (slices_ / made.repeats - 1);
     for (TensorId child : nodes_[step].children) {
       const Figures& operand = nodes_[child].figures;
       if (made.varies && !operand.varies && !is_leaf(child)) invariant_elements += operand.elements;
     }
   }
+
+  totals.least_peak_width = std::log2(multiplied);
 
   // Invariant results cost either memory or work.
   const double peak = peak_elements(steps);

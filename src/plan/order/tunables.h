@@ -2,6 +2,7 @@
 // a width is log2 of a tensor's elements. journal/order-search.md has the measurements.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 
@@ -136,6 +137,8 @@ inline constexpr double kFusedOperand = 1 << 12;
 inline constexpr double kCachedTensor = 1 << 14;
 // An operand is replicated if it is narrower by this much than what one node holds.
 inline constexpr double kReplicatedMargin = 3;
+// If it is not narrower by this much, no layout replicates it.
+inline constexpr double kLeastReplicatedMargin = 1.5;
 // Multiply-adds lost in setting up a step (about 1 us) and a slice (about 20 us).
 inline constexpr double kStepOverhead = 8e3;
 inline constexpr double kSliceOverhead = 1.5e5;
@@ -145,6 +148,9 @@ inline constexpr double kTieBreakElement = 0.002;
 inline constexpr double kExchangeOverhead = 3;
 // Bits by which the tensors between phases may be narrower than the widest inside one.
 inline constexpr double kTransientWidth = 4.5;
+// What the sweeps of one search after another take that for. The more it is, the more they avoid
+// multiplies, whose tensors are whole.
+inline constexpr std::array kTransientWidths{0.0, kTransientWidth, kTransientWidth / 2};
 // Elements for each member, below which a larger gang is no faster.
 inline constexpr double kLeastShare = 1 << 17;
 // Nodes held are lost to other jobs, so each doubling of the least gang counts as this much time.
@@ -207,8 +213,10 @@ inline constexpr Seconds kLeastThreadedBudget{0.02};
 // budget.
 inline constexpr std::size_t kFirstIterations = 8;
 inline constexpr double kLongestRoundShare = 0.06;
-// The first round of a small, compact network has so many more sweeps.
-inline constexpr std::size_t kMoreCompactSweeps = 3;
+// The first round may have so many more sweeps. One that replaces a sweep gone wrong is likely to
+// save this share of the run.
+inline constexpr std::size_t kMoreFirstSweeps = 3;
+inline constexpr double kNewSweepGain = 0.75;
 // A tree is long if its work is spread as widely as over so many equal steps.
 inline constexpr double kLongSteps = 64;
 // Searching a compact network for longer often halves its work, and takes one core where the run
