@@ -258,8 +258,11 @@ class Planner {
     const double ratio = finalist.score.seconds / best_->score.seconds;
     if (layout_deadline_.passed()) return false;
     if (ratio * kDisappointment < 1) return finalist.score.excess == 0;
-    const double gain = best_->totals.is_long() ? kPolishGain : kCompactFinalistGain;
-    const Seconds worth = worth_of_run(Seconds(best_->score.seconds), scoring_.cores(), options_);
+    // Estimates rank long trees well, unless the best one's layout has just belied its own.
+    const bool belied =
+        least_cost_ > kFinalistRatio * scoring_.link_optimism() * best_->score.seconds;
+    const double gain = best_->totals.is_long() && !belied ? kPolishGain : kDoubtfulFinalistGain;
+    const Seconds worth = worth_of_run(best_time_, scoring_.cores(), options_);
     return options_.objective == Objective::kTime && ratio < kFinalistRatio &&
            gain * worth > kLayoutTimePerTensor * graph_.size() &&
            !finalist.totals.resembles(best_->totals);

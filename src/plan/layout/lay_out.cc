@@ -187,7 +187,14 @@ class Search {
     }
   }
 
-  bool hurried() const { return best_ && deadline_.passed(); }
+  bool hurried() const { return best_ && (deadline_.passed() || has_outlasted_its_worth()); }
+
+  // Tuning the multiplies of a long program takes a hundred builds, which may outlast a short job.
+  // The score is about its time, on its share of the cores.
+  bool has_outlasted_its_worth() const {
+    const Seconds spent = builds_ * problem_.network.inputs.size() * kBuildTimePerTensor;
+    return builds_ > kOrdinaryBuilds && spent > kBuildShareOfRun * Seconds(best_->score);
+  }
 
   // Large blocks make long phases, and small ones fit and balance. Goes down until it gets worse,
   // but at least until each thread could have a block of its own.
@@ -247,6 +254,7 @@ class Search {
   // Returns whether this is the best so far, or while none fits, the closest.
   bool try_program(const Program& program, const Limits& limits,
                    double least_gain = kWorthwhileGain) {
+    if (best_) ++builds_;
     const std::optional<Rank> min_nodes =
         fewest_nodes(program, problem_.profile, problem_.most_nodes);
     if (!min_nodes) return !best_ && miss_.note(program);
@@ -321,7 +329,8 @@ class Search {
   const Deadline& deadline_;
   Rank gang_size_ = 1;  // That programs are being shaped for.
   std::optional<Candidate> best_;
-  double last_score_ = 0;  // Of the last program that fitted.
+  std::size_t builds_ = 0;  // Since the first that fitted.
+  double last_score_ = 0;   // Of the last program that fitted.
   NearestMiss miss_;
 };
 

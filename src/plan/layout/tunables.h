@@ -106,6 +106,12 @@ inline constexpr double kWorthwhileGain = 1.002;
 // Or after one that was worse by this factor.
 inline constexpr double kClearLoss = 1.03;
 
+// Building and scoring a program takes about so long. After so many, the search ends once it has
+// taken this share of the job's time.
+inline constexpr Seconds kBuildTimePerTensor{10e-6};
+inline constexpr std::size_t kOrdinaryBuilds = 12;
+inline constexpr double kBuildShareOfRun = 0.25;
+
 // The best block size is tried once more, with a search for phases that remembers so many ways.
 inline constexpr unsigned kThoroughWays = 8;
 

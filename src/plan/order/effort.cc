@@ -12,7 +12,8 @@ Seconds ordinary_search_time(const PlanOptions& options) {
 }
 
 Seconds worth_of_run(Seconds run_time, double cores, const PlanOptions& options) {
-  if (options.budget) return *options.budget / kGivenBudgetShare;
+  // A user who sets a budget thinks that even polishing is worth it.
+  if (options.budget) return *options.budget / kPolishGain;
   return options.share < 1 || options.objective == Objective::kFlops ? cores * run_time : run_time;
 }
 

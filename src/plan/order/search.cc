@@ -92,23 +92,16 @@ class Searcher {
  private:
   bool done() const {
     if (effort_.exhausted() || contest_.converged(effort_.spent())) return true;
+    if (budget_.given() || !has_sound_sweep()) return false;
     // The next round would take about twice as long as all before it.
-    return has_sound_sweep() && !budget_.justifies(2 * effort_.spent(), kPolishGain);
-  }
-
-  // The best tree, if its work is spread over many steps and it is sure to fit.
-  std::optional<Totals> long_leader() const {
-    const std::vector<Candidate> leaders = contest_.leaders();
-    if (leaders.empty() || leaders.front().score.excess > 0) return std::nullopt;
-    const Totals& totals = leaders.front().totals;
-    return totals.is_long() ? std::optional(totals) : std::nullopt;
+    return !budget_.justifies(2 * effort_.spent(), kPolishGain);
   }
 
   // Whether all that is left to do is polishing.
   bool has_sound_sweep() const {
     const auto sweep = sweeps_.find(Start::kSweep);
     return sweep != sweeps_.end() && sweep->second->is_settled() && !trails(Start::kSweep) &&
-           long_leader();
+           !is_compact() && contest_.best_seconds() < kNever;
   }
 
   bool ends_are_worth_a_search() const {
@@ -195,8 +188,9 @@ class Searcher {
   }
 
   bool is_outclassed(const Tree& tree) const {
-    const std::optional<Totals> leader = long_leader();
-    return leader && tree.totals().work > kOutclassed * leader->work;
+    const std::vector<Candidate> leaders = contest_.leaders();
+    if (leaders.empty() || is_compact()) return false;
+    return tree.totals().work > kOutclassed * leaders.front().totals.work;
   }
 
   // Annealing makes operands larger, which may cost more memory than the estimate shows. So where

@@ -192,13 +192,11 @@ inline constexpr double kRotationsPerStartTensor = 25;
 inline constexpr double kRotationsPerSlicingTensor = 6;
 
 inline constexpr double kBudgetShare = 0.1;  // Of the predicted run time.
-// A budget that the user set is taken to be this share of what the run is worth.
-inline constexpr double kGivenBudgetShare = 0.01;
 // What polishing a long tree is likely to save, as a share of its run: one more round, once repairs
 // have found nothing to mend, or the layout of one more finalist.
 inline constexpr double kPolishGain = 0.005;
-// The finalists of a compact network differ far more from their estimates.
-inline constexpr double kCompactFinalistGain = 0.1;
+// The same for a finalist whose estimate says little, as on a compact network.
+inline constexpr double kDoubtfulFinalistGain = 0.1;
 // Only a job that a real cluster would accept, and that would run for long, may use more than this
 // share of the ceiling.
 inline constexpr double kOrdinaryShare = 0.15;
