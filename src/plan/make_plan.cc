@@ -173,8 +173,8 @@ class Planner {
     // The second search looks for orders of another kind, and is likely to mend what was lost.
     if (acceptable && searches == 1) {
       const double lost_share = 1 - expected_seconds() / best_->score.seconds;
-      if (found_.spent < lost_share * worth_of_run(best_time_, scoring_.cores(), options_))
-        return true;
+      const Seconds worth = worth_of_run(best_time_, scoring_.cores(), options_);
+      if (found_.spent < lost_share * worth) return true;
     }
     return found_.spent < (acceptable ? budget : std::max(budget, kLeastBudgetToRefuse));
   }

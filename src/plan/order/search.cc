@@ -50,13 +50,15 @@ class Searcher {
       forget_sweep();
       try_start(Start::kSweep, kFirstIterations);
     }
+    last_round_ = effort_.spent();
   }
 
   void run_rounds() {
     effort_.heed_budget();
     std::size_t iterations = kFirstIterations;
-    for (Seconds last_round{}; !done();) {
-      if (last_round < kLongestRoundShare * budget_.amount()) iterations *= 2;
+    while (!done()) {
+      if (iterations == kFirstIterations || last_round_ < kLongestRoundShare * budget_.amount())
+        iterations *= 2;
       const Seconds before = effort_.spent();
       // A sweep of a large network that trails has usually gone wrong somewhere, and would now get
       // too little effort to be repaired. A new one is cheap, and has other mistakes.
@@ -66,7 +68,7 @@ class Searcher {
         try_start(start, iterations / (trails(start) ? kTrailingDivisor : 1));
       }
       if (!effort_.exhausted()) reheat_leader(iterations);
-      last_round = effort_.spent() - before;
+      last_round_ = effort_.spent() - before;
     }
   }
 
@@ -92,9 +94,9 @@ class Searcher {
  private:
   bool done() const {
     if (effort_.exhausted() || contest_.converged(effort_.spent())) return true;
-    if (budget_.given() || !has_sound_sweep()) return false;
-    // The next round would take about twice as long as all before it.
-    return !budget_.justifies(2 * effort_.spent(), kPolishGain);
+    // The next round would take up to twice as long as the last.
+    return !budget_.given() && has_sound_sweep() &&
+           !budget_.justifies(2 * last_round_, kPolishGain);
   }
 
   // Whether all that is left to do is polishing.
@@ -188,6 +190,7 @@ class Searcher {
     least = std::min(least, develop(tree, start, iterations));
   }
 
+  // Whether annealing it would be a waste.
   bool is_outclassed(const Tree& tree) const {
     const std::vector<Candidate> leaders = contest_.leaders();
     if (leaders.empty() || is_compact()) return false;
@@ -291,6 +294,7 @@ class Searcher {
   Effort effort_;
   Random random_;
   std::map<Start, std::optional<Sweep>> sweeps_;
+  Seconds last_round_{};
   std::size_t searches_of_ends_ = 0;
   Indices seam_;  // Of the last sweep.
   std::map<Start, double> least_seconds_;
