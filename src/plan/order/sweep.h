@@ -26,6 +26,7 @@
 
 #include <optional>
 
+#include "plan/order/arrangement.h"
 #include "plan/order/effort.h"
 #include "plan/order/random.h"
 #include "plan/order/scoring.h"
@@ -36,12 +37,15 @@ namespace harrow::order {
 
 class Sweep {
  public:
-  // Stages 1 and 2. Tensors that would not fit the cluster are avoided even at the cost of work.
+  // Stages 1 and 2. Tensors that would not fit the room are avoided even at the cost of work.
   // `scoring`, `random` and `effort` must outlive the sweep.
-  Sweep(const Graph& graph, const Scoring& scoring, Random& random, Effort& effort);
+  Sweep(const Graph& graph, const Scoring& scoring, Room room, Random& random, Effort& effort);
 
   // Stage 3, until repairs fail. `scale` is 1 at first, and widens the beams and adds attempts.
   void improve(std::size_t scale);
+
+  // Whether the last repairs found nothing to mend, as in a regular lattice.
+  bool is_settled() const { return settled_; }
 
   SsaPath path() const { return merged_.expand(path_); }
 
@@ -59,10 +63,12 @@ class Sweep {
   const Simplified merged_;
   const Graph& graph_;  // Its core.
   const Scoring& scoring_;
+  const Room room_;
   const Shortcuts shortcuts_;
   Random& random_;
   Effort& effort_;
   SsaPath path_;
+  bool settled_ = false;
 };
 
 }  // namespace harrow::order
