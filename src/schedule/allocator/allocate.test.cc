@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "plan/memory_bound.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -28,10 +29,23 @@ class Allocate : public testing::Test {
 
   QueueEntry& submit(std::string job, std::string owner, Rank least, Rank most,
                      double work = 1000) {
-    return queue_[JobId{job}] = {.owner = owner,
-                                 .accepted_at = now_,
-                                 .shape = {.min_nodes = least, .gang_size = most},
-                                 .demand = {.wanted = most, .remaining_work = Seconds{work}}};
+    return queue_[JobId{job}] = {
+               .owner = owner,
+               .accepted_at = now_,
+               .shape = {.min_nodes = least, .gang_size = most, .work = Seconds{work}},
+               .demand = {.wanted = most, .remaining_work = Seconds{work}}};
+  }
+
+  // One node of 160 MiB has room for as much of it as three of 64 MiB.
+  void submit_for_mixed_nodes(std::string job, Rank least, std::uint64_t small_nodes) {
+    submit(job, "ann", least, least, 10).shape.rooms = {
+        .whole = small_nodes,
+        .blocks = small_nodes,
+        .by_allowance = {{gang_allowance(64 * MiB), 1}, {gang_allowance(160 * MiB), 3}}};
+  }
+
+  void wait(Seconds time) {
+    for (const WallTime end = now_ + time; now_ < end; settle()) now_ += Seconds{1};
   }
 
   void decide() { loans_ = allocate(queue_, loans_, nodes_, full_, NodeId{"n0000"}, now_); }
@@ -213,6 +227,87 @@ TEST_F(Allocate, AnEndlessStreamOfSmallJobsDoesNotStarveOneThatNeedsEveryNode) {
   }
   EXPECT_EQ(held("wide"), 7u);
   EXPECT_LT(now_.count(), 30);
+}
+
+TEST_F(Allocate, AJobThatPassedAWideOneAndThenOverranMakesWayForIt) {
+  add_nodes(16);
+  submit("running", "ann", 8, 8, 800);
+  settle();
+  submit("wide", "bob", 16, 16, 1e5);
+  wait(2 * kQueuePatience);
+  submit("said to be short", "cat", 2, 2, 10);
+  wait(Seconds{50});
+  ASSERT_EQ(held("said to be short"), 2u);
+
+  queue_.erase(JobId{"running"});
+  settle();
+  EXPECT_EQ(held("wide"), 16u);
+  EXPECT_THAT(loan("said to be short").reason, HasSubstr("made way"));
+}
+
+TEST_F(Allocate, JobsThatStartedWhileAWideOneLackedLiveNodesMakeWayForIt) {
+  add_nodes(6);
+  submit("wide", "ann", 7, 7, 14);
+  wait(kQueuePatience);
+  // None of them ends when it should.
+  for (int second = 0; second < 100 && held("wide") == 0; ++second) {
+    if (second == 20) add_nodes(1);
+    if (second % 4 == 0) submit(fmt::format("small{}", second), "ann", 1, 1, 1);
+    wait(Seconds{1});
+  }
+  EXPECT_EQ(held("wide"), 7u);
+  EXPECT_LT(now_, WallTime{kQueuePatience + Seconds{35}});
+}
+
+TEST_F(Allocate, ALaterJobGivesUpTheLargeNodeThatAWideOneNeeds) {
+  add_nodes(4);
+  submit_for_mixed_nodes("wide", 3, 5);
+  wait(kQueuePatience + Seconds{1});
+  submit("later", "ann", 1, 1).shape.rooms.by_allowance = {
+      {gang_allowance(160 * MiB), Rooms{}.whole}};
+  const QueueEntry wide = queue_.extract(JobId{"wide"}).mapped();
+  add_nodes(1, 160 * MiB);
+  settle();
+  ASSERT_EQ(held("later"), 1u);
+
+  queue_[JobId{"wide"}] = wide;
+  wait(Seconds{15});
+  EXPECT_GE(held("wide"), 3u);
+}
+
+TEST_F(Allocate, ARunningJobGivesBackItsSurplusUntilTheSmallNodesLeftHoldAWaitingOne) {
+  add_nodes(1, 160 * MiB);
+  add_nodes(6);
+  submit("running", "ann", 1, 7).shape.rooms.by_allowance[gang_allowance(160 * MiB)] =
+      2 * Rooms{}.whole;
+  settle();
+  submit_for_mixed_nodes("wide", 3, 5);
+  settle();
+  EXPECT_EQ(held("wide"), 5u);
+  EXPECT_EQ(held("running"), 2u);
+}
+
+TEST_F(Allocate, AnOwnersOldBacklogDoesNotStopAnothersOnlyJob) {
+  add_nodes(8);
+  for (const char* job : {"a1", "a2", "a3"}) submit(job, "ann", 4, 4, 1e5);
+  wait(2 * kQueuePatience);
+  submit("b", "bob", 4, 4, 1e5);
+  queue_.erase(JobId{"a1"});
+  wait(2 * kQueuePatience);
+  EXPECT_EQ(held("b"), 4u);
+}
+
+TEST_F(Allocate, BackfillingGoesOnWhileARunningJobIsPastItsPredictedEnd) {
+  add_nodes(7);
+  Demand& running = submit("running", "ann", 5, 5, 20).demand;
+  settle();
+  submit("wide", "ann", 7, 7, 14);
+  running.remaining_work = Seconds{5};
+  wait(Seconds{30});
+  submit("tiny", "ann", 1, 1, 1);
+  settle();
+  EXPECT_EQ(held("tiny"), 1u);
+  EXPECT_GT(loan("wide").expected_start, now_ + Seconds{5});
 }
 
 TEST_F(Allocate, AWaitingJobSaysWhenItShouldStartAndSeldomRevisesThat) {

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "ledger/jobs/records.h"
 #include "schedule/rooms.h"
@@ -46,6 +47,16 @@ struct Applicant {
   bool owed_a_resume() const { return demand().started && loan.yield == Yield::kNone; }
 
   Seconds time_on(std::size_t nodes) const { return demand().remaining_work / nodes; }
+  // For how long it has been running.
+  Seconds stint(WallTime now) const { return now - loan.running_since.value_or(now); }
+  // Once it is admitted. A job that is past its predicted end goes on at the pace that it has had,
+  // or it would seem about to end for as long as it ran.
+  Seconds ends_in(WallTime now) const {
+    const std::size_t nodes = std::max(held(), need());
+    const Seconds work = entry->shape.work, left = demand().remaining_work;
+    if (stint(now) <= work / nodes || left >= work) return time_on(nodes);
+    return stint(now) * (left / (work - left));
+  }
 
   bool uses(const NodeRef& node) const {
     return std::ranges::binary_search(demand().in_use, node.id);
@@ -59,6 +70,15 @@ struct Applicant {
       return std::pair(uses(one.node), room_of(entry->shape, one.memory_cap));
     });
     return nodes;
+  }
+
+  // The nodes that it would be left with, if it were recalled down to so many.
+  std::set<NodeId> kept_at(std::size_t count) const {
+    std::set<NodeId> kept;
+    for (const Borrowed& one : in_order_of_keeping()) {
+      if (kept.size() < count) kept.insert(one.node.id);
+    }
+    return kept;
   }
 
   void recall_down_to(std::size_t count) {

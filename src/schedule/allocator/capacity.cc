@@ -70,16 +70,19 @@ std::size_t Capacity::usable_by(const Applicant& job) const {
   return with_memory_for(job) - std::ranges::count_if(job.demand().shunned, would_serve);
 }
 
-bool Capacity::needs_full_nodes(const Applicant& job) const {
-  if (most_are_full()) return true;
+bool Capacity::has_room_beside(const Applicant& job, const std::set<NodeId>& taken) const {
   GangCapacity others(job.entry->shape);
   for (const LiveNode* node : by_cap_) {
-    if (job.can_use(*node) && !full_disks_.contains(node->profile.id)) {
+    if (job.can_use(*node) && !taken.contains(node->profile.id)) {
       others.add(node->profile.memory_cap);
     }
-    if (job.is_served_by(others)) return false;
+    if (job.is_served_by(others)) return true;
   }
-  return true;
+  return false;
+}
+
+bool Capacity::needs_full_nodes(const Applicant& job) const {
+  return most_are_full() || !has_room_beside(job, full_disks_);
 }
 
 double Capacity::fraction_held(const Applicant& job) const {

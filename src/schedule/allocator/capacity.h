@@ -36,6 +36,9 @@ class Capacity {
     return needed_by_others + job.need() <= open_to(job);
   }
 
+  // Where caps differ, a count of nodes does not settle that: whether those not `taken` hold it.
+  bool has_room_beside(const Applicant& job, const std::set<NodeId>& taken) const;
+
   // How many spare nodes are kept idle while several jobs are admitted, and not even lent for
   // growing. Recalling a node needs a checkpoint, which at terabytes takes longer than a job is
   // allowed for resuming. A job that runs alone can replace a failed node from its own surplus.

@@ -12,8 +12,8 @@ class Future {
  public:
   explicit Future(const Capacity& capacity) : capacity_(capacity) {}
 
-  void start(const Applicant& job, std::size_t nodes) {
-    endings_.emplace(work_per_node_ + job.time_on(nodes), Holding{job.need(), nodes});
+  void start(const Applicant& job, std::size_t nodes, Seconds takes) {
+    endings_.emplace(work_per_node_ + takes, Holding{job.need(), nodes});
     needed_ += job.need();
     busy_ += nodes;
   }
@@ -62,7 +62,7 @@ void revise(Applicant& job, WallTime start) {
 void estimate_starts(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime now) {
   Future future(capacity);
   for (const Applicant& job : jobs) {
-    if (job.target > 0) future.start(job, std::max(job.held(), job.need()));
+    if (job.target > 0) future.start(job, std::max(job.held(), job.need()), job.ends_in(now));
   }
   for (Applicant& job : jobs) {
     if (job.running() || job.stranded()) {
@@ -71,7 +71,7 @@ void estimate_starts(std::vector<Applicant>& jobs, const Capacity& capacity, Wal
       revise(job, now + kRegroupTime);
     } else {
       revise(job, now + future.wait_for_room(job));
-      future.start(job, job.need());
+      future.start(job, job.need(), job.time_on(job.need()));
     }
   }
 }

@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "plan/tunables.h"
+#include "schedule/allocator/passing.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -25,13 +26,13 @@ bool ends_soon(const Applicant& job) {
 class Preemption {
  public:
   Preemption(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime now)
-      : capacity_(capacity), now_(now) {
+      : jobs_(jobs), capacity_(capacity), now_(now) {
     for (Applicant& job : jobs) {
       if (!job.running()) continue;
       needed_ += job.need();
       owners_[job.entry->owner] += job.need();
-      const Seconds stint = now - job.loan.running_since.value_or(now);
-      if (stint > least_stint(job)) candidates_.push_back(&job);
+      if (capacity.caps_differ()) taken_.merge(job.kept_at(job.need()));
+      if (job.stint(now) > least_stint(job)) candidates_.push_back(&job);
     }
     std::ranges::stable_sort(candidates_, std::greater(), [&](const Applicant* job) {
       return std::tuple(owners_[job->entry->owner], -std::int64_t{job->entry->priority},
@@ -45,6 +46,13 @@ class Preemption {
     return make_room(job, Yield::kBriefly, [&](const Applicant& other) {
       return other.loan.running_since >= job.loan.stopped_at;
     });
+  }
+
+  // They have already been wrong about their ends, so those do not count here either.
+  bool for_a_job_that_was_passed(const Applicant& job) {
+    const std::set<const Applicant*> passed = jobs_that_passed(job, jobs_, capacity_, now_);
+    return make_room(job, Yield::kBriefly,
+                     [&](const Applicant& other) { return passed.contains(&other); });
   }
 
   bool for_a_short_job(const Applicant& job) {
@@ -86,13 +94,19 @@ class Preemption {
   bool make_room(const Applicant& job, Yield how, Yields yields) {
     std::vector<Applicant*> chosen;
     std::size_t needed = needed_;
+    std::set<NodeId> taken = taken_;
+    const auto has_room = [&] {
+      return capacity_.has_nodes_for(job, needed) &&
+             (!capacity_.caps_differ() || capacity_.has_room_beside(job, taken));
+    };
     for (Applicant* other : candidates_) {
-      if (capacity_.has_nodes_for(job, needed)) break;
       if (!nodes_would_serve(*other, job) || !yields(*other)) continue;
+      if (has_room()) break;
       chosen.push_back(other);
       needed -= other->need();
+      for (const Borrowed& one : other->loan.nodes) taken.erase(one.node.id);
     }
-    if (chosen.empty() || !capacity_.has_nodes_for(job, needed)) return false;
+    if (chosen.empty() || !has_room()) return false;
     for (Applicant* other : chosen) {
       other->recall_down_to(0);
       other->loan.yield = how;
@@ -101,9 +115,11 @@ class Preemption {
     return true;
   }
 
+  const std::vector<Applicant>& jobs_;
   const Capacity& capacity_;
   const WallTime now_;
   std::size_t needed_ = 0;  // By the running jobs together.
+  std::set<NodeId> taken_;  // Which nodes those are, if their caps differ.
   OwnerNodes owners_;
   std::vector<Applicant*> candidates_;  // Those that should yield soonest come first.
 };
@@ -116,12 +132,15 @@ bool preempt(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime no
     if (job.running() || job.stranded()) continue;
     if (job.owed_a_resume()) return Preemption(jobs, capacity, now).for_a_resume(job);
     // These would take the nodes first.
-    if (job.favoured || job.interrupted()) return false;
+    if (job.favoured || job.interrupted()) {
+      return Preemption(jobs, capacity, now).for_a_job_that_was_passed(job);
+    }
     if (waiting.size() < kJobsPerRound) waiting.push_back(&job);
   }
   if (waiting.empty()) return false;
   Preemption preemption(jobs, capacity, now);
-  return preemption.for_a_fair_share(*waiting.front()) ||
+  return preemption.for_a_job_that_was_passed(*waiting.front()) ||
+         preemption.for_a_fair_share(*waiting.front()) ||
          std::ranges::any_of(waiting, [&](auto* job) { return preemption.for_a_short_job(*job); });
 }
 

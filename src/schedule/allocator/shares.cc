@@ -3,6 +3,7 @@
 #include <cmath>
 #include <tuple>
 
+#include "schedule/allocator/passing.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -10,13 +11,6 @@ namespace {
 
 bool waited_long(const Applicant& job, WallTime now) {
   return now - job.entry->accepted_at > kQueuePatience;
-}
-
-// Until then, jobs with less work go before it.
-WallTime due_at(const Applicant& job, const Capacity& capacity) {
-  const double nodes = std::max(1.0, std::min<double>(job.most(), capacity.at_once()));
-  const Seconds in_proportion = kWaitPerRunTime * job.demand().remaining_work / nodes;
-  return job.entry->accepted_at + std::clamp(in_proportion, kLeastQueuePatience, kQueuePatience);
 }
 
 // A job that has just lost a node still holds the rest. Any waiting job put before it would be
@@ -52,7 +46,8 @@ struct Reservation {
 
 class Admission {
  public:
-  Admission(const Capacity& capacity, WallTime now) : capacity_(capacity), now_(now) {}
+  Admission(const std::vector<Applicant>& jobs, const Capacity& capacity, WallTime now)
+      : jobs_(jobs), capacity_(capacity), now_(now) {}
 
   void consider(Applicant& job) {
     job.loan.reason = job.running() ? "" : job.loan.paused ? shortage(job) : obstacle(job);
@@ -60,7 +55,6 @@ class Admission {
     job.target = job.need();
     needed_ += job.need();
     owners_[job.entry->owner] += job.need();
-    endings_.emplace(job.time_on(std::max(job.held(), job.need())), job.need());
     if (!job.running()) ++newly_admitted_;
   }
 
@@ -122,21 +116,29 @@ class Admission {
   }
 
   Reservation reserve_for(const Applicant& job) const {
+    // Those that must make way for it count as ended, the first to have started first.
+    const std::set<const Applicant*> passed = jobs_that_passed(job, jobs_, capacity_, now_);
+    std::multimap<Seconds, std::size_t> endings;
+    for (const Applicant& other : jobs_) {
+      if (other.target == 0) continue;
+      endings.emplace(passed.contains(&other) ? -other.stint(now_) : other.ends_in(now_),
+                      other.need());
+    }
     const std::size_t open = capacity_.open_to(job);
     std::size_t needed = needed_ + job.need();
-    for (const auto& [ends_in, nodes] : endings_) {
+    for (const auto& [ends_in, nodes] : endings) {
       needed -= nodes;
       if (needed <= open) return {ends_in, open - needed};
     }
     return {};
   }
 
+  const std::vector<Applicant>& jobs_;
   const Capacity& capacity_;
   const WallTime now_;
   std::size_t needed_ = 0;  // By the admitted jobs together.
   std::size_t newly_admitted_ = 0;
   OwnerNodes owners_;
-  std::multimap<Seconds, std::size_t> endings_;
   std::optional<Reservation> reservation_;
 };
 
@@ -169,6 +171,25 @@ void align_targets(std::vector<Applicant>& jobs, std::size_t spare) {
   }
 }
 
+// Admission counts a job's nodes as if it got the largest. If running jobs keep those, it needs
+// more of the small ones, and so their surplus.
+void leave_room_for_admitted(std::vector<Applicant>& jobs, const Capacity& capacity) {
+  const auto waiting = std::ranges::find_if(
+      jobs, [](const Applicant& job) { return job.target > 0 && !job.running(); });
+  if (waiting == jobs.end() || !capacity.caps_differ()) return;
+  std::set<NodeId> at_targets, at_needs;
+  for (const Applicant& job : jobs) {
+    if (!job.running()) continue;
+    at_targets.merge(job.kept_at(job.target));
+    at_needs.merge(job.kept_at(job.need()));
+  }
+  if (capacity.has_room_beside(*waiting, at_targets)) return;
+  if (!capacity.has_room_beside(*waiting, at_needs)) return;
+  for (Applicant& job : jobs) {
+    if (job.running()) job.target = job.need();
+  }
+}
+
 }  // namespace
 
 void sort_by_precedence(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime now) {
@@ -189,7 +210,7 @@ void sort_by_precedence(std::vector<Applicant>& jobs, const Capacity& capacity, 
 }
 
 void admit(std::vector<Applicant>& jobs, const Capacity& capacity, WallTime now) {
-  Admission admission(capacity, now);
+  Admission admission(jobs, capacity, now);
   for (Applicant& job : jobs) admission.consider(job);
 }
 
@@ -215,6 +236,7 @@ void share_out(std::vector<Applicant>& jobs, const Capacity& capacity) {
     if (++job.target == job.most()) growing.erase(next);
   }
   align_targets(jobs, open - std::min(open, shared));
+  leave_room_for_admitted(jobs, capacity);
 }
 
 }  // namespace harrow::schedule
