@@ -7,6 +7,7 @@
 #include "execute/allowance.h"
 #include "execute/batch.h"
 #include "execute/capture.h"
+#include "execute/lookout.h"
 #include "execute/operations/collect.h"
 #include "execute/operations/gradient.h"
 #include "execute/operations/load.h"
@@ -77,6 +78,8 @@ class Executor::Member {
   const ExecutionStats& stats() const { return context_.stats; }
 
  private:
+  enum class Place { kMarked, kOther };
+
   // Of a slice that follows another: the values of the operations before it are still good.
   std::uint32_t first_operation(std::uint64_t slice) const {
     std::uint32_t first = context_.program.invariant_operations;
@@ -107,7 +110,7 @@ class Executor::Member {
     const Position position{last, static_cast<std::uint32_t>(context_.program.operations.size())};
     count_time();
     context_.supervisor.reached(position, context_.stats);
-    if (last + 1 < task.slices.end) offer_checkpoint(task, position);
+    if (last + 1 < task.slices.end) offer_checkpoint(task, position, Place::kMarked);
     return last;
   }
 
@@ -191,8 +194,11 @@ class Executor::Member {
 
       const bool last = position.operation == end;
       const bool range_done = last && position.slice == task.slices.end - 1;
-      if ((operation.checkpoint_after || last) && !range_done) {
-        offer_checkpoint(task, position);
+      const bool marked = operation.checkpoint_after || last;
+      const float first_side = crosses_valley ? (&operation - 1)->seconds : 0;
+      const bool looks = lookout_.passes(Seconds{first_side + operation.seconds});
+      if ((marked || looks) && !range_done) {
+        offer_checkpoint(task, position, marked ? Place::kMarked : Place::kOther);
       }
     }
   }
@@ -203,7 +209,7 @@ class Executor::Member {
     if (context_.gang_size == 1) return false;
     if (!runs_with_next(program, position.operation, context_.values.lifetimes())) return false;
     const bool may_stop = program.operations[position.operation++].checkpoint_after;
-    return !may_stop || !gang_wants_checkpoint(position);
+    return !may_stop || !gang_wants_checkpoint(position, Place::kMarked);
   }
 
   void cross_valley(const Position& position) {
@@ -245,16 +251,22 @@ class Executor::Member {
     }
   }
 
-  bool gang_wants_checkpoint(const Position& position) {
-    constexpr std::uint8_t kDue = 1, kBusy = 2;
-    const Supervisor::Wish wish = context_.supervisor.checkpoint_wish(position);
-    const std::uint8_t flags =
+  bool gang_wants_checkpoint(const Position& position, Place place) {
+    constexpr std::uint8_t kDue = 1 << Lookout::kStrideBits, kBusy = 2 * kDue, kStride = kDue - 1;
+    Supervisor& supervisor = context_.supervisor;
+    const Supervisor::Wish wish = place == Place::kMarked
+                                      ? supervisor.checkpoint_wish(position)
+                                      : supervisor.overdue_checkpoint_wish(position);
+    std::uint8_t flags =
         (wish == Supervisor::Wish::kDue ? kDue : 0) | (wish == Supervisor::Wish::kBusy ? kBusy : 0);
-    return or_across_gang(context_, flags) == kDue;
+    if (context_.rank == 0) flags |= lookout_.propose(supervisor.patience_for_a_place() / 2, busy_);
+    flags = or_across_gang(context_, flags);
+    lookout_.agree_on(flags & kStride);
+    return (flags & ~kStride) == kDue;
   }
 
-  void offer_checkpoint(const RangeTask& task, const Position& position) {
-    if (!gang_wants_checkpoint(position)) return;
+  void offer_checkpoint(const RangeTask& task, const Position& position, Place place) {
+    if (!gang_wants_checkpoint(position, place)) return;
     Supervisor& supervisor = context_.supervisor;
 
     const Clock::time_point start = Clock::now();
@@ -319,6 +331,7 @@ class Executor::Member {
     std::uint32_t operations = 1;  // None within a batch.
     double done = 0;               // Up to their number.
   } in_hand_;                      // What is being executed.
+  Lookout lookout_;
   Seconds busy_{};
   Seconds waited_for_pins_{};
   Clock::time_point counted_until_;

@@ -54,6 +54,11 @@ class Supervisor {
   enum class Wish { kNone, kDue, kBusy };
   virtual Wish checkpoint_wish(const Position& /*position*/) { return Wish::kNone; }
 
+  // A checkpoint that is due waits this long for such a place. Rank 0's answer counts.
+  virtual Seconds patience_for_a_place() { return Seconds::max(); }
+  // Asked at other places, at least twice in that time: see execute/lookout.h.
+  virtual Wish overdue_checkpoint_wish(const Position& /*position*/) { return Wish::kNone; }
+
   // Into how many sections each member cuts its capture, if all together have about this size. It
   // must be the same on every member.
   virtual std::size_t count_sections(Bytes /*checkpoint_size*/) { return 1; }

@@ -11,6 +11,7 @@
 #include "execute/sum_file.h"
 #include "execute/testing/file_checkpoint.h"
 #include "execute/testing/problem.h"
+#include "execute/tunables.h"
 #include "plan/backward/differentiate.h"
 #include "plan/geometry.h"
 #include "plan/layout/placement.h"
@@ -515,6 +516,46 @@ TEST_F(ExecutorTest, ACaptureOutlivesItsRunAndARunInAnotherPrecision) {
   std::filesystem::remove(plain.sum_file);
   run_gang(problem, plan, 2, {plain});
   EXPECT_TRUE(read_file(plain.sum_file) == expected);
+}
+
+// Rank 0 takes a millisecond for each operation, and would wait two for a marked place.
+struct SlowSupervisor : EagerSupervisor {
+  void reached(const Position&, const ExecutionStats&) override {
+    read_image();
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  Seconds patience_for_a_place() override { return patience; }
+  Wish overdue_checkpoint_wish(const Position& at) override { return checkpoint_wish(at); }
+
+  Seconds patience{0.002};
+};
+
+TEST_F(ExecutorTest, AGangThatIsSlowForItsMarksLooksForCheckpointsBetweenThem) {
+  const layout::Example strip = layout::strip_example(6, 6, 2);
+  Plan plan = make_plan(strip.network, {.nodes = 3}, {.path = strip.path, .gang_size = 3});
+  for (Operation& operation : plan.program.operations) {
+    operation.checkpoint_after = false;
+    operation.seconds = kFirstLookAfter.count();
+  }
+  const Problem problem(plan.network);
+  RangeTask task = all_ranges(problem, plan)[0];
+  std::vector<SlowSupervisor> slow(3), patient(3);
+  slow[0].asks = true;
+  patient[0].asks = true;
+  patient[0].patience = Seconds{1e6};
+  run_gang(problem, plan, patient, {task});
+  EXPECT_LE(patient[2].captures.size(), 2u);
+  run_gang(problem, plan, slow, {task});
+  ASSERT_GE(slow[2].captures.size(), plan.program.operations.size() / 2);
+  const std::string expected = read_file(task.sum_file);
+
+  FileCheckpoint checkpoint;
+  checkpoint.at = std::next(slow[0].captures.begin(), slow[0].captures.size() / 2)->first;
+  for (SlowSupervisor& member : slow) checkpoint.captures.push_back(member.captures[checkpoint.at]);
+  task.resume_from = &checkpoint;
+  std::filesystem::remove(task.sum_file);
+  run_gang(problem, plan, 2, {task});
+  EXPECT_TRUE(read_file(task.sum_file) == expected);
 }
 
 // The value is linear in each leaf, so a random one in its place tests all of its environment.

@@ -26,6 +26,10 @@ inline constexpr Bytes kSpillTurnBytes = 1 * MiB;
 // More would only share the disk, and delay the pieces that are needed first.
 inline constexpr unsigned kStreamsPerSpiller = 2;
 
+// A gang first looks whether a checkpoint is overdue after this much predicted time, which gives it
+// a pace. One that is twenty times slower than predicted has then run for two seconds.
+inline constexpr Seconds kFirstLookAfter{0.1};
+
 // A sum file is added to in chunks of at most this many elements. Part of its format.
 inline constexpr std::uint64_t kSumChunkElements = 1024;
 

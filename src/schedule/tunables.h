@@ -126,6 +126,11 @@ inline constexpr Seconds kLeastDefaultCheckpointInterval{10};
 inline constexpr Seconds kLoggedCheckpointTime{2};
 // The pause after a checkpoint that failed, so that a full disk is not tried at every phase.
 inline constexpr Seconds kCheckpointRetryInterval{2};
+// A checkpoint that is due waits for a marked place for one more interval, but at least this long.
+inline constexpr Seconds kLeastPatienceForAPlace{2};
+// It is then taken anywhere, if it is no larger than at some marked place, or than this for each of
+// the job's fewest nodes, which they read back in a few seconds.
+inline constexpr Bytes kQuickRestoreBytes = 256 * MiB;
 // Captures are cut into sections of at least this size, so that several threads can send them, to
 // different holders. A manifest lists about 150 bytes for each, which bounds their number.
 inline constexpr Bytes kLeastSectionBytes = 128 * MiB;

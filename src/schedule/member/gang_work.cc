@@ -112,8 +112,7 @@ class GangWork {
     const auto self = parts_.self();
     if (!self) throw Unavailable("it has lost its place in the cluster");
     const Plan& plan = inputs_.emplace(files_.fetch_inputs(setup_.plan, setup_.relay)).plan;
-    // Not before fetching: a starved thread that holds a lock of the file system stops every node
-    // on the host. The executor's threads inherit this, and the transport's do not.
+    // The executor's threads inherit this. Fetching, the transport and saving do not.
     step_back_to(Priority::kComputing);
     const BlockShare block_share = BlockMap(setup_.weights).block_share(join_request_.rank);
     const Bytes needed = bound_memory(plan.program, block_share).total();
@@ -122,7 +121,7 @@ class GangWork {
       throw Unavailable("its share in a gang of {} needs {}, but it can spare only {}",
                         setup_.members.size(), format_bytes(needed), format_bytes(allowed));
     }
-    supervisor_.emplace(parts_, join_request_, setup_, plan, mailbox_, stop_);
+    supervisor_.emplace(parts_, join_request_, setup_, plan, mailbox_, service_, stop_);
     executor_.emplace(ExecutorSetup{plan, inputs_->leaf_file, link_ ? &*link_ : nullptr,
                                     *supervisor_, self->profile.threads, setup_.weights});
   }
@@ -148,6 +147,7 @@ class GangWork {
   JobFiles files_;
   std::optional<GangLink> link_;
   std::optional<JobFiles::Inputs> inputs_;
+  PriorityKeeper service_;
   std::optional<MemberSupervisor> supervisor_;
   std::optional<Executor> executor_;
   bool restoring_ = false;

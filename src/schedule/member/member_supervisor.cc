@@ -7,6 +7,7 @@
 #include "base/counters.h"
 #include "base/hang_detection/watched_thread.h"
 #include "base/seats/seat.h"
+#include "plan/liveness.h"
 #include "plan/memory_bound.h"
 #include "schedule/tunables.h"
 #include "store/shards/shard_code.h"
@@ -32,7 +33,7 @@ void count_work(const JobCosts& before, const JobCosts& now) {
 
 MemberSupervisor::MemberSupervisor(const NodeParts& parts, const JoinRequest& join_request,
                                    const GangSetup& setup, const Plan& plan, Mailbox& mailbox,
-                                   std::stop_token stop)
+                                   PriorityKeeper& service, std::stop_token stop)
     : parts_(parts),
       join_request_(join_request),
       setup_(setup),
@@ -40,7 +41,8 @@ MemberSupervisor::MemberSupervisor(const NodeParts& parts, const JoinRequest& jo
       mailbox_(mailbox),
       stop_(std::move(stop)),
       invariant_steps_(count_steps(plan.program, 0, plan.program.invariant_operations)),
-      work_(plan) {}
+      work_(plan),
+      service_(service) {}
 
 void MemberSupervisor::begin(const Assignment& assignment) {
   task_ = assignment.task;
@@ -64,6 +66,7 @@ void MemberSupervisor::begin(const Assignment& assignment) {
 }
 
 void MemberSupervisor::end() {
+  abandon_.request_stop();
   const std::uint64_t last_slice = plan_.range(task_ % plan_.ranges()).end - 1;
   move_to({last_slice, static_cast<std::uint32_t>(plan_.program.operations.size())}, 0);
 }
@@ -138,11 +141,33 @@ void MemberSupervisor::check_alive() {
   seats::move_if_crowded();
 }
 
-// Rank 0 alone keeps the time.
 Supervisor::Wish MemberSupervisor::checkpoint_wish(const Position& position) {
+  at_unmarked_place_ = false;
+  return wish_by_the_clock(position);
+}
+
+Supervisor::Wish MemberSupervisor::overdue_checkpoint_wish(const Position& position) {
+  at_unmarked_place_ = true;
+  const Wish wish = wish_by_the_clock(position);
+  if (wish != Wish::kDue) return wish;
+  const bool overdue = Clock::now() - saved_at_ >= mailbox_.checkpoint_interval() + patience_;
+  return overdue && unmarked_places_fit_ && is_small_enough(position) ? wish : Wish::kNone;
+}
+
+// The time to resume is predicted for the marked places only.
+bool MemberSupervisor::is_small_enough(const Position& position) {
+  if (live_elements_.empty()) live_elements_ = live_elements(plan_.program);
+  const double bytes = live_elements_[position.operation - 1] * size_of(plan_.program.element);
+  return bytes <= std::max(plan_.prediction.checkpoint_bytes, plan_.min_nodes * kQuickRestoreBytes);
+}
+
+// Rank 0 alone keeps the time.
+Supervisor::Wish MemberSupervisor::wish_by_the_clock(const Position& position) {
+  const Seconds interval = mailbox_.checkpoint_interval();
+  // A gang that is to stop soon is as patient as before.
+  if (interval > Seconds{0}) patience_ = std::max(interval, kLeastPatienceForAPlace);
   if (mailbox_.capturing()) return Wish::kBusy;
   if (join_request_.rank != 0) return Wish::kNone;
-  const Seconds interval = mailbox_.checkpoint_interval();
   const Seconds since = Clock::now() - saved_at_;
   if (interval == Seconds{0}) {
     return !has_captured_ || since >= kCheckpointRetryInterval ? Wish::kDue : Wish::kNone;
@@ -197,6 +222,11 @@ void MemberSupervisor::captured(const Position& position, std::unique_ptr<Captur
   unused_files_.clear();
   room_for_shards_.reset();
   skipped_ = !image;
+  // The disks were only ever meant to hold those of the marked places, so no member is to blame.
+  if (!image && at_unmarked_place_) {
+    unmarked_places_fit_ = false;
+    lack_of_room_.clear();
+  }
   const Capture capture{.number = ++captures_,
                         .task = task_,
                         .position = position,
@@ -212,7 +242,12 @@ void MemberSupervisor::captured(const Position& position, std::unique_ptr<Captur
   }
   // The coordinator must never see a checkpoint ahead of the gang that took it.
   mailbox_.update(Mailbox::Urgency::kRoutine, [&](Report& report) { report.step = capture.step; });
-  protector_ = std::jthread(&MemberSupervisor::protect, this, capture, std::move(image), saved_at_);
+  const std::stop_source abandon;
+  abandon_ = position.invariant() ? std::stop_source(std::nostopstate) : abandon;
+  service_.run([&] {
+    protector_ = std::jthread(&MemberSupervisor::protect, this, capture, std::move(image),
+                              saved_at_, abandon);
+  });
 }
 
 std::uint64_t MemberSupervisor::step_at(const Position& position) const {
@@ -229,15 +264,16 @@ double MemberSupervisor::work_at(const Position& position) const {
 }
 
 void MemberSupervisor::protect(Capture capture, std::unique_ptr<CaptureImage> image,
-                               Clock::time_point began) {
+                               Clock::time_point began, std::stop_source abandon) {
   const hang_detection::WatchedThread watched;
+  const std::stop_callback with_the_gang(stop_, [&] { abandon.request_stop(); });
   try {
-    if (image) send_sections(capture, *image);
+    if (image) send_sections(capture, *image, abandon.get_token());
   } catch (const std::exception& error) {
-    const std::string own_failure = image->write_failure();
-    capture.unwritten = !own_failure.empty();
-    capture.trouble = capture.unwritten ? own_failure : error.what();
-    if (!stop_.stop_requested()) {
+    capture.trouble = image->write_failure();
+    capture.unwritten = !capture.trouble.empty();
+    if (!abandon.stop_requested()) {
+      if (!capture.unwritten) capture.trouble = error.what();
       spdlog::warn("job {}: going on without a checkpoint: {}", join_request_.job, capture.trouble);
     }
   }
@@ -246,7 +282,8 @@ void MemberSupervisor::protect(Capture capture, std::unique_ptr<CaptureImage> im
   mailbox_.update(Mailbox::Urgency::kUrgent, [&](Report& report) { report.capture = capture; });
 }
 
-void MemberSupervisor::send_sections(Capture& capture, CaptureImage& image) const {
+void MemberSupervisor::send_sections(Capture& capture, CaptureImage& image,
+                                     std::stop_token stop) const {
   const std::size_t sections = image.sections();
   capture.sections.resize(sections);
   const std::vector<Peer> outsiders = outside_holders();
@@ -263,7 +300,7 @@ void MemberSupervisor::send_sections(Capture& capture, CaptureImage& image) cons
           CapturePlacement placement =
               parts_.captures.protect({join_request_.job, join_request_.gang, capture.number},
                                       join_request_.rank * sections + section, bytes,
-                                      shard_holders(section, outsiders), stop_);
+                                      shard_holders(section, outsiders), stop);
           image.finish(section);
           capture.sections[section] = std::move(placement);
         } catch (...) {

@@ -5,11 +5,13 @@
 #include <deque>
 #include <thread>
 
+#include "base/priority.h"
 #include "execute/executor.h"
 #include "plan/work_scale.h"
 #include "schedule/member/core_waits.h"
 #include "schedule/member/mailbox.h"
 #include "schedule/node_parts.h"
+#include "schedule/tunables.h"
 #include "store/folders.h"
 
 namespace harrow::schedule {
@@ -17,13 +19,14 @@ namespace harrow::schedule {
 class MemberSupervisor : public Supervisor {
  public:
   MemberSupervisor(const NodeParts& parts, const JoinRequest& join_request, const GangSetup& setup,
-                   const Plan& plan, Mailbox& mailbox, std::stop_token stop);
+                   const Plan& plan, Mailbox& mailbox, PriorityKeeper& service,
+                   std::stop_token stop);
 
   void begin(const Assignment& assignment);
   // Whether an operation has been completed since.
   bool has_advanced() const { return advanced_; }
 
-  // Counts the rest of the assignment as done.
+  // Counts the rest of the assignment as done, and abandons a checkpoint that served only it.
   void end();
 
   // Adds what is new in them to the node's counters. Their peak is what the process holds now.
@@ -33,6 +36,8 @@ class MemberSupervisor : public Supervisor {
   void part_way(const Position& position, double share, const ExecutionStats& so_far) override;
   void check_alive() override;
   Wish checkpoint_wish(const Position& position) override;
+  Seconds patience_for_a_place() override { return patience_; }
+  Wish overdue_checkpoint_wish(const Position& position) override;
   std::size_t count_sections(Bytes checkpoint_size) override;
   std::vector<File> capture_files(std::span<const Bytes> section_sizes) override;
   void captured(const Position& position, std::unique_ptr<CaptureImage> image) override;
@@ -42,9 +47,12 @@ class MemberSupervisor : public Supervisor {
   double work_at(const Position& position) const;
   void move_to(const Position& position, double share_of_next);
   void report_headway(const ExecutionStats& so_far);
-  void protect(Capture capture, std::unique_ptr<CaptureImage> image, Clock::time_point began);
+  Wish wish_by_the_clock(const Position& position);
+  bool is_small_enough(const Position& position);
+  void protect(Capture capture, std::unique_ptr<CaptureImage> image, Clock::time_point began,
+               std::stop_source abandon);
   Bytes surplus_of_shards() const;
-  void send_sections(Capture& capture, CaptureImage& image) const;
+  void send_sections(Capture& capture, CaptureImage& image, std::stop_token stop) const;
   std::vector<Peer> outside_holders() const;
   std::vector<Peer> shard_holders(std::size_t section, const std::vector<Peer>& outsiders) const;
 
@@ -70,6 +78,11 @@ class MemberSupervisor : public Supervisor {
   bool has_captured_ = false;   // In this assignment.
   std::uint64_t captures_ = 0;
   bool skipped_ = false;  // The last checkpoint that was due.
+  // For checkpoints at places that the plan has not marked.
+  Seconds patience_ = kLeastPatienceForAPlace;
+  bool at_unmarked_place_ = false;
+  bool unmarked_places_fit_ = true;    // As far as it has tried.
+  std::vector<double> live_elements_;  // By operation, once one has been overdue.
   // The last that the gang wrote or resumed from, and what a member holds of it on average.
   struct KeptCheckpoint {
     CheckpointId id;
@@ -82,6 +95,10 @@ class MemberSupervisor : public Supervisor {
   std::string lack_of_room_;
   JobCosts counted_;
   CoreWaits core_waits_;
+  // Saving needs little of a processor, and must not wait for it behind the work that it saves.
+  PriorityKeeper& service_;
+  std::stop_source abandon_{
+      std::nostopstate};  // For the checkpoint in hand, unless other ranges could use it.
   std::jthread protector_;
 };
 

@@ -1,0 +1,50 @@
+// Where a gang asks whether a checkpoint is overdue, between the places that the plan has marked.
+//
+// The marks are spaced by predicted time, so a job that is ten times slower than predicted meets
+// them ten times too seldom. But asking makes the members wait for each other, which would be too
+// dear after every operation. So whenever they do ask, rank 0 also tells the others how much more
+// of the predicted time to let pass before the next look, going by the pace that it has measured.
+// A gang that keeps to its plan meets a mark first, and never looks in between.
+#pragma once
+
+#include <cmath>
+#include <cstdint>
+#include <utility>
+
+#include "base/units.h"
+#include "execute/tunables.h"
+
+namespace harrow {
+
+class Lookout {
+ public:
+  // A stride is a power of two of seconds, and is sent as a number of this many bits.
+  static constexpr int kStrideBits = 6;
+
+  // Returns whether to look after this operation. Every member gets the same answer.
+  bool passes(Seconds predicted) { return (since_look_ += predicted) >= stride_; }
+
+  // For rank 0, which has been `busy` for so long in all: the stride that takes at most `wanted`.
+  std::uint8_t propose(Seconds wanted, Seconds busy) {
+    const Seconds lately = busy - std::exchange(busy_at_look_, busy);
+    double speed = (before_look_ + since_look_) / busy;
+    if (since_look_ > Seconds{0}) speed = std::fmin(speed, since_look_ / lately);
+    const double exponent = std::log2(wanted.count() * speed) + kOneSecond;
+    return std::fmin(std::fmax(exponent, 0), 2 * kOneSecond - 1);
+  }
+
+  void agree_on(std::uint8_t stride) {
+    before_look_ += std::exchange(since_look_, {});
+    stride_ = Seconds{std::ldexp(1.0, stride - kOneSecond)};
+  }
+
+ private:
+  static constexpr int kOneSecond = 1 << (kStrideBits - 1);
+
+  Seconds stride_ = kFirstLookAfter;  // These three are predicted times.
+  Seconds since_look_{};
+  Seconds before_look_{};
+  Seconds busy_at_look_{};
+};
+
+}  // namespace harrow
