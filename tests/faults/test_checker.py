@@ -116,6 +116,40 @@ def without_a_node(caps: list[int]) -> Record:
     )
 
 
+def on_one_host(
+    cores: int = 20, busy: int = 40, fewest: int = 40, says: int = 40, work: float = 100
+) -> Record:
+    """The job says that it waits for processors, while another computes on `busy` of 100 nodes."""
+    nodes = [f"n{number}" for number in range(100)]
+    plan = {"min_nodes": 6, "node_seconds": work}
+    waiting = job(0, state="queued", reason=f"waiting for processors: {says} computing", plan=plan)
+    others = [other_job(time, min_nodes=fewest) for time in range(2, 90, 10)]
+    for line in others:
+        line["reply"]["gangs"][0]["nodes"] = nodes[:busy]
+    return story(
+        resumed=100,
+        start=event("start", 0, unix=1e9, nodes=nodes),
+        settings=event("settings", 0, host_cores=cores),
+        submit=request("submit", 1, reply=waiting),
+        before=None,
+        strike=None,
+        **{f"other {number}": line for number, line in enumerate(others)},
+    )
+
+
+def among_mixed_nodes(says: int) -> Record:
+    """The largest node is away. The other six may or may not hold the job, and are not all free."""
+    caps = {name: (80 if name == "n6" else 64) << 20 for name in NODES}
+    waiting = job(0, state="queued", reason=f"waiting for its turn at {says} nodes")
+    return story(
+        resumed=100,
+        settings=event("settings", 0, caps=caps),
+        before=sight(9, waiting),
+        strike=strike(1, 5, "n6"),
+        **{f"other {number}": line for number, line in enumerate(OTHER_UNTIL_90)},
+    )
+
+
 OTHER_UNTIL_90 = [other_job(time) for time in range(2, 90, 10)]
 PAUSED = job(50, state="paused", reason="needs 6 nodes, but 5 are alive")
 BREACHES = {
@@ -186,6 +220,12 @@ BREACHES = {
         queued(100, [other_job(time, min_nodes=1) for time in range(2, 90, 10)]),
         # It has run before, though nobody saw it running.
         queued(100, OTHER_UNTIL_90, before=sight(9, job(50, state="queued"))),
+        among_mixed_nodes(says=7),
+        on_one_host(busy=39),
+        on_one_host(fewest=39),
+        on_one_host(cores=21, says=42),
+        on_one_host(says=32),
+        on_one_host(work=4),
         # Later jobs pass it without end.
         queued(300, [other_job(time, id=f"k{time}") for time in range(2, 290, 10)]),
         # The other job has ended, and then a slow reply still shows its gang.
@@ -241,6 +281,8 @@ INNOCENT = {
     "a job that loses digits says so": lossy(ALARM, error=1e-7),
     "paused until the largest node returned": without_a_node(caps=[64, 128, 64, 64, 64, 64, 64]),
     "a first turn behind another job": queued(100, OTHER_UNTIL_90),
+    "a first turn on the smaller nodes": among_mixed_nodes(says=6),
+    "a first turn at the processors": on_one_host(),
     "only the failed node takes no job": turned_away(at="n1"),
     "a slow reply overlaps a newer one": story(slow=sight(12, job(30), invoked=8)),
     "a deleted job is gone": story(delete=request("delete", 30), gone=request("status", 31, 404)),

@@ -24,6 +24,8 @@ WHOLE_RUN_SECONDS = 5
 NOTICE_SECONDS = 20
 # docs/scheduling.md: a job that has waited this long goes by age.
 OVERTAKING_SECONDS = 120
+# docs/scheduling.md: a job with less work than this does not wait for processors.
+SMALL_WORK_SECONDS = 5
 STOPS = ("kill", "pause", "vanish", "power_off", "wipe", "roll_back", "corrupt", "destroy")
 # These end a lease. A job that needs the node must then say that it is paused, not queued.
 ABSENCES = (*STOPS, "isolate", "one_way", "cut_ledger", "split")
@@ -92,7 +94,8 @@ def _restarts_of_the_clock(record: Record, job: Job, begin: float, end: float) -
 
 
 def _rightly_queued(record: Record, job: Job, begin: float, end: float) -> Iterator[float]:
-    """No time is promised for a first turn: these are the moments when others filled the nodes.
+    """No time is promised for a first turn: these are the moments when others filled the nodes, or
+    the processors.
 
     Another job is due only its fewest nodes, since it must give back the rest.
     """
@@ -100,14 +103,43 @@ def _rightly_queued(record: Record, job: Job, begin: float, end: float) -> Itera
     room = record.room
     needed = room.enough_for(job.acceptance["reply"])
     held: dict[str, int] = {}
+    busy: dict[str, int] = {}
     for sight in _sights_of_jobs_ahead(record, job, begin, min(started, end)):
         nodes = [node for gang in sight.gangs for node in gang["nodes"]]
         held[sight.status["id"]] = min(room.on(nodes), room.enough_for(sight.status))
+        busy[sight.status["id"]] = min(len(nodes), sight.status["plan"]["min_nodes"])
         faults = record.faults_during(sight.returned, sight.returned)
-        free = room.without(victims(faults)) - sum(held.values())
-        present = room.without(victims([f for f in faults if f.kind in ABSENCES]))
-        if nodes and free < needed and present > room.too_little_for(job.acceptance["reply"]):
+        nodes_are_full = room.without(victims(faults)) - sum(held.values()) < needed
+        if nodes and (
+            (nodes_are_full and _may_fit(record, job, sight.returned))
+            or _waits_for_processors(record, job, sight.returned, sum(busy.values()))
+        ):
             yield sight.returned
+
+
+def _may_fit(record: Record, job: Job, time: float) -> bool:
+    """Among mixed nodes only bounds on its need are known. Between them, it must itself say that
+    it waits for no more nodes than are present."""
+    away = victims([f for f in record.faults_during(time, time) if f.kind in ABSENCES])
+    present, accepted = record.room.without(away), job.acceptance["reply"]
+    if present >= record.room.enough_for(accepted):
+        return True
+    said = re.match(r"waiting for (?:its turn at )?(\d+) node", _reason(job, time))
+    few_enough = bool(said) and int(said[1]) <= len(record.nodes) - len(away)
+    return few_enough and present > record.room.too_little_for(accepted)
+
+
+def _waits_for_processors(record: Record, job: Job, time: float, busy_nodes: int) -> bool:
+    """It says so, with the documented limit for the host, and the jobs ahead of it reach that."""
+    return (
+        busy_nodes >= record.busy_limit
+        and _reason(job, time).startswith(f"waiting for processors: {record.busy_limit} ")
+        and job.acceptance["reply"]["plan"]["node_seconds"] >= SMALL_WORK_SECONDS
+    )
+
+
+def _reason(job: Job, time: float) -> str:
+    return _last_status(job, time)["reason"] or ""
 
 
 def _has_started(status: dict) -> bool:

@@ -11,6 +11,9 @@ from ..room import Room
 
 # For a fault log that does not give the caps, and so is of equal nodes.
 ANY_CAP = 1 << 30
+# docs/scheduling.md: how many nodes of one host are lent at a time.
+BUSY_NODES_PER_CORE = 2
+LEAST_BUSY_NODES = 32
 
 
 @dataclass(frozen=True)
@@ -70,6 +73,9 @@ class Record:
         settings = next(iter(self.events("settings")), {})
         self.room = Room(settings.get("caps") or dict.fromkeys(self.nodes, ANY_CAP))
         self.checkpoint_seconds: float = settings.get("checkpoint_seconds", math.inf)
+        # Given only where single-threaded nodes all share one host.
+        cores = settings.get("host_cores", math.inf)
+        self.busy_limit: float = max(LEAST_BUSY_NODES, BUSY_NODES_PER_CORE * cores)
         self.jobs = self._gather_jobs()
         self.faults = self._gather_faults()
 

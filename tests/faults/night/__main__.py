@@ -6,6 +6,7 @@ Faults, small jobs and compact circuits keep coming until the night's last job h
 import argparse
 import contextlib
 import itertools
+import os
 import random
 import sys
 import tempfile
@@ -87,6 +88,7 @@ def main() -> int:
     entries = generate(workload, arguments.seed)
     history, fault_log = out / "history.jsonl", out / "faults.jsonl"
     log = EventLog(fault_log, seed=arguments.seed)
+    log.write("settings", host_cores=len(os.sched_getaffinity(0)))
     with (
         tempfile.TemporaryDirectory(dir=out) as disks,
         harrow.LocalCluster(
