@@ -127,7 +127,7 @@ inline constexpr Seconds kLoggedCheckpointTime{2};
 // The pause after a checkpoint that failed, so that a full disk is not tried at every phase.
 inline constexpr Seconds kCheckpointRetryInterval{2};
 // A checkpoint that is due waits for a marked place for one more interval, but at least this long.
-inline constexpr Seconds kLeastPatienceForAPlace{2};
+inline constexpr Seconds kLeastPatienceForAPlace{1};
 // It is then taken anywhere, if it is no larger than at some marked place, or than this for each of
 // the job's fewest nodes, which they read back in a few seconds.
 inline constexpr Bytes kQuickRestoreBytes = 256 * MiB;
