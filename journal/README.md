@@ -105,6 +105,8 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Checking the checker](checking-the-checker.md) | Builds that lack a safeguard must be caught, and each change to a fault test is reviewed. |
 | [Every soak](soaks.md) | All the runs, failed ones too, and the recovery times for each kind of fault. |
 | [Faults on separate machines](faults-on-machines.md) | All the runs with real power losses, skewed clocks and destroyed machines. |
+| [Stretches without a checkpoint](unsaved-stretches.md) | Saving goes before computing, and an overdue checkpoint does not wait for a marked place. |
+| [A wide job that was passed](passing.md) | A start out of turn is taken back after two minutes, so no prediction can starve a job. |
 | [Faults found](faults-found.md) | Each bug that those runs or a review found, and its fix. |
 | [Sanitizers and fuzzing](sanitizers-and-fuzzing.md) | A parser pays for memory before it takes it; a hostile upload had taken 306 MiB. |
 | [References for workloads](workload-references.md) | Answers are known by construction: isometries, Clifford gates and Kronecker products. |

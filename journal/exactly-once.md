@@ -54,3 +54,12 @@ begins with a write, which shuts out whatever is still on its way. Seeds 0 to 20
 **What it cannot see.** Members are a model, the shells around the pure logic are simpler twins of the
 real ones, and the allocator's view of the queue is late but never partial. Those parts are covered only
 by the tests on real clusters.
+
+## A sum that loses all its copies
+
+A large sum is a blob with three holders. With [14 of 32 machines cut off](faults-on-machines.md), one job waited 84 s for such a sum, and had the machines been destroyed it would never have ended.
+Now the coordinator *withdraws* the sum, once three members in turn have failed to fetch it: at most two are faulty, so the fault is then the sum's. One transaction removes the sum's key, which is also its
+range's done mark, and the range is handed out again like any other. So a range still has at most one sum in the ledger, and is added once. We did not overwrite the sum in place, since that needs a second
+kind of task, which counts for no progress and which a successor must know of. The progress that clients see is a maximum, and stands still meanwhile.
+
+The member names all sums that have no other live holder, so a partition costs three failures and not three for each sum. Sums that are lost while their holders live are found one at a time.

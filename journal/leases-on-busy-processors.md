@@ -75,6 +75,12 @@ other work on the coordinator's traffic. Status took 1.3 s at the 99th percentil
 ## Waiting in the file system
 
 The test of 300 nodes on four cores later failed in two of four runs of the whole suite, and in 6 of 32 runs made four at a time. We first blamed other load, and then a slow disk, but heavy writing did not
-bring it on. The logs showed that no renewal was late: nodes withdrew because their computing thread had "waited for a disk for 15 s", early in the job, when all fetch its files. We infer that they queued for a lock
-of the file system, held by a thread of the lowest priority. A member now steps back only after it has fetched its inputs, and 20 of 20 runs passed, with the test unchanged. Restores and sums
-still use the file system at the lowest priority, so it can happen there.
+bring it on. The logs showed that no renewal was late: nodes withdrew because their computing thread had "waited for a disk for 15 s", early in the job, when all fetch its files. We inferred that they queued for a lock
+of the file system, and had a member step back only after it has fetched its inputs. Then 20 of 20 runs passed.
+
+**But the files were not the cause.** We then sampled the kernel's stack of every thread in uninterruptible sleep, three times a second. With the old priorities, 225 of 232 samples in one run were in `shmem_fallocate`,
+for up to 4.6 s. Each node reserved room for [the table of seats](idle-cores.md) when it first computed, and all nodes of a host share that one file and its lock. Each holder waited for a core
+while the rest waited for the lock. The higher priority had only shortened that queue, to 0.8 s. Now only the process that finds the file empty reserves its room.
+
+We left restores, sums and scratch files at the lowest priority. They lie in each node's own folder, and no such call was seen waiting in two samples running. Handing each to another thread
+would cost two switches a call, and would hide a slow disk from [the watch for hangs](hangs.md), which looks at the thread that computes.

@@ -39,7 +39,7 @@ Each seed is a cluster of seven nodes. They ran side by side, on a 32-core host 
 | 0766172 | 15000 to 15002, all varied | 47 | 379 | 148 to 302 | One: [a run went unsaved for 6 s](#what-the-soak-at-e4334f6-found) (seed 15001). Not a full soak. |
 | 0766172 | 15010 and 15011, all varied | 59 | 357 | about 200 | None. Not a full soak: it was aimed at 21 jobs of environments with 540 to 640 tensors, of which 16 had to recover. They waited up to 79 s to be accepted, for want of an idle node to plan them. |
 | e4334f6 | 15100 to 15103, all varied | 83 | 710 | about 140 | None. Not a full soak. Over 58 recoveries, resuming took 8.5 s at the median and 52.8 s at worst. |
-| **e4334f6** | **16000 to 16014** | **620** | **3,656** | 6 to 98, on 8 cores | **Eight, [of three kinds](#what-the-soak-at-e4334f6-found), and none is fixed.** It ran on five virtual machines, three clusters to each, and drew 133 different episodes. Its largest error was 5e-14 in the even seeds, and 3e-12 in the varied ones, which have jobs that are made to lose digits. Its highest peak was 97% of a cap. |
+| **e4334f6** | **16000 to 16014** | **620** | **3,656** | 6 to 98, on 8 cores | **Eight, [of three kinds](#what-the-soak-at-e4334f6-found), all since addressed.** It ran on five virtual machines, three clusters to each, and drew 133 different episodes. Its largest error was 5e-14 in the even seeds, and 3e-12 in the varied ones, which have jobs that are made to lose digits. Its highest peak was 97% of a cap. |
 
 Beside the full soak at 758ce42, a fixed trial found that a struck job for seven nodes waited 124 s for one that had taken
 its nodes; 08395bf mends that. That soak drew each of the 115 episodes. Its largest error was 5e-14, and its highest peak 61.7 of 64 MiB.
@@ -66,15 +66,16 @@ pointed out a price: a coordinator that is cut off together with another node li
 
 **A wide job was passed for 75 s by far later ones** (seed 16003, *leader:drain_then_wipe*). It had not yet started, needed four of the mixed nodes, and said
 that it was waiting for its turn while two were away. It ended seven minutes after its acceptance, through nine faults. No time is promised for a first turn, but
-[the rule](../docs/scheduling.md#who-runs) is that later jobs pass only if they cost it nothing.
+[the rule](../docs/scheduling.md#who-runs) is that later jobs pass only if they cost it nothing. [Since mended](passing.md).
 
 **Six gangs computed for 6 to 16 s with no checkpoint that counted,** at an interval of 0.7 s (seeds 16001, 16005, 16007 twice, 16011 and 16013). All six were in varied trials, with one or two nodes
 down. Saves that the logs show nearby took up to 7 s, which is as long as a whole run of most of these jobs. In seed 15001 the checkpoint was begun on time and took 5.6 s. Whether a save waits for a processor or for an absent
 node was not found out. The same check fired [on separate machines](faults-on-machines.md#the-ninth-run) with no node down, and three times in a rehearsal without faults, at a load of over 200.
-No gang resumed from before a checkpoint that it had reported.
+No gang resumed from before a checkpoint that it had reported. [The causes were found later](unsaved-stretches.md).
 
-Two recoveries took longer than 60 s from their strikes and were not reported: 120.5 s after a slow disk, and 68.1 s after a wiped one. The checker counts from the healing
-for a job that needs the failed node, which would explain them. They were not looked into.
+Two recoveries took longer than 60 s from their strikes and were not reported: 120.5 s after a slow disk, and 68.1 s after a wiped one. That table times each *run*, while promise 4 is checked for the job.
+In the second (seed 16013), the job lost the node of its checking run, and was lent no other. Its first run computed throughout, and the check got nodes as that one ended, so the job never stood still.
+The record of the first was not kept, since its trial had no violation. It may have been the same, or a job that needed the slow node, whose 60 s count from the healing.
 
 In a run of the test suite beside seeds 15100 to 15103, `tests/test_busy_processors.py` failed with one lost lease. The soak was sharing its four cores. The test is unchanged.
 
@@ -87,7 +88,8 @@ about half as many faults in an hour, since its aims wait for rarer moments.
 
 With mixed caps the checker cannot count nodes, so it counts memory (`room.py`). Its first model was wrong. A job's `min_nodes` counts the largest nodes, so
 their memory is only an upper bound on what the job needs. Seed 14023 reported a job that was queued for 78 s as one that should have been paused, though
-it fitted the nodes that were left, and ran on four of them. Such a wait is allowed. The check now uses both bounds, which agree on equal nodes.
+it fitted the nodes that were left, and ran on four of them. Such a wait is allowed. The check now uses both bounds, which agree on equal nodes. The system could have met the first model only by calling a job paused that fitted.
+Between the bounds, a job must now itself say that it waits for no more nodes than are present.
 
 The same record showed two things that no check forbids. That job's `starts_in_seconds` stayed at 0 for 75 s. And later two nodes were idle for 40 s while
 jobs for one node waited, one of them tiny. The likely cause of both is that the running jobs were past their predicted ends, at a load of 90 to 190: the
@@ -118,7 +120,8 @@ Every answer was within 5.7e-14, and no node was seen above 54.0 MiB. Its slowes
 The fourth had 12 empty disks, 7 old disks, 7 kills and 9 pauses. Every answer was within 7e-14, and no node was seen above 54.9 MiB.
 Its 25 reports are of jobs that had not yet started, all in the one gap of over 60 s between two strikes. They said that they were waiting for processors, and
 [a host lends only so many nodes](../docs/scheduling.md#who-runs): 40 to 66 were computing, and 34 jobs ended meanwhile. The check counts only memory, so it took the idle nodes for room.
-No promise was broken, but the check is unchanged and the reports stand. The gap arose because the driver did not see that a struck job of small slices had gone on, 10 s after the strike.
+No promise was broken, and the check has since learnt the rule. It works the limit out from the host's cores, and demands that the job names that limit and that the jobs ahead of it, at their fewest nodes, reach it.
+Told of that run's 20 cores it reports nothing in the same record, and told of 32 it reports all 25. The gap arose because the driver did not see that a struck job of small slices had gone on, 10 s after the strike.
 No circuit was split, since a checked job now makes only exact splits. A trial of the tool before it, with 33 faults on 64 nodes, was cut short with jobs under way; nothing else was reported of it.
 
 Two things had to differ from a soak. Its check of promise 4 starts every job's 60 s afresh at any strike, and here one comes every

@@ -3,11 +3,13 @@
 import os
 import signal
 import time
+from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import httpx
+import numpy as np
 import pytest
 
 import harrow
@@ -22,6 +24,7 @@ from .support import (
     PATIENCE_SECONDS,
     assert_right,
     assert_within_caps,
+    contract,
     eventually,
     solve,
     strip,
@@ -117,6 +120,30 @@ def test_each_slice_counts_once_when_a_node_is_killed(client):
     job = submit(client, problem, min_slices=1024)
     strike_member(client, nodes, job, signal.SIGKILL)
     assert_right(problem, job.result(PATIENCE_SECONDS))
+
+
+def test_a_committed_sum_that_loses_all_its_copies_is_computed_again(cluster, client):
+    circuit = Recipe("sliced", Grid(7, 7, 10)).make(seed=0)
+    # An outer product with this makes each sum too large to be kept in the ledger itself.
+    vector = np.arange(1.0, 301)
+    stores = [Path(node["data"], "store", "blobs") for node in cluster.layout["nodes"]]
+
+    def copies() -> list[Path]:
+        return [file for store in stores for file in store.glob(f"{job.id}/*")]
+
+    nodes = client.nodes()
+    arrays, inputs = [*circuit.arrays, vector], [*circuit.inputs, ["open"]]
+    job = client.submit(arrays, inputs, ["open"], min_slices=1024, verify=False)
+    with held_job(nodes) as hold:
+        given = {file.name for file in copies()}
+        hold.advance_until(lambda: job.status().slices_done)
+        sums = Counter(file.name for file in copies() if file.name not in given)
+        ((lost, _),) = sums.most_common(1)
+        for store in stores:
+            (store / job.id / lost).unlink(missing_ok=True)
+    expected = contract(circuit).value * vector
+    np.testing.assert_allclose(job.result(PATIENCE_SECONDS).value, expected, rtol=1e-10)
+    assert any("computed again" in Path(n["log"]).read_text() for n in cluster.layout["nodes"])
 
 
 def test_the_client_moves_on_from_a_dead_node_and_a_paused_one(cluster):

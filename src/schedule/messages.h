@@ -127,6 +127,7 @@ struct Failure {
     kOwn,            // This node's disk, or what it could not reach. Another node may do better.
     kCheckpoint,     // The checkpoint to resume from is gone, on its holders' word.
     kRestore,        // This member could not read it, but another may.
+    kSum,            // It could not fetch a committed sum, but another may.
     kSpinning,       // Its work is far past the processor time that the plan allows for.
     kDeterministic,  // Any node would fail in the same way.
   };
@@ -135,6 +136,8 @@ struct Failure {
   std::string message;
   // Those that this member could not reach to form the gang, or whose bytes reached it damaged.
   std::vector<Rank> unlinked;
+  // With kSum: that sum's task, and then those whose sums have no other holders that live.
+  std::vector<std::uint64_t> sums_out_of_reach;
 };
 
 struct Report {

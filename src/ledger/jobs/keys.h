@@ -117,8 +117,12 @@ inline std::string plan_blob(const JobId& job) {
   return work_blobs(job) + "plan";
 }
 
+inline std::string sum_blobs(const JobId& job) {
+  return work_blobs(job) + "sum-";
+}
+
 inline std::string sum_blob(const JobId& job, std::uint64_t task) {
-  return fmt::format("{}sum-{}", work_blobs(job), task);
+  return sum_blobs(job) + std::to_string(task);
 }
 
 inline std::string result_blob(const JobId& job) {

@@ -80,6 +80,7 @@ Finding examine(const Gang& gang, const NodeId& coordinator, LinkRecord& record)
            failures_of(gang, Failure::Kind::kOwn, Cause::kOwnTrouble),
            failures_of(gang, Failure::Kind::kCheckpoint, Cause::kCheckpoint),
            failures_of(gang, Failure::Kind::kRestore, Cause::kRestore),
+           failures_of(gang, Failure::Kind::kSum, Cause::kSum),
        }) {
     if (finding.cause == Cause::kUnknown) continue;
     const bool innocent =

@@ -17,6 +17,7 @@ struct Finding {
     kOwnTrouble,
     kCheckpoint,
     kRestore,
+    kSum,
     kCutLinks,
     kUnknown,
   };

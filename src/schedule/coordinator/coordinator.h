@@ -141,6 +141,7 @@ class Coordinator {
   void open_inquiry(Gang& gang);
   void close_inquiry(Epoch epoch);
   void give_up_checkpoint(const Manifest& manifest);
+  void give_up_sums(const std::vector<std::uint64_t>& tasks);
   void resign();
   void note_work_saved();
   bool resting() const { return faults_.resting(now_); }

@@ -54,6 +54,15 @@ Remedy FaultPolicy::respond_to(const Finding& finding, const Gang& broken, std::
       return regroup_or(Remedy::kGiveUpCheckpoint,
                         checkpoint && too_many_with(failed_readers_[checkpoint->id],
                                                     finding.culprits.front().id));
+    case Finding::Cause::kSum: {
+      last_trouble_ = finding.message;
+      const std::vector<std::uint64_t> tasks = broken.sums_out_of_reach();
+      if (tasks.empty() ||
+          !too_many_with(failed_fetchers_[tasks.front()], finding.culprits.front().id))
+        break;
+      failed_fetchers_.erase(tasks.front());
+      return Remedy::kGiveUpSums;
+    }
     case Finding::Cause::kUnknown:
       // Forming the next gang shows a link that is cut outright. Any other fault is found by
       // leaving out each member in turn.

@@ -9,6 +9,7 @@
 //
 //   more than kFaultyNodes nodes...   so the fault is in   and the remedy is to
 //   cannot read one checkpoint        that checkpoint      go back to an earlier point
+//   cannot fetch one range's sum      that sum's copies    compute the range again
 //   have troubles of their own        the cluster's disks  pause the job for a while
 //   fall silent, and none is heard    our own link         move the coordinator
 //   spin                              the job              fail the job
@@ -26,7 +27,8 @@ namespace harrow::schedule {
 enum class Remedy {
   kOnlyRegroup,       // Form a new gang, without the nodes that are now excluded.
   kGiveUpCheckpoint,  // Also drop the checkpoint from which the broken gang was to resume.
-  kResign,            // Ask the allocator for a coordinator on another node.
+  kGiveUpSums,  // Also withdraw the sums that it could not fetch, so that they are computed again.
+  kResign,      // Ask the allocator for a coordinator on another node.
   kFailJob,
 };
 
@@ -88,6 +90,7 @@ class FaultPolicy {
   std::map<std::uint64_t, unsigned> deterministic_failures_;  // By task.
   std::map<CheckpointId, unsigned> failed_restores_;
   std::map<CheckpointId, std::set<NodeId>> failed_readers_;
+  std::map<std::uint64_t, std::set<NodeId>> failed_fetchers_;  // By the task of the sum.
 
   // Since work was last saved.
   unsigned unexplained_failures_ = 0;

@@ -72,6 +72,10 @@ bool Gang::all_accounted_for() const {
       members, [](const GangMember& member) { return member.failure || member.lost; });
 }
 
+std::vector<std::uint64_t> Gang::sums_out_of_reach() const {
+  return members.front().failure.value_or(Failure{}).sums_out_of_reach;
+}
+
 // A member takes no new capture until its last one was received here, and the gang takes none
 // unless all can. So only the captures of one checkpoint are ever outstanding.
 std::vector<Capture> Gang::add_capture(Rank rank, const Capture& capture) {

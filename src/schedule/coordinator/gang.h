@@ -73,6 +73,9 @@ struct Gang {
   // Whether every member has said how it failed, or cannot.
   bool all_accounted_for() const;
 
+  // Of an assembly that has failed: see Failure.
+  std::vector<std::uint64_t> sums_out_of_reach() const;
+
   // Takes note of a member's capture. Returns all of them, by rank, once they are in.
   std::vector<Capture> add_capture(Rank rank, const Capture& capture);
 };

@@ -48,6 +48,14 @@ void JobBook::add_sum(std::uint64_t task, Content sum) {
   waiting_sums_.emplace_back(task, std::move(sum));
 }
 
+bool JobBook::withdraw_sum(std::uint64_t task) {
+  if (!done_.contains(task)) return false;
+  done_.erase(task);
+  slices_run_ -= slices_in(entry_.shape, task);
+  withdrawn_.push_back(task);
+  return true;
+}
+
 bool JobBook::all_committed(std::uint64_t tasks) const {
   return sums_in_flight_ == 0 && done_.size() == tasks;
 }
@@ -77,6 +85,8 @@ const std::optional<Transaction>& JobBook::write(Snapshot snapshot) {
   if (snapshot.end) {
     transaction = ending(job_, *snapshot.end);
     while (!manifests_.empty()) drop_checkpoint(manifests_.begin()->first);
+  } else if (!withdrawn_.empty()) {
+    write_withdrawals(transaction);
   } else {
     write_sums(transaction);
     write_checkpoints(transaction);
@@ -84,7 +94,8 @@ const std::optional<Transaction>& JobBook::write(Snapshot snapshot) {
 
   snapshot.progress.epoch = epoch_;
   snapshot.progress.sequence = written_.progress.sequence;
-  snapshot.progress.slices_done = std::min(slices_run_ / entry_.shape.runs, entry_.shape.slices);
+  snapshot.progress.slices_done = std::clamp(slices_run_ / entry_.shape.runs,
+                                             written_.progress.slices_done, entry_.shape.slices);
   if (transaction.puts.empty() && transaction.deletes.empty() && !is_news(snapshot)) {
     return in_flight_;
   }
@@ -113,6 +124,15 @@ JobBook::Fate JobBook::settle(const Outcome& outcome) {
 
 std::vector<Discard> JobBook::take_discards() {
   return std::exchange(discards_ready_, {});
+}
+
+// In a transaction of their own, which comes before any that commits the same tasks again.
+void JobBook::write_withdrawals(Transaction& transaction) {
+  for (const std::uint64_t task : std::exchange(withdrawn_, {})) {
+    transaction.deletes.push_back(job_keys::sum(job_, task));
+    transaction.deletes.push_back(job_keys::sum_blob(job_, task));
+  }
+  transaction.puts.push_back({job_keys::done_tasks(job_), encode(done_)});
 }
 
 // A sum's key is its range's done mark.

@@ -34,6 +34,9 @@ class JobBook {
   explicit JobBook(const Claim& claim);
 
   void add_sum(std::uint64_t task, Content sum);
+  // Makes the task one that is not done, by removing its sum and its mark together. Returns false
+  // if it has none.
+  bool withdraw_sum(std::uint64_t task);
   std::size_t waiting_sums() const { return waiting_sums_.size(); }
   bool all_committed(std::uint64_t tasks) const;
 
@@ -53,6 +56,7 @@ class JobBook {
   std::vector<Discard> take_discards();
 
  private:
+  void write_withdrawals(Transaction& transaction);
   void write_sums(Transaction& transaction);
   void write_checkpoints(Transaction& transaction);
   void write_snapshot(const Snapshot& snapshot, Transaction& transaction);
@@ -74,6 +78,7 @@ class JobBook {
   Revision progress_revision_ = 0;
 
   std::deque<std::pair<std::uint64_t, Content>> waiting_sums_;
+  std::vector<std::uint64_t> withdrawn_;  // No longer in `done_`, but still in the ledger.
   Manifests manifests_;
   std::set<std::uint64_t> changed_slots_;
   std::vector<Discard> discards_waiting_;

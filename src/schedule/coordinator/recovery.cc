@@ -125,6 +125,7 @@ void Coordinator::close_inquiry(Epoch epoch) {
   if (cut_short && interrupted_.insert(gang.assignment.task).second) ++progress_.recoveries;
   const Remedy remedy = faults_.respond_to(finding, gang, gangs_.size(), now_);
   if (remedy == Remedy::kGiveUpCheckpoint) give_up_checkpoint(*gang.assignment.resume_from);
+  if (remedy == Remedy::kGiveUpSums) give_up_sums(gang.sums_out_of_reach());
   if (remedy == Remedy::kResign) resign();
   if (remedy == Remedy::kFailJob) end_job(JobState::kFailed, finding.message, std::nullopt);
   write_within({});
@@ -134,6 +135,16 @@ void Coordinator::close_inquiry(Epoch epoch) {
 void Coordinator::give_up_checkpoint(const Manifest& manifest) {
   const Manifest* kept = book_.checkpoint(manifest.slot);
   if (kept && kept->id == manifest.id) book_.drop_checkpoint(manifest.slot);
+}
+
+// The progress that is shown stands still until they have been made up for.
+void Coordinator::give_up_sums(const std::vector<std::uint64_t>& tasks) {
+  for (const std::uint64_t task : tasks) {
+    if (!book_.withdraw_sum(task)) continue;
+    spdlog::warn("job {}: the sum of task {} is out of reach, and is computed again", job_, task);
+    slices_finished_[task / shape_.ranges()] -= slices_in(shape_, task);
+    pending_.insert(task);
+  }
 }
 
 void Coordinator::note_work_saved() {

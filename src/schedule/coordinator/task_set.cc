@@ -36,12 +36,18 @@ void TaskSet::insert(std::uint64_t task) {
   runs[extends ? std::prev(after)->first : task] = end;
 }
 
+void TaskSet::erase(std::uint64_t task) {
+  HARROW_CHECK(contains(task));
+  const auto run = runs.extract(std::prev(runs.upper_bound(task)));
+  if (run.key() < task) runs[run.key()] = task;
+  if (task + 1 < run.mapped()) runs[task + 1] = run.mapped();
+}
+
 std::uint64_t TaskSet::take_first() {
   HARROW_CHECK(!empty());
-  const auto [begin, end] = *runs.begin();
-  runs.erase(runs.begin());
-  if (begin + 1 < end) runs[begin + 1] = end;
-  return begin;
+  const std::uint64_t first = runs.begin()->first;
+  erase(first);
+  return first;
 }
 
 }  // namespace harrow::schedule

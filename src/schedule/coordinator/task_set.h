@@ -17,6 +17,8 @@ struct TaskSet {
 
   // The task must not be in the set.
   void insert(std::uint64_t task);
+  // It must be in the set.
+  void erase(std::uint64_t task);
   std::uint64_t take_first();
 };
 

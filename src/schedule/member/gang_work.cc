@@ -167,6 +167,8 @@ Failure current_failure() {
     return {Kind::kCheckpoint, error.what()};
   } catch (const CheckpointOutOfReach& error) {
     return {Kind::kRestore, error.what()};
+  } catch (const SumsOutOfReach& error) {
+    return {.kind = Kind::kSum, .message = error.what(), .sums_out_of_reach = error.tasks};
   } catch (const Unavailable& error) {
     return {Kind::kOwn, error.what()};
   } catch (const Corrupt& error) {

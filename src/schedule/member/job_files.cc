@@ -117,10 +117,38 @@ Path JobFiles::fetch_leaves() {
   return fetch_all({job_keys::leaves_blob(job_)}).front();
 }
 
-Path JobFiles::fetch_once(const std::string& key, const ScratchFile& scratch) {
-  const BlobRecord record = read_records({key}).front();
+Path JobFiles::fetch_sum(std::uint64_t task, const ScratchFile& scratch) {
+  const BlobRecord record = read_records({job_keys::sum_blob(job_, task)}).front();
+  const Blob blob = stored_blob(job_, record).blob;
   const std::vector<Peer> holders = reachable_among({record.holders.begin(), record.holders.end()});
-  return parts_.blobs.fetch_once(stored_blob(job_, record).blob, holders, scratch.path(), stop_);
+  try {
+    return parts_.blobs.fetch_once(blob, holders, scratch.path(), stop_);
+  } catch (const Unavailable& error) {
+    const ScratchFile own_disk_has_room(parts_.disk, blob.size);
+    throw SumsOutOfReach(error.what(), sums_lost_with(task, record));
+  }
+}
+
+// A partition may take many sums at once, and finding each by three failures would take too long.
+std::vector<std::uint64_t> JobFiles::sums_lost_with(std::uint64_t task, const BlobRecord& record) {
+  std::set<NodeId> others;
+  parts_.ledger.scan(job_keys::sum_blobs(job_), [&](const Entry& entry) {
+    for (const NodeId& holder : decode<BlobRecord>(entry.value).holders) others.insert(holder);
+  });
+  for (const NodeId& holder : record.holders) others.erase(holder);
+  std::set<NodeId> live;
+  for (const Peer& peer : live_among(others)) live.insert(peer.id);
+
+  std::vector<std::uint64_t> tasks{task};
+  const std::string prefix = job_keys::sum_blobs(job_);
+  parts_.ledger.scan(prefix, [&](const Entry& entry) {
+    const std::uint64_t other = std::stoull(entry.key.substr(prefix.size()));
+    const auto lives = [&](const NodeId& holder) { return live.contains(holder); };
+    if (other == task || tasks.size() == kSumsPerCommit) return;
+    if (std::ranges::none_of(decode<BlobRecord>(entry.value).holders, lives))
+      tasks.push_back(other);
+  });
+  return tasks;
 }
 
 std::vector<BlobRecord> JobFiles::read_records(const std::vector<std::string>& keys) {

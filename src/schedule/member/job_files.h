@@ -36,6 +36,15 @@ class CheckpointOutOfReach : public Unavailable {
   using Unavailable::Unavailable;
 };
 
+// These tasks' sums may be lost, or else this node's links be at fault.
+class SumsOutOfReach : public Unavailable {
+ public:
+  SumsOutOfReach(std::string_view cause, std::vector<std::uint64_t> tasks)
+      : Unavailable("{}", cause), tasks(std::move(tasks)) {}
+
+  std::vector<std::uint64_t> tasks;
+};
+
 class JobFiles {
  public:
   JobFiles(const NodeParts& parts, JobId job, std::span<const Borrowed> gang, std::stop_token stop);
@@ -48,9 +57,9 @@ class JobFiles {
   Inputs fetch_inputs(const Digest& plan, const std::optional<Borrowed>& relay = {});
   Plan fetch_plan(const Digest& plan);
   Path fetch_leaves();
-  // The blob whose record is at `key` in the ledger. Unless this node holds it, it is put in
-  // `scratch`, so that reading all of a job's sums takes the room of one.
-  Path fetch_once(const std::string& key, const ScratchFile& scratch);
+  // A sum that is kept as a blob. Unless this node holds it, it is put in `scratch`, so that
+  // reading all of a job's sums takes the room of one. May throw SumsOutOfReach.
+  Path fetch_sum(std::uint64_t task, const ScratchFile& scratch);
 
   // Reads through the local copies of the job's blobs, and removes damaged ones. False if any was.
   bool verify_copies();
@@ -65,6 +74,7 @@ class JobFiles {
   std::vector<Path> fetch_all(const std::vector<std::string>& keys,
                               const std::optional<Borrowed>& relay = {});
   std::vector<BlobRecord> read_records(const std::vector<std::string>& keys);
+  std::vector<std::uint64_t> sums_lost_with(std::uint64_t task, const BlobRecord& record);
   std::vector<Peer> reachable_among(const std::set<NodeId>& holders);
   std::vector<Peer> live_among(std::set<NodeId> nodes);
   void add_unlisted(const std::set<NodeId>& holders, std::vector<Peer>& live);

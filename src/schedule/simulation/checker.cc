@@ -10,6 +10,11 @@ JobId job_of(const std::string& key) {
   return job_keys::job_in(key, key.substr(0, key.find('/', sizeof "jobs") + 1));
 }
 
+std::uint64_t slices_of(const JobShape& shape, std::uint64_t task) {
+  const std::uint64_t first = task % shape.ranges() * shape.slices_per_range;
+  return std::min(shape.slices, first + shape.slices_per_range) - first;
+}
+
 }  // namespace
 
 std::uint64_t Checker::Job::committed_in(const std::vector<std::uint32_t>& further_runs) const {
@@ -31,6 +36,8 @@ void Checker::committed(const Transaction& transaction, Revision revision) {
   for (const std::string& key : transaction.deletes) {
     if (const auto job = jobs_.find(job_of(key)); job != jobs_.end()) {
       job->second.checkpoints.erase(key);
+      const std::string sums = job_keys::sums(job->first);
+      if (key.starts_with(sums)) see_withdrawal(job->first, std::stoull(key.substr(sums.size())));
     }
   }
   if (progressed) check_totals(*progressed);
@@ -83,8 +90,14 @@ void Checker::see_sum(const JobId& id, const Put& put) {
   const auto sum = decode<SimulatedSum>(decode<Content>(put.value).bytes);
   require(put.key == job_keys::sum(sum.job, sum.task), "{} holds task {}'s sum", put.key, sum.task);
   require(job.committed.insert(sum.task).second, "{} was committed twice", put.key);
-  const std::uint64_t first = sum.task % job.shape.ranges() * job.shape.slices_per_range;
-  job.slices_committed += std::min(job.shape.slices, first + job.shape.slices_per_range) - first;
+  job.slices_committed += slices_of(job.shape, sum.task);
+  job.most_slices_committed = std::max(job.most_slices_committed, job.slices_committed);
+}
+
+void Checker::see_withdrawal(const JobId& id, std::uint64_t task) {
+  Job& job = jobs_.at(id);
+  require(job.lost.erase(task) && job.committed.erase(task), "task {}'s sum was not lost", task);
+  job.slices_committed -= slices_of(job.shape, task);
 }
 
 void Checker::see_progress(const JobId& id, const Progress& progress) {
@@ -138,7 +151,8 @@ void Checker::see_gangs(const JobId& id, const std::vector<GangStatus>& gangs) c
 void Checker::check_totals(const JobId& id) const {
   const Job& job = jobs_.at(id);
   const Progress& progress = job.progress;
-  require(progress.slices_done == std::min(job.shape.slices, job.slices_committed / job.first_runs),
+  require(progress.slices_done ==
+              std::min(job.shape.slices, job.most_slices_committed / job.first_runs),
           "job {} shows {} slices, with {} committed in {} runs", id, progress.slices_done,
           job.slices_committed, job.shape.runs);
   require(job.committed.size() == job.committed_in(progress.further_runs),

@@ -22,7 +22,9 @@ class Checker {
     JobShape shape;  // With its further runs so far.
     std::uint32_t first_runs = 1;
     std::set<std::uint64_t> committed;
+    std::set<std::uint64_t> lost;  // Committed, but no holder has the sum any more.
     std::uint64_t slices_committed = 0;
+    std::uint64_t most_slices_committed = 0;
     Progress progress;
     Revision epoch = 0;
     std::optional<JobEnd> end;
@@ -35,6 +37,7 @@ class Checker {
   };
 
   void committed(const Transaction& transaction, Revision revision);
+  void lose_sum(const JobId& job, std::uint64_t task) { jobs_.at(job).lost.insert(task); }
   void discarded(const CheckpointId& checkpoint);
 
   const std::map<JobId, Job>& jobs() const { return jobs_; }
@@ -45,6 +48,7 @@ class Checker {
   void see_put(const Put& put, Revision revision);
   void see_work(const JobId& id, const Put& put, Revision revision);
   void see_sum(const JobId& id, const Put& put);
+  void see_withdrawal(const JobId& id, std::uint64_t task);
   void see_progress(const JobId& id, const Progress& progress);
   void see_end(const JobId& id, JobEnd end);
   void see_loan(const JobId& id, const Loan& loan);

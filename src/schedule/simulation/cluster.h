@@ -32,6 +32,7 @@ class Cluster {
   JobId submit(const std::string& owner, const JobShape& shape, const Nature& nature,
                std::int32_t priority = 0);
   void cancel(const JobId& job);
+  void lose_sum(const JobId& job, std::uint64_t task) { checker_.lose_sum(job, task); }
   void kill(MachineNumber machine);
   void restart(MachineNumber machine);
 

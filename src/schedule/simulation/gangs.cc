@@ -110,9 +110,17 @@ void Members::begin(Gang& gang, Enlistment& leader) {
   if (assignment.kind == Assignment::Kind::kAssembly) {
     // A late order may be for fewer runs than the job has by now. Only their sums are read.
     const std::uint32_t further = assignment.further_runs.size();
-    require(job.committed_in(assignment.further_runs) ==
-                (job.first_runs + further) * job.shape.ranges(),
+    const bool whole = job.committed_in(assignment.further_runs) ==
+                       (job.first_runs + further) * job.shape.ranges();
+    // Or it may be from before a sum was withdrawn.
+    require(whole || job.slices_committed < job.most_slices_committed,
             "assembling with sums uncommitted");
+    if (!whole) return fail(gang, 0, Failure::Kind::kOwn);
+    if (!job.lost.empty()) {
+      fail(gang, 0, Failure::Kind::kSum);
+      leader.report.failure->sums_out_of_reach = {job.lost.begin(), job.lost.end()};
+      return;
+    }
     // As in a real plan, the runs that are needed leave gaps and come in any order.
     leader.report.finished = Finished{.serial = gang.serial, .next_run = 9 - 2 * further};
     if (further == natures_.at(leader.report.job).further_runs) {

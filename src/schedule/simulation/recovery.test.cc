@@ -64,6 +64,28 @@ TEST_F(Recovery, ALostCheckpointIsGivenUpAtOnceEvenWithNoNodeToSpare) {
   EXPECT_TRUE(status().gangs.at(0).resumed_time);
 }
 
+TEST_F(Recovery, SumsThatHaveLostAllTheirHoldersAreComputedAgainWhateverElseFails) {
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(seed);
+    Cluster cluster({.seed = seed, .nodes = 7});
+    World& world = cluster.world();
+    const JobShape shape{.slices = 16, .slice_steps = 100, .min_nodes = 2, .gang_size = 2};
+    const JobId job = cluster.submit("ann", shape, {.steps_per_node_second = 20});
+    const Checker::Job& seen = cluster.checker().jobs().at(job);
+    ASSERT_TRUE(cluster.run_until([&] { return seen.committed.size() >= 8; }, Seconds{100}));
+    for (const std::uint64_t task : seen.committed) {
+      if (task % 3 == 0) cluster.lose_sum(job, task);
+    }
+    cluster.run_until([&] { return seen.committed.size() == 16; }, Seconds{100});
+    cluster.run_until([] { return false; }, Seconds{world.uniform(0, 6)});
+    strike(cluster, static_cast<Fault>(world.below(kFaults)), world.below(7), world.below(7),
+           Seconds{world.uniform(0.1, 25)});
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.all_ended(); }, Seconds{120}));
+    EXPECT_EQ(seen.end->state, JobState::kDone);
+    EXPECT_THAT(seen.lost, testing::IsEmpty());
+  }
+}
+
 TEST_F(Recovery, AJobWhoseGangsKeepBreakingSaysSoUntilItRunsSteadily) {
   start(8, {.slice_steps = 100'000, .min_nodes = 4, .gang_size = 4});
   for (int breaks = 0; breaks < 3; ++breaks) {
