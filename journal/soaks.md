@@ -74,7 +74,7 @@ node was not found out. The same check fired [on separate machines](faults-on-ma
 No gang resumed from before a checkpoint that it had reported. [The causes were found later](unsaved-stretches.md).
 
 Two recoveries took longer than 60 s from their strikes and were not reported: 120.5 s after a slow disk, and 68.1 s after a wiped one. That table times each *run*, while promise 4 is checked for the job.
-In the second (seed 16013), the job lost the node of its checking run, and was lent no other. Its first run computed throughout, and the check got nodes as that one ended, so the job never stood still.
+In the second (seed 16013), the job lost the node of its checking run, and that run got no new gang. Its first run computed throughout, and the check got nodes as that one ended, so the job never stood still.
 The record of the first was not kept, since its trial had no violation. It may have been the same, or a job that needed the slow node, whose 60 s count from the healing.
 
 In a run of the test suite beside seeds 15100 to 15103, `tests/test_busy_processors.py` failed with one lost lease. The soak was sharing its four cores. The test is unchanged.

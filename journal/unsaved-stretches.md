@@ -16,7 +16,7 @@ nothing, and it kept the next run from taking its first checkpoint, since a gang
 
 ## The marks were too far apart
 
-Others, among them two jobs of environments, began no save for most of a run. The planner spaces its marks by the predicted time to save the widest place, and takes the narrowest place in each window.
+Two jobs of environments showed no checkpoint for 13 and 16 s, and no slow save. The planner spaces its marks by the predicted time to save the widest place, and takes the narrowest place in each window.
 A backward sweep only gets narrower, so there it takes the window's end. One of these jobs was predicted at 1.8 s, and its first run alone took 13 s.
 
 | option | why not |
