@@ -31,6 +31,7 @@ from .support import (
     real_strip,
     strip,
     submit,
+    submit_endless_job,
 )
 
 THREADS = min(CORES, 4)
@@ -131,6 +132,17 @@ def test_open_indices_and_too_little_memory_are_refused_with_the_figures():
         harrow.plan(*structure, **cluster, optimize=path, environments=True)
 
 
+def test_a_plan_keeps_snapshots_on_disk_within_its_budget():
+    problem = strip(10, 60)
+    structure = (problem.inputs, (), problem.size_dict)
+    options = {"nodes": 6, "memory": "128MiB", "environments": True}
+    options["optimize"] = harrow.plan(*structure, nodes=6, memory="128MiB").ssa_path
+    without, with_disk = (harrow.plan(*structure, **options, disk=d) for d in (None, "512MiB"))
+    assert with_disk.flops < without.flops
+    assert with_disk.checkpoints_fit
+    assert without.node_disk_bytes < with_disk.node_disk_bytes <= 512 << 20
+
+
 def test_a_long_sweep_computes_again_what_it_cannot_keep():
     problem = strip(8, 40)
     once = contract(problem, verify=False).stats.flops
@@ -140,6 +152,20 @@ def test_a_long_sweep_computes_again_what_it_cannot_keep():
     assert roomy.stats.flops < tight.stats.flops < 10 * once
     assert tight.stats.peak_node_bytes <= 80 << 20
     assert_each_gives_the_value(problem, tight)
+
+
+def test_a_node_plans_a_large_job_in_the_memory_that_its_gang_leaves_free():
+    """Its reserve is 10 MiB, and these 1,280 tensors are allowed 19."""
+    with harrow.LocalCluster(5, "64MiB") as cluster, cluster.client() as client:
+        endless = submit_endless_job(client)
+        eventually(lambda: sum(len(gang.nodes) for gang in endless.status().gangs) == 5)
+        with MemoryWatch(client.nodes()) as watch:
+            problem = strip(8, 80)
+            job = submit(cluster.client(client.nodes()[0].id), problem, environments=True)
+        assert not endless.status().ended
+        endless.cancel()
+        assert_each_gives_the_value(problem, job.result(PATIENCE_SECONDS))
+        assert_within_caps(watch)
 
 
 def steps_resumed_from(cluster: harrow.LocalCluster) -> list[int]:

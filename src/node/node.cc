@@ -109,7 +109,8 @@ void do_chores(const NodeParts& parts, const NodeId& self, std::stop_token stop)
   }
 }
 
-// The parts before this keep the node's lease and its etcd. Threads of all later ones give way.
+// The parts above keep the node's lease and its etcd. The threads of all later parts run at a lower
+// priority.
 struct StepBack {
   StepBack() { step_back_to(Priority::kService); }
 };
@@ -130,7 +131,7 @@ struct Node::Parts {
                    .cluster_secret = config.secret,
                    .ledger_trouble = [this] { return ledger_service.trouble(); }}};
   GangPort gang_port{server};
-  GangMemory gang_memory;
+  GangMemory gang_memory{gang_allowance(config.memory_cap)};
   Disk disk{config.data / "store", config.disk_budget};
   BlobStore blobs{self, disk, server, client};
   CaptureStore captures{self, disk, server, client};

@@ -40,7 +40,6 @@ MemberSupervisor::MemberSupervisor(const NodeParts& parts, const JoinRequest& jo
       plan_(plan),
       mailbox_(mailbox),
       stop_(std::move(stop)),
-      invariant_steps_(count_steps(plan.program, 0, plan.program.invariant_operations)),
       work_(plan),
       service_(service) {}
 
@@ -156,8 +155,8 @@ Supervisor::Wish MemberSupervisor::overdue_checkpoint_wish(const Position& posit
 
 // The time to resume is predicted for the marked places only.
 bool MemberSupervisor::is_small_enough(const Position& position) {
-  if (live_elements_.empty()) live_elements_ = live_elements(plan_.program);
-  const double bytes = live_elements_[position.operation - 1] * size_of(plan_.program.element);
+  if (saved_elements_.empty()) saved_elements_ = saved_elements(plan_.program);
+  const double bytes = saved_elements_[position.operation - 1] * size_of(plan_.program.element);
   return bytes <= std::max(plan_.prediction.checkpoint_bytes, plan_.min_nodes * kQuickRestoreBytes);
 }
 
@@ -251,9 +250,11 @@ void MemberSupervisor::captured(const Position& position, std::unique_ptr<Captur
 }
 
 std::uint64_t MemberSupervisor::step_at(const Position& position) const {
-  if (position.invariant()) return count_steps(plan_.program, 0, position.operation);
-  const SliceRange slices = plan_.range(task_ % plan_.ranges());
-  return invariant_steps_ + steps_before(plan_.program, slices, position);
+  const std::uint64_t steps = work_.steps(0, position.operation);
+  if (position.invariant()) return steps;
+  const Program& program = plan_.program;
+  const std::uint64_t slices = *position.slice - plan_.range(task_ % plan_.ranges()).begin;
+  return steps + slices * work_.steps(program.invariant_operations, program.operations.size());
 }
 
 double MemberSupervisor::work_at(const Position& position) const {

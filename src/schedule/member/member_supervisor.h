@@ -62,7 +62,6 @@ class MemberSupervisor : public Supervisor {
   const Plan& plan_;
   Mailbox& mailbox_;
   const std::stop_token stop_;
-  const std::uint64_t invariant_steps_;
   const WorkScale work_;
 
   std::uint64_t task_ = 0;
@@ -81,8 +80,8 @@ class MemberSupervisor : public Supervisor {
   // For checkpoints at places that the plan has not marked.
   Seconds patience_ = kLeastPatienceForAPlace;
   bool at_unmarked_place_ = false;
-  bool unmarked_places_fit_ = true;    // As far as it has tried.
-  std::vector<double> live_elements_;  // By operation, once one has been overdue.
+  bool unmarked_places_fit_ = true;     // As far as it has tried.
+  std::vector<double> saved_elements_;  // By operation, once one has been overdue.
   // The last that the gang wrote or resumed from, and what a member holds of it on average.
   struct KeptCheckpoint {
     CheckpointId id;
