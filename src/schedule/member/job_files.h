@@ -56,7 +56,7 @@ class JobFiles {
   // The plan must be the one with this hash.
   Inputs fetch_inputs(const Digest& plan, const std::optional<Borrowed>& relay = {});
   Plan fetch_plan(const Digest& plan);
-  Path fetch_leaves();
+  Path fetch_leaves(const Digest& plan);
   // A sum that is kept as a blob. Unless this node holds it, it is put in `scratch`, so that
   // reading all of a job's sums takes the room of one. May throw SumsOutOfReach.
   Path fetch_sum(std::uint64_t task, const ScratchFile& scratch);
