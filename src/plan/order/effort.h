@@ -25,6 +25,7 @@ class Budget {
   // Of `deadline` only the start and the stop token matter. `persistence` multiplies the default.
   // `options` must outlive the budget.
   Budget(const PlanOptions& options, const Deadline& deadline, double persistence = 1);
+  Budget(PlanOptions&&, const Deadline&, double = 1) = delete;
 
   // Has no effect on a budget that the user gave. It goes beyond ordinary_search_time() only for a
   // job that would really be run.
