@@ -189,11 +189,13 @@ def backward_sweep(scene: Scene) -> list[str]:
 
 
 def snapshots_on_disk(scene: Scene) -> list[str]:
-    """The same, for a job whose checkpoint leaves out the snapshots on its members' disks."""
-    return _in_backward_sweep(scene, ("-environments-on-disk-norm",))
+    """The same, for a job with snapshots on its members' disks. One comes only now and then."""
+    return _in_backward_sweep(scene, ("-environments-on-disk-norm",), seconds=90)
 
 
-def _in_backward_sweep(scene: Scene, kinds: tuple[str, ...]) -> list[str]:
+def _in_backward_sweep(
+    scene: Scene, kinds: tuple[str, ...], seconds: float = MOMENT_SECONDS
+) -> list[str]:
     def nodes(job: dict) -> list[str]:
         if not job["name"].endswith(kinds):
             return []
@@ -201,7 +203,7 @@ def _in_backward_sweep(scene: Scene, kinds: tuple[str, ...]) -> list[str]:
         gangs = [gang for gang in job["gangs"] if 4 * gang["checkpoint_step"] > job["steps_total"]]
         return [node for gang in gangs for node in gang["nodes"]]
 
-    job = scene.running(nodes)
+    job = scene.running(nodes, seconds)
     return scene.shuffled(nodes(job)) if job else []
 
 
