@@ -48,6 +48,15 @@ def test_the_bonds_of_a_peps_too_large_for_a_dense_vector_agree_with_quimbs(clie
         assert abs(found[number] - expected) < 1e-10
 
 
+def test_the_two_sites_of_a_bond_are_absorbed_apart():
+    """Merged, they would cost twice as much, in three of a backward sweep's four passes."""
+    state = qtn.PEPS.rand(8, 40, bond_dim=2, seed=0, dtype="complex128")
+    terms = dict.fromkeys(state.gen_bond_coos(), quimb.ham_heis(2))
+    real_norm = 2 * state.nsites * 4**9 * 16  # Flops, if each site met the widest tensor.
+    energies = harrow.expectations(state, terms, verify=False, threads=1)
+    assert energies.stats.flops < 32 * real_norm
+
+
 def test_a_real_chain_of_qutrits_far_beyond_a_float_agrees_too():
     state = qtn.MPS_rand_state(6, 4, phys_dim=3, seed=1)
     terms = random_terms({2: 1, (0, 1): 2, (3, 2): 2, (0, 5): 2, (0, 3): 2}, 3)

@@ -182,7 +182,8 @@ def _norm_with_identities(state: Any, sweep: _Sweep) -> tuple[list[np.ndarray], 
 
     for group in sweep.groups:
         sizes, anchor_sizes = _dimensions(state, group), _dimensions(state, sweep.anchor)
-        identity = np.eye(math.prod(sizes)).reshape(sizes * 2)
+        # With a trace of 1, the engine can see that it is a product, and absorb its sites apart.
+        identity = np.eye(math.prod(sizes)).reshape(sizes * 2) / math.prod(sizes)
         arrays.append(np.multiply.outer(np.ones(anchor_sizes * 2), identity))
         inputs.append(axes_of(sweep.anchor) + axes_of(group))
     if sweep.anchor:

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "execute/testing/executor_test.h"
+#include "network/outer_products.h"
 #include "plan/backward/differentiate.h"
 #include "plan/backward/remaking.h"
 #include "plan/geometry.h"
@@ -39,7 +40,7 @@ void expect_right_environments(Problem& problem, const Plan& plan, const RangeTa
 // Each forward operation counts as a second.
 Plan with_backward_sweep(Plan plan, const backward::Resources& resources) {
   for (Operation& operation : plan.program.operations) operation.seconds = 1;
-  plan.program = backward::differentiate(plan.program, plan.network.inputs, resources);
+  plan.program = backward::differentiate(backward::factor_operands(plan.program, {}), plan.network.inputs, resources);
   plan.program.workspace_elements = needed_workspace(plan.program);
   layout::place_replicated_values(plan.program);
   return decode_plan(encode_plan(plan));
@@ -107,6 +108,48 @@ TEST_F(ExecutorTest, TheLanesOfABackwardSweepGiveTheSameBitsOnAnyNumberOfThreads
     expect_right_environments(problem, plan, task);
     EXPECT_TRUE(read_file(task.sum_file) == alone);
   }
+}
+
+// Tensors 0 and 1 are large, and share an index. Between them lie the sites 2 and 3, some of whose
+// indices are hyper-indices. Tensor 4 is a matrix between those sites, and an outer product.
+Problem problem_with_outer_product(std::uint64_t seed) {
+  std::mt19937_64 random(seed);
+  Network network{.inputs = {{0}, {0}, {1, 2}, {1, 3}, {2, 3}}, .sizes = {128, 2, 2, 2 + seed % 2}};
+  for (IndexId index = 4; index < 8; ++index) {
+    network.sizes.push_back(3);
+    const auto holders = [&] { return random() % 10 == 0 ? 0b11u : index < 6 ? 0b01u : 0b10u; };
+    const unsigned large = holders(), sites = holders();
+    for (std::size_t tensor = 0; tensor < 4; ++tensor) {
+      if ((large | sites << 2) >> tensor & 1) network.inputs[tensor].push_back(index);
+    }
+  }
+  if (seed % 3 == 0) network.element = ElementType::kFloat64;
+  return Problem(network, {{4, seed % 2 ? std::vector<Complex>{.125, .125, 0, .375, .375, 0}
+                                        : std::vector<Complex>{.1875, .0625, .5625, .1875}}});
+}
+
+TEST_F(ExecutorTest, TwoSitesThatAnOuterProductJoinsAreAbsorbedApart) {
+  int factored = 0;
+  for (std::uint64_t seed = 0; seed < 40 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Problem problem = problem_with_outer_product(seed);
+    const Rank size = 1 + seed % 4;
+    PlanOptions options{.seed = seed,
+                        .path = SsaPath{{2, 4}, {5, 3}, {0, 6}, {7, 1}},
+                        .min_slices = seed % 5 == 0 ? 4u : 1u,
+                        .gang_size = size,
+                        .environments = problem.network.inputs};
+    const double merged = make_plan(problem.network, {.nodes = size}, options).prediction.flops;
+    options.outer_products = find_outer_products(problem.network, problem.leaf_file);
+    ASSERT_EQ(options.outer_products, std::vector<std::uint32_t>{4});
+    Plan plan = decode_plan(encode_plan(make_plan(problem.network, {.nodes = size}, options)));
+    factored += plan.prediction.flops < merged;
+    plan.slices_per_range = plan.slices;
+    const RangeTask task = all_ranges(problem, plan)[0];
+    run_gang(problem, plan, size, {task});
+    expect_right_environments(problem, plan, task);
+  }
+  EXPECT_GT(factored, 10);
 }
 
 // A lattice that is long enough for snapshots of every kind.

@@ -50,7 +50,8 @@ struct PlanOptions {
   std::optional<double> max_width;    // log2 of the largest tensor that a slice may have.
   std::optional<Rank> gang_size;      // Distribute over this many nodes, however small the job is.
   std::vector<Indices> environments;  // If they are wanted: see Program::environments.
-  Bytes snapshot_disk = 0;            // What their snapshots may take of each member's disk.
+  std::vector<std::uint32_t> outer_products;  // Leaves: see backward/factoring.h.
+  Bytes snapshot_disk = 0;            // What snapshots may take of each member's disk.
 };
 
 struct SliceRange {

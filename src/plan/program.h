@@ -59,6 +59,7 @@ struct Load {
 struct Absorb {
   ValueId operand = 0;  // Replicated.
   Modes summed;         // On both the running tensor and the operand; never block modes.
+  bool joins_next = false;  // These two operands have one adjoint: see backward/factoring.h.
 };
 
 // A run of steps on each block with no communication, then at most one exchange.
@@ -118,7 +119,7 @@ struct Gradient {
   // With the phase's block modes. A phase that has some has a blocked input, or else a replicated
   // scalar, whose adjoint is not wanted.
   std::optional<ValueId> input_adjoint;
-  std::vector<ValueId> operand_adjoints;  // By step. Replicated.
+  std::vector<ValueId> operand_adjoints;  // By step, or pair of joined steps. Replicated.
 };
 
 // Adds the adjoint of a leaf, in this slice, to that leaf's environment in the range's sum. If it

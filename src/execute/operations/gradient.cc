@@ -73,6 +73,9 @@ class Lane {
         workspace_(shared.threads.workspace_of(number)),
         tape_(shape_.steps.size()) {
     for (std::size_t i = 0; i < shape_.steps.size(); ++i) start_operand(i);
+    for (const Absorb& step : phase_.steps) {
+      view_starts_.emplace_back(phase_.block_modes, context_.program.values[step.operand].modes);
+    }
   }
 
   // Returns its sum for each operand. Those of lane 0 lie where the adjoints belong.
@@ -95,17 +98,15 @@ class Lane {
 
  private:
   struct Operand {
-    Projection start;  // From a block to where its view of the operand starts,
-    Projection part;   // and to its part of the operand's adjoint.
+    Projection part;   // From a block to its part of the operand's adjoint.
     std::vector<Part> adjoint;
     std::uint64_t part_elements = 0;
   };
 
   void start_operand(std::size_t i) {
     const GradientStep& step = shape_.steps[i];
-    const Modes& modes = context_.program.values[phase_.steps[i].operand].modes;
-    Operand operand{.start = {phase_.block_modes, modes},
-                    .part = {phase_.block_modes, step.operand_blocks},
+    const Modes& modes = step.operand_adjoint;
+    Operand operand{.part = {phase_.block_modes, step.operand_blocks},
                     .adjoint = std::vector<Part>(volume(step.operand_blocks)),
                     .part_elements = volume(modes) / volume(step.operand_blocks)};
     std::byte* data = number_ == 0 ? values_.replicated(shared_.gradient.operand_adjoints[i]).data
@@ -130,7 +131,7 @@ class Lane {
     for (std::size_t i = 0; i < tape_.size(); ++i) {
       const GradientStep& step = shape_.steps[i];
       tape_[i] = i == 0 ? take_block(step.forward, phase_.input, block, step.tape_offset)
-                        : absorb(step.forward, tape_[i - 1], i - 1, block, step.tape_offset);
+                        : execute_run(*shared_.runs[step.forward], {&tape_[i - 1], 1}, views_of(shape_.steps[i - 1], block), step.tape_offset);
     }
   }
 
@@ -141,7 +142,9 @@ class Lane {
       Part& sum = operands_[i].adjoint[operands_[i].part(block)];
       add_product(shape_.steps[i].product, tape_[i], adjoint, sum, workers_);
       if (i == 0 && !shared_.gradient.input_adjoint) return;
-      adjoint = absorb(shape_.steps[i].backward, adjoint, i, block, shape_.adjoint_offsets[i % 2]);
+      const std::span<Part> views = views_of(shape_.steps[i], block);
+      std::ranges::reverse(views);
+      adjoint = execute_run(*shared_.runs[shape_.steps[i].backward], {&adjoint, 1}, views, shape_.adjoint_offsets[i % 2]);
     }
     keep_input_adjoint(block, adjoint);
   }
@@ -179,11 +182,13 @@ class Lane {
     return taken;
   }
 
-  Part absorb(const RunShape& shape, const Part& input, std::size_t step, std::uint64_t block,
-              std::uint64_t offset) {
-    Part operand = values_.replicated(phase_.steps[step].operand);
-    operand.data += values_.bytes(operands_[step].start(block));
-    return execute_run(*shared_.runs[shape], {&input, 1}, {&operand, 1}, offset);
+  // What a block sees of the step's operands. They last until the next call.
+  std::span<Part> views_of(const GradientStep& step, std::uint64_t block) {
+    for (std::size_t i = 0; i < step.count; ++i) {
+      views_[i] = values_.replicated(phase_.steps[step.first + i].operand);
+      views_[i].data += values_.bytes(view_starts_[step.first + i](block));
+    }
+    return {views_, step.count};
   }
 
   Part execute_run(const Run& run, std::span<const Part> input, std::span<const Part> operands,
@@ -205,6 +210,8 @@ class Lane {
   Workers& workers_;  // They share each pass.
   const std::span<std::byte> workspace_;
   std::vector<Operand> operands_;
+  std::vector<Projection> view_starts_;  // From a block to where its view of an operand starts.
+  Part views_[2];
   std::vector<Part> tape_;
 };
 

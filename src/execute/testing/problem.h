@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <random>
 
 #include "execute/sum_file.h"
@@ -31,7 +32,10 @@ struct Problem {
     write_leaves();
   }
 
-  explicit Problem(Network given) : network(std::move(given)) { write_leaves(); }
+  using Leaves = std::map<std::size_t, std::vector<Complex>>;
+
+  // The other leaves are random.
+  explicit Problem(Network given, const Leaves& fixed = {}) : network(std::move(given)) { write_leaves(fixed); }
 
   std::uint64_t below(std::uint64_t limit) { return random() % limit; }
 
@@ -48,13 +52,14 @@ struct Problem {
     axes.insert(axes.begin() + below(axes.size() + 1), index);
   }
 
-  void write_leaves() {
+  void write_leaves(const Leaves& fixed = {}) {
     std::normal_distribution<double> normal;
     LeafWriter writer(leaf_file);
     for (const Indices& axes : network.inputs) {
       std::vector<Complex>& leaf = leaves.emplace_back(elements(axes));
       for (Complex& value : leaf)
         value = {normal(random), is_real(network.element) ? 0 : normal(random)};
+      if (fixed.contains(leaves.size() - 1)) leaf = fixed.at(leaves.size() - 1);
       writer.append(leaf);
       writer.end_tensor();
     }

@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "execute/accuracy/accuracy.h"
+#include "network/outer_products.h"
 #include "node/accept/real_norms.h"
 #include "node/accept/splitting.h"
 
@@ -24,6 +25,7 @@ Plan plan_cheapest_form(Network network, const std::optional<Path>& leaf_file,
   network = {};
   PlanRequest request = submission.plan;
   request.path = std::move(real->path);
+  if (request.environments) request.outer_products = find_outer_products(real->network, *leaf_file);
   Plan plan = planning.search(real->network, request);
   plan.complex_result = real->complex_result;
   plan.given_network = given;

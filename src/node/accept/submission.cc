@@ -188,6 +188,7 @@ PlanOptions plan_options(const PlanRequest& request, const Network& network) {
   }
   if (request.environments) {
     options.environments = network.inputs;
+    options.outer_products = request.outer_products;
     for (const std::uint32_t tensor : network.reversed)
       std::ranges::reverse(options.environments[tensor]);
   }

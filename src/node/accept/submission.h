@@ -21,6 +21,7 @@ struct PlanRequest {
   std::optional<double> max_width;
   std::optional<Rank> gang_size;
   bool environments = false;
+  std::vector<std::uint32_t> outer_products;  // No user gives these: see PlanOptions.
 };
 
 struct Submission {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <ranges>
 
 #include "plan/backward/gradient_shape.h"
 #include "plan/backward/replay.h"
@@ -22,25 +21,29 @@ Modes all_modes(const Value& value) {
 
 class Differentiator {
  public:
-  Differentiator(const Program& forward, Replay replay)
-      : forward_(forward),
-        program_{.origins = forward.origins,
-                 .modes = forward.modes,
-                 .sliced = forward.sliced,
-                 .element = forward.element,
-                 .threads = forward.threads,
-                 .cache_bytes = forward.cache_bytes},
+  Differentiator(const Factored& factored, Replay replay)
+      : factored_(factored),
+        forward_(factored.program),
+        program_{.origins = forward_.origins,
+                 .modes = forward_.modes,
+                 .sliced = forward_.sliced,
+                 .element = forward_.element,
+                 .threads = forward_.threads,
+                 .cache_bytes = forward_.cache_bytes},
         replay_(std::move(replay)),
-        copies_(forward.values.size()),
-        on_disk_(forward.values.size()),
-        adjoints_(forward.values.size()) {}
+        copies_(forward_.values.size()),
+        on_disk_(forward_.values.size()),
+        adjoints_(forward_.values.size()) {}
 
   Program run() {
     obtain({forward_.result});
     program_.result = copies_[forward_.result];
     adjoints_[forward_.result] = add_ones({});
-    for (const Operation& operation : forward_.operations | std::views::reverse) {
-      if (const auto* phase = std::get_if<Phase>(&operation.action)) {
+    for (std::size_t number = forward_.operations.size(); number-- > 0;) {
+      const Operation& operation = forward_.operations[number];
+      if (factored_.makes_factor[number]) {
+        // Its leaves get their environments from the merged operand.
+      } else if (const auto* phase = std::get_if<Phase>(&operation.action)) {
         reverse(*phase);
       } else if (const auto* multiply = std::get_if<Multiply>(&operation.action)) {
         reverse(*multiply);
@@ -109,7 +112,7 @@ class Differentiator {
     if (input_is_operand) make_input_an_operand(copy);
 
     const GradientShape shape = gradient_shape(program_, copy, program_.element);
-    std::vector<ValueId> made;  // In the order of `inputs`.
+    std::vector<ValueId> made;  // In the order of `inputs`, with one for each two factors.
     if (!input_is_operand) {
       gradient.input_adjoint = add_value({phase.block_modes, shape.steps.front().backward.output});
       made.push_back(*gradient.input_adjoint);
@@ -118,7 +121,11 @@ class Differentiator {
       gradient.operand_adjoints.push_back(add_value({.modes = step.operand_adjoint}));
       made.push_back(gradient.operand_adjoints.back());
     }
-    for (std::size_t i = 0; i < inputs.size(); ++i) adjoints_[inputs[i]] = made[i];
+    for (std::size_t i = 0, next = 0; next < made.size(); ++i, ++next) {
+      const auto merged = factored_.merged.find(inputs[i]);
+      adjoints_[merged == factored_.merged.end() ? inputs[i] : merged->second] = made[next];
+      i += merged != factored_.merged.end();
+    }
     const auto steps = static_cast<std::uint32_t>(copy.steps.size());
     program_.operations.push_back({std::move(gradient), steps});
   }
@@ -212,6 +219,7 @@ class Differentiator {
     return static_cast<ValueId>(program_.values.size() - 1);
   }
 
+  const Factored& factored_;
   const Program& forward_;
   Program program_;
   Replay replay_;
@@ -220,27 +228,29 @@ class Differentiator {
 };
 
 // Asks of the replay what a Differentiator would, and builds nothing. Infinite if the program would
-// have over `most_operations`.
-double seconds_of_replay(const Program& forward, Replay replay, double most_operations) {
+// be too long.
+double seconds_of_replay(const Factored& factored, Replay replay) {
+  const Program& forward = factored.program;
   std::size_t operations = forward.operations.size() + replay.obtain({forward.result}).size();
-  for (const Operation& operation : forward.operations | std::views::reverse) {
+  for (std::size_t number = forward.operations.size(); number-- > 0;) {
+    const Operation& operation = forward.operations[number];
     const std::vector<ValueId> inputs = inputs_of(operation);
     if (std::holds_alternative<Multiply>(operation.action)) {
       for (ValueId operand : inputs) {
         operations += replay.obtain({operand}).size();
         replay.let_go({operand});
       }
-    } else if (operation.steps > 0) {
+    } else if (operation.steps > 0 && !factored.makes_factor[number]) {
       operations += replay.obtain(inputs).size();
     }
     replay.let_go(inputs);
-    if (operations > most_operations) return INFINITY;
+    if (operations > kMostGrowth * forward.operations.size()) return INFINITY;
   }
   return replay.seconds();
 }
 
 // Tries each guess at how to space the snapshots.
-SnapshotRoom best_use_of(SnapshotRoom room, const Program& forward,
+SnapshotRoom best_use_of(SnapshotRoom room, const Factored& forward,
                          std::span<const ForwardValue> values) {
   for (; std::isfinite(room.memory); room.memory = kRoomGrowth * room.memory + kGrainElements) {
     std::optional<SnapshotRoom> best;
@@ -251,7 +261,7 @@ SnapshotRoom best_use_of(SnapshotRoom room, const Program& forward,
         room.disk_share = disk_share;
         room.narrowness = narrowness;
         const double seconds =
-            seconds_of_replay(forward, {values, room}, kMostGrowth * forward.operations.size());
+            seconds_of_replay(forward, {values, room});
         if (seconds < std::exchange(least, std::min(least, seconds))) best = room;
       }
     }
@@ -270,8 +280,9 @@ double working_bytes(const Program& forward, Rank gang_size) {
     const RunShape run = run_shape(forward, *phase);
     Modes running = run.input;
     std::uint64_t tape = 0, widest = 0;
-    for (const RunStep& step : run.steps) {
-      tape += volume(running);
+    for (std::size_t i = 0; i < run.steps.size(); ++i) {
+      const RunStep& step = run.steps[i];
+      if (i == 0 || !phase->steps[i - 1].joins_next) tape += volume(running);
       running = without(followed_by(running, without(step.operand, running)), step.summed);
       widest = std::max(widest, volume(running));
     }
@@ -286,8 +297,9 @@ double working_bytes(const Program& forward, Rank gang_size) {
 
 }  // namespace
 
-Program differentiate(const Program& forward, const std::vector<Indices>& axes,
+Program differentiate(const Factored& factored, const std::vector<Indices>& axes,
                       const Resources& resources) {
+  const Program& forward = factored.program;
   const double size = size_of(forward.element);
   const double spare =
       resources.memory ? *resources.memory - working_bytes(forward, resources.gang_size) : INFINITY;
@@ -296,7 +308,7 @@ Program differentiate(const Program& forward, const std::vector<Indices>& axes,
                           .disk_seconds = size / resources.disk_rate,
                           .remake_seconds = resources.remake_time.count()};
   const std::vector<ForwardValue> values = forward_values(forward, resources.gang_size);
-  Program program = Differentiator(forward, {values, best_use_of(room, forward, values)}).run();
+  Program program = Differentiator(factored, {values, best_use_of(room, factored, values)}).run();
   program.environments = axes;
   return program;
 }

@@ -11,6 +11,7 @@
 // So the backward sweep retraces the forward one's layouts, and needs no search of its own.
 #pragma once
 
+#include "plan/backward/factoring.h"
 #include "plan/plan.h"
 
 namespace harrow::backward {
@@ -27,7 +28,7 @@ struct Resources {
 // `forward` is timed, and has a scalar result, no invariant operations and no periods. `axes`
 // become Program::environments. Snapshots get the memory that can be spared, or more if that would
 // repeat too much work. Values have no places yet.
-Program differentiate(const Program& forward, const std::vector<Indices>& axes,
+Program differentiate(const Factored& forward, const std::vector<Indices>& axes,
                       const Resources& resources);
 
 // Of one slice, with all that it repeats.

@@ -1,6 +1,7 @@
 #include "plan/backward/gradient_shape.h"
 
 #include <algorithm>
+#include <span>
 
 #include "plan/cost/cost_model.h"
 #include "plan/geometry.h"
@@ -26,6 +27,29 @@ struct StepModes {
   Modes operand() const { return followed_by(followed_by(batch, summed), brought); }
 };
 
+// The steps of one GradientStep, on one block.
+struct Stretch {
+  std::vector<RunStep> forward, backward;
+  RunStep merged;  // What they come to. It has no strides.
+  Modes operand_blocks;
+
+  Stretch(const Program& program, const Phase& phase, std::span<const Absorb> steps,
+          const Modes& before) {
+    Modes running = before, all;
+    for (const Absorb& absorb : steps) {
+      const Modes& whole = program.values[absorb.operand].modes;
+      const Modes view = without(whole, phase.block_modes), brought = without(view, running);
+      forward.push_back({view, strides_in(view, whole), absorb.summed});
+      backward.insert(backward.begin(), {view, forward.back().strides, brought});
+      running = without(followed_by(running, brought), absorb.summed);
+      all = followed_by(all, without(whole, all));
+    }
+    merged.operand = shared_with(all, followed_by(before, running));
+    merged.summed = without(before, running);
+    operand_blocks = shared_with(phase.block_modes, all);
+  }
+};
+
 // Each place starts on a cache line, in any element type.
 std::uint64_t room_for(const Modes& modes) {
   return round_up(volume(modes), 2 * kGrainElements);
@@ -43,16 +67,17 @@ GradientShape gradient_shape(const Program& program, const Phase& phase, Element
   Modes running = without(input.modes, phase.summed_first);
   std::uint64_t tape = 0, widest = room_for(running);
   GradientShape shape{};
-  for (const Absorb& absorb : phase.steps) {
-    const Modes& whole = program.values[absorb.operand].modes;
-    const Modes view = without(whole, phase.block_modes);
-    const RunStep step{view, strides_in(view, whole), absorb.summed};
-    const StepModes modes(running, step);
-    const Modes blocks = shared_with(phase.block_modes, whole);
+  for (std::size_t first = 0, count; first < phase.steps.size(); first += count) {
+    count = 1 + phase.steps[first].joins_next;
+    const Stretch stretch(program, phase, std::span(phase.steps).subspan(first, count), running);
+    const StepModes modes(running, stretch.merged);
+    const Modes& blocks = stretch.operand_blocks;
     forward.output = modes.before();
-    shape.steps.push_back({.forward = forward,
+    shape.steps.push_back({.first = first,
+                           .count = count,
+                           .forward = forward,
                            .backward = {.input = modes.after(),
-                                        .steps = {{view, step.strides, modes.brought}},
+                                        .steps = stretch.backward,
                                         .output = running,
                                         .element = element},
                            .product = {volume(modes.batch), volume(modes.summed),
@@ -63,7 +88,7 @@ GradientShape gradient_shape(const Program& program, const Phase& phase, Element
     tape += room_for(running);
     running = modes.after();
     widest = std::max(widest, room_for(running));
-    forward = {.input = modes.before(), .steps = {step}, .element = element};
+    forward = {.input = modes.before(), .steps = stretch.forward, .element = element};
   }
   shape.last_adjoint = {.input = adjoint.modes,
                         .input_part_modes = adjoint.piece_modes,

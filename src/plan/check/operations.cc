@@ -197,9 +197,11 @@ class Walk {
 
   std::size_t check(const Gradient& gradient) {
     const Phase& phase = gradient.phase;
-    require(
-        !is_tree_ && !phase.steps.empty() && gradient.operand_adjoints.size() == phase.steps.size(),
-        "a gradient has the wrong steps, or is out of place");
+    const std::size_t joined = std::ranges::count(phase.steps, true, &Absorb::joins_next);
+    require(!is_tree_ && !phase.steps.empty() && !phase.steps.back().joins_next &&
+                std::ranges::search_n(phase.steps, 2, true, {}, &Absorb::joins_next).empty() &&
+                gradient.operand_adjoints.size() + joined == phase.steps.size(),
+            "a gradient has the wrong steps, or is out of place");
     const Modes running = check_steps(phase);
     const Value &input = program_.values[phase.input], &adjoint = use(phase.result);
     require(adjoint.block_modes == phase.block_modes && same_set(all_modes(adjoint), running),

@@ -254,7 +254,9 @@ class Search {
   }
 
   // Snapshots fill the gang that they are planned for, so it leaves the cluster its spare nodes.
-  Program with_backward_sweep(Program forward) const {
+  Program with_backward_sweep(Program merged) const {
+    backward::Factored factored = backward::factor_operands(std::move(merged), problem_.outer_products);
+    Program& forward = factored.program;
     const ClusterProfile& profile = problem_.profile;
     const bool fits = gang_size_ <= profile.nodes && !profile.embedded;
     const Rank holders =
@@ -263,7 +265,7 @@ class Search {
                           count_gangs(profile, holders, problem_.table.slices()));
     time_operations(forward, CostModel(forward, profile), rates);
     Program program = backward::differentiate(
-        forward, problem_.environments,
+        factored, problem_.environments,
         {.gang_size = holders,
          .memory = allowance(profile),
          .disk = problem_.snapshot_disk,

@@ -19,6 +19,7 @@ struct Problem {
   std::optional<Rank> fixed_gang;
   Rank most_nodes;                    // That a gang may have.
   std::vector<Indices> environments;  // As in PlanOptions.
+  std::vector<std::uint32_t> outer_products;  // Likewise.
   Bytes snapshot_disk;                // Likewise.
 
   ModeTable table;

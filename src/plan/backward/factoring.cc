@@ -1,0 +1,176 @@
+#include "plan/backward/factoring.h"
+
+#include <algorithm>
+#include <array>
+#include <optional>
+
+#include "plan/geometry.h"
+
+namespace harrow::backward {
+namespace {
+
+// A site with its side of the outer product.
+struct Factor {
+  Load site;
+  Modes link;  // Between those two.
+  Modes modes;
+  Modes summed;  // When it is absorbed.
+};
+
+struct Factors {
+  std::uint32_t outer_product = 0;
+  std::array<Factor, 2> in_turn;
+};
+
+Modes joined(const Modes& first, const Modes& second) {
+  return followed_by(first, without(second, first));
+}
+
+class Factorer {
+ public:
+  Factorer(Program forward, const std::vector<std::uint32_t>& outer_products)
+      : outer_products_(outer_products),
+        result_{std::move(forward)},
+        values_(result_.program.values),
+        makers_(values_.size()) {}
+
+  // An operand's factors follow its own operations, and so never part the two sides of a valley.
+  Factored run() {
+    std::vector<Operation>& operations = result_.program.operations;
+    for (std::uint32_t number = 0; number < operations.size(); ++number) {
+      makers_[result_of(operations[number])] = number;
+      if (auto* phase = std::get_if<Phase>(&operations[number].action)) {
+        factor_steps(*phase);
+        operations[number].steps = phase->steps.size();
+      }
+    }
+    std::vector<Operation> all;
+    all.reserve(operations.size() + added_.size());
+    auto next = added_.begin();
+    for (std::uint32_t number = 0; number < operations.size(); ++number) {
+      all.push_back(std::move(operations[number]));
+      result_.makes_factor.push_back(false);
+      for (; next != added_.end() && next->first == number; ++next) {
+        all.push_back(std::move(next->second));
+        result_.makes_factor.push_back(true);
+      }
+    }
+    operations = std::move(all);
+    return std::move(result_);
+  }
+
+ private:
+  void factor_steps(Phase& phase) {
+    const Value& input = values_[phase.input];
+    Modes running = without(followed_by(input.block_modes, input.modes), phase.summed_first);
+    for (const Absorb& step : std::exchange(phase.steps, {})) {
+      if (const std::optional<Factors> factors = find_factors(running, step)) {
+        const std::uint32_t after = makers_[step.operand];
+        const auto& [first, second] = factors->in_turn;
+        const ValueId id = add_factor(first, factors->outer_product, after);
+        result_.merged[id] = step.operand;
+        phase.steps.push_back({id, first.summed, true});
+        phase.steps.push_back({add_factor(second, factors->outer_product, after), second.summed});
+      } else {
+        phase.steps.push_back(step);
+      }
+      running = without(joined(running, values_[step.operand].modes), step.summed);
+    }
+  }
+
+  std::optional<Factors> find_factors(const Modes& running, const Absorb& step) const {
+    std::vector<Load> loads = three_leaves_of(step.operand);
+    const auto middle = std::ranges::find_if(loads, [&](const Load& load) {
+      return std::ranges::binary_search(outer_products_, load.leaf);
+    });
+    if (middle == loads.end()) return std::nullopt;
+    Factors factors{middle->leaf};
+    const Modes links = values_[middle->result].modes;
+    loads.erase(middle);
+
+    const Modes& merged = values_[step.operand].modes;
+    auto& [first, second] = factors.in_turn;
+    for (const std::size_t side : {0, 1}) {
+      const Modes& modes = values_[loads[side].result].modes;
+      factors.in_turn[side] = {loads[side], shared_with(modes, links), without(modes, links)};
+      if (!is_whole_index(factors.in_turn[side].link)) return std::nullopt;
+    }
+    if (!shared_with(links, merged).empty() || !shared_with(first.link, second.link).empty()) {
+      return std::nullopt;
+    }
+
+    const Modes all = joined(running, merged);
+    const double widest = std::max(volume(running), volume(all) / volume(step.summed));
+    double least = volume(all);  // Multiply-adds.
+    std::optional<Factors> best;
+    for (int order = 0; order < 2; ++order, std::swap(first, second)) {
+      first.summed = without(shared_with(step.summed, first.modes), second.modes);
+      second.summed = followed_by(without(step.summed, first.summed), without(second.modes, merged));
+      const Modes between = without(joined(running, first.modes), first.summed);
+      const double work = volume(joined(running, first.modes)) + volume(joined(between, second.modes));
+      // A mode that is summed within the operand must be on both of its sites.
+      if (work >= least || volume(between) > widest || !without(second.summed, between).empty() ||
+          !without(without(first.modes, merged), second.modes).empty()) {
+        continue;
+      }
+      least = work;
+      best = factors;
+    }
+    return best;
+  }
+
+  // Empty unless exactly three replicated leaves make the value.
+  std::vector<Load> three_leaves_of(ValueId value) const {
+    std::vector<Load> loads;
+    for (std::vector<ValueId> wanted{value}; !wanted.empty();) {
+      const ValueId id = wanted.back();
+      wanted.pop_back();
+      if (id >= makers_.size() || values_[id].blocked()) return {};
+      const Operation& maker = result_.program.operations[makers_[id]];
+      if (const auto* load = std::get_if<Load>(&maker.action)) loads.push_back(*load);
+      std::ranges::copy(inputs_of(maker), std::back_inserter(wanted));
+      if (loads.size() + wanted.size() > 3) return {};
+    }
+    return loads.size() == 3 ? loads : std::vector<Load>{};
+  }
+
+  // None of it may be sliced, since a load sums only the modes that are not, and caches the others.
+  bool is_whole_index(const Modes& modes) const {
+    const Program& program = result_.program;
+    if (modes.empty()) return false;
+    const auto of_index = [&](Mode mode) {
+      return program.origins[mode.id].index == program.origins[modes.front().id].index;
+    };
+    return std::ranges::all_of(modes, of_index) && std::ranges::none_of(program.sliced, of_index);
+  }
+
+  ValueId add_factor(const Factor& factor, std::uint32_t outer_product, std::uint32_t after) {
+    const auto add_value = [&](Modes modes) -> ValueId {
+      values_.push_back({.modes = std::move(modes)});
+      return values_.size() - 1;
+    };
+    const ValueId site = add_value(values_[factor.site.result].modes);
+    const ValueId sums = add_value(factor.link);
+    const ValueId result = add_value(factor.modes);
+    added_.emplace(after, Operation{Load{factor.site.leaf, site}});
+    added_.emplace(after, Operation{Load{outer_product, sums}});
+    added_.emplace(after, Operation{Phase{.input = site, .steps = {{sums, factor.link}}, .result = result}, 1});
+    return result;
+  }
+
+  const std::vector<std::uint32_t>& outer_products_;
+  Factored result_;
+  std::vector<Value>& values_;
+  std::vector<std::uint32_t> makers_;              // By given value: its operation.
+  std::multimap<std::uint32_t, Operation> added_;  // By the operation that they follow.
+};
+
+}  // namespace
+
+Factored factor_operands(Program forward, const std::vector<std::uint32_t>& outer_products) {
+  if (!outer_products.empty()) return Factorer(std::move(forward), outer_products).run();
+  std::vector<bool> none(forward.operations.size());
+  return {std::move(forward), {}, std::move(none)};
+}
+
+}  // namespace harrow::backward
