@@ -40,7 +40,8 @@ void expect_right_environments(Problem& problem, const Plan& plan, const RangeTa
 // Each forward operation counts as a second.
 Plan with_backward_sweep(Plan plan, const backward::Resources& resources) {
   for (Operation& operation : plan.program.operations) operation.seconds = 1;
-  plan.program = backward::differentiate(backward::factor_operands(plan.program, {}), plan.network.inputs, resources);
+  plan.program = backward::differentiate(backward::factor_operands(plan.program, {}),
+                                         plan.network.inputs, resources);
   plan.program.workspace_elements = needed_workspace(plan.program);
   layout::place_replicated_values(plan.program);
   return decode_plan(encode_plan(plan));

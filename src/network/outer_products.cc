@@ -27,7 +27,7 @@ std::vector<std::uint32_t> find_outer_products(const Network& network, const Pat
   for (std::uint32_t leaf = 0; leaf < network.inputs.size(); ++leaf) {
     const Indices& axes = network.inputs[leaf];
     if (axes.size() == 2 && axes[0] != axes[1] &&
-        norms::elements_of(network, axes) <= kMostOuterProductElements &&
+        count_elements(network, axes) <= kMostOuterProductElements &&
         is_outer_product(norms::read_leaf(leaves, leaf), network.sizes[axes[1]])) {
       found.push_back(leaf);
     }

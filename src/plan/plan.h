@@ -51,7 +51,7 @@ struct PlanOptions {
   std::optional<Rank> gang_size;      // Distribute over this many nodes, however small the job is.
   std::vector<Indices> environments;  // If they are wanted: see Program::environments.
   std::vector<std::uint32_t> outer_products;  // Leaves: see backward/factoring.h.
-  Bytes snapshot_disk = 0;            // What snapshots may take of each member's disk.
+  Bytes snapshot_disk = 0;                    // What snapshots may take of each member's disk.
 };
 
 struct SliceRange {

@@ -57,8 +57,8 @@ struct Load {
 };
 
 struct Absorb {
-  ValueId operand = 0;  // Replicated.
-  Modes summed;         // On both the running tensor and the operand; never block modes.
+  ValueId operand = 0;      // Replicated.
+  Modes summed;             // On both the running tensor and the operand; never block modes.
   bool joins_next = false;  // These two operands have one adjoint: see backward/factoring.h.
 };
 

@@ -98,7 +98,7 @@ class Lane {
 
  private:
   struct Operand {
-    Projection part;   // From a block to its part of the operand's adjoint.
+    Projection part;  // From a block to its part of the operand's adjoint.
     std::vector<Part> adjoint;
     std::uint64_t part_elements = 0;
   };
@@ -131,7 +131,8 @@ class Lane {
     for (std::size_t i = 0; i < tape_.size(); ++i) {
       const GradientStep& step = shape_.steps[i];
       tape_[i] = i == 0 ? take_block(step.forward, phase_.input, block, step.tape_offset)
-                        : execute_run(*shared_.runs[step.forward], {&tape_[i - 1], 1}, views_of(shape_.steps[i - 1], block), step.tape_offset);
+                        : execute_run(*shared_.runs[step.forward], {&tape_[i - 1], 1},
+                                      views_of(shape_.steps[i - 1], block), step.tape_offset);
     }
   }
 
@@ -144,7 +145,8 @@ class Lane {
       if (i == 0 && !shared_.gradient.input_adjoint) return;
       const std::span<Part> views = views_of(shape_.steps[i], block);
       std::ranges::reverse(views);
-      adjoint = execute_run(*shared_.runs[shape_.steps[i].backward], {&adjoint, 1}, views, shape_.adjoint_offsets[i % 2]);
+      adjoint = execute_run(*shared_.runs[shape_.steps[i].backward], {&adjoint, 1}, views,
+                            shape_.adjoint_offsets[i % 2]);
     }
     keep_input_adjoint(block, adjoint);
   }

@@ -35,7 +35,9 @@ struct Problem {
   using Leaves = std::map<std::size_t, std::vector<Complex>>;
 
   // The other leaves are random.
-  explicit Problem(Network given, const Leaves& fixed = {}) : network(std::move(given)) { write_leaves(fixed); }
+  explicit Problem(Network given, const Leaves& fixed = {}) : network(std::move(given)) {
+    write_leaves(fixed);
+  }
 
   std::uint64_t below(std::uint64_t limit) { return random() % limit; }
 

@@ -260,8 +260,7 @@ SnapshotRoom best_use_of(SnapshotRoom room, const Factored& forward,
       for (const double narrowness : kNarrownesses) {
         room.disk_share = disk_share;
         room.narrowness = narrowness;
-        const double seconds =
-            seconds_of_replay(forward, {values, room});
+        const double seconds = seconds_of_replay(forward, {values, room});
         if (seconds < std::exchange(least, std::min(least, seconds))) best = room;
       }
     }

@@ -105,9 +105,11 @@ class Factorer {
     std::optional<Factors> best;
     for (int order = 0; order < 2; ++order, std::swap(first, second)) {
       first.summed = without(shared_with(step.summed, first.modes), second.modes);
-      second.summed = followed_by(without(step.summed, first.summed), without(second.modes, merged));
+      second.summed =
+          followed_by(without(step.summed, first.summed), without(second.modes, merged));
       const Modes between = without(joined(running, first.modes), first.summed);
-      const double work = volume(joined(running, first.modes)) + volume(joined(between, second.modes));
+      const double work =
+          volume(joined(running, first.modes)) + volume(joined(between, second.modes));
       // A mode that is summed within the operand must be on both of its sites.
       if (work >= least || volume(between) > widest || !without(second.summed, between).empty() ||
           !without(without(first.modes, merged), second.modes).empty()) {
@@ -154,7 +156,9 @@ class Factorer {
     const ValueId result = add_value(factor.modes);
     added_.emplace(after, Operation{Load{factor.site.leaf, site}});
     added_.emplace(after, Operation{Load{outer_product, sums}});
-    added_.emplace(after, Operation{Phase{.input = site, .steps = {{sums, factor.link}}, .result = result}, 1});
+    added_.emplace(
+        after,
+        Operation{Phase{.input = site, .steps = {{sums, factor.link}}, .result = result}, 1});
     return result;
   }
 

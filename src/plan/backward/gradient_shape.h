@@ -22,8 +22,8 @@ namespace harrow {
 // For one step of the phase, or for two that are joined and count as one.
 struct GradientStep {
   std::size_t first = 0, count = 1;  // Those steps.
-  RunShape forward;   // To T[i], from T[i - 1] or from the block of the input.
-  RunShape backward;  // To T'[i], from T'[i + 1].
+  RunShape forward;                  // To T[i], from T[i - 1] or from the block of the input.
+  RunShape backward;                 // To T'[i], from T'[i + 1].
   ProductShape product;
   Modes operand_blocks;   // The phase's block modes that the operand has,
   Modes operand_adjoint;  // which lead this layout.

@@ -116,7 +116,8 @@ Cost cost_of_collecting(const Program& program, const Collect& collect, const Ga
 }  // namespace
 
 double gradient_seconds(const Program& program, const Phase& phase, const GangRates& rates) {
-  const double runs = kRunsPerGradientStep * std::ranges::count(phase.steps, false, &Absorb::joins_next);
+  const double runs =
+      kRunsPerGradientStep * std::ranges::count(phase.steps, false, &Absorb::joins_next);
   RunCost mean = gradient_cost(program, phase);
   mean.weighted_multiply_adds /= runs;
   mean.elements_moved /= runs;

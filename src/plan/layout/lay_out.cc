@@ -255,7 +255,8 @@ class Search {
 
   // Snapshots fill the gang that they are planned for, so it leaves the cluster its spare nodes.
   Program with_backward_sweep(Program merged) const {
-    backward::Factored factored = backward::factor_operands(std::move(merged), problem_.outer_products);
+    backward::Factored factored =
+        backward::factor_operands(std::move(merged), problem_.outer_products);
     Program& forward = factored.program;
     const ClusterProfile& profile = problem_.profile;
     const bool fits = gang_size_ <= profile.nodes && !profile.embedded;
