@@ -41,6 +41,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Three multiplications in the passes](three-in-passes.md) | For well-mixed operands, rounded so that their sums are exact. With tighter loops, complex passes are 7 to 13% faster. |
 | [Element types outside the kernels](element-types.md) | The executor moves bytes. A plan is for real or complex doubles, and any run of it can be in single precision. |
 | [Environments](environments.md) | Differentiate the finished program, keep snapshots at narrow places, and read expectation values off identities. |
+| [Snapshots on disk](snapshots-on-disk.md) | A plain file that is lost with its gang; the next gang computes again whatever a checkpoint left out. |
 
 ## Accuracy
 

@@ -34,8 +34,7 @@ The spacing assumed that a snapshot is as large as the typical tensor, and so pl
 one form, and a refusal in another. Building a schedule is cheap, so three guesses are now tried and the one with the least work is kept. `deep` then
 takes 5.1 times the flops of its amplitude, and `compact` 4.0.
 
-Snapshots on disk would give about five times the room on these nodes. We did not build them: they would have to be lost and rebuilt apart from
-checkpoints, which is a second kind of recovery.
+Snapshots [on disk](snapshots-on-disk.md) came later.
 
 ## Expectation values
 
@@ -46,24 +45,34 @@ environment's largest entry is an error relative to the operator's norm, and a t
 Bonds were first packed into whichever job had their sites free. The edge columns' bonds then fell out of step with the others, and the ragged pattern made
 one job 16 times as dear: the energy of 8 × 23 complex sites took 367 times the flops of its norm. With only parallel bonds in one job it takes 55.
 
-### The target of 50 norms for an energy is missed
+### An energy in under 50 norms
 
-For 12 × 23 complex sites on 64 nodes of 128 MiB it takes 77. The two jobs for bonds along the sweep's cut take 8 or 9 norms each. The two for bonds
+For 12 × 23 complex sites on 64 nodes of 128 MiB it first took 77. The two jobs for bonds along the sweep's cut took 8 or 9 norms each. The two for bonds
 across it must absorb two rows at once, which makes the tensor four times as large, 2 GiB. Its adjoint is as large, so no wide tensor can be a snapshot, and most of a
 pair of rows is computed four times. These are the planner's flops for the four jobs, over those of the norm:
 
 | | norms |
 |---|---|
 | before sweeps repaired their dearest steps, when the wide jobs had to be sliced (12 × 17) | about 240 |
-| now | 80 |
+| with those repairs | 80 |
 | with the memory that the finished program leaves idle given to snapshots (not kept: it costs two more layouts) | 79 |
 | with `objective="flops"` | 69 |
 | with both | 67 |
 | with `objective="flops"` and nodes of 2 GiB, where every snapshot fits | 48 |
+| with snapshots on disk | 65 |
+| **and with each bond's two sites absorbed apart** | **42** |
 
-So snapshots on disk could at best just reach the target. The better idea is that an identity on two sites is a product of two. Only the product that gives its
-environment needs the sites joined; the sweeps could take them one after the other, at half the cost. We estimate 43 norms for that. It needs
-a Gradient that joins two of its steps, and an order that keeps them together.
+So no schedule could do it. The order must treat an identity on two sites as any other tensor, and merges it with both into one operand, which costs twice what two sites do.
+But that identity is a product, and only one of the four passes needs the sites merged: the product that gives the operand's adjoint. On a real lattice of 10 × 40,
+absorbing sites apart took 3.2 s against 5.4 s, for half the flops.
+
+| way to tell the engine | why not, or why |
+|---|---|
+| Split the identity before planning, as for a circuit's gates | The environments of the two halves do not give that of the whole, and no order need keep the sites together. |
+| A new option that marks tensors | The real form renumbers them, and a wrong mark would give a wrong answer. |
+| Find it in the values, and factor operands once the program is laid out (chosen) | The search and the layout are unchanged. A load already sums the indices that its result lacks, so it gives both halves if the identity is the product of its row and column sums. `expectations` scales it to be. |
+
+It applies where a complex norm runs in its real form, and where the scale is exact: for sites of 2 or 4 states, but not of 3.
 
 The central bond of 30 × 11 sites of Hasik's D = 2 Heisenberg state gave -0.66023109179 a site, against the published -0.66023109348 of the infinite lattice.
 
@@ -104,5 +113,9 @@ tensor, which must give the known value. Seeds 17001 and 17002 (e8b818a) had 38 
 in its backward sweep. Seeds 17003 and 17004 (46bf2d1) had 32 more under 369 jobs, 12 of them in a sliced job's gang, and broke none either. Both runs named their episodes.
 
 The first attempt, with 720 tensors, tested nothing and was stopped: its job was not accepted in five minutes. A plan for environments takes eight times the usual memory, so on nodes of 64 MiB
-a job of over about 450 tensors needs an idle node, and the soak's nodes are never idle for long. The soak's jobs are now smaller, and the weakness remains. A node could lend the planner
-whatever its gang does not use, instead of all or nothing.
+a job of over about 450 tensors needed an idle node, and the soak's nodes are never idle for long. The soak's jobs were then made smaller, which hid the weakness.
+
+A node now lends its planner whatever its gang leaves free, and a new gang recalls the loan only if it needs that part. The soak has its first jobs again, of up to 1,260 tensors.
+On an overloaded host they were accepted in 3 to 21 s. It also calls `expectations` and `amplitudes` through the library, on a PEPS whose rows are independent states and on a circuit that
+is followed by its inverse. Seed 17005 (c2f16d9), with named episodes, had 11 faults under 146 jobs and broke no promise; three struck a backward sweep, and three those calls. Its first run
+gave 27 false alarms: the new client gave four jobs one name, which the checker takes for one key.

@@ -52,6 +52,10 @@ wastes under 5%: three of them, for 1,000 random bitstrings. The planner's flops
 | 7 × 7, 10 cycles of fSim | 1,090 | 1,061 |
 | 6 × 6, 16 cycles of CZ | 1,452 | 1,031 |
 
+The first row needed a search of 3 s. The brief one that such a job gets gave 1.44, and we took that for a want of time. In fact its better orders came from rounds whose effort had run out, and which so
+only descended to the nearest minimum. Even the coldest annealing begins with random rotations, which pair the gates badly. Each sweep now also enters the contest after a plain descent.
+That gave 1.15 for three sets of bitstrings, and changed the predicted time of 26 jobs of the night by at most 4%. Descending before annealing, in the same tree, moved those by up to 7% either way.
+
 [The measured times](environments.md#measured) are beside those of environments.
 
 A job that takes well under a second gets only a brief search, which can miss the sharing: 200 amplitudes of a chain of 14 qubits, one of them only a control, were
