@@ -423,7 +423,7 @@ components:
         atol_exp2: {type: integer, default: 0}
         verify: {type: boolean, description: "Left out, the error is bounded or measured, whichever is cheaper. True always measures it in doubles; false runs once, unchecked (accuracy.md)."}
         environments: {type: boolean, default: false, description: "Also gives the value's derivative by every tensor (environments.md). No index may be open."}
-        whole_tensors: {type: boolean, default: false, description: "Never splits tensors of low rank in two, nor writes a norm in real numbers (accuracy.md)."}
+        whole_tensors: {type: boolean, default: false, description: "Never splits tensors of low rank in two, joins the indices of diagonal ones, or writes a norm in real numbers (accuracy.md)."}
         path:
           description: Your own order, as an SSA path.
           type: array
@@ -458,7 +458,7 @@ components:
         started_at: {type: [number, "null"]}
         ended_at: {type: [number, "null"]}
         slices_done: {type: integer, description: "Never goes back, whichever nodes you ask."}
-        slices_total: {type: integer}
+        slices_total: {type: integer, description: "It grows if a job with split gates falls back to whole tensors (accuracy.md), which also changes its `plan`."}
         steps_done: {type: integer, description: Never goes back either.}
         steps_total: {type: integer, description: "Of all its runs. It grows if a doubt about the accuracy adds one."}
         coordinator: {type: [string, "null"], description: Its node.}

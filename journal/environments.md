@@ -72,6 +72,9 @@ absorbing sites apart took 3.2 s against 5.4 s, for half the flops.
 | A new option that marks tensors | The real form renumbers them, and a wrong mark would give a wrong answer. |
 | Find it in the values, and factor operands once the program is laid out (chosen) | The search and the layout are unchanged. A load already sums the indices that its result lacks, so it gives both halves if the identity is the product of its row and column sums. `expectations` scales it to be. |
 
+A run that checks the answer multiplies each leaf by a random factor, and at first both halves got it, so that every checked energy raised `Inexact`. No test saw that, since
+small states are not made real. Now only one half is scaled, and two tests have a state that is large enough.
+
 It applies where a complex norm runs in its real form, and where the scale is exact: for sites of 2 or 4 states, but not of 3.
 
 The central bond of 30 × 11 sites of Hasik's D = 2 Heisenberg state gave -0.66023109179 a site, against the published -0.66023109348 of the infinite lattice.

@@ -48,13 +48,38 @@ def test_the_bonds_of_a_peps_too_large_for_a_dense_vector_agree_with_quimbs(clie
         assert abs(found[number] - expected) < 1e-10
 
 
-def test_the_two_sites_of_a_bond_are_absorbed_apart():
+def long_peps() -> tuple[qtn.PEPS, dict]:
+    """With its Heisenberg terms. On one thread its norm is worth contracting in real numbers."""
+    state = qtn.PEPS.rand(8, 24, bond_dim=2, seed=0, dtype="complex128")
+    return state, dict.fromkeys(state.gen_bond_coos(), quimb.ham_heis(2))
+
+
+def test_the_two_sites_of_a_bond_are_absorbed_apart_and_one_more_run_checks_that():
     """Merged, they would cost twice as much, in three of a backward sweep's four passes."""
-    state = qtn.PEPS.rand(8, 40, bond_dim=2, seed=0, dtype="complex128")
-    terms = dict.fromkeys(state.gen_bond_coos(), quimb.ham_heis(2))
+    state, terms = long_peps()
+    energies = harrow.expectations(state, terms, threads=1)
+    print(
+        energies.stats,
+        energies.error_estimate,
+        energies.stats.flops / (2 * state.nsites * 4**9 * 16),
+    )
+    assert energies.stats.runs == 2 * 4
     real_norm = 2 * state.nsites * 4**9 * 16  # Flops, if each site met the widest tensor.
-    energies = harrow.expectations(state, terms, verify=False, threads=1)
-    assert energies.stats.flops < 32 * real_norm
+    assert energies.stats.flops < 2 * 26 * real_norm
+    for number, (bond, operator) in list(enumerate(terms.items()))[100::120]:
+        norm, value = (
+            harrow.contract(ket | state.H, verify=False)
+            for ket in (state, state.gate(operator, bond, contract=False))
+        )
+        assert abs(energies.value[number] - (value / norm).value) < 1e-10
+
+
+def test_sites_that_are_absorbed_apart_still_raise_inexact_when_digits_are_lost():
+    state, terms = long_peps()
+    gauge = np.array([[1, 1], [1, 1 + 1e-4]])
+    state.insert_gauge(gauge, state.site_tag(4, 12), state.site_tag(4, 13))
+    with pytest.raises(harrow.Inexact, match="in doubt"):
+        harrow.expectations(state, dict(list(terms.items())[1::2]), threads=1)
 
 
 def test_a_real_chain_of_qutrits_far_beyond_a_float_agrees_too():

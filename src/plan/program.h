@@ -54,6 +54,9 @@ struct Value {
 struct Load {
   std::uint32_t leaf = 0;
   ValueId result = 0;
+  // A run that checks the answer scales each leaf once. So it must not scale the second half of an
+  // outer product: see backward/factoring.h.
+  bool scaled = true;
 };
 
 struct Absorb {

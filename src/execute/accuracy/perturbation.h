@@ -25,6 +25,7 @@ struct LeafPlace {
   std::uint64_t leaf = 0;
   std::uint64_t offset = 0;  // Of the slice.
   std::uint64_t block = 0;
+  bool scaled = true;  // By the leaf's factor: see Load::scaled.
 };
 
 double leaf_factor(std::uint32_t run, std::uint64_t leaf);

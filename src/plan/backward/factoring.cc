@@ -67,10 +67,12 @@ class Factorer {
       if (const std::optional<Factors> factors = find_factors(running, step)) {
         const std::uint32_t after = makers_[step.operand];
         const auto& [first, second] = factors->in_turn;
-        const ValueId id = add_factor(first, factors->outer_product, after);
+        const ValueId id = add_factor(first, {.leaf = factors->outer_product}, after);
         result_.merged[id] = step.operand;
         phase.steps.push_back({id, first.summed, true});
-        phase.steps.push_back({add_factor(second, factors->outer_product, after), second.summed});
+        phase.steps.push_back(
+            {add_factor(second, {.leaf = factors->outer_product, .scaled = false}, after),
+             second.summed});
       } else {
         phase.steps.push_back(step);
       }
@@ -146,16 +148,16 @@ class Factorer {
     return std::ranges::all_of(modes, of_index) && std::ranges::none_of(program.sliced, of_index);
   }
 
-  ValueId add_factor(const Factor& factor, std::uint32_t outer_product, std::uint32_t after) {
+  ValueId add_factor(const Factor& factor, Load half, std::uint32_t after) {
     const auto add_value = [&](Modes modes) -> ValueId {
       values_.push_back({.modes = std::move(modes)});
       return values_.size() - 1;
     };
     const ValueId site = add_value(values_[factor.site.result].modes);
-    const ValueId sums = add_value(factor.link);
+    const ValueId sums = half.result = add_value(factor.link);
     const ValueId result = add_value(factor.modes);
     added_.emplace(after, Operation{Load{factor.site.leaf, site}});
-    added_.emplace(after, Operation{Load{outer_product, sums}});
+    added_.emplace(after, Operation{half});
     added_.emplace(
         after,
         Operation{Phase{.input = site, .steps = {{sums, factor.link}}, .result = result}, 1});

@@ -106,6 +106,7 @@ class Walk {
   std::size_t check(const Load& load) {
     require(load.leaf < loaded_.size() && !(is_tree_ && loaded_[load.leaf]),
             "a leaf is unknown or loaded twice");
+    require(load.scaled || !is_tree_, "a leaf is never scaled");
     loaded_[load.leaf] = true;
     const Modes whole = modes_on(network_.inputs[load.leaf]);
     const Modes modes = unsliced(whole);
