@@ -11,6 +11,12 @@ Seconds ordinary_search_time(const PlanOptions& options) {
                   options.budget.value_or(Seconds()));
 }
 
+Seconds worth_of_run(Seconds run_time, double cores, const PlanOptions& options) {
+  // A user who sets a budget thinks that even polishing is worth it.
+  if (options.budget) return *options.budget / kPolishGain;
+  return options.share < 1 || options.objective == Objective::kFlops ? cores * run_time : run_time;
+}
+
 Budget::Budget(const PlanOptions& options, const Deadline& deadline, double persistence)
     : options_(options),
       deadline_(deadline),
