@@ -58,11 +58,6 @@ def test_the_two_sites_of_a_bond_are_absorbed_apart_and_one_more_run_checks_that
     """Merged, they would cost twice as much, in three of a backward sweep's four passes."""
     state, terms = long_peps()
     energies = harrow.expectations(state, terms, threads=1)
-    print(
-        energies.stats,
-        energies.error_estimate,
-        energies.stats.flops / (2 * state.nsites * 4**9 * 16),
-    )
     assert energies.stats.runs == 2 * 4
     real_norm = 2 * state.nsites * 4**9 * 16  # Flops, if each site met the widest tensor.
     assert energies.stats.flops < 2 * 26 * real_norm
