@@ -102,12 +102,19 @@ to answer. Each row is a single run unless it says otherwise.
 | 1,000 amplitudes in the shape of `deep`, median of three (4d03811) | 3.5 s | 5.0 s | **1.66** (1.3) | 1.44 (1.5) |
 | the same [in groups](results-and-amplitudes.md), median of three (46bf2d1) | 3.8 s | 4.8 s | **1.44** (1.3) | 1.27 (1.5) |
 
-**The target for the time of `strip` is not shown to be met.** The host's load average rose from about 60 to over 250 during that run, so 23 is too high by an unknown factor. On the quiet host the
-pair of jobs was stopped unfinished after six minutes, and the planner predicts 8.6 to 12. All the environments were right to 6e-14. What differs most from the norm is the checkpoints:
-510 GB against 12, since each holds all the snapshots again. The next idea is to save only those that are new.
+The host's load average rose from about 60 to over 250 during the run of `strip`, so 23 is too high by an unknown factor. On the quiet host the
+pair of jobs was stopped unfinished after six minutes. All the environments were right to 6e-14.
 
-The amplitudes miss their target for flops because jobs of four seconds get only a brief search. That found an order of 0.73 TFlop for one amplitude, but
-1.0 for all. With `planning_seconds=3` they are planned at 0.74 and 0.84, which is 1.13 times; the search then costs more time than it saves.
+Since then snapshots [go to disk](snapshots-on-disk.md), a bond's sites are absorbed apart, and sweeps are [first descended](results-and-amplitudes.md#many-amplitudes):
+
+| | alone | with all | flops (target) | time (target) |
+|---|---|---|---|---|
+| `strip`, 4,008 environments | | | 5.4, planned (7) | not yet timed (10) |
+| `strip --plain`, 4,008 environments | | | 4.6, planned (7) | not yet timed (10) |
+| the energy of 12 × 23, 517 bonds (04eb1e3) | | | 41.6 (50) | not yet timed (70) |
+| 1,000 amplitudes in the shape of `deep` (04eb1e3) | | | 1.16 (1.3) | not yet timed (1.5) |
+
+The last two ran on a host with a load average of 60 to 280, which leaves the flops as they are and makes the times meaningless.
 
 ## Under faults
 
