@@ -48,7 +48,7 @@ void change_leaf(ElementType type, std::span<std::byte> values, Rounding roundin
     }
     return;
   }
-  const double factor = leaf_factor(run, place.leaf);
+  const double factor = place.scaled ? leaf_factor(run, place.leaf) : 1;
   Draws draws({run, place.leaf, place.offset, place.block});
   const bool single = rounding == Rounding::kSingle;
   const double move = factor * kPerturbation * (single ? kSingleRoundoffRatio : 1);

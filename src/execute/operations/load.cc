@@ -227,7 +227,7 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, st
   while (!scan.fill(targets, shift)) shift += kShiftStep;
 
   const auto finish = [&](Part& part, std::uint64_t block) {
-    set_magnitude(part, elements, run, {load.leaf, slice_start.offset, block});
+    set_magnitude(part, elements, run, {load.leaf, slice_start.offset, block, load.scaled});
     part.magnitude.exp2 += shift;
   };
   if (!value.blocked()) {
