@@ -114,7 +114,7 @@ Since then snapshots [go to disk](snapshots-on-disk.md), a bond's sites are abso
 | the energy of 12 × 23, 517 bonds (04eb1e3) | | | 41.6 (50) | not yet timed (70) |
 | 1,000 amplitudes in the shape of `deep` (04eb1e3) | | | 1.16 (1.3) | not yet timed (1.5) |
 
-The last two ran on a host with a load average of 60 to 280, which leaves the flops as they are and makes the times meaningless.
+The last two ran on a host with a load average of 60 to 280, which leaves the flops as they are and makes the times meaningless. With the cheaper search of eadb0e4, `strip` is planned at 4.8 norms, the energy at 45, and the amplitudes at 1.15.
 
 ## Under faults
 
