@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "execute/accuracy/accuracy.h"
+#include "network/outer_products.h"
 #include "node/accept/real_norms.h"
 #include "node/accept/splitting.h"
 #include "node/tunables.h"
@@ -56,6 +57,7 @@ Plan plan_real_or_as_given(Network network, const Path& leaf_file, const Submiss
   network = {};
   PlanRequest request = submission.plan;
   request.path = std::move(real->path);
+  if (request.environments) request.outer_products = find_outer_products(real->network, leaf_file);
   Plan plan = planning.search(real->network, request);
   plan.complex_result = real->complex_result;
   plan.given_network = given;

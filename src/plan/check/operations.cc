@@ -106,6 +106,7 @@ class Walk {
   std::size_t check(const Load& load) {
     require(load.leaf < loaded_.size() && !(is_tree_ && loaded_[load.leaf]),
             "a leaf is unknown or loaded twice");
+    require(load.scaled || !is_tree_, "a leaf is never scaled");
     loaded_[load.leaf] = true;
     const Modes whole = modes_on(network_.inputs[load.leaf]);
     const Modes modes = unsliced(whole);
@@ -197,9 +198,11 @@ class Walk {
 
   std::size_t check(const Gradient& gradient) {
     const Phase& phase = gradient.phase;
-    require(
-        !is_tree_ && !phase.steps.empty() && gradient.operand_adjoints.size() == phase.steps.size(),
-        "a gradient has the wrong steps, or is out of place");
+    const std::size_t joined = std::ranges::count(phase.steps, true, &Absorb::joins_next);
+    require(!is_tree_ && !phase.steps.empty() && !phase.steps.back().joins_next &&
+                std::ranges::search_n(phase.steps, 2, true, {}, &Absorb::joins_next).empty() &&
+                gradient.operand_adjoints.size() + joined == phase.steps.size(),
+            "a gradient has the wrong steps, or is out of place");
     const Modes running = check_steps(phase);
     const Value &input = program_.values[phase.input], &adjoint = use(phase.result);
     require(adjoint.block_modes == phase.block_modes && same_set(all_modes(adjoint), running),
