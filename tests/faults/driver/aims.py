@@ -173,6 +173,11 @@ def falling_back(scene: Scene) -> list[str]:
     return [job["coordinator"], *(node for gang in job["gangs"] for node in gang["nodes"])]
 
 
+def joined_gates(scene: Scene) -> list[str]:
+    """Nodes that contract a circuit whose diagonal gates have become hyper-indices."""
+    return _at_work_on(scene, ("-joined",))
+
+
 def real_form(scene: Scene) -> list[str]:
     """Members of a gang that contracts a complex norm in real numbers."""
     return _at_work_on(scene, ("-norm",))
@@ -180,15 +185,25 @@ def real_form(scene: Scene) -> list[str]:
 
 def backward_sweep(scene: Scene) -> list[str]:
     """Members of a gang that gives environments, and has a checkpoint in its backward sweep."""
+    return _in_backward_sweep(scene, ("-long-environments", "-environments-of-norm"))
 
+
+def snapshots_on_disk(scene: Scene) -> list[str]:
+    """The same, for a job with snapshots on its members' disks. One comes only now and then."""
+    return _in_backward_sweep(scene, ("-environments-on-disk-norm",), seconds=90)
+
+
+def _in_backward_sweep(
+    scene: Scene, kinds: tuple[str, ...], seconds: float = MOMENT_SECONDS
+) -> list[str]:
     def nodes(job: dict) -> list[str]:
-        if not job["name"].endswith(("-long-environments", "-environments-of-norm")):
+        if not job["name"].endswith(kinds):
             return []
         # The forward sweep is at most half of a run's steps, and there are at least two runs.
         gangs = [gang for gang in job["gangs"] if 4 * gang["checkpoint_step"] > job["steps_total"]]
         return [node for gang in gangs for node in gang["nodes"]]
 
-    job = scene.running(nodes)
+    job = scene.running(nodes, seconds)
     return scene.shuffled(nodes(job)) if job else []
 
 

@@ -323,9 +323,11 @@ VARIED = _aimed(
     (any_two, [aims.backward_sweep, aims.sliced_environments, aims.observables]),
     (blackout, [aims.backward_sweep]),
     (throttle_then_fail, [aims.backward_sweep]),
-    (at_work, [aims.split_gates, aims.falling_back]),
-    (any_two, [aims.split_gates, aims.falling_back]),
-    (blackout, [aims.falling_back]),
+    (at_work, [aims.split_gates, aims.falling_back, aims.joined_gates]),
+    (any_two, [aims.split_gates, aims.falling_back, aims.joined_gates]),
+    (blackout, [aims.falling_back, aims.snapshots_on_disk]),
+    (at_work, [aims.snapshots_on_disk]),
+    (any_two, [aims.snapshots_on_disk]),
 )
 DRAWN = SPECIAL | STORIES | HANGS | AIMED
 # These take five minutes each, so they run only when named.
