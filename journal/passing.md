@@ -23,3 +23,12 @@ their surplus if that makes the difference.
 
 **Backfilling used to stop while running jobs were past their predicted ends,** since the waiting job then seemed about to start. Such a job's remaining work is now
 scaled by the pace that it has had. We first expected it to overrun by as much again, which made the expected start a quarter too late for a job that was visibly almost done.
+
+**It costs a night nothing that we could measure.** We forecast the standard night on 128 slow nodes, where jobs wait for minutes, with a failure every minute and 16 seeds of failures. These are predictions.
+
+| | the night, s | turnaround, median / 95th percentile, s | resumes | of which over 60 s |
+|---|---|---|---|---|
+| before | 968 | 446 / 796 | 227 | 3 |
+| after | 963 | 448 / 818 | 237 | 3 |
+
+Without failures it took 879 s before, and 863 s after. The late resumes were not looked into; that cluster is full, and keeps one spare.
