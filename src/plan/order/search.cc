@@ -1,6 +1,7 @@
 #include "plan/order/search.h"
 
 #include <algorithm>
+#include <cmath>
 #include <future>
 #include <limits>
 #include <map>
@@ -30,8 +31,14 @@ bool is_sweep(Start start) {
 // One thread's part of the search.
 class Searcher {
  public:
-  Searcher(const Problem& problem, Budget& budget, Contest& contest, std::uint64_t seed)
-      : problem_(problem), budget_(budget), contest_(contest), effort_(budget), random_(seed) {}
+  Searcher(const Problem& problem, Budget& budget, Contest& contest, std::uint64_t seed,
+           double transient = 0)
+      : problem_(problem),
+        room_{problem.scoring.cluster_width(), transient},
+        budget_(budget),
+        contest_(contest),
+        effort_(budget),
+        random_(seed) {}
 
   // Needs little time, and a poor order costs much, so no budget cuts it short.
   void run_first_round() {
@@ -39,28 +46,29 @@ class Searcher {
     try_start(Start::kCutOpenSweep, kFirstIterations);
     try_start(Start::kGreedy, kFirstIterations);
     if (contest_.leaders().empty()) try_start(Start::kBisection, kFirstIterations);
-    // The first sweeps of one compact network differ a thousandfold in cost, and are quickly made.
-    for (std::size_t more = 0; more < kMoreCompactSweeps && is_small_and_compact(); ++more) {
+    for (std::size_t more = 0; more < kMoreFirstSweeps && wants_another_sweep(); ++more) {
       forget_sweep();
       try_start(Start::kSweep, kFirstIterations);
     }
+    last_round_ = effort_.spent();
   }
 
   void run_rounds() {
     effort_.heed_budget();
     std::size_t iterations = kFirstIterations;
-    for (Seconds last_round{}; !done();) {
-      if (last_round < kLongestRoundShare * budget_.amount()) iterations *= 2;
+    while (!done()) {
+      if (iterations == kFirstIterations || last_round_ < kLongestRoundShare * budget_.amount())
+        iterations *= 2;
       const Seconds before = effort_.spent();
       // A sweep of a large network that trails has usually gone wrong somewhere, and would now get
       // too little effort to be repaired. A new one is cheap, and has other mistakes.
       if (is_large() && is_compact() && trails(Start::kSweep)) forget_sweep();
       for (Start start : {Start::kSweep, Start::kCutOpenSweep, Start::kBisection, Start::kGreedy}) {
-        if (!effort_.exhausted())
-          try_start(start, iterations / (trails(start) ? kTrailingDivisor : 1));
+        if (effort_.exhausted()) return;
+        try_start(start, iterations / (trails(start) ? kTrailingDivisor : 1));
       }
       if (!effort_.exhausted()) reheat_leader(iterations);
-      last_round = effort_.spent() - before;
+      last_round_ = effort_.spent() - before;
     }
   }
 
@@ -84,7 +92,27 @@ class Searcher {
   Seconds spent() const { return effort_.spent(); }
 
  private:
-  bool done() const { return effort_.exhausted() || contest_.converged(effort_.spent()); }
+  bool done() const {
+    if (effort_.exhausted() || contest_.converged(effort_.spent())) return true;
+    // The next round would take up to twice as long as the last.
+    return !budget_.given() && has_sound_sweep() &&
+           !budget_.justifies(2 * last_round_, kPolishGain);
+  }
+
+  // Whether all that is left to do is polishing.
+  bool has_sound_sweep() const {
+    const auto sweep = sweeps_.find(Start::kSweep);
+    return sweep != sweeps_.end() && sweep->second->is_settled() && !trails(Start::kSweep) &&
+           !is_compact() && contest_.best_seconds() < kNever;
+  }
+
+  bool ends_are_worth_a_search() const {
+    const std::vector<Candidate> leaders = contest_.leaders();
+    if (leaders.empty()) return false;
+    const Totals& best = leaders.front().totals;
+    const double steps = kEndSteps * std::pow(kFurtherEndsGain, searches_of_ends_);
+    return budget_.justifies(kEndsTime, steps * best.typical_step() / best.work);
+  }
 
   // Whether a few steps have most of the best tree's work.
   bool is_compact() const {
@@ -95,6 +123,15 @@ class Searcher {
   bool is_large() const { return problem_.graph.size() >= kLargeNetwork; }
   bool is_small_and_compact() const { return !is_large() && is_compact(); }
 
+  // The first sweeps of one small, compact network differ a thousandfold in cost, and are quickly
+  // made. On a large network a sweep that loses to the greedy order has usually gone wrong.
+  bool wants_another_sweep() const {
+    if (!is_large()) return is_compact();
+    const std::vector<Candidate> leaders = contest_.leaders();
+    const bool beaten = !leaders.empty() && leaders.front().start == Start::kGreedy;
+    return beaten && budget_.justifies(effort_.spent(), kNewSweepGain);
+  }
+
   void forget_sweep() {
     sweeps_.erase(Start::kSweep);
     least_seconds_.erase(Start::kSweep);
@@ -102,7 +139,7 @@ class Searcher {
 
   bool trails(Start start) const {
     const auto least = least_seconds_.find(start);
-    if (least == least_seconds_.end()) return false;
+    if (least == least_seconds_.end()) return start == Start::kBisection && has_sound_sweep();
     const double own_best = std::ranges::min(least_seconds_ | std::views::values);
     return least->second > kTrailing * std::min(own_best, contest_.best_seconds());
   }
@@ -115,7 +152,7 @@ class Searcher {
     if (!sweep) {
       Indices cut = start == Start::kCutOpenSweep ? seam_ : Indices();
       for (const SlicedIndex& sliced : problem_.required) cut.push_back(sliced.index);
-      sweep.emplace(cut_open(problem_.graph, cut), problem_.scoring, random_, effort_);
+      sweep.emplace(cut_open(problem_.graph, cut), problem_.scoring, room_, random_, effort_);
       enter_plain_sweeps(sweep->path(), start);
     }
     sweep->improve(std::min(iterations / kFirstIterations, kLargestRepairScale));
@@ -128,6 +165,8 @@ class Searcher {
     if (is_sweep(start)) enter_plain_sweeps(path, start);
     try_path(path, start, iterations);
     if (!is_sweep(start) || trails(start) || is_small_and_compact()) return;
+    if (!ends_are_worth_a_search()) return;
+    ++searches_of_ends_;
     if (const std::optional<SsaPath> other = sweeps_[start]->path_with_cheaper_ends()) {
       try_path(*other, start, iterations);
     }
@@ -142,10 +181,20 @@ class Searcher {
     if (start == Start::kSweep) seam_ = find_seam(tree);
     if (is_sweep(start)) {
       anneal_sweep(tree, start, iterations);
+    } else if (is_outclassed(tree)) {
+      least = std::min(least, problem_.scoring.least_seconds(tree.totals()));
+      return;
     } else {
       anneal(tree, {kHot, iterations, width}, random_, effort_);
     }
     least = std::min(least, develop(tree, start, iterations));
+  }
+
+  // Whether annealing it would be a waste.
+  bool is_outclassed(const Tree& tree) const {
+    const std::vector<Candidate> leaders = contest_.leaders();
+    if (leaders.empty() || is_compact()) return false;
+    return tree.totals().work > kOutclassed * leaders.front().totals.work;
   }
 
   // Annealing makes operands larger, which may cost more memory than the estimate shows. So where
@@ -239,11 +288,14 @@ class Searcher {
   }
 
   const Problem& problem_;
+  const Room room_;
   const Budget& budget_;
   Contest& contest_;
   Effort effort_;
   Random random_;
   std::map<Start, std::optional<Sweep>> sweeps_;
+  Seconds last_round_{};
+  std::size_t searches_of_ends_ = 0;
   Indices seam_;  // Of the last sweep.
   std::map<Start, double> least_seconds_;
 };
@@ -262,18 +314,20 @@ Findings search_orders(const Problem& problem, const Deadline& deadline, std::si
   Budget budget(problem.options, deadline, std::exp2(attempt));
   Contest contest(budget);
   Random seeds(problem.options.seed + (attempt << 32));
-  Searcher searcher(problem, budget, contest, seeds.bits());
+  const double transient = kTransientWidths[attempt % kTransientWidths.size()];
+  Searcher searcher(problem, budget, contest, seeds.bits(), transient);
   searcher.run_first_round();
 
   std::vector<std::future<void>> others;
   while (others.size() + 1 < thread_count(problem) && searcher.worth_more_threads()) {
     others.push_back(std::async(std::launch::async, [&, seed = seeds.bits()] {
-      Searcher(problem, budget, contest, seed).run_rounds();
+      Searcher(problem, budget, contest, seed, transient).run_rounds();
     }));
   }
   searcher.run_rounds();
   for (std::future<void>& other : others) other.get();
   Findings findings = contest.findings();
+  findings.is_large = problem.graph.size() >= kLargeNetwork;
   findings.spent = searcher.spent();
   return findings;
 }
