@@ -80,7 +80,7 @@ of the file system, and had a member step back only after it has fetched its inp
 
 **But the files were not the cause.** We then sampled the kernel's stack of every thread in uninterruptible sleep, three times a second. With the old priorities, 225 of 232 samples in one run were in `shmem_fallocate`,
 for up to 4.6 s. Each node reserved room for [the table of seats](idle-cores.md) when it first computed, and all nodes of a host share that one file and its lock. Each holder waited for a core
-while the rest waited for the lock. The higher priority had only shortened that queue, to 0.8 s. Now only the process that finds the file empty reserves its room.
+while the rest waited for the lock. The higher priority had only shortened that queue, to 0.8 s. Now only the process that finds the file empty reserves its room. One more run, on a host at a load of 130, then showed no thread there, and none in any such sleep for over 1.5 s.
 
 We left restores, sums and scratch files at the lowest priority. They lie in each node's own folder, and no such call was seen waiting in two samples running. Handing each to another thread
 would cost two switches a call, and would hide a slow disk from [the watch for hangs](hangs.md), which looks at the thread that computes.
