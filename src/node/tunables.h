@@ -57,8 +57,13 @@ inline constexpr double kLeastFlopsToSplit = 2e10;
 // each element to be stored, sent and loaded.
 inline constexpr Seconds kLeafProductTime{8e-9};
 inline constexpr Seconds kLeafElementTime{60e-9};
-// A form that is tied to its rough order loses what the full search would have gained.
-inline constexpr double kFixedOrderPenalty = 1.05;
+// A form that is tied to its rough order loses what the full search would have gained, about 5%. It
+// also does four real multiplications for a complex one, where the kernels often do three.
+inline constexpr double kPartedFormPenalty = 1.15;
+// Forms whose rough times are within this factor are laid out and compared again, if the job is so
+// long that some tenths of a second do not matter.
+inline constexpr double kDoubtOfRoughTimes = 2;
+inline constexpr Seconds kLeastTimeToLayOutForms{5};
 // The leaves may take this share of a disk, since every member of the job holds them.
 inline constexpr double kLeafShareOfDisk = 0.1;
 // The snapshots of a backward sweep may take this share. The rest is for checkpoints and other

@@ -353,6 +353,15 @@ RoughPlan rough_plan(const Network& network, const ClusterProfile& profile, Plan
   return {};
 }
 
+Seconds time_if_laid_out(const Network& network, const ClusterProfile& profile, PlanOptions options,
+                         std::stop_token stop) try {
+  const ClusterProfile own = share_of(profile, std::exchange(options.share, 1));
+  options.budget = Seconds();
+  return make_plan(network, own, options, stop).prediction.time;
+} catch (const Refused&) {
+  return Seconds(INFINITY);
+}
+
 void keep_resume_promise(Plan& plan, const ClusterProfile& profile) {
   layout::leave_time_to_resume(plan, CostModel(plan.program, profile), profile, profile.nodes);
   plan.gang_size = std::max(plan.gang_size, plan.min_nodes);

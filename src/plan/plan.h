@@ -7,7 +7,6 @@
 #include <optional>
 #include <stop_token>
 #include <string>
-#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -116,15 +115,16 @@ struct RoughPlan {
   double excess = INFINITY;  // Bits by which it is too wide for the cluster.
   Seconds time{INFINITY};    // By the search's own estimate, with no layout.
   Rank fewest_nodes = 1;     // Likewise.
-
-  bool beats(const RoughPlan& other) const {
-    return std::tie(excess, time) < std::tie(other.excess, other.time);
-  }
 };
 
 // The best of the search's first round, which takes some hundredths of a second.
 RoughPlan rough_plan(const Network& network, const ClusterProfile& profile, PlanOptions options,
                      std::stop_token stop = {});
+
+// What the cost model predicts for `options.path` on the job's share of the cluster, which takes a
+// layout. Infinite if that does not fit.
+Seconds time_if_laid_out(const Network& network, const ClusterProfile& profile, PlanOptions options,
+                         std::stop_token stop = {});
 
 // Predicts the plan's times again, as a job on a running cluster, whose rates need not be
 // those that it was made with. They then count all of its first runs. Nothing else changes.

@@ -1,5 +1,7 @@
 #include "node/accept/real_norms.h"
 
+#include <algorithm>
+#include <cmath>
 #include <limits>
 
 #include "network/norms/parted_form.h"
@@ -13,8 +15,12 @@ namespace {
 using norms::RealForm;
 
 struct Choice {
-  RealForm form;
-  RoughPlan plan;  // Its time includes that of the leaves.
+  std::optional<RealForm> form;  // None for the network as it was given.
+  RoughPlan plan;
+  Seconds leaf_time{};
+
+  Seconds time() const { return plan.time * (form && form->path ? kPartedFormPenalty : 1) + leaf_time; }
+  auto rank() const { return std::pair(plan.excess, time()); }
 };
 
 class Chooser {
@@ -25,6 +31,7 @@ class Chooser {
         profile_(planning.profile_for(1)),
         options_(plan_options(submission.plan, given)) {
     options_.share = planning.share;
+    options_.search_memory = planning.memory;
   }
 
   std::optional<RealForm> choose(RealForm merged) {
@@ -32,8 +39,10 @@ class Chooser {
     if (plan.path.empty()) return std::nullopt;
     if (merged.purpose == norms::Purpose::kValue) offer_parted(merged, plan.path);
     offer(std::move(merged), std::move(plan));
-    if (!best_ || !best_->plan.beats(estimate(given_, std::nullopt))) return std::nullopt;
-    return std::move(best_->form);
+    if (choices_.empty()) return std::nullopt;
+    choices_.insert(choices_.begin(), {.plan = estimate(given_, std::nullopt)});
+    lay_out_close_rivals();
+    return std::move(best().form);
   }
 
   bool fits_planning(const RealForm& form) const {
@@ -41,6 +50,8 @@ class Chooser {
   }
 
  private:
+  Choice& best() { return *std::ranges::min_element(choices_, {}, &Choice::rank); }
+
   RoughPlan estimate(const Network& network, const std::optional<SsaPath>& path) const {
     PlanOptions options = options_;
     options.path = path;
@@ -51,7 +62,6 @@ class Chooser {
     std::optional<RealForm> parted = norms::parted_form(given_, merged, path);
     if (!parted || !fits_planning(*parted)) return;
     RoughPlan plan = estimate(parted->network, parted->path);
-    plan.time *= kFixedOrderPenalty;
     offer(std::move(*parted), std::move(plan));
   }
 
@@ -59,15 +69,34 @@ class Chooser {
   void offer(RealForm form, RoughPlan plan) {
     const norms::LeafCost leaves = norms::cost_of_leaves(given_, form);
     if (leaves.elements * sizeof(Complex) > planning_.room_for_leaves(plan.fewest_nodes)) return;
-    plan.time += leaves.products * kLeafProductTime + leaves.elements * kLeafElementTime;
-    if (!best_ || plan.beats(best_->plan)) best_ = {std::move(form), std::move(plan)};
+    choices_.push_back({std::move(form), std::move(plan),
+                        leaves.products * kLeafProductTime + leaves.elements * kLeafElementTime});
+  }
+
+  // The search's estimate ranks the orders of one network well, but the forms' steps are so unlike
+  // that it can be twice as far off for one as for another. A long job is worth the cost model's.
+  void lay_out_close_rivals() {
+    const auto [excess, least] = best().rank();
+    if (excess > 0 || least < kLeastTimeToLayOutForms || options_.objective != Objective::kTime) return;
+    std::erase_if(choices_, [&](const Choice& one) {
+      return one.plan.excess > 0 || one.time() > kDoubtOfRoughTimes * least;
+    });
+    if (choices_.size() == 1) return;
+    std::vector<Seconds> times;
+    for (const Choice& one : choices_) {
+      PlanOptions options = options_;
+      options.path = one.plan.path;
+      times.push_back(time_if_laid_out(one.form ? one.form->network : given_, profile_, options, planning_.stop));
+    }
+    if (std::isinf(std::ranges::max(times).count())) return;  // Only a full search can tell.
+    for (std::size_t i = 0; i < times.size(); ++i) choices_[i].plan.time = times[i];
   }
 
   const Network& given_;
   const Planning& planning_;
   const ClusterProfile profile_;
   PlanOptions options_;
-  std::optional<Choice> best_;
+  std::vector<Choice> choices_;
 };
 
 }  // namespace
