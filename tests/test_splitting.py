@@ -19,6 +19,9 @@ from harrow.network import as_network
 from .support import CORES, PATIENCE_SECONDS, assert_right, contract, for_each_seed, solve, submit
 
 WIDE = Recipe("wide", Grid(7, 7, 10)).make(seed=0)
+# In the basis of X it is diagonal on no pair of axes, and so is split rather than joined.
+HADAMARDS = np.kron([[1, 1], [1, -1]], [[1, 1], [1, -1]]) / 2
+TURNED_CZ = HADAMARDS @ CZ @ HADAMARDS
 
 
 @cache
@@ -29,7 +32,7 @@ def cz_circuit() -> Problem:
     arrays, inputs = list(field.gaussian(grid.qubits, 2)), [(wire,) for wire in wires]
     for first, second in (pair for cycle in range(grid.cycles) for pair in grid.pairs(cycle)):
         a, b, c, d = (f"wire {len(arrays)} {end}" for end in "abcd")
-        arrays += [CZ.reshape(2, 2, 2, 2), field.unitary(2), field.unitary(2)]
+        arrays += [TURNED_CZ.reshape(2, 2, 2, 2), field.unitary(2), field.unitary(2)]
         inputs += [(wires[first], wires[second], a, b), (a, c), (b, d)]
         wires[first], wires[second] = c, d
     arrays += list(field.gaussian(grid.qubits, 2))

@@ -1,12 +1,13 @@
 #include "node/accept/splitting.h"
 
+#include "network/diagonals.h"
 #include "node/accept/planning_memory.h"
 #include "node/tunables.h"
 
 namespace harrow {
 namespace {
 
-// These requests refer to the tensors as the user gave them, so none may be split.
+// These requests refer to the tensors as the user gave them, so none may be split or joined.
 bool shapes_the_plan(const PlanRequest& request) {
   return request.path || !request.sliced_indices.empty() || request.min_slices > 1 ||
          request.max_width || request.gang_size || request.environments;
@@ -22,6 +23,14 @@ bool is_cheaper(const Network& split, const Network& whole, std::stop_token stop
 }
 
 }  // namespace
+
+// No order is dearer for it, so there is nothing to compare.
+Network with_diagonals_joined(Network network, const Path& leaf_file,
+                              const Submission& submission) {
+  if (submission.whole_tensors || shapes_the_plan(submission.plan)) return network;
+  std::optional<Network> joined = join_diagonals(network, leaf_file);
+  return std::move(joined ? *joined : network);
+}
 
 // A split that rounds makes the error a few times larger, and its estimate about ten times. So it
 // is not for those who ask for more than the usual care.
