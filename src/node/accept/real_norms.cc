@@ -19,7 +19,9 @@ struct Choice {
   RoughPlan plan;
   Seconds leaf_time{};
 
-  Seconds time() const { return plan.time * (form && form->path ? kPartedFormPenalty : 1) + leaf_time; }
+  Seconds time() const {
+    return plan.time * (form && form->path ? kPartedFormPenalty : 1) + leaf_time;
+  }
   auto rank() const { return std::pair(plan.excess, time()); }
 };
 
@@ -77,7 +79,8 @@ class Chooser {
   // that it can be twice as far off for one as for another. A long job is worth the cost model's.
   void lay_out_close_rivals() {
     const auto [excess, least] = best().rank();
-    if (excess > 0 || least < kLeastTimeToLayOutForms || options_.objective != Objective::kTime) return;
+    if (excess > 0 || least < kLeastTimeToLayOutForms || options_.objective != Objective::kTime)
+      return;
     std::erase_if(choices_, [&](const Choice& one) {
       return one.plan.excess > 0 || one.time() > kDoubtOfRoughTimes * least;
     });
@@ -86,7 +89,8 @@ class Chooser {
     for (const Choice& one : choices_) {
       PlanOptions options = options_;
       options.path = one.plan.path;
-      times.push_back(time_if_laid_out(one.form ? one.form->network : given_, profile_, options, planning_.stop));
+      times.push_back(time_if_laid_out(one.form ? one.form->network : given_, profile_, options,
+                                       planning_.stop));
     }
     if (std::isinf(std::ranges::max(times).count())) return;  // Only a full search can tell.
     for (std::size_t i = 0; i < times.size(); ++i) choices_[i].plan.time = times[i];
