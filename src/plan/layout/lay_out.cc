@@ -40,7 +40,7 @@ struct Candidate {
 double score(const Problem& problem, const Program& program, const Limits& limits, Rank gang_size,
              Rank min_nodes) {
   const ClusterProfile& profile = problem.profile;
-  const CostModel model(program, profile);
+  const CostModel model(program, profile, problem.runs);
   const Rank expected = std::clamp(gang_size, min_nodes, problem.most_nodes);
   Rank neighbour = expected > min_nodes ? expected - 1 : expected + 1;
   if (expected == 1) neighbour = 1;
@@ -62,11 +62,6 @@ double score(const Problem& problem, const Program& program, const Limits& limit
          std::pow(kMissingSparePenalty, kSpareNodes - spares);
 }
 
-void assign_memory(Program& program) {
-  program.workspace_elements = needed_workspace(program);
-  place_replicated_values(program);
-}
-
 class Search {
  public:
   Search(const Problem& problem, const Deadline& deadline)
@@ -78,12 +73,15 @@ class Search {
     }
     try_gangs();
     if (!best_) return {.shortfall = miss_.shortfall()};
-    reshape_for_multiplies();
+    if (best_->min_nodes > gang_size_ && !hurried()) {
+      best_->limits.multiplies_matter ? reshape_for_multiplies() : reshape_phases();
+    }
     if (gang_size_ > 1 && !hurried()) {
       Limits thorough = best_->limits;
       thorough.ways = kThoroughWays;
       Program program = build(thorough);
-      if (try_program(program, thorough)) return {.plan = finish(std::move(program))};
+      if (try_program(program, thorough, 1 / kWorthwhileGain))
+        return {.plan = finish(std::move(program))};
     }
     // Building the winner again is what keeps only one program in memory at a time.
     if (best_->min_nodes == 1 && gang_size_ == 1) try_slices_side_by_side();
@@ -125,11 +123,19 @@ class Search {
     try_gang(for_memory);
   }
 
+  // Steps are gathered into stretches that fit a member's share. On a gang that is twice as large,
+  // every such stretch of a circuit would need one more exchange.
+  void reshape_phases() {
+    if (std::bit_ceil(best_->min_nodes) == std::bit_ceil(gang_size_)) return;
+    const Rank first_size = std::exchange(gang_size_, best_->min_nodes);
+    const Limits limits = best_->limits;
+    if (!try_program(build(limits), limits)) gang_size_ = first_size;
+  }
+
   // A multiply needs more nodes than its tensors first suggest, and its grid should be chosen for
   // the memory of the gang that will run it. Grids are cut in halves first, and so suit powers
   // of 2.
   void reshape_for_multiplies() {
-    if (!best_->limits.multiplies_matter || best_->min_nodes <= gang_size_ || hurried()) return;
     Candidate first = *best_;
     const Rank first_size = gang_size_;
     {
@@ -181,7 +187,14 @@ class Search {
     }
   }
 
-  bool hurried() const { return best_ && deadline_.passed(); }
+  bool hurried() const { return best_ && (deadline_.passed() || has_outlasted_its_worth()); }
+
+  // Tuning the multiplies of a long program takes a hundred builds, which may outlast a short job.
+  // The score is about its time, on its share of the cores.
+  bool has_outlasted_its_worth() const {
+    const Seconds spent = builds_ * problem_.network.inputs.size() * kBuildTimePerTensor;
+    return builds_ > kOrdinaryBuilds && spent > kBuildShareOfRun * Seconds(best_->score);
+  }
 
   // Large blocks make long phases, and small ones fit and balance. Goes down until it gets worse,
   // but at least until each thread could have a block of its own.
@@ -190,12 +203,22 @@ class Search {
     for (double block = largest_block(problem_, gang_size_);
          block >= 1 && failures < kBlockSizeFailures; block /= 2) {
       failures = try_multiplies(limits_for(problem_, gang_size_, block, kept)) ? 0 : failures + 1;
-      if (best_ && !suits_a_thread(block, problem_)) failures = 0;
+      if (best_ && !suits_a_thread(block, problem_)) {
+        failures = 0;
+      } else if (failures > 0 && is_past_the_best_size()) {
+        break;
+      }
       if (block <= (best_ ? kSmallBlockElements : kLeastBlockElements)) break;
       if (best_ && gang_size_ == 1 && best_->min_nodes == 1 && problem_.widest <= kCacheElements) {
         break;
       }
     }
+  }
+
+  // Slices and grids make the score jump from one size to the next. Without them it has one valley.
+  bool is_past_the_best_size() const {
+    return best_ && problem_.table.slices() == 1 && !best_->limits.multiplies_matter &&
+           last_score_ > kClearLoss * best_->score;
   }
 
   // A multiply can trade memory for time: by copies of its result, and by the size of its window.
@@ -229,13 +252,16 @@ class Search {
   }
 
   // Returns whether this is the best so far, or while none fits, the closest.
-  bool try_program(const Program& program, const Limits& limits) {
+  bool try_program(const Program& program, const Limits& limits,
+                   double least_gain = kWorthwhileGain) {
+    if (best_) ++builds_;
     const std::optional<Rank> min_nodes =
         fewest_nodes(program, problem_.profile, problem_.most_nodes);
     if (!min_nodes) return !best_ && miss_.note(program);
     const Candidate candidate{limits, *min_nodes,
                               score(problem_, program, limits, gang_size_, *min_nodes)};
-    if (best_ && best_->score <= candidate.score * kWorthwhileGain) return false;
+    last_score_ = candidate.score;
+    if (best_ && best_->score <= candidate.score * least_gain) return false;
     best_ = candidate;
     return true;
   }
@@ -251,6 +277,11 @@ class Search {
     if (wants_environments()) return with_backward_sweep(std::move(program));
     fill_with_slices(program, problem_);
     return program;
+  }
+
+  void assign_memory(Program& program) const {
+    program.workspace_elements = needed_workspace(program, problem_.runs);
+    place_replicated_values(program);
   }
 
   // Snapshots fill the gang that they are planned for, so it leaves the cluster its spare nodes.
@@ -298,6 +329,8 @@ class Search {
   const Deadline& deadline_;
   Rank gang_size_ = 1;  // That programs are being shaped for.
   std::optional<Candidate> best_;
+  std::size_t builds_ = 0;  // Since the first that fitted.
+  double last_score_ = 0;   // Of the last program that fitted.
   NearestMiss miss_;
 };
 
