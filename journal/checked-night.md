@@ -77,6 +77,8 @@ Multiplying runs close to the rate of zgemm, so only fewer operations gain there
 
 ## What holds the night back now
 
+*Since then, checked jobs [split their gates too](checked-splits.md), and [changes of basis are sparse](real-norms.md#large-bonds).*
+
 1. **The check.** It takes half the time and half the bytes of the answer's run. In `night`, it also forbids the rounded splits that had made the eight shallow circuits nearly free.
    A split network could give the answer, with the whole one run once in doubles as its check. That would save a third of those jobs, but needs two plans in one job.
 2. **Complex arithmetic,** which is no faster than at fe8854a. Half of the plain night's flops are circuits and matrix products, for which nothing has a real form.

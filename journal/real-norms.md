@@ -56,6 +56,32 @@ together can carry two real halves of the tensor as one complex tensor. `parted_
 of an idle bond is threaded through the factors as their real and imaginary part. It costs 8 D², and 2 D² for each bond that changes its basis.
 Such a network is cheap in only one order, so it is made from the rough order of the merged form, and a shortest path chooses which sites to part.
 
+**A change of basis has two entries in a row,** but a network has only dense tensors. It mixes (x, y) with (y, x), and both have the class x + y modulo D. So a bond is now written as its class and y,
+and the change is a D × D matrix for each class and then a permutation for each y: 3 D in place of 2 D². An odd bond that is halved keeps the dense matrix, since it would be padded by a whole row.
+Absorbing all kets of a stretch before its bras was tried too, by hand, and took a third to a half more flops.
+
+| bonds of 5, one thread of a busy Xeon, unchecked | GFlop | CPU seconds | MB of memory |
+|---|---|---|---|
+| 4 × 24, as given | 251 | 4.5 to 4.7 | 173 |
+| real, with dense changes | 280 | 6.3 to 6.5 | 99 |
+| real, class by class | 221 | 5.7 to 6.1 | 99 |
+| 5 × 9, as given | 2,876 | 106 | 4,043 |
+| real, class by class | 2,260 | 107 | 2,516 |
+
+**So the night's lattice with bonds of 5 still stays complex, and rightly.** It is four sites wide. As given, the planner can absorb a ket ahead of its neighbour's bra, which saves a third of the flops on so narrow a strip,
+and complex kernels use three multiplications for four. Wider lattices gain. These are predictions, for 64 nodes of 8 threads:
+
+| | TFlop, as given and real | GB sent | seconds |
+|---|---|---|---|
+| 6 × 24, bonds of 5 | 381, 233 | 1,923, 980 | 67, 38 |
+| 5 × 24, bonds of 6 | 136, 92 | 679, 411 | 23, 19 |
+| 5 × 16, bonds of 8 | 4,640, 3,077 | 5,633, 7,868 | 403, 429 |
+
+**The search's estimate chose badly between the forms.** It ran the first of these with merged sites, in a predicted 70 s, and the second as given. Against the cost model it was up to twice too high for parted
+sites, and a third too low for merged ones. Close rivals of a long job are now laid out, at about 0.05 s each for these.
+
+The real 5 × 9 lattice first took 207 s. Its plan has millions of pieces, and each time that small holes in the pool merged, the search for the first that fits began again from there. The pool now remembers such holes.
+
 **The merged sites must fit the disks.** With bonds of 3 they are 46 MB for a lattice of 441 sites, and each member holds a copy. We first asked
 that they fit if *every* node held one. Where 512 nodes share a disk, that kept the largest such lattice of the night in complex numbers, at twice the flops and bytes. Now
 the rough plan's own gang is counted.

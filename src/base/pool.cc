@@ -86,6 +86,7 @@ void Pool::compact(std::span<Allocation* const> allocations) {
   }
   std::ranges::sort(stretches, {}, [](const auto& entry) { return entry.first->data(); });
   for (const auto& [stretch, pin] : stretches) move_down(*stretch, pin);
+  drop_exceptions();  // The holes have moved up from where they were noted.
 }
 
 std::shared_ptr<Pins> Pool::pin(std::span<Allocation* const> allocations) {
@@ -144,14 +145,37 @@ void Pool::move_down(std::span<std::byte>& stretch, std::uint64_t pin) {
   stretch = take(free_.find(hole), stretch.size());
 }
 
-// An exchange asks for one size thousands of times, while its input leaves holes of another.
+// An exchange asks for one size thousands of times, while its input leaves holes of another. Now
+// and then some of those merge into one that fits, and the search must not begin again from there.
+// The caller takes what this finds.
 Pool::FreeList::iterator Pool::first_fit(Bytes bytes) {
+  if (bytes != sought_) drop_exceptions();
+  while (!exceptions_.empty()) {
+    std::ranges::pop_heap(exceptions_, std::greater());
+    const auto hole = free_.find(exceptions_.back());
+    exceptions_.pop_back();
+    if (hole == free_.end() || hole->second < bytes) continue;
+    note_exception(hole->first + round_up(bytes, kGrain));
+    return hole;
+  }
   const auto start = bytes >= sought_ ? free_.lower_bound(none_before_) : free_.begin();
   const auto found = std::find_if(start, free_.end(),
                                   [&](const auto& stretch) { return stretch.second >= bytes; });
   sought_ = bytes;
   none_before_ = found == free_.end() ? mapping_ + mapped_bytes_ : found->first;
   return found;
+}
+
+void Pool::note_exception(std::byte* start) {
+  if (exceptions_.size() == exceptions_.capacity()) drop_exceptions();
+  if (start >= none_before_) return;
+  exceptions_.push_back(start);
+  std::ranges::push_heap(exceptions_, std::greater());
+}
+
+void Pool::drop_exceptions() {
+  if (!exceptions_.empty()) none_before_ = std::min(none_before_, exceptions_.front());
+  exceptions_.clear();
 }
 
 std::span<std::byte> Pool::take(FreeList::iterator stretch, Bytes bytes) {
@@ -185,7 +209,7 @@ void Pool::give_back(std::span<std::byte> stretch) {
     }
   }
   free_.insert_or_assign(next, start, length);
-  if (length >= sought_) none_before_ = std::min(none_before_, start);
+  if (length >= sought_) note_exception(start);
 }
 
 }  // namespace harrow

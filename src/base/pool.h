@@ -3,6 +3,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <boost/container/static_vector.hpp>
 #include <deque>
 #include <map>
 #include <memory>
@@ -88,6 +89,8 @@ class Pool {
   void park(std::span<std::byte> stretch, std::uint64_t pin);
   void unpark_first();
   FreeList::iterator first_fit(Bytes bytes);
+  void note_exception(std::byte* start);
+  void drop_exceptions();
   std::span<std::byte> take(FreeList::iterator stretch, Bytes bytes);
   void move_down(std::span<std::byte>& stretch, std::uint64_t pin);
   void give_back(std::span<std::byte> stretch);
@@ -98,9 +101,11 @@ class Pool {
   Bytes free_bytes_ = 0;
   FreeList free_;  // By address; neighbours are merged.
 
-  // No free stretch that starts before `none_before_` has `sought_` bytes.
+  // No free stretch that starts before `none_before_` has `sought_` bytes, unless it starts at one
+  // of the `exceptions_`. Those are a heap with the lowest on top, and some may be out of date.
   Bytes sought_ = 0;
   std::byte* none_before_ = nullptr;
+  boost::container::static_vector<std::byte*, 1024> exceptions_;
 
   std::shared_ptr<Pins> pins_ = std::make_shared<Pins>(0);
   std::uint64_t first_pin_ = 1;  // Of those.

@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <numeric>
+#include <random>
 #include <vector>
 
 #include "base/error.h"
@@ -23,6 +25,37 @@ TEST(Pool, ScattersAnAllocationThatNoHoleCanHold) {
   scattered.copy_from(written.data());
   scattered.copy_to(read.data());
   EXPECT_EQ(read, written);
+}
+
+TEST(Pool, AlwaysTakesTheFirstHoleThatFits) {
+  constexpr std::size_t kGrains = 12'000;
+  Pool pool(0, kGrains * Pool::kGrain);
+  std::vector<Allocation> held;
+  std::vector<char> used(kGrains);
+  const auto mark = [&](const Allocation& allocation, bool value) {
+    for (const auto stretch : allocation.stretches()) {
+      const auto first = used.begin() + (stretch.data() - pool.whole().data()) / Pool::kGrain;
+      std::fill_n(first, stretch.size() / Pool::kGrain, value);
+    }
+  };
+  std::mt19937 random(1);
+  for (int turn = 0; turn < 20'000; ++turn) {
+    const std::size_t grains = 1 + turn / 500 % 4;
+    const std::size_t freed = turn % 7000 == 6999 ? held.size() / 2 : 0;
+    const std::size_t kept = held.size() - freed;
+    while (held.size() > kept || pool.free_bytes() < 100 * Pool::kGrain) {
+      std::swap(held[random() % held.size()], held.back());
+      mark(held.back(), false);
+      held.pop_back();
+    }
+    const auto hole = std::search_n(used.begin(), used.end(), grains, false);
+    const Allocation& taken = held.emplace_back(pool.allocate(grains * Pool::kGrain));
+    ASSERT_EQ(taken.contiguous(), hole != used.end());
+    if (taken.contiguous()) {
+      ASSERT_EQ(taken.data(), &pool.whole()[(hole - used.begin()) * Pool::kGrain]);
+    }
+    mark(taken, true);
+  }
 }
 
 TEST(Pool, CompactingKeepsContentsAndJoinsTheHoles) {
