@@ -170,8 +170,9 @@ class Planner {
     if (options_.budget) return search_deadline_.elapsed() < *options_.budget;
     const Seconds run_time((best_ ? best_ : found_.nearest)->score.seconds);
     const Seconds budget = kBudgetShare * options_.share * run_time;
-    // The second search looks for orders of another kind, and is likely to mend what was lost.
-    if (acceptable && searches == 1) {
+    // The next search looks for orders of another kind. It is likely to mend what was lost, unless
+    // the last one has failed to.
+    if (acceptable && searches_without_gain_ == 0) {
       const double lost_share = 1 - expected_seconds() / best_->score.seconds;
       const Seconds worth = worth_of_run(best_time_, scoring_.cores(), options_);
       if (found_.spent < lost_share * worth) return true;

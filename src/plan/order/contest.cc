@@ -71,10 +71,12 @@ Seconds longest_by_core_share(const Totals& best, const Budget& budget) {
   return best.is_long() ? Seconds() : kCompactBudget;
 }
 
-Seconds default_budget(const Candidate& best, const Scoring& scoring, const Budget& budget) {
+Seconds default_budget(const Candidate& best, const Tree& tree, const Budget& budget) {
+  const double core_share =
+      tree.graph().size() >= kLargeNetwork ? kLargeCoreShare : kCompactCoreShare;
   const Seconds run_time(best.score.seconds);
   const Seconds if_alone = budget.cluster_share() * run_time;
-  return std::max(kBudgetShare * if_alone, std::min(kCompactCoreShare * scoring.cores() * run_time,
+  return std::max(kBudgetShare * if_alone, std::min(core_share * tree.scoring().cores() * run_time,
                                                     longest_by_core_share(best.totals, budget)));
 }
 
@@ -116,7 +118,7 @@ void Contest::enter(const Tree& tree, const Totals& totals, Start start, Seconds
     last_progress_ = best.score;
     spent_at_progress_ = std::max(spent_at_progress_, spent);
   }
-  set_budget(scoring);
+  set_budget(tree);
 }
 
 void Contest::note(const Candidate& entrant, const Tree& tree) {
@@ -137,7 +139,8 @@ void Contest::note(const Candidate& entrant, const Tree& tree) {
 // The budget is a share of the time of the candidate that is likely to be run. That need not be the
 // best one that surely fits: if the unsliced tree is slightly too wide, that one may be sliced so
 // far that it would take years.
-void Contest::set_budget(const Scoring& scoring) {
+void Contest::set_budget(const Tree& tree) {
+  const Scoring& scoring = tree.scoring();
   const Candidate& best = candidates_.front();
   const Seconds time(best.score.seconds);
   const bool gamble_leads = !gambles_.empty() && gambles_.front().score < best.score;
@@ -146,7 +149,7 @@ void Contest::set_budget(const Scoring& scoring) {
   const Candidate& likely = gamble_leads ? gambles_.front() : fits ? best : *findings_.nearest;
   const Seconds run_time(likely.score.seconds);
   const bool would_run = (gamble_leads || fits) && scoring.limits_time() && run_time < kAbsurdTime;
-  budget_.set_default(default_budget(likely, scoring, budget_), would_run);
+  budget_.set_default(default_budget(likely, tree, budget_), would_run);
   budget_.set_run(budget_.persistence() * run_time, scoring.cores());
   const double share = likely.totals.is_long() ? kLongLeastShare : kLeastShareOfRun;
   least_search_ = would_run ? share * budget_.cluster_share() * run_time : Seconds();
@@ -170,10 +173,15 @@ Findings Contest::findings() const {
   const std::lock_guard lock(mutex_);
   Findings findings = findings_;
   findings.leader_seconds = leader_seconds;
-  std::ranges::copy_if(gambles_, std::back_inserter(findings.finalists), [&](const auto& gamble) {
+  const auto slower = std::ranges::find_if_not(gambles_, [&](const Candidate& gamble) {
     return is_progress(gamble.score, candidates_.front().score);
   });
+  findings.finalists.assign(gambles_.begin(), slower);
   findings.finalists.insert(findings.finalists.end(), sure.begin(), sure.end());
+  std::copy_if(
+      slower, gambles_.end(), std::back_inserter(findings.finalists), [&](const Candidate& gamble) {
+        return gamble.totals.is_long() && gamble.score.seconds < kFinalistRatio * leader_seconds;
+      });
   if (plain_) findings.finalists.push_back(*plain_);
   return findings;
 }

@@ -58,7 +58,8 @@ class Contest {
   std::vector<Candidate> leaders() const;
 
   // Its finalists are first the gambles, which would beat the leaders if they turned out to fit;
-  // then the leaders; and then a plain sweep, in case memory is so short that none of those does.
+  // then the leaders; then long gambles that seem nearly as fast; and then a plain sweep, in case
+  // memory is so short that none of those fits.
   Findings findings() const;
 
   // Infinite until some candidate fits.
@@ -69,7 +70,7 @@ class Contest {
 
  private:
   void note(const Candidate& entrant, const Tree& tree);
-  void set_budget(const Scoring& scoring);
+  void set_budget(const Tree& tree);
 
   Budget& budget_;
   mutable std::mutex mutex_;

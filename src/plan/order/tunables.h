@@ -222,6 +222,8 @@ inline constexpr double kLongSteps = 64;
 // takes them all. So it may also have this share of the run's core-seconds, up to this long.
 inline constexpr double kCompactCoreShare = 0.02;
 inline constexpr Seconds kCompactBudget{0.5};
+// A large network has this share instead: if it seems compact, its sweep may have gone wrong.
+inline constexpr double kLargeCoreShare = 0.06;
 // Any network may have that share, up to this long, if it would wait for other jobs meanwhile.
 inline constexpr Seconds kBusyClusterBudget{2};
 // A smaller gain than this ratio is not progress.
