@@ -15,6 +15,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | **[Layouts](layouts.md)** | Reorder steps that commute, and place the exchanges by a shortest path. Cheap exchanges beat few. |
 | [No cliffs](planner-cliffs.md) | Sweeps are repaired where they are dearest, and meet at the open indices. A refusal comes only after the whole budget. |
 | [Cheaper plans](cheaper-plans.md) | Sweeps turn at the end of a row. Light cones were built, and removed. |
+| [Planning for less time](planning-time.md) | Each optional stage is weighed against what it is likely to save. Deep circuits' stretches were already as long as we could make them. |
 | [The ends of a sweep](sweep-ends.md) | The first and last rows are two halves and a matrix product, which no longer costs nodes. A tensor that lives inside a phase is not charged for traffic. |
 | [Diagonal gates](diagonals.md) | Join the indices on which a tensor is diagonal, so that such gates merge, commute and need no exchange. |
 | [Splitting gates](splitting.md) | Split small tensors of low rank, where that is no more than a rounding and saves flops. |
