@@ -44,6 +44,12 @@ Scoring::Scoring(const ClusterProfile& profile, const PlanOptions& options, Elem
       replicated_(std::exp2(node_width_ - kReplicatedMargin)),
       panel_traffic_(2 / std::sqrt(replicated_)) {}
 
+Scoring Scoring::wary_of_large_operands() const {
+  Scoring wary = *this;
+  wary.most_aversion_ = kMostAversion;
+  return wary;
+}
+
 double Scoring::step_elements(const StepSizes& sizes) const {
   const auto [operand, running] = std::minmax(sizes.left, sizes.right);
   if (operand > replicated_) return operand + running + sizes.result;

@@ -91,6 +91,15 @@ class Scoring {
     return sent * sent_element_;
   }
 
+  // The same scores, but annealing then keeps away from large operands. They need more memory and
+  // more traffic than the estimate shows.
+  Scoring wary_of_large_operands() const;
+
+  // What annealing multiplies the step's work by.
+  double aversion(const StepSizes& sizes) const {
+    return std::clamp(sizes.operand() / kLargeOperand, 1.0, most_aversion_);
+  }
+
   // Whether the step needs a gang, and so is sure to pay for that.
   bool must_exchange(const StepSizes& sizes) const { return sizes.running() > node_elements_; }
 
@@ -162,6 +171,7 @@ class Scoring {
   double node_width_;
   double cluster_width_;
   double node_elements_;
+  double most_aversion_ = 1;
   double replicated_;     // Elements of the largest replicated operand.
   double panel_traffic_;  // Elements sent for each multiply-add, in square panels that large.
 };

@@ -310,11 +310,15 @@ unsigned thread_count(const Problem& problem) {
 
 }  // namespace
 
-Findings search_orders(const Problem& problem, const Deadline& deadline, std::size_t attempt) {
+Findings search_orders(const Problem& given, const Deadline& deadline, std::size_t attempt) {
+  const double transient = kTransientWidths[attempt % kTransientWidths.size()];
+  const bool is_large = given.graph.size() >= kLargeNetwork;
+  const Scoring scoring =
+      is_large && transient > 0 ? given.scoring.wary_of_large_operands() : given.scoring;
+  const Problem problem{given.graph, scoring, given.required, given.options};
   Budget budget(problem.options, deadline, std::exp2(attempt));
   Contest contest(budget);
   Random seeds(problem.options.seed + (attempt << 32));
-  const double transient = kTransientWidths[attempt % kTransientWidths.size()];
   Searcher searcher(problem, budget, contest, seeds.bits(), transient);
   searcher.run_first_round();
 
@@ -327,7 +331,7 @@ Findings search_orders(const Problem& problem, const Deadline& deadline, std::si
   searcher.run_rounds();
   for (std::future<void>& other : others) other.get();
   Findings findings = contest.findings();
-  findings.is_large = problem.graph.size() >= kLargeNetwork;
+  findings.is_large = is_large;
   findings.spent = searcher.spent();
   return findings;
 }

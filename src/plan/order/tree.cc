@@ -27,7 +27,8 @@ Tree::Figures Tree::step_figures(const Figures& left, const Figures& right, doub
   const double repeats = varies ? slices_ : scoring_->invariant_repeats(slices_, sizes);
   const double work = repeats * scoring_->step_work(multiply_adds, sizes);
   const double exchanging = repeats * scoring_->step_exchanging(multiply_adds, sizes);
-  const double cost = work + (scoring_->must_exchange(sizes) ? kExchangeCharge * exchanging : 0);
+  const double cost = work * scoring_->aversion(sizes) +
+                      (scoring_->must_exchange(sizes) ? kExchangeCharge * exchanging : 0);
   return {width, elements, summed, work, exchanging, cost, repeats, varies};
 }
 

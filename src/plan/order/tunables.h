@@ -172,6 +172,8 @@ inline constexpr double kCold = 0.02;
 inline constexpr double kExcessPenalty = 2;
 // The share of a step's exchanging that a rotation is charged. All of it buys too many flops.
 inline constexpr double kExchangeCharge = 0.5;
+// A search that avoids large operands counts their steps up to so many times.
+inline constexpr double kMostAversion = 4;
 // After each new slice the tree is annealed for this fraction of the round.
 inline constexpr std::size_t kRepairDivisor = 2;
 // Bits by which annealing may widen a sweep: room for a physical index.
