@@ -198,15 +198,21 @@ class Searcher {
   }
 
   // Annealing makes operands larger, which may cost more memory than the estimate shows. So where
-  // memory is short, the sweep is also a candidate as it is.
+  // memory is short, the sweep is also a candidate as it is. One that was cut open is sliced too,
+  // which costs nothing only while its seam stays still.
   void enter_plain_sweeps(const SsaPath& path, Start start) {
     if (widest_step(problem_.graph, path).width > kHopelessWidth) return;
     const auto enter_if_tight = [&](const SsaPath& plain) {
-      const Tree tree(problem_.graph, problem_.scoring, plain, problem_.required);
+      Tree tree(problem_.graph, problem_.scoring, plain, problem_.required);
       const Totals totals = tree.totals();
       const bool tight = totals.peak_width + kWidening > problem_.scoring.cluster_width();
-      if (tight) enter(tree, totals, Start::kPlainSweep);
-      return tight;
+      if (!tight) return false;
+      if (start == Start::kCutOpenSweep) {
+        enter_slicings(tree, Start::kPlainSweep, [] {});
+      } else {
+        enter(tree, totals, Start::kPlainSweep);
+      }
+      return true;
     };
     if (!enter_if_tight(path)) return;
     if (const std::optional<SsaPath> parted = sweeps_[start]->parted_path())
