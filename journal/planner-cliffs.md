@@ -114,9 +114,32 @@ One more showed on separate machines. **`strip` was planned for 12 s there, and 
 was five times its estimate. That was taken for a bad tree, and three more searches found the same one. The test now allows for the links, which took planning from 6.7 s to 1.6 s on one core
 for the same predicted time. Commit fe8854a took 0.5 s.
 
+## The last misses
+
+We had guessed that the search needed a better estimate of a tensor's width between phases. Printing each layout's memory by cause showed something simpler. In most of the misses our tree was *narrower* than the hand's, by up to 2 bits,
+and had bought that with a multiply. A multiply holds its three tensors whole, while the hand's wide tensor lived only inside phases: one of 2^26 elements ran on two nodes of 64 MiB.
+
+- **The second and third search take a running tensor to be 4.5 and 2.25 bits narrower than it is,** but not a multiply's (`Room` in `arrangement.h`). Their annealing avoids large operands. The first search is as it was, since multiplies often pay where they fit.
+- **A tree whose multiply alone exceeds the cluster is not laid out.**
+- **A further search may cost what it is likely to save,** for as long as the last one gained. A tenth of a 3 s job had allowed none, although the plan was 7 times too dear.
+- **A sweep that loses to the greedy order is replaced.** That happened to 9 of 865 networks, and 3 of the 9 were misses.
+
+That mended all five older misses, and three more that 374 tight clusters showed. On those 887 networks, with three other seeds for the planner, one plan in 2,661 was over 1.5 times, by a hair. But new networks found more.
+
+| first seed | refused | over 1.5 times | what was then mended |
+|---|---|---|---|
+| 150000 | 0 | 4, at most 1.63 | A tree that seemed slightly slower than the leader, and might not fit, was never laid out; it was 1.8 times faster. A third search had not been allowed. A large network that seems compact now has 6% of its core-seconds, and not 2%. One miss remains: see below. |
+| 160000 | 1 | 1, by 1.62 | Annealing had made operands of 2^18 elements in a 3D bar, which doubled its traffic. And it had turned a thin torus into matrix products, which no slicing made fit one node. The plain sweep of a ring is now sliced at its seam too. |
+
+**Density matrices with bonds of 3 sent 1.16 times the norm's bytes** in 5 places of 24. The one multiply where the sweeps meet had a window of 16 MiB, so the layout chose small blocks for the whole job, to need fewer nodes, and had twice the
+exchanges. A rare multiply's blocks are now at most a 64th of the pool, and the worst is 1.015.
+
+**The example of the planner's page had 16% more flops than at fe8854a, which was the luck of a seed.** On eight seeds that commit gave 2.84e16 to 3.58e16, and we now give 2.70e16 to 3.23e16. Laid out and priced by today's code, its orders take 66.5 to 70.6 s
+unchecked, and ours 61.3 to 65.4.
+
 ## Open
 
-- On a cluster that the sweep by hand fits with no node to spare, the planner can miss by a few megabytes, and then refuses or slices. The search takes a tree's widest tensor for its memory, but a layout holds only the tensors between its phases.
-  A 3D bar that the hand fits in that way has the same widest tensor as one that does not fit. An estimate of the width between phases would be the cure.
+- Where the sweep by hand fits with under a megabyte to spare, ours can miss by as much. Seed 150302 does, by 0.5 MiB on two nodes, and is then sliced for 1.58 times the time.
+- The estimate does not know that every member makes its own copy of a replicated operand. Only a layout that is three times slower than its estimate leads to a search without them.
 - A plan's flops count an invariant step once even if memory makes the layout repeat it. Its bytes and its time are right.
 - If even the first sweep is over 2^120 wide it is not repaired, so the refusal of a 40 × 40 norm does not give the 2^82 of a row sweep.

@@ -24,6 +24,15 @@ def test_a_short_job_whose_first_sweep_went_wrong_gets_another(seed):
     assert compare(seed).ratio <= WORST_RATIO
 
 
+@pytest.mark.parametrize("seed", [150189, 160078])
+def test_an_order_whose_layout_belies_its_estimate_is_replaced(seed):
+    assert compare(seed).ratio <= WORST_RATIO
+
+
+def test_a_thin_torus_is_sliced_to_fit_one_node():
+    assert compare(160337).ratio <= WORST_RATIO
+
+
 def test_the_known_value_of_a_network_is_its_contraction():
     inputs = [[0, 1, 5], [1, 2, 4], [2, 3, 4], [3, 0, 4, 6]]
     network = Network("ring", inputs, [6, 5], dict(enumerate([2, 3, 4, 2, 2, 2, 3])), [])
