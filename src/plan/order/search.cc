@@ -198,15 +198,21 @@ class Searcher {
   }
 
   // Annealing makes operands larger, which may cost more memory than the estimate shows. So where
-  // memory is short, the sweep is also a candidate as it is.
+  // memory is short, the sweep is also a candidate as it is. One that was cut open is sliced too,
+  // which costs nothing only while its seam stays still.
   void enter_plain_sweeps(const SsaPath& path, Start start) {
     if (widest_step(problem_.graph, path).width > kHopelessWidth) return;
     const auto enter_if_tight = [&](const SsaPath& plain) {
-      const Tree tree(problem_.graph, problem_.scoring, plain, problem_.required);
+      Tree tree(problem_.graph, problem_.scoring, plain, problem_.required);
       const Totals totals = tree.totals();
       const bool tight = totals.peak_width + kWidening > problem_.scoring.cluster_width();
-      if (tight) enter(tree, totals, Start::kPlainSweep);
-      return tight;
+      if (!tight) return false;
+      if (start == Start::kCutOpenSweep) {
+        enter_slicings(tree, Start::kPlainSweep, [] {});
+      } else {
+        enter(tree, totals, Start::kPlainSweep);
+      }
+      return true;
     };
     if (!enter_if_tight(path)) return;
     if (const std::optional<SsaPath> parted = sweeps_[start]->parted_path())
@@ -310,11 +316,15 @@ unsigned thread_count(const Problem& problem) {
 
 }  // namespace
 
-Findings search_orders(const Problem& problem, const Deadline& deadline, std::size_t attempt) {
+Findings search_orders(const Problem& given, const Deadline& deadline, std::size_t attempt) {
+  const double transient = kTransientWidths[attempt % kTransientWidths.size()];
+  const bool is_large = given.graph.size() >= kLargeNetwork;
+  const Scoring scoring =
+      is_large && transient > 0 ? given.scoring.wary_of_large_operands() : given.scoring;
+  const Problem problem{given.graph, scoring, given.required, given.options};
   Budget budget(problem.options, deadline, std::exp2(attempt));
   Contest contest(budget);
   Random seeds(problem.options.seed + (attempt << 32));
-  const double transient = kTransientWidths[attempt % kTransientWidths.size()];
   Searcher searcher(problem, budget, contest, seeds.bits(), transient);
   searcher.run_first_round();
 
@@ -327,7 +337,7 @@ Findings search_orders(const Problem& problem, const Deadline& deadline, std::si
   searcher.run_rounds();
   for (std::future<void>& other : others) other.get();
   Findings findings = contest.findings();
-  findings.is_large = problem.graph.size() >= kLargeNetwork;
+  findings.is_large = is_large;
   findings.spent = searcher.spent();
   return findings;
 }

@@ -172,6 +172,8 @@ inline constexpr double kCold = 0.02;
 inline constexpr double kExcessPenalty = 2;
 // The share of a step's exchanging that a rotation is charged. All of it buys too many flops.
 inline constexpr double kExchangeCharge = 0.5;
+// A search that avoids large operands counts their steps up to so many times.
+inline constexpr double kMostAversion = 4;
 // After each new slice the tree is annealed for this fraction of the round.
 inline constexpr std::size_t kRepairDivisor = 2;
 // Bits by which annealing may widen a sweep: room for a physical index.
@@ -222,6 +224,8 @@ inline constexpr double kLongSteps = 64;
 // takes them all. So it may also have this share of the run's core-seconds, up to this long.
 inline constexpr double kCompactCoreShare = 0.02;
 inline constexpr Seconds kCompactBudget{0.5};
+// A large network has this share instead: if it seems compact, its sweep may have gone wrong.
+inline constexpr double kLargeCoreShare = 0.06;
 // Any network may have that share, up to this long, if it would wait for other jobs meanwhile.
 inline constexpr Seconds kBusyClusterBudget{2};
 // A smaller gain than this ratio is not progress.
