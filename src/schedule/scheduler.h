@@ -21,8 +21,8 @@ class Scheduler {
   std::unique_ptr<Roles> roles_;
 };
 
-// Whether a checkpoint is in the ledger, or may yet get there. Once false it stays so, and the
-// shards may go. Coordinators remove most of them; this is for those that they miss.
+// Whether a checkpoint is in the ledger, may yet get there, or may still be being read. If not, its
+// shards may go for good. Coordinators remove most of them; this is for those that they miss.
 bool checkpoint_is_needed(Ledger& ledger, const CheckpointId& checkpoint);
 
 }  // namespace harrow

@@ -50,6 +50,7 @@ Finding cut_links(const Gang& gang, const NodeId& coordinator, LinkRecord& recor
   finding = {Cause::kCutLinks,
              fmt::format("nodes {} and {} cannot reach each other", node(links.begin()->first).id,
                          node(links.begin()->second).id)};
+  if (links.size() > 1) finding.message += fmt::format(", nor can {} more pairs", links.size() - 1);
   for (const auto& [one, other] : links) {
     ++record[node(one)];
     ++record[node(other)];

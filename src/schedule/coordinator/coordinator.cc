@@ -92,7 +92,13 @@ void Coordinator::on_relieved() {
 }
 
 Actions Coordinator::take_actions() {
-  std::ranges::move(book_.take_discards(), std::back_inserter(actions_.discards));
+  std::ranges::move(book_.take_discards(), std::back_inserter(superseded_));
+  std::erase_if(superseded_, [&](const Discard& discard) {
+    const auto reads_it = [&](const auto& one) { return one.second.reads(discard.checkpoint); };
+    if (std::ranges::any_of(gangs_, reads_it)) return false;
+    actions_.discards.push_back(discard);
+    return true;
+  });
   return std::exchange(actions_, {});
 }
 

@@ -131,7 +131,6 @@ class Coordinator {
   Gang* twin_of(const Gang& gang);
   void end_twin_of(const Gang& winner);
   bool hand_over_to_duplicate(const Gang& ended);
-  bool duplicate_is_restoring(const Gang& original);
 
   // recovery.cc
   void check_gangs();
@@ -173,6 +172,8 @@ class Coordinator {
 
   // What goes to the ledger, and when.
   JobBook book_;
+  // Checkpoints that have left the ledger. Each keeps its shards while a gang is reading it.
+  std::vector<Discard> superseded_;
   Progress progress_;
   Demand demand_;
   std::optional<JobEnd> end_;

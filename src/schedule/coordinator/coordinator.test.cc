@@ -24,6 +24,51 @@ TEST(Coordinator, AGangIsNotRetiredOntoACheckpointThatWasLongDelayed) {
   EXPECT_TRUE(dismissed_by(2, 900, Seconds{7})) << "that is what checkpoints cost here";
 }
 
+// Two gangs of one node each. The first saves the invariant work, from which the second starts.
+TEST(Coordinator, ASupersededCheckpointKeepsItsShardsUntilNoGangIsReadingIt) {
+  const NodeRef first{{"n0"}}, second{{"n1"}};
+  const JobShape shape{.slices = 2, .invariant_steps = 1000, .slice_steps = 1000};
+  Coordinator coordinator({.epoch = {1}, .entry = {.shape = shape}}, {first}, {});
+  std::vector<Epoch> gangs;
+  std::vector<std::uint64_t> discarded;
+  const auto act = [&] {
+    for (bool wrote = true; wrote;) {
+      const Actions actions = coordinator.take_actions();
+      for (const Message& message : actions.messages) gangs.push_back(message.join_request.gang);
+      for (const Discard& one : actions.discards) discarded.push_back(one.checkpoint.number);
+      wrote = actions.write.has_value();
+      if (!wrote) continue;
+      const auto progress =
+          std::ranges::find(actions.write->puts, actions.write->reads.front(), &Put::key);
+      coordinator.on_written(
+          {.verdict = Verdict::kCommitted, .reads = {Entry{progress->key, progress->value}}}, {});
+    }
+  };
+  const auto save = [&](std::uint32_t number) {
+    const Capture capture{.number = number,
+                          .position = {.operation = number},
+                          .step = number,
+                          .sections = {{1, {{"holder"}}}}};
+    coordinator.on_report({.gang = gangs.front(), .serial = 1, .capture = capture}, {});
+    act();
+  };
+  coordinator.on_loan({.nodes = {{first}}}, 1, {});
+  act();
+  save(1);
+  coordinator.on_loan({.nodes = {{first}, {second}}}, 2, {});
+  act();
+  Report reader{.gang = gangs.back()};
+  ASSERT_EQ(coordinator.on_report(reader, {}).assignment->resume_from->id.number, 1);
+
+  save(2);
+  save(3);
+  EXPECT_EQ(discarded, std::vector<std::uint64_t>{2});
+  reader.headway = Headway{.task = 1, .steps = 1.5};
+  coordinator.on_report(reader, {});
+  act();
+  EXPECT_EQ(discarded, (std::vector<std::uint64_t>{2, 1}));
+}
+
 bool is_given_up_after(Seconds silence, std::size_t cluster_size) {
   const NodeRef node{{"n0"}};
   Coordinator coordinator({.epoch = {1}, .entry = {.shape = {.slice_steps = 10'000}}},

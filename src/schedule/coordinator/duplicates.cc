@@ -134,11 +134,4 @@ bool Coordinator::hand_over_to_duplicate(const Gang& ended) {
   return true;
 }
 
-// The checkpoint that a duplicate is reading must not be replaced under it.
-bool Coordinator::duplicate_is_restoring(const Gang& original) {
-  const Gang* twin = twin_of(original);
-  return twin && twin->assignment.resume_from && twin->step == twin->first_step &&
-         now_ - twin->assigned_at < 2 * checkpoints_.regroup_time();
-}
-
 }  // namespace harrow::schedule

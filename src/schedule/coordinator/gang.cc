@@ -62,6 +62,17 @@ Seconds Gang::time_left(Seconds now) const {
   return (now - assigned_at) * (static_cast<double>(last_step - step) / (step - first_step));
 }
 
+// One member's progress says nothing of the others', since a step may need no exchange.
+bool Gang::reads(const CheckpointId& checkpoint) const {
+  if (!has_task() || !assignment.resume_from || assignment.resume_from->id != checkpoint) {
+    return false;
+  }
+  return std::ranges::any_of(members, [&](const GangMember& member) {
+    return !member.headway || member.headway->task != assignment.task ||
+           member.headway->steps <= first_step;
+  });
+}
+
 bool Gang::stalled(Seconds limit) const {
   return std::ranges::all_of(members,
                              [&](const GangMember& member) { return member.waiting >= limit; });

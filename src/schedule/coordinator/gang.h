@@ -69,6 +69,9 @@ struct Gang {
   // For its assignment, at the pace so far. Zero until there is a pace.
   Seconds time_left(Seconds now) const;
 
+  // Whether its assignment starts from this checkpoint, and a member may not have read it all yet.
+  bool reads(const CheckpointId& checkpoint) const;
+
   bool stalled(Seconds limit) const;
   // Whether every member has said how it failed, or cannot.
   bool all_accounted_for() const;

@@ -88,7 +88,6 @@ void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
   const std::uint64_t slot = invariant ? invariant_slot(capture.task) : capture.task;
   const Manifest* older = book_.checkpoint(slot);
   const bool useful = std::ranges::all_of(captures, &Capture::saved) && !gang.duplicate &&
-                      !duplicate_is_restoring(gang) &&
                       (invariant || capture.task == gang.assignment.task) &&
                       (!older || older->position < manifest.position);
   if (!useful) return actions_.discards.push_back(discard_of(manifest.id, manifest.captures));

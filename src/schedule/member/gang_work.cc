@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 #include <pthread.h>
+#include <spdlog/spdlog.h>
 
 #include "base/cores.h"
 #include "base/hang_detection/watched_thread.h"
@@ -186,7 +187,13 @@ void work_in_gang(const NodeParts& parts, const JoinRequest& join_request, const
                   Mailbox& mailbox, std::stop_token stop) {
   pthread_setname_np(pthread_self(), "compute");
   bind_thread(parts.bound_cores);
+  const Clock::time_point asked_at = Clock::now();
   const GangMemory::Hold memory = parts.gang_memory.take(stop);
+  // Its peers can only tell that it does not join them.
+  if (const Seconds waited = Clock::now() - asked_at; waited > kJoinRequestInterval) {
+    spdlog::info("job {}: waited {:.1f} s for memory that was lent to planning or a survey",
+                 join_request.job, waited.count());
+  }
   if (!memory) return;
   // The failure is reported before the work is taken down, which may wait for a capture.
   std::optional<GangWork> work(std::in_place, parts, join_request, setup, mailbox, stop);
