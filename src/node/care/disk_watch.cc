@@ -9,7 +9,8 @@
 namespace harrow {
 
 Bytes least_free_disk(Bytes memory_cap, Bytes disk_size) {
-  return std::min(memory_cap, disk_size / kFullDiskShare);
+  const Bytes for_memory = std::max(std::min(memory_cap, kAmpleDisk), memory_cap / kFullDiskShare);
+  return std::min(for_memory, disk_size / kFullDiskShare);
 }
 
 void DiskWatch::look() {
