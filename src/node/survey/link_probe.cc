@@ -7,35 +7,37 @@
 
 namespace harrow::survey {
 
-LinkProbe::LinkProbe(Transport& transport, Bytes buffer_bytes)
+LinkProbe::LinkProbe(Transport& transport, Bytes buffer_bytes, Bytes round_bytes)
     : transport_(transport),
       message_bytes_(buffer_bytes / transport.size()),
-      messages_(kTurnsPerRound * buffer_bytes) {}
+      round_bytes_(round_bytes),
+      messages_(kTurnsAtOnce * buffer_bytes) {}
 
 LinkProbe::~LinkProbe() {
   if (std::uncaught_exceptions() > 0) transport_.abort();  // Messages under way use our memory.
 }
 
 void LinkProbe::meet() {
-  round(1, false, [] {});
+  round(1, Clock::now(), [] {});
 }
 
-Seconds LinkProbe::time_rounds(Seconds duration, const std::function<void()>& work) {
+Seconds LinkProbe::time_turns(Seconds duration, const std::function<void()>& work) {
   const auto start = Clock::now();
-  double rounds = 1;
-  while (!round(message_bytes_, Clock::now() - start >= duration, work)) ++rounds;
-  return Seconds(Clock::now() - start) / rounds;
+  const auto deadline = start + std::chrono::duration_cast<Clock::duration>(duration);
+  double turns = 0;
+  for (Round done; !done.last; turns += done.turns) done = round(message_bytes_, deadline, work);
+  return Seconds(Clock::now() - start) / turns;
 }
 
-Bytes LinkProbe::bytes_per_round() const {
-  return kTurnsPerRound * (transport_.size() - 1) * message_bytes_;
+Bytes LinkProbe::bytes_per_turn() const {
+  return (transport_.size() - 1) * message_bytes_;
 }
 
 double LinkProbe::time_single_links() {
   const Rank self = transport_.rank(), size = transport_.size();
   const Rank peers = std::min<Rank>(size - 1, kSingleLinks);
   const auto distance = [&](Rank turn) { return 1 + turn * (size - 1) / peers; };
-  const Bytes half = messages_.size() / kTurnsPerRound / 2;
+  const Bytes half = messages_.size() / kTurnsAtOnce / 2;
   constexpr Transport::Ticket kSent = 0, kReceived = 1;
   for (Rank turn = 0; turn < peers; ++turn) {
     transport_.send((self + distance(turn)) % size, {std::span(messages_).first(half)}, kSent);
@@ -57,26 +59,49 @@ double LinkProbe::time_single_links() {
   return peers * half / time.count();
 }
 
-bool LinkProbe::round(Bytes message_bytes, bool last, const std::function<void()>& work) {
+// A turn is begun once the turn kTurnsAtOnce before it is over. So all have heard of the end from
+// rank 0 before they would begin a turn too many.
+LinkProbe::Round LinkProbe::round(Bytes message_bytes, Clock::time_point deadline,
+                                  const std::function<void()>& work) {
+  constexpr std::byte kEndsRound{1}, kEndsTiming{2};
   const Rank self = transport_.rank(), size = transport_.size();
-  const auto message_of = [&](Rank sender, unsigned turn) -> Transport::Buffers {
-    return {std::span(messages_).subspan((turn * size + sender) * message_bytes_, message_bytes)};
+  const auto message_of = [&](Rank sender, unsigned slot) {
+    return std::span(messages_).subspan((slot * size + sender) * message_bytes_, message_bytes);
   };
   const auto for_each_peer = [&](auto visit) {
     for (Rank distance = 1; distance < size; ++distance) visit((self + distance) % size);
   };
-  messages_[self * message_bytes_] = std::byte{last};
-  for (unsigned turn = 0; turn < kTurnsPerRound; ++turn) {
-    for_each_peer([&](Rank peer) { transport_.receive(peer, message_of(peer, turn), 0); });
-  }
-  for (unsigned turn = 0; turn < kTurnsPerRound; ++turn) {
+  std::array<Rank, kTurnsAtOnce> open{};  // Transfers, by slot.
+  const auto receive = [&](unsigned slot) {
+    open[slot] = 2 * (size - 1);
+    for_each_peer([&](Rank peer) { transport_.receive(peer, {message_of(peer, slot)}, slot); });
+  };
+  const auto send = [&](std::uint64_t turn) {
     work();
-    for_each_peer([&](Rank peer) { transport_.send(peer, message_of(self, 0), 0); });
+    const unsigned slot = turn % kTurnsAtOnce;
+    const bool is_full = (turn + kTurnsAtOnce + 1) * bytes_per_turn() > round_bytes_;
+    message_of(self, slot)[0] = Clock::now() >= deadline ? kEndsTiming
+                                : is_full                ? kEndsRound
+                                                         : std::byte{};
+    for_each_peer([&](Rank peer) { transport_.send(peer, {message_of(self, slot)}, slot); });
+  };
+
+  for (unsigned slot = 0; slot < kTurnsAtOnce; ++slot) receive(slot);
+  Round done;
+  while (done.turns < kTurnsAtOnce) send(done.turns++);
+  std::byte end{};
+  for (std::uint64_t turn = 0; turn < done.turns; ++turn) {
+    const unsigned slot = turn % kTurnsAtOnce;
+    while (open[slot] > 0) {
+      for (const Transport::Ticket ticket : transport_.wait()) --open[ticket];
+    }
+    end |= message_of(0, slot)[0];
+    if (end != std::byte{}) continue;
+    receive(slot);
+    send(done.turns++);
   }
-  for (std::size_t open = 2 * kTurnsPerRound * (size - 1); open > 0;) {
-    open -= transport_.wait().size();
-  }
-  return messages_[0] != std::byte{0};
+  done.last = (end & kEndsTiming) != std::byte{};
+  return done;
 }
 
 }  // namespace harrow::survey

@@ -1,6 +1,9 @@
 // Times a gang's links in rounds, each like an exchange: every member sends to every other, and
 // goes on when it has heard from all. So the pace is that of the slowest member or link, as a
 // job's is. Streams that ran freely read up to twice too high: see journal/rates.md.
+//
+// Links idle at both ends of an exchange, so long ones go faster. A round is therefore as long as
+// the node's own exchanges will be, or as the time allows. It goes through its buffers in *turns*.
 #pragma once
 
 #include <functional>
@@ -13,31 +16,35 @@ namespace harrow::survey {
 // Every member makes the same calls in the same order. They throw GangBroken.
 class LinkProbe {
  public:
-  // Each turn of a round has a buffer of its own, since several may be received at once.
-  LinkProbe(Transport& transport, Bytes buffer_bytes);
+  // Each of the turns under way has a buffer of its own. Only rank 0's `round_bytes` count.
+  LinkProbe(Transport& transport, Bytes buffer_bytes, Bytes round_bytes);
   ~LinkProbe();
 
   // Returns once all have called it.
   void meet();
 
-  // The mean time of a round, over about `duration`. A round has several turns, and each turn
-  // calls `work` before it sends.
-  Seconds time_rounds(
+  // The mean time of a turn, over about `duration`. Each calls `work` before it sends.
+  Seconds time_turns(
       Seconds duration, const std::function<void()>& work = [] {});
 
   // What each member sends, and receives.
-  Bytes bytes_per_round() const;
+  Bytes bytes_per_turn() const;
 
   // As in a multiply: bytes a second that this member gets from several peers, one after another.
   double time_single_links();
 
  private:
-  // Returns rank 0's `last`.
-  bool round(Bytes message_bytes, bool last, const std::function<void()>& work);
+  struct Round {
+    std::uint64_t turns = 0;
+    bool last = false;  // Rank 0's deadline has passed.
+  };
+
+  Round round(Bytes message_bytes, Clock::time_point deadline, const std::function<void()>& work);
 
   Transport& transport_;
   const Bytes message_bytes_;
-  std::vector<std::byte> messages_;  // By turn and sender. The first byte of each is its `last`.
+  const Bytes round_bytes_;
+  std::vector<std::byte> messages_;  // By turn and sender. A first byte says whether to stop.
 };
 
 }  // namespace harrow::survey

@@ -18,13 +18,31 @@ TEST(LinkProbe, RoundsKeepThePaceOfTheSlowestMember) {
   std::vector<std::jthread> members;
   for (const auto& transport : transports) {
     members.emplace_back([&] {
-      LinkProbe links(*transport, 96 * KiB);
-      links.time_rounds(Seconds(0), [&] {
+      LinkProbe links(*transport, 96 * KiB, 0);
+      links.time_turns(Seconds(0), [&] {
         if (transport->rank() == 2) std::this_thread::sleep_for(kDelay);
       });
-      EXPECT_GE(Clock::now() - start, kTurnsPerRound * kDelay);
+      EXPECT_GE(Clock::now() - start, kTurnsAtOnce * kDelay);
       EXPECT_GT(links.time_single_links(), 0);
     });
+  }
+}
+
+TEST(LinkProbe, AllEndARoundAtTheSameTurnWhateverLengthTheyWanted) {
+  for (const Bytes round_bytes : {Bytes{0}, 1 * MiB, 1024 * GiB}) {
+    LocalGang nodes(3);
+    const auto transports = nodes.form();
+    std::array<unsigned, 3> turns{};
+    std::vector<std::jthread> members;
+    for (const auto& transport : transports) {
+      members.emplace_back([&, rank = transport->rank()] {
+        LinkProbe links(*transport, 96 * KiB, rank == 0 ? round_bytes : rank * MiB);
+        links.time_turns(Seconds(0.05 * (1 + rank)), [&] { ++turns[rank]; });
+        links.meet();
+      });
+    }
+    members.clear();
+    EXPECT_EQ(turns, (std::array{turns[0], turns[0], turns[0]})) << round_bytes;
   }
 }
 
@@ -32,7 +50,7 @@ TEST(LinkProbe, AMemberThatLeavesEndsTheRounds) {
   LocalGang nodes(2);
   auto transports = nodes.form();
   transports[1].reset();
-  EXPECT_THROW(LinkProbe(*transports[0], 64 * KiB).time_rounds(Seconds(60)), GangBroken);
+  EXPECT_THROW(LinkProbe(*transports[0], 64 * KiB, 0).time_turns(Seconds(60)), GangBroken);
 }
 
 }  // namespace

@@ -23,36 +23,35 @@ Bytes block_bytes_within(Bytes cap, unsigned threads) {
   for (Bytes block = std::bit_floor(threads * kBlockBytesPerThread); block >= kLeastBlockBytes;
        block /= 2) {
     const Bytes need =
-        KernelProbe::memory_need(block, threads) + kTurnsPerRound * kLinkBlocks * block;
+        KernelProbe::memory_need(block, threads) + kTurnsAtOnce * kLinkBlocks * block;
     if (fixed_overhead(threads) + need <= gang_allowance(cap)) return block;
   }
   throw Unavailable("{} is too little to time {} threads in", format_bytes(cap), threads);
 }
 
 // Computes for about as long as the traffic alone takes, and sees how much of that is hidden.
-double measure_load(LinkProbe& links, KernelProbe& kernels, Seconds round_alone, Seconds duration) {
-  const double runs_per_turn = std::ceil(round_alone / kTurnsPerRound / kernels.run_time());
-  const Seconds round = links.time_rounds(duration, [&] {
+double measure_load(LinkProbe& links, KernelProbe& kernels, Seconds turn_alone, Seconds duration) {
+  const double runs_per_turn = std::ceil(turn_alone / kernels.run_time());
+  const Seconds turn = links.time_turns(duration, [&] {
     for (double run = 0; run < runs_per_turn; ++run) kernels.run_block();
   });
-  const Seconds computing = kTurnsPerRound * runs_per_turn * kernels.run_time();
-  return std::max((round - computing) / round_alone, kLeastLoad);
+  return std::max((turn - runs_per_turn * kernels.run_time()) / turn_alone, kLeastLoad);
 }
 
 Rates time_kernels_and_links(const Survey& survey, const NodeConfig& config, Transport& transport,
                              std::stop_token stop) {
   const Bytes block = block_bytes_within(config.memory_cap, config.threads);
   KernelProbe kernels(block, config.threads, stop);
-  LinkProbe links(transport, kLinkBlocks * block);
+  LinkProbe links(transport, kLinkBlocks * block, config.memory_cap / kCapPerRound);
   links.meet();
   Rates rates = kernels.measure();
-  links.time_rounds(survey.link_time / 2);  // Opens TCP's windows.
-  const Seconds round = links.time_rounds(survey.link_time);
-  rates.network_bytes_per_node = links.bytes_per_round() / round.count();
+  links.time_turns(survey.link_time / 2);  // Opens TCP's windows.
+  const Seconds turn = links.time_turns(survey.link_time);
+  rates.network_bytes_per_node = links.bytes_per_turn() / turn.count();
   rates.network_bytes_per_link = links.time_single_links();
   links.meet();
   rates.network_load =
-      std::min(measure_load(links, kernels, round, survey.link_time), survey.most_load);
+      std::min(measure_load(links, kernels, turn, survey.link_time), survey.most_load);
   return rates;
 }
 

@@ -30,7 +30,9 @@ inline constexpr std::size_t kBlocks = 8;
 inline constexpr Seconds kLoopbackTime{0.08};
 inline constexpr Seconds kNetworkTime{1};
 // As a member has several blocks in a phase.
-inline constexpr unsigned kTurnsPerRound = 4;
+inline constexpr unsigned kTurnsAtOnce = 4;
+// A typical exchange moves this share of a node's cap.
+inline constexpr Bytes kCapPerRound = 16;
 // Of its links, a member times this many singly.
 inline constexpr unsigned kSingleLinks = 8;
 // Bounds on Rates::network_load. Where cores move the bytes, the probe reads more than jobs show.
