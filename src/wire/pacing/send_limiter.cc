@@ -32,11 +32,14 @@ Delivery delivery_of(int descriptor) {
   tcp_info info{};
   socklen_t size = sizeof info;
   ::getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  // TCP repeats a packet whose answer is merely late, and then hears that it had arrived after all.
+  const std::uint32_t needless = info.tcpi_dsack_dups;
   using Microseconds = std::chrono::microseconds;
   return {.bytes = info.tcpi_bytes_acked,
           .round_trip = Microseconds(info.tcpi_rtt),
           .least_round_trip = Microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
-          .packets_lost = info.tcpi_total_retrans};
+          .packets_lost = info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, needless),
+          .busy = Microseconds(info.tcpi_busy_time - info.tcpi_rwnd_limited)};
 }
 
 }  // namespace

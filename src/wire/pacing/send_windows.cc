@@ -18,6 +18,7 @@ void SendWindows::update(std::span<const Delivery> totals, Seconds elapsed) {
   double all = 0;
   double queued_bytes = 0;  // By Little's law.
   bool lost = false;
+  Seconds busy{};
   for (std::size_t link = 0; link < totals.size(); ++link) {
     Delivery now = totals[link];
     const Delivery& before = last_[link];
@@ -31,10 +32,13 @@ void SendWindows::update(std::span<const Delivery> totals, Seconds elapsed) {
     all += rate;
     queued_bytes += rate * (now.round_trip - now.least_round_trip).count();
     lost |= now.packets_lost > before.packets_lost;
+    busy = std::max(busy, now.busy - before.busy);
     last_[link] = now;
   }
   const bool congested = lost || queued_bytes > all * kTimeInFlight.count();
-  capacity_ = congested ? all : std::max(all, capacity_);
+  if (busy == Seconds{0}) busy = elapsed;  // The kernel may not say.
+  if (congested) capacity_ = std::min(capacity_, all * (elapsed / busy));
+  capacity_ = std::max(all, capacity_);
   for (std::size_t link = 0; link < totals.size(); ++link) {
     windows_[link] = window_for(rates[link], last_[link].least_round_trip);
   }

@@ -10,7 +10,8 @@
 // shorter than kTimeInFlight, a window that holds the rate back is followed by a larger one. Once
 // the network is full the rate stays, and so does the window. A lower rate is believed only if
 // the round trips or lost packets show a queue, since otherwise the sender merely had less to send.
-// See journal/bulk-and-control.md.
+// Even then the rate is taken only over the time in which it had something to send. See
+// journal/bulk-and-control.md.
 #pragma once
 
 #include <span>
@@ -26,6 +27,7 @@ struct Delivery {
   Seconds round_trip{};            // Of the latest of them.
   Seconds least_round_trip{};      // Of the last few minutes.
   std::uint64_t packets_lost = 0;  // In all.
+  Seconds busy{};  // In all: while it had bytes to send, and the other end had room for them.
 };
 
 class SendWindows {

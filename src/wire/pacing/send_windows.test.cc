@@ -27,6 +27,7 @@ struct Sender {
       rate = std::min(capacity, in_flight() / totals[0].least_round_trip.count());
       for (std::size_t link = 0; link < busy; ++link) {
         totals[link].round_trip = Seconds{in_flight() / rate};
+        totals[link].busy += kSendWindowPeriod;
         totals[link].bytes += rate * kSendWindowPeriod.count() * windows.of(link) / in_flight();
       }
       windows.update(totals, kSendWindowPeriod);
@@ -63,6 +64,7 @@ TEST(SendWindows, ShrinkWhenAQueueThatIsTooShortToShowOverflows) {
     link.bytes += 50e6 / 23;
     link.round_trip = Seconds{0.003};
     link.packets_lost = 1;
+    link.busy += Seconds{1};
   }
   sender.windows.update(sender.totals, Seconds{1});
   EXPECT_LT(sender.in_flight() / 50e6, 0.1);
@@ -71,6 +73,19 @@ TEST(SendWindows, ShrinkWhenAQueueThatIsTooShortToShowOverflows) {
 TEST(SendWindows, FillALinkWhoseRoundTripIsLongerThanTheTimeInFlight) {
   Sender sender(23, 23, 4 * kTimeInFlight);
   EXPECT_EQ(sender.send_for(Seconds{3}, 100e6), 100e6);
+}
+
+TEST(SendWindows, KeepTheirSizeWhenAnExchangeEndsEarlyInAPeriodThatLostAPacket) {
+  Sender sender(23, 23, Seconds{0.002});
+  sender.send_for(Seconds{5}, 600e6);
+  const double before = sender.in_flight();
+  for (Delivery& link : sender.totals) {
+    link.bytes += 600e6 / 23 * kSendWindowPeriod.count() / 10;
+    link.busy += kSendWindowPeriod / 10;
+    link.packets_lost = 1;
+  }
+  sender.windows.update(sender.totals, kSendWindowPeriod);
+  EXPECT_NEAR(sender.in_flight(), before, 0.01 * before);
 }
 
 TEST(SendWindows, StayOpenWhileThereIsNothingToSend) {
