@@ -52,6 +52,14 @@ std::byte* map_huge_pages(Bytes bytes) {
   return start;
 }
 
+void supply_pages(std::span<std::byte> pages, std::stop_token stop) {
+  for (Bytes offset = 0; offset < pages.size() && !stop.stop_requested();
+       offset += kHugePageBytes) {
+    const Bytes size = std::min(kHugePageBytes, pages.size() - offset);
+    if (::madvise(&pages[offset], size, MADV_POPULATE_WRITE) != 0) return;
+  }
+}
+
 void interleave_among_own_numa_nodes(std::span<std::byte> pages) {
   const std::uint64_t nodes = own_numa_nodes();
   if (std::popcount(nodes) < 2) return;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <span>
+#include <stop_token>
 
 #include "base/units.h"
 
@@ -13,6 +14,10 @@ inline constexpr Bytes kHugePageBytes = 2 * MiB;
 // Tiles are gathered with large strides, which on small pages miss the TLB at every row. Give it
 // back with munmap. Throws Unavailable.
 std::byte* map_huge_pages(Bytes bytes);
+
+// Has the system supply these pages now, instead of at their first use. Their content stays, and
+// other threads may be using them. This only tunes, so it may fail.
+void supply_pages(std::span<std::byte> pages, std::stop_token stop);
 
 // For memory that is not yet touched, and that any of the caller's cores may come to use. If those
 // are on several NUMA nodes, its pages are dealt among them in turn, so that all their memory

@@ -78,6 +78,11 @@ Allocation Pool::allocate(Bytes bytes) {
   return allocation;
 }
 
+void Pool::foresee(Bytes bytes) {
+  const Bytes never_pinned = mapped_bytes_ - planned_bytes_ - pinned_bytes_;
+  if (bytes > never_pinned) pins_->raise_urge(Pins::Urge::kHurry);
+}
+
 void Pool::compact(std::span<Allocation* const> allocations) {
   while (!parked_.empty()) unpark_first();
   std::vector<std::pair<std::span<std::byte>*, std::uint64_t>> stretches;

@@ -63,6 +63,10 @@ class Pool {
   // Throws Bug if less is free: the plan's bound was wrong.
   Allocation allocate(Bytes bytes);
 
+  // So much is about to be allocated. If that needs pinned room, its readers are told to hurry now,
+  // and not only when the room is nearly gone.
+  void foresee(Bytes bytes);
+
   // Moves these allocations down over the holes before them, so that free room is in one stretch if
   // there are no others. Nothing may point into them.
   void compact(std::span<Allocation* const> allocations);

@@ -60,6 +60,17 @@ TEST(Pool, IsWholeAgainOnceEverythingIsGivenBack) {
   EXPECT_TRUE(pool.allocate(1024).contiguous());
 }
 
+TEST(Pool, UrgesTheReadersOfItsPinsAsSoonAsItKnowsThatItWillNeedTheirRoom) {
+  Pool pool(0, 16 * KiB);
+  Allocation pinned = pool.allocate(4 * KiB);
+  const std::shared_ptr<Pins> pins = pool.pin(std::array{&pinned});
+  pool.foresee(12 * KiB);
+  EXPECT_EQ(pins->urge(), Pins::Urge::kNone);
+  pool.foresee(13 * KiB);
+  EXPECT_EQ(pins->urge(), Pins::Urge::kHurry);
+  pins->release(0);
+}
+
 TEST(Pool, NeverExceedsItsSize) {
   Pool pool(0, 1024);
   EXPECT_THROW(pool.allocate(1025), Bug);

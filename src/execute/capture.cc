@@ -204,6 +204,13 @@ class Restore {
         piece.elements = context_.values.pool().allocate(share.piece_bytes);
       }
     }
+    // The cores are idle while the links are busy, and the next step will want all of the pool.
+    std::jthread supplier;
+    if (context_.bound.large_streams > 0) {
+      supplier = std::jthread([pages = context_.values.pool().whole()](std::stop_token stop) {
+        supply_pages(pages, stop);
+      });
+    }
     Workers(streams_).for_each(streams_, [this](std::uint64_t stream) {
       try {
         run_stream(stream);

@@ -288,11 +288,19 @@ class Executor::Member {
 
   void count_done(double share) {
     if (in_hand_.operations == 0) return;
-    in_hand_.done = std::min<double>(in_hand_.done + share, in_hand_.operations);
+    in_hand_.done = std::min(in_hand_.done + share, 1.0);
     count_time();
-    const std::uint32_t whole = in_hand_.done > 1;  // The first of two.
-    const Position position{in_hand_.position.slice, in_hand_.position.operation + whole};
-    context_.supervisor.part_way(position, in_hand_.done - whole, context_.stats);
+    // The two sides of a valley advance together, but are reported in turn, by predicted time.
+    Position position = in_hand_.position;
+    const Operation* first = &context_.program.operations[position.operation];
+    double done = in_hand_.done;
+    if (in_hand_.operations == 2) {
+      const double both = first[0].seconds + first[1].seconds;
+      const double split = both > 0 ? first[0].seconds / both : 0.5;
+      position.operation += done > split;
+      if (done > 0) done = done > split ? (done - split) / (1 - split) : done / split;
+    }
+    context_.supervisor.part_way(position, done, context_.stats);
   }
 
   bool works_on_blocks(const Operation& operation) const {
@@ -317,7 +325,7 @@ class Executor::Member {
   struct {
     Position position;
     std::uint32_t operations = 1;  // None within a batch.
-    double done = 0;               // Up to their number.
+    double done = 0;               // The share of them.
   } in_hand_;                      // What is being executed.
   Seconds busy_{};
   Seconds waited_for_pins_{};

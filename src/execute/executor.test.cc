@@ -307,17 +307,20 @@ TEST_F(ExecutorTest, ReportsProgressBlockByBlockInsideAnOperation) {
   EXPECT_GT(multiplies, 0u);
 }
 
-// Notes the operations during which bytes were sent.
+// Notes the operations that were begun, and not yet complete, while bytes were sent.
 struct SendWatcher : Supervisor {
-  void part_way(const Position& position, double, const ExecutionStats& so_far) override {
-    if (std::exchange(sent, so_far.bytes_sent) < so_far.bytes_sent && position == last) {
-      sending.insert(position.operation);
-    }
-    last = position;
+  void reached(const Position& position, const ExecutionStats&) override {
+    begun = position;
+    sent.reset();
   }
 
-  Bytes sent = 0;
-  Position last;
+  void part_way(const Position&, double, const ExecutionStats& so_far) override {
+    if (sent && *sent < so_far.bytes_sent) sending.insert(begun.operation);
+    sent = so_far.bytes_sent;
+  }
+
+  std::optional<Bytes> sent;
+  Position begun;
   std::set<std::size_t> sending;
 };
 

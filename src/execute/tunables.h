@@ -13,6 +13,10 @@ inline constexpr Bytes kCacheParts = 8;
 // Slices side by side are added up, and may be checkpointed, about this often.
 inline constexpr Seconds kBatchTime{0.1};
 
+// The share of a phase's progress that its arriving messages count for; its computed blocks count
+// for the rest. Messages keep the pace of the links or of the computing, whichever is slower.
+inline constexpr double kProgressByReceiving = 0.9;
+
 // Captures are written and read through this much. A read may be a request to another node, so it
 // must be large enough to hide a round trip.
 inline constexpr Bytes kCaptureBufferBytes = 512 * KiB;

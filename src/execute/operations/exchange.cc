@@ -4,6 +4,7 @@
 #include <cstring>
 #include <ranges>
 
+#include "execute/tunables.h"
 #include "plan/cost/gang_rates.h"
 
 namespace harrow {
@@ -42,6 +43,7 @@ Exchange::Exchange(Context& context, const Phase& phase, Bytes freed_per_block)
 
   piece_room_ = round_up(piece_bytes(), Pool::kGrain);
   const Bytes block_room = pieces_per_block_ * piece_room_;
+  context.values.pool().foresee(result_.pieces.size() * piece_room_);
   growth_per_block_ = block_room - std::min(block_room, freed_per_block);
 
   // Room for the output of the blocks in hand saves a copy of each, but the window comes first.
@@ -51,7 +53,8 @@ Exchange::Exchange(Context& context, const Phase& phase, Bytes freed_per_block)
 
   blocks_per_message_ = choose_blocks_per_message(shape, result);
   incoming_ = list_incoming();
-  share_per_block_ = (incoming_.empty() ? 1 : 0.5) / std::max<double>(blocks_to_compute_, 1);
+  share_per_block_ =
+      (incoming_.empty() ? 1 : 1 - kProgressByReceiving) / std::max<double>(blocks_to_compute_, 1);
   receive_while_there_is_room();
 }
 
@@ -192,7 +195,7 @@ void Exchange::receive(const Message& message) {
 
 void Exchange::on_arrival(const Message& message) {
   for_each_piece(message, [](Piece& piece, Piece& first) { piece.magnitude = first.magnitude; });
-  context_.count_done(0.5 / incoming_.size());
+  context_.count_done(kProgressByReceiving / incoming_.size());
 }
 
 void Exchange::receive_while_there_is_room() {

@@ -27,6 +27,9 @@ class Exchange {
   // Computing a block frees `freed_per_block` of the pool. Starts the result's share.
   Exchange(Context& context, const Phase& phase, Bytes freed_per_block);
 
+  // For one that sends nothing, and runs together with another that sets the pace.
+  void count_no_progress() { share_per_block_ = 0; }
+
   std::uint64_t pieces_per_block() const { return pieces_per_block_; }
   Bytes piece_bytes() const { return result_.piece_bytes; }
 
@@ -87,8 +90,7 @@ class Exchange {
   std::uint64_t blocks_to_compute_;
   std::uint64_t blocks_to_allocate_ = blocks_to_compute_;
   const std::uint64_t blocks_at_once_;
-  // What one block adds to the phase's progress. Computing and receiving each count half, since
-  // either may set the pace.
+  // What one block adds to the phase's progress.
   double share_per_block_ = 0;
   std::uint64_t blocks_per_message_ = 1;
   std::uint64_t blocks_gathered_ = 0;

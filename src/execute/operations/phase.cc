@@ -64,6 +64,7 @@ void CompiledPhase::execute() {
 
 void CompiledPhase::execute_with(CompiledPhase& next) {
   Exchange at_home(context_, phase_, freed_per_block());
+  at_home.count_no_progress();
   Exchange exchange(context_, next.phase_, freed_per_block());
   BlockThreads threads(context_, phase_);
   threads.for_each_block([&](std::uint64_t block, BlockScratch& scratch) {
