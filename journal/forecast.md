@@ -1,13 +1,16 @@
 # Forecasting production, and what it showed
 
 Production cannot be run here. [The capacity guide](../docs/capacity.md) has the results, and how far the forecast is
-from real runs. All figures here are its predictions.
+from real runs. All figures here are its predictions. The guide's table of nights was made at 90ec151.
 
 | option | |
 |---|---|
 | stretch the seeded simulator | It has an event for every message and a rate of steps for every job. Hours on 4,096 nodes would be some 10^8 events, and changes to it would touch the fault tests. Only reasoned about. |
 | a formula for each job | It would not show what the scheduler decides, which was the point. Only reasoned about. |
 | **the real allocator and coordinators in equal strides, with gangs that follow the cost model** | A night takes seconds to tens of seconds once it is planned. |
+
+At first each simulator had its own clock and its own shell around the coordinator. They now share both (`schedule/simulation/shell.h`), and
+differ only in how messages and transactions travel, and in their model of a gang. No seeded schedule and no forecast changed with that.
 
 ## Bad decisions that only this scale shows
 

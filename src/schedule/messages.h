@@ -38,7 +38,7 @@ struct Manifest {
 };
 
 struct JoinRequest {
-  static constexpr char kName[] = "summons";
+  static constexpr char kName[] = "join-request";
   using Reply = Done;
 
   // kJoin asks a node to join, and to leave any gang of an older loan. kReport only asks a node
@@ -63,6 +63,7 @@ struct GangSetup {
   std::vector<Borrowed> members;  // By rank.
   Weights weights;
   std::optional<Borrowed> relay;  // Another of the job's nodes, to fetch the job's inputs from.
+  Bytes usual_memory = 0;         // Of a member. It holds no more until it has read the plan.
 };
 
 // One piece of work. Rank 0 gets it, and passes it on to the gang.

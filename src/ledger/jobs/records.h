@@ -62,6 +62,7 @@ struct JobShape {
   Bytes checkpoint_bytes = 0;
   Bytes peak_node_bytes = 0;  // The memory bound for an even gang of `gang_size`.
   Seconds resume_time{};      // Predicted, for a gang of `min_nodes`.
+  Seconds remake_time{};      // The part of that which computes snapshots again.
   double invariant_work = 0;  // As a share of one run: see plan/work_scale.h.
   double check_work = 1;      // Of the second run, against each other: less in single precision.
   Rooms rooms;
@@ -223,7 +224,7 @@ struct Demand {
   bool resting = false;  // Node after node has failed it. It wants none until it tries again.
   std::uint64_t loan_number = 0;  // Of the newest loan with a recall that it has seen.
   std::vector<NodeId> in_use;     // The members of its gangs, sorted.
-  std::vector<NodeRef> shunned;   // Nodes that have failed it lately.
+  std::vector<NodeRef> excluded;  // Nodes that have failed it lately.
   // Set when the coordinator seems cut off, and asks for a successor on another node. It is the
   // Loan::placement that it gives up.
   std::optional<std::uint64_t> resigned_placement;

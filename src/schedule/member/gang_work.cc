@@ -9,6 +9,7 @@
 #include "base/priority.h"
 #include "base/seats/seat.h"
 #include "execute/sum_file.h"
+#include "plan/layout/placement.h"
 #include "plan/memory_bound.h"
 #include "schedule/member/assembly.h"
 #include "schedule/member/gang_link.h"
@@ -79,6 +80,10 @@ class GangWork {
     return self ? self->profile.threads : 1;
   }
 
+  BlockShare block_share() const {
+    return BlockMap(setup_.weights).block_share(join_request_.rank);
+  }
+
   Assignment next_assignment() {
     if (join_request_.rank != 0) return link_->listen();
     const seats::Away idle;
@@ -87,7 +92,12 @@ class GangWork {
     return assignment;
   }
 
+  void take_memory(Bytes bytes) {
+    if (!parts_.gang_memory.take_more(bytes, stop_)) throw GangBroken("the gang was dismissed");
+  }
+
   Finished run_assembly(const Assignment& assignment) {
+    take_memory(parts_.gang_memory.size());
     const Plan plan = files_.fetch_plan(setup_.plan);
     step_back_to(Priority::kComputing);
     return assemble(parts_, files_, join_request_.job, plan, assignment);
@@ -116,13 +126,13 @@ class GangWork {
     // Not before fetching: a starved thread that holds a lock of the file system stops every node
     // on the host. The executor's threads inherit this, and the transport's do not.
     step_back_to(Priority::kComputing);
-    const BlockShare block_share = BlockMap(setup_.weights).block_share(join_request_.rank);
-    const Bytes needed = bound_memory(plan.program, block_share).total();
+    const Bytes needed = bound_memory(plan.program, block_share()).total();
     const Bytes allowed = gang_allowance(self->profile.memory_cap);
     if (needed > allowed) {
       throw Unavailable("its share in a gang of {} needs {}, but it can spare only {}",
                         setup_.members.size(), format_bytes(needed), format_bytes(allowed));
     }
+    take_memory(needed);
     supervisor_.emplace(parts_, join_request_, setup_, plan, mailbox_, stop_);
     executor_.emplace(ExecutorSetup{plan, inputs_->leaf_file, link_ ? &*link_ : nullptr,
                                     *supervisor_, self->profile.threads, setup_.weights});
@@ -131,6 +141,11 @@ class GangWork {
   void execute(const Assignment& assignment, SliceRange slices, const Path& sum_file) {
     const Plan& plan = inputs_->plan;
     const auto checkpoint = assignment.resume_from ? files_.open(*assignment.resume_from) : nullptr;
+    // It holds its room from the start, lest checkpoints or other jobs take it.
+    const Bytes size = layout::place_on_disk(plan.program, block_share()).size;
+    const Path snapshot_file =
+        size == 0 ? Path() : parts_.disk.create_scratch(size, Disk::Need::kRecomputable).path();
+    const store::Discarder discarder(snapshot_file);
     supervisor_->begin(assignment);
     restoring_ = checkpoint != nullptr;
     executor_->run({
@@ -138,6 +153,7 @@ class GangWork {
         .sum_file = sum_file,
         .resume_from = checkpoint.get(),
         .run = static_cast<std::uint32_t>(assignment.task / plan.ranges()),
+        .snapshot_file = snapshot_file,
     });
   }
 
@@ -188,7 +204,7 @@ void work_in_gang(const NodeParts& parts, const JoinRequest& join_request, const
   pthread_setname_np(pthread_self(), "compute");
   bind_thread(parts.bound_cores);
   const Clock::time_point asked_at = Clock::now();
-  const GangMemory::Hold memory = parts.gang_memory.take(stop);
+  const GangMemory::Hold memory = parts.gang_memory.take(setup.usual_memory, stop);
   // Its peers can only tell that it does not join them.
   if (const Seconds waited = Clock::now() - asked_at; waited > kJoinRequestInterval) {
     spdlog::info("job {}: waited {:.1f} s for memory that was lent to planning or a survey",
