@@ -57,20 +57,18 @@ double median_seconds(Work work) {
 
 }  // namespace
 
-Bytes KernelProbe::memory_need(Bytes block_bytes, unsigned threads) {
-  const RunCost cost = run_cost(lattice_row(block_bytes / sizeof(Complex)), threads);
-  return kBlocks * block_bytes + cost.workspace_elements * sizeof(Complex) +
-         threads * kPackingBytesPerThread;
+Bytes KernelProbe::memory_need(Bytes block_bytes) {
+  const RunCost cost = run_cost(lattice_row(block_bytes / sizeof(Complex)), 1);
+  return kBlocks * block_bytes + cost.workspace_elements * sizeof(Complex) + kPackingBytesPerThread;
 }
 
-KernelProbe::KernelProbe(Bytes block_bytes, unsigned threads, std::stop_token stop)
+KernelProbe::KernelProbe(Bytes block_bytes, std::stop_token stop)
     : stop_(std::move(stop)),
       block_bytes_(block_bytes),
       side_(static_cast<std::uint64_t>(std::sqrt(block_bytes / sizeof(Complex)))),
-      workers_(threads),
       shape_(lattice_row(block_bytes / sizeof(Complex))),
-      cost_(run_cost(shape_, threads)),
-      run_(shape_, threads),
+      cost_(run_cost(shape_, 1)),
+      run_(shape_, 1),
       pool_(kBlocks * block_bytes_ + cost_.workspace_elements * sizeof(Complex), 0),
       site_(kSiteElements),
       operands_(shape_.steps.size(), fill(std::as_writable_bytes(std::span(site_)))),
@@ -81,13 +79,12 @@ KernelProbe::KernelProbe(Bytes block_bytes, unsigned threads, std::stop_token st
 }
 
 Rates KernelProbe::measure() {
-  const double threads = workers_.threads();
   const double product = kFlopsPerMultiplyAdd * weighted_multiply_adds({1, side_, side_, side_});
   const double copied = 2.0 * block_bytes_;
-  Rates rates{.flops_per_core = product / threads / median_seconds([&] { multiply_blocks(); }),
-              .memory_bytes_per_core = copied / threads / median_seconds([&] { copy_block(); })};
+  Rates rates{.flops_per_core = product / median_seconds([&] { multiply_blocks(); }),
+              .memory_bytes_per_core = copied / median_seconds([&] { copy_block(); })};
   run_time_ = Seconds(median_seconds([&] { run_block(); }));
-  const double run = run_time_.count() * threads;
+  const double run = run_time_.count();
   const double moving = cost_.elements_moved * sizeof(Complex) / rates.memory_bytes_per_core;
   rates.run_flops_per_core =
       kFlopsPerMultiplyAdd * cost_.weighted_multiply_adds / std::max(run - moving, run / 2);
@@ -118,10 +115,7 @@ void KernelProbe::multiply_blocks() {
 
 void KernelProbe::copy_block() {
   const Part input = next_input();
-  const std::uint64_t share = block_bytes_ / workers_.threads();
-  workers_.for_each(workers_.threads(), [&](std::uint64_t task) {
-    std::copy_n(input.data + task * share, share, output_for(input).data + task * share);
-  });
+  std::copy_n(input.data, block_bytes_, output_for(input).data);
 }
 
 }  // namespace harrow::survey

@@ -1,6 +1,9 @@
 // Times the engine's own kernels on blocks like a job's, so that predictions follow the kernels as
 // well as the machine. Each rate is from the median of many short timings, which passes over the
 // moments when another process had the core.
+//
+// It is for one thread, and a node runs one on each of its threads at once. Threads that shared
+// such small blocks would mostly time their waits for each other.
 #pragma once
 
 #include <stop_token>
@@ -14,10 +17,10 @@ namespace harrow::survey {
 class KernelProbe {
  public:
   // What it holds, packed operands included.
-  static Bytes memory_need(Bytes block_bytes, unsigned threads);
+  static Bytes memory_need(Bytes block_bytes);
 
   // `block_bytes` is a power of two. Once stopped, the methods throw Unavailable.
-  KernelProbe(Bytes block_bytes, unsigned threads, std::stop_token stop);
+  KernelProbe(Bytes block_bytes, std::stop_token stop);
 
   // Fills in the rates of processor and memory.
   Rates measure();
@@ -36,7 +39,7 @@ class KernelProbe {
   const std::stop_token stop_;
   const Bytes block_bytes_;
   const std::uint64_t side_;  // Of a square matrix in a block.
-  Workers workers_;
+  Workers workers_{1};
   const RunShape shape_;
   const RunCost cost_;
   const Run run_;

@@ -2,8 +2,9 @@
 
 #include <pthread.h>
 
-#include <bit>
+#include <atomic>
 #include <cmath>
+#include <deque>
 
 #include "base/priority.h"
 #include "base/rest.h"
@@ -16,33 +17,63 @@
 namespace harrow::survey {
 namespace {
 
-// The links' buffers, in blocks.
+// The links' buffers, in blocks for each thread.
 constexpr Bytes kLinkBlocks = 4;
 
 Bytes block_bytes_within(Bytes cap, unsigned threads) {
-  for (Bytes block = std::bit_floor(threads * kBlockBytesPerThread); block >= kLeastBlockBytes;
-       block /= 2) {
-    const Bytes need =
-        KernelProbe::memory_need(block, threads) + kTurnsAtOnce * kLinkBlocks * block;
-    if (fixed_overhead(threads) + need <= gang_allowance(cap)) return block;
+  for (Bytes block = kBlockBytesPerThread; block >= kLeastBlockBytes; block /= 2) {
+    const Bytes need = KernelProbe::memory_need(block) + kTurnsAtOnce * kLinkBlocks * block;
+    if (fixed_overhead(threads) + threads * need <= gang_allowance(cap)) return block;
   }
   throw Unavailable("{} is too little to time {} threads in", format_bytes(cap), threads);
 }
 
+// A probe for each of the node's threads.
+class Kernels {
+ public:
+  Kernels(Bytes block, unsigned threads, std::stop_token stop) : workers_(threads) {
+    while (probes_.size() < threads) probes_.emplace_back(block, stop);
+  }
+
+  Rates measure() {
+    std::vector<Rates> rates(probes_.size());
+    workers_.for_each(probes_.size(), [&](std::uint64_t i) { rates[i] = probes_[i].measure(); });
+    return quantile_of(rates, 0.5);
+  }
+
+  // Once measured.
+  Seconds run_time() const {
+    Seconds all{};
+    for (const KernelProbe& probe : probes_) all += probe.run_time();
+    return all / probes_.size();
+  }
+
+  // So many for each thread. As in a phase, a thread that is held up leaves its share to others.
+  void run_blocks(std::int64_t count) {
+    std::atomic<std::int64_t> left = count * std::ssize(probes_);
+    workers_.for_each(probes_.size(), [&](std::uint64_t i) {
+      while (left-- > 0) probes_[i].run_block();
+    });
+  }
+
+ private:
+  std::deque<KernelProbe> probes_;
+  Workers workers_;
+};
+
 // Computes for about as long as the traffic alone takes, and sees how much of that is hidden.
-double measure_load(LinkProbe& links, KernelProbe& kernels, Seconds turn_alone, Seconds duration) {
+double measure_load(LinkProbe& links, Kernels& kernels, Seconds turn_alone, Seconds duration) {
   const double runs_per_turn = std::ceil(turn_alone / kernels.run_time());
-  const Seconds turn = links.time_turns(duration, [&] {
-    for (double run = 0; run < runs_per_turn; ++run) kernels.run_block();
-  });
+  const Seconds turn = links.time_turns(duration, [&] { kernels.run_blocks(runs_per_turn); });
   return std::max((turn - runs_per_turn * kernels.run_time()) / turn_alone, kLeastLoad);
 }
 
 Rates time_kernels_and_links(const Survey& survey, const NodeConfig& config, Transport& transport,
                              std::stop_token stop) {
   const Bytes block = block_bytes_within(config.memory_cap, config.threads);
-  KernelProbe kernels(block, config.threads, stop);
-  LinkProbe links(transport, kLinkBlocks * block, config.memory_cap / kCapPerRound);
+  Kernels kernels(block, config.threads, stop);
+  LinkProbe links(transport, config.threads * kLinkBlocks * block,
+                  config.memory_cap / kCapPerRound);
   links.meet();
   Rates rates = kernels.measure();
   links.time_turns(survey.link_time / 2);  // Opens TCP's windows.
