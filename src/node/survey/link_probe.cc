@@ -1,17 +1,32 @@
 #include "node/survey/link_probe.h"
 
+#include <algorithm>
 #include <array>
 #include <exception>
 
 #include "node/survey/tunables.h"
 
 namespace harrow::survey {
+namespace {
+
+Bytes least_in_gang(Transport& transport, Bytes own) {
+  std::vector<Bytes> all(transport.size(), own);
+  for (Rank peer = 0; peer < all.size(); ++peer) {
+    if (peer == transport.rank()) continue;
+    transport.receive(peer, {std::as_writable_bytes(std::span(&all[peer], 1))}, 0);
+    transport.send(peer, {std::as_writable_bytes(std::span(&own, 1))}, 0);
+  }
+  for (std::size_t open = 2 * (all.size() - 1); open > 0;) open -= transport.wait().size();
+  return std::ranges::min(all);
+}
+
+}  // namespace
 
 LinkProbe::LinkProbe(Transport& transport, Bytes buffer_bytes, Bytes round_bytes)
     : transport_(transport),
-      message_bytes_(buffer_bytes / transport.size()),
+      message_bytes_(least_in_gang(transport, buffer_bytes) / transport.size()),
       round_bytes_(round_bytes),
-      messages_(kTurnsAtOnce * buffer_bytes) {}
+      messages_(kTurnsAtOnce * transport.size() * message_bytes_) {}
 
 LinkProbe::~LinkProbe() {
   if (std::uncaught_exceptions() > 0) transport_.abort();  // Messages under way use our memory.

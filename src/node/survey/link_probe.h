@@ -16,7 +16,8 @@ namespace harrow::survey {
 // Every member makes the same calls in the same order. They throw GangBroken.
 class LinkProbe {
  public:
-  // Each of the turns under way has a buffer of its own. Only rank 0's `round_bytes` count.
+  // Each of the turns under way has a buffer of its own, of the least size that a member
+  // offers. Only rank 0's `round_bytes` count.
   LinkProbe(Transport& transport, Bytes buffer_bytes, Bytes round_bytes);
   ~LinkProbe();
 

@@ -28,7 +28,7 @@ TEST(LinkProbe, RoundsKeepThePaceOfTheSlowestMember) {
   }
 }
 
-TEST(LinkProbe, AllEndARoundAtTheSameTurnWhateverLengthTheyWanted) {
+TEST(LinkProbe, AllEndARoundAtTheSameTurnWhateverSizesTheyWanted) {
   for (const Bytes round_bytes : {Bytes{0}, 1 * MiB, 1024 * GiB}) {
     LocalGang nodes(3);
     const auto transports = nodes.form();
@@ -36,8 +36,9 @@ TEST(LinkProbe, AllEndARoundAtTheSameTurnWhateverLengthTheyWanted) {
     std::vector<std::jthread> members;
     for (const auto& transport : transports) {
       members.emplace_back([&, rank = transport->rank()] {
-        LinkProbe links(*transport, 96 * KiB, rank == 0 ? round_bytes : rank * MiB);
+        LinkProbe links(*transport, (3 - rank) * 96 * KiB, rank == 0 ? round_bytes : rank * MiB);
         links.time_turns(Seconds(0.05 * (1 + rank)), [&] { ++turns[rank]; });
+        links.time_single_links();
         links.meet();
       });
     }
