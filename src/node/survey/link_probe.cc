@@ -9,8 +9,8 @@
 namespace harrow::survey {
 namespace {
 
-Bytes least_in_gang(Transport& transport, Bytes own) {
-  std::vector<Bytes> all(transport.size(), own);
+std::uint64_t least_in_gang(Transport& transport, std::uint64_t own) {
+  std::vector<std::uint64_t> all(transport.size(), own);
   for (Rank peer = 0; peer < all.size(); ++peer) {
     if (peer == transport.rank()) continue;
     transport.receive(peer, {std::as_writable_bytes(std::span(&all[peer], 1))}, 0);
@@ -33,15 +33,23 @@ LinkProbe::~LinkProbe() {
 }
 
 void LinkProbe::meet() {
-  round(1, Clock::now(), [] {});
+  least_in_gang(transport_, 0);
 }
 
 Seconds LinkProbe::time_turns(Seconds duration, const std::function<void()>& work) {
   const auto start = Clock::now();
-  const auto deadline = start + std::chrono::duration_cast<Clock::duration>(duration);
-  double turns = 0;
-  for (Round done; !done.last; turns += done.turns) done = round(message_bytes_, deadline, work);
-  return Seconds(Clock::now() - start) / turns;
+  for (std::uint64_t done = 0;;) {
+    const Seconds spent = Clock::now() - start;
+    const double most = round_bytes_ / bytes_per_turn();
+    const double fitting = std::min((duration - spent) / turn_time_, most);
+    const bool enough = done > 0 && spent >= duration - kTurnsAtOnce * turn_time_;
+    const std::uint64_t turns =
+        least_in_gang(transport_, enough ? 0 : std::max<double>(fitting, kTurnsAtOnce));
+    if (turns == 0) return turn_time_ = Seconds(Clock::now() - start) / done;
+    round(turns, work);
+    done += turns;
+    turn_time_ = Seconds(Clock::now() - start) / done;
+  }
 }
 
 Bytes LinkProbe::bytes_per_turn() const {
@@ -74,49 +82,37 @@ double LinkProbe::time_single_links() {
   return peers * half / time.count();
 }
 
-// A turn is begun once the turn kTurnsAtOnce before it is over. So all have heard of the end from
-// rank 0 before they would begin a turn too many.
-LinkProbe::Round LinkProbe::round(Bytes message_bytes, Clock::time_point deadline,
-                                  const std::function<void()>& work) {
-  constexpr std::byte kEndsRound{1}, kEndsTiming{2};
+// Each link goes at its own pace until the round's end. In lockstep, every packet that had to be
+// sent again would stop them all, which it does not in an exchange.
+void LinkProbe::round(std::uint64_t turns, const std::function<void()>& work) {
   const Rank self = transport_.rank(), size = transport_.size();
-  const auto message_of = [&](Rank sender, unsigned slot) {
-    return std::span(messages_).subspan((slot * size + sender) * message_bytes_, message_bytes);
+  // A ticket is the number of its buffer. All sends share one.
+  const auto buffer = [&](Transport::Ticket number) -> Transport::Buffers {
+    return {std::span(messages_).subspan(number * message_bytes_, message_bytes_)};
   };
   const auto for_each_peer = [&](auto visit) {
     for (Rank distance = 1; distance < size; ++distance) visit((self + distance) % size);
   };
-  std::array<Rank, kTurnsAtOnce> open{};  // Transfers, by slot.
-  const auto receive = [&](unsigned slot) {
-    open[slot] = 2 * (size - 1);
-    for_each_peer([&](Rank peer) { transport_.receive(peer, {message_of(peer, slot)}, slot); });
+  std::vector<std::uint64_t> posted(size);
+  const auto receive_into = [&](Transport::Ticket number) {
+    const Rank peer = number % size;
+    if (peer != self && posted[peer]++ < turns) transport_.receive(peer, buffer(number), number);
   };
-  const auto send = [&](std::uint64_t turn) {
-    work();
-    const unsigned slot = turn % kTurnsAtOnce;
-    const bool is_full = (turn + kTurnsAtOnce + 1) * bytes_per_turn() > round_bytes_;
-    message_of(self, slot)[0] = Clock::now() >= deadline ? kEndsTiming
-                                : is_full                ? kEndsRound
-                                                         : std::byte{};
-    for_each_peer([&](Rank peer) { transport_.send(peer, {message_of(self, slot)}, slot); });
+  std::uint64_t open = 2 * turns * (size - 1);
+  const auto take = [&](const std::vector<Transport::Ticket>& completed) {
+    open -= completed.size();
+    std::ranges::for_each(completed, receive_into);
   };
 
-  for (unsigned slot = 0; slot < kTurnsAtOnce; ++slot) receive(slot);
-  Round done;
-  while (done.turns < kTurnsAtOnce) send(done.turns++);
-  std::byte end{};
-  for (std::uint64_t turn = 0; turn < done.turns; ++turn) {
-    const unsigned slot = turn % kTurnsAtOnce;
-    while (open[slot] > 0) {
-      for (const Transport::Ticket ticket : transport_.wait()) --open[ticket];
-    }
-    end |= message_of(0, slot)[0];
-    if (end != std::byte{}) continue;
-    receive(slot);
-    send(done.turns++);
+  for (unsigned turn = 0; turn < kTurnsAtOnce; ++turn) {
+    for_each_peer([&](Rank peer) { receive_into(turn * size + peer); });
   }
-  done.last = (end & kEndsTiming) != std::byte{};
-  return done;
+  for (std::uint64_t turn = 0; turn < turns; ++turn) {
+    work();
+    for_each_peer([&](Rank peer) { transport_.send(peer, buffer(self), self); });
+    take(transport_.poll());
+  }
+  while (open > 0) take(transport_.wait());
 }
 
 }  // namespace harrow::survey

@@ -16,8 +16,8 @@ namespace harrow::survey {
 // Every member makes the same calls in the same order. They throw GangBroken.
 class LinkProbe {
  public:
-  // Each of the turns under way has a buffer of its own, of the least size that a member
-  // offers. Only rank 0's `round_bytes` count.
+  // Each of the turns under way has a buffer of its own. Of each size, the least in the gang
+  // counts.
   LinkProbe(Transport& transport, Bytes buffer_bytes, Bytes round_bytes);
   ~LinkProbe();
 
@@ -35,17 +35,13 @@ class LinkProbe {
   double time_single_links();
 
  private:
-  struct Round {
-    std::uint64_t turns = 0;
-    bool last = false;  // Rank 0's deadline has passed.
-  };
-
-  Round round(Bytes message_bytes, Clock::time_point deadline, const std::function<void()>& work);
+  void round(std::uint64_t turns, const std::function<void()>& work);
 
   Transport& transport_;
   const Bytes message_bytes_;
   const Bytes round_bytes_;
-  std::vector<std::byte> messages_;  // By turn and sender. A first byte says whether to stop.
+  std::vector<std::byte> messages_;     // By turn and sender.
+  Seconds turn_time_ = Seconds::max();  // As last seen.
 };
 
 }  // namespace harrow::survey

@@ -36,7 +36,7 @@ TEST(LinkProbe, AllEndARoundAtTheSameTurnWhateverSizesTheyWanted) {
     std::vector<std::jthread> members;
     for (const auto& transport : transports) {
       members.emplace_back([&, rank = transport->rank()] {
-        LinkProbe links(*transport, (3 - rank) * 96 * KiB, rank == 0 ? round_bytes : rank * MiB);
+        LinkProbe links(*transport, (3 - rank) * 96 * KiB, round_bytes + rank * MiB);
         links.time_turns(Seconds(0.05 * (1 + rank)), [&] { ++turns[rank]; });
         links.time_single_links();
         links.meet();
