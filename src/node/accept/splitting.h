@@ -1,17 +1,26 @@
-// Decides whether a job is contracted as it was given, or with its tensors of low rank split in
-// two. docs/accuracy.md has the rules, and journal/splitting.md the figures.
+// Decides whether a job is contracted as it was given, with the indices of its diagonal tensors
+// joined (network/diagonals.h), or with its tensors of low rank split in two. docs/accuracy.md has
+// the rules for splitting, and journal/splitting.md the figures.
 #pragma once
 
 #include <stop_token>
 
-#include "base/file.h"
+#include "network/split_tensors.h"
 #include "node/accept/submission.h"
 
 namespace harrow {
 
-// Returns the network to plan and to run, and replaces `leaf_file` if it splits. The result can be
-// planned in `memory` if `network` can.
-Network split_if_cheaper(Network network, const Path& leaf_file, const Submission& submission,
-                         Bytes memory, std::stop_token stop = {});
+// The leaf file serves the result as it is.
+Network with_diagonals_joined(Network network, const Path& leaf_file, const Submission& submission);
+
+// The most that the job's check allows. If that rounds and the job is checked, it has shifted
+// pairs.
+SplitRules split_rules(const AccuracyGoal& goal);
+
+// Writes the values to `split_file`. None unless it can be planned in `memory`, and seems cheaper.
+std::optional<SplitNetwork> split_if_cheaper(const Network& network, const Path& leaf_file,
+                                             const Path& split_file, const Submission& submission,
+                                             const SplitRules& rules, Bytes memory,
+                                             std::stop_token stop = {});
 
 }  // namespace harrow
