@@ -123,6 +123,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [One job on separate machines](separate-machines.md) | `strip` and `fat` scale, and the network sets their pace. |
 | [The night on separate machines](night-on-machines.md) | Each of 64 machines gave 94% of what each of 16 did. 1,000 nodes overwhelmed the ledger at first. |
 | [A norm of 2.47 TB](large-run.md) | Right on 104 machines, through the loss of one. It resumed in 28 s, and showed that sound members were dropped for a few shards too many. |
+| [Where links stand idle](overlap.md) | Send windows shrank for no reason, and the survey was unlike an exchange. On capped links a job takes 1.2 times its sending. |
 | [The forecast](forecast.md) | Predict production with the real scheduler and model gangs. That showed five bad decisions. |
 
 ## Older names

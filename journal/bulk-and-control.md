@@ -51,6 +51,7 @@ In `tests/faults/test_slow_links.py`, seven nodes have links of 2 MB/s with deep
   window allows for distance, the queue would have fed itself. Each sender now keeps its own minimum.
 - **Forgetting a rate with a half-life** was the first design. After a link became ten times slower it would have kept a long queue for
   7 s, and after a long spell of computing it would have begun from nothing. Round trips tell the two cases apart.
+- **A repeated packet was taken for a lost one,** and a quiet spell for a slow link. [That cost 6 to 9%](overlap.md#small-nodes) on sound links.
 
 ## Silent members
 
@@ -90,5 +91,13 @@ All 160 answers were right to 8e-14, in 1,042 s, on links of 64 MB/s by the surv
 
 | gangs | what the logs show | the cost |
 |---|---|---|
-| 1 | Two of 37 members could not reach each other while their gang formed, in the first minute. Unexplained. | 15 s |
-| 2 | A gang that was making way saved a last checkpoint just as its successor began to read the one before, which was then removed. Not mended. | about 1 s each |
+| 1 | Two of 37 members could not reach each other while their gang formed, in the first minute. See below. | 15 s |
+| 2 | A gang that was making way saved a last checkpoint just as its successor began to read the one before, which was then removed. Mended below. | about 1 s each |
+
+**The removed checkpoints** were of the work that all slices share. One gang saves those, and every new gang of the job starts from the latest, so a newer one could supersede it under a reader.
+Only a duplicate had been protected from that, by throwing the *newer* checkpoint away. Now the newer one always counts, and the older keeps its shards until every member of every gang that starts
+from it has moved on. The collector likewise spares a job's shards while one of its gangs is behind its checkpoint. `coordinator.test.cc` has that order of events.
+
+**The gang that did not form** is still not explained for certain. Its message named only the first pair without a link, which was rank 0 and one other member. That is also what one member that joins
+nobody would give. That member went on reporting, and on its machine another node took 21 s to plan a job. So it was probably waiting for memory that it had lent to its own planner, which was starved of the cores.
+The message now counts the pairs, and a member logs such a wait. The run was not repeated.

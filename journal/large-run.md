@@ -66,6 +66,8 @@ and went on without it, from the checkpoint before. That threw away 124 s of wor
 
 ## What missed its aim
 
+[Later work](overlap.md) took up each of these.
+
 - **Computing and sending overlap too little.** The aim was 1.15 times the longer of the two. In the first rehearsal a machine sent 145 GB, shards included, which takes 250 s at the 580 MB/s of its exchanges.
   It computed for 107 s, and the job ran for about 390 s besides its recovery: 1.55 times. Links are idle during the products at the start of the sweep, and after each exchange all wait for the slowest member.
   The next idea is to begin a phase on those blocks that have arrived whole.

@@ -16,4 +16,7 @@ node-seconds that it has spent for the work that it has run, redone work include
 still gave the plan two thirds of the weight at a tenth of the job, so a prediction that was three times too short misled it for long. Now the plan
 has no weight left by then.
 
+**Messages now count for nine tenths.** With half each, a phase on slow links was 55% done after a quarter of its time. Messages keep the pace of the links or of the computing, whichever is
+slower. The two sides of a valley count as one phase. [The figures](overlap.md#predictions-and-time-left) are with those of the survey, which was the larger fault.
+
 A gang's `current_step` still counts only complete steps. It is what shows that a job has resumed, and that measure should not get easier.

@@ -58,4 +58,15 @@ a wait for each pass, a slowdown for data that moves between caches, and in a pr
 ## Pages and caches
 
 The pool already asked for huge pages. It now also starts on one. It is interleaved among NUMA nodes if the node's threads span several, since any thread may take any block;
-we had no such machine, so that is untested. The caches of compiled phases and sliced leaves were 1 MiB on any node. They now get a 64th of a slice's memory if that is more.
+see below. The caches of compiled phases and sliced leaves were 1 MiB on any node. They now get a 64th of a slice's memory if that is more.
+
+## NUMA, on an emulated machine
+
+We had no machine with several NUMA nodes. So Debian's kernel was booted in QEMU, with `base_test` and `harrow` in its initial file system, and three nodes of two cores:
+
+    qemu-system-x86_64 -cpu max -smp 6,sockets=3 -m 3G -kernel ... -initrd ... \
+        -object memory-backend-ram,id=m0,size=1G -numa node,memdev=m0,cpus=0-1    # and so on
+
+`Pages.AreDealtAmongTheNumaNodesOfTheCallersCoresAndNoOthers` passed there, with huge pages and without. `harrow run` on the cores of two nodes had 4,608 pages of its pool on each and none on
+the third; on the cores of one node it had all 9,216 there. Both times 34 to 36 MiB of the 36 were in huge pages, and the answer was right.
+**That shows where pages go, and nothing about speed:** emulated nodes are all equally near. Whether interleaving beats one Harrow node for each socket is still unknown.
