@@ -36,6 +36,19 @@ What is left is not idleness that a schedule could fill:
 - **Checkpoints take 12%** when they come every 5 s. A small node has no [valleys](resume-time.md), so it saves the tensor at its widest. In the runs whose checkpoint fell at a quarter of that size, it cost a tenth of a second, not 0.8.
   A valley every few seconds would do, but the planner does not know the interval.
 
+## Against fe8854a
+
+Both commits' clusters stood on the second set, and ran in turn with seed 1. The older one does the same work for either form of `strip`.
+
+| | from submitting to the answer, s | running | predicted |
+|---|---|---|---|
+| fe8854a: `strip --plain`, and `strip` | 51.3, 52.8 | 49.3, 50.6 | 72 |
+| `strip --plain` | 29.6, 32.0, 32.1 | 27.1, 27.9, 29.7 | 29 |
+| `strip` | 52.0, 56.6 | 48.9, 53.9 | 60 |
+
+**The plain strip is 1.6 times as fast, where the aim was 1.8.** It runs 1.77 times as fast, and waits a second or two longer for its plan. The disguised one took 1% less and 7% more than before, which two runs
+cannot tell from no change. It sends the same bytes through the same tunnels, so its faster kernels only make it wait longer. Its checkpoints, of 9 to 10 GB in all, are what could still be saved.
+
 ## Large nodes
 
 Eight machines of four cores, with `--memory 13GiB --threads 4`. *Sending* is a member's bytes, shards included, at the link's rate.
@@ -91,8 +104,9 @@ The survey was wrong about large nodes in three ways.
 |---|---|---|---|---|
 | 8 of 4 cores, capped links (with the first mending) | 14 × 15 | 122, 124 | 137 | 0.82 to 1.18 |
 | the same | 14 × 24 | 148 | 161 | 0.91 to 1.01 |
+| 32 of 2 cores, as it is now | `strip --plain` | 28 | 29 | 0.86 to 1.27 |
 | 5 of 8 cores, with the first mending | 14 × 15 | 89 | 212 | 0.40 to 1.99 |
 | **the same, as it is now** | 14 × 15 | 83 | 75 | **0.80 to 1.24** |
 
-One second of timing is noisy, as the three readings show. In a job's last few seconds the time left was off by up to a factor of two.
+One second of timing is noisy, as the three readings show. On the 32 small machines `strip` was predicted 11 to 22% too long, and the norm of 12 × 30 by 28%. In a job's last few seconds the time left was off by up to a factor of two.
 The probe of `network_load` now reads 0.4 to 0.5 on eight cores, and no longer its upper bound. The forecast uses 0.5.

@@ -148,7 +148,7 @@ its defaults. Seconds are from submitting to the answer: medians and ranges of s
 - **The plain strip is 1.52 times as fast, where the aim was 1.8.** [In real numbers](real-norms.md) it sends half the bytes, so 2 is the most that these links allow. It runs 1.68 times as fast, and planning takes the rest.
 - **The disguised strip became slower.** It was planned for 11 s longer, through [a fault that is now mended](planner-cliffs.md). It also ran 15% longer, for the same bytes.
   On 32 other machines, seeds 2 and 3 ran for 56.5 and 51.7 s against 50.5 and 51.1, so by 12% and 1% longer. We did not find out why. The bound on
-  [bytes in flight](bulk-and-control.md), [two streams](streams.md) for each link, and [two blocks at once](threads.md) are all new, and each should be turned off in turn.
+  [bytes in flight](bulk-and-control.md), [two streams](streams.md) for each link, and [two blocks at once](threads.md) are all new, and [were later turned off in turn](overlap.md#small-nodes).
 - **Computing and sending do not overlap here.** A member of the plain strip computed for 11 s, and its bytes take 16 s at the survey's 165 MB/s, yet it ran for twice that. The aim was 1.15 times.
   The tunnels compete with the computing: the busiest machine's two cores were over 80% busy, and the median's 57%.
 - **The check** took 0.59 of the first run's time. The cost model assumes 0.6.
