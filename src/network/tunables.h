@@ -29,6 +29,8 @@ inline constexpr Bytes kLargestSplitFile = 64 * MiB;
 // It is given up once this share of the tensors with four axes or more has stayed whole. Joining
 // diagonals is given up likewise.
 inline constexpr double kMostWholeShare = 0.75;
+// Or if none of so many random ones splits. A quarter that do would be missed once in 10^8 times.
+inline constexpr std::size_t kSplitSample = 64;
 // An entry's terms may be this much larger than it. Random gates seldom need more.
 inline constexpr double kMostCancellation = 128;
 // Halves are shifted only if their entries lie between this and its inverse, so that a product of
@@ -56,5 +58,8 @@ inline constexpr double kMergedEntryCost = 10'000;
 inline constexpr std::size_t kLargestDissolvedSubtree = 4;
 // Two rows of any lattice that can be contracted. It bounds the time of choosing stretches.
 inline constexpr std::size_t kLongestStretch = 32;
+
+// Larger matrices are not tested for being outer products. Two sites of 16 states make this many.
+inline constexpr double kMostOuterProductElements = 1 << 16;
 
 }  // namespace harrow

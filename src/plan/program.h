@@ -54,11 +54,15 @@ struct Value {
 struct Load {
   std::uint32_t leaf = 0;
   ValueId result = 0;
+  // A run that checks the answer scales each leaf once. So it must not scale the second half of an
+  // outer product: see backward/factoring.h.
+  bool scaled = true;
 };
 
 struct Absorb {
-  ValueId operand = 0;  // Replicated.
-  Modes summed;         // On both the running tensor and the operand; never block modes.
+  ValueId operand = 0;      // Replicated.
+  Modes summed;             // On both the running tensor and the operand; never block modes.
+  bool joins_next = false;  // These two operands have one adjoint: see backward/factoring.h.
 };
 
 // A run of steps on each block with no communication, then at most one exchange.
@@ -118,7 +122,7 @@ struct Gradient {
   // With the phase's block modes. A phase that has some has a blocked input, or else a replicated
   // scalar, whose adjoint is not wanted.
   std::optional<ValueId> input_adjoint;
-  std::vector<ValueId> operand_adjoints;  // By step. Replicated.
+  std::vector<ValueId> operand_adjoints;  // By step, or pair of joined steps. Replicated.
 };
 
 // Adds the adjoint of a leaf, in this slice, to that leaf's environment in the range's sum. If it

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "plan/layout/mode_tree.h"
+#include "plan/run_costs.h"
 
 namespace harrow::layout {
 
@@ -17,14 +18,17 @@ struct Problem {
   ClusterProfile profile;  // Has at least the nodes of a fixed gang.
   double share;            // Of the cluster's cores, which is all that `profile` has.
   std::optional<Rank> fixed_gang;
-  Rank most_nodes;                    // That a gang may have.
-  std::vector<Indices> environments;  // As in PlanOptions.
-  Bytes snapshot_disk;                // Likewise.
+  Rank most_nodes;                            // That a gang may have.
+  std::vector<Indices> environments;          // As in PlanOptions.
+  std::vector<std::uint32_t> outer_products;  // Likewise.
+  Bytes snapshot_disk;                        // Likewise.
 
   ModeTable table;
   ModeTree tree;
   double widest;  // Elements of a slice's largest tensor,
   double pool;    // and roughly of one node's pool.
+
+  mutable RunCosts runs;  // Of all the programs that were built for it.
 };
 
 }  // namespace harrow::layout

@@ -52,6 +52,9 @@ inline constexpr double kWindowBlocks = 8, kLeastWindowBlocks = 2;
 // But each size means building the whole program again, so multiplies are not tuned if they are
 // less than this share of the work, with so many multiply-adds for each element that they send.
 inline constexpr double kMinorShareOfMultiplies = 0.1, kWorkOfSentElement = 80;
+// Their blocks are then at most this share of the pool, or their window and workspace would make
+// the whole job choose small blocks, and so more exchanges.
+inline constexpr double kMinorProductShare = 1.0 / 64;
 // Idle memory then doubles it so many times, while the job still fits this share of its gang.
 inline constexpr int kWindowDoublings = 3;
 inline constexpr double kWidenedShareOfGang = 0.5;
@@ -100,6 +103,14 @@ inline constexpr double kCacheElements = 0x1p15;
 // The search for a block size ends after so many in a row that were not better by this factor.
 inline constexpr int kBlockSizeFailures = 2;
 inline constexpr double kWorthwhileGain = 1.002;
+// Or after one that was worse by this factor.
+inline constexpr double kClearLoss = 1.03;
+
+// Building and scoring a program takes about so long. After so many, the search ends once it has
+// taken this share of the job's time.
+inline constexpr Seconds kBuildTimePerTensor{10e-6};
+inline constexpr std::size_t kOrdinaryBuilds = 12;
+inline constexpr double kBuildShareOfRun = 0.25;
 
 // The best block size is tried once more, with a search for phases that remembers so many ways.
 inline constexpr unsigned kThoroughWays = 8;

@@ -58,8 +58,8 @@ void rank_gamble(std::vector<Candidate>& gambles, const Candidate& entrant, cons
   if (gambles.size() <= kGambles) return;
   // The fastest stays, and so do plain sweeps, which are the likeliest to fit.
   const auto worth = [&](std::size_t i) {
-    return std::tuple(gambles[i].start == Start::kPlainSweep, -gambles[i].totals.peak_width,
-                      !gambles[i].totals.has_large_operand);
+    return std::tuple(gambles[i].start == Start::kPlainSweep, !gambles[i].totals.has_large_operand,
+                      -gambles[i].totals.peak_width);
   };
   gambles.erase(gambles.begin() +
                 std::ranges::min(std::views::iota(std::size_t{1}, gambles.size()), {}, worth));
@@ -147,6 +147,7 @@ void Contest::set_budget(const Scoring& scoring) {
   const Seconds run_time(likely.score.seconds);
   const bool would_run = (gamble_leads || fits) && scoring.limits_time() && run_time < kAbsurdTime;
   budget_.set_default(default_budget(likely, scoring, budget_), would_run);
+  budget_.set_run(budget_.persistence() * run_time, scoring.cores());
   const double share = likely.totals.is_long() ? kLongLeastShare : kLeastShareOfRun;
   least_search_ = would_run ? share * budget_.cluster_share() * run_time : Seconds();
 }

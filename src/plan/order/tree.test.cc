@@ -30,7 +30,8 @@ TEST(Tree, CountsHyperIndicesTracesAndOpenIndicesAsAPlainWalkDoes) {
 
 TEST(Tree, AfterRotationsAndSlicesHasTheFiguresOfOneBuiltAfresh) {
   const Scoring scoring({.nodes = 4}, {});
-  Budget budget({}, {});
+  const PlanOptions options;
+  Budget budget(options, {});
   for (unsigned seed = 0; seed < 500; ++seed) {
     const Network network = perverse_network(seed);
     const Graph graph(network);

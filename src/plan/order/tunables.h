@@ -2,6 +2,7 @@
 // a width is log2 of a tensor's elements. journal/order-search.md has the measurements.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 
@@ -95,6 +96,10 @@ inline constexpr std::size_t kEndAttempts = 8, kEndIterations = 32;
 inline constexpr std::size_t kMostEndTensors = 160;
 // Other ends make one more candidate to anneal and lay out, so they must save this ratio of work.
 inline constexpr double kEndGain = 1.015;
+// Their search takes about so long, and is likely to save so many typical steps. Each further one
+// saves only this share of what the last did.
+inline constexpr Seconds kEndsTime{0.05};
+inline constexpr double kEndSteps = 16, kFurtherEndsGain = 0.25;
 // A sweep passes a narrow cut at least once in so many steps. Two legs of that cut are on the same
 // front if they are connected through the tensors nearest to it, so many for each leg.
 inline constexpr std::size_t kRowSteps = 64;
@@ -133,6 +138,8 @@ inline constexpr double kFusedOperand = 1 << 12;
 inline constexpr double kCachedTensor = 1 << 14;
 // An operand is replicated if it is narrower by this much than what one node holds.
 inline constexpr double kReplicatedMargin = 3;
+// If it is not narrower by this much, no layout replicates it.
+inline constexpr double kLeastReplicatedMargin = 1.5;
 // Multiply-adds lost in setting up a step (about 1 us) and a slice (about 20 us).
 inline constexpr double kStepOverhead = 8e3;
 inline constexpr double kSliceOverhead = 1.5e5;
@@ -142,6 +149,9 @@ inline constexpr double kTieBreakElement = 0.002;
 inline constexpr double kExchangeOverhead = 3;
 // Bits by which the tensors between phases may be narrower than the widest inside one.
 inline constexpr double kTransientWidth = 4.5;
+// What the sweeps of one search after another take that for. The more it is, the more they avoid
+// multiplies, whose tensors are whole.
+inline constexpr std::array kTransientWidths{0.0, kTransientWidth, kTransientWidth / 2};
 // Elements for each member, below which a larger gang is no faster.
 inline constexpr double kLeastShare = 1 << 17;
 // Nodes held are lost to other jobs, so each doubling of the least gang counts as this much time.
@@ -183,6 +193,11 @@ inline constexpr double kRotationsPerStartTensor = 25;
 inline constexpr double kRotationsPerSlicingTensor = 6;
 
 inline constexpr double kBudgetShare = 0.1;  // Of the predicted run time.
+// What polishing a long tree is likely to save, as a share of its run: one more round, once repairs
+// have found nothing to mend, or the layout of one more finalist.
+inline constexpr double kPolishGain = 0.005;
+// The same for a finalist whose estimate says little, as on a compact network.
+inline constexpr double kDoubtfulFinalistGain = 0.1;
 // Only a job that a real cluster would accept, and that would run for long, may use more than this
 // share of the ceiling.
 inline constexpr double kOrdinaryShare = 0.15;
@@ -197,8 +212,10 @@ inline constexpr Seconds kLeastThreadedBudget{0.02};
 // budget.
 inline constexpr std::size_t kFirstIterations = 8;
 inline constexpr double kLongestRoundShare = 0.06;
-// The first round of a small, compact network has so many more sweeps.
-inline constexpr std::size_t kMoreCompactSweeps = 3;
+// The first round may have so many more sweeps. One that replaces a sweep gone wrong is likely to
+// save this share of the run.
+inline constexpr std::size_t kMoreFirstSweeps = 3;
+inline constexpr double kNewSweepGain = 0.75;
 // A tree is long if its work is spread as widely as over so many equal steps.
 inline constexpr double kLongSteps = 64;
 // Searching a compact network for longer often halves its work, and takes one core where the run
@@ -233,6 +250,8 @@ inline constexpr std::size_t kSlicingAttempts = 16;
 // A method that trails the best by this ratio gets only this fraction of a round's effort.
 inline constexpr double kTrailing = 3;
 inline constexpr std::size_t kTrailingDivisor = 8;
+// Annealing has never made up for this ratio of work against a long tree.
+inline constexpr double kOutclassed = 1e4;
 // So many candidates are laid out, if their scores are within this ratio of the best and their
 // widths differ by so many bits, or only one of two has an operand of over so many elements.
 inline constexpr std::size_t kFinalists = 3;
@@ -242,8 +261,8 @@ inline constexpr double kLargeOperand = 1 << 16;
 // So many gambles (contest.h) are kept, if their peaks differ by so many bits.
 inline constexpr std::size_t kGambles = 4;
 inline constexpr double kDistinctPeak = 0.02;
-// What one layout takes. Finalists after the first are laid out only if the budget is larger.
-inline constexpr Seconds kLayoutTimePerTensor{20e-6};
+// What one layout takes.
+inline constexpr Seconds kLayoutTimePerTensor{30e-6};
 // What a layout takes when every size of block has to be tried, because none fits.
 inline constexpr Seconds kFailedLayoutTimePerTensor{100e-6};
 // What one search thread holds for each tensor: a tree, or a beam.
