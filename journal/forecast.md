@@ -80,6 +80,8 @@ a checkpoint by its streams. We compared its constants with [the large runs](lar
 
 The largest error is in the link's rate, which the survey of a large node finds up to half too low. That is for the survey to mend, and not for a factor in the model.
 
+That [was done](overlap.md#predictions-and-time-left), and the forecast's `network_load` went from 1 to the 0.5 that machines of eight cores then measured. With the same plans, the night on 512 nodes takes 113 minutes, not 131.
+
 ## Not done
 
 - Our first guess does happen, rarely. In the resume of 334 s one spare had failed, and the other was still with a
