@@ -66,8 +66,10 @@ def logs_of(cluster: harrow.LocalCluster) -> str:
     return "".join(Path(node["log"]).read_text() for node in cluster.layout["nodes"])
 
 
-def checkpoint_step(job: harrow.Job) -> int:
-    return max((gang.checkpoint_step for gang in job.status().gangs), default=0)
+def checkpoint_step(job: harrow.Job, task: int = 0) -> int:
+    """Spare nodes may run the check beside the answer, and each run counts its own steps."""
+    gangs = job.status().gangs
+    return max((gang.checkpoint_step for gang in gangs if gang.range == task), default=0)
 
 
 def test_once_other_hosts_have_joined_the_first_can_be_lost_with_all_its_nodes():
@@ -87,8 +89,9 @@ def test_once_other_hosts_have_joined_the_first_can_be_lost_with_all_its_nodes()
             return sorted(collections.Counter(n.host for n in client.nodes() if n.voter).values())
 
         eventually(lambda: voters_by_host() == [1, 2, 2])
-        earlier = checkpoint_step(running)
-        saved = eventually(lambda: (step := checkpoint_step(running)) > earlier and step)
+        task = min(gang.range for gang in eventually(lambda: running.status().gangs))
+        earlier = checkpoint_step(running, task)
+        saved = eventually(lambda: (step := checkpoint_step(running, task)) > earlier and step)
         for node in first_host:
             os.killpg(node.pid, signal.SIGKILL)
 
@@ -100,6 +103,7 @@ def test_once_other_hosts_have_joined_the_first_can_be_lost_with_all_its_nodes()
                 if gang.resumed_at is not None and gang.current_step > gang.resumed_at
             ]
         )
+        assert gang.range == task
         assert gang.resumed_at >= saved
 
 

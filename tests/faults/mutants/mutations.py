@@ -78,8 +78,8 @@ MUTATIONS = {
         edits=[
             Edit(
                 "src/schedule/coordinator/coordinator.cc",
-                "std::max(progress_.steps_done, steps_done())",
-                "steps_done()",
+                "std::max(progress_.steps_done, progress_.first_attempt.steps + steps_done())",
+                "progress_.first_attempt.steps + steps_done()",
             ),
             # This would stop the coordinator before it wrote the lower count.
             Edit(
