@@ -151,6 +151,8 @@ given up before their first step by a coordinator on a voter's machine. We know 
 ## What remains
 
 - Wide gangs break on saturated machines, and a new voter's machine still gets work. The two fixes that followed E cured neither.
+  A later review found one cause of the second: a node that a running job gave back was lent again in the same round, and so never left the loans.
+  That is fixed, and a test of the allocator shows it, but no run on machines has been made since.
 - Status takes about 1 s at the 99th percentile, and 4 to 6 s for some ten seconds after a follower's machine is lost.
 - A follower can still reach a whole core. We have not lost two voters' machines at once.
 - While the cluster of E was idle, the steward's audit left members out ten times, for a revision that had been compacted.

@@ -9,24 +9,6 @@
 namespace harrow::schedule {
 namespace {
 
-// Drops from a loan what has died, failed the job, or been given back.
-void prune(Applicant& job, const Nodes& nodes) {
-  Loan& loan = job.loan;
-  const auto gone = [&](const NodeRef& node) {
-    return !find_live(nodes, node) || job.excludes(node);
-  };
-  if (loan.coordinator &&
-      (!find_live(nodes, *loan.coordinator) || job.demand().resigned_placement == loan.placement)) {
-    loan.coordinator.reset();
-  }
-  // Gangs do not outlive their coordinator.
-  const auto given_back = [&](const NodeRef& node) {
-    return !loan.coordinator || (job.demand().loan_number >= loan.number && !job.uses(node));
-  };
-  std::erase_if(loan.nodes, [&](const Borrowed& borrowed) { return gone(borrowed.node); });
-  std::erase_if(loan.recalled, [&](const NodeRef& node) { return gone(node) || given_back(node); });
-}
-
 void lend(Applicant& job, const std::vector<Borrowed>& nodes) {
   job.loan.nodes.insert(job.loan.nodes.end(), nodes.begin(), nodes.end());
 }
@@ -98,6 +80,23 @@ void place_coordinators(std::vector<Applicant>& jobs, const Nodes& nodes, const 
 }
 
 }  // namespace
+
+void prune(Applicant& job, const Nodes& nodes) {
+  Loan& loan = job.loan;
+  const auto gone = [&](const NodeRef& node) {
+    return !find_live(nodes, node) || job.excludes(node);
+  };
+  if (loan.coordinator &&
+      (!find_live(nodes, *loan.coordinator) || job.demand().resigned_placement == loan.placement)) {
+    loan.coordinator.reset();
+  }
+  // Gangs do not outlive their coordinator.
+  const auto given_back = [&](const NodeRef& node) {
+    return !loan.coordinator || (job.demand().loan_number >= loan.number && !job.uses(node));
+  };
+  std::erase_if(loan.nodes, [&](const Borrowed& borrowed) { return gone(borrowed.node); });
+  std::erase_if(loan.recalled, [&](const NodeRef& node) { return gone(node) || given_back(node); });
+}
 
 Loans allocate(const Queue& queue, const Loans& before, const Nodes& live, const FullDisks& full,
                const NodeId& allocator, WallTime now) {

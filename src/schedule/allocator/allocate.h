@@ -16,6 +16,7 @@
 #include <set>
 
 #include "ledger/jobs/records.h"
+#include "schedule/allocator/applicant.h"
 
 namespace harrow::schedule {
 
@@ -23,6 +24,9 @@ using Queue = std::map<JobId, QueueEntry>;
 using Loans = std::map<JobId, Loan>;
 using Nodes = std::map<NodeId, LiveNode>;
 using FullDisks = std::set<NodeId>;
+
+// Step 1: drops from the job's loan what has died, failed the job, or been given back.
+void prune(Applicant& job, const Nodes& nodes);
 
 // Returns a loan for each job in the queue. One that differs from before has the next number.
 // The `allocator` keeps work off its own node where it can: losing both roles at once takes a whole

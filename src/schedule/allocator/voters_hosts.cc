@@ -9,14 +9,16 @@
 namespace harrow::schedule {
 namespace {
 
-// Not those of an ended job, or a new voter's host would pass from each job to the next.
-std::set<NodeId> named_in(const Loans& loans, const Queue& queue) {
+// Not those that an ended job had, or that a job has just given back. The same round would lend
+// them again, and so a new voter's host would pass from each job to the next.
+std::set<NodeId> named_in(const Loans& loans, const Queue& queue, const Nodes& nodes) {
   std::set<NodeId> named;
-  for (const auto& [job, loan] : loans) {
-    if (!queue.contains(job)) continue;
-    if (loan.coordinator) named.insert(loan.coordinator->id);
-    for (const Borrowed& borrowed : loan.nodes) named.insert(borrowed.node.id);
-    for (const NodeRef& recalled : loan.recalled) named.insert(recalled.id);
+  for (const auto& [id, loan] : loans) {
+    if (!queue.contains(id)) continue;
+    Applicant job{&id, &queue.at(id), loan};
+    prune(job, nodes);
+    if (job.loan.coordinator) named.insert(job.loan.coordinator->id);
+    named.merge(job.loan.nodes_out());
   }
   return named;
 }
@@ -50,7 +52,7 @@ std::optional<Nodes> without_voters_hosts(const Nodes& nodes, const std::set<Nod
   if (std::ranges::count_if(nodes, beside_voter) > kMostSparedForVoters * nodes.size()) {
     return std::nullopt;
   }
-  const std::set<NodeId> named = named_in(loans, queue);
+  const std::set<NodeId> named = named_in(loans, queue, nodes);
   Nodes rest = nodes;
   std::erase_if(rest,
                 [&](const auto& one) { return beside_voter(one) && !named.contains(one.first); });

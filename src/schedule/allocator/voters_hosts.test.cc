@@ -47,5 +47,26 @@ TEST(VotersHosts, DoNotPassFromAnEndedJobToTheNext) {
   EXPECT_FALSE(rest.contains({"n50"}));
 }
 
+TEST(VotersHosts, DoNotPassFromAJobThatGivesThemBackToOneThatWaits) {
+  const Nodes nodes = cluster(1000, 50);
+  Queue queue = job_of(1);
+  queue[JobId{"b"}] = {.shape = {.min_nodes = 1, .gang_size = 1}, .demand = {.wanted = 1000}};
+  const NodeRef kept{.id = {"n7"}}, beside_voter{.id = {"n50"}};
+  const Loans before = {
+      {JobId{"a"},
+       {.number = 1, .coordinator = kept, .nodes = {{.node = kept}}, .recalled = {beside_voter}}}};
+  const auto allocated = [&] {
+    const Nodes rest = without_voters_hosts(nodes, kVoters, queue, before).value();
+    return allocate(queue, before, rest, {}, {"n0"}, {});
+  };
+  EXPECT_TRUE(allocated().at(JobId{"a"}).nodes_out().contains(beside_voter.id));
+
+  queue.at(JobId{"a"}).demand.loan_number = 1;
+  EXPECT_GT(allocated().at(JobId{"b"}).nodes.size(), 800u);
+  for (const auto& [job, loan] : allocated()) {
+    EXPECT_FALSE(loan.nodes_out().contains(beside_voter.id)) << job.value;
+  }
+}
+
 }  // namespace
 }  // namespace harrow::schedule
