@@ -312,7 +312,8 @@ class Planner {
 
   // A search proves nothing about the orders that it did not see, and a refusal says so.
   std::string what_failed(std::string_view demand) const {
-    if (options_.path) return fmt::format("the given path does not {}", demand);
+    // The path is the user's, or the one for which a norm was parted (norms/parted_form.h).
+    if (options_.path) return fmt::format("the chosen order does not {}", demand);
     return fmt::format("a search of {:.2g} s found no order that would {}",
                        search_deadline_.elapsed().count(), demand);
   }

@@ -229,7 +229,7 @@ TEST(MakePlan, ARefusalSpeaksOnlyOfTheOrdersThatWereFound) {
   EXPECT_THAT(refusal(network, few, {.budget = Seconds(0.1)}),
               AllOf(HasSubstr("found no order that would fit"), HasSubstr("in the best one")));
   EXPECT_THAT(refusal(network, few, {.path = path_in_given_order(network)}),
-              HasSubstr("the given path does not fit"));
+              HasSubstr("the chosen order does not fit"));
 }
 
 TEST(MakePlan, SearchesForTheWholeBudgetBeforeRefusing) {
