@@ -56,7 +56,7 @@ Plan plan_without_memory(Problem& problem, Rank size) {
                               .remake_time = Seconds(problem.below(30))});
 }
 
-TEST_F(ExecutorTest, GivesEnvironmentsOnAnyDealAndResumesThemFromAnyOperationOnAnother) {
+TEST_F(ExecutorTest, GivesEnvironmentsOnAnyBlockMapAndResumesThemFromAnyOperationOnAnother) {
   int multiplied = 0;
   for (std::uint64_t seed = 8000; seed < 8150 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);

@@ -9,6 +9,7 @@
 #include "execute/executor.h"
 #include "execute/testing/file_checkpoint.h"
 #include "execute/testing/problem.h"
+#include "plan/geometry.h"
 #include "plan/memory_bound.h"
 #include "wire/gang.h"
 
@@ -107,6 +108,19 @@ class ExecutorTest : public testing::Test {
   Weights weights_;
   unsigned threads_ = 1;
 };
+
+// The planner cuts pieces only where they are far larger than any here.
+inline Plan with_smaller_pieces(Plan plan, Problem& problem) {
+  Program& program = plan.program;
+  if (has_multiply(program)) return plan;
+  for (const Operation& operation : program.operations) {
+    Value& result = program.values[result_of(operation)];
+    if (!std::holds_alternative<Phase>(operation.action) || !result.blocked()) continue;
+    result.piece_modes += problem.below(result.modes.size() - result.piece_modes + 1);
+  }
+  program.workspace_elements = needed_workspace(program);
+  return decode_plan(encode_plan(plan));
+}
 
 // Returns whether any phase now runs several blocks at once.
 inline bool give_threads_whole_blocks(Plan& plan, unsigned threads) {

@@ -1,0 +1,139 @@
+// One plan, run with other roundings and in other element types.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "execute/accuracy/perturbation.h"
+#include "execute/embedded.h"
+#include "execute/testing/executor_test.h"
+#include "plan/testing/examples.h"
+
+namespace harrow {
+namespace {
+
+TEST_F(ExecutorTest, APerturbedRunDiffersFromTheAnswerOnlyInTheLastDigits) {
+  Problem problem(3000);
+  Plan plan = problem.plan(3);
+  plan.checks = choose_checks(plan, problem.leaf_file, {.verify = true, .tolerance = 1});
+  std::vector<RangeTask> tasks = all_ranges(problem, plan);
+  run_gang(problem, plan, 3, tasks);
+  std::vector<RangeTask> again = tasks;
+  for (RangeTask& task : again) {
+    task.run = 1;
+    task.sum_file += "-again";
+  }
+  run_gang(problem, plan, 3, again);
+  const RunSums sums = [&](std::uint32_t run) -> SumFiles {
+    return [&, run](std::uint64_t range) { return (run == 0 ? tasks : again)[range].sum_file; };
+  };
+  const Path folder = problem.folder.path();
+  const auto accuracy =
+      std::get<Accuracy>(conclude(plan, {}, sums, {}, folder / "result", folder / "check").verdict);
+  EXPECT_GT(accuracy.error_estimate, 1e-14);
+  EXPECT_LT(accuracy.error_estimate, 1e-11);
+}
+
+// The sums of the second run, which is the same network with a factor on each leaf.
+double error_of_second_run(const Problem& problem, const Plan& plan,
+                           const std::vector<RangeTask>& tasks) {
+  const Path file = problem.folder.path() / "result";
+  const ResultSummary summary = assemble_result(
+      plan, [&](std::uint64_t range) { return tasks[range].sum_file; }, file);
+  double factor = 1;
+  for (std::size_t leaf = 0; leaf < problem.leaves.size(); ++leaf) factor *= leaf_factor(1, leaf);
+  return problem.error_of(summary, file, factor);
+}
+
+TEST_F(ExecutorTest, AnyPlanRunsInSinglePrecisionBetweenTwoRunsInDoubles) {
+  std::vector<double> errors;
+  for (std::uint64_t seed = 7000; seed < 7300 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Problem problem(seed);
+    const Rank size = 1 + problem.below(7);
+    Plan plan = with_smaller_pieces(problem.plan(size), problem);
+    plan.checks.runs = {Rounding::kPlain, Rounding::kSingle};
+    const std::vector<RangeTask> doubles = all_ranges(problem, plan);
+    std::vector<RangeTask> singles = doubles, in_turn;
+    for (std::size_t range = 0; range < singles.size(); ++range) {
+      singles[range].run = 1;
+      singles[range].sum_file += "-single";
+      in_turn.insert(in_turn.end(), {doubles[range], singles[range], doubles[range]});
+    }
+    run_gang(problem, plan, size, in_turn);
+    expect_right(problem, plan, doubles);
+    errors.push_back(error_of_second_run(problem, plan, singles));
+  }
+  std::ranges::sort(errors);
+  // A few of these random sums cancel to a ten-thousandth of their terms.
+  EXPECT_LT(errors.back(), 1e-2);
+  EXPECT_LT(errors[errors.size() * 95 / 100], 1e-5);
+  EXPECT_GT(errors[errors.size() / 2], 1e-8);  // Which doubles would not reach.
+}
+
+TEST_F(ExecutorTest, ARunInSinglePrecisionResumesOnAGangOfAnotherSize) {
+  int resumed = 0;
+  for (std::uint64_t seed = 7300; seed < 7400 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Problem problem(seed);
+    Plan plan = problem.plan(3);
+    plan.slices_per_range = plan.slices;
+    plan.checks.runs = {Rounding::kPlain, Rounding::kSingle};
+    std::vector<RangeTask> tasks = all_ranges(problem, plan);
+    tasks[0].run = 1;
+    std::vector<FileCheckpoint> checkpoints = take_checkpoints(problem, plan, 3, tasks[0]);
+    if (checkpoints.empty()) continue;
+    ++resumed;
+    std::filesystem::remove(tasks[0].sum_file);
+    tasks[0].resume_from = &checkpoints[problem.below(checkpoints.size())];
+    run_gang(problem, plan, 1 + problem.below(7), tasks);
+    EXPECT_LT(error_of_second_run(problem, plan, tasks), 1e-3);
+  }
+  EXPECT_GT(resumed, 30);
+}
+
+struct CostWatcher : EagerSupervisor {
+  void reached(const Position&, const ExecutionStats& so_far) override { stats = so_far; }
+
+  ExecutionStats stats;
+};
+
+TEST_F(ExecutorTest, RealNumbersAndSinglePrecisionEachHalveTheBytesSentAndCaptured) {
+  const layout::Example strip = layout::strip_example(6, 6, 2);
+  Plan plan = make_plan(strip.network, {.nodes = 2}, {.path = strip.path, .gang_size = 2});
+  plan.checks.runs = {Rounding::kPlain, Rounding::kSingle};
+  const auto costs_in = [&](ElementType element) {
+    plan.network.element = plan.program.element = in_double(element);
+    plan.program.workspace_elements = needed_workspace(plan.program);
+    const Problem problem(plan.network);
+    std::vector<CostWatcher> watchers(2);
+    watchers[0].asks = true;
+    for (Operation& operation : plan.program.operations) operation.checkpoint_after = true;
+    RangeTask task = all_ranges(problem, plan)[0];
+    task.run = is_single(element) ? 1 : 0;
+    run_gang(problem, plan, watchers, {task});
+    return watchers[1].stats;
+  };
+  const ExecutionStats of_16 = costs_in(ElementType::kComplex128);
+  const ExecutionStats real = costs_in(ElementType::kFloat64);
+  const ExecutionStats single = costs_in(ElementType::kComplex64);
+  const ExecutionStats of_4 = costs_in(ElementType::kFloat32);
+  for (const auto bytes : {&ExecutionStats::bytes_sent, &ExecutionStats::checkpoint_bytes}) {
+    EXPECT_EQ(real.*bytes, single.*bytes);
+    // Each piece also has a magnitude, of the same size in every type, which differences remove.
+    EXPECT_GT(real.*bytes, of_4.*bytes);
+    EXPECT_EQ(of_16.*bytes - real.*bytes, 2 * (real.*bytes - of_4.*bytes));
+  }
+  EXPECT_EQ(single.flops, of_16.flops);
+  EXPECT_EQ(real.flops, of_16.flops / 4);
+}
+
+TEST(Embedded, APlanForRealLeavesGivesNoNumberForComplexOnes) {
+  Problem problem(3003);
+  ASSERT_FALSE(is_real(problem.network.element));
+  problem.network.element = ElementType::kFloat64;
+  const Plan plan = problem.plan(1);
+  EXPECT_THROW(run_embedded(plan, {}, problem.leaf_file, problem.folder.path() / "result"), Bug);
+}
+
+}  // namespace
+}  // namespace harrow
