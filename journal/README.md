@@ -65,6 +65,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | **[Checkpoint redundancy](checkpoint-redundancy.md)** | Reed-Solomon, up to 6+2: it stores 1.34 times the bytes, where copies store 3 times. |
 | [Checkpoints at the speed of the hardware](checkpoint-speed.md) | Send them from pinned memory while the gang computes, in sections, and spill only if the pool needs the room. |
 | [Checkpoints that fit](checkpoints-that-fit.md) | Keep the narrow places, then add nodes, then warn. A gang writes nothing unless all have room. |
+| [Stretches without a checkpoint](unsaved-stretches.md) | Saving goes before computing, and an overdue checkpoint does not wait for a marked place. |
 | [HTTP in 64 MiB](http-server.md) | Handlers run in three lanes of threads, and a waiting connection has no buffer. |
 | [TLS](security.md) | Nodes sign their own certificates from the cluster's secret. Gang messages get a MAC. |
 | [Acceptance and collection](acceptance-and-collection.md) | Each file belongs to one job, so a node can delete its own with no clock. |
@@ -79,10 +80,11 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | **[Exactly-once commits](exactly-once.md)** | Each range's sum has a key of its own, which one coordinator writes under four conditions. |
 | **[Scheduling](scheduling.md)** | One allocator lends nodes through the ledger, least work first, and each job has a coordinator. |
 | [Sharing a full cluster](sharing.md) | Plan for a share of the cores, let long jobs yield at a checkpoint, and keep two nodes spare. |
-| [Uneven shares](uneven-shares.md) | Deal blocks by each member's memory and speed, and run the last ranges twice. |
+| [A wide job that was passed](passing.md) | A start out of turn is taken back after two minutes, so no prediction can starve a job. |
+| [Uneven shares](uneven-shares.md) | Give each member blocks in proportion to its memory and speed, and run the last ranges twice. |
 | [Control on 1,000 nodes](control-at-scale.md) | Members relay a job's inputs, and a large cluster begins only so many submissions at once. |
 | [The ledger under load](ledger-under-load.md) | In a large cluster, followers serve the nodes, and the voters' hosts do not compute. |
-| [Gangs that broke on sound machines](busy-members.md) | A coordinator summons a new gang before it dismisses the old, and is more patient in a large cluster. |
+| [Gangs that broke on sound machines](busy-members.md) | A coordinator forms a new gang before it dismisses the old, and is more patient in a large cluster. |
 | [Leases on busy processors](leases-on-busy-processors.md) | All threads give way to etcd, and a late renewal is left to finish. |
 | [Hung threads and disks](hangs.md) | A node asks the kernel about its own threads, and gives up its lease if one hangs. |
 
@@ -109,8 +111,6 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Checking the checker](checking-the-checker.md) | Builds that lack a safeguard must be caught, and each change to a fault test is reviewed. |
 | [Every soak](soaks.md) | All the runs, failed ones too, and the recovery times for each kind of fault. |
 | [Faults on separate machines](faults-on-machines.md) | All the runs with real power losses, skewed clocks and destroyed machines. |
-| [Stretches without a checkpoint](unsaved-stretches.md) | Saving goes before computing, and an overdue checkpoint does not wait for a marked place. |
-| [A wide job that was passed](passing.md) | A start out of turn is taken back after two minutes, so no prediction can starve a job. |
 | [Faults found](faults-found.md) | Each bug that those runs or a review found, and its fix. |
 | [Sanitizers and fuzzing](sanitizers-and-fuzzing.md) | A parser pays for memory before it takes it; a hostile upload had taken 306 MiB. |
 | [References for workloads](workload-references.md) | Answers are known by construction: isometries, Clifford gates and Kronecker products. |
