@@ -38,13 +38,12 @@ def _parse(text: str, is_qasm: bool) -> Any:
         return Circuit.from_qsim_str(text)
     version = int(header[1]) if header else 3  # Only there is the header optional.
     code = re.sub(r"//.*|/\*(?s:.*?)\*/", "", text)
+    read = Circuit.from_openqasm2_str if version == 2 else Circuit.from_openqasm3_str
     try:
         _require_nothing_that_quimb_ignores(code)
         with warnings.catch_warnings():
             warnings.filterwarnings("ignore", "Unsupported operation ignored")
-            return (Circuit.from_openqasm2_str if version == 2 else Circuit.from_openqasm3_str)(
-                text
-            )
+            return read(text)
     except NotImplementedError as error:
         if version != 2 or importlib.util.find_spec("qiskit") is None:
             raise Refused(

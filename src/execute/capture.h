@@ -26,12 +26,14 @@ std::vector<Bytes> section_sizes(const CaptureScope& scope, const Position& posi
 std::unique_ptr<CaptureImage> take_capture(const CaptureScope& scope, const Position& position,
                                            std::vector<File> files);
 
-// Fills the member's values, and its sum, which must both be empty. Throws Corrupt or Unavailable.
+// Fills the member's values, and its sum, which must both be empty. A gang that computes snapshots
+// again (plan/backward/remaking.h) takes each value only when it needs it, and the rest at the end.
+// Throws Corrupt or Unavailable.
 class Restorer {
  public:
   Restorer(const CaptureScope& scope, Checkpoint& checkpoint);
 
-  // Those of these values that the checkpoint holds, unless they have been restored.
+  // Skips any that the checkpoint lacks, or that have been restored already.
   void restore(const std::vector<ValueId>& values);
   void restore_rest();
 

@@ -14,8 +14,7 @@
 namespace harrow {
 namespace {
 
-// Nodes that are being drained are left out of plans, and make none, unless too few others are
-// alive.
+// Nodes that are being drained are left out of plans, and make none, unless too few others live.
 std::vector<NodeStatus> nodes_to_plan_for(std::vector<NodeStatus> nodes, const NodeId& self) {
   const auto drains = [](const NodeStatus& node) { return node.profile.draining; };
   const auto stays = [&](const NodeStatus& node) { return node.alive && !drains(node); };

@@ -68,7 +68,7 @@ Plan plan_real_or_as_given(Network network, const Path& leaf_file, const Submiss
   return finish(std::move(plan), checks_for, submission, planning);
 }
 
-// With no split that rounds.
+// Splits only the tensors that split exactly. It may replace the leaf file.
 Plan plan_exact_form(Network network, const Path& leaf_file, const Submission& submission,
                      const Planning& planning) {
   const TemporaryFolder scratch(leaf_file.parent_path());
@@ -99,8 +99,9 @@ std::optional<Plan> plan_shifted(Network network, const Submission& submission,
   return std::nullopt;
 }
 
-// It will seldom run, so it is searched for only about as long as a job of `first_time` deserves.
-// That is a power of two, so that the plan can be reused. None if whole tensors do not fit.
+// The plan for a job whose rounded splits leave a doubt. It seldom runs, so its search gets only
+// the budget of a job of `first_time`, unless that finds nothing. The budget is part of the plan
+// cache's key, so it is rounded to a power of two. None if whole tensors do not fit.
 std::optional<Plan> plan_fallback(const Network& network, const Path& leaf_file, Seconds first_time,
                                   const Submission& submission, const Planning& planning) {
   Submission briefly = submission;
@@ -127,7 +128,7 @@ std::optional<PreparedJob> prepare_rounded(const Network& given, Network split,
   std::optional<Plan> plan = plan_shifted(std::move(split), submission, planning);
   if (!plan) return std::nullopt;
   const Prediction predicted = plan->prediction;
-  // Encoded, it leaves nearly all the memory to the second search.
+  // The first plan is kept encoded, which leaves nearly all the memory to the second search.
   const std::string encoded = encode_plan(*std::exchange(plan, std::nullopt));
   std::optional<Plan> fallback =
       plan_fallback(given, leaf_file, predicted.time, submission, planning);

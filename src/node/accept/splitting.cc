@@ -8,9 +8,10 @@ namespace harrow {
 namespace {
 
 // These requests refer to the tensors as the user gave them, so none may be split or joined.
-bool shapes_the_plan(const PlanRequest& request) {
-  return request.path || !request.sliced_indices.empty() || request.min_slices > 1 ||
-         request.max_width || request.gang_size || request.environments;
+bool must_stay_as_given(const Submission& submission) {
+  const PlanRequest& request = submission.plan;
+  return submission.whole_tensors || request.path || !request.sliced_indices.empty() ||
+         request.min_slices > 1 || request.max_width || request.gang_size || request.environments;
 }
 
 // Rough orders can be ten times off, and yet no margin is asked for. Every order of the whole
@@ -24,10 +25,10 @@ bool is_cheaper(const Network& split, const Network& whole, std::stop_token stop
 
 }  // namespace
 
-// No order is dearer for it, so there is nothing to compare.
+// Joining makes no order more expensive, so the two networks need not be compared.
 Network with_diagonals_joined(Network network, const Path& leaf_file,
                               const Submission& submission) {
-  if (submission.whole_tensors || shapes_the_plan(submission.plan)) return network;
+  if (must_stay_as_given(submission)) return network;
   std::optional<Network> joined = join_diagonals(network, leaf_file);
   return std::move(joined ? *joined : network);
 }
@@ -43,7 +44,7 @@ std::optional<SplitNetwork> split_if_cheaper(const Network& network, const Path&
                                              const Path& split_file, const Submission& submission,
                                              const SplitRules& rules, Bytes memory,
                                              std::stop_token stop) {
-  if (submission.whole_tensors || shapes_the_plan(submission.plan)) return std::nullopt;
+  if (must_stay_as_given(submission)) return std::nullopt;
   std::optional<SplitNetwork> split = split_tensors(network, leaf_file, split_file, rules);
   if (!split || planning_need(split->network) > memory ||
       !is_cheaper(split->network, network, stop)) {

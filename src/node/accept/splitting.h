@@ -10,11 +10,12 @@
 
 namespace harrow {
 
-// The leaf file serves the result as it is.
+// Returns the network unchanged if that would gain too little. Either way it has the same leaf
+// file.
 Network with_diagonals_joined(Network network, const Path& leaf_file, const Submission& submission);
 
-// The most that the job's check allows. If that rounds and the job is checked, it has shifted
-// pairs.
+// How much a split may round, given the accuracy that was asked for. A checked job also gets the
+// shifted copies that measure that rounding (network/shifted_halves.h).
 SplitRules split_rules(const AccuracyGoal& goal);
 
 // Writes the values to `split_file`. None unless it can be planned in `memory`, and seems cheaper.

@@ -138,7 +138,8 @@ class Factorer {
     return loads.size() == 3 ? loads : std::vector<Load>{};
   }
 
-  // None of it may be sliced, since a load sums only the modes that are not, and caches the others.
+  // Whether the modes are of one index, no part of which is sliced. A load cannot sum sliced modes,
+  // and the loader would cache a sliced leaf's row sums in place of the leaf.
   bool is_whole_index(const Modes& modes) const {
     const Program& program = result_.program;
     if (modes.empty()) return false;

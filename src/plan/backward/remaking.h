@@ -16,7 +16,7 @@ namespace harrow::backward {
 // For each operation before `position`: whether it is repeated.
 std::vector<bool> repeated_operations(const Program& program, std::size_t position);
 
-// From the time of each operation, that of remaking after each.
+// Given how long each operation takes: how long remaking takes for a checkpoint after each.
 std::vector<double> remaking_seconds(const Program& program, const std::vector<double>& seconds);
 
 }  // namespace harrow::backward

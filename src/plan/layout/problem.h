@@ -18,10 +18,10 @@ struct Problem {
   ClusterProfile profile;  // Has at least the nodes of a fixed gang.
   double share;            // Of the cluster's cores, which is all that `profile` has.
   std::optional<Rank> fixed_gang;
-  Rank most_nodes;                            // That a gang may have.
-  std::vector<Indices> environments;          // As in PlanOptions.
-  std::vector<std::uint32_t> outer_products;  // Likewise.
-  Bytes snapshot_disk;                        // Likewise.
+  Rank most_nodes;                    // That a gang may have.
+  std::vector<Indices> environments;  // These three are as in PlanOptions.
+  std::vector<std::uint32_t> outer_products;
+  Bytes snapshot_disk;
 
   ModeTable table;
   ModeTree tree;

@@ -35,9 +35,8 @@ using LinkRecord = std::map<NodeRef, unsigned>;
 // with the worse `record`, and otherwise spares `coordinator`. It adds the links to `record`.
 Finding examine(const Gang& gang, const NodeId& coordinator, LinkRecord& record);
 
-// The nodes that a job excludes, because they have just failed it. Each is
-// let back after a time that doubles if it fails again. None is excluded for good, since the blame
-// may have been wrong.
+// The nodes that a job excludes, because they have just failed it. Each is let back after a time
+// that doubles if it fails again. None is excluded for good, since the blame may have been wrong.
 class NodeBackoff {
  public:
   void add(const NodeRef& node, Seconds now);

@@ -27,8 +27,8 @@ namespace harrow::schedule {
 enum class Remedy {
   kOnlyRegroup,       // Form a new gang, without the nodes that are now excluded.
   kGiveUpCheckpoint,  // Also drop the checkpoint from which the broken gang was to resume.
-  kGiveUpSums,  // Also withdraw the sums that it could not fetch, so that they are computed again.
-  kResign,      // Ask the allocator for a coordinator on another node.
+  kGiveUpSums,        // Also compute again the sums that it could not fetch.
+  kResign,            // Ask the allocator for a coordinator on another node.
   kFailJob,
 };
 

@@ -153,7 +153,7 @@ Supervisor::Wish MemberSupervisor::overdue_checkpoint_wish(const Position& posit
   return overdue && unmarked_places_fit_ && is_small_enough(position) ? wish : Wish::kNone;
 }
 
-// The time to resume is predicted for the marked places only.
+// The time to resume is predicted only for marked places, so any other must not be much wider.
 bool MemberSupervisor::is_small_enough(const Position& position) {
   if (saved_elements_.empty()) saved_elements_ = saved_elements(plan_.program);
   const double bytes = saved_elements_[position.operation - 1] * size_of(plan_.program.element);
@@ -163,7 +163,8 @@ bool MemberSupervisor::is_small_enough(const Position& position) {
 // Rank 0 alone keeps the time.
 Supervisor::Wish MemberSupervisor::wish_by_the_clock(const Position& position) {
   const Seconds interval = mailbox_.checkpoint_interval();
-  // A gang that is to stop soon is as patient as before.
+  // An interval of 0 asks for a checkpoint so that the gang can stop. That leaves the patience
+  // alone.
   if (interval > Seconds{0}) patience_ = std::max(interval, kLeastPatienceForAPlace);
   if (mailbox_.capturing()) return Wish::kBusy;
   if (join_request_.rank != 0) return Wish::kNone;

@@ -96,8 +96,8 @@ class MemberSupervisor : public Supervisor {
   CoreWaits core_waits_;
   // Saving needs little of a processor, and must not wait for it behind the work that it saves.
   PriorityKeeper& service_;
-  std::stop_source abandon_{
-      std::nostopstate};  // For the checkpoint in hand, unless other ranges could use it.
+  // Stops the saving of the current checkpoint. It is empty if other ranges could use that one.
+  std::stop_source abandon_{std::nostopstate};
   std::jthread protector_;
 };
 
