@@ -343,7 +343,7 @@ Restorer::Restorer(const CaptureScope& scope, Checkpoint& checkpoint)
   rest_.insert(contents.replicated.begin(), contents.replicated.end());
 }
 
-void Restorer::restore(const std::vector<ValueId>& values) {
+void Restorer::restore(std::span<const ValueId> values) {
   std::set<ValueId> wanted;
   for (const ValueId value : values) wanted.insert(rest_.extract(value));
   const CaptureScope without_sum{scope_.context, scope_.task, scope_.sum_layout, nullptr};

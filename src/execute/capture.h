@@ -34,7 +34,7 @@ class Restorer {
   Restorer(const CaptureScope& scope, Checkpoint& checkpoint);
 
   // Skips any that the checkpoint lacks, or that have been restored already.
-  void restore(const std::vector<ValueId>& values);
+  void restore(std::span<const ValueId> values);
   void restore_rest();
 
  private:

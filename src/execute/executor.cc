@@ -172,9 +172,9 @@ class Executor::Member {
     const std::vector<bool> repeated = backward::repeated_operations(program, position.operation);
     in_hand_ = {.operations = 0};
     for (std::uint32_t number = 0; number < position.operation; ++number) {
-      const std::vector<ValueId> inputs = inputs_of(program.operations[number]);
+      const ValueIds inputs = inputs_of(program.operations[number]);
       if (repeated[number]) {
-        restorer.restore(inputs);
+        restorer.restore({inputs.data(), inputs.size()});
         execute(program.operations[number], task, {position.slice, number});
         hang_detection::beat();
         context_.supervisor.check_alive();

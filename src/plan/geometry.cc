@@ -40,8 +40,8 @@ std::uint64_t Projection::contiguous() const {
   return !digits_.empty() && digits_.front().stride == 1 ? digits_.front().size : 1;
 }
 
-std::vector<ValueId> inputs_of(const Operation& operation) {
-  std::vector<ValueId> inputs;
+ValueIds inputs_of(const Operation& operation) {
+  ValueIds inputs;
   if (const auto* phase = std::get_if<Phase>(&operation.action)) {
     inputs.push_back(phase->input);
     for (const Absorb& step : phase->steps) inputs.push_back(step.operand);
@@ -58,11 +58,11 @@ std::vector<ValueId> inputs_of(const Operation& operation) {
   return inputs;
 }
 
-std::vector<ValueId> results_of(const Operation& operation) {
+ValueIds results_of(const Operation& operation) {
   if (std::holds_alternative<Collect>(operation.action)) return {};
   const auto* gradient = std::get_if<Gradient>(&operation.action);
   if (!gradient) return {result_of(operation)};
-  std::vector<ValueId> results = gradient->operand_adjoints;
+  ValueIds results(gradient->operand_adjoints.begin(), gradient->operand_adjoints.end());
   if (gradient->input_adjoint) results.push_back(*gradient->input_adjoint);
   return results;
 }

@@ -2,6 +2,7 @@
 // memory bound, the cost model and the executor all take it from here, so they cannot disagree.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <vector>
 
@@ -36,8 +37,9 @@ class Projection {
 };
 
 // The values that an operation reads, and those that it makes.
-std::vector<ValueId> inputs_of(const Operation& operation);
-std::vector<ValueId> results_of(const Operation& operation);
+using ValueIds = boost::container::small_vector<ValueId, 8>;
+ValueIds inputs_of(const Operation& operation);
+ValueIds results_of(const Operation& operation);
 // Of a Load, a Phase, a Multiply or a Copy, which make one.
 ValueId result_of(const Operation& operation);
 

@@ -26,14 +26,18 @@ std::string encode_plan(const Plan& plan) {
 }
 
 Plan decode_plan(std::string_view bytes) {
+  Plan plan = decode_checked_plan(bytes);
+  check_plan(plan);
+  return plan;
+}
+
+Plan decode_checked_plan(std::string_view bytes) {
   if (bytes.empty()) throw Corrupt("the plan is empty");
   if (bytes[0] != kPlanVersion) {
     throw Corrupt("the plan has format {}, but this version reads only {}", int{bytes[0]},
                   int{kPlanVersion});
   }
-  Plan plan = decode<Plan>(bytes.substr(1));
-  check_plan(plan);
-  return plan;
+  return decode<Plan>(bytes.substr(1));
 }
 
 std::uint64_t count_steps(const Program& program, std::size_t begin, std::size_t end) {

@@ -146,6 +146,10 @@ std::string encode_plan(const Plan& plan);
 // Checks every reference and size, so that the executor can trust it. Throws Corrupt.
 Plan decode_plan(std::string_view bytes);
 
+// For bytes that are known, by their digest, to be those of a plan that has passed check_plan().
+// The check takes most of the time of decode_plan(), and every member of a gang would repeat it.
+Plan decode_checked_plan(std::string_view bytes);
+
 // Steps of the tree in the operations [begin, end).
 std::uint64_t count_steps(const Program& program, std::size_t begin, std::size_t end);
 

@@ -8,6 +8,7 @@
 #include "node/accept/prepare_job.h"
 #include "node/accept/profile.h"
 #include "node/tunables.h"
+#include "plan/check/check_plan.h"
 
 namespace harrow {
 namespace {
@@ -49,8 +50,14 @@ ClusterProfile gang_profile(const ClusterCensus& census, Rank gang_size) {
   return profile;
 }
 
+// The members run a plan with this digest unchecked.
+void require_sound(const Plan& plan) try { check_plan(plan); } catch (const Corrupt& error) {
+  throw Bug("the planner broke a rule: {}", error.what());
+}
+
 StoredPlan write_plan(const Plan& plan, const Path& file, JobRecord record,
                       const ClusterCensus& census) {
+  require_sound(plan);
   const std::string encoded = encode_plan(plan);
   File::create(file).write(0, bytes_of(encoded));
   record.shape = shape_on(plan, census.live, census.known);

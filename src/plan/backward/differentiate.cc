@@ -58,7 +58,7 @@ class Differentiator {
   }
 
  private:
-  void obtain(const std::vector<ValueId>& values) {
+  void obtain(const ValueIds& values) {
     for (const auto [kind, id, saved] : replay_.obtain(values)) {
       Value value = forward_.values[id];
       if (kind == ReplayStep::Kind::kWrite) {
@@ -100,7 +100,7 @@ class Differentiator {
       adjoints_[phase.input] = adjoint_of(phase.result, phase.block_modes);
       return;
     }
-    const std::vector<ValueId> inputs = inputs_of({phase});
+    const ValueIds inputs = inputs_of({phase});
     obtain(inputs);
     Gradient gradient{.phase = phase};
     Phase& copy = gradient.phase;
@@ -234,7 +234,7 @@ double seconds_of_replay(const Factored& factored, Replay replay) {
   std::size_t operations = forward.operations.size() + replay.obtain({forward.result}).size();
   for (std::size_t number = forward.operations.size(); number-- > 0;) {
     const Operation& operation = forward.operations[number];
-    const std::vector<ValueId> inputs = inputs_of(operation);
+    const ValueIds inputs = inputs_of(operation);
     if (std::holds_alternative<Multiply>(operation.action)) {
       for (ValueId operand : inputs) {
         operations += replay.obtain({operand}).size();

@@ -60,7 +60,7 @@ std::vector<ForwardValue> forward_values(const Program& forward, Rank gang_size)
 Replay::Replay(std::span<const ForwardValue> values, const SnapshotRoom& room)
     : values_(values), room_(room), states_(values.size()) {}
 
-std::vector<ReplayStep> Replay::obtain(const std::vector<ValueId>& values) {
+std::vector<ReplayStep> Replay::obtain(const ValueIds& values) {
   using Kind = ReplayStep::Kind;
   const Chain chain = chain_to(values);
   if (chain.empty()) return {};
@@ -98,7 +98,7 @@ std::vector<ReplayStep> Replay::obtain(const std::vector<ValueId>& values) {
   return steps;
 }
 
-void Replay::let_go(const std::vector<ValueId>& values) {
+void Replay::let_go(const ValueIds& values) {
   for (ValueId id : values) {
     const State state = std::exchange(states_[id], {});
     if (state.in_memory) room_.memory += values_[id].elements;
@@ -111,9 +111,9 @@ bool Replay::is_worth_writing(ValueId id) const {
   return values_[id].blocked && values_[id].needed && !states_[id].on_disk;
 }
 
-Replay::Chain Replay::chain_to(const std::vector<ValueId>& values) const {
+Replay::Chain Replay::chain_to(const ValueIds& values) const {
   Chain chain;
-  for (std::vector<ValueId> wanted = values; !wanted.empty();) {
+  for (ValueIds wanted = values; !wanted.empty();) {
     const ValueId id = wanted.back();
     wanted.pop_back();
     if (states_[id].in_memory) continue;

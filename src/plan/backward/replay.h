@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "plan/geometry.h"
 #include "plan/program.h"
 
 namespace harrow::backward {
@@ -24,7 +25,7 @@ namespace harrow::backward {
 // The forward program, by value. It is a tree: each value has one maker and at most one user.
 struct ForwardValue {
   std::uint32_t maker = 0, user = 0;  // Operations.
-  std::vector<ValueId> inputs;        // Of its maker.
+  ValueIds inputs;                    // Of its maker.
   double seconds = 0;                 // Likewise.
   double elements = 0;                // On each member.
   double disk_elements = 0;           // The same in its file, with the records' heads.
@@ -60,10 +61,10 @@ class Replay {
   Replay(std::span<const ForwardValue> values, const SnapshotRoom& room);
 
   // The steps that bring these values into memory, unless they are there.
-  std::vector<ReplayStep> obtain(const std::vector<ValueId>& values);
+  std::vector<ReplayStep> obtain(const ValueIds& values);
 
   // They are never needed again, and their room is free.
-  void let_go(const std::vector<ValueId>& values);
+  void let_go(const ValueIds& values);
 
   std::uint32_t maker(ValueId value) const { return values_[value].maker; }
 
@@ -80,7 +81,7 @@ class Replay {
   using Cuts = std::vector<std::size_t>;
 
   bool is_worth_writing(ValueId value) const;
-  Chain chain_to(const std::vector<ValueId>& values) const;
+  Chain chain_to(const ValueIds& values) const;
   Cuts cut_for_disk(const Chain& chain) const;
   Cuts cut_evenly(const Chain& chain, double stride) const;
   Cuts cut_for_memory(const Chain& chain, std::size_t first) const;

@@ -39,7 +39,7 @@ class Walk {
       const Operation& operation = program_.operations[i];
       invariant_ = i < program_.invariant_operations;
       copies_ = std::holds_alternative<Copy>(operation.action);
-      std::vector<ValueId> inputs = inputs_of(operation);
+      ValueIds inputs = inputs_of(operation);
       std::ranges::sort(inputs);
       require(std::ranges::adjacent_find(inputs) == inputs.end(), "a value is used twice at once");
       const std::size_t steps =

@@ -89,7 +89,7 @@ Manifest as_repaired(Ledger& ledger, const Manifest& manifest) {
 Plan read_plan(const Path& file, const Digest& expected) {
   const std::string bytes = read_file(file);
   if (digest(bytes_of(bytes)) != expected) throw Corrupt("{} is not the job's plan", file.string());
-  return decode_plan(bytes);
+  return decode_checked_plan(bytes);
 }
 
 }  // namespace

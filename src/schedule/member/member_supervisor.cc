@@ -277,6 +277,9 @@ void MemberSupervisor::protect(Capture capture, std::unique_ptr<CaptureImage> im
     if (!abandon.stop_requested()) {
       if (!capture.unwritten) capture.trouble = error.what();
       spdlog::warn("job {}: going on without a checkpoint: {}", join_request_.job, capture.trouble);
+    } else if (const Seconds spent = Clock::now() - began; spent >= kLoggedCheckpointTime) {
+      spdlog::info("job {}: its task or gang ended {:.1f} s into saving a checkpoint at step {}",
+                   join_request_.job, spent.count(), capture.step);
     }
   }
   image.reset();
