@@ -38,6 +38,16 @@ The rest is the 8 MiB for the process, of which a plain node needs about half. W
 follow the cluster's size would meet the aim on 32 nodes, but a plan outlives the size that it was made for,
 and a bound that fails when nodes join is no guarantee.
 
+## Debian 13
+
+There the test of random plans failed: a voter reached 15.5 MiB, against a bound of 14.7. An idle node of a cluster of seven holds 4.3 to 6.4 MiB,
+where on Debian 12 it holds 3.4 to 5.3, and under a job the difference is 1 to 2 MiB. A walk of the heap found no single cause. Each of a node's
+10 to 25 TLS connections to etcd is larger, each of its 28 threads touches 16 KiB more of its stack, and the libraries have 0.2 MiB more data.
+
+Raising the 8 MiB for the process would have shrunk every pool on both systems. Raising it on one would have made nodes of a mixed cluster disagree about
+what fits. So plans are unchanged, and a program that finds an OpenSSL newer than 3.0 adds 2 MiB to the bounds that it reports. Planning is not given
+less for that. The smallest node, while it computed and planned for a crowd, reached 28.8 of its 32 MiB on Debian 13.
+
 ## Socket buffers
 
 They are the kernel's, so they are outside the cap and the bound. The transport limits them, and the

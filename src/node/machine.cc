@@ -1,6 +1,7 @@
 #include "node/machine.h"
 
 #include <malloc.h>
+#include <openssl/crypto.h>
 #include <signal.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -56,6 +57,11 @@ Bytes total_memory() {
 Bytes peak_private_memory() {
   const Bytes files = read_size("/proc/self/status", "RssFile:").value_or(0);
   return std::max(read_size("/proc/self/status", "VmHWM:").value_or(0), files) - files;
+}
+
+Bytes library_memory() {
+  const bool newer = OPENSSL_version_major() > 3 || OPENSSL_version_minor() > 0;
+  return newer ? kNewerLibraryMemory : 0;
 }
 
 void prepare_process() {

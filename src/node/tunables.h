@@ -22,6 +22,10 @@ inline constexpr int kMallocArenas = 2;
 inline constexpr int kMallocMapThreshold = 128 * KiB;
 inline constexpr int kMallocTrimThreshold = 256 * KiB;
 
+// The bound was fitted to Debian 12, with OpenSSL 3.0. On Debian 13 a node holds 1 to 2 MiB more,
+// mostly for its connections to etcd (journal/memory-bound.md).
+inline constexpr Bytes kNewerLibraryMemory = 2 * MiB;
+
 // What TLS adds to a node that coordinates (journal/security.md). It is taken from the memory held
 // back for planning, so that a cluster's plans are the same with and without it.
 inline constexpr Bytes kTlsMemory = 3 * MiB;

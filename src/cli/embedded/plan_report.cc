@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "node/api/json_forms.h"
+#include "node/machine.h"
 #include "plan/cost/resuming.h"
 #include "plan/layout/placement.h"
 #include "plan/memory_bound.h"
@@ -20,6 +21,12 @@ struct Cause {
   const char* meaning = "";
   Bytes bytes = 0;
 };
+
+MemoryBound reported_bound(const Plan& plan, Rank gang_size) {
+  MemoryBound bound = bound_memory(plan.program, gang_size);
+  bound.process += library_memory();
+  return bound;
+}
 
 // They add up to the bound.
 std::vector<Cause> causes_of(const MemoryBound& bound) {
@@ -38,11 +45,12 @@ std::vector<Cause> causes_of(const MemoryBound& bound) {
 }
 
 std::vector<Cause> causes_beside(const Plan& plan, const ClusterProfile& profile) {
-  const Bytes reserve = profile.memory ? *profile.memory - gang_allowance(*profile.memory) : 0;
+  const Bytes cap = profile.memory.value_or(0);
+  const Bytes reserve = cap - std::min(cap, gang_allowance(cap) + library_memory());
   return {
       {"planning_reserve", "of the cap, held back for planning other jobs", reserve},
       {"kernel_sockets", "at most in the kernel's socket buffers, outside the cap",
-       gang_socket_bytes(plan.gang_size, profile.memory.value_or(0))},
+       gang_socket_bytes(plan.gang_size, cap)},
   };
 }
 
@@ -118,7 +126,7 @@ std::string line(std::string_view topic, std::string_view figures) {
 }
 
 std::string time_and_nodes_text(const Plan& plan, Seconds planning_time) {
-  const Bytes on_fewest = bound_memory(plan.program, plan.min_nodes).total();
+  const Bytes on_fewest = reported_bound(plan, plan.min_nodes).total();
   return line("time", fmt::format("{:.4g} s predicted, after {:.2g} s of planning",
                                   plan.prediction.time.count(), planning_time.count())) +
          line("nodes", fmt::format("{} for each slice; at least {}, with {} on each",
@@ -146,7 +154,7 @@ std::string work_text(const Plan& plan, const Network& network) {
 }
 
 std::string memory_text(const Plan& plan, const ClusterProfile& profile) {
-  const MemoryBound bound = bound_memory(plan.program, plan.gang_size);
+  const MemoryBound bound = reported_bound(plan, plan.gang_size);
   std::string text =
       line("memory", fmt::format("at most {} on a node, at step {} of {}",
                                  format_bytes(bound.total()), worst_step(plan, bound),
@@ -211,7 +219,7 @@ std::string PlanReport::text() const {
 
 std::string PlanReport::json() const {
   const Prediction& predicted = plan.prediction;
-  const MemoryBound bound = bound_memory(plan.program, plan.gang_size);
+  const MemoryBound bound = reported_bound(plan, plan.gang_size);
   const std::optional<std::string> warning = warning_of(*this);
   return to_text({{"form", form_of(plan, network).key},
                   {"ssa_path", path_over(network, plan)},
@@ -225,7 +233,7 @@ std::string PlanReport::json() const {
                   {"min_nodes", plan.min_nodes},
                   {"gang_size", plan.gang_size},
                   {"peak_node_bytes", bound.total()},
-                  {"min_nodes_peak_bytes", bound_memory(plan.program, plan.min_nodes).total()},
+                  {"min_nodes_peak_bytes", reported_bound(plan, plan.min_nodes).total()},
                   {"worst_step", worst_step(plan, bound)},
                   {"memory_by_cause", causes_json(causes_of(bound))},
                   {"memory_besides", causes_json(causes_beside(plan, profile))},

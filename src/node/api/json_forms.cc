@@ -5,6 +5,7 @@
 
 #include "execute/accuracy/wording.h"
 #include "node/api/time_left.h"
+#include "node/machine.h"
 #include "plan/cost/resuming.h"
 
 namespace harrow {
@@ -83,8 +84,8 @@ json plan_json(const JobRecord& job) {
           {"gang_size", shape.gang_size},
           {"seconds", job.predicted_time ? json(job.predicted_time->count()) : json()},
           {"node_seconds", shape.work.count()},
-          {"peak_node_bytes", shape.peak_node_bytes},
-          {"min_nodes_peak_bytes", shape.member_bytes},
+          {"peak_node_bytes", shape.peak_node_bytes + library_memory()},
+          {"min_nodes_peak_bytes", shape.member_bytes + library_memory()},
           {"resume_seconds", shape.resume_time.count()},
           {"warning", warning ? json(*warning) : json()}};
 }
