@@ -12,7 +12,7 @@ from pathlib import Path
 
 from .checker import Record, report
 from .driver.episodes import EPISODES
-from .host.namespaces import isolated, why_unavailable
+from .host.namespaces import isolated, why_packets_cannot_be_damaged, why_unavailable
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 CORES = sorted(os.sched_getaffinity(0))
@@ -67,6 +67,8 @@ def main() -> None:
     arguments = parse_arguments()
     if reason := why_unavailable():
         sys.exit(reason)
+    if not arguments.episodes and (reason := why_packets_cannot_be_damaged()):
+        sys.exit(f"{reason}: run as root, or choose others with --episodes")
     out = (arguments.out or Path(tempfile.mkdtemp(prefix="harrow-soak-"))).absolute()
     seeds = range(arguments.seed, arguments.seed + arguments.clusters)
     print(f"seeds {seeds[0]} to {seeds[-1]}; the records are in {out}", flush=True)

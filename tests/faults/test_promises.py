@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from .checker import check
-from .host.namespaces import why_unavailable
+from .host.namespaces import why_packets_cannot_be_damaged, why_unavailable
 from .soak import CORES, CORES_PER_TRIAL, run_trial
 
 # By name: the seed, and the episodes. Each has a cluster to itself, and all run side by side.
@@ -51,6 +51,9 @@ def trials(request, tmp_path_factory):
 
     def run(name):
         seed, episodes = TRIALS[name]
+        damages = any(episode.endswith(":damage_wire") for episode in episodes)
+        if damages and (reason := why_packets_cannot_be_damaged()):
+            pytest.skip(reason)
         return out / name, run_trial(out / name, seed, CHOSEN.index(name), "--episodes", *episodes)
 
     with ThreadPoolExecutor(len(CHOSEN)) as pool:

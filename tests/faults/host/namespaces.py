@@ -16,6 +16,10 @@ ip link add name probe type veth peer name eth0 netns probe
 echo 1 > /proc/sys/net/ipv4/ip_forward
 nft add table ip probe
 """
+_DAMAGE_PROBE = """table ip probe {
+    chain forward { type filter hook forward priority 0; meta l4proto tcp @th,800,8 set 0x55; }
+}
+"""
 
 
 def isolated(command: list[str]) -> list[str]:
@@ -31,6 +35,17 @@ def why_unavailable() -> str | None:
     if done.returncode == 0:
         return None
     return f"fault tests need namespaces and nftables, which fail here: {done.stderr.strip()}"
+
+
+def why_packets_cannot_be_damaged() -> str | None:
+    """Recent kernels let no user namespace overwrite a packet's bytes."""
+    probe = isolated(["nft", "-f", "-"])
+    done = subprocess.run(
+        probe, input=_DAMAGE_PROBE, capture_output=True, text=True, env=ENVIRONMENT
+    )
+    if os.geteuid() == 0 or "Operation not permitted" not in done.stderr:
+        return None
+    return "this kernel lets only root overwrite packets, as the fault damage_wire does"
 
 
 def require_isolation() -> None:
