@@ -277,14 +277,15 @@ def test_an_error_in_a_term_that_single_precision_drops_is_not_missed():
 
 
 def test_the_default_check_sends_half_the_bytes_of_one_in_doubles():
-    # It needs both nodes. A smaller job's check might run on fewer, which would send less.
+    # It has one slice, and needs all three nodes. A smaller job's check might run on fewer, which
+    # would send less. With two slices, one gang or two might compute the steps that they share.
     problem = strip(10, 14)
     # With pinned rates and no other job, the three share one plan.
     rates = {"core_flops": 3e10, "network_rate": 1e9, "disk_rate": 1e9}
-    with harrow.LocalCluster(5, "64MiB", **rates) as cluster, cluster.client() as client:
+    with harrow.LocalCluster(5, "48MiB", **rates) as cluster, cluster.client() as client:
         eventually(lambda: all(node.rates for node in client.nodes()))
         once, default, doubles = (
-            solve(client, problem, gang_size=2, verify=verify).stats.bytes_sent
+            solve(client, problem, gang_size=3, verify=verify).stats.bytes_sent
             for verify in (False, None, True)
         )
     assert (default / once, doubles / once) == pytest.approx((1.5, 2), abs=0.1)

@@ -17,7 +17,7 @@ from bench.workloads.standard import Recipe
 from harrow.network import as_network
 
 from . import support
-from .support import assert_right, solve, strip, submit
+from .support import assert_right, solve, strip
 
 WIDE = Lattice("square", 8, 24)
 # On many threads, jobs as small as these would be over before their real leaves were written.
@@ -90,10 +90,15 @@ def test_quimbs_norm_is_recognised():
     assert result.stats.flops < 0.7 * ordinary.stats.flops
 
 
-@pytest.mark.parametrize(("width", "length", "bond"), [(11, 60, 2), (6, 100, 3), (5, 60, 4)])
-def test_a_norm_fits_on_fewer_nodes_whatever_its_bonds(client, width, length, bond):
+@pytest.mark.parametrize(("width", "length", "bond"), [(11, 60, 2), (7, 60, 3), (5, 60, 4)])
+def test_a_norm_fits_on_fewer_nodes_whatever_its_bonds(width, length, bond):
+    """At nominal rates: a cluster takes the form that is faster at the rates that it measured."""
     problem = plain(Lattice("square", width, length, (bond,)))
-    real, ordinary = (submit(client, problem, whole_tensors=w).cancel().plan for w in (False, True))
+    network = as_network(problem.arrays, problem.inputs, problem.output)
+    real, ordinary = (
+        harrow.plan(network, nodes=32, memory="64MiB", threads=1, whole_tensors=whole)
+        for whole in (False, True)
+    )
     assert real.min_nodes < 0.75 * ordinary.min_nodes
 
 
