@@ -29,6 +29,11 @@ def test_an_order_whose_layout_belies_its_estimate_is_replaced(seed):
     assert compare(seed).ratio <= WORST_RATIO
 
 
+@pytest.mark.parametrize("seed", [170420, 170422])
+def test_a_sweep_that_repairs_cannot_mend_is_begun_again(seed):
+    assert compare(seed).ratio <= WORST_RATIO
+
+
 def test_a_thin_torus_is_sliced_to_fit_one_node():
     assert compare(160337).ratio <= WORST_RATIO
 

@@ -60,9 +60,11 @@ class Searcher {
       if (iterations == kFirstIterations || last_round_ < kLongestRoundShare * budget_.amount())
         iterations *= 2;
       const Seconds before = effort_.spent();
-      // A sweep of a large network that trails has usually gone wrong somewhere, and would now get
-      // too little effort to be repaired. A new one is cheap, and has other mistakes.
-      if (is_large() && is_compact() && trails(Start::kSweep)) forget_sweep();
+      // Where a few steps of a large network have most of the work, its sweep has usually gone
+      // wrong there. If it trails it would now get too little effort to be repaired, and if it is
+      // settled, repairs have failed. A new one is cheap, and has other mistakes.
+      if (is_large() && is_compact() && (trails(Start::kSweep) || sweep_is_settled()))
+        forget_sweep();
       for (Start start : {Start::kSweep, Start::kCutOpenSweep, Start::kBisection, Start::kGreedy}) {
         if (effort_.exhausted()) return;
         try_start(start, iterations / (trails(start) ? kTrailingDivisor : 1));
@@ -99,11 +101,15 @@ class Searcher {
            !budget_.justifies(2 * last_round_, kPolishGain);
   }
 
+  bool sweep_is_settled() const {
+    const auto sweep = sweeps_.find(Start::kSweep);
+    return sweep != sweeps_.end() && sweep->second->is_settled();
+  }
+
   // Whether all that is left to do is polishing.
   bool has_sound_sweep() const {
-    const auto sweep = sweeps_.find(Start::kSweep);
-    return sweep != sweeps_.end() && sweep->second->is_settled() && !trails(Start::kSweep) &&
-           !is_compact() && contest_.best_seconds() < kNever;
+    return sweep_is_settled() && !trails(Start::kSweep) && !is_compact() &&
+           contest_.best_seconds() < kNever;
   }
 
   bool ends_are_worth_a_search() const {
@@ -124,11 +130,13 @@ class Searcher {
   bool is_small_and_compact() const { return !is_large() && is_compact(); }
 
   // The first sweeps of one small, compact network differ a thousandfold in cost, and are quickly
-  // made. On a large network a sweep that loses to the greedy order has usually gone wrong.
+  // made. On a large network a sweep that loses to the greedy order has usually gone wrong. So may
+  // one that is better cut open: a front that has folded over looks like a ring's seam.
   bool wants_another_sweep() const {
     if (!is_large()) return is_compact();
     const std::vector<Candidate> leaders = contest_.leaders();
-    const bool beaten = !leaders.empty() && leaders.front().start == Start::kGreedy;
+    const Start winner = leaders.empty() ? Start::kSweep : leaders.front().start;
+    const bool beaten = winner == Start::kGreedy || winner == Start::kCutOpenSweep;
     return beaten && budget_.justifies(effort_.spent(), kNewSweepGain);
   }
 
