@@ -130,6 +130,8 @@ That mended all five older misses, and three more that 374 tight clusters showed
 |---|---|---|---|
 | 150000 | 0 | 4, at most 1.63 | A tree that seemed slightly slower than the leader, and might not fit, was never laid out; it was 1.8 times faster. A third search had not been allowed. A large network that seems compact now has 6% of its core-seconds, and not 2%. One miss remains: see below. |
 | 160000 | 1 | 1, by 1.62 | Annealing had made operands of 2^18 elements in a 3D bar, which doubled its traffic. And it had turned a thin torus into matrix products, which no slicing made fit one node. The plain sweep of a ring is now sliced at its seam too. |
+| 170000 | 0 | 2, by 6.3 and 7.8 | A fork's first sweep had folded over, which looked like a ring's seam, and was sliced there 512 times. A sweep that is better cut open now gets a rival, like one that loses to the greedy order. And a search had spent 14 s on a sweep that repairs could not mend; such a sweep is now begun again. Those two fell to 0.33 and 0.31. |
+| 180000 | 0 | 1, by 1.66 | Nothing: see below. This is the run on the final code. The median was 0.64. |
 
 **Density matrices with bonds of 3 sent 1.16 times the norm's bytes** in 5 places of 24. The one multiply where the sweeps meet had a window of 16 MiB, so the layout chose small blocks for the whole job, to need fewer nodes, and had twice the
 exchanges. A rare multiply's blocks are now at most a 64th of the pool, and the worst is 1.015.
@@ -139,7 +141,7 @@ unchecked, and ours 61.3 to 65.4.
 
 ## Open
 
-- Where the sweep by hand fits with under a megabyte to spare, ours can miss by as much. Seed 150302 does, by 0.5 MiB on two nodes, and is then sliced for 1.58 times the time.
+- Where the sweep by hand fits with under a megabyte to spare, ours can miss by as much. Seed 150302 does, by 0.5 MiB on two nodes, and is then sliced for 1.58 times the time. Seed 180469 takes four slices where the hand takes two, on a cluster with two nodes to spare; with two other seeds for the planner it is at 0.88.
 - The estimate does not know that every member makes its own copy of a replicated operand. Only a layout that is three times slower than its estimate leads to a search without them.
 - A plan's flops count an invariant step once even if memory makes the layout repeat it. Its bytes and its time are right.
 - If even the first sweep is over 2^120 wide it is not repaired, so the refusal of a 40 × 40 norm does not give the 2^82 of a row sweep.
