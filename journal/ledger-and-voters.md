@@ -127,6 +127,20 @@ Raft, or of the log, which does the reverse. All five tests ran into their 60 s 
 - **A hung leader can still cost the leases.** With it and a follower hung, the ledger answered again after 20 s, and every node
   had to register anew. A shorter allowance might save them, at the price of less slack under load; we did not try.
 
+## Five voters shown, and four there
+
+A soak lost its ledger for good. A voter had been cut off for 7.4 s. Half a second after its links were restored, the manager removed it, on the strength of a probe that had begun before.
+Its node had not noticed yet, so the list of nodes went on showing five voters. By the failure model the cluster was then repaired, and the test wiped two more. That left two disks of four.
+
+| option | |
+|---|---|
+| The manager deletes the node's mark before the removal. | One could still see five voters after the fault had ended, and just before the removal. |
+| Probe again just before the removal. | That only shortens the same gap. |
+| Keep the lost member until its successor has caught up. | Four voters would last only milliseconds. But a silent member holds up every join, and a deposed leader must go at once. |
+| **List it as lost, and remove it only if a later probe fails too.** | Whoever saw five voters saw them before that probe began, and so before the fault had ended. |
+
+It costs one write and one more round: 0.1 s for a member whose port refuses, and 1.1 s for a silent one.
+
 ## The client
 
 We speak to etcd's JSON gateway through libcurl; gRPC was ruled out beforehand, for its threads and memory.

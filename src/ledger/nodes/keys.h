@@ -10,6 +10,9 @@ inline const std::string kLivePrefix = "nodes/live/";    // NodeProfile, under t
 inline const std::string kKnownPrefix = "nodes/known/";  // NodeProfile, for good.
 inline const std::string kVoterPrefix = "nodes/voter/";  // etcd's pid, under the node's lease.
 inline const std::string kRatesPrefix = "hosts/rates/";  // HostRecord, for good.
+// The addresses of the voters that the membership manager may remove at any moment, whatever their
+// own marks still say.
+inline const std::string kLostVotersKey = "nodes/lost-voters";
 // The live nodes again, in the order of their hashed names, so that a page is a random sample.
 inline const std::string kShuffledPrefix = "shuffled-nodes/";
 

@@ -1,5 +1,6 @@
 #include "ledger/nodes/membership.h"
 
+#include <algorithm>
 #include <map>
 
 #include "base/random.h"
@@ -89,6 +90,7 @@ std::vector<LiveNode> read_live_nodes(Ledger& ledger) {
 
 std::vector<NodeStatus> read_all_nodes(Ledger& ledger) {
   std::map<std::string, NodeStatus> by_id;
+  std::vector<std::string> lost;
   const auto visit = [&](Entry entry) {
     if (entry.key.starts_with(kKnownPrefix)) {
       by_id[entry.key.substr(kKnownPrefix.size())].profile = decode<NodeProfile>(entry.value);
@@ -98,11 +100,16 @@ std::vector<NodeStatus> read_all_nodes(Ledger& ledger) {
       NodeStatus& node = by_id[entry.key.substr(kVoterPrefix.size())];
       node.voter = true;
       node.etcd_pid = decode<std::uint32_t>(entry.value);
+    } else if (entry.key == kLostVotersKey) {
+      lost = decode<std::vector<std::string>>(entry.value);
     }
   };
   ledger.scan("nodes/", visit, kNodesPerPage);
   std::vector<NodeStatus> nodes;
-  for (auto& [id, node] : by_id) nodes.push_back(std::move(node));
+  for (auto& [id, node] : by_id) {
+    if (std::ranges::count(lost, node.profile.address) > 0) node.voter = false;
+    nodes.push_back(std::move(node));
+  }
   return nodes;
 }
 

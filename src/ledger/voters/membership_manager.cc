@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "ledger/entries.h"
+#include "ledger/nodes/keys.h"
 #include "ledger/tunables.h"
 
 namespace harrow {
@@ -60,6 +61,7 @@ Seconds MembershipManager::tend(std::stop_token stop) {
   if (is_due(last_audit_, audit_interval_)) {
     audit(members);  // Before any move, because a new member copies the leader.
     publish_roster(*nodes);
+    listed_as_lost_.reset();  // A write of an earlier manager's may have come late.
     return kBusyVoterInterval;
   }
   for (MemberView& view : views) {
@@ -74,6 +76,7 @@ Seconds MembershipManager::tend(std::stop_token stop) {
       return kVoterInterval;
     }
   }
+  if (list_lost_voters(views, *nodes)) return kBusyVoterInterval;
   Move move = next_move(views, candidates(*nodes), context_.founders.size());
   if (move.defragment && !is_due(last_defragmentation_, kDefragmentationGap)) move = {};
   change_members(move, members, *nodes, stop);
@@ -97,6 +100,37 @@ void MembershipManager::audit(const Members& members) {
       {.conditions = {unchanged(kRosterKey, entry)}, .puts = {{kRosterKey, entry->value}}});
   repeats_audit_ = true;
   audit_soon();
+}
+
+// With four voters the ledger survives only one more loss, so nobody may be shown five just before
+// one is removed. A lost voter is therefore listed first, and goes only if a later round still
+// finds it lost. One that has answered by then stays. Returns whether to wait for that round.
+bool MembershipManager::list_lost_voters(const std::vector<MemberView>& views, const Nodes& nodes) {
+  std::vector<std::string> lost, voting;
+  for (const MemberView& view : views) {
+    if (!view.member.learner) (must_go(view) ? lost : voting).push_back(view.member.node.text());
+  }
+  std::ranges::sort(lost);
+  if (listed_as_lost_ == lost) return false;
+
+  listed_as_lost_.reset();
+  const auto entry = context_.ledger.get(kLostVotersKey);
+  const auto listed =
+      decode_entry<std::vector<std::string>>(entry).value_or(std::vector<std::string>{});
+  Transaction change{.conditions = {unchanged(kLostVotersKey, entry)},
+                     .puts = {{kLostVotersKey, encode(lost)}}};
+  // The node of one that has been removed may not know it yet.
+  for (const std::string& address : listed) {
+    if (std::ranges::count(lost, address) + std::ranges::count(voting, address) > 0) continue;
+    if (const LiveNode* node = node_at(Address::parse(address), nodes)) {
+      change.deletes.push_back(kVoterPrefix + node->profile.id.value);
+    }
+  }
+  if (listed != lost && !context_.ledger.commit(change).committed()) {
+    throw Unavailable("the list of lost voters was not written");
+  }
+  listed_as_lost_ = lost;
+  return listed != lost;
 }
 
 std::vector<Candidate> MembershipManager::candidates(const Nodes& nodes) {

@@ -24,6 +24,7 @@ class MembershipManager {
   using Nodes = LiveNodes::Snapshot;
 
   void audit(const Members& members);
+  bool list_lost_voters(const std::vector<MemberView>& views, const Nodes& nodes);
   std::vector<Candidate> candidates(const Nodes& nodes);
   // The two kinds of Move, which never come together: one changes who the members are, and the
   // other only how they run.
@@ -42,6 +43,7 @@ class MembershipManager {
   HealthCheck health_check_;
   LiveNodes live_;
   std::optional<Roster> published_;
+  std::optional<std::vector<std::string>> listed_as_lost_;  // Unless the ledger must be asked.
   std::map<Incarnation, Clock::time_point> excluded_;  // Since when.
   Clock::time_point last_audit_;
   Seconds audit_interval_ = kAuditInterval;

@@ -12,10 +12,6 @@ bool answers(const MemberView& view) {
   return view.health == Health::kSound || view.health == Health::kDiverged;
 }
 
-bool must_go(const MemberView& view) {
-  return view.health == Health::kLost || view.health == Health::kDiverged;
-}
-
 bool are_all_sound(const Views& views) {
   return std::ranges::all_of(views, [](auto& view) { return view.health == Health::kSound; });
 }

@@ -29,6 +29,10 @@ struct MemberView {
   bool draining = false;  // Its node is.
 };
 
+inline bool must_go(const MemberView& view) {
+  return view.health == Health::kLost || view.health == Health::kDiverged;
+}
+
 // A live node that might become a voter. It may be running a member now.
 struct Candidate {
   Address node;

@@ -111,6 +111,28 @@ TEST_F(VoterTest, VotersThatReturnWhileAQuorumLivesAreNewMembers) {
   }
 }
 
+// Its node is paused, and so keeps its lease and cannot take back its own mark.
+TEST_F(VoterTest, AVoterIsNoLongerListedByTheTimeThatItsMemberIsRemoved) {
+  found(6);
+  const std::size_t lost = voters_[1];
+  ASSERT_TRUE(eventually([&] { return status_of(lost).voter; }));
+  const pid_t member = status_of(lost).etcd_pid;
+  Gateway gateway(ledger_credentials(kTestSecret, "127.0.0.1"));
+  MemberClient leader(gateway, cluster_->address(voters_[0]));
+  const MemberId id = find_member(leader.members(), cluster_->address(lost))->id;
+
+  cluster_->signal_node_alone(lost, SIGSTOP);
+  ::kill(member, SIGKILL);
+  EXPECT_TRUE(eventually([&] { return !find_member(leader.members(), id); }));
+  EXPECT_FALSE(status_of(lost).voter);
+
+  cluster_->signal_node_alone(lost, SIGCONT);
+  cluster_->settle();
+  EXPECT_TRUE(eventually([&] {
+    return std::ranges::count(read_all_nodes(cluster_->ledger()), true, &NodeStatus::voter) == 5;
+  }));
+}
+
 TEST_F(VoterTest, LostVotersAreReplacedUntilNoFounderIsLeftAndAllStillFindTheLedger) {
   found(11);
   ASSERT_TRUE(eventually([&] { return cluster_->report(10).roster.has_value(); }));
