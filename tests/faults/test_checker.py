@@ -150,6 +150,17 @@ def among_mixed_nodes(says: int) -> Record:
     )
 
 
+def struck_among_mixed_nodes(reason: str) -> Record:
+    """It loses the largest node, and is paused until that returns."""
+    caps = {name: (80 if name == "n1" else 64) << 20 for name in NODES}
+    return story(
+        resumed=100,
+        settings=event("settings", 0, caps=caps),
+        paused=sight(12, job(50, state="paused", reason=reason)),
+        heal=event("heal", 95, fault=1),
+    )
+
+
 OTHER_UNTIL_90 = [other_job(time) for time in range(2, 90, 10)]
 PAUSED = job(50, state="paused", reason="needs 6 nodes, but 5 are alive")
 BREACHES = {
@@ -221,6 +232,7 @@ BREACHES = {
         # It has run before, though nobody saw it running.
         queued(100, OTHER_UNTIL_90, before=sight(9, job(50, state="queued"))),
         among_mixed_nodes(says=7),
+        struck_among_mixed_nodes("waiting for its turn at 6 nodes"),
         on_one_host(busy=39),
         on_one_host(fewest=39),
         on_one_host(cores=21, says=42),
@@ -281,6 +293,7 @@ INNOCENT = {
     "a job that loses digits says so": lossy(ALARM, error=1e-7),
     "paused until the largest node returned": without_a_node(caps=[64, 128, 64, 64, 64, 64, 64]),
     "a first turn behind another job": queued(100, OTHER_UNTIL_90),
+    "too large for the smaller nodes": struck_among_mixed_nodes("needs 7 nodes, but 6 are alive"),
     "a first turn on the smaller nodes": among_mixed_nodes(says=6),
     "a first turn at the processors": on_one_host(),
     "only the failed node takes no job": turned_away(at="n1"),

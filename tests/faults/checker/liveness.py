@@ -124,9 +124,14 @@ def _may_fit(record: Record, job: Job, time: float) -> bool:
     present, accepted = record.room.without(away), job.acceptance["reply"]
     if present >= record.room.enough_for(accepted):
         return True
-    said = re.match(r"waiting for (?:its turn at )?(\d+) node", _reason(job, time))
-    few_enough = bool(said) and int(said[1]) <= len(record.nodes) - len(away)
+    few_enough = _nodes_waited_for(job, time) <= len(record.nodes) - len(away)
     return few_enough and present > record.room.too_little_for(accepted)
+
+
+def _nodes_waited_for(job: Job, time: float) -> float:
+    """Infinite unless it says that it only waits for its turn."""
+    said = re.match(r"waiting for (?:its turn at )?(\d+) node", _reason(job, time))
+    return int(said[1]) if said else math.inf
 
 
 def _waits_for_processors(record: Record, job: Job, time: float, busy_nodes: int) -> bool:
@@ -157,8 +162,11 @@ def _sights_of_jobs_ahead(record: Record, job: Job, begin: float, end: float) ->
 
 
 def _excused(record: Record, job: Job, begin: float) -> bool:
+    """A job is not short of nodes if it says itself that those which are well would do."""
     due = begin + RESUME_SECONDS
-    if _short_of_nodes(record, job, due) and _last_status(job, due)["state"] == "paused":
+    well = len(record.nodes) - len(victims(record.faults_during(due, due)))
+    short = _short_of_nodes(record, job, due) and _nodes_waited_for(job, due) > well
+    if short and _last_status(job, due)["state"] == "paused":
         return True
     return _beyond_the_model(record, due)
 
