@@ -40,6 +40,7 @@ Each seed is a cluster of seven nodes. They ran side by side, on a 32-core host 
 | 0766172 | 15010 and 15011, all varied | 59 | 357 | about 200 | None. Not a full soak: it was aimed at 21 jobs of environments with 540 to 640 tensors, of which 16 had to recover. They waited up to 79 s to be accepted, for want of an idle node to plan them. |
 | e4334f6 | 15100 to 15103, all varied | 83 | 710 | about 140 | None. Not a full soak. Over 58 recoveries, resuming took 8.5 s at the median and 52.8 s at worst. |
 | **e4334f6** | **16000 to 16014** | **620** | **3,656** | 6 to 98, on 8 cores | **Eight, [of three kinds](#what-the-soak-at-e4334f6-found), all since addressed.** It ran on five virtual machines, three clusters to each, and drew 133 different episodes. Its largest error was 5e-14 in the even seeds, and 3e-12 in the varied ones, which have jobs that are made to lose digits. Its highest peak was 97% of a cap. |
+| 1e651a6 | 20000 to 20005 | 414 | 3,568 | 63 to 819 | Twelve, [of three faults](#what-the-soak-at-1e651a6-found). Not a full soak: it began no episode after 36 minutes. It drew 135 different episodes. Its largest error was 2e-12, and its highest peak 99% of a cap. |
 
 Beside the full soak at 758ce42, a fixed trial found that a struck job for seven nodes waited 124 s for one that had taken
 its nodes; 08395bf mends that. That soak drew each of the 115 episodes. Its largest error was 5e-14, and its highest peak 61.7 of 64 MiB.
@@ -49,6 +50,23 @@ The first trial of the newest episodes is not in the table: it had 25 faults, an
 Nor are the shorter runs made with the fixes. Those for hangs had 37 faults and three violations, all of one slow disk
 (0.1 s a call) before 7d200ad, and none on that seed after it. Those for [rotting ledgers](ledger-and-voters.md) and
 [full disks](faults-found.md#a-wide-job-starved-and-full-disks) had 24 and 48 faults, and no violation.
+
+## What the soak at 1e651a6 found
+
+It was checked independently of the code, so the causes are read from the logs.
+
+**Two wiped disks stopped the ledger for good** (seed 20002, *single:cut_ledger* and then *lose_two_then_two_more*; ten reports). A voter had been cut from the ledger for 7.4 s.
+Half a second after the healing it was removed, and added again as a learner. The nodes went on listing five voters, so the driver called the cluster repaired, and 1.1 s after
+the removal it began to wipe two of the other four. That left two usable disks, and every node rightly asked for `harrow recover`. One job never finished. The fault is in the list: nobody outside could have
+known that the cluster was not repaired.
+
+**Seventeen results still had only two sound copies, two minutes after the healing** (seed 20005, *split_gates:any_two*). Every file of one node had rotted while it ran. Only scrubbing finds that, and it
+goes through the jobs in order, with a tenth of its time. It began again at the oldest results 197 s after the strike, though it had found dozens of damaged files on that node meanwhile.
+No earlier soak had shown this. This one ran longer, and so had kept more results.
+
+**A struck job waited 85 s for nodes that were there** (seed 20003). It lost the largest of the mixed nodes, and said that it was waiting for its turn at the six others. Twelve jobs started meanwhile,
+none made way, and it went on only when the large node returned. The checker at first excused this: by its upper bound on the job's need, the six might have been too few. It showed only as the worst time in the table
+of recoveries. The check now takes the job's own word that the live nodes would do, and then reports this case and no other in those records. The unexplained 120.5 s at e4334f6 may have been the same.
 
 ## What the soak at e4334f6 found
 
