@@ -44,7 +44,7 @@ class MembershipManager {
   LiveNodes live_;
   std::optional<Roster> published_;
   std::optional<std::vector<std::string>> listed_as_lost_;  // Unless the ledger must be asked.
-  std::map<Incarnation, Clock::time_point> excluded_;  // Since when.
+  std::map<Incarnation, Clock::time_point> excluded_;       // Since when.
   Clock::time_point last_audit_;
   Seconds audit_interval_ = kAuditInterval;
   bool repeats_audit_ = false;  // The next is the second try.
