@@ -109,12 +109,12 @@ Since then snapshots [go to disk](snapshots-on-disk.md), a bond's sites are abso
 
 | | alone | with all | flops (target) | time (target) |
 |---|---|---|---|---|
-| `strip`, 4,008 environments | | | 5.4, planned (7) | not yet timed (10) |
-| `strip --plain`, 4,008 environments | | | 4.6, planned (7) | not yet timed (10) |
-| the energy of 12 × 23, 517 bonds (04eb1e3) | | | 41.6 (50) | not yet timed (70) |
-| 1,000 amplitudes in the shape of `deep` (04eb1e3) | | | 1.16 (1.3) | not yet timed (1.5) |
+| `strip`, 4,008 environments | 18.7 s | 127.1 s | 4.8 (7) | 6.8 (10) |
+| `strip --plain`, 4,008 environments | 9.3 s | 74.8 s | 5.2 (7) | 8.1 (10) |
+| the energy of 12 × 23, 517 bonds | 1.3 s | 29.1 s | 44.6 (50) | 22.4 (70) |
+| 1,000 amplitudes in the shape of `deep` | 1.9 s | 2.4 s | 1.16 (1.3) | 1.22 (1.5) |
 
-The last two ran on a host with a load average of 60 to 280, which leaves the flops as they are and makes the times meaningless. With the cheaper search of eadb0e4, `strip` is planned at 4.8 norms, the energy at 45, and the amplitudes at 1.15.
+**All eight targets are met.** These are single runs at 7a39606, on 32 cores of an AMD EPYC (Zen 5) that did nothing else. The environments were right to 7e-14, and the amplitudes to 5e-15.
 
 ## Under faults
 
