@@ -32,3 +32,14 @@ scaled by the pace that it has had. We first expected it to overrun by as much a
 | after | 963 | 448 / 818 | 237 | 3 |
 
 Without failures it took 879 s before, and 863 s after. The late resumes were not looked into; that cluster is full, and keeps one spare.
+
+## A struck job that was passed
+
+In seed 20003 a job lost the largest of seven mixed nodes, and then needed all six others. It stood still for 86 s, while twelve jobs started. For the first 9 s an older job held a node,
+so later jobs were let pass. After that it had the right to stop them all. But each was protected for its *stint*, ten times the cost of stopping it, which for one of them was 102 s.
+And since jobs are stopped only if that makes room, all the stints had to be over at once, while further jobs kept passing. The mixed caps only made the job wide: equal nodes do the same.
+
+**A recovery now waits for no stint.** Only a job that has been stopped before is left to run, for a tenth of its stint. Otherwise a job that retries every few seconds, as on full disks, could keep it from ever reading its checkpoint.
+We did not forbid passing a struck job, which would idle its nodes for as long as an older job runs. Nor does it stop older jobs, which would only make another job stand still in its place.
+
+Reading the code showed a second fault. A job that could run on smaller nodes than the waiting one was never stopped for it, even while it held a large node. What counts now is the nodes that it holds.

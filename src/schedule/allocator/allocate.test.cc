@@ -275,6 +275,62 @@ TEST_F(Allocate, ALaterJobGivesUpTheLargeNodeThatAWideOneNeeds) {
   EXPECT_GE(held("wide"), 3u);
 }
 
+TEST_F(Allocate, JobsThatPassedAStruckOneMakeWayAsSoonAsThatGivesItRoom) {
+  add_nodes(7);
+  submit("struck", "ann", 6, 6);
+  submit("older", "bob", 1, 1, 20);
+  wait(Seconds{5});
+  nodes_.erase(loan("struck").nodes.back().node.id);
+  wait(Seconds{1});
+  submit("slow to restore", "cat", 1, 1, 10).shape.resume_time = Seconds{20};
+  wait(Seconds{15});
+  submit("just begun", "dan", 1, 1, 1);
+  settle();
+  ASSERT_EQ(held("slow to restore") + held("just begun"), 2u);
+
+  queue_.erase(JobId{"older"});
+  settle();
+  EXPECT_EQ(held("struck"), 6u);
+}
+
+TEST_F(Allocate, AStruckJobGetsALargeNodeBackFromOneThatCouldUseASmallOne) {
+  add_nodes(2, 160 * MiB);
+  submit("struck", "ann", 2, 2).shape.rooms = {
+      .whole = 2, .blocks = 2, .by_allowance = {{gang_allowance(160 * MiB), 1}}};
+  wait(Seconds{5});
+  nodes_.erase(nodes_.begin());
+  submit("later", "bob", 1, 1);
+  wait(Seconds{30});
+  ASSERT_EQ(held("later"), 1u);
+
+  add_nodes(1, 160 * MiB);
+  add_nodes(1);
+  settle();
+  EXPECT_EQ(held("struck"), 2u);
+  EXPECT_EQ(held("later"), 1u);
+  EXPECT_EQ(loan("later").yield, Yield::kNone);
+}
+
+TEST_F(Allocate, AJobThatFailsAgainAndAgainLeavesAnotherTheTimeToRestore) {
+  add_nodes(4);
+  Demand& failing = submit("failing", "ann", 4, 4).demand;
+  wait(Seconds{5});
+  submit("other", "bob", 1, 1).shape.resume_time = Seconds{25};
+  const auto rest_and_try_again = [&] {
+    failing.resting = true;
+    wait(Seconds{5});
+    failing.resting = false;
+    wait(Seconds{1});
+  };
+  rest_and_try_again();
+  ASSERT_EQ(held("failing"), 4u);
+  rest_and_try_again();
+  wait(Seconds{10});
+  EXPECT_EQ(held("other"), 1u);
+  wait(Seconds{10});
+  EXPECT_EQ(held("failing"), 4u);
+}
+
 TEST_F(Allocate, ARunningJobGivesBackItsSurplusUntilTheSmallNodesLeftHoldAWaitingOne) {
   add_nodes(1, 160 * MiB);
   add_nodes(6);

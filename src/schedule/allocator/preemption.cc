@@ -10,9 +10,18 @@ namespace harrow::schedule {
 namespace {
 
 // A checkpoint is written, and read again.
-Seconds least_stint(const Applicant& job) {
+Seconds yield_time(const Applicant& job) {
   const Seconds restoring = std::max(Seconds{0}, job.entry->shape.resume_time - kFailureNoticeTime);
-  return kStintPerYieldTime * (kRegroupTime + 2 * restoring);
+  return kRegroupTime + 2 * restoring;
+}
+
+Seconds least_stint(const Applicant& job) {
+  return kStintPerYieldTime * yield_time(job);
+}
+
+void end_stint(Loan& loan, WallTime now) {
+  if (loan.running_since) loan.stopped_at = now;
+  loan.running_since.reset();
 }
 
 Seconds time_left(const Applicant& job) {
@@ -21,6 +30,20 @@ Seconds time_left(const Applicant& job) {
 
 bool ends_soon(const Applicant& job) {
   return time_left(job) <= least_stint(job);
+}
+
+// A resume cannot wait for whole stints: one may be longer than the promise, and each job that
+// starts meanwhile begins another. But a job that has been stopped before gets the time to read its
+// checkpoint and go on, or one that fails again and again would keep it from ever ending.
+bool has_run_long_enough(const Applicant& holder, const Applicant& waiting, WallTime now) {
+  if (!waiting.owed_a_resume()) return holder.stint(now) > least_stint(holder);
+  return holder.loan.stopped_at == WallTime{} || holder.stint(now) > yield_time(holder);
+}
+
+bool holds_a_node_for(const Applicant& holder, const Applicant& waiting) {
+  return std::ranges::any_of(holder.loan.nodes, [&](const Borrowed& one) {
+    return room_of(waiting.entry->shape, one.memory_cap) > 0;
+  });
 }
 
 class Preemption {
@@ -32,7 +55,7 @@ class Preemption {
       needed_ += job.need();
       owners_[job.entry->owner] += job.need();
       if (capacity.caps_differ()) taken_.merge(job.kept_at(job.need()));
-      if (job.stint(now) > least_stint(job)) candidates_.push_back(&job);
+      candidates_.push_back(&job);
     }
     std::ranges::stable_sort(candidates_, std::greater(), [&](const Applicant* job) {
       return std::tuple(owners_[job->entry->owner], -std::int64_t{job->entry->priority},
@@ -85,10 +108,6 @@ class Preemption {
     return job.loan.expected_start.value_or(now_) - now_;
   }
 
-  bool nodes_would_serve(const Applicant& holder, const Applicant& job) const {
-    return capacity_.with_memory_for(holder) <= capacity_.with_memory_for(job);
-  }
-
   // All or nothing.
   template <typename Yields>
   bool make_room(const Applicant& job, Yield how, Yields yields) {
@@ -100,7 +119,8 @@ class Preemption {
              (!capacity_.caps_differ() || capacity_.has_room_beside(job, taken));
     };
     for (Applicant* other : candidates_) {
-      if (!nodes_would_serve(*other, job) || !yields(*other)) continue;
+      if (!has_run_long_enough(*other, job, now_) || !holds_a_node_for(*other, job)) continue;
+      if (!yields(*other)) continue;
       if (has_room()) break;
       chosen.push_back(other);
       needed -= other->need();
@@ -109,6 +129,7 @@ class Preemption {
     if (chosen.empty() || !has_room()) return false;
     for (Applicant* other : chosen) {
       other->recall_down_to(0);
+      end_stint(other->loan, now_);  // Even if it is lent other nodes in this same round.
       other->loan.yield = how;
       other->loan.yielding_to = *job.id;
     }
@@ -161,8 +182,7 @@ void note_stints(std::vector<Applicant>& jobs, WallTime now) {
   for (Applicant& job : jobs) {
     Loan& loan = job.loan;
     if (!job.running()) {
-      if (loan.running_since) loan.stopped_at = now;
-      loan.running_since.reset();
+      end_stint(loan, now);
     } else if (!loan.running_since) {
       loan.running_since = now;
       loan.yield = Yield::kNone;
