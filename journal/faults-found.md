@@ -239,6 +239,19 @@ Having the allocator delete the list would be simplest, but a successor counts i
 a checkpoint while its gang is listed. So the list stays, and a status, which reads the loan at the same revision,
 leaves out any gang with a member that the job no longer has. That is the very test that a drain applies.
 
+## A rotten disk was repaired at the pace of the scrub
+
+Soak seed 20005, at a load of 240 or more: every file in one running node's store was damaged. The first bad copy was found within 2 s, but
+that told the repairer nothing about the others. The scrub met them in the order of their jobs, a second's worth every 12 s, and once met none for 96 s.
+It came back to the oldest results 198 s after the damage, so 17 of them were still on two copies when the 120 s allowed from the episode's end ran out.
+
+Now a holder that has lost one copy has all its blobs checked without rest. Treating it as restarted would have been less code, but that check
+runs to its end, and one flipped bit among terabytes would then hold up the repair of a dead node. This one gives way every 10 s.
+Two more ways to the same delay were found by reading. A node that holds only recent results was met only at the end of a round, so the scrub now also samples
+the holders in turn. And the scrub rested nine times as long as it had waited for a silent holder; now it counts only the time that reading could have taken.
+
+Damage to a single file still waits for the round, which grows with the store. Nodes that scrub their own disks would shorten it, but need a way to report.
+
 ## Looked for, and not found
 
 By reading only: a missing sync of a file or folder in the store; collection racing with acceptance or

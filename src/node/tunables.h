@@ -163,7 +163,8 @@ inline constexpr double kWorkToTrustPace = 0.1;
 // --- Background care (care/)
 
 // The repairer looks for missing copies this often, and has sound-looking ones read through at
-// most this often. On a large store each takes at most the given share of its time.
+// most this often. On a large store each takes at most the given share of its time. The blobs of a
+// holder that has lost a copy are read without rest, for a scrub's period at a stretch.
 inline constexpr Seconds kRepairPeriod{1};
 inline constexpr Seconds kScrubPeriod{10};
 inline constexpr double kCareTimeShare = 0.1;

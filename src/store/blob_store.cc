@@ -140,7 +140,8 @@ Path BlobStore::fetch_through(const Peer& relay, const Blob& blob, const std::ve
 }
 
 std::vector<NodeId> BlobStore::repair(const StoredBlob& stored, const std::vector<Peer>& live,
-                                      std::stop_token stop) {
+                                      std::stop_token stop,
+                                      const std::function<void(const NodeId&)>& on_loss) {
   const Blob& blob = stored.blob;
   std::vector<Peer> holders;
   std::vector<Address> addresses;
@@ -155,7 +156,12 @@ std::vector<NodeId> BlobStore::repair(const StoredBlob& stored, const std::vecto
   const auto answers = call_each(client_, addresses, question, {timeout, stop});
   std::vector<Peer> confirmed;
   for (std::size_t i = 0; i < holders.size(); ++i) {
-    if (answers[i].reply.value_or(false)) confirmed.push_back(holders[i]);
+    if (!answers[i].reply.has_value()) continue;
+    if (*answers[i].reply) {
+      confirmed.push_back(holders[i]);
+    } else if (on_loss) {
+      on_loss(holders[i].id);
+    }
   }
 
   std::optional<BodySource> content;

@@ -6,6 +6,7 @@
 // For any number of threads.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <stop_token>
 #include <vector>
@@ -67,9 +68,11 @@ class BlobStore {
                      std::stop_token stop = {});
 
   // Has the live holders check their copies, makes up any that are missing, and returns the three
-  // that hold it now. Runs on any node. Throws Unavailable if it cannot.
+  // that hold it now. Runs on any node. Throws Unavailable if it cannot. Either way, `on_loss` is
+  // first told of each holder that answers that it has no good copy.
   std::vector<NodeId> repair(const StoredBlob& stored, const std::vector<Peer>& live,
-                             std::stop_token stop = {});
+                             std::stop_token stop = {},
+                             const std::function<void(const NodeId&)>& on_loss = {});
 
   // Reads the local copy through. A damaged one is removed. Does not change its age.
   bool verify(const Blob& blob);

@@ -157,6 +157,17 @@ TEST(Blobs, RepairRestoresThreeCopiesAfterEachPairOfLosses) {
   expect_three_good_copies(nodes, stored);
 }
 
+TEST(Blobs, RepairNamesAHolderWhoseCopyIsDamagedButNotOneThatIsDead) {
+  LocalStores nodes(4);
+  const StoredBlob stored = put(nodes);
+  nodes[stored.holders[1]].corrupt();
+  nodes[stored.holders[2]].kill();
+  std::vector<NodeId> named;
+  nodes[stored.holders[0]].blobs.repair(stored, nodes.peers(), {},
+                                        [&](const NodeId& holder) { named.push_back(holder); });
+  EXPECT_THAT(named, UnorderedElementsAre(stored.holders[1]));
+}
+
 TEST(Blobs, ADamagedOrMisnamedUploadIsNotKept) {
   LocalStores nodes(1);
   StoreNode& node = nodes[0];

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "node/tunables.h"
+#include "store/tunables.h"
 
 namespace harrow {
 
@@ -37,6 +38,10 @@ bool collection_is_due(Seconds age, Seconds elapsed) {
 Clock::time_point after_rest(Seconds spent, Seconds least) {
   const Seconds rest = std::max(least, spent / kCareTimeShare - spent);
   return Clock::now() + std::chrono::duration_cast<Clock::duration>(rest);
+}
+
+Seconds scrub_cost(Seconds took, Bytes checked) {
+  return std::min(took, kRepairPeriod + store::disk_time(checked));
 }
 
 bool is_garbage(const LocalBlob& copy, const BlobNeed& need, const NodeId& self) {

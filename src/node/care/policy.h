@@ -24,6 +24,10 @@ bool collection_is_due(Seconds age, Seconds elapsed);
 // When work that took `spent` may be done again, to stay within its share of the time.
 Clock::time_point after_rest(Seconds spent, Seconds least = {});
 
+// How much of the time that a turn of the scrub took counts against its share, given the size of
+// the blobs that it checked. The rest went on waiting for a silent node, which loads no disk.
+Seconds scrub_cost(Seconds took, Bytes checked);
+
 // Whether this node's copy may go, given what its job still needs.
 bool is_garbage(const LocalBlob& copy, const BlobNeed& need, const NodeId& self);
 

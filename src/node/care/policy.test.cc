@@ -26,6 +26,12 @@ TEST(Repair, IsNeededWhenAHolderIsGoneOrHasRestarted) {
   EXPECT_TRUE(needs_repair(kResult, live({{kA, 1}, {kB, 2}, {kC, 4}}), {3}));
 }
 
+TEST(Scrub, RestsForWhatItReadButNotForASilentHolder) {
+  EXPECT_EQ(scrub_cost(Seconds(0.1), KiB), Seconds(0.1));
+  EXPECT_EQ(scrub_cost(Seconds(100), 100 * GiB), Seconds(100));
+  EXPECT_LT(scrub_cost(Seconds(10), KiB), 2 * kRepairPeriod);
+}
+
 TEST(Collection, SparesEverythingOfAJobThatMayStillRun) {
   EXPECT_FALSE(is_garbage(copy_of("leaves", Seconds(1e9)), {.all = true}, kD));
 }

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/hang_detection/watched_thread.h"
 #include "ledger/nodes/census.h"
@@ -31,7 +32,9 @@ void Repairer::tend(std::stop_token stop) {
   if (!live) return;
   keep_census(live);
   if (Clock::now() >= next_scan_) repair_doubtful(without_dead_holders(*live, stop), stop);
-  if (live_ && Clock::now() >= next_scrub_) scrub_some(*live, stop);
+  if (!live_) return;
+  if (suspects_.empty() && Clock::now() >= next_scrub_) scrub_some(*live, stop);
+  check_suspects(*live, stop);
 }
 
 // Once there is a census it is kept up to date, even if the cluster shrinks.
@@ -69,7 +72,7 @@ LiveNodes::Snapshot Repairer::without_dead_holders(LiveNodes::Snapshot live, std
 void Repairer::repair_doubtful(const LiveNodes::Snapshot& live, std::stop_token stop) {
   Seconds reading{};
   std::set<std::string> forgotten = failed_;
-  std::set<NodeId> holders;
+  std::map<NodeId, BlobEntry> oldest;  // By holder.
   const Placement placement(live);
   std::vector<BlobEntry> misplaced;
   for (std::string after; !stop.stop_requested();) {
@@ -78,7 +81,7 @@ void Repairer::repair_doubtful(const LiveNodes::Snapshot& live, std::stop_token 
     reading += Clock::now() - began;
     for (const BlobEntry& entry : page) {
       forgotten.erase(entry.key);
-      holders.insert(entry.blob.holders.begin(), entry.blob.holders.end());
+      for (const NodeId& holder : entry.blob.holders) oldest.try_emplace(holder, entry);
       const bool doubtful = failed_.contains(entry.key) || needs_repair(entry.blob, live, trusted_);
       if (doubtful && repair(entry, live, stop) == Repair::kFailed && step_aside()) return;
       if (!doubtful && misplaced.size() < kBlobsPerPage &&
@@ -90,7 +93,9 @@ void Repairer::repair_doubtful(const LiveNodes::Snapshot& live, std::stop_token 
     after = page.back().key;
   }
   for (const std::string& key : forgotten) failed_.erase(key);
-  if (unasked_holders_.empty()) unasked_holders_ = std::move(holders);
+  const auto holders = std::views::keys(oldest);
+  if (unasked_holders_.empty()) unasked_holders_.insert(holders.begin(), holders.end());
+  if (samples_.empty()) samples_ = std::move(oldest);
   trusted_ = std::max(trusted_, newest_incarnation(live));
   next_scan_ = after_rest(reading);
   if (!misplaced.empty() && Clock::now() >= next_move_) move_some(misplaced, live, stop);
@@ -112,22 +117,67 @@ void Repairer::move_some(const std::vector<BlobEntry>& misplaced, const LiveNode
 // Finds what no restart announces: rot, and files removed under a running node.
 void Repairer::scrub_some(const LiveNodes::Snapshot& live, std::stop_token stop) {
   const auto began = Clock::now();
+  Bytes checked = 0;
+  while (!samples_.empty() && suspects_.empty() && Clock::now() - began < kRepairPeriod / 2) {
+    const BlobEntry sample = std::move(samples_.extract(samples_.begin()).mapped());
+    if (!is_current(sample)) continue;
+    repair(sample, live, stop);
+    checked += sample.blob.size;
+  }
   const auto page = read_blobs_after(parts_.ledger, scrubbed_up_to_, kBlobsPerPage);
   for (const BlobEntry& entry : page) {
+    if (!suspects_.empty()) break;
     repair(entry, live, stop);
+    checked += entry.blob.size;
     scrubbed_up_to_ = entry.key;
     if (Clock::now() - began > kRepairPeriod) break;
   }
   if (page.empty()) scrubbed_up_to_.clear();
-  next_scrub_ = after_rest(Clock::now() - began, page.empty() ? kScrubPeriod : Seconds::zero());
+  next_scrub_ = after_rest(scrub_cost(Clock::now() - began, checked),
+                           page.empty() ? kScrubPeriod : Seconds::zero());
+}
+
+// It takes no rest, but returns now and then: a suspect may hold terabytes, and the copies of a
+// node that dies meanwhile must not wait for them.
+void Repairer::check_suspects(const LiveNodes::Snapshot& live, std::stop_token stop) {
+  const auto began = Clock::now();
+  while (!suspects_.empty() && !stop.stop_requested()) {
+    const auto suspect = suspects_.begin();
+    auto& [holder, checked_up_to] = *suspect;
+    const auto page = read_blobs_after(parts_.ledger, checked_up_to, kBlobsPerPage);
+    for (const BlobEntry& entry : page) {
+      if (std::ranges::count(entry.blob.holders, holder) > 0) repair(entry, live, stop);
+      checked_up_to = entry.key;
+      if (Clock::now() - began > kScrubPeriod) return;
+    }
+    if (page.size() < kBlobsPerPage) suspects_.erase(suspect);
+  }
+}
+
+// A loss is no news if the holder has restarted, since all its blobs are being checked already; if
+// an earlier repair of this blob failed; or if the blob is no longer needed there.
+void Repairer::note_loss(const BlobEntry& entry, const NodeId& holder,
+                         const LiveNodes::Snapshot& live) {
+  if (suspects_.contains(holder) || !all_trusted({holder}, live, trusted_) ||
+      failed_.contains(entry.key) || !is_current(entry)) {
+    return;
+  }
+  spdlog::warn("node {} has lost its copy of {}, so all its copies are checked", holder, entry.key);
+  suspects_.try_emplace(holder);
+}
+
+bool Repairer::is_current(const BlobEntry& entry) {
+  const auto now = parts_.ledger.get(entry.key);
+  return now && now->modified == entry.modified;
 }
 
 Repairer::Repair Repairer::repair(const BlobEntry& entry, const LiveNodes::Snapshot& live,
                                   std::stop_token stop) {
   hang_detection::beat();
   try {
+    const auto on_loss = [&](const NodeId& holder) { note_loss(entry, holder, live); };
     const auto holders =
-        parts_.blobs.repair(stored_blob(entry.job, entry.blob), peers_of(live), stop);
+        parts_.blobs.repair(stored_blob(entry.job, entry.blob), peers_of(live), stop, on_loss);
     const bool moved = !std::ranges::is_permutation(holders, entry.blob.holders);
     if (moved) {
       if (!replace_holders(parts_.ledger, entry, holders, office_.fence())) {
