@@ -88,13 +88,14 @@ def main() -> int:
     entries = generate(workload, arguments.seed)
     history, fault_log = out / "history.jsonl", out / "faults.jsonl"
     log = EventLog(fault_log, seed=arguments.seed)
-    log.write("settings", host_cores=len(os.sched_getaffinity(0)))
+    interval = arguments.checkpoint_seconds or workload.checkpoint_seconds
+    log.write("settings", host_cores=len(os.sched_getaffinity(0)), checkpoint_seconds=interval)
     with (
         tempfile.TemporaryDirectory(dir=out) as disks,
         harrow.LocalCluster(
             arguments.nodes or workload.nodes,
             workload.memory,
-            checkpoint_seconds=arguments.checkpoint_seconds or workload.checkpoint_seconds,
+            checkpoint_seconds=interval,
             directory=disks,
         ) as local,
         NightCluster(local, out, log) as cluster,
