@@ -1,6 +1,8 @@
 """cotengra, which contracts two tensors at a time with numpy or with TBLIS, in one process."""
 
+import os
 import time
+from pathlib import Path
 
 import cotengra
 import numpy as np
@@ -15,6 +17,10 @@ def with_numpy(problem: Problem, threads: int) -> tuple[np.ndarray, float]:
 
 
 def with_tblis(problem: Problem, threads: int) -> tuple[np.ndarray, float]:
+    # On a processor newer than it knows, such as Zen 5, TBLIS takes kernels that are five times
+    # slower. It reads this variable when it is loaded.
+    if "avx512f" in Path("/proc/cpuinfo").read_text():
+        os.environ.setdefault("BLIS_ARCH_TYPE", "skx")
     import pytblis
 
     pytblis.set_num_threads(threads)
