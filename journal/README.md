@@ -123,7 +123,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [The night with every answer checked](checked-night.md) | Faster than before where the networks have structure, and slower where they hide it. Every run, a profile, and what holds it back. |
 | [The night](night.md) | Every run against the baseline, a profile, and why two threads share a core. |
 | [One job](one-job.md) | Every run of the single workloads against their targets. |
-| [The peers at their best](peers.md) | How cotengra + numpy and Cyclops were tuned for the comparison. |
+| [The peers at their best](peers.md) | How cotengra, Cyclops, Qulacs and Aer were tuned, and three comparisons with them. |
 | [One job on separate machines](separate-machines.md) | `strip` and `fat` scale, and the network sets their pace. |
 | [The night on separate machines](night-on-machines.md) | Each of 64 machines gave 94% of what each of 16 did. 1,000 nodes overwhelmed the ledger at first. |
 | [A norm of 2.47 TB](large-run.md) | Right on 104 machines, through the loss of one. It resumed in 28 s, and showed that sound members were dropped for a few shards too many. |

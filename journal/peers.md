@@ -1,7 +1,7 @@
 # The peers at their best
 
 A comparison with a badly used library says nothing. This is how the settings in
-[docs/performance.md](../docs/performance.md#beside-the-peers) were chosen. [The second comparison](#the-second-comparison) is the present one. In the first, all figures are single runs on the 32-core Xeon, in
+[docs/performance.md](../docs/performance.md#beside-the-peers) were chosen. [The third comparison](#the-third-comparison) is the present one. In the first, all figures are single runs on the 32-core Xeon, in
 useful GFlop/s, on 4 rows of `strip`, 16 cycles of `deep` and one multiply of `fat`, unless said otherwise.
 Every answer was right.
 
@@ -97,9 +97,17 @@ workload's flops at that rate. Counting the merged steps' own arithmetic, this i
 ## The second comparison
 
 It adds TBLIS, two circuit simulators and a real lattice, and shows Harrow with and without its check. Every system now runs the whole of a workload, so nothing is scaled up.
-The rows for the EPYC (32 virtual cores, AVX2) in `bench/peers/results.csv` are from commit 0975d22. We meant to make three rounds, but the time allotted ran out in the third, so most have two.
+It ran at commit 0975d22, on an older EPYC (32 virtual cores, AVX2), with the seeds 76686, 92803 and 98238. We meant to make three rounds, but the time allotted ran out in the third, so some have two.
+Median seconds; each run is in `bench/peers/results.csv` at commit 3df12dc:
 
-Settings chosen on a busy machine had misled us before, so `bench/peers/compare.py` now tunes each peer on the machine at hand. Seconds on the EPYC, for a short network, by log2 of an operand's elements:
+| | Harrow, unchecked | Harrow | TBLIS | numpy | Qulacs | Aer |
+|---|---|---|---|---|---|---|
+| `strip --small` | 4.03 | 5.98 | 7.04 | 15.11 | | |
+| `strip --small --real` | 2.13 | 2.92 | 2.50 | 6.01 | | |
+| `deep` | 4.44 | 5.59 | 6.62 | 12.22 | 9.91 | 17.30 |
+| `fat --small` | 7.03 | 10.18 | 7.60 | 7.12 | | |
+
+Settings chosen on a busy machine had misled us before, so `bench/peers/compare.py` tunes each peer on the machine at hand. Seconds on the EPYC, for a short network, by log2 of an operand's elements:
 
 | | numpy | TBLIS | Qulacs | Aer |
 |---|---|---|---|---|
@@ -114,3 +122,40 @@ The comparison now tries those too.
 the 3.5 times of the first comparison becomes 1.7 on a short strip, and 1.2 with the check.
 
 Qulacs's wheel has no AVX instructions. Compiled for the processor it took 10.5 s against 18.0, in one pair of runs on a very busy machine, so the table uses that build.
+
+## The third comparison
+
+It brings back Cyclops, now also in real numbers. It ran on an EPYC with Zen 5 (32 virtual cores, AVX-512), with the engine of commit 7a39606 and the seeds 80095, 6516 and 12727.
+[The table](../docs/performance.md#beside-the-peers) has the results. No error was above 3e-14.
+
+Each peer was tuned on the quiet machine, one setting at a time, by single runs of a short network: 6 rows of `strip`; 32 cycles of `deep`, or 16 for Qulacs and Aer; one multiply of `fat`, or two for Cyclops.
+Seconds, with the setting of the table in bold:
+
+| | setting | `strip` | the same, real | `deep` | `fat` |
+|---|---|---|---|---|---|
+| numpy | log2 of an operand's elements | **12: 1.78**, 16: 2.18 | 12: 1.06, **16: 0.82** | 12: 1.88, **14: 1.73**, 16: 1.99 | |
+| TBLIS | the same | 8: 2.96, **12: 3.49**, 16: 1.16 | 8: 0.66, **12: 0.32**, 16: 0.43 | 10: 0.86, **12: 0.78**, 14: 0.99 | |
+| | the same, on the whole workload | 8: 6.90, **12: 3.45**, 16: 5.88 | **12: 1.80**, 16: 1.92 | 10: 3.32, **12: 3.76**, 14: 4.17 | |
+| | kernels for AVX-512 / AVX2 | **1.16** / 1.85 | **0.32** / 0.41 | **0.78** / 1.18 | **1.24** / 1.90 |
+| Qulacs | qubits in a fused gate | | | **2: 0.75**, 3: 3.48, 4: 4.66 | |
+| Cyclops | log2 of an operand's elements | 12: 2.91, **16: 2.81** | 12: 1.22, **16: 0.97** | 12: 3.54, 14: 3.98, **16: 3.34** | |
+| | new indices stored last / first / all by when they are summed | 2.81 / **2.51** / 2.80 | **0.97** / 1.01 / 1.04 | 3.34 / 3.31 / **3.22** | **3.24** / 3.43 |
+| | tensor moved before a step / within it | **2.51** / 3.85 | **0.97** / 1.64 | **3.22** / 3.31 | |
+| | ranks bound to cores / free | **2.51** / 2.88 | 0.97 / **0.94** | 3.22 / **3.20** | 3.37 / **3.24** |
+| | OpenBLAS 0.3.34 / Debian's 0.3.21 as SkylakeX | | | | **3.24** / 3.52 |
+
+Binding OpenMP's threads gained nothing beyond the noise; TBLIS ran with it on the complex strip alone.
+
+Three traps, each of which could flatter us:
+
+- **TBLIS does not recognise Zen 5,** and silently takes generic kernels: 19.6 s on `strip --small`, against 3.5. `BLIS_ARCH_DEBUG=1` shows its choice.
+- **A short network misled the tuning.** It chose operands of 2^16 for TBLIS on `strip`, which are 1.7 times slower on the whole workload. We caught that before the rounds.
+  On `deep` we found only afterwards, in one run, that 2^10 is about a tenth faster than the table's 2^12, and did not repeat the rounds.
+  `bench/peers/compare.py` now tunes on whole workloads. Cyclops, tried on whole workloads with 2^12, was slower than with 2^16: 16.2 s on `strip`, and 19.8 on `deep`.
+- **Aer did not fuse a gate.** Its answers were the same to the last bit at every setting of `fusion_max_qubit`, and its metadata, on a smaller circuit, says that fusion was not applied.
+  So its figure here is for two-qubit gates, and presumably was in the second comparison too. `bench/run peers` now has Qulacs fuse them for it, but that gained nothing on 8 cores of a busy machine:
+  10 cycles took 3.8, 3.9, 7.1 and 9.4 s with gates of 2, 3, 4 and 5 qubits. We did not try it on all 32.
+
+**Cyclops** is commit c3f9582, which is 191 commits after 1.5.5, with HPTT 9425386. Its driver was written anew, and plays a list of steps made from `bench/peers/formulation.py`.
+Cyclops transposes an operand back when it is freed, which the driver prevents. In an earlier try with another driver, the last and tiny dot product came out wrong on 32 ranks, so the timed runs leave it to numpy.
+We did not see that again, in five runs on 32 ranks that gave it to Cyclops.

@@ -1,7 +1,8 @@
 """Times Harrow and its peers in turn on this machine, and prints rows for results.csv.
 
 Run it on a machine that does nothing else, after `.venv/bin/pip install '.[peers]'`. Each peer is
-first tuned on a short network. Each round has a new seed, and a wrong answer ends the comparison.
+first tuned on the whole workload, since a short network can favour other settings. Each round has a
+new seed, and a wrong answer ends the comparison.
 """
 
 import argparse
@@ -19,21 +20,20 @@ class Peer(NamedTuple):
     name: str
     library: str
     merges: tuple[int, ...] = (16,)  # The values of --merge that come near its best.
-    tuning_length: int = 0  # Rows or cycles that take it about a second.
 
 
 RUN = Path(__file__).parents[1] / "run"
 HARROW = {"Harrow": "", "Harrow, unchecked": "--verify no"}
 NUMPY, TBLIS = ("cotengra + numpy", "numpy"), ("cotengra + TBLIS", "tblis")
-ON_A_STRIP = [Peer(*NUMPY, (12, 16), 6), Peer(*TBLIS, (8, 12, 16), 6)]
+ON_A_STRIP = [Peer(*NUMPY, (12, 16)), Peer(*TBLIS, (8, 12, 16))]
 PEERS = {
     "strip --small": ON_A_STRIP,
     "strip --small --real": ON_A_STRIP,
     "deep": [
-        Peer(*NUMPY, (14, 16), 32),
-        Peer(*TBLIS, (10, 12, 14), 32),
-        Peer("Qulacs", "qulacs", (4, 6), 10),
-        Peer("Qiskit Aer", "aer", (6, 8, 10), 10),
+        Peer(*NUMPY, (14, 16)),
+        Peer(*TBLIS, (10, 12, 14)),
+        Peer("Qulacs", "qulacs", (4, 6)),
+        Peer("Qiskit Aer", "aer", (4, 6)),
     ],
     "fat --small": [Peer(*NUMPY), Peer(*TBLIS)],
 }
@@ -64,7 +64,7 @@ def tuned(workload: str, peer: Peer) -> str:
     options = [f"peers {workload} --library {peer.library} --merge {x}" for x in peer.merges]
     if len(options) == 1:
         return options[0]
-    seconds = [seconds_of(f"{option} --length {peer.tuning_length}") for option in options]
+    seconds = [seconds_of(option) for option in options]
     print(workload, peer.library, dict(zip(peer.merges, seconds, strict=True)), file=sys.stderr)
     return options[seconds.index(min(seconds))]
 
@@ -77,7 +77,7 @@ def contenders(workload: str) -> dict[str, str]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m bench.peers.compare", description=__doc__)
-    parser.add_argument("machine", help="its name in the table, such as 'AMD EPYC'")
+    parser.add_argument("machine", help="its name in the table, such as 'Zen 5'")
     parser.add_argument("--rounds", type=int, default=3)
     arguments = parser.parse_args()
     rows = csv.writer(sys.stdout, lineterminator="\n")

@@ -59,8 +59,8 @@ def _with_first_column(state: np.ndarray) -> np.ndarray:
     return np.array([state, [-state[1].conj(), state[0].conj()]]).T
 
 
-def with_qulacs(circuit: Circuit, fused_qubits: int) -> tuple[np.ndarray, float]:
-    """The answer, and the seconds that it took. Fusing gates is left off the clock."""
+def _fused(circuit: Circuit, fused_qubits: int):
+    """A Qulacs circuit whose gates each act on up to so many qubits."""
     import qulacs
     from qulacs.circuit import QuantumCircuitOptimizer
 
@@ -69,6 +69,14 @@ def with_qulacs(circuit: Circuit, fused_qubits: int) -> tuple[np.ndarray, float]
         program.add_dense_matrix_gate(qubits, matrix)
     if fused_qubits > 2:
         QuantumCircuitOptimizer().optimize(program, fused_qubits)
+    return program
+
+
+def with_qulacs(circuit: Circuit, fused_qubits: int) -> tuple[np.ndarray, float]:
+    """The answer, and the seconds that it took. Fusing gates is left off the clock."""
+    import qulacs
+
+    program = _fused(circuit, fused_qubits)
     state = qulacs.QuantumState(circuit.qubits)
     began = time.monotonic()
     program.update_quantum_state(state)
@@ -76,16 +84,17 @@ def with_qulacs(circuit: Circuit, fused_qubits: int) -> tuple[np.ndarray, float]
 
 
 def with_aer(circuit: Circuit, fused_qubits: int) -> tuple[np.ndarray, float]:
-    """The seconds are Aer's own count, which leaves out its conversion of the circuit."""
+    """The seconds are Aer's own count, which leaves out its conversion of the circuit.
+
+    Qulacs fuses the gates for it, because Aer's own cost model declines to fuse any of these.
+    """
     from qiskit import QuantumCircuit
     from qiskit_aer import AerSimulator
 
-    program = QuantumCircuit(circuit.qubits)
-    for matrix, qubits in circuit.gates:
-        program.unitary(matrix, qubits)
+    fused, program = _fused(circuit, fused_qubits), QuantumCircuit(circuit.qubits)
+    for gate in map(fused.get_gate, range(fused.get_gate_count())):
+        program.unitary(gate.get_matrix(), gate.get_target_index_list())
     program.save_amplitudes([0])
-    simulator = AerSimulator(
-        method="statevector", fusion_enable=fused_qubits > 2, fusion_max_qubit=fused_qubits
-    )
+    simulator = AerSimulator(method="statevector", fusion_enable=False)
     result = simulator.run(program, shots=1).result()
     return circuit.value(result.data()["amplitudes"][0]), result.results[0].time_taken
