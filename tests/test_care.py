@@ -182,7 +182,7 @@ def test_a_job_with_no_room_for_its_result_pauses_with_the_figures_and_continues
     vector = np.arange(1.0, 513.0)
     job = client.submit([vector, vector], ["a", "b"], "ab")
     status = eventually(lambda: (seen := job.status()).state == "paused" and seen)
-    assert re.search(r"no room for [\d.]+ [KM]iB: [\d.]+ .iB is free", status.reason)
+    assert re.search(r"no room for [\d.]+ [KM]iB: [\d.]+ ([KM]i)?B is free", status.reason)
 
     for ballast in ballasts:
         ballast.unlink()
