@@ -61,4 +61,22 @@ which the wheel holds, was not affected. The lesson is that a demonstration whic
   `harrow limit`, and a `LocalCluster` with TLS that loses a voter between two jobs.
 - By hand on Debian 12, as `nobody`, with only the wheel: its Slurm script on a real Slurm, with six nodes on three Slurm hosts of one machine.
 - On Debian 13, from a system with only Python and make: `make demo`, with 7 of 7 answers right; all the C++ tests; and seven files of the Python tests
-  (`jobs`, `restarting_nodes`, `failing_nodes`, `care`, `operating`, `command_line` and `embedded`), of which 81 passed and one was skipped. All of `make test` was not run there.
+  (`jobs`, `restarting_nodes`, `failing_nodes`, `care`, `operating`, `command_line` and `embedded`), of which 81 passed and one was skipped.
+
+## All the tests, on clean systems
+
+At 1e651a6, on Debian 12 and 13 made by debootstrap with only `git`, `make`, `sudo` and certificates, an ordinary user ran `make demo`, the README's example and `make test JOBS=32`.
+The demonstration, the example and the C++ tests passed on both, with nothing installed by hand. Of the 749 Python tests, 7 were skipped, and 5 failed on Debian 12 and 8 on Debian 13.
+Both suites ran at once on 14 busy cores, where that number of jobs is meant for 32 each.
+
+| failure | on | cause, and what was done |
+|---|---|---|
+| A node passed its memory bound. | 13 | [Larger libraries](memory-bound.md#debian-13). The bound now allows for them. |
+| The trial `bad_links` crashed. | both | The kernel lets only root overwrite packets. The trial passes as root, and is now skipped for others. |
+| A real norm needed no fewer nodes. | both | The form follows the measured rates, and the lattice was so small that one node against two decided. The test now plans a wider one, at nominal rates. |
+| A check sent too few bytes. | 12 | One gang took both slices, and so computed their shared steps once. The test's job now has one slice. |
+| A mutation no longer applied. | both | The code had moved, and the mutation was updated. |
+| Four jobs were still running after 180 s. | 1 on 12, 3 on 13 | Probably the lack of cores, but their logs were not kept. Each passed in one later run with less load, in 54 to 91 s. Unchanged. |
+| A member with a full disk was not in the first gang. | 13 | Its log was not kept. In a second run under that load, starved members were dropped as silent or for slow disks, and a gang of two formed, as in the failure. Unchanged. |
+
+The whole suite was not run again on these systems after the fixes.
