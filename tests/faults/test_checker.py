@@ -232,6 +232,8 @@ BREACHES = {
         # It has run before, though nobody saw it running.
         queued(100, OTHER_UNTIL_90, before=sight(9, job(50, state="queued"))),
         among_mixed_nodes(says=7),
+        # The new gang is listed in time, but takes too long to read its checkpoint.
+        story(resumed=80, formed=sight(50, job(50, gang(2, 40, 40)))),
         struck_among_mixed_nodes("waiting for its turn at 6 nodes"),
         on_one_host(busy=39),
         on_one_host(fewest=39),

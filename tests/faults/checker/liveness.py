@@ -73,7 +73,9 @@ def _advances(job: Job, end_of_record: float) -> Iterator[float]:
         for gang in sight.gangs:
             name = gang["epoch"], gang.get("range")
             counts[name] = gang["current_step"]
-            highest.setdefault(name, gang["resumed_at"] or 0)
+            # A gang that is still reading its checkpoint shows that step, but no `resumed_at`.
+            resumed_at = gang["resumed_at"]
+            highest.setdefault(name, gang["checkpoint_step"] if resumed_at is None else resumed_at)
         risen = {key: count for key, count in counts.items() if count > highest.get(key, 0)}
         highest |= risen
         if risen or has_ended(sight.status):
