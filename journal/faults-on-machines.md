@@ -3,7 +3,7 @@
 [A soak's](soaks.md) nodes share a clock, and their disks are in memory, so it cannot show a missing fsync or a trust in clocks.
 So the same recorder (`--load 2`) and checker ran on 9 two-core virtual machines, with the clients on a tenth.
 Each node had 64 MiB, one compute thread and a checkpoint every 0.7 s. A power loss there kills the node and
-drops its unsynced writes. These are all the runs, each on a fresh cluster; the last three were larger.
+drops its unsynced writes. These are all the runs, each on a fresh cluster; the last four were larger.
 
 | commit | seed | minutes | faults | jobs | violations |
 |---|---|---|---|---|---|
@@ -15,7 +15,31 @@ drops its unsynced writes. These are all the runs, each on a fresh cluster; the 
 | 758ce42 | 6 | 14 | 15 | 679 | none |
 | 4c881ef | 7 | 14 | 13 | 798 | one, with 14 machines away |
 | ea2b036 | 8 | 13 | 13 | 704 | one, with 14 machines away |
-| **e4334f6** | **9** | **22** | **16** | **1,020** | **two runs without a checkpoint; ten reports from a late fault log** |
+| e4334f6 | 9 | 22 | 16 | 1,020 | two runs without a checkpoint; ten reports from a late fault log |
+| **5f488ce** | **10** | **26** | **15** | **1,377** | **none** |
+
+## The tenth run
+
+This had the ninth's machines, clients and checks, with 37 jobs of `night --small`, and was checked independently of the code. Of the jobs, 307 were the night's, and 89 gave environments.
+Strikes on a few machines waited up to 12 s for a victim to be in a gang with a checkpoint, and eight of ten found one. *Repaired* does not count copies, and takes 2 s to confirm.
+
+| fault | count | | to repaired, s |
+|---|---|---|---|
+| Power loss on all machines | 4 | Three came just after an acceptance, and one during the restart from the second. | 7 to 20, once power returned |
+| Two voters' disks wiped during such a loss | 1 | | 7 |
+| Power loss on two machines | 3 | For 76 s each. The last two pairs were voters, and the very last came after two others had been destroyed. | 8, 21; not measured for the last |
+| Two machines cut off, unheard, deaf, or paused | 4 | For 76 s each. | 4 to 25 |
+| Two disks capped | 1 | 20 operations and 2 MiB a second, for 76 s. | 31 |
+| Six machines cut from the other ten | 1 | For 71 s. | 4, once healed |
+| Two voters destroyed | 1 | For good. | 32 |
+
+Through seven of these, the clocks of five machines were 7 minutes ahead and those of five behind. That is not in the fault log, so it excused nothing.
+
+Within the model, a strike met a running job 15 times, and it resumed in 12.7 s at the median and 16.8 s at worst. Timed for each run apart, the worst was 24.0 s, and 59.3 s after a general power loss,
+for a checking run whose job's first run had gone on. Every answer was within 1.3e-12, no node crashed, and none was seen above 249.0 of its 256 MiB. Two runs lost their checkpoints, to the partition of six.
+None of the 58 split circuits was struck. The destroyed machines' last 10 s or so of memory samples went with them.
+
+Before it, a rehearsal at 1e651a6 on seven one-core machines had two faults under 55 jobs, and [one run without a checkpoint](soaks.md#what-the-soak-at-5f488ce-found).
 
 ## The ninth run
 

@@ -41,15 +41,35 @@ Each seed is a cluster of seven nodes. They ran side by side, on a 32-core host 
 | e4334f6 | 15100 to 15103, all varied | 83 | 710 | about 140 | None. Not a full soak. Over 58 recoveries, resuming took 8.5 s at the median and 52.8 s at worst. |
 | **e4334f6** | **16000 to 16014** | **620** | **3,656** | 6 to 98, on 8 cores | **Eight, [of three kinds](#what-the-soak-at-e4334f6-found), all since addressed.** It ran on five virtual machines, three clusters to each, and drew 133 different episodes. Its largest error was 5e-14 in the even seeds, and 3e-12 in the varied ones, which have jobs that are made to lose digits. Its highest peak was 97% of a cap. |
 | 1e651a6 | 20000 to 20005 | 414 | 3,568 | 63 to 819 | Twelve, [of three faults](#what-the-soak-at-1e651a6-found). Not a full soak: it began no episode after 36 minutes. It drew 135 different episodes. Its largest error was 2e-12, and its highest peak 99% of a cap. |
+| **5f488ce** | **21000 to 21008** | **532** | **3,265** | 4 to 100, on 8 cores | **Three, [none of them mended](#what-the-soak-at-5f488ce-found).** It ran for 28 minutes on three virtual machines, three clusters to each, and drew 137 different episodes. Its largest error was 2e-12, and its highest peak 97% of a cap. |
+| 5f488ce | 22000 to 22002 | 250 | 680 | 88 to 306 | None. Not a full soak: 50 times the two episodes that had stopped the ledger. |
+| 5f488ce | 22010 to 22012, all varied | 41 | 1,027 | 89 to 305 | None. Not a full soak: members of gangs and of large jobs were struck, as when a job had waited 85 s. |
+| 5f488ce | 22020 and 22021, all varied | 72 | 685 | 89 to 306 | None. Not a full soak: 39 of its faults rotted a disk. It ran for under half as long as the trial that had failed, and so kept fewer results. |
 
 Beside the full soak at 758ce42, a fixed trial found that a struck job for seven nodes waited 124 s for one that had taken
 its nodes; 08395bf mends that. That soak drew each of the 115 episodes. Its largest error was 5e-14, and its highest peak 61.7 of 64 MiB.
-No run has had a wrong number that a client could not detect, a lost job, or progress that went back.
+No run has had a wrong number that a client could not detect, or progress that went back. No job was lost, but two runs ended with the ledger down: seeds 9702 and 20002.
 
-The first trial of the newest episodes is not in the table: it had 25 faults, and no violation.
+The first trial of the newest episodes is not in the table: it had 25 faults, and no violation. Nor had a trial of the tools on a virtual machine, with three.
 Nor are the shorter runs made with the fixes. Those for hangs had 37 faults and three violations, all of one slow disk
 (0.1 s a call) before 7d200ad, and none on that seed after it. Those for [rotting ledgers](ledger-and-voters.md) and
 [full disks](faults-found.md#a-wide-job-starved-and-full-disks) had 24 and 48 faults, and no violation.
+
+## What the soak at 5f488ce found
+
+It came after the fixes for [the soak before it](#what-the-soak-at-1e651a6-found), and was checked independently of the code. None of those three faults came back, here or in 363 more faults that were aimed at them.
+We do not know how often the old code would have failed under those. No seed was run again.
+
+**A new job waited 133 s for its first turn** (seed 21001, *lose_two_holders*). It needed four of the five nodes that were left, and a dozen later jobs passed it, most of which ran several times
+as long as predicted. Its `starts_in_seconds` stayed near 20 s or below while the two were away. It started as [the two minutes](passing.md) ran out, so the scheduler kept its own rule. But the checker demands a start within 60 s of there being nodes, and that is not met.
+
+**A run of 8 s had no checkpoint** (seed 21007, *falling_back:any_two*). Its first save began on time. Half a second later one other node vanished and another's disk filled, both for a second.
+The log shows that save still unfinished 7.0 s after it began, when the run ended. What it waited for was not found out; the job's next run saved twice in 3 s.
+The same check had fired at 1e651a6 in a rehearsal on seven one-core machines, with no node down, where saves took up to 13 s.
+
+**A job that had made way stood still for 78 s** (seed 21003). It waited 60 s for its turn, and its new gang then took 19 s to complete a step. A member of its last gang had been paused meanwhile.
+The checker at first missed this, because it took a gang that shows its checkpoint's step, while still reading it, for one that had advanced. That is mended.
+Judged again, the records of this soak, of the one before, and of all other runs at 5f488ce have this one report more, and no other.
 
 ## What the soak at 1e651a6 found
 
@@ -58,15 +78,16 @@ It was checked independently of the code, so the causes are read from the logs.
 **Two wiped disks stopped the ledger for good** (seed 20002, *single:cut_ledger* and then *lose_two_then_two_more*; ten reports). A voter had been cut from the ledger for 7.4 s.
 Half a second after the healing it was removed, and added again as a learner. The nodes went on listing five voters, so the driver called the cluster repaired, and 1.1 s after
 the removal it began to wipe two of the other four. That left two usable disks, and every node rightly asked for `harrow recover`. One job never finished. The fault is in the list: nobody outside could have
-known that the cluster was not repaired.
+known that the cluster was not repaired. Since d19e6c2 a lost voter is no longer listed by the time that it is removed.
 
 **Seventeen results still had only two sound copies, two minutes after the healing** (seed 20005, *split_gates:any_two*). Every file of one node had rotted while it ran. Only scrubbing finds that, and it
 goes through the jobs in order, with a tenth of its time. It began again at the oldest results 197 s after the strike, though it had found dozens of damaged files on that node meanwhile.
-No earlier soak had shown this. This one ran longer, and so had kept more results.
+No earlier soak had shown this. This one ran longer, and so had kept more results. Since 729cfdc a holder that has lost one copy has all its blobs checked at once.
 
 **A struck job waited 85 s for nodes that were there** (seed 20003). It lost the largest of the mixed nodes, and said that it was waiting for its turn at the six others. Twelve jobs started meanwhile,
 none made way, and it went on only when the large node returned. The checker at first excused this: by its upper bound on the job's need, the six might have been too few. It showed only as the worst time in the table
 of recoveries. The check now takes the job's own word that the live nodes would do, and then reports this case and no other in those records. The unexplained 120.5 s at e4334f6 may have been the same.
+Since ddb1998 a struck job stops those that started after the strike without delay.
 
 ## What the soak at e4334f6 found
 
@@ -116,7 +137,7 @@ first waiting job then seems about to start, and nothing may pass it.
 ## Under the night
 
 `python -m tests.faults.night` makes the same checks while the whole night runs on 512 nodes, on loopback and a real disk.
-The first two runs were at 4c881ef, the third at ea2b036 and the fourth at e4334f6. All were checked independently of the code. Times are from a strike on a running job's member or coordinator
+The first two runs were at 4c881ef, the third at ea2b036, the fourth at e4334f6, and the last two at 5f488ce. All were checked independently of the code. Times are from a strike on a running job's member or coordinator
 until it went on, median / worst.
 
 | seed | a checkpoint every | the night took | faults | jobs | split, and of those struck | times a job was struck | resumed, s | violations |
@@ -125,6 +146,8 @@ until it went on, median / worst.
 | 8002 | 4 s | 190 s | 27 | 120 | 16, 2 | 16 | 1.7 / 12.0 | None. |
 | 8003 | 4 s | 212 s | 23 | 96 | 17, 2 | 16 | 3.1 / 19.1 | None. |
 | 8004 | 4 s | 425 s, on 20 shared cores | 35 | 185 | 0 | 24 | 9.3 / 11.9 | 25 reports, of one wait that the documents allow. |
+| 8005 | 30 s | 207 s | 27 | 132 | 28, 4 | 10 | 10.6 / 13.5 | None. |
+| 8006 | 4 s | 191 s | 25 | 107 | 27, 4 | 19 | 1.8 / 13.6 | None. |
 
 Of the first two runs' 52 faults, 18 were empty disks, 10 old disks, 12 kills and 12 pauses, nearly all in pairs. Every answer was within 6.5e-14, and no node
 was seen above 55.9 MiB. Two trials of the tool before that, on a quarter of the small night, had 17 and 33 faults and no violation.
@@ -142,6 +165,10 @@ No promise was broken, and the check has since learnt the rule. It works the lim
 Told of that run's 20 cores it reports nothing in the same record, and told of 32 it reports all 25. The gap arose because the driver did not see that a struck job of small slices had gone on, 10 s after the strike.
 No circuit was split, since a checked job now makes only exact splits. A trial of the tool before it, with 33 faults on 64 nodes, was cut short with jobs under way; nothing else was reported of it.
 
+The last two had 18 empty disks, 10 old disks, 12 kills and 12 pauses, on a host that had other work. Every answer was within 2.3e-14, and no node was seen above 56.3 MiB.
+No struck gang of the fifth resumed from a checkpoint, and seven of nine in the sixth did. The night's fault log did not give the interval, so `long_jobs_take_checkpoints` could not fail in any of these runs.
+It does now, and these two records pass that check when they are given their intervals.
+
 Two things had to differ from a soak. Its check of promise 4 starts every job's 60 s afresh at any strike, and here one comes every
 15 s, so that check could never fail: each struck job now has its own clock as well. The same gap means that these runs do not judge
 how long a queued job waits. And a poller for each of 512 nodes would be the main load, so three roam, and one stays with each victim.
@@ -153,6 +180,40 @@ In those two, each resume of 10 s or so followed a pause, or a fault that came w
 
 Each row is the jobs of one slice whose gang was struck and replaced. Times run from the strike to what a client saw, and include
 any wait for nodes that other jobs held. Figures are median / worst; the kinds are in `faults.py` and `hangs.py` of `tests/faults/driver`.
+
+### At 5f488ce
+
+Over all 289 recoveries, **resuming took 9.5 / 78.6 s, and regaining progress 11.9 / 86.9 s**, on overloaded virtual machines. Four of its nine trials were varied.
+The slowest job was rightly paused, until two killed nodes returned after 70 s.
+
+| fault | recoveries | from a checkpoint | to resuming, s | to progress regained, s | steps redone |
+|---|---|---|---|---|---|
+| corrupt | 7 | 6 | 8.1 / 13.4 | 10.1 / 14.8 | 80 / 353 |
+| cut_all_but_ledger | 4 | 4 | 8.4 / 11.8 | 9.4 / 12.7 | 2 / 6 |
+| cut_ledger | 3 | 3 | 13.7 / 18.4 | 14.7 / 33.1 | 2 / 360 |
+| cut_link | 5 | 4 | 16.6 / 36.6 | 23.3 / 43.6 | 60 / 143 |
+| damage_wire | 5 | 4 | 3.6 / 6.5 | 7.1 / 12.6 | 20 / 128 |
+| drain | 1 | 1 | 10.3 / 10.3 | 10.3 / 10.3 | 20 / 20 |
+| fill | 3 | 3 | 9.8 / 15.8 | 10.5 / 24.0 | 66 / 68 |
+| hang_allocator | 5 | 5 | 18.2 / 21.6 | 20.8 / 22.8 | 20 / 40 |
+| hang_any_thread | 6 | 5 | 7.4 / 16.5 | 7.4 / 17.2 | 12 / 100 |
+| hang_busiest_thread | 2 | 2 | 12.5 / 19.3 | 19.0 / 31.3 | 70 / 100 |
+| hang_disk | 10 | 8 | 20.9 / 33.9 | 25.0 / 68.9 | 38 / 143 |
+| hang_store | 3 | 3 | 25.9 / 29.4 | 29.4 / 32.7 | 9 / 87 |
+| isolate | 10 | 8 | 10.6 / 18.2 | 10.9 / 20.0 | 6 / 216 |
+| kill | 19 | 13 | 3.7 / 78.6 | 5.4 / 86.9 | 36 / 1293 |
+| more than two | 46 | 34 | 7.7 / 26.4 | 10.1 / 58.7 | 22 / 1237 |
+| one_way | 9 | 8 | 9.2 / 24.7 | 10.7 / 27.5 | 50 / 522 |
+| one_way_calls | 4 | 3 | 16.1 / 27.1 | 16.7 / 27.1 | 0 / 40 |
+| pause | 16 | 12 | 13.0 / 69.0 | 13.8 / 73.3 | 14 / 802 |
+| roll_back | 6 | 5 | 5.8 / 7.3 | 5.8 / 7.3 | 0 / 100 |
+| rot | 9 | 8 | 4.3 / 16.4 | 9.7 / 28.6 | 72 / 560 |
+| slow_disk | 9 | 8 | 17.4 / 37.6 | 20.1 / 51.7 | 34 / 180 |
+| stop_etcd | 7 | 6 | 10.2 / 11.7 | 12.4 / 20.1 | 78 / 434 |
+| throttle | 1 | 1 | 1.7 / 1.7 | 1.7 / 1.7 | 0 / 0 |
+| two at once | 73 | 64 | 10.0 / 41.0 | 12.8 / 48.3 | 8 / 428 |
+| vanish | 12 | 9 | 11.4 / 23.0 | 15.4 / 44.2 | 70 / 304 |
+| wipe | 14 | 12 | 5.5 / 23.8 | 7.1 / 60.4 | 10 / 64 |
 
 ### At e4334f6
 
