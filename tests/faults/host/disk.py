@@ -18,6 +18,8 @@ PAGE_BYTES = 4096
 BALLAST = ".ballast"
 # A write-ahead log is mostly room set aside. Damage beyond this would seldom touch a record.
 DAMAGED_PREFIX_BYTES = 1 << 20
+# mount would repeat the options that it finds, and in a user namespace their uid means nothing.
+_REMOUNT = ["mount", "--options-mode", "ignore", "-o"]
 
 
 class Disk:
@@ -72,12 +74,12 @@ class Disk:
 
     def make_room(self, mount: Path) -> None:
         (mount / BALLAST).unlink(missing_ok=True)
-        run("mount", "-o", f"remount,size={SIZE}", mount)
+        run(*_REMOUNT, f"remount,size={SIZE}", mount)
 
 
 def _resize(mount: Path, size: int) -> bool:
     """Fails if the node has meanwhile written more than that."""
-    command = ["mount", "-o", f"remount,size={size}", mount]
+    command = [*_REMOUNT, f"remount,size={size}", mount]
     return subprocess.run(command, capture_output=True).returncode == 0
 
 
