@@ -121,6 +121,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 |---|---|
 | [The baseline](baseline.md) | Speed is measured against `fbad079`, where the workloads were frozen. |
 | [The night with every answer checked](checked-night.md) | Faster than before where the networks have structure, and slower where they hide it. Every run, a profile, and what holds it back. |
+| [The night, timed again](night-timed-again.md) | The latest figures beside their targets, with every run. The checked night is 1.3 times as fast as the baseline's unchecked one. |
 | [The night](night.md) | Every run against the baseline, a profile, and why two threads share a core. |
 | [One job](one-job.md) | Every run of the single workloads against their targets. |
 | [The peers at their best](peers.md) | How cotengra, Cyclops, Qulacs and Aer were tuned, and three comparisons with them. |

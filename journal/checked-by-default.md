@@ -98,7 +98,7 @@ On any doubt it is forgotten, and the runs in doubles decide, so it adds no fals
 ## What it costs
 
 **The default makes `night` 2.04 times as long as `verify=False` does, and `night --plain` 1.45 times.** Against fe8854a, which checked almost nothing, the first now runs at 0.63 of its speed,
-and the second at 1.17 ([every run](checked-night.md)).
+and the second at 1.17 ([every run](checked-night.md)). [Later](night-timed-again.md) the first rose to 0.79.
 
 A check in single precision sends half the bytes of the answer's run, and one in doubles as many. A network
 without negative numbers needs none. The mean number of runs in the trials of `--seed 1`, by true error:

@@ -1,8 +1,8 @@
 # The night with every answer checked
 
 Commit fe8854a checked almost no answer. Now every job of the night runs twice, and the aim was to win that time back with real numbers, single
-precision and leaner passes. **It was won back where the networks have structure, and not where they hide it.** [Performance](../docs/performance.md) has the medians beside the targets,
-and this entry every run, the profile, and what was tried.
+precision and leaner passes. **It was won back where the networks have structure, and not where they hide it.** This entry has every run, the profile, and what was tried.
+[A later one](night-timed-again.md) has the final figures beside the targets.
 
 ## The nights
 
