@@ -1,6 +1,7 @@
 """A short fixed set of faults under load. `make soak` runs the long one."""
 
 from concurrent.futures import ThreadPoolExecutor
+from subprocess import CalledProcessError
 
 import pytest
 
@@ -51,10 +52,15 @@ def trials(request, tmp_path_factory):
 
     def run(name):
         seed, episodes = TRIALS[name]
-        damages = any(episode.endswith(":damage_wire") for episode in episodes)
-        if damages and (reason := why_packets_cannot_be_damaged()):
-            pytest.skip(reason)
-        return out / name, run_trial(out / name, seed, CHOSEN.index(name), "--episodes", *episodes)
+        folder = out / name
+        try:
+            return folder, run_trial(folder, seed, CHOSEN.index(name), "--episodes", *episodes)
+        except CalledProcessError:
+            # An episode may draw this fault without naming it.
+            reason = why_packets_cannot_be_damaged()
+            if reason and '"kind": "damage_wire"' in (folder / "faults.jsonl").read_text():
+                pytest.skip(reason)
+            raise
 
     with ThreadPoolExecutor(len(CHOSEN)) as pool:
         yield {name: pool.submit(run, name) for name in CHOSEN if name in selected}
