@@ -55,8 +55,11 @@ One plain night took under 90 s, so its 30 s of arrivals may hide a little. It w
 | `strip`, against fe8854a | 70721 | 17.97, 18.42, 18.72 | 26.32, 28.29, 26.66 | 17.96, 18.22, 18.69 |
 | `deep`, against fe8854a | 70711 | 3.85, 4.27, 3.95 | 5.11, 5.43, 5.44 | 4.08, 3.89, 4.05 |
 | `fat`, against fe8854a | 70721 | 11.48, 11.30, 11.77 | 17.84, 17.80, 17.27 | 11.37, 11.54, 11.62 |
+| `night --small`, against the baseline | 70731 | 28.27, 23.37, 30.06 | 37.20, 25.34, 24.28 | 11.63, 17.48, 18.46 |
+| `strip --small`, against the baseline | 70731 | 2.79, 2.71, 2.88 | 3.02, 3.03, 2.99 | 2.19, 2.08, 2.11 |
+| `fat --small`, against the baseline | 70731 | 5.45, 5.74, 5.16 | 4.67, 4.72, 4.54 | 3.31, 3.23, 3.34 |
 
-The plain strips and `deep` ran on the Zen 3, and the others on a Zen 5.
+The plain strips and `deep` ran on the Zen 3, and the others on a Zen 5. The checked `night --small` did 28 to 38 TFlop, and the unchecked one 11 to 19. We did not look into that spread.
 
 ## A slowdown that was not there
 

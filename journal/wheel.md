@@ -79,4 +79,8 @@ Both suites ran at once on 14 busy cores, where that number of jobs is meant for
 | Four jobs were still running after 180 s. | 1 on 12, 3 on 13 | Probably the lack of cores, but their logs were not kept. Each passed in one later run with less load, in 54 to 91 s. Unchanged. |
 | A member with a full disk was not in the first gang. | 13 | Its log was not kept. In a second run under that load, starved members were dropped as silent or for slow disks, and a gang of two formed, as in the failure. Unchanged. |
 
-The whole suite was not run again on these systems after the fixes.
+Both systems then ran the whole suite once more, with all 32 cores, and so with all eight fault trials. On Debian 13 (140314c) 747 tests passed, and two trials hung: for a user who is not root,
+`mount` could not resize their disks. With that mended, 748 passed on Debian 12 (943c297), and one trial crashed, because it had drawn the fault that damages packets. Such a trial is now skipped too. As root all eight pass.
+
+One run of the trials alone, on Debian 13, was beside a compiler on every core, which has a higher priority than the nodes' computing. Two failed: a gang computed for 25 s without a checkpoint, and the jobs took so long to end that a last refused submission counted as 68 s without one.
+Nothing was changed for that.
