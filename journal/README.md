@@ -131,6 +131,15 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Where links stand idle](overlap.md) | Send windows shrank for no reason, and the survey was unlike an exchange. On capped links a job takes 1.2 times its sending. |
 | [The forecast](forecast.md) | Predict production with the real scheduler and model gangs. That showed five bad decisions. |
 
+## Bugs
+
+One file for each bug that was found at or after `6b9627d`: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
+L is lost data, V a ledger that stops or lies, W a wrong number, C a crash, a security hole or a valid job turned away, S a job that stands still, and T a fault of the tests.
+N marks one that was found while the others were being fixed. Those that are still open are in [the README](../README.md#known-issues).
+
+| bug | what happened |
+|---|---|
+
 ## Older names
 
 Entries keep the names that the code had when they were written.
