@@ -139,6 +139,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 
 | bug | what happened |
 |---|---|
+| [W1](bug-W1-plain-circuits.md) | Ordinary circuits got wrong amplitudes, or crashed `amplitudes` |
 
 ## Older names
 

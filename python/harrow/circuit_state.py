@@ -12,8 +12,8 @@ from typing import Any
 
 import numpy as np
 
-# quimb's antidiagonal, diagonal and column simplifications, which only select and move entries.
-_SIMPLIFICATIONS = "ADC"
+from .exact_zeros import simplified
+
 _INITIAL_TAG = "PSI0"
 # With any other `gate_contract`, quimb multiplies each gate into the state as it comes.
 _LAZY_CONTRACTIONS = (False, "auto-split-gate", "split-gate", "swap-split-gate")
@@ -35,7 +35,9 @@ def exact_state(circuit: Any) -> Any:
     if gates != known_gates:
         state, wires = _apply_gates(*initial, circuit.gates)
         state.reindex_(dict(zip(wires, outputs, strict=True)))
-        state.full_simplify_(_SIMPLIFICATIONS, output_inds=outputs, atol=0.0)
+        tensors = simplified(((np.asarray(one.data), one.inds) for one in state), outputs)
+        for tensor, (array, labels) in zip(state.tensors, tensors, strict=True):
+            tensor.modify(data=array, inds=labels)
         _states[circuit] = gates, state
     return state
 

@@ -1,0 +1,19 @@
+# W1. Ordinary circuits got wrong amplitudes, or crashed `amplitudes`
+
+## How it showed
+For `h 0; cx 0,1; cx 0,1; x 0; cx 0,2; h 0`, <000| is 0.5. Harrow gave 0, "bounded". So did 3 to 4% of random circuits of H, X, T, CX and CZ,
+and as many raised "repeated axis in transpose" in `amplitudes`.
+
+## Cause
+The state was simplified by quimb's passes "ADC". "D" joins two indices, which can leave one index twice on a third tensor. "A" then reversed
+only the first of those axes.
+
+## Fix
+`python/harrow/exact_zeros.py` applies the same three rules itself. Every change of a tensor goes through one function, which takes the diagonal
+of a repeated index, so none is ever left. Mending quimb's result after each pass would not do: one pass makes many changes.
+
+## Test
+`tests/test_exact_zeros.py`: the six gates, and 2,000 sparse networks of integers, compared exactly.
+
+## Cost
+None known.
