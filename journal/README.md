@@ -140,6 +140,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | bug | what happened |
 |---|---|
 | [W1](bug-W1-plain-circuits.md) | Ordinary circuits got wrong amplitudes, or crashed `amplitudes` |
+| [C1](bug-C1-submission-crashes-nodes.md) | One submission crashed node after node, until the ledger had no quorum |
 
 ## Older names
 

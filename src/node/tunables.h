@@ -43,6 +43,10 @@ inline constexpr std::size_t kMinSecretLength = 16;
 
 // A node plans one job at a time, so nobody may hold it for ever.
 inline constexpr Seconds kMaxPlanningTime{3600};
+// A node that crashes while it accepts a job takes at most this long to say so before it ends. No
+// node then takes the same upload for the second time, which is longer than any client retries.
+inline constexpr std::chrono::seconds kCrashReportTime{5};
+inline constexpr std::chrono::seconds kQuarantineTime{3600};
 // One node in so many is kept for planning the jobs of users who have none being planned.
 inline constexpr std::size_t kNodesPerReservedPlanner = 4;
 // Where caps differ, a shorter job is not worth a second search with their memory pooled.

@@ -3,7 +3,6 @@
 #include "base/fuzz/target.h"
 #include "plan/memory_bound.h"
 #include "plan/plan.h"
-#include "plan/testing/networks.h"
 
 namespace harrow::fuzz {
 namespace {
@@ -12,6 +11,9 @@ constexpr std::uint64_t kSizes[] = {
     1,         2,    2,    3,    4,     6,       16,         67,
     100,       1024, 4099, 6000, 65537, 1 << 20, 1ULL << 32, (1ULL << 40) - 87,
     1ULL << 40};
+
+// Far below what the fuzzer takes for a hang, which is thus a stage that ignores its deadline.
+constexpr Seconds kCeiling{1};
 
 // Each call takes one byte of the input.
 class Choices {
@@ -27,44 +29,115 @@ class Choices {
 };
 
 ClusterProfile choose_cluster(Choices& choices) {
-  return {.nodes = 1 + choices.below(256),
-          .memory = 32 * MiB << choices.below(16),
-          .threads = 1u << choices.below(7)};
+  ClusterProfile cluster{.nodes = 1 + choices.below(256),
+                         .memory = 32 * MiB << choices.below(16),
+                         .threads = 1u << choices.below(7)};
+  if (choices.rarely()) cluster.nodes *= 4;
+  if (choices.rarely()) cluster.cores = cluster.threads + choices.below(256);
+  if (choices.rarely()) {
+    cluster.nodes = 1;
+    cluster.embedded = true;
+    if (choices.rarely()) cluster.memory.reset();
+  }
+  return cluster;
 }
 
-Network choose_network(Choices& choices) {
+IndexId add_index(Network& network, std::uint64_t size) {
+  network.labels.push_back(std::to_string(network.sizes.size()));
+  network.sizes.push_back(size);
+  return network.sizes.size() - 1;
+}
+
+// Its tensors are small, and what is made of them may have any size.
+void add_lattice(Network& network, Choices& choices) {
+  const unsigned rows = 1 + choices.below(20), columns = 1 + choices.below(20);
+  const std::uint64_t size = kSizes[choices.below(8)];
+  network.inputs.resize(rows * columns);
+  const auto bond = [&](unsigned first, unsigned second) {
+    const IndexId index = add_index(network, size);
+    for (const unsigned tensor : {first, second}) network.inputs[tensor].push_back(index);
+  };
+  for (unsigned site = 0; site < rows * columns; ++site) {
+    if (site % columns > 0) bond(site - 1, site);
+    if (site >= columns) bond(site - columns, site);
+  }
+}
+
+// An index may be on one tensor, on the same one twice, or on most of them.
+Network choose_network(Choices& choices, bool closed) {
   Network network;
-  network.inputs.resize(1 + choices.below(24));
-  for (IndexId index = 0; index < 100 && choices.any_left(); ++index) {
-    network.sizes.push_back(kSizes[choices.below(std::size(kSizes))]);
-    network.labels.push_back(std::to_string(index));
-    for (unsigned uses = 1 + choices.below(4); uses > 0; --uses) {
-      network.inputs[choices.below(network.inputs.size())].push_back(index);
+  if (choices.rarely()) network.element = ElementType::kFloat64;
+  if (choices.rarely()) {
+    add_lattice(network, choices);
+  } else {
+    network.inputs.resize(1 + choices.below(24));
+  }
+  const std::size_t tensors = network.inputs.size();
+  for (unsigned more = 0; more < 100 && choices.any_left(); ++more) {
+    const IndexId index = add_index(network, kSizes[choices.below(std::size(kSizes))]);
+    const unsigned uses = choices.below(5), first = choices.below(tensors);
+    network.inputs[first].push_back(index);
+    if (uses == 4) {
+      const unsigned stride = 1 + choices.below(4);
+      for (auto tensor = first + stride; tensor < tensors; tensor += stride) {
+        network.inputs[tensor].push_back(index);
+      }
     }
-    if (choices.rarely()) network.output.push_back(index);
+    for (unsigned use = 0; use < uses % 4; ++use) {
+      network.inputs[choices.below(tensors)].push_back(index);
+    }
+    if (choices.rarely() && !closed) network.output.push_back(index);
   }
   return network;
 }
 
+// Contracts each of some consecutive parts in the given order, and then joins them.
+SsaPath path_in_parts(std::uint32_t tensors, unsigned parts) {
+  SsaPath path;
+  const auto join = [&](std::optional<std::uint32_t> running, std::uint32_t next) {
+    if (!running) return next;
+    path.emplace_back(*running, next);
+    return static_cast<std::uint32_t>(tensors + path.size() - 1);
+  };
+  const std::uint32_t length = divide_up(tensors, parts);
+  std::optional<std::uint32_t> whole;
+  for (std::uint32_t first = 0; first < tensors; first += length) {
+    std::optional<std::uint32_t> part;
+    for (auto next = first; next < std::min(first + length, tensors); ++next) {
+      part = join(part, next);
+    }
+    whole = join(whole, *part);
+  }
+  return path;
+}
+
+// Those that need the network are left to run().
 PlanOptions choose_options(Choices& choices) {
-  PlanOptions options{.budget = Seconds(0.001)};
+  PlanOptions options{.budget = Seconds(0.001), .ceiling = kCeiling, .seed = choices.below(4)};
   if (choices.rarely()) options.objective = Objective::kFlops;
   if (choices.rarely()) options.min_slices = 1ULL << choices.below(64);
   if (choices.rarely()) options.max_width = choices.below(256);
   if (choices.rarely()) options.gang_size = choices.below(256);
+  if (choices.rarely()) options.share = 1.0 / (1 + choices.below(16));
+  if (choices.rarely()) options.snapshot_disk = MiB << choices.below(32);
   while (choices.rarely()) options.sliced.push_back(choices.below(16));
-  if (choices.rarely()) options.path.emplace();
   return options;
 }
 
 }  // namespace
 
-// A product of three matrices of each of a few sizes, on eight nodes.
+// On eight nodes, a product of three matrices of each of a few sizes, and a lattice's environments.
 std::vector<std::string> seeds() {
+  const std::string cluster{7, 2, 0, 0, 0, 0}, options(8, 0);
   std::vector<std::string> inputs;
   for (const char size : {1, 7, 10}) {
-    inputs.push_back({7,    2, 0, 0, 0,    0, 0, 0, 0, 2,  // The cluster, no options, 3 tensors.
-                      size, 0, 0, 3, size, 1, 0, 1, 0, size, 1, 1, 2, 0, size, 0, 2, 3});
+    const std::string matrices{0, 0,    2, size, 0, 0, 3,    size, 1, 0, 1,
+                               0, size, 1, 1,    2, 0, size, 0,    2, 3};
+    inputs.push_back(cluster + options + std::string{0, 0} + matrices);
+  }
+  for (const char parts : {0, 3}) {
+    const std::string with_environments{1, parts}, lattice{0, 3, 5, 5, 3};
+    inputs.push_back(cluster + options + with_environments + lattice);
   }
   return inputs;
 }
@@ -73,12 +146,16 @@ bool run(std::string_view input) {
   Choices choices(input);
   const ClusterProfile cluster = choose_cluster(choices);
   PlanOptions options = choose_options(choices);
-  const Network network = choose_network(choices);
-  if (options.path) options.path = order::testing::path_in_given_order(network);
+  const bool environments = choices.below(2) == 1;
+  const unsigned parts = choices.below(8);  // None for an order of the planner's own.
+  const Network network = choose_network(choices, environments);
+  if (parts > 0) options.path = path_in_parts(network.inputs.size(), parts);
+  if (environments) options.environments = network.inputs;
   try {
     const Plan plan = decode_plan(encode_plan(make_plan(network, cluster, options)));
     HARROW_CHECK(plan.gang_size <= cluster.nodes);
-    HARROW_CHECK(bound_memory(plan.program, plan.min_nodes).total() <= *cluster.memory);
+    HARROW_CHECK(bound_memory(plan.program, plan.min_nodes).total() <=
+                 cluster.memory.value_or(UINT64_MAX));
     return true;
   } catch (const Refused&) {
     return false;

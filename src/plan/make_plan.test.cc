@@ -63,6 +63,38 @@ TEST(MakePlan, ARealNetworkFitsHalfTheNodesAndCountsAQuarterOfTheFlops) {
   EXPECT_EQ(real.prediction.flops, complex.prediction.flops / 4);
 }
 
+// The elements that such a sweep makes add up to more than a double can count exactly.
+TEST(MakePlan, RefusesEnvironmentsThatAreBeyondAnyMachine) {
+  for (const std::uint32_t side : {14, 15, 16, 17}) {
+    Network network;
+    network.inputs.resize(side * side);
+    for (std::uint32_t site = 0; site < side * side; ++site) {
+      if (site % side > 0) add_index(network, 3, {site - 1, site});
+      if (site >= side) add_index(network, 3, {site - side, site});
+    }
+    SsaPath path;
+    const auto join = [&](std::uint32_t left, std::uint32_t right) -> std::uint32_t {
+      path.emplace_back(left, right);
+      return side * side + path.size() - 1;
+    };
+    const auto third = [&](std::uint32_t number) {
+      const std::uint32_t length = divide_up(side * side, 3), first = number * length;
+      std::uint32_t running = first;
+      for (auto next = first + 1; next < std::min(first + length, side * side); ++next) {
+        running = join(running, next);
+      }
+      return running;
+    };
+    join(join(third(0), third(1)), third(2));
+    EXPECT_THAT(refusal(network, {.nodes = 5, .memory = 64 * MiB},
+                        {.path = path,
+                         .gang_size = 2,
+                         .environments = network.inputs,
+                         .snapshot_disk = 8 * GiB}),
+                HasSubstr("makes a tensor of"));
+  }
+}
+
 TEST(MakePlan, HonoursWhatIsAskedOfAnyNetwork) {
   for (unsigned seed = 0; seed < 1000; ++seed) {
     SCOPED_TRACE(seed);

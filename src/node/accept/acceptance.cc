@@ -12,6 +12,7 @@
 #include "network/leaf_file.h"
 #include "node/accept/planning_mark.h"
 #include "node/accept/prepare_job.h"
+#include "node/accept/quarantine.h"
 #include "node/tunables.h"
 #include "plan/memory_bound.h"
 #include "schedule/peers.h"
@@ -74,6 +75,7 @@ Acceptance::Acceptance(const NodeConfig& config, const NodeParts& parts)
 
 JobId Acceptance::accept(const Upload& upload, std::stop_token stop) {
   check_as_it_was_sent(upload);
+  const Quarantine quarantine(parts_.ledger, config_.id, upload);
   const Bytes cap = config_.memory_cap, whole = upload.body->size();
   std::string options;
   // A refusal is final, so it must not come from damage on our own disk, or from our own cap.

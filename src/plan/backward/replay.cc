@@ -143,6 +143,12 @@ Replay::Chain Replay::chain_to(const ValueIds& values) const {
   return chain;
 }
 
+// What is asked for is not a snapshot. The sums are rounded once they pass 2^53, so they alone do
+// not tell where the chain ends.
+bool Replay::may_cut(const Chain& chain, std::size_t place) {
+  return place + 1 < chain.size() && chain[place].made <= chain.back().made - chain.back().crossing;
+}
+
 // As many cuts as the disk has room for, unless the stretches already fit in memory, or writing and
 // reading would take longer than computing the whole chain again.
 Replay::Cuts Replay::cut_for_disk(const Chain& chain) const {
@@ -163,7 +169,7 @@ Replay::Cuts Replay::cut_evenly(const Chain& chain, double stride) const {
   Cuts cuts;
   for (double start = 0; end - start > stride; start = chain[cuts.back()].made) {
     std::optional<std::size_t> best;
-    for (auto place = cuts.empty() ? 0 : cuts.back() + 1; chain[place].made <= end; ++place) {
+    for (auto place = cuts.empty() ? 0 : cuts.back() + 1; may_cut(chain, place); ++place) {
       const Link& link = chain[place];
       if (link.made - start < (1 - kSnapshotLeeway) * stride || link.to_write == 0) continue;
       if (best && link.made - start > (1 + kSnapshotLeeway) * stride) break;
@@ -183,14 +189,13 @@ Replay::Cuts Replay::cut_for_memory(const Chain& chain, std::size_t first) const
 
   Cuts cuts;
   double room = room_.memory;
-  // What is asked for is not a snapshot.
   const double end = chain.back().made - chain.back().crossing;
   std::size_t next = first;
   while (end - start > room) {
     const double snapshots = std::max(1.0, std::floor(room / (room_.narrowness * typical)));
     const double stride = (end - start) * first_stretch((end - start) / typical, snapshots);
     std::optional<std::size_t> best;
-    for (std::size_t place = next; chain[place].made <= end; ++place) {
+    for (std::size_t place = next; may_cut(chain, place); ++place) {
       const Link& link = chain[place];
       if (link.made - start < (1 - kSnapshotLeeway) * stride || link.crossing > room) continue;
       if (best && link.made - start > (1 + kSnapshotLeeway) * stride) break;

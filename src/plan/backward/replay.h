@@ -82,6 +82,7 @@ class Replay {
 
   bool is_worth_writing(ValueId value) const;
   Chain chain_to(const ValueIds& values) const;
+  static bool may_cut(const Chain& chain, std::size_t place);
   Cuts cut_for_disk(const Chain& chain) const;
   Cuts cut_evenly(const Chain& chain, double stride) const;
   Cuts cut_for_memory(const Chain& chain, std::size_t first) const;

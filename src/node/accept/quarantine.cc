@@ -1,0 +1,95 @@
+#include "node/accept/quarantine.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <mutex>
+
+#include "base/codec.h"
+#include "node/tunables.h"
+
+namespace harrow {
+namespace {
+
+constexpr int kCrashSignals[] = {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT};
+
+std::atomic<bool> armed, crashed, reported;
+std::atomic<bool> reporter_may_go;
+struct sigaction actions_before[NSIG];
+// So that the handler runs after a stack overflow too.
+std::byte handler_stack[64 * KiB];
+
+void release_reporter() {
+  reporter_may_go = true;
+  reporter_may_go.notify_all();
+}
+
+// The crash may have left a lock held that the reporter needs, so the wait has a limit.
+void on_crash(int number) {
+  if (armed) {
+    crashed = true;
+    release_reporter();
+    constexpr std::chrono::microseconds kStep{10'000};
+    for (auto left = kCrashReportTime / kStep; left > 0 && !reported; --left) {
+      ::usleep(kStep.count());
+    }
+  }
+  ::sigaction(number, &actions_before[number], nullptr);
+  ::raise(number);
+}
+
+void handle_crashes() {
+  static std::once_flag once;
+  std::call_once(once, [] {
+    struct sigaction action {};
+    action.sa_handler = on_crash;
+    action.sa_flags = SA_ONSTACK;
+    for (const int number : kCrashSignals) ::sigaction(number, &action, &actions_before[number]);
+  });
+}
+
+std::string key_of(const Upload& upload) {
+  const std::string identity = encode(std::pair(upload.caller.owner, upload.checksum));
+  return "jobs/quarantine/" + digest(bytes_of(identity)).hex();
+}
+
+void report(Ledger& ledger, const std::string& key, const NodeId& self, const std::string& user) {
+  try {
+    ledger.commit({.puts = {{key, self.value, ledger.grant_lease(kQuarantineTime)}}});
+    spdlog::critical("crashed while accepting an upload of {}, which all nodes now refuse", user);
+  } catch (const Error& error) {
+    spdlog::critical("crashed while accepting an upload of {}: {}", user, error.what());
+  }
+  reported = true;
+}
+
+}  // namespace
+
+Quarantine::Quarantine(Ledger& ledger, const NodeId& self, const Upload& upload) {
+  const std::string key = key_of(upload);
+  if (const std::optional<Entry> victim = ledger.get(key)) {
+    throw Refused(
+        "node {} crashed while it planned this very submission, so no node takes it for {} "
+        "minutes; that is a bug in Harrow, so please report it, with the network and the options",
+        victim->value, kQuarantineTime / std::chrono::minutes(1));
+  }
+  reporter_may_go = false;
+  reporter_ = std::thread([&ledger, key, self, user = upload.caller.owner] {
+    reporter_may_go.wait(false);
+    if (crashed) report(ledger, key, self, user);
+  });
+  const stack_t stack{.ss_sp = handler_stack, .ss_size = sizeof handler_stack};
+  ::sigaltstack(&stack, &stack_before_);
+  handle_crashes();
+  armed = true;
+}
+
+Quarantine::~Quarantine() {
+  armed = false;
+  ::sigaltstack(&stack_before_, nullptr);
+  release_reporter();
+  reporter_.join();
+}
+
+}  // namespace harrow
