@@ -22,8 +22,12 @@ paths:
       parameters:
         - name: Idempotency-Key
           in: header
-          description: One owner's submissions with one key make one job, whichever nodes they reach.
+          description: One owner's submissions with one key make one job, whichever nodes they reach. If the key's job has another network, name, accuracy or choice of environments, the answer is 400.
           schema: {type: string, maxLength: 200}
+        - name: Harrow-Call
+          in: header
+          description: A random text, the same in all attempts to send one submission and never used again. It needs an Idempotency-Key. An attempt that arrives after its job has been deleted then gets 404, and creates nothing.
+          schema: {type: string}
         - name: Harrow-SHA256
           in: header
           description: The digest of the whole body.
@@ -38,6 +42,7 @@ paths:
         "400": {$ref: "#/components/responses/Refused"}
         "401": {$ref: "#/components/responses/Unknown"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Damaged"}
         "429": {$ref: "#/components/responses/Busy"}
@@ -52,6 +57,8 @@ paths:
         - {name: mine, in: query, schema: {type: boolean}, description: Only those of the token's own owner.}
         - {name: since, in: query, schema: {type: number}, description: "Only those that are unfinished, or were accepted since then."}
         - {name: brief, in: query, schema: {type: boolean}, description: Leaves gangs and duplicates empty.}
+        - {name: paged, in: query, schema: {type: boolean}, description: "Answers within about a second, with `next` if more jobs may follow. A page may be empty."}
+        - {name: after, in: query, schema: {type: string}, description: "Only those that follow this id, such as a page's `next`."}
       responses:
         "200":
           description: The jobs.
@@ -62,6 +69,7 @@ paths:
                 required: [jobs]
                 properties:
                   jobs: {type: array, items: {$ref: "#/components/schemas/Job"}}
+                  next: {type: string}
         "400": {$ref: "#/components/responses/Refused"}
         "401": {$ref: "#/components/responses/Unknown"}
         "503": {$ref: "#/components/responses/Unavailable"}

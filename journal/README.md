@@ -139,8 +139,17 @@ N marks one that was found while the others were being fixed. Those that are sti
 
 | bug | what happened |
 |---|---|
+| [L10](bug-L10-output-not-written.md) | Commands exited with 0 though their output had not been written |
+| [L11](bug-L11-cleaning-up-too-much.md) | Cleaning up deleted what was not its own |
+| [L13](bug-L13-copied-folder.md) | A copy of a local cluster ran on the original's folders |
 | [W1](bug-W1-plain-circuits.md) | Ordinary circuits got wrong amplitudes, or crashed `amplitudes` |
+| [W9](bug-W9-reused-key.md) | A key that was used again for another network gave the first network's number |
+| [W10](bug-W10-name-means-another-job.md) | A job's name meant an older job, or a deleted one that had come back |
+| [W18](bug-W18-replaced-entry.md) | With a name twice in an .npz file, Harrow read the first entry and numpy the last |
 | [C1](bug-C1-submission-crashes-nodes.md) | One submission crashed node after node, until the ledger had no quorum |
+| [C12](bug-C12-many-jobs.md) | Jobs could not be listed once some ten thousand were kept |
+| [C13a](bug-C13a-name-controls-terminal.md) | A job's name could control the administrator's terminal |
+| [S13a](bug-S13a-stale-mark.md) | A pause of etcd's leader left a mark in the ledger, and that node's drain never ended |
 
 ## Older names
 

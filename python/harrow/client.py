@@ -87,7 +87,8 @@ class Client:
             optimize: Your own order: a linear or SSA path; a Plan or a cotengra tree, with its
                 sliced indices; or a cotengra optimizer, which then searches here. A tree also
                 supplies a missing `inputs` or `output`.
-            idempotency_key: Submissions with the same key make one job.
+            idempotency_key: Submissions with the same key make one job. A key whose job has
+                another network, name or accuracy is refused.
             **options: Any of these; docs/openapi.yaml has the details.
                 name: For `job` to find it by. It need not be unique.
                 owner, priority: Only an administrator may name another owner, or raise a
@@ -135,7 +136,7 @@ class Client:
             found = [self._connection.call("GET", f"/v1/jobs/{id_or_name}")]
         elif id_or_name:
             whose: dict[str, Any] = {"owner": owner} if owner else {"mine": "true"}
-            found = self._connection.call("GET", "/v1/jobs", name=id_or_name, **whose)["jobs"]
+            found = list(self._list_jobs(name=id_or_name, **whose))
         else:
             found = []
         if not found:
@@ -148,8 +149,7 @@ class Client:
         """The jobs that this token may see, oldest first."""
         given = {"owner": owner, "name": name, "state": state}
         filters: dict[str, Any] = {key: value for key, value in given.items() if value is not None}
-        reply = self._connection.call("GET", "/v1/jobs", **filters)
-        return [JobStatus.from_json(job) for job in reply["jobs"]]
+        return [JobStatus.from_json(job) for job in self._list_jobs(**filters)]
 
     def nodes(self) -> list[Node]:
         """Every node that the cluster knows of, alive or not."""
@@ -187,6 +187,13 @@ class Client:
         reply = self._connection.call("PUT", f"/v1/quotas/{quote(user, '')}", **limits)
         return from_json(Quota, reply)
 
+    def _list_jobs(self, **filters: Any) -> Iterator[dict[str, Any]]:
+        after: str | None = ""
+        while after is not None:
+            page = self._connection.call("GET", "/v1/jobs", paged="true", after=after, **filters)
+            yield from page["jobs"]
+            after = page.get("next")
+
     def _upload(self, options: dict[str, Any], npz: IO[bytes], key: str) -> dict[str, Any]:
         first_line = json.dumps(options).encode() + b"\n"
 
@@ -204,6 +211,7 @@ class Client:
             length += len(chunk)
         headers = {
             "Content-Length": str(length),
+            "Harrow-Call": uuid.uuid4().hex,
             "Harrow-SHA256": digest.hexdigest(),
             "Idempotency-Key": key,
         }
@@ -277,10 +285,14 @@ def _settings_of_folder(folder: Path) -> dict[str, str]:
         layout = json.loads((folder / "cluster.json").read_text())
     except FileNotFoundError:
         raise Refused(f"there is no cluster in {folder}; `harrow up` starts one") from None
+
+    def within(file: str) -> str:  # The folder may have been moved.
+        return str(folder / Path(file).name)
+
     return {
         "HARROW_ADDRESS": ",".join(layout["addresses"]),
-        "HARROW_TOKEN_FILE": os.environ.get("HARROW_TOKEN_FILE", layout["token_file"]),
-        "HARROW_CA_FILE": layout.get("ca_file", ""),
+        "HARROW_TOKEN_FILE": os.environ.get("HARROW_TOKEN_FILE", within(layout["token_file"])),
+        "HARROW_CA_FILE": within(layout["ca_file"]) if "ca_file" in layout else "",
     }
 
 

@@ -75,7 +75,9 @@ class LocalCluster:
         self.token: str = Path(self.layout["token_file"]).read_text().strip()
         self.ca_file: str = self.layout.get("ca_file", "")
         # At exit, not when this object is collected: `LocalCluster().client()` must go on working.
-        self._stop = weakref.finalize(LocalCluster, _take_down, self.directory, temporary)
+        self._stop = weakref.finalize(
+            LocalCluster, _take_down, os.getpid(), self.directory, temporary
+        )
 
     def __enter__(self) -> "LocalCluster":
         return self
@@ -99,7 +101,9 @@ class LocalCluster:
         self._stop()
 
 
-def _take_down(directory: Path, temporary: str | None) -> None:
+def _take_down(owner: int, directory: Path, temporary: str | None) -> None:
+    if os.getpid() != owner:  # A forked child inherits the object, but not the cluster.
+        return
     command.run("down", "--dir", directory)
     if temporary:
         shutil.rmtree(temporary, ignore_errors=True)

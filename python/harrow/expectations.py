@@ -204,13 +204,15 @@ def _contract_all(networks: list, client: Client | None, options: dict[str, Any]
     progress = options.pop("progress", None)
     if client is None:
         return [_even_if_inexact(contract, *network, (), **options) for network in networks]
+    key = options.pop("idempotency_key", None)
     jobs = []
     try:
-        for network in networks:
-            jobs.append(client.submit(*network, (), **options))
+        for number, network in enumerate(networks):
+            own_key = f"{key}/{number}" if key else None
+            jobs.append(client.submit(*network, (), idempotency_key=own_key, **options))
         return [_even_if_inexact(job.result, progress=progress) for job in jobs]
     except (Refused, JobFailed):
-        for job in jobs:  # Nobody would collect them.
+        for job in [] if key else jobs:  # Without a key, nobody could collect them.
             job.cancel()
         raise
 

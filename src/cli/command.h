@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/file.h"
+#include "cli/printable.h"
 
 namespace harrow {
 
@@ -20,7 +21,7 @@ struct ResultOutput {
 };
 
 inline void print_failure(std::string_view sentence) {
-  fmt::print(stderr, "harrow: {}\n", sentence);
+  fmt::print(stderr, "harrow: {}\n", printable(sentence));
 }
 
 }  // namespace harrow

@@ -5,6 +5,11 @@
 //   local/      up and down: a cluster on this host
 //   client/     those that speak to a cluster's API
 //   doctor/     doctor; node, recover and certificates are in this folder
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstring>
+
 #include "base/error.h"
 #include "cli/arguments/command_line.h"
 #include "node/machine.h"
@@ -12,10 +17,23 @@
 namespace harrow {
 namespace {
 
+// Whoever runs a command may delete the job as soon as that has succeeded. Some file systems report
+// a full disk only when asked to sync.
+void require_output_written() {
+  struct stat output {};
+  const bool is_file = ::fstat(STDOUT_FILENO, &output) == 0 && S_ISREG(output.st_mode);
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) ||
+      (is_file && ::fsync(STDOUT_FILENO) != 0 && errno != EINVAL)) {
+    throw Unavailable("the output could not be written: {}", std::strerror(errno));
+  }
+}
+
 ExitCode run_and_report(int count, char** words) {
   try {
     prepare_process();
-    return run_command_line(count, words);
+    const ExitCode code = run_command_line(count, words);
+    require_output_written();
+    return code;
   } catch (const Refused& error) {
     print_failure(error.what());
     return ExitCode::kRefused;
@@ -24,7 +42,7 @@ ExitCode run_and_report(int count, char** words) {
     return ExitCode::kUnavailable;
   } catch (const std::exception& error) {
     print_failure(error.what());
-    return ExitCode::kFailure;
+    return std::ferror(stdout) ? ExitCode::kUnavailable : ExitCode::kFailure;
   }
 }
 

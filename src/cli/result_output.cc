@@ -46,6 +46,8 @@ void copy_after(std::string_view header, const File& source, Bytes size, const P
     if (offset < size)
       copy.write(header.size() + offset, chunk.first(std::min<Bytes>(chunk.size(), size - offset)));
   });
+  // The user may delete the job next.
+  if (std::filesystem::is_regular_file(path)) copy.sync();
 }
 
 // None if they are too many to print.

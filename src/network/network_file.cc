@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <memory>
 
 #include "base/error.h"
@@ -23,20 +24,28 @@ class Archive {
     spend_on_directories(File::open(path), budget);
     zip_.reset(zip_open(path.c_str(), ZIP_RDONLY, nullptr));
     if (!zip_) throw Refused("the network file is truncated, or is not an .npz archive");
+    for (zip_int64_t i = 0; i < zip_get_num_entries(zip_.get(), 0); ++i) {
+      const char* name = zip_get_name(zip_.get(), i, 0);
+      if (name && zip_name_locate(zip_.get(), name, 0) != i) replaced_[name] = i;
+    }
   }
 
   // Passes the entry's bytes to `read`, which must take them all. `subject` opens any refusal.
   template <typename Read>
   void read_entry(const std::string& name, std::string_view subject, Read read) {
-    const std::string file_name = name + ".npy";
+    if (locate(name) >= 0 && locate(name + ".npy") >= 0) {
+      throw Refused("{0} is in the .npz file both as {1} and as {1}.npy; keep only {1}.npy",
+                    subject, name);
+    }
+    const zip_int64_t index = locate(name + ".npy");
     // With other methods, the input decides how much memory inflating takes.
-    if (zip_stat_t facts; zip_stat(zip_.get(), file_name.c_str(), 0, &facts) == 0 &&
+    if (zip_stat_t facts; zip_stat_index(zip_.get(), index, 0, &facts) == 0 &&
                           facts.comp_method != ZIP_CM_STORE &&
                           facts.comp_method != ZIP_CM_DEFLATE) {
       throw Refused("{} is compressed by method {}; use deflate, as numpy does", subject,
                     facts.comp_method);
     }
-    const std::unique_ptr<zip_file_t, Close> entry(zip_fopen(zip_.get(), file_name.c_str(), 0));
+    const std::unique_ptr<zip_file_t, Close> entry(zip_fopen_index(zip_.get(), index, 0));
     if (!entry) throw Refused("{} is missing from the .npz file, or cannot be read", subject);
     const ByteSource source = [&](std::span<std::byte> into) {
       const auto wanted = static_cast<zip_int64_t>(into.size());
@@ -62,7 +71,14 @@ class Archive {
     void operator()(zip_file_t* entry) const { zip_fclose(entry); }
   };
 
+  // Of several entries with one name, numpy reads the last, and libzip the first. -1 for none.
+  zip_int64_t locate(const std::string& name) const {
+    const auto last = replaced_.find(name);
+    return last != replaced_.end() ? last->second : zip_name_locate(zip_.get(), name.c_str(), 0);
+  }
+
   std::unique_ptr<zip_t, Close> zip_;
+  std::map<std::string_view, zip_int64_t> replaced_;  // The names are the archive's.
 };
 
 Network structure_in(Archive& archive, MemoryBudget budget) {

@@ -108,6 +108,9 @@ inline constexpr double kRateDeadBand = 3;
 
 // --- Answering clients (api/)
 
+// A page of the list of jobs ends after this long, well before a client takes the node for silent.
+inline constexpr Seconds kJobPageTime{0.5};
+
 // Of names, owners and idempotency keys, which lie in the ledger.
 inline constexpr std::size_t kMaxNameLength = 200;
 inline constexpr std::size_t kMaxUserNameLength = 64;

@@ -73,12 +73,23 @@ std::string describe_job(const json& job, Format format) {
 }
 
 ExitCode print_job(const json& job, Format format) {
-  fmt::print("{}\n", describe_job(job, format));
+  fmt::print("{}\n", printable(describe_job(job, format)));
   return ExitCode::kSuccess;
 }
 
 std::string job_path(const std::string& id) {
   return "/v1/jobs/" + url_escape(id);
+}
+
+json list_jobs(ClusterClient& client, const std::string& filters) {
+  json jobs = json::array();
+  for (std::string after;;) {
+    json page = client.request(
+        "GET", fmt::format("/v1/jobs?{}&paged=true&after={}", filters, url_escape(after)));
+    for (json& job : page.at("jobs")) jobs.push_back(std::move(job));
+    if (!page.contains("next")) return jobs;
+    after = page.at("next");
+  }
 }
 
 // A name is looked up once, so that a request that is repeated cannot reach another job of it.
@@ -90,13 +101,13 @@ std::string find_id(ClusterClient& client, const JobCommand& command) {
     return name;
   }
   const bool own = command.owner.empty();
-  const json reply =
-      client.request("GET", fmt::format("/v1/jobs?name={}&{}", url_escape(name),
-                                        own ? "mine=true" : "owner=" + url_escape(command.owner)));
-  if (reply.at("jobs").empty()) {
+  const json jobs =
+      list_jobs(client, fmt::format("name={}&{}", url_escape(name),
+                                    own ? "mine=true" : "owner=" + url_escape(command.owner)));
+  if (jobs.empty()) {
     throw Error("there is no job named '{}' of {}", name, own ? "yours" : command.owner);
   }
-  return reply.at("jobs").back().at("id");
+  return jobs.back().at("id");
 }
 
 // Shows the job each time that it has been read, and throws unless it ends as done.
@@ -149,6 +160,7 @@ ExitCode SubmitCommand::run() const {
   const HttpCall call{.method = "POST",
                       .target = "/v1/jobs",
                       .headers = {{"idempotency-key", key.empty() ? random_hex(16) : key},
+                                  {"harrow-call", random_hex(16)},
                                   {"harrow-sha256", digest_of(file, options).hex()}},
                       .source = submission_body(options, file)};
   ClusterClient client(access);
@@ -174,7 +186,7 @@ ExitCode JobCommand::watch() const {
   client.discover_nodes();
   ProgressLine line(output.format);
   await_done(client, find_id(client, *this), kWatchPeriod, [&](const json& now) {
-    line.show(now.at("fraction_done").get<double>(), describe_job(now, output.format));
+    line.show(now.at("fraction_done").get<double>(), printable(describe_job(now, output.format)));
   });
   return ExitCode::kSuccess;
 }
@@ -198,16 +210,17 @@ ExitCode JobCommand::remove() const {
 }
 
 ExitCode ListCommand::jobs() const {
-  const json reply = ClusterClient(access).request(
-      "GET", fmt::format("/v1/jobs?owner={}&name={}&state={}", url_escape(owner), url_escape(name),
-                         url_escape(state)));
+  ClusterClient client(access);
+  json reply;
+  reply["jobs"] = list_jobs(client, fmt::format("owner={}&name={}&state={}", url_escape(owner),
+                                                url_escape(name), url_escape(state)));
   std::vector<Row> rows{{"JOB", "NAME", "OWNER", "STATE", "SLICES", "STEPS", "REASON"}};
   for (const json& job : reply.at("jobs")) {
     rows.push_back({text(job, "id"), text(job, "name"), text(job, "owner"), state_of(job),
                     fraction(job, "slices_done", "slices_total"),
                     fraction(job, "steps_done", "steps_total"), reason_of(job)});
   }
-  format == Format::kJson ? fmt::print("{}\n", reply.dump()) : print_table(rows);
+  format == Format::kJson ? fmt::print("{}\n", printable(reply.dump())) : print_table(rows);
   return ExitCode::kSuccess;
 }
 

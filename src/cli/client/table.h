@@ -9,6 +9,6 @@ namespace harrow {
 using Row = std::vector<std::string>;
 
 // The first row holds the headings, and all are as long.
-void print_table(const std::vector<Row>& rows);
+void print_table(std::vector<Row> rows);
 
 }  // namespace harrow

@@ -1,6 +1,7 @@
 #include "cli/local/cluster_folder.h"
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/error.h"
 
@@ -9,6 +10,19 @@ namespace harrow {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalNode, id, address, voter, data, pid_file, log, command)
 
 namespace fs = std::filesystem;
+
+namespace {
+
+void move_paths(nlohmann::json& value, const std::string& from, const std::string& to) {
+  if (value.is_structured()) {
+    for (nlohmann::json& part : value) move_paths(part, from, to);
+  } else if (value.is_string()) {
+    std::string& text = value.get_ref<std::string&>();
+    if (text == from || text.starts_with(from + "/")) text.replace(0, from.size(), to);
+  }
+}
+
+}  // namespace
 
 ClusterFolder::ClusterFolder(const Path& folder)
     : folder_(fs::weakly_canonical(fs::absolute(folder) / "nodes").parent_path()) {}
@@ -32,9 +46,14 @@ void ClusterFolder::create(const std::vector<LocalNode>& nodes, Scheme scheme) c
     throw Refused("{} is in the way of a new cluster; choose another --dir",
                   nodes_folder().string());
   }
+  std::vector<std::string> found;
+  for (const Path& file : {token_file(), secret_file()}) {
+    if (fs::exists(fs::symlink_status(file))) found.push_back(file.filename());
+  }
   certificates().make_secrets();
 
-  nlohmann::json description{{"token_file", token_file().string()}, {"nodes", nodes}};
+  nlohmann::json description{
+      {"token_file", token_file().string()}, {"nodes", nodes}, {"found_files", found}};
   if (scheme == Scheme::kTls) {
     certificates().make_authority();
     description["ca_file"] = certificates().authority_file().string();
@@ -46,18 +65,37 @@ void ClusterFolder::create(const std::vector<LocalNode>& nodes, Scheme scheme) c
   write_file_durably(description_file(), description.dump(1) + "\n");
 }
 
-std::vector<LocalNode> ClusterFolder::read_nodes() const {
+nlohmann::json ClusterFolder::read_description() const {
   if (!holds_cluster()) {
     throw Refused("there is no cluster in {}; `harrow up` starts one", folder_.string());
   }
-  return nlohmann::json::parse(read_file(description_file())).at("nodes");
+  auto description = nlohmann::json::parse(read_file(description_file()));
+  const Path made_in = Path(description.at("token_file").get<std::string>()).parent_path();
+  move_paths(description, made_in, folder_);
+  return description;
+}
+
+std::vector<LocalNode> ClusterFolder::read_nodes() const {
+  return read_description().at("nodes");
+}
+
+void ClusterFolder::adopt() const {
+  const std::string text = read_description().dump(1) + "\n";
+  if (text != read_file(description_file())) write_file_durably(description_file(), text);
 }
 
 void ClusterFolder::remove() const {
+  // Without its description, nothing but the nodes' folder is known to be ours.
+  const auto description = holds_cluster() ? read_description() : nlohmann::json::object();
   fs::remove_all(nodes_folder());
-  for (const Path& file :
-       {token_file(), secret_file(), certificates().authority_file(), description_file()})
-    fs::remove(file);
+  if (description.contains("found_files")) {
+    const std::set<std::string> found = description.at("found_files");
+    for (const Path& file : {token_file(), secret_file()}) {
+      if (!found.contains(file.filename())) fs::remove(file);
+    }
+  }
+  if (description.contains("ca_file")) fs::remove(certificates().authority_file());
+  fs::remove(description_file());
   std::error_code unless_it_holds_more;
   fs::remove(folder_, unless_it_holds_more);
 }

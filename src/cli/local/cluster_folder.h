@@ -1,6 +1,7 @@
 // The folder of a cluster on this host: what lies where (docs/command-line.md).
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <vector>
 
@@ -39,13 +40,20 @@ class ClusterFolder {
   // Makes the folder, its secrets and its description. Throws Refused if anything is in the way.
   void create(const std::vector<LocalNode>& nodes, Scheme scheme) const;
 
-  // Throws Refused if there is no cluster here.
+  // Throws Refused if there is no cluster here. Their paths are in this folder, wherever it was
+  // made.
   std::vector<LocalNode> read_nodes() const;
+
+  // The description names files by their whole paths. If the folder has been copied or moved, this
+  // makes it name its own.
+  void adopt() const;
 
   // Removes what `create` and the nodes made, and the folder if that leaves it empty.
   void remove() const;
 
  private:
+  nlohmann::json read_description() const;
+
   Path folder_;
 };
 

@@ -75,6 +75,7 @@ std::vector<LocalNode> reopen_cluster(const ClusterFolder& folder) {
       throw Refused("{} is in use, so node {} seems to be up already", node.address, node.id);
     }
   }
+  folder.adopt();
   return nodes;
 }
 
@@ -115,6 +116,9 @@ ExitCode DownCommand::run() const {
   // Read before the wait, since the parent may take the folder with it.
   const std::vector<LocalNode> nodes = cluster.read_nodes();
   if (after) wait_for_exit(*after);
+  const bool replaced =
+      cluster.holds_cluster() && cluster.read_nodes().at(0).address != nodes.at(0).address;
+  if (replaced) return ExitCode::kSuccess;
   stop_nodes(cluster, nodes);
   stop_parent_watch(cluster);  // Last, so that it finishes the work if this is interrupted.
   if (!keep_data) cluster.remove();

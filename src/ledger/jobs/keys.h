@@ -30,6 +30,11 @@ inline std::string accepting(const JobId& job) {
   return kAccepting + job.value;
 }
 
+// See node/accept/marks.h.
+inline std::string marks_fence(const NodeId& node) {
+  return "jobs/marks/" + node.value;
+}
+
 inline std::string record(const JobId& job) {
   return kRecords + job.value;
 }
@@ -64,6 +69,11 @@ inline std::string idempotency(const std::string& owner, const std::string& key)
 
 inline std::string idempotency_of(const JobId& job) {
   return "jobs/key-of/" + job.value;
+}
+
+// Outlives its job, so that an attempt that was long on its way cannot bring a deleted job back.
+inline std::string call(const std::string& owner, const std::string& call) {
+  return "jobs/call/" + digest(bytes_of(encode(std::pair(owner, call)))).hex();
 }
 
 // All that is under this prefix goes when the job ends.

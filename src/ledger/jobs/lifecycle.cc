@@ -1,9 +1,18 @@
 #include "ledger/jobs/lifecycle.h"
 
+#include "base/random.h"
 #include "ledger/jobs/keys.h"
 
 namespace harrow {
 namespace {
+
+// Ids once began with the time in milliseconds. Starting here keeps their length and their order.
+constexpr Revision kFirstIdPrefix = 0x200'0000'0000;
+
+struct KeyOfJob {
+  std::string key;
+  Fingerprints fingerprints;
+};
 
 QueueEntry queue_entry_of(const JobRecord& record) {
   const JobShape& shape = record.shape;
@@ -18,6 +27,11 @@ QueueEntry queue_entry_of(const JobRecord& record) {
 }
 
 }  // namespace
+
+JobId new_job_id(Ledger& ledger) {
+  const Revision now = ledger.commit_or_throw({.reads = {job_keys::kRecords}}).revision;
+  return {fmt::format("j{:011x}{}", kFirstIdPrefix + now, random_hex(4))};
+}
 
 JobId create_job(Ledger& ledger, const NewJob& job, Transaction with) {
   if (const auto created = try_to_create_job(ledger, job, std::move(with))) return *created;
@@ -43,17 +57,25 @@ std::optional<JobId> try_to_create_job(Ledger& ledger, const NewJob& job, Transa
         {job_keys::fallback(id), encode(Fallback{second->record, second->plan.digest})});
   }
   transaction.reads = {job_keys::record(id)};
-  if (!job.idempotency_key.empty()) {
-    const std::string key = job_keys::idempotency(job.record.owner, job.idempotency_key);
+  const auto claim = [&](const std::string& key) {
     transaction.conditions.push_back(absent(key));
     transaction.puts.push_back({key, id.value});
-    transaction.puts.push_back({job_keys::idempotency_of(id), key});
     transaction.reads.push_back(key);
+  };
+  if (!job.call.empty()) claim(job_keys::call(job.record.owner, job.call));
+  if (!job.idempotency_key.empty()) {
+    const std::string key = job_keys::idempotency(job.record.owner, job.idempotency_key);
+    claim(key);
+    transaction.puts.push_back(
+        {job_keys::idempotency_of(id), encode(KeyOfJob{key, job.fingerprints})});
   }
 
   const auto outcome = ledger.commit_or_throw(transaction);
+  if (outcome.reads.empty()) return std::nullopt;
   if (outcome.reads.front()) return id;
-  if (outcome.reads.back()) return JobId{outcome.reads.back()->value};
+  for (const std::optional<Entry>& claimed : outcome.reads) {
+    if (claimed) return JobId{claimed->value};
+  }
   return std::nullopt;
 }
 
@@ -68,6 +90,25 @@ std::optional<JobId> find_job_by_key(Ledger& ledger, const std::string& owner,
   return JobId{entry->value};
 }
 
+std::optional<Fingerprints> read_fingerprints(Ledger& ledger, const JobId& job) {
+  const auto kept = decode_entry<KeyOfJob>(ledger.get(job_keys::idempotency_of(job)));
+  if (!kept) return std::nullopt;
+  return kept->fingerprints;
+}
+
+std::optional<JobId> find_job_by_call(Ledger& ledger, const std::string& owner,
+                                      const std::string& call) {
+  const auto entry = ledger.get(job_keys::call(owner, call));
+  if (!entry) return std::nullopt;
+  return JobId{entry->value};
+}
+
+void note_call(Ledger& ledger, const std::string& owner, const std::string& call,
+               const JobId& job) {
+  const std::string key = job_keys::call(owner, call);
+  ledger.commit_or_throw({.conditions = {absent(key)}, .puts = {{key, job.value}}});
+}
+
 void cancel_job(Ledger& ledger, const JobId& job) {
   ledger.commit_or_throw(ending(job, {.state = JobState::kCancelled, .ended_at = wall_now()}));
 }
@@ -79,7 +120,7 @@ bool delete_job(Ledger& ledger, const JobId& job) {
       .conditions = {created_at(entries[0]->key, entries[0]->created)},
       .deletes = {job_keys::record(job), job_keys::end(job), job_keys::progress(job),
                   job_keys::result_blob(job), job_keys::idempotency_of(job)}};
-  if (entries[1]) transaction.deletes.push_back(entries[1]->value);
+  if (entries[1]) transaction.deletes.push_back(decode<KeyOfJob>(entries[1]->value).key);
   ledger.commit_or_throw(transaction);
   return true;
 }

@@ -14,15 +14,29 @@ struct StoredPlan {
   BlobRecord plan;
 };
 
+// What a job was submitted as. It is kept with the job's idempotency key.
+struct Fingerprints {
+  Checksum upload = 0;   // Of its very bytes.
+  Checksum request = 0;  // Of their meaning: see node/accept/fingerprint.h.
+};
+
 struct NewJob {
   JobRecord record;
   BlobRecord leaves;  // As in StoredPlan.
   BlobRecord plan;
   std::optional<StoredPlan> fallback;
   std::string idempotency_key;  // Empty for none. Each owner has keys of their own.
+  Fingerprints fingerprints;
+  // Empty for none. Shared by the attempts of one call of a client, and never used again.
+  std::string call;
 };
 
-// Returns the job's id, or that of the job that the key already made. `with` is the caller's part
+// Ids rise with the ledger's revision, so a job that is submitted after another has been accepted
+// has the greater id, whatever the nodes' clocks say. Keys, and so lists, are in that order.
+JobId new_job_id(Ledger& ledger);
+
+// Returns the job's id, or that of the job that the key or the call already made.
+// `with` is the caller's part
 // of the transaction; if only its conditions fail, this throws Unavailable.
 JobId create_job(Ledger& ledger, const NewJob& job, Transaction with = {});
 // The same, but it then returns nothing.
@@ -31,6 +45,15 @@ Unavailable not_accepted(const JobId& job);
 
 std::optional<JobId> find_job_by_key(Ledger& ledger, const std::string& owner,
                                      const std::string& idempotency_key);
+
+// Nothing if the job has no key, or has been deleted.
+std::optional<Fingerprints> read_fingerprints(Ledger& ledger, const JobId& job);
+
+// The job that a call was answered with, even if that has been deleted since.
+std::optional<JobId> find_job_by_call(Ledger& ledger, const std::string& owner,
+                                      const std::string& call);
+// For a call that did not create its job, but found it by its key.
+void note_call(Ledger& ledger, const std::string& owner, const std::string& call, const JobId& job);
 
 // Does nothing to a job that has ended, or is unknown.
 void cancel_job(Ledger& ledger, const JobId& job);

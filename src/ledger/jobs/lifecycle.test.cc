@@ -34,6 +34,30 @@ TEST_F(JobLifecycle, OneOwnersKeyMakesOneJob) {
   EXPECT_EQ(read_unfinished_jobs(ledger_).size(), 2u);
 }
 
+TEST_F(JobLifecycle, ACallMakesOneJobEvenIfThatIsDeletedMeanwhile) {
+  const auto attempt = [&](std::string id) {
+    return create_job(ledger_, {.record = {.id = {id}}, .idempotency_key = "key", .call = "call"});
+  };
+  const JobId job = attempt("first");
+  cancel_job(ledger_, job);
+  ASSERT_TRUE(delete_job(ledger_, job));
+  EXPECT_EQ(attempt("late"), job);
+  EXPECT_TRUE(read_unfinished_jobs(ledger_).empty());
+}
+
+TEST_F(JobLifecycle, JobsAreListedAFewAtATimeInTheOrderOfTheirSubmission) {
+  std::vector<JobId> created, listed;
+  for (int i = 0; i < 300; ++i) created.push_back(create(new_job_id(ledger_).value, "ann", ""));
+  int pages = 0;
+  for (std::optional<JobId> after = JobId{}; after; ++pages) {
+    after = list_jobs_after(
+        ledger_, *after, [](const JobRecord&) { return true; },
+        [&](const JobStatus& job) { listed.push_back(job.record.id); });
+  }
+  EXPECT_EQ(listed, created);
+  EXPECT_GT(pages, 1);
+}
+
 TEST_F(JobLifecycle, AJobEndsOnceAndThenNeedsOnlyItsResult) {
   const JobId job = create("job", "ann", "key");
   const BlobEntry leaves = blobs().at(0);

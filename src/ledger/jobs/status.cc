@@ -11,6 +11,7 @@ namespace {
 enum Part { kRecord, kEnd, kProgress, kGangs, kLoan, kResultBlob, kParts };
 
 constexpr std::size_t kJobsPerRead = 16;
+constexpr std::size_t kRecordsPerPage = 128;
 
 using Parts = std::span<const std::optional<Entry>>;
 
@@ -125,19 +126,24 @@ StatusAndEntry read_job_status_and(Ledger& ledger, const JobId& job, const std::
   return {status_of(parts, outcome.revision), outcome.reads.back()};
 }
 
-void list_jobs(Ledger& ledger, const std::function<bool(const JobRecord&)>& wanted,
-               const std::function<void(JobStatus)>& visit) {
+std::optional<JobId> list_jobs_after(Ledger& ledger, const JobId& after,
+                                     const std::function<bool(const JobRecord&)>& wanted,
+                                     const std::function<void(JobStatus)>& visit) {
   std::vector<JobId> batch;
   const auto flush = [&] {
     for (JobStatus& status : read_statuses(ledger, batch)) visit(std::move(status));
     batch.clear();
   };
-  ledger.scan(job_keys::kRecords, [&](Entry entry) {
+  const Page page =
+      ledger.read_page({job_keys::kRecords, job_keys::record(after) + '\0', kRecordsPerPage});
+  for (const Entry& entry : page.entries) {
     const auto record = decode<JobRecord>(entry.value);
     if (wanted(record)) batch.push_back(record.id);
     if (batch.size() == kJobsPerRead) flush();
-  });
+  }
   if (!batch.empty()) flush();
+  if (!page.more) return std::nullopt;
+  return job_keys::job_in(page.entries.back().key, job_keys::kRecords);
 }
 
 void list_unfinished_jobs(Ledger& ledger, const std::function<void(JobStatus)>& visit) {

@@ -36,11 +36,13 @@ std::optional<JobStatus> read_job_status(Ledger& ledger, const JobId& job);
 using StatusAndEntry = std::pair<std::optional<JobStatus>, std::optional<Entry>>;
 StatusAndEntry read_job_status_and(Ledger& ledger, const JobId& job, const std::string& key);
 
-// Visits, in the order of their ids, the jobs that `wanted` chooses. Holds a few at a time.
-void list_jobs(Ledger& ledger, const std::function<bool(const JobRecord&)>& wanted,
-               const std::function<void(JobStatus)>& visit);
+// Looks at the next few jobs whose ids follow `after`, which may be empty, and visits in order
+// those that `wanted` chooses. Returns the id to go on after, or nothing if no job follows.
+std::optional<JobId> list_jobs_after(Ledger& ledger, const JobId& after,
+                                     const std::function<bool(const JobRecord&)>& wanted,
+                                     const std::function<void(JobStatus)>& visit);
 
-// The same for those that have not ended, at a cost that does not grow with the others.
+// Visits all the jobs that have not ended, at a cost that does not grow with the others.
 void list_unfinished_jobs(Ledger& ledger, const std::function<void(JobStatus)>& visit);
 
 // The jobs that each busy node is computing for.

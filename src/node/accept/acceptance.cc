@@ -50,28 +50,31 @@ JobId create_for(const Caller& caller, Ledger& ledger, const NewJob& job, const 
 // Keeps a job's blobs from being collected until the job is in the ledger, or never will be.
 class AcceptanceMark {
  public:
-  AcceptanceMark(Ledger& ledger, const JobId& job, const std::optional<LiveNode>& self)
-      : ledger_(ledger), key_(job_keys::accepting(job)) {
-    if (!self || !ledger.commit_or_throw({.puts = {{key_, "", self->lease}}}).committed()) {
-      throw Unavailable("this node has lost its place in the cluster; try another");
+  AcceptanceMark(Marks& marks, const JobId& job, const std::optional<LiveNode>& self)
+      : marks_(marks), key_(job_keys::accepting(job)) {
+    if (self) {
+      self_ = self->profile.id;
+      if (marks.set(*self, key_, "")) return;
+      marks.remove(self_, key_);
     }
+    throw Unavailable("this node has lost touch with the cluster; try another");
   }
   AcceptanceMark(const AcceptanceMark&) = delete;
 
-  // If this fails too, the mark goes with the lease.
-  ~AcceptanceMark() { ledger_.commit({.deletes = {key_}}); }
+  ~AcceptanceMark() { marks_.remove(self_, key_); }
 
   Condition stands() const { return value_is(key_, ""); }
 
  private:
-  Ledger& ledger_;
+  Marks& marks_;
   const std::string key_;
+  NodeId self_;
 };
 
 }  // namespace
 
 Acceptance::Acceptance(const NodeConfig& config, const NodeParts& parts)
-    : config_(config), parts_(parts), planner_(config, parts) {}
+    : config_(config), parts_(parts), marks_(parts.ledger), planner_(config, parts, marks_) {}
 
 JobId Acceptance::accept(const Upload& upload, std::stop_token stop) {
   check_as_it_was_sent(upload);
@@ -97,27 +100,50 @@ JobId Acceptance::accept(const Upload& upload, std::stop_token stop) {
 
 JobId Acceptance::find_or_create(const Upload& upload, const Submission& submission,
                                  std::stop_token stop) {
+  if (!upload.call.empty()) {
+    const auto earlier = find_job_by_call(parts_.ledger, submission.owner, upload.call);
+    if (earlier) return repeat(*earlier, upload, submission, stop);
+  }
   if (!upload.idempotency_key.empty()) {
     const auto earlier = find_job_by_key(parts_.ledger, submission.owner, upload.idempotency_key);
-    if (earlier) return *earlier;
+    if (earlier) return repeat(*earlier, upload, submission, stop);
   }
   if (!upload.caller.administrator) {  // To spare the planning. The commit is what decides.
     const auto earlier =
         require_room_for_job(parts_.ledger, submission.owner, upload.idempotency_key);
-    if (earlier) return *earlier;
+    if (earlier) return repeat(*earlier, upload, submission, stop);
   }
   require_room_in_queue(parts_.ledger, config_.queue_limit);
   const TemporaryFolder folder(parts_.disk.scratch_path().parent_path());
-  return store_and_commit(planner_.prepare(upload, submission, folder.path(), stop), upload.caller,
-                          folder.path(), stop);
+  NewJob job = planner_.prepare(upload, submission, folder.path(), stop);
+  const JobId id = job.record.id;
+  const JobId accepted = store_and_commit(std::move(job), upload.caller, folder.path(), stop);
+  return accepted == id ? id : repeat(accepted, upload, submission, stop);
+}
+
+// Every way of answering with an earlier job leads through here.
+JobId Acceptance::repeat(const JobId& earlier, const Upload& upload, const Submission& submission,
+                         std::stop_token stop) const {
+  const std::optional<Fingerprints> first = read_fingerprints(parts_.ledger, earlier);
+  if (first && first->upload != upload.checksum) {
+    const TemporaryFolder folder(parts_.disk.scratch_path().parent_path());
+    if (planner_.fingerprint(upload, submission, folder.path(), stop) != first->request) {
+      throw Refused(
+          "the idempotency key '{}' belongs to job {}, which has another network, name, accuracy "
+          "or choice of environments; use a new key, or delete that job",
+          upload.idempotency_key, earlier);
+    }
+  }
+  if (!upload.call.empty()) note_call(parts_.ledger, submission.owner, upload.call, earlier);
+  return earlier;
 }
 
 JobId Acceptance::store_and_commit(NewJob job, const Caller& caller, const Path& folder,
-                                   std::stop_token stop) const {
+                                   std::stop_token stop) {
   const JobId id = job.record.id;
   const std::vector<Peer> live = sample_peers(parts_.ledger);
 
-  const AcceptanceMark mark(parts_.ledger, id, parts_.self());
+  const AcceptanceMark mark(marks_, id, parts_.self());
   const auto check_leaves = [](const File& file) { LeafReader(file.path()).read_through(); };
   const auto store = [&](const Path& leaf_file, BlobRecord& leaves, const Path& plan_file,
                          BlobRecord& plan) {

@@ -17,16 +17,20 @@ class Acceptance {
  public:
   Acceptance(const NodeConfig& config, const NodeParts& parts);
 
-  // The new job, or the one that the upload's key has already made.
+  // The new job, or the one that the upload's key or call has already made. Throws Refused if the
+  // key's job is of another network.
   JobId accept(const Upload& upload, std::stop_token stop);
 
  private:
   JobId find_or_create(const Upload& upload, const Submission& submission, std::stop_token stop);
+  JobId repeat(const JobId& earlier, const Upload& upload, const Submission& submission,
+               std::stop_token stop) const;
   JobId store_and_commit(NewJob job, const Caller& caller, const Path& folder,
-                         std::stop_token stop) const;
+                         std::stop_token stop);
 
   const NodeConfig& config_;
   const NodeParts& parts_;
+  Marks marks_;
   JobPlanner planner_;
 };
 

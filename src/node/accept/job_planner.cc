@@ -2,8 +2,8 @@
 
 #include "base/codec.h"
 #include "base/hang_detection/watched_thread.h"
-#include "base/random.h"
 #include "network/network_file.h"
+#include "node/accept/fingerprint.h"
 #include "node/accept/planning_mark.h"
 #include "node/accept/prepare_job.h"
 #include "node/accept/profile.h"
@@ -12,11 +12,6 @@
 
 namespace harrow {
 namespace {
-
-// Begins with the time, so that the ledger lists the oldest job first.
-JobId new_job_id(WallTime now) {
-  return {fmt::format("j{:011x}{}", static_cast<std::uint64_t>(now.count() * 1000), random_hex(4))};
-}
 
 // A search that was cut short may be off by orders of magnitude, so neither its plan nor its
 // refusal is final.
@@ -68,20 +63,24 @@ StoredPlan write_plan(const Plan& plan, const Path& file, JobRecord record,
 
 }  // namespace
 
-JobPlanner::JobPlanner(const NodeConfig& config, const NodeParts& parts)
+JobPlanner::JobPlanner(const NodeConfig& config, const NodeParts& parts, Marks& marks)
     : config_(config),
       parts_(parts),
+      marks_(marks),
       plans_(parts.ledger, parts.disk, parts.server, parts.client) {}
 
 NewJob JobPlanner::prepare(const Upload& upload, const Submission& submission, const Path& folder,
                            std::stop_token stop) {
+  const JobId id = new_job_id(parts_.ledger);
   const ClusterCensus census = std::exchange(awaited_rates_, true)
                                    ? take_census(parts_, config_.id)
                                    : take_measured_census(parts_, config_.id, stop);
-  const PlanningMark mark(parts_.ledger, parts_.self(), upload.caller);
+  const PlanningMark mark(marks_, parts_.self(), upload.caller);
   mark.require_fair_share(census.live.caps.size());
   PlanningMemory memory(config_, parts_.gang_memory, stop);
   Network given = unpack(upload, folder / kLeafFile, census, memory);
+  const Fingerprints fingerprints{upload.checksum,
+                                  fingerprint_of(given, folder / kLeafFile, submission)};
   make_room_to_plan(given, submission.plan, census, memory);
 
   const auto began = Clock::now();
@@ -109,7 +108,7 @@ NewJob JobPlanner::prepare(const Upload& upload, const Submission& submission, c
       .disks = census.disks};
   const PreparedJob prepared =
       prepare_job(std::move(given), folder / kLeafFile, submission, planning);
-  const JobRecord common{.id = new_job_id(upload.arrived_at),
+  const JobRecord common{.id = id,
                          .owner = submission.owner,
                          .name = submission.name,
                          .priority = submission.priority,
@@ -119,11 +118,21 @@ NewJob JobPlanner::prepare(const Upload& upload, const Submission& submission, c
   StoredPlan first = write_plan(prepared.plan, folder / kPlanFile, common, census);
   NewJob job{.record = std::move(first.record),
              .plan = first.plan,
-             .idempotency_key = upload.idempotency_key};
+             .idempotency_key = upload.idempotency_key,
+             .fingerprints = fingerprints,
+             .call = upload.call};
   if (prepared.fallback) {
     job.fallback = write_plan(*prepared.fallback, folder / kFallbackPlanFile, common, census);
   }
   return job;
+}
+
+Checksum JobPlanner::fingerprint(const Upload& upload, const Submission& submission,
+                                 const Path& folder, std::stop_token stop) const {
+  const ClusterCensus census = take_census(parts_, config_.id);
+  PlanningMemory memory(config_, parts_.gang_memory, stop);
+  const Path leaf_file = folder / kLeafFile;
+  return fingerprint_of(unpack(upload, leaf_file, census, memory), leaf_file, submission);
 }
 
 Network JobPlanner::unpack(const Upload& upload, const Path& leaf_file, const ClusterCensus& census,

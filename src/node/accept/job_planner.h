@@ -6,6 +6,7 @@
 
 #include "ledger/jobs/lifecycle.h"
 #include "node/accept/cluster_census.h"
+#include "node/accept/marks.h"
 #include "node/accept/plan_cache.h"
 #include "node/accept/planning_memory.h"
 #include "node/accept/upload.h"
@@ -21,11 +22,15 @@ inline constexpr char kFallbackPlanFile[] = "plan-fallback";  // Beside its fall
 class JobPlanner {
  public:
   // Adds the plan cache's routes, so before server.start().
-  JobPlanner(const NodeConfig& config, const NodeParts& parts);
+  JobPlanner(const NodeConfig& config, const NodeParts& parts, Marks& marks);
 
   // The upload's options must have been taken. The job's blobs have no holders yet.
   NewJob prepare(const Upload& upload, const Submission& submission, const Path& folder,
                  std::stop_token stop);
+
+  // What `prepare` would give as the job's Fingerprints::request, without planning.
+  Checksum fingerprint(const Upload& upload, const Submission& submission, const Path& folder,
+                       std::stop_token stop) const;
 
  private:
   Network unpack(const Upload& upload, const Path& leaf_file, const ClusterCensus& census,
@@ -37,6 +42,7 @@ class JobPlanner {
 
   const NodeConfig& config_;
   const NodeParts& parts_;
+  Marks& marks_;
   PlanCache plans_;
   bool awaited_rates_ = false;  // Only once, since some clusters can never be measured.
 };

@@ -23,16 +23,16 @@ std::size_t count_rivals(Ledger& ledger) {
 }
 
 // A node writes before it reads, so of two that begin together at least one sees the other.
-PlanningMark::PlanningMark(Ledger& ledger, const std::optional<LiveNode>& self,
-                           const Caller& caller)
-    : ledger_(ledger), caller_(caller) {
+PlanningMark::PlanningMark(Marks& marks, const std::optional<LiveNode>& self, const Caller& caller)
+    : marks_(marks), ledger_(marks.ledger()), caller_(caller) {
   if (!self) return;
-  key_ = job_keys::planning(self->profile.id);
-  ledger.commit({.puts = {{*key_, caller.administrator ? "" : caller.owner, self->lease}}});
+  self_ = self->profile.id;
+  key_ = job_keys::planning(self_);
+  marks.set(*self, *key_, caller.administrator ? "" : caller.owner);
 }
 
 PlanningMark::~PlanningMark() {
-  if (key_) ledger_.commit({.deletes = {*key_}});
+  if (key_) marks_.remove(self_, *key_);
 }
 
 void PlanningMark::require_fair_share(std::size_t live_nodes) const {

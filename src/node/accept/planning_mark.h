@@ -4,12 +4,12 @@
 // those that are being planned count among the jobs that a new one will share the cluster with. And
 // a node plans one job at a time, perhaps for an hour, so one user must not occupy all the nodes.
 //
-// A mark that is lost, or stays until its node plans again, costs nothing but time.
+// A mark that is lost costs nothing but time.
 #pragma once
 
 #include <optional>
 
-#include "ledger/nodes/membership.h"
+#include "node/accept/marks.h"
 #include "wire/http_server.h"
 
 namespace harrow {
@@ -23,7 +23,7 @@ std::size_t count_rivals(Ledger& ledger);
 class PlanningMark {
  public:
   // Marks `self` as planning for `caller`, until it is dropped.
-  PlanningMark(Ledger& ledger, const std::optional<LiveNode>& self, const Caller& caller);
+  PlanningMark(Marks& marks, const std::optional<LiveNode>& self, const Caller& caller);
   PlanningMark(const PlanningMark&) = delete;
   ~PlanningMark();
 
@@ -32,8 +32,10 @@ class PlanningMark {
   void require_fair_share(std::size_t live_nodes) const;
 
  private:
+  Marks& marks_;
   Ledger& ledger_;
   const Caller caller_;
+  NodeId self_;
   std::optional<std::string> key_;
 };
 

@@ -15,18 +15,19 @@ class PlanningMarks : public testing::Test {
   }
 
   MemoryLedger ledger;
+  Marks marks{ledger};
   const Caller ada{"ada"}, bob{"bob"}, administrator{"admin", true};
 };
 
 TEST_F(PlanningMarks, JobsCountWhileTheyArePlannedUnlessTheirNodeHasGone) {
   const auto rivals_seen_by = [&](const LiveNode& self) {
-    const PlanningMark mark(ledger, self, bob);
+    const PlanningMark mark(marks, self, bob);
     return count_rivals(ledger);
   };
   const LiveNode first = node("a"), second = node("b"), third = node("c");
   create_job(ledger, {{.id = {"queued"}}});
 
-  const PlanningMark of_first(ledger, first, ada);
+  const PlanningMark of_first(marks, first, ada);
   EXPECT_EQ(count_rivals(ledger), 1u);
   EXPECT_EQ(rivals_seen_by(second), 2u);
   EXPECT_EQ(rivals_seen_by(third), 2u);
@@ -35,15 +36,15 @@ TEST_F(PlanningMarks, JobsCountWhileTheyArePlannedUnlessTheirNodeHasGone) {
 }
 
 TEST_F(PlanningMarks, TheLastNodesAreKeptForUsersWhoHaveNone) {
-  const PlanningMark first(ledger, node("a"), ada), second(ledger, node("b"), ada);
-  const PlanningMark third(ledger, node("c"), ada);
+  const PlanningMark first(marks, node("a"), ada), second(marks, node("b"), ada);
+  const PlanningMark third(marks, node("c"), ada);
   EXPECT_NO_THROW(third.require_fair_share(5));
 
   const LiveNode fourth = node("d");
-  EXPECT_THROW(PlanningMark(ledger, fourth, ada).require_fair_share(5), HttpError);
-  EXPECT_NO_THROW(PlanningMark(ledger, fourth, ada).require_fair_share(8));
-  EXPECT_NO_THROW(PlanningMark(ledger, fourth, bob).require_fair_share(5));
-  EXPECT_NO_THROW(PlanningMark(ledger, fourth, administrator).require_fair_share(5));
+  EXPECT_THROW(PlanningMark(marks, fourth, ada).require_fair_share(5), HttpError);
+  EXPECT_NO_THROW(PlanningMark(marks, fourth, ada).require_fair_share(8));
+  EXPECT_NO_THROW(PlanningMark(marks, fourth, bob).require_fair_share(5));
+  EXPECT_NO_THROW(PlanningMark(marks, fourth, administrator).require_fair_share(5));
 }
 
 }  // namespace

@@ -16,6 +16,7 @@ struct Upload {
   Checksum checksum = 0;  // Of the body as it arrived.
   Caller caller;
   std::string idempotency_key;  // Empty for none.
+  std::string call;             // Likewise. See NewJob.
   std::string sha256;           // Likewise.
   WallTime arrived_at{};
 };

@@ -143,6 +143,10 @@ File ClientApi::open_upload(const HttpRequest& request) const {
   if (header_or_empty(request, "idempotency-key").size() > kMaxNameLength) {
     throw Refused("an idempotency key may have at most {} characters", kMaxNameLength);
   }
+  if (!header_or_empty(request, "harrow-call").empty() &&
+      header_or_empty(request, "idempotency-key").empty()) {
+    throw Refused("a submission with the header Harrow-Call needs an Idempotency-Key too");
+  }
   require_ledger();
   if (submissions_ > 0) throw busy();
   return parts_.disk.create_upload(request.content_length.value_or(0));
@@ -153,6 +157,7 @@ void ClientApi::submit(const HttpRequest& request, const HttpReply& reply) {
                       .checksum = request.upload_checksum,
                       .caller = request.caller,
                       .idempotency_key = header_or_empty(request, "idempotency-key"),
+                      .call = header_or_empty(request, "harrow-call"),
                       .sha256 = header_or_empty(request, "harrow-sha256"),
                       .arrived_at = wall_now()};
   const bool may_queue = upload.body->size() >= kQueuedUploadBytes;
@@ -249,9 +254,16 @@ void ClientApi::list_jobs(const HttpRequest& request, const HttpReply& reply) {
   JsonList list("jobs", parts_.disk);
   const JobDetail detail =
       parameter_or_empty(request, "brief") == "true" ? JobDetail::kBrief : JobDetail::kWithGangs;
-  harrow::list_jobs(parts_.ledger, wanted, [&](const JobStatus& job) {
+  const auto add = [&](const JobStatus& job) {
     if (passes("state", name_of(job.state))) list.add(to_text(job_json(job, detail)));
-  });
+  };
+  const bool paged = parameter_or_empty(request, "paged") == "true";
+  const auto began = Clock::now();
+  std::optional<JobId> after = JobId{parameter_or_empty(request, "after")};
+  do {
+    after = list_jobs_after(parts_.ledger, *after, wanted, add);
+  } while (after && (!paged || Clock::now() - began < kJobPageTime));
+  if (after) list.add_field("next", to_text(after->value));
   reply(list.finish());
 }
 

@@ -16,6 +16,10 @@ void JsonList::add(std::string_view element) {
   if (text_.size() > kListBytesInMemory) spill();
 }
 
+void JsonList::add_field(std::string_view name, std::string_view value) {
+  ending_.insert(1, fmt::format(R"(,"{}":{})", name, value));
+}
+
 HttpResponse JsonList::finish() {
   text_ += ending_;
   if (!file_) return {.body = std::move(text_)};

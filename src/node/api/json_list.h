@@ -14,14 +14,15 @@ class JsonList {
   JsonList(std::string_view name, Disk& disk);
   explicit JsonList(Disk& disk);  // The list alone: [...].
 
-  void add(std::string_view element);  // As JSON text.
+  void add(std::string_view element);                             // As JSON text.
+  void add_field(std::string_view name, std::string_view value);  // Beside a named list; likewise.
   HttpResponse finish();
 
  private:
   void spill();
 
   Disk& disk_;
-  const std::string_view ending_;
+  std::string ending_;
   std::string text_;            // What follows the file's content.
   std::shared_ptr<File> file_;  // Nameless, once the list has grown long.
   bool empty_ = true;

@@ -68,8 +68,13 @@ export class Cluster {
   }
 
   async #listJobs(since) {
-    const { jobs } = await this.#get(`v1/jobs?brief=true&since=${since}`);
-    return new Map(jobs.map((job) => [job.id, job]));
+    const jobs = new Map();
+    for (let after = ""; after !== undefined; ) {
+      const page = await this.#get(`v1/jobs?brief=true&since=${since}&paged=true&after=${after}`);
+      for (const job of page.jobs) jobs.set(job.id, job);
+      after = page.next;
+    }
+    return jobs;
   }
 
   async #readJobs(now, span) {

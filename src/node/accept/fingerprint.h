@@ -1,0 +1,16 @@
+// Tells whether a submission asks for what an earlier one with its idempotency key asked for.
+#pragma once
+
+#include "base/checksum.h"
+#include "base/file.h"
+#include "node/accept/submission.h"
+
+namespace harrow {
+
+// Covers the tensors' values, how they are joined, the job's name, and the options that bear on
+// the result. It leaves out what may differ when a script is run again: the indices' labels, how
+// the file was packed, and all that only guides the planner.
+Checksum fingerprint_of(const Network& network, const Path& leaf_file,
+                        const Submission& submission);
+
+}  // namespace harrow

@@ -1,0 +1,86 @@
+"""Commands succeed only if they did their work, and touch only what is theirs."""
+
+import json
+import shutil
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+import harrow
+from harrow.command import find_program
+from harrow.network import as_network
+
+from .support import PATIENCE_SECONDS, processes_naming, run_command
+
+NETWORK = as_network([np.ones(2), np.ones(2)], ["a", "a"], "")
+
+
+def test_a_command_fails_if_its_output_cannot_be_written(cluster, client, tmp_path):
+    with open(tmp_path / "network.npz", "wb") as file:
+        NETWORK.write(file)
+    job, folder = client.submit(NETWORK), ["--dir", cluster.directory]
+    for words in (
+        ["run", file.name],
+        ["result", job.id, *folder],
+        ["result", job.id, "--json", *folder],
+        ["watch", job.id, *folder],
+        ["token", "issue", "ada", *folder],
+        ["nodes", "--json", *folder],
+    ):
+        with open("/dev/full", "w") as full:
+            done = subprocess.run([find_program(), *words], stdout=full, timeout=PATIENCE_SECONDS)
+        assert done.returncode == 3, words
+
+
+@pytest.mark.parametrize("flags", [[], ["--json"]])
+def test_a_jobs_name_cannot_control_a_terminal(cluster, client, flags):
+    name = "\x1b[2K\rforged\n\x9b8m\u202eé名"
+    job = client.submit(NETWORK, name=name)
+    folder = ["--dir", cluster.directory]
+    listing = run_command("jobs", "--name", name, *flags, *folder).stdout
+    status = run_command("status", job.id, *flags, *folder).stdout
+    assert all(line.isprintable() for line in (listing + status).split("\n"))
+    assert "\nforged" not in listing and "é名" in listing
+    if flags:
+        assert json.loads(listing)["jobs"][-1]["name"] == json.loads(status)["name"] == name
+
+
+def test_down_keeps_the_secrets_that_up_found(tmp_path):
+    found = tmp_path / "cluster.secret"
+    found.touch(0o600)
+    found.write_text("5" * 64)
+    with harrow.LocalCluster(5, "64MiB", directory=tmp_path):
+        assert (tmp_path / "admin.token").exists()
+    assert list(tmp_path.iterdir()) == [found] and found.read_text() == "5" * 64
+
+
+def test_a_forked_childs_exit_leaves_its_parents_cluster_alone():
+    script = """
+import os, sys, harrow
+with harrow.LocalCluster(5, "64MiB") as cluster:
+    if os.fork() == 0:
+        sys.exit(0)
+    os.wait()
+    assert len(cluster.client(patience=10).nodes()) == 5
+"""
+    subprocess.run([sys.executable, "-c", script], check=True, timeout=PATIENCE_SECONDS)
+
+
+def test_a_copied_cluster_runs_in_its_own_folder(tmp_path, monkeypatch):
+    original, copy = tmp_path / "original", tmp_path / "copy"
+    monkeypatch.setenv("HARROW_DIR", str(copy))
+    try:
+        up = run_command("up", "--dir", original, "--nodes", 5, "--memory", "64MiB", "--no-bind")
+        assert up.returncode == 0, up.stderr
+        run_command("down", "--dir", original, "--keep-data")
+        subprocess.run(["cp", "-a", "--sparse=always", original, copy], check=True)
+        assert run_command("up", "--dir", copy).returncode == 0
+        assert processes_naming(copy) and not processes_naming(original)
+        shutil.rmtree(original)
+        assert harrow.connect().submit(NETWORK).result(PATIENCE_SECONDS).value == 2
+    finally:
+        run_command("down", "--dir", original)
+        run_command("down", "--dir", copy)
+    assert not processes_naming(tmp_path) and not list(tmp_path.iterdir())
