@@ -139,6 +139,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 
 | bug | what happened |
 |---|---|
+| [L3](bug-L3-checkpoint-of-absent-holders.md) | A confirmed checkpoint was thrown away while its holders were merely away |
 | [L10](bug-L10-output-not-written.md) | Commands exited with 0 though their output had not been written |
 | [L11](bug-L11-cleaning-up-too-much.md) | Cleaning up deleted what was not its own |
 | [L13](bug-L13-copied-folder.md) | A copy of a local cluster ran on the original's folders |
@@ -150,6 +151,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [C12](bug-C12-many-jobs.md) | Jobs could not be listed once some ten thousand were kept |
 | [C13a](bug-C13a-name-controls-terminal.md) | A job's name could control the administrator's terminal |
 | [S13a](bug-S13a-stale-mark.md) | A pause of etcd's leader left a mark in the ledger, and that node's drain never ended |
+| [S14a](bug-S14a-sum-of-absent-holders.md) | A committed sum was withdrawn while its holders were merely away |
 
 ## Older names
 

@@ -127,6 +127,7 @@ struct Failure {
     kGangBroken,     // Another member's doing, or a link's.
     kOwn,            // This node's disk, or what it could not reach. Another node may do better.
     kCheckpoint,     // The checkpoint to resume from is gone, on its holders' word.
+    kHoldersAway,    // Too many of them have left the cluster, and may return.
     kRestore,        // This member could not read it, but another may.
     kSum,            // It could not fetch a committed sum, but another may.
     kSpinning,       // Its work is far past the processor time that the plan allows for.

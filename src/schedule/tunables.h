@@ -97,6 +97,13 @@ inline constexpr std::size_t kFaultyNodes = 2;
 // The job then pauses this long before it tries again; doubled, up to twice.
 inline constexpr Seconds kRestTime{5};
 
+// A job waits this long for the holders of a checkpoint or a sum, since machines do not all boot at
+// once. It leaves time to resume within 60 s without them.
+inline constexpr Seconds kWaitForHolders{35};
+// From then on too it looks for them this often, and for no more than this share of the time.
+inline constexpr Seconds kLookForHoldersInterval{1};
+inline constexpr double kLookForHoldersShare = 0.2;
+
 // --- Commits
 
 // Finished ranges and progress wait this long to share a transaction. The job's last does not.

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "base/file_chunks.h"
 #include "store/folders.h"
 #include "store/roll_call.h"
@@ -25,6 +27,15 @@ Blob blob_named_by(const HttpRequest& request) {
 
 bool has_node(const std::vector<Peer>& peers, const NodeId& id) {
   return std::ranges::find(peers, id, &Peer::id) != peers.end();
+}
+
+std::vector<Peer> live_holders(const StoredBlob& stored, const std::vector<Peer>& live) {
+  std::vector<Peer> holders;
+  for (const NodeId& id : stored.holders) {
+    const auto peer = std::ranges::find(live, id, &Peer::id);
+    if (peer != live.end()) holders.push_back(*peer);
+  }
+  return holders;
 }
 
 // Chooses three holders, from `confirmed` if their hosts allow, and sends the others a copy.
@@ -139,30 +150,32 @@ Path BlobStore::fetch_through(const Peer& relay, const Blob& blob, const std::ve
   return path_of(blob);
 }
 
+HoldersWord BlobStore::ask_holders(const StoredBlob& stored, const std::vector<Peer>& live,
+                                   std::stop_token stop) {
+  const std::vector<Peer> holders = live_holders(stored, live);
+  std::vector<Address> addresses;
+  for (const Peer& holder : holders) addresses.push_back(holder.address);
+  const auto question = [&](std::size_t i) {
+    return store::ConfirmBlob{holders[i].id, stored.blob};
+  };
+  const Seconds timeout = CallOptions().timeout + store::disk_time(stored.blob.size);
+  const auto answers = call_each(client_, addresses, question, {timeout, stop});
+  HoldersWord word;
+  for (std::size_t i = 0; i < holders.size(); ++i) {
+    if (answers[i].reply == true) word.confirmed.push_back(holders[i]);
+    if (answers[i].reply == false) word.lacking.push_back(holders[i].id);
+  }
+  return word;
+}
+
 std::vector<NodeId> BlobStore::repair(const StoredBlob& stored, const std::vector<Peer>& live,
                                       std::stop_token stop,
                                       const std::function<void(const NodeId&)>& on_loss) {
   const Blob& blob = stored.blob;
-  std::vector<Peer> holders;
-  std::vector<Address> addresses;
-  for (const NodeId& id : stored.holders) {
-    const auto peer = std::ranges::find(live, id, &Peer::id);
-    if (peer == live.end()) continue;
-    holders.push_back(*peer);
-    addresses.push_back(peer->address);
-  }
-  const auto question = [&](std::size_t i) { return store::ConfirmBlob{holders[i].id, blob}; };
-  const Seconds timeout = CallOptions().timeout + store::disk_time(blob.size);
-  const auto answers = call_each(client_, addresses, question, {timeout, stop});
-  std::vector<Peer> confirmed;
-  for (std::size_t i = 0; i < holders.size(); ++i) {
-    if (!answers[i].reply.has_value()) continue;
-    if (*answers[i].reply) {
-      confirmed.push_back(holders[i]);
-    } else if (on_loss) {
-      on_loss(holders[i].id);
-    }
-  }
+  const std::vector<Peer> holders = live_holders(stored, live);
+  const HoldersWord word = ask_holders(stored, live, stop);
+  const std::vector<Peer>& confirmed = word.confirmed;
+  if (on_loss) std::ranges::for_each(word.lacking, on_loss);
 
   std::optional<BodySource> content;
   const auto fetch_once = [&] {

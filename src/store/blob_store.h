@@ -38,6 +38,12 @@ struct LocalBlob {
   Seconds age;  // Since it came, or since a repair last counted on it.
 };
 
+// Holders that are silent or not live are in neither list.
+struct HoldersWord {
+  std::vector<Peer> confirmed;  // Each has just checked and synced its copy.
+  std::vector<NodeId> lacking;
+};
+
 class BlobStore {
  public:
   // Adds its routes, so before server.start(). Stop the server before destroying this.
@@ -66,6 +72,9 @@ class BlobStore {
   // holders. Those are asked if the relay is dead or silent, or is too long in getting its copy.
   Path fetch_through(const Peer& relay, const Blob& blob, const std::vector<Peer>& holders,
                      std::stop_token stop = {});
+
+  HoldersWord ask_holders(const StoredBlob& stored, const std::vector<Peer>& live,
+                          std::stop_token stop = {});
 
   // Has the live holders check their copies, makes up any that are missing, and returns the three
   // that hold it now. Runs on any node. Throws Unavailable if it cannot. Either way, `on_loss` is

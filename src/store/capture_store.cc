@@ -200,7 +200,7 @@ CaptureHealth CaptureStore::examine(const CheckpointId& checkpoint, Rank rank,
     addresses.push_back(holder->address);
     questions.push_back({holder->id, code.name(shard), placement.size});
   }
-  if (questions.size() < code.data_shards()) return CaptureHealth::kLost;
+  if (questions.size() < code.data_shards()) return CaptureHealth::kOutOfReach;
   const Seconds timeout = store::kShardPatience + store::disk_time(code.shard_size());
   const auto question = [&](std::size_t i) { return questions[i]; };
   std::size_t good = 0, silent = 0;
@@ -209,7 +209,9 @@ CaptureHealth CaptureStore::examine(const CheckpointId& checkpoint, Rank rank,
     silent += !answer.reply;
   }
   if (good == code.shards()) return CaptureHealth::kWhole;
-  return good + silent >= code.data_shards() ? CaptureHealth::kWorn : CaptureHealth::kLost;
+  if (good + silent >= code.data_shards()) return CaptureHealth::kWorn;
+  const std::size_t lacking = questions.size() - good - silent;
+  return lacking > kParityShards ? CaptureHealth::kLost : CaptureHealth::kOutOfReach;
 }
 
 CapturePlacement CaptureStore::protect_again(const CheckpointId& checkpoint, Rank rank,

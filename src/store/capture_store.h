@@ -40,8 +40,9 @@ struct LocalCheckpoint {
 
 enum class CaptureHealth {
   kWhole,
-  kWorn,  // Some shards are lost, or their holders do not answer.
-  kLost,  // Too many are known to be.
+  kWorn,        // Some shards are lost, or their holders do not answer.
+  kOutOfReach,  // Too few could be read now, but holders that are away may have enough.
+  kLost,        // Too many holders answer that they lack theirs.
 };
 
 // Reads the captures of one checkpoint, with about 1 MiB of buffers. For one thread.
@@ -70,7 +71,7 @@ class CaptureStore {
                            const WritersCheck& check = {});
 
   // Has the holders read their own shards through, so that damage on a wire is not taken for damage
-  // on a disk. Holders that are not in `live` count as lost.
+  // on a disk. Holders that are not in `live` are not asked.
   CaptureHealth examine(const CheckpointId& checkpoint, Rank rank,
                         const CapturePlacement& placement, const std::vector<Peer>& live,
                         std::stop_token stop = {});

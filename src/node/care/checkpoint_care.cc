@@ -96,7 +96,7 @@ bool CheckpointCare::renew(Manifest& manifest, Rank rank, const LiveNodes::Snaps
   const std::vector<Peer> live = peers_of(nodes);
   CapturePlacement& placement = manifest.captures[rank];
   const CaptureHealth health = parts_.captures.examine(manifest.id, rank, placement, live, stop);
-  if (health == CaptureHealth::kLost) return false;
+  if (health == CaptureHealth::kLost || health == CaptureHealth::kOutOfReach) return false;
   if (health == CaptureHealth::kWhole && !Placement(nodes).should_move_shards(placement.holders)) {
     return false;
   }

@@ -80,12 +80,14 @@ Finding examine(const Gang& gang, const NodeId& coordinator, LinkRecord& record)
            lost_members(gang),
            failures_of(gang, Failure::Kind::kOwn, Cause::kOwnTrouble),
            failures_of(gang, Failure::Kind::kCheckpoint, Cause::kCheckpoint),
+           failures_of(gang, Failure::Kind::kHoldersAway, Cause::kHoldersAway),
            failures_of(gang, Failure::Kind::kRestore, Cause::kRestore),
            failures_of(gang, Failure::Kind::kSum, Cause::kSum),
        }) {
     if (finding.cause == Cause::kUnknown) continue;
-    const bool innocent =
-        finding.cause == Cause::kDeterministic || finding.cause == Cause::kCheckpoint;
+    const bool innocent = finding.cause == Cause::kDeterministic ||
+                          finding.cause == Cause::kCheckpoint ||
+                          finding.cause == Cause::kHoldersAway;
     if (innocent) finding.culprits.clear();
     return finding;
   }

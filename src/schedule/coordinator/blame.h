@@ -16,6 +16,7 @@ struct Finding {
     kLostMembers,
     kOwnTrouble,
     kCheckpoint,
+    kHoldersAway,
     kRestore,
     kSum,
     kCutLinks,

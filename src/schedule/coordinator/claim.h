@@ -13,6 +13,16 @@ namespace harrow::schedule {
 // Checkpoints are kept by *slot*: a task's number, or for the invariant values of a run, this
 // number plus the run.
 inline constexpr std::uint64_t kFirstInvariantSlot = std::uint64_t{1} << 63;
+// A checkpoint that is out of reach keeps its place, so one that is taken meanwhile needs another.
+// The places of a slot are the slot plus a multiple of kPlaceStride. Manifest::slot holds the
+// place.
+inline constexpr std::uint64_t kPlaceStride = std::uint64_t{1} << 56;
+inline constexpr std::uint64_t kPlacesOfASlot = 8;
+
+inline std::uint64_t slot_at(std::uint64_t place) {
+  return place & ~((kPlacesOfASlot - 1) * kPlaceStride);
+}
+
 using Manifests = std::map<std::uint64_t, Manifest>;
 
 struct Claim {

@@ -163,7 +163,8 @@ Snapshot Coordinator::snapshot() {
   // A job that may at once get a node in place of an excluded one is not held up yet.
   const bool short_of_nodes =
       !demand_.excluded.empty() && (!faults_.expects_replacement(now_) || loan_.paused);
-  const bool held_up = !has_concluded() && gangs_.empty() && (short_of_nodes || resting());
+  const bool held_up =
+      !has_concluded() && gangs_.empty() && (short_of_nodes || resting() || awaiting_holders());
   progress_.trouble = held_up ? faults_.last_trouble() : "";
   progress_.spins = faults_.spins();
   Snapshot snapshot{.progress = progress_, .demand = demand_, .end = end_};

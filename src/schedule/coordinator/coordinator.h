@@ -15,6 +15,7 @@
 // shell/ runs it on a node.
 #pragma once
 
+#include "schedule/coordinator/absent_holders.h"
 #include "schedule/coordinator/checkpoint_policy.h"
 #include "schedule/coordinator/fault_policy.h"
 #include "schedule/coordinator/job_book.h"
@@ -45,6 +46,12 @@ struct Actions {
   std::vector<Discard> discards;
 };
 
+// Saved work whose holders are away.
+struct Missing {
+  std::vector<Manifest> checkpoints;
+  std::vector<std::uint64_t> sums;  // By task.
+};
+
 class Coordinator {
  public:
   Coordinator(const Claim& claim, CoordinatorSettings settings, Seconds now);
@@ -58,6 +65,12 @@ class Coordinator {
   void on_relieved();
 
   Actions take_actions();
+
+  // Look for these every kLookForHoldersInterval, and tell of those that are found.
+  Missing missing(Seconds now) const;
+  void on_checkpoint_back(const CheckpointId& checkpoint, Seconds now);
+  void on_sum_back(std::uint64_t task, Seconds now);
+  void on_sum_gone(std::uint64_t task, Seconds now);  // On the word of all its holders.
 
   // It was relieved or deposed, or the job has ended or fallen back. Only its last actions remain.
   bool over() const { return over_; }
@@ -107,6 +120,7 @@ class Coordinator {
   bool has_recalled_member(const Gang& gang) const;
   bool is_recalled(const NodeRef& node) const;
   std::uint64_t invariant_slot(std::uint64_t task) const;
+  const Manifest* checkpoint_in(std::uint64_t slot) const;  // The furthest that is within reach.
   const Manifest* resume_point(std::uint64_t task) const;
   std::uint64_t saved_step(std::uint64_t task) const;  // Zero without a checkpoint.
 
@@ -142,7 +156,9 @@ class Coordinator {
   void open_inquiry(Gang& gang);
   void close_inquiry(Epoch epoch);
   void give_up_checkpoint(const Manifest& manifest);
-  void give_up_sums(const std::vector<std::uint64_t>& tasks);
+  void set_checkpoint_aside(const Manifest& manifest);
+  void set_sums_aside(const std::vector<std::uint64_t>& tasks);
+  bool awaiting_holders() const { return absent_.waiting(now_); }
   void resign();
   void note_work_saved();
   bool resting() const { return faults_.resting(now_); }
@@ -190,6 +206,7 @@ class Coordinator {
 
   // Failures.
   FaultPolicy faults_;
+  AbsentHolders absent_;
   std::set<std::uint64_t> interrupted_;  // Tasks that have not advanced since a failure.
 };
 

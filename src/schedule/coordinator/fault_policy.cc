@@ -49,11 +49,16 @@ Remedy FaultPolicy::respond_to(const Finding& finding, const Gang& broken, std::
     case Finding::Cause::kCheckpoint:
       return regroup_or(Remedy::kGiveUpCheckpoint,
                         checkpoint && ++failed_restores_[checkpoint->id] >= kAttempts);
+    case Finding::Cause::kHoldersAway:
+      last_trouble_ = finding.message;
+      return regroup_or(Remedy::kSetCheckpointAside, checkpoint.has_value());
     case Finding::Cause::kRestore:
       last_trouble_ = finding.message;
-      return regroup_or(Remedy::kGiveUpCheckpoint,
-                        checkpoint && too_many_with(failed_readers_[checkpoint->id],
-                                                    finding.culprits.front().id));
+      if (!checkpoint ||
+          !too_many_with(failed_readers_[checkpoint->id], finding.culprits.front().id))
+        break;
+      failed_readers_.erase(checkpoint->id);
+      return Remedy::kSetCheckpointAside;
     case Finding::Cause::kSum: {
       last_trouble_ = finding.message;
       const std::vector<std::uint64_t> tasks = broken.sums_out_of_reach();
@@ -61,7 +66,7 @@ Remedy FaultPolicy::respond_to(const Finding& finding, const Gang& broken, std::
           !too_many_with(failed_fetchers_[tasks.front()], finding.culprits.front().id))
         break;
       failed_fetchers_.erase(tasks.front());
-      return Remedy::kGiveUpSums;
+      return Remedy::kSetSumsAside;
     }
     case Finding::Cause::kUnknown:
       // Forming the next gang shows a link that is cut outright. Any other fault is found by

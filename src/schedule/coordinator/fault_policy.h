@@ -5,7 +5,7 @@
 // few nodes have met some trouble, they are blamed and left out. Once more have, the cause must be
 // something that they share, and that is acted on instead. For example, if node 3 cannot read a
 // checkpoint, the next gang is formed without it. If nodes 5 and 8 then fail to read it too, the
-// checkpoint is given up.
+// checkpoint is set aside.
 //
 //   more than kFaultyNodes nodes...   so the fault is in   and the remedy is to
 //   cannot read one checkpoint        that checkpoint      go back to an earlier point
@@ -25,10 +25,11 @@ namespace harrow::schedule {
 
 // What a broken gang calls for.
 enum class Remedy {
-  kOnlyRegroup,       // Form a new gang, without the nodes that are now excluded.
-  kGiveUpCheckpoint,  // Also drop the checkpoint from which the broken gang was to resume.
-  kGiveUpSums,        // Also compute again the sums that it could not fetch.
-  kResign,            // Ask the allocator for a coordinator on another node.
+  kOnlyRegroup,         // Form a new gang, without the nodes that are now excluded.
+  kGiveUpCheckpoint,    // Also drop the checkpoint from which the broken gang was to resume.
+  kSetCheckpointAside,  // Also do without it, until its holders return: see absent_holders.h.
+  kSetSumsAside,        // Likewise for the sums that it could not fetch.
+  kResign,              // Ask the allocator for a coordinator on another node.
   kFailJob,
 };
 

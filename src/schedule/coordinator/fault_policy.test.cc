@@ -22,12 +22,12 @@ class FaultPolicyTest : public testing::Test {
   FaultPolicy policy_{{}, node(0), 5, now_};
 };
 
-TEST_F(FaultPolicyTest, ACheckpointIsGivenUpOnlyOnceThreeDifferentNodesCannotReadIt) {
+TEST_F(FaultPolicyTest, ACheckpointIsSetAsideOnlyOnceThreeDifferentNodesCannotReadIt) {
   for (const int reader : {3, 3, 5}) {
     EXPECT_EQ(fail(Finding::Cause::kRestore, reader), Remedy::kOnlyRegroup);
     EXPECT_TRUE(policy_.excluded().contains(node(reader)));
   }
-  EXPECT_EQ(fail(Finding::Cause::kRestore, 8), Remedy::kGiveUpCheckpoint);
+  EXPECT_EQ(fail(Finding::Cause::kRestore, 8), Remedy::kSetCheckpointAside);
 }
 
 TEST_F(FaultPolicyTest, AJobRestsWhenNodeAfterNodeFailsUntilWorkIsSaved) {

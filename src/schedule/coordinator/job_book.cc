@@ -48,35 +48,58 @@ void JobBook::add_sum(std::uint64_t task, Content sum) {
   waiting_sums_.emplace_back(task, std::move(sum));
 }
 
-bool JobBook::withdraw_sum(std::uint64_t task) {
-  if (!done_.contains(task)) return false;
-  done_.erase(task);
-  slices_run_ -= slices_in(entry_.shape, task);
-  withdrawn_.push_back(task);
-  return true;
+bool JobBook::set_sum_aside(std::uint64_t task) {
+  return done_.contains(task) && sums_aside_.insert(task).second;
+}
+
+void JobBook::take_sum_back(std::uint64_t task) {
+  sums_aside_.erase(task);
+  drop_checkpoints(task);
 }
 
 bool JobBook::all_committed(std::uint64_t tasks) const {
-  return sums_in_flight_ == 0 && done_.size() == tasks;
+  return sums_in_flight_ == 0 && sums_aside_.empty() && done_.size() == tasks;
 }
 
-const Manifest* JobBook::checkpoint(std::uint64_t slot) const {
-  const auto found = manifests_.find(slot);
-  return found == manifests_.end() ? nullptr : &found->second;
+std::vector<const Manifest*> JobBook::checkpoints(std::uint64_t slot) const {
+  std::vector<const Manifest*> kept;
+  for (std::uint64_t place = 0; place < kPlacesOfASlot; ++place) {
+    const auto found = manifests_.find(slot + place * kPlaceStride);
+    if (found != manifests_.end()) kept.push_back(&found->second);
+  }
+  std::ranges::sort(kept, [](auto* one, auto* other) { return other->position < one->position; });
+  return kept;
+}
+
+const Manifest* JobBook::find_checkpoint(const CheckpointId& id) const {
+  for (const auto& [place, manifest] : manifests_) {
+    if (manifest.id == id) return &manifest;
+  }
+  return nullptr;
 }
 
 void JobBook::set_checkpoint(std::uint64_t slot, Manifest manifest) {
-  drop_checkpoint(slot);
-  manifest.slot = slot;
-  manifests_[slot] = std::move(manifest);
-  changed_slots_.insert(slot);
+  for (const Manifest* older : checkpoints(slot)) {
+    if (!(manifest.position < older->position)) drop_checkpoint(older->slot);
+  }
+  const std::vector<const Manifest*> ahead = checkpoints(slot);
+  if (ahead.size() == kPlacesOfASlot) drop_checkpoint(ahead.back()->slot);
+  std::uint64_t place = slot;
+  while (manifests_.contains(place)) place += kPlaceStride;
+  manifest.slot = place;
+  manifests_[place] = std::move(manifest);
+  changed_slots_.insert(place);
 }
 
-void JobBook::drop_checkpoint(std::uint64_t slot) {
-  const auto old = manifests_.extract(slot);
+void JobBook::drop_checkpoints(std::uint64_t slot) {
+  for (const Manifest* manifest : checkpoints(slot)) drop_checkpoint(manifest->slot);
+}
+
+void JobBook::drop_checkpoint(std::uint64_t place) {
+  const auto old = manifests_.extract(place);
   if (!old) return;
   discards_waiting_.push_back(discard_of(old.mapped().id, old.mapped().captures));
-  changed_slots_.insert(slot);
+  changed_slots_.insert(place);
 }
 
 const std::optional<Transaction>& JobBook::write(Snapshot snapshot) {
@@ -85,8 +108,6 @@ const std::optional<Transaction>& JobBook::write(Snapshot snapshot) {
   if (snapshot.is_last()) {
     transaction = snapshot.end ? ending(job_, *snapshot.end) : falling_back(*snapshot.fallback);
     while (!manifests_.empty()) drop_checkpoint(manifests_.begin()->first);
-  } else if (!withdrawn_.empty()) {
-    write_withdrawals(transaction);
   } else {
     write_sums(transaction);
     write_checkpoints(transaction);
@@ -127,25 +148,18 @@ std::vector<Discard> JobBook::take_discards() {
   return std::exchange(discards_ready_, {});
 }
 
-// In a transaction of their own, which comes before any that commits the same tasks again.
-void JobBook::write_withdrawals(Transaction& transaction) {
-  for (const std::uint64_t task : std::exchange(withdrawn_, {})) {
-    transaction.deletes.push_back(job_keys::sum(job_, task));
-    transaction.deletes.push_back(job_keys::sum_blob(job_, task));
-  }
-  transaction.puts.push_back({job_keys::done_tasks(job_), encode(done_)});
-}
-
-// A sum's key is its range's done mark.
+// A sum's key is its range's done mark. One that replaces another takes the same key.
 void JobBook::write_sums(Transaction& transaction) {
   for (; !waiting_sums_.empty() && sums_in_flight_ < kSumsPerCommit; ++sums_in_flight_) {
     const auto& [task, sum] = waiting_sums_.front();
-    transaction.conditions.push_back(absent(job_keys::sum(job_, task)));
+    if (sums_aside_.erase(task) == 0) {
+      transaction.conditions.push_back(absent(job_keys::sum(job_, task)));
+      done_.insert(task);
+      slices_run_ += slices_in(entry_.shape, task);
+    }
     transaction.puts.push_back({job_keys::sum(job_, task), encode(sum)});
     if (sum.blob) transaction.puts.push_back({job_keys::sum_blob(job_, task), encode(*sum.blob)});
-    done_.insert(task);
-    slices_run_ += slices_in(entry_.shape, task);
-    drop_checkpoint(task);
+    drop_checkpoints(task);
     waiting_sums_.pop_front();
   }
   if (sums_in_flight_ > 0) transaction.puts.push_back({job_keys::done_tasks(job_), encode(done_)});
@@ -154,8 +168,8 @@ void JobBook::write_sums(Transaction& transaction) {
 void JobBook::write_checkpoints(Transaction& transaction) {
   for (const std::uint64_t slot : std::exchange(changed_slots_, {})) {
     std::string key = job_keys::checkpoint(job_, slot);
-    if (const Manifest* manifest = checkpoint(slot)) {
-      transaction.puts.push_back({std::move(key), encode(*manifest)});
+    if (const auto kept = manifests_.find(slot); kept != manifests_.end()) {
+      transaction.puts.push_back({std::move(key), encode(kept->second)});
     } else {
       transaction.deletes.push_back(std::move(key));
     }

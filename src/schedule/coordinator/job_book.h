@@ -37,15 +37,19 @@ class JobBook {
   explicit JobBook(const Claim& claim);
 
   void add_sum(std::uint64_t task, Content sum);
-  // Makes the task one that is not done, by removing its sum and its mark together. Returns false
-  // if it has none.
-  bool withdraw_sum(std::uint64_t task);
+  // Lets the task's next sum replace its committed one, which stays until then. Returns false if it
+  // has none, or that is set aside already.
+  bool set_sum_aside(std::uint64_t task);
+  // Unless add_sum has been given another since.
+  void take_sum_back(std::uint64_t task);
   std::size_t waiting_sums() const { return waiting_sums_.size(); }
   bool all_committed(std::uint64_t tasks) const;
 
-  const Manifest* checkpoint(std::uint64_t slot) const;
+  std::vector<const Manifest*> checkpoints(std::uint64_t slot) const;  // The furthest first.
+  const Manifest* find_checkpoint(const CheckpointId& id) const;
+  // It supersedes those of the slot that are no further on.
   void set_checkpoint(std::uint64_t slot, Manifest manifest);
-  void drop_checkpoint(std::uint64_t slot);
+  void drop_checkpoint(std::uint64_t place);
 
   // The transaction in flight, or else a new one. None if nothing has changed.
   const std::optional<Transaction>& write(Snapshot snapshot);
@@ -59,7 +63,7 @@ class JobBook {
   std::vector<Discard> take_discards();
 
  private:
-  void write_withdrawals(Transaction& transaction);
+  void drop_checkpoints(std::uint64_t slot);
   void write_sums(Transaction& transaction);
   void write_checkpoints(Transaction& transaction);
   void write_snapshot(const Snapshot& snapshot, Transaction& transaction);
@@ -81,7 +85,7 @@ class JobBook {
   Revision progress_revision_ = 0;
 
   std::deque<std::pair<std::uint64_t, Content>> waiting_sums_;
-  std::vector<std::uint64_t> withdrawn_;  // No longer in `done_`, but still in the ledger.
+  std::set<std::uint64_t> sums_aside_;  // Still in `done_`.
   Manifests manifests_;
   std::set<std::uint64_t> changed_slots_;
   std::vector<Discard> discards_waiting_;

@@ -71,7 +71,7 @@ bool Coordinator::worth_changing_to(const Gang& gang,
 
 // A gang that ends with its range leaves its successor to compute the invariants again.
 std::uint64_t Coordinator::invariant_steps_at_stake(const Gang& gang) const {
-  const Manifest* saved = book_.checkpoint(invariant_slot(gang.assignment.task));
+  const Manifest* saved = checkpoint_in(invariant_slot(gang.assignment.task));
   return shape_.invariant_steps - std::min(shape_.invariant_steps, saved ? saved->step : 0);
 }
 

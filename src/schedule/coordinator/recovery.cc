@@ -26,6 +26,11 @@ void log_silence(const JobId& job, const Gang& gang, Seconds now) {
                gang.size(), kSilenceLimit.count());
 }
 
+bool could_not_read(const Finding& finding) {
+  using enum Finding::Cause;
+  return finding.cause == kHoldersAway || finding.cause == kRestore || finding.cause == kSum;
+}
+
 }  // namespace
 
 void Coordinator::on_unreachable(const Message& message, SendFailure failure, Seconds now) {
@@ -125,7 +130,9 @@ void Coordinator::close_inquiry(Epoch epoch) {
   if (cut_short && interrupted_.insert(gang.assignment.task).second) ++progress_.recoveries;
   const Remedy remedy = faults_.respond_to(finding, gang, gangs_.size(), now_);
   if (remedy == Remedy::kGiveUpCheckpoint) give_up_checkpoint(*gang.assignment.resume_from);
-  if (remedy == Remedy::kGiveUpSums) give_up_sums(gang.sums_out_of_reach());
+  if (could_not_read(finding)) absent_.note_failed_read(gang.formed_at);
+  if (remedy == Remedy::kSetCheckpointAside) set_checkpoint_aside(*gang.assignment.resume_from);
+  if (remedy == Remedy::kSetSumsAside) set_sums_aside(gang.sums_out_of_reach());
   if (remedy == Remedy::kResign) resign();
   if (remedy == Remedy::kFailJob) end_job(JobState::kFailed, finding.message, std::nullopt);
   write_within({});
@@ -133,23 +140,97 @@ void Coordinator::close_inquiry(Epoch epoch) {
 }
 
 void Coordinator::give_up_checkpoint(const Manifest& manifest) {
-  const Manifest* kept = book_.checkpoint(manifest.slot);
-  if (kept && kept->id == manifest.id) book_.drop_checkpoint(manifest.slot);
+  if (!book_.find_checkpoint(manifest.id)) return;
+  book_.drop_checkpoint(manifest.slot);
+  absent_.remove(manifest.id);
+}
+
+void Coordinator::set_checkpoint_aside(const Manifest& manifest) {
+  if (!book_.find_checkpoint(manifest.id)) return;
+  spdlog::warn("job {}: its checkpoint at step {} is out of reach, and is set aside", job_,
+               manifest.step);
+  absent_.add(manifest.id, now_);
+  // A younger one shows that the job has waited for this one before, and gone on without it.
+  const Manifest* other = checkpoint_in(slot_at(manifest.slot));
+  if (other && manifest.id < other->id) absent_.stop_waiting();
 }
 
 // The progress that is shown stands still until they have been made up for.
-void Coordinator::give_up_sums(const std::vector<std::uint64_t>& tasks) {
+void Coordinator::set_sums_aside(const std::vector<std::uint64_t>& tasks) {
   for (const std::uint64_t task : tasks) {
-    if (!book_.withdraw_sum(task)) continue;
-    spdlog::warn("job {}: the sum of task {} is out of reach, and is computed again", job_, task);
+    if (!book_.set_sum_aside(task)) continue;
+    spdlog::warn("job {}: the sum of task {} is out of reach, and is set aside", job_, task);
+    absent_.add(task, now_);
     slices_finished_[task / shape_.ranges()] -= slices_in(shape_, task);
     pending_.insert(task);
   }
 }
 
+Missing Coordinator::missing(Seconds now) const {
+  Missing missing;
+  for (const AbsentHolders::Work& work : absent_.due(now)) {
+    if (const auto* task = std::get_if<std::uint64_t>(&work)) {
+      missing.sums.push_back(*task);
+    } else if (const Manifest* kept = book_.find_checkpoint(std::get<CheckpointId>(work))) {
+      missing.checkpoints.push_back(*kept);
+    }
+  }
+  return missing;
+}
+
+void Coordinator::on_checkpoint_back(const CheckpointId& checkpoint, Seconds now) {
+  if (over_ || !absent_.remove(checkpoint)) return;
+  now_ = now;
+  spdlog::info("job {}: the holders of a checkpoint that was set aside are back", job_);
+  std::vector<Epoch> behind;
+  for (const auto& [epoch, gang] : gangs_) {
+    const Manifest* saved = gang.has_task() ? resume_point(gang.assignment.task) : nullptr;
+    if (!saved || saved->id != checkpoint || gang.step >= saved->step) continue;
+    behind.push_back(epoch);
+    interrupted_.insert(gang.assignment.task);
+  }
+  for (const Epoch epoch : behind) {
+    if (gangs_.contains(epoch)) disband(epoch);
+  }
+  write_within({});
+  staff();
+}
+
+void Coordinator::on_sum_back(std::uint64_t task, Seconds now) {
+  if (over_ || !absent_.remove(task)) return;
+  now_ = now;
+  spdlog::info("job {}: a holder of the sum of task {} is back", job_, task);
+  const auto computes_it = [&](const auto& one) {
+    return one.second.has_task() && one.second.assignment.task == task;
+  };
+  while (true) {
+    const auto found = std::ranges::find_if(gangs_, computes_it);
+    if (found == gangs_.end()) break;
+    disband(found->first);
+  }
+  pending_.erase(task);
+  interrupted_.erase(task);
+  book_.take_sum_back(task);
+  slices_finished_[task / shape_.ranges()] += slices_in(shape_, task);
+  write_within({});
+  staff();
+}
+
+void Coordinator::on_sum_gone(std::uint64_t task, Seconds now) {
+  if (over_ || !absent_.remove(task)) return;
+  now_ = now;
+  spdlog::warn("job {}: the sum of task {} is lost, and is computed again", job_, task);
+  staff();
+}
+
 void Coordinator::note_work_saved() {
   if (wall_time() - progress_.breaks.last_at >= kSteadyTime) progress_.breaks = {};
   faults_.note_work_saved();
+  for (const AbsentHolders::Work& work : absent_.all()) {
+    const auto* checkpoint = std::get_if<CheckpointId>(&work);
+    if (checkpoint && !book_.find_checkpoint(*checkpoint)) absent_.remove(work);  // Superseded.
+  }
+  absent_.note_work_saved();
 }
 
 void Coordinator::resign() {

@@ -86,7 +86,7 @@ void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
   }
   const bool invariant = capture.position.invariant();
   const std::uint64_t slot = invariant ? invariant_slot(capture.task) : capture.task;
-  const Manifest* older = book_.checkpoint(slot);
+  const Manifest* older = checkpoint_in(slot);
   const bool useful = std::ranges::all_of(captures, &Capture::saved) && !gang.duplicate &&
                       (invariant || capture.task == gang.assignment.task) &&
                       (!older || older->position < manifest.position);
@@ -128,6 +128,7 @@ void Coordinator::note_finished(Gang& gang, const Finished& finished) {
   const std::uint64_t task = gang.assignment.task;
   note_step(gang, gang.last_step);
   interrupted_.erase(task);
+  absent_.remove(task);
   book_.add_sum(task, finished.sum);
   write_within(kCommitInterval);
   slices_finished_[task / shape_.ranges()] += slices_in(shape_, task);

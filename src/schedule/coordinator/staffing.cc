@@ -226,7 +226,8 @@ std::vector<Borrowed> Coordinator::idle_nodes() const {
 }
 
 bool Coordinator::has_work_to_give() const {
-  return !resting() && !pending_.empty() && book_.waiting_sums() < kMostWaitingSums;
+  return !resting() && !awaiting_holders() && !pending_.empty() &&
+         book_.waiting_sums() < kMostWaitingSums;
 }
 
 bool Coordinator::worth_growing(const Gang& gang, std::size_t size) const {
@@ -248,9 +249,16 @@ std::uint64_t Coordinator::invariant_slot(std::uint64_t task) const {
   return kFirstInvariantSlot + task / shape_.ranges();
 }
 
+const Manifest* Coordinator::checkpoint_in(std::uint64_t slot) const {
+  for (const Manifest* manifest : book_.checkpoints(slot)) {
+    if (!absent_.contains(manifest->id)) return manifest;
+  }
+  return nullptr;
+}
+
 const Manifest* Coordinator::resume_point(std::uint64_t task) const {
-  const Manifest* own = book_.checkpoint(task);
-  return own ? own : book_.checkpoint(invariant_slot(task));
+  const Manifest* own = checkpoint_in(task);
+  return own ? own : checkpoint_in(invariant_slot(task));
 }
 
 std::uint64_t Coordinator::saved_step(std::uint64_t task) const {

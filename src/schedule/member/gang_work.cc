@@ -182,6 +182,8 @@ Failure current_failure() {
     return {Kind::kGangBroken, error.what()};
   } catch (const CheckpointLost& error) {
     return {Kind::kCheckpoint, error.what()};
+  } catch (const HoldersAway& error) {
+    return {Kind::kHoldersAway, error.what()};
   } catch (const CheckpointOutOfReach& error) {
     return {Kind::kRestore, error.what()};
   } catch (const SumsOutOfReach& error) {

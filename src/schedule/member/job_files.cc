@@ -86,6 +86,14 @@ Manifest as_repaired(Ledger& ledger, const Manifest& manifest) {
   return kept && kept->id == manifest.id ? *kept : manifest;
 }
 
+std::set<NodeId> holders_of(const Manifest& manifest) {
+  std::set<NodeId> holders;
+  for (const CapturePlacement& capture : manifest.captures) {
+    holders.insert(capture.holders.begin(), capture.holders.end());
+  }
+  return holders;
+}
+
 Plan read_plan(const Path& file, const Digest& expected) {
   const std::string bytes = read_file(file);
   if (digest(bytes_of(bytes)) != expected) throw Corrupt("{} is not the job's plan", file.string());
@@ -202,18 +210,41 @@ Content JobFiles::keep(const ScratchFile& file, const WritersCheck& check) {
 
 std::unique_ptr<Checkpoint> JobFiles::open(const Manifest& first_placed) {
   Manifest manifest = with_retries(stop_, [&] { return as_repaired(parts_.ledger, first_placed); });
-  std::set<NodeId> holders;
-  for (const CapturePlacement& capture : manifest.captures) {
-    holders.insert(capture.holders.begin(), capture.holders.end());
-  }
+  const std::set<NodeId> holders = holders_of(manifest);
   std::vector<Peer> live = live_among(holders);
   if (!restorable(manifest.captures, live)) add_unlisted(holders, live);
   if (!restorable(manifest.captures, live)) {
-    throw CheckpointLost("only {} of the {} nodes that hold the checkpoint at step {} live",
-                         live.size(), holders.size(), manifest.step);
+    throw HoldersAway("only {} of the {} nodes that hold the checkpoint at step {} live",
+                      live.size(), holders.size(), manifest.step);
   }
   return std::make_unique<StoredCheckpoint>(parts_.captures, std::move(manifest), std::move(live),
                                             stop_);
+}
+
+bool JobFiles::holders_answer(const Manifest& first_placed) {
+  const Manifest manifest = as_repaired(parts_.ledger, first_placed);
+  const std::vector<Peer> live = live_among(holders_of(manifest));
+  return restorable(manifest.captures, live) &&
+         restorable(manifest.captures, call_roll(parts_.client, live, stop_).present);
+}
+
+std::map<std::uint64_t, bool> JobFiles::ask_for_sums(const std::vector<std::uint64_t>& tasks) {
+  if (tasks.empty()) return {};
+  std::vector<std::string> keys;
+  for (const std::uint64_t task : tasks) keys.push_back(job_keys::sum_blob(job_, task));
+  const std::vector<BlobRecord> records = read_records(keys);
+  std::set<NodeId> ids;
+  for (const BlobRecord& record : records) ids.insert(record.holders.begin(), record.holders.end());
+  const std::vector<Peer> present = call_roll(parts_.client, live_among(ids), stop_).present;
+  std::map<std::uint64_t, bool> known;
+  for (std::size_t i = 0; i < tasks.size(); ++i) {
+    const HoldersWord word =
+        parts_.blobs.ask_holders(stored_blob(job_, records[i]), present, stop_);
+    if (!word.confirmed.empty() || word.lacking.size() == records[i].holders.size()) {
+      known[tasks[i]] = !word.confirmed.empty();
+    }
+  }
+  return known;
 }
 
 std::vector<Peer> JobFiles::reachable_among(const std::set<NodeId>& holders) {

@@ -2,6 +2,7 @@
 // store moves them. Everything blocks, and throws Unavailable when stopped.
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "schedule/messages.h"
@@ -26,6 +27,12 @@ class ScratchFile {
 
 // Neither the node nor its gang is at fault: the job must go back to an earlier point.
 class CheckpointLost : public Unavailable {
+ public:
+  using Unavailable::Unavailable;
+};
+
+// Too many of the checkpoint's holders have left the cluster. They may return with it.
+class HoldersAway : public Unavailable {
  public:
   using Unavailable::Unavailable;
 };
@@ -67,8 +74,14 @@ class JobFiles {
   // Makes a sum or a result safe to commit: three nodes have synced it, unless it is small.
   Content keep(const ScratchFile& file, const WritersCheck& check);
 
-  // It, and its reads, throw CheckpointLost or CheckpointOutOfReach.
+  // Throws HoldersAway. Its reads throw CheckpointLost or CheckpointOutOfReach.
   std::unique_ptr<Checkpoint> open(const Manifest& manifest);
+
+  // Whether enough of them are live, and answer a roll call, for a restore to be worth trying.
+  bool holders_answer(const Manifest& manifest);
+  // By task: true if a holder has checked its copy of the sum, and false if all answer that they
+  // have none. Those of which neither is known are left out.
+  std::map<std::uint64_t, bool> ask_for_sums(const std::vector<std::uint64_t>& tasks);
 
  private:
   std::vector<Path> fetch_all(const std::vector<std::string>& keys,

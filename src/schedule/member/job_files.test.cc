@@ -4,6 +4,7 @@
 
 #include "ledger/jobs/keys.h"
 #include "ledger/memory_ledger.h"
+#include "schedule/peers.h"
 #include "store/testing/local_stores.h"
 
 namespace harrow::schedule {
@@ -73,7 +74,7 @@ TEST_F(Restoring, HoldersThatHaveAllLostTheirLeasesStillServe) {
   for (const LiveNode& node : read_live_nodes(ledger_)) evict(ledger_, node);
   EXPECT_TRUE(read() == kContent);
   for (const int dead : {0, 1, 2}) nodes_[dead].kill();
-  EXPECT_THROW(read(), CheckpointLost);
+  EXPECT_THROW(read(), HoldersAway);
 }
 
 TEST_F(Restoring, TheLedgerNeedNotKnowHoldersThatAreInTheGang) {
@@ -81,7 +82,7 @@ TEST_F(Restoring, TheLedgerNeedNotKnowHoldersThatAreInTheGang) {
   std::vector<Borrowed> gang;
   for (const Peer& peer : holders_) gang.push_back({{peer.id}, peer.host, peer.address.text()});
   EXPECT_NO_THROW(JobFiles(parts_, manifest_.id.job, gang, {}).open(manifest_));
-  EXPECT_THROW(read(), CheckpointLost);
+  EXPECT_THROW(read(), HoldersAway);
 }
 
 TEST_F(Restoring, AStallOfTheLedgerIsSatOut) {
@@ -96,6 +97,33 @@ TEST_F(Restoring, ACheckpointIsLostOnlyIfItsHoldersSaySo) {
   EXPECT_THROW(read(), CheckpointLost);
   nodes_[2].kill();
   EXPECT_THROW(read(), CheckpointOutOfReach);
+}
+
+TEST_F(Restoring, AHolderThatHasLeftTheClusterIsNotTakenToHaveLostItsShard) {
+  nodes_[0].wipe();
+  nodes_[1].wipe();
+  EXPECT_TRUE(files_.holders_answer(manifest_));
+  nodes_[2].kill();
+  evict(ledger_, find_live_node(ledger_, holders_[2].id).value());
+  EXPECT_THROW(read(), CheckpointOutOfReach);
+  nodes_[3].kill();
+  nodes_[4].kill();
+  EXPECT_FALSE(files_.holders_answer(manifest_));
+}
+
+TEST_F(Restoring, ASumIsGoneOnlyIfAllItsHoldersSaySo) {
+  const JobId& job = manifest_.id.job;
+  const StoredBlob sum = nodes_[0].blobs.put(job, nodes_[0].write_scratch(kContent),
+                                             {holders_.begin(), holders_.begin() + 3});
+  ledger_.commit({.puts = {{job_keys::sum_blob(job, 7), encode(record_of(sum))}}});
+  using Known = std::map<std::uint64_t, bool>;
+  nodes_[0].wipe();
+  nodes_[1].wipe();
+  EXPECT_EQ(files_.ask_for_sums({7}), (Known{{7, true}}));
+  nodes_[2].wipe();
+  EXPECT_EQ(files_.ask_for_sums({7}), (Known{{7, false}}));
+  nodes_[2].kill();
+  EXPECT_EQ(files_.ask_for_sums({7}), Known{});
 }
 
 TEST_F(Restoring, ItFindsShardsWhereRepairHasPutThem) {

@@ -36,8 +36,7 @@ void Checker::committed(const Transaction& transaction, Revision revision) {
   for (const std::string& key : transaction.deletes) {
     if (const auto job = jobs_.find(job_of(key)); job != jobs_.end()) {
       job->second.checkpoints.erase(key);
-      const std::string sums = job_keys::sums(job->first);
-      if (key.starts_with(sums)) see_withdrawal(job->first, std::stoull(key.substr(sums.size())));
+      require(!key.starts_with(job_keys::sums(job->first)), "{} was withdrawn", key);
     }
   }
   if (progressed) check_totals(*progressed);
@@ -89,15 +88,12 @@ void Checker::see_sum(const JobId& id, const Put& put) {
   Job& job = jobs_.at(id);
   const auto sum = decode<SimulatedSum>(decode<Content>(put.value).bytes);
   require(put.key == job_keys::sum(sum.job, sum.task), "{} holds task {}'s sum", put.key, sum.task);
+  if (job.lost.erase(sum.task) + job.away_until.erase(sum.task) > 0) {
+    ++job.sums_replaced;
+    return;
+  }
   require(job.committed.insert(sum.task).second, "{} was committed twice", put.key);
   job.slices_committed += slices_of(job.shape, sum.task);
-  job.most_slices_committed = std::max(job.most_slices_committed, job.slices_committed);
-}
-
-void Checker::see_withdrawal(const JobId& id, std::uint64_t task) {
-  Job& job = jobs_.at(id);
-  require(job.lost.erase(task) && job.committed.erase(task), "task {}'s sum was not lost", task);
-  job.slices_committed -= slices_of(job.shape, task);
 }
 
 void Checker::see_progress(const JobId& id, const Progress& progress) {
@@ -151,8 +147,7 @@ void Checker::see_gangs(const JobId& id, const std::vector<GangStatus>& gangs) c
 void Checker::check_totals(const JobId& id) const {
   const Job& job = jobs_.at(id);
   const Progress& progress = job.progress;
-  require(progress.slices_done ==
-              std::min(job.shape.slices, job.most_slices_committed / job.first_runs),
+  require(progress.slices_done == std::min(job.shape.slices, job.slices_committed / job.first_runs),
           "job {} shows {} slices, with {} committed in {} runs", id, progress.slices_done,
           job.slices_committed, job.shape.runs);
   require(job.committed.size() == job.committed_in(progress.further_runs),

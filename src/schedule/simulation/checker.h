@@ -23,8 +23,10 @@ class Checker {
     std::uint32_t first_runs = 1;
     std::set<std::uint64_t> committed;
     std::set<std::uint64_t> lost;  // Committed, but no holder has the sum any more.
+    // Committed, with holders that are away until then. Another sum may replace it.
+    std::map<std::uint64_t, Seconds> away_until;
+    std::uint64_t sums_replaced = 0;
     std::uint64_t slices_committed = 0;
-    std::uint64_t most_slices_committed = 0;
     Progress progress;
     Revision epoch = 0;
     std::optional<JobEnd> end;
@@ -38,6 +40,9 @@ class Checker {
 
   void committed(const Transaction& transaction, Revision revision);
   void lose_sum(const JobId& job, std::uint64_t task) { jobs_.at(job).lost.insert(task); }
+  void hide_sum(const JobId& job, std::uint64_t task, Seconds until) {
+    jobs_.at(job).away_until[task] = until;
+  }
   void discarded(const CheckpointId& checkpoint);
 
   const std::map<JobId, Job>& jobs() const { return jobs_; }
@@ -48,7 +53,6 @@ class Checker {
   void see_put(const Put& put, Revision revision);
   void see_work(const JobId& id, const Put& put, Revision revision);
   void see_sum(const JobId& id, const Put& put);
-  void see_withdrawal(const JobId& id, std::uint64_t task);
   void see_progress(const JobId& id, const Progress& progress);
   void see_end(const JobId& id, JobEnd end);
   void see_loan(const JobId& id, const Loan& loan);

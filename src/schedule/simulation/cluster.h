@@ -33,6 +33,9 @@ class Cluster {
                std::int32_t priority = 0);
   void cancel(const JobId& job);
   void lose_sum(const JobId& job, std::uint64_t task) { checker_.lose_sum(job, task); }
+  void hide_sum(const JobId& job, std::uint64_t task, Seconds time) {
+    checker_.hide_sum(job, task, world_.now() + time);
+  }
   void kill(MachineNumber machine);
   void restart(MachineNumber machine);
 
@@ -82,6 +85,7 @@ class Cluster {
   CoordinatorShell::Io io_of(MachineNumber machine);
   void take_office(MachineNumber machine, CoordinatorShell& shell, const Entry& duty);
   void keep_time(MachineNumber machine, CoordinatorShell& shell);
+  void look_for_holders(CoordinatorShell& shell);
   // For the job's coordinator on that machine, if it has one.
   void handle(MachineNumber machine, const JobId& job,
               const CoordinatorShell::CoordinatorEvent& event);

@@ -112,13 +112,14 @@ void Members::begin(Gang& gang, Enlistment& leader) {
     const std::uint32_t further = assignment.further_runs.size();
     const bool whole = job.committed_in(assignment.further_runs) ==
                        (job.first_runs + further) * job.shape.ranges();
-    // Or it may be from before a sum was withdrawn.
-    require(whole || job.slices_committed < job.most_slices_committed,
-            "assembling with sums uncommitted");
-    if (!whole) return fail(gang, 0, Failure::Kind::kOwn);
-    if (!job.lost.empty()) {
+    require(whole, "assembling with sums uncommitted");
+    std::set<std::uint64_t> missing = job.lost;
+    for (const auto& [task, until] : job.away_until) {
+      if (until > world_.now()) missing.insert(task);
+    }
+    if (!missing.empty()) {
       fail(gang, 0, Failure::Kind::kSum);
-      leader.report.failure->sums_out_of_reach = {job.lost.begin(), job.lost.end()};
+      leader.report.failure->sums_out_of_reach = {missing.begin(), missing.end()};
       return;
     }
     // As in a real plan, the runs that are needed leave gaps and come in any order.
@@ -132,6 +133,7 @@ void Members::begin(Gang& gang, Enlistment& leader) {
   check_rooms(gang, job.shape);
   gang.step = gang.holds_invariants ? job.shape.invariant_steps : 0;
   if (const auto& manifest = assignment.resume_from) {
+    if (holders_away(manifest->id)) return fail(gang, 0, Failure::Kind::kHoldersAway);
     const auto stored = stored_.find(manifest->id);
     if (stored == stored_.end()) return fail(gang, 0, Failure::Kind::kCheckpoint);
     if (const auto reader = damaging_member(gang)) {

@@ -28,6 +28,14 @@ class Members {
   void on_death(MachineNumber machine) { enlistments_.erase(machine); }
   // As when too many of their holders lose their disks.
   void lose_checkpoints() { stored_.clear(); }
+  // The holders of all that there are now stay away for this long.
+  void hide_checkpoints(Seconds time) {
+    for (auto& [id, stored] : stored_) stored.away_until = world_.now() + time;
+  }
+  bool holders_away(const CheckpointId& checkpoint) const {
+    const auto stored = stored_.find(checkpoint);
+    return stored != stored_.end() && stored->second.away_until > world_.now();
+  }
   void on_discard(const CheckpointId& checkpoint) { stored_.erase(checkpoint); }
 
  private:
@@ -58,6 +66,7 @@ class Members {
   struct Stored {
     std::uint64_t task = 0;
     Weights weights;
+    Seconds away_until{};
   };
   using GangName = std::pair<JobId, Epoch>;
 

@@ -134,9 +134,25 @@ void Cluster::take_office(MachineNumber machine, CoordinatorShell& shell, const 
 void Cluster::keep_time(MachineNumber machine, CoordinatorShell& shell) {
   const auto tick = [=, this, &shell] {
     if (!roles_hang(machine)) shell.handle([](Coordinator& it, Seconds now) { it.on_tick(now); });
+    if (!roles_hang(machine)) look_for_holders(shell);
     keep_time(machine, shell);
   };
   world_.on(machine, kTick, shell.while_in_office(tick));
+}
+
+void Cluster::look_for_holders(CoordinatorShell& shell) {
+  shell.handle([&](Coordinator& it, Seconds now) {
+    const Checker::Job& job = checker_.jobs().at(shell.job());
+    const Missing missing = it.missing(now);
+    for (const Manifest& manifest : missing.checkpoints) {
+      if (!members_.holders_away(manifest.id)) it.on_checkpoint_back(manifest.id, now);
+    }
+    for (const std::uint64_t task : missing.sums) {
+      const auto away = job.away_until.find(task);
+      if (away != job.away_until.end() && away->second > now) continue;
+      job.lost.contains(task) ? it.on_sum_gone(task, now) : it.on_sum_back(task, now);
+    }
+  });
 }
 
 void Cluster::handle(MachineNumber machine, const JobId& job,

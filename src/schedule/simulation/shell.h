@@ -51,6 +51,7 @@ class CoordinatorShell {
 
   // Returns false if `duty` does not hold, or the job has ended. Throws Unavailable.
   bool take_office(Ledger& ledger, const Condition& duty, schedule::CoordinatorSettings settings);
+  const JobId& job() const { return job_; }
   bool in_office() const { return coordinator_ != nullptr; }
   // The coordinator vanishes without a word, as when its node dies.
   void crash() { coordinator_.reset(); }

@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include "base/hang_detection/watched_thread.h"
+#include "schedule/member/job_files.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -61,6 +62,7 @@ void CoordinatorShell::work(std::stop_token stop) {
     try {
       if (!take_office(stop)) continue;
       const std::jthread clock([this](std::stop_token stop_clock) { keep_time(stop_clock); });
+      const std::jthread looking([this](std::stop_token done) { look_for_holders(done); });
       write_until_over(stop);
     } catch (const Error& error) {
       spdlog::warn("job {}: its coordinator starts afresh: {}", job_, error.what());
@@ -112,6 +114,30 @@ void CoordinatorShell::keep_time(std::stop_token stop) {
   while (rest(kTickInterval, stop)) {
     handle([](Coordinator& it, Seconds now) { it.on_tick(now); });
     hang_detection::beat();
+  }
+}
+
+void CoordinatorShell::look_for_holders(std::stop_token stop) {
+  JobFiles files(parts_, job_, {}, stop);
+  for (Seconds took{};
+       rest(std::max(kLookForHoldersInterval, took / kLookForHoldersShare), stop);) {
+    const Seconds began = steady_now();
+    Missing missing;
+    handle([&](Coordinator& it, Seconds now) { missing = it.missing(now); });
+    try {
+      for (const Manifest& manifest : missing.checkpoints) {
+        if (!files.holders_answer(manifest)) continue;
+        handle([&](Coordinator& it, Seconds now) { it.on_checkpoint_back(manifest.id, now); });
+      }
+      for (const auto& [task, held] : files.ask_for_sums(missing.sums)) {
+        handle([&](Coordinator& it, Seconds now) {
+          held ? it.on_sum_back(task, now) : it.on_sum_gone(task, now);
+        });
+      }
+    } catch (const std::exception& error) {
+      spdlog::debug("job {}: looking for holders: {}", job_, error.what());
+    }
+    took = std::min(steady_now() - began, kCallTimeout);
   }
 }
 

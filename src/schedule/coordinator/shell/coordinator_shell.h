@@ -1,6 +1,6 @@
 // Runs one job's Coordinator on this node, and gives it the clock and the I/O that it lacks. Events
-// reach it under one lock, which is never held during I/O. One thread sends it ticks, and another
-// commits its transactions.
+// reach it under one lock, which is never held during I/O. One thread sends it ticks, another
+// commits its transactions, and a third looks for holders that are away.
 //
 // A *duty* is the ledger key by which the allocator tells a node to coordinate a job. It holds a
 // copy of the job's loan.
@@ -38,6 +38,7 @@ class CoordinatorShell {
   bool take_office(std::stop_token stop);
   void write_until_over(std::stop_token stop);
   void keep_time(std::stop_token stop);
+  void look_for_holders(std::stop_token stop);
 
   // Gives the coordinator an event, if there is one, and carries out its actions.
   void handle(const std::function<void(Coordinator&, Seconds now)>& event);
