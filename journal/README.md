@@ -150,7 +150,12 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [C1](bug-C1-submission-crashes-nodes.md) | One submission crashed node after node, until the ledger had no quorum |
 | [C12](bug-C12-many-jobs.md) | Jobs could not be listed once some ten thousand were kept |
 | [C13a](bug-C13a-name-controls-terminal.md) | A job's name could control the administrator's terminal |
+| [S1](bug-S1-deadlock-on-sums.md) | Jobs deadlocked on each other's partial sums, with no fault |
+| [S6](bug-S6-struck-job-waits.md) | In a full cluster, a struck job waited for another job's end |
+| [S11](bug-S11-passed-without-limit.md) | A wide job was passed without limit |
+| [S12](bug-S12-made-way-and-waits.md) | A job that made way "briefly" waited for the whole life of others |
 | [S13a](bug-S13a-stale-mark.md) | A pause of etcd's leader left a mark in the ledger, and that node's drain never ended |
+| [S13b](bug-S13b-drain-gives-false-reason.md) | A job that a drain had paused said that the node was dead |
 | [S14a](bug-S14a-sum-of-absent-holders.md) | A committed sum was withdrawn while its holders were merely away |
 
 ## Older names

@@ -66,6 +66,11 @@ void fit_sums(Plan& plan, std::uint32_t runs, const SumDisks& disks) {
   }
 }
 
+double share_of_room(const Plan& plan, const SumDisks& disks) {
+  const double needed = room_needed(plan, std::max<std::size_t>(plan.checks.runs.size(), 1), disks);
+  return needed / std::max<double>(needed, std::ranges::max(disks.room));
+}
+
 std::uint32_t runs_that_fit(const Plan& plan, std::uint32_t most, const SumDisks& disks) {
   while (most > 0 && room_needed(plan, most, disks) > std::ranges::max(disks.room)) --most;
   return most;

@@ -34,4 +34,7 @@ void fit_sums(Plan& plan, std::uint32_t runs, const SumDisks& disks);
 // How many runs' sums fit with the plan's ranges as they are, up to `most`.
 std::uint32_t runs_that_fit(const Plan& plan, std::uint32_t most, const SumDisks& disks);
 
+// The part of the room that the sums of all the plan's runs take, up to 1.
+double share_of_room(const Plan& plan, const SumDisks& disks);
+
 }  // namespace harrow

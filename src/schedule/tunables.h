@@ -29,6 +29,15 @@ inline constexpr Seconds kLeastQueuePatience{10};
 inline constexpr Seconds kQueuePatience{120};
 // A job runs this many times as long as yielding to another would cost it, before it does so.
 inline constexpr double kStintPerYieldTime = 10;
+// A struck job stops jobs that ran before the failure only once its wait and its predicted resume
+// add up to this. Most failures are over, or some job has ended, by then; and the other half of the
+// promised minute is left for noticing a hang, and for those jobs' checkpoints.
+inline constexpr Seconds kStruckPatience{30};
+// Of the disks' room that the job with the largest sums leaves, other jobs' sums may take this
+// share; the rest is for the results and checkpoints that come meanwhile. Small sums can always use
+// the room that the large job needs only at its end.
+inline constexpr double kRoomBesideSums = 0.5;
+inline constexpr double kLeastRoomBesideSums = 0.05;
 // One node in so many, up to kFaultyNodes, is not promised to a new job. It replaces one that
 // fails.
 inline constexpr std::size_t kNodesPerSpare = 128;

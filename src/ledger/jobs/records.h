@@ -65,6 +65,8 @@ struct JobShape {
   Seconds remake_time{};      // The part of that which computes snapshots again.
   double invariant_work = 0;  // As a share of one run: see plan/work_scale.h.
   double check_work = 1;      // Of the second run, against each other: less in single precision.
+  // Of the disks' free room, the most that its sums take. 0 if the ledger holds them.
+  double share_of_disks = 0;
   Rooms rooms;
   // Sizes at which a gang sends much less than at those next to them, because they divide the
   // blocks.
@@ -283,9 +285,10 @@ struct Loan {
   std::string reason;                      // Why it has no nodes,
   std::optional<WallTime> expected_start;  // and when it should get them.
   std::optional<WallTime> running_since;
-  WallTime stopped_at{};             // When it last ceased to run.
-  Yield yield = Yield::kNone;        // Until it runs again.
-  std::optional<JobId> yielding_to;  // Until that job runs.
+  WallTime stopped_at{};              // When it last ceased to run.
+  Yield yield = Yield::kNone;         // Until it runs again.
+  std::optional<JobId> made_way_for;  // Likewise.
+  std::optional<JobId> yielding_to;   // Until that job runs.
 
   // The nodes that may be computing for the job: those lent, and those not yet given back.
   std::set<NodeId> nodes_out() const;

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/hang_detection/watched_thread.h"
+#include "execute/sum_file.h"
 #include "network/network_file.h"
 #include "node/accept/fingerprint.h"
 #include "node/accept/planning_mark.h"
@@ -9,6 +10,7 @@
 #include "node/accept/profile.h"
 #include "node/tunables.h"
 #include "plan/check/check_plan.h"
+#include "schedule/tunables.h"
 
 namespace harrow {
 namespace {
@@ -50,12 +52,19 @@ void require_sound(const Plan& plan) try { check_plan(plan); } catch (const Corr
   throw Bug("the planner broke a rule: {}", error.what());
 }
 
+// Files are spread evenly, so what this node's disk holds is taken to be on each of the others too.
+double share_of_disks(const Plan& plan, const ClusterCensus& census, Bytes used) {
+  if (sum_file_size(plan, {0, plan.slices}) <= schedule::kInlineBytes) return 0;
+  return share_of_room(plan, census.disks_for_sums(used));
+}
+
 StoredPlan write_plan(const Plan& plan, const Path& file, JobRecord record,
-                      const ClusterCensus& census) {
+                      const ClusterCensus& census, Bytes disk_used) {
   require_sound(plan);
   const std::string encoded = encode_plan(plan);
   File::create(file).write(0, bytes_of(encoded));
   record.shape = shape_on(plan, census.live, census.known);
+  record.shape.share_of_disks = share_of_disks(plan, census, disk_used);
   record.disk_warning = plan.prediction.disk_warning;
   if (census.rates.known()) record.predicted_time = plan.prediction.time;
   return {.record = std::move(record), .plan = {digest(bytes_of(encoded))}};
@@ -115,14 +124,17 @@ NewJob JobPlanner::prepare(const Upload& upload, const Submission& submission, c
                          .tolerance = submission.accuracy.tolerance,
                          .submitted_at = upload.arrived_at,
                          .planning_time = Clock::now() - began};
-  StoredPlan first = write_plan(prepared.plan, folder / kPlanFile, common, census);
+  const Bytes disk_size = parts_.self().value_or(LiveNode{}).profile.disk_size;
+  const Bytes disk_used = disk_size - std::min(disk_size, parts_.disk.available());
+  StoredPlan first = write_plan(prepared.plan, folder / kPlanFile, common, census, disk_used);
   NewJob job{.record = std::move(first.record),
              .plan = first.plan,
              .idempotency_key = upload.idempotency_key,
              .fingerprints = fingerprints,
              .call = upload.call};
   if (prepared.fallback) {
-    job.fallback = write_plan(*prepared.fallback, folder / kFallbackPlanFile, common, census);
+    job.fallback =
+        write_plan(*prepared.fallback, folder / kFallbackPlanFile, common, census, disk_used);
   }
   return job;
 }

@@ -5,6 +5,7 @@
 #include "schedule/allocator/idle_nodes.h"
 #include "schedule/allocator/preemption.h"
 #include "schedule/allocator/shares.h"
+#include "schedule/allocator/sum_shares.h"
 
 namespace harrow::schedule {
 namespace {
@@ -120,10 +121,14 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& live, const
   do {
     favour(jobs);
     sort_by_precedence(jobs, capacity, now);
+    hold_back_for_disks(jobs);
   } while (preempt(jobs, capacity, now));
   admit(jobs, capacity, now);
   share_out(jobs, capacity);
-  for (Applicant& job : jobs) hold_back_if_moving(job, live);
+  for (Applicant& job : jobs) {
+    hold_back_if_moving(job, live);
+    mention_drains(job, live.size() - nodes.size());
+  }
 
   // A job keeps more than its share until another lacks nodes, since regrouping costs time.
   IdleNodes idle(nodes, full, jobs, allocator);

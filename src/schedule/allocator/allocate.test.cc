@@ -283,7 +283,7 @@ TEST_F(Allocate, JobsThatPassedAStruckOneMakeWayAsSoonAsThatGivesItRoom) {
   nodes_.erase(loan("struck").nodes.back().node.id);
   wait(Seconds{1});
   submit("slow to restore", "cat", 1, 1, 10).shape.resume_time = Seconds{20};
-  wait(Seconds{15});
+  wait(Seconds{10});  // Any longer, and the older job would have to make way.
   submit("just begun", "dan", 1, 1, 1);
   settle();
   ASSERT_EQ(held("slow to restore") + held("just begun"), 2u);
@@ -291,6 +291,91 @@ TEST_F(Allocate, JobsThatPassedAStruckOneMakeWayAsSoonAsThatGivesItRoom) {
   queue_.erase(JobId{"older"});
   settle();
   EXPECT_EQ(held("struck"), 6u);
+}
+
+TEST_F(Allocate, InAFullClusterTheNewestJobMakesWayForAStruckOneAndTheyTakeNoTurns) {
+  for (const char* struck : {"oldest", "newest"}) {
+    queue_.clear();
+    nodes_.clear();
+    add_nodes(12);
+    for (const char* job : {"oldest", "middle", "newest"}) {
+      submit(job, job, 4, 4, 1e6);
+      wait(Seconds{1});
+    }
+    const std::string displaced = struck == std::string("newest") ? "middle" : "newest";
+    nodes_.erase(loan(struck).nodes.back().node.id);
+    wait(Seconds{10});
+    EXPECT_EQ(held(displaced), 4u) << "the node may yet return";
+    wait(Seconds{10});
+    for (int minute = 0; minute < 10; ++minute, wait(Seconds{60})) {
+      ASSERT_EQ(held(struck), 4u);
+      ASSERT_THAT(loan(displaced).reason, HasSubstr("made way"));
+    }
+    add_nodes(1);
+    settle();
+    EXPECT_EQ(held(displaced), 4u);
+  }
+}
+
+TEST_F(Allocate, AJobThatPassedAWideOneBeforeThatWasDueMakesWayForItToo) {
+  add_nodes(7);
+  submit("first", "ann", 3, 3, 1e5);
+  wait(Seconds{1});
+  submit("wide", "ann", 5, 5, 1e3);
+  wait(Seconds{1});
+  submit("later", "ann", 3, 3, 1e4);
+  wait(Seconds{1});
+  ASSERT_EQ(held("later"), 3u);
+  queue_.erase(JobId{"first"});
+  wait(kQueuePatience);
+  EXPECT_EQ(held("wide"), 5u);
+}
+
+TEST_F(Allocate, AJobThatMadeWayBrieflyWaitsForNoJobButTheOneThatItDidSoFor) {
+  add_nodes(8);
+  submit("long", "ann", 8, 8, 1e6);
+  wait(Seconds{20});
+  submit("short", "bob", 2, 2, 100);
+  wait(Seconds{5});
+  ASSERT_EQ(held("short"), 2u);
+  submit("said to be shorter", "cat", 2, 2, 2);
+  wait(Seconds{20});
+  ASSERT_EQ(held("said to be shorter"), 2u);
+  queue_.erase(JobId{"short"});
+  settle();
+  EXPECT_EQ(held("long"), 8u);
+}
+
+TEST_F(Allocate, AJobBeginsOnlyIfItsSumsFitBesideThoseOfJobsThatHaveBegun) {
+  add_nodes(16);
+  const auto submit_with_sums = [&](std::string job, double share) {
+    submit(job, "ann", 1, 1).shape.share_of_disks = share;
+    wait(Seconds{1});
+  };
+  submit_with_sums("first", 0.4);
+  queue_[JobId{"first"}].demand.resting = true;  // It holds no node, but still its sums.
+  submit_with_sums("large", 0.9);
+  submit_with_sums("would starve it", 0.2);
+  submit_with_sums("small", 0.01);
+  submit_with_sums("scalar", 0);
+  EXPECT_THAT(loan("large").reason, HasSubstr("waiting for disk: its partial sums may take 90%"));
+  EXPECT_EQ(held("large") + held("would starve it"), 0u);
+  EXPECT_EQ(held("small") + held("scalar"), 2u);
+
+  queue_.erase(JobId{"first"});
+  settle();
+  EXPECT_EQ(held("large"), 1u);
+  EXPECT_EQ(held("would starve it"), 0u);
+}
+
+TEST_F(Allocate, AJobThatIsPausedByADrainSaysSo) {
+  add_nodes(6);
+  submit("wide", "ann", 6, 6);
+  settle();
+  nodes_.rbegin()->second.profile.draining = true;
+  settle();
+  EXPECT_THAT(loan("wide").reason,
+              HasSubstr("1 node is being drained, and apart from that it needs 6"));
 }
 
 TEST_F(Allocate, AStruckJobGetsALargeNodeBackFromOneThatCouldUseASmallOne) {

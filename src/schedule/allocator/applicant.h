@@ -20,6 +20,7 @@ struct Applicant {
   std::size_t enough_nodes = 0;   // The fewest of its own and others that can hold it.
   bool takes_full_nodes = false;  // It cannot do without those whose disks are full.
   bool favoured = false;          // Others have yielded to it.
+  std::string lack_of_disk;       // Why it may not begin; otherwise empty. See sum_shares.h.
 
   const Demand& demand() const { return entry->demand; }
 
@@ -37,8 +38,9 @@ struct Applicant {
   std::size_t most() const { return std::max<std::size_t>(demand().wanted, need()); }
   std::size_t held() const { return loan.nodes.size(); }
   bool running() const { return held() >= need() && !demand().resting; }
-  // Waiting for its turn would not help it: too few nodes can serve it, or it is backing off.
-  bool stranded() const { return loan.paused || demand().resting; }
+  // Waiting for its turn would not help it: too few nodes can serve it, it is backing off, or it
+  // lacks disk.
+  bool stranded() const { return loan.paused || demand().resting || !lack_of_disk.empty(); }
   // It has begun, and has not given up its place in the queue. So it goes before any job that has
   // not begun.
   bool interrupted() const { return demand().started && loan.yield != Yield::kItsPlace; }

@@ -28,6 +28,13 @@ void recall_draining(Applicant& job, const Nodes& nodes) {
   if (moving && loan.recalled.empty()) loan.coordinator.reset();
 }
 
+void mention_drains(Applicant& job, std::size_t draining) {
+  if (!job.loan.paused || draining == 0) return;
+  job.loan.reason =
+      fmt::format("{} {} being drained, and apart from {} {}", format_count(draining, "node"),
+                  draining == 1 ? "is" : "are", draining == 1 ? "that" : "those", job.loan.reason);
+}
+
 void hold_back_if_moving(Applicant& job, const Nodes& nodes) {
   if (!coordinator_must_move(job.loan, nodes)) return;
   job.target = 0;

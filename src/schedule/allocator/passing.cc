@@ -11,14 +11,10 @@ WallTime due_at(const Applicant& job, const Capacity& capacity) {
 }
 
 std::set<const Applicant*> jobs_that_passed(const Applicant& job,
-                                            const std::vector<Applicant>& jobs,
-                                            const Capacity& capacity, WallTime now) {
-  const bool started = job.demand().started;
-  const WallTime patience_ends =
-      (started ? job.loan.stopped_at : job.entry->accepted_at) + kQueuePatience;
-  if (job.loan.running_since || now <= patience_ends) return {};
-  // A job that has made way must not take its nodes back from the one that it did so for.
-  const WallTime due = started ? patience_ends : due_at(job, capacity);
+                                            const std::vector<Applicant>& jobs, WallTime now) {
+  const WallTime waits_since = job.demand().started ? job.loan.stopped_at : job.entry->accepted_at;
+  const bool patient = job.loan.yield != Yield::kBriefly && now <= waits_since + kQueuePatience;
+  if (job.loan.running_since || patient) return {};
 
   const std::string_view owner = job.entry->owner;
   OwnerNodes in_turn;
@@ -27,8 +23,10 @@ std::set<const Applicant*> jobs_that_passed(const Applicant& job,
     if (!other.running()) continue;
     const bool outranks =
         other.entry->owner == owner && other.entry->priority > job.entry->priority;
+    // Nodes are taken back only from later jobs, and never from the one that they were given up
+    // for. So no two jobs take turns.
     if (!outranks && other.entry->accepted_at > job.entry->accepted_at &&
-        other.loan.running_since > due) {
+        other.loan.running_since >= waits_since && job.loan.made_way_for != *other.id) {
       later.push_back(&other);
     } else {
       in_turn[other.entry->owner] += other.need();

@@ -15,10 +15,9 @@ namespace harrow::schedule {
 // Until then, jobs with less work go before it.
 WallTime due_at(const Applicant& job, const Capacity& capacity);
 
-// The running jobs that started after `job` was due, and would be behind it if they were still in
-// the queue. None until it has waited long.
+// The running jobs that came after `job`, started while it waited, and would be behind it if they
+// were still in the queue. None until it has waited long, unless it was stopped only briefly.
 std::set<const Applicant*> jobs_that_passed(const Applicant& job,
-                                            const std::vector<Applicant>& jobs,
-                                            const Capacity& capacity, WallTime now);
+                                            const std::vector<Applicant>& jobs, WallTime now);
 
 }  // namespace harrow::schedule

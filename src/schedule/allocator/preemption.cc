@@ -40,6 +40,13 @@ bool has_run_long_enough(const Applicant& holder, const Applicant& waiting, Wall
   return holder.loan.stopped_at == WallTime{} || holder.stint(now) > yield_time(holder);
 }
 
+bool is_late_to_resume(const Applicant& job, WallTime now) {
+  if (job.running() || job.stranded() || !job.owed_a_resume() || job.loan.running_since)
+    return false;
+  const Seconds resuming = std::max(job.entry->shape.resume_time, kFailureNoticeTime);
+  return now - job.loan.stopped_at + resuming >= kStruckPatience;
+}
+
 bool holds_a_node_for(const Applicant& holder, const Applicant& waiting) {
   return std::ranges::any_of(holder.loan.nodes, [&](const Borrowed& one) {
     return room_of(waiting.entry->shape, one.memory_cap) > 0;
@@ -63,17 +70,26 @@ class Preemption {
     });
   }
 
-  // From those that took its nodes. A promise is at stake, so their predicted ends do not count.
+  // From those that took its nodes, and before long from any. A promise is at stake, so their
+  // predicted ends do not count. Those that make way are owed no resume, so they do not strike
+  // back.
   bool for_a_resume(const Applicant& job) {
     if (job.loan.running_since) return false;  // It stops only in this round.
-    return make_room(job, Yield::kBriefly, [&](const Applicant& other) {
+    const auto took_its_nodes = [&](const Applicant& other) {
       return other.loan.running_since >= job.loan.stopped_at;
-    });
+    };
+    if (make_room(job, Yield::kBriefly, took_its_nodes)) return true;
+    // Struck jobs are served in turn, so any of them can be the one that is late.
+    const auto is_late = [&](const Applicant& one) { return is_late_to_resume(one, now_); };
+    if (std::ranges::none_of(jobs_, is_late)) return false;
+    std::ranges::stable_sort(candidates_, std::greater(),
+                             [](const Applicant* one) { return one->entry->accepted_at; });
+    return make_room(job, Yield::kBriefly, [](const Applicant&) { return true; });
   }
 
   // They have already been wrong about their ends, so those do not count here either.
   bool for_a_job_that_was_passed(const Applicant& job) {
-    const std::set<const Applicant*> passed = jobs_that_passed(job, jobs_, capacity_, now_);
+    const std::set<const Applicant*> passed = jobs_that_passed(job, jobs_, now_);
     return make_room(job, Yield::kBriefly,
                      [&](const Applicant& other) { return passed.contains(&other); });
   }
@@ -131,7 +147,7 @@ class Preemption {
       other->recall_down_to(0);
       end_stint(other->loan, now_);  // Even if it is lent other nodes in this same round.
       other->loan.yield = how;
-      other->loan.yielding_to = *job.id;
+      other->loan.made_way_for = other->loan.yielding_to = *job.id;
     }
     return true;
   }
@@ -186,6 +202,7 @@ void note_stints(std::vector<Applicant>& jobs, WallTime now) {
     } else if (!loan.running_since) {
       loan.running_since = now;
       loan.yield = Yield::kNone;
+      loan.made_way_for.reset();
       loan.yielding_to.reset();
     }
   }

@@ -3,11 +3,12 @@
 // A job at its fewest nodes can give none back, so in a cluster that is full of long jobs neither
 // fair shares nor priorities would count until one of them ends. Jobs therefore yield:
 //   - at once, to a job that a failure stopped before they started.
+//   - newest first, to a job that a failure has stopped and that would else miss its promise.
 //   - briefly, to a job whose run is a small part of its wait. They are the next to go on.
 //   - briefly too, to a job that they passed and have kept waiting (passing.h).
 //   - their place in the queue, to the first waiting job, if its owner has much less than theirs,
 //     or is the same and gave it a higher priority.
-// In all but the first case, a job yields only after a stint that is many times what yielding
+// In all but the first two cases, a job yields only after a stint that is many times what yielding
 // costs, so it always gets on.
 #pragma once
 

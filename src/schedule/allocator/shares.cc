@@ -90,6 +90,7 @@ class Admission {
       return fmt::format("it needs {}, but one after another has failed it; it will try again",
                          format_count(job.need(), "node"));
     }
+    if (!job.lack_of_disk.empty()) return job.lack_of_disk;
     if (!capacity_.has_nodes_for(job, needed_)) {
       if (!reservation_) reservation_ = reserve_for(job);
       return turn(job);
@@ -119,7 +120,7 @@ class Admission {
 
   Reservation reserve_for(const Applicant& job) const {
     // Those that must make way for it count as ended, the first to have started first.
-    const std::set<const Applicant*> passed = jobs_that_passed(job, jobs_, capacity_, now_);
+    const std::set<const Applicant*> passed = jobs_that_passed(job, jobs_, now_);
     std::multimap<Seconds, std::size_t> endings;
     for (const Applicant& other : jobs_) {
       if (other.target == 0) continue;

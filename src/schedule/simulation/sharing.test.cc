@@ -164,12 +164,19 @@ TEST_F(Sharing, AFailureDoesNotHandAJobsNodesToOneThatWasStruckBefore) {
   const JobId first = submit("ann", 6, 2'000), second = submit("bob", 3, 4'000);
   run_for(20);
   kill_a_member(first);
-  run_for(20);
+  run_for(8);
   ASSERT_EQ(status(first).state, JobState::kPaused);
   kill_a_member(second);
-  run_for(15);
+  run_for(5);
   EXPECT_EQ(status(second).state, JobState::kRunning);
   EXPECT_EQ(status(second).progress.recoveries, 1u);
+
+  // The first is owed its resume too, and seven nodes do not hold both.
+  run_for(40);
+  EXPECT_EQ(status(first).state, JobState::kRunning);
+  EXPECT_EQ(status(first).progress.recoveries, 1u);
+  EXPECT_THAT(status(second).reason, HasSubstr("made way for another job"));
+  EXPECT_TRUE(all_get_done_within(7000));
 }
 
 TEST_F(Sharing, FaultsWhileJobsYieldBreakNoPromise) {

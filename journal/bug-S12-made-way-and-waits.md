@@ -1,0 +1,26 @@
+# S12. A job that made way "briefly" waited for the whole life of others
+
+## How it showed
+
+A wide job needed all six nodes, and was paused when one died. A narrow job started. When the node returned, the narrow job made way, and then waited for the wide one's end.
+
+## Cause
+
+There are two things here. The first is no fault: six nodes cannot hold a job of six and a job of one. Both have begun, so whichever runs, the other stands still. To let each go on every
+minute they would have to take turns, which costs a checkpoint and a restore each time and ends neither sooner. Not to start the narrow job would leave five nodes idle for as long as the sixth is dead, perhaps for
+good. So one of them is paused for lack of nodes, with that reason, which is what promise 5 allows.
+
+The second is a fault. Later jobs could start on the nodes that the paused job was not yet able to use, and it then waited for those too. It took nodes back only from jobs that started over two minutes after it had stopped.
+
+## Fix
+
+A job that has made way briefly takes its nodes back from every later job that started meanwhile, as soon as that gives it room. Only the job for which it made way is left to finish.
+Nodes only ever go back to an earlier job, so no two take turns.
+
+## Test
+
+`Allocate.AJobThatMadeWayBrieflyWaitsForNoJobButTheOneThatItDidSoFor`.
+
+## Cost
+
+`Loan` has a new field. A job that fills a gap is stopped sooner if it overruns its prediction.
