@@ -319,11 +319,11 @@ TEST_F(Allocate, InAFullClusterTheNewestJobMakesWayForAStruckOneAndTheyTakeNoTur
 
 TEST_F(Allocate, AJobThatPassedAWideOneBeforeThatWasDueMakesWayForItToo) {
   add_nodes(7);
-  submit("first", "ann", 3, 3, 1e5);
+  submit("first", "ann", 3, 3, 3e3);
   wait(Seconds{1});
   submit("wide", "ann", 5, 5, 1e3);
   wait(Seconds{1});
-  submit("later", "ann", 3, 3, 1e4);
+  submit("later", "ann", 3, 3, 2e3);
   wait(Seconds{1});
   ASSERT_EQ(held("later"), 3u);
   queue_.erase(JobId{"first"});
