@@ -144,10 +144,16 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [L11](bug-L11-cleaning-up-too-much.md) | Cleaning up deleted what was not its own |
 | [L13](bug-L13-copied-folder.md) | A copy of a local cluster ran on the original's folders |
 | [W1](bug-W1-plain-circuits.md) | Ordinary circuits got wrong amplitudes, or crashed `amplitudes` |
+| [W3](bug-W3-forked-workers.md) | Workers forked from a client got each other's results |
 | [W9](bug-W9-reused-key.md) | A key that was used again for another network gave the first network's number |
 | [W10](bug-W10-name-means-another-job.md) | A job's name meant an older job, or a deleted one that had come back |
 | [W18](bug-W18-replaced-entry.md) | With a name twice in an .npz file, Harrow read the first entry and numpy the last |
 | [C1](bug-C1-submission-crashes-nodes.md) | One submission crashed node after node, until the ledger had no quorum |
+| [C3](bug-C3-unread-replies.md) | A stranger or a user who did not read their replies broke every running job |
+| [C4](bug-C4-lock-out.md) | Idle connections with no token, or one user's waiting requests, locked everyone out |
+| [C5](bug-C5-planted-folder.md) | Another user of the host got etcd's key by making the data folder first |
+| [C6](bug-C6-impostor.md) | A plain cluster sent its secret to whoever listened at a dead node's address |
+| [C7](bug-C7-token-in-the-clear.md) | The Python client sent its token to other hosts in the clear |
 | [C12](bug-C12-many-jobs.md) | Jobs could not be listed once some ten thousand were kept |
 | [C13a](bug-C13a-name-controls-terminal.md) | A job's name could control the administrator's terminal |
 | [S1](bug-S1-deadlock-on-sums.md) | Jobs deadlocked on each other's partial sums, with no fault |

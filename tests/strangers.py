@@ -4,7 +4,8 @@ import contextlib
 import random
 import socket
 import ssl
-from collections.abc import Iterator
+import threading
+from collections.abc import Callable, Iterator
 
 Endpoint = tuple[str, int]
 
@@ -52,6 +53,31 @@ def flood(target: Endpoint, connections: int, sources: list[str]) -> Iterator[No
                 connection = held.enter_context(socket.create_connection(target, 5, (source, 0)))
                 connection.sendall(words[number % len(words)])
         yield
+
+
+@contextlib.contextmanager
+def listening(
+    serve: Callable[[socket.socket], object], at: Endpoint = ("127.0.0.1", 0)
+) -> Iterator[str]:
+    """Serves each connection on a thread of its own, and gives the address."""
+
+    def serve_and_close(peer: socket.socket) -> None:
+        with peer, contextlib.suppress(OSError):
+            serve(peer)
+
+    def accept() -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                threading.Thread(
+                    target=serve_and_close, args=(listener.accept()[0],), daemon=True
+                ).start()
+
+    with socket.create_server(at) as listener:
+        threading.Thread(target=accept, daemon=True).start()
+        try:
+            yield "{}:{}".format(*listener.getsockname())
+        finally:
+            listener.shutdown(socket.SHUT_RDWR)
 
 
 def ask(target: Endpoint, request: bytes, context: ssl.SSLContext | None) -> bytes:

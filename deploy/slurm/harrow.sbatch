@@ -38,8 +38,10 @@ introduce() {
 
 run_node() {
   local id=$SLURMD_NODENAME-$SLURM_LOCALID
-  local data=${HARROW_SCRATCH:-${TMPDIR:-/tmp}}/harrow-$SLURM_JOB_ID-$id
-  local tasks mib
+  local scratch=${HARROW_SCRATCH:-${TMPDIR:-/tmp}} data tasks mib
+  mkdir -p "$scratch"
+  # Another user could make a folder first, if its name could be guessed.
+  data=$(mktemp -d "$scratch/harrow-$SLURM_JOB_ID-$id.XXXXXXXX") || return
   tasks=$(grep -c " $SLURMD_NODENAME " "$folder/tasks")
   mib=${SLURM_MEM_PER_NODE:-$((${SLURM_MEM_PER_CPU:-0} * SLURM_CPUS_ON_NODE))}
   (( mib > 0 )) || mib=$(awk '/^MemAvailable/ { print int($2 / 1024) }' /proc/meminfo)

@@ -24,6 +24,7 @@ from .network import Labels, as_network
 from .options import SUBMIT_OPTIONS, check_keywords, engine_options
 from .planning_notice import planning_notice
 from .records import IssuedToken, JobStatus, Node, Quota, State, Token, from_json
+from .transport import PerProcess
 
 DEFAULT_PORT = 7411
 # Long enough for a cluster to get over the loss of two voters several times.
@@ -38,7 +39,10 @@ _JOB_ID = re.compile("j[0-9a-f]{15,}")
 
 
 class Client:
-    """A way into a cluster, through any of its nodes; `connect` makes one. Threads may share it."""
+    """A way into a cluster, through any of its nodes; `connect` makes one.
+
+    Threads may share it, and so may forked processes.
+    """
 
     def __init__(
         self,
@@ -53,7 +57,7 @@ class Client:
         self._pinned = pinned
         # Packing gives up the interpreter's lock several times a tensor. Threads that pack at
         # once spend most of their time passing it around, and all finish late.
-        self._packing = threading.Lock()
+        self._packing = PerProcess(threading.Lock)
         self._nodes_listed_at = time.monotonic()
 
     def __enter__(self) -> "Client":
@@ -117,7 +121,7 @@ class Client:
             self._nodes_listed_at = time.monotonic()  # At once, or every thread would ask.
             self.nodes()
         with tempfile.TemporaryFile() as file:
-            with self._packing:
+            with self._packing.get():
                 network.write(file)
             file.flush()
             try:
@@ -222,18 +226,15 @@ class Client:
             sent.set()
 
         def attempt(address: str, timeout: float) -> httpx.Response:
-            def post() -> httpx.Response:
-                timeouts = httpx.Timeout(longest, connect=timeout)
-                return self._connection.send(
-                    "POST",
-                    address,
-                    "/v1/jobs",
-                    content=body_and_then(sent),
-                    headers=headers,
-                    timeout=timeouts,
-                )
-
-            return self._connection.while_healthy(address, timeout, post)
+            return self._connection.send_while_healthy(
+                "POST",
+                address,
+                "/v1/jobs",
+                probe_timeout=timeout,
+                content=body_and_then(sent),
+                headers=headers,
+                timeout=httpx.Timeout(longest, connect=timeout),
+            )
 
         with planning_notice() as sent:
             job = self._connection.on_any_node(attempt).json()

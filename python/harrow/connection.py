@@ -4,20 +4,22 @@ Every request is safe to repeat, so any doubt about a node is settled by asking 
 """
 
 import concurrent.futures
+import contextlib
 import dataclasses
 import math
 import random
-import ssl
 import threading
 import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, TypeVar
 
+import httpcore
 import httpx
 
 from .errors import HarrowError, NotFound, Refused, Unauthorized, Unavailable
-from .tls import is_untrusted, require_loopback, trusting
+from .tls import SpeaksOnlyTls, Unverified, is_private, is_untrusted, require_privacy, trusting
+from .transport import FAILURES, BreakableTransport, PerProcess, Transport
 
 # A paused node raises no error, so silence must count as one. The time allowed grows with each
 # failed attempt, in case the cluster is only busy.
@@ -51,6 +53,12 @@ class _Silent(Unavailable):
 class _Untrusted(Unavailable):
     """What answered is no node of our cluster, as far as we can tell. It was told nothing."""
 
+    def as_our_mistake(self) -> HarrowError:
+        if isinstance(self.__cause__, SpeaksOnlyTls):
+            return Refused(str(self))
+        hint = "" if isinstance(self.__cause__, Unverified) else "; check ca_file"
+        return Unauthorized(f"{self}{hint}")
+
 
 _ERROR_BY_STATUS = {
     400: Refused,
@@ -72,7 +80,7 @@ class Habit:
 
 
 class Connection:
-    """The nodes that we know of, and which of them to try first. For any number of threads."""
+    """The nodes that we know of, and which of them to try first. For any threads and forks."""
 
     def __init__(
         self,
@@ -83,24 +91,25 @@ class Connection:
     ):
         self._scheme = "https" if ca_file else "http"
         self._patience = patience
-        self._http = httpx.Client(
-            headers={"Authorization": f"Bearer {token}"} if token else {},
-            limits=httpx.Limits(max_connections=None, max_keepalive_connections=16),
-            trust_env=False,
-            verify=trusting(ca_file),
-        )
-        self._lock = threading.Lock()
+        self._token, self._trust = token, trusting(ca_file)
+        self._http = httpx.Client(transport=Transport(token, self._trust), trust_env=False)
+        self._lock = PerProcess(threading.Lock)
         self._backoff_until = dict.fromkeys(addresses, 0.0)  # By address.
         self._avoided_until: dict[str, float] = {}  # By host.
-        if not ca_file:
-            require_loopback(self._backoff_until)
+        require_privacy(map(self._url_of, self._backoff_until))
 
     def close(self) -> None:
         self._http.close()
 
     def learn(self, alive_by_address: dict[str, bool]) -> None:
-        with self._lock:
-            for address, alive in alive_by_address.items():
+        """Leaves out nodes to which the token would go in the clear, as from a tunnel's end."""
+        usable = {
+            address: alive
+            for address, alive in alive_by_address.items()
+            if address in self._backoff_until or is_private(self._url_of(address))
+        }
+        with self._lock.get():
+            for address, alive in usable.items():
                 self._backoff_until.setdefault(address, 0.0)
                 if not alive:
                     self._backoff_until[address] = time.monotonic() + BACKOFF_SECONDS
@@ -135,7 +144,7 @@ class Connection:
         latest = math.inf if patience is None else time.monotonic() + patience
         deadline, timeout = math.inf, FIRST_TIMEOUT_SECONDS
         patience = self._patience if patience is None else min(patience, self._patience)
-        untrusted = set()
+        failures: dict[str, Unavailable] = {}  # The last of each address.
         habit = habit or Habit()
         attempts = 0
         while True:
@@ -144,11 +153,13 @@ class Connection:
             try:
                 return attempt(address, timeout)
             except Unavailable as error:
-                # One impostor is no reason to give up. If all seem so, the mistake is ours.
-                if isinstance(error, _Untrusted):
-                    untrusted.add(address)
-                    if len(untrusted) == len(self._backoff_until):
-                        raise Unauthorized(f"{error}; check ca_file") from None
+                # One impostor is no reason to give up. If no node serves and most seem so, the
+                # mistake is ours.
+                failures[address] = error
+                if len(failures) == len(self._backoff_until):
+                    untrusted = [one for one in failures.values() if isinstance(one, _Untrusted)]
+                    if 2 * len(untrusted) > len(failures):
+                        raise untrusted[-1].as_our_mistake() from None
                 deadline = min(deadline, time.monotonic() + patience, latest)
                 if not isinstance(error, _Busy):
                     self.learn({address: False})
@@ -162,11 +173,43 @@ class Connection:
 
     def send(self, method: str, address: str, path: str, **arguments: Any) -> httpx.Response:
         """One attempt at one node."""
-        base = address if "://" in address else f"{self._scheme}://{address}"
+        return self._send_on(self._http, method, address, path, **arguments)
+
+    def send_while_healthy(
+        self, method: str, address: str, path: str, probe_timeout: float, **arguments: Any
+    ) -> httpx.Response:
+        """An attempt that may rightly take long, but is awaited only while its node shows life.
+
+        One that is given up is broken off, or a paused node would serve it on waking.
+        """
+        future: concurrent.futures.Future[httpx.Response] = concurrent.futures.Future()
+        transport = BreakableTransport(self._token, self._trust)
+        http = httpx.Client(transport=transport, trust_env=False)
+
+        def run() -> None:
+            try:
+                future.set_result(self._send_on(http, method, address, path, **arguments))
+            except Exception as error:
+                future.set_exception(error)
+
+        with contextlib.closing(transport):
+            # Not an executor's thread: one that is still connecting must not delay our exit.
+            threading.Thread(target=run, daemon=True).start()
+            while not concurrent.futures.wait([future], PROBE_SECONDS).done:
+                try:
+                    self.send("GET", address, "/v1/health", timeout=probe_timeout)
+                except Unavailable:
+                    if not future.done():
+                        raise
+            return future.result()
+
+    def _send_on(
+        self, http: httpx.Client, method: str, address: str, path: str, **arguments: Any
+    ) -> httpx.Response:
         try:
-            response = self._http.request(method, base + path, **arguments)
-        except (httpx.TransportError, ssl.SSLError) as error:
-            raise _kind_of(error)(f"{address}: {error or type(error).__name__}") from None
+            response = http.request(method, self._url_of(address) + path, **arguments)
+        except FAILURES as error:
+            raise _kind_of(error)(f"{address}: {str(error) or type(error).__name__}") from error
         if response.is_success:
             return response
         kind = _ERROR_BY_STATUS.get(response.status_code, HarrowError)
@@ -174,36 +217,19 @@ class Connection:
         names_node = kind in (Unavailable, _Busy, HarrowError)
         raise kind(f"{address}: {sentence}" if names_node else sentence)
 
-    def while_healthy(self, address: str, timeout: float, request: Callable[[], Answer]) -> Answer:
-        """Waits for a request that may rightly take long, but only while its node shows life."""
-        future: concurrent.futures.Future[Answer] = concurrent.futures.Future()
-
-        def run() -> None:
-            try:
-                future.set_result(request())
-            except Exception as error:
-                future.set_exception(error)
-
-        # Not an executor's thread: one left waiting on a paused node must not delay our exit.
-        threading.Thread(target=run, daemon=True).start()
-        while not concurrent.futures.wait([future], PROBE_SECONDS).done:
-            try:
-                self.send("GET", address, "/v1/health", timeout=timeout)
-            except Unavailable:
-                if not future.done():
-                    raise
-        return future.result()
-
     def _choose(self, usual: str | None) -> str:
         """A node that has not failed lately, the usual one first; else the first to be let back."""
         now = time.monotonic()
-        with self._lock:
+        with self._lock.get():
             if usual and self._backoff_until[usual] <= now:
                 return usual
             trusted = [address for address, until in self._backoff_until.items() if until <= now]
             if trusted:
                 return _RANDOM.choice(self._on_sound_hosts(trusted, now))
             return min(self._backoff_until, key=self._backoff_until.__getitem__)
+
+    def _url_of(self, address: str) -> str:
+        return address if "://" in address else f"{self._scheme}://{address}"
 
     def _on_sound_hosts(self, addresses: list[str], now: float) -> list[str]:
         sound = [one for one in addresses if self._avoided_until.get(_host_of(one), 0) <= now]
@@ -215,7 +241,7 @@ def _host_of(address: str) -> str:
 
 
 def _kind_of(error: Exception) -> type[Unavailable]:
-    if isinstance(error, httpx.TimeoutException):
+    if isinstance(error, (httpcore.TimeoutException, httpx.TimeoutException, TimeoutError)):
         return _Silent
     return _Untrusted if is_untrusted(error) else Unavailable
 

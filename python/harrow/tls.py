@@ -1,40 +1,97 @@
 """Whom a client believes, and to whom it may show its token (docs/security.md)."""
 
+import hmac
 import ipaddress
+import re
+import secrets
 import socket
 import ssl
 from collections.abc import Iterable
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import httpcore
+
 from .errors import Refused
 
+_USERS_TOKEN = re.compile(r"(hrw\..*)\.[^.]{32}")
+_LONGEST_ANSWER_BYTES = 1024
 
-def trusting(ca_file: str | Path | None) -> ssl.SSLContext | bool:
-    """For httpx's `verify`: this authority alone, or without one the usual ones."""
+
+class Unverified(ConnectionError):
+    """What answered a hello has not shown that it is a node which knows our token."""
+
+
+class SpeaksOnlyTls(Unverified):
+    """Or so it says."""
+
+
+def trusting(ca_file: str | Path | None) -> ssl.SSLContext:
+    """This authority alone, or without one the usual ones."""
     if not ca_file:
-        return True
+        return httpcore.default_ssl_context()
     try:
         return ssl.create_default_context(cafile=ca_file)
     except OSError as error:
         raise Refused(f"{ca_file} is not a cluster's ca.pem: {error}") from None
 
 
-def require_loopback(addresses: Iterable[str]) -> None:
-    """Unless its address says https, a token must not cross a network without a `ca_file`."""
-    for address in addresses:
-        url = urlsplit(address if "://" in address else f"//{address}")
-        if url.scheme != "https" and not _is_loopback(url.hostname or ""):
+def is_private(url: str) -> bool:
+    """Whether what is sent there is inside TLS, or stays on this host."""
+    parts = urlsplit(url)
+    return parts.scheme == "https" or (
+        parts.scheme == "http" and _is_loopback(parts.hostname or "")
+    )
+
+
+def require_privacy(urls: Iterable[str]) -> None:
+    for url in urls:
+        if not is_private(url):
             raise Refused(
-                f"{address} is beyond loopback, so it takes TLS; "
-                "give the cluster's ca.pem as ca_file, or set HARROW_CA_FILE"
+                f"{url.partition('://')[2]} is beyond loopback, so it takes TLS; give it with no "
+                "http://, and the cluster's ca.pem as ca_file or in HARROW_CA_FILE"
             )
 
 
+def verify_without_tls(connection: socket.socket, token: str, timeout: float | None) -> None:
+    """The hello of docs/formats/hello.md, on a new connection. Raises an OSError if it fails."""
+    ip, port = connection.getpeername()[:2]
+    if not ipaddress.ip_address(ip).is_loopback:
+        raise Unverified(f"{ip} is beyond loopback, so it takes TLS")
+    address = f"[{ip}]:{port}" if ":" in ip else f"{ip}:{port}"
+    nonce = secrets.token_hex(16)
+    name = users[1] if (users := _USERS_TOKEN.fullmatch(token)) else ""
+
+    def sign(role: str) -> str:
+        text = f"harrow hello {role} {address} {nonce}"
+        return hmac.new(token.encode(), text.encode(), "sha256").hexdigest()
+
+    hello = f"harrow-hello: {address} {nonce} {sign('client')} {name}"
+    connection.settimeout(timeout)
+    connection.sendall(f"CONNECT {address} HTTP/1.1\r\nHost: {address}\r\n{hello}\r\n\r\n".encode())
+    answer = _answer_on(connection)
+    if hmac.compare_digest(answer, f"HTTP/1.1 200 {sign('server')}\r\n\r\n".encode()):
+        return
+    if answer.startswith(b"HTTP/1.1 400"):
+        raise SpeaksOnlyTls("this node speaks only TLS; use https, with ca.pem")
+    if answer.startswith(b"HTTP/1.1 421"):
+        raise Unverified("this leads to a node with another address, which takes TLS")
+    raise Unverified("the token is not valid here, or this is no node of its cluster")
+
+
 def is_untrusted(error: BaseException | None) -> bool:
-    while error and not isinstance(error, ssl.SSLCertVerificationError):
+    while error and not isinstance(error, (ssl.SSLCertVerificationError, Unverified)):
         error = error.__cause__ or error.__context__
     return error is not None
+
+
+def _answer_on(connection: socket.socket) -> bytes:
+    answer = b""
+    while b"\r\n\r\n" not in answer and len(answer) < _LONGEST_ANSWER_BYTES:
+        if not (part := connection.recv(_LONGEST_ANSWER_BYTES)):
+            raise ConnectionResetError("the other end closed the connection")
+        answer += part
+    return answer
 
 
 def _is_loopback(host: str) -> bool:

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/random.h"
+#include "cli/own_folder.h"
 #include "node/config.h"
 
 namespace harrow {
@@ -14,7 +15,10 @@ namespace fs = std::filesystem;
 
 void CertificateFolder::make_secrets() const {
   for (const Path& file : {secret_file(), token_file()}) {
-    if (!fs::exists(file)) write_file_durably(file, random_hex(32) + "\n");
+    check_not_planted(file);
+    if (fs::exists(file)) continue;
+    make_own_folder(path);
+    write_file_durably(file, random_hex(32) + "\n");
   }
 }
 
@@ -27,6 +31,7 @@ void CertificateFolder::make_authority() const {
 
 void CertificateFolder::check_privacy() const {
   for (const Path& file : {secret_file(), token_file()}) {
+    check_not_planted(file);
     if (fs::exists(file) &&
         (fs::status(file).permissions() & fs::perms::others_all) != fs::perms::none) {
       throw Refused("every user of this machine may read {0}; run `chmod 600 {0}`", file.string());
@@ -59,7 +64,7 @@ bool is_untrusted(const HttpResult& result) try {
 
 ExitCode CertificatesCommand::run() const {
   const CertificateFolder made{fs::absolute(folder)};
-  fs::create_directories(made.path);
+  if (!fs::exists(made.path)) make_own_folder(made.path);
   // Several hosts may run this at once on a shared folder, and must end with the same secret.
   const File lock = File::open(made.path);
   ::flock(lock.descriptor(), LOCK_EX);

@@ -14,6 +14,7 @@
 #include "base/error.h"
 #include "base/version.h"
 #include "cli/certificates.h"
+#include "cli/own_folder.h"
 #include "cli/tunables.h"
 #include "ledger/etcd/etcd_process.h"
 #include "node/folder_format.h"
@@ -69,6 +70,8 @@ void set_up_plain(const NodeCommand& command, NodeConfig& config) {
     throw Refused(
         "a node needs --certificates, or on loopback --secret-file and --admin-token-file");
   }
+  check_not_planted(command.secret_file);
+  check_not_planted(command.admin_token_file);
   config.secret = read_secret(command.secret_file);
   config.admin_token = read_secret(command.admin_token_file);
 }
@@ -103,10 +106,7 @@ NodeConfig make_config(const NodeCommand& command) {
 
 // Two nodes on one folder would pass for two copies of everything in it.
 File lock_folder(const Path& data) {
-  std::filesystem::create_directories(data);
-  // Other users of the machine are strangers too. This fails on a folder that is not ours.
-  std::error_code ignored;
-  std::filesystem::permissions(data, std::filesystem::perms::owner_all, ignored);
+  make_private_folder(data);  // Other users of the machine are strangers too.
   File folder = File::open(data);
   if (::flock(folder.descriptor(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
     throw Refused("another node is running on {}", data.string());

@@ -3,12 +3,14 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "base/priority.h"
 #include "base/rest.h"
 #include "ledger/ledger_service.h"
 #include "node/api/client_api.h"
+#include "node/api/token_text.h"
 #include "node/api/usage_api.h"
 #include "node/care/collector.h"
 #include "node/care/disk_watch.h"
@@ -32,6 +34,26 @@ std::vector<std::string> texts_of(const std::vector<Address>& addresses) {
   return texts;
 }
 
+std::optional<Caller> recognise(const NodeConfig& config, std::string_view token) {
+  if (secrets_match(token, config.admin_token)) {
+    return Caller{.owner = kAdministrator, .administrator = true};
+  }
+  const std::optional<std::string> user = user_of_token(token, config.secret);
+  return user ? std::optional(Caller{.owner = *user}) : std::nullopt;
+}
+
+std::vector<std::string> tokens_named(const NodeConfig& config, std::string_view name) {
+  return {config.admin_token, with_signature(name, config.secret)};
+}
+
+bool has_node_at_localhost(const NodeConfig& config) {
+  const auto is_there = [](const Address& node) {
+    return node.ip == "127.0.0.1" || node.ip == "::1";
+  };
+  return is_there(config.address) || std::ranges::any_of(config.founders, is_there) ||
+         std::ranges::any_of(config.contacts, is_there);
+}
+
 HttpServerOptions server_options(const NodeConfig& config, Callers& callers) {
   return {.address = config.listen,
           .cluster_secret = config.secret,
@@ -39,7 +61,11 @@ HttpServerOptions server_options(const NodeConfig& config, Callers& callers) {
           .credentials = config.credentials,
           .peer_sessions = tls_memory(config) / kTlsMemoryPerPeer,
           .connections = (config.memory_cap - kCapWithoutConnections) / kCapPerConnection,
-          .more_disk_threads = count_large_streams(config.memory_cap, config.threads)};
+          .more_disk_threads = count_large_streams(config.memory_cap, config.threads),
+          .recognise = std::bind_front(recognise, std::cref(config)),
+          .tokens_named = std::bind_front(tokens_named, std::cref(config)),
+          .advertised = config.address,
+          .admits_tunnels = !has_node_at_localhost(config)};
 }
 
 // Traffic leaves from the node's own address, so that a firewall can tell a host's nodes apart.

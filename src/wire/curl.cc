@@ -26,6 +26,17 @@ void CurlRequest::set_headers(const HttpHeaders& headers) {
   set(CURLOPT_HTTPHEADER, list);
 }
 
+// libcurl has no other way to exchange something once on a connection, before its first request,
+// than to take the server for a proxy that leads to itself.
+void CurlRequest::greet_with(const std::string& server, const std::string& header) {
+  greeting_.reset(curl_slist_append(nullptr, header.c_str()));
+  set(CURLOPT_PROXY, ("http://" + server).c_str());
+  set(CURLOPT_NOPROXY, "");  // Whatever the environment says.
+  set(CURLOPT_HTTPPROXYTUNNEL, 1L);
+  set(CURLOPT_HEADEROPT, long{CURLHEADER_SEPARATE});
+  set(CURLOPT_PROXYHEADER, greeting_.get());
+}
+
 void CurlRequest::use_tls(TlsSetup setup) {
   setup_tls_ = std::move(setup);
   set(CURLOPT_CAINFO, nullptr);

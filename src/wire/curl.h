@@ -35,6 +35,8 @@ class CurlRequest {
     HARROW_CHECK(curl_easy_setopt(handle_.get(), option, value) == CURLE_OK);
   }
   void set_headers(const HttpHeaders& headers);
+  // Begins each new connection with a CONNECT request that has this header.
+  void greet_with(const std::string& server, const std::string& header);
   // Only what `setup` installs is trusted, and never the system's own authorities.
   void use_tls(TlsSetup setup);
 
@@ -56,6 +58,7 @@ class CurlRequest {
   TlsSetup setup_tls_;
   std::exception_ptr failure_;
   std::unique_ptr<curl_slist, void (*)(curl_slist*)> headers_{nullptr, curl_slist_free_all};
+  std::unique_ptr<curl_slist, void (*)(curl_slist*)> greeting_{nullptr, curl_slist_free_all};
   std::unique_ptr<CURL, void (*)(CURL*)> handle_{curl_easy_init(), curl_easy_cleanup};
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "wire/hello.h"
 #include "wire/tunables.h"
 
 namespace harrow::wire {
@@ -12,7 +13,11 @@ CurlTransfer::CurlTransfer(const HttpClientOptions& options, HttpCall call)
     : call_(std::move(call)),
       request_(options.source_ip, [this](std::string_view bytes) { return receive(bytes); }) {
   set_connection(options);
-  if (options.trust) set_tls(*options.trust);
+  if (options.trust) {
+    set_tls(*options.trust);
+  } else if (!options.token.empty()) {
+    set_hello(options.token);
+  }
   set_headers(options);
   set_bodies();
 }
@@ -37,6 +42,16 @@ void CurlTransfer::set_tls(const Trust& trust) {
     trust.apply_to(context);
     return true;
   });
+}
+
+void CurlTransfer::set_hello(const std::string& token) {
+  const ClientHello hello = ClientHello::make(token, call_.to.text());
+  due_answer_ = hello.answer(token);
+  request_.greet_with(call_.to.text(), fmt::format("{}: {}", kHelloHeader, hello.header()));
+  request_.set(CURLOPT_HEADERFUNCTION, on_head_line);
+  request_.set(CURLOPT_HEADERDATA, this);
+  request_.set(CURLOPT_PREREQFUNCTION, on_connected);
+  request_.set(CURLOPT_PREREQDATA, this);
 }
 
 void CurlTransfer::set_headers(const HttpClientOptions& options) {
@@ -76,6 +91,7 @@ void CurlTransfer::limit_bytes_in_flight() {
 }
 
 HttpResult CurlTransfer::finish(CURLcode code) {
+  if (result_.unverified) return std::move(result_);
   result_.status = request_.status();
   if (const std::exception_ptr failure = request_.take_failure()) result_.failure = failure;
   if (request_.was_refused(code)) {
@@ -99,6 +115,12 @@ HttpResult CurlTransfer::finish(CURLcode code) {
 curl_socket_t CurlTransfer::on_open(void* self, curlsocktype, curl_sockaddr* address) {
   CurlTransfer& transfer = *static_cast<CurlTransfer*>(self);
   transfer.limiter_.reset();
+  transfer.awaits_answer_ = !transfer.due_answer_.empty();
+  if (transfer.awaits_answer_ && !transfer.call_.to.is_loopback()) {
+    transfer.result_.failure = std::make_exception_ptr(
+        Unavailable("{} is beyond loopback, so it takes TLS", transfer.call_.to.text()));
+    return CURL_SOCKET_BAD;
+  }
   transfer.opened_ = ::socket(address->family, address->socktype | SOCK_CLOEXEC, address->protocol);
   return transfer.opened_;
 }
@@ -123,6 +145,38 @@ int CurlTransfer::on_seek(void* self, curl_off_t offset, int origin) {
   if (origin != SEEK_SET) return CURL_SEEKFUNC_CANTSEEK;
   static_cast<CurlTransfer*>(self)->sent_ = offset;
   return CURL_SEEKFUNC_OK;
+}
+
+// The answer is the very first line. Any other ends the connection before it can be kept or used.
+std::size_t CurlTransfer::on_head_line(char* line, std::size_t, std::size_t size, void* self) {
+  CurlTransfer& transfer = *static_cast<CurlTransfer*>(self);
+  if (!transfer.awaits_answer_) return size;
+  if (!secrets_match({line, size}, transfer.due_answer_)) {
+    transfer.reject_server({line, size});
+    return CURL_WRITEFUNC_ERROR;
+  }
+  transfer.awaits_answer_ = false;
+  return size;
+}
+
+// In case libcurl should ever skip the hello.
+int CurlTransfer::on_connected(void* self, char*, char*, int, int) {
+  return static_cast<CurlTransfer*>(self)->awaits_answer_ ? CURL_PREREQFUNC_ABORT
+                                                          : CURL_PREREQFUNC_OK;
+}
+
+void CurlTransfer::reject_server(std::string_view status_line) {
+  const auto reject = [&](int status, std::string_view reason) {
+    const std::string body = error_body(fmt::format("{}: {}", call_.to.text(), reason));
+    result_ = {.status = status, .body = body, .unverified = true};
+  };
+  if (status_line.starts_with("HTTP/1.1 400")) {
+    reject(400, "this node speaks only TLS; use https, with ca.pem");
+  } else if (status_line.starts_with("HTTP/1.1 421")) {
+    reject(421, "this leads to a node with another address, which takes TLS");
+  } else {
+    reject(401, "the token is not valid here, or this is no node of its cluster");
+  }
 }
 
 bool CurlTransfer::receive(std::string_view bytes) {

@@ -24,6 +24,7 @@ class CurlTransfer {
  private:
   void set_connection(const HttpClientOptions& options);
   void set_tls(const Trust& trust);
+  void set_hello(const std::string& token);
   void set_headers(const HttpClientOptions& options);
   void set_bodies();
   void limit_bytes_in_flight();
@@ -31,11 +32,16 @@ class CurlTransfer {
   static curl_socket_t on_open(void* self, curlsocktype, curl_sockaddr* address);
   static std::size_t on_read(char* into, std::size_t, std::size_t room, void* self);
   static int on_seek(void* self, curl_off_t offset, int origin);
+  static std::size_t on_head_line(char* line, std::size_t, std::size_t size, void* self);
+  static int on_connected(void* self, char*, char*, int, int);
+  void reject_server(std::string_view status_line);
   bool receive(std::string_view bytes);
 
   HttpCall call_;
   HttpResult result_;
-  int opened_ = -1;  // The descriptor of its connection, if it made a new one.
+  int opened_ = -1;             // The descriptor of its connection, if it made a new one.
+  std::string due_answer_;      // To its hello, if it has one.
+  bool awaits_answer_ = false;  // It has made a new connection, which is not verified yet.
   std::optional<SendLimiter> limiter_;
   Bytes sent_ = 0;
   Bytes received_ = 0;

@@ -31,7 +31,13 @@ BodySink sink_to_file(const Path& path) {
 
 void HttpResult::check() const {
   if (failure) std::rethrow_exception(failure);
-  if (!ok()) throw_http_error(status, body);
+  if (ok()) return;
+  try {
+    throw_http_error(status, body);
+  } catch (const Error& error) {
+    if (unverified) throw Untrusted("{}", error.what());
+    throw;
+  }
 }
 
 std::string HttpResult::error_message() const {

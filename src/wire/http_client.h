@@ -1,5 +1,6 @@
 // HTTP requests, on the caller's thread. The client has no threads, reuses connections, ignores
-// proxy settings, and sends from the node's own address.
+// proxy settings, and sends from the node's own address. Its token goes only to a server that has
+// been verified: by its certificate, or without TLS on loopback as wire/hello.h says.
 //
 // A request that fails may still have been served, and one that meets a stale connection is sent
 // again, so what it asks for must be safe to do twice.
@@ -30,7 +31,7 @@ class ConnectionRefused : public Unavailable {
   using Unavailable::Unavailable;
 };
 
-// What answered at the address has no certificate for it from our authority. It was told nothing.
+// What answered at the address could not be verified as a node of ours. It was told nothing.
 class Untrusted : public Unavailable {
  public:
   using Unavailable::Unavailable;
@@ -71,6 +72,8 @@ struct HttpResult {
   int status = 0;
   std::string body;
   std::exception_ptr failure;  // Set if no whole reply came.
+  // The request was not sent, since the server failed our hello. The status is then never 2xx.
+  bool unverified = false;
 
   bool ok() const { return !failure && status / 100 == 2; }
   // Unless ok(), throws the failure, or the server's error: see wire/http.h.

@@ -92,9 +92,7 @@ class HttpServer::Listener {
   }
 
   void add_connection(Socket socket) {
-    const std::size_t limit = std::min(core.options.connections,
-                                       core.tls ? wire::kMaxTlsConnections : wire::kMaxConnections);
-    if (core.connections.size() >= limit && !make_room()) return;
+    if (core.connections.size() >= core.connection_limit() && !make_room()) return;
     const auto connection = std::make_shared<wire::Connection>(core, std::move(socket));
     core.connections.emplace(connection.get(), connection);
     connection->start();
@@ -102,7 +100,7 @@ class HttpServer::Listener {
 
   bool make_room() {
     if (core.expendable.empty()) return false;
-    core.expendable.front()->close();
+    core.expendable.first_to_give_up_its_place()->close();
     return true;
   }
 

@@ -1,6 +1,8 @@
 // A node's HTTP/1.1 server. One thread watches all sockets and never blocks; handlers run in lanes
 // of a few threads each, so slow work cannot delay quick work. A connection holds no buffer while
-// it waits, and bodies in memory share one budget, so memory is bounded whatever clients do.
+// it waits, and bodies in memory share one budget, so memory is bounded whatever clients do. Other
+// nodes, the administrator and each user are sure of a part of that budget, and of their turn in
+// the lanes.
 #pragma once
 
 #include <functional>
@@ -68,7 +70,9 @@ using HttpReply = std::function<void(HttpResponse)>;
 enum class Access {
   kCluster,  // The cluster's secret.
   kUser,     // A token that `authenticate` knows, or the cluster's secret (an administrator).
-  kPublic,   // Anyone, for one request on a connection. It must reveal nothing of the cluster.
+  // Anyone, for one request with no body on a connection. It must reveal nothing of the cluster.
+  // Its handler runs in no lane: it must reply at once, and from memory.
+  kPublic,
 };
 
 // A handler may wait on another node only for routes in a lane listed before its own.
@@ -112,6 +116,17 @@ struct HttpServerOptions {
   // Further threads for moving files and for waiting on the disk, on a node that has cores for
   // them.
   unsigned more_disk_threads = 0;
+  // Whose token this is by its text alone, or nothing if `authenticate` need not even be asked.
+  // Must not block. Without it, each token counts as a user's of its own.
+  std::function<std::optional<Caller>(std::string_view token)> recognise;
+
+  // The rest is for proving itself to clients without TLS: see wire/hello.h.
+
+  // The tokens, besides the secret, that a hello with this name may be signed with. Must not block.
+  std::function<std::vector<std::string>(std::string_view name)> tokens_named;
+  std::optional<Address> advertised;  // Where others find it, if not at `address`.
+  // Whether a client that dialled localhost has come through a tunnel, since no node is there.
+  bool admits_tunnels = false;
 };
 
 class HttpServer {

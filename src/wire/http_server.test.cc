@@ -91,7 +91,10 @@ class Http : public testing::Test {
   TemporaryFolder folder;
   std::latch released{1};
   std::promise<HttpReply> deferred;
-  HttpServer server{{{"127.0.0.1", 0}, "secret", know_ada}};
+  HttpServer server{{.address = {"127.0.0.1", 0},
+                     .cluster_secret = "secret",
+                     .authenticate = know_ada,
+                     .tokens_named = [](auto) { return std::vector<std::string>{"ada's"}; }}};
   Address address = server.address();
   HttpClient client{{"127.0.0.1", "secret"}};
 };

@@ -44,14 +44,20 @@ inline constexpr Bytes kTlsRecord = 16 * KiB;
 inline constexpr Bytes kHeadLimit = 8 * KiB;
 inline constexpr std::size_t kMaxHeaders = 48;
 
-// Memory for unfinished heads. Beyond it, the connections that have waited longest are closed.
-inline constexpr Bytes kHeadBudget = 512 * KiB;
+// Memory for unfinished heads and for strangers' replies. Beyond it, connections are closed: see
+// server/expendables.h.
+inline constexpr Bytes kStrangersBudget = 512 * KiB;
+// When connections run out, an address with more than this part of the idle ones loses its own.
+inline constexpr double kIdleShareOfAnAddress = 0.25;
 
-// Memory for requests being served and replies being sent. Neither users nor the cluster's own
-// calls may take all of it, so that neither can crowd out the other.
+// Memory for requests being served and replies being sent: see server/budget.h. Neither clients nor
+// the cluster's own calls may take all of it, so that neither can crowd out the other.
 inline constexpr Bytes kMessageBudget = 4 * MiB;
-inline constexpr Bytes kUsersBudget = 2 * MiB;
+inline constexpr Bytes kClientsBudget = 2 * MiB;
 inline constexpr Bytes kCallsBudget = 3 * MiB;
+inline constexpr Bytes kAdministratorsReserve = 256 * KiB;  // A dozen requests inside TLS.
+// A user holds at most this many times what they leave to the others.
+inline constexpr Bytes kHeldPerLeft = 3;
 inline constexpr Bytes kRequestOverhead = 1 * KiB;  // Its structures, roughly.
 
 // The server closes a connection that is silent for this long. Clients drop theirs sooner, so that

@@ -63,6 +63,7 @@ void throw_if_final(const HttpResult& result) {
 
 ClusterClient::ClusterClient(const ClusterAccess& access)
     : client_(options_of(access)),
+      uses_tls_(trust_of(access) != nullptr),
       nodes_(addresses_of(access)),
       patience_(access.patience_seconds) {
   std::ranges::shuffle(nodes_, std::random_device());
@@ -72,6 +73,7 @@ void ClusterClient::discover_nodes() {
   const json reply = request("GET", "/v1/nodes");
   for (const json& node : reply.at("nodes")) {
     const Address address = Address::parse(node.at("address").get<std::string>());
+    if (!uses_tls_ && !address.is_loopback()) continue;  // We have come through a tunnel.
     if (node.at("alive").get<bool>() && std::ranges::count(nodes_, address) == 0) {
       nodes_.push_back(address);
     }
@@ -89,7 +91,7 @@ json ClusterClient::request(const std::string& method, const std::string& target
 HttpResult ClusterClient::send(const std::function<HttpCall()>& make_call,
                                const std::function<void()>& check) {
   std::optional<Clock::time_point> failing_since;
-  std::size_t untrusted = 0;
+  std::vector<HttpResult> untrusted;  // In this round of the nodes.
   for (std::size_t attempts = 1;; ++attempts) {
     HttpResult result = send_while_alive(make_call());
     try {
@@ -98,11 +100,16 @@ HttpResult ClusterClient::send(const std::function<HttpCall()>& make_call,
       result.failure = std::current_exception();
     }
     if (result.ok()) return result;
-    throw_if_final(result);
-    // One node with a wrong certificate is no reason to give up. If all have one, our ca.pem is
-    // wrong.
-    untrusted = is_untrusted(result) ? untrusted + 1 : 0;
-    if (untrusted == nodes_.size()) throw Refused("{}; check --ca-file", result.error_message());
+    is_untrusted(result) ? untrusted.push_back(result) : throw_if_final(result);
+    // One impostor is no reason to give up. If no node serves and most seem so, our token or our
+    // ca.pem is wrong.
+    if (attempts % nodes_.size() == 0) {
+      if (2 * untrusted.size() > nodes_.size()) {
+        throw_if_final(untrusted.back());
+        throw Refused("{}; check --ca-file", untrusted.back().error_message());
+      }
+      untrusted.clear();
+    }
 
     if (!failing_since) failing_since = Clock::now();
     if (Clock::now() - *failing_since > patience_) {

@@ -31,6 +31,7 @@ class ClusterClient {
   HttpResult send_while_alive(HttpCall call);
 
   HttpClient client_;
+  const bool uses_tls_;
   std::vector<Address> nodes_;  // The first is in use.
   Seconds patience_;
 };

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "cli/own_folder.h"
 
 namespace harrow {
 
@@ -37,7 +38,7 @@ std::shared_ptr<const Trust> ClusterFolder::trust() const {
 }
 
 void ClusterFolder::create(const std::vector<LocalNode>& nodes, Scheme scheme) const {
-  fs::create_directories(folder_);
+  make_own_folder(folder_);
   if (fs::exists(certificates().authority_file())) {
     throw Refused("{} holds another cluster's certificates; choose another --dir",
                   folder_.string());
@@ -50,6 +51,7 @@ void ClusterFolder::create(const std::vector<LocalNode>& nodes, Scheme scheme) c
   for (const Path& file : {token_file(), secret_file()}) {
     if (fs::exists(fs::symlink_status(file))) found.push_back(file.filename());
   }
+  fs::permissions(nodes_folder(), fs::perms::others_write, fs::perm_options::remove);
   certificates().make_secrets();
 
   nlohmann::json description{
@@ -59,7 +61,7 @@ void ClusterFolder::create(const std::vector<LocalNode>& nodes, Scheme scheme) c
     description["ca_file"] = certificates().authority_file().string();
   }
   for (const LocalNode& node : nodes) {
-    fs::create_directories(node.data);
+    make_private_folder(node.data);
     description["addresses"].push_back(node.address);
   }
   write_file_durably(description_file(), description.dump(1) + "\n");

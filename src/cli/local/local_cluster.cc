@@ -6,6 +6,7 @@
 #include "cli/local/cluster_folder.h"
 #include "cli/local/launch.h"
 #include "cli/local/new_nodes.h"
+#include "cli/own_folder.h"
 #include "cli/tunables.h"
 #include "node/config.h"
 
@@ -69,6 +70,7 @@ std::vector<LocalNode> create_cluster(const UpCommand& up, const ClusterFolder& 
 }
 
 std::vector<LocalNode> reopen_cluster(const ClusterFolder& folder) {
+  check_not_planted(folder.description_file());  // We are about to run the commands in it.
   std::vector<LocalNode> nodes = folder.read_nodes();
   for (const LocalNode& node : nodes) {
     if (!is_free(Address::parse(node.address))) {

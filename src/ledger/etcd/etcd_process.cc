@@ -55,6 +55,7 @@ Strings tls_flags(const Path& folder, const Credentials& credentials) {
        {std::pair("trusted-ca", credentials.authority), std::pair("cert", credentials.certificate),
         std::pair("key", credentials.key)}) {
     const Path path = folder / fmt::format("{}.pem", name);
+    std::filesystem::remove(path);  // Someone may have an old file open, or a link to it.
     File::create(path).write(0, std::as_bytes(std::span(text)));
     flags.push_back(fmt::format("--{}-file={}", name, path.string()));
     flags.push_back(fmt::format("--peer-{}-file={}", name, path.string()));

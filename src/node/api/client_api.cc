@@ -204,7 +204,8 @@ void ClientApi::get_result(const HttpRequest& request, const HttpReply& reply) {
   }
   const Content& mantissa = job.result->mantissa;
   if (!mantissa.blob) return reply({.content_type = kBinaryType, .body = mantissa.bytes});
-  fetchers_.post([this, reply, result = stored_blob(job.record.id, *mantissa.blob)] {
+  const wire::Party party{wire::Party::kUser, request.caller.owner};
+  fetchers_.post(party, [this, reply, result = stored_blob(job.record.id, *mantissa.blob)] {
     reply(answer([&] { return fetch_result(result); }));
   });
 }

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/random.h"
 #include "node/tunables.h"
+#include "wire/hello.h"
 #include "wire/http.h"
 
 namespace harrow {
@@ -13,13 +14,6 @@ namespace {
 
 constexpr std::string_view kPrefix = "hrw.";
 constexpr std::size_t kRandomBytes = 24;
-constexpr std::size_t kSignatureDigits = 16;
-
-// The secret comes last, so that no signature can be extended to a longer text.
-std::string with_signature(std::string_view text, std::string_view cluster_secret) {
-  const Digest signature = digest(bytes_of(fmt::format("{}\n{}", text, cluster_secret)));
-  return fmt::format("{}.{}", text, signature.hex().substr(0, kSignatureDigits));
-}
 
 std::string_view without_last_part(std::string_view text) {
   return text.substr(0, text.rfind('.'));
@@ -39,6 +33,12 @@ void check_user_name(std::string_view user) {
         kMaxUserNameLength);
   }
   if (user == kAdministrator) throw Refused("the name '{}' is the administrator's", user);
+}
+
+// The secret comes last, so that no signature can be extended to a longer text.
+std::string with_signature(std::string_view name, std::string_view cluster_secret) {
+  const Digest signature = digest(bytes_of(fmt::format("{}\n{}", name, cluster_secret)));
+  return fmt::format("{}.{}", name, signature.hex().substr(0, wire::kTokenSignatureDigits));
 }
 
 std::string make_token(std::string_view user, std::string_view cluster_secret) {

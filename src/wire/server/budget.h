@@ -1,40 +1,64 @@
-// Counts memory that many threads hold, so that it can be refused before it is allocated.
+// Shares out the memory for requests being served and replies being sent, so that nobody can take
+// what another needs:
+// - Clients together get kClientsBudget at most, and the rest is always there for other nodes.
+// - kAdministratorsReserve is always there for the administrator.
+// - One user always leaves a part of the users' room to the others.
+// - A reply that its party has no room for may still be held, outside the budget, but only one at a
+//   time for each kind of party. So a reply of any size gets through.
+//
+// Strangers get none of it: see expendables.h. For any number of threads.
 #pragma once
 
-#include <atomic>
+#include <array>
+#include <map>
 #include <memory>
+#include <mutex>
+#include <string>
 
 #include "base/units.h"
 
 namespace harrow::wire {
 
-// One holder's part of a shared count, given back when it ends.
+// On whose behalf a request is served.
+struct Party {
+  enum Kind { kPeers, kAdministrator, kUser };
+
+  Kind kind = kPeers;
+  std::string user;  // Only with kUser.
+
+  auto operator<=>(const Party&) const = default;
+};
+
+class MessageBudget {
+ private:
+  friend class BudgetShare;
+
+  bool has_room(const Party& party, Bytes amount) const;
+
+  std::mutex mutex_;
+  std::array<Bytes, 3> by_kind_{};
+  std::map<std::string, Bytes> by_user_;  // None is zero.
+  std::array<bool, 3> holds_extra_reply_{};
+};
+
+// One holder's part, given back when it ends. It may outlive the server.
 class BudgetShare {
  public:
-  using Total = std::shared_ptr<std::atomic<Bytes>>;
-
-  explicit BudgetShare(Total total) : total_(std::move(total)) {}
+  BudgetShare(std::shared_ptr<MessageBudget> budget, Party party)
+      : budget_(std::move(budget)), party_(std::move(party)) {}
   BudgetShare(const BudgetShare&) = delete;
   BudgetShare& operator=(const BudgetShare&) = delete;
-  ~BudgetShare() { set(0); }
+  ~BudgetShare();
 
-  Bytes held() const { return held_; }
-
-  void set(Bytes amount) {
-    *total_ += amount - held_;
-    held_ = amount;
-  }
-
-  // Unless that would take the total beyond `limit`.
-  bool try_add(Bytes amount, Bytes limit) {
-    if (amount > limit || *total_ > limit - amount) return false;
-    set(held_ + amount);
-    return true;
-  }
+  // False if there is no room.
+  bool try_add(Bytes amount);
+  bool try_add_reply(Bytes amount);
 
  private:
-  Total total_;
+  const std::shared_ptr<MessageBudget> budget_;
+  const Party party_;
   Bytes held_ = 0;
+  bool is_extra_reply_ = false;
 };
 
 }  // namespace harrow::wire

@@ -1,9 +1,11 @@
 #include "wire/server/connection.h"
 
 #include <array>
+#include <thread>
 
 #include "base/checksum.h"
 #include "base/deadline.h"
+#include "wire/server/greeting.h"
 #include "wire/server/sending.h"
 
 namespace harrow::wire {
@@ -11,10 +13,18 @@ namespace {
 
 // What a parser allocates for each byte of a head made of the shortest possible headers.
 constexpr Bytes kParserBlowUp = 16;
+// Of a header that is kept for the reply, which no budget counts. An honest one is shorter.
+constexpr std::size_t kLongestKeptHeader = 64;
 
 template <std::size_t Size>
 std::string_view read_into(std::array<char, Size>& buffer, Stream& stream) {
   return {buffer.data(), stream.read(std::as_writable_bytes(std::span(buffer)))};
+}
+
+std::string ip_of(const Socket& socket) try {
+  return socket.remote_ip();
+} catch (const Unavailable&) {
+  return "";  // It has been reset already, as its first read will show.
 }
 
 }  // namespace
@@ -24,8 +34,7 @@ Connection::Connection(ServerCore& core, Socket socket)
       stream_(std::move(socket)),
       watcher_(core.loop, stream_.socket()),
       timer_(core.loop),
-      head_share_(core.head_bytes),
-      reply_share_(core.message_bytes) {}
+      ip_(ip_of(stream_.socket())) {}
 
 void Connection::start() {
   become_expendable(kSilenceLimit);
@@ -57,8 +66,8 @@ void Connection::detect_protocol() {
   if (first != kTlsFirstByte) {
     return refuse(HttpResponse::error(400, "this node speaks only TLS; use https, with ca.pem"));
   }
-  handshake_ip_ = stream_.socket().remote_ip();
-  core_.handshakes.arrive(*this, *handshake_ip_);
+  in_handshake_ = true;
+  core_.handshakes.arrive(*this, ip_);
   core_.admit_handshakes();
 }
 
@@ -89,7 +98,7 @@ void Connection::read_head() {
     const std::string_view bytes = read_into(buffer, stream_);
     if (bytes.empty()) {
       wait(Direction::kIn, nullptr, &Connection::read_head);
-      return charge_unfinished_head();
+      return charge_as_expendable(head_size_ * kParserBlowUp);
     }
     in_request_ = true;
     head_size_ += bytes.size();
@@ -106,14 +115,24 @@ void Connection::route_head() {
   const auto header = [&](const char* name) {
     return head.headers.contains(name) ? head.headers[name] : "";
   };
-  terms_ = {header("range"), parser_->keep_alive(), head.method == "HEAD"};
+  terms_ = {header("range").substr(0, kLongestKeptHeader), parser_->keep_alive(),
+            head.method == "HEAD", header(kRequestIdHeader).substr(0, kLongestKeptHeader)};
+  if (head.method == "CONNECT") return greet(head);
   expects_continue_ = header("expect") == "100-continue";
   intake_ = std::make_shared<Intake>(core_, std::move(head));
   serves_peer_ = intake_->route().access == Access::kCluster;
-  // Else a stranger could ask again and again, read nothing, and so hold the budget for replies.
-  if (intake_->route().access == Access::kPublic) terms_.keep_alive = false;
+  party_ = intake_->party();
+  if (!party_) terms_.keep_alive = false;  // Sessions are kept only for those who have a token.
+  intake_->hold_unparsed(unparsed_.size());
   if (intake_->authenticated()) return admit();
   run_in(&core_.slow, &Connection::authenticate);
+}
+
+void Connection::greet(const HttpRequest& hello) {
+  reply_ = {.text = answer_hello(hello, core_.options)};
+  parser_.reset();
+  in_request_ = false;
+  write_reply();
 }
 
 void Connection::authenticate() {
@@ -151,18 +170,23 @@ void Connection::read_body() {
 void Connection::dispatch() {
   parser_.reset();
   if (intake_->route().watches_client) {
+    // It may have waited in the socket while this node was paused, and long been served elsewhere.
+    if (stream_.socket().peer_has_closed()) throw Unavailable("the client has hung up");
     const std::stop_source abandoned;
     core_.mailbox->post(
         [self = shared_from_this(), abandoned, check_token = intake_->watch_token(abandoned)] {
           self->watch_client(abandoned, check_token);
         });
   }
-  Intake::dispatch(std::move(intake_),
-                   [mailbox = core_.mailbox, weak = weak_from_this()](HttpResponse response) {
-                     mailbox->post([weak, response = std::move(response)]() mutable {
-                       if (const auto self = weak.lock()) self->begin_reply(std::move(response));
-                     });
-                   });
+  // A stranger's reply is not queued for the loop, where nothing would count it.
+  const std::thread::id at_once_on = party_ ? std::thread::id() : std::this_thread::get_id();
+  Intake::dispatch(std::move(intake_), [at_once_on, mailbox = core_.mailbox,
+                                        weak = weak_from_this()](HttpResponse response) {
+    auto begin = [weak, response = std::move(response)]() mutable {
+      if (const auto self = weak.lock()) self->begin_reply(std::move(response));
+    };
+    std::this_thread::get_id() == at_once_on ? begin() : mailbox->post(std::move(begin));
+  });
 }
 
 void Connection::write_reply() {
@@ -171,13 +195,7 @@ void Connection::write_reply() {
   while (!is_sent(reply_, stream_)) {
     const bool has_turn = reply_.offset < turn_end;
     if (has_turn && (send_some(reply_, stream_) || linger(Direction::kOut, lane))) continue;
-    // A slow reader may keep its reply in memory only within the budget. One reply is always let
-    // through, however large.
-    const Bytes limit = std::max<Bytes>(kMessageBudget, reply_.text.size() + kMessageBudget / 2);
-    const Bytes held = reply_.text.size() + (stream_.is_secure() ? kTlsSession + kTlsRecord : 0);
-    if (reply_share_.held() == 0 && !reply_share_.try_add(held, limit)) {
-      throw Unavailable("no room to hold a reply");
-    }
+    hold_reply();
     return run_when_ready(Direction::kOut, lane, &Connection::write_reply);
   }
   reply_.file.reset();  // Closing an unlinked file is slow, so not on the loop.
@@ -186,8 +204,11 @@ void Connection::write_reply() {
 
 void Connection::finish_reply() {
   std::string().swap(reply_.text);
-  reply_share_.set(0);
+  reply_share_.reset();
+  party_.reset();
+  if (expendable_entry_) stop_being_expendable();
   if (terms_.keep_alive && (!stream_.is_secure() || keep_session())) return await_head();
+  std::string().swap(unparsed_);
   stream_.finish_writing();
   become_expendable(kDrainTime);
   drain();
@@ -218,7 +239,7 @@ void Connection::run_on_loop(Step step) {
 
 void Connection::run_in(ThreadLane* lane, Step step) {
   if (!lane) return run(step);
-  lane->post([self = shared_from_this(), step] { self->run(step); });
+  lane->post(party_.value_or(Party{}), [self = shared_from_this(), step] { self->run(step); });
 }
 
 void Connection::run_when_ready(Direction direction, ThreadLane* lane, Step step) {
@@ -257,7 +278,8 @@ void Connection::watch_client(std::stop_source abandoned, std::function<void()> 
     if (error || !self || !self->watcher_.watching() || self->timer_.expiry() > Clock::now())
       return;
     if (self->stream_.socket().peer_has_closed()) return void(abandoned.request_stop());
-    if (!self->core_.slow.has_backlog()) self->core_.slow.post(check_token);
+    if (!self->core_.slow.has_backlog())
+      self->core_.slow.post(self->party_.value_or(Party{}), check_token);
     self->watch_client(abandoned, check_token);
   });
 }
@@ -272,14 +294,23 @@ void Connection::parse(std::string_view bytes) {
   if (!unparsed_.empty()) bytes = unparsed_.append(bytes);
   bytes.remove_prefix(parser_->feed(bytes));
   if (bytes.size() > 2 * kHeadLimit) throw HttpError(400, "too much was sent ahead");
+  if (intake_) intake_->hold_unparsed(bytes.size());
   std::string(bytes).swap(unparsed_);
 }
 
-void Connection::charge_unfinished_head() {
-  head_share_.set(head_size_ * kParserBlowUp);
-  const auto holds_memory = [](Connection* other) { return other->head_share_.held() > 0; };
-  while (*core_.head_bytes > kHeadBudget) {
-    (*std::ranges::find_if(core_.expendable, holds_memory))->close();
+// A slow reader may keep its reply in memory only at its own expense.
+void Connection::hold_reply() {
+  const Bytes size =
+      reply_.text.size() + unparsed_.size() + (stream_.is_secure() ? kTlsSession + kTlsRecord : 0);
+  if (!party_) {
+    HARROW_CHECK(!reply_.file);  // So this is the loop's thread.
+    if (!expendable_entry_) become_expendable(kSilenceLimit);
+    return charge_as_expendable(size);
+  }
+  if (reply_share_) return;
+  reply_share_ = std::make_unique<BudgetShare>(core_.budget, *party_);
+  if (!reply_share_->try_add_reply(std::max(size, core_.least_charge(*party_)))) {
+    throw Unavailable("no room to hold a reply");
   }
 }
 
@@ -305,6 +336,7 @@ void Connection::refuse(HttpResponse response) {
   parser_.reset();
   std::string().swap(unparsed_);
   terms_.keep_alive = false;
+  party_.reset();
   begin_reply(std::move(response));
 }
 
@@ -318,18 +350,25 @@ ThreadLane* Connection::body_lane() const {
 
 void Connection::become_expendable(Seconds time_allowed) {
   fixed_deadline_ = deadline_after(time_allowed);
-  expendable_entry_ = core_.expendable.insert(core_.expendable.end(), this);
+  expendable_entry_ = core_.expendable.add(this, ip_);
 }
 
 void Connection::stop_being_expendable() {
-  if (expendable_entry_) core_.expendable.erase(*expendable_entry_);
+  if (expendable_entry_) core_.expendable.remove(*expendable_entry_);
   expendable_entry_.reset();
   fixed_deadline_.reset();
-  head_share_.set(0);
   (serves_peer_ ? core_.resting_peers : core_.resting_users).remove(this);
-  if (!handshake_ip_) return;
-  core_.handshakes.leave(*this, *std::exchange(handshake_ip_, std::nullopt));
+  if (!std::exchange(in_handshake_, false)) return;
+  core_.handshakes.leave(*this, ip_);
   core_.admit_handshakes();
+}
+
+void Connection::charge_as_expendable(Bytes amount) {
+  if (!expendable_entry_) return;  // It has been closed.
+  core_.expendable.set_bytes(*expendable_entry_, amount);
+  while (core_.expendable.bytes() > kStrangersBudget) {
+    core_.expendable.first_to_give_up_memory()->close();
+  }
 }
 
 bool Connection::keep_session() {

@@ -34,6 +34,7 @@ class Connection final : public std::enable_shared_from_this<Connection>, Handsh
   void await_head();
   void read_head();
   void route_head();
+  void greet(const HttpRequest& hello);
   void authenticate();
   void admit();
   void open_body();
@@ -56,15 +57,16 @@ class Connection final : public std::enable_shared_from_this<Connection>, Handsh
   void watch_client(std::stop_source abandoned, std::function<void()> check_token);
 
   void parse(std::string_view bytes);
-  void charge_unfinished_head();
+  void hold_reply();
   void begin_reply(HttpResponse response);
   void refuse(HttpResponse response);
   // Whether the socket became ready while a lane with nothing else to do waited a moment for it.
   bool linger(Direction direction, ThreadLane* lane);
   ThreadLane* body_lane() const;
-  // A connection that serves no request may be closed to make room: see ServerCore.
+  // See Expendables.
   void become_expendable(Seconds time_allowed);
   void stop_being_expendable();
+  void charge_as_expendable(Bytes amount);  // This may close it.
   // Keeps the TLS session for another request. False if there is no room for it.
   bool keep_session();
 
@@ -73,8 +75,10 @@ class Connection final : public std::enable_shared_from_this<Connection>, Handsh
   Watcher watcher_;
   boost::asio::steady_timer timer_;
   std::optional<Clock::time_point> fixed_deadline_;  // Traffic does not put this one off.
-  std::optional<std::list<Connection*>::iterator> expendable_entry_;
-  std::optional<std::string> handshake_ip_;
+  std::optional<Expendables::Place> expendable_entry_;
+  const std::string ip_;
+  bool in_handshake_ = false;
+  std::optional<Party> party_;  // Whom it is serving, unless that is a stranger.
   bool serves_peer_ = false;
   Clock::time_point resting_since_;
   bool waiting_ = false;
@@ -89,9 +93,7 @@ class Connection final : public std::enable_shared_from_this<Connection>, Handsh
   ReplyTerms terms_;
   HttpResponse response_;  // Until it is formatted.
   OutgoingReply reply_;
-
-  BudgetShare head_share_;
-  BudgetShare reply_share_;
+  std::unique_ptr<BudgetShare> reply_share_;  // Once the reply has had to wait for its reader.
 };
 
 }  // namespace harrow::wire

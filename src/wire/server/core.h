@@ -11,6 +11,7 @@
 
 #include "base/deadline.h"
 #include "wire/server/budget.h"
+#include "wire/server/expendables.h"
 #include "wire/server/handshake_limiter.h"
 #include "wire/server/router.h"
 #include "wire/server/thread_lane.h"
@@ -70,6 +71,16 @@ struct ServerCore {
     return kind == Lane::kQuick ? quick : kind == Lane::kDisk ? disk : slow;
   }
 
+  std::size_t connection_limit() const {
+    return std::min(options.connections, tls ? kMaxTlsConnections : kMaxConnections);
+  }
+
+  // A client is charged at least this for a request or a reply, so that the clients' budget also
+  // leaves half of the connections to other nodes.
+  Bytes least_charge(const Party& party) const {
+    return party.kind == Party::kPeers ? 0 : 2 * kClientsBudget / connection_limit();
+  }
+
   // Admits waiting handshakes after `delay`, and again and again for as long as any client waits.
   void admit_handshakes(Seconds delay = Seconds(0)) {
     if (!handshakes.has_queue()) return;
@@ -85,12 +96,7 @@ struct ServerCore {
   Router router;
   std::map<std::byte, HttpServer::SocketHandler> diversions;
 
-  BudgetShare::Total head_bytes = std::make_shared<std::atomic<Bytes>>();
-  BudgetShare::Total message_bytes = std::make_shared<std::atomic<Bytes>>();
-  // The parts of `message_bytes` that users hold, and that calls from other nodes hold.
-  BudgetShare::Total users_bytes = std::make_shared<std::atomic<Bytes>>();
-  BudgetShare::Total calls_bytes = std::make_shared<std::atomic<Bytes>>();
-
+  std::shared_ptr<MessageBudget> budget = std::make_shared<MessageBudget>();
   Uploaders uploaders;
 
   boost::asio::io_context loop{1};
@@ -100,9 +106,8 @@ struct ServerCore {
   ThreadLane slow{"http-slow", kSlowThreads};
   ThreadLane transfer{"http-transfer", kTransferThreads + options.more_disk_threads};
 
-  // For the loop's thread alone. Connections that are serving no request may be closed to make
-  // room, and are listed by how long they have waited.
-  std::list<Connection*> expendable;
+  // For the loop's thread alone.
+  Expendables expendable;
   // Those of them that keep a TLS session for another request.
   std::list<Connection*> resting_peers;
   std::list<Connection*> resting_users;

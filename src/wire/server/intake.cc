@@ -49,22 +49,39 @@ Bytes head_size(const HttpRequest& request) {
 }  // namespace
 
 Intake::Intake(ServerCore& core, HttpRequest head)
-    : core_(core),
-      request_(std::move(head)),
-      endpoint_(&core.router.find(request_)),
-      share_(core.message_bytes),
-      share_of_its_kind_(route().access == Access::kCluster ? core.calls_bytes : core.users_bytes) {
+    : core_(core), request_(std::move(head)), endpoint_(&core.router.find(request_)) {
   if (route().access == Access::kPublic) {
+    // A stranger is given nothing to hold while a body trickles in.
+    if (request_.content_length != Bytes{0}) {
+      throw HttpError(413, "{} takes no body", route().path);
+    }
     authenticated_ = true;
-  } else if (token().empty()) {
-    throw HttpError(401, "the request needs the header 'Authorization: Bearer TOKEN'");
-  } else if (secrets_match(token(), core_.options.cluster_secret)) {
-    request_.caller = {.owner = "admin", .administrator = true};
-    authenticated_ = true;
-  } else if (route().access == Access::kCluster || !core_.options.authenticate) {
-    throw HttpError(401, "the token is not valid here");
+    return;
   }
-  charge(kRequestOverhead + head_size(request_) + (core_.tls ? kTlsSession : 0));
+  party_ = identify();
+  share_.emplace(core.budget, *party_);
+  const Bytes size = kRequestOverhead + head_size(request_) + (core_.tls ? kTlsSession : 0);
+  charge(std::max(size, core.least_charge(*party_)));
+}
+
+// Without waiting, so that a guessed token takes neither memory nor a thread from anyone.
+Party Intake::identify() {
+  const HttpServerOptions& options = core_.options;
+  if (token().empty()) {
+    throw HttpError(401, "the request needs the header 'Authorization: Bearer TOKEN'");
+  }
+  const bool is_call = route().access == Access::kCluster;
+  std::optional<Caller> caller;
+  if (secrets_match(token(), options.cluster_secret)) {
+    caller = {.owner = "admin", .administrator = true};
+  } else if (!is_call && options.authenticate) {
+    caller = options.recognise ? options.recognise(token()) : Caller{std::string(token())};
+  }
+  if (!caller) throw HttpError(401, "the token is not valid here");
+  if (!caller->administrator) return {Party::kUser, caller->owner};
+  request_.caller = *caller;
+  authenticated_ = true;
+  return {is_call ? Party::kPeers : Party::kAdministrator};
 }
 
 void Intake::authenticate() {
@@ -109,6 +126,12 @@ void Intake::add_body(std::string_view bytes) {
   body_size_ += bytes.size();
 }
 
+void Intake::hold_unparsed(Bytes size) {
+  if (size <= most_unparsed_) return;
+  charge(size - most_unparsed_);
+  most_unparsed_ = size;
+}
+
 std::function<void()> Intake::watch_token(std::stop_source abandoned) {
   request_.abandoned = abandoned.get_token();
   if (request_.caller.administrator) return [] {};
@@ -125,7 +148,8 @@ void Intake::dispatch(std::shared_ptr<Intake> self, HttpReply reply) {
   self->upload_place_.reset();
   if (self->upload_checksum_) self->request_.upload_checksum = self->upload_checksum_->finish();
   ThreadLane& lane = self->core_.lane(self->route().lane);
-  lane.post([self = std::move(self), reply = std::move(reply)] {
+  const std::optional<Party> party = self->party_;
+  auto handle = [self = std::move(self), reply = std::move(reply)] {
     const auto once = std::make_shared<ReplyOnce>(self, reply);
     try {
       self->endpoint_->handler(self->request_,
@@ -134,7 +158,8 @@ void Intake::dispatch(std::shared_ptr<Intake> self, HttpReply reply) {
       if (status_of(error) == 500) spdlog::error("{} failed: {}", self->route().path, error.what());
       once->give(HttpResponse::error(error));
     }
-  });
+  };
+  party ? lane.post(*party, std::move(handle)) : handle();
 }
 
 std::string_view Intake::token() const {
@@ -145,11 +170,11 @@ std::string_view Intake::token() const {
 }
 
 void Intake::charge(Bytes amount) {
-  const Bytes limit = route().access == Access::kCluster ? kCallsBudget : kUsersBudget;
-  if (!share_of_its_kind_.try_add(amount, limit) || !share_.try_add(amount, kMessageBudget)) {
-    throw Unavailable("this node already holds {} of requests; try again, or try another node",
-                      format_bytes(*core_.message_bytes));
-  }
+  if (!share_ || share_->try_add(amount)) return;
+  throw Unavailable(
+      "this node already holds as many requests of {} as it has room for; try again, or try "
+      "another node",
+      party_->kind == Party::kPeers ? "other nodes" : "yours");
 }
 
 void Intake::check_body_size(Bytes size) const {
@@ -158,7 +183,6 @@ void Intake::check_body_size(Bytes size) const {
     throw HttpError(413, "the upload has {} bytes or more, but {}'s quota is {} ({})", size,
                     caller.owner, *caller.upload_quota, format_bytes(*caller.upload_quota));
   }
-  // Else a stranger could hold the budget by promising a body to a public page.
   const Bytes limit = route().method == "GET" ? 0 : route().body_limit;
   if (size <= limit) return;
   throw HttpError(route().status_beyond_limit, "the body has {} bytes or more, but the limit is {}",

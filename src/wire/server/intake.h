@@ -12,6 +12,9 @@ class Intake {
 
   const Route& route() const { return endpoint_->route; }
 
+  // Nothing on a public route, where everyone is a stranger.
+  const std::optional<Party>& party() const { return party_; }
+
   // Whether the caller is known already. If not, authenticate() must ask, and may block.
   bool authenticated() const { return authenticated_; }
   void authenticate();
@@ -20,15 +23,20 @@ class Intake {
   void open_body();
   void add_body(std::string_view bytes);
 
+  // Charges for bytes that the connection has read, and must keep until the parser takes them.
+  void hold_unparsed(Bytes size);
+
   // For a route that `watches_client`; call it before dispatch(). The check that it returns may
   // outlive the request, and blocks as authenticate() does.
   std::function<void()> watch_token(std::stop_source abandoned);
 
-  // Runs the handler in its lane. The reply keeps `self`, and so the request, alive.
+  // Runs the handler in its lane, or a public route's at once. The reply keeps `self`, and so the
+  // request, alive.
   static void dispatch(std::shared_ptr<Intake> self, HttpReply reply);
 
  private:
   std::string_view token() const;
+  Party identify();
   void open_upload();
   void charge(Bytes amount);
   void check_body_size(Bytes size) const;
@@ -36,8 +44,9 @@ class Intake {
   ServerCore& core_;
   HttpRequest request_;
   const Endpoint* endpoint_;
-  BudgetShare share_;
-  BudgetShare share_of_its_kind_;  // Among users' requests, or the cluster's calls.
+  std::optional<Party> party_;
+  std::optional<BudgetShare> share_;
+  Bytes most_unparsed_ = 0;
   bool authenticated_ = false;
   Uploaders::Place upload_place_;
   Bytes body_size_ = 0;

@@ -160,6 +160,7 @@ OutgoingReply format_reply(HttpResponse response, const ReplyTerms& terms) {
     if (reply.expected) reply.sent.emplace();
     if (!reply.expected) apply_range(terms.range, response, reply);
   }
+  if (!terms.request_id.empty()) response.headers[kRequestIdHeader] = terms.request_id;
   const std::string_view reason = http::obsolete_reason(http::int_to_status(response.status));
   const Bytes length = reply.file ? reply.end - reply.offset : response.body.size();
   reply.text = fmt::format("HTTP/1.1 {} {}\r\ncontent-type: {}\r\ncontent-length: {}\r\n",

@@ -45,11 +45,14 @@ struct OutgoingReply {
   std::optional<DigestStream> sent;  // and of as much as has gone.
 };
 
+inline constexpr char kRequestIdHeader[] = "harrow-request-id";
+
 // What a reply's form depends on, kept after the request has gone to its handler.
 struct ReplyTerms {
   std::string range;  // The Range header, if any.
   bool keep_alive = false;
   bool head_only = false;
+  std::string request_id;  // Given back, so that a client can tell that the reply is its own.
 };
 
 OutgoingReply format_reply(HttpResponse response, const ReplyTerms& terms);

@@ -29,12 +29,12 @@ ThreadLane::~ThreadLane() {
   stop();
 }
 
-void ThreadLane::post(std::function<void()> task) {
+void ThreadLane::post(const Party& party, std::function<void()> task) {
   {
     const std::lock_guard lock(mutex_);
     if (stopped_) return;
-    tasks_.push_back(std::move(task));
-    if (tasks_.size() > idle_) start_thread();
+    tasks_[party].push_back(std::move(task));
+    if (++queued_ > idle_) start_thread();
   }
   wake_.notify_one();
 }
@@ -45,7 +45,7 @@ bool ThreadLane::has_backlog() {
 }
 
 void ThreadLane::stop() {
-  std::deque<std::function<void()>> dropped;
+  decltype(tasks_) dropped;
   {
     const std::lock_guard lock(mutex_);
     stopped_ = true;
@@ -70,6 +70,17 @@ void ThreadLane::start_thread() {
   }
 }
 
+std::function<void()> ThreadLane::take_task() {
+  auto next = tasks_.upper_bound(last_served_);
+  if (next == tasks_.end()) next = tasks_.begin();
+  last_served_ = next->first;
+  std::function<void()> task = std::move(next->second.front());
+  next->second.pop_front();
+  if (next->second.empty()) tasks_.erase(next);
+  --queued_;
+  return task;
+}
+
 void ThreadLane::serve(Slot& slot) {
   pthread_setname_np(pthread_self(), name_.c_str());
   block_broken_pipe_signal();
@@ -79,8 +90,7 @@ void ThreadLane::serve(Slot& slot) {
     wake_.wait_for(lock, kThreadIdleTime, [this] { return stopped_ || !tasks_.empty(); });
     --idle_;
     if (tasks_.empty()) break;
-    std::function<void()> task = std::move(tasks_.front());
-    tasks_.pop_front();
+    std::function<void()> task = take_task();
     lock.unlock();
     std::exchange(task, nullptr)();
     lock.lock();

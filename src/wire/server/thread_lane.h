@@ -1,4 +1,5 @@
-// A queue of tasks, served by up to a fixed number of threads that exist only while needed.
+// A queue of tasks, served by up to a fixed number of threads that exist only while needed. Parties
+// take turns, so one with many tasks does not hold up the others.
 #pragma once
 
 #include <condition_variable>
@@ -9,6 +10,8 @@
 #include <thread>
 #include <vector>
 
+#include "wire/server/budget.h"
+
 namespace harrow::wire {
 
 class ThreadLane {
@@ -17,7 +20,8 @@ class ThreadLane {
   ~ThreadLane();
 
   // Tasks must not throw. Once stopped, drops the task.
-  void post(std::function<void()> task);
+  void post(const Party& party, std::function<void()> task);
+  void post(std::function<void()> task) { post({}, std::move(task)); }
   bool has_backlog();
 
   // Waits for running tasks and drops the rest.
@@ -30,12 +34,15 @@ class ThreadLane {
   };
 
   void start_thread();
+  std::function<void()> take_task();
   void serve(Slot& slot);
 
   const std::string name_;
   std::mutex mutex_;
   std::condition_variable wake_;
-  std::deque<std::function<void()>> tasks_;
+  std::map<Party, std::deque<std::function<void()>>> tasks_;  // None is empty.
+  std::size_t queued_ = 0;
+  Party last_served_;
   std::vector<Slot> slots_;
   std::size_t idle_ = 0;
   bool stopped_ = false;

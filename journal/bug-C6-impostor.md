@@ -1,0 +1,30 @@
+# C6. A plain cluster sent its secret to whoever listened at a dead node's address
+
+## How it showed
+
+A process with no token bound the port of a node that had been killed, was sent the cluster's secret, and deleted another user's job with it.
+The command and the Python client would send it their tokens too.
+
+## Cause
+
+Without TLS nothing verified the server, and each request carried `Authorization: Bearer`.
+
+## Fix
+
+Each new plain connection begins with [a hello](../docs/formats/hello.md), in which the server shows that it knows the token already and is at the address that
+was dialled. Only then is anything sent, so an impostor gets no secret, sees no data and forges no reply. A user's token now has a signature of
+128 bits instead of 64, since the hello gives away its other parts.
+
+## Test
+
+`tests/test_impostors.py`, with an impostor that agrees to everything and one that relays to a real node.
+
+## Cost
+
+One more round trip for each new connection without TLS. Users' tokens of earlier formats are void. A wrong token is reported once every address has been
+tried, since one refusal may be an impostor's. A plain cluster can be reached through a tunnel only at `127.0.0.1` or `::1`, and not through a proxy that reads HTTP.
+curl and browsers work as before, and verify nothing without TLS.
+
+## Not taken
+
+TLS by default would have ended plain `curl` on a local cluster. Signing each request keeps the secret, but still gives an impostor the data and lets it answer.

@@ -1,0 +1,120 @@
+// Nobody can take what another needs: memory, a place for a connection, or a turn in a lane.
+#include "wire/server/budget.h"
+
+#include <gtest/gtest.h>
+
+#include <future>
+#include <latch>
+#include <list>
+
+#include "wire/http_client.h"
+#include "wire/http_server.h"
+#include "wire/server/expendables.h"
+#include "wire/server/thread_lane.h"
+#include "wire/tunables.h"
+
+namespace harrow::wire {
+namespace {
+
+using namespace std::chrono_literals;
+
+const Party kPeers{Party::kPeers}, kAdministrator{Party::kAdministrator};
+const Party kAda{Party::kUser, "ada"}, kBob{Party::kUser, "bob"};
+
+class Shares : public testing::Test {
+ protected:
+  Bytes take_all(const Party& party) {
+    BudgetShare& share = held.emplace_back(budget, party);
+    Bytes taken = 0;
+    while (share.try_add(KiB)) taken += KiB;
+    return taken;
+  }
+
+  bool hold_reply(const Party& party) {
+    return held.emplace_back(budget, party).try_add_reply(GiB);
+  }
+
+  std::shared_ptr<MessageBudget> budget = std::make_shared<MessageBudget>();
+  std::list<BudgetShare> held;
+};
+
+TEST_F(Shares, OneUserLeavesRoomForTheNext) {
+  const Bytes first = take_all(kAda);
+  EXPECT_EQ(take_all(kAda), 0);
+  EXPECT_GT(take_all(kBob), 256 * KiB);
+  held.clear();
+  EXPECT_EQ(take_all(kAda), first);
+}
+
+TEST_F(Shares, AllUsersTogetherLeaveRoomForPeersAndTheAdministrator) {
+  Bytes total = 0;
+  for (int user = 0; user < 100; ++user) total += take_all({Party::kUser, std::to_string(user)});
+  const Bytes peers = take_all(kPeers), administrator = take_all(kAdministrator);
+  EXPECT_GE(peers, kMessageBudget - kClientsBudget);
+  EXPECT_GE(administrator, kAdministratorsReserve);
+  EXPECT_LE(total + peers + administrator, kMessageBudget);
+}
+
+TEST_F(Shares, AReplyBeyondTheBudgetIsHeldOneAtATimeAndAtNobodyElsesExpense) {
+  EXPECT_TRUE(hold_reply(kAda));
+  EXPECT_FALSE(hold_reply(kAda));
+  EXPECT_TRUE(hold_reply(kAdministrator));
+  EXPECT_EQ(take_all(kPeers), kCallsBudget);
+  held.clear();
+  EXPECT_TRUE(hold_reply(kAda));
+}
+
+TEST(Expendables, AFloodFromOneAddressDisplacesItself) {
+  std::array<char, 20> places;
+  const auto connection = [&](int i) { return reinterpret_cast<Connection*>(&places[i]); };
+  Expendables expendables;
+  for (int i = 0; i < 10; ++i) {
+    expendables.set_bytes(expendables.add(connection(i), std::to_string(i)), KiB);
+  }
+  EXPECT_EQ(expendables.first_to_give_up_its_place(), connection(0));
+  for (int i = 10; i < 20; ++i) {
+    expendables.set_bytes(expendables.add(connection(i), "flood"), i % 2 * KiB);
+  }
+  EXPECT_EQ(expendables.first_to_give_up_its_place(), connection(10));
+  EXPECT_EQ(expendables.first_to_give_up_memory(), connection(11));
+}
+
+TEST(ThreadLane, PartiesTakeTurns) {
+  std::latch queued{1};
+  std::promise<int> served_before_bob;
+  int served = 0;
+  ThreadLane lane("test", 1);
+  lane.post(kAda, [&] { queued.wait(); });
+  for (int i = 0; i < 100; ++i) lane.post(kAda, [&] { ++served; });
+  lane.post(kBob, [&] { served_before_bob.set_value(served); });
+  queued.count_down();
+  EXPECT_EQ(served_before_bob.get_future().get(), 0);
+}
+
+TEST(Hoarders, UnreadRepliesOfAStrangerAndAUserLeaveRoomForPeers) {
+  const auto know_ada = [](std::string_view, const Route&) { return Caller{"ada"}; };
+  HttpServer server({{"127.0.0.1", 0}, "secret", know_ada});
+  const auto large = [](const HttpRequest&) {
+    return HttpResponse{.body = std::string(16 * MiB, 'x')};
+  };
+  server.route({"GET", "/public", Access::kPublic}, large);
+  server.route({"GET", "/private", Access::kUser}, large);
+  server.route({"POST", "/call"}, [](const HttpRequest&) { return HttpResponse{}; });
+  server.start();
+
+  std::vector<Socket> hoarders;
+  HttpClient peer({.token = "secret"});
+  for (const char* path : {"/public", "/private", "/public", "/private"}) {
+    Socket& socket = hoarders.emplace_back(Socket::connect("127.0.0.1", server.address()));
+    socket.wait(Direction::kOut, 30s);
+    socket.write(bytes_of(fmt::format("GET {} HTTP/1.1\r\nAuthorization: Bearer a\r\n\r\n", path)));
+    ASSERT_TRUE(socket.wait(Direction::kIn, 30s));
+    EXPECT_EQ(
+        peer.send({.to = server.address(), .method = "POST", .target = "/call", .timeout = 60s})
+            .status,
+        200);
+  }
+}
+
+}  // namespace
+}  // namespace harrow::wire

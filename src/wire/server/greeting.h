@@ -1,0 +1,12 @@
+// The server's side of wire/hello.h.
+#pragma once
+
+#include "wire/http_server.h"
+
+namespace harrow::wire {
+
+// The whole reply to a CONNECT request. Throws a 401 if it was not signed with a token that the
+// server knows, and a 421 if it was meant for another address.
+std::string answer_hello(const HttpRequest& head, const HttpServerOptions& options);
+
+}  // namespace harrow::wire

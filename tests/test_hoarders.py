@@ -1,0 +1,86 @@
+"""What a stranger or one user holds on a node is never what the others need."""
+
+import contextlib
+import resource
+import socket
+
+import pytest
+
+import harrow
+from bench.memory import MemoryWatch
+
+from .strangers import ask, careless, http
+from .support import PATIENCE_SECONDS, assert_within_caps, submit_endless_job
+
+
+@pytest.fixture(scope="module", params=["plain", "tls"])
+def cluster(request):
+    """A node of this size takes 1,024 connections."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, 2 * resource.getrlimit(resource.RLIMIT_NOFILE)[1:])
+    with harrow.LocalCluster(5, memory="56MiB", tls=request.param == "tls") as cluster:
+        with MemoryWatch(cluster.client().nodes()) as watch:
+            yield cluster
+        assert_within_caps(watch)
+
+
+def endpoint(cluster: harrow.LocalCluster) -> tuple[str, int]:
+    host, port = cluster.addresses[0].split(":")
+    return host, int(port)
+
+
+def hoard(held: contextlib.ExitStack, cluster: harrow.LocalCluster, request: str) -> None:
+    """Sends it on more connections than the node has room for, and reads nothing."""
+    context = careless()
+    for _ in range(200 if cluster.ca_file else 1100):
+        connection = held.enter_context(socket.socket())
+        connection.settimeout(PATIENCE_SECONDS)
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 200)
+        connection.bind(("127.255.0.9", 0))
+        with contextlib.suppress(OSError):
+            connection.connect(endpoint(cluster))
+            if cluster.ca_file:
+                connection = held.enter_context(context.wrap_socket(connection))
+            connection.sendall(request.encode())
+
+
+def assert_serves_the_others(cluster: harrow.LocalCluster, users_token: str) -> None:
+    def status(token: str, method: str, path: str, body: bytes = b"") -> bytes:
+        request = http(method, path, f"Authorization: Bearer {token}\r\n", body)
+        return ask(endpoint(cluster), request, careless() if cluster.ca_file else None)[9:12]
+
+    assert status(users_token, "GET", "/v1/health") == b"200"
+    assert status(cluster.token, "GET", "/v1/tokens") == b"200"
+    # A large call from another node is read to its end, and only then found to be junk.
+    secret = (cluster.directory / "cluster.secret").read_text().strip()
+    assert status(secret, "POST", "/cluster/calls/ledger-tell", bytes(3 << 19)) == b"422"
+
+
+@pytest.mark.parametrize(
+    "sent",
+    [
+        f"GET / HTTP/1.1\r\nTransfer-Encoding: chunked\r\nX: {'x' * 7000}\r\n\r\n",
+        "GET / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1;" + "x" * 16_000,
+    ],
+    ids=["no body", "half a chunk"],
+)
+def test_a_stranger_keeps_nobody_out(cluster, client, sent):
+    modest = client.issue_token("modest").token
+    with contextlib.ExitStack() as held:
+        hoard(held, cluster, sent)
+        assert_serves_the_others(cluster, modest)
+
+
+@pytest.mark.parametrize("conduct", ["does not read", "waits"])
+def test_a_user_keeps_nobody_out_and_can_be_revoked(cluster, client, conduct):
+    name = conduct.replace(" ", "-")
+    greedy, modest = client.issue_token(name), client.issue_token("modest").token
+    job = submit_endless_job(client, owner=name)
+    job_path = f"/v1/jobs/{job.id}?wait=60"
+    path, times = (job_path, 1) if conduct == "waits" else ("/metrics", 40)
+    with contextlib.ExitStack() as held:
+        held.callback(job.cancel)
+        request = f"GET {path} HTTP/1.1\r\nAuthorization: Bearer {greedy.token}\r\n\r\n"
+        hoard(held, cluster, request * times)
+        assert_serves_the_others(cluster, modest)
+        cluster.client("n0", patience=0).revoke_token(greedy.id)
