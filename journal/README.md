@@ -145,9 +145,17 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [L13](bug-L13-copied-folder.md) | A copy of a local cluster ran on the original's folders |
 | [W1](bug-W1-plain-circuits.md) | Ordinary circuits got wrong amplitudes, or crashed `amplitudes` |
 | [W3](bug-W3-forked-workers.md) | Workers forked from a client got each other's results |
+| [W5](bug-W5-qasm-and-qsim.md) | Valid OpenQASM and qsim were misread, with no alarm |
+| [W6](bug-W6-qiskit-synthesis.md) | qiskit's gates were replaced by its approximations of them |
+| [W7](bug-W7-quimb-circuits.md) | A quimb circuit was rebuilt as another one, or taken with truncated gates |
+| [W8](bug-W8-site-on-several-tensors.md) | `expectations` was wrong if a site's index lay on several tensors |
 | [W9](bug-W9-reused-key.md) | A key that was used again for another network gave the first network's number |
 | [W10](bug-W10-name-means-another-job.md) | A job's name meant an older job, or a deleted one that had come back |
+| [W13](bug-W13-wide-types.md) | Long doubles and large integers were rounded before any check |
+| [W14](bug-W14-jax-range.md) | `harrow.jax` gave 0, infinity or NaN for values in range, and its gradient refused a given order |
 | [W18](bug-W18-replaced-entry.md) | With a name twice in an .npz file, Harrow read the first entry and numpy the last |
+| [W19](bug-W19-tree-of-another-layout.md) | A tree made for another order of axes chose which indices were open |
+| [W20](bug-W20-transpose-undone.md) | `.T` of a result was undone in arithmetic |
 | [C1](bug-C1-submission-crashes-nodes.md) | One submission crashed node after node, until the ledger had no quorum |
 | [C3](bug-C3-unread-replies.md) | A stranger or a user who did not read their replies broke every running job |
 | [C4](bug-C4-lock-out.md) | Idle connections with no token, or one user's waiting requests, locked everyone out |
@@ -156,6 +164,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [C7](bug-C7-token-in-the-clear.md) | The Python client sent its token to other hosts in the clear |
 | [C12](bug-C12-many-jobs.md) | Jobs could not be listed once some ten thousand were kept |
 | [C13a](bug-C13a-name-controls-terminal.md) | A job's name could control the administrator's terminal |
+| [C13b](bug-C13b-numpy-transpose.md) | `np.transpose`, `np.moveaxis` and `np.sum(keepdims=True)` raised on a result |
 | [S1](bug-S1-deadlock-on-sums.md) | Jobs deadlocked on each other's partial sums, with no fault |
 | [S6](bug-S6-struck-job-waits.md) | In a full cluster, a struck job waited for another job's end |
 | [S11](bug-S11-passed-without-limit.md) | A wide job was passed without limit |
@@ -163,6 +172,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [S13a](bug-S13a-stale-mark.md) | A pause of etcd's leader left a mark in the ledger, and that node's drain never ended |
 | [S13b](bug-S13b-drain-gives-false-reason.md) | A job that a drain had paused said that the node was dead |
 | [S14a](bug-S14a-sum-of-absent-holders.md) | A committed sum was withdrawn while its holders were merely away |
+| [N40](bug-N40-extra-index-of-initial-state.md) | A further open index of a circuit's initial state was summed without a word |
 
 ## Older names
 

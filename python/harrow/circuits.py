@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from .circuit_formats import as_circuit
-from .circuit_state import exact_state
+from .circuit_gates import Circuit
 from .embedded import contract
 from .errors import Inexact, Refused
 from .network import Network, as_network
@@ -35,7 +35,7 @@ def amplitudes(circuit: Any, bitstrings: Iterable[Bits], **options: Any) -> Resu
     sorts the bitstrings into groups, which makes it cheaper than `amplitudes_network`.
     """
     circuit = as_circuit(circuit)
-    columns, output, count = _read_bitstrings(bitstrings, circuit.N)
+    columns, output, count = _read_bitstrings(bitstrings, circuit.qubits)
     # An order that the user gives is for `amplitudes_network`, which has no groups.
     keys = _group_keys(columns, count) if options.get("optimize") is None else []
     groups = _group_numbers(columns, keys, count)
@@ -76,8 +76,8 @@ def amplitude_network(circuit: Any, bits: Bits) -> Network:
             than the cost of one.
     """
     circuit = as_circuit(circuit)
-    fixed, output = _read_bits(bits, circuit.N)
-    return as_network(exact_state(circuit).isel(fixed), None, output)
+    fixed, output = _read_bits(bits, circuit.qubits)
+    return as_network(circuit.state.isel(fixed), None, output)
 
 
 def amplitudes_network(circuit: Any, bitstrings: Iterable[Bits]) -> Network:
@@ -93,7 +93,7 @@ def amplitudes_network(circuit: Any, bitstrings: Iterable[Bits]) -> Network:
     be [[1, 0], [1, 0], [0, 1]].
     """
     circuit = as_circuit(circuit)
-    columns, output, count = _read_bitstrings(bitstrings, circuit.N)
+    columns, output, count = _read_bitstrings(bitstrings, circuit.qubits)
     return _closed_network(circuit, columns, [_BITSTRING], (count,), output)
 
 
@@ -139,16 +139,20 @@ def _group_numbers(columns: dict[str, np.ndarray], keys: list[str], count: int) 
 
 
 def _closed_network(
-    circuit: Any, tables: dict[str, np.ndarray], axes: list[str], shape: tuple, output: list[str]
+    circuit: Circuit,
+    tables: dict[str, np.ndarray],
+    axes: list[str],
+    shape: tuple,
+    output: list[str],
 ) -> Network:
     """Each table has a qubit's value in every bitstring, with these `axes` and this `shape`."""
     from quimb.tensor import Tensor
 
     common = {label: bits.flat[0] for label, bits in tables.items() if bits.min() == bits.max()}
-    network = exact_state(circuit).isel(common)
+    network = circuit.state.isel(common)
     tables = dict(tables)
     for label in _deep_labels(network, tables):
-        network |= Tensor(np.eye(2)[tables.pop(label)], [*axes, label])
+        network |= Tensor(np.eye(network.ind_size(label))[tables.pop(label)], [*axes, label])
     for tensor in network:
         if varying := [label for label in tensor.inds if label in tables]:
             own = [label for label in tensor.inds if label in axes]

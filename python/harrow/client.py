@@ -90,7 +90,7 @@ class Client:
             output: The open indices, in order. By default, those that appear only once.
             optimize: Your own order: a linear or SSA path; a Plan or a cotengra tree, with its
                 sliced indices; or a cotengra optimizer, which then searches here. A tree also
-                supplies a missing `inputs` or `output`.
+                supplies a missing `inputs` or `output`, if it was made for this order of axes.
             idempotency_key: Submissions with the same key make one job. A key whose job has
                 another network, name or accuracy is refused.
             **options: Any of these; docs/openapi.yaml has the details.

@@ -21,7 +21,8 @@ import numpy as np
 from .client import Client
 from .embedded import contract
 from .errors import Inexact, JobFailed, Refused
-from .result import Result, Stats
+from .network import as_doubles
+from .result import Result, Stats, weakest_assurance
 from .scaled import largest
 
 Sites = tuple[Hashable, ...]
@@ -89,15 +90,17 @@ def expectations(
             for site in density.sites:
                 densities.setdefault(site, []).append(density)
 
-    values, errors, doubtful = [], [], []
+    values, errors, assurances, doubtful = [], [], [], []
     for sites, operator in wanted:
         density = next(one for one in densities[sites[0]] if set(sites) <= set(one.sites))
         value, error = density.expectation(sites, operator)
         values.append(value)
         errors.append(error)
+        assurances.append(density.assurance)
         if not error <= tolerance * np.linalg.norm(operator, 2):
             doubtful.append((sites, error))
-    result = _as_result(np.array(values), max(errors), _total_stats(results), density.assurance)
+    stats, assurance = _total_stats(results), weakest_assurance(assurances)
+    result = _as_result(np.array(values), max(errors), stats, assurance)
     if doubtful:
         sites, error = doubtful[0]
         reason = f"{len(doubtful)} terms are in doubt: that on {sites} may be off by {error:.1e}"
@@ -110,7 +113,7 @@ def _read_term(state: Any, where: Any, operator: Any) -> tuple[Sites, np.ndarray
     if not isinstance(sites, tuple) or not sites or not all(map(state.has_site, sites)):
         raise Refused(f"the term on {where!r} names a site that the state lacks")
     dimension = math.prod(_dimensions(state, sites))
-    operator = np.asarray(operator)
+    operator = as_doubles(operator, f"the term on {where!r}")
     if operator.size != dimension**2 or len(set(sites)) < len(sites):
         raise Refused(
             f"the term on {where!r} has shape {operator.shape}, but must be an operator on "
@@ -160,7 +163,8 @@ def _packing_order(sites: Sites) -> tuple:
 
 def _are_neighbours(state: Any, sites: Sites) -> bool:
     """Whether bonds between their own tensors join them all."""
-    indices = [set(state.select(state.site_tag(site)).ind_map) for site in sites]
+    tagged = (state.tag_map.get(state.site_tag(site), ()) for site in sites)
+    indices = [{index for one in own for index in state.tensor_map[one].inds} for own in tagged]
     reached, rest = indices[0], indices[1:]
     while joined := [one for one in rest if one & reached]:
         reached = reached.union(*joined)
@@ -191,7 +195,8 @@ def _norm_with_identities(state: Any, sweep: _Sweep) -> tuple[list[np.ndarray], 
         inputs.append(axes_of(sweep.anchor))
 
     parted = {index for axes in inputs for _, index in axes}
-    joined = set(state.outer_inds()) - parted
+    # A site's index is not an outer one if it lies on several tensors.
+    joined = {*state.outer_inds(), *map(state.site_ind, state.sites)} - parted
     for tensor in state.tensors:
         arrays += [tensor.data, np.conj(tensor.data)]
         inputs.append(tuple(("ket", index) for index in tensor.inds))

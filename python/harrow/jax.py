@@ -3,7 +3,9 @@
 >>> jax.grad(lambda arrays: harrow.jax.contract(arrays, inputs).real)(arrays)
 """
 
+import math
 from collections.abc import Iterable
+from dataclasses import replace
 from typing import Any
 
 import jax
@@ -11,8 +13,17 @@ import jax.numpy as jnp
 import numpy as np
 
 from . import embedded
-from .network import Labels, Structure, is_from_quimb
-from .options import check_job_keywords
+from .network import (
+    Labels,
+    Structure,
+    as_doubles,
+    as_network,
+    factors_of_power_of_ten,
+    is_from_quimb,
+)
+from .options import check_job_keywords, given_order, ssa_pairs
+from .result import Result
+from .scaled import largest, shifted
 
 
 def contract(
@@ -24,62 +35,138 @@ def contract(
     """The network's value, in the arrays' common type. The options are those of `harrow.contract`.
 
     A number and its gradient take one job. With open indices, each vector-Jacobian product takes
-    one more. The value must be within the range of that type.
+    one more. Unless `jax_enable_x64` is set, that type has 32 bits. A value or a gradient beyond
+    its range raises an error.
 
     `arrays` with `inputs` have no open index unless `output` names some. A quimb TensorNetwork,
     whose data may be jax's, keeps its outer indices open, as for `harrow.contract`.
     """
     check_job_keywords("contract", options)  # Within jax's callback it would be jax's own error.
-    if inputs is None:
-        return _contract_quimb(arrays, output, options)
-    arrays = [jnp.asarray(array) for array in arrays]
-    inputs, output = list(inputs), tuple(output or ())
+    if is_from_quimb(arrays) != (inputs is None):
+        raise TypeError("give arrays with `inputs`, or a quimb TensorNetwork")
+    if inputs is not None:
+        return _contract(list(arrays), list(map(tuple, inputs)), tuple(output or ()), 0.0, options)
+    network = arrays.as_network()
+    inputs = [tensor.inds for tensor in network.tensors]
+    output, exponent = Structure(inputs, output, {}).output, network.exponent
+    if not isinstance(exponent, jax.Array):
+        return _contract(list(network.arrays), inputs, output, float(exponent), options)
+    fixed = jax.lax.stop_gradient(exponent)
+    value = _contract(list(network.arrays), inputs, output, fixed, options)
+    return value * 10.0 ** (exponent - fixed)  # That is 1, and has the exponent's derivative.
+
+
+def _contract(
+    arrays: list[Any], inputs: list[Labels], output: Labels, exponent: Any, options: dict[str, Any]
+) -> jax.Array:
+    """Only jax's own arrays go through jax, which might round the others or flush them to 0."""
+    dtype = jnp.result_type(float, *(_as_array(array) for array in arrays))
+    variables = {
+        number: _widened(jnp.asarray(array), dtype)
+        for number, array in enumerate(arrays)
+        if _is_jaxs(array)
+    }
+    constants = {
+        number: as_doubles(array, f"tensor {number}").copy()
+        for number, array in enumerate(arrays)
+        if number not in variables
+    }
+    shapes = [(variables | constants)[number].shape for number in range(len(arrays))]
     sizes = {
         label: size
-        for array, labels in zip(arrays, inputs, strict=True)
-        for label, size in zip(labels, array.shape, strict=True)
+        for shape, labels in zip(shapes, inputs, strict=True)
+        for label, size in zip(labels, shape, strict=True)
     }
-    dtype = jnp.result_type(float, *arrays)
     value_type = jax.ShapeDtypeStruct(tuple(sizes[label] for label in output), dtype)
-    environment_types = [jax.ShapeDtypeStruct(array.shape, dtype) for array in arrays]
+    environment_types = {n: jax.ShapeDtypeStruct(shapes[n], dtype) for n in variables}
+    if options.get("path") is not None:  # Unlike `optimize`, it makes no room for more tensors.
+        options = options | {"optimize": options["path"], "path": None}
 
-    def value_of(values: list[Any]) -> np.ndarray:
-        return np.asarray(embedded.contract(values, inputs, output, **options).value, dtype)
+    def run(values: dict[int, Any], power: Any, labels: Any, open_: Labels, **more: Any) -> Result:
+        given = constants | values
+        network = as_network([given[number] for number in range(len(labels))], labels, open_)
+        factors = factors_of_power_of_ten(float(exponent if power is None else power))
+        return embedded.contract(replace(network, factors=factors), **options | more)
 
-    def environments_of(values: list[Any]) -> tuple[np.ndarray, list[np.ndarray]]:
-        """A further array closes the open indices."""
-        labels = [*inputs, output][: len(values)]
-        result = embedded.contract(values, labels, (), environments=True, **options)
-        environments = (result.environments or ())[: len(inputs)]
-        return np.asarray(result.value, dtype), [np.asarray(e.value, dtype) for e in environments]
+    def value_of(values: dict[int, Any], power: Any) -> np.ndarray:
+        return _rounded(run(values, power, inputs, output), dtype, "the value")
 
-    def sweep(values: list[Any]) -> Any:
-        return _call(environments_of, (jax.ShapeDtypeStruct((), dtype), environment_types), values)
+    def environments_of(result: Result) -> dict[int, np.ndarray]:
+        return {
+            number: _rounded(result.environments[number], dtype, f"the gradient by tensor {number}")
+            for number in variables
+        }
+
+    def value_and_gradient(values: dict[int, Any], power: Any) -> Any:
+        result = run(values, power, inputs, (), environments=True)
+        return _rounded(result, dtype, "the value"), environments_of(result)
+
+    def pulled_back(values: dict[int, Any], power: Any, cotangent: Any) -> Any:
+        """One more tensor closes the open indices."""
+        order = _with_one_more_tensor(Structure(inputs, output, sizes), options)
+        closed = values | {len(inputs): cotangent}
+        return environments_of(
+            run(closed, power, [*inputs, output], (), environments=True, **order)
+        )
 
     @jax.custom_vjp
-    def contracted(values: list[Any]) -> jax.Array:
-        return _call(value_of, value_type, values)
+    def contracted(values: dict[int, Any], power: Any) -> jax.Array:
+        return _call(value_of, value_type, values, power)
 
-    def forward(values: list[Any]) -> Any:
-        return (contracted(values), values) if output else sweep(values)
-
-    def backward(saved: list[Any], cotangent: jax.Array) -> tuple[list[Any]]:
+    def forward(values: dict[int, Any], power: Any) -> Any:
         if output:
-            return (sweep([*saved, cotangent])[1],)
-        return ([cotangent * environment for environment in saved],)
+            return contracted(values, power), (values, power)
+        return _call(value_and_gradient, (value_type, environment_types), values, power)
+
+    def backward(saved: Any, cotangent: jax.Array) -> tuple[dict[int, Any], None]:
+        if output:
+            return _call(pulled_back, environment_types, *saved, cotangent), None
+        return {number: cotangent * environment for number, environment in saved.items()}, None
 
     contracted.defvjp(forward, backward)
-    return contracted([array.astype(dtype) for array in arrays])
+    return contracted(variables, exponent if _is_jaxs(exponent) else None)
 
 
-def _contract_quimb(network: Any, output: Labels | None, options: dict[str, Any]) -> jax.Array:
-    if not is_from_quimb(network):
-        raise TypeError("give arrays with `inputs`, or a quimb TensorNetwork")
-    network = network.as_network()
-    inputs = [tensor.inds for tensor in network.tensors]
-    output = Structure(inputs, output, {}).output
-    return contract(network.arrays, inputs, output, **options) * 10.0**network.exponent
+def _is_jaxs(array: Any) -> bool:
+    return any(isinstance(leaf, jax.Array) for leaf in jax.tree_util.tree_leaves(array))
 
 
-def _call(function: Any, result_types: Any, values: list[Any]) -> Any:
-    return jax.pure_callback(function, result_types, values, vmap_method="sequential")
+def _as_array(array: Any) -> Any:
+    return jnp.asarray(array) if _is_jaxs(array) else np.asarray(array)
+
+
+def _widened(array: jax.Array, dtype: np.dtype) -> jax.Array:
+    """Integers have no derivative, and `dtype` may not hold them."""
+    return array.astype(dtype) if jnp.issubdtype(array.dtype, jnp.inexact) else array
+
+
+def _with_one_more_tensor(structure: Structure, options: dict[str, Any]) -> dict[str, Any]:
+    """The options that give the user's order, and then a step for that tensor."""
+    if hasattr(options.get("optimize"), "search"):
+        return {}
+    steps, sliced = given_order(structure, options.get("optimize"))
+    return {
+        "optimize": None if steps is None else ssa_pairs(steps, len(structure.inputs), 1),
+        "sliced_indices": [*(options.get("sliced_indices") or ()), *sliced],
+    }
+
+
+def _rounded(result: Result, dtype: np.dtype, what: str) -> np.ndarray:
+    """Raises OverflowError rather than give infinity, or 0 for more than rounding error."""
+    mantissa = (
+        result.mantissa if jnp.issubdtype(dtype, jnp.complexfloating) else result.mantissa.real
+    )
+    with np.errstate(all="ignore"):
+        value = shifted(mantissa, result.exp2).astype(dtype)
+    matters = np.abs(mantissa) > math.ulp(1) * largest(mantissa)
+    # jax takes what is below the smallest normal number for 0.
+    if not np.isfinite(value).all() or np.any(matters & (np.abs(value) < jnp.finfo(dtype).tiny)):
+        wider = "" if jnp.finfo(dtype).bits == 64 else ", or use doubles and set jax_enable_x64"
+        raise OverflowError(
+            f"{what} is {result}, which is beyond the range of {dtype}; scale the tensors{wider}"
+        )
+    return value
+
+
+def _call(function: Any, result_types: Any, *values: Any) -> Any:
+    return jax.pure_callback(function, result_types, *values, vmap_method="sequential")

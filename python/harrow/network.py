@@ -18,6 +18,7 @@ from .errors import Refused
 Labels = Sequence[Hashable]
 
 _LARGEST_POWER_OF_TEN = 300  # That one float is sure to hold.
+_LARGEST_EXACT_INTEGER = 2**53  # Beyond it, doubles skip some.
 _TYPES_READ_BY_ENGINE = (np.float32, np.float64, np.complex64, np.complex128)
 
 
@@ -86,10 +87,12 @@ def as_network(
         if inputs is not None or output is not None:
             raise TypeError("a Network has its own `inputs` and `output`")
         return arrays
-    factors = []
-    if inputs is None and is_from_quimb(arrays):
+    factors, from_quimb = [], is_from_quimb(arrays)
+    if from_quimb:
+        if inputs is not None:
+            raise TypeError("a quimb network has its own `inputs`; name open indices by `output=`")
         arrays = arrays.as_network()
-        factors = _factors_of_power_of_ten(float(arrays.exponent))
+        factors = factors_of_power_of_ten(float(arrays.exponent))
         inputs = [tensor.inds for tensor in arrays.tensors]
         arrays = [tensor.data for tensor in arrays.tensors]
     elif inputs is None and is_tree(optimize):
@@ -97,10 +100,10 @@ def as_network(
     elif inputs is None:
         raise TypeError("give arrays with `inputs`, a quimb TensorNetwork or an amplitude_network")
 
-    arrays = [_as_numbers(array, number) for number, array in enumerate(arrays)]
+    arrays = [as_doubles(array, f"tensor {number}") for number, array in enumerate(arrays)]
     inputs = [tuple(labels) for labels in inputs]
     if output is None and is_tree(optimize):
-        output = labels_from_tree(optimize, optimize.output, inputs)
+        output = _output_from_tree(optimize, inputs, from_quimb)
     return Network(Structure(inputs, output, _sizes(arrays, inputs)), arrays, factors)
 
 
@@ -132,19 +135,76 @@ def is_tree(optimize: Any) -> bool:
 
 
 def labels_from_tree(tree: Any, labels: Iterable[Hashable], inputs: Sequence[Labels]) -> Labels:
-    """Ours for the tree's `labels`. cotengra may have renamed them, so they match by position."""
+    """Ours for the tree's `labels`. cotengra may have renamed them, so they match by position.
+
+    If the tree was made for another order of the axes, these are other indices than it meant.
+    """
     if list(map(len, tree.inputs)) != list(map(len, inputs)):
         raise Refused("the contraction tree was made for another network")
     ours = dict(zip(itertools.chain(*tree.inputs), itertools.chain(*inputs), strict=True))
     return [ours[label] for label in labels]
 
 
-def _as_numbers(array: ArrayLike, number: int) -> np.ndarray:
+def _output_from_tree(tree: Any, inputs: Sequence[Labels], from_quimb: bool) -> Labels | None:
+    """It refuses to guess. quimb moves a tensor's axes freely, so their positions prove little."""
+    output = labels_from_tree(tree, tree.output, inputs)
+    theirs, ours = list(itertools.chain(*tree.inputs)), list(itertools.chain(*inputs))
+    is_renaming = len(set(zip(theirs, ours, strict=True))) == len(set(theirs)) == len(set(ours))
+    # The same labels in other places are either moved axes or a renaming.
+    has_our_labels = list(map(Counter, tree.inputs)) == list(map(Counter, inputs))
+    is_clear = is_renaming and not (has_our_labels and list(output) != list(tree.output))
+    if from_quimb and set(tree.output) == set(Structure(tree.inputs, None, {}).output):
+        return output if is_clear else None  # The outer indices stay open.
+    if not is_clear or (from_quimb and _parts_twins(output, inputs)):
+        raise Refused(
+            "the contraction tree does not show which indices of this network are open, since its "
+            "labels lie on other axes, or may do so; give `output=`"
+        )
+    return output
+
+
+def _parts_twins(output: Labels, inputs: Sequence[Labels]) -> bool:
+    """Whether an open and a summed index lie on just the same tensors."""
+    holders: dict[Hashable, tuple[int, ...]] = {}
+    for number, labels in enumerate(inputs):
+        for label in labels:
+            holders[label] = (*holders.get(label, ()), number)
+    of_open = {holders.pop(label) for label in set(output)}
+    return not of_open.isdisjoint(holders.values())
+
+
+def as_doubles(values: ArrayLike, what: str) -> np.ndarray:
+    """In a type that the engine reads. No check would cover a rounding here, so that is refused."""
     try:
-        array = np.asarray(array)
-        return array if array.dtype.type in _TYPES_READ_BY_ENGINE else array.astype(complex)
-    except (TypeError, ValueError) as error:
-        raise Refused(f"tensor {number} is not an array of numbers: {error}") from None
+        array = np.asarray(values)
+        if isinstance(values, list | tuple) and np.any(abs(array) >= _LARGEST_EXACT_INTEGER):
+            array = np.asarray(values, object)  # numpy rounds integers that stand beside floats.
+        if np.ma.is_masked(values):
+            raise ValueError("some entries are masked")
+        if array.dtype.type in _TYPES_READ_BY_ENGINE:
+            return array
+        with np.errstate(all="ignore"):
+            doubles = array.astype(complex)
+    except (TypeError, ValueError, OverflowError) as error:
+        raise Refused(f"{what} is not an array of numbers that doubles hold: {error}") from None
+    if (changed := _changed_entries(array, doubles)).size:
+        raise Refused(
+            f"{what} has the entry {changed[0]!s:.40}, which no double holds; if rounding it is "
+            "harmless, convert the array with `astype`, after dividing out any extreme scale"
+        )
+    return doubles
+
+
+def _changed_entries(array: np.ndarray, doubles: np.ndarray) -> np.ndarray:
+    """Those that are not numbers are left for the engine to name."""
+    if array.dtype.kind in "iu":
+        large = abs(doubles) >= _LARGEST_EXACT_INTEGER
+        array, doubles = array[large].astype(object), doubles[large]
+    if array.dtype == object:  # Python compares exactly, where numpy would round first.
+        entries = (one.item() if isinstance(one, np.integer) else one for one in array.flat)
+        pairs = zip(entries, doubles.ravel().tolist(), strict=True)
+        return np.array([one for one, near in pairs if one != near and near == near], object)
+    return array[(array != doubles) & ~np.isnan(doubles)]
 
 
 def _sizes(arrays: list[np.ndarray], inputs: Sequence[Labels]) -> dict[Hashable, int]:
@@ -178,7 +238,7 @@ def _distinct_names(labels: Iterable[Hashable]) -> dict[Hashable, str]:
     return names
 
 
-def _factors_of_power_of_ten(exponent: float) -> list[float]:
+def factors_of_power_of_ten(exponent: float) -> list[float]:
     if not np.isfinite(exponent):
         raise Refused(f"the network's exponent is {exponent}")
     count, rest = divmod(abs(exponent), _LARGEST_POWER_OF_TEN)

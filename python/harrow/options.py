@@ -66,24 +66,32 @@ def engine_options(
     if isinstance(options.get("atol"), Result):
         atol = options["atol"]
         options |= {"atol": float(abs(atol.mantissa).max()), "atol_exp2": atol.exp2}
-    sliced = list(options.pop("sliced_indices", []))
+    steps, sliced = given_order(structure, optimize)
+    if steps is not None:
+        options["path"] = ssa_pairs(steps, len(structure.inputs), extra_scalars)
+    if sliced := [*options.pop("sliced_indices", []), *sliced]:
+        names = (structure.names.get(label, str(label)) for label in sliced)
+        options["sliced_indices"] = list(dict.fromkeys(names))
+    return options
+
+
+def given_order(structure: Structure, optimize: Any) -> tuple[list[list[int]] | None, Labels]:
+    """A linear or an SSA path, unless the planner is to choose; and the indices to slice."""
+    sliced: Labels = []
     if hasattr(optimize, "search"):  # One of cotengra's optimizers.
         optimize = optimize.search(structure.inputs, structure.output, structure.sizes)
     if getattr(optimize, "form", "given") != "given":  # Its path would keep the job from that form.
         optimize = None
     elif hasattr(optimize, "sliced_indices"):  # Our own Plan.
-        sliced += optimize.sliced_indices
+        sliced = optimize.sliced_indices
         optimize = optimize.ssa_path
     elif is_tree(optimize):
-        sliced += _sliced_by_tree(optimize, structure)
+        sliced = _sliced_by_tree(optimize, structure)
         optimize = optimize.get_ssa_path()
     # numpy's True, "greedy" and the like all mean that we choose.
-    if not (optimize is None or isinstance(optimize, str | bool)):
-        options["path"] = _ssa_pairs(_steps(optimize), len(structure.inputs), extra_scalars)
-    if sliced:
-        names = (structure.names.get(label, str(label)) for label in sliced)
-        options["sliced_indices"] = list(dict.fromkeys(names))
-    return options
+    return None if optimize is None or isinstance(optimize, str | bool) else _steps(
+        optimize
+    ), sliced
 
 
 def _plain(value: Any) -> Any:
@@ -106,10 +114,11 @@ def _steps(path: Iterable[Any]) -> list[list[int]]:
         raise Refused(f"`optimize` must be a path, a plan or a tree, not {path!r:.80}") from None
 
 
-def _ssa_pairs(steps: list[list[int]], tensors: int, extra_scalars: int) -> list[list[int]]:
+def ssa_pairs(steps: list[list[int]], tensors: int, extra_scalars: int) -> list[list[int]]:
     """From a linear or an SSA path, whose steps may have any number of operands.
 
     Only an SSA path names a tensor beyond the given ones; a path of one step is the same in both.
+    `extra_scalars` more tensors follow the given ones, and are multiplied in last.
     """
     is_ssa = any(operand >= tensors for step in steps for operand in step)
     live = {number: number for number in range(tensors)}  # From the path's SSA ids to ours.

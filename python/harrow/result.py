@@ -4,7 +4,7 @@ import decimal
 import math
 import numbers
 import operator
-from collections.abc import Callable, Hashable, Iterator, Mapping
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -48,6 +48,10 @@ class Stats(dict[str, float]):
         return self[name]
 
 
+class _MovedLabels(tuple):
+    """Of axes that were moved by position, as in `rho.T`. Arithmetic must not move them back."""
+
+
 @dataclass(frozen=True, eq=False, repr=False)
 class Result:
     """The tensor `mantissa * 2**exp2`, with one axis for each index of the output.
@@ -55,7 +59,8 @@ class Result:
     It adds, multiplies, divides, compares and indexes like a numpy array, with other results and
     with plain numbers, and never overflows. What comes out is a Result again, whose error covers
     those of the operands, whose `assurance` is the weakest of theirs, and which has no `stats`.
-    Two results with labels are matched by those, and not by the order of their axes.
+    Two results with labels are matched by those, and not by the order of their axes; but after
+    `.T` or numpy's `transpose`, axes meet by position, as in numpy.
     """
 
     mantissa: np.ndarray
@@ -123,26 +128,45 @@ class Result:
 
     conjugate = conj
 
-    def transpose(self, *labels: Hashable) -> "Result":
-        """The same tensor, with its axes in the order of `labels`; without any, reversed."""
+    def transpose(self, *labels: Any) -> "Result":
+        """The same tensor, with its axes in the order of `labels`.
+
+        Without any it is `.T`. numpy's functions give one argument, which has the axes' positions.
+        """
         if not labels:
             return self.T
+        if len(labels) == 1 and isinstance(labels[0], list | tuple | range | np.ndarray | None):
+            is_label = isinstance(labels[0], tuple | None) and self.labels == labels
+            return self if is_label else self._moved(labels[0])
         axes = [self._axis_of(label) for label in labels]
         return self._with_entries(self.mantissa.transpose(axes), labels)
 
     @property
     def T(self) -> "Result":
-        return self._with_entries(self.mantissa.T, self.labels and self.labels[::-1])
+        return self._moved(None)
 
-    def sum(self, axis: int | tuple[int, ...] | None = None, out: None = None) -> "Result":
-        """As in numpy, whose `sum` calls this."""
+    def sum(
+        self,
+        axis: int | tuple[int, ...] | None = None,
+        out: None = None,
+        *,
+        keepdims: bool = False,
+        **options: Any,
+    ) -> Any:
+        """As in numpy, whose `sum` calls this. With its other options, the sum is plain numbers."""
+        if any(option is not None for option in options.values()):
+            return np.sum(self.value, axis, out=out, keepdims=keepdims, **options)
         if out is not None:
             raise TypeError("the sum of a result is a new result, so it takes no `out`")
         summed = np.atleast_1d(np.arange(self.ndim) if axis is None else axis) % max(self.ndim, 1)
-        labels = self.labels and tuple(
+        labels = self.labels and type(self.labels)(
             label for place, label in enumerate(self.labels) if place not in summed
         )
-        return _derived(scaled.total(self._scaled(), axis), self.assurance, labels)
+        total = _derived(scaled.total(self._scaled(), axis), self.assurance, labels)
+        if not keepdims:
+            return total
+        shape = [1 if place in summed else size for place, size in enumerate(self.shape)]
+        return total._with_entries(total.mantissa.reshape(shape), self.labels)
 
     def trace(self) -> "Result":
         """Of a matrix, as in `rho / rho.trace()`."""
@@ -283,6 +307,12 @@ class Result:
         entries = scaled.shifted(entries, self.exp2 - own.exp2)
         return _derived(scaled.normalised(entries, own.exp2, own.error), self.assurance, labels)
 
+    def _moved(self, axes: Any) -> "Result":
+        entries, labels = self.mantissa.transpose(axes), self.labels
+        if labels and self.ndim > 1:
+            labels = _MovedLabels(labels[::-1] if axes is None else (labels[i] for i in axes))
+        return self._with_entries(entries, labels)
+
     def _as_real(self) -> "Result":
         noise = max(self.error_estimate, _LARGEST_HIDDEN_PART) * scaled.largest(self.mantissa)
         if scaled.largest(self.mantissa.imag) > noise:
@@ -297,13 +327,18 @@ class Result:
     def _combine(self, other: Any, operation: Callable[[Scaled, Scaled], Scaled]) -> "Result":
         if (other := _as_result(other)) is None:
             return NotImplemented
+        labels = self.labels or other.labels or ()
+        any_moved = _MovedLabels in (type(self.labels), type(other.labels))
         if self.labels and other.labels and self.labels != other.labels:
             if set(self.labels) != set(other.labels):
                 raise ValueError(f"the labels {self.labels} and {other.labels} do not match")
-            other = other.transpose(*self.labels)
+            if any_moved:
+                labels = ()  # Each axis has two.
+            else:
+                other = other.transpose(*self.labels)
         value = operation(self._scaled(), other._scaled())
-        weakest = min(self.assurance, other.assurance, key=_ASSURANCES_WEAKEST_FIRST.index)
-        labels = self.labels or other.labels or ()
+        weakest = weakest_assurance([self.assurance, other.assurance])
+        labels = _MovedLabels(labels) if any_moved else labels
         return _derived(value, weakest, labels if len(labels) == value.mantissa.ndim else None)
 
     def _text(self, spec: str, prefix: str = "") -> str:
@@ -329,6 +364,10 @@ class Result:
             return real or format(0.0, spec)
         imag = imag.lstrip()
         return f"{real}{'+' if real and imag[0] not in '+-' else ''}{imag}j"
+
+
+def weakest_assurance(assurances: Iterable[str]) -> str:
+    return min(assurances, key=_ASSURANCES_WEAKEST_FIRST.index)
 
 
 def _derived(value: Scaled, assurance: str, labels: tuple[Hashable, ...] | None) -> Result:
@@ -364,7 +403,8 @@ def _labels_left(labels: tuple[Hashable, ...] | None, index: Any) -> tuple[Hasha
         parts.append(...)
     at = parts.index(...)
     parts[at : at + 1] = [slice(None)] * (len(labels) - len(parts) + 1)
-    return tuple(label for label, part in zip(labels, parts, strict=True) if type(part) is slice)
+    kept = (label for label, part in zip(labels, parts, strict=True) if type(part) is slice)
+    return type(labels)(kept)
 
 
 def checked_result(

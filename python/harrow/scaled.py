@@ -59,7 +59,13 @@ def exact(value: object) -> Scaled | None:
     array = np.asarray(value)
     if array.dtype.kind not in "biufc":
         return None
-    return normalised(array.astype(complex if array.dtype.kind == "c" else float), 0, 0)
+    exp2 = 0
+    if array.dtype.type in (np.longdouble, np.clongdouble):  # They may be beyond a double's range.
+        exp2 = int(np.frexp(np.max(np.abs(array), initial=0))[1])
+        array = array / np.ldexp(np.longdouble(1), exp2 - 1) / 2
+    doubles = array.astype(complex if array.dtype.kind == "c" else float)
+    rounded = np.abs(doubles) >= 2**53 if array.dtype.kind in "iu" else doubles != array
+    return normalised(doubles, exp2, _ROUNDING * largest(doubles) if rounded.any() else 0)
 
 
 def _rounded(mantissa: np.ndarray, exp2: int, errors: np.ndarray | float) -> Scaled:

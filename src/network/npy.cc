@@ -4,7 +4,9 @@
 #include <array>
 #include <charconv>
 #include <cstring>
+#include <limits>
 #include <string_view>
+#include <type_traits>
 
 #include "base/error.h"
 
@@ -45,6 +47,22 @@ std::vector<std::uint64_t> parse_shape(std::string_view text) {
   }
 }
 
+// No check of a result would cover a rounding here.
+template <typename T>
+double exact_double(T number) {
+  const auto nearest = static_cast<double>(number);
+  if constexpr (std::is_integral_v<T> && sizeof(T) == 8) {
+    static_assert(std::numeric_limits<long double>::digits >= 64);
+    if (static_cast<long double>(number) != nearest) {
+      throw Refused(
+          "has the entry {}, which no double holds; if rounding it is harmless, save the "
+          "array as float64",
+          number);
+    }
+  }
+  return nearest;
+}
+
 // Converts `components` numbers of type T for each element: a real part, then perhaps an imaginary.
 template <typename T, int components>
 void convert(const NpyHeader& header, const ByteSource& source, std::span<Complex> into) {
@@ -57,8 +75,8 @@ void convert(const NpyHeader& header, const ByteSource& source, std::span<Comple
     }
   }
   std::ranges::transform(stored, into.begin(), [](const auto& number) {
-    return Complex(static_cast<double>(number.front()),
-                   components == 2 ? static_cast<double>(number.back()) : 0.0);
+    return Complex(exact_double(number.front()),
+                   components == 2 ? exact_double(number.back()) : 0.0);
   });
 }
 

@@ -1,0 +1,19 @@
+# W14. `harrow.jax` gave 0, infinity or NaN for values in range, and its gradient refused a given order
+
+## How it showed
+An MPS's norm of 1 was NaN after `equalize_norms_`. With jax's default of 32 bits, norms beyond 1e38 or below 1e-38 became infinity or 0. With
+open indices and `optimize=`, the gradient raised "the path leaves 2 tensors".
+
+## Cause
+quimb's exponent was applied after the value had been rounded to the arrays' type. Inputs and outputs were cast unchecked. The backward job has
+one more tensor, but got the order unchanged.
+
+## Fix
+The exponent goes to the engine, as for `harrow.contract`, and can be differentiated. Arrays that are not jax's reach the engine unrounded. A
+value or gradient that does not fit its type raises an error. The backward job's order gets a last step for the cotangent.
+
+## Test
+The last four tests of `tests/test_translation.py`, each with 32 and 64 bits.
+
+## Cost
+An error where there was a silent 0 or infinity. Arguments of `jax.grad` and `jax.jit` are still rounded by jax itself, before Harrow sees them.

@@ -1,0 +1,102 @@
+"""What every form of circuit is read into: a list of matrices with their qubits."""
+
+import cmath
+import functools
+import math
+from collections.abc import Hashable, Iterable, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from .circuit_state import exact_state
+from .errors import Refused
+from .exact_zeros import Tensor
+from .network import as_doubles
+
+
+@dataclass(frozen=True)
+class Gate:
+    """The first of `qubits` is the most significant bit of the matrix's indices.
+
+    With no qubit it is a phase. If the matrix has fewer columns than rows, its first qubits must be
+    0 before it. It has one leading axis for each of `selectors`, whose values choose the matrix.
+    It acts only if all `controls` are 1.
+    """
+
+    matrix: np.ndarray
+    qubits: Sequence[int]
+    controls: Sequence[int] = ()
+    selectors: Sequence[int] = ()
+
+
+@dataclass(frozen=True)
+class InitialState:
+    tensors: list[Tensor]
+    wires: list[Hashable]  # Each qubit's index.
+    exponent: float = 0.0  # Of 10, as in quimb.
+
+
+class Circuit:
+    """It begins in |0...0>, unless there is an `initial` state."""
+
+    def __init__(self, qubits: int, initial: InitialState | None = None):
+        self.qubits = qubits
+        self.initial = initial
+        self.gates: list[Gate] = []
+        self._measured: set[int] = set()
+
+    def apply(self, name: str, gate: Gate) -> None:
+        used = [*gate.qubits, *gate.controls, *gate.selectors]
+        if len(set(used)) < len(used) or not all(0 <= qubit < self.qubits for qubit in used):
+            raise Refused(f"'{name}' needs distinct qubits below {self.qubits}, not {used}")
+        if self._measured.intersection(used):
+            raise Refused(f"'{name}' follows a measurement, so the circuit has no amplitudes")
+        if not np.isfinite(as_doubles(gate.matrix, f"the matrix of '{name}'")).all():
+            raise Refused(f"the matrix of '{name}' is not finite")
+        self.gates.append(gate)
+
+    def measure(self, qubits: Iterable[int]) -> None:
+        self._measured.update(qubits)
+
+    @functools.cached_property
+    def state(self) -> Any:
+        """Of the finished circuit: see `exact_state`. Do not change it."""
+        return exact_state(self)
+
+
+IDENTITY = np.eye(2)
+X = np.array([[0.0, 1], [1, 0]])
+Y = np.array([[0, -1j], [1j, 0]])
+Z = np.diag([1.0, -1])
+H = np.array([[1, 1], [1, -1]]) * math.sqrt(0.5)
+S = np.diag([1, 1j])
+T = np.diag([1, (1 + 1j) * math.sqrt(0.5)])
+SQRT_X = np.array([[1 + 1j, 1 - 1j], [1 - 1j, 1 + 1j]]) / 2
+SWAP = np.eye(4)[[0, 2, 1, 3]]
+ISWAP = SWAP * [1, 1j, 1j, 1]
+
+
+def global_phase(angle: float) -> np.ndarray:
+    return np.array([[cmath.exp(1j * angle)]])
+
+
+def phase(angle: float) -> np.ndarray:
+    return np.diag([1, cmath.exp(1j * angle)])
+
+
+def rotation(axis: np.ndarray, angle: float) -> np.ndarray:
+    """exp(-i angle axis / 2), for an `axis` whose square is the identity."""
+    return math.cos(angle / 2) * np.eye(len(axis)) - 1j * math.sin(angle / 2) * axis
+
+
+def general(theta: float, phi: float, lam: float) -> np.ndarray:
+    """The gate U or u3, whose first entry is real."""
+    return phase(phi) @ rotation(Y, theta) @ phase(lam)
+
+
+def controlled(matrix: np.ndarray, controls: int = 1) -> np.ndarray:
+    """The controls come first."""
+    whole = np.eye(len(matrix) << controls, dtype=matrix.dtype)
+    whole[-len(matrix) :, -len(matrix) :] = matrix
+    return whole

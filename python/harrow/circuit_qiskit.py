@@ -1,0 +1,316 @@
+"""Reads a qiskit circuit, with its global phase. Importing this imports qiskit.
+
+A gate is what its own numbers say: its matrix, its Hamiltonian, its state, or the gate that it
+controls. Its `definition` is often qiskit's approximate synthesis of those, so that is used only
+where it is all there is, or is known to be exact. Gates are told by their types, not their names.
+"""
+
+import dataclasses
+import functools
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+import numpy as np
+import scipy.linalg
+from qiskit import circuit as qiskit
+from qiskit.circuit import library
+from qiskit.exceptions import QiskitError
+from qiskit.quantum_info import Operator, SparsePauliOp, Statevector
+
+from . import circuit_gates as gates
+from .circuit_gates import Circuit, Gate, controlled, rotation
+from .errors import Refused
+
+_MOST_QUBITS_OF_A_SMALL_MATRIX = 3  # A larger gate is taken apart, if that can be done exactly.
+_MOST_QUBITS_OF_A_COMPUTED_MATRIX = 12  # That is 256 MiB, and a minute.
+_LARGEST_ERROR_OF_SYNTHESIS = 1e-13  # What its rounding alone explains.
+_PAULIS = {"X": gates.X, "Y": gates.Y, "Z": gates.Z}
+_TO_Z_BASIS = {"X": gates.H, "Y": gates.H @ gates.S.conj(), "Z": gates.IDENTITY}
+
+
+def _library(*names: str) -> tuple[type, ...]:
+    """Those of these types that this version of qiskit has."""
+    return tuple(getattr(library, name) for name in names if hasattr(library, name))
+
+
+_EXACTLY_DEFINED = _library("QFTGate", "PauliGate", "PauliProductRotationGate")
+# Not their subclasses, some of which leave relative phases or use ancillas.
+_PLAINLY_CONTROLLED = (
+    qiskit.ControlledGate,
+    *_library("MCXGate", "MCPhaseGate", "MCMTGate"),
+)
+
+
+class _Unbound(Refused):
+    def __init__(self, name: str):
+        super().__init__(
+            f"'{name}' has parameters with no value; assign them before it is controlled or wrapped"
+        )
+
+
+def from_qiskit(circuit: Any) -> Circuit:
+    if circuit.parameters:
+        names = ", ".join(map(str, circuit.parameters))
+        raise Refused(f"the circuit has parameters with no value: {names:.80}")
+    read = Circuit(circuit.num_qubits)
+    zeros = set(range(circuit.num_qubits))
+    for name, gate in _Reader(read, zeros).circuit(circuit, range(circuit.num_qubits)):
+        read.apply(name, gate)
+        zeros.difference_update(gate.qubits)
+    return read
+
+
+Named = Iterator[tuple[str, Gate]]
+
+
+@dataclasses.dataclass
+class _Reader:
+    """Its methods take qubits in qiskit's order, the least significant first."""
+
+    measured_in: Circuit | None  # None within a gate that is controlled, inverted or repeated.
+    zeros: set[int]  # Qubits that are known to be 0 when the next gate is asked for.
+
+    def circuit(self, circuit: Any, wires: Sequence[int]) -> Named:
+        """`wires` says where this circuit's qubits are in the whole one."""
+        if circuit.parameters:
+            raise _Unbound(circuit.name)
+        if circuit.global_phase:
+            yield "global phase", Gate(gates.global_phase(float(circuit.global_phase)), [])
+        for instruction in circuit.data:
+            qubits = [wires[circuit.find_bit(qubit).index] for qubit in instruction.qubits]
+            yield from self.operation(instruction.operation, qubits)
+
+    def operation(self, gate: Any, qubits: list[int]) -> Named:
+        if isinstance(gate, qiskit.Barrier | qiskit.Delay):
+            return
+        if getattr(gate, "_condition", None) is not None:
+            raise _not_a_gate(gate)
+        if isinstance(gate, qiskit.Measure) and self.measured_in:
+            self.measured_in.measure(qubits)
+        elif isinstance(gate, library.Initialize) and self.zeros.issuperset(qubits):
+            yield from self.operation(gate.definition.data[-1].operation, qubits)  # After resets.
+        elif (own := self._from_own_numbers(gate, qubits)) is not None:
+            yield from ((gate.name, one) for one in own)
+        elif getattr(gate, "definition", None) is not None:
+            yield from self.circuit(gate.definition, qubits)
+        else:
+            raise _not_a_gate(gate)
+
+    def _from_own_numbers(self, gate: Any, qubits: list[int]) -> list[Gate] | None:
+        """None if its definition is to be used."""
+        is_small = len(qubits) <= _MOST_QUBITS_OF_A_SMALL_MATRIX
+        if _is_reversed(gate):
+            return _own_matrix(gate, qubits)
+        if isinstance(gate, qiskit.AnnotatedOperation):
+            return _annotated(gate, qubits)
+        if type(gate) in _PLAINLY_CONTROLLED:
+            return _plainly_controlled(gate, qubits)
+        if isinstance(gate, library.PauliEvolutionGate):
+            return _evolution(gate, qubits)
+        if isinstance(gate, library.StatePreparation):
+            is_vector = len(gate.params) == 2 ** len(qubits)  # And not a label or a number.
+            return self._isometry(gate, np.array([gate.params]).T, qubits) if is_vector else None
+        if isinstance(gate, library.Isometry):
+            return self._isometry(gate, np.asarray(gate.params[0]), qubits)
+        if isinstance(gate, library.DiagonalGate):
+            return [_selected(np.reshape(gate.params, (-1, 1, 1)), [], qubits)]
+        if isinstance(gate, library.UCPauliRotGate):
+            turns = [rotation(_PAULIS[gate.rot_axes], float(angle)) for angle in gate.params]
+            return [_selected(turns, qubits[:1], qubits[1:])]
+        if isinstance(gate, library.UCGate) and not gate.up_to_diagonal:
+            return [_multiplexer(gate, qubits)]
+        if isinstance(gate, library.PermutationGate):
+            return _permutation(gate.pattern, qubits)
+        # The matrix of a gate that was read from OpenQASM is only the product of its definition.
+        if _is_from(gate, "qiskit.qasm2.parse"):
+            return None
+        if isinstance(gate, _EXACTLY_DEFINED) and not is_small:
+            return None
+        return _own_matrix(gate, qubits)
+
+    def _isometry(self, gate: Any, columns: np.ndarray, qubits: list[int]) -> list[Gate] | None:
+        """Its numbers are the first columns of its matrix. Only its synthesis has the others."""
+        inputs, outputs = (size.bit_length() - 1 for size in columns.shape[::-1])
+        is_inverse = isinstance(gate, library.StatePreparation) and gate._inverse
+        if self.zeros.issuperset(qubits[inputs:]) and not is_inverse:
+            return [Gate(columns, qubits[:outputs][::-1])]
+        synthesis = gate.definition.inverse() if is_inverse else gate.definition
+        for number, column in enumerate(columns.T):
+            found = Statevector.from_int(number, 2 ** len(qubits)).evolve(synthesis).data
+            if (error := np.abs(found[: len(column)] - column).max()) > _LARGEST_ERROR_OF_SYNTHESIS:
+                raise Refused(
+                    f"qiskit's synthesis of '{gate.name}' is off by {error:.0e}; apply it to "
+                    "qubits that no gate has touched, or give its whole matrix with `unitary`"
+                )
+        return None
+
+
+def _own_matrix(gate: Any, qubits: list[int]) -> list[Gate] | None:
+    try:
+        return [Gate(np.asarray(gate.to_matrix()), qubits[::-1])]
+    except (AttributeError, QiskitError):
+        return None
+    except TypeError:
+        raise _Unbound(gate.name) from None
+
+
+def _is_reversed(gate: Any) -> bool:
+    """`reverse_ops` changes a gate's definition but not its numbers, and only the name says so."""
+    base = getattr(gate, "base_gate", None)
+    return gate.name.count("_reverse") > (base.name.count("_reverse") if base else 0)
+
+
+def _not_a_gate(gate: Any) -> Refused:
+    return Refused(f"'{gate.name}' is not a gate, so it has no amplitudes")
+
+
+def _alone(gate: Any, qubits: list[int]) -> list[Gate]:
+    """A gate's parts, with nothing assumed of the state."""
+    return [part for _, part in _Reader(None, set()).operation(gate, qubits)]
+
+
+def _under_control(parts: list[Gate], controls: list[int], state: int) -> list[Gate]:
+    flips = [Gate(gates.X, [one]) for bit, one in enumerate(controls) if not state >> bit & 1]
+    parts = [dataclasses.replace(part, controls=[*controls, *part.controls]) for part in parts]
+    return [*flips, *parts, *flips]
+
+
+def _plainly_controlled(gate: Any, qubits: list[int]) -> list[Gate] | None:
+    base, count = gate.base_gate, gate.num_ctrl_qubits
+    targets = qubits[count:]
+    if isinstance(base, library.UGate) and len(gate.params) == 4:  # The base of CU lacks its phase.
+        *angles, phase = map(float, gate.params)
+        parts = [Gate(gates.global_phase(phase) * gates.general(*angles), targets)]
+    elif isinstance(gate, _library("MCMTGate")):
+        parts = [part for target in targets for part in _alone(base, [target])]
+    elif base is None or base.num_qubits != len(targets):
+        return None
+    else:
+        try:
+            parts = _alone(base, targets)
+        except _Unbound:  # qiskit gives values to the definition, but may forget the base.
+            if not _is_standard(base):
+                raise
+            return None
+    return _under_control(parts, qubits[:count], gate.ctrl_state)
+
+
+def _is_standard(gate: Any) -> bool:
+    """Whether it is made only of gates for which qiskit has exact formulas."""
+    if type(gate) in (qiskit.Gate, qiskit.Instruction) and gate.definition is not None:
+        return all(_is_standard(one.operation) for one in gate.definition.data)
+    if type(gate) in _PLAINLY_CONTROLLED:
+        return _is_standard(gate.base_gate)
+    return _is_from(gate, "qiskit.circuit.library.standard_gates")
+
+
+def _is_from(gate: Any, module: str) -> bool:
+    return getattr(gate, "base_class", type(gate)).__module__.startswith(module)
+
+
+def _annotated(gate: Any, qubits: list[int]) -> list[Gate]:
+    """Each modifier applies to all before it, and puts its controls in front."""
+    first = len(qubits) - gate.base_op.num_qubits
+    parts = _alone(gate.base_op, qubits[first:])
+    for modifier in gate.modifiers:
+        if isinstance(modifier, qiskit.ControlModifier):
+            controls = qubits[first - modifier.num_ctrl_qubits : first]
+            parts = _under_control(parts, controls, modifier.ctrl_state)
+            first -= len(controls)
+            continue
+        power = -1 if isinstance(modifier, qiskit.InverseModifier) else float(modifier.power)
+        if power % 1:
+            matrix = _product(parts, qubits[first:], gate).power(power).data
+            parts = [Gate(matrix, qubits[first:][::-1])]
+        else:
+            parts = (_inverse(parts) if power < 0 else parts) * int(abs(power))
+    return parts
+
+
+def _inverse(parts: list[Gate]) -> list[Gate]:
+    return [
+        dataclasses.replace(part, matrix=part.matrix.conj().swapaxes(-1, -2))
+        for part in reversed(parts)
+    ]
+
+
+def _product(parts: list[Gate], qubits: list[int], gate: Any) -> Operator:
+    _require_small_enough(gate, len(qubits))
+    product = Operator(np.eye(2 ** len(qubits)))
+    for part in parts:
+        blocks = part.matrix.reshape(-1, *part.matrix.shape[-2:])
+        matrix = controlled(scipy.linalg.block_diag(*blocks), len(part.controls))
+        places = [qubits.index(one) for one in (*part.controls, *part.selectors, *part.qubits)]
+        product = product.compose(matrix, places[::-1]) if places else product * matrix[0, 0]
+    return product
+
+
+def _require_small_enough(gate: Any, qubits: int) -> None:
+    if qubits > _MOST_QUBITS_OF_A_COMPUTED_MATRIX:
+        raise Refused(
+            f"'{gate.name}' is exact only as one matrix, which on {qubits} qubits is too large; if "
+            "qiskit's approximation is what you mean, such as its Trotter steps, `decompose` it"
+        )
+
+
+def _selected(matrices: Any, targets: list[int], selectors: list[int]) -> Gate:
+    matrices = np.asarray(matrices)
+    stacked = matrices.reshape(*[2] * len(selectors), *matrices.shape[1:])
+    return Gate(stacked, targets, selectors=selectors[::-1])
+
+
+def _multiplexer(gate: Any, qubits: list[int]) -> Gate:
+    """qiskit may have dropped selectors on which the matrices do not depend."""
+    was_simplified, kept = getattr(gate, "simp_contr", (False, ()))
+    selectors = [qubits[-one] for one in sorted(kept)[::-1]] if was_simplified else qubits[1:]
+    return _selected(gate.params, qubits[:1], selectors)
+
+
+def _permutation(pattern: Sequence[int], qubits: list[int]) -> list[Gate]:
+    """Place i gets the qubit that was at pattern[i]."""
+    now, swaps = list(range(len(qubits))), []
+    for place, wanted in enumerate(pattern):
+        if (other := now.index(wanted)) != place:
+            now[place], now[other] = now[other], now[place]
+            swaps.append(Gate(gates.SWAP, [qubits[place], qubits[other]]))
+    return swaps
+
+
+def _evolution(gate: Any, qubits: list[int]) -> list[Gate]:
+    """exp(-iHt) itself. It is the product of its terms' exponentials only if they commute."""
+    operators = gate.operator if isinstance(gate.operator, list) else [gate.operator]
+    terms = SparsePauliOp.sum(
+        [
+            one if isinstance(one, SparsePauliOp) else SparsePauliOp.from_sparse_observable(one)
+            for one in operators
+        ]
+    )
+    try:
+        time = float(gate.time)
+    except TypeError:
+        raise _Unbound(gate.name) from None
+    x, z = (bits[terms.coeffs != 0].astype(float) for bits in (terms.paulis.x, terms.paulis.z))
+    listed = [term for term in terms.to_sparse_list() if term[2]]
+    if not any(((x @ own_z + z @ own_x) % 2).any() for own_x, own_z in zip(x, z, strict=True)):
+        return [
+            part
+            for letters, places, weight in listed
+            for part in _pauli_rotation(
+                letters, [qubits[i] for i in places], 2 * time * weight.real
+            )
+        ]
+    support = np.flatnonzero((x + z).any(axis=0)).tolist()
+    _require_small_enough(gate, len(support))
+    on_support = [(letters, list(map(support.index, on)), weight) for letters, on, weight in listed]
+    hamiltonian = SparsePauliOp.from_sparse_list(on_support, len(support)).to_matrix()
+    return [Gate(scipy.linalg.expm(-1j * time * hamiltonian), [qubits[i] for i in support][::-1])]
+
+
+def _pauli_rotation(letters: str, qubits: list[int], angle: float) -> list[Gate]:
+    if len(qubits) <= _MOST_QUBITS_OF_A_SMALL_MATRIX:
+        axis = functools.reduce(np.kron, map(_PAULIS.get, letters), np.eye(1))
+        return [Gate(rotation(axis, angle), qubits)]
+    # The parity of all the qubits is gathered in the last.
+    gather = [Gate(_TO_Z_BASIS[one], [qubit]) for one, qubit in zip(letters, qubits, strict=True)]
+    gather += [Gate(controlled(gates.X), qubits[i : i + 2]) for i in range(len(qubits) - 1)]
+    return [*gather, Gate(rotation(gates.Z, angle), qubits[-1:]), *_inverse(gather)]

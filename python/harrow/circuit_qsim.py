@@ -1,0 +1,119 @@
+"""Reads qsim's format: the number of qubits, and then lines of `time name qubits... angles...`.
+
+The gates are qsim's own (lib/gates_qsim.h there), global phase included. Anything else is refused.
+"""
+
+import cmath
+import functools
+import itertools
+import math
+import re
+from collections.abc import Callable
+
+import numpy as np
+
+from . import circuit_gates as gates
+from .circuit_gates import Circuit, Gate, controlled, rotation
+from .errors import Refused
+
+_NUMBER = re.compile(r"[-+]?(\d+\.?\d*|\.\d+)(e[-+]?\d+)?")
+
+
+def _fsim(theta: float, phi: float) -> np.ndarray:
+    matrix = np.diag([1, 0, 0, cmath.exp(-1j * phi)])
+    matrix[1:3, 1:3] = rotation(gates.X, 2 * theta)
+    return matrix
+
+
+def _rotation_in_plane(theta: float, phi: float) -> np.ndarray:
+    return rotation(math.cos(theta) * gates.X + math.sin(theta) * gates.Y, phi)
+
+
+_FIXED = {
+    "id1": gates.IDENTITY,
+    "h": gates.H,
+    "t": gates.T,
+    "s": gates.S,
+    "x": gates.X,
+    "y": gates.Y,
+    "z": gates.Z,
+    # Square roots, which are e^(i pi/4) times the rotations by pi/2.
+    "x_1_2": gates.SQRT_X,
+    "y_1_2": np.array([[1, -1], [1, 1]]) * (0.5 + 0.5j),
+    "hz_1_2": np.array([[0.5 + 0.5j, -1j * math.sqrt(0.5)], [math.sqrt(0.5), 0.5 + 0.5j]]),
+    "id2": np.eye(4),
+    "cz": controlled(gates.Z),
+    "cnot": controlled(gates.X),
+    "sw": gates.SWAP,
+    "is": gates.ISWAP,
+}
+# The numbers of qubits and of angles, and the matrix.
+_WITH_ANGLES: dict[str, tuple[int, int, Callable[..., np.ndarray]]] = {
+    "p": (0, 1, gates.global_phase),
+    "rx": (1, 1, functools.partial(rotation, gates.X)),
+    "ry": (1, 1, functools.partial(rotation, gates.Y)),
+    "rz": (1, 1, functools.partial(rotation, gates.Z)),
+    "rxy": (1, 2, _rotation_in_plane),
+    "fs": (2, 2, _fsim),
+    "cp": (2, 1, lambda phi: controlled(gates.phase(-phi))),
+}
+_OTHER_NAMES = {"cx": "cnot", "swap": "sw", "iswap": "is", "fsim": "fs"}
+
+
+def from_qsim(text: str) -> Circuit:
+    circuit, times = None, dict[int, int]()
+    for number, line in enumerate(text.splitlines(), start=1):
+        if not (words := line.partition("#")[0].lower().split()):
+            continue
+        try:
+            if circuit is not None:
+                _read_line(words, circuit, times)
+            elif len(words) == 1 and words[0].isdecimal() and int(words[0]):
+                circuit = Circuit(int(words[0]))
+            else:
+                raise Refused("the number of qubits must come first")
+        except Refused as refusal:
+            raise Refused(f"line {number} of the qsim circuit, {line!r:.60}: {refusal}") from None
+    if circuit is None:
+        raise Refused("the qsim circuit is empty")
+    return circuit
+
+
+def _read_line(words: list[str], circuit: Circuit, times: dict[int, int]) -> None:
+    """`times` has the last one of each qubit."""
+    time = int(words.pop(0)) if words[0].isdecimal() else None
+    controls = []
+    if words[:1] == ["c"]:
+        controls = list(map(int, itertools.takewhile(str.isdecimal, words[1:])))
+        words = words[1 + len(controls) :]
+    name, *arguments = words or [""]
+    if name == "m" and not controls:
+        qubits = _qubits(arguments)
+        circuit.measure(qubits)
+    else:
+        matrix, qubits = _read_gate(_OTHER_NAMES.get(name, name), arguments)
+        circuit.apply(name, Gate(matrix, qubits, controls))
+    if time is not None:
+        for qubit in (*controls, *qubits):
+            if time < times.get(qubit, 0):
+                raise Refused(f"qubit {qubit} is already at time {times[qubit]}; sort the lines")
+            times[qubit] = time
+
+
+def _read_gate(name: str, arguments: list[str]) -> tuple[np.ndarray, list[int]]:
+    if name in _FIXED:
+        qubits, angles, matrix = len(_FIXED[name]) // 2, 0, _FIXED[name].copy
+    elif name in _WITH_ANGLES:
+        qubits, angles, matrix = _WITH_ANGLES[name]
+    else:
+        raise Refused(f"qsim has no gate '{name}'; give a quimb or a qiskit circuit")
+    values = [float(word) if _NUMBER.fullmatch(word) else math.nan for word in arguments[qubits:]]
+    if len(arguments) != qubits + angles or not all(map(math.isfinite, values)):
+        raise Refused(f"'{name}' takes {qubits} qubits and then {angles} angles, as plain numbers")
+    return matrix(*values), _qubits(arguments[:qubits])
+
+
+def _qubits(words: list[str]) -> list[int]:
+    if not all(map(str.isdecimal, words)):
+        raise Refused(f"qubits come before angles, and are whole numbers, unlike {' '.join(words)}")
+    return list(map(int, words))
