@@ -139,10 +139,17 @@ N marks one that was found while the others were being fixed. Those that are sti
 
 | bug | what happened |
 |---|---|
+| [L1](bug-L1-two-damaged-disks.md) | Two damaged disks and a power cut destroyed a result on all five voters |
 | [L3](bug-L3-checkpoint-of-absent-holders.md) | A confirmed checkpoint was thrown away while its holders were merely away |
 | [L10](bug-L10-output-not-written.md) | Commands exited with 0 though their output had not been written |
 | [L11](bug-L11-cleaning-up-too-much.md) | Cleaning up deleted what was not its own |
 | [L13](bug-L13-copied-folder.md) | A copy of a local cluster ran on the original's folders |
+| [V2](bug-V2-removed-before-successor.md) | Two failures stopped the ledger for good, because a healthy voter was removed before its successor voted |
+| [V3](bug-V3-member-skips-writes.md) | A member that skipped every write was never found out |
+| [V4](bug-V4-paused-manager.md) | Pausing the leader's node, but not its etcd, stopped all replacement of voters |
+| [V5](bug-V5-deposed-manager.md) | A deposed manager woke and removed a second voter, so the quorum was two |
+| [V6b](bug-V6b-bad-candidates.md) | Two bad candidates were invited in turn for ever, while healthy nodes stood by |
+| [V8](bug-V8-space-alarm.md) | etcd's alarm for lack of space stopped the ledger for good |
 | [W1](bug-W1-plain-circuits.md) | Ordinary circuits got wrong amplitudes, or crashed `amplitudes` |
 | [W3](bug-W3-forked-workers.md) | Workers forked from a client got each other's results |
 | [W5](bug-W5-qasm-and-qsim.md) | Valid OpenQASM and qsim were misread, with no alarm |
@@ -172,6 +179,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [S13a](bug-S13a-stale-mark.md) | A pause of etcd's leader left a mark in the ledger, and that node's drain never ended |
 | [S13b](bug-S13b-drain-gives-false-reason.md) | A job that a drain had paused said that the node was dead |
 | [S14a](bug-S14a-sum-of-absent-holders.md) | A committed sum was withdrawn while its holders were merely away |
+| [N20](bug-N20-cut-from-leader.md) | A sound voter stopped its own member when the leader had lost its link to it |
 | [N40](bug-N40-extra-index-of-initial-state.md) | A further open index of a circuit's initial state was summed without a word |
 
 ## Older names

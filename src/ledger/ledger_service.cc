@@ -60,7 +60,9 @@ struct LedgerService::Parts {
   EtcdLedger ledger{gateway, founders};
   WitnessedLedger witnessed{ledger};
   RosterKeeper rosters{config.folder / "roster"};
-  const LedgerContext context{node, founders, peers, gateway, ledger, witnessed, rosters};
+  std::atomic<MemberId> missed_leader{};
+  const LedgerContext context{node,   founders,  peers,   gateway,
+                              ledger, witnessed, rosters, missed_leader};
   LocalMember local_member{{config.folder / "member", node, config.may_found}, gateway, rosters};
   Registration registration{context, config.self, parse_all(config.contacts), config.ailment,
                             config.turned_away};
@@ -75,6 +77,15 @@ LedgerService::LedgerService(LedgerConfig config, HttpServer& server)
   });
   serve<AskAudit>(server, Lane::kQuick, [parts](const AskAudit&) {
     parts->voter.want_audit();
+    return Done{};
+  });
+  serve<AskFitness>(server, Lane::kQuick, [parts](const AskFitness&) {
+    return Fitness{!parts->registration.ails() && !parts->witnessed.lacks_witness(),
+                   parts->missed_leader};
+  });
+  serve<Condemn>(server, Lane::kDisk, [parts](const Condemn& order) {
+    const auto status = MemberClient(parts->gateway, parts->node).probe().status;
+    if (status && status->id == order.member) parts->local_member.condemn();
     return Done{};
   });
   serve<TellRoster>(server, Lane::kDisk, [parts](const TellRoster& news) {

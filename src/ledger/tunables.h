@@ -128,6 +128,19 @@ inline constexpr Seconds kFounderHeadStart{0.2};
 // A silent voter is replaced after this long. One whose port refuses is replaced at once.
 inline constexpr Seconds kVoterSilence{8};
 
+// So is one whose node has no lease and does not answer. If the node does answer, it is given this
+// long to register: it may be letting a crowd pass.
+inline constexpr Seconds kUnregisteredAllowance{60};
+
+// A voter takes the lead once the leader's node has failed it, and a quorum, for this long. Each
+// voter with a lower address among those gets this much of a head start.
+inline constexpr Seconds kManagerSilence{8};
+inline constexpr Seconds kSuccessorHeadStart{4};
+
+// A manager that has failed to repair the voters for this long hands over: the fault may be its
+// own. It is well above a lease's lifetime, since every election extends all leases.
+inline constexpr Seconds kManagerPatience{30};
+
 // A voter's watchdog compares its member with the others this often.
 inline constexpr Seconds kWatchdogInterval{1};
 // A longer round counts only for this much: the node may have been paused, and its member with it.
@@ -164,6 +177,13 @@ inline constexpr Seconds kFounderCallInterval{2};
 // However many nodes ask for an audit, it is not repeated sooner than this.
 inline constexpr Seconds kLeastAuditInterval{1};
 
+// The time that a member is given for its hash grows with its database, at this rate.
+inline constexpr double kLeastHashedBytesPerSecond = 10e6;
+// When the hashes differ, the audit reads all entries, this many at a time.
+inline constexpr std::size_t kAuditedPerPage = 64;
+// A voter that answers, but fails every audit for this long while others pass, has diverged.
+inline constexpr Seconds kUnauditedAllowance{20};
+
 // A member's database is rewritten once most of it, and at least this much, is free space. Less is
 // soon used again.
 inline constexpr Bytes kLeastWasteToDefragment = 32 * MiB;
@@ -171,6 +191,11 @@ inline constexpr Bytes kLeastWasteToDefragment = 32 * MiB;
 inline constexpr Bytes kMostBytesToDefragment = 256 * MiB;
 // The least time between rewriting one member's and the next's.
 inline constexpr Seconds kDefragmentationGap{1};
+
+// New jobs are refused while the database has this much in use, which is about two million jobs; or
+// this share of etcd's own quota, if it is run with one.
+inline constexpr Bytes kLedgerLimit = 8 * GiB;
+inline constexpr double kUsableShareOfQuota = 0.75;
 
 // etcd's own log is emptied at this size.
 inline constexpr Bytes kEtcdLogLimit = 16 * MiB;

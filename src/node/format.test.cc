@@ -9,6 +9,7 @@
 #include "ledger/users/quotas.h"
 #include "ledger/users/tokens.h"
 #include "ledger/voters/calls.h"
+#include "ledger/voters/membership_rules.h"
 #include "plan/plan.h"
 #include "schedule/coordinator/task_set.h"
 #include "schedule/messages.h"
@@ -53,11 +54,12 @@ TEST(Format, ARecordOrAMessageChangesOnlyTogetherWithTheFormat) {
   const std::string layout =
       layout_of_all<Plan, JobRecord, JobEnd, Progress, GangStatus, QueueEntry, Loan, Fallback>() +
       layout_of_all<NodeProfile, Roster, Tenure, HostRecord, TokenRecord, Quota>() +
-      layout_of_all<VoterReport, Freeze, StartMember, TellRoster, RosterReply>() +
+      layout_of_all<VoterReport, Freeze, StartMember, TellRoster, RosterReply, Condemn, Fitness,
+                    Removal>() +
       layout_of_all<schedule::TaskSet, schedule::Manifest, schedule::JoinRequest,
                     schedule::Assignment, schedule::Order, schedule::Report>();
   EXPECT_EQ(fmt::format("format {}: {:x}", own_version().format, checksum(bytes_of(layout))),
-            "format 5: 728449149cacd36e")
+            "format 5: ec7003b8e9033ab1")
       << "Raise HARROW_FORMAT in CMakeLists.txt, and then note the new pair here.";
 }
 

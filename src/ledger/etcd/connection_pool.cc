@@ -14,9 +14,11 @@ using Fate = GatewayReply::Fate;
 
 constexpr long kConnectionsKept = 6;  // Five voters and a learner.
 
-HttpHeaders headers_for(Needs needs) {
-  if (needs == Needs::kOnlyThisMember) return {};
-  return {{"grpc-metadata-hasleader", "true"}};
+HttpHeaders headers_for(const GatewayRequest& request) {
+  HttpHeaders headers = request.headers;
+  if (request.needs == Needs::kLeader)
+    headers.insert(headers.end(), {"grpc-metadata-hasleader", "true"});
+  return headers;
 }
 
 std::string_view member_in(std::string_view url) {
@@ -48,7 +50,7 @@ class ConnectionPool::Transfer {
 
   void begin(const GatewayRequest& request) {
     now_ = {.request = &request, .member = std::string(member_in(request.url))};
-    curl_.set_headers(headers_for(request.needs));
+    curl_.set_headers(headers_for(request));
     curl_.set(CURLOPT_URL, request.url.c_str());
     curl_.set(CURLOPT_CUSTOMREQUEST, request.method.c_str());
     curl_.set(CURLOPT_POSTFIELDSIZE, static_cast<long>(request.body.size()));

@@ -83,7 +83,8 @@ Strings command_line(const EtcdLaunch& launch, const Credentials& credentials) {
       "--auto-compaction-retention=1m",
       "--snapshot-count=10000",
       "--max-wals=2",
-      fmt::format("--quota-backend-bytes={}", 8 * GiB),
+      // None: voters/space_keeper.h has ours.
+      "--quota-backend-bytes=-1",
       "--logger=zap",
       "--log-level=warn",
   };

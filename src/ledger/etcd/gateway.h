@@ -8,6 +8,7 @@
 
 #include "base/units.h"
 #include "ledger/tunables.h"
+#include "wire/http.h"
 #include "wire/idle_pool.h"
 #include "wire/tls/credentials.h"
 #include "wire/tls/trust.h"
@@ -35,6 +36,7 @@ struct GatewayRequest {
   IfLate if_late = IfLate::kHangUp;
   Needs needs = Needs::kLeader;
   std::string method = "POST";
+  HttpHeaders headers;
   // Takes a streamed reply line by line, instead of GatewayReply::body, until it returns false.
   std::function<bool(std::string_view)> take_line;
   std::stop_token stop;

@@ -18,34 +18,26 @@ Probe MemberClient::probe() {
 }
 
 std::optional<LogSyncs> MemberClient::log_syncs() {
-  LogSyncs syncs;
-  const auto take_line = [&](std::string_view line) {
-    constexpr std::string_view kMetric = "etcd_disk_wal_fsync_duration_seconds_";
-    if (!line.starts_with(kMetric)) return true;
-    line.remove_prefix(kMetric.size());
-    double value = 0;
-    std::from_chars(line.data() + line.find(' ') + 1, line.data() + line.size(), value);
-    if (line.starts_with("count ")) syncs.count = value;
-    if (line.starts_with("sum ")) syncs.time = Seconds(value);
-    return true;
-  };
-  const GatewayReply reply = gateway_.send({.url = client_url(node_) + "/metrics",
-                                            .timeout = kProbeTimeout,
-                                            .needs = Needs::kOnlyThisMember,
-                                            .method = "GET",
-                                            .take_line = take_line});
-  return reply.ok() ? std::optional(syncs) : std::nullopt;
+  auto syncs = metrics("etcd_disk_wal_fsync_duration_seconds_");
+  if (syncs.empty()) return std::nullopt;
+  return LogSyncs{syncs["count"], Seconds(syncs["sum"])};
+}
+
+std::optional<Bytes> MemberClient::quota() {
+  auto quota = metrics("etcd_server_quota_backend_");
+  if (quota.empty()) throw Unavailable("etcd at {} does not tell its quota", node_.text());
+  return quota["bytes"] > 0 ? std::optional(Bytes(quota["bytes"])) : std::nullopt;
 }
 
 Members MemberClient::members() {
   return etcd::read_members(order("cluster/member/list", "{}"));
 }
 
-ContentHash MemberClient::hash(Revision revision) {
+ContentHash MemberClient::hash(Revision revision, Seconds timeout) {
   // The gateway's own path for this is shadowed by another call's.
   const std::string reply = body_of(gateway_.send({.url = peer_url(node_) + "/members/hashkv",
                                                    .body = etcd::hash_request(revision),
-                                                   .timeout = kOrderTimeout,
+                                                   .timeout = timeout,
                                                    .method = "GET"}));
   // For a revision at which it has compacted, etcd 3.5 repeats the hash that it took then, which
   // misses any damage since. Reading the revision before fails in just that case, as 3.4's hash
@@ -55,6 +47,25 @@ ContentHash MemberClient::hash(Revision revision) {
                          .timeout = kOrderTimeout,
                          .needs = Needs::kOnlyThisMember}));
   return etcd::read_hash(reply);
+}
+
+std::optional<Entry> MemberClient::entry(const std::string& key, bool local) {
+  const Page page = etcd::read_page(order("kv/range", etcd::key_request(key, local)));
+  return page.entries.empty() ? std::nullopt : std::optional(page.entries[0]);
+}
+
+bool MemberClient::holds_damaged_entry(std::stop_token stop) {
+  for (PageRequest request{.limit = kAuditedPerPage}; !stop.stop_requested();) {
+    const std::string reply = order("kv/range", etcd::page_request(request));
+    try {
+      const Page page = etcd::read_page(reply);
+      if (!page.more || page.entries.empty()) break;
+      request.from = page.entries.back().key + '\0';
+    } catch (const Unavailable&) {
+      return true;
+    }
+  }
+  return false;
 }
 
 Members MemberClient::add_learner(const Member& learner) {
@@ -77,8 +88,50 @@ void MemberClient::hand_over(MemberId successor) {
   order("maintenance/transfer-leadership", etcd::successor_request(successor));
 }
 
+void MemberClient::campaign(const MemberStatus& own) {
+  constexpr int kNoContent = 204;
+  GatewayReply reply =
+      gateway_.send({.url = peer_url(node_) + "/raft",
+                     .body = etcd::campaign_message(own),
+                     .timeout = kWriteTimeout,
+                     .needs = Needs::kOnlyThisMember,
+                     .headers = {{"X-Etcd-Cluster-ID", fmt::format("{:x}", own.cluster)},
+                                 {"X-Server-Version", "3.4.0"},
+                                 {"X-Min-Cluster-Version", "3.0.0"}}});
+  if (reply.status != kNoContent) body_of(std::move(reply));
+}
+
 void MemberClient::defragment() {
   order("maintenance/defragment", "{}");
+}
+
+void MemberClient::compact(Revision revision) {
+  order("kv/compaction", etcd::compaction_request(revision));
+}
+
+void MemberClient::end_space_alarms() {
+  for (std::string& request : etcd::disarming_requests(order("maintenance/alarm", "{}"))) {
+    order("maintenance/alarm", std::move(request));
+  }
+}
+
+std::map<std::string, double> MemberClient::metrics(std::string_view prefix) {
+  std::map<std::string, double> values;
+  const auto take_line = [&](std::string_view line) {
+    if (!line.starts_with(prefix)) return true;
+    line.remove_prefix(prefix.size());
+    const std::size_t space = line.find(' ');
+    std::from_chars(line.data() + space + 1, line.data() + line.size(),
+                    values[std::string(line.substr(0, space))]);
+    return true;
+  };
+  const GatewayReply reply = gateway_.send({.url = client_url(node_) + "/metrics",
+                                            .timeout = kProbeTimeout,
+                                            .needs = Needs::kOnlyThisMember,
+                                            .method = "GET",
+                                            .take_line = take_line});
+  if (!reply.ok()) values.clear();
+  return values;
 }
 
 std::string MemberClient::order(std::string_view path, std::string body) {

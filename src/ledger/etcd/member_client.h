@@ -2,6 +2,8 @@
 // Unavailable.
 #pragma once
 
+#include <map>
+
 #include "ledger/etcd/gateway.h"
 #include "ledger/etcd/member_messages.h"
 
@@ -24,9 +26,16 @@ class MemberClient {
 
   Probe probe();
   std::optional<LogSyncs> log_syncs();
+  // The size at which it raises its alarm for lack of space, if it ever does.
+  std::optional<Bytes> quota();
   Members members();
   // Of what is on its disk now. Throws Unavailable if it has compacted up to `revision`.
-  ContentHash hash(Revision revision);
+  ContentHash hash(Revision revision, Seconds timeout = kOrderTimeout);
+  // Once it has applied all that has committed; or if `local`, which is all that a learner can do,
+  // from what it has now.
+  std::optional<Entry> entry(const std::string& key, bool local = false);
+  // Reads every entry, to see whether any fails its checksum.
+  bool holds_damaged_entry(std::stop_token stop);
 
   // Returns the members, with the new one. `learner.id` is ignored.
   Members add_learner(const Member& learner);
@@ -37,10 +46,17 @@ class MemberClient {
   void update(const Member& member);
   // Only the leader can.
   void hand_over(MemberId successor);
+  // Makes this follower stand for election, which ends its leader's term without that one's help.
+  void campaign(const MemberStatus& own);
   // Gives its database's free pages back to the file system.
   void defragment();
+  // These two concern all members.
+  void compact(Revision revision);
+  void end_space_alarms();
 
  private:
+  // Those whose names begin with `prefix`, by the rest of their names. Empty if it does not answer.
+  std::map<std::string, double> metrics(std::string_view prefix);
   std::string order(std::string_view path, std::string body);
   std::string body_of(GatewayReply reply) const;
 

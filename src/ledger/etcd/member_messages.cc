@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ledger/etcd/json.h"
+#include "ledger/etcd/protobuf.h"
 
 namespace harrow::etcd {
 namespace {
@@ -34,6 +35,15 @@ std::string successor_request(MemberId successor) {
   return fmt::format(R"({{"targetID":"{}"}})", successor);
 }
 
+std::string campaign_message(const MemberStatus& follower) {
+  enum Field { kKind = 1, kTo = 2, kFrom = 3, kTerm = 4 };
+  constexpr std::uint64_t kTimeoutNow = 14;
+  return protobuf::number_field(kKind, kTimeoutNow) +
+         protobuf::number_field(kTo, follower.id.value) +
+         protobuf::number_field(kFrom, follower.leader.value) +
+         protobuf::number_field(kTerm, follower.term);
+}
+
 Members read_members(std::string_view reply) {
   return parse(reply, [](const Json& json) {
     Members members;
@@ -48,18 +58,37 @@ MemberStatus read_status(std::string_view reply) {
   return parse(reply, [](const Json& json) {
     // From version 3.5 on, etcd grows its file up to this far beyond the size that it reports.
     const Bytes unreported = json.value("version", "").starts_with("3.4.") ? 0 : 16 * MiB;
-    return MemberStatus{.id = {number(json.at("header"), "member_id")},
-                        .leader = {number(json, "leader")},
-                        .applied = number(json, "raftAppliedIndex"),
-                        .revision = number(json.at("header"), "revision"),
-                        .learner = json.value("isLearner", false),
-                        .database_size = number(json, "dbSize") + unreported,
-                        .database_in_use = number(json, "dbSizeInUse")};
+    return MemberStatus{
+        .id = {number(json.at("header"), "member_id")},
+        .leader = {number(json, "leader")},
+        .applied = number(json, "raftAppliedIndex"),
+        .revision = number(json.at("header"), "revision"),
+        .learner = json.value("isLearner", false),
+        .database_size = number(json, "dbSize") + unreported,
+        .database_in_use = number(json, "dbSizeInUse"),
+        .cluster = number(json.at("header"), "cluster_id"),
+        .term = number(json, "raftTerm"),
+        .out_of_space = list(json, "errors").dump().find("NOSPACE") != std::string::npos};
   });
 }
 
 std::string local_read_request(Revision revision) {
   return Json{{"key", "AA=="}, {"revision", revision}, {"serializable", true}}.dump();
+}
+
+std::string compaction_request(Revision revision) {
+  return Json{{"revision", revision}, {"physical", true}}.dump();
+}
+
+std::vector<std::string> disarming_requests(std::string_view alarms) {
+  return parse(alarms, [](const Json& json) {
+    std::vector<std::string> requests;
+    for (Json alarm : list(json, "alarms")) {
+      alarm["action"] = "DEACTIVATE";
+      if (alarm.value("alarm", "") == "NOSPACE") requests.push_back(alarm.dump());
+    }
+    return requests;
+  });
 }
 
 std::string hash_request(Revision revision) {

@@ -21,6 +21,9 @@ struct MemberStatus {
   bool learner = false;
   Bytes database_size = 0;  // Of its file, at most.
   Bytes database_in_use = 0;
+  std::uint64_t cluster = 0;
+  std::uint64_t term = 0;
+  bool out_of_space = false;  // etcd's alarm is up, and no member takes a put.
 
   bool has_leader() const { return leader != MemberId{}; }
   bool leads() const { return leader == id; }
@@ -39,8 +42,14 @@ namespace etcd {
 std::string learner_request(const Member& member);
 std::string update_request(const Member& member);
 std::string successor_request(MemberId successor);
+// Raft's own message from a leader to its chosen successor: stand for election now.
+std::string campaign_message(const MemberStatus& follower);
 Members read_members(std::string_view reply);
 MemberStatus read_status(std::string_view reply);
+
+std::string compaction_request(Revision revision);
+// One for each alarm for lack of space, in a list of alarms.
+std::vector<std::string> disarming_requests(std::string_view alarms);
 
 std::string hash_request(Revision revision);
 // Reads no key, from the member's own copy, as of `revision`.

@@ -143,6 +143,12 @@ std::string page_request(const PageRequest& request) {
   return json.dump();
 }
 
+std::string key_request(const std::string& key, bool local) {
+  Json json = one_key(key);
+  json["serializable"] = local;
+  return json.dump();
+}
+
 Page read_page(std::string_view reply) {
   return parse(reply, [](const Json& json) {
     Page page{.more = json.value("more", false),

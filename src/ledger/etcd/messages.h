@@ -15,6 +15,8 @@ std::string transaction_request(const Transaction& transaction, Revision read_at
 Outcome read_outcome(std::string_view reply, std::size_t reads);
 
 std::string page_request(const PageRequest& request);
+// A page of that one key. If `local`, it is from the member's own copy, however stale.
+std::string key_request(const std::string& key, bool local);
 Page read_page(std::string_view reply);
 
 std::string watch_request(const std::string& prefix, Revision after);

@@ -72,6 +72,25 @@ struct AskAudit {
   using Reply = Done;
 };
 
+// From the membership manager: stops this member, whose content is wrong, if the node still runs
+// it.
+struct Condemn {
+  static constexpr char kName[] = "ledger-condemn";
+  using Reply = Done;
+  MemberId member;
+};
+
+struct Fitness {
+  bool fit = false;        // The node has not withdrawn as hung, and reaches the ledger.
+  MemberId missed_leader;  // The leader whose node has lately failed this one, if any.
+};
+
+// Between voters' nodes: could you manage the members, and do you miss the one who should?
+struct AskFitness {
+  static constexpr char kName[] = "ledger-fitness";
+  using Reply = Fitness;
+};
+
 struct RosterReply {
   std::optional<Roster> roster;
   std::string diagnosis;  // From a voter: why the ledger does not serve.

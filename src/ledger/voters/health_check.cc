@@ -1,10 +1,5 @@
 #include "ledger/voters/health_check.h"
 
-#include <spdlog/spdlog.h>
-
-#include <limits>
-
-#include "base/error.h"
 #include "ledger/tunables.h"
 
 namespace harrow {
@@ -30,7 +25,8 @@ std::vector<MemberView> HealthCheck::examine(const Members& members) {
          .health = health,
          .leads = probe.status && probe.status->leads() && probe.status->id == member.id,
          .silent = (!probe.status && !probe.refused) || (history.stuck && health == Health::kLost),
-         .bloated = probe.status && is_bloated(*probe.status)});
+         .bloated = probe.status && is_bloated(*probe.status),
+         .ended = probe.refused});
   }
   most_applied_ = 0;
   for (const auto& [id, history] : histories_) {
@@ -40,7 +36,6 @@ std::vector<MemberView> HealthCheck::examine(const Members& members) {
 }
 
 Health HealthCheck::judge(const Member& member, const Probe& probe, History& history) {
-  history.revision.reset();
   if (probe.status && member.node == deposed_) deposed_.reset();
   const bool follows = probe.status && probe.status->id == member.id && probe.status->has_leader();
   // A damaged database can hang etcd's applying while it still answers and votes. It then hands
@@ -50,8 +45,7 @@ Health HealthCheck::judge(const Member& member, const Probe& probe, History& his
   if (follows) history.applied = probe.status->applied;
   if (follows && !history.stuck) {
     history.last_sound = Clock::now();
-    history.revision = probe.status->revision;
-    return history.diverged ? Health::kDiverged : Health::kSound;
+    return Health::kSound;
   }
   // A member that has ended is never started again while there is a quorum.
   Seconds allowance = probe.refused ? Seconds::zero() : kVoterSilence;
@@ -60,31 +54,6 @@ Health HealthCheck::judge(const Member& member, const Probe& probe, History& his
   if (member.node == deposed_) allowance = Seconds::zero();
   if (member.learner) allowance = probe.refused ? kStartAllowance : kCatchUpAllowance;
   return Clock::now() >= history.last_sound + allowance ? Health::kLost : Health::kDoubtful;
-}
-
-bool HealthCheck::audit(const Members& members) {
-  Revision common = std::numeric_limits<Revision>::max();
-  for (const auto& [id, history] : histories_) {
-    common = std::min(common, history.revision.value_or(common));
-  }
-  std::map<MemberId, ContentHash> hashes;
-  for (const Member& member : members) {
-    if (!histories_[member.id].revision) continue;
-    try {
-      hashes[member.id] = MemberClient(gateway_, member.node).hash(common);
-    } catch (const Unavailable& error) {
-      // An idle ledger does this routinely: see MembershipManager::audit.
-      const bool compacted = std::string_view(error.what()).ends_with("has been compacted");
-      spdlog::log(compacted ? spdlog::level::debug : spdlog::level::warn,
-                  "left out of the ledger's audit: {}", error.what());
-    }
-  }
-  for (const MemberId id : dissenters(hashes)) {
-    spdlog::error("the voter at {} differs from the others at revision {}, and will be replaced",
-                  find_member(members, id)->node.text(), common);
-    histories_[id].diverged = true;
-  }
-  return !hashes.empty();
 }
 
 }  // namespace harrow

@@ -11,6 +11,9 @@
 namespace harrow {
 namespace {
 
+// The nodes that have failed to join since the voters were last in order, the latest last.
+constexpr char kFailedCandidatesKey[] = "ledger/failed-candidates";
+
 const LiveNode* node_at(const Address& address, const LiveNodes::Snapshot& nodes) {
   const std::string text = address.text();
   for (const auto& [id, node] : nodes) {
@@ -34,6 +37,12 @@ std::optional<Address> last_leader(const LedgerContext& context) {
   return roster && roster->leader != context.node ? std::optional(roster->leader) : std::nullopt;
 }
 
+const MemberView& view_of(const Address& node, const std::vector<MemberView>& views) {
+  const auto found = std::ranges::find(views, node, [](auto& view) { return view.member.node; });
+  if (found == views.end()) throw Unavailable("the node at {} has no member", node.text());
+  return *found;
+}
+
 bool is_due(Clock::time_point& last, Seconds interval) {
   if (last != Clock::time_point{} && Clock::now() < last + interval) return false;
   last = Clock::now();
@@ -49,66 +58,114 @@ MembershipManager::MembershipManager(const LedgerContext& context, LocalMember& 
       era_(era),
       own_(context.gateway, context.node),
       health_check_(context.gateway, last_leader(context)),
+      auditor_(context),
+      space_(context),
       live_(context.ledger) {}
 
 Seconds MembershipManager::tend(std::stop_token stop) {
+  const Members members = own_.members();
+  const std::optional<MemberStatus> status = own_.probe().status;
+  if (status && status->out_of_space) {
+    space_.end_alarm(*status, members);
+    return kVoterInterval;
+  }
   const auto nodes = live_.snapshot();
   if (!nodes) return kBusyVoterInterval;
-  const Members members = own_.members();
-  if (!published_ || published_->members != members) publish_roster(*nodes);
+  const auto publish = [&] {
+    if (!published_ || published_->members != members) publish_roster(*nodes);
+  };
+  try {
+    publish();
+  } catch (const Unavailable& error) {
+    // If our own member is to blame, the audit must still find that out.
+    spdlog::debug("publishing the roster: {}", error.what());
+  }
 
-  std::vector<MemberView> views = health_check_.examine(members);
-  if (is_due(last_audit_, audit_interval_)) {
-    audit(members);  // Before any move, because a new member copies the leader.
+  Views views = examine(members, *nodes, stop);
+  const bool audits = is_due(last_audit_, audit_interval_);
+  if (audits) audit(views, stop);
+  const MemberView& own = view_of(context_.node, views);
+  if (!own.leads) return kBusyVoterInterval;
+  if (own.health == Health::kDiverged || gives_up(views)) {
+    // At random, so that two bad managers cannot take turns.
+    const std::vector<MemberId> fit = successors(views);
+    if (!fit.empty()) adjust_members({.hand_over = fit[random_word() % fit.size()]}, members);
+    return kVoterInterval;
+  }
+  publish();
+  if (audits) {
     publish_roster(*nodes);
     listed_as_lost_.reset();  // A write of an earlier manager's may have come late.
-    return kBusyVoterInterval;
   }
-  for (MemberView& view : views) {
-    if (const LiveNode* node = node_at(view.member.node, *nodes)) {
-      view.host = node->profile.host;
-      view.draining = node->profile.draining;
-    }
-    // A leader whose log hangs never learns that it has been deposed.
-    if (view.member.node != context_.node && view.health == Health::kLost) view.leads = false;
-    if (view.member.node == context_.node && view.health == Health::kDiverged) {
-      local_member_.condemn();
-      return kVoterInterval;
-    }
-  }
+
   if (list_lost_voters(views, *nodes)) return kBusyVoterInterval;
   Move move = next_move(views, candidates(*nodes), context_.founders.size());
   if (move.defragment && !is_due(last_defragmentation_, kDefragmentationGap)) move = {};
-  change_members(move, members, *nodes, stop);
+  if (move.add || move.remove || move.promote || move.stop) {
+    change_members(move, views, members, *nodes, stop);
+  }
   adjust_members(move, members);
   if (move != Move{} || members != voters_among(members)) return kBusyVoterInterval;
+  if (!needs_repair(views, context_.founders.size())) keep_failed_candidates({});
+  if (status) space_.note_fullness(*status);
   if (is_due(last_founder_call_, kFounderCallInterval)) call_absent_founders(*nodes, stop);
   return kVoterInterval;
 }
 
-// An idle ledger is compacted right up to its present revision, and etcd will not hash that one. So
-// the roster is written again as it is, to make a newer one, and the audit is repeated once.
-void MembershipManager::audit(const Members& members) {
-  audit_interval_ = kAuditInterval;
-  const bool is_repeat = std::exchange(repeats_audit_, false);
-  if (health_check_.audit(members)) return;
-  if (is_repeat) return spdlog::warn("no member of the ledger could be audited");
-
-  const auto entry = context_.ledger.get(kRosterKey);
-  if (!entry) return;
-  context_.ledger.commit_or_throw(
-      {.conditions = {unchanged(kRosterKey, entry)}, .puts = {{kRosterKey, entry->value}}});
-  repeats_audit_ = true;
-  audit_soon();
+MembershipManager::Views MembershipManager::examine(const Members& members, const Nodes& nodes,
+                                                    std::stop_token stop) {
+  Views views = health_check_.examine(members);
+  std::map<MemberId, Clock::time_point> unregistered;
+  for (MemberView& view : views) {
+    const Member& member = view.member;
+    if (const LiveNode* node = node_at(member.node, nodes)) {
+      view.host = node->profile.host;
+      view.draining = node->profile.draining;
+    } else if (view.health == Health::kSound) {
+      const auto since = unregistered[member.id] =
+          unregistered_since_.try_emplace(member.id, Clock::now()).first->second;
+      view.absent = Clock::now() >= since + kUnregisteredAllowance ||
+                    !call_all(context_.peers, std::vector{member.node}, AskFitness{},
+                              {kProbeTimeout, stop})[0]
+                         .reply;
+    }
+    // A leader whose log hangs never learns that it has been deposed.
+    if (member.node != context_.node) view.leads = false;
+  }
+  unregistered_since_ = std::move(unregistered);
+  auditor_.mark(views);
+  return views;
 }
 
-// With four voters the ledger survives only one more loss, so nobody may be shown five just before
-// one is removed. A lost voter is therefore listed first, and goes only if a later round still
-// finds it lost. One that has answered by then stays. Returns whether to wait for that round.
-bool MembershipManager::list_lost_voters(const std::vector<MemberView>& views, const Nodes& nodes) {
+std::set<MemberId> MembershipManager::audit(Views& views, std::stop_token stop) {
+  audit_soon();  // Should this one throw.
+  const std::set<MemberId> sound = auditor_.audit(views, stop);
+  last_audit_ = Clock::now();
+  if (!auditor_.left_doubts()) audit_interval_ = kAuditInterval;
+  auditor_.mark(views);
+  return sound;
+}
+
+// This node may be the only one that cannot reach the candidates. A join is never interrupted.
+bool MembershipManager::gives_up(const Views& views) {
+  if (!needs_repair(views, context_.founders.size())) failing_since_.reset();
+  if (std::ranges::any_of(views, [](auto& view) { return view.member.learner; })) return false;
+  if (!failing_since_ || Clock::now() < *failing_since_ + kManagerPatience) return false;
+  failing_since_.reset();
+  return true;
+}
+
+// Nobody may be shown five voters while one of the members has failed. A lost voter is therefore
+// listed first, and goes only if a later round still finds it lost. One that has answered by then
+// stays. A successor is listed too, until its predecessor has gone. Returns whether to wait.
+bool MembershipManager::list_lost_voters(const Views& views, const Nodes& nodes) {
+  const std::size_t voters =
+      std::ranges::count_if(views, [](auto& view) { return !view.member.learner; });
+  if (voters > context_.founders.size()) return false;
   std::vector<std::string> lost, voting;
   for (const MemberView& view : views) {
-    if (!view.member.learner) (must_go(view) ? lost : voting).push_back(view.member.node.text());
+    if (view.member.learner && voters < context_.founders.size()) continue;
+    (must_go(view) || view.member.learner ? lost : voting).push_back(view.member.node.text());
   }
   std::ranges::sort(lost);
   if (listed_as_lost_ == lost) return false;
@@ -136,41 +193,96 @@ bool MembershipManager::list_lost_voters(const std::vector<MemberView>& views, c
 std::vector<Candidate> MembershipManager::candidates(const Nodes& nodes) {
   std::erase_if(excluded_,
                 [](const auto& each) { return Clock::now() > each.second + kExclusionTime; });
+  const std::vector<Address>& failed = failed_candidates();
   std::vector<Candidate> candidates;
   for (const auto& [id, node] : nodes) {
-    if (excluded_.contains(node.incarnation)) continue;
     const Address address = Address::parse(node.profile.address);
+    // Whatever the list of members says, this node has one: inviting it would discard the leader.
+    if (excluded_.contains(node.incarnation) || address == context_.node) continue;
+    const auto failure = std::ranges::find(failed, address);
     candidates.push_back({address, node.profile.host,
-                          std::ranges::count(context_.founders, address) > 0,
-                          node.profile.draining});
+                          std::ranges::count(context_.founders, address) > 0, node.profile.draining,
+                          failure == failed.end() ? 0 : std::size_t(failure - failed.begin() + 1)});
   }
   return candidates;
 }
 
-void MembershipManager::change_members(const Move& move, const Members& members, const Nodes& nodes,
-                                       std::stop_token stop) {
-  VoterReport invited;
-  try {
-    if (move.add) invited = call(context_.peers, *move.add, AskReport{}, {kProbeTimeout, stop});
-  } catch (const Unavailable&) {
-    return exclude(*move.add, nodes);
+void MembershipManager::change_members(Move move, Views views, const Members& members,
+                                       const Nodes& nodes, std::stop_token stop) {
+  // Read through our own member, whose list of members is then at least as new.
+  const std::optional<Entry> entry = own_.entry(kRemovalKey);
+  if (own_.members() != members) return;
+  const std::size_t wanted = context_.founders.size();
+  Removal removal = decode_entry<Removal>(entry).value_or(Removal{});
+  move = next_move(views, candidates(nodes), wanted, removal);
+  if (!move.add && !move.remove && !move.promote && !move.stop)
+    return adjust_members(move, members);
+
+  std::optional<Ballot> ballot;
+  if (move.add && !(ballot = invite(*move.add, move.remove.has_value(), nodes, stop))) return;
+  if (!is_backed_by_audit(move, views, stop)) return note_failure();
+
+  // A promotion is noted too, so that nobody who took the member for a learner removes it.
+  if (move.remove && removal.member != *move.remove) removal = {*move.remove, move.add.has_value()};
+  const Transaction fence{.conditions = {unchanged(kRemovalKey, entry)},
+                          .puts = {{kRemovalKey, encode(removal)}}};
+  if ((move.remove || move.promote) && !context_.ledger.commit_or_throw(fence).committed()) {
+    throw Unavailable("another membership manager has changed the voters meanwhile");
   }
-  // The invited node's last member hung, perhaps because of its disk. So another node is preferred,
-  // if there is one.
-  if (invited.hung && nodes.size() > context_.founders.size()) return exclude(*move.add, nodes);
   if (move.remove) {
-    const Member& leaving = *find_member(members, *move.remove);
-    spdlog::info("removing the ledger's member at {}", leaving.node.text());
-    if (leaving.learner) exclude(leaving.node, nodes);
-    own_.remove(leaving.id);
+    const MemberView& leaving = view_of(find_member(members, *move.remove)->node, views);
+    const Address& node = leaving.member.node;
+    if (leaving.member.learner) exclude(node, nodes);
+    if (leaving.member.learner ? must_go(leaving) : leaving.silent) pass_over(node, nodes);
+    spdlog::info("removing the ledger's member at {}", node.text());
+    own_.remove(*move.remove);
   }
-  if (move.add) add_learner(*move.add, invited.ballot, nodes, stop);
+  if (move.add) add_learner(*move.add, *ballot, nodes, stop);
   if (move.promote) {
     own_.promote(*move.promote);
-    // A learner may have copied our corrupt database, and three corrupt copies would be a majority.
-    last_audit_ = {};
+    failing_since_.reset();
     spdlog::info("the node at {} now votes", find_member(members, *move.promote)->node.text());
   }
+  if (move.stop) {
+    const Address& node = find_member(members, *move.stop)->node;
+    spdlog::info("stopping the ledger's member at {}", node.text());
+    const auto answers =
+        call_all(context_.peers, std::vector{node}, Condemn{*move.stop}, {kOrderTimeout, stop});
+    if (!answers[0].reply) pass_over(node, nodes);
+  }
+}
+
+// The node's ballot, unless it is passed over.
+std::optional<Ballot> MembershipManager::invite(const Address& node, bool replaces_own,
+                                                const Nodes& nodes, std::stop_token stop) {
+  const auto report =
+      call_all(context_.peers, std::vector{node}, AskReport{}, {kProbeTimeout, stop})[0].reply;
+  // A firewall can refuse too. Only the node itself knows that its member has ended.
+  bool fit = report && (!replaces_own || report->state == VoterReport::State::kStopped);
+  // Its last member hung, perhaps because of its disk. So another node is preferred, if there is
+  // one.
+  if (fit && report->hung) fit = nodes.size() <= context_.founders.size();
+  // A learner whose port is blocked would be waited for a long time. It gets that chance only after
+  // all others have had theirs.
+  if (fit && std::ranges::count(failed_candidates(), node) == 0) {
+    const Probe probe = MemberClient(context_.gateway, node).probe();
+    fit = probe.status || probe.refused;
+  }
+  if (fit) return report->ballot;
+  pass_over(node, nodes);
+  return std::nullopt;
+}
+
+// A new member copies the leader, and a removed one loses its disk. So no voter is added or given
+// up unless the leader, and the learner that is to vote, have just been shown to be sound.
+bool MembershipManager::is_backed_by_audit(const Move& move, Views& views, std::stop_token stop) {
+  for (const MemberView& view : views) {
+    if (view.member.id == move.remove && view.member.learner) return true;
+  }
+  const std::set<MemberId> sound = audit(views, stop);
+  const MemberView& own = view_of(context_.node, views);
+  return sound.contains(own.member.id) && own.health == Health::kSound &&
+         (!move.promote || sound.contains(*move.promote));
 }
 
 void MembershipManager::add_learner(const Address& node, Ballot ballot, const Nodes& nodes,
@@ -203,6 +315,36 @@ void MembershipManager::adjust_members(const Move& move, const Members& members)
 
 void MembershipManager::exclude(const Address& node, const Nodes& nodes) {
   if (const LiveNode* live = node_at(node, nodes)) excluded_[live->incarnation] = Clock::now();
+}
+
+// It comes after all others until the voters are in order again, also for the managers to come. So
+// every candidate gets its turn, however many fail.
+void MembershipManager::pass_over(const Address& node, const Nodes& nodes) {
+  exclude(node, nodes);
+  note_failure();
+  std::vector<Address> failed = failed_candidates();
+  std::erase(failed, node);
+  failed.push_back(node);
+  keep_failed_candidates(std::move(failed));
+}
+
+const std::vector<Address>& MembershipManager::failed_candidates() {
+  if (!failed_candidates_) {
+    failed_candidates_ = decode_entry<std::vector<Address>>(own_.entry(kFailedCandidatesKey))
+                             .value_or(std::vector<Address>{});
+  }
+  return *failed_candidates_;
+}
+
+// If the write fails or comes late, a later manager only tries the nodes in another order.
+void MembershipManager::keep_failed_candidates(std::vector<Address> failed) {
+  if (failed == failed_candidates()) return;
+  context_.ledger.commit({.puts = {{kFailedCandidatesKey, encode(failed)}}});
+  failed_candidates_ = std::move(failed);
+}
+
+void MembershipManager::note_failure() {
+  if (!failing_since_) failing_since_ = Clock::now();
 }
 
 Roster MembershipManager::publish_roster(const Nodes& nodes) {

@@ -1,7 +1,6 @@
 #include "ledger/voters/membership_rules.h"
 
 #include <algorithm>
-#include <ranges>
 
 namespace harrow {
 namespace {
@@ -22,9 +21,19 @@ bool can_spare(const MemberView& leaving, const Views& voters) {
   return !leaving.leads && others >= quorum_of(voters.size() - 1);
 }
 
+bool should_leave(const MemberView& view) {
+  return view.draining || view.absent;
+}
+
 std::size_t voters_on(const std::string& host, const Views& voters) {
-  return std::ranges::count_if(
-      voters, [&](auto& view) { return view.host == host && !must_go(view) && !view.draining; });
+  return std::ranges::count_if(voters, [&](auto& view) {
+    return view.host == host && !must_go(view) && !should_leave(view);
+  });
+}
+
+Views voters_in(Views members) {
+  std::erase_if(members, [](auto& view) { return view.member.learner; });
+  return members;
 }
 
 const MemberView* view_at(const Address& node, const Views& views) {
@@ -33,18 +42,19 @@ const MemberView* view_at(const Address& node, const Views& views) {
   return found == views.end() ? nullptr : &*found;
 }
 
+Move hand_over(const Views& members) {
+  const std::vector<MemberId> fit = successors(members);
+  return fit.empty() ? Move{} : Move{.hand_over = fit.front()};
+}
+
 // The voter of a full set whose place should go to a node on `host`, if any.
 const MemberView* voter_to_replace(const Views& voters, const std::string& host) {
-  // One that has ended goes first, since one that is silent may only be starved, and vote again.
-  for (const MemberView& view : voters) {
-    if (view.health == Health::kLost && !view.silent && can_spare(view, voters)) return &view;
-  }
   const bool all_sound = are_all_sound(voters);
   const MemberView* crowded = nullptr;
   std::size_t crowd = voters_on(host, voters) + 1;
   for (const MemberView& view : voters) {
-    if (!can_spare(view, voters)) continue;
-    if (must_go(view) || (all_sound && view.draining)) return &view;
+    if (view.leads) continue;
+    if (must_go(view) || view.absent || (all_sound && view.draining)) return &view;
     if (all_sound && !view.host.empty() && voters_on(view.host, voters) > crowd) {
       crowded = &view;
       crowd = voters_on(view.host, voters);
@@ -54,19 +64,23 @@ const MemberView* voter_to_replace(const Views& voters, const std::string& host)
 }
 
 // A node can replace its own member only once that is removed: etcd would hand it the old one's
-// messages.
+// messages. A member that merely seems lost may be voting, so it must have ended, or be stopped.
 const Candidate* best_candidate(const std::vector<Candidate>& candidates, const Views& voters,
                                 std::size_t wanted) {
+  const auto can_give_way = [&](const MemberView& own) {
+    return must_go(own) && (own.ended || own.health == Health::kDiverged) &&
+           voters.size() >= wanted && can_spare(own, voters);
+  };
   const auto cost = [&](const Candidate& each) {
     const MemberView* own = view_at(each.node, voters);
-    // A member that hangs while its node lives casts doubt on that node's disk.
-    return std::tuple(own && own->silent, each.draining, voters_on(each.host, voters), !own,
-                      !each.founder);
+    // A member that has diverged casts doubt on its node's disk.
+    return std::tuple(each.failure, own && !own->ended, each.draining, voters_on(each.host, voters),
+                      !own, !each.founder);
   };
   const Candidate* best = nullptr;
   for (const Candidate& candidate : candidates) {
     const MemberView* own = view_at(candidate.node, voters);
-    if (own && !(must_go(*own) && voters.size() >= wanted && can_spare(*own, voters))) continue;
+    if (own && !can_give_way(*own)) continue;
     if (!best || cost(candidate) < cost(*best)) best = &candidate;
   }
   return best;
@@ -76,27 +90,54 @@ Move settle_learner(const MemberView& learner, const Views& voters, std::size_t 
   const MemberId id = learner.member.id;
   if (must_go(learner) || learner.host.empty()) return {.remove = id};
   if (learner.health == Health::kDoubtful) return {};
-  if (voters.size() < wanted) return {.promote = id};
-  const MemberView* leaving = voter_to_replace(voters, learner.host);
-  return leaving ? Move{.remove = leaving->member.id, .promote = id} : Move{.remove = id};
+  const bool needed = voters.size() < wanted || voter_to_replace(voters, learner.host);
+  return needed ? Move{.promote = id} : Move{.remove = id};
+}
+
+Move remove_voter(const MemberView& leaving, const Views& voters) {
+  if (leaving.leads) return hand_over(voters);
+  return can_spare(leaving, voters) ? Move{.remove = leaving.member.id} : Move{};
+}
+
+// One that has ended goes first, since one that is silent may only be starved, and vote again.
+const MemberView& least_useful(const Views& voters) {
+  return *std::ranges::max_element(voters, {}, [&](const MemberView& view) {
+    return std::tuple(view.ended, must_go(view), view.health != Health::kSound, should_leave(view),
+                      view.host.empty(), voters_on(view.host, voters), !view.leads);
+  });
 }
 
 Move change_of_members(const Views& members, const std::vector<Candidate>& candidates,
                        std::size_t wanted) {
-  Views voters = members;
-  std::erase_if(voters, [](auto& view) { return view.member.learner; });
+  const Views voters = voters_in(members);
+  if (voters.size() > wanted) return remove_voter(least_useful(voters), voters);
   for (const MemberView& view : members) {
     if (view.member.learner) return settle_learner(view, voters, wanted);
   }
   const Candidate* candidate = best_candidate(candidates, voters, wanted);
   if (!candidate) return {};
   if (voters.size() < wanted) return {.add = candidate->node};
-  const MemberView* own = view_at(candidate->node, voters);
-  const MemberView* leaving = own ? own : voter_to_replace(voters, candidate->host);
-  if (!leaving) return {};
-  // A sound voter stays until its successor has caught up. A paused one would hold that up.
-  if (!must_go(*leaving)) return candidate->draining ? Move{} : Move{.add = candidate->node};
-  return {.remove = leaving->member.id, .add = candidate->node};
+  if (const MemberView* own = view_at(candidate->node, voters)) {
+    return own->ended ? Move{.remove = own->member.id, .add = candidate->node}
+                      : Move{.stop = own->member.id};
+  }
+  const MemberView* leaving = voter_to_replace(voters, candidate->host);
+  if (!leaving || (candidate->draining && !must_go(*leaving) && !leaving->absent)) return {};
+  return {.add = candidate->node};
+}
+
+// Finishes the removal that was decided on, before any other. But a member that had ended, and now
+// answers, was started by a restart. That stopped every member, and so every order on its way.
+Move honouring(const Removal& decided, const Move& change, const Views& members,
+               std::size_t wanted) {
+  const auto leaving = std::ranges::find(members, decided.member,
+                                         [](const MemberView& view) { return view.member.id; });
+  if (leaving == members.end() || change.remove == decided.member) return change;
+  if (!change.remove && change.promote != decided.member) return change;
+  if (leaving->member.learner) return {.remove = decided.member};
+  const Views voters = voters_in(members);
+  if (decided.ended && answers(*leaving) && voters.size() <= wanted) return change;
+  return remove_voter(*leaving, voters);
 }
 
 // What can wait until five sound voters have nothing else to do. The leader can neither be removed
@@ -108,9 +149,11 @@ Move upkeep(const Views& members, std::size_t wanted) {
   for (const MemberView& view : members) {
     if (view.bloated && !view.leads) return {.defragment = view.member.id};
   }
-  if (!leader->bloated && !leader->draining) return {};
+  if (!leader->bloated && !should_leave(*leader)) return {};
   for (const MemberView& view : members) {
-    if (!view.leads && !view.draining && !view.host.empty()) return {.hand_over = view.member.id};
+    if (!view.leads && !should_leave(view) && !view.host.empty()) {
+      return {.hand_over = view.member.id};
+    }
   }
   return {};
 }
@@ -119,8 +162,15 @@ Move upkeep(const Views& members, std::size_t wanted) {
 
 // A joining etcd calls every member, and waits 10 s or more for a silent one. So those are bypassed
 // for the length of the join, and no longer: nobody can send a snapshot to a bypassed member.
-Move next_move(const Views& members, const std::vector<Candidate>& candidates, std::size_t wanted) {
-  const Move change = change_of_members(members, candidates, wanted);
+Move next_move(const Views& members, const std::vector<Candidate>& candidates, std::size_t wanted,
+               const std::optional<Removal>& decided) {
+  // A new member copies the leader.
+  const auto leader = std::ranges::find_if(members, &MemberView::leads);
+  if (leader != members.end() && leader->health == Health::kDiverged) return hand_over(members);
+
+  Move change = change_of_members(members, candidates, wanted);
+  if (decided) change = honouring(*decided, change, members, wanted);
+  if (voters_in(members).size() > wanted && change != Move{}) return change;
   const bool has_learner =
       std::ranges::any_of(members, [](auto& view) { return view.member.learner; });
   for (const MemberView& view : members) {
@@ -132,17 +182,19 @@ Move next_move(const Views& members, const std::vector<Candidate>& candidates, s
   return change == Move{} && !has_learner ? upkeep(members, wanted) : change;
 }
 
-std::vector<MemberId> dissenters(const std::map<MemberId, ContentHash>& hashes) {
-  for (const auto& [first, common] : hashes) {
-    const std::size_t sharing = std::ranges::count(std::views::values(hashes), common);
-    if (sharing < quorum_of(hashes.size())) continue;
-    std::vector<MemberId> others;
-    for (const auto& [id, own] : hashes) {
-      if (own.compacted == common.compacted && own.hash != common.hash) others.push_back(id);
-    }
-    return others;
+bool needs_repair(const Views& members, std::size_t wanted) {
+  const Views voters = voters_in(members);
+  return voters.size() != wanted || std::ranges::any_of(voters, must_go) ||
+         std::ranges::any_of(voters, should_leave);
+}
+
+std::vector<MemberId> successors(const Views& members) {
+  std::vector<MemberId> best, others;
+  for (const MemberView& view : voters_in(members)) {
+    if (view.leads || view.health != Health::kSound || view.absent) continue;
+    (view.draining || view.host.empty() ? others : best).push_back(view.member.id);
   }
-  return {};
+  return best.empty() ? others : best;
 }
 
 }  // namespace harrow

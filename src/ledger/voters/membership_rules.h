@@ -1,11 +1,14 @@
 // While the ledger has a quorum: the next change to its members. Pure.
 //
-// A voter is removed only from a full set, so five voters are never fewer than four, a quorum is
-// always three, and every acknowledged write is on three disks. A new member is a learner, with no
-// vote, until it has caught up.
+// A new member is a learner, with no vote, until it has caught up. It is then promoted, and only
+// after that is its predecessor removed. With any number of voters down, six survive as many more
+// failures as five, and the five that remain as many as the six. So no change costs anything, even
+// if the manager is wrong about who has failed.
+//
+// The one exception is a node that succeeds its own member, which must be removed first. That
+// member has ended, so its vote is lost already. There are thus four, five or six voters.
 #pragma once
 
-#include <map>
 #include <optional>
 
 #include "ledger/etcd/member_client.h"
@@ -27,6 +30,8 @@ struct MemberView {
   bool silent = false;    // Its port neither answered nor refused, or it has stopped applying.
   bool bloated = false;   // Its database is mostly free space.
   bool draining = false;  // Its node is.
+  bool ended = false;     // Its port refuses.
+  bool absent = false;    // Its node has failed, whether or not the member has.
 };
 
 inline bool must_go(const MemberView& view) {
@@ -39,9 +44,20 @@ struct Candidate {
   std::string host;
   bool founder = false;
   bool draining = false;
+  std::size_t failure =
+      0;  // Its place among those that have failed to join: the latest is highest.
 };
 
-// Done in this order. All empty means that nothing is to be done.
+// The last removal that any manager decided on. etcd cannot make a removal conditional, so one may
+// land at any later time. It is therefore written in the ledger first, and no other member is
+// removed until this one has gone. A late removal then finds nothing to remove.
+struct Removal {
+  MemberId member;
+  bool ended = false;  // The member had, and was one of no more than a full set.
+};
+
+// At most one of these is set, except that a node may be added in place of its own member, which is
+// then removed first. All empty means that nothing is to be done.
 struct Move {
   std::optional<MemberId> remove;
   std::optional<Address> add;
@@ -49,15 +65,19 @@ struct Move {
   std::optional<Member> update;  // To bypass it, or to do so no longer.
   std::optional<MemberId> defragment;
   std::optional<MemberId> hand_over;  // The lead, to this one.
+  std::optional<MemberId> stop;       // A diverged member, so that its own node can succeed it.
 
   bool operator==(const Move&) const = default;
 };
 
 // `wanted` is the size of a full set.
 Move next_move(const std::vector<MemberView>& members, const std::vector<Candidate>& candidates,
-               std::size_t wanted);
+               std::size_t wanted, const std::optional<Removal>& decided = {});
 
-// Those whose hash differs from the one that most of them share.
-std::vector<MemberId> dissenters(const std::map<MemberId, ContentHash>& hashes);
+// Whether a voter is missing, has failed or is asked to leave.
+bool needs_repair(const std::vector<MemberView>& members, std::size_t wanted);
+
+// The voters that are best fit to lead in place of the leader.
+std::vector<MemberId> successors(const std::vector<MemberView>& members);
 
 }  // namespace harrow

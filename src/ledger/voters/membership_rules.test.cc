@@ -8,9 +8,6 @@
 namespace harrow {
 namespace {
 
-using testing::ElementsAre;
-using testing::IsEmpty;
-
 Address node(std::uint16_t number) {
   return {"10.0.0.1", number};
 }
@@ -23,7 +20,19 @@ class MembershipRulesTest : public testing::Test {
     }
   }
 
-  Move next() const { return next_move(views_, candidates_, 5); }
+  Move next() const { return next_move(views_, candidates_, 5, decided_); }
+
+  static void end(MemberView& view) {
+    view.health = Health::kLost;
+    view.ended = true;
+  }
+
+  void expect_moves(const std::vector<Move>& moves) {
+    for (std::size_t i = 0; i < moves.size(); ++i) {
+      ASSERT_EQ(next(), moves[i]) << "move " << i;
+      make(moves[i]);
+    }
+  }
 
   // Makes the move; a learner catches up at once.
   void make(const Move& move) {
@@ -33,6 +42,8 @@ class MembershipRulesTest : public testing::Test {
       views_.push_back({{{next_id_++}, *move.add, 0, true}, Health::kSound, host});
     }
     for (MemberView& view : views_) {
+      if (view.member.id == move.stop) end(view);
+      if (move.hand_over) view.leads = view.member.id == move.hand_over;
       view.member.learner &= view.member.id != move.promote;
       if (move.update && move.update->id == view.member.id) view.member = *move.update;
     }
@@ -40,15 +51,15 @@ class MembershipRulesTest : public testing::Test {
 
   std::vector<MemberView> views_;
   std::vector<Candidate> candidates_;
+  std::optional<Removal> decided_;
   std::uint64_t next_id_ = 100;
 };
 
 TEST_F(MembershipRulesTest, ALostVoterGivesWayToALearnerOnAFreshHostOnceThereIsOne) {
-  views_[1].health = Health::kLost;
+  end(views_[1]);
   EXPECT_EQ(next(), Move{});
   candidates_ = {{node(5), "0"}, {node(6), "fresh"}};
-  EXPECT_EQ(next(), (Move{.remove = MemberId{1}, .add = node(6)}));
-  make(next());
+  expect_moves({{.add = node(6)}});
   EXPECT_EQ(next(), Move{.promote = MemberId{100}});
   views_.back().health = Health::kDoubtful;
   EXPECT_EQ(next(), Move{});
@@ -56,20 +67,25 @@ TEST_F(MembershipRulesTest, ALostVoterGivesWayToALearnerOnAFreshHostOnceThereIsO
   EXPECT_EQ(next(), Move{.remove = MemberId{100}});
 }
 
-TEST_F(MembershipRulesTest, TheNodeOfAHungMemberIsTheLastChoiceToSucceedIt) {
+TEST_F(MembershipRulesTest, ANodeSucceedsItsOwnMemberOnlyOnceThatHasEnded) {
   views_[1].health = Health::kLost;
   views_[1].silent = true;
   candidates_ = {{node(1), "1"}};
-  EXPECT_EQ(next(), (Move{.remove = MemberId{1}, .add = node(1)}));
+  EXPECT_EQ(next(), Move{});
+  views_[1].silent = false;
+  views_[1].health = Health::kDiverged;
   candidates_.push_back({node(5), "0"});
-  EXPECT_EQ(next(), (Move{.remove = MemberId{1}, .add = node(5)}));
+  EXPECT_EQ(next(), Move{.add = node(5)});
+  candidates_.pop_back();
+  expect_moves({{.stop = MemberId{1}}, {.remove = MemberId{1}, .add = node(1)}});
 }
 
 TEST_F(MembershipRulesTest, AMemberThatHasEndedGoesBeforeOneThatMayOnlyBeSlow) {
-  views_[1].health = views_[2].health = Health::kLost;
+  views_[1].health = Health::kLost;
   views_[1].silent = views_[1].member.bypassed = true;
+  end(views_[2]);
   candidates_ = {{node(5), "fresh"}};
-  EXPECT_EQ(next(), (Move{.remove = MemberId{2}, .add = node(5)}));
+  expect_moves({{.add = node(5)}, {.promote = MemberId{100}}, {.remove = MemberId{2}}});
 }
 
 TEST_F(MembershipRulesTest, AVoterThatWasOnlySilentKeepsItsPlace) {
@@ -81,7 +97,7 @@ TEST_F(MembershipRulesTest, AVoterThatWasOnlySilentKeepsItsPlace) {
   views_[1].health = Health::kSound;
   EXPECT_EQ(next(), Move{.remove = MemberId{100}});
   views_[1].health = Health::kLost;
-  EXPECT_EQ(next(), (Move{.remove = MemberId{1}, .promote = MemberId{100}}));
+  expect_moves({{.promote = MemberId{100}}, {.remove = MemberId{1}}});
 }
 
 TEST_F(MembershipRulesTest, ASilentVoterIsBypassedOnlyWhileAnotherJoins) {
@@ -91,43 +107,77 @@ TEST_F(MembershipRulesTest, ASilentVoterIsBypassedOnlyWhileAnotherJoins) {
   }
   EXPECT_EQ(next(), Move{});
   candidates_ = {{node(5), "fresh"}};
-  const Move restoring{.update = views_[2].member};
-  Move bypassing = restoring;
-  bypassing.update->bypassed = true;
-  ASSERT_EQ(next(), bypassing);
-  make(bypassing);
-  ASSERT_EQ(next(), (Move{.remove = MemberId{1}, .add = node(5)}));
-  make(next());
+  const auto update = [&](int place, bool bypassed) {
+    Member member = views_[place].member;
+    member.bypassed = bypassed;
+    return Move{.update = member};
+  };
+  const Move restoring = update(2, false);
+  expect_moves({update(1, true), update(2, true), {.add = node(5)}});
 
   views_.back().health = Health::kDoubtful;
   EXPECT_EQ(next(), Move{});
-  views_[1].silent = false;
+  views_[2].silent = false;
   EXPECT_EQ(next(), restoring);
-  views_[1].silent = true;
+  views_[2].silent = true;
   views_.back().health = Health::kSound;
-  ASSERT_EQ(next(), Move{.promote = MemberId{100}});
-  make(next());
-  EXPECT_EQ(next(), restoring);
+  expect_moves({{.promote = MemberId{100}}, {.remove = MemberId{1}}, restoring});
 }
 
 TEST_F(MembershipRulesTest, ASoundVoterLeavesACrowdedHostOnlyWhenNothingElseIsWrong) {
   views_[1].host = "0";
   candidates_ = {{node(5), "fresh"}};
-  EXPECT_EQ(next(), Move{.add = node(5)});
-  make(next());
-  EXPECT_EQ(next(), (Move{.remove = MemberId{1}, .promote = MemberId{100}}));
+  expect_moves({{.add = node(5)}});
   views_[2].health = Health::kDoubtful;
   EXPECT_EQ(next(), Move{.remove = MemberId{100}});
+  views_[2].health = Health::kSound;
+  expect_moves({{.promote = MemberId{100}}, {.remove = MemberId{1}}, {}});
 }
 
-TEST_F(MembershipRulesTest, ADrainingLeaderHandsOverAndGoesOnlyOnceItsSuccessorHasCaughtUp) {
+TEST_F(MembershipRulesTest, ADrainingLeaderHandsOverAndGoesOnlyOnceItsSuccessorVotes) {
   candidates_ = {{node(5), "5", false, true}, {node(6), "1"}};
   views_[0].draining = true;
-  EXPECT_EQ(next(), Move{.hand_over = MemberId{1}});
-  std::swap(views_[0].leads, views_[1].leads);
+  expect_moves({{.hand_over = MemberId{1}},
+                {.add = node(6)},
+                {.promote = MemberId{100}},
+                {.remove = MemberId{0}}});
+}
+
+TEST_F(MembershipRulesTest, AMemberWhoseNodeHasFailedIsReplacedThoughItIsSound) {
+  candidates_ = {{node(5), "5"}};
+  views_[1].host.clear();
+  EXPECT_EQ(next(), Move{});
+  views_[1].absent = true;
+  expect_moves({{.add = node(5)}, {.promote = MemberId{100}}, {.remove = MemberId{1}}});
+}
+
+TEST_F(MembershipRulesTest, NobodyCopiesALeaderThatHasDiverged) {
+  candidates_ = {{node(5), "5"}};
+  views_[0].health = views_[1].health = Health::kDiverged;
+  expect_moves({{.hand_over = MemberId{2}}, {.add = node(5)}});
+}
+
+TEST_F(MembershipRulesTest, NodesThatHaveFailedToJoinComeLastAndThenInTurn) {
+  end(views_[1]);
+  candidates_ = {{.node = node(5), .host = "5", .founder = true, .failure = 2},
+                 {.node = node(6), .host = "6", .founder = true, .failure = 1},
+                 {.node = node(7), .host = "0"}};
+  EXPECT_EQ(next(), Move{.add = node(7)});
+  candidates_[2].failure = 3;
   EXPECT_EQ(next(), Move{.add = node(6)});
-  make(next());
-  EXPECT_EQ(next(), (Move{.remove = MemberId{0}, .promote = MemberId{100}}));
+}
+
+TEST_F(MembershipRulesTest, ARemovalThatMayYetLandIsFinishedBeforeAnyOther) {
+  end(views_[1]);
+  end(views_[2]);
+  candidates_ = {{node(2), "2"}};
+  decided_ = {MemberId{1}, true};
+  EXPECT_EQ(next(), Move{.remove = MemberId{1}});
+  views_[1] = {views_[1].member, Health::kSound, "1"};  // Which only a restart can bring about.
+  expect_moves({{.remove = MemberId{2}, .add = node(2)}});
+
+  decided_ = {MemberId{100}};
+  EXPECT_EQ(next(), Move{.remove = MemberId{100}});
 }
 
 TEST_F(MembershipRulesTest, OnlyAFollowerIsDefragmentedAndOnlyWhileAllAreSound) {
@@ -138,7 +188,8 @@ TEST_F(MembershipRulesTest, OnlyAFollowerIsDefragmentedAndOnlyWhileAllAreSound) 
 }
 
 TEST_F(MembershipRulesTest, AReturningNodeFirstLosesItsOwnOldMember) {
-  views_[1].health = views_[2].health = Health::kLost;
+  end(views_[1]);
+  end(views_[2]);
   candidates_ = {{node(0), "0"}, {node(2), "2"}};
   EXPECT_EQ(next(), (Move{.remove = MemberId{2}, .add = node(2)}));
 }
@@ -146,32 +197,43 @@ TEST_F(MembershipRulesTest, AReturningNodeFirstLosesItsOwnOldMember) {
 TEST_F(MembershipRulesTest, AVoterThatTheQuorumNeedsIsKeptThoughItDiverges) {
   views_[1].health = views_[2].health = Health::kDoubtful;
   views_[3].health = Health::kDiverged;
-  candidates_ = {{node(3), "3"}, {node(5), "5"}};
+  candidates_ = {{node(3), "3"}};
   EXPECT_EQ(next(), Move{});
+  candidates_.push_back({node(5), "5"});
+  EXPECT_EQ(next(), Move{.add = node(5)});
 }
 
-TEST_F(MembershipRulesTest, AlwaysEndsWithFiveSoundVotersAndNeverHasFewerThanFour) {
+// The manager may be wrong about a silent voter, so each counts as one that still votes.
+TEST_F(MembershipRulesTest, AlwaysEndsWithFiveSoundVotersAndNoMoveLowersTheFailuresSurvived) {
   std::mt19937 random(1);
-  const auto votes = [](const MemberView& view) { return !view.member.learner; };
+  const auto voters = [&] {
+    return std::ranges::count_if(views_, [](auto& view) { return !view.member.learner; });
+  };
+  const auto failures_survived = [&] {
+    return voters() - std::ranges::count(views_, true, &MemberView::ended) - (voters() / 2 + 1);
+  };
   for (int trial = 0; trial < 2000; ++trial) {
     candidates_.clear();
     for (std::uint16_t i = 0; i < 8; ++i)
       candidates_.push_back({node(i), std::to_string(random() % 4)});
     for (MemberView& view : views_) view.host = candidates_[view.member.node.port].host;
-    for (int lost = 0; lost < 2; ++lost) views_[1 + random() % 4].health = Health::kLost;
-    for (int moves = 0; next() != Move{}; ++moves) {
-      ASSERT_LT(moves, 20);
-      make(next());
-      ASSERT_THAT(std::ranges::count_if(views_, votes), testing::AnyOf(4, 5));
+    for (int faults = 0; faults < 2; ++faults) {
+      MemberView& view = views_[random() % 5];
+      const int fault = view.leads ? 0 : random() % 3;
+      if (fault == 0) view.draining = candidates_[view.member.node.port].draining = true;
+      if (fault == 1) end(view);
+      if (fault == 2 && !view.ended) view.health = Health::kLost;
     }
-    ASSERT_EQ(std::ranges::count(views_, Health::kSound, &MemberView::health), 5);
+    for (int moves = 0; next() != Move{}; ++moves) {
+      ASSERT_LT(moves, 30);
+      const auto before = failures_survived();
+      make(next());
+      ASSERT_THAT(voters(), testing::AnyOf(4, 5, 6));
+      ASSERT_GE(failures_survived(), before);
+    }
+    ASSERT_EQ(views_.size(), 5);
+    ASSERT_FALSE(needs_repair(views_, 5));
   }
-}
-
-TEST(Dissenters, AreThoseWhoDifferFromAMajorityOnTheSameHistory) {
-  EXPECT_THAT(dissenters({{{1}, {0, 7}}, {{2}, {0, 8}}, {{3}, {0, 7}}}), ElementsAre(MemberId{2}));
-  EXPECT_THAT(dissenters({{{1}, {0, 7}}, {{2}, {5, 8}}, {{3}, {0, 7}}}), IsEmpty());
-  EXPECT_THAT(dissenters({{{1}, {0, 7}}, {{2}, {0, 8}}}), IsEmpty());
 }
 
 }  // namespace

@@ -46,7 +46,12 @@ Seconds Voter::attend(std::stop_token stop) {
   if (!serving || !serving->status.leads()) membership_manager_.reset();
   if (serving) {
     set_diagnosis("");
-    set_mark(serving);
+    try {
+      set_mark(serving);
+    } catch (const Unavailable& error) {
+      // It may take the membership manager to make the ledger writable again.
+      spdlog::info("marking this node as a voter: {}", error.what());
+    }
     if (!serving->status.leads()) return mark_ ? kVoterInterval : kBusyVoterInterval;
     if (!membership_manager_) membership_manager_.emplace(context_, local_member_, serving->era);
     if (audit_wanted_.exchange(false)) membership_manager_->audit_soon();

@@ -43,6 +43,11 @@ void Watchdog::check(Watch& watch, const Members& members, std::stop_token stop)
   // One that has not opened its port yet is starting, and holds nobody up.
   if (!watch.votes || own.probe.refused) return;
 
+  try {
+    watch_manager(watch, status, elapsed, stop);
+  } catch (const Unavailable& error) {
+    spdlog::debug("watching the leader's node: {}", error.what());
+  }
   if (status && status->leads()) own.sync = recent_sync(context_.node);
   watch.lateness.note(own, probe_other_voters(own, members, stop), elapsed);
   if (watch.lateness.dispensable() && ails_alone()) {
@@ -55,6 +60,58 @@ void Watchdog::check(Watch& watch, const Members& members, std::stop_token stop)
   local_member_.abandon(watch.pid);
   spdlog::error("stopped this node's etcd: it has hung, or lagged behind the others, for {} s",
                 kLatenessAllowance.count());
+}
+
+// One voter alone may miss the leader's node by its own fault, so a quorum must.
+void Watchdog::watch_manager(Watch& watch, const std::optional<MemberStatus>& own, Seconds elapsed,
+                             std::stop_token stop) {
+  const auto forget = [&] {
+    watch.manager_missed = {};
+    context_.missed_leader = MemberId{};
+  };
+  if (!own || !own->has_leader() || own->leads()) return forget();
+  if (std::exchange(watch.term, own->term) != own->term) forget();
+  // The roster is no use here: it is the manager who keeps it up to date.
+  if (watch.manager_missed > Seconds::zero() || !find_member(watch.voters, own->leader)) {
+    watch.voters = voters_among(MemberClient(context_.gateway, context_.node).members());
+  }
+  const Member* leader = find_member(watch.voters, own->leader);
+  if (!leader) return forget();
+  const auto fitness =
+      call_all(context_.peers, std::vector{leader->node}, AskFitness{}, {kProbeTimeout, stop})[0]
+          .reply;
+  const bool no_fitter = registration_.ails() || context_.witnessed.lacks_witness();
+  if (fitness && (fitness->fit || no_fitter)) return forget();
+  context_.missed_leader = leader->id;
+  watch.manager_missed += std::min(elapsed, kLongestWatchdogRound);
+  if (watch.manager_missed < kManagerSilence) return;
+
+  std::vector<Address> others;
+  for (const Member& voter : watch.voters) {
+    if (voter.id != own->id && voter.id != leader->id) others.push_back(voter.node);
+  }
+  const auto answers = call_all(context_.peers, others, AskFitness{}, {kProbeTimeout, stop});
+  std::size_t missing = 1;
+  Seconds turn = kManagerSilence;
+  for (std::size_t i = 0; i < others.size(); ++i) {
+    if (!answers[i].reply || answers[i].reply->missed_leader != leader->id) continue;
+    ++missing;
+    if (others[i] < context_.node) turn += kSuccessorHeadStart;
+  }
+  if (missing < quorum_of(context_.founders.size()) || watch.manager_missed < turn) return;
+  watch.manager_missed = {};
+  take_lead(*own, leader->node);
+}
+
+// A leader that hands over first brings its successor's log up to date, so that is tried first.
+void Watchdog::take_lead(const MemberStatus& own, const Address& leader) {
+  spdlog::warn("taking the lead from the voter at {}, whose node has failed", leader.text());
+  try {
+    MemberClient(context_.gateway, leader).hand_over(own.id);
+  } catch (const Unavailable& error) {
+    spdlog::warn("calling an election, since the leader does not hand over: {}", error.what());
+    MemberClient(context_.gateway, context_.node).campaign(own);
+  }
 }
 
 std::vector<Observation> Watchdog::probe_other_voters(const Observation& own,

@@ -6,6 +6,9 @@
 // It also stops the member of a node that has withdrawn as hung, since what hangs may be the
 // membership manager.
 //
+// And it takes the lead from a member whose node has failed, since nobody would then replace
+// voters.
+//
 // It has a thread of its own and waits for no disk, since the disk may be what hangs.
 #pragma once
 
@@ -31,10 +34,16 @@ class Watchdog {
     Lateness lateness;
     Clock::time_point last_round = Clock::now();
     bool votes = false;  // A learner always lags, so the watchdog leaves it alone.
+    Members voters;
+    std::uint64_t term = 0;
+    Seconds manager_missed{};  // For so long on end, in that term.
   };
 
   void run(std::stop_token stop);
   void check(Watch& watch, const Members& members, std::stop_token stop);
+  void watch_manager(Watch& watch, const std::optional<MemberStatus>& own, Seconds elapsed,
+                     std::stop_token stop);
+  void take_lead(const MemberStatus& own, const Address& leader);
   std::vector<Observation> probe_other_voters(const Observation& own, const Members& members,
                                               std::stop_token stop);
   std::optional<Seconds> recent_sync(const Address& node);

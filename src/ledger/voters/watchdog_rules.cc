@@ -20,8 +20,18 @@ void Lateness::note(const Observation& own, const std::vector<Observation>& othe
   // of the five are in that state.
   const std::size_t ended =
       std::ranges::count_if(others, [](const Observation& other) { return other.probe.refused; });
-  to_blame_ =
-      (slow_disk || !keeps_up(own)) && prompt_others_ > 0 && prompt_others_ + ended >= quorum_;
+  // The link that is down may be the leader's fault, and then this member is one of the sound ones.
+  const auto leads = [](const Observation& other) {
+    return other.probe.status && other.probe.status->has_leader() && other.probe.status->leads();
+  };
+  const auto follows = [](const Observation& other) {
+    return other.probe.status && other.probe.status->has_leader();
+  };
+  const bool cut_from_leader = own.probe.status && !follows(own) &&
+                               std::ranges::any_of(others, follows) &&
+                               std::ranges::none_of(others, leads);
+  to_blame_ = (slow_disk || !keeps_up(own)) && !cut_from_leader && prompt_others_ > 0 &&
+              prompt_others_ + ended >= quorum_;
 
   const Seconds weight = std::min(elapsed, kLongestWatchdogRound);
   late_time_ =

@@ -51,6 +51,16 @@ TEST_F(LatenessTest, NobodyIsBlamedWhenMostAreSlowOrOutOfReach) {
   }
 }
 
+// The leader's node may be the one at fault, and then two more may not fail.
+TEST_F(LatenessTest, AMemberIsNotBlamedForItsLinkToTheLeader) {
+  for (applied_ = 100; applied_ < 200; ++applied_) {
+    const Observation follower{{MemberStatus{.id = {2}, .leader = {1}, .applied = applied_}}};
+    lateness_.note({{MemberStatus{.id = {5}}}}, {pulse('s'), follower, follower, follower},
+                   Seconds(1));
+    ASSERT_FALSE(lateness_.useless());
+  }
+}
+
 TEST_F(LatenessTest, ShortStallsAndOneLongPauseAreForgiven) {
   for (int i = 0; i < 20; ++i) {
     EXPECT_FALSE(rounds(4, "spppp"));

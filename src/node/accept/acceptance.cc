@@ -9,6 +9,7 @@
 #include "ledger/jobs/keys.h"
 #include "ledger/nodes/census.h"
 #include "ledger/users/quotas.h"
+#include "ledger/voters/space_keeper.h"
 #include "network/leaf_file.h"
 #include "node/accept/planning_mark.h"
 #include "node/accept/prepare_job.h"
@@ -114,6 +115,7 @@ JobId Acceptance::find_or_create(const Upload& upload, const Submission& submiss
     if (earlier) return repeat(*earlier, upload, submission, stop);
   }
   require_room_in_queue(parts_.ledger, config_.queue_limit);
+  require_room_in_ledger(parts_.ledger);
   const TemporaryFolder folder(parts_.disk.scratch_path().parent_path());
   NewJob job = planner_.prepare(upload, submission, folder.path(), stop);
   const JobId id = job.record.id;

@@ -1,0 +1,294 @@
+// Real nodes and real etcd members: voters are replaced whatever else is wrong, and nothing is
+// lost.
+#include <arpa/inet.h>
+#include <gmock/gmock.h>
+#include <sys/socket.h>
+
+#include <csignal>
+#include <fstream>
+#include <list>
+
+#include "ledger/entries.h"
+#include "ledger/testing/eventually.h"
+#include "ledger/testing/slow_disk.h"
+#include "ledger/testing/test_cluster.h"
+#include "ledger/testing/writers.h"
+#include "ledger/voters/membership_manager.h"
+
+namespace harrow {
+namespace {
+
+using testing::AnyOf;
+using testing::Each;
+using testing::IsEmpty;
+using testing::Not;
+using Nodes = TestCluster::Nodes;
+
+// Takes connections and never answers, as seen from outside a port behind a firewall does.
+class DeafPort {
+ public:
+  explicit DeafPort(const Address& address) {
+    sockaddr_in where{.sin_family = AF_INET, .sin_port = htons(address.port)};
+    inet_pton(AF_INET, address.ip.c_str(), &where.sin_addr);
+    HARROW_CHECK(bind(socket_, reinterpret_cast<sockaddr*>(&where), sizeof where) == 0);
+    HARROW_CHECK(listen(socket_, SOMAXCONN) == 0);
+  }
+  ~DeafPort() { close(socket_); }
+
+ private:
+  const int socket_ = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+};
+
+class ReplacementTest : public testing::Test {
+ protected:
+  // Only the founders are started.
+  void found(std::vector<std::string> hosts) {
+    cluster_.emplace(std::move(hosts));
+    cluster_->start({0, 1, 2, 3, 4});
+    voters_ = cluster_->settle();
+    founding_ = member(voters_[0]).members();
+    writers_.emplace(cluster_->ledger());
+    ASSERT_TRUE(writers_->progress());
+  }
+
+  void found(std::size_t nodes) {
+    found(std::vector<std::string>(nodes, "host"));
+    for (std::size_t node = 5; node < nodes; ++node) cluster_->start({node});
+  }
+
+  void TearDown() override {
+    if (writers_ && !HasFailure()) {
+      EXPECT_TRUE(writers_->progress());
+      EXPECT_THAT(writers_->broken_promises(), IsEmpty());
+    }
+    if (HasFailure()) fmt::print("{}", cluster_->logs());
+  }
+
+  MemberClient member(std::size_t node) { return {gateway_, cluster_->address(node)}; }
+  MemberId first_id(std::size_t node) {
+    return find_member(founding_, cluster_->address(node))->id;
+  }
+  Path database(std::size_t node) { return cluster_->etcd_data(node) / "member" / "snap" / "db"; }
+  std::string log(std::size_t node) { return read_file(cluster_->folder(node) += ".log"); }
+
+  pid_t etcd_of(std::size_t node) {
+    pid_t pid = 0;
+    eventually([&] {
+      for (const NodeStatus& each : read_all_nodes(cluster_->ledger())) {
+        if (each.profile.address == cluster_->address(node).text()) pid = each.etcd_pid;
+      }
+      return pid != 0;
+    });
+    return pid;
+  }
+
+  // Waits until the first members of these nodes have gone, and five others vote.
+  void expect_replaced(const Nodes& nodes) {
+    ASSERT_TRUE(eventually(
+        [&] {
+          const auto roster = decode<Roster>(cluster_->ledger().get(kRosterKey)->value);
+          return std::ranges::none_of(
+              nodes, [&](std::size_t node) { return find_member(roster.members, first_id(node)); });
+        },
+        Seconds(120)));
+    voters_ = cluster_->settle();
+  }
+
+  // The machines stop in turn, amid writes, so the first voters have the newest logs.
+  void cut_power() {
+    cluster_->kill({voters_[3], voters_[4]});
+    ASSERT_TRUE(writers_->progress());
+    cluster_->kill({voters_[1], voters_[2]});
+    cluster_->kill({voters_[0]});
+  }
+
+  // Flips a bit at `offset` from each occurrence of `text`.
+  void damage(std::size_t node, const std::string& text, std::ptrdiff_t offset) {
+    const std::string sound = read_file(database(node));
+    std::string bytes = sound;
+    for (auto at = sound.find(text); at != sound.npos; at = sound.find(text, at + text.size())) {
+      bytes[at + offset] ^= 1;
+    }
+    ASSERT_NE(bytes, sound);
+    write_file_durably(database(node), bytes);
+  }
+
+  // `offset` is from the start of the key.
+  void expect_to_survive_two_damaged_disks(const std::string& first, const std::string& second,
+                                           std::ptrdiff_t offset) {
+    found(5);
+    const std::string value(100, 'v');
+    cluster_->ledger().commit_or_throw({.puts = {{"kept-one", value}, {"kept-two", value}}});
+    const auto truth = cluster_->ledger().get_all({"kept-one", "kept-two"});
+    for (const std::size_t node : voters_) {
+      ASSERT_TRUE(eventually([&] { return read_file(database(node)).find(value) != value.npos; }));
+    }
+    cut_power();
+    const Nodes damaged = {voters_[0], voters_[1]};
+    damage(damaged[0], first, offset);
+    damage(damaged[1], second, offset);
+    cluster_->start(cluster_->all());
+    expect_replaced(damaged);
+    for (const std::size_t node : voters_) {
+      EtcdLedger one(gateway_, {cluster_->address(node)});
+      EXPECT_TRUE(eventually([&] { return one.get_all({"kept-one", "kept-two"}) == truth; }));
+    }
+  }
+
+  Gateway gateway_{ledger_credentials(kTestSecret, "127.0.0.1")};
+  std::optional<TestCluster> cluster_;
+  std::optional<Writers> writers_;
+  Nodes voters_;  // The leader first.
+  Members founding_;
+};
+
+TEST_F(ReplacementTest, ASoundVoterIsRemovedOnlyOnceItsSuccessorVotes) {
+  found({"a", "a", "a", "a", "a", "b"});
+  const std::size_t leader = voters_[0];
+  cluster_->start({5});
+  const std::string removing = "removing the ledger's member";
+  ASSERT_TRUE(eventually([&] { return log(leader).find(removing) != std::string::npos; }));
+  EXPECT_LT(log(leader).find("now votes"), log(leader).find(removing));
+}
+
+TEST_F(ReplacementTest, TwoDamagedDisksAndAPowerCutDamageNoOtherCopy) {
+  expect_to_survive_two_damaged_disks("kept-one", "kept-two", 50);
+}
+
+TEST_F(ReplacementTest, NorDoTwoThatAreDamagedAlike) {
+  expect_to_survive_two_damaged_disks("kept-one", "kept-one", 50);
+}
+
+TEST_F(ReplacementTest, MembersThatSkipEveryWriteAreFoundOut) {
+  found(5);
+  cut_power();
+  const Nodes frozen = {voters_[0], voters_[1]};
+  const std::string index = "consistent_index";
+  for (const std::size_t node : frozen) damage(node, index, index.size() + 3);
+  cluster_->start(cluster_->all());
+  expect_replaced(frozen);
+  const Revision now = cluster_->ledger().commit_or_throw({.puts = {{"later", ""}}}).revision;
+  for (const std::size_t node : voters_) {
+    EXPECT_TRUE(eventually([&] { return revision_of(member(node).entry("later")) == now; }));
+  }
+}
+
+TEST_F(ReplacementTest, VotersAreReplacedThoughTheLeadersNodeIsPaused) {
+  found(7);
+  cluster_->signal_node_alone(voters_[0], SIGSTOP);
+  cluster_->kill({voters_[1]});
+  expect_replaced({voters_[0], voters_[1]});
+}
+
+TEST_F(ReplacementTest, ALeaderThatAppliesNothingIsReplacedThoughItsNodeIsPaused) {
+  found(6);
+  const pid_t etcd = etcd_of(voters_[0]);
+  cluster_->signal_node_alone(voters_[0], SIGSTOP);
+  const SlowDisk hung(etcd, "/member/snap/db", Seconds(3600));
+  expect_replaced({voters_[0]});
+}
+
+TEST_F(ReplacementTest, AFollowerCanEndItsLeadersTermWithoutItsHelp) {
+  found(5);
+  const std::uint64_t term = member(voters_[0]).probe().status.value().term;
+  member(voters_[1]).campaign(member(voters_[1]).probe().status.value());
+  EXPECT_TRUE(eventually([&] {
+    const auto status = member(voters_[0]).probe().status;
+    return status && status->term > term;
+  }));
+}
+
+// The test acts as a manager that was paused between deciding on a removal and ordering it.
+TEST_F(ReplacementTest, ARemovalThatLandsLateLeavesFourVoters) {
+  found(5);
+  const std::size_t leader = voters_[0], late = voters_[1], returning = voters_[2];
+  cluster_->kill({late, returning});
+  cluster_->ledger().commit_or_throw(
+      {.puts = {{kRemovalKey, encode(Removal{first_id(late), true})}}});
+  cluster_->start({returning});
+  ASSERT_TRUE(eventually([&] { return voters_among(member(leader).members()) != founding_; }));
+  EXPECT_THROW(member(leader).remove(first_id(late)), Unavailable);
+  EXPECT_EQ(voters_among(member(leader).members()).size(), 4);
+  cluster_->start({late});
+  expect_replaced({late, returning});
+}
+
+TEST_F(ReplacementTest, CandidatesThatCannotBeCalledDoNotKeepASoundOneWaiting) {
+  found({"a", "b", "c", "d", "e", "f", "g", "h", "a"});
+  std::list<DeafPort> ports;
+  for (const std::size_t node : {5, 6, 7}) {
+    for (const Address& port : etcd_addresses(cluster_->address(node))) ports.emplace_back(port);
+  }
+  cluster_->start({5, 6, 7, 8});
+  ASSERT_TRUE(eventually([&] { return read_live_nodes(cluster_->ledger()).size() == 9; }));
+  const std::size_t lost = voters_[1] == 0 ? voters_[2] : voters_[1];
+  cluster_->kill({lost});
+  expect_replaced({lost});
+  EXPECT_THAT(voters_, Each(Not(AnyOf(5, 6, 7))));
+  ports.clear();
+}
+
+// With an etcd whose own quota is small.
+class FullLedgerTest : public ReplacementTest {
+ protected:
+  static constexpr Bytes kQuota = 32 * MiB;
+
+  FullLedgerTest() {
+    const Path wrapper = programs_.path() / "etcd";
+    std::ofstream(wrapper) << fmt::format("#!/bin/sh\nexec {} \"$@\" --quota-backend-bytes={}\n",
+                                          find_etcd().string(), kQuota);
+    std::filesystem::permissions(wrapper, std::filesystem::perms::owner_all);
+    setenv("PATH", (programs_.path().string() + ":" + path_).c_str(), 1);
+  }
+  ~FullLedgerTest() override { setenv("PATH", path_.c_str(), 1); }
+
+  bool has_room() {
+    try {
+      require_room_in_ledger(cluster_->ledger());
+      return true;
+    } catch (const Refused&) {
+      return false;
+    }
+  }
+
+  const std::string path_ = std::getenv("PATH");
+  const std::string junk_ = std::string(256 * KiB, 'x');
+  TemporaryFolder programs_;
+};
+
+TEST_F(FullLedgerTest, ItRefusesJobsInTimeAndTakesThemAgainOnceSomeAreDeleted) {
+  found(5);
+  int entries = 0;
+  ASSERT_TRUE(eventually([&] {
+    const auto status = member(voters_[0]).probe().status;
+    if (status && status->database_in_use < kQuota * 0.8) {
+      cluster_->ledger().commit({.puts = {{fmt::format("junk/{}", ++entries), junk_}}});
+    }
+    return !has_room();
+  }));
+  ASSERT_TRUE(writers_->progress());
+  const Revision last = cluster_->ledger().commit_or_throw({.prefix_deletes = {"junk/"}}).revision;
+  member(voters_[0]).compact(last);  // As etcd would, in a minute or two.
+  EXPECT_TRUE(eventually([&] { return has_room(); }));
+}
+
+TEST_F(FullLedgerTest, ItOutlivesEtcdsAlarmAndAPowerCutDuringIt) {
+  found(5);
+  const std::size_t leader = voters_[0];
+  cluster_->signal_node_alone(leader, SIGSTOP);
+  ASSERT_TRUE(eventually([&] {
+    for (int i = 0; i < 4; ++i) cluster_->ledger().commit({.puts = {{"junk", junk_}}});
+    return std::ranges::any_of(voters_, [&](std::size_t node) {
+      const auto status = member(node).probe().status;
+      return (status && status->out_of_space) ||
+             log(node).find("out of space") != std::string::npos;
+    });
+  }));
+  cluster_->kill(cluster_->all());
+  cluster_->start(cluster_->all());
+  ASSERT_TRUE(writers_->progress());
+  cluster_->settle();
+}
+
+}  // namespace
+}  // namespace harrow
