@@ -232,6 +232,19 @@ def test_a_circuit_whose_arrays_were_changed_is_read_again():
     assert_state(circuit, before.conj())
 
 
+def test_changing_a_networks_arrays_changes_no_later_amplitude():
+    circuit = with_gates(qtn.Circuit(3))
+    before = harrow.amplitude(circuit, "***").value
+    for network in (
+        harrow.amplitude_network(circuit, "01*"),
+        harrow.amplitudes_network(circuit, ["000", "011"]),
+    ):
+        for array in network.arrays:
+            if array.flags.writeable:
+                array *= 2
+    assert_state(circuit, before)
+
+
 HOP = expm(-1e-5j * (np.kron(X, X) + np.kron(Y, Y)))  # quimb drops its second order.
 
 

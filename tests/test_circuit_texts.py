@@ -90,6 +90,7 @@ def test_the_arithmetic_of_qasm3(body, angle):
         (THREE + "qubit q;\nfloat a = 1;\na += 1;\nry(a) q;", "expected '='"),
         (THREE + "qubit q;\ninput float a;\nry(a) q;", "no value"),
         (THREE + "qubit q;\ngate g a { gphase(1); }\ng q;", "global phase"),
+        (THREE + "qubit q;\nfloat tau = 1;", "constant of the language"),
         (THREE + "qubit q;\ninv @ s q;", "'inv'"),
         (THREE + "qubit q;\nfor int i in [0:2] { x q; }", "'for'"),
         (THREE + "qubit q;\n/* x q;", "expected a name"),

@@ -246,7 +246,8 @@ class _Reader:
             tokens.expect("]")
         else:
             cast = self._cast(tokens.name() if word == "const" else word)
-        name = self._new_name()
+        if (name := self._new_name()) in _CONSTANTS:
+            raise Refused(f"'{name}' is a constant of the language; choose another name")
         if not tokens.accept("="):
             self._values[name] = None if size is None else [None] * size
         elif size is None:

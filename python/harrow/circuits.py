@@ -77,7 +77,7 @@ def amplitude_network(circuit: Any, bits: Bits) -> Network:
     """
     circuit = as_circuit(circuit)
     fixed, output = _read_bits(bits, circuit.qubits)
-    return as_network(circuit.state.isel(fixed), None, output)
+    return as_network(_selected(circuit, fixed), None, output)
 
 
 def amplitudes_network(circuit: Any, bitstrings: Iterable[Bits]) -> Network:
@@ -95,6 +95,13 @@ def amplitudes_network(circuit: Any, bitstrings: Iterable[Bits]) -> Network:
     circuit = as_circuit(circuit)
     columns, output, count = _read_bitstrings(bitstrings, circuit.qubits)
     return _closed_network(circuit, columns, [_BITSTRING], (count,), output)
+
+
+def _selected(circuit: Circuit, bits: dict[str, int]) -> Any:
+    """With arrays of its own: the state's serve later calls, and the user may change these."""
+    network = circuit.state.isel(bits)
+    network.apply_to_arrays(np.array)
+    return network
 
 
 def _read_bitstrings(
@@ -149,7 +156,7 @@ def _closed_network(
     from quimb.tensor import Tensor
 
     common = {label: bits.flat[0] for label, bits in tables.items() if bits.min() == bits.max()}
-    network = circuit.state.isel(common)
+    network = _selected(circuit, common)
     tables = dict(tables)
     for label in _deep_labels(network, tables):
         network |= Tensor(np.eye(network.ind_size(label))[tables.pop(label)], [*axes, label])

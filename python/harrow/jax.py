@@ -132,6 +132,8 @@ def _is_jaxs(array: Any) -> bool:
 
 
 def _as_array(array: Any) -> Any:
+    if np.isscalar(array):  # To jax, Python's numbers take the others' type.
+        return array
     return jnp.asarray(array) if _is_jaxs(array) else np.asarray(array)
 
 
