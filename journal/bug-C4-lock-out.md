@@ -17,7 +17,7 @@ Found while reading: clients could also take every connection of a small node, a
 - The administrator has a reserve, and a user holds at most three times what they leave to the others.
 - Unparsed bytes are charged to their request.
 - A client's request is charged at least so much that clients fill only half of the connections.
-- Parties take turns in each lane of threads.
+- Parties take turns in each lane of threads. Of the six slow ones, a user gets at most four, and all users five.
 
 ## Test
 

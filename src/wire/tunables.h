@@ -12,7 +12,8 @@ namespace harrow::wire {
 inline constexpr unsigned kQuickThreads = 2;
 inline constexpr unsigned kDiskThreads = 3;
 inline constexpr unsigned kSlowThreads = 6;
-inline constexpr unsigned kTransferThreads = 2;  // Move bodies between sockets and files.
+inline constexpr unsigned kReservedSlowThreads = 1;  // A user's task there may take seconds.
+inline constexpr unsigned kTransferThreads = 2;      // Move bodies between sockets and files.
 inline constexpr Seconds kThreadIdleTime{20};
 
 // Every node of a large cluster may call one node at once. Each costs about 1.1 KiB while it waits.

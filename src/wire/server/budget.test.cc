@@ -91,6 +91,31 @@ TEST(ThreadLane, PartiesTakeTurns) {
   EXPECT_EQ(served_before_bob.get_future().get(), 0);
 }
 
+TEST(ThreadLane, LongTasksOfUsersLeaveAThreadToTheOthers) {
+  std::latch released{1}, finished{30};
+  ThreadLane lane("test", 4, 1);
+  const auto occupy = [&](const Party& party) {
+    for (int i = 0; i < 10; ++i) {
+      lane.post(party, [&] {
+        released.wait();
+        finished.count_down();
+      });
+    }
+  };
+  const auto is_served = [&](const Party& party) {
+    const auto served = std::make_shared<std::promise<void>>();
+    lane.post(party, [served] { served->set_value(); });
+    return served->get_future().wait_for(60s) == std::future_status::ready;
+  };
+  occupy(kAda);
+  for (int i = 0; i < 10; ++i) EXPECT_TRUE(is_served(kBob));
+  occupy(kBob);
+  occupy({Party::kUser, "cyd"});
+  for (int i = 0; i < 10; ++i) EXPECT_TRUE(is_served(i % 2 ? kPeers : kAdministrator));
+  released.count_down();
+  finished.wait();
+}
+
 TEST(Hoarders, UnreadRepliesOfAStrangerAndAUserLeaveRoomForPeers) {
   const auto know_ada = [](std::string_view, const Route&) { return Caller{"ada"}; };
   HttpServer server({{"127.0.0.1", 0}, "secret", know_ada});

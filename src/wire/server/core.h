@@ -103,7 +103,7 @@ struct ServerCore {
   std::shared_ptr<Mailbox> mailbox = std::make_shared<Mailbox>(loop);
   ThreadLane quick{"http-quick", kQuickThreads};
   ThreadLane disk{"http-disk", kDiskThreads + options.more_disk_threads};
-  ThreadLane slow{"http-slow", kSlowThreads};
+  ThreadLane slow{"http-slow", kSlowThreads, kReservedSlowThreads};
   ThreadLane transfer{"http-transfer", kTransferThreads + options.more_disk_threads};
 
   // For the loop's thread alone.

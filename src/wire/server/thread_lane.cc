@@ -22,8 +22,8 @@ void block_broken_pipe_signal() {
 
 }  // namespace
 
-ThreadLane::ThreadLane(std::string name, unsigned threads)
-    : name_(std::move(name)), slots_(threads) {}
+ThreadLane::ThreadLane(std::string name, unsigned threads, unsigned reserved)
+    : name_(std::move(name)), reserved_(reserved), slots_(threads) {}
 
 ThreadLane::~ThreadLane() {
   stop();
@@ -45,7 +45,7 @@ bool ThreadLane::has_backlog() {
 }
 
 void ThreadLane::stop() {
-  decltype(tasks_) dropped;
+  Queues dropped;
   {
     const std::lock_guard lock(mutex_);
     stopped_ = true;
@@ -70,15 +70,20 @@ void ThreadLane::start_thread() {
   }
 }
 
-std::function<void()> ThreadLane::take_task() {
-  auto next = tasks_.upper_bound(last_served_);
-  if (next == tasks_.end()) next = tasks_.begin();
-  last_served_ = next->first;
-  std::function<void()> task = std::move(next->second.front());
-  next->second.pop_front();
-  if (next->second.empty()) tasks_.erase(next);
-  --queued_;
-  return task;
+bool ThreadLane::may_run(const Party& party) const {
+  return party.kind != Party::kUser ||
+         (running_for_users_.size() + reserved_ < slots_.size() &&
+          running_for_users_.count(party) + 2 * reserved_ < slots_.size());
+}
+
+// The end, if no task may run now.
+ThreadLane::Queues::iterator ThreadLane::next_queue() {
+  auto queue = tasks_.upper_bound(last_served_);
+  for (std::size_t left = tasks_.size(); left > 0; --left, ++queue) {
+    if (queue == tasks_.end()) queue = tasks_.begin();
+    if (may_run(queue->first)) return queue;
+  }
+  return tasks_.end();
 }
 
 void ThreadLane::serve(Slot& slot) {
@@ -87,13 +92,23 @@ void ThreadLane::serve(Slot& slot) {
   std::unique_lock lock(mutex_);
   while (true) {
     ++idle_;
-    wake_.wait_for(lock, kThreadIdleTime, [this] { return stopped_ || !tasks_.empty(); });
+    wake_.wait_for(lock, kThreadIdleTime,
+                   [this] { return stopped_ || next_queue() != tasks_.end(); });
     --idle_;
-    if (tasks_.empty()) break;
-    std::function<void()> task = take_task();
+    const auto queue = next_queue();
+    if (queue == tasks_.end()) break;
+    const Party party = last_served_ = queue->first;
+    std::function<void()> task = std::move(queue->second.front());
+    queue->second.pop_front();
+    if (queue->second.empty()) tasks_.erase(queue);
+    --queued_;
+    if (party.kind == Party::kUser) running_for_users_.insert(party);
+    const bool has_more = next_queue() != tasks_.end();
     lock.unlock();
+    if (has_more) wake_.notify_one();
     std::exchange(task, nullptr)();
     lock.lock();
+    if (party.kind == Party::kUser) running_for_users_.erase(running_for_users_.find(party));
   }
   slot.running = false;
 }

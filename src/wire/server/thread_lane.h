@@ -6,6 +6,7 @@
 #include <deque>
 #include <functional>
 #include <mutex>
+#include <set>
 #include <string>
 #include <thread>
 #include <vector>
@@ -16,7 +17,8 @@ namespace harrow::wire {
 
 class ThreadLane {
  public:
-  ThreadLane(std::string name, unsigned threads);
+  // Users together never occupy the last `reserved` threads, and one user leaves as many again.
+  ThreadLane(std::string name, unsigned threads, unsigned reserved = 0);
   ~ThreadLane();
 
   // Tasks must not throw. Once stopped, drops the task.
@@ -33,14 +35,19 @@ class ThreadLane {
     bool running = false;
   };
 
+  using Queues = std::map<Party, std::deque<std::function<void()>>>;  // None is empty.
+
   void start_thread();
-  std::function<void()> take_task();
+  bool may_run(const Party& party) const;
+  Queues::iterator next_queue();
   void serve(Slot& slot);
 
   const std::string name_;
+  const unsigned reserved_;
   std::mutex mutex_;
   std::condition_variable wake_;
-  std::map<Party, std::deque<std::function<void()>>> tasks_;  // None is empty.
+  Queues tasks_;
+  std::multiset<Party> running_for_users_;
   std::size_t queued_ = 0;
   Party last_served_;
   std::vector<Slot> slots_;
