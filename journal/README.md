@@ -164,11 +164,16 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [W19](bug-W19-tree-of-another-layout.md) | A tree made for another order of axes chose which indices were open |
 | [W20](bug-W20-transpose-undone.md) | `.T` of a result was undone in arithmetic |
 | [C1](bug-C1-submission-crashes-nodes.md) | One submission crashed node after node, until the ledger had no quorum |
+| [C2](bug-C2-planning-ignores-its-stop.md) | Unpacking and layout went on after their client had gone, and held the memory that gangs needed |
 | [C3](bug-C3-unread-replies.md) | A stranger or a user who did not read their replies broke every running job |
 | [C4](bug-C4-lock-out.md) | Idle connections with no token, or one user's waiting requests, locked everyone out |
 | [C5](bug-C5-planted-folder.md) | Another user of the host got etcd's key by making the data folder first |
 | [C6](bug-C6-impostor.md) | A plain cluster sent its secret to whoever listened at a dead node's address |
 | [C7](bug-C7-token-in-the-clear.md) | The Python client sent its token to other hosts in the clear |
+| [C8](bug-C8-planning-overruns-the-cap.md) | Planning took a node of 64 MiB to 260 MiB |
+| [C9](bug-C9-running-job-keeps-submissions-out.md) | One running job kept others from being accepted |
+| [C10](bug-C10-valid-jobs-refused.md) | Valid jobs were refused, or got 500 |
+| [C11](bug-C11-results-fill-every-disk.md) | One user's results filled every disk, and nobody could submit |
 | [C12](bug-C12-many-jobs.md) | Jobs could not be listed once some ten thousand were kept |
 | [C13a](bug-C13a-name-controls-terminal.md) | A job's name could control the administrator's terminal |
 | [C13b](bug-C13b-numpy-transpose.md) | `np.transpose`, `np.moveaxis` and `np.sum(keepdims=True)` raised on a result |

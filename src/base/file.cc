@@ -11,6 +11,7 @@
 
 #include <algorithm>
 #include "base/checksum.h"
+#include "base/confinement.h"
 #include "base/error.h"
 #include "base/hang_detection/tunables.h"
 #include "base/hang_detection/watched_thread.h"
@@ -81,6 +82,7 @@ File::~File() {
 
 void File::read(Bytes offset, std::span<std::byte> into) const {
   while (!into.empty()) {
+    heed_confinement();
     const ssize_t count = ::pread(descriptor_, into.data(), piece_of(into.size()), offset);
     if (count < 0 && errno == EINTR) continue;
     if (count < 0) fail("read", path_);
@@ -93,6 +95,7 @@ void File::read(Bytes offset, std::span<std::byte> into) const {
 
 void File::write(Bytes offset, std::span<const std::byte> from) {
   while (!from.empty()) {
+    heed_confinement();
     const ssize_t count = ::pwrite(descriptor_, from.data(), piece_of(from.size()), offset);
     if (count < 0 && errno == EINTR) continue;
     if (count < 0) fail("write", path_);
@@ -156,6 +159,7 @@ TemporaryFolder::TemporaryFolder(const Path& parent) {
 }
 
 TemporaryFolder::~TemporaryFolder() {
+  const Confined free_to_allocate(nullptr);
   std::error_code ignored;
   std::filesystem::remove_all(path_, ignored);
 }

@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "network/npy.h"
 #include "network/zip_directory.h"
+#include "network/zip_source.h"
 
 namespace harrow {
 namespace {
@@ -20,9 +21,10 @@ constexpr std::size_t kMostAxes = 64;
 
 class Archive {
  public:
-  Archive(const Path& path, MemoryBudget& budget) {
-    spend_on_directories(File::open(path), budget);
-    zip_.reset(zip_open(path.c_str(), ZIP_RDONLY, nullptr));
+  Archive(const Path& path, MemoryBudget& budget) : source_(File::open(path)) {
+    spend_on_directories(source_.file(), budget);
+    zip_.reset(source_.open());
+    source_.throw_if_failed();
     if (!zip_) throw Refused("the network file is truncated, or is not an .npz archive");
     for (zip_int64_t i = 0; i < zip_get_num_entries(zip_.get(), 0); ++i) {
       const char* name = zip_get_name(zip_.get(), i, 0);
@@ -38,26 +40,25 @@ class Archive {
                     subject, name);
     }
     const zip_int64_t index = locate(name + ".npy");
-    // With other methods, the input decides how much memory inflating takes.
-    if (zip_stat_t facts; zip_stat_index(zip_.get(), index, 0, &facts) == 0 &&
-                          facts.comp_method != ZIP_CM_STORE &&
-                          facts.comp_method != ZIP_CM_DEFLATE) {
-      throw Refused("{} is compressed by method {}; use deflate, as numpy does", subject,
-                    facts.comp_method);
+    if (zip_stat_t facts; zip_stat_index(zip_.get(), index, 0, &facts) == 0) {
+      check_entry(facts, subject);
     }
     const std::unique_ptr<zip_file_t, Close> entry(zip_fopen_index(zip_.get(), index, 0));
+    source_.throw_if_failed();
     if (!entry) throw Refused("{} is missing from the .npz file, or cannot be read", subject);
+    const auto inflate = [&](std::span<std::byte> into) {
+      const zip_int64_t count = zip_fread(entry.get(), into.data(), into.size());
+      source_.throw_if_failed();
+      return count;
+    };
     const ByteSource source = [&](std::span<std::byte> into) {
-      const auto wanted = static_cast<zip_int64_t>(into.size());
-      if (zip_fread(entry.get(), into.data(), into.size()) != wanted) {
-        throw Refused("is truncated or damaged");
-      }
+      if (std::cmp_not_equal(inflate(into), into.size())) throw Refused("is truncated or damaged");
     };
     try {
       read(source);
       // Only a read past the end makes libzip check the entry's CRC.
       std::byte extra;
-      if (zip_fread(entry.get(), &extra, 1) != 0) throw Refused("is damaged");
+      if (inflate({&extra, 1}) != 0) throw Refused("is damaged");
     } catch (const TooLarge& refusal) {
       throw TooLarge("{} {}", subject, refusal.what());
     } catch (const Refused& refusal) {
@@ -71,12 +72,29 @@ class Archive {
     void operator()(zip_file_t* entry) const { zip_fclose(entry); }
   };
 
+  // No entry is read twice, so the time for all of them is in proportion to the archive and the
+  // tensors, unless entries overlap.
+  void check_entry(const zip_stat_t& facts, std::string_view subject) {
+    // With other methods, the input decides how much memory inflating takes.
+    if (facts.comp_method != ZIP_CM_STORE && facts.comp_method != ZIP_CM_DEFLATE) {
+      throw Refused("{} is compressed by method {}; use deflate, as numpy does", subject,
+                    facts.comp_method);
+    }
+    if (facts.comp_size > unread_) {
+      throw Refused("{} is truncated, or shares its bytes with another entry of the .npz file",
+                    subject);
+    }
+    unread_ -= facts.comp_size;
+  }
+
   // Of several entries with one name, numpy reads the last, and libzip the first. -1 for none.
   zip_int64_t locate(const std::string& name) const {
     const auto last = replaced_.find(name);
     return last != replaced_.end() ? last->second : zip_name_locate(zip_.get(), name.c_str(), 0);
   }
 
+  ZipSource source_;
+  Bytes unread_ = source_.file().size();
   std::unique_ptr<zip_t, Close> zip_;
   std::map<std::string_view, zip_int64_t> replaced_;  // The names are the archive's.
 };

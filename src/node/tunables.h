@@ -43,6 +43,23 @@ inline constexpr std::size_t kMinSecretLength = 16;
 
 // A node plans one job at a time, so nobody may hold it for ever.
 inline constexpr Seconds kMaxPlanningTime{3600};
+// No stage of accepting a job gets more processor time than this, unless the user has asked for a
+// longer search. It is well beyond the search's own deadlines, and only ends what ignores those.
+inline constexpr Seconds kMostStageTime{400};
+// A search may be made for the live and for all known nodes, each with and without pooled memory.
+inline constexpr unsigned kMostSearchesOfAJob = 4;
+// A stage that reads or writes the tensors gets a second more for so many bytes of them.
+inline constexpr double kLeastLeafRate = 1e6;
+// Planning that outgrows its memory borrows one part in so many more than it needs.
+inline constexpr Bytes kPlanningGrowthSteps = 4;
+// A node that cannot plan beside its gang is recalled from its job, unless one node in so many is
+// idle and large enough. It waits at most so long for its gang to leave, and looks so often.
+inline constexpr std::size_t kNodesPerIdlePlanner = 4;
+inline constexpr Seconds kRecallPatience{400}, kRecallPollInterval{0.1};
+// That job may be waiting meanwhile, so the search is kept short, whatever the user asked for.
+inline constexpr Seconds kLongestRecalledSearch{45};
+// The same user has no other node recalled for as long as that one was away, and at least so long.
+inline constexpr Seconds kLeastRestAfterRecall{3};
 // A node that crashes while it accepts a job takes at most this long to say so before it ends. No
 // node then takes the same upload for the second time, which is longer than any client retries.
 inline constexpr std::chrono::seconds kCrashReportTime{5};
@@ -101,6 +118,8 @@ inline constexpr double kShareAmongSeveral = 1.0 / 4, kShareAmongMany = 1.0 / 16
 inline constexpr std::size_t kCachedPlans = 32;
 inline constexpr Bytes kMaxCachedPlanBytes = 64 * MiB;
 inline constexpr Seconds kPlanCachePatience{1};
+// What a node needs to send or take one, for each of its bytes: a copy or two, and the plan itself.
+inline constexpr Bytes kCachedPlanExpansion = 4;
 
 // A measured rate shapes plans only if it is this many times off the nominal one. Less would gain
 // little (journal/rates.md), and is within what a busy machine does to a measurement.

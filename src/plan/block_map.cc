@@ -6,7 +6,11 @@
 
 namespace harrow {
 
-BlockMap::BlockMap(const Weights& weights) {
+BlockMap::BlockMap(Rank gang_size) : size_(gang_size) {
+  if (gang_size == 0) throw Corrupt("a block map needs a member");
+}
+
+BlockMap::BlockMap(const Weights& weights) : size_(weights.size()) {
   if (weights.empty() || std::ranges::min(weights) == 0) {
     throw Corrupt("a block map for {} members needs a weight above zero for each", weights.size());
   }

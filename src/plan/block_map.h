@@ -34,17 +34,17 @@ struct BlockShare {
 
 class BlockMap {
  public:
-  // Ranges that differ by at most one block.
-  explicit BlockMap(Rank gang_size) : BlockMap(Weights(gang_size, 1)) {}
+  // Ranges that differ by at most one block. It takes no memory, however large the gang.
+  explicit BlockMap(Rank gang_size);
   // Throws Corrupt if there are none, or one is zero.
   explicit BlockMap(const Weights& weights);
 
-  Rank size() const { return static_cast<Rank>(before_.size() - 1); }
-  BlockShare block_share(Rank rank) const { return {before_[rank + 1] - before_[rank], total()}; }
+  Rank size() const { return size_; }
+  BlockShare block_share(Rank rank) const { return {before(rank + 1) - before(rank), total()}; }
 
   BlockRange owned(Rank rank, std::uint64_t blocks) const {
-    return {divide_up(before_[rank] * blocks, total()),
-            divide_up(before_[rank + 1] * blocks, total())};
+    return {divide_up(before(rank) * blocks, total()),
+            divide_up(before(rank + 1) * blocks, total())};
   }
   Rank owner(std::uint64_t block, std::uint64_t blocks) const;
 
@@ -55,14 +55,17 @@ class BlockMap {
 
   // The block in which a member's exact part begins, even if the member owns none.
   std::uint64_t nearest_block(Rank rank, std::uint64_t blocks) const {
-    return before_[rank] * blocks / total();
+    return before(rank) * blocks / total();
   }
 
  private:
-  std::uint64_t total() const { return before_.back(); }
+  // The weight of all lower ranks.
+  std::uint64_t before(Rank rank) const { return before_.empty() ? rank : before_[rank]; }
+  std::uint64_t total() const { return before(size_); }
 
-  std::vector<std::uint64_t> before_;  // The weight of all lower ranks; lastly, of all.
-  std::uint64_t heaviest_ = 0;
+  Rank size_ = 0;
+  std::vector<std::uint64_t> before_;  // Empty if each weighs 1.
+  std::uint64_t heaviest_ = 1;
 };
 
 }  // namespace harrow

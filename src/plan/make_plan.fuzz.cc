@@ -1,5 +1,8 @@
 // Any bytes as the choices that make a network, a cluster and options. The planner refuses them, or
 // gives a plan that keeps every rule and fits its nodes.
+#include <algorithm>
+#include <cmath>
+
 #include "base/fuzz/target.h"
 #include "plan/memory_bound.h"
 #include "plan/plan.h"
@@ -12,6 +15,9 @@ constexpr std::uint64_t kSizes[] = {
     100,       1024, 4099, 6000, 65537, 1 << 20, 1ULL << 32, (1ULL << 40) - 87,
     1ULL << 40};
 
+// Just beyond what the planner can count in 64 bits.
+constexpr unsigned kMostBitsOfRow = 64;
+
 // Far below what the fuzzer takes for a hang, which is thus a stage that ignores its deadline.
 constexpr Seconds kCeiling{1};
 
@@ -22,6 +28,7 @@ class Choices {
 
   bool any_left() const { return !rest_.empty(); }
   unsigned below(unsigned limit) { return take_byte(rest_) % limit; }
+  bool often() { return below(2) == 1; }
   bool rarely() { return below(4) == 3; }
 
  private:
@@ -49,9 +56,10 @@ IndexId add_index(Network& network, std::uint64_t size) {
 }
 
 // Its tensors are small, and what is made of them may have any size.
-void add_lattice(Network& network, Choices& choices) {
-  const unsigned rows = 1 + choices.below(20), columns = 1 + choices.below(20);
-  const std::uint64_t size = kSizes[choices.below(8)];
+void add_lattice(Network& network, Choices& choices, unsigned most_tensors) {
+  const std::uint64_t size = kSizes[1 + choices.below(7)];
+  const unsigned columns = 1 + choices.below(kMostBitsOfRow) / std::log2(size);
+  const unsigned rows = 1 + choices.below(std::clamp(most_tensors / columns, 1u, 32u));
   network.inputs.resize(rows * columns);
   const auto bond = [&](unsigned first, unsigned second) {
     const IndexId index = add_index(network, size);
@@ -64,16 +72,18 @@ void add_lattice(Network& network, Choices& choices) {
 }
 
 // An index may be on one tensor, on the same one twice, or on most of them.
-Network choose_network(Choices& choices, bool closed) {
+Network choose_network(Choices& choices, bool closed, bool has_path) {
   Network network;
   if (choices.rarely()) network.element = ElementType::kFloat64;
-  if (choices.rarely()) {
-    add_lattice(network, choices);
+  unsigned most_indices = 100;
+  if (choices.often()) {
+    add_lattice(network, choices, has_path ? 300 : 60);  // A search takes long.
+    most_indices = choices.rarely() ? choices.below(8) : 0;
   } else {
     network.inputs.resize(1 + choices.below(24));
   }
   const std::size_t tensors = network.inputs.size();
-  for (unsigned more = 0; more < 100 && choices.any_left(); ++more) {
+  for (unsigned more = 0; more < most_indices && choices.any_left(); ++more) {
     const IndexId index = add_index(network, kSizes[choices.below(std::size(kSizes))]);
     const unsigned uses = choices.below(5), first = choices.below(tensors);
     network.inputs[first].push_back(index);
@@ -117,7 +127,7 @@ PlanOptions choose_options(Choices& choices) {
   if (choices.rarely()) options.objective = Objective::kFlops;
   if (choices.rarely()) options.min_slices = 1ULL << choices.below(64);
   if (choices.rarely()) options.max_width = choices.below(256);
-  if (choices.rarely()) options.gang_size = choices.below(256);
+  if (choices.often()) options.gang_size = choices.below(2 << choices.below(8));
   if (choices.rarely()) options.share = 1.0 / (1 + choices.below(16));
   if (choices.rarely()) options.snapshot_disk = MiB << choices.below(32);
   while (choices.rarely()) options.sliced.push_back(choices.below(16));
@@ -136,7 +146,7 @@ std::vector<std::string> seeds() {
     inputs.push_back(cluster + options + std::string{0, 0} + matrices);
   }
   for (const char parts : {0, 3}) {
-    const std::string with_environments{1, parts}, lattice{0, 3, 5, 5, 3};
+    const std::string with_environments{1, parts}, lattice{0, 1, 2, 8, 5};
     inputs.push_back(cluster + options + with_environments + lattice);
   }
   return inputs;
@@ -146,9 +156,9 @@ bool run(std::string_view input) {
   Choices choices(input);
   const ClusterProfile cluster = choose_cluster(choices);
   PlanOptions options = choose_options(choices);
-  const bool environments = choices.below(2) == 1;
-  const unsigned parts = choices.below(8);  // None for an order of the planner's own.
-  const Network network = choose_network(choices, environments);
+  const bool environments = choices.often();
+  const unsigned parts = choices.below(4);  // None for an order of the planner's own.
+  const Network network = choose_network(choices, environments, parts > 0);
   if (parts > 0) options.path = path_in_parts(network.inputs.size(), parts);
   if (environments) options.environments = network.inputs;
   try {

@@ -38,6 +38,14 @@ std::optional<GangMemory::Loan> GangMemory::borrow(Bytes least, Bytes most,
   return Loan{{this, end_loan}, *lent_};
 }
 
+Bytes GangMemory::borrow_more(Loan& loan, Bytes least, Bytes most) {
+  const std::lock_guard lock(mutex_);
+  const Bytes free = size_ - std::min(size_, claimed_.value_or(0) + loan.bytes);
+  const Bytes more = free < least ? 0 : std::min(free, most);
+  lent_ = loan.bytes += more;
+  return more;
+}
+
 bool GangMemory::has_gang() {
   const std::lock_guard lock(mutex_);
   return claimed_.has_value();

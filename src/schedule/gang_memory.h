@@ -34,6 +34,8 @@ class GangMemory {
   // As much as is free, up to `most`. None if that is under `least`, or if something is lent
   // already. `recall` is stopped when a gang needs any of it.
   std::optional<Loan> borrow(Bytes least, Bytes most, std::stop_source recall);
+  // Likewise, on top of that loan. Returns what it has added.
+  Bytes borrow_more(Loan& loan, Bytes least, Bytes most);
 
   // Whether a gang has memory, or waits for it.
   bool has_gang();

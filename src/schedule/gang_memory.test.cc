@@ -19,6 +19,15 @@ TEST(GangMemory, LendsOnlyWhatItsGangDoesNotUse) {
   EXPECT_EQ(memory.borrow(31, 50, {})->bytes, 50);
 }
 
+TEST(GangMemory, ALoanGrowsOnlyIntoWhatIsFree) {
+  GangMemory memory(100);
+  const GangMemory::Hold gang = memory.take(70, {});
+  auto loan = memory.borrow(10, 10, {});
+  EXPECT_EQ(memory.borrow_more(*loan, 21, 30), 0);
+  EXPECT_EQ(memory.borrow_more(*loan, 5, 30), 20);
+  EXPECT_EQ(loan->bytes, 30);
+}
+
 TEST(GangMemory, AGangThatFitsBesideTheLoanLeavesItAlone) {
   GangMemory memory(100);
   const std::stop_source recall;

@@ -12,6 +12,7 @@ namespace harrow::job_keys {
 
 inline const std::string kAccepting = "jobs/accepting/";
 inline const std::string kPlanning = "jobs/planning/";
+inline const std::string kWanted = "jobs/wanted/";
 inline const std::string kRecords = "jobs/record/";
 inline const std::string kEnds = "jobs/end/";
 inline const std::string kQueue = "jobs/queue/";
@@ -83,6 +84,10 @@ inline std::string work(const JobId& job) {
 
 inline std::string plan_hash(const JobId& job) {
   return work(job) + "plan-hash";
+}
+
+inline std::string storage(const JobId& job) {
+  return work(job) + "storage";
 }
 
 inline std::string fallback(const JobId& job) {

@@ -45,6 +45,7 @@ std::optional<JobId> try_to_create_job(Ledger& ledger, const NewJob& job, Transa
   transaction.puts.push_back({job_keys::record(id), encode(job.record)});
   transaction.puts.push_back({job_keys::queue(id), encode(queue_entry_of(job.record))});
   transaction.puts.push_back({job_keys::unfinished(id), id.value});
+  transaction.puts.push_back({job_keys::storage(id), encode(job.storage)});
   transaction.puts.push_back({job_keys::plan_hash(id), job.plan.digest.hex()});
   const auto put_blobs = [&](const BlobRecord& leaves, const BlobRecord& plan) {
     transaction.puts.push_back({job_keys::leaves_blob(id, plan.digest), encode(leaves)});

@@ -29,6 +29,7 @@ struct NewJob {
   Fingerprints fingerprints;
   // Empty for none. Shared by the attempts of one call of a client, and never used again.
   std::string call;
+  Bytes storage = 0;  // Of one copy of its leaves, its plans and its result: see users/storage.h.
 };
 
 // Ids rise with the ledger's revision, so a job that is submitted after another has been accepted

@@ -5,6 +5,7 @@
 #include "ledger/entries.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/jobs/status.h"
+#include "ledger/users/storage.h"
 
 namespace harrow {
 namespace {
@@ -12,6 +13,18 @@ namespace {
 // Written with each of the user's jobs. While it is unchanged, their number can only have fallen.
 std::string fence_key(const std::string& user) {
   return "users/fence/" + user;
+}
+
+// Calls `claim`. If that refuses, what took the room may be this same submission.
+template <typename Claim>
+std::optional<JobId> unless_made_already(Ledger& ledger, const NewJob& job, Claim claim) try {
+  claim();
+  return std::nullopt;
+} catch (const Refused&) {
+  const std::string& user = job.record.owner;
+  if (const auto earlier = find_job_by_key(ledger, user, job.idempotency_key)) return earlier;
+  if (const auto earlier = find_job_by_call(ledger, user, job.call)) return earlier;
+  throw;
 }
 
 }  // namespace
@@ -59,8 +72,12 @@ std::optional<JobId> require_room_for_job(Ledger& ledger, const std::string& use
       user, jobs, limit);
 }
 
+std::optional<JobId> require_storage_for_job(Ledger& ledger, const NewJob& job, Bytes capacity) {
+  return unless_made_already(ledger, job, [&] { claim_storage(ledger, job, capacity); });
+}
+
 std::optional<JobId> create_users_job(Ledger& ledger, const NewJob& job, const TokenId& token,
-                                      const Transaction& with) {
+                                      const Transaction& with, Bytes capacity) {
   const std::string& user = job.record.owner;
   const std::string fence = fence_key(user);
   for (std::optional<Revision> tried;;) {
@@ -70,9 +87,15 @@ std::optional<JobId> create_users_job(Ledger& ledger, const NewJob& job, const T
     const Revision seen = revision_of(entries[0]);
     // Neither of our own conditions failed, so one of the caller's did.
     if (std::exchange(tried, seen) == seen) throw not_accepted(job.record.id);
-    if (auto earlier = require_room_for_job(ledger, user, job.idempotency_key)) return earlier;
 
     Transaction fenced = with;
+    std::optional<JobId> earlier;
+    const auto claim = [&] {
+      earlier = require_room_for_job(ledger, user, job.idempotency_key);
+      if (!earlier) fenced.puts.push_back(claim_storage(ledger, job, capacity));
+    };
+    if (const auto same = unless_made_already(ledger, job, claim)) return same;
+    if (earlier) return earlier;
     fenced.conditions.push_back(modified_at(fence, seen));
     fenced.conditions.push_back(unchanged(token_key(token), entries[1]));
     fenced.puts.push_back({fence, ""});

@@ -28,9 +28,12 @@ std::size_t count_unfinished_jobs_of(Ledger& ledger, const std::string& user);
 std::optional<JobId> require_room_for_job(Ledger& ledger, const std::string& user,
                                           const std::string& idempotency_key);
 
+// Likewise for its room on disks that take `capacity` of blobs: see storage.h.
+std::optional<JobId> require_storage_for_job(Ledger& ledger, const NewJob& job, Bytes capacity);
+
 // As create_job(), but only while the owner has room and `token` is not revoked, however many nodes
 // try at once. Throws Refused without room, and returns nothing if the token has been revoked.
 std::optional<JobId> create_users_job(Ledger& ledger, const NewJob& job, const TokenId& token,
-                                      const Transaction& with = {});
+                                      const Transaction& with = {}, Bytes capacity = UINT64_MAX);
 
 }  // namespace harrow

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/confinement.h"
 #include "base/counters.h"
 #include "base/file_chunks.h"
 #include "ledger/jobs/keys.h"
@@ -42,9 +43,12 @@ void require_room_in_queue(Ledger& ledger, std::size_t limit) {
       jobs, limit);
 }
 
-JobId create_for(const Caller& caller, Ledger& ledger, const NewJob& job, const Transaction& with) {
+JobId create_for(const Caller& caller, Ledger& ledger, const PlannedJob& planned,
+                 const Transaction& with) {
+  const auto& [job, capacity] = planned;
   if (caller.administrator) return create_job(ledger, job, with);
-  if (const auto created = create_users_job(ledger, job, {caller.token_id}, with)) return *created;
+  if (const auto created = create_users_job(ledger, job, {caller.token_id}, with, capacity))
+    return *created;
   throw HttpError(401, "the token has been revoked");
 }
 
@@ -78,7 +82,12 @@ Acceptance::Acceptance(const NodeConfig& config, const NodeParts& parts)
     : config_(config), parts_(parts), marks_(parts.ledger), planner_(config, parts, marks_) {}
 
 JobId Acceptance::accept(const Upload& upload, std::stop_token stop) {
-  check_as_it_was_sent(upload);
+  // A large upload takes minutes to check.
+  Confinement until_stopped([](Bytes needed) { return needed; }, stop);
+  {
+    const Confined confined(&until_stopped);
+    check_as_it_was_sent(upload);
+  }
   const Quarantine quarantine(parts_.ledger, config_.id, upload);
   const Bytes cap = config_.memory_cap, whole = upload.body->size();
   std::string options;
@@ -87,7 +96,10 @@ JobId Acceptance::accept(const Upload& upload, std::stop_token stop) {
     check_as_it_arrived(upload, upload.body->size() < whole ? options + '\n' : "");
   };
   try {
-    options = take_options(*upload.body, (cap - gang_allowance(cap)) / kOptionsExpansion);
+    {
+      const Confined confined(&until_stopped);
+      options = take_options(*upload.body, (cap - gang_allowance(cap)) / kOptionsExpansion);
+    }
     return find_or_create(upload, read_submission(upload, options), stop);
   } catch (const TooLarge& refusal) {
     rule_out_damage();
@@ -117,9 +129,13 @@ JobId Acceptance::find_or_create(const Upload& upload, const Submission& submiss
   require_room_in_queue(parts_.ledger, config_.queue_limit);
   require_room_in_ledger(parts_.ledger);
   const TemporaryFolder folder(parts_.disk.scratch_path().parent_path());
-  NewJob job = planner_.prepare(upload, submission, folder.path(), stop);
-  const JobId id = job.record.id;
-  const JobId accepted = store_and_commit(std::move(job), upload.caller, folder.path(), stop);
+  PlannedJob planned = planner_.prepare(upload, submission, folder.path(), stop);
+  if (!upload.caller.administrator) {  // To spare the disks. Again the commit decides.
+    const auto earlier = require_storage_for_job(parts_.ledger, planned.job, planned.capacity);
+    if (earlier) return repeat(*earlier, upload, submission, stop);
+  }
+  const JobId id = planned.job.record.id;
+  const JobId accepted = store_and_commit(std::move(planned), upload.caller, folder.path(), stop);
   return accepted == id ? id : repeat(accepted, upload, submission, stop);
 }
 
@@ -140,8 +156,9 @@ JobId Acceptance::repeat(const JobId& earlier, const Upload& upload, const Submi
   return earlier;
 }
 
-JobId Acceptance::store_and_commit(NewJob job, const Caller& caller, const Path& folder,
+JobId Acceptance::store_and_commit(PlannedJob planned, const Caller& caller, const Path& folder,
                                    std::stop_token stop) {
+  NewJob& job = planned.job;
   const JobId id = job.record.id;
   const std::vector<Peer> live = sample_peers(parts_.ledger);
 
@@ -162,7 +179,8 @@ JobId Acceptance::store_and_commit(NewJob job, const Caller& caller, const Path&
   }
   job.record.accepted_at = wall_now();
   if (job.fallback) job.fallback->record.accepted_at = job.record.accepted_at;
-  const JobId accepted = create_for(caller, parts_.ledger, job, {.conditions = {mark.stands()}});
+  const JobId accepted =
+      create_for(caller, parts_.ledger, planned, {.conditions = {mark.stands()}});
   if (accepted == id) {
     counters.jobs_accepted += 1;
     spdlog::info("job {}: accepted from {}, planned in {:.2f} s: {} slices, gangs of {} to {}", id,

@@ -25,7 +25,7 @@ class Acceptance {
   JobId find_or_create(const Upload& upload, const Submission& submission, std::stop_token stop);
   JobId repeat(const JobId& earlier, const Upload& upload, const Submission& submission,
                std::stop_token stop) const;
-  JobId store_and_commit(NewJob job, const Caller& caller, const Path& folder,
+  JobId store_and_commit(PlannedJob planned, const Caller& caller, const Path& folder,
                          std::stop_token stop);
 
   const NodeConfig& config_;

@@ -1,10 +1,13 @@
 #include "node/accept/job_planner.h"
 
+#include <numeric>
+
 #include "base/codec.h"
 #include "base/hang_detection/watched_thread.h"
 #include "execute/sum_file.h"
 #include "network/network_file.h"
 #include "node/accept/fingerprint.h"
+#include "node/accept/node_recall.h"
 #include "node/accept/planning_mark.h"
 #include "node/accept/prepare_job.h"
 #include "node/accept/profile.h"
@@ -15,18 +18,17 @@
 namespace harrow {
 namespace {
 
-// A search that was cut short may be off by orders of magnitude, so neither its plan nor its
-// refusal is final.
+// A search that was cut short may be off by orders of magnitude, so its plan is not kept.
 Plan plan_in_full(const Network& network, const ClusterProfile& profile, const PlanOptions& options,
                   std::stop_token stop) {
-  try {
-    const hang_detection::Waiting for_searchers;
-    Plan plan = make_plan(network, profile, options, stop);
-    if (!stop.stop_requested()) return plan;
-  } catch (const Refused&) {
-    if (!stop.stop_requested()) throw;
-  }
-  throw HttpError(429, "this node had to stop planning; try another node");
+  const hang_detection::Waiting for_searchers;
+  Plan plan = make_plan(network, profile, options, stop);
+  heed_confinement();
+  return plan;
+}
+
+Seconds time_for_leaves(Bytes bytes) {
+  return kMostStageTime + Seconds(bytes / kLeastLeafRate);
 }
 
 // Owners do not share cached plans: a quick acceptance would reveal that another user has submitted
@@ -39,6 +41,19 @@ Digest key_for(const std::string& owner, const Network& network, const ClusterVi
 
 Bytes room_for_leaves(const ClusterCensus& census, Bytes own_room, Rank gang_size) {
   return kLeafShareOfDisk * std::min(own_room, census.disks.room_of_member(gang_size));
+}
+
+// What the disks take of blobs, whose copies must be on different ones. Nodes may share a file
+// system, and that may hold other things.
+Bytes blob_capacity(const ClusterCensus& census) {
+  std::vector<Bytes> sizes = census.disk_sizes;
+  std::ranges::sort(sizes, std::greater());
+  double capacity = 1.0 * sizes.size() * census.disks.room_of_member(sizes.size()) / kBlobCopies;
+  for (std::size_t largest = 0; largest < kBlobCopies; ++largest) {
+    const double others = std::accumulate(sizes.begin() + largest, sizes.end(), 0.0);
+    capacity = std::min(capacity, others / (kBlobCopies - largest));
+  }
+  return capacity;
 }
 
 ClusterProfile gang_profile(const ClusterCensus& census, Rank gang_size) {
@@ -78,22 +93,58 @@ JobPlanner::JobPlanner(const NodeConfig& config, const NodeParts& parts, Marks& 
       marks_(marks),
       plans_(parts.ledger, parts.disk, parts.server, parts.client) {}
 
-NewJob JobPlanner::prepare(const Upload& upload, const Submission& submission, const Path& folder,
-                           std::stop_token stop) {
+PlannedJob JobPlanner::prepare(const Upload& upload, const Submission& submission,
+                               const Path& folder, std::stop_token stop) {
   const JobId id = new_job_id(parts_.ledger);
   const ClusterCensus census = std::exchange(awaited_rates_, true)
                                    ? take_census(parts_, config_.id)
                                    : take_measured_census(parts_, config_.id, stop);
   const PlanningMark mark(marks_, parts_.self(), upload.caller);
   mark.require_fair_share(census.live.caps.size());
-  PlanningMemory memory(config_, parts_.gang_memory, stop);
+  const double share = expected_share(count_rivals(parts_.ledger));
+  NewJob job;
+  with_memory(upload, stop, [&](PlanningMemory& memory, bool recalled) {
+    std::optional<Submission> brief;
+    if (recalled && submission.plan.planning_seconds > kLongestRecalledSearch.count()) {
+      brief.emplace(submission).plan.planning_seconds = kLongestRecalledSearch.count();
+    }
+    job = prepare_in(memory, {id, upload, brief ? *brief : submission, folder, census, share});
+  });
+  return {std::move(job), blob_capacity(census)};
+}
+
+// Most nodes can plan beside their gangs. One that cannot is recalled from its job, unless the
+// client will soon find one that is idle.
+void JobPlanner::with_memory(const Upload& upload, std::stop_token stop, const Work& work) const {
+  std::optional<NodeRecall> recall;
+  while (true) {
+    try {
+      PlanningMemory memory(config_, parts_.gang_memory, stop);
+      return memory.confine([&] { work(memory, recall.has_value()); });
+    } catch (const MemoryInUse& shortage) {
+      if (!recall) {
+        if (many_could_plan(parts_.ledger, shortage.needed)) throw;
+        recall.emplace(marks_, parts_.self(), upload.caller);
+      }
+      if (!recall->wait_for(parts_.gang_memory, stop)) throw;
+    }
+  }
+}
+
+NewJob JobPlanner::prepare_in(PlanningMemory& memory, const Task& task) {
+  const Upload& upload = task.upload;
+  const Submission& submission = task.submission;
+  const ClusterCensus& census = task.census;
+  const Path& folder = task.folder;
+  const double share = task.share;
   Network given = unpack(upload, folder / kLeafFile, census, memory);
+  const Bytes leaves = File::open(folder / kLeafFile).size();
+  memory.allow(time_for_leaves(leaves));
   const Fingerprints fingerprints{upload.checksum,
                                   fingerprint_of(given, folder / kLeafFile, submission)};
   make_room_to_plan(given, submission.plan, census, memory);
 
   const auto began = Clock::now();
-  const double share = expected_share(count_rivals(parts_.ledger));
   const Planning planning{
       .search =
           [&](const Network& network, const PlanRequest& request) {
@@ -102,39 +153,43 @@ NewJob JobPlanner::prepare(const Upload& upload, const Submission& submission, c
             if (request.environments) {
               options.snapshot_disk = census.disks.room_for_snapshots(census.known.caps.size());
             }
-            return plan_job(network, std::move(options), submission, census, memory);
+            memory.allow(kMostStageTime + kMostSearchesOfAJob * options.budget.value_or(Seconds()));
+            Plan plan = plan_job(network, std::move(options), submission, census, memory);
+            memory.allow(time_for_leaves(leaves));
+            return plan;
           },
       .profile_for = [&](Rank gang_size) { return gang_profile(census, gang_size); },
       .rates_measured = census.rates.known(),
-      .sum_disks = census.disks_for_sums(std::filesystem::file_size(folder / kLeafFile)),
+      .sum_disks = census.disks_for_sums(leaves),
       .memory = memory.size(),
       .room_for_leaves =
-          [&](Rank gang_size) {
-            return room_for_leaves(census, parts_.disk.available(), gang_size);
-          },
+          [&](Rank gang_size) { return room_for_leaves(census, free_disk(), gang_size); },
       .share = share,
       .stop = memory.stop(),
       .disks = census.disks};
   const PreparedJob prepared =
       prepare_job(std::move(given), folder / kLeafFile, submission, planning);
-  const JobRecord common{.id = id,
+  const JobRecord common{.id = task.id,
                          .owner = submission.owner,
                          .name = submission.name,
                          .priority = submission.priority,
                          .tolerance = submission.accuracy.tolerance,
                          .submitted_at = upload.arrived_at,
                          .planning_time = Clock::now() - began};
-  const Bytes disk_size = parts_.self().value_or(LiveNode{}).profile.disk_size;
-  const Bytes disk_used = disk_size - std::min(disk_size, parts_.disk.available());
+  const Bytes disk_used = used_disk();
   StoredPlan first = write_plan(prepared.plan, folder / kPlanFile, common, census, disk_used);
   NewJob job{.record = std::move(first.record),
              .plan = first.plan,
              .idempotency_key = upload.idempotency_key,
              .fingerprints = fingerprints,
              .call = upload.call};
+  const auto size = [](const Path& file) { return File::open(file).size(); };
+  job.storage = size(folder / kLeafFile) + size(folder / kPlanFile) +
+                sum_file_size(prepared.plan, {0, prepared.plan.slices});
   if (prepared.fallback) {
     job.fallback =
         write_plan(*prepared.fallback, folder / kFallbackPlanFile, common, census, disk_used);
+    job.storage += size(fallback_leaves(folder / kLeafFile)) + size(folder / kFallbackPlanFile);
   }
   return job;
 }
@@ -142,26 +197,41 @@ NewJob JobPlanner::prepare(const Upload& upload, const Submission& submission, c
 Checksum JobPlanner::fingerprint(const Upload& upload, const Submission& submission,
                                  const Path& folder, std::stop_token stop) const {
   const ClusterCensus census = take_census(parts_, config_.id);
-  PlanningMemory memory(config_, parts_.gang_memory, stop);
   const Path leaf_file = folder / kLeafFile;
-  return fingerprint_of(unpack(upload, leaf_file, census, memory), leaf_file, submission);
+  Checksum found = 0;
+  with_memory(upload, stop, [&](PlanningMemory& memory, bool) {
+    found = fingerprint_of(unpack(upload, leaf_file, census, memory), leaf_file, submission);
+  });
+  return found;
 }
 
 Network JobPlanner::unpack(const Upload& upload, const Path& leaf_file, const ClusterCensus& census,
                            PlanningMemory& memory) const {
-  const auto unpack_in_memory = [&] {
-    return unpack_network(upload.body->path(), leaf_file,
-                          {.memory = memory.size(),
-                           .value_bytes = std::ranges::max(census.disk_sizes),
-                           .free_bytes = parts_.disk.available(),
-                           .quota_bytes = upload.caller.upload_quota});
-  };
-  try {
-    return unpack_in_memory();
-  } catch (const TooLarge&) {
-    memory.enlarge(memory.largest_size(), memory.largest_size());
-    return unpack_in_memory();
+  NetworkLimits limits{.value_bytes = std::ranges::max(census.disk_sizes),
+                       .free_bytes = free_disk(),
+                       .quota_bytes = upload.caller.upload_quota};
+  memory.allow(time_for_leaves(limits.free_bytes));  // Its work is in proportion to its files.
+  while (true) {
+    try {
+      limits.memory = memory.size();
+      return unpack_network(upload.body->path(), leaf_file, limits);
+    } catch (const TooLarge&) {
+      if (limits.memory == memory.largest_size()) throw;
+      const Bytes more = std::min(2 * limits.memory, memory.largest_size());
+      memory.enlarge(more, more);
+    }
   }
+}
+
+Bytes JobPlanner::used_disk() const {
+  const Confined shared_with_others(nullptr);
+  const Bytes size = parts_.self().value_or(LiveNode{}).profile.disk_size;
+  return size - std::min(size, free_disk());
+}
+
+Bytes JobPlanner::free_disk() const {
+  const Confined shared_with_others(nullptr);
+  return parts_.disk.available();
 }
 
 // Throws TooLarge if only a larger node could plan it, and Refused if none could.
@@ -171,11 +241,13 @@ void JobPlanner::make_room_to_plan(const Network& network, const PlanRequest& re
       planning_need(network) * (request.environments ? kEnvironmentPlanningFactor : 1);
   if (need > memory.largest_size()) {
     const Bytes cap = std::max(config_.memory_cap, census.known.caps.back());
-    const bool fits_another = need <= most_planning_memory(cap);
+    const bool fits_another = cap > config_.memory_cap && need <= most_planning_memory(cap);
     const Bytes compared = fits_another ? config_.memory_cap : cap;
-    const std::string figures = fmt::format(
-        "planning {} tensors takes about {}, but a node of {} has {} for it", network.inputs.size(),
-        format_bytes(need), format_bytes(compared), format_bytes(most_planning_memory(compared)));
+    const std::string figures =
+        fmt::format("planning {} tensors takes about {}, but a node of {} has {} for it",
+                    network.inputs.size(), format_bytes(need), format_bytes(compared),
+                    format_bytes(compared == config_.memory_cap ? memory.largest_size()
+                                                                : most_planning_memory(cap)));
     if (fits_another) throw TooLarge("{}", figures);
     throw Refused("{}", figures);
   }
@@ -189,7 +261,7 @@ Plan JobPlanner::plan_job(const Network& network, PlanOptions options, const Sub
                           const ClusterCensus& census, const PlanningMemory& memory) {
   const Digest key = key_for(submission.owner, network, census.live, options);
   if (submission.reuse_plan) {
-    if (std::optional<Plan> plan = plans_.find(key)) return std::move(*plan);
+    if (std::optional<Plan> plan = plans_.find(key, memory.size())) return std::move(*plan);
   }
   // A whole gang waits for its slowest member, so planning takes only one core from it.
   options.search_threads = parts_.gang_memory.has_gang() ? 1 : config_.threads;
@@ -202,7 +274,7 @@ Plan JobPlanner::plan_job(const Network& network, PlanOptions options, const Sub
   };
   try {
     Plan plan = plan_for(census.live, options, plan_for_profile);
-    plans_.keep(key, plan);
+    plans_.keep(key, plan, memory.size());
     return plan;
   } catch (const Refused&) {
     if (!some_absent) throw;

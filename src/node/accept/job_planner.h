@@ -18,6 +18,11 @@ inline constexpr char kLeafFile[] = "leaves";
 inline constexpr char kPlanFile[] = "plan";
 inline constexpr char kFallbackPlanFile[] = "plan-fallback";  // Beside its fallback_leaves().
 
+struct PlannedJob {
+  NewJob job;
+  Bytes capacity = 0;  // Of the cluster's disks, for one copy of each blob.
+};
+
 // For one thread.
 class JobPlanner {
  public:
@@ -25,14 +30,30 @@ class JobPlanner {
   JobPlanner(const NodeConfig& config, const NodeParts& parts, Marks& marks);
 
   // The upload's options must have been taken. The job's blobs have no holders yet.
-  NewJob prepare(const Upload& upload, const Submission& submission, const Path& folder,
-                 std::stop_token stop);
+  PlannedJob prepare(const Upload& upload, const Submission& submission, const Path& folder,
+                     std::stop_token stop);
 
   // What `prepare` would give as the job's Fingerprints::request, without planning.
   Checksum fingerprint(const Upload& upload, const Submission& submission, const Path& folder,
                        std::stop_token stop) const;
 
  private:
+  struct Task {
+    JobId id;
+    const Upload& upload;
+    const Submission& submission;
+    const Path& folder;
+    const ClusterCensus& census;
+    double share = 1;  // As in PlanOptions.
+  };
+  // It is confined, and may be begun again. `recalled` says that a job has given up this node for
+  // it.
+  using Work = std::function<void(PlanningMemory&, bool recalled)>;
+
+  void with_memory(const Upload& upload, std::stop_token stop, const Work& work) const;
+  NewJob prepare_in(PlanningMemory& memory, const Task& task);
+  Bytes used_disk() const;
+  Bytes free_disk() const;
   Network unpack(const Upload& upload, const Path& leaf_file, const ClusterCensus& census,
                  PlanningMemory& memory) const;
   void make_room_to_plan(const Network& network, const PlanRequest& request,

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/codec.h"
+#include "base/confinement.h"
 #include "ledger/nodes/membership.h"
 #include "node/tunables.h"
 
@@ -61,9 +62,14 @@ PlanCache::PlanCache(Ledger& ledger, Disk& disk, HttpServer& server, HttpClient&
 }
 
 // The key is stored in front of the plan, so that a misplaced file cannot pass for another's.
-std::optional<Plan> PlanCache::find(const Digest& key) {
+std::optional<Plan> PlanCache::find(const Digest& key, Bytes memory) {
   try {
-    const HttpResult result = client_.send(call_keeper(key, ledger_));
+    const HttpResult result = [&] {
+      const Confined shared_with_others(nullptr);
+      HttpCall call = call_keeper(key, ledger_);
+      call.reply_limit = std::min(call.reply_limit, memory / kCachedPlanExpansion);
+      return client_.send(std::move(call));
+    }();
     const std::string name = key.hex();
     if (!result.ok() || !result.body.starts_with(name)) return std::nullopt;
     return decode_plan(std::string_view(result.body).substr(name.size()));
@@ -73,11 +79,14 @@ std::optional<Plan> PlanCache::find(const Digest& key) {
   }
 }
 
-void PlanCache::keep(const Digest& key, const Plan& plan) {
+void PlanCache::keep(const Digest& key, const Plan& plan, Bytes memory) {
   try {
+    const std::string body = key.hex() + encode_plan(plan);
+    if (body.size() > std::min(kMaxCachedPlanBytes, memory / kCachedPlanExpansion)) return;
+    const Confined shared_with_others(nullptr);
     HttpCall call = call_keeper(key, ledger_);
     call.method = "PUT";
-    call.body = key.hex() + encode_plan(plan);
+    call.body = body;
     client_.send(std::move(call)).check();
   } catch (const Error& error) {
     spdlog::info("a plan will not be reused: {}", error.what());

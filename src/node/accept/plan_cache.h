@@ -24,8 +24,9 @@ class PlanCache {
   // Adds its routes, so before server.start(). Stop the server before destroying this.
   PlanCache(Ledger& ledger, Disk& disk, HttpServer& server, HttpClient& client);
 
-  std::optional<Plan> find(const Digest& key);
-  void keep(const Digest& key, const Plan& plan);
+  // These pass over a plan that is too large to move with so much memory.
+  std::optional<Plan> find(const Digest& key, Bytes memory);
+  void keep(const Digest& key, const Plan& plan, Bytes memory);
 
  private:
   Path path_of(const HttpRequest& request) const;

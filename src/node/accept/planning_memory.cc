@@ -5,7 +5,6 @@
 #include "node/machine.h"
 #include "node/tunables.h"
 #include "plan/memory_bound.h"
-#include "wire/http.h"
 
 namespace harrow {
 
@@ -24,30 +23,82 @@ Bytes most_planning_memory(Bytes cap) {
   return cap - fixed_overhead(1);
 }
 
+MemoryInUse::MemoryInUse(Bytes needed)
+    : HttpError(429, "this node is computing, and cannot spare {} to plan in; try another node",
+                format_bytes(needed)),
+      needed(needed) {}
+
 PlanningMemory::PlanningMemory(const NodeConfig& config, GangMemory& gang_memory,
                                std::stop_token stop)
     : cap_(config.memory_cap),
+      largest_size_(most_planning_memory(cap_) - tls_memory(config)),
       size_(cap_ - gang_allowance(cap_) - tls_memory(config)),
       gang_memory_(gang_memory),
-      forward_stop_(stop, [this] { stop_.request_stop(); }) {}
+      client_stop_(stop),
+      forward_stop_(stop, [this] { stop_.request_stop(); }),
+      confinement_(std::bind_front(&PlanningMemory::grant, this), stop_.get_token()) {}
 
 // Before the loan ends, so that the gang finds the pages free.
 PlanningMemory::~PlanningMemory() {
   release_free_memory();
 }
 
-Bytes PlanningMemory::largest_size() const {
-  return most_planning_memory(cap_);
+void PlanningMemory::enlarge(Bytes least, Bytes most) {
+  if (!try_to_enlarge(least, most)) throw MemoryInUse(least);
 }
 
-void PlanningMemory::enlarge(Bytes least, Bytes most) {
-  if (least <= size_) return;
-  loan_ = gang_memory_.borrow(least - size_, std::min(most, largest_size()) - size_, stop_);
-  if (!loan_) {
-    throw HttpError(429, "this node is computing, and cannot spare {} to plan in; try another node",
-                    format_bytes(least));
+bool PlanningMemory::try_to_enlarge(Bytes least, Bytes most) {
+  if (least <= size_) return true;
+  if (least > largest_size_) return false;
+  const Bytes at_least = least - size_, at_most = std::clamp(most, least, largest_size_) - size_;
+  if (loan_) {
+    size_ += gang_memory_.borrow_more(*loan_, at_least, at_most);
+  } else if ((loan_ = gang_memory_.borrow(at_least, at_most, stop_))) {
+    size_ += loan_->bytes;
   }
-  size_ += loan_->bytes;
+  return least <= size_;
+}
+
+Bytes PlanningMemory::grant(Bytes needed) {
+  try_to_enlarge(needed, needed + needed / kPlanningGrowthSteps);
+  return size_;
+}
+
+// A search that was cut short may be off by orders of magnitude, so its refusal is not final.
+void PlanningMemory::confine(const std::function<void()>& work) try {
+  const Confined confined(&confinement_);
+  allow(kMostStageTime);
+  try {
+    work();
+  } catch (const Refused&) {
+    heed_confinement();
+    throw;
+  }
+  heed_confinement();
+} catch (const Breach& breach) {
+  explain(breach);
+}
+
+void PlanningMemory::allow(Seconds time) {
+  confinement_.allow(allowed_ = time);
+}
+
+void PlanningMemory::explain(const Breach& breach) const {
+  if (client_stop_.stop_requested()) {
+    throw HttpError(429, "this node had to stop planning; try another node");
+  }
+  if (breach.kind == Breach::Kind::kTime) {
+    throw Refused(
+        "planning was given up after {:.0f} s of processor time; ask for more with "
+        "planning_seconds, or give an order or a smaller network",
+        allowed_.count());
+  }
+  if (breach.kind == Breach::Kind::kMemory && confinement_.peak() > largest_size_) {
+    throw TooLarge("planning this network takes over {}, but a node of {} has {} for it",
+                   format_bytes(confinement_.peak()), format_bytes(cap_),
+                   format_bytes(largest_size_));
+  }
+  throw MemoryInUse(std::max<Bytes>(size_, confinement_.peak()));
 }
 
 }  // namespace harrow

@@ -4,18 +4,30 @@
 
 #include <functional>
 
+#include "base/confinement.h"
 #include "base/units.h"
 #include "network/network.h"
 #include "node/config.h"
 #include "schedule/gang_memory.h"
+#include "wire/http.h"
 
 namespace harrow {
 
-// An upper estimate of what planning holds, the network and the plan included.
+// An estimate of what planning holds, the network and the plan included. It guides choices, and
+// PlanningMemory::confine() is what keeps the cap.
 Bytes planning_need(const Network& network);
 
 // On a node that has no gang.
 Bytes most_planning_memory(Bytes cap);
+
+// A gang has the memory that planning needs, or has asked for it back. Another node may have more
+// to spare, so this is a 429.
+class MemoryInUse : public HttpError {
+ public:
+  explicit MemoryInUse(Bytes needed);
+
+  Bytes needed;
+};
 
 class PlanningMemory {
  public:
@@ -24,22 +36,37 @@ class PlanningMemory {
 
   Bytes size() const { return size_; }
   // With the gang's part.
-  Bytes largest_size() const;
+  Bytes largest_size() const { return largest_size_; }
 
   // Borrows from the gang's part until it has at least `least`, and up to `most` if that is free.
-  // Otherwise throws a 429, since another node may have more to spare.
+  // Otherwise throws MemoryInUse.
   void enlarge(Bytes least, Bytes most);
 
   // Stops with the constructor's, and when a gang needs what was borrowed.
   std::stop_token stop() const { return stop_.get_token(); }
 
+  // Runs `work` within this memory, which it enlarges as needed, and ends it wherever it is once it
+  // is stopped or out of time: see base/confinement.h. Then throws MemoryInUse, TooLarge, a 429 if
+  // its client has gone, or Refused if it took too long.
+  void confine(const std::function<void()>& work);
+
+  // Gives the next stage of that work so much processor time.
+  void allow(Seconds time);
+
  private:
-  const Bytes cap_;
-  Bytes size_;
+  bool try_to_enlarge(Bytes least, Bytes most);
+  Bytes grant(Bytes needed);
+  [[noreturn]] void explain(const Breach& breach) const;
+
+  const Bytes cap_, largest_size_;
+  std::atomic<Bytes> size_;  // Any of the search's threads may enlarge it.
   GangMemory& gang_memory_;
+  const std::stop_token client_stop_;
   std::stop_source stop_;
   const std::stop_callback<std::function<void()>> forward_stop_;
   std::optional<GangMemory::Loan> loan_;
+  Confinement confinement_;
+  Seconds allowed_{};
 };
 
 }  // namespace harrow

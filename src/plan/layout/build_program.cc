@@ -176,6 +176,13 @@ class Builder {
   // Memory that a subtree needs only while it is computed. The one with more should go first.
   double excess(TreeId id) const { return tree_[id].peak - tree_[id].elements; }
 
+  // In a vector times a chain of matrices, each matrix absorbs the vector that the earlier ones
+  // have made. No step needs much, but if each matrix came first, all of them would be waiting at
+  // once.
+  bool nests_deeply(TreeId id) const {
+    return tree_[id].nested_peak > std::max(limits_.operand, kDeepNesting * tree_[id].peak);
+  }
+
   // An operand is made just before its phase, unless making it takes so much memory that it is
   // better done while the running tensor does not yet exist.
   EarlyOperands request_early_operands(const Stem& stem) {
@@ -184,12 +191,16 @@ class Builder {
     std::vector<std::size_t> heavy;
     for (std::size_t i = 0; i < stem.steps.size(); ++i) {
       const TreeId operand = stem.steps[i].operand;
-      if (operand == kNoNode || tree_[operand].peak <= limits_.operand) continue;
+      if (operand != kNoNode && nests_deeply(operand)) heavy.push_back(i);
+      if (operand == kNoNode || nests_deeply(operand) || tree_[operand].peak <= limits_.operand) {
+        continue;
+      }
       const bool smaller = tree_[operand].elements < std::min(sizes[i], excess(operand));
       if (smaller && sizes[i] + tree_[operand].peak > widest) heavy.push_back(i);
     }
     std::ranges::stable_sort(heavy, std::greater(), [&](std::size_t i) {
-      return sizes[i] + excess(stem.steps[i].operand);
+      const TreeId operand = stem.steps[i].operand;
+      return sizes[i] + (nests_deeply(operand) ? tree_[operand].nested_peak : excess(operand));
     });
 
     EarlyOperands early(stem.steps.size());

@@ -40,8 +40,8 @@ std::uint64_t slices_per_range(const Plan& plan, const ModeTable& table,
       kMostRanges, std::max({table.open_slices(), worth_adding, kCheapSumBytes / sum_bytes}));
   const double ranges = std::clamp(std::max(for_balance, total / kLongRange), 1.0, most);
   const std::uint64_t period = plan.program.operations[plan.program.invariant_operations].period;
-  return round_up(divide_up(plan.slices, static_cast<std::uint64_t>(ranges)),
-                  period * slices_at_once);
+  const std::uint64_t even = divide_up(plan.slices, static_cast<std::uint64_t>(ranges));
+  return std::min(plan.slices, round_up(even, period * slices_at_once));
 }
 
 std::vector<Multiply*> multiplies_of(Program& program) {

@@ -57,6 +57,34 @@ void count_kinds(const Program& program, std::map<std::string, int>& counts) {
   }
 }
 
+// Each matrix is larger than the vector that it meets, and so absorbs it.
+TEST(LayOut, AChainOfMatricesIsNotLoadedAllAtOnce) {
+  constexpr std::uint32_t kMatrices = 2000;
+  for (const std::uint64_t size : {17, 40, 100, 200}) {
+    Example chain;
+    chain.network.sizes.assign(kMatrices + 1, size);
+    chain.network.inputs.push_back({0});
+    for (IndexId i = 0; i < kMatrices; ++i) chain.network.inputs.push_back({i, i + 1});
+    chain.network.inputs.push_back({kMatrices});
+    chain.path.emplace_back(0, 1);
+    for (std::uint32_t i = 2; i < kMatrices + 2; ++i) chain.path.emplace_back(kMatrices + i, i);
+    const Plan plan = checked_plan(chain, cluster(1, 64 * MiB));
+    EXPECT_LT(plan.program.replicated_elements * sizeof(Complex), 8 * MiB) << size;
+  }
+}
+
+TEST(LayOut, NoRangeIsLongerThanItsJob) {
+  for (std::uint64_t slices = 90; slices <= 110; ++slices) {
+    const Example product{
+        .network = {.inputs = {{0, 1}, {1, 2}}, .output = {0, 2}, .sizes = {3000, slices, 3000}},
+        .path = {{0, 1}},
+        .slicing = {{1, padded_size(slices)}}};
+    ClusterProfile profile{.nodes = 5, .memory = 2 * GiB, .threads = 4};
+    profile.rates.disk_bytes_per_node = 1e7;
+    EXPECT_NO_THROW(checked_plan(product, profile)) << slices;
+  }
+}
+
 TEST(LayOut, RandomTreesGiveValidProgramsOfEveryKind) {
   std::map<std::string, int> counts;
   for (unsigned seed = 0; seed < 3000; ++seed) {

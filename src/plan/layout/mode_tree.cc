@@ -50,7 +50,7 @@ ModeTree::ModeTree(const Network& network, const SsaPath& path, const ModeTable&
   for (const Indices& axes : network.inputs) {
     TreeNode leaf{.modes = table.modes_on(axes), .varies = !table.sliced_on(axes).empty()};
     std::erase_if(leaf.modes, [&](Mode mode) { return holders[mode.id] == 1; });
-    leaf.peak = leaf.elements = elements_of(leaf.modes);
+    leaf.nested_peak = leaf.peak = leaf.elements = elements_of(leaf.modes);
     uses.emplace_back();
     for (Mode mode : leaf.modes) uses.back().emplace_back(mode, 1);
     std::ranges::sort(uses.back());
@@ -101,6 +101,7 @@ TreeNode ModeTree::join(TreeId first, TreeId second, const Uses& uses, double mu
   const double children = std::min(std::max(main.peak, main.elements + operand.peak),
                                    std::max(operand.peak, operand.elements + main.peak));
   node.peak = std::max(children, node.elements + operand.elements);
+  node.nested_peak = std::max({node.peak, main.nested_peak, main.elements + operand.nested_peak});
   return node;
 }
 

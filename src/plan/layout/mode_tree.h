@@ -17,7 +17,8 @@ inline constexpr TreeId kNoNode = UINT32_MAX;
 struct TreeNode {
   Modes modes;  // A leaf's are in its file's order, and a step's in order of id.
   double elements = 1;
-  double peak = 1;           // Roughly, the most elements live while its subtree is computed.
+  double peak = 1;         // Roughly, the most elements live while its subtree is computed.
+  double nested_peak = 1;  // The same if every main child is made first, and waits for its operand.
   double multiply_adds = 0;  // Of its subtree.
   TreeId main = kNoNode;     // The child that absorbs the other: as a rule, the larger.
   TreeId operand = kNoNode;

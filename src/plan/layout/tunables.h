@@ -85,6 +85,8 @@ inline constexpr std::size_t kMostReadySteps = 32;
 
 // Up to this size, which of two tensors absorbs the other matters less than a long stem.
 inline constexpr double kTinyElements = 256;
+// A subtree nests deeply if making operands last would take this many times the memory it needs.
+inline constexpr double kDeepNesting = 4;
 // A leaf this small is read in any order at no cost. A larger one is read in the file's order.
 inline constexpr double kSmallLeafElements = 4096;
 // Replicated values below this size have their own region, so that they fragment only that.

@@ -64,18 +64,27 @@ class Greedy {
     }
     std::ranges::sort(neighbours);
     neighbours.erase(std::unique(neighbours.begin(), neighbours.end()), neighbours.end());
-    for (TensorId neighbour : neighbours) offer(neighbour, tensor);
+    std::vector<Step> offers;
+    for (TensorId neighbour : neighbours) {
+      if (const auto rank = rank_of(neighbour, tensor))
+        offers.push_back({*rank, neighbour, tensor});
+    }
+    if (offers.size() > most_offers_) {
+      std::ranges::nth_element(offers, offers.begin() + most_offers_);
+      offers.resize(most_offers_);
+    }
+    for (const Step& step : offers) {
+      steps_.push_back(step);
+      std::ranges::push_heap(steps_, std::greater<>());
+    }
   }
 
-  void offer(TensorId left, TensorId right) {
+  std::optional<double> rank_of(TensorId left, TensorId right) {
     const Overlap overlap = builder_.overlap(left, right);
     StepWidths widths{.left = builder_.width(left), .right = builder_.width(right)};
     widths.work = widths.left + widths.right - overlap.shared;
     widths.result = widths.work - overlap.summed;
-    if (const std::optional<double> rank = rank_(widths)) {
-      steps_.push_back({*rank, left, right});
-      std::ranges::push_heap(steps_, std::greater<>());
-    }
+    return rank_(widths);
   }
 
   const Graph& graph_;
@@ -84,6 +93,8 @@ class Greedy {
   std::vector<Tensors> holders_;  // By index: the unused tensors that have it.
   std::vector<Step> steps_;       // A heap.
   std::size_t steps_after_pruning_ = 0;
+  // By one tensor, which keeps its best.
+  const std::size_t most_offers_ = std::max(kLeastOffers, kMostOffers / (graph_.size() + 1));
 };
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <map>
 #include <ranges>
 
+#include "base/confinement.h"
 #include "base/error.h"
 #include "plan/order/anneal.h"
 #include "plan/order/bisect.h"
@@ -336,9 +337,11 @@ Findings search_orders(const Problem& given, const Deadline& deadline, std::size
   Searcher searcher(problem, budget, contest, seeds.bits(), transient);
   searcher.run_first_round();
 
+  Confinement* const confinement = Confinement::current();
   std::vector<std::future<void>> others;
   while (others.size() + 1 < thread_count(problem) && searcher.worth_more_threads()) {
     others.push_back(std::async(std::launch::async, [&, seed = seeds.bits()] {
+      const Confined confined(confinement);
       Searcher(problem, budget, contest, seed, transient).run_rounds();
     }));
   }

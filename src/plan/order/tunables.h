@@ -45,6 +45,8 @@ inline constexpr double kNegligibleStep = 12;
 // An index on more tensors says little about which are neighbours, and has too many pairs to try.
 // It leaves room for a qubit that has a diagonal gate with each other qubit of a state vector.
 inline constexpr std::size_t kMostNeighbours = 64;
+// A greedy search holds about so many possible steps, of 16 bytes each, but a few for each tensor.
+inline constexpr std::size_t kMostOffers = 1 << 16, kLeastOffers = 16;
 // Twins are chance, not kets and bras, unless this share of the tensors has one.
 inline constexpr double kTwinShare = 0.6;
 // A bond is a shortcut if a search of so many tensors finds no other way between its ends.

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "plan/memory_bound.h"
+#include "schedule/allocator/wanted_nodes.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -48,7 +49,11 @@ class Allocate : public testing::Test {
     for (const WallTime end = now_ + time; now_ < end; settle()) now_ += Seconds{1};
   }
 
-  void decide() { loans_ = allocate(queue_, loans_, nodes_, full_, NodeId{"n0000"}, now_); }
+  void decide() {
+    loans_ = spare_wanted_nodes(wanted_, nodes_, loans_, [&](const Nodes& nodes) {
+      return allocate(queue_, loans_, nodes, full_, NodeId{"n0000"}, now_);
+    });
+  }
 
   // Decides, with coordinators that give back at once, until nothing changes.
   void settle() {
@@ -65,11 +70,26 @@ class Allocate : public testing::Test {
 
   Nodes nodes_;
   FullDisks full_;
+  std::set<NodeId> wanted_;
   Queue queue_;
   Loans loans_;
   WallTime now_{};
   std::size_t named_ = 0;
 };
+
+TEST_F(Allocate, AJobMakesWayWhileOneOfItsNodesIsWantedForPlanning) {
+  add_nodes(5);
+  submit("wide", "ann", 5, 5);
+  for (const auto& [id, node] : nodes_) {
+    settle();
+    EXPECT_EQ(held("wide"), 5u);
+    wanted_ = {id};
+    settle();
+    EXPECT_TRUE(loan("wide").nodes_out().empty());
+    EXPECT_THAT(loan("wide").reason, HasSubstr("node " + id.value + " plans a large submission"));
+    wanted_.clear();
+  }
+}
 
 TEST_F(Allocate, OnALargeClusterAFailedNodeIsReplacedWithoutWaitingForAnotherJobsCheckpoint) {
   add_nodes(512);

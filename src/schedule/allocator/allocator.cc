@@ -8,6 +8,7 @@
 #include "ledger/nodes/live_nodes.h"
 #include "schedule/allocator/loan_book.h"
 #include "schedule/allocator/voters_hosts.h"
+#include "schedule/allocator/wanted_nodes.h"
 #include "schedule/follower.h"
 #include "schedule/tunables.h"
 
@@ -48,10 +49,12 @@ class Inputs {
                     announce(std::move(queue));
                   }),
         full_disks_(ledger, kFullDiskPrefix),
-        voters_(ledger, kVoterPrefix) {}
+        voters_(ledger, kVoterPrefix),
+        wanted_(ledger, job_keys::kWanted) {}
 
   FullDisks full_disks() { return full_disks_.get(); }
   std::set<NodeId> voters() { return voters_.get(); }
+  std::set<NodeId> wanted_for_planning() { return wanted_.get(); }
 
   // Returns at a change, or after a while, since jobs age. Either part is null until it is read.
   std::pair<std::shared_ptr<const Queue>, std::shared_ptr<const Nodes>> next(std::stop_token stop) {
@@ -77,6 +80,7 @@ class Inputs {
   Follower<QueueEntry> follower_;
   MarkedNodes<Bytes> full_disks_;
   MarkedNodes<std::uint32_t> voters_;
+  MarkedNodes<std::string> wanted_;
 };
 
 }  // namespace
@@ -121,8 +125,11 @@ void Allocator::serve(std::stop_token stop) {
       continue;
     }
     const auto fewer = without_voters_hosts(*nodes, inputs.voters(), *queue, book.loans());
-    const auto change = book.change_to(allocate(*queue, book.loans(), fewer ? *fewer : *nodes,
-                                                inputs.full_disks(), tenure.holder, wall_now()));
+    const auto allocate_among = [&](const Nodes& some) {
+      return allocate(*queue, book.loans(), some, inputs.full_disks(), tenure.holder, wall_now());
+    };
+    const auto change = book.change_to(spare_wanted_nodes(
+        inputs.wanted_for_planning(), fewer ? *fewer : *nodes, book.loans(), allocate_among));
     if (!change) continue;
     const Outcome outcome = ledger_.commit_or_throw(*change);
     if (!outcome.committed()) return;

@@ -1,0 +1,96 @@
+// Holds a piece of work to a budget of memory and of processor time, and to a stop token, whatever
+// code it runs. That is for work whose cost its input decides, such as planning a user's network.
+//
+// The program's `operator new` and `operator delete` count what a confined thread holds. An
+// allocation that would exceed the budget throws Breach instead, and so does any allocation or
+// use of a File once the work has been stopped, or has used up its time.
+//
+// So confined code must bear an exception at any allocation. Whatever shares state with other work,
+// such as a call to the ledger, and any destructor that allocates, must leave the confinement
+// first.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <mutex>
+#include <new>
+#include <stop_token>
+#include <thread>
+
+#include "base/units.h"
+
+namespace harrow {
+
+// Not an Error, so that it passes those who catch a refusal and try something else.
+class Breach : public std::bad_alloc {
+ public:
+  enum class Kind { kNone, kMemory, kTime, kStopped };
+
+  explicit Breach(Kind kind) : kind(kind) {}
+  const char* what() const noexcept override { return "confined work was ended"; }
+
+  Kind kind;
+};
+
+class Confinement {
+ public:
+  // Asked when the work needs more than it was last granted. Returns what it may now hold, which
+  // ends the work if that is less. It is called by one thread at a time, and must not throw.
+  using Grant = std::function<Bytes(Bytes needed)>;
+
+  Confinement(Grant grant, std::stop_token stop);
+
+  // That of the calling thread, or null.
+  static Confinement* current();
+  // False where something else has replaced `operator new`, as a sanitizer does.
+  static bool counts_memory();
+
+  // From now on, and of the calling thread alone. Waiting for a core does not count.
+  void allow(Seconds processor_time);
+
+  // The most that it has held, or has asked for in vain.
+  Bytes peak() const { return peak_; }
+
+  // For `operator new` and `operator delete`. A breach is final: take() then always throws.
+  void take(Bytes bytes);
+  void give_back(Bytes bytes);
+  void heed();
+
+ private:
+  Bytes held() const;
+  void make_room();
+  void throw_if_breached() const;
+
+  const Grant grant_;
+  const std::stop_token stop_;
+  std::atomic<Breach::Kind> breach_ = Breach::Kind::kNone;
+
+  // The allocator gives a large block back to the system at once. Small ones leave holes, which
+  // count until it has been told to give those back too.
+  std::atomic<std::int64_t> large_ = 0, small_ = 0, most_small_ = 0;
+  std::atomic<Bytes> granted_ = 0, peak_ = 0;
+  std::mutex granting_;
+
+  std::atomic<std::thread::id> timed_thread_;
+  Seconds time_limit_{};  // On that thread's own clock.
+};
+
+// Puts the calling thread under a confinement, or with null under none, until it is dropped.
+class Confined {
+ public:
+  explicit Confined(Confinement* confinement);
+  Confined(const Confined&) = delete;
+  ~Confined();
+
+ private:
+  Confinement* const before_;
+};
+
+// For a long loop that neither allocates nor reads a file. Does nothing on an unconfined thread.
+void heed_confinement();
+
+// Blocks from this size up are taken to have a mapping of their own.
+inline constexpr Bytes kLargeBlockBytes = 128 * KiB;
+
+}  // namespace harrow
