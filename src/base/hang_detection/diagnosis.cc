@@ -86,7 +86,7 @@ Diagnosis::History Diagnosis::continued(History history, const ThreadSample& thr
   // clear the symptom.
   const Seconds lost = is_stuck(before, thread) ? elapsed : -elapsed;
   history.hang.add(lost, file_bytes);
-  history.crawl.add(lost, file_bytes);
+  history.crawl.add(thread.stopped_off_disk ? -elapsed : lost, file_bytes);
   // A virtual machine may charge a pause of its own to the thread that was running.
   history.spin.add(std::min(thread.cpu - before.cpu, elapsed), file_bytes);
   if (has_advanced(before, thread)) {

@@ -106,6 +106,15 @@ TEST_F(HangDetection, AtAnyDelayADiskThatHoldsUpTheWorkCrawlsBeforeItIsHung) {
   }
 }
 
+TEST_F(HangDetection, WorkThatIsStoppedAmidItsArithmeticIsNotBlamedOnTheDisk) {
+  thread_.pulse->computes = true;
+  thread_.state = State::kStopped;
+  thread_.stopped_off_disk = true;
+  EXPECT_EQ(after(kHour, [&] { ++thread_.pulse->beats; }), "");
+  EXPECT_FALSE(diagnosis_.symptoms().disk_crawls);
+  EXPECT_THAT(after(kSoon), HasSubstr("was stopped"));
+}
+
 TEST_F(HangDetection, ADeadlockIsNotBlamedOnTheDisk) {
   thread_.state = State::kAsleep;
   EXPECT_THAT(after(kSoon), HasSubstr("waited for a lock"));

@@ -85,8 +85,13 @@ std::optional<ThreadSample> sample_thread(const std::filesystem::path& folder) {
   const pid_t id = std::stoi(stat);
   const std::optional<Seconds> cpu = cpu_time(id);
   if (!cpu) return std::nullopt;
-  return ThreadSample{id, stat.substr(open + 1, close - open - 1),
+  ThreadSample sample{id, stat.substr(open + 1, close - open - 1),
                       state_of(stat[close + 2], folder), *cpu};
+  if (sample.state == State::kStopped) {
+    const std::string call = start_of(folder / "syscall");  // Begins with -1 outside any.
+    sample.stopped_off_disk = call.starts_with('-') || state_in_call(call) != State::kHeld;
+  }
+  return sample;
 }
 
 // It would have to run to enter a call, or to stop. If it has been woken and not yet run, it is not

@@ -22,7 +22,8 @@ struct ThreadSample {
   std::string name;
   State state = State::kRunnable;
   Seconds cpu{};
-  std::optional<Pulse> pulse;  // If it is watched.
+  std::optional<Pulse> pulse;     // If it is watched.
+  bool stopped_off_disk = false;  // It is kStopped, and not in a call that means a disk.
 };
 
 // Leaves out what the system does not show. A thread that was harmlessly idle in an `earlier`

@@ -1,0 +1,29 @@
+# T1. A test of checkpoints' room failed on a busy machine, with 8 of its 10 members left
+
+## How it showed
+
+`test_a_member_is_not_dropped_for_holding_more_than_its_share_of_a_checkpoint` failed once, with other work beside it.
+Nine runs on two busy cores did not repeat it. With twelve spinning processes added, one of two runs lost two members.
+
+## Cause
+
+The log said `node n0: its disk is too slow`, 13 s after the job had begun, though nothing was wrong with that disk. The test holds the job still by stopping its
+compute threads, and a node took any stopped thread for one that waits for the disk. After 12 s of that, up to two members are left out. On an idle machine the test is
+over by then. On a busy one each save takes seconds, and it is not. Eight other tests hold a job in the same way.
+
+In that run the second member went for another reason: it did not answer a request to join within 4 s, on a core that it shared with some twenty others. That costs only time.
+
+## Fix
+
+In the node, whose reason was false: a stopped thread counts against the disk only if it is inside a call that can wait for one. A thread that is stopped and gets nowhere is still
+found hung. The test is unchanged.
+
+## Test
+
+`tests/test_holding.py`, and `HangDetection.WorkThatIsStoppedAmidItsArithmeticIsNotBlamedOnTheDisk`.
+
+## Cost
+
+One more read of `/proc` for a thread that is stopped.
+
+The two fault trials and five other tests that had failed earlier beside a compile left no logs, so their causes are not known.
