@@ -140,16 +140,24 @@ N marks one that was found while the others were being fixed. Those that are sti
 | bug | what happened |
 |---|---|
 | [L1](bug-L1-two-damaged-disks.md) | Two damaged disks and a power cut destroyed a result on all five voters |
+| [L2](bug-L2-etcd-crash-during-restart.md) | One crash of etcd during a restart lost an accepted job |
 | [L3](bug-L3-checkpoint-of-absent-holders.md) | A confirmed checkpoint was thrown away while its holders were merely away |
+| [L8](bug-L8-retired-voters-revive-an-old-ledger.md) | Retired voters revived an old ledger, and the true one was deleted |
+| [L9](bug-L9-too-few-voters.md) | `--voters` with two addresses gave a ledger that two failures destroyed |
 | [L10](bug-L10-output-not-written.md) | Commands exited with 0 though their output had not been written |
 | [L11](bug-L11-cleaning-up-too-much.md) | Cleaning up deleted what was not its own |
+| [L12](bug-L12-recover-after-addresses-moved.md) | After addresses had moved, `harrow recover` deleted every copy of the ledger |
 | [L13](bug-L13-copied-folder.md) | A copy of a local cluster ran on the original's folders |
+| [V1](bug-V1-learner-remembers-its-leader.md) | A learner kept the ledger down for good |
 | [V2](bug-V2-removed-before-successor.md) | Two failures stopped the ledger for good, because a healthy voter was removed before its successor voted |
 | [V3](bug-V3-member-skips-writes.md) | A member that skipped every write was never found out |
 | [V4](bug-V4-paused-manager.md) | Pausing the leader's node, but not its etcd, stopped all replacement of voters |
 | [V5](bug-V5-deposed-manager.md) | A deposed manager woke and removed a second voter, so the quorum was two |
+| [V6](bug-V6-restart-chooses-an-unreachable-voter.md) | Every restart chose the same voter, whose etcd nobody could reach |
 | [V6b](bug-V6b-bad-candidates.md) | Two bad candidates were invited in turn for ever, while healthy nodes stood by |
+| [V7](bug-V7-recover-reports-success.md) | `harrow recover` reported success from a disk that never served |
 | [V8](bug-V8-space-alarm.md) | etcd's alarm for lack of space stopped the ledger for good |
+| [V9](bug-V9-founders-name-is-gone.md) | A retired founder's name that no longer resolved kept every node from starting |
 | [W1](bug-W1-plain-circuits.md) | Ordinary circuits got wrong amplitudes, or crashed `amplitudes` |
 | [W3](bug-W3-forked-workers.md) | Workers forked from a client got each other's results |
 | [W5](bug-W5-qasm-and-qsim.md) | Valid OpenQASM and qsim were misread, with no alarm |
@@ -185,6 +193,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [S13b](bug-S13b-drain-gives-false-reason.md) | A job that a drain had paused said that the node was dead |
 | [S14a](bug-S14a-sum-of-absent-holders.md) | A committed sum was withdrawn while its holders were merely away |
 | [T1](bug-T1-member-dropped-under-load.md) | A test of checkpoints' room failed on a busy machine, with 8 of its 10 members left |
+| [N10](bug-N10-unregistered-after-a-recovery.md) | After a recovery, a node could stay out of the cluster for good |
 | [N20](bug-N20-cut-from-leader.md) | A sound voter stopped its own member when the leader had lost its link to it |
 | [N40](bug-N40-extra-index-of-initial-state.md) | A further open index of a circuit's initial state was summed without a word |
 | [N41](bug-N41-shared-arrays.md) | Changing the arrays of an `amplitude_network` changed the circuit's later amplitudes |

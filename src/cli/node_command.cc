@@ -76,6 +76,25 @@ void set_up_plain(const NodeCommand& command, NodeConfig& config) {
   config.admin_token = read_secret(command.admin_token_file);
 }
 
+// A name may have gone with its host, or be unknown while that is off. A node that has been in a
+// cluster has its roster to go by, and a new one needs only one node to ask. But founding takes
+// them all.
+void find_founders(const NodeCommand& command, NodeConfig& config) {
+  const bool has_roster = std::filesystem::exists(config.data / "ledger" / "roster");
+  config.contacts = resolve_node_addresses(command.contacts, false);
+  config.founders = resolve_node_addresses(command.voters, !has_roster && config.contacts.empty());
+  if (config.founders.size() == command.voters.size()) return;
+  if (config.may_found && !has_roster && std::ranges::count(config.founders, config.address) > 0) {
+    try {
+      parse_node_addresses(command.voters);
+    } catch (const Refused& error) {
+      throw Refused("{}; correct --voters, or add --rejoin if the cluster exists", error.what());
+    }
+  }
+  config.may_found = false;
+  if (config.founders.empty()) config.founders = {config.address};
+}
+
 NodeConfig make_config(const NodeCommand& command) {
   const NodeResources& resources = command.resources;
   check_memory_cap(resources.memory);
@@ -85,8 +104,6 @@ NodeConfig make_config(const NodeCommand& command) {
       .host = command.host,
       .address = address,
       .listen = command.listen.empty() ? address : parse_node_address(command.listen, address.port),
-      .founders = parse_node_addresses(command.voters),
-      .contacts = parse_node_addresses(command.contacts),
       .may_found = !command.rejoin,
       .data = std::filesystem::absolute(command.data),
       .disk_budget = resources.disk.value_or(UINT64_MAX),
@@ -99,6 +116,7 @@ NodeConfig make_config(const NodeCommand& command) {
     config.checkpoint_interval = Seconds(*resources.checkpoint_seconds);
   }
   if (resources.queue_limit) config.queue_limit = *resources.queue_limit;
+  find_founders(command, config);
   check_reachable(config);
   command.certificates.empty() ? set_up_plain(command, config) : set_up_tls(command, config);
   return config;

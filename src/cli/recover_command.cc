@@ -9,7 +9,7 @@ namespace harrow {
 
 ExitCode RecoverCommand::run() const {
   std::vector<std::string> nodes;
-  for (const Address& address : parse_node_addresses(addresses)) nodes.push_back(address.text());
+  for (const Address& address : resolve_node_addresses(addresses)) nodes.push_back(address.text());
   Path secret_path = secret_file;
   HttpClientOptions access;
   if (!certificates.empty()) {
@@ -31,8 +31,7 @@ ExitCode RecoverCommand::run() const {
   const RecoveryPlan plan = plan_recovery(nodes, access);
   fmt::print("{}\n{}\n", plan.findings, plan.risk);
   if (!accept_the_risk) throw Refused("nothing was changed; to go on, add --accept-the-risk");
-  force_recovery(plan, access);
-  fmt::print("The ledger continues from the log of {}.\n", plan.survivor);
+  fmt::print("The ledger continues from the log of {}.\n", force_recovery(plan, access));
   return ExitCode::kSuccess;
 }
 

@@ -96,6 +96,11 @@ LedgerService::LedgerService(LedgerConfig config, HttpServer& server)
                    [parts](const AskReport&) { return parts->local_member.report(); });
   serve<Freeze>(server, Lane::kDisk,
                 [parts](const Freeze& order) { return parts->local_member.freeze(order.ballot); });
+  serve<ReadLog>(server, Lane::kDisk,
+                 [parts](const ReadLog& order) { return parts->local_member.read_log(order); });
+  serve<ExtendLog>(server, Lane::kDisk, [parts](const ExtendLog& order) {
+    return parts->local_member.extend_log(order);
+  });
   serve<StartMember>(server, Lane::kDisk, [parts](const StartMember& order) {
     parts->local_member.start(order);
     return Done{};

@@ -191,6 +191,9 @@ void Registration::withdraw() {
 void Registration::follow_roster() {
   const auto roster = context_.rosters.get();
   if (!roster) return;
+  // A recovery may have kept this node's lease and lost its registration, or what it did under
+  // that.
+  if (std::exchange(era_, roster->era) != roster->era) set_self(std::nullopt);
   const auto voters = order_of_asking(*roster, profile_.id, context_.ledger.cluster_size());
   if (voters != followed_) context_.ledger.set_voters(followed_ = voters);
   context_.ledger.set_second_for_renewals(

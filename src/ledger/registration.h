@@ -58,6 +58,7 @@ class Registration {
   const std::function<void(std::string)> turned_away_;
 
   std::vector<Address> followed_;  // The voters as last given to the ledger client.
+  Era era_ = 0;
   std::optional<Clock::time_point> roster_read_at_;
   std::uint64_t failovers_seen_ = 0;
   std::atomic<Clock::time_point> count_at_;

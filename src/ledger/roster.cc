@@ -53,6 +53,8 @@ std::optional<Roster> RosterKeeper::refresh(Ledger& ledger) {
   const auto roster = decode<Roster>(entry->value);
   std::lock_guard lock(writing_);
   const auto known = get();
+  // A ledger that has just been recovered still holds the roster of the era before.
+  if (known && known->era > roster.era) return std::nullopt;
   // One that was heard during the read may well be newer.
   if (known != roster && (known == before || roster.newer_than(*known))) keep(roster);
   return roster;

@@ -14,6 +14,12 @@ namespace harrow {
 
 inline constexpr char kRosterKey[] = "ledger/roster";
 
+// Every member that a ledger has ever had keeps a key, which is written with the roster before that
+// member starts. A ledger that lacks it does not descend from that member's log.
+inline std::string member_key(MemberId id) {
+  return "ledger/members/" + std::to_string(id.value);
+}
+
 // Counts an operator's forced recoveries. Logs of different eras cannot be compared.
 using Era = std::uint32_t;
 
@@ -23,6 +29,7 @@ struct Roster {
   Members members;
   Address leader;
   std::vector<Address> contacts;  // Some other nodes, who would know of a later roster.
+  std::uint64_t term = 0;         // The leader's. A log that ends in an earlier one is old too.
 
   bool newer_than(const Roster& other) const {
     return std::pair(era, index) > std::pair(other.era, other.index);
@@ -45,7 +52,7 @@ class RosterKeeper {
   // Keeps it if it is newer.
   void hear(const Roster& roster);
 
-  // Reads the ledger's, which overrules what was merely heard. Throws Unavailable.
+  // Reads the ledger's, which overrules what was merely heard in its era. Throws Unavailable.
   std::optional<Roster> refresh(Ledger& ledger);
 
  private:

@@ -104,6 +104,13 @@ inline constexpr Seconds kResignationGap{30};
 
 // ---- Voters ----
 
+// A write is then on three disks, and two voters may fail.
+inline constexpr std::size_t kFullSet = 5;
+
+// Before a restart, this many nodes besides the voters are asked to confirm who those are: one more
+// than may have old disks.
+inline constexpr std::size_t kRestartWitnesses = 3;
+
 // etcd listens at its node's port plus these, so that a node's address says where its member is.
 inline constexpr int kClientPortOffset = 1000;
 inline constexpr int kPeerPortOffset = 2000;
@@ -121,6 +128,22 @@ inline constexpr Seconds kElectionAllowance{30};
 // For asking a member or a node how it is, and for having a node stop or start its member.
 inline constexpr Seconds kProbeTimeout{1};
 inline constexpr Seconds kOrderTimeout{5};
+
+// A read that a quorum has confirmed shows for this long that the ledger serves.
+inline constexpr Seconds kProofLifetime{10};
+
+// A restart that is due is left to each voter in turn for this long. The first may lack a link.
+inline constexpr Seconds kConvenerTurn{3};
+
+// A log is copied in pieces of this size, which fit one call.
+inline constexpr Bytes kLogPiece = 256 * KiB;
+// Each piece reads the whole log, and a recovery first copies a whole database.
+inline constexpr Seconds kDiskOrderTimeout{30};
+inline constexpr Seconds kRecoveryTimeout{300};
+
+// A recovery checks its database's records for at most this long, and this many at a time.
+inline constexpr Seconds kRecoveryCheckTime{20};
+inline constexpr std::size_t kRecordsPerCheck = 64;
 
 // Enough for the first founder's etcd to be ready for the others' questions.
 inline constexpr Seconds kFounderHeadStart{0.2};

@@ -23,6 +23,24 @@ std::vector<Address> parse_node_addresses(const std::vector<std::string>& texts)
   return addresses;
 }
 
+std::vector<Address> resolve_node_addresses(const std::vector<std::string>& texts, bool required) {
+  std::vector<Address> addresses;
+  std::vector<std::string> failures;
+  for (const std::string& text : texts) {
+    try {
+      addresses.push_back(parse_node_address(text));
+    } catch (const Error& error) {
+      if (!std::string_view(error.what()).starts_with("cannot resolve")) throw;
+      if (required && failures.size() + 1 == texts.size()) throw;
+      failures.push_back(error.what());
+    }
+  }
+  for (const std::string& failure : failures) {
+    fmt::print(stderr, "warning: {}; going on without it\n", failure);
+  }
+  return addresses;
+}
+
 std::string read_secret(const Path& file) {
   if (!std::filesystem::is_regular_file(file)) throw Refused("{} is not a file", file.string());
   std::string secret = read_file(file);

@@ -57,6 +57,10 @@ Bytes tls_memory(const NodeConfig& config);
 // These throw Refused, or Unavailable if no name server answers.
 Address parse_node_address(const std::string& text, std::uint16_t default_port = kDefaultPort);
 std::vector<Address> parse_node_addresses(const std::vector<std::string>& texts);
+// Leaves out, with a warning, the names that stand for no address now: a host may have been
+// retired. Throws only if one is malformed, or if `required` and no name is left.
+std::vector<Address> resolve_node_addresses(const std::vector<std::string>& texts,
+                                            bool required = true);
 std::string read_secret(const Path& file);
 void check_memory_cap(Bytes cap);
 

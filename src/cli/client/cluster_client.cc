@@ -33,8 +33,7 @@ std::shared_ptr<const Trust> trust_of(const ClusterAccess& access) {
 }
 
 std::vector<Address> addresses_of(const ClusterAccess& access) {
-  std::vector<Address> addresses;
-  for (const std::string& text : access.addresses) addresses.push_back(parse_node_address(text));
+  std::vector<Address> addresses = resolve_node_addresses(access.addresses);
   if (!addresses.empty()) return addresses;
   if (access.folder.empty()) throw Refused("name a node of the cluster with --address");
   for (const LocalNode& node : ClusterFolder(access.folder).read_nodes()) {

@@ -41,8 +41,8 @@ HttpClientOptions access_of(const NodeCommand& node) {
 
 Findings examine_settings_and_peers(const NodeCommand& node) try {
   node.check();
-  std::vector<Address> known = parse_node_addresses(node.voters);
-  std::ranges::copy(parse_node_addresses(node.contacts), std::back_inserter(known));
+  std::vector<Address> known = resolve_node_addresses(node.voters, false);
+  std::ranges::copy(resolve_node_addresses(node.contacts, false), std::back_inserter(known));
   const HttpClientOptions access = access_of(node);
   require_privacy(access, known);
   HttpClient client(access);

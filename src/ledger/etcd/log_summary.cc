@@ -16,6 +16,7 @@ namespace {
 enum IdentityField { kOwner = 1 };
 enum EntryField { kEntryKind = 1, kEntryTerm = 2, kEntryIndex = 3, kEntryData = 4 };
 enum StateField { kTerm = 1, kVote = 2, kCommitted = 3 };
+enum MarkerField { kMarkerIndex = 1, kMarkerTerm = 2 };
 enum ChangeField { kChangeKind = 2, kChangedMember = 3, kChangeDetails = 4 };
 enum SnapshotFileField { kFileChecksum = 1, kFileContent = 2 };
 enum SnapshotField { kStore = 1, kPlace = 2 };
@@ -31,7 +32,30 @@ struct Replay {
   std::uint64_t vote = 0;
   LogIndex committed = 0;
   std::map<LogIndex, std::string> changes;
+  std::map<LogIndex, std::uint64_t> terms;  // Where each run of one term's entries begins.
+  // The entries up to here are missing, or were superseded by a leader's snapshot.
+  LogIndex superseded = 0;
+
+  // Zero if there is no such entry.
+  std::uint64_t term_at(LogIndex index) const {
+    const auto next = terms.upper_bound(index);
+    return next == terms.begin() || index > end.index ? 0 : std::prev(next)->second;
+  }
 };
+
+// An entry replaces any earlier one at its index, and all that followed that one.
+void take_entry(const protobuf::Message& entry, Replay& log) {
+  const LogPosition at{entry.number[kEntryTerm], entry.number[kEntryIndex]};
+  if (at.index > log.end.index + 1) {
+    log.superseded = at.index - 1;
+    log.terms.clear();
+  }
+  log.terms.erase(log.terms.lower_bound(at.index), log.terms.end());
+  if (log.terms.empty() || log.terms.rbegin()->second != at.term) log.terms[at.index] = at.term;
+  log.changes.erase(log.changes.lower_bound(at.index), log.changes.end());
+  if (entry.number[kEntryKind] == kMembershipEntry) log.changes[at.index] = entry.bytes[kEntryData];
+  log.end = at;
+}
 
 Replay replay(Wal& wal) {
   Replay log;
@@ -44,15 +68,23 @@ Replay replay(Wal& wal) {
       log.vote = fields.number[kVote];
       log.committed = fields.number[kCommitted];
     } else if (record->kind == WalRecord::kEntry) {
-      // An entry replaces any earlier one at its index, and all that followed that one.
-      log.end = {fields.number[kEntryTerm], fields.number[kEntryIndex]};
-      log.changes.erase(log.changes.lower_bound(log.end.index), log.changes.end());
-      if (fields.number[kEntryKind] == kMembershipEntry) {
-        log.changes[log.end.index] = fields.bytes[kEntryData];
+      take_entry(fields, log);
+    } else if (record->kind == WalRecord::kSnapshot) {
+      const LogIndex index = fields.number[kMarkerIndex];
+      if (log.term_at(index) != fields.number[kMarkerTerm]) {
+        log.superseded = std::max(log.superseded, index);
       }
     }
   }
   return log;
+}
+
+// A vote holds for one term only.
+std::string raised_state(const Replay& log, std::uint64_t term, LogIndex committed) {
+  term = std::max({term, log.term, log.end.term});
+  return protobuf::number_field(kTerm, term) +
+         protobuf::number_field(kVote, term == log.term ? log.vote : 0) +
+         protobuf::number_field(kCommitted, std::max(committed, log.committed));
 }
 
 struct Snapshot {
@@ -87,6 +119,11 @@ void change_members(std::string_view encoded, Members& members) {
   const std::uint64_t kind = change.number[kChangeKind];
   if (present && kind == kRemove) members.erase(at);
   if (present && kind == kAddVoter) at->learner = false;
+  if (present && kind == kUpdate) {
+    if (auto updated = etcd::read_added_member(change.bytes[kChangeDetails])) {
+      at->node = updated->node;
+    }
+  }
   const bool has_learner = std::ranges::any_of(members, &Member::learner);
   if (!present && (kind == kAddVoter || (kind == kAddLearner && !has_learner))) {
     if (auto added = etcd::read_added_member(change.bytes[kChangeDetails])) {
@@ -106,7 +143,8 @@ std::optional<LogSummary> summarize_log(const Path& data) {
                      .end = std::max(log.end, base.position),
                      .committed = log.committed,
                      .settled = base.members,
-                     .latest = base.members};
+                     .latest = base.members,
+                     .term = log.term};
   for (const auto& [index, change] : log.changes) {
     if (index <= base.position.index) continue;
     if (index <= log.committed) change_members(change, summary.settled);
@@ -116,14 +154,78 @@ std::optional<LogSummary> summarize_log(const Path& data) {
   return summary;
 }
 
-void commit_whole_log(const Path& data) {
+LogEntries read_entries(const Path& data, LogIndex after, Bytes enough) {
+  Wal whole(data / "member" / "wal");
+  const Replay log = replay(whole);
+  if (after < log.superseded || after >= log.end.index) {
+    throw Unavailable("the log in {} does not hold entry {}", data.string(), after + 1);
+  }
+  LogEntries found{after};
+  Bytes size = 0;
+  Wal wal(data / "member" / "wal");
+  while (const auto record = wal.next()) {
+    if (record->kind != WalRecord::kEntry) continue;
+    const protobuf::Message entry = protobuf::parse(record->data);
+    const LogIndex wanted = after + found.entries.size() + 1;
+    if (entry.number[kEntryIndex] != wanted || entry.number[kEntryTerm] != log.term_at(wanted)) {
+      continue;
+    }
+    size += found.entries.emplace_back(record->data).size();
+    if (size >= enough) break;
+  }
+  return found;
+}
+
+void append_entries(const Path& data, const LogEntries& more) {
   Wal wal(data / "member" / "wal");
   const Replay log = replay(wal);
-  const LogIndex end = summarize_log(data).value().end.index;
-  const std::string state = protobuf::number_field(kTerm, std::max(log.term, log.end.term)) +
-                            protobuf::number_field(kVote, log.vote) +
-                            protobuf::number_field(kCommitted, end);
-  wal.append({WalRecord::kState, state});
+  if (more.after > std::max(log.end.index, log.committed)) {
+    throw Corrupt("the log in {} ends before entry {}", data.string(), more.after);
+  }
+  std::vector<WalRecord> records;
+  std::uint64_t term = 0;
+  for (LogIndex index = more.after; const std::string& encoded : more.entries) {
+    term = protobuf::parse(encoded).number[kEntryTerm];
+    const std::uint64_t own = log.term_at(++index);
+    if (records.empty() && (own == term || index <= std::min(log.superseded, log.committed))) {
+      continue;
+    }
+    if (index <= log.committed) {
+      throw Corrupt("the log in {} has committed another entry {}", data.string(), index);
+    }
+    records.push_back({WalRecord::kEntry, encoded});
+  }
+  if (records.empty()) return;
+  // The term goes first, so that a crash never leaves entries from a term that is still to come.
+  const std::string state = raised_state(log, term, 0);
+  records.insert(records.begin(), {WalRecord::kState, state});
+  wal.append(records);
+}
+
+void raise_marks(const Path& data, std::uint64_t term, LogIndex committed) {
+  Wal wal(data / "member" / "wal");
+  const Replay log = replay(wal);
+  if (term <= log.term && committed <= log.committed) return;
+  const std::string state = raised_state(log, term, committed);
+  wal.append({WalRecord{WalRecord::kState, state}});
+}
+
+void move_owner(const Path& data, const Address& node) {
+  const LogSummary log = summarize_log(data).value();
+  const std::string change =
+      protobuf::number_field(kChangeKind, kUpdate) +
+      protobuf::number_field(kChangedMember, log.owner.value) +
+      protobuf::bytes_field(kChangeDetails, etcd::member_record({log.owner, node}));
+  const std::string entry = protobuf::number_field(kEntryKind, kMembershipEntry) +
+                            protobuf::number_field(kEntryTerm, log.end.term) +
+                            protobuf::number_field(kEntryIndex, log.end.index + 1) +
+                            protobuf::bytes_field(kEntryData, change);
+  append_entries(data, {log.end.index, {entry}});
+}
+
+void commit_whole_log(const Path& data) {
+  const LogPosition end = summarize_log(data).value().end;
+  raise_marks(data, end.term, end.index);
 }
 
 }  // namespace harrow

@@ -26,7 +26,7 @@ void write_disk(const DiskContent& disk) {
   for (const auto& [kind, data] : disk.records) {
     Wal wal(log.parent_path());
     while (wal.next()) continue;
-    wal.append({kind, data});
+    wal.append({WalRecord{kind, data}});
   }
   write_scratch("member/wal/0.wal", read_file(log) + disk.tail);
   write_scratch("member/snap/0.snap",

@@ -33,6 +33,12 @@ Members MemberClient::members() {
   return etcd::read_members(order("cluster/member/list", "{}"));
 }
 
+Page MemberClient::read_page(const PageRequest& request, Seconds timeout) {
+  return etcd::read_page(body_of(gateway_.send({.url = client_url(node_) + "/v3/kv/range",
+                                                .body = etcd::page_request(request),
+                                                .timeout = timeout})));
+}
+
 ContentHash MemberClient::hash(Revision revision, Seconds timeout) {
   // The gateway's own path for this is shadowed by another call's.
   const std::string reply = body_of(gateway_.send({.url = peer_url(node_) + "/members/hashkv",

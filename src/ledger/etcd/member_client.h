@@ -6,6 +6,7 @@
 
 #include "ledger/etcd/gateway.h"
 #include "ledger/etcd/member_messages.h"
+#include "ledger/ledger.h"
 
 namespace harrow {
 
@@ -29,6 +30,7 @@ class MemberClient {
   // The size at which it raises its alarm for lack of space, if it ever does.
   std::optional<Bytes> quota();
   Members members();
+  Page read_page(const PageRequest& request, Seconds timeout);
   // Of what is on its disk now. Throws Unavailable if it has compacted up to `revision`.
   ContentHash hash(Revision revision, Seconds timeout = kOrderTimeout);
   // Once it has applied all that has committed; or if `local`, which is all that a learner can do,

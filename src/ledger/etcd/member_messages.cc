@@ -109,6 +109,10 @@ std::optional<Member> read_added_member(std::string_view record) {
   });
 }
 
+std::string member_record(const Member& member) {
+  return Json{{"id", member.id.value}, {"peerURLs", Json::array({tagged_peer_url(member)})}}.dump();
+}
+
 Members read_snapshot_members(std::string_view store) {
   return parse<Corrupt>(store, [](const Json& json) {
     Members members;

@@ -59,6 +59,8 @@ ContentHash read_hash(std::string_view reply);
 // The member that a log entry adds (none, for a promotion), and those in a snapshot. Throw Corrupt.
 std::optional<Member> read_added_member(std::string_view record);
 Members read_snapshot_members(std::string_view store);
+// A voter, as a log entry describes it.
+std::string member_record(const Member& member);
 
 }  // namespace etcd
 }  // namespace harrow

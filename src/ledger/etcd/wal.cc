@@ -98,20 +98,21 @@ bool Wal::is_torn(Bytes frame_end) const {
   return false;
 }
 
-void Wal::append(const WalRecord& record) {
+void Wal::append(const std::vector<WalRecord>& records) {
   HARROW_CHECK(!next() && file_);
-  std::string encoded =
-      protobuf::number_field(kKindField, record.kind) +
-      protobuf::number_field(kChecksumField, etcd_checksum(record.data, checksum_)) +
-      protobuf::bytes_field(kDataField, record.data);
-  const Bytes padding = round_up(encoded.size(), kWord) - encoded.size();
-  const std::uint64_t word = encoded.size() | (padding == 0 ? 0 : (0x80 | padding) << kSizeBits);
-  encoded.append(padding, '\0').insert(0, reinterpret_cast<const char*>(&word), kWord);
-
-  std::filesystem::resize_file(file_->path(), offset_);
-  if (!(std::ofstream(file_->path(), std::ios::app | std::ios::binary) << encoded << std::flush)) {
-    throw Unavailable("{} cannot be written", file_->path().string());
+  File::reopen(file_->path()).resize(offset_);
+  std::ofstream out(file_->path(), std::ios::app | std::ios::binary);
+  for (const WalRecord& record : records) {
+    checksum_ = etcd_checksum(record.data, checksum_);
+    std::string encoded = protobuf::number_field(kKindField, record.kind) +
+                          protobuf::number_field(kChecksumField, checksum_) +
+                          protobuf::bytes_field(kDataField, record.data);
+    const Bytes padding = round_up(encoded.size(), kWord) - encoded.size();
+    const std::uint64_t word = encoded.size() | (padding == 0 ? 0 : (0x80 | padding) << kSizeBits);
+    out << encoded.append(padding, '\0').insert(0, reinterpret_cast<const char*>(&word), kWord);
+    file_size_ = offset_ += encoded.size();
   }
+  if (!(out << std::flush)) throw Unavailable("{} cannot be written", file_->path().string());
   file_->sync();
 }
 

@@ -31,7 +31,7 @@ class Wal {
   std::optional<WalRecord> next();
 
   // Once the end has been reached, and only while no etcd runs on this folder. Durable.
-  void append(const WalRecord& record);
+  void append(const std::vector<WalRecord>& records);
 
  private:
   std::optional<WalRecord> next_in_file();

@@ -34,7 +34,7 @@ std::set<MemberId> Auditor::audit(const std::vector<MemberView>& views, std::sto
   if (disputed) check_entries(findings, members, stop);
 
   // There are fewer than four voters only after an operator's recovery.
-  const std::size_t needed = quorum_of(std::min(voters, context_.founders.size()));
+  const std::size_t needed = quorum_of(std::min(voters, context_.full_set()));
   Judgement judgement = judge(findings, needed, /*last_resort=*/false);
   if (!judgement.sound.empty()) {
     without_quorum_since_.reset();
@@ -80,7 +80,7 @@ std::string Auditor::write_token() {
     const std::string token = random_hex(8);
     const Outcome outcome = context_.ledger.commit({.puts = {{kAuditKey, token}}});
     if (outcome.committed()) return token;
-    if (outcome.verdict != Verdict::kUnknown || tries >= quorum_of(context_.founders.size())) {
+    if (outcome.verdict != Verdict::kUnknown || tries >= quorum_of(context_.full_set())) {
       throw Unavailable("the ledger cannot be audited: {}", outcome.reason);
     }
   }

@@ -20,9 +20,11 @@ using Ballot = Id<struct BallotTag, std::uint64_t>;
 struct VoterReport {
   enum class State {
     kStopped,
-    kElecting,  // Running, without a leader.
-    kStuck,     // The same, for too long.
-    kServing,
+    kElecting,   // Running, without a leader.
+    kStuck,      // The same, for too long.
+    kServing,    // A quorum has just confirmed a read through it.
+    kFollowing,  // A voter that takes itself or another for the leader, which proves nothing.
+    kLearning,   // A learner that has had a leader. It never notices that it has lost it.
   };
 
   Ballot ballot;
@@ -33,6 +35,7 @@ struct VoterReport {
   bool hung = false;  // Lately stopped as hung. That is judged by time alone, so its log is valid.
   bool may_found = false;
   std::optional<Roster> roster;
+  bool failed_recovery = false;  // The last recovery from this disk did not come to serve.
 };
 
 using VoterReports = std::map<Address, VoterReport>;  // Of the nodes that answered.
@@ -49,7 +52,39 @@ struct Freeze {
   Ballot ballot;
 };
 
-// Starts a member, if the node still holds `ballot`. To found or join, it first discards its data.
+// Part of an encoded LogEntries. One entry can be larger than a call.
+struct LogPiece {
+  Bytes offset = 0;
+  std::string bytes;
+  bool last = false;
+  LogIndex through = 0;  // The last of all those entries.
+};
+
+// To a node that has held `ballot` since it was frozen: the entries that follow `after`.
+struct ReadLog {
+  static constexpr char kName[] = "ledger-read-log";
+  using Reply = LogPiece;
+  Ballot ballot;
+  LogIndex after = 0;
+  Bytes offset = 0;
+};
+
+// To another such node. With the last piece, it appends the entries to its log.
+struct ExtendLog {
+  static constexpr char kName[] = "ledger-extend-log";
+  using Reply = VoterReport;
+  Ballot ballot;
+  LogPiece piece;
+};
+
+// What the frozen voters know together.
+struct LogMarks {
+  LogPosition newest;
+  LogIndex committed = 0;  // In a log that ends at `newest`.
+  std::uint64_t term = 0;  // None has heard of a later one.
+};
+
+// Starts a member, if the node still holds `ballot`. To found or join, it first gives up its data.
 struct StartMember {
   static constexpr char kName[] = "ledger-start";
   using Reply = Done;
@@ -58,6 +93,7 @@ struct StartMember {
   Era era = 0;
   Members members;               // To found or join.
   std::optional<Roster> roster;  // To join: the proof that the data discarded is obsolete.
+  LogMarks marks;                // To resume.
 };
 
 struct TellRoster {

@@ -3,32 +3,32 @@
 #include <spdlog/spdlog.h>
 
 #include "ledger/tunables.h"
+#include "ledger/voters/restart_rules.h"
 
 namespace harrow {
 namespace {
 
 using Mode = EtcdLaunch::Mode;
 
-Path era_file(const Path& folder) {
-  return folder / "era";
-}
-
-// etcd syncs its files, but not the names of the folders above them.
-void create_folder_durably(const Path& folder) {
-  const Path parent = std::filesystem::absolute(folder).parent_path();
-  if (!std::filesystem::exists(parent)) create_folder_durably(parent);
-  std::filesystem::create_directory(folder);
-  std::filesystem::permissions(folder, std::filesystem::perms::owner_all);
-  sync_folder(parent);
+// Throws Unavailable at a record that fails its checksum, or if etcd fails on its database.
+void check_records(MemberClient member) {
+  const auto deadline = Clock::now() + kRecoveryCheckTime;
+  PageRequest request{.limit = kRecordsPerCheck};
+  while (Clock::now() < deadline) {
+    const Page page = member.read_page(request, kDiskOrderTimeout);
+    if (!page.more || page.entries.empty()) return;
+    request.from = page.entries.back().key + '\0';
+  }
 }
 
 }  // namespace
 
 LocalMember::LocalMember(LocalMemberConfig config, Gateway& gateway, RosterKeeper& rosters)
     : config_(std::move(config)),
+      folder_(config_.folder),
       gateway_(gateway),
       rosters_(rosters),
-      occupied_(std::filesystem::exists(etcd_data_in(config_.folder))) {}
+      occupied_(folder_.has_data()) {}
 
 VoterReport LocalMember::report() {
   std::lock_guard lock(mutex_);
@@ -43,32 +43,57 @@ VoterReport LocalMember::freeze(Ballot ballot) {
   return make_report();
 }
 
+LogPiece LocalMember::read_log(const ReadLog& order) {
+  std::lock_guard lock(mutex_);
+  check_ballot(order.ballot);
+  const LogEntries found = read_entries(folder_.data(), order.after, kLogPiece / 2);
+  const std::string whole = encode(found);
+  return {.offset = order.offset,
+          .bytes = whole.substr(std::min<Bytes>(order.offset, whole.size()), kLogPiece),
+          .last = order.offset + kLogPiece >= whole.size(),
+          .through = found.after + found.entries.size()};
+}
+
+VoterReport LocalMember::extend_log(const ExtendLog& order) {
+  std::lock_guard lock(mutex_);
+  check_ballot(order.ballot);
+  // A piece that comes late or twice spoils the checksum of the whole.
+  pieces_.resize(std::min<Bytes>(order.piece.offset, pieces_.size()));
+  pieces_ += order.piece.bytes;
+  if (order.piece.last && !process_) {
+    disk_.reset();
+    append_entries(folder_.data(), decode<LogEntries>(std::exchange(pieces_, {})));
+  }
+  return make_report();
+}
+
 void LocalMember::start(const StartMember& order) {
   std::lock_guard lock(mutex_);
-  if (order.ballot != ballot_) {
-    throw Unavailable("the node at {} has restarted or had another order since",
-                      config_.node.text());
-  }
+  check_ballot(order.ballot);
   ballot_ = {random_word()};
+  if (order.mode == Mode::kJoin) give_up_data(order.roster.value());
+  const std::optional<LogSummary> log =
+      order.mode == Mode::kResume ? make_report().log : std::nullopt;
   stop();
-  if (order.roster) rosters_.hear(*order.roster);
-  if (order.mode == Mode::kFound || order.mode == Mode::kJoin) discard();
-  if (order.mode == Mode::kAlone) commit_whole_log(etcd_data_in(config_.folder));
-  if (order.mode != Mode::kResume) {
-    create_folder_durably(etcd_data_in(config_.folder) / "member");
-    write_file_durably(era_file(config_.folder), encode(order.era));
-  }
+  if (order.mode == Mode::kFound) folder_.discard();
   // This stays set if the disk is full, so that another node is chosen next time.
   failed_at_ = Clock::now();
-  const EtcdLaunch launch{order.mode, config_.folder, config_.node, order.members};
-  launcher_.run(
-      [&] { exchange_process(std::make_unique<EtcdProcess>(launch, gateway_.credentials())); });
+  try {
+    if (order.mode == Mode::kAlone) begin_recovery();
+    if (order.mode != Mode::kResume) folder_.begin_era(order.era);
+    if (log) {
+      const LogMarks& marks = order.marks;
+      raise_marks(folder_.data(), marks.term, log->end == marks.newest ? marks.committed : 0);
+    }
+    launch(order.mode, order.members);
+  } catch (const std::exception&) {
+    stop();
+    throw;
+  }
   failed_at_.reset();
-  spdlog::info("started etcd as process {}", process_->pid());
   era_ = order.era;
   occupied_ = true;
   on_trial_ = order.mode == Mode::kResume;
-  leaderless_since_ = Clock::now();
   started_.notify_all();
 }
 
@@ -78,18 +103,91 @@ std::optional<Serving> LocalMember::observe() {
   if (!process_) return std::nullopt;
   process_->trim_log();
   const Ballot ballot = ballot_;
+  const std::shared_ptr<Gateway> trial = trial_gateway_;
   lock.unlock();
+  if (trial) {
+    judge_recovery(ballot, {*trial, config_.node});
+    return std::nullopt;
+  }
   const auto status = MemberClient(gateway_, config_.node).probe().status;
+  const bool has_leader = status && status->has_leader();
+  const bool confirmed = has_leader && !status->learner && confirm_quorum();
   lock.lock();
   if (ballot != ballot_ || !process_) return std::nullopt;
-  if (!status || !status->has_leader()) {
+  confirmed_at_ = confirmed ? std::optional(Clock::now()) : std::nullopt;
+  if (!has_leader) {
     if (!leaderless_since_) leaderless_since_ = Clock::now();
     return std::nullopt;
   }
   leaderless_since_.reset();
   disk_.reset();
   on_trial_ = false;
-  return Serving{*status, era_, process_->pid()};
+  learner_ = status->learner;
+  return Serving{*status, era_, process_->pid(), confirmed};
+}
+
+// Reading the roster also keeps it fresh on the disks from which the ledger would restart.
+bool LocalMember::confirm_quorum() {
+  try {
+    const auto entry = MemberClient(gateway_, config_.node).entry(kRosterKey);
+    if (entry) rosters_.hear(decode<Roster>(entry->value));
+    return true;
+  } catch (const Error& error) {
+    spdlog::debug("no quorum confirms this node's member: {}", error.what());
+    return false;
+  }
+}
+
+void LocalMember::launch(Mode mode, const Members& members) {
+  const EtcdLaunch launch{mode, config_.folder, config_.node, members};
+  const Credentials& credentials = (trial_gateway_ ? *trial_gateway_ : gateway_).credentials();
+  launcher_.run([&] { exchange_process(std::make_unique<EtcdProcess>(launch, credentials)); });
+  spdlog::info("started etcd as process {}", process_->pid());
+  leaderless_since_ = Clock::now();
+}
+
+// etcd changes the data beyond return, so it is tried on a copy. That may be thrown away, so it has
+// credentials of its own, and nobody else can write to it.
+void LocalMember::begin_recovery() {
+  recovering_ = true;
+  trial_gateway_ = std::make_shared<Gateway>(ledger_credentials(random_hex(32), config_.node.ip));
+  folder_.begin_trial();
+  if (has_moved(config_.node, summarize_log(folder_.data()).value())) {
+    move_owner(folder_.data(), config_.node);
+  }
+  commit_whole_log(folder_.data());
+}
+
+void LocalMember::judge_recovery(Ballot ballot, MemberClient member) {
+  const auto status = member.probe().status;
+  std::unique_lock lock(mutex_);
+  // A disk that has failed before is tried again only when there is no better one.
+  const bool strict = !failed_recovery_;
+  const bool overdue = state() == VoterReport::State::kStuck;
+  lock.unlock();
+  if (!(status && status->leads()) && !overdue) return;
+  std::optional<Members> members;
+  try {
+    member.entry(kRosterKey);
+    if (strict) check_records(member);
+    members = member.members();
+  } catch (const Error& error) {
+    spdlog::error("the ledger cannot be recovered from this disk: {}", error.what());
+  }
+  lock.lock();
+  if (ballot != ballot_ || !recovering_) return;
+  if (!members) {
+    stop();
+    failed_recovery_ = true;
+    return;
+  }
+  folder_.end_trial();
+  recovering_ = false;
+  failed_recovery_ = false;
+  // The last roster may not name this node, and then it would never find its own member.
+  rosters_.hear({.era = era_, .members = *members, .leader = config_.node});
+  stop();
+  launch(Mode::kResume, {});
 }
 
 void LocalMember::condemn() {
@@ -100,7 +198,8 @@ void LocalMember::condemn() {
 
 std::optional<pid_t> LocalMember::running() const {
   std::lock_guard lock(process_mutex_);
-  return process_ && process_->running() ? std::optional(process_->pid()) : std::nullopt;
+  const bool runs = process_ && process_->running() && !recovering_;
+  return runs ? std::optional(process_->pid()) : std::nullopt;
 }
 
 void LocalMember::abandon(pid_t pid) {
@@ -110,17 +209,44 @@ void LocalMember::abandon(pid_t pid) {
   process_->kill();
 }
 
-void LocalMember::vacate(Ballot ballot) {
+void LocalMember::vacate(Ballot ballot, const Roster& roster) {
   std::lock_guard lock(mutex_);
   if (ballot != ballot_ || !occupied_) return;
+  give_up_data(roster);
   spdlog::info("this node is no longer a voter");
-  stop();
-  discard();
 }
 
 bool LocalMember::occupied(Seconds time, std::stop_token stop) {
   std::unique_lock lock(mutex_);
   return started_.wait_for(lock, stop, time, [this] { return occupied_; });
+}
+
+void LocalMember::check_ballot(Ballot ballot) const {
+  if (ballot == ballot_) return;
+  throw Unavailable("the node at {} has restarted or had another order since", config_.node.text());
+}
+
+void LocalMember::give_up_data(const Roster& roster) {
+  if (recovering_) stop();
+  read_disk();
+  const std::optional<LogSummary> log = disk_->log;
+  const bool known =
+      log && era_ == roster.era &&
+      MemberClient(gateway_, roster.leader).entry(member_key(log->owner)).has_value();
+  const Disposal disposal = disposal_of(log, era_, roster, known);
+  if (disposal == Disposal::kKeep) {
+    throw Unavailable(
+        "the node at {} keeps its copy of the ledger, which the ledger at {} has not superseded; "
+        "if "
+        "this lasts, that one is another history: see docs/operations.md",
+        config_.node.text(), roster.leader.text());
+  }
+  // The roster stays on this disk, as proof that the log was obsolete.
+  rosters_.hear(roster);
+  stop();
+  disposal == Disposal::kSetAside ? folder_.set_aside() : folder_.discard();
+  occupied_ = failed_recovery_ = false;
+  failed_at_.reset();
 }
 
 VoterReport LocalMember::make_report() {
@@ -132,15 +258,23 @@ VoterReport LocalMember::make_report() {
     report.log = disk_->log;
     report.damaged =
         disk_->unreadable || (failed_at_ && Clock::now() < *failed_at_ + kExclusionTime);
+    // A running member may have been writing.
+    if (process_ && disk_->unreadable) disk_.reset();
   }
   report.era = era_;
   report.roster = rosters_.get();
+  report.failed_recovery = failed_recovery_;
   return report;
 }
 
 VoterReport::State LocalMember::state() const {
   if (!process_) return VoterReport::State::kStopped;
-  if (!leaderless_since_) return VoterReport::State::kServing;
+  if (confirmed_at_ && Clock::now() < *confirmed_at_ + kProofLifetime) {
+    return VoterReport::State::kServing;
+  }
+  if (!leaderless_since_) {
+    return learner_ ? VoterReport::State::kLearning : VoterReport::State::kFollowing;
+  }
   return Clock::now() < *leaderless_since_ + kElectionAllowance ? VoterReport::State::kElecting
                                                                 : VoterReport::State::kStuck;
 }
@@ -157,9 +291,12 @@ std::unique_ptr<EtcdProcess> LocalMember::exchange_process(std::unique_ptr<EtcdP
 
 void LocalMember::read_disk() {
   try {
-    disk_ = {summarize_log(etcd_data_in(config_.folder))};
-    if (disk_->log) era_ = decode<Era>(read_file(era_file(config_.folder)));
-  } catch (const Error& error) {
+    if (!recovering_) folder_.undo_trial();
+    // The era comes first: it decides what becomes of a log that cannot be read.
+    if (const auto era = folder_.era()) era_ = *era;
+    disk_ = {summarize_log(folder_.data())};
+    if (disk_->log && !folder_.era()) throw Corrupt("its era is not recorded");
+  } catch (const std::exception& error) {
     spdlog::warn("this node's copy of the ledger cannot be used: {}", error.what());
     disk_ = {.unreadable = true};
   }
@@ -170,23 +307,17 @@ void LocalMember::notice_exit() {
   spdlog::warn("etcd has ended {}; see {}", process_->ending(),
                (config_.folder / "etcd.log").string());
   if (on_trial_ && !hung_lately()) failed_at_ = Clock::now();
+  if (recovering_) failed_recovery_ = true;
   stop();
 }
 
 void LocalMember::stop() {
   exchange_process(nullptr);
   disk_.reset();
-}
-
-void LocalMember::discard() {
-  // Renamed first, so that a crash cannot leave half of it to pass for a log.
-  const Path data = etcd_data_in(config_.folder);
-  const Path discarded = config_.folder / "discarded";
-  std::filesystem::remove_all(discarded);
-  if (std::filesystem::exists(data)) std::filesystem::rename(data, discarded);
-  std::filesystem::remove_all(discarded);
-  occupied_ = false;
-  failed_at_.reset();
+  confirmed_at_.reset();
+  pieces_ = {};
+  trial_gateway_.reset();
+  if (recovering_.exchange(false)) read_disk();
 }
 
 }  // namespace harrow

@@ -4,6 +4,7 @@
 // committed writes.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <memory>
 #include <mutex>
@@ -11,6 +12,7 @@
 #include "base/priority.h"
 #include "ledger/etcd/member_client.h"
 #include "ledger/voters/calls.h"
+#include "ledger/voters/member_folder.h"
 
 namespace harrow {
 
@@ -25,6 +27,7 @@ struct Serving {
   MemberStatus status;
   Era era = 0;
   pid_t pid = 0;
+  bool confirmed = false;  // A quorum has just confirmed a read through it.
 };
 
 // For any number of threads.
@@ -34,7 +37,10 @@ class LocalMember {
 
   VoterReport report();
   VoterReport freeze(Ballot ballot);
-  // Throws Unavailable if the ballot is void.
+  // These throw Unavailable if the ballot is void. So does a join that would cost a log which the
+  // ledger has not superseded.
+  LogPiece read_log(const ReadLog& order);
+  VoterReport extend_log(const ExtendLog& order);
   void start(const StartMember& order);
 
   // Asks the member how it is. Call it regularly, from one thread: reports rest on it.
@@ -48,14 +54,23 @@ class LocalMember {
   std::optional<pid_t> running() const;
   void abandon(pid_t pid);
 
-  // Discards the member and its data, unless it has been started or frozen since `ballot`.
-  void vacate(Ballot ballot);
+  // Gives up the member and its data for the ledger whose roster this is, unless it has been
+  // started or frozen since `ballot`. Throws Unavailable if that ledger has not superseded the log.
+  void vacate(Ballot ballot, const Roster& roster);
 
   // Whether there is a member or data, after waiting at most `time` for there to be.
   bool occupied(Seconds time = {}, std::stop_token stop = {});
 
  private:
+  bool confirm_quorum();
+  // Once a recovery's member has shown itself sound, begins its era. If it is not, undoes it.
+  void judge_recovery(Ballot ballot, MemberClient member);
+
   // These need the mutex held.
+  void check_ballot(Ballot ballot) const;
+  void launch(EtcdLaunch::Mode mode, const Members& members);
+  void begin_recovery();
+  void give_up_data(const Roster& roster);
   VoterReport make_report();
   VoterReport::State state() const;
   bool hung_lately() const;
@@ -63,9 +78,9 @@ class LocalMember {
   void read_disk();
   void notice_exit();
   void stop();
-  void discard();
 
   const LocalMemberConfig config_;
+  MemberFolder folder_;
   Gateway& gateway_;
   RosterKeeper& rosters_;
   PriorityKeeper launcher_;  // etcd would inherit the low priority of the thread that is ordered.
@@ -75,7 +90,13 @@ class LocalMember {
   Ballot ballot_{random_word()};
   Era era_ = 0;
   bool occupied_ = false;
-  bool on_trial_ = false;  // Resumed from its disk, and not yet seen to serve.
+  bool on_trial_ = false;                   // Resumed from its disk, and not yet seen to serve.
+  std::atomic<bool> recovering_ = false;    // Started alone, and not yet shown to be sound.
+  std::shared_ptr<Gateway> trial_gateway_;  // The only way to that member.
+  bool failed_recovery_ = false;
+  bool learner_ = false;
+  std::string pieces_;  // Of the entries that are being copied here.
+  std::optional<Clock::time_point> confirmed_at_;
   std::optional<Clock::time_point> leaderless_since_;
   std::optional<Clock::time_point> failed_at_;
 

@@ -26,7 +26,7 @@ TEST(LocalMember, StartsOnlyOnItsLatestBallotAndNeverByItself) {
   local_member->freeze(Ballot{1});
   local_member->freeze(Ballot{2});
   EXPECT_THROW(local_member->start({Ballot{1}, Mode::kResume}), Unavailable);
-  local_member->vacate(Ballot{1});
+  local_member->vacate(Ballot{1}, {});
 
   local_member.emplace(config, gateway, rosters);
   EXPECT_THROW(local_member->start({Ballot{2}, Mode::kResume}), Unavailable);

@@ -72,7 +72,11 @@ Seconds MembershipManager::tend(std::stop_token stop) {
   const auto nodes = live_.snapshot();
   if (!nodes) return kBusyVoterInterval;
   const auto publish = [&] {
-    if (!published_ || published_->members != members) publish_roster(*nodes);
+    // A restart asks the contacts, so a cluster that is still starting does not wait for an audit.
+    if (!published_ || published_->members != members ||
+        published_->contacts.size() < choose_contacts(*nodes).size()) {
+      publish_roster(*nodes);
+    }
   };
   try {
     publish();
@@ -99,14 +103,14 @@ Seconds MembershipManager::tend(std::stop_token stop) {
   }
 
   if (list_lost_voters(views, *nodes)) return kBusyVoterInterval;
-  Move move = next_move(views, candidates(*nodes), context_.founders.size());
+  Move move = next_move(views, candidates(*nodes), context_.full_set());
   if (move.defragment && !is_due(last_defragmentation_, kDefragmentationGap)) move = {};
   if (move.add || move.remove || move.promote || move.stop) {
     change_members(move, views, members, *nodes, stop);
   }
   adjust_members(move, members);
   if (move != Move{} || members != voters_among(members)) return kBusyVoterInterval;
-  if (!needs_repair(views, context_.founders.size())) keep_failed_candidates({});
+  if (!needs_repair(views, context_.full_set())) keep_failed_candidates({});
   if (status) space_.note_fullness(*status);
   if (is_due(last_founder_call_, kFounderCallInterval)) call_absent_founders(*nodes, stop);
   return kVoterInterval;
@@ -148,7 +152,7 @@ std::set<MemberId> MembershipManager::audit(Views& views, std::stop_token stop) 
 
 // This node may be the only one that cannot reach the candidates. A join is never interrupted.
 bool MembershipManager::gives_up(const Views& views) {
-  if (!needs_repair(views, context_.founders.size())) failing_since_.reset();
+  if (!needs_repair(views, context_.full_set())) failing_since_.reset();
   if (std::ranges::any_of(views, [](auto& view) { return view.member.learner; })) return false;
   if (!failing_since_ || Clock::now() < *failing_since_ + kManagerPatience) return false;
   failing_since_.reset();
@@ -161,10 +165,10 @@ bool MembershipManager::gives_up(const Views& views) {
 bool MembershipManager::list_lost_voters(const Views& views, const Nodes& nodes) {
   const std::size_t voters =
       std::ranges::count_if(views, [](auto& view) { return !view.member.learner; });
-  if (voters > context_.founders.size()) return false;
+  if (voters > context_.full_set()) return false;
   std::vector<std::string> lost, voting;
   for (const MemberView& view : views) {
-    if (view.member.learner && voters < context_.founders.size()) continue;
+    if (view.member.learner && voters < context_.full_set()) continue;
     (must_go(view) || view.member.learner ? lost : voting).push_back(view.member.node.text());
   }
   std::ranges::sort(lost);
@@ -212,7 +216,7 @@ void MembershipManager::change_members(Move move, Views views, const Members& me
   // Read through our own member, whose list of members is then at least as new.
   const std::optional<Entry> entry = own_.entry(kRemovalKey);
   if (own_.members() != members) return;
-  const std::size_t wanted = context_.founders.size();
+  const std::size_t wanted = context_.full_set();
   Removal removal = decode_entry<Removal>(entry).value_or(Removal{});
   move = next_move(views, candidates(nodes), wanted, removal);
   if (!move.add && !move.remove && !move.promote && !move.stop)
@@ -261,7 +265,7 @@ std::optional<Ballot> MembershipManager::invite(const Address& node, bool replac
   bool fit = report && (!replaces_own || report->state == VoterReport::State::kStopped);
   // Its last member hung, perhaps because of its disk. So another node is preferred, if there is
   // one.
-  if (fit && report->hung) fit = nodes.size() <= context_.founders.size();
+  if (fit && report->hung) fit = nodes.size() <= context_.full_set();
   // A learner whose port is blocked would be waited for a long time. It gets that chance only after
   // all others have had theirs.
   if (fit && std::ranges::count(failed_candidates(), node) == 0) {
@@ -352,7 +356,8 @@ Roster MembershipManager::publish_roster(const Nodes& nodes) {
   // Read before the members, so that they are at least as new as the index claims.
   const auto status = own_.probe().status;
   if (!status || !status->leads()) throw Unavailable("this node's member no longer leads");
-  Roster roster{era_, status->applied, own_.members(), context_.node, choose_contacts(nodes)};
+  Roster roster{era_,          status->applied,        own_.members(),
+                context_.node, choose_contacts(nodes), status->term};
   if (entry) {
     Roster stored = decode<Roster>(entry->value);
     if (stored.newer_than(roster)) throw Unavailable("this node's member is behind the roster");
@@ -361,8 +366,9 @@ Roster MembershipManager::publish_roster(const Nodes& nodes) {
     if (roster == stored) return *(published_ = roster);
     roster.index = index;
   }
-  const Transaction update{.conditions = {unchanged(kRosterKey, entry)},
-                           .puts = {{kRosterKey, encode(roster)}}};
+  Transaction update{.conditions = {unchanged(kRosterKey, entry)},
+                     .puts = {{kRosterKey, encode(roster)}}};
+  for (const Member& member : roster.members) update.puts.push_back({member_key(member.id), ""});
   if (!context_.ledger.commit(update).committed()) throw Unavailable("the roster was not written");
   context_.rosters.hear(roster);
   return *(published_ = roster);

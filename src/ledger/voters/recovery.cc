@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/rest.h"
 #include "ledger/tunables.h"
 #include "ledger/voters/restart.h"
 
@@ -16,31 +17,57 @@ VoterReports survey_without_quorum(HttpClient& client, const std::vector<std::st
   return reports;
 }
 
-// A learner's log would do as well, but etcd cannot start one alone.
-Address choose_survivor(const VoterReports& reports) {
-  const auto rank = [](const VoterReport& report) {
-    return std::pair(report.era, report.log->end);
-  };
-  const Address* best = nullptr;
-  for (const auto& [node, report] : reports) {
-    if (!report.log || report.damaged) continue;
-    if (!find_member(voters_among(report.log->latest), report.log->owner)) continue;
-    if (!best || rank(report) > rank(reports.at(*best))) best = &node;
-  }
-  if (!best) {
-    throw Refused("none of the {} nodes that answered has a usable copy of the ledger",
-                  reports.size());
-  }
-  return *best;
-}
-
 std::string describe(const Address& node, const VoterReports& reports) {
   if (!reports.contains(node)) return "does not answer";
   const VoterReport& report = reports.at(node);
-  if (report.damaged) return "has a damaged disk";
-  if (!report.log) return "has no log";
-  return fmt::format("has a log to entry {} (term {}, era {})", report.log->end.index,
-                     report.log->end.term, report.era);
+  if (!report.log) return report.damaged ? "has a damaged disk" : "has no log";
+  return fmt::format(
+      "has a log to entry {} (term {}, era {}){}{}", report.log->end.index, report.log->end.term,
+      report.era, has_moved(node, *report.log) ? ", written at another address" : "",
+      report.failed_recovery ? ", and a damaged database, which is the last choice" : "");
+}
+
+// The roster that the membership manager has written in `era`, or nothing if the member has ended.
+std::optional<Roster> wait_until_it_serves(HttpClient& client, const Address& node, Era era) {
+  const auto deadline = Clock::now() + kRecoveryTimeout;
+  for (; Clock::now() < deadline; rest(kRetryInterval, {})) {
+    const VoterReport report = call(client, node, AskReport{}, {kDiskOrderTimeout});
+    if (report.state == VoterReport::State::kStopped) return std::nullopt;
+    const bool written = report.roster && report.roster->era == era && report.roster->index > 0;
+    if (written && report.state == VoterReport::State::kServing) return report.roster;
+  }
+  throw Unavailable(
+      "the ledger has started at {}, but does not serve after {} s; see that node's log",
+      node.text(), kRecoveryTimeout.count());
+}
+
+// Returns why not, or nothing if the ledger now serves.
+std::optional<std::string> recover_at(HttpClient& client, const Address& survivor,
+                                      const RecoveryPlan& plan) {
+  const VoterReports reports = survey_without_quorum(client, plan.nodes);
+  const auto answering = std::views::keys(reports);
+  const std::vector<Address> nodes(answering.begin(), answering.end());
+  const Ballot ballot{random_word()};
+  VoterReports frozen = freeze_all(client, {nodes.begin(), nodes.end()}, ballot);
+  if (std::ranges::count(survivors(frozen), survivor) == 0) return "no longer has its log";
+  if (const auto source = source_for(survivor, frozen)) {
+    copy_log(client, *source, survivor, ballot, frozen);
+  }
+  const VoterReport& own = frozen.at(survivor);
+  if (!own.log || std::pair(own.era, own.log->end) < std::pair(plan.era, plan.end)) {
+    return "has an older log";
+  }
+  const StartMember order{ballot, EtcdLaunch::Mode::kAlone, newest_era(frozen) + 1};
+  try {
+    call(client, survivor, order, {kRecoveryTimeout});
+  } catch (const Error& error) {
+    return fmt::format("did not start ({})", error.what());
+  }
+  const auto roster = wait_until_it_serves(client, survivor, order.era);
+  if (!roster) return "has a database that is damaged, or that etcd could not start on";
+  // They may know neither the survivor, nor any node that does.
+  call_all(client, nodes, TellRoster{*roster}, {kOrderTimeout});
+  return std::nullopt;
 }
 
 }  // namespace
@@ -49,9 +76,17 @@ RecoveryPlan plan_recovery(const std::vector<std::string>& addresses,
                            const HttpClientOptions& access) {
   HttpClient client(access);
   const VoterReports reports = survey_without_quorum(client, addresses);
-  const Address survivor = choose_survivor(reports);
-  RecoveryPlan plan{.survivor = survivor.text()};
-  for (const Address& node : members_mentioned(reports)) {
+  const std::vector<Address> choices = survivors(reports);
+  if (choices.empty()) {
+    throw Refused("none of the {} nodes that answered has a usable copy of the ledger",
+                  reports.size());
+  }
+  const VoterReport& best = reports.at(choices[0]);
+  RecoveryPlan plan{.survivor = choices[0].text(), .era = best.era, .end = best.log->end};
+  for (const auto& [node, report] : reports) plan.nodes.push_back(node.text());
+  std::set<Address> concerned = members_mentioned(reports);
+  concerned.insert(choices.begin(), choices.end());
+  for (const Address& node : concerned) {
     plan.findings += fmt::format("{} {}\n", node.text(), describe(node, reports));
   }
   plan.risk = fmt::format(
@@ -59,23 +94,22 @@ RecoveryPlan plan_recovery(const std::vector<std::string>& addresses,
       "voters knew is lost for good: accepted jobs may vanish, progress may go back, and epochs "
       "may be given out twice, so restart every node that is computing first. If the voters that "
       "do not answer are only cut off, there will be two clusters: make sure that they are off.",
-      plan.survivor, reports.at(survivor).log->end.index);
+      plan.survivor, plan.end.index);
   return plan;
 }
 
-void force_recovery(const RecoveryPlan& plan, const HttpClientOptions& access) {
+std::string force_recovery(const RecoveryPlan& plan, const HttpClientOptions& access) {
   HttpClient client(access);
-  const VoterReports reports = survey_without_quorum(client, {plan.survivor});
-  const auto answering = std::views::keys(reports);
-  const Ballot ballot{random_word()};
-  const VoterReports frozen = freeze_all(client, {answering.begin(), answering.end()}, ballot);
-  const Address survivor = choose_survivor(frozen);
-  if (survivor.text() != plan.survivor) {
-    throw Refused("the newest log is now at {}, not at {}; look again", survivor.text(),
-                  plan.survivor);
+  std::string failures;
+  for (const Address& survivor : survivors(survey_without_quorum(client, plan.nodes))) {
+    const auto failure = recover_at(client, survivor, plan);
+    if (!failure) return survivor.text();
+    failures += fmt::format("{} {}; ", survivor.text(), *failure);
   }
-  const StartMember order{ballot, EtcdLaunch::Mode::kAlone, newest_era(frozen) + 1};
-  call(client, survivor, order, {kOrderTimeout});
+  throw Unavailable(
+      "the ledger was not recovered, and no log was deleted: {}start more voters, or run `harrow "
+      "recover` again to see the next best choice",
+      failures);
 }
 
 }  // namespace harrow

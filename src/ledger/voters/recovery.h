@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "ledger/etcd/log_summary.h"
 #include "wire/http_client.h"
 
 namespace harrow {
@@ -12,6 +13,9 @@ struct RecoveryPlan {
   std::string survivor;  // The HTTP address of the voter whose log is the newest that was found.
   std::string findings;  // What each voter said, a line each.
   std::string risk;      // What may be lost. Show it, and have the operator agree.
+  std::vector<std::string> nodes;  // Those that answered.
+  std::uint32_t era = 0;           // Of the survivor's log,
+  LogPosition end;                 // and where that ends.
 };
 
 // Asks the nodes at `addresses`, and the voters that they know of. Changes nothing. Throws Refused
@@ -19,8 +23,9 @@ struct RecoveryPlan {
 RecoveryPlan plan_recovery(const std::vector<std::string>& addresses,
                            const HttpClientOptions& access);
 
-// Makes the survivor's log the ledger. The other voters discard theirs, and five are appointed
-// anew.
-void force_recovery(const RecoveryPlan& plan, const HttpClientOptions& access);
+// Makes the survivor's log the ledger, and five voters are appointed anew. If its disk does not
+// serve, it is left as it was, and any other that can be given the same log is tried. Returns the
+// address of the one that serves, or throws Unavailable. No log is deleted.
+std::string force_recovery(const RecoveryPlan& plan, const HttpClientOptions& access);
 
 }  // namespace harrow

@@ -54,6 +54,9 @@ VoterReports survey(HttpClient& client, std::set<Address> nodes, std::stop_token
     }
     asked.merge(nodes);
     nodes = members_mentioned(reports);
+    if (const auto roster = newest_roster(reports); roster && !has_quorum(reports)) {
+      nodes.insert(roster->contacts.begin(), roster->contacts.end());
+    }
     std::erase_if(nodes, [&](const Address& node) { return asked.contains(node); });
   }
   return reports;
@@ -71,22 +74,59 @@ VoterReports freeze_all(HttpClient& client, const std::set<Address>& nodes, Ball
   return frozen;
 }
 
+void copy_log(HttpClient& client, const Address& source, const Address& target, Ballot ballot,
+              VoterReports& reports, std::stop_token stop) {
+  const CallOptions options{kDiskOrderTimeout, stop};
+  const LogIndex end = reports.at(source).log->end.index;
+  // Committed entries are the same in every log.
+  ReadLog next{ballot, reports.at(target).log->committed};
+  try {
+    while (next.after < end) {
+      const LogPiece piece = call(client, source, next, options);
+      reports[target] = call(client, target, ExtendLog{ballot, piece}, options);
+      next.offset = piece.last ? 0 : piece.offset + piece.bytes.size();
+      if (piece.last) next.after = piece.through;
+    }
+  } catch (const Error& error) {
+    spdlog::warn("the log at {} was not brought up to date: {}", target.text(), error.what());
+  }
+}
+
 void carry_out(HttpClient& client, const Restart& restart, VoterReports reports,
                const std::vector<Address>& founders, std::stop_token stop) {
   const Ballot ballot{random_word()};
   for (const auto& [node, report] : freeze_all(client, restart.stopping, ballot, stop)) {
     reports[node] = report;
   }
-  const Restart checked = decide_restart(reports, founders);
-  if (checked.kind == Restart::Kind::kWait ||
-      !std::ranges::includes(restart.stopping, checked.stopping)) {
-    throw Unavailable("{}", checked.reason);
+  const auto decide_again = [&] {
+    const Restart checked = decide_restart(reports, founders);
+    if (checked.kind == Restart::Kind::kWait ||
+        !std::ranges::includes(restart.stopping, checked.stopping)) {
+      throw Unavailable("{}", checked.reason);
+    }
+    return checked;
+  };
+  Restart checked = decide_again();
+  for (const Address& node : std::vector(checked.copying)) {
+    if (std::ranges::count(checked.copying, node) == 0) continue;
+    copy_log(client, checked.source, node, ballot, reports, stop);
+    checked = decide_again();
+  }
+  if (checked.starting.empty()) {
+    throw Unavailable(
+        "the ledger's newest log, at {}, could not be copied to enough voters; their nodes' logs "
+        "say "
+        "why, and an operator can run `harrow recover`, which says what that risks",
+        checked.source.text());
   }
   spdlog::info("{}: starting {} of {} voters", checked.reason, checked.starting.size(),
                checked.stopping.size());
   if (checked.kind == Restart::Kind::kFound) return found(client, checked.starting, ballot, stop);
-  order_all(client, checked.starting, StartMember{ballot, EtcdLaunch::Mode::kResume, checked.era},
-            stop);
+  const StartMember order{.ballot = ballot,
+                          .mode = EtcdLaunch::Mode::kResume,
+                          .era = checked.era,
+                          .marks = checked.marks};
+  order_all(client, checked.starting, order, stop);
 }
 
 }  // namespace harrow

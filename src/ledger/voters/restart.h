@@ -6,13 +6,19 @@
 
 namespace harrow {
 
-// Asks `nodes`, and then whoever their answers take for a member.
+// Asks `nodes`, and then whoever their answers take for a member. Unless that finds a quorum, it
+// asks the newest roster's other nodes too.
 VoterReports survey(HttpClient& client, std::set<Address> nodes, std::stop_token stop = {});
 
 // Stops the members of `nodes`, and returns their exact reports. Throws Unavailable unless there
 // was a moment when all were stopped and held `ballot`: no earlier order can start one after that.
 VoterReports freeze_all(HttpClient& client, const std::set<Address>& nodes, Ballot ballot,
                         std::stop_token stop = {});
+
+// Gives `target` the entries of `source` that it lacks, and updates its report. Both must hold
+// `ballot`. A failure is only logged: the report tells how far it came.
+void copy_log(HttpClient& client, const Address& source, const Address& target, Ballot ballot,
+              VoterReports& reports, std::stop_token stop = {});
 
 // Acts on a decision made from `reports`, if it still holds once the members have stopped. Safe
 // even if several nodes do it at once. Throws Unavailable.

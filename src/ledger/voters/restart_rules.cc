@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "ledger/tunables.h"
+
 namespace harrow {
 namespace {
 
@@ -31,20 +33,26 @@ std::string unheard(const Addresses& nodes, const VoterReports& reports) {
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
-bool can_elect(const Addresses& voters, const VoterReports& reports) {
-  const std::size_t electing = std::ranges::count_if(voters, [&](const Address& node) {
-    return reports.contains(node) && reports.at(node).state == State::kElecting;
+std::size_t count_electing(const Addresses& voters, const VoterReports& reports) {
+  return std::ranges::count_if(voters, [&](const Address& node) {
+    if (!reports.contains(node)) return false;
+    return reports.at(node).state == State::kElecting ||
+           reports.at(node).state == State::kFollowing;
   });
-  return electing >= quorum_of(voters.size());
 }
 
 // The first leader's term is 2, so a log that ends before it has never taken a write.
+bool is_blank(const LogSummary& log) {
+  return log.end.term < 2;
+}
+
 bool remembers_nothing(const VoterReport& report) {
-  return !report.roster && !report.damaged && (!report.log || report.log->end.term < 2);
+  return !report.roster && !report.damaged && (!report.log || is_blank(*report.log));
 }
 
 Restart decide_founding(const VoterReports& reports, const Addresses& founders) {
-  if (can_elect(founders, reports)) return wait_because("the ledger is being founded");
+  if (count_electing(founders, reports) >= quorum_of(founders.size()))
+    return wait_because("the ledger is being founded");
   if (const std::string missing = unheard(founders, reports); !missing.empty()) {
     return wait_because("the ledger cannot start until all its voters answer; missing: {}",
                         missing);
@@ -57,94 +65,193 @@ Restart decide_founding(const VoterReports& reports, const Addresses& founders) 
   }
   return {.kind = Restart::Kind::kFound,
           .reason = "the ledger is being founded",
-          .convener = *founders.begin(),
+          .conveners = {founders.begin(), founders.end()},
           .stopping = founders,
           .starting = founders};
 }
 
-// The logs of the newest era, and what all reports together prove.
+// What all reports together prove about the newest era.
 struct Evidence {
   Era era = 0;
-  std::map<Address, const LogSummary*> logs;
+  std::optional<Roster> roster;
+  Address source;
   const LogSummary* newest = nullptr;
-  LogIndex committed = 0;
+  LogMarks marks;
+  // The voters. A change of members that is not known to have committed may have, or not, and then
+  // there are two sets: before and after.
+  std::vector<Members> voter_sets;
+  Addresses voters;  // Of either set.
 };
 
+// Every log that can be read counts, whether or not etcd can start on it.
 Evidence weigh(const VoterReports& reports) {
-  Evidence evidence{.era = newest_era(reports)};
+  Evidence evidence{.era = newest_era(reports), .roster = newest_roster(reports)};
+  if (evidence.roster && evidence.roster->era != evidence.era) evidence.roster.reset();
+  LogMarks& marks = evidence.marks;
+  if (evidence.roster) marks.committed = evidence.roster->index;
   for (const auto& [node, report] : reports) {
-    if (report.roster && report.roster->era == evidence.era) {
-      evidence.committed = std::max(evidence.committed, report.roster->index);
-    }
     if (!report.log || report.era != evidence.era) continue;
-    const LogSummary* log = evidence.logs[node] = &*report.log;
-    evidence.committed = std::max(evidence.committed, log->committed);
-    const auto rank = [](const LogSummary* each) { return std::pair(each->end, each->committed); };
-    if (!evidence.newest || rank(log) > rank(evidence.newest)) evidence.newest = log;
+    const LogSummary& log = *report.log;
+    marks.committed = std::max(marks.committed, log.committed);
+    marks.term = std::max(marks.term, log.term);
+    const auto rank = [](const LogSummary& each) { return std::pair(each.end, each.committed); };
+    if (evidence.newest && rank(log) <= rank(*evidence.newest)) continue;
+    evidence.source = node;
+    evidence.newest = &log;
   }
+  if (!evidence.newest) return evidence;
+  marks.newest = evidence.newest->end;
+  evidence.voter_sets.push_back(voters_among(evidence.newest->latest));
+  if (evidence.newest->last_change > marks.committed) {
+    evidence.voter_sets.push_back(voters_among(evidence.newest->settled));
+  }
+  for (const Members& set : evidence.voter_sets) evidence.voters.merge(nodes_of(set));
   return evidence;
 }
 
-// A change of members that is not known to have committed may have, or not: both sets must be
-// heard.
-Addresses voters_to_hear(const Evidence& evidence) {
-  Addresses voters = nodes_of(voters_among(evidence.newest->latest));
-  if (evidence.newest->last_change > evidence.committed) {
-    voters.merge(nodes_of(voters_among(evidence.newest->settled)));
-  }
-  return voters;
+// Whichever way a pending change goes.
+template <typename Counts>
+bool make_quorum(const Evidence& evidence, Counts counts) {
+  return std::ranges::all_of(evidence.voter_sets, [&](const Members& set) {
+    return std::cmp_greater_equal(std::ranges::count_if(set, counts), quorum_of(set.size()));
+  });
 }
 
-// The members that could be started: the newest, and then the others by preference. Each votes
-// whichever way a pending change goes, and none believes in a quorum so small that it could do
-// without the newest.
-std::vector<Address> fit_to_resume(const VoterReports& reports, const Evidence& evidence,
-                                   std::size_t quorum) {
-  const Members settled = voters_among(evidence.newest->settled);
-  std::vector<Address> fit;
-  for (const Member& voter : voters_among(evidence.newest->latest)) {
-    if (!find_member(settled, voter.id) || !evidence.logs.contains(voter.node)) continue;
-    const LogSummary& log = *evidence.logs.at(voter.node);
-    const std::size_t believed =
-        std::min(voters_among(log.settled).size(), voters_among(log.latest).size());
-    if (log.owner == voter.id && !reports.at(voter.node).damaged && quorum_of(believed) >= quorum) {
-      fit.push_back(voter.node);
+bool holds_log_of(const Member& voter, const VoterReports& reports, const Evidence& evidence) {
+  const auto found = reports.find(voter.node);
+  if (found == reports.end()) return false;
+  const VoterReport& report = found->second;
+  return report.log && report.era == evidence.era && report.log->owner == voter.id;
+}
+
+// The voters whose own logs are where they belong, the newest first.
+std::vector<Address> usable_disks(const VoterReports& reports, const Evidence& evidence) {
+  Addresses found;
+  for (const Member& voter : std::views::join(evidence.voter_sets)) {
+    if (holds_log_of(voter, reports, evidence)) found.insert(voter.node);
+  }
+  std::vector<Address> usable(found.begin(), found.end());
+  std::ranges::stable_sort(usable, std::greater(),
+                           [&](const Address& node) { return reports.at(node).log->end; });
+  return usable;
+}
+
+// These voters may have been replaced long ago, and have failed one by one with disks that no
+// longer tell. Then other nodes know better. Returns those to wait for, unless enough have
+// answered, or the rest could not be a set of voters even together with two of these whose disks
+// are lost.
+std::string missing_witnesses(const VoterReports& reports, const Evidence& evidence) {
+  if (!evidence.roster) return "";
+  Addresses others(evidence.roster->contacts.begin(), evidence.roster->contacts.end());
+  std::erase_if(others, [&](const Address& node) { return evidence.voters.contains(node); });
+  std::size_t witnesses = 0, silent = 0;
+  std::size_t lost = evidence.voters.size() - usable_disks(reports, evidence).size();
+  for (const Address& node : others) {
+    ++(!reports.contains(node) ? silent : reports.at(node).roster ? witnesses : lost);
+  }
+  const bool could_hide = silent + std::min(lost, kFullSet - quorum_of(kFullSet)) >= kFullSet;
+  return could_hide && witnesses < kRestartWitnesses ? unheard(others, reports) : "";
+}
+
+// The least number of votes with which this log's member might take itself for elected.
+std::size_t votes_needed(const LogSummary& log, const Evidence& evidence) {
+  // It is still reading what happened before it joined, and may yet meet any set of voters.
+  if (!find_member(log.settled, log.owner)) return 1;
+  std::size_t fewest = std::min(voters_among(log.settled).size(), voters_among(log.latest).size());
+  for (const Members& set : evidence.voter_sets) fewest = std::min(fewest, set.size());
+  // It may pass through a replacement as it catches up, with one voter fewer.
+  return quorum_of(std::min(fewest, kFullSet - 1));
+}
+
+// Every complete log, and as many of the others as cannot elect a leader among themselves.
+Addresses safe_to_start(const std::vector<Address>& usable, const VoterReports& reports,
+                        const Evidence& evidence) {
+  Addresses starting;
+  std::size_t behind = 0, votes = kFullSet;
+  for (const Address& node : usable) {
+    const LogSummary& log = *reports.at(node).log;
+    if (log.end != evidence.marks.newest) {
+      const std::size_t needed = std::min(votes, votes_needed(log, evidence));
+      if (behind + 1 >= needed) continue;
+      ++behind;
+      votes = needed;
+    }
+    starting.insert(node);
+  }
+  return starting;
+}
+
+Restart too_few_disks(const VoterReports& reports, const Evidence& evidence, std::size_t usable) {
+  for (const auto& [node, report] : reports) {
+    if (!report.log || !has_moved(node, *report.log)) continue;
+    return wait_because(
+        "the node at {} has the disk of the ledger's voter at {}; give the nodes their old "
+        "addresses again, or {}",
+        node.text(), find_member(report.log->latest, report.log->owner)->node.text(), kWayOut);
+  }
+  return wait_because("only {} of the ledger's {} voters have a usable disk, and {} are needed; {}",
+                      usable, evidence.voters.size(), quorum_of(evidence.voters.size()), kWayOut);
+}
+
+Restart choose_members(const VoterReports& reports, const Evidence& evidence) {
+  std::vector<Address> usable = usable_disks(reports, evidence);
+  const auto is_fit = [&](const Member& voter) {
+    return holds_log_of(voter, reports, evidence) && !reports.at(voter.node).damaged;
+  };
+  // A disk that etcd has lately failed on is tried again with the others, but is not counted on.
+  const auto works = [&](const Address& node) { return !reports.at(node).damaged; };
+  if (!make_quorum(evidence, is_fit)) {
+    return too_few_disks(reports, evidence, std::ranges::count_if(usable, works));
+  }
+  // One that hung is left out if the others can do without it, and without its log.
+  const auto hung = [&](const Address& node) { return reports.at(node).hung; };
+  if (make_quorum(evidence, [&](auto& voter) { return is_fit(voter) && !hung(voter.node); })) {
+    const Address first = usable[0];
+    std::erase_if(usable, hung);
+    if (reports.at(usable[0]).log->end < reports.at(first).log->end) {
+      usable.insert(usable.begin(), first);
     }
   }
-  const auto well = [&](const Address& node) { return !reports.at(node).hung; };
-  std::ranges::stable_sort(fit, std::greater(), [&](auto& node) {
-    return std::pair(evidence.logs.at(node)->end, well(node));
-  });
-  if (!fit.empty()) std::stable_partition(fit.begin() + 1, fit.end(), well);
-  return fit;
+
+  Restart restart{.kind = Restart::Kind::kResume,
+                  .reason = "the ledger is restarting from its voters' disks",
+                  .era = evidence.era,
+                  .stopping = evidence.voters,
+                  .source = evidence.source,
+                  .marks = evidence.marks,
+                  .starting = safe_to_start(usable, reports, evidence)};
+  restart.stopping.insert(evidence.source);
+  for (const Address& node : usable) {
+    // A learner's node does not notice that a restart is due.
+    if (reports.at(node).state != State::kLearning) restart.conveners.push_back(node);
+    if (restart.starting.size() < usable.size() &&
+        reports.at(node).log->end != restart.marks.newest) {
+      restart.copying.push_back(node);
+    }
+  }
+  std::ranges::sort(restart.conveners);
+  const auto starts = [&](const Member& voter) {
+    return holds_log_of(voter, reports, evidence) && restart.starting.contains(voter.node);
+  };
+  if (!make_quorum(evidence, starts)) restart.starting.clear();
+  return restart;
 }
 
-Restart choose_members(const VoterReports& reports, const Evidence& evidence,
-                       const Addresses& voters) {
-  const std::size_t quorum = quorum_of(voters.size());
-  const std::vector<Address> fit = fit_to_resume(reports, evidence, quorum);
-  if (fit.size() < quorum) {
-    return wait_because(
-        "only {} of the ledger's {} voters have a usable disk, and {} are needed; {}", fit.size(),
-        voters.size(), quorum, kWayOut);
-  }
-  const LogPosition best = evidence.logs.at(fit[0])->end;
-  const bool outdone = std::ranges::any_of(voters, [&](const Address& node) {
-    return evidence.logs.contains(node) && !reports.at(node).damaged &&
-           evidence.logs.at(node)->end > best;
-  });
-  if (outdone || best.index < evidence.committed) {
-    return wait_because(
-        "the ledger's newest usable log, at {}, ends at entry {}, but later entries were written; "
-        "{}",
-        fit[0].text(), best.index, kWayOut);
-  }
-  return {.kind = Restart::Kind::kResume,
-          .reason = "the ledger is restarting from its voters' disks",
-          .era = evidence.era,
-          .convener = *std::ranges::min_element(fit),
-          .stopping = voters,
-          .starting = Addresses(fit.begin(), fit.begin() + quorum)};
+// A roster was committed after the position that it names.
+bool is_outdated(const Evidence& evidence) {
+  const LogPosition end = evidence.marks.newest;
+  return end.index < evidence.marks.committed ||
+         (evidence.roster && end.term < evidence.roster->term);
+}
+
+Restart later_entries_exist(const VoterReports& reports, const Evidence& evidence) {
+  const Members named = evidence.roster ? voters_among(evidence.roster->members) : Members{};
+  const std::string missing = unheard(nodes_of(named), reports);
+  return wait_because(
+      "the ledger's newest log, at {}, ends at entry {}, but later entries were written; {}{}",
+      evidence.source.text(), evidence.marks.newest.index,
+      missing.empty() ? "" : fmt::format("missing: {}; if they are gone for good, ", missing),
+      kWayOut);
 }
 
 }  // namespace
@@ -155,18 +262,29 @@ Restart decide_restart(const VoterReports& reports, const std::vector<Address>& 
     return decide_founding(reports, {founders.begin(), founders.end()});
   }
   const Evidence evidence = weigh(reports);
-  const Addresses voters = evidence.newest ? voters_to_hear(evidence) : Addresses{};
-  if (voters.empty()) {
+  if (evidence.voters.empty()) {
     return wait_because("no node that answers has a copy of the ledger; start its voters again");
   }
-  if (can_elect(voters, reports)) return wait_because("the ledger's voters are electing a leader");
-  if (const std::string missing = unheard(voters, reports); !missing.empty()) {
+  const auto elects = [&](const Member& voter) {
+    return count_electing({voter.node}, reports) > 0;
+  };
+  if (make_quorum(evidence, elects)) {
+    return wait_because("the ledger's voters are electing a leader");
+  }
+  if (is_outdated(evidence)) return later_entries_exist(reports, evidence);
+  if (const std::string missing = unheard(evidence.voters, reports); !missing.empty()) {
     return wait_because(
         "the ledger has lost its quorum and waits for all {} voters, as any may hold the newest "
         "writes; missing: {}; if they are gone for good, {}",
-        voters.size(), missing, kWayOut);
+        evidence.voters.size(), missing, kWayOut);
   }
-  return choose_members(reports, evidence, voters);
+  if (const std::string missing = missing_witnesses(reports, evidence); !missing.empty()) {
+    return wait_because(
+        "the ledger's last known voters answer, but it waits for more nodes, as those may have "
+        "replaced them since; missing: {}; if they are gone for good, {}",
+        missing, kWayOut);
+  }
+  return choose_members(reports, evidence);
 }
 
 Addresses members_mentioned(const VoterReports& reports) {
@@ -177,6 +295,14 @@ Addresses members_mentioned(const VoterReports& reports) {
     if (report.log) nodes.merge(nodes_of(report.log->latest));
   }
   return nodes;
+}
+
+std::optional<Roster> newest_roster(const VoterReports& reports) {
+  std::optional<Roster> newest;
+  for (const auto& [node, report] : reports) {
+    if (report.roster && (!newest || report.roster->newer_than(*newest))) newest = report.roster;
+  }
+  return newest;
 }
 
 Era newest_era(const VoterReports& reports) {
@@ -192,6 +318,48 @@ bool has_quorum(const VoterReports& reports) {
   return std::ranges::any_of(std::views::values(reports), [&](const VoterReport& report) {
     return report.state == State::kServing && report.era == era;
   });
+}
+
+bool has_moved(const Address& node, const LogSummary& log) {
+  const Member* owner = find_member(log.latest, log.owner);
+  return owner && owner->node != node;
+}
+
+// A recovery leaves writes behind, and nothing ever shows that nobody wants them.
+Disposal disposal_of(const std::optional<LogSummary>& log, Era era, const Roster& roster,
+                     bool known) {
+  if (log && is_blank(*log)) return Disposal::kDelete;
+  if (era != roster.era) return era < roster.era ? Disposal::kSetAside : Disposal::kKeep;
+  if (!log) return Disposal::kDelete;
+  return known && !find_member(roster.members, log->owner) ? Disposal::kDelete : Disposal::kKeep;
+}
+
+// A learner's log would do as well, but etcd cannot start one alone.
+std::vector<Address> survivors(const VoterReports& reports) {
+  std::vector<Address> nodes;
+  for (const auto& [node, report] : reports) {
+    if (report.log && find_member(voters_among(report.log->latest), report.log->owner)) {
+      nodes.push_back(node);
+    }
+  }
+  std::ranges::stable_sort(nodes, std::greater(), [&](const Address& node) {
+    const VoterReport& report = reports.at(node);
+    return std::tuple(!report.failed_recovery, report.era, report.log->end, !report.damaged,
+                      !has_moved(node, *report.log));
+  });
+  return nodes;
+}
+
+std::optional<Address> source_for(const Address& survivor, const VoterReports& reports) {
+  const VoterReport& own = reports.at(survivor);
+  Address best = survivor;
+  for (const auto& [node, report] : reports) {
+    if (report.log && report.era == own.era && report.log->end > reports.at(best).log->end &&
+        find_member(voters_among(report.log->latest), own.log->owner)) {
+      best = node;
+    }
+  }
+  return best == survivor ? std::nullopt : std::optional(best);
 }
 
 }  // namespace harrow

@@ -1,14 +1,15 @@
 // When the ledger has no quorum: whether members may start from their disks, and which. Pure.
 //
 // An acknowledged write is on three disks, and at most two disks are old, empty or damaged. So once
-// every voter has been heard, the newest log holds every such write. We start that member and only
-// as many more as make a quorum. Every election then needs its vote, and Raft gives that vote to no
-// log behind its own. docs/ledger.md has the whole argument.
+// every voter has been heard, the newest log holds every such write. Its last entries are copied to
+// other voters, until those that are still behind are too few to elect a leader. Then all start,
+// and Raft gives no vote to a log behind the voter's own. docs/ledger.md has the whole argument.
 //
 // For example, write 100 is acknowledged on A, B and C, and then the power fails. B and C come back
-// with old disks, so the five logs end at 100, 80, 80, 95 and 95. If all five were started, the
-// last four could elect a leader among themselves, and write 100 would be lost. With only A and two
-// others running, no leader is elected without A's vote, and so only A can win.
+// with old disks, so the five logs end at 100, 80, 80, 95 and 95. If all five were started so, the
+// last four could elect a leader among themselves, and write 100 would be lost. So D and E are
+// first given entries 96 to 100. Now any three voters include one with the write, even if A never
+// starts.
 #pragma once
 
 #include <set>
@@ -23,9 +24,14 @@ struct Restart {
   Kind kind = Kind::kWait;
   std::string reason;  // For clients: why the ledger does not serve now.
   Era era = 0;
-  Address convener;            // The one node that should act, so that none gets in another's way.
-  std::set<Address> stopping;  // All of these must be stopped at one moment,
-  std::set<Address> starting;  // and then these are started.
+  // The nodes that should act, each only if those before it do not, so as not to get in their way.
+  std::vector<Address> conveners;
+  std::set<Address> stopping;  // All of these must be stopped at one moment.
+  Address source;              // It has the newest log, and may be unable to start.
+  LogMarks marks;
+  // Those that cannot start until some have been given the source's entries, the newest first.
+  std::vector<Address> copying;
+  std::set<Address> starting;  // Those that can start as the logs are. Empty if they are no quorum.
 };
 
 Restart decide_restart(const VoterReports& reports, const std::vector<Address>& founders);
@@ -33,9 +39,27 @@ Restart decide_restart(const VoterReports& reports, const std::vector<Address>& 
 // Every node that some report takes for a member.
 std::set<Address> members_mentioned(const VoterReports& reports);
 
+// The newest that any report has.
+std::optional<Roster> newest_roster(const VoterReports& reports);
+
 Era newest_era(const VoterReports& reports);
 
-// Whether some member of the newest era has a leader.
+// Whether a quorum of the newest era has just confirmed a read.
 bool has_quorum(const VoterReports& reports);
+
+// Whether the node at `node` runs a member at another address than the one that its log gives it.
+bool has_moved(const Address& node, const LogSummary& log);
+
+// What becomes of a node's log of `era`, when a ledger with this roster needs the log no longer.
+enum class Disposal { kKeep, kSetAside, kDelete };
+// `known` is whether that ledger has ever had the log's owner as a member.
+Disposal disposal_of(const std::optional<LogSummary>& log, Era era, const Roster& roster,
+                     bool known);
+
+// The nodes from whose disks an operator's recovery may go on, the best first.
+std::vector<Address> survivors(const VoterReports& reports);
+
+// The node whose later entries `survivor` should be given first, if any.
+std::optional<Address> source_for(const Address& survivor, const VoterReports& reports);
 
 }  // namespace harrow

@@ -9,6 +9,7 @@ namespace {
 
 using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::IsEmpty;
 using Kind = Restart::Kind;
 
 Address node(std::uint16_t number) {
@@ -43,11 +44,84 @@ class RestartRulesTest : public testing::Test {
   VoterReports reports_;
 };
 
-TEST_F(RestartRulesTest, StartsTheNewestAndOnlyAQuorum) {
+TEST_F(RestartRulesTest, StartsTheNewestAndNoMoreOfTheOthersThanCannotElectWithoutIt) {
   at(1).log->end = {3, 95};  // A later term beats a longer log.
   EXPECT_EQ(decide().kind, Kind::kResume);
   EXPECT_THAT(decide().starting, ElementsAre(node(1), node(4), node(5)));
   EXPECT_EQ(decide().stopping.size(), 5);
+}
+
+// So that no single voter, whose etcd may crash or hear nobody, can hold up the election.
+TEST_F(RestartRulesTest, StartsEveryVoterOnceThreeHaveTheNewestLog) {
+  EXPECT_EQ(decide().source, node(5));
+  EXPECT_THAT(decide().copying, ElementsAre(node(4), node(3), node(2), node(1)));
+  at(4).log->end = at(5).log->end;
+  EXPECT_EQ(decide().starting.size(), 4);
+  at(3).log->end = at(5).log->end;
+  EXPECT_EQ(decide().starting.size(), 5);
+  EXPECT_THAT(decide().copying, IsEmpty());
+}
+
+TEST_F(RestartRulesTest, ALogCountsThoughEtcdHasFailedOnItsDisk) {
+  at(1).log->end = {3, 95};
+  at(1).damaged = true;
+  EXPECT_EQ(decide().source, node(1));
+  EXPECT_THAT(decide().starting, ElementsAre(node(1), node(4), node(5)));
+}
+
+TEST_F(RestartRulesTest, NeitherALearnerNorALoneLeaderProvesAQuorum) {
+  at(6) = {.state = VoterReport::State::kLearning};
+  at(1).state = VoterReport::State::kFollowing;
+  EXPECT_FALSE(has_quorum(reports_));
+  EXPECT_EQ(decide().kind, Kind::kResume);
+  at(2).state = at(3).state = VoterReport::State::kFollowing;
+  expect_wait("electing");
+}
+
+// Three stale disks that believe in five voters could elect a leader without the newest.
+TEST_F(RestartRulesTest, OfSixVotersFourStartButOnlyOnceTwoHaveTheNewestLog) {
+  const Members six = voters({1, 2, 3, 4, 5, 6});
+  at(5).log->settled = at(5).log->latest = six;
+  at(4) = at(6) = {};
+  EXPECT_EQ(decide().kind, Kind::kResume);
+  EXPECT_THAT(decide().starting, IsEmpty());
+  at(3).log->end = at(5).log->end;
+  EXPECT_THAT(decide().starting, ElementsAre(node(1), node(2), node(3), node(5)));
+}
+
+TEST_F(RestartRulesTest, WaitsForOtherNodesIfThoseMightHaveReplacedTheVoters) {
+  at(1).roster = {.index = 50, .members = five_, .term = 2};
+  for (std::uint16_t i = 1; i <= 8; ++i) at(1).roster->contacts.push_back(node(i));
+  EXPECT_EQ(decide().kind, Kind::kResume);
+  at(4) = at(5) = {};
+  expect_wait("missing: 10.0.0.1:6, 10.0.0.1:7, 10.0.0.1:8");
+  at(6).roster = at(1).roster;
+  EXPECT_EQ(decide().kind, Kind::kResume);
+  // A long tail that never committed does not make up for a term.
+  at(6).roster = {.index = 95, .members = voters({6, 7, 8, 9, 10}), .term = 3};
+  expect_wait("later entries were written; missing: 10.0.0.1:7");
+}
+
+TEST_F(RestartRulesTest, DisksAtOtherAddressesAreNamedAndNotStarted) {
+  std::swap(at(1), at(2));
+  std::swap(at(3), at(4));
+  expect_wait("the node at 10.0.0.1:1 has the disk of the ledger's voter at 10.0.0.1:2");
+}
+
+TEST_F(RestartRulesTest, ALogIsDeletedOnlyForALedgerThatHasHadItsMemberAndRemovedIt) {
+  const Roster later{.era = 1, .members = voters({2, 3, 4, 5, 6})};
+  EXPECT_EQ(disposal_of(at(1).log, 1, later, true), Disposal::kDelete);
+  EXPECT_EQ(disposal_of(at(1).log, 1, later, false), Disposal::kKeep);
+  EXPECT_EQ(disposal_of(at(2).log, 1, later, true), Disposal::kKeep);
+  EXPECT_EQ(disposal_of(at(1).log, 2, later, true), Disposal::kKeep);
+  EXPECT_EQ(disposal_of(at(1).log, 0, later, true), Disposal::kSetAside);
+  EXPECT_EQ(disposal_of(std::nullopt, 0, later, false), Disposal::kSetAside);
+}
+
+TEST_F(RestartRulesTest, ARecoveryTriesLastTheDiskThatHasFailedItButTakesItsEntries) {
+  at(5).failed_recovery = true;
+  EXPECT_THAT(survivors(reports_), ElementsAre(node(4), node(3), node(2), node(1), node(5)));
+  EXPECT_EQ(source_for(node(4), reports_), node(5));
 }
 
 TEST_F(RestartRulesTest, AMemberThatHungIsStartedOnlyIfItIsNeeded) {
@@ -76,7 +150,7 @@ TEST_F(RestartRulesTest, LeavesAQuorumAloneUntilItIsStuck) {
 }
 
 TEST_F(RestartRulesTest, NeverStartsADiskThatIsEmptyDamagedOrAnEarlierMembers) {
-  at(5).damaged = true;
+  at(5) = {.damaged = true};
   at(4).log->owner = {44};
   at(4).log->end = {2, 50};
   EXPECT_THAT(decide().starting, ElementsAre(node(1), node(2), node(3)));
@@ -107,11 +181,16 @@ TEST_F(RestartRulesTest, ARemovalInFlightNeedsTheLeavingVoterUntilItIsKnownCommi
   EXPECT_THAT(decide().starting, ElementsAre(node(3), node(4), node(5)));
 }
 
-TEST_F(RestartRulesTest, AVoterWhosePromotionIsInFlightIsHeardButNotStarted) {
+TEST_F(RestartRulesTest, AVoterWhosePromotionIsInFlightIsHeardButNotCountedOn) {
   at(5).log->settled[3].learner = true;
   at(5).log->last_change = 101;
   EXPECT_EQ(decide().stopping.size(), 5);
-  EXPECT_THAT(decide().starting, ElementsAre(node(2), node(3), node(5)));
+  EXPECT_THAT(decide().starting, IsEmpty());
+  at(4).log = at(5).log;
+  at(4).log->owner = {4};
+  EXPECT_THAT(decide().starting, ElementsAre(node(2), node(3), node(4), node(5)));
+  at(1) = at(2) = {};
+  expect_wait("usable disk");
 }
 
 TEST_F(RestartRulesTest, TheNewestLogNamesTheVotersWhateverStaleDisksBelieve) {
@@ -147,10 +226,11 @@ TEST_F(RestartRulesTest, WhicheverTwoDisksAreSpoiltEveryAcknowledgedWriteIsKept)
       if (random() % 3 == 0) report = {.damaged = random() % 2 == 0};
     }
     const Restart restart = decide();
-    ASSERT_EQ(restart.starting.size(), 3);
-    EXPECT_TRUE(std::ranges::any_of(restart.starting, [&](const Address& started) {
-      return reports_[started].log->end.index >= ends[2];
-    }));
+    ASSERT_GE(restart.starting.size(), 3);
+    const auto lacks_a_write = [&](const Address& started) {
+      return reports_[started].log->end.index < ends[2];
+    };
+    EXPECT_LT(std::ranges::count_if(restart.starting, lacks_a_write), 3);
   }
 }
 

@@ -44,8 +44,13 @@ Seconds Voter::attend(std::stop_token stop) {
   const std::optional<Serving> serving = local_member_.observe();
   votes_ = serving && !serving->status.learner;
   if (!serving || !serving->status.leads()) membership_manager_.reset();
-  if (serving) {
+  if (serving && !serving->confirmed && !serving->status.learner) {
+    seek_quorum(stop);
+  } else if (serving) {
     set_diagnosis("");
+    restart_due_.reset();
+  }
+  if (serving) {
     try {
       set_mark(serving);
     } catch (const Unavailable& error) {
@@ -83,7 +88,7 @@ void Voter::seek_quorum(std::stop_token stop) {
     if (report.roster) context_.rosters.hear(*report.roster);
   }
   const Restart restart = decide_restart(reports, context_.founders);
-  if (restart.kind != Restart::Kind::kWait && restart.convener == context_.node) {
+  if (is_to_convene(restart, own.ballot)) {
     try {
       carry_out(context_.peers, restart, reports, context_.founders, stop);
     } catch (const Unavailable& error) {
@@ -95,12 +100,25 @@ void Voter::seek_quorum(std::stop_token stop) {
   if (has_quorum(reports)) retire_if_removed(own);
 }
 
+// The turns begin again whenever another node has frozen this one, and so is at work.
+bool Voter::is_to_convene(const Restart& restart, Ballot ballot) {
+  const auto own = std::ranges::find(restart.conveners, context_.node);
+  if (own == restart.conveners.end()) {
+    restart_due_.reset();
+    return false;
+  }
+  if (!restart_due_ || restart_due_->ballot != ballot) restart_due_ = {ballot, Clock::now()};
+  return Clock::now() >= restart_due_->since + kConvenerTurn * (own - restart.conveners.begin());
+}
+
 void Voter::retire_if_removed(const VoterReport& own) {
   if (own.state != VoterReport::State::kStopped && own.state != VoterReport::State::kStuck) return;
   set_mark(std::nullopt);
-  // The roster stays on this disk, as proof that the log discarded was obsolete.
   const auto roster = context_.rosters.refresh(context_.ledger);
-  if (roster && !find_member(roster->members, context_.node)) local_member_.vacate(own.ballot);
+  if (!roster || find_member(roster->members, context_.node)) return;
+  // Until a recovered ledger is on three disks, another recovery may need this log.
+  const bool is_thin = voters_among(roster->members).size() < quorum_of(kFullSet);
+  if (own.era >= roster->era || !is_thin) local_member_.vacate(own.ballot, *roster);
 }
 
 void Voter::set_mark(const std::optional<Serving>& serving) {

@@ -8,6 +8,7 @@
 
 #include "ledger/registration.h"
 #include "ledger/voters/membership_manager.h"
+#include "ledger/voters/restart_rules.h"
 #include "ledger/voters/watchdog.h"
 
 namespace harrow {
@@ -32,10 +33,16 @@ class Voter {
     bool operator==(const Mark&) const = default;
   };
 
+  struct RestartDue {
+    Ballot ballot;
+    Clock::time_point since;
+  };
+
   void run(std::stop_token stop);
   Seconds attend(std::stop_token stop);
   bool is_concerned();
   void seek_quorum(std::stop_token stop);
+  bool is_to_convene(const Restart& restart, Ballot ballot);
   void retire_if_removed(const VoterReport& own);
   void set_mark(const std::optional<Serving>& serving);
   void set_diagnosis(std::string diagnosis);
@@ -46,6 +53,7 @@ class Voter {
   std::optional<MembershipManager> membership_manager_;
   std::optional<Watchdog> watchdog_;  // Only with a member: most nodes need not pay for its thread.
   std::optional<Mark> mark_;
+  std::optional<RestartDue> restart_due_;
   std::atomic<bool> votes_ = false;
   std::atomic<bool> audit_wanted_ = false;
   mutable std::mutex mutex_;

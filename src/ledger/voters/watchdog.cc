@@ -24,7 +24,7 @@ void Watchdog::run(std::stop_token stop) {
     const std::optional<pid_t> pid = local_member_.running();
     const auto roster = context_.rosters.get();
     if (!pid || !roster) continue;
-    if (!watch || watch->pid != *pid) watch = {*pid, Lateness(quorum_of(context_.founders.size()))};
+    if (!watch || watch->pid != *pid) watch = {*pid, Lateness(quorum_of(context_.full_set()))};
     try {
       check(*watch, roster->members, stop);
     } catch (const std::exception& error) {
@@ -98,7 +98,7 @@ void Watchdog::watch_manager(Watch& watch, const std::optional<MemberStatus>& ow
     ++missing;
     if (others[i] < context_.node) turn += kSuccessorHeadStart;
   }
-  if (missing < quorum_of(context_.founders.size()) || watch.manager_missed < turn) return;
+  if (missing < quorum_of(context_.full_set()) || watch.manager_missed < turn) return;
   watch.manager_missed = {};
   take_lead(*own, leader->node);
 }
@@ -145,7 +145,7 @@ bool Watchdog::ails_alone() {
   if (Clock::now() - fit_at_ < kAilingVoterTime || !registration_.ails()) return false;
   std::size_t marks = 0;
   context_.witnessed.scan(kVoterPrefix, [&](Entry) { ++marks; });
-  return marks >= quorum_of(context_.founders.size());
+  return marks >= quorum_of(context_.full_set());
 }
 
 bool Watchdog::all_voters_answer(const Members& members, std::stop_token stop) {

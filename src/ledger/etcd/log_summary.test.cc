@@ -1,0 +1,78 @@
+#include "ledger/etcd/log_summary.h"
+
+#include <gmock/gmock.h>
+
+#include "base/error.h"
+#include "ledger/etcd/protobuf.h"
+#include "ledger/etcd/wal.h"
+
+namespace harrow {
+namespace {
+
+using protobuf::number_field;
+using testing::ElementsAre;
+
+std::string entry(std::uint64_t term, LogIndex index) {
+  return number_field(2, term) + number_field(3, index);
+}
+
+class Log {
+ public:
+  // An entry for each of the terms.
+  explicit Log(const std::vector<std::uint64_t>& terms) {
+    std::filesystem::create_directories(wal());
+    File::create(wal() / "0.wal");
+    write(WalRecord::kIdentity, number_field(1, 7));
+    for (LogIndex index = 0; const auto term : terms)
+      write(WalRecord::kEntry, entry(term, ++index));
+  }
+
+  void write(WalRecord::Kind kind, const std::string& record) {
+    Wal log(wal());
+    while (log.next()) continue;
+    log.append({WalRecord{kind, record}});
+  }
+
+  const Path& data() const { return folder_.path(); }
+  LogSummary summary() const { return summarize_log(data()).value(); }
+
+ private:
+  Path wal() const { return data() / "member" / "wal"; }
+
+  TemporaryFolder folder_;
+};
+
+TEST(LogCopy, EntriesThatNeverCommittedGiveWayToTheNewerLogs) {
+  const Log newer({2, 2, 3}), longer({2, 2, 2, 2, 2});
+  append_entries(longer.data(), read_entries(newer.data(), 0, MiB));
+  EXPECT_EQ(longer.summary().end, (LogPosition{3, 3}));
+  EXPECT_EQ(longer.summary().term, 3);
+  EXPECT_THAT(read_entries(longer.data(), 1, MiB).entries, ElementsAre(entry(2, 2), entry(3, 3)));
+}
+
+// A copy may be interrupted, and the log must then have lost nothing that it acknowledged.
+TEST(LogCopy, APartOfTheSameEntriesDoesNotShortenALog) {
+  const Log newer({2, 2, 2, 2}), older({2, 2, 2});
+  const LogEntries first = read_entries(newer.data(), 0, 1);
+  ASSERT_EQ(first.entries.size(), 1);
+  append_entries(older.data(), first);
+  EXPECT_EQ(older.summary().end, (LogPosition{2, 3}));
+}
+
+TEST(LogCopy, NoCommittedEntryIsReplacedAndNoGapIsLeft) {
+  const Log newer({2, 3, 3, 3}), other({2, 2});
+  raise_marks(other.data(), 2, 2);
+  EXPECT_THROW(append_entries(other.data(), read_entries(newer.data(), 0, MiB)), Corrupt);
+  EXPECT_THROW(append_entries(other.data(), read_entries(newer.data(), 3, MiB)), Corrupt);
+}
+
+TEST(LogCopy, EntriesThatALeadersSnapshotSupersededAreNotHandedOut) {
+  Log log({2, 2, 2, 2});
+  log.write(WalRecord::kSnapshot, number_field(1, 3) + number_field(2, 3));
+  log.write(WalRecord::kEntry, entry(3, 4));
+  EXPECT_THROW(read_entries(log.data(), 2, MiB), Unavailable);
+  EXPECT_THAT(read_entries(log.data(), 3, MiB).entries, ElementsAre(entry(3, 4)));
+}
+
+}  // namespace
+}  // namespace harrow

@@ -1,0 +1,294 @@
+// Restarts and recoveries of real nodes and real etcd members, under a load of writes.
+#include "ledger/voters/restart.h"
+
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "ledger/etcd/member_client.h"
+#include "ledger/nodes/membership.h"
+#include "ledger/testing/eventually.h"
+#include "ledger/testing/test_cluster.h"
+#include "ledger/testing/writers.h"
+#include "ledger/voters/local_member.h"
+#include "ledger/voters/recovery.h"
+
+namespace harrow {
+namespace {
+
+namespace fs = std::filesystem;
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using Nodes = TestCluster::Nodes;
+
+class RestartTest : public testing::Test {
+ protected:
+  void found(std::size_t nodes) {
+    cluster_.emplace(std::vector<std::string>(nodes, "host"));
+    cluster_->start(cluster_->all());
+    voters_ = cluster_->settle();
+    writers_.emplace(cluster_->ledger());
+    ASSERT_TRUE(writers_->progress());
+  }
+
+  void TearDown() override {
+    if (writers_ && !HasFailure()) {
+      EXPECT_TRUE(writers_->progress());
+      EXPECT_THAT(writers_->broken_promises(), IsEmpty());
+    }
+    if (HasFailure()) fmt::print("{}", cluster_->logs());
+  }
+
+  MemberClient member(std::size_t node) { return {gateway_, cluster_->address(node)}; }
+  Roster roster() { return decode<Roster>(cluster_->ledger().get(kRosterKey)->value); }
+  Path database(std::size_t node) { return cluster_->etcd_data(node) / "member/snap/db"; }
+  void ruin_database(std::size_t node) {
+    std::fstream(database(node)) << std::string(64 * KiB, 'x');
+  }
+
+  void put(const std::string& key, const std::string& value) {
+    ASSERT_TRUE(eventually([&] {
+      return cluster_->ledger().commit({.puts = {{key, value}}}).committed();
+    }));
+  }
+
+  void expect_holds(const std::string& key, const std::string& value) {
+    EXPECT_TRUE(
+        eventually([&] { return cluster_->ledger().get(key).value_or(Entry{}).value == value; }));
+  }
+
+  bool comes_to_say(std::size_t node, const std::string& phrase) {
+    return eventually([&] { return cluster_->diagnosis(node).find(phrase) != std::string::npos; });
+  }
+
+  // Does the manager's work while the voters' nodes are paused, so that nothing follows from it.
+  MemberId add_learner(std::size_t node) {
+    Roster known = roster();
+    for (const std::size_t voter : voters_) cluster_->signal_node_alone(voter, SIGSTOP);
+    const Address& address = cluster_->address(node);
+    EXPECT_TRUE(eventually([&] {
+      if (!find_member(member(voters_[0]).members(), address)) {
+        member(voters_[0]).add_learner({.node = address, .tag = 1});
+      }
+      // A joining etcd asks any member who it is.
+      return std::ranges::all_of(voters_,
+                                 [&](auto voter) { return member(voter).members().size() == 6; });
+    }));
+    known.members = member(voters_[0]).members();
+    call(client_, address,
+         StartMember{cluster_->report(node).ballot, EtcdLaunch::Mode::kJoin, 0, known.members,
+                     known},
+         {kDiskOrderTimeout});
+    EXPECT_TRUE(
+        eventually([&] { return cluster_->report(node).state == VoterReport::State::kLearning; }));
+    return find_member(known.members, address)->id;
+  }
+
+  std::string recover(const Nodes& nodes) {
+    std::vector<std::string> addresses;
+    for (const std::size_t node : nodes) {
+      EXPECT_TRUE(eventually([&] { return cluster_->report(node).ballot != Ballot{}; }));
+      addresses.push_back(cluster_->address(node).text());
+    }
+    return force_recovery(plan_recovery(addresses, {.token = kTestSecret}), {.token = kTestSecret});
+  }
+
+  HttpClient client_{{.token = kTestSecret}};
+  Gateway gateway_{ledger_credentials(kTestSecret, "127.0.0.1")};
+  std::optional<TestCluster> cluster_;
+  std::optional<Writers> writers_;
+  Nodes voters_;  // The leader first.
+};
+
+TEST_F(RestartTest, ALearnerThatRemembersItsLeaderDoesNotHoldUpTheRestart) {
+  found(6);
+  add_learner(5);
+  cluster_->kill(voters_);
+  cluster_->start(voters_);
+  cluster_->settle();
+}
+
+TEST_F(RestartTest, SixVotersRestartThoughTwoDisksAreEmpty) {
+  found(6);
+  const MemberId learner = add_learner(5);
+  ASSERT_TRUE(eventually([&] {
+    if (find_member(member(voters_[0]).members(), learner)->learner)
+      member(voters_[0]).promote(learner);
+    return true;
+  }));
+  cluster_->kill(cluster_->all());
+  cluster_->wipe(voters_[1]);
+  cluster_->wipe(voters_[2]);
+  cluster_->start(cluster_->all());
+  cluster_->settle();
+}
+
+TEST_F(RestartTest, TheOnlyLogWithAWriteCountsThoughItsEtcdNeverStarts) {
+  found(5);
+  const Nodes knowing = {voters_[0], voters_[1], voters_[2]};
+  cluster_->kill({voters_[3], voters_[4]});
+  cluster_->signal(knowing[1], SIGSTOP);
+  cluster_->save_disk(knowing[1]);
+  cluster_->signal(knowing[1], SIGCONT);
+  const std::string large(5 * kLogPiece, 'l');
+  put("large", large);
+  ASSERT_TRUE(writers_->progress());
+  cluster_->kill(knowing);
+  ruin_database(knowing[0]);
+  cluster_->roll_back(knowing[1]);
+  cluster_->wipe(knowing[2]);
+  cluster_->start(cluster_->all());
+  cluster_->settle();
+  expect_holds("large", large);
+}
+
+// With only three started, one that hears nobody would be enough to keep the ledger down.
+TEST_F(RestartTest, EveryVoterResumesFromItsOwnDisk) {
+  found(5);
+  cluster_->kill({voters_[3], voters_[4]});
+  ASSERT_TRUE(writers_->progress());
+  cluster_->kill(cluster_->all());
+  cluster_->start(cluster_->all());
+  cluster_->settle();
+  std::string logs;
+  for (const std::size_t node : voters_) logs += read_file(cluster_->folder(node) += ".log");
+  EXPECT_THAT(logs, HasSubstr("disks: starting 5 of 5 voters"));
+}
+
+TEST_F(RestartTest, RetiredVotersWaitForTheNodesThatMayHaveReplacedThem) {
+  found(10);
+  const Nodes founders = {0, 1, 2, 3, 4}, others = {5, 6, 7, 8, 9};
+  for (const std::size_t node : founders) {
+    ASSERT_TRUE(eventually(
+        [&] { return cluster_->report(node).roster.value_or(Roster{}).contacts.size() == 10; }));
+  }
+  cluster_->signal(2, SIGSTOP);
+  cluster_->save_disk(2);
+  cluster_->signal(2, SIGCONT);
+  for (const Nodes& round : {Nodes{0, 1}, Nodes{3, 4}, Nodes{2}}) {
+    cluster_->kill(round);
+    cluster_->settle();
+  }
+  ASSERT_TRUE(writers_->progress());
+  cluster_->wipe(3);
+  cluster_->wipe(4);
+  cluster_->roll_back(2);
+
+  cluster_->kill(others);
+  cluster_->start(founders);
+  for (const std::size_t node : {0, 1, 2}) ASSERT_TRUE(comes_to_say(node, "waits for more nodes"));
+  cluster_->start(others);
+  cluster_->settle();
+}
+
+TEST_F(RestartTest, ALogIsNotGivenUpForALedgerThatNeverHadItsMember) {
+  found(6);
+  cluster_->kill({5});
+  {
+    TestCluster other(std::vector<std::string>(5, "host"));
+    other.start(other.all());
+    other.settle();
+    other.kill(other.all());
+    fs::remove_all(cluster_->folder(5) / "member");
+    fs::create_directories(cluster_->folder(5));
+    fs::rename(other.folder(other.all()[0]) / "member", cluster_->folder(5) / "member");
+  }
+  const Roster known = roster();
+  RosterKeeper rosters(cluster_->folder(5) / "roster");
+  LocalMember stranger({cluster_->folder(5) / "member", cluster_->address(5)}, gateway_, rosters);
+  EXPECT_THROW(stranger.vacate(stranger.report().ballot, known), Unavailable);
+  EXPECT_THROW(stranger.start({stranger.report().ballot,
+                               EtcdLaunch::Mode::kJoin,
+                               0,
+                               {{.node = cluster_->address(5)}},
+                               known}),
+               Unavailable);
+  EXPECT_TRUE(stranger.report().log);
+}
+
+TEST_F(RestartTest, ARecoveryAtOtherAddressesServesAndDeletesNoLog) {
+  found(5);
+  cluster_->kill(cluster_->all());
+  for (const std::size_t node : cluster_->all()) {
+    fs::rename(cluster_->folder(node) / "member", cluster_->folder((node + 1) % 5) / "moved");
+  }
+  for (const std::size_t node : cluster_->all()) {
+    fs::rename(cluster_->folder(node) / "moved", cluster_->folder(node) / "member");
+  }
+  cluster_->start(cluster_->all());
+  ASSERT_TRUE(comes_to_say(0, "give the nodes their old addresses"));
+  recover(cluster_->all());
+  cluster_->settle();
+  for (const std::size_t node : cluster_->all()) {
+    const fs::directory_iterator aside(cluster_->folder(node) / "member" / "set-aside");
+    EXPECT_GE(summarize_log(etcd_data_in(*aside)).value().end.term, 2);
+  }
+}
+
+TEST_F(RestartTest, ARecoveryPassesOverADatabaseThatIsWrongAndKeepsTheWritesOfItsLog) {
+  found(8);
+  const std::string truth(100, 't');
+  put("checked", truth);
+  const std::size_t wrong = voters_[0], behind = voters_[1];
+  ASSERT_TRUE(
+      eventually([&] { return read_file(database(wrong)).find(truth) != std::string::npos; }));
+  // Paused, so that it is not replaced just yet.
+  cluster_->signal(behind, SIGSTOP);
+  ASSERT_TRUE(writers_->progress());
+  cluster_->kill(cluster_->all());
+  std::string bytes = read_file(database(wrong));
+  for (std::size_t at; (at = bytes.find(truth)) != std::string::npos;) bytes[at] = 'f';
+  write_file_durably(database(wrong), bytes);
+
+  cluster_->start({wrong, behind, 5, 6, 7});
+  EXPECT_EQ(recover({wrong, behind}), cluster_->address(behind).text());
+  cluster_->settle();
+  expect_holds("checked", truth);
+}
+
+TEST_F(RestartTest, ARecoveryThatFailsSaysSoAndTheVotersStillRestartByThemselves) {
+  found(5);
+  cluster_->kill(cluster_->all());
+  ruin_database(0);
+  cluster_->start({0});
+  EXPECT_THROW(recover({0}), Unavailable);
+  EXPECT_EQ(cluster_->report(0).era, 0);
+  cluster_->start({1, 2, 3, 4});
+  cluster_->settle();
+}
+
+TEST_F(RestartTest, AFormerVoterThatTheRosterOmitsCanRecoverTheLedger) {
+  found(10);
+  EXPECT_THAT(writers_->broken_promises(), IsEmpty());
+  writers_.reset();
+  std::map<NodeId, LeaseId> others;
+  for (const std::size_t node : {5, 6, 7, 8, 9}) {
+    const NodeId id{cluster_->address(node).text()};
+    ASSERT_TRUE(eventually([&] { return find_live_node(cluster_->ledger(), id).has_value(); }));
+    others[id] = find_live_node(cluster_->ledger(), id)->lease;
+  }
+  put("kept", "yes");
+  ASSERT_TRUE(eventually([&] { return member(voters_[0]).entry("kept").has_value(); }));
+  const std::size_t former = voters_[0];
+  cluster_->kill({former});
+  const Nodes voters = cluster_->settle();
+  write_file_durably(cluster_->folder(former) / "roster", encode(roster()));
+  cluster_->kill(voters);
+  for (const std::size_t node : voters) others.erase({cluster_->address(node).text()});
+  cluster_->start({former});
+  EXPECT_EQ(recover({former}), cluster_->address(former).text());
+  cluster_->settle();
+  expect_holds("kept", "yes");
+  // The old log knew these registrations, but not all that was done under them.
+  for (const auto& [id, lease] : others) {
+    EXPECT_TRUE(eventually([&] {
+      const auto node = find_live_node(cluster_->ledger(), id);
+      return node && node->lease != lease;
+    }));
+  }
+}
+
+}  // namespace
+}  // namespace harrow

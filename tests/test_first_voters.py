@@ -1,0 +1,93 @@
+"""`--voters` that names too few nodes, or a host that is no more."""
+
+import os
+import shutil
+import signal
+import subprocess
+from contextlib import contextmanager
+
+import pytest
+
+import harrow
+
+from .networks import random_network
+from .support import (
+    PATIENCE_SECONDS,
+    assert_right,
+    eventually,
+    processes_naming,
+    run_command,
+    submit,
+)
+
+# No name server is asked about this, and none could know it.
+GONE = "retired..host:7411"
+
+
+@pytest.fixture
+def cluster():
+    with harrow.LocalCluster(nodes=7, memory="64MiB") as cluster:
+        yield cluster
+
+
+def cut_power(cluster: harrow.LocalCluster) -> None:
+    for node in cluster.client().nodes():
+        os.killpg(node.pid, signal.SIGKILL)
+    for node in cluster.layout["nodes"]:
+        eventually(lambda node=node: not processes_naming(node["data"].encode()))
+
+
+def command_of(node: dict, voters: list[str], rejoin: bool) -> list[str]:
+    words = [word for word in node["command"] if rejoin or word != "--rejoin"]
+    words[words.index("--voters") + 1] = ",".join(voters)
+    return words
+
+
+@contextmanager
+def running(commands: list[list[str]]):
+    processes = [subprocess.Popen(command, start_new_session=True) for command in commands]
+    try:
+        yield processes
+    finally:
+        for process in processes:
+            process.kill()
+            process.wait()
+
+
+def test_a_founders_name_that_is_gone_keeps_no_node_and_no_command_down(cluster):
+    problem = random_network(0)
+    job = submit(cluster.client(), problem)
+    job.result(PATIENCE_SECONDS)
+    cut_power(cluster)
+    voters = [GONE, *cluster.addresses[1:5]]
+    with running([command_of(node, voters, False) for node in cluster.layout["nodes"]]) as nodes:
+        access = ("--address", ",".join(voters), "--token-file", cluster.layout["token_file"])
+
+        def is_served():
+            assert all(node.poll() is None for node in nodes)
+            return run_command("status", job.id, *access).returncode == 0
+
+        eventually(is_served)
+        assert_right(problem, job.result(PATIENCE_SECONDS))
+
+
+def test_a_new_cluster_is_not_founded_without_a_voter_whose_name_is_unknown(cluster, tmp_path):
+    words = command_of(cluster.layout["nodes"][1], [GONE, *cluster.addresses[1:5]], False)
+    words[words.index("--data") + 1] = tmp_path
+    done = run_command(*words[1:])
+    assert done.returncode == 2
+    assert "correct --voters, or add --rejoin" in done.stderr
+
+
+def test_a_ledger_of_two_founders_grows_to_five_and_survives_them(cluster):
+    cut_power(cluster)
+    for node in cluster.layout["nodes"]:
+        shutil.rmtree(node["data"])
+    commands = [command_of(node, cluster.addresses[:2], False) for node in cluster.layout["nodes"]]
+    with running(commands) as nodes:
+        client, problem = cluster.client(), random_network(0)
+        eventually(lambda: sum(node.voter for node in client.nodes()) == 5)
+        job = submit(client, problem)
+        for founder in nodes[:2]:
+            founder.kill()
+        assert_right(problem, job.result(PATIENCE_SECONDS))
