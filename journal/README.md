@@ -159,15 +159,21 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [V8](bug-V8-space-alarm.md) | etcd's alarm for lack of space stopped the ledger for good |
 | [V9](bug-V9-founders-name-is-gone.md) | A retired founder's name that no longer resolved kept every node from starting |
 | [W1](bug-W1-plain-circuits.md) | Ordinary circuits got wrong amplitudes, or crashed `amplitudes` |
+| [W2](bug-W2-underflow-grows-back.md) | A sector that underflowed and then grew back was dropped, with no alarm |
 | [W3](bug-W3-forked-workers.md) | Workers forked from a client got each other's results |
+| [W4](bug-W4-check-cancels-to-zero.md) | The check passed one wrong result in five, when its own sum cancelled to exactly zero |
 | [W5](bug-W5-qasm-and-qsim.md) | Valid OpenQASM and qsim were misread, with no alarm |
 | [W6](bug-W6-qiskit-synthesis.md) | qiskit's gates were replaced by its approximations of them |
 | [W7](bug-W7-quimb-circuits.md) | A quimb circuit was rebuilt as another one, or taken with truncated gates |
 | [W8](bug-W8-site-on-several-tensors.md) | `expectations` was wrong if a site's index lay on several tensors |
 | [W9](bug-W9-reused-key.md) | A key that was used again for another network gave the first network's number |
 | [W10](bug-W10-name-means-another-job.md) | A job's name meant an older job, or a deleted one that had come back |
+| [W11](bug-W11-enclosure-loses-underflow.md) | The enclosure and the proof lost underflows, and gave 0 with an error of 0 |
+| [W12](bug-W12-absorbed-terms.md) | Small terms that a long sum absorbed were lost alike in every run |
 | [W13](bug-W13-wide-types.md) | Long doubles and large integers were rounded before any check |
 | [W14](bug-W14-jax-range.md) | `harrow.jax` gave 0, infinity or NaN for values in range, and its gradient refused a given order |
+| [W15](bug-W15-atol-accepts-infinity.md) | `atol` accepted an infinite error |
+| [W16](bug-W16-pull-back-unchecked.md) | Turning a real form's environments back rounded outside the check |
 | [W18](bug-W18-replaced-entry.md) | With a name twice in an .npz file, Harrow read the first entry and numpy the last |
 | [W19](bug-W19-tree-of-another-layout.md) | A tree made for another order of axes chose which indices were open |
 | [W20](bug-W20-transpose-undone.md) | `.T` of a result was undone in arithmetic |
@@ -185,6 +191,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [C12](bug-C12-many-jobs.md) | Jobs could not be listed once some ten thousand were kept |
 | [C13a](bug-C13a-name-controls-terminal.md) | A job's name could control the administrator's terminal |
 | [C13b](bug-C13b-numpy-transpose.md) | `np.transpose`, `np.moveaxis` and `np.sum(keepdims=True)` raised on a result |
+| [C13c](bug-C13c-bits-depend-on-threads.md) | The bits of a large product depended on a node's threads |
 | [S1](bug-S1-deadlock-on-sums.md) | Jobs deadlocked on each other's partial sums, with no fault |
 | [S6](bug-S6-struck-job-waits.md) | In a full cluster, a struck job waited for another job's end |
 | [S11](bug-S11-passed-without-limit.md) | A wide job was passed without limit |
@@ -197,6 +204,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N20](bug-N20-cut-from-leader.md) | A sound voter stopped its own member when the leader had lost its link to it |
 | [N40](bug-N40-extra-index-of-initial-state.md) | A further open index of a circuit's initial state was summed without a word |
 | [N41](bug-N41-shared-arrays.md) | Changing the arrays of an `amplitude_network` changed the circuit's later amplitudes |
+| [N50](bug-N50-equal-steps-round-alike.md) | Hundreds of equal steps were rounded alike, and one estimate in thirty was too low |
 
 ## Older names
 

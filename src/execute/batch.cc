@@ -5,6 +5,7 @@
 #include "execute/operations/collect.h"
 #include "execute/tunables.h"
 #include "plan/tunables.h"
+#include "tensor/dither.h"
 
 namespace harrow {
 namespace {
@@ -59,6 +60,7 @@ void HeldResults::add_to(RangeSum& sum, Context& context, const SumLayout& layou
   const std::uint64_t elements = volume(context.program.values[context.program.result].modes);
   for (std::size_t i = 0; i < magnitudes_.size(); ++i) {
     const Part term{elements_.data() + i * context.values.bytes(elements), magnitudes_[i]};
+    const DitherScope of_slice(first_slice + i);
     add_to_sum(context, layout, sum, layout.first_chunk(first_slice + i), term, elements);
   }
   elements_.clear();

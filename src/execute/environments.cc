@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "tensor/noise.h"
+
 namespace harrow {
 
 const Indices& axes_of_output(const Plan& plan, std::size_t output) {
@@ -54,7 +56,7 @@ ResultSummary write_outputs(const Plan& plan, const SumLayout& layout, RangeSum&
   for (std::size_t output = 0; output + 1 < layout.output_starts.size(); ++output) {
     const std::uint64_t first = layout.output_starts[output],
                         end = layout.output_starts[output + 1];
-    const Magnitude whole = total.magnitude_of(first, end);
+    Magnitude whole = total.magnitude_of(first, end);
     ResultSummary summary{
         .element = type, .exp2 = whole.largest == 0 ? 0 : whole.exp2, .first_element = written};
     for (IndexId index : axes_of_output(plan, output)) {
@@ -66,7 +68,12 @@ ResultSummary write_outputs(const Plan& plan, const SumLayout& layout, RangeSum&
       const Part& sum = total.read(chunk);
       const Part part{scaled.data(), sum.magnitude};
       std::copy_n(sum.data, scaled.size(), part.data);
-      rescale(type, part, layout.chunk_elements, whole);
+      {
+        // What is negligible here may not be once it is turned back: see given_environments.h.
+        const UnderflowWatch watch(type);
+        rescale(type, part, layout.chunk_elements, whole);
+        if (watch.underflowed()) cover_underflow(type, {&part, 1}, layout.chunk_elements, whole);
+      }
       elements.resize(std::min(layout.chunk_elements, last - written));
       for (std::size_t i = 0; i < elements.size(); ++i) {
         elements[i] = is_real(type) ? part.as<double>()[i] : part.as<Complex>()[i];

@@ -45,7 +45,7 @@ class Executor::Member {
     // most the pool's content, in memory or through a file.
     const hang_detection::Allowance allowance(
         allowance_for(0, context_.values.pool().size() / context_.values.bytes(1)));
-    const RoundingMode mode(context_.plan.checks.runs.at(task.run));
+    const RoundingMode mode(context_.plan.checks.runs.at(task.run), task.run);
     counted_until_ = Clock::now();
     if (context_.rank == 0) sum_.emplace(sum_layout_, task.slices, File::create(task.sum_file));
 
@@ -240,10 +240,20 @@ class Executor::Member {
     context_.values.begin_operation(position.operation + 1);
     CompiledPhase first(context_, std::get<Phase>(both[0].action));
     CompiledPhase second(context_, std::get<Phase>(both[1].action));
-    first.execute_with(second);
+    first.execute_with(second, dither_at(position),
+                       dither_at({position.slice, position.operation + 1}));
+  }
+
+  // Slices that may share an operation's value give it the same dither.
+  Dither dither_at(const Position& position) const {
+    const Program& program = context_.program;
+    const Dither dither = thread_dither().at(position.operation);
+    if (position.operation < program.invariant_operations) return dither;
+    return dither.at(*position.slice / program.operations[position.operation].period);
   }
 
   void execute(const Operation& operation, const RangeTask& task, const Position& position) {
+    const DitherScope of_operation(dither_at(position));
     context_.values.begin_operation(position.operation);
     if (const auto* load = std::get_if<Load>(&operation.action)) {
       loader_.load(*load, position.slice.value_or(0), task.run);

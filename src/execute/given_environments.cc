@@ -9,26 +9,32 @@
 #include "execute/tunables.h"
 #include "network/norms/pull_back.h"
 #include "network/norms/small_tensor.h"
+#include "tensor/dither.h"
 
 namespace harrow {
 namespace {
 
-// Gives the entries of one real output in turn.
+// Gives the entries of one real output in turn. Those of a check are moved by a fraction of their
+// last place, lest a difference of two be exactly zero.
 class EntryStream {
  public:
   EntryStream(const File& file, const ResultSummary& output) : file_(file), output_(output) {}
 
-  double operator()() {
+  long double operator()() {
     if (next_ % kSumChunkElements == 0) {
       chunk_.resize(std::min(kSumChunkElements, output_.elements() - next_));
       read_elements(file_, output_.element, output_.first_element + next_, chunk_);
     }
-    return chunk_[next_++ % kSumChunkElements].real();
+    const long double entry = chunk_[next_++ % kSumChunkElements].real();
+    if (!dither_.checks()) return entry;
+    const long double drawn = static_cast<std::int64_t>(dither_.at(next_).seed) * 0x1p-63L;
+    return entry + entry * drawn * (dither_.role == Role::kSingleCheck ? 0x1p-24L : 0x1p-53L);
   }
 
  private:
   const File& file_;
   const ResultSummary& output_;
+  const Dither dither_ = thread_dither().at(output_.first_element);
   std::vector<Complex> chunk_;
   std::uint64_t next_ = 0;
 };
@@ -54,9 +60,11 @@ std::vector<Complex> levelled(const norms::PulledBack& pulled, const ResultSumma
   const int shift = largest == 0 ? 0 : std::ilogb(largest);
   const long double scale = std::ldexp(1.0L, -shift);
   output.exp2 = largest == 0 ? 0 : site.exp2 + shift;
-  output.running = {site.running.exp2 + shift,
-                    WideFactor{site.running.rounding * pulled.typical_gain}.in_units_of(shift),
-                    WideFactor{site.running.underflow * pulled.most_gain}.in_units_of(shift)};
+  output.running = {
+      site.running.exp2 + shift,
+      WideFactor{site.running.rounding * pulled.typical_gain}.in_units_of(shift),
+      WideFactor{site.running.underflow * pulled.most_gain}.in_units_of(shift),
+      WideFactor{pulled.rounding_bound}.in_units_of(shift + site.running.exp2 - site.exp2)};
   std::vector<Complex> elements;
   for (const auto entry : pulled.entries) elements.emplace_back(entry * scale);
   return elements;

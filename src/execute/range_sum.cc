@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "execute/tunables.h"
 #include "plan/geometry.h"
+#include "tensor/dither.h"
 
 namespace harrow {
 namespace {
@@ -91,6 +92,7 @@ void RangeSum::add(std::uint64_t chunk, ElementType type, const Part& term) {
   }
   if (chunk == end_chunk_) start(chunk);
   read(chunk);
+  const DitherScope of_chunk(chunk);
   add_to(layout_.element, part_, term, layout_.chunk_elements);
   changed_ = true;
 }

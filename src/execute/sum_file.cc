@@ -10,6 +10,7 @@
 #include "execute/environments.h"
 #include "execute/range_sum.h"
 #include "execute/tunables.h"
+#include "tensor/dither.h"
 
 namespace harrow {
 namespace {
@@ -17,6 +18,7 @@ namespace {
 void add_ranges(const Plan& plan, const SumLayout& layout, const SumFiles& sums, RangeSum& total) {
   for (std::uint64_t number = 0; number < plan.ranges(); ++number) {
     const SliceRange range = plan.range(number);
+    const DitherScope of_range(plan.slices + number);
     RangeSum sum(layout, range, File::open(sums(number)));
     for (auto chunk = sum.first_chunk(); chunk < layout.chunks_before(range.end); ++chunk) {
       total.add(chunk, layout.element, sum.read(chunk));

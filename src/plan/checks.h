@@ -30,7 +30,7 @@ enum class Assurance {
 enum class Rounding {
   kPlain,      // To the nearest. The first run, which gives the answer, is the only one.
   kPerturbed,  // To the nearest, from leaves that were changed so that every rounding differs.
-  kUpward,     // These two take the leaves' moduli, and enclose the exact value of that network.
+  kUpward,     // These two enclose the exact value of a network without negative numbers.
   kDownward,
   kSingle,  // Perturbed, and in single precision: about half the time, and half the bytes sent.
   // Perturbed, and from the copy of each leaf that has the run's number, if it has several: see

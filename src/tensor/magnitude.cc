@@ -21,7 +21,9 @@ Magnitude normalize(ElementType type, std::span<std::byte> values) {
     const std::int64_t first = std::abs(magnitude.exp2) > 1000 ? magnitude.exp2 / 2 : 0;
     if (first != 0) multiply_by(type, values, power_of_two(-first));
     multiply_by(type, values, power_of_two(first - magnitude.exp2));
-    if (watch.underflowed()) note_underflow(type, magnitude);
+    const Part whole{values.data()};
+    if (watch.underflowed())
+      cover_underflow(type, {&whole, 1}, values.size() / size_of(type), magnitude);
   }
   set_extent(magnitude, simd(type).measure(values), values.size() / size_of(type));
   return magnitude;
@@ -40,7 +42,7 @@ void convert(ElementType from_type, const Part& from, ElementType to_type, Part&
         }
       });
     });
-    if (watch.underflowed()) note_underflow(to_type, to.magnitude);
+    if (watch.underflowed()) cover_underflow(to_type, {&to, 1}, elements, to.magnitude);
   }
   const Extent extent = simd(to_type).measure({to.data, elements * size_of(to_type)});
   set_extent(to.magnitude, extent, elements);
@@ -71,26 +73,23 @@ Magnitude unify(ElementType type, std::span<const Part> parts, std::uint64_t ele
   Magnitude whole = whole_of(parts);
   const UnderflowWatch watch(type);
   for (const Part& part : parts) rescale(type, part, elements, whole);
-  if (watch.underflowed()) note_underflow(type, whole);
+  if (watch.underflowed()) cover_underflow(type, parts, elements, whole);
   return whole;
 }
 
 void add_to(ElementType type, Part& sum, const Part& term, std::uint64_t elements) {
   // The noises of two terms add as those of two parts do, whatever becomes of the signals.
   Magnitude total = joined(sum.magnitude, term.magnitude);
-  const double sum_scale = scale_for(sum.magnitude, total.exp2);
-  const double term_scale = scale_for(term.magnitude, total.exp2);
-  visit_element(type, [&]<class T>(T) {
+  const bool rounds = sum.magnitude.largest != 0 && term.magnitude.largest != 0;
+  const Dither dither = thread_dither().at(std::bit_cast<std::uint64_t>(sum.magnitude.largest));
+  {
     const UnderflowWatch watch(type);
-    RealOf<T>* const sums = sum.as<RealOf<T>>();
-    const RealOf<T>* const terms = term.as<RealOf<T>>();
-    for (std::uint64_t i = 0; i < elements * sizeof(T) / sizeof(*sums); ++i) {
-      sums[i] = sums[i] * sum_scale + terms[i] * term_scale;
-    }
-    if (watch.underflowed()) note_underflow(type, total);
-  });
+    simd(type).add({sum.data, elements * size_of(type)}, scale_for(sum.magnitude, total.exp2),
+                   term.data, scale_for(term.magnitude, total.exp2), dither);
+    if (watch.underflowed()) cover_underflow(type, {&sum, 1}, elements, total);
+  }
   set_extent(total, simd(type).measure({sum.data, elements * size_of(type)}), elements);
-  if (sum_scale != 0 && term_scale != 0) note_rounding(total, total.rms);
+  if (rounds) note_rounding(total, total.rms);
   sum.magnitude = total;
   keep_in_range(type, {&sum, 1}, elements);
 }

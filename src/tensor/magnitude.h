@@ -28,7 +28,8 @@ struct Magnitude {
   double noise = 0;        // of their errors,
   double fresh_noise = 0;  // and of the share of those that cancellation can still amplify.
   float roundings = 0;     // How many still count, of those that the elements have had.
-  float lost_log2 = -std::numeric_limits<float>::infinity();  // What underflow may have taken.
+  // What underflow may have taken. Only this is certain: it is finite if anything has underflowed.
+  float lost_log2 = -std::numeric_limits<float>::infinity();
 
   bool operator==(const Magnitude&) const = default;
 };
@@ -55,7 +56,8 @@ void convert(ElementType from_type, const Part& from, ElementType to_type, Part&
 // Brings parts of `elements` each to one exponent in place, and returns the whole's magnitude.
 Magnitude unify(ElementType type, std::span<const Part> parts, std::uint64_t elements);
 
-// sum += term, for sums over slices. A zero sum starts as zeros with Magnitude{}.
+// sum += term, for sums over slices. A zero sum starts as zeros with Magnitude{}. It rounds at
+// random, so each term of one sum needs another DitherScope.
 void add_to(ElementType type, Part& sum, const Part& term, std::uint64_t elements);
 
 // The magnitude of two disjoint parts of one tensor taken together, without touching elements.
@@ -73,6 +75,8 @@ struct RunningErrors {
   std::int64_t exp2 = 0;
   double rounding = 0;
   double underflow = 0;  // Zero only if nothing has underflowed.
+  // No estimate, but a bound: on the roundings after the run, which its checks would repeat.
+  double unmeasured = 0;
 };
 
 // `largest` is the largest modulus among the stored elements.

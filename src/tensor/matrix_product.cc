@@ -37,7 +37,6 @@ void add_product(const ProductShape& shape, const Part& left, const Part& right,
   const Magnitude left_level = levelled(left.magnitude), right_level = levelled(right.magnitude);
   const Magnitude product = expected_product(shape, left_level, right_level);
   Magnitude total = joined(sum.magnitude, product);
-  const double sum_scale = scale_for(sum.magnitude, total.exp2);
 
   const std::uint64_t threads = std::clamp<double>(
       shape.multiply_adds() * time_per_multiply_add(type) / kMultiplyAddsPerThread, 1,
@@ -45,8 +44,11 @@ void add_product(const ProductShape& shape, const Part& left, const Part& right,
   const std::uint64_t strips = divide_up(threads, shape.batch);
   const Tally tally = tally_tasks<Tally>(workers, shape.batch * strips, [&](std::uint64_t task) {
     const std::uint64_t batch = task / strips, strip = task % strips;
-    const std::uint64_t first = batch * shape.rows + shape.rows * strip / strips;
-    const std::uint64_t rows = batch * shape.rows + shape.rows * (strip + 1) / strips - first;
+    const auto start_of = [&](std::uint64_t number) {
+      return std::min(round_up(shape.rows * number / strips, kPatchRows), shape.rows);
+    };
+    const std::uint64_t first = batch * shape.rows + start_of(strip);
+    const std::uint64_t rows = start_of(strip + 1) - start_of(strip);
     if (rows == 0) return Tally{};
     const Bytes size = size_of(type);
     const UnderflowWatch watch(type);
@@ -60,14 +62,16 @@ void add_product(const ProductShape& shape, const Part& left, const Part& right,
                                  .left_scale = scale_for(left.magnitude, left_level.exp2),
                                  .right_scale = scale_for(right.magnitude, right_level.exp2),
                                  .scale = scale_for(product, total.exp2),
-                                 .sum_scale = sum_scale});
+                                 .sum_scale = scale_for(sum.magnitude, total.exp2),
+                                 .dither = thread_dither(),
+                                 .first_row = first});
     return Tally{extent, watch.underflowed()};
   });
 
   const std::uint64_t elements = shape.batch * shape.rows * shape.columns;
   set_extent(total, tally.sum, elements);
   note_rounding(total, total.rms);
-  if (tally.underflowed) note_underflow(type, total);
+  if (tally.underflowed) cover_underflow(type, {&sum, 1}, elements, total);
   sum.magnitude = total;
   keep_in_range(type, {&sum, 1}, elements);
 }

@@ -24,7 +24,8 @@ struct ProductShape {
 };
 
 // sum[batch, rows, columns] += left[batch, rows, inner] * right[batch, inner, columns].
-// A sum whose magnitude is Magnitude{} counts as zero, and its elements are not read.
+// A sum whose magnitude is Magnitude{} counts as zero, and its elements are not read. Each product
+// of one sum needs another DitherScope.
 void add_product(const ProductShape& shape, const Part& left, const Part& right, Part& sum,
                  Workers& workers);
 

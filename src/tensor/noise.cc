@@ -8,7 +8,9 @@
 #include <xmmintrin.h>
 #endif
 
+#include "tensor/dither.h"
 #include "tensor/scaling.h"
+#include "tensor/simd/simd.h"
 
 namespace harrow {
 namespace {
@@ -29,11 +31,12 @@ double exposed_noise(const Magnitude& magnitude) {
   return std::sqrt(amplified * std::sqrt(amplified * plain));
 }
 
-// What was lost may lie anywhere, even where the other factor is largest.
+// An estimate, and no bound: a loss can grow faster than the other factor's largest element. But
+// only a factor that is exactly zero makes the note vanish.
 float lost_after(const Magnitude& loser, const Magnitude& other, double gain) {
   if (std::isinf(loser.lost_log2)) return loser.lost_log2;
-  return loser.lost_log2 +
-         std::max<float>(std::log2(std::max(gain, other.largest)), other.lost_log2);
+  const double growth = std::max(gain, other.largest);
+  return loser.lost_log2 + std::max<float>(std::log2(growth), other.lost_log2);
 }
 
 void flush_to_zero([[maybe_unused]] bool on) {
@@ -59,6 +62,8 @@ Magnitude after_step(const Magnitude& input, const Magnitude& operand, const Ste
                    .roundings = input.roundings + operand.roundings + 1,
                    .lost_log2 = std::max(lost_after(input, operand, gains.average),
                                          lost_after(operand, input, input.rms))};
+  if (gains.underflowed && input.largest > 0 && operand.largest > 0)
+    note_underflow(gains.element, result);
   if (input.rms == 0 || operand.rms == 0) {
     const double operand_noise = operand.rms == 0 ? operand.noise : 0;
     result.noise = input.noise * gains.average + (input.rms + input.noise) * operand_noise;
@@ -76,7 +81,6 @@ Magnitude after_step(const Magnitude& input, const Magnitude& operand, const Ste
     const double ratio = gains.terms / gains.signal;
     result.roundings *= ratio * ratio;
   }
-  if (gains.underflowed) note_underflow(gains.element, result);
   return result;
 }
 
@@ -87,6 +91,29 @@ void note_rounding(Magnitude& magnitude, double terms) {
 
 void note_underflow(ElementType type, Magnitude& magnitude) {
   magnitude.lost_log2 = std::max(magnitude.lost_log2, range_of(type).lost_log2);
+}
+
+void cover_underflow(ElementType type, std::span<const Part> parts, std::uint64_t elements,
+                     Magnitude& magnitude) {
+  note_underflow(type, magnitude);
+  Dither dither = thread_dither();
+  if (!dither.checks()) return;
+  for (const Part& part : parts) {
+    dither = dither.at(0);
+    simd(type).add_floor({part.data, elements * size_of(type)}, dither);
+  }
+  magnitude.largest += 2 * range_of(type).floor;
+  magnitude.rms = std::max(magnitude.rms, range_of(type).floor);
+}
+
+bool take_underflow_flag() {
+#ifdef __x86_64__
+  const unsigned state = _mm_getcsr();
+  if (state & _MM_EXCEPT_UNDERFLOW) _mm_setcsr(state & ~_MM_EXCEPT_UNDERFLOW);
+  return state & _MM_EXCEPT_UNDERFLOW;
+#else
+  return std::fetestexcept(FE_UNDERFLOW) && std::feclearexcept(FE_UNDERFLOW) == 0;
+#endif
 }
 
 UnderflowWatch::UnderflowWatch(ElementType type) : flushes_(is_single(type)) {

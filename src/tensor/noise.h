@@ -48,6 +48,15 @@ void note_rounding(Magnitude& magnitude, double terms);
 // Notes that elements stored with this magnitude's exponent have lost digits to underflow.
 void note_underflow(ElementType type, Magnitude& magnitude);
 
+// Notes it of these parts, which have just been written, of `elements` each and with one magnitude.
+// In a check it also adds noise to them, to stand for what they may have lost: see dither.h.
+void cover_underflow(ElementType type, std::span<const Part> parts, std::uint64_t elements,
+                     Magnitude& magnitude);
+
+// Whether this thread has underflowed since it last asked, or since its watch began. If it has, the
+// watch will no longer say so.
+bool take_underflow_flag();
+
 // Watches this thread's arithmetic for as long as it lives. In single precision it also flushes
 // what underflows to zero: that is common there, and subnormal numbers are a hundred times slower.
 class UnderflowWatch {

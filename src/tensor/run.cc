@@ -149,6 +149,7 @@ void Run::execute(std::span<const Part> input, std::span<const Part> operands,
     const bool last = done + 1 == run.passes.size();
     if (last && before_writing) before_writing();
     const std::span target = last ? output : std::span(&buffers[(done + 1) % 2], 1);
+    const DitherScope of_pass(done);
     const Magnitude whole = magnitude_to_read(input);
     const PassData data{
         .element = run.element,

@@ -6,6 +6,11 @@
 
 namespace harrow {
 
+void flag_underflow() {
+  volatile double tiny = 0x1p-1000;
+  tiny = tiny * tiny;
+}
+
 Magnitude with_exponent(const Magnitude& magnitude, std::int64_t exp2) {
   if (exp2 == magnitude.exp2) return magnitude;
   const double scale = power_of_two(magnitude.exp2 - exp2);
@@ -35,7 +40,7 @@ void keep_in_range(ElementType type, std::span<Part> parts, std::uint64_t elemen
   Magnitude level = levelled(parts.front().magnitude);
   const UnderflowWatch watch(type);
   for (Part& part : parts) rescale(type, part, elements, level);
-  if (watch.underflowed()) note_underflow(type, level);
+  if (watch.underflowed()) cover_underflow(type, parts, elements, level);
   for (Part& part : parts) part.magnitude = level;
 }
 

@@ -26,9 +26,14 @@ inline std::int64_t exponent_of(double value) {
   return (std::bit_cast<std::int64_t>(value) >> 52) - 1023;
 }
 
+// Raises this thread's underflow flag.
+void flag_underflow();
+
 // What to multiply stored elements by, to express them with the exponent `exp2`.
 inline double scale_for(const Magnitude& magnitude, std::int64_t exp2) {
-  return magnitude.largest == 0 ? 0 : power_of_two(magnitude.exp2 - exp2);
+  if (magnitude.largest == 0) return 0;
+  if (magnitude.exp2 - exp2 < -1022) flag_underflow();  // Multiplying by zero would not.
+  return power_of_two(magnitude.exp2 - exp2);
 }
 
 // The same true values, described for another exponent. Notes it if they underflow.
@@ -52,11 +57,12 @@ struct Range {
   double least_kept, most_kept;
   float lost_log2;  // this much, from a sum of many terms.
   double faint;     // A tile of smaller elements has used up too much of the range.
+  double floor;     // The least noise that a check adds where it underflows: more than any loss.
 };
 
 constexpr Range range_of(ElementType type) {
-  return is_single(type) ? Range{-126, 0x1p-24, 0x1p24, -100, 0x1p-30}
-                         : Range{-1022, 0x1p-450, 0x1p450, -1022, 0x1p-250};
+  return is_single(type) ? Range{-126, 0x1p-24, 0x1p24, -100, 0x1p-30, 0x1p-90}
+                         : Range{-1022, 0x1p-450, 0x1p450, -1022, 0x1p-250, 0x1p-960};
 }
 
 // Levels what a step wrote, in the rare case that it is outside the range that is kept. The parts
@@ -69,11 +75,12 @@ void multiply_by(ElementType type, std::span<std::byte> elements, double factor)
 // The levelled magnitude of the parts of one tensor taken together.
 Magnitude whole_of(std::span<const Part> parts);
 
-// std::norm takes a square root on the way. A negligible imaginary part, as every real network has,
-// must not raise the underflow flag.
-inline double square_of(Complex value) {
-  const double imag = std::abs(value.imag()) * 0x1p60 < std::abs(value.real()) ? 0 : value.imag();
-  return value.real() * value.real() + imag * imag;
+// Squares serve only the running estimate, and must not raise the underflow flag. So those of
+// numbers up to `least` count as zero.
+inline double square_of(Complex value, double least = 0x1p-511) {
+  const double real = std::abs(value.real()) > least ? value.real() : 0;
+  const double imag = std::abs(value.imag()) > least ? value.imag() : 0;
+  return real * real + imag * imag;
 }
 
 // What was seen of some elements while they were written.
@@ -85,7 +92,7 @@ struct Extent {
     return {std::max(std::abs(value.real()), std::abs(value.imag())), square_of(value)};
   }
 
-  // The squares of elements below 2^-537 vanish.
+  // The squares of elements below 2^-511 vanish.
   double norm() const { return std::max(std::sqrt(squares), largest); }
 
   void include(const Extent& other) {

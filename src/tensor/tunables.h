@@ -90,6 +90,14 @@ inline constexpr double kLeastMixing = 0.125;
 inline constexpr std::uint64_t kLeastRowsForThree = 64, kLeastColumnsForThree = 4;
 inline constexpr std::uint64_t kLeastRowTermsForThree = 6, kMostRowTermsForThree = 128;
 
+// A plain sum can drop small terms, by half a last place each, and a check in single precision
+// cannot see that. So the answer adds at most kPlainTerms plainly, unless all but that many of its
+// terms are within 2^24 of the largest: unless each factor has few numbers that are kLopsided times
+// smaller than its largest. A check in doubles must drop nothing, and allows no such number. Its
+// ratio keeps each term above the last place of a sum of kMostTileExtent.
+inline constexpr std::size_t kPlainTerms = 16;
+inline constexpr double kLopsided = 0x1p12, kLopsidedInChecks = 0x1p21;
+
 // The cost model, in multiply-adds of complex doubles at zgemm's speed. Fitted to tensor_run_perf
 // and to the phases of real plans, with AVX-512.
 inline constexpr double kCostOfRowTerm = 2;    // A row times a real number; a complex one is two.

@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 #include "base/hang_detection/watched_thread.h"
+#include "tensor/dither.h"
 
 namespace harrow {
 
@@ -32,6 +33,7 @@ struct Workers::State {
   void help(std::unique_lock<std::mutex>& lock) {
     const hang_detection::Allowance like_the_callers(allowance);
     std::fesetround(rounding_mode);
+    const DitherScope as_the_callers(dither);
     drain(lock);
   }
 
@@ -51,6 +53,7 @@ struct Workers::State {
   std::uint64_t tasks = 0, next_task = 0, finished_tasks = 0;
   Seconds allowance{};
   int rounding_mode = FE_TONEAREST;  // The caller's, like the allowance.
+  Dither dither;                     // Likewise.
   std::exception_ptr failure;
   bool stopping = false;
   std::vector<std::jthread> helpers;  // Last, so that they are joined first.
@@ -83,6 +86,7 @@ void Workers::for_each(std::uint64_t tasks, const std::function<void(std::uint64
   state.tasks = tasks;
   state.allowance = hang_detection::Allowance::current();
   state.rounding_mode = std::fegetround();
+  state.dither = thread_dither();
   state.next_task = state.finished_tasks = 0;
   state.posted.notify_all();
   state.drain(lock);

@@ -12,6 +12,7 @@
 #include "execute/accuracy/tunables.h"
 #include "execute/environments.h"
 #include "execute/given_environments.h"
+#include "tensor/noise.h"
 
 namespace harrow {
 namespace {
@@ -37,7 +38,7 @@ class Adder {
 
   ResultSummary operator()(std::uint32_t run, const Path& file) {
     const SumFiles files = sums_(run);
-    const RoundingMode mode(plan_.checks.runs[run]);
+    const RoundingMode mode(plan_.checks.runs[run], run);
     if (!given_) return assemble_result(plan_, files, file);
     const TemporaryFolder scratch(std::filesystem::absolute(file).parent_path());
     const Path real_file = scratch.path() / "real";
@@ -56,13 +57,12 @@ struct LaterRun {
   ResultSummary summary;
 };
 
-// Each output of `first` with the mean of the later runs', and in its units.
-std::vector<Comparison> compare_outputs(const Plan& plan, const ResultSummary& first,
-                                        const Path& first_file,
-                                        const std::vector<LaterRun>& later) {
+// The distance of each output of `first` from the mean of the later runs', in its own units.
+std::vector<double> compare_outputs(const Plan& plan, const ResultSummary& first,
+                                    const Path& first_file, const std::vector<LaterRun>& later) {
   std::vector<WideFactor> inverses;
   for (const LaterRun& one : later) inverses.push_back(inverse_of_leaf_factors(plan, one.run));
-  std::vector<Comparison> comparisons(first.outputs());
+  std::vector<double> distances(first.outputs());
   for (std::size_t i = 0; i < first.outputs(); ++i) {
     const ResultSummary& ours = first.output(i);
     std::vector<ScaledResult> others;
@@ -73,15 +73,12 @@ std::vector<Comparison> compare_outputs(const Plan& plan, const ResultSummary& f
       // An environment does not contain its own leaf.
       if (i > 0 && is_perturbed(plan.checks.runs[run]))
         factor.mantissa *= leaf_factor(run, ours.leaf);
-      const WideFactor lost{factor.mantissa * theirs.running.underflow,
-                            factor.exp2 + theirs.running.exp2 - theirs.exp2};
-      comparisons[i].underflow += lost.in_units_of(0);
       others.push_back({file, factor});
     }
-    comparisons[i].distance = largest_difference(ours, first_file, others);
+    distances[i] = largest_difference(ours, first_file, others);
   }
   for (const LaterRun& one : later) check_result_file(one.summary, one.file);
-  return comparisons;
+  return distances;
 }
 
 // A job goes on while any output is in doubt, and ends with the accuracy of the worst.
@@ -107,7 +104,9 @@ Checks choose_checks(const Plan& plan, const std::optional<Path>& leaf_file,
   Checks checks{.goal = goal};
   if (goal.verify == false) return checks;
 
-  const double bound = leaf_file && all_non_negative(*leaf_file) ? rounding_bound(plan) : INFINITY;
+  // Environments that are turned back are signed sums of the plan's.
+  const bool monotonic = leaf_file && plan.given_network.empty() && all_non_negative(*leaf_file);
+  const double bound = monotonic ? rounding_bound(plan) : INFINITY;
   if (goal.verify != true && bound <= goal.tolerance) {
     checks.assurance = Assurance::kBounded;
     checks.rounding_bound = bound;
@@ -117,9 +116,7 @@ Checks choose_checks(const Plan& plan, const std::optional<Path>& leaf_file,
     if (goal.verify != true) checks.runs.push_back(Rounding::kSingle);
     checks.runs.insert(checks.runs.end(), kMargins.size(), Rounding::kPerturbed);
   }
-  // Environments that are turned back are signed sums of the plan's, which no two runs enclose.
-  if (!plan.given_network.empty()) return checks;
-  checks.runs.insert(checks.runs.end(), {Rounding::kUpward, Rounding::kDownward});
+  if (monotonic) checks.runs.insert(checks.runs.end(), {Rounding::kUpward, Rounding::kDownward});
   return checks;
 }
 
@@ -153,46 +150,45 @@ Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_
     return runs |
            std::views::filter([&, rounding](auto run) { return roundings.at(run) == rounding; });
   };
-  const auto compare = [&](const ResultSummary& first, std::uint32_t run) {
-    return compare_outputs(plan, first, result_file,
+
+  ResultSummary answer = add_up(0, result_file);
+  const auto compare = [&](std::uint32_t run) {
+    return compare_outputs(plan, answer, result_file,
                            {{run, scratch_file, add_up(run, scratch_file)}});
   };
-
-  // The enclosure comes first, so that the answer is what stays in `result_file`.
-  std::vector<WideFactor> widths;
-  if (auto downward = made(Rounding::kDownward); !downward.empty()) {
-    const ResultSummary upper = add_up(made(Rounding::kUpward).front(), result_file);
-    for (const Comparison& gap : compare(upper, downward.front())) {
-      widths.push_back({gap.distance, upper.output(widths.size()).running.exp2});
-    }
-    check_result_file(upper, result_file);
-  }
-  ResultSummary answer = add_up(0, result_file);
+  const double bias = bias_of_plain_sums(plan);
+  // The running estimate, over what it would be if nothing cancelled, gives the size of the terms.
+  const double without_cancellation = kRounding * std::sqrt(plan.network.inputs.size());
   std::vector<Evidence> evidence(answer.outputs());
   for (std::size_t i = 0; i < evidence.size(); ++i) {
     const ResultSummary& output = answer.output(i);
-    evidence[i] = {.runs = runs, .largest = output.largest, .running = output.running};
-    if (!widths.empty()) evidence[i].enclosure = widths[i].in_units_of(output.running.exp2);
+    const double terms = std::max(output.largest, output.running.rounding / without_cancellation);
+    evidence[i] = {
+        .runs = runs, .largest = output.largest, .running = output.running, .bias = bias * terms};
+  }
+  if (auto downward = made(Rounding::kDownward); !downward.empty()) {
+    const std::vector<double> above = compare(made(Rounding::kUpward).front());
+    const std::vector<double> below = compare(downward.front());
+    for (std::size_t i = 0; i < above.size(); ++i)
+      evidence[i].enclosure = std::max(above[i], below[i]);
   }
   for (const std::uint32_t run : made(Rounding::kPerturbed)) {
-    const std::vector<Comparison> found = compare(answer, run);
-    for (std::size_t i = 0; i < found.size(); ++i)
-      evidence[i].distances.push_back(found[i].distance);
+    const std::vector<double> found = compare(run);
+    for (std::size_t i = 0; i < found.size(); ++i) evidence[i].distances.push_back(found[i]);
   }
-  // The runs of a pair are made in order. They can lose terms to underflow that the answer lacks.
+  // The runs of a pair are made in order.
   for (const std::uint32_t run : made(Rounding::kShifted)) {
     if (run % 2 == 1) continue;
     const TemporaryFolder scratch(std::filesystem::absolute(scratch_file).parent_path());
     const Path twin_file = scratch.path() / "twin";
-    const std::vector<Comparison> found =
+    const std::vector<double> found =
         compare_outputs(plan, answer, result_file,
                         {{run - 1, twin_file, add_up(run - 1, twin_file)},
                          {run, scratch_file, add_up(run, scratch_file)}});
-    for (std::size_t i = 0; i < found.size(); ++i)
-      evidence[i].distances.push_back(found[i].distance + found[i].underflow);
+    for (std::size_t i = 0; i < found.size(); ++i) evidence[i].distances.push_back(found[i]);
   }
   if (evidence[0].distances.empty() && plan.checks.assurance == Assurance::kMeasured) {
-    const std::vector<Comparison> found = compare(answer, made(Rounding::kSingle).front());
+    const std::vector<double> found = compare(made(Rounding::kSingle).front());
     for (std::size_t i = 0; i < found.size(); ++i) evidence[i].single = found[i];
   }
   return judge_outputs(plan.checks, evidence, std::move(answer), result_file);

@@ -16,8 +16,9 @@
 //   of runs in doubles, whose mean is the user's network's value plus noise
 //   (network/shifted_halves.h). If they leave a doubt, the job falls back to whole tensors.
 //
-//   All of these runs may lose the same numbers to underflow. Where that could matter, two more,
-//   which round upward and downward, enclose what was lost.
+//   Every check adds noise where it underflows, and so measures that loss too (tensor/dither.h). If
+//   a network without negative numbers underflows, two runs that round upward and downward enclose
+//   its exact value.
 #pragma once
 
 #include <functional>

@@ -5,13 +5,15 @@
 
 #include "network/leaf_file.h"
 #include "plan/multiply_geometry.h"
+#include "tensor/tunables.h"
 
 namespace harrow {
 namespace {
 
 constexpr double kUnitRoundoff = 0x1p-53;
 
-// A term of a sum of K products is rounded once as a product, and in at most K - 1 additions.
+// A term of a sum of K products is rounded once as a product, and in at most K - 1 additions. One
+// that is rounded at random counts twice, but a kernel makes it only after dozens of terms.
 double roundings_in(const Program& program, const Operation& operation) {
   if (const auto* phase = std::get_if<Phase>(&operation.action)) {
     double roundings = volume(phase->summed_first);
@@ -23,6 +25,13 @@ double roundings_in(const Program& program, const Operation& operation) {
     return (geometry.product().inner + 1.0) * geometry.terms();
   }
   return 2;  // A Load rounds a trace once.
+}
+
+// Each addition of a short sum can drop a whole term. In a longer one the terms are of similar
+// size. The sum then grows from nothing, and a rounding is on average half of the most that it can
+// be.
+double biased_additions(std::uint64_t terms) {
+  return std::max(std::min(terms, kPlainTerms) - 1.0, terms / 4.0 - 1);
 }
 
 }  // namespace
@@ -41,14 +50,36 @@ bool all_non_negative(const Path& leaf_file) {
 }
 
 double rounding_bound(const Plan& plan) {
-  if (!plan.program.environments.empty()) return INFINITY;  // Their sums are far too long.
-  double roundings = plan.slices_per_range + plan.ranges();
+  if (!plan.program.environments.empty()) return INFINITY;           // Their sums are far too long.
+  double roundings = 2.0 * (plan.slices_per_range + plan.ranges());  // They are made at random.
   for (const Operation& operation : plan.program.operations) {
     roundings += roundings_in(plan.program, operation);
   }
   // The second n u below the line makes it relative to the computed value, not the exact one.
   const double total = roundings * kUnitRoundoff;
   return 2 * total < 1 ? total / (1 - 2 * total) : INFINITY;
+}
+
+double bias_of_plain_sums(const Plan& plan) {
+  const auto additions_in = [](const Phase& phase) {
+    const auto of_sum = [](const Modes& summed) {
+      return biased_additions(volume(summed) > kMostTileExtent ? kPanelInner : volume(summed));
+    };
+    double additions = of_sum(phase.summed_first);
+    for (const Absorb& step : phase.steps) additions += of_sum(step.summed);
+    return additions;
+  };
+  double additions = 0;
+  for (const Operation& operation : plan.program.operations) {
+    if (const auto* phase = std::get_if<Phase>(&operation.action))
+      additions += additions_in(*phase);
+    if (const auto* back = std::get_if<Gradient>(&operation.action)) {
+      additions += additions_in(back->phase);
+    }
+    if (std::holds_alternative<Multiply>(operation.action))
+      additions += biased_additions(kProductDepth);
+  }
+  return additions * kUnitRoundoff * (is_real(plan.program.element) ? 1 : 2);
 }
 
 }  // namespace harrow

@@ -17,4 +17,9 @@ bool all_non_negative(const Path& leaf_file);
 // Relative to the computed result.
 double rounding_bound(const Plan& plan);
 
+// Of any network: what the plain sums of its fast kernels may round the same way in every step,
+// relative to terms that do not cancel. A check in single precision sees none of that if the terms
+// are small (kPlainTerms in tensor/tunables.h), and otherwise only a sum with random signs.
+double bias_of_plain_sums(const Plan& plan);
+
 }  // namespace harrow

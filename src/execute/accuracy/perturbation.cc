@@ -1,8 +1,6 @@
 #include "execute/accuracy/perturbation.h"
 
-#include <cmath>
 #include <initializer_list>
-#include <utility>
 
 #include "base/checksum.h"
 #include "execute/accuracy/tunables.h"
@@ -38,16 +36,9 @@ double leaf_factor(std::uint32_t run, std::uint64_t leaf) {
   return 1.5 + Draws({run, leaf}).next() / 2;
 }
 
-void change_leaf(ElementType type, std::span<std::byte> values, Rounding rounding,
-                 std::uint32_t run, const LeafPlace& place) {
+void perturb_leaf(std::span<std::byte> values, Rounding rounding, std::uint32_t run,
+                  const LeafPlace& place) {
   const std::span numbers(reinterpret_cast<double*>(values.data()), values.size() / sizeof(double));
-  if (!is_perturbed(rounding)) {
-    for (std::size_t i = 0; i < numbers.size(); i += is_real(type) ? 1 : 2) {
-      const double imaginary = is_real(type) ? 0 : std::exchange(numbers[i + 1], 0);
-      numbers[i] = imaginary == 0 ? std::abs(numbers[i]) : std::hypot(numbers[i], imaginary);
-    }
-    return;
-  }
   const double factor = place.scaled ? leaf_factor(run, place.leaf) : 1;
   Draws draws({run, place.leaf, place.offset, place.block});
   const bool single = rounding == Rounding::kSingle;

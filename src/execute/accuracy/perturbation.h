@@ -15,7 +15,6 @@
 #include <cstdint>
 #include <span>
 
-#include "base/element.h"
 #include "plan/checks.h"
 
 namespace harrow {
@@ -30,9 +29,8 @@ struct LeafPlace {
 
 double leaf_factor(std::uint32_t run, std::uint64_t leaf);
 
-// Perturbs the values, or for a run that rounds in one direction takes their moduli. They must be
-// doubles, and far from overflowing.
-void change_leaf(ElementType type, std::span<std::byte> values, Rounding rounding,
-                 std::uint32_t run, const LeafPlace& place);
+// The values must be doubles, and far from overflowing.
+void perturb_leaf(std::span<std::byte> values, Rounding rounding, std::uint32_t run,
+                  const LeafPlace& place);
 
 }  // namespace harrow

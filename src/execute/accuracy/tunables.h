@@ -18,6 +18,14 @@ inline constexpr double kSingleRoundoffRatio = 0x1p29;
 // at the edge of a doubt, though only products of leaves are rounded in the answer, and not leaves.
 inline constexpr int kCoherentBits = 26;
 
+// A run in single precision that is off by more than this share of the answer has seen only noise,
+// which need not be in proportion to the answer's error.
+inline constexpr double kMostSingleDistance = 0x1p-6;
+
+// The noise that stands for an underflow is so much larger than the loss that, if it matters, it
+// nearly always swamps the result. An alarm names underflow if a check is off by this share.
+inline constexpr double kSwampedDistance = 0x1p-10;
+
 // After n perturbed runs, the error is taken to be kMargins[n - 1] times the root mean square of
 // their distances from the answer. That is too low with a chance of at most 0.5 / margin^n: 1 in
 // 2,000 for the first, and under 1 in 5,000 for the others. The first cannot be much wider, since

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 #include "execute/accuracy/tunables.h"
 
@@ -21,37 +22,45 @@ class Judge {
   }
 
  private:
+  bool underflowed() const { return evidence_.running.underflow > 0; }
+
   AccuracyVerdict bounded() const {
-    const double rounding = checks_.rounding_bound * evidence_.largest;
-    if (evidence_.running.underflow == 0) return accuracy(rounding, 0);
-    if (evidence_.enclosure) return accuracy(rounding, *evidence_.enclosure);
+    if (!underflowed()) return accuracy(checks_.rounding_bound * evidence_.largest, 0);
+    if (evidence_.enclosure) return accuracy(0, *evidence_.enclosure);
     return enclosing_run().value();
   }
 
-  // A term that single precision has dropped shows nothing of the rounding error that it carries.
   AccuracyVerdict by_single() const {
-    const RunningErrors& running = evidence_.running;
-    const double rounding = kMargins[0] * evidence_.single->distance / kSingleRoundoffRatio;
-    const Accuracy so_far = accuracy(std::max(rounding, running.rounding),
-                                     running.underflow + evidence_.single->underflow);
-    if (so_far.inexactness == Inexactness::kNone) return so_far;
+    const double distance = *evidence_.single;
+    if (!underflowed() && distance <= kMostSingleDistance * evidence_.largest) {
+      const double rounding = kMargins[0] * distance / kSingleRoundoffRatio + evidence_.bias;
+      const Accuracy so_far = accuracy(std::max(rounding, evidence_.running.rounding), 0);
+      if (so_far.inexactness == Inexactness::kNone) return so_far;
+    }
     return unmade(Rounding::kPerturbed).value();
   }
 
   AccuracyVerdict measured() const {
-    const double lost =
-        std::min(evidence_.running.underflow, evidence_.enclosure.value_or(INFINITY));
-    const Accuracy so_far = accuracy(measured_rounding(), lost);
+    const double error = measured_error();
+    if (evidence_.enclosure && *evidence_.enclosure < error)
+      return accuracy(0, *evidence_.enclosure);
+    const Accuracy so_far = is_swamped() ? accuracy(0, error) : accuracy(error, 0);
     if (so_far.inexactness == Inexactness::kNone) return so_far;
 
-    const double least = least_rounding();
     std::optional<NextRun> next;
-    if (least + lost <= allowed_error()) {
+    if (least_error() + evidence_.running.unmeasured <= allowed_error()) {
       next = unmade(is_shifted() ? Rounding::kShifted : Rounding::kPerturbed);
-    } else if (least <= allowed_error()) {
-      next = enclosing_run();
     }
+    if (!next && underflowed()) next = enclosing_run();
     return next ? AccuracyVerdict(*next) : so_far;
+  }
+
+  // Whether underflow, and not cancellation, is the likely cause of the checks' distances.
+  bool is_swamped() const {
+    const RunningErrors& running = evidence_.running;
+    const double distance = std::ranges::max(evidence_.distances);
+    return underflowed() && distance > kSwampedDistance * evidence_.largest &&
+           distance > kMargins[0] * running.rounding;
   }
 
   std::optional<NextRun> unmade(Rounding rounding) const {
@@ -71,7 +80,9 @@ class Judge {
     const AccuracyGoal& goal = checks_.goal;
     const double shift = static_cast<double>(goal.atol_exp2) - evidence_.running.exp2;
     const double absolute = goal.atol == 0 ? 0 : std::exp2(std::log2(goal.atol) + shift);
-    return std::max(goal.tolerance * evidence_.largest, absolute);
+    // In these units either may overflow. An error that does so too need not be the smaller.
+    return std::max(goal.tolerance * evidence_.largest,
+                    std::min(absolute, std::numeric_limits<double>::max()));
   }
 
   // If there were so many perturbed runs, and those not yet made agreed with the answer exactly.
@@ -81,13 +92,13 @@ class Judge {
     return kMargins[std::min(samples, kMargins.size()) - 1] * norm / std::sqrt(samples);
   }
 
-  double measured_rounding() const {
+  double measured_error() const {
     const std::size_t samples = evidence_.distances.size();
     if (samples >= kRunsToOverruleEstimate) return with_margin(samples);
     return std::max(with_margin(samples), evidence_.running.rounding);
   }
 
-  double least_rounding() const {
+  double least_error() const {
     return with_margin(is_shifted() ? checks_.runs.size() / 2
                                     : std::ranges::count(checks_.runs, Rounding::kPerturbed));
   }
@@ -95,6 +106,7 @@ class Judge {
   bool is_shifted() const { return checks_.runs.back() == Rounding::kShifted; }
 
   Accuracy accuracy(double rounding, double underflow) const {
+    rounding += evidence_.running.unmeasured;
     const double error = rounding + underflow;
     Accuracy accuracy{.assurance = checks_.assurance,
                       .error_estimate = error == 0 ? 0 : error / evidence_.largest,

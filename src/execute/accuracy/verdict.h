@@ -13,15 +13,14 @@
 //   1e-9                        1024 * 1e-9         fails, since no further run could save it
 //
 // By default a run in single precision comes before these. Its distance, times 2^-29, counts as a
-// first sample, unless it has lacked the range. It can only let the answer pass: if it leaves a
-// doubt it is forgotten, and the runs in doubles decide.
+// first sample. It can only let the answer pass: if it leaves a doubt it is forgotten, and the runs
+// in doubles decide. So they do if it saw only noise, or if the answer has underflowed.
 //
-// All of those runs may drop the same underflows, so what the first may have lost is added to the
-// error. Its own watch on that is certain about whether anything underflowed, but assumes the worst
-// about how the loss grows, which in a cold spin glass is exponentially too much. If that is not
-// good enough, the network of the leaves' moduli is contracted rounding upward and then downward.
-// Each number that underflows is then rounded once away from zero and once to it, and nothing can
-// cancel, so the gap between the two covers the loss.
+// The running estimate is certain about whether anything underflowed, but not about how that loss
+// grows, so no checked result relies on its figure. A perturbed run measures the loss along with
+// the roundings (tensor/dither.h), and overstates it. If that leaves a doubt, or there is no such
+// run, a network without negative numbers is contracted rounding upward and then downward. Every
+// operation is monotonic, so the exact value lies between the two.
 #pragma once
 
 #include <optional>
@@ -33,19 +32,15 @@
 
 namespace harrow {
 
-struct Comparison {
-  double distance = 0;
-  double underflow = 0;  // What the other run's watch says that it may have lost.
-};
-
 // All errors are in units of 2^running.exp2, and are the most in any element.
 struct Evidence {
   std::vector<std::uint32_t> runs;  // Those that have been made.
   double largest = 0;               // The answer's largest modulus.
   RunningErrors running;
-  std::vector<double> distances;     // From the answer, of each perturbed run or shifted pair.
-  std::optional<Comparison> single;  // With the run in single precision, while there is no other.
-  std::optional<double> enclosure;   // Between the upward run and the downward one.
+  double bias = 0;  // What single precision cannot see: bias_of_plain_sums() in bound.h.
+  std::vector<double> distances;    // From the answer, of each perturbed run or shifted pair.
+  std::optional<double> single;     // Of the run in single precision, while there is no other.
+  std::optional<double> enclosure;  // Of the upward run or the downward one, whichever is farther.
 };
 
 struct NextRun {

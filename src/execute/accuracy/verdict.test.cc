@@ -64,10 +64,14 @@ TEST(Verdict, OneLuckyRunDoesNotOverruleTheRunningEstimateButSeveralDo) {
   EXPECT_EQ(runs, 7u);
 }
 
-TEST(Verdict, RunsThatAgreeDoNotExcuseAnUnderflowButANarrowEnclosureDoes) {
+TEST(Verdict, ADoubtAfterAnUnderflowIsSettledOnlyByANarrowEnclosure) {
+  Checks checks = measured();
+  const Evidence evidence{.largest = 1, .running = {.underflow = 1e-300}};
+  const auto swamped = [] { return 1e30; };
+  EXPECT_EQ(verdict_and_runs(checks, evidence, swamped).first.inexactness, Inexactness::kUnderflow);
+  checks.runs.insert(checks.runs.end(), {Rounding::kUpward, Rounding::kDownward});
   for (const double enclosure : {1e-9, 1e-12}) {
-    const auto [accuracy, runs] = verdict_and_runs(
-        measured(), {.largest = 1, .running = {.underflow = 1e-8}}, [] { return 0; }, enclosure);
+    const auto [accuracy, runs] = verdict_and_runs(checks, evidence, swamped, enclosure);
     EXPECT_EQ(accuracy.inexactness,
               enclosure > 1e-10 ? Inexactness::kUnderflow : Inexactness::kNone);
     EXPECT_EQ(runs, 4u);
@@ -84,13 +88,39 @@ TEST(Verdict, WithoutRoomForFurtherRunsADoubtIsAnAlarm) {
 
 TEST(Verdict, SinglePrecisionLetsAnAnswerPassButLeavesAnyDoubtToDoubles) {
   const Checks checks = choose_checks({}, std::nullopt, {});
-  const auto verdict = [&](Comparison single) {
-    return weigh(checks, {.runs = {0, 1}, .largest = 1, .single = single});
+  const auto verdict = [&](double single, double underflow = 0) {
+    return weigh(
+        checks,
+        {.runs = {0, 1}, .largest = 1, .running = {.underflow = underflow}, .single = single});
   };
-  EXPECT_EQ(std::get<Accuracy>(verdict({.distance = 1e-5})).inexactness, Inexactness::kNone);
-  for (const Comparison doubt : {Comparison{1e-4}, Comparison{INFINITY}, Comparison{1e-7, 1e-8}}) {
-    EXPECT_EQ(checks.runs.at(std::get<NextRun>(verdict(doubt)).run), Rounding::kPerturbed);
+  EXPECT_EQ(std::get<Accuracy>(verdict(1e-5)).inexactness, Inexactness::kNone);
+  for (const AccuracyVerdict& doubt : {verdict(1e-4), verdict(INFINITY), verdict(1e-7, 1e-300)}) {
+    EXPECT_EQ(checks.runs.at(std::get<NextRun>(doubt).run), Rounding::kPerturbed);
   }
+}
+
+TEST(Verdict, SinglePrecisionThatSawOnlyNoiseLetsNothingPass) {
+  const Checks checks = choose_checks({}, std::nullopt, {.tolerance = 1e-5});
+  EXPECT_TRUE(
+      std::holds_alternative<NextRun>(weigh(checks, {.runs = {0, 1}, .largest = 1, .single = 1})));
+}
+
+TEST(Verdict, NoAbsoluteToleranceAcceptsAnErrorThatOverflows) {
+  const Evidence evidence{.largest = 1, .running = {.exp2 = -5000}};
+  const auto passes = [&](double distance) {
+    return verdict_and_runs(measured({.atol = 1e-12}), evidence, [&] {
+             return distance;
+           }).first.inexactness == Inexactness::kNone;
+  };
+  EXPECT_TRUE(passes(1e100));
+  EXPECT_FALSE(passes(INFINITY));
+}
+
+TEST(Verdict, RunsThatAgreeDoNotExcuseARoundingThatTheyShare) {
+  const Evidence evidence{.largest = 1, .running = {.unmeasured = 1e-9}};
+  const auto [accuracy, runs] = verdict_and_runs(measured(), evidence, [] { return 0; });
+  EXPECT_EQ(accuracy.inexactness, Inexactness::kCancellation);
+  EXPECT_EQ(runs, 2u);
 }
 
 TEST(Verdict, AnAbsoluteToleranceHoldsBeyondTheRangeOfDoubles) {

@@ -2,6 +2,7 @@
 
 #include "execute/environments.h"
 #include "execute/transfers.h"
+#include "tensor/dither.h"
 
 namespace harrow {
 namespace {
@@ -49,6 +50,7 @@ void collect_output(Context& context, const SumLayout& layout, std::size_t outpu
     const Rank owner = context.block_map.owner(block, blocks);
     const Part part = value.blocked() ? fetch_block(context, values.share(id), block, owner).front()
                                       : values.replicated(id);
+    const DitherScope of_block(thread_dither().at(slice).at(block));
     adder.add(block, values.element(), part, *sum);
     context.supervisor.check_alive();
   }
@@ -77,6 +79,7 @@ void collect_result(Context& context, const SumLayout& layout, std::uint64_t sli
   const ValueId result = context.program.result;
   if (layout.has_environments()) return collect_output(context, layout, 0, result, slice, sum);
   const Value& value = context.program.values[result];
+  const DitherScope of_slice(slice);
   std::uint64_t chunk = layout.first_chunk(slice);
   if (!value.blocked()) {
     const Part& whole = context.values.replicated(result);

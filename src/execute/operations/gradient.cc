@@ -10,6 +10,7 @@
 #include "plan/backward/gradient_shape.h"
 #include "plan/geometry.h"
 #include "plan/tunables.h"
+#include "tensor/dither.h"
 
 namespace harrow {
 namespace {
@@ -84,6 +85,7 @@ class Lane {
     for (auto block = mine.begin + number_; block < mine.end; block += phase_.blocks_at_once) {
       const hang_detection::Allowance allowance(
           allowance_for(shared_.cost.weighted_multiply_adds, shared_.cost.elements_moved));
+      const DitherScope of_block(block);
       go_forward(block);
       go_backward(block);
       shared_.threads.exclusively([&] { count_block(); });
@@ -130,6 +132,7 @@ class Lane {
   void go_forward(std::uint64_t block) {
     for (std::size_t i = 0; i < tape_.size(); ++i) {
       const GradientStep& step = shape_.steps[i];
+      const DitherScope of_step(i);
       tape_[i] = i == 0 ? take_block(step.forward, phase_.input, block, step.tape_offset)
                         : execute_run(*shared_.runs[step.forward], {&tape_[i - 1], 1},
                                       views_of(shape_.steps[i - 1], block), step.tape_offset);
@@ -140,6 +143,7 @@ class Lane {
     Part adjoint = take_block(shape_.last_adjoint, phase_.result, block,
                               shape_.adjoint_offsets[tape_.size() % 2]);
     for (std::size_t i = tape_.size(); i-- > 0;) {
+      const DitherScope of_step(tape_.size() + i);
       Part& sum = operands_[i].adjoint[operands_[i].part(block)];
       add_product(shape_.steps[i].product, tape_[i], adjoint, sum, workers_);
       if (i == 0 && !shared_.gradient.input_adjoint) return;
@@ -252,6 +256,7 @@ class BackwardPhase {
       const ValueId id = gradient_.operand_adjoints[i];
       values_.replicated(id).magnitude = sums[0][i].magnitude;
       for (const std::vector<Part>& of_lane : std::span(sums).subspan(1)) {
+        const DitherScope of_term(thread_dither().at(i).at(&of_lane - sums.data()));
         add_to(values_.element(), values_.replicated(id), of_lane[i], elements_of(id));
       }
     }
@@ -295,6 +300,7 @@ class BackwardPhase {
     transfers.receive(member, std::move(buffers));
     transfers.finish();
     for (std::size_t i = 0; i < ids.size(); ++i) {
+      const DitherScope of_term(thread_dither().at(ids.size() + i).at(member));
       add_to(values_.element(), values_.replicated(ids[i]), terms[i], elements_of(ids[i]));
     }
   }

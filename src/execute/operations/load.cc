@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <cmath>
+#include <limits>
 #include <numeric>
 #include <utility>
 
 #include "execute/accuracy/rounding_mode.h"
 #include "execute/tunables.h"
+#include "tensor/noise.h"
 
 namespace harrow {
 namespace {
@@ -17,7 +19,7 @@ using Place = ArrayMap::Place;
 // A sum that is rounded only once, at the end. Every run takes a leaf's traces alike, so no check
 // could see what they lost. It is held as parts whose digits do not overlap, in ascending order,
 // and there are seldom more than two (Shewchuk's expansions, as in Python's fsum). Long doubles
-// keep them from overflowing. The thread must round to the nearest.
+// keep them from overflowing. The thread must round to the nearest while it adds.
 class WideSum {
  public:
   void add(long double term) {
@@ -35,7 +37,9 @@ class WideSum {
 
   double scaled_down(int shift) const {
     const long double sum = std::accumulate(parts_.rbegin(), parts_.rend(), 0.0L);
-    return static_cast<double>(std::ldexp(sum, -shift));
+    const long double scaled = std::ldexp(sum, -shift);
+    // Rounding downward would turn an overflow into the largest double.
+    return std::abs(scaled) > std::numeric_limits<double>::max() ? INFINITY : scaled;
   }
 
  private:
@@ -114,6 +118,16 @@ class LeafScan {
   }
 
   bool sum_row(const Place& start, const Target& target, std::uint64_t offset, int shift) {
+    const std::vector<std::pair<WideSum, WideSum>> sums = exact_sums(start);
+    for (std::size_t i = 0; i < row_.size(); ++i) {
+      const Complex sum(sums[i].first.scaled_down(shift), sums[i].second.scaled_down(shift));
+      if (!std::isfinite(sum.real()) || !std::isfinite(sum.imag())) return false;
+      target.store(offset + row_[i].target, sum);
+    }
+    return true;
+  }
+
+  std::vector<std::pair<WideSum, WideSum>> exact_sums(const Place& start) {
     const RoundingMode nearest(Rounding::kPlain);
     std::vector<std::pair<WideSum, WideSum>> sums(row_.size());
     for (std::uint64_t term = 0; term < terms_; ++term) {
@@ -124,12 +138,7 @@ class LeafScan {
         sums[i].second.add(value.imag());
       }
     }
-    for (std::size_t i = 0; i < row_.size(); ++i) {
-      const Complex sum(sums[i].first.scaled_down(shift), sums[i].second.scaled_down(shift));
-      if (!std::isfinite(sum.real()) || !std::isfinite(sum.imag())) return false;
-      target.store(offset + row_[i].target, sum);
-    }
-    return true;
+    return sums;
   }
 
   Complex read(const Place& start, const Element& element) {
@@ -224,10 +233,20 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, st
   LeafScan scan(reader_, load.leaf, map, value.modes, summed);
   constexpr int kShiftStep = 64;  // No sum has 2^64 terms.
   int shift = 0;
+  const UnderflowWatch watch(context_.program.element);
   while (!scan.fill(targets, shift)) shift += kShiftStep;
+  const bool underflowed = watch.underflowed();
 
+  // By the leaf's place alone, since the cache keeps it for other slices.
+  const DitherScope of_leaf(
+      Dither{thread_dither().role}.at(run).at(load.leaf).at(slice_start.offset));
   const auto finish = [&](Part& part, std::uint64_t block) {
+    const DitherScope of_block(block);
+    Magnitude unscaled;
+    if (underflowed) cover_underflow(context_.program.element, {&part, 1}, elements, unscaled);
     set_magnitude(part, elements, run, {load.leaf, slice_start.offset, block, load.scaled});
+    part.magnitude.lost_log2 =
+        std::max<float>(part.magnitude.lost_log2, unscaled.lost_log2 - part.magnitude.exp2);
     part.magnitude.exp2 += shift;
   };
   if (!value.blocked()) {
@@ -249,11 +268,12 @@ void Loader::set_magnitude(Part& part, std::uint64_t elements, std::uint32_t run
   const ElementType type = context_.program.element;
   const std::span bytes(part.data, elements * size_of(type));
   part.magnitude = normalize(type, bytes);
-  if (run == 0) return;
-  change_leaf(type, bytes, context_.plan.checks.runs[run], run, place);
-  const std::int64_t exp2 = part.magnitude.exp2;
-  part.magnitude = normalize(type, bytes);
-  part.magnitude.exp2 += exp2;
+  const Rounding rounding = context_.plan.checks.runs[run];
+  if (!is_perturbed(rounding)) return;
+  perturb_leaf(bytes, rounding, run, place);
+  const Magnitude unperturbed = std::exchange(part.magnitude, normalize(type, bytes));
+  part.magnitude.exp2 += unperturbed.exp2;
+  part.magnitude.lost_log2 = std::max(part.magnitude.lost_log2, unperturbed.lost_log2);
 }
 
 // Leaves are read as doubles in any run, since only then is their scale known. The pool has the

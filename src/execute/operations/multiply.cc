@@ -8,6 +8,7 @@
 #include "plan/cost/cost_model.h"
 #include "plan/multiply_geometry.h"
 #include "plan/tunables.h"
+#include "tensor/dither.h"
 #include "tensor/matrix_product.h"
 
 namespace harrow {
@@ -40,7 +41,7 @@ class Summa {
       send_operands((context_.rank + distance) % context_.gang_size);
     }
     for (const Round& round : rounds_) {
-      for (std::uint64_t turn = 0; turn < geometry_.terms(); ++turn) compute(round);
+      for (std::uint64_t turn = 0; turn < geometry_.terms(); ++turn) compute(round, turn);
     }
     transfers_.finish();
   }
@@ -114,12 +115,13 @@ class Summa {
   }
 
   // The round's needs are the first of `requested_`.
-  void compute(const Round& round) {
+  void compute(const Round& round, std::uint64_t turn) {
     for (std::size_t i = 0; i < round.products.size(); ++i) {
       const Round::Product& product = round.products[i];
       needed_now_ = std::max(product.left, product.right) + 1;
       request_while_there_is_room();
       transfers_.poll();
+      const DitherScope of_product(thread_dither().at(product.result_block).at(turn));
       add_block_product(await(product.left), await(product.right),
                         result_.block(product.result_block).front());
       for (std::size_t place : {product.left, product.right}) {

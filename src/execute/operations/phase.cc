@@ -62,15 +62,17 @@ void CompiledPhase::execute() {
   context_.values.release(phase_.input);
 }
 
-void CompiledPhase::execute_with(CompiledPhase& next) {
+void CompiledPhase::execute_with(CompiledPhase& next, Dither own_dither, Dither next_dither) {
   Exchange at_home(context_, phase_, freed_per_block());
   at_home.count_no_progress();
   Exchange exchange(context_, next.phase_, freed_per_block());
   BlockThreads threads(context_, phase_);
   threads.for_each_block([&](std::uint64_t block, BlockScratch& scratch) {
     std::vector<Piece> between, pieces;
+    const DitherScope of_own(own_dither);
     compute_pieces(block, scratch, threads, at_home, between);
     at_home.deliver(block, std::move(between));
+    const DitherScope of_next(next_dither);
     next.compute_pieces(block, scratch, threads, exchange, pieces);
     exchange.deliver(block, std::move(pieces));
   });
@@ -194,6 +196,7 @@ void CompiledPhase::run_block(std::uint64_t block, BlockScratch& scratch, std::s
                               const std::function<void()>& before_writing) const {
   const hang_detection::Allowance allowance(allowance_per_block_);
   Values& values = context_.values;
+  const DitherScope of_block(block);
   find_input(block, scratch);
   scratch.operands.clear();
   for (std::size_t i = 0; i < phase_.steps.size(); ++i) {

@@ -6,6 +6,7 @@
 #include "execute/context.h"
 #include "execute/operations/block_threads.h"
 #include "plan/geometry.h"
+#include "tensor/dither.h"
 #include "tensor/run.h"
 
 namespace harrow {
@@ -19,7 +20,7 @@ class CompiledPhase {
 
   void execute();
   // Executes this phase and the next, one block at a time: see runs_with_next().
-  void execute_with(CompiledPhase& next);
+  void execute_with(CompiledPhase& next, Dither own_dither, Dither next_dither);
 
   Bytes heap_bytes() const;
 

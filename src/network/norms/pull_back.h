@@ -15,8 +15,9 @@ namespace harrow::norms {
 
 struct PulledBack {
   TensorId tensor = 0;
-  // Laid out like the tensor. They are in long double, so that they add no error to speak of.
-  std::vector<std::complex<long double>> entries;
+  std::vector<std::complex<long double>> entries;  // Laid out like the tensor.
+  // Their sums may cancel, and alike in every run. No entry is off by more than this for that.
+  long double rounding_bound = 0;
   // If the site's environment errs by 1 in each entry, these err by about so much, and by at most.
   long double typical_gain = 0;
   long double most_gain = 0;
@@ -24,6 +25,6 @@ struct PulledBack {
 
 // `recipe` is of a form for environments. `next_entry` gives those of its environment in turn.
 std::vector<PulledBack> pull_back(const Network& given, LeafReader& leaves, const Recipe& recipe,
-                                  const std::function<double()>& next_entry);
+                                  const std::function<long double()>& next_entry);
 
 }  // namespace harrow::norms

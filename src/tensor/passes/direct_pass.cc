@@ -1,25 +1,21 @@
 #include "tensor/passes/direct_pass.h"
 
-#include <numeric>
+#include <cstring>
+#include <limits>
 
 namespace harrow {
 namespace {
 
-// Terms are added up this many at a time, so that a long sum rounds as a short one does.
+#include "tensor/simd/summation.inc"
+
+// Terms are added up this many at a time, so that the compensation itself stays accurate.
 constexpr std::uint64_t kTermsAtOnce = 1024;
+
+// The squares of smaller numbers are left out of the estimate, lest their products underflow.
+constexpr double kLeastWeighed = 0x1p-255;
 
 // A long sum is shared among threads in this many pieces, and they are added in a fixed order.
 constexpr std::uint64_t kPiecesOfSum = 64;
-
-// std::complex would also test for infinities.
-template <class T>
-T product_of(T a, T b) {
-  if constexpr (is_real(kTypeOf<T>)) {
-    return a * b;
-  } else {
-    return {a.real() * b.real() - a.imag() * b.imag(), a.real() * b.imag() + a.imag() * b.real()};
-  }
-}
 
 }  // namespace
 
@@ -28,6 +24,27 @@ struct DirectPass<T>::Factors {
   Source input;
   const T* operand;
   RealOf<T> operand_scale;
+  Dither dither;
+};
+
+template <class T>
+struct DirectPass<T>::Sum {
+  using Parts = summation::Numbers<RealOf<T>, sizeof(T)>;
+
+  void add_product(T a, T b) {
+    if constexpr (is_real(kTypeOf<T>)) {
+      parts.add(Parts{a * b});
+    } else {
+      parts.add(Parts{b.real(), b.imag()} * a.real());
+      parts.add(Parts{-b.imag(), b.real()} * a.imag());
+    }
+  }
+
+  T total(const Dither& dither, std::uint64_t element) const {
+    return std::bit_cast<T>(parts.total(dither, 2 * element));
+  }
+
+  summation::CompensatedSum<Parts> parts;
 };
 
 template <class T>
@@ -57,23 +74,25 @@ DirectPass<T>::DirectPass(const PassPlan& plan, const Layout& input, const Layou
 }
 
 template <class T>
-inline T DirectPass<T>::sum_terms(const Factors& factors, const Odometer& element,
-                                  std::uint64_t first, std::uint64_t end, Tally& tally) const {
+inline typename DirectPass<T>::Sum DirectPass<T>::sum_terms(const Factors& factors,
+                                                            const Odometer& element,
+                                                            std::uint64_t first, std::uint64_t end,
+                                                            Tally& tally) const {
   Odometer term(summed_, first);
-  T sum = 0;
+  Sum sum;
   double input = 0, operand = 0, terms = 0;
   while (first < end) {
-    T some = 0;
+    Sum some;
     for (const auto stop = std::min(end, first + kTermsAtOnce); first < stop; ++first) {
       const T a = factors.input.template at<T>(element[0] + term[0]);
       const T b = factors.operand[element[1] + term[1]] * factors.operand_scale;
-      some += product_of(a, b);
+      some.add_product(a, b);
       input += square_of(a);
       operand += square_of(b);
-      terms += square_of(a) * square_of(b);
+      terms += square_of(a, kLeastWeighed) * square_of(b, kLeastWeighed);
       term.advance();
     }
-    sum += some;
+    sum.parts.add(some.parts);
   }
   tally.input += input;
   tally.operand += operand;
@@ -88,7 +107,7 @@ typename DirectPass<T>::Tally DirectPass<T>::compute(const Factors& factors,
   Tally tally;
   const UnderflowWatch watch(kTypeOf<T>);
   for (Odometer element(kept_, first); first < end; ++first, element.advance()) {
-    const T sum = sum_terms(factors, element, 0, terms_, tally);
+    const T sum = sum_terms(factors, element, 0, terms_, tally).total(factors.dither, first);
     output[part_of(element[2])].template as<T>()[offset_of(element[2])] = sum;
     tally.output.include(Extent::of(sum));
   }
@@ -112,7 +131,7 @@ typename DirectPass<T>::Tally DirectPass<T>::share_terms(const Factors& factors,
   Tally total;
   Odometer element(kept_);
   for (std::uint64_t done = 0; done < outputs_; ++done, element.advance()) {
-    std::array<T, kPiecesOfSum> pieces;
+    std::array<Sum, kPiecesOfSum> pieces;
     total.include(tally_tasks<Tally>(workers, kPiecesOfSum, [&](std::uint64_t piece) {
       Tally tally;
       const UnderflowWatch watch(kTypeOf<T>);
@@ -121,9 +140,13 @@ typename DirectPass<T>::Tally DirectPass<T>::share_terms(const Factors& factors,
       tally.underflowed = watch.underflowed();
       return tally;
     }));
-    const T sum = std::accumulate(pieces.begin(), pieces.end(), T());
+    Sum all;
+    for (const Sum& piece : pieces) all.parts.add(piece.parts);
+    const UnderflowWatch watch(kTypeOf<T>);
+    const T sum = all.total(factors.dither, done);
     output[part_of(element[2])].template as<T>()[offset_of(element[2])] = sum;
     total.output.include(Extent::of(sum));
+    total.underflowed |= watch.underflowed();
   }
   return total;
 }
@@ -133,7 +156,8 @@ Magnitude DirectPass<T>::execute(const PassData& data, Workers& workers) const {
   const Part& stored = data.operands.front();
   const Magnitude operand = levelled(stored.magnitude);
   const Factors factors{data.input, stored.as<T>(),
-                        static_cast<RealOf<T>>(scale_for(stored.magnitude, operand.exp2))};
+                        static_cast<RealOf<T>>(scale_for(stored.magnitude, operand.exp2)),
+                        thread_dither()};
   const bool long_sums = terms_ >= kPiecesOfSum * kTermsAtOnce && outputs_ < kPiecesOfSum;
   const Tally tally = long_sums       ? share_terms(factors, data.output, workers)
                       : threads_ == 1 ? compute(factors, data.output, 0, outputs_)
@@ -147,6 +171,8 @@ Magnitude DirectPass<T>::execute(const PassData& data, Workers& workers) const {
   Magnitude result =
       after_step(data.magnitude, operand, StepGains::from(shape_, norms, tally.underflowed));
   set_extent(result, tally.output, outputs_);
+  if (tally.underflowed)
+    cover_underflow(data.element, data.output, outputs_ / data.output.size(), result);
   return result;
 }
 

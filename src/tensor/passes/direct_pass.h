@@ -18,9 +18,10 @@ class DirectPass : public Pass {
  private:
   struct Tally;
   struct Factors;
+  struct Sum;
 
-  T sum_terms(const Factors& factors, const Odometer& element, std::uint64_t first,
-              std::uint64_t end, Tally& tally) const;
+  Sum sum_terms(const Factors& factors, const Odometer& element, std::uint64_t first,
+                std::uint64_t end, Tally& tally) const;
   Tally compute(const Factors& factors, std::span<const Part> output, std::uint64_t first,
                 std::uint64_t end) const;
   Tally share_outputs(const Factors& factors, std::span<const Part> output, Workers& workers) const;

@@ -38,7 +38,8 @@ class PanelPass::Panel {
       : pass_(pass),
         simd_(simd(pass.whole_.element)),
         lanes_(lanes_of(pass.whole_.element)),
-        tally_(tally) {
+        tally_(tally),
+        dither_(thread_dither().at(number)) {
     const ProductShape &whole = pass.whole_, &panel = pass.panel_;
     const std::uint64_t across = divide_up(whole.columns, panel.columns);
     const std::uint64_t down = divide_up(whole.rows, panel.rows);
@@ -64,7 +65,7 @@ class PanelPass::Panel {
       pack_columns(column_factor);
       for (std::uint64_t group = 0; group < groups_; group += kChunkGroups) {
         pack_rows(row_factor, group);
-        multiply(group, lines_of(row_factor, group + kChunkGroups), done > 0);
+        multiply(group, lines_of(row_factor, group + kChunkGroups), done);
       }
     }
   }
@@ -94,7 +95,7 @@ class PanelPass::Panel {
       output_columns_[i] = {column[kOutput], i};
       column_rows_[i] = i * sizeof(Row);
     }
-    for (std::uint64_t group = 0; group < groups_; ++group)
+    for (std::uint64_t group = 0; group < kChunkGroups; ++group)
       group_rows_[group] = group * columns_ * sizeof(Row);
   }
 
@@ -107,18 +108,26 @@ class PanelPass::Panel {
     return std::min(first + kChunkGroups, groups_) - std::min(first, groups_);
   }
 
-  void multiply(std::uint64_t first_group, const LinesAhead& to_read, bool adds) {
+  // The first terms go straight into the sums, and later ones are added to them.
+  void multiply(std::uint64_t first_group, const LinesAhead& to_read, std::uint64_t first_term) {
     constexpr RowOffset kOneBatch[] = {0};
+    const std::uint64_t groups = groups_in_chunk(first_group);
+    const Dither dither = dither_.at(first_term).at(first_group);
+    Row* const sums = sums_ + first_group * columns_;
     simd_.multiply({.input = packed_rows_,
                     .matrix = packed_columns_,
                     .shared = shared_,
-                    .output = sums_,
+                    .output = first_term == 0 ? sums : later_terms_.data(),
                     .inner = inner_,
                     .batch_rows = kOneBatch,
-                    .group_rows = {&group_rows_[first_group], groups_in_chunk(first_group)},
+                    .group_rows = std::span(group_rows_).first(groups),
                     .column_rows = std::span(column_rows_).first(columns_),
-                    .adds = adds,
+                    .careful = careful_,
+                    .dither = dither,
                     .to_read = to_read});
+    if (first_term == 0) return;
+    simd_.add(std::as_writable_bytes(std::span(sums, groups * columns_)), 1,
+              later_terms_.front().bytes, 1, dither.at(0));
   }
 
   // Where each row of a chunk ends. Its start is in the same line, or came with the row before.
@@ -139,6 +148,7 @@ class PanelPass::Panel {
     const MatrixPlaces places{.columns = std::span(factor_columns_).first(columns_),
                               .terms = std::span(column_terms_).first(inner_)};
     simd_.pack(factor, places, packed_columns_, weights_.data());
+    careful_ = simd_.needs_care(packed_columns_, columns_, inner_, dither_);
     if (pass_.seed_for_three_) {
       shared_ = simd_.prepare_three(packed_columns_, columns_, inner_, *pass_.seed_for_three_);
     }
@@ -163,15 +173,18 @@ class PanelPass::Panel {
   const SimdKernels& simd_;
   const std::uint64_t lanes_;
   Tally& tally_;
+  const Dither dither_;
   std::uint64_t first_row_, first_column_, rows_, columns_, groups_, inner_ = 0;
   Row *sums_, *packed_rows_;
   std::byte* packed_columns_;
   const std::byte* shared_ = nullptr;  // As in RowProduct.
+  bool careful_ = false;               // Likewise.
+  std::array<Row, kChunkGroups * kPanelColumns> later_terms_;
   RowLocations factor_lanes_, output_lanes_;
   std::array<Location, kPanelColumns> factor_columns_;
   std::array<RowPlace, kPanelColumns> output_columns_;
   std::array<RowOffset, kPanelColumns> column_rows_;
-  std::array<RowOffset, kPanelGroups> group_rows_;
+  std::array<RowOffset, kChunkGroups> group_rows_;
   std::array<RowPlace, kPanelInner> row_terms_;
   std::array<Location, kPanelInner> column_terms_;
   std::array<double, kPanelInner> weights_;
@@ -252,7 +265,10 @@ Magnitude PanelPass::execute(const PassData& data, Workers& workers) const {
   }
   Magnitude result =
       after_step(data.magnitude, operand, StepGains::from(shape, norms, tally.underflowed));
-  set_extent(result, tally.output, shape.batch * shape.rows * shape.columns);
+  const std::uint64_t elements = shape.batch * shape.rows * shape.columns;
+  set_extent(result, tally.output, elements);
+  if (tally.underflowed)
+    cover_underflow(data.element, data.output, elements / data.output.size(), result);
   return result;
 }
 

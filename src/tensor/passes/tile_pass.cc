@@ -43,6 +43,9 @@ double pack(ElementType type, const TileStep& step, const Part& operand, PackedO
   }
   packed.type = drop_zero_parts(type, packed.elements, matrices * matrix_bytes / size_of(type));
   packed.multiply = simd(packed.type).multiply;
+  packed.careful = simd(packed.type)
+                       .needs_care(packed.elements, matrices * step.column_offsets.size(),
+                                   step.inner, thread_dither());
   if (step.seed_for_three && !is_real(packed.type)) {
     packed.shared = kernels.prepare_three(packed.elements, matrices * step.column_offsets.size(),
                                           step.inner, *step.seed_for_three);
@@ -103,7 +106,9 @@ Magnitude after_tile_step(const Magnitude& input, const ProductShape& shape,
   }
   Magnitude factor = operand.magnitude;
   if (operand.underflowed) note_underflow(shape.element, factor);
-  const Magnitude result = after_step(input, factor, StepGains::from(shape, norms, underflowed));
+  Magnitude result = after_step(input, factor, StepGains::from(shape, norms, underflowed));
+  // It is not measured between steps, and an rms of zero may only mean that the squares vanished.
+  if (input.largest > 0 && factor.largest > 0) result.largest = 0x1p-511;
   return with_exponent(result, result.exp2 - operand.boost_log2);
 }
 
@@ -159,7 +164,7 @@ TileTally TilePass::process_tiles(const PassData& data, const PackedOperands& op
     for (std::uint64_t first; (first = next.fetch_add(stretch)) < spectators;) {
       worker.process(first, std::min(first + stretch, spectators));
     }
-    worker.tally.underflowed = watch.underflowed();
+    worker.tally.underflowed |= watch.underflowed();
     return worker.tally;
   });
 }

@@ -1,5 +1,7 @@
 #include "tensor/passes/tile_worker.h"
 
+#include "tensor/noise.h"
+
 namespace harrow {
 namespace {
 
@@ -109,6 +111,7 @@ void TileWorker::apply_stage(std::size_t index, std::size_t chunk, const Tile& t
   const LinesAhead to_read = first ? reading_.lines_of(more ? chunk + 1 : 0) : LinesAhead();
   const LinesAhead to_write = last ? writing_.lines_of(chunk) : LinesAhead();
 
+  const Dither dither = dither_.at(tile.input.front()).at(chunk);
   Row* rows = first ? gather(tile, chunk)
                     : tiles_[(index + 1) % 2] + chunk * tables_.steps[begin].input_rows();
   for (std::size_t step = begin; step < end; ++step) {
@@ -117,7 +120,8 @@ void TileWorker::apply_stage(std::size_t index, std::size_t chunk, const Tile& t
         step + 1 == end && (!last || tables_.steps[step].output_rows() > kChunkRows);
     Row* const output =
         to_tile ? tiles_[index % 2] + chunk_rows[chunk] : chunks_[(step - begin + 1) % 2];
-    apply_step(step, chunk, rows, output, share_of(to_read, step - begin, end - begin),
+    apply_step(step, chunk, rows, output, dither.at(step),
+               share_of(to_read, step - begin, end - begin),
                share_of(to_write, step - begin, end - begin));
     rows = output;
   }
@@ -125,7 +129,8 @@ void TileWorker::apply_stage(std::size_t index, std::size_t chunk, const Tile& t
 }
 
 void TileWorker::apply_step(std::size_t index, std::size_t chunk, Row* input, Row* output,
-                            const LinesAhead& to_read, const LinesAhead& to_write) {
+                            const Dither& dither, const LinesAhead& to_read,
+                            const LinesAhead& to_write) {
   const TileStep& step = tables_.steps[index];
   const PackedOperand& operand = operands_[index];
   const std::size_t first_term = step.first_matrices[chunk] * step.inner;
@@ -139,16 +144,23 @@ void TileWorker::apply_step(std::size_t index, std::size_t chunk, Row* input, Ro
     tally.before[index].weighted_squares += weighed.weighted_squares;
   }
   const Bytes matrix = first_term * step.column_rows.size() * size_of(operand.type);
-  operand.multiply({.input = input,
-                    .matrix = operand.elements + matrix,
-                    .shared = operand.shared ? operand.shared + matrix / 2 : nullptr,
-                    .output = output,
-                    .inner = step.inner,
-                    .batch_rows = step.batch_rows,
-                    .group_rows = step.group_rows,
-                    .column_rows = step.column_rows,
-                    .to_read = to_read,
-                    .to_write = to_write});
+  const RowProduct product{.input = input,
+                           .matrix = operand.elements + matrix,
+                           .shared = operand.shared ? operand.shared + matrix / 2 : nullptr,
+                           .output = output,
+                           .inner = step.inner,
+                           .batch_rows = step.batch_rows,
+                           .group_rows = step.group_rows,
+                           .column_rows = step.column_rows,
+                           .careful = operand.careful,
+                           .dither = dither,
+                           .to_read = to_read,
+                           .to_write = to_write};
+  operand.multiply(product);
+  if (dither.checks() && (take_underflow_flag() || operand.underflowed)) {
+    tally.underflowed = true;
+    simd_.add_floor_to_output(product);
+  }
   if (index == 0 && weigh_ == Weigh::kHeavyTiles && !weighing_) {
     const double weight = 1;
     read_squares_ += simd_.weigh(input, step.input_rows(), {&weight, 1}).squares;

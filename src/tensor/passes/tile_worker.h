@@ -20,6 +20,7 @@ struct PackedOperand {
   double* weights = nullptr;  // For each matrix and term, the squares of its columns.
   double squares = 0;
   bool underflowed = false;
+  bool careful = false;         // As in RowProduct.
   std::int64_t boost_log2 = 0;  // The step's output is enlarged by this power of two.
 };
 using PackedOperands = boost::container::static_vector<PackedOperand, kStepsPerPass>;
@@ -59,7 +60,7 @@ class TileWorker {
   void apply_stages(const Tile& tile, const Tile& next);
   void apply_stage(std::size_t stage, std::size_t chunk, const Tile& tile, const Tile& next);
   void apply_step(std::size_t step, std::size_t chunk, Row* input, Row* output,
-                  const LinesAhead& to_read, const LinesAhead& to_write);
+                  const Dither& dither, const LinesAhead& to_read, const LinesAhead& to_write);
   Row* gather(const Tile& tile, std::size_t chunk);
   void scatter(const Tile& tile, std::size_t chunk, Row* rows);
 
@@ -71,6 +72,7 @@ class TileWorker {
   std::array<Row*, 2> tiles_, chunks_;
   Lookahead reading_{data_.element, data_.input.parts, tables_.input_chunks};
   Lookahead writing_{data_.element, data_.output, tables_.output_chunks};
+  const Dither dither_ = thread_dither();
   Weigh weigh_;
   bool weighing_;
   double read_squares_ = 0;  // Of the current tile, as is the next.

@@ -127,7 +127,7 @@ class Groups {
   const V* differences_;
 };
 
-template <bool kAdds, class V, std::size_t kColumns, std::size_t kVectors>
+template <class V, std::size_t kColumns, std::size_t kVectors>
 HWY_INLINE void write_block(const V (&sums)[kColumns][kVectors], std::byte* output,
                             const RowOffset* groups, const RowOffset* columns) {
   std::size_t offsets[kColumns];  // So that the compiler knows that no store changes them.
@@ -141,8 +141,7 @@ HWY_INLINE void write_block(const V (&sums)[kColumns][kVectors], std::byte* outp
       std::byte* const row = kRowVectors > 1 ? opaque(group + offsets[c]) : group + offsets[c];
 #pragma GCC unroll 4
       for (std::size_t v = 0; v < kRowVectors; ++v) {
-        const V sum = sums[c][g * kRowVectors + v];
-        store(kAdds ? load<V>(row + v * sizeof(V)) + sum : sum, row + v * sizeof(V));
+        store(sums[c][g * kRowVectors + v], row + v * sizeof(V));
       }
     }
   }

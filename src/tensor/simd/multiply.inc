@@ -52,7 +52,7 @@ struct Strip {
   Requests &reads, &writes;
 };
 
-template <class T, Multiplications kKind, bool kAdds, std::size_t kGroups, std::size_t kColumns>
+template <class T, Multiplications kKind, std::size_t kGroups, std::size_t kColumns>
 HWY_INLINE void multiply_blocks(const Strip<T>& strip, auto inner) {
   using Rows = Groups<T, kKind, kGroups, decltype(inner)>;
   typename Rows::Differences differences;
@@ -68,7 +68,7 @@ HWY_INLINE void multiply_blocks(const Strip<T>& strip, auto inner) {
       strip.writes.make_some();
       typename Rows::V sums[decltype(width)::value][Rows::kVectors];
       rows.multiply(factors, shared, sums);
-      write_block<kAdds>(sums, strip.output, groups, columns);
+      write_block(sums, strip.output, groups, columns);
       factors += width * inner;
       if (kKind == Multiplications::kThree) shared += width * inner;
       columns += width;
@@ -86,12 +86,12 @@ HWY_INLINE void multiply_blocks(const Strip<T>& strip, auto inner) {
 // Kept out of line, so that nothing else competes for the registers. Short sums spend much of their
 // time on addresses and counters, unless their length is known. So large blocks have loops of their
 // own for the lengths that qubits and bonds of 2 or 4 give.
-template <class T, Multiplications kKind, bool kAdds, std::size_t kGroups, std::size_t kColumns>
+template <class T, Multiplications kKind, std::size_t kGroups, std::size_t kColumns>
 HWY_NOINLINE void multiply_strip(const Strip<T>& strip) {
   const auto with = [&](auto inner) HARROW_INLINE_LAMBDA {
-    multiply_blocks<T, kKind, kAdds, kGroups, kColumns>(strip, inner);
+    multiply_blocks<T, kKind, kGroups, kColumns>(strip, inner);
   };
-  if constexpr (kVectorBytes > 16 && !kAdds && kGroups == kBlockGroups &&
+  if constexpr (kVectorBytes > 16 && kGroups == kBlockGroups &&
                 2 * kColumns > kBlockColumns) {
     if (kKind != Multiplications::kThree && strip.inner == 4) return with(kFixed<4>);
     if (strip.inner == 8) return with(kFixed<8>);
@@ -101,18 +101,16 @@ HWY_NOINLINE void multiply_strip(const Strip<T>& strip) {
 }
 
 // One function for each size of block.
-template <class T, Multiplications kKind, bool kAdds, std::size_t... kShapes>
+template <class T, Multiplications kKind, std::size_t... kShapes>
 constexpr auto list_strip_functions(std::index_sequence<kShapes...>) {
-  return std::array{&multiply_strip<T, kKind, kAdds, kShapes / kBlockColumns + 1,
+  return std::array{&multiply_strip<T, kKind, kShapes / kBlockColumns + 1,
                                     kShapes % kBlockColumns + 1>...};
 }
 
 template <class T, Multiplications kKind>
 void multiply_with(const RowProduct& product) {
   constexpr std::make_index_sequence<kBlockGroups * kBlockColumns> kShapes;
-  static constexpr auto kReplacing = list_strip_functions<T, kKind, false>(kShapes);
-  static constexpr auto kAdding = list_strip_functions<T, kKind, true>(kShapes);
-  const auto& functions = product.adds ? kAdding : kReplacing;
+  static constexpr auto kFunctions = list_strip_functions<T, kKind>(kShapes);
   const std::size_t groups = product.group_rows.size(), columns = product.column_rows.size();
   const EvenBlocks<kBlockGroups> group_blocks(groups);
   const EvenBlocks<kBlockColumns> column_blocks(columns);
@@ -128,7 +126,7 @@ void multiply_with(const RowProduct& product) {
   for (const RowOffset batch_row : product.batch_rows) {
     const auto multiply_groups = [&](std::size_t first, std::size_t end, std::size_t height) {
       if (first == end) return;
-      functions[(height - 1) * kBlockColumns + column_blocks.larger - 1](
+      kFunctions[(height - 1) * kBlockColumns + column_blocks.larger - 1](
           {rows + first * inner, factors, shared, inner, product.output->bytes + batch_row,
            group_rows + first, group_rows + end, column_rows, column_rows + column_blocks.in_larger,
            column_rows + columns, reads, writes});
@@ -143,6 +141,7 @@ void multiply_with(const RowProduct& product) {
 
 template <class T>
 void multiply(const RowProduct& product) {
+  if (product.careful || has_lopsided_rows<T>(product)) return multiply_carefully<T>(product);
   if constexpr (is_real(kTypeOf<T>)) {
     multiply_with<T, Multiplications::kOne>(product);
   } else if (product.shared) {

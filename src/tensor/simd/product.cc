@@ -1,7 +1,10 @@
 #include "tensor/simd/product.h"
 
 #include <algorithm>
+#include <cstring>
+#include <limits>
 #include <new>
+#include <optional>
 
 #include "base/pool.h"
 #include "tensor/tunables.h"
@@ -19,6 +22,8 @@ namespace harrow::HWY_NAMESPACE {
 namespace {
 
 namespace hn = hwy::HWY_NAMESPACE;
+
+#include "tensor/simd/summation.inc"
 
 // A mapping of its own, so that the system has it back when the thread ends.
 void* packing_memory() {

@@ -18,6 +18,7 @@
 #include <cstdint>
 
 #include "base/units.h"
+#include "tensor/dither.h"
 #include "tensor/scaling.h"
 
 namespace harrow {
@@ -31,7 +32,12 @@ struct MatrixProduct {
   void* sum = nullptr;
   std::uint64_t rows = 0, inner = 0, columns = 0;
   double left_scale = 1, right_scale = 1, scale = 1, sum_scale = 0;
+  Dither dither = {};
+  std::uint64_t first_row = 0;  // If it is a part of a larger product.
 };
+
+// Rows are multiplied so many at a time. Cutting a product at multiples of this changes no bit.
+inline constexpr std::size_t kPatchRows = 6;
 
 // Each thread that multiplies keeps this much outside the pool, for its packed operands.
 inline constexpr Bytes kPackingBytesPerThread = 640 * KiB;

@@ -1,7 +1,6 @@
 // Part of product.cc: the operands, rewritten as the real matrices to multiply.
 
 // A patch of the sum fills the registers: 24 of 32 with AVX-512, and otherwise 12 of 16.
-constexpr std::size_t kPatchRows = 6;
 constexpr std::size_t kPatchVectors = kWidth * sizeof(Real) == kRowBytes ? 4 : 2;
 constexpr std::size_t kPatchColumns = kPatchVectors * kWidth;
 

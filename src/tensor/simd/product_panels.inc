@@ -6,46 +6,126 @@ using Vector = hn::Vec<Tag>;
 constexpr Tag kTag;
 constexpr std::size_t kWidth = hn::MaxLanes(kTag);
 
+// The same vector, as summation.inc takes it.
+using Numbers = summation::Numbers<Real, kWidth * sizeof(Real)>;
+
+HWY_INLINE Numbers numbers_of(Vector vector) {
+  return __builtin_bit_cast(Numbers, vector);
+}
+
+HWY_INLINE Vector vector_of(Numbers numbers) {
+  return __builtin_bit_cast(Vector, numbers);
+}
+
 #include "tensor/simd/product_packing.inc"
 #include "tensor/simd/product_patch.inc"
 
+// Whether all sums with this packed panel need care. Without a fused multiply-add, those of a check
+// do: see needs_care() in careful.inc.
+template <std::size_t kParts>
+bool panel_needs_care(const Panel& panel, const Real* packed, Multiplications kind,
+                      const Dither& dither) {
+  if (dither.checks() && !HWY_NATIVE_FMA) return true;
+  const summation::Lopsidedness lopsided(dither);
+  if (!lopsided.matters<Real>(panel.depth)) return false;
+  const std::size_t parts = kind == Multiplications::kThree ? 3 : kParts;
+  for (std::size_t first = 0; first < panel.columns; first += kPatchColumns) {
+    const std::size_t width = round_up(std::min(kPatchColumns, panel.columns - first), kWidth);
+    for (std::size_t part = 0; part < parts; ++part) {
+      const Real* const start = packed + (packed_parts(kParts) * first + part * width) * panel.depth;
+      for (std::size_t column = 0; column < width; column += kWidth) {
+        if (lopsided.in_any_lane<Numbers, 1>(start + column, width * sizeof(Real), panel.depth)) {
+          return true;
+        }
+      }
+    }
+  }
+  return false;
+}
+
+template <std::size_t kParts>
+HWY_INLINE bool is_lopsided(const Strip& strip, const Dither& dither) {
+  const summation::Lopsidedness lopsided(dither);
+  for (std::size_t row = 0; lopsided.matters<Real>(strip.depth) && row < strip.rows; ++row) {
+    if (lopsided.in<Numbers>(strip.start + row * strip.row_stride, kParts * strip.depth)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Multiplies the packed panel by all strips, or only by those that are, or are not, well mixed.
+// Returns whether it left any out.
 // A strip of the left operand stays in the L1 cache while the panel streams past it from the L2.
 template <std::size_t kParts>
-Extent multiply_panel(const MatrixProduct& product, const Panel& panel, Packed& packed) {
-  using enum Multiplications;
-  constexpr Multiplications kPlain = kParts == 1 ? kOne : kFour;
-  const bool mixed = kParts == 2 && panel.depth >= kLeastTermsForThree &&
-                     pack_panel<kThree>(product, panel, packed.panel);
-  Multiplications kind = mixed ? kThree : kPlain;
-  if (!mixed) pack_panel<kPlain>(product, panel, packed.panel);
-
-  SumExtent written;
+bool multiply_strips(const MatrixProduct& product, const Panel& panel, Packed& packed,
+                     Multiplications kind, std::optional<bool> mixed, SumExtent& written) {
+  const Dither dither = product.dither.at(panel.first_inner);
+  const bool careful_panel = panel_needs_care<kParts>(panel, packed.panel, kind, dither);
   const std::size_t left_stride = kParts * product.inner, sum_stride = kParts * product.columns;
   const Real* left = static_cast<const Real*>(product.left) + kParts * panel.first_inner;
-  Real* sum = static_cast<Real*>(product.sum) + kParts * panel.first_column;
+  bool left_out = false;
   for (std::size_t row = 0; row < product.rows; row += kPatchRows) {
     const std::size_t rows = std::min(kPatchRows, product.rows - row);
     const Strip strip{left + row * left_stride, left_stride, rows, panel.depth};
-    if (!pack_strip<kParts>(strip, product.left_scale, packed.strip) && kind == kThree) {
-      kind = kPlain;
-      pack_panel<kPlain>(product, panel, packed.panel);
+    const bool is_mixed = pack_strip<kParts>(strip, product.left_scale, packed.strip);
+    if (mixed && is_mixed != *mixed) {
+      left_out = true;
+      continue;
     }
+    const bool careful = careful_panel || is_lopsided<kParts>(strip, dither);
 
     const std::size_t next_rows = std::min(kPatchRows, product.rows - row - rows);
     Lookahead next_strip(strip.start + rows * left_stride, left_stride, next_rows,
                          kParts * panel.depth);
     for (std::size_t column = 0; column < panel.columns; column += kPatchColumns) {
-      const Patch patch{.sum = sum + row * sum_stride + kParts * column,
+      const std::size_t offset = row * sum_stride + kParts * (panel.first_column + column);
+      const Patch patch{.sum = static_cast<Real*>(product.sum) + offset,
                         .row_stride = sum_stride,
                         .rows = rows,
                         .columns = std::min(kPatchColumns, panel.columns - column),
                         .scale = Real(product.scale),
-                        .sum_scale = Real(panel.first_inner == 0 ? product.sum_scale : 1)};
+                        .sum_scale = Real(panel.first_inner == 0 ? product.sum_scale : 1),
+                        .careful = careful,
+                        .dither = dither,
+                        .first_number = product.first_row * sum_stride + offset};
       const Real* right = packed.panel + packed_parts(kParts) * column * panel.depth;
       multiply_patch<kParts>(kind, packed.strip, right, panel.depth, patch, next_strip, written);
     }
   }
+  return left_out;
+}
+
+// Each strip takes three multiplications or four by its own numbers alone, so that it does not
+// matter which other strips the same thread has.
+template <std::size_t kParts>
+Extent multiply_panel(const MatrixProduct& product, const Panel& panel, Packed& packed) {
+  using enum Multiplications;
+  constexpr Multiplications kPlain = kParts == 1 ? kOne : kFour;
+  SumExtent written;
+  std::optional<bool> remaining;
+  if (kParts == 2 && panel.depth >= kLeastTermsForThree &&
+      pack_panel<kThree>(product, panel, packed.panel)) {
+    if (!multiply_strips<kParts>(product, panel, packed, kThree, true, written)) {
+      return written.extent();
+    }
+    remaining = false;
+  }
+  pack_panel<kPlain>(product, panel, packed.panel);
+  multiply_strips<kParts>(product, panel, packed, kPlain, remaining, written);
   return written.extent();
+}
+
+using Number = summation::Numbers<Real, sizeof(Real)>;
+
+HWY_INLINE Real total_of_lanes(const summation::CompensatedSum<Numbers>& lanes,
+                               const Dither& dither, std::uint64_t place) {
+  summation::CompensatedSum<Number> sum;
+  for (std::size_t lane = 0; lane < kWidth; ++lane) {
+    sum.add(summation::CompensatedSum<Number>{Number{lanes.plain[lane]}, Number{lanes.lost[lane]},
+                                              Number{lanes.most[lane]}});
+  }
+  return sum.total(dither, place)[0];
 }
 
 // A single column would leave all lanes but one idle, so there the lanes run along the inner
@@ -55,19 +135,25 @@ Extent multiply_column(const MatrixProduct& product) {
   const Real* left = static_cast<const Real*>(product.left);
   const Real* const right = static_cast<const Real*>(product.right);
   Real* const sums = static_cast<Real*>(product.sum);
+  const Dither of_lanes = product.dither.at(0);
   for (std::size_t row = 0; row < product.rows; ++row, left += kParts * product.inner) {
-    Vector parts[] = {hn::Zero(kTag), hn::Zero(kTag)};
+    summation::CompensatedSum<Numbers> parts[2];
     for (std::size_t k = 0; k < product.inner; k += kWidth) {
       const std::size_t count = product.inner - k;
       const auto [a, b] = load_split<kParts>(left + kParts * k, count, product.left_scale);
       const auto [c, d] = load_split<kParts>(right + kParts * k, count, product.right_scale);
-      parts[0] += hn::NegMulAdd(b, d, a * c);
-      parts[1] += hn::MulAdd(b, c, a * d);
+      parts[0].add(numbers_of(a * c));
+      if constexpr (kParts == 1) continue;
+      parts[0].add(-numbers_of(b * d));
+      parts[1].add(numbers_of(a * d));
+      parts[1].add(numbers_of(b * c));
     }
     for (std::size_t part = 0; part < kParts; ++part) {
+      const std::uint64_t place = kParts * (product.first_row + row) + part;
       Real& sum = sums[kParts * row + part];
-      sum = product.scale * hn::GetLane(hn::SumOfLanes(kTag, parts[part])) +
-            (product.sum_scale == 0 ? 0 : product.sum_scale * sum);
+      const Real term = product.scale * total_of_lanes(parts[part], of_lanes, place);
+      const Real before = product.sum_scale == 0 ? 0 : product.sum_scale * sum;
+      sum = summation::add_without_bias(Number{before}, Number{term}, product.dither, place)[0];
     }
   }
   SumExtent written;

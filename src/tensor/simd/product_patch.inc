@@ -5,6 +5,9 @@ struct Patch {
   std::size_t row_stride = 0;  // In numbers.
   std::size_t rows = 0, columns = 0;
   Real scale = 1, sum_scale = 0;
+  bool careful = false;  // Whether its sums need compensation and dither.
+  Dither dither;
+  std::uint64_t first_number = 0;  // In the whole sum.
 };
 
 // Squares that would underflow are left out, so that the flag speaks of the product alone.
@@ -102,11 +105,38 @@ HWY_NOINLINE void multiply_real(const StripPart& left, const Real* right, std::s
   }
 }
 
+// As multiply_real, with compensation after every few terms, and with a check's dither.
+template <std::size_t kVectors>
+HWY_NOINLINE void multiply_carefully(const StripPart& left, const Real* right, std::size_t depth,
+                                     Sums<kVectors>& result, const Dither dither) {
+  const std::size_t at_once = summation::Lopsidedness(dither).terms_at_once;
+  summation::CompensatedSum<Numbers> sums[kPatchRows * kVectors];
+  for (std::size_t k = 0; k < depth;) {
+    Sums<kVectors> some;
+#pragma GCC unroll 24
+    for (std::size_t i = 0; i < kPatchRows * kVectors; ++i) {
+      some[i / kVectors][i % kVectors] = hn::Zero(kTag);
+    }
+    for (const std::size_t end = std::min(depth, k + at_once); k < end; ++k) {
+      add_step<kVectors>(left, k, right, some);
+    }
+#pragma GCC unroll 24
+    for (std::size_t i = 0; i < kPatchRows * kVectors; ++i) {
+      sums[i].add(numbers_of(some[i / kVectors][i % kVectors]));
+    }
+  }
+  for (std::size_t i = 0; i < kPatchRows * kVectors; ++i) {
+    result[i / kVectors][i % kVectors] = vector_of(sums[i].total_like_plain(dither, i * kWidth));
+  }
+}
+
 HWY_INLINE Vector add_to_sum(Vector product, const Patch& patch, Real* numbers,
                              std::size_t count) {
   Vector sum = product * hn::Set(kTag, patch.scale);
   if (patch.sum_scale != 0) {
-    sum = hn::MulAdd(load_some(numbers, count), hn::Set(kTag, patch.sum_scale), sum);
+    sum = vector_of(summation::add_without_bias(
+        numbers_of(load_some(numbers, count)) * patch.sum_scale, numbers_of(sum), patch.dither,
+        patch.first_number + (numbers - patch.sum)));
   }
   store_some(sum, numbers, count);
   return sum;
@@ -128,13 +158,19 @@ template <std::size_t kParts, std::size_t kVectors>
 HWY_INLINE void write_patch(Multiplications kind, const Sums<kVectors> (&products)[4],
                             const Patch patch, SumExtent& extent) {
   SumExtent seen = extent;  // So that the compiler knows that no store changes it.
+  const Dither of_parts = patch.dither.at(0);
   for (std::size_t row = 0; row < patch.rows; ++row) {
     for (std::size_t v = 0; v < kVectors; ++v) {
       Split sums{products[0][row][v], products[kParts - 1][row][v]};
-      if (kParts == 2 && kind == Multiplications::kThree) {
-        sums = {sums.real + products[2][row][v], sums.imaginary + products[2][row][v]};
-      } else if (kParts == 2) {
-        sums = {sums.real - products[2][row][v], sums.imaginary + products[3][row][v]};
+      if constexpr (kParts == 2) {
+        const bool three = kind == Multiplications::kThree;
+        const Numbers third = numbers_of(products[2][row][v]);
+        const Numbers last = three ? third : numbers_of(products[3][row][v]);
+        const std::uint64_t first = patch.first_number + row * patch.row_stride + 2 * v * kWidth;
+        sums = {vector_of(summation::add_last(numbers_of(sums.real), three ? third : -third,
+                                              of_parts, first)),
+                vector_of(summation::add_last(numbers_of(sums.imaginary), last, of_parts,
+                                              first + kWidth))};
       }
       write_sums<kParts>(sums, patch, row, v, seen);
     }
@@ -164,8 +200,13 @@ HWY_INLINE void multiply_patch(Multiplications kind, const StripPart* strip, con
   Lookahead own_sum(patch.sum, patch.row_stride, patch.rows, kParts * patch.columns);
   Sums<kVectors> products[4];
   for (std::size_t i = 0; i < all.size(); ++i) {
-    multiply_real<kVectors>(strip[all[i].first], right + all[i].second * depth * kVectors * kWidth,
-                            depth, products[i], own_sum, next_strip);
+    const Real* const part = right + all[i].second * depth * kVectors * kWidth;
+    if (patch.careful) {
+      multiply_carefully<kVectors>(strip[all[i].first], part, depth, products[i],
+                                   patch.dither.at(i + 1).at(patch.first_number));
+    } else {
+      multiply_real<kVectors>(strip[all[i].first], part, depth, products[i], own_sum, next_strip);
+    }
   }
   write_patch<kParts, kVectors>(kind, products, patch, extent);
 }

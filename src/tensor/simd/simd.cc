@@ -5,6 +5,8 @@
 #include <numeric>
 #include <utility>
 
+#include "base/error.h"
+
 // Highway includes this file again for each instruction set. Rows need vectors of a known size.
 #define HWY_DISABLED_TARGETS \
   (HWY_SSSE3 | HWY_SSE4 | HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128 | HWY_RVV)
@@ -19,9 +21,11 @@ HWY_BEFORE_NAMESPACE();
 namespace harrow::HWY_NAMESPACE {
 namespace {
 
+#include "tensor/simd/summation.inc"
 #include "tensor/simd/vector.inc"
 
 #include "tensor/simd/block.inc"
+#include "tensor/simd/careful.inc"
 #include "tensor/simd/copy.inc"
 #include "tensor/simd/measure.inc"
 #include "tensor/simd/multiply.inc"
@@ -33,7 +37,11 @@ const SimdKernels kKernels{gather<T>,
                            scatter<T>,
                            pack<T>,
                            prepare_three<T>,
+                           needs_care<T>,
                            multiply<T>,
+                           add<RealOf<T>>,
+                           add_floor<RealOf<T>>,
+                           add_floor_to_output<RealOf<T>>,
                            weigh<RealOf<T>>,
                            measure<RealOf<T>>,
                            hwy::TargetName(HWY_TARGET),

@@ -7,6 +7,7 @@
 
 #include <span>
 
+#include "tensor/dither.h"
 #include "tensor/loops.h"
 #include "tensor/scaling.h"
 #include "tensor/tunables.h"
@@ -77,7 +78,8 @@ struct RowProduct {
   Row* output = nullptr;
   std::size_t inner = 0;
   std::span<const RowOffset> batch_rows, group_rows, column_rows;
-  bool adds = false;  // To what the output holds.
+  bool careful = false;  // As needs_care() said of the matrix.
+  Dither dither = {};
   // Requested a few at a time, so that they arrive while the arithmetic goes on.
   LinesAhead to_read = {}, to_write = {};
 };
@@ -98,7 +100,16 @@ struct SimdKernels {
   // shared factors. Otherwise it changes nothing, and returns null. It needs room_for_matrix().
   const std::byte* (*prepare_three)(std::byte* matrix, std::size_t columns, std::size_t terms,
                                     std::uint64_t seed);
+  // Whether a packed matrix, not yet rewritten, calls for sums with compensation and dither.
+  bool (*needs_care)(const std::byte* matrix, std::size_t columns, std::size_t terms,
+                     const Dither& dither);
   void (*multiply)(const RowProduct& product);
+  // sums = sum_scale * sums + term_scale * terms, rounded at random and without bias.
+  void (*add)(std::span<std::byte> sums, double sum_scale, const std::byte* terms,
+              double term_scale, const Dither& dither);
+  // These add the noise that stands for an underflow.
+  void (*add_floor)(std::span<std::byte> elements, const Dither& dither);
+  void (*add_floor_to_output)(const RowProduct& product);
   // Each group has a row for each weight.
   WeighedRows (*weigh)(const Row* rows, std::size_t groups, std::span<const double> weights);
   Extent (*measure)(std::span<const std::byte> elements);

@@ -1,0 +1,21 @@
+# C13c. The bits of a large product depended on a node's threads
+
+## How it showed
+
+A product of two complex matrices with a few real rows differed between nodes of one thread and of four.
+
+## Cause
+
+A thread that met a strip of rows that was not well mixed took four multiplications for all its later strips. Where the strips began depended on the number of threads, too.
+
+## Fix
+
+Threads take whole strips of six rows, and each strip takes three multiplications or four by its own numbers alone. Those that need four are done in a second sweep over the panel.
+
+## Test
+
+`Dither.NoBitOfAMatrixProductDependsOnTheThreads`.
+
+## Cost
+
+A product with both kinds of strip packs its left factor twice.

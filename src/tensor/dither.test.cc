@@ -1,0 +1,175 @@
+#include "tensor/dither.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include <functional>
+
+#include "tensor/matrix_product.h"
+#include "tensor/run.h"
+#include "tensor/scaling.h"
+#include "tensor/testing/reference.h"
+
+namespace harrow::testing {
+namespace {
+
+using Entry = std::function<Complex(std::uint32_t outer, std::uint32_t term)>;
+
+// Between them these reach the direct pass, tiles, panels and both kinds of matrix product.
+struct Kernel {
+  std::uint32_t rows = 1, columns = 1;
+  bool as_matrix_product = false;
+};
+constexpr Kernel kKernels[] = {{1, 1},   {64, 8},      {64, 1},       {5, 40},
+                               {8, 200}, {7, 1, true}, {13, 20, true}};
+
+// The true values of left[row, term] * right[column, term], in this thread's role.
+std::vector<Precise> product(const Kernel& kernel, ElementType type, std::uint32_t terms,
+                             const Entry& left, const Entry& right) {
+  std::vector<Complex> lefts, rights;
+  for (std::uint32_t i = 0; i < kernel.rows * terms; ++i)
+    lefts.push_back(left(i / terms, i % terms));
+  for (std::uint32_t i = 0; i < terms * kernel.columns; ++i) {
+    rights.push_back(right(i % kernel.columns, i / kernel.columns));
+  }
+  Elements a(type, lefts), b(type, rights), sums(type, kernel.rows * kernel.columns);
+  const Part input = a.normalized(), operand = b.normalized();
+  Part output{sums.at(0)};
+  Workers workers(1);
+  if (kernel.as_matrix_product) {
+    add_product({1, kernel.rows, terms, kernel.columns, type}, input, operand, output, workers);
+  } else {
+    const Mode row{0, kernel.rows}, term{1, terms}, column{2, kernel.columns};
+    const RunShape shape{.input = {row, term},
+                         .steps = {{{term, column}, {kernel.columns, 1}, {term}}},
+                         .output = {row, column},
+                         .element = type};
+    std::vector<std::byte> workspace(run_cost(shape, 1).workspace_elements * size_of(type));
+    Run(shape, 1).execute({&input, 1}, {&operand, 1}, {&output, 1}, workspace, workers);
+  }
+  return true_values({&output, 1}, kernel.rows * kernel.columns, type);
+}
+
+void for_every_kernel(const std::function<void(const Kernel&, ElementType)>& check) {
+  for (const auto target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    for (const Kernel& kernel : kKernels) {
+      for (const ElementType type : {ElementType::kFloat64, ElementType::kComplex128}) {
+        SCOPED_TRACE(fmt::format("{} x {} of {} bytes, {}, {}", kernel.rows, kernel.columns,
+                                 size_of(type), kernel.as_matrix_product, hwy::TargetName(target)));
+        check(kernel, type);
+      }
+    }
+  }
+  hwy::SetSupportedTargetsForTest(0);
+}
+
+Complex phase_in(ElementType type) {
+  return is_real(type) ? Complex(1) : Complex(1, 1);
+}
+
+// In last places of 1, of a sum of 1 and many terms below its last place.
+double mean_error_of_small_terms(const Kernel& kernel, ElementType type, std::uint32_t terms,
+                                 bool on_the_left) {
+  constexpr double kSmall = 0x1p-55;
+  const Entry lopsided = [&](auto, auto term) { return phase_in(type) * (term == 0 ? 1 : kSmall); };
+  const Entry even = [](auto, auto) { return 1; };
+  const auto sums = on_the_left ? product(kernel, type, terms, lopsided, even)
+                                : product(kernel, type, terms, even, lopsided);
+  long double error = 0;
+  for (const Precise sum : sums) error += (sum.real() - 1) - (terms - 1) * kSmall;
+  return std::abs(error / sums.size()) * 0x1p52;
+}
+
+TEST(Dither, NoKernelDropsMoreThanAFewSmallTermsOfALongSum) {
+  for_every_kernel([](const Kernel& kernel, ElementType type) {
+    for (const std::uint32_t terms : {90, 400, 9000}) {
+      for (const bool on_the_left : {false, true}) {
+        EXPECT_LT(mean_error_of_small_terms(kernel, type, terms, on_the_left), 5) << terms;
+      }
+    }
+  });
+}
+
+TEST(Dither, ACheckInDoublesDropsNoSmallTermsEvenOfAShortSum) {
+  const DitherScope check(Dither{Role::kDoubleCheck});
+  for_every_kernel([](const Kernel& kernel, ElementType type) {
+    for (const bool on_the_left : {false, true}) {
+      EXPECT_LT(mean_error_of_small_terms(kernel, type, 16, on_the_left), 1.2);
+    }
+  });
+}
+
+// The two halves of each sum are equal and opposite, and are rounded alike.
+TEST(Dither, ACheckSeldomCancelsToExactlyZero) {
+  for_every_kernel([](const Kernel& kernel, ElementType doubles) {
+    Random random(1);
+    for (const Role role : {Role::kDoubleCheck, Role::kSingleCheck}) {
+      const DitherScope check(Dither{role});
+      const ElementType type = role == Role::kSingleCheck ? in_single(doubles) : doubles;
+      for (const std::uint32_t terms : {2, 64, 2000}) {
+        const std::vector<Complex> a = random_values(kernel.rows, random);
+        const std::vector<Complex> b = random_values(kernel.columns, random);
+        const auto sums = product(
+            kernel, type, terms,
+            [&](auto row, auto k) { return k == 0           ? a[row]
+                                           : k + 1 == terms ? -a[row]
+                                                            : 0; },
+            [&](auto column, auto) { return b[column]; });
+        const auto is_zero = [](Precise sum) { return sum.real() == 0; };
+        EXPECT_LE(std::ranges::count_if(sums, is_zero), sums.size() / 500) << terms;
+      }
+    }
+  });
+}
+
+// Each sum has one term that is not zero, and that is 2^-1200.
+TEST(Dither, ACheckPutsMoreNoiseWhereItUnderflowsThanItLoses) {
+  const Entry left = [](auto, auto term) { return term == 0 ? 1 : term == 1 ? 0x1p-600 : 0; };
+  const Entry right = [](auto, auto term) { return term == 2 ? 1 : term == 1 ? 0x1p-600 : 0; };
+  const DitherScope check(Dither{Role::kDoubleCheck});
+  for_every_kernel([&](const Kernel& kernel, ElementType type) {
+    for (const Precise sum : product(kernel, type, 4, left, right)) {
+      ASSERT_GE(std::abs(sum), 0x1p-1200L);
+    }
+  });
+}
+
+TEST(Dither, ASumOverManySlicesKeepsItsSmallTerms) {
+  constexpr int kSlices = 100'000;
+  constexpr ElementType kType = ElementType::kFloat64;
+  Elements total(kType, std::vector<Complex>{1}), small(kType, std::vector<Complex>{5e-17});
+  Part sum = total.normalized();
+  const Part term = small.normalized();
+  for (int slice = 0; slice < kSlices; ++slice) {
+    const DitherScope of_slice(slice);
+    add_to(kType, sum, term, 1);
+  }
+  EXPECT_NEAR(true_values({&sum, 1}, 1, kType)[0].real() - 1, kSlices * 5e-17, 2e-13);
+}
+
+// A few real rows take four multiplications, and the others three.
+TEST(Dither, NoBitOfAMatrixProductDependsOnTheThreads) {
+  constexpr ElementType kType = ElementType::kComplex128;
+  const ProductShape shape{1, 250, 400, 40, kType};
+  Random random(1);
+  std::vector<Complex> values = random_values(shape.rows * shape.inner, random);
+  for (std::size_t i = 0; i < values.size(); ++i) {
+    if (i / shape.inner % 100 == 3) values[i].imag(0);
+    if (i / shape.inner == 124 && i % 2 == 0) values[i] *= 1e-9;
+  }
+  Elements left(kType, values), right(kType, random_values(shape.inner * shape.columns, random));
+  const Part a = left.normalized(), b = right.normalized();
+  const auto on = [&](unsigned threads) {
+    Workers workers(threads);
+    Elements sums(kType, shape.rows * shape.columns);
+    Part sum{sums.at(0)};
+    add_product(shape, a, b, sum, workers);
+    return true_values({&sum, 1}, shape.rows * shape.columns, kType);
+  };
+  for (const unsigned threads : {2, 3, 7}) EXPECT_TRUE(on(threads) == on(1)) << threads;
+}
+
+}  // namespace
+}  // namespace harrow::testing

@@ -1,0 +1,175 @@
+// Part of simd.cc: the slower kernels that keep a check honest. See tensor/dither.h.
+
+template <class Real>
+void add(std::span<std::byte> sums, double sum_scale, const std::byte* terms, double term_scale,
+         const Dither& dither) {
+  using V = Vector<Real>;
+  const Dither own = dither;  // So that the compiler knows that no store changes it.
+  for (std::size_t done = 0; done < sums.size(); done += sizeof(V)) {
+    const std::size_t count = (sums.size() - done) / sizeof(Real);
+    const V sum = summation::add_without_bias(
+        summation::read<V>(&sums[done], count) * Real(sum_scale),
+        summation::read<V>(terms + done, count) * Real(term_scale), own, done / sizeof(Real));
+    if (count >= kNumbersIn<V>) {
+      store(sum, &sums[done]);
+    } else {
+      std::memcpy(&sums[done], &sum, count * sizeof(Real));
+    }
+  }
+}
+
+// It has one of two signs and a size between the floor and twice that, so it is never small by luck
+// and does not itself underflow.
+template <class Real>
+HWY_INLINE Vector<Real> floor_noise(const Dither& dither, std::uint64_t first) {
+  constexpr Real kFloor = range_of(kTypeOf<Real>).floor;
+  const Vector<Real> drawn = summation::draw<Vector<Real>>(dither, first) * Real(2);
+  return (drawn < 0 ? drawn - 1 : drawn + 1) * kFloor;
+}
+
+template <class Real>
+void add_floor(std::span<std::byte> elements, const Dither& dither) {
+  using V = Vector<Real>;
+  for (std::size_t done = 0; done < elements.size(); done += sizeof(V)) {
+    const std::size_t count = std::min(elements.size() - done, sizeof(V)) / sizeof(Real);
+    const V sum =
+        summation::read<V>(&elements[done], count) + floor_noise<Real>(dither, done / sizeof(Real));
+    std::memcpy(&elements[done], &sum, count * sizeof(Real));
+  }
+}
+
+template <class Real>
+void add_floor_to_output(const RowProduct& product) {
+  using V = Vector<Real>;
+  const Dither dither = product.dither.at(0);
+  for (const RowOffset batch : product.batch_rows) {
+    for (const RowOffset group : product.group_rows) {
+      for (const RowOffset column : product.column_rows) {
+        for (std::size_t v = 0; v < kRowVectors; ++v) {
+          const std::size_t offset = batch + group + column + v * sizeof(V);
+          std::byte* const place = product.output->bytes + offset;
+          store(load<V>(place) + floor_noise<Real>(dither, offset / sizeof(Real)), place);
+        }
+      }
+    }
+  }
+}
+
+template <class T>
+bool needs_care(const std::byte* matrix, std::size_t columns, std::size_t terms,
+                const Dither& dither) {
+  using Real = RealOf<T>;
+  // A fused multiply-add keeps the low digits of a product whose sum cancels, and so needs no
+  // dither. But the ones of a plain sum, which only that has for a matrix, leave no such digits.
+  if (dither.checks() && terms > 1) {
+    if (!HWY_NATIVE_FMA || (load<T>(matrix) == T(1) && load<T>(matrix + sizeof(T)) == T(1))) {
+      return true;
+    }
+  }
+  if (dither.checks() && !HWY_NATIVE_FMA && !is_real(kTypeOf<T>)) return true;
+  const summation::Lopsidedness lopsided(dither);
+  for (std::size_t c = 0; lopsided.matters<Real>(terms) && c < columns; ++c) {
+    const std::byte* const column = matrix + c * terms * sizeof(T);
+    if (lopsided.in<Vector<Real>>(column, terms * sizeof(T) / sizeof(Real))) return true;
+  }
+  return false;
+}
+
+template <class T>
+bool has_lopsided_rows(const RowProduct& product) {
+  using V = Vector<RealOf<T>>;
+  const summation::Lopsidedness lopsided(product.dither);
+  if (!lopsided.matters<RealOf<T>>(product.inner)) return false;
+  const std::size_t groups = product.batch_rows.size() * product.group_rows.size();
+  for (std::size_t i = 0; i < groups * kRowVectors; ++i) {
+    const Row& first = product.input[i / kRowVectors * product.inner];
+    if (lopsided.in_any_lane<V, sizeof(T) / sizeof(RealOf<T>)>(
+            first.bytes + i % kRowVectors * sizeof(V), sizeof(Row), product.inner)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// The matrix counts as real, with two columns for each complex one. So many are taken at once.
+constexpr std::size_t kCarefulColumns = 8;
+
+template <class Real>
+using CarefulFactors = Real[kMostTileExtent][kCarefulColumns];
+
+template <class T>
+void read_factors(const RowProduct& product, std::size_t first_column, std::size_t columns,
+                  CarefulFactors<RealOf<T>>& factors) {
+  const T* const matrix = reinterpret_cast<const T*>(product.matrix);
+  const auto* const shared = reinterpret_cast<const RealOf<T>*>(product.shared);
+  for (std::size_t k = 0; k < product.inner; ++k) {
+    std::ranges::fill(factors[k], 0);
+    for (std::size_t c = 0; c < columns; ++c) {
+      const std::size_t place = (first_column + c) * product.inner + k;
+      T factor = matrix[place];
+      if constexpr (!is_real(kTypeOf<T>)) {
+        if (shared) factor = {factor.real() + shared[place], shared[place]};  // Exact: three.h.
+      }
+      std::memcpy(&factors[k][c * sizeof(T) / sizeof(RealOf<T>)], &factor, sizeof(T));
+    }
+  }
+}
+
+template <class V, class Real>
+HWY_INLINE void sum_carefully(const std::byte* rows, const CarefulFactors<Real>& factors,
+                              std::size_t inner, std::size_t at_once,
+                              summation::CompensatedSum<V> (&sums)[kCarefulColumns]) {
+  for (std::size_t k = 0; k < inner;) {
+    V some[kCarefulColumns] = {};
+    for (const std::size_t end = std::min(inner, k + at_once); k < end; ++k) {
+      const V value = load<V>(rows + k * sizeof(Row));
+#pragma GCC unroll 8
+      for (std::size_t c = 0; c < kCarefulColumns; ++c) {
+        some[c] = multiply_add(value, broadcast(factors[k][c]), some[c]);
+      }
+    }
+#pragma GCC unroll 8
+    for (std::size_t c = 0; c < kCarefulColumns; ++c) sums[c].add(some[c]);
+  }
+}
+
+// From the sums of (a + bi)c and of (a + bi)d, that of (a + bi)(c + di).
+template <class V>
+HWY_INLINE void add_times_i(summation::CompensatedSum<V>& sum,
+                            const summation::CompensatedSum<V>& other) {
+  V signs;
+#pragma GCC unroll 16
+  for (std::size_t place = 0; place < kNumbersIn<V>; ++place) signs[place] = place % 2 ? 1 : -1;
+  sum.add(summation::CompensatedSum<V>{signs * swap_parts(other.plain),
+                                       signs * swap_parts(other.lost), swap_parts(other.most)});
+}
+
+template <class T>
+void multiply_carefully(const RowProduct& product) {
+  using Real = RealOf<T>;
+  using V = Vector<Real>;
+  constexpr std::size_t kParts = sizeof(T) / sizeof(Real);
+  HARROW_CHECK(product.inner <= kMostTileExtent);
+  const std::size_t groups = product.group_rows.size(), columns = product.column_rows.size();
+  const std::size_t at_once = summation::Lopsidedness(product.dither).terms_at_once;
+  CarefulFactors<Real> factors;
+  for (std::size_t batch = 0; batch < product.batch_rows.size(); ++batch) {
+    for (std::size_t first = 0; first < columns; first += kCarefulColumns / kParts) {
+      const std::size_t count = std::min(kCarefulColumns / kParts, columns - first);
+      read_factors<T>(product, batch * columns + first, count, factors);
+      for (std::size_t i = 0; i < groups * kRowVectors; ++i) {
+        const std::size_t group = i / kRowVectors, in_row = i % kRowVectors * sizeof(V);
+        summation::CompensatedSum<V> sums[kCarefulColumns];
+        sum_carefully<V, Real>(product.input[(batch * groups + group) * product.inner].bytes + in_row,
+                               factors, product.inner, at_once, sums);
+        for (std::size_t c = 0; c < count; ++c) {
+          if (kParts == 2) add_times_i(sums[2 * c], sums[2 * c + 1]);
+          const std::size_t offset = product.batch_rows[batch] + product.group_rows[group] +
+                                     product.column_rows[first + c] + in_row;
+          store(sums[kParts * c].total_like_plain(product.dither, offset / sizeof(Real)),
+                product.output->bytes + offset);
+        }
+      }
+    }
+  }
+}
