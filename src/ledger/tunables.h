@@ -202,8 +202,10 @@ inline constexpr Seconds kLeastAuditInterval{1};
 
 // The time that a member is given for its hash grows with its database, at this rate.
 inline constexpr double kLeastHashedBytesPerSecond = 10e6;
-// When the hashes differ, the audit reads all entries, this many at a time.
-inline constexpr std::size_t kAuditedPerPage = 64;
+// When the hashes differ, the audit reads the entries: this many at a time, and for at most this
+// long from each member.
+inline constexpr std::size_t kAuditedPerPage = 32;
+inline constexpr Seconds kEntryCheckAllowance{20};
 // A voter that answers, but fails every audit for this long while others pass, has diverged.
 inline constexpr Seconds kUnauditedAllowance{20};
 

@@ -17,6 +17,14 @@ Probe MemberClient::probe() {
   return {.status = etcd::read_status(reply.body)};
 }
 
+bool MemberClient::peer_port_responds() {
+  const GatewayReply reply = gateway_.send({.url = peer_url(node_) + "/version",
+                                            .timeout = kProbeTimeout,
+                                            .needs = Needs::kOnlyThisMember,
+                                            .method = "GET"});
+  return reply.fate == GatewayReply::Fate::kAnswered || reply.fate == GatewayReply::Fate::kRefused;
+}
+
 std::optional<LogSyncs> MemberClient::log_syncs() {
   auto syncs = metrics("etcd_disk_wal_fsync_duration_seconds_");
   if (syncs.empty()) return std::nullopt;
@@ -60,8 +68,10 @@ std::optional<Entry> MemberClient::entry(const std::string& key, bool local) {
   return page.entries.empty() ? std::nullopt : std::optional(page.entries[0]);
 }
 
-bool MemberClient::holds_damaged_entry(std::stop_token stop) {
-  for (PageRequest request{.limit = kAuditedPerPage}; !stop.stop_requested();) {
+bool MemberClient::holds_damaged_entry(Seconds time, std::stop_token stop) {
+  const auto deadline = Clock::now() + time;
+  for (PageRequest request{.limit = kAuditedPerPage};
+       Clock::now() < deadline && !stop.stop_requested();) {
     const std::string reply = order("kv/range", etcd::page_request(request));
     try {
       const Page page = etcd::read_page(reply);

@@ -26,6 +26,8 @@ class MemberClient {
   MemberClient(Gateway& gateway, Address node) : gateway_(gateway), node_(std::move(node)) {}
 
   Probe probe();
+  // Whether a call to the port for peers is answered or refused, and not just lost.
+  bool peer_port_responds();
   std::optional<LogSyncs> log_syncs();
   // The size at which it raises its alarm for lack of space, if it ever does.
   std::optional<Bytes> quota();
@@ -36,8 +38,8 @@ class MemberClient {
   // Once it has applied all that has committed; or if `local`, which is all that a learner can do,
   // from what it has now.
   std::optional<Entry> entry(const std::string& key, bool local = false);
-  // Reads every entry, to see whether any fails its checksum.
-  bool holds_damaged_entry(std::stop_token stop);
+  // Reads as many entries as it can in `time`, to see whether any fails its checksum.
+  bool holds_damaged_entry(Seconds time, std::stop_token stop);
 
   // Returns the members, with the new one. `learner.id` is ignored.
   Members add_learner(const Member& learner);

@@ -25,9 +25,9 @@ std::set<MemberId> Auditor::audit(const std::vector<MemberView>& views, std::sto
   std::size_t voters = 0;
   for (const MemberView& view : views) {
     voters += !view.member.learner;
-    if (view.health == Health::kSound || view.health == Health::kDiverged) {
-      members.push_back(view.member);
-    }
+    const bool answers = view.health == Health::kSound || view.health == Health::kDiverged ||
+                         (unreachable_.contains(view.member.id) && !view.silent && !view.ended);
+    if (answers && !outvoted_.contains(view.member.id)) members.push_back(view.member);
   }
   std::vector<Finding> findings = inspect_all(members);
   const bool disputed = is_disputed(findings);
@@ -48,7 +48,6 @@ std::set<MemberId> Auditor::audit(const std::vector<MemberView>& views, std::sto
     judgement = judge(findings, needed, /*last_resort=*/true);
   }
   blame_unaudited(members, judgement);
-  judgement.diverged.insert(outvoted_.begin(), outvoted_.end());
 
   left_doubts_ = false;
   for (const Member& member : members) {
@@ -59,7 +58,8 @@ std::set<MemberId> Auditor::audit(const std::vector<MemberView>& views, std::sto
     if (judgement.diverged.contains(member.id)) continue;
     if (judgement.sound.contains(member.id)) {
       diverged_.erase(member.id);
-    } else {
+      unreachable_.erase(member.id);
+    } else if (!unreachable_.contains(member.id)) {
       left_doubts_ = true;
     }
   }
@@ -68,9 +68,9 @@ std::set<MemberId> Auditor::audit(const std::vector<MemberView>& views, std::sto
 
 void Auditor::mark(std::vector<MemberView>& views) const {
   for (MemberView& view : views) {
-    if (view.health == Health::kSound && diverged_.contains(view.member.id)) {
-      view.health = Health::kDiverged;
-    }
+    if (view.health != Health::kSound) continue;
+    if (unreachable_.contains(view.member.id)) view.health = Health::kLost;
+    if (diverged_.contains(view.member.id)) view.health = Health::kDiverged;
   }
 }
 
@@ -142,13 +142,11 @@ void Auditor::check_entries(std::vector<Finding>& findings, const Members& membe
     const auto first = std::ranges::find_if(
         findings, [&](auto& other) { return other.votes && other.content == finding.content; });
     try {
-      finding.damaged =
-          &*first == &finding
-              ? MemberClient(context_.gateway, members[i].node).holds_damaged_entry(stop)
-              : first->damaged;
+      finding.damaged = &*first == &finding ? MemberClient(context_.gateway, members[i].node)
+                                                  .holds_damaged_entry(kEntryCheckAllowance, stop)
+                                            : first->damaged;
     } catch (const Unavailable& error) {
-      spdlog::warn("left out of the ledger's audit: {}", error.what());
-      finding.content.reset();
+      spdlog::warn("not all entries were checked in the ledger's audit: {}", error.what());
     }
   }
   if (stop.stop_requested()) throw Unavailable("the audit was interrupted");
@@ -194,9 +192,10 @@ void Auditor::blame_unaudited(const Members& members, Judgement& judgement) {
     if (judgement.sound.contains(member.id) || judgement.diverged.contains(member.id)) continue;
     const auto since = unaudited[member.id] =
         unaudited_since_.try_emplace(member.id, Clock::now()).first->second;
-    if (Clock::now() >= since + (member.learner ? kCatchUpAllowance : kUnauditedAllowance)) {
-      judgement.diverged.insert(member.id);
-    }
+    if (Clock::now() < since + (member.learner ? kCatchUpAllowance : kUnauditedAllowance)) continue;
+    // A link that is down may be this node's fault, so it is no reason to stop the member.
+    const bool reached = MemberClient(context_.gateway, member.node).peer_port_responds();
+    (reached ? judgement.diverged : unreachable_).insert(member.id);
   }
   unaudited_since_ = std::move(unaudited);
 }

@@ -17,7 +17,8 @@ class Auditor {
   // Compares those that answer. Returns the ones that are shown to be sound. Throws Unavailable.
   std::set<MemberId> audit(const std::vector<MemberView>& views, std::stop_token stop);
 
-  // Marks as kDiverged those that answer, and that an audit has found wrong.
+  // Marks as kDiverged those that answer, and that an audit has found wrong; and as kLost those
+  // that it cannot reach.
   void mark(std::vector<MemberView>& views) const;
 
   // Whether the last audit has left anybody who answered unjudged.
@@ -34,7 +35,8 @@ class Auditor {
 
   const LedgerContext& context_;
   std::set<MemberId> diverged_;
-  std::set<MemberId> outvoted_;  // Have differed from a quorum, which is never forgiven.
+  std::set<MemberId> unreachable_;  // On the port that serves the hash.
+  std::set<MemberId> outvoted_;     // Have differed from a quorum, which is never forgiven.
   std::map<MemberId, Clock::time_point> unaudited_since_;
   std::optional<Clock::time_point> without_quorum_since_;
   bool left_doubts_ = false;

@@ -37,10 +37,8 @@ std::optional<Address> last_leader(const LedgerContext& context) {
   return roster && roster->leader != context.node ? std::optional(roster->leader) : std::nullopt;
 }
 
-const MemberView& view_of(const Address& node, const std::vector<MemberView>& views) {
-  const auto found = std::ranges::find(views, node, [](auto& view) { return view.member.node; });
-  if (found == views.end()) throw Unavailable("the node at {} has no member", node.text());
-  return *found;
+const MemberView& view_of(MemberId id, const std::vector<MemberView>& views) {
+  return *std::ranges::find(views, id, [](auto& view) { return view.member.id; });
 }
 
 bool is_due(Clock::time_point& last, Seconds interval) {
@@ -63,6 +61,15 @@ MembershipManager::MembershipManager(const LedgerContext& context, LocalMember& 
       live_(context.ledger) {}
 
 Seconds MembershipManager::tend(std::stop_token stop) {
+  try {
+    return make_round(stop);
+  } catch (const Error&) {
+    note_failure();
+    throw;
+  }
+}
+
+Seconds MembershipManager::make_round(std::stop_token stop) {
   const Members members = own_.members();
   const std::optional<MemberStatus> status = own_.probe().status;
   if (status && status->out_of_space) {
@@ -86,11 +93,12 @@ Seconds MembershipManager::tend(std::stop_token stop) {
   }
 
   Views views = examine(members, *nodes, stop);
-  const bool audits = is_due(last_audit_, audit_interval_);
+  const auto own = std::ranges::find_if(views, &MemberView::leads);
+  if (own == views.end()) return kBusyVoterInterval;
+  const bool giving_up = gives_up(views);
+  const bool audits = !giving_up && is_due(last_audit_, audit_interval_);
   if (audits) audit(views, stop);
-  const MemberView& own = view_of(context_.node, views);
-  if (!own.leads) return kBusyVoterInterval;
-  if (own.health == Health::kDiverged || gives_up(views)) {
+  if (own->health == Health::kDiverged || giving_up) {
     // At random, so that two bad managers cannot take turns.
     const std::vector<MemberId> fit = successors(views);
     if (!fit.empty()) adjust_members({.hand_over = fit[random_word() % fit.size()]}, members);
@@ -234,7 +242,7 @@ void MembershipManager::change_members(Move move, Views views, const Members& me
     throw Unavailable("another membership manager has changed the voters meanwhile");
   }
   if (move.remove) {
-    const MemberView& leaving = view_of(find_member(members, *move.remove)->node, views);
+    const MemberView& leaving = view_of(*move.remove, views);
     const Address& node = leaving.member.node;
     if (leaving.member.learner) exclude(node, nodes);
     if (leaving.member.learner ? must_go(leaving) : leaving.silent) pass_over(node, nodes);
@@ -269,8 +277,9 @@ std::optional<Ballot> MembershipManager::invite(const Address& node, bool replac
   // A learner whose port is blocked would be waited for a long time. It gets that chance only after
   // all others have had theirs.
   if (fit && std::ranges::count(failed_candidates(), node) == 0) {
-    const Probe probe = MemberClient(context_.gateway, node).probe();
-    fit = probe.status || probe.refused;
+    MemberClient member(context_.gateway, node);
+    const Probe probe = member.probe();
+    fit = (probe.status || probe.refused) && member.peer_port_responds();
   }
   if (fit) return report->ballot;
   pass_over(node, nodes);
@@ -280,11 +289,9 @@ std::optional<Ballot> MembershipManager::invite(const Address& node, bool replac
 // A new member copies the leader, and a removed one loses its disk. So no voter is added or given
 // up unless the leader, and the learner that is to vote, have just been shown to be sound.
 bool MembershipManager::is_backed_by_audit(const Move& move, Views& views, std::stop_token stop) {
-  for (const MemberView& view : views) {
-    if (view.member.id == move.remove && view.member.learner) return true;
-  }
+  if (move.remove && view_of(*move.remove, views).member.learner) return true;
   const std::set<MemberId> sound = audit(views, stop);
-  const MemberView& own = view_of(context_.node, views);
+  const MemberView& own = *std::ranges::find_if(views, &MemberView::leads);
   return sound.contains(own.member.id) && own.health == Health::kSound &&
          (!move.promote || sound.contains(*move.promote));
 }

@@ -28,6 +28,7 @@ class MembershipManager {
   using Nodes = LiveNodes::Snapshot;
   using Views = std::vector<MemberView>;
 
+  Seconds make_round(std::stop_token stop);
   Views examine(const Members& members, const Nodes& nodes, std::stop_token stop);
   std::set<MemberId> audit(Views& views, std::stop_token stop);
   bool gives_up(const Views& views);
