@@ -9,6 +9,7 @@
 #include <list>
 
 #include "ledger/entries.h"
+#include "ledger/etcd/wal.h"
 #include "ledger/testing/eventually.h"
 #include "ledger/testing/slow_disk.h"
 #include "ledger/testing/test_cluster.h"
@@ -102,6 +103,20 @@ class ReplacementTest : public testing::Test {
     cluster_->kill({voters_[0]});
   }
 
+  // From its first snapshot on, a new member gets a copy of the leader's database, not its log.
+  void write_until_snapshot() {
+    std::vector<std::jthread> threads(32);
+    for (std::jthread& thread : threads) {
+      thread = std::jthread([&](std::stop_token stop) {
+        while (!stop.stop_requested()) cluster_->ledger().commit({.deletes = {"nothing"}});
+      });
+    }
+    for (const std::size_t node : voters_) {
+      const Path folder = database(node).parent_path();
+      ASSERT_TRUE(eventually([&] { return !files_in(folder, ".snap").empty(); }, Seconds(180)));
+    }
+  }
+
   // Flips a bit at `offset` from each occurrence of `text`.
   void damage(std::size_t node, const std::string& text, std::ptrdiff_t offset) {
     const std::string sound = read_file(database(node));
@@ -123,6 +138,7 @@ class ReplacementTest : public testing::Test {
     for (const std::size_t node : voters_) {
       ASSERT_TRUE(eventually([&] { return read_file(database(node)).find(value) != value.npos; }));
     }
+    write_until_snapshot();
     cut_power();
     const Nodes damaged = {voters_[0], voters_[1]};
     damage(damaged[0], first, offset);
