@@ -28,3 +28,8 @@ curl and browsers work as before, and verify nothing without TLS.
 ## Not taken
 
 TLS by default would have ended plain `curl` on a local cluster. Signing each request keeps the secret, but still gives an impostor the data and lets it answer.
+
+## A side effect
+
+The store's tests put a slow relay before a node, and the hello turned that away, so three of them passed without any slowness. The relay now answers the
+hello itself, and those tests check that a request went through it.

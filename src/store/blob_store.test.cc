@@ -104,6 +104,7 @@ TEST(Blobs, PutGoesPastANodeThatTrickles) {
   nodes[2].peer.address = trickle.address();
   nodes.add("third");
   const StoredBlob stored = put(nodes, std::string(48 * MiB, 'x'));
+  EXPECT_GT(trickle.bytes_passed(), 0);
   EXPECT_THAT(stored.holders, UnorderedElementsAre(NodeId{"n0"}, NodeId{"n1"}, NodeId{"n3"}));
 }
 
@@ -120,6 +121,7 @@ TEST(Blobs, FetchGoesPastAHolderThatTrickles) {
   fetching.wait_for(Seconds{60});
   stop.request_stop();
   EXPECT_TRUE(read_file(fetching.get()) == kContent);
+  EXPECT_GT(trickle.bytes_passed(), 0);
 }
 
 TEST(Blobs, ANodeThatReachesNoHolderSaysSo) {

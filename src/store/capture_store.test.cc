@@ -145,6 +145,7 @@ TEST(Captures, ReadsGoAroundHoldersThatTrickle) {
   reading.wait_for(Seconds{60});
   stop.request_stop();
   EXPECT_TRUE(reading.get() == kContent);
+  EXPECT_GT(first.bytes_passed() + second.bytes_passed(), 0);
 }
 
 TEST(Captures, ThreeLossesAreAnErrorAndNeverWrongBytes) {
