@@ -15,5 +15,9 @@ of a repeated index, so none is ever left. Mending quimb's result after each pas
 ## Test
 `tests/test_exact_zeros.py`: the six gates, and 2,000 sparse networks of integers, compared exactly.
 
+`python -m tests.random_circuits 5000` put reversible, Clifford and general circuits through quimb, qiskit, OpenQASM 2 and 3 and qsim, for
+`amplitude` and `amplitudes`. None of the 50,000 calls raised, or differed from a plain state vector by more than 1e-13. That was with the readers
+of W5 to W7, and the engine's check as it was before W2 and W4. `tests/test_random_circuits.py` is a sample of it.
+
 ## Cost
 None known.
