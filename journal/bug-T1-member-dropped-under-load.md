@@ -26,4 +26,10 @@ found hung. The test is unchanged.
 
 One more read of `/proc` for a thread that is stopped.
 
+## Another test that failed under load
+
+At a load of 150, `test_steps_between_slow_calls_do_not_keep_a_member_in_its_gang` found two gangs where it expects one, and once saw its job end without a recovery.
+Its plan depends on the measured rates. With links of 300 MB/s or more it needs four of the seven nodes, but with 20 MB/s only two. The check then runs beside the answer, and its gang can
+finish a lagging range as a duplicate, which is no recovery. The test was wrong to assume one gang, so `tests/test_hangs.py` now gives its cluster a link rate, that of an idle machine. Its jobs, faults and limits are unchanged.
+
 The two fault trials and five other tests that had failed earlier beside a compile left no logs, so their causes are not known.

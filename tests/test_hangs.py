@@ -29,7 +29,9 @@ FAN_OPEN_PERM, FAN_EVENT_ON_CHILD = 0x10000, 0x8000000
 
 @pytest.fixture
 def cluster():
-    with harrow.LocalCluster(nodes=7, memory="64MiB", checkpoint_seconds=0.5) as cluster:
+    # These tests need their job to have one gang. Where the links are measured as slow, as on a
+    # busy machine, its plan needs only two nodes, and its check runs beside it.
+    with harrow.LocalCluster(7, "64MiB", checkpoint_seconds=0.5, network_rate=2e9) as cluster:
         yield cluster
 
 
