@@ -9,7 +9,6 @@
 #include <list>
 
 #include "ledger/entries.h"
-#include "ledger/etcd/wal.h"
 #include "ledger/testing/eventually.h"
 #include "ledger/testing/slow_disk.h"
 #include "ledger/testing/test_cluster.h"
@@ -42,6 +41,17 @@ class DeafPort {
 
 class ReplacementTest : public testing::Test {
  protected:
+  ~ReplacementTest() override { setenv("PATH", path_.c_str(), 1); }
+
+  // The flag overrides Harrow's own.
+  void run_etcd_with(const std::string& flag) {
+    const Path wrapper = programs_.path() / "etcd";
+    std::ofstream(wrapper) << fmt::format("#!/bin/sh\nexec {} \"$@\" {}\n", find_etcd().string(),
+                                          flag);
+    std::filesystem::permissions(wrapper, std::filesystem::perms::owner_all);
+    setenv("PATH", (programs_.path().string() + ":" + path_).c_str(), 1);
+  }
+
   // Only the founders are started.
   void found(std::vector<std::string> hosts) {
     cluster_.emplace(std::move(hosts));
@@ -103,20 +113,6 @@ class ReplacementTest : public testing::Test {
     cluster_->kill({voters_[0]});
   }
 
-  // From its first snapshot on, a new member gets a copy of the leader's database, not its log.
-  void write_until_snapshot() {
-    std::vector<std::jthread> threads(32);
-    for (std::jthread& thread : threads) {
-      thread = std::jthread([&](std::stop_token stop) {
-        while (!stop.stop_requested()) cluster_->ledger().commit({.deletes = {"nothing"}});
-      });
-    }
-    for (const std::size_t node : voters_) {
-      const Path folder = database(node).parent_path();
-      ASSERT_TRUE(eventually([&] { return !files_in(folder, ".snap").empty(); }, Seconds(180)));
-    }
-  }
-
   // Flips a bit at `offset` from each occurrence of `text`.
   void damage(std::size_t node, const std::string& text, std::ptrdiff_t offset) {
     const std::string sound = read_file(database(node));
@@ -131,6 +127,9 @@ class ReplacementTest : public testing::Test {
   // `offset` is from the start of the key.
   void expect_to_survive_two_damaged_disks(const std::string& first, const std::string& second,
                                            std::ptrdiff_t offset) {
+    // From the first snapshot on, a member that is new or behind gets the leader's database.
+    constexpr std::size_t kEntriesPerSnapshot = 100;
+    run_etcd_with(fmt::format("--snapshot-count={}", kEntriesPerSnapshot));
     found(5);
     const std::string value(100, 'v');
     cluster_->ledger().commit_or_throw({.puts = {{"kept-one", value}, {"kept-two", value}}});
@@ -138,7 +137,7 @@ class ReplacementTest : public testing::Test {
     for (const std::size_t node : voters_) {
       ASSERT_TRUE(eventually([&] { return read_file(database(node)).find(value) != value.npos; }));
     }
-    write_until_snapshot();
+    ASSERT_TRUE(writers_->progress(2 * kEntriesPerSnapshot));
     cut_power();
     const Nodes damaged = {voters_[0], voters_[1]};
     damage(damaged[0], first, offset);
@@ -151,6 +150,8 @@ class ReplacementTest : public testing::Test {
     }
   }
 
+  const std::string path_ = std::getenv("PATH");
+  TemporaryFolder programs_;
   Gateway gateway_{ledger_credentials(kTestSecret, "127.0.0.1")};
   std::optional<TestCluster> cluster_;
   std::optional<Writers> writers_;
@@ -249,14 +250,7 @@ class FullLedgerTest : public ReplacementTest {
  protected:
   static constexpr Bytes kQuota = 32 * MiB;
 
-  FullLedgerTest() {
-    const Path wrapper = programs_.path() / "etcd";
-    std::ofstream(wrapper) << fmt::format("#!/bin/sh\nexec {} \"$@\" --quota-backend-bytes={}\n",
-                                          find_etcd().string(), kQuota);
-    std::filesystem::permissions(wrapper, std::filesystem::perms::owner_all);
-    setenv("PATH", (programs_.path().string() + ":" + path_).c_str(), 1);
-  }
-  ~FullLedgerTest() override { setenv("PATH", path_.c_str(), 1); }
+  FullLedgerTest() { run_etcd_with(fmt::format("--quota-backend-bytes={}", kQuota)); }
 
   bool has_room() {
     try {
@@ -267,9 +261,7 @@ class FullLedgerTest : public ReplacementTest {
     }
   }
 
-  const std::string path_ = std::getenv("PATH");
   const std::string junk_ = std::string(256 * KiB, 'x');
-  TemporaryFolder programs_;
 };
 
 TEST_F(FullLedgerTest, ItRefusesJobsInTimeAndTakesThemAgainOnceSomeAreDeleted) {
