@@ -125,7 +125,7 @@ void attempt(std::string_view chore, const std::function<void()>& work) {
 
 void do_chores(const NodeParts& parts, const NodeId& self, std::stop_token stop) {
   Repairer repairer(parts);
-  Collector collector(parts, self);
+  Collector collector(parts, self, stop);
   DiskWatch disk_watch(parts);
   while (rest(kRepairPeriod, stop)) {
     attempt("watching the disk", [&] { disk_watch.look(); });

@@ -194,6 +194,14 @@ inline constexpr double kWorkToTrustPace = 0.1;
 inline constexpr Seconds kRepairPeriod{1};
 inline constexpr Seconds kScrubPeriod{10};
 inline constexpr double kCareTimeShare = 0.1;
+// But the rests in one round of the scrub add up to no more than this, however large the store.
+inline constexpr Seconds kLongestScrubRest{24 * 3600};
+// Checking a file takes about as long as reading this much more.
+inline constexpr Bytes kScrubWeightOfAFile = 1 * MiB;
+// How often a long round notes its place in the ledger, for the next repairer.
+inline constexpr Seconds kScrubRecordInterval{60};
+// The most endangered blobs that are held in memory, at about 400 bytes each.
+inline constexpr std::size_t kBlobsPerRepairRound = 2048;
 // Read from the ledger at once.
 inline constexpr std::size_t kBlobsPerPage = 128;
 

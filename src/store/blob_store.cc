@@ -20,6 +20,25 @@ namespace {
 // Repeats the job's id, which the digest does not cover: a copy filed under another is of no use.
 constexpr char kJobHeader[] = "harrow-job";
 
+// Has a node fetch a blob from those that hold it, and then check and sync its copy.
+struct TakeCopy {
+  static constexpr char kName[] = "take-copy";
+  using Reply = Done;
+
+  NodeId node;
+  Blob blob;
+  std::vector<std::pair<NodeId, std::string>> sources;  // With their addresses.
+};
+
+bool reads_as(const File& file, const Digest& digest) {
+  try {
+    return digest_of(file) == digest;
+  } catch (const Error& error) {
+    spdlog::warn("{}", error.what());
+    return false;
+  }
+}
+
 Blob blob_named_by(const HttpRequest& request) {
   return {JobId{store::checked_name({request.parameter("job")})},
           Digest::from_hex(request.parameter("digest")), request.content_length.value_or(0)};
@@ -38,22 +57,19 @@ std::vector<Peer> live_holders(const StoredBlob& stored, const std::vector<Peer>
   return holders;
 }
 
-// Chooses three holders, from `confirmed` if their hosts allow, and sends the others a copy.
+// Chooses three holders, from `confirmed` if their hosts allow, and sends the others `copy_to`.
+// Each may be silent for `usually`, and at most for `at_most`, besides the time to answer at all.
 std::vector<NodeId> make_copies(HttpClient& client, const Blob& blob,
-                                const std::function<BodySource()>& content,
+                                const std::function<HttpCall(const Peer&)>& copy_to,
+                                Seconds usually, Seconds at_most,
                                 const std::vector<Peer>& confirmed, const std::vector<Peer>& live,
                                 std::stop_token stop) {
   const auto request = [&](std::size_t, const Peer& peer) -> std::optional<HttpCall> {
     if (has_node(confirmed, peer.id)) return std::nullopt;
-    return HttpCall{.to = peer.address,
-                    .method = "PUT",
-                    .target = store::blob_target(peer.id, blob),
-                    .headers = {{kJobHeader, blob.job.value}},
-                    .source = content()};
+    return copy_to(peer);
   };
   const store::SpreadTask task{kBlobCopies, store::in_random_order(live, confirmed), request,
-                               store::kBlobPatience + store::disk_time(blob.size),
-                               store::kGiveUpAfter + store::disk_time(blob.size)};
+                               store::kBlobPatience + usually, store::kGiveUpAfter + at_most};
   store::SpreadResult result = store::spread(client, task, std::move(stop));
   if (result.holders.empty()) {
     throw Unavailable("cannot store {} on {} nodes: {} of {} failed ({})", format_bytes(blob.size),
@@ -94,6 +110,32 @@ void BlobStore::add_routes(HttpServer& server) {
     store::check_addressee(request.node, self_.id);
     return confirm(request.blob);
   });
+  serve_deferred<TakeCopy>(server, Lane::kDisk, [this](TakeCopy request, Responder<Done> reply) {
+    store::check_addressee(request.node, self_.id);
+    std::vector<Peer> sources;
+    for (const auto& [id, address] : request.sources) {
+      sources.push_back({.id = id, .address = Address::parse(address)});
+    }
+    const std::lock_guard lock(copier_mutex_);
+    if (copying_) throw Unavailable("it is busy with another copy");
+    if (copier_.joinable()) copier_.join();
+    copying_ = true;
+    try {
+      copier_ = std::jthread([=, this, blob = request.blob](std::stop_token stop) {
+        try {
+          take_copy(blob, sources, stop);
+          copying_ = false;
+          reply(Done{});
+        } catch (const std::exception& error) {
+          copying_ = false;
+          reply.fail(error);
+        }
+      });
+    } catch (const std::system_error&) {
+      copying_ = false;
+      throw;
+    }
+  });
 }
 
 StoredBlob BlobStore::put(const JobId& job, const Path& path, const std::vector<Peer>& live,
@@ -110,8 +152,16 @@ StoredBlob BlobStore::put(const JobId& job, const Path& path, const std::vector<
   } catch (const Unavailable& error) {
     spdlog::warn("this node keeps no copy of a file of job {}: {}", job, error.what());
   }
-  const auto same_content = [&] { return content; };
-  return {blob, make_copies(client_, blob, same_content, confirmed, live, std::move(stop))};
+  const auto upload = [&](const Peer& peer) {
+    return HttpCall{.to = peer.address,
+                    .method = "PUT",
+                    .target = store::blob_target(peer.id, blob),
+                    .headers = {{kJobHeader, blob.job.value}},
+                    .source = content};
+  };
+  const Seconds syncing = store::disk_time(blob.size);
+  return {blob,
+          make_copies(client_, blob, upload, syncing, syncing, confirmed, live, std::move(stop))};
 }
 
 std::optional<Path> BlobStore::find(const Blob& blob) {
@@ -172,33 +222,56 @@ std::vector<NodeId> BlobStore::repair(const StoredBlob& stored, const std::vecto
                                       std::stop_token stop,
                                       const std::function<void(const NodeId&)>& on_loss) {
   const Blob& blob = stored.blob;
-  const std::vector<Peer> holders = live_holders(stored, live);
   const HoldersWord word = ask_holders(stored, live, stop);
-  const std::vector<Peer>& confirmed = word.confirmed;
   if (on_loss) std::ranges::for_each(word.lacking, on_loss);
-
-  std::optional<BodySource> content;
-  const auto fetch_once = [&] {
-    // With no holder confirmed, a slow one or a cached copy is the last hope.
-    if (!content) {
-      content = BodySource::from_file(confirmed.empty() ? fetch(blob, holders, live, stop)
-                                                        : fetch(blob, confirmed, {}, stop));
+  std::vector<Peer> confirmed = word.confirmed;
+  if (confirmed.empty()) {
+    // A node that once fetched the blob may still have it. Each attempt asks some others.
+    StoredBlob perhaps{blob};
+    for (const Peer& peer : store::in_random_order(live)) {
+      const bool asked = std::ranges::count(stored.holders, peer.id) > 0;
+      if (!asked && perhaps.holders.size() < store::kHintsInAll) perhaps.holders.push_back(peer.id);
     }
-    return *content;
+    confirmed = ask_holders(perhaps, live, stop).confirmed;
+  }
+  // Failing that, a holder that is slow to answer is the last hope.
+  std::vector<Peer> sources = confirmed.empty() ? live_holders(stored, live) : confirmed;
+  if (confirmed.empty()) {
+    std::erase_if(sources,
+                  [&](const Peer& peer) { return std::ranges::count(word.lacking, peer.id) > 0; });
+    sources = call_roll(client_, sources, stop).present;
+  }
+  if (sources.empty()) {
+    throw Unavailable("none of its {} holders has a good copy and answers", stored.holders.size());
+  }
+
+  TakeCopy order{.blob = blob};
+  for (const Peer& source : sources) order.sources.emplace_back(source.id, source.address.text());
+  const auto order_copy = [&](const Peer& peer) {
+    order.node = peer.id;
+    return make_call(peer.address, order, store::kLongestTransfer);
   };
-  return make_copies(client_, blob, fetch_once, confirmed, live, stop);
+  const Seconds at_disk_rate = store::disk_time(blob.size);
+  return make_copies(client_, blob, order_copy, 2 * at_disk_rate,
+                     2 * at_disk_rate + Seconds(blob.size / store::kTrickleRate), confirmed, live,
+                     stop);
 }
 
+void BlobStore::take_copy(const Blob& blob, const std::vector<Peer>& sources,
+                          std::stop_token stop) {
+  fetch(blob, sources, {}, std::move(stop));
+  if (!confirm(blob)) throw Corrupt("its disk has damaged a copy of {} bytes", blob.size);
+}
+
+// One failed read is not enough to remove a copy, which may be the last.
 bool BlobStore::verify(const Blob& blob) {
   const Path path = path_of(blob);
   std::error_code ignored;
   if (!std::filesystem::exists(path, ignored)) return false;
   const File file = File::open(path);
-  try {
-    if (digest_of(file) == blob.digest) return true;
-  } catch (const Error& error) {
-    spdlog::warn("{}", error.what());
-  }
+  if (reads_as(file, blob.digest)) return true;
+  forget_cached(file);
+  if (reads_as(file, blob.digest)) return true;
   remove_damaged(file);
   return false;
 }
@@ -256,6 +329,9 @@ void BlobStore::keep(const Blob& blob, File& file) {
 }
 
 bool BlobStore::confirm(const Blob& blob) {
+  std::error_code ignored;
+  if (!std::filesystem::exists(path_of(blob), ignored)) return false;
+  forget_cached(File::open(path_of(blob)));
   if (!verify(blob)) return false;
   std::unique_lock lock(renaming_);
   File file = File::open(path_of(blob));

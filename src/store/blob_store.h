@@ -6,9 +6,11 @@
 // For any number of threads.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <optional>
 #include <stop_token>
+#include <thread>
 #include <vector>
 
 #include "base/checksum.h"
@@ -77,13 +79,15 @@ class BlobStore {
                           std::stop_token stop = {});
 
   // Has the live holders check their copies, makes up any that are missing, and returns the three
-  // that hold it now. Runs on any node. Throws Unavailable if it cannot. Either way, `on_loss` is
-  // first told of each holder that answers that it has no good copy.
+  // that hold it now. Runs on any node, and no byte passes through that one. Throws Unavailable if
+  // it cannot. Either way, `on_loss` is first told of each holder that answers that it has no good
+  // copy.
   std::vector<NodeId> repair(const StoredBlob& stored, const std::vector<Peer>& live,
                              std::stop_token stop = {},
                              const std::function<void(const NodeId&)>& on_loss = {});
 
-  // Reads the local copy through. A damaged one is removed. Does not change its age.
+  // Reads the local copy through, perhaps from the page cache. One that is damaged on the disk too
+  // is removed. Does not change its age.
   bool verify(const Blob& blob);
 
   // What is on this disk: copies held for others and fetched ones alike.
@@ -102,6 +106,7 @@ class BlobStore {
   void add_routes(HttpServer& server);
   void keep(const Blob& blob, File& file);
   bool confirm(const Blob& blob);
+  void take_copy(const Blob& blob, const std::vector<Peer>& sources, std::stop_token stop);
   void remove_damaged(const File& file);
 
   const Peer self_;
@@ -109,6 +114,10 @@ class BlobStore {
   HttpClient& client_;
   // So that removing a damaged or surplus copy cannot hit one that a repair has just counted on.
   std::mutex renaming_;
+  // For a repair. It takes one copy at a time, and the repairer then turns to another node.
+  std::atomic<bool> copying_ = false;
+  std::mutex copier_mutex_;
+  std::jthread copier_;
 };
 
 }  // namespace harrow

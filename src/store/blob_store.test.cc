@@ -159,6 +159,43 @@ TEST(Blobs, RepairRestoresThreeCopiesAfterEachPairOfLosses) {
   expect_three_good_copies(nodes, stored);
 }
 
+TEST(Blobs, RepairNeedsNoRoomOnTheRepairersDisk) {
+  LocalStores nodes(4);
+  StoreNode& repairer = nodes.add("host", 10 * KiB);
+  StoredBlob stored = put(nodes);
+  for (const std::size_t lost : {0, 1}) nodes[stored.holders[lost]].wipe();
+  stored.holders = repairer.blobs.repair(stored, nodes.peers());
+  expect_three_good_copies(nodes, stored);
+}
+
+TEST(Blobs, RepairFindsACopyThatWasOnlyFetched) {
+  LocalStores nodes(3);
+  StoredBlob stored = put(nodes);
+  nodes.add().blobs.fetch(stored.blob, nodes.peers(stored.holders));
+  for (const NodeId& holder : stored.holders) nodes[holder].wipe();
+  stored.holders = nodes[0].blobs.repair(stored, nodes.peers());
+  expect_three_good_copies(nodes, stored);
+}
+
+TEST(Blobs, HoldersCheckTheirDisksAndNotThePageCache) {
+  LocalStores nodes(3);
+  if (!counts_disk_reads(nodes[0])) GTEST_SKIP() << "this file system has no disk to read";
+  const StoredBlob stored = put(nodes);
+  const Bytes before = bytes_read_from_disks();
+  EXPECT_EQ(nodes[0].blobs.ask_holders(stored, nodes.peers()).confirmed.size(), 3);
+  EXPECT_GE(bytes_read_from_disks() - before, 3 * kContent.size());
+}
+
+TEST(Blobs, OneThatIsDatedInTheFutureAgesFromNow) {
+  LocalStores nodes(3);
+  const Path path = nodes[0].blobs.find(put(nodes).blob).value();
+  std::filesystem::last_write_time(
+      path, std::filesystem::file_time_type::clock::now() + std::chrono::hours(24));
+  nodes[0].blobs.list(kJob);
+  std::this_thread::sleep_for(Seconds{0.1});
+  EXPECT_GT(nodes[0].blobs.list(kJob).at(0).age, Seconds{0});
+}
+
 TEST(Blobs, RepairNamesAHolderWhoseCopyIsDamagedButNotOneThatIsDead) {
   LocalStores nodes(4);
   const StoredBlob stored = put(nodes);

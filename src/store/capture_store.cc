@@ -147,8 +147,10 @@ void CaptureStore::add_routes(HttpServer& server) {
   serve<ConfirmShard>(server, Lane::kDisk, [this](const ConfirmShard& request) {
     store::check_addressee(request.node, self_.id);
     const Path path = folder_of(request.shard.checkpoint) / store::shard_file_name(request.shard);
-    return std::filesystem::exists(path) &&
-           is_intact(File::open(path), request.shard, request.capture_size);
+    if (!std::filesystem::exists(path)) return false;
+    const File shard = File::open(path);
+    forget_cached(shard);
+    return is_intact(shard, request.shard, request.capture_size);
   });
   serve<RemoveCheckpoint>(server, Lane::kDisk, [this](const RemoveCheckpoint& request) {
     remove(request.checkpoint);
@@ -217,12 +219,23 @@ CaptureHealth CaptureStore::examine(const CheckpointId& checkpoint, Rank rank,
 CapturePlacement CaptureStore::protect_again(const CheckpointId& checkpoint, Rank rank,
                                              const CapturePlacement& placement,
                                              const std::vector<Peer>& live, std::stop_token stop) {
-  File file = disk_.create_scratch(placement.size, Disk::Need::kRecomputable);
-  const store::Discarder discarder(file.path());
   std::vector<CapturePlacement> placements(rank + 1);
   placements[rank] = placement;
-  const Checksum written = copy_capture(*open(checkpoint, placements, live, stop), rank, file);
-  return protect(checkpoint, rank, file.path(), live, stop, has_checksum(written));
+  const std::unique_ptr<CaptureReader> reader = open(checkpoint, placements, live, stop);
+  std::optional<File> file;
+  try {
+    file = disk_.create_scratch(placement.size, Disk::Need::kRecomputable);
+  } catch (const Unavailable&) {
+    // This needs no room, but fetches each stripe again for each shard.
+    const BodySource from_holders{placement.size, [&](Bytes offset, std::span<std::byte> into) {
+                                    reader->read(rank, offset, into);
+                                  }};
+    return protect(checkpoint, rank, from_holders, store::in_random_order(live), stop);
+  }
+  const store::Discarder discarder(file->path());
+  const WritersCheck check = has_checksum(copy_capture(*reader, rank, *file));
+  check(*file);  // Also beforehand, since the new shards may replace good ones of the same name.
+  return protect(checkpoint, rank, file->path(), live, stop, check);
 }
 
 std::unique_ptr<CaptureReader> CaptureStore::open(const CheckpointId& checkpoint,

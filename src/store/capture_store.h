@@ -76,7 +76,8 @@ class CaptureStore {
                         const CapturePlacement& placement, const std::vector<Peer>& live,
                         std::stop_token stop = {});
 
-  // Rebuilds a worn capture on this disk, and protects it anew. The old placement stays readable.
+  // Rebuilds a worn capture, on this disk if it has room, and protects it anew. The old placement
+  // stays readable.
   CapturePlacement protect_again(const CheckpointId& checkpoint, Rank rank,
                                  const CapturePlacement& placement, const std::vector<Peer>& live,
                                  std::stop_token stop = {});

@@ -67,6 +67,28 @@ TEST(Captures, OneThatIsProtectedAgainSurvivesTwoMoreLosses) {
   EXPECT_TRUE(read_all(nodes, second) == kContent);
 }
 
+TEST(Captures, ANodeWithNoRoomCanProtectOneAgain) {
+  LocalStores nodes(7);
+  const CapturePlacement first = protect(nodes);
+  CaptureStore& carer = nodes.add("host", 10 * KiB).captures;
+  nodes[0].wipe();
+  nodes[1].wipe();
+  const CapturePlacement second = carer.protect_again(kCheckpoint, 0, first, nodes.peers());
+  nodes[2].wipe();
+  nodes[3].wipe();
+  EXPECT_TRUE(read_all(nodes, second) == kContent);
+}
+
+TEST(Captures, HoldersCheckTheirDisksAndNotThePageCache) {
+  LocalStores nodes(5);
+  if (!counts_disk_reads(nodes[0])) GTEST_SKIP() << "this file system has no disk to read";
+  const CapturePlacement placement = protect(nodes);
+  const Bytes before = bytes_read_from_disks();
+  EXPECT_EQ(nodes[0].captures.examine(kCheckpoint, 0, placement, nodes.peers()),
+            CaptureHealth::kWhole);
+  EXPECT_GE(bytes_read_from_disks() - before, kContent.size());
+}
+
 TEST(Captures, OneThatCannotBeReadIsNotBlamedOnItsHolders) {
   LocalStores nodes(8);
   const BodySource unreadable{2 * MiB,

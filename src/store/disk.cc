@@ -1,5 +1,11 @@
 #include "store/disk.h"
 
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <cstring>
+
 #include "base/error.h"
 #include "base/file_chunks.h"
 #include "store/folders.h"
@@ -20,6 +26,26 @@ WritersCheck has_checksum(Checksum expected) {
       throw Corrupt("the disk has damaged {}", file.path().string());
     }
   };
+}
+
+// A check opens its file by name, and reads it with the code that reads those on the disk.
+void check_bytes(std::string_view bytes, const WritersCheck& check) {
+  struct Memory {
+    ~Memory() { ::close(descriptor); }
+    const int descriptor = ::memfd_create("checked", MFD_CLOEXEC);
+  } memory;
+  if (memory.descriptor < 0) {
+    throw Unavailable("cannot make a file in memory: {}", std::strerror(errno));
+  }
+  File file = File::reopen(fmt::format("/proc/self/fd/{}", memory.descriptor));
+  file.write(0, bytes_of(bytes));
+  check(file);
+}
+
+// Only clean pages are dropped. If they cannot be written, the read that follows will tell.
+void forget_cached(const File& file) {
+  ::sync_file_range(file.descriptor(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT);
+  ::posix_fadvise(file.descriptor(), 0, 0, POSIX_FADV_DONTNEED);
 }
 
 Disk::Disk(Path folder, Bytes budget)

@@ -18,6 +18,13 @@ using WritersCheck = std::function<void(const File&)>;
 
 WritersCheck has_checksum(Checksum expected);
 
+// Applies `check` to these very bytes. A second read of their file could give others.
+void check_bytes(std::string_view bytes, const WritersCheck& check);
+
+// Makes the next read of this file come from the disk, and not from the page cache, where a good
+// copy may hide a rotten one.
+void forget_cached(const File& file);
+
 // What is free on the file system that holds `folder`, apart from the ledger's reserve.
 Bytes free_on_file_system(const Path& folder);
 

@@ -62,7 +62,12 @@ Bytes size_of(const Path& path) {
 Seconds age_of(const Path& path) {
   std::error_code error;
   const auto written = fs::last_write_time(path, error);
-  return error ? Seconds(0) : std::max<Seconds>(fs::file_time_type::clock::now() - written, {});
+  if (error) return {};
+  const auto now = fs::file_time_type::clock::now();
+  if (written <= now) return now - written;
+  fs::last_write_time(path, now,
+                      error);  // The clock was set back. Else it would not age till then.
+  return {};
 }
 
 void discard(const Path& path) {

@@ -19,8 +19,8 @@ void sync_way_to(const Path& file, const Path& root);  // Syncs each folder from
 
 // These take what is missing as empty.
 std::vector<Path> entries_of(const Path& folder);
-Bytes size_of(const Path& path);  // Of a file, or of all that is in a folder.
-Seconds age_of(const Path& path);
+Bytes size_of(const Path& path);   // Of a file, or of all that is in a folder.
+Seconds age_of(const Path& path);  // One that is dated in the future is dated now instead.
 void discard(const Path& path);
 
 // Discards its path when it ends.

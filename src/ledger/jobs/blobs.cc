@@ -3,17 +3,29 @@
 #include "ledger/jobs/keys.h"
 
 namespace harrow {
+namespace {
+
+BlobEntry blob_entry_of(const Entry& entry) {
+  return {.job = job_keys::job_in(entry.key, job_keys::kBlobs),
+          .blob = decode<BlobRecord>(entry.value),
+          .key = entry.key,
+          .modified = entry.modified};
+}
+
+}  // namespace
 
 std::vector<BlobEntry> read_blobs_after(Ledger& ledger, const std::string& key, std::size_t limit) {
   const std::string from = key.empty() ? key : key + '\0';
   std::vector<BlobEntry> blobs;
   for (const Entry& entry : ledger.read_page({job_keys::kBlobs, from, limit}).entries) {
-    blobs.push_back({.job = job_keys::job_in(entry.key, job_keys::kBlobs),
-                     .blob = decode<BlobRecord>(entry.value),
-                     .key = entry.key,
-                     .modified = entry.modified});
+    blobs.push_back(blob_entry_of(entry));
   }
   return blobs;
+}
+
+std::optional<BlobEntry> read_blob(Ledger& ledger, const std::string& key) {
+  const std::optional<Entry> entry = ledger.get(key);
+  return entry ? std::optional(blob_entry_of(*entry)) : std::nullopt;
 }
 
 std::vector<BlobNeed> read_blob_needs(Ledger& ledger, const std::vector<JobId>& jobs) {

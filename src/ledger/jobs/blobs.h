@@ -17,6 +17,8 @@ struct BlobEntry {
 // Up to `limit` entries whose keys follow `key`, as they are now. The empty key precedes all.
 std::vector<BlobEntry> read_blobs_after(Ledger& ledger, const std::string& key, std::size_t limit);
 
+std::optional<BlobEntry> read_blob(Ledger& ledger, const std::string& key);
+
 // What may still be asked of a job's blobs. Once `all` is false, it stays so.
 struct BlobNeed {
   bool all = false;  // The job is being accepted, or has not ended.

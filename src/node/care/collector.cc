@@ -9,7 +9,8 @@
 
 namespace harrow {
 
-Collector::Collector(const NodeParts& parts, NodeId self) : parts_(parts), self_(std::move(self)) {}
+Collector::Collector(const NodeParts& parts, NodeId self, std::stop_token stop)
+    : parts_(parts), self_(std::move(self)), stop_(std::move(stop)) {}
 
 void Collector::collect() {
   const auto began = Clock::now();
@@ -17,6 +18,7 @@ void Collector::collect() {
   const Seconds gap = std::max(kFirstCollectionAge, parts_.cluster_size() * kCollectionGapPerNode);
   if (began - last_try_ < gap) return;
   last_try_ = began;
+  silent_.clear();
 
   collect_blobs(elapsed);
   collect_checkpoints(elapsed);
@@ -63,11 +65,24 @@ void Collector::remove_unneeded(const JobId& job, const std::vector<LocalBlob>& 
     if (!is_garbage(copy, need, self_)) continue;
     // A repair may have made this node a holder of the result since the ledger was read.
     if (copy.blob.digest == need.result->digest) {
-      parts_.blobs.remove_if_older(copy.blob, kSurplusCopyAge);
+      if (holders_confirm(job, *need.result))
+        parts_.blobs.remove_if_older(copy.blob, kSurplusCopyAge);
     } else {
       parts_.blobs.remove(copy.blob);
     }
   }
+}
+
+bool Collector::holders_confirm(const JobId& job, const BlobRecord& result) {
+  std::set<NodeId> holders(result.holders.begin(), result.holders.end());
+  std::erase_if(holders, [&](const NodeId& holder) { return silent_.contains(holder); });
+  const std::vector<Peer> live = peers_of(find_live_nodes(parts_.ledger, holders));
+  if (live.size() < kBlobCopies) return false;
+  const HoldersWord word = parts_.blobs.ask_holders(stored_blob(job, result), live, stop_);
+  for (const Peer& holder : word.confirmed) holders.erase(holder.id);
+  for (const NodeId& holder : word.lacking) holders.erase(holder);
+  silent_.merge(holders);
+  return word.confirmed.size() >= kBlobCopies;
 }
 
 }  // namespace harrow

@@ -3,9 +3,13 @@
 // It looks at the disk first and asks the ledger afterwards. A file is written only after the
 // ledger has said that its job may need it, and a job that has ceased to need a file never needs it
 // again. So "not needed" is final for any file already seen, however long either side pauses.
+//
+// The exception is a surplus copy of a result, which goes only once three others have been
+// confirmed.
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "ledger/jobs/blobs.h"
 #include "schedule/node_parts.h"
@@ -15,7 +19,7 @@ namespace harrow {
 // For one thread.
 class Collector {
  public:
-  Collector(const NodeParts& parts, NodeId self);
+  Collector(const NodeParts& parts, NodeId self, std::stop_token stop = {});
 
   // Throws Unavailable.
   void collect();
@@ -28,9 +32,12 @@ class Collector {
   void ask_about(const Copies& due);
   void remove_unneeded(const JobId& job, const std::vector<LocalBlob>& copies,
                        const BlobNeed& need);
+  bool holders_confirm(const JobId& job, const BlobRecord& result);
 
   const NodeParts& parts_;
   const NodeId self_;
+  const std::stop_token stop_;
+  std::set<NodeId> silent_;  // In this round, which waits for each only once.
   Clock::time_point last_try_;
   std::optional<Clock::time_point> last_round_;  // That was completed.
 };

@@ -16,6 +16,11 @@ bool all_trusted(const std::vector<NodeId>& holders, const LiveNodes::Snapshot& 
   });
 }
 
+std::size_t count_live(const std::vector<NodeId>& holders, const LiveNodes::Snapshot& live) {
+  return std::ranges::count_if(holders,
+                               [&](const NodeId& holder) { return live.contains(holder); });
+}
+
 Incarnation newest_incarnation(const LiveNodes::Snapshot& live) {
   Incarnation newest;
   for (const auto& [id, node] : live) newest = std::max(newest, node.incarnation);
@@ -42,6 +47,15 @@ Clock::time_point after_rest(Seconds spent, Seconds least) {
 
 Seconds scrub_cost(Seconds took, Bytes checked) {
   return std::min(took, kRepairPeriod + store::disk_time(checked));
+}
+
+Bytes scrub_weight(const BlobRecord& blob) {
+  return blob.size + kScrubWeightOfAFile;
+}
+
+Seconds scrub_rest(Seconds cost, Bytes weight, Bytes total) {
+  const double share = static_cast<double>(weight) / std::max({weight, total, Bytes{1}});
+  return std::min(cost / kCareTimeShare - cost, kLongestScrubRest * share);
 }
 
 bool is_garbage(const LocalBlob& copy, const BlobNeed& need, const NodeId& self) {

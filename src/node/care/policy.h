@@ -11,6 +11,8 @@ namespace harrow {
 bool all_trusted(const std::vector<NodeId>& holders, const LiveNodes::Snapshot& live,
                  Incarnation trusted);
 
+std::size_t count_live(const std::vector<NodeId>& holders, const LiveNodes::Snapshot& live);
+
 Incarnation newest_incarnation(const LiveNodes::Snapshot& live);
 
 // Whether a blob's copies should be checked at once: one is missing, or its holder has started
@@ -28,7 +30,16 @@ Clock::time_point after_rest(Seconds spent, Seconds least = {});
 // the blobs that it checked. The rest went on waiting for a silent node, which loads no disk.
 Seconds scrub_cost(Seconds took, Bytes checked);
 
-// Whether this node's copy may go, given what its job still needs.
+// A blob's part in a round of the scrub.
+Bytes scrub_weight(const BlobRecord& blob);
+
+// The rest after a turn of the scrub that has covered `weight` of `total`. It keeps the scrub to
+// its share of the time, unless the rests of a round would then add up to more than
+// kLongestScrubRest.
+Seconds scrub_rest(Seconds cost, Bytes weight, Bytes total);
+
+// Whether this node's copy may go, given what its job still needs. A surplus copy of a result must
+// also wait until the listed holders have confirmed theirs.
 bool is_garbage(const LocalBlob& copy, const BlobNeed& need, const NodeId& self);
 
 }  // namespace harrow

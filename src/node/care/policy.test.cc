@@ -32,6 +32,11 @@ TEST(Scrub, RestsForWhatItReadButNotForASilentHolder) {
   EXPECT_LT(scrub_cost(Seconds(10), KiB), 2 * kRepairPeriod);
 }
 
+TEST(Scrub, TheRestsOfARoundAreBoundedHoweverLargeTheStore) {
+  EXPECT_EQ(scrub_rest(Seconds(1), GiB, 10 * GiB), Seconds(9));
+  EXPECT_LE(100'000 * scrub_rest(Seconds(1), GiB, 100'000 * GiB), kLongestScrubRest + Seconds(1));
+}
+
 TEST(Collection, SparesEverythingOfAJobThatMayStillRun) {
   EXPECT_FALSE(is_garbage(copy_of("leaves", Seconds(1e9)), {.all = true}, kD));
 }

@@ -12,9 +12,17 @@
 #include "node/care/policy.h"
 #include "node/tunables.h"
 #include "schedule/peers.h"
+#include "schedule/tunables.h"
 #include "store/roll_call.h"
+#include "store/transfer/spread.h"
 
 namespace harrow {
+namespace {
+
+// So that a long round of the scrub outlasts its repairer.
+constexpr char kScrubKey[] = "care/scrubbed-up-to";
+
+}  // namespace
 
 Repairer::Repairer(const NodeParts& parts)
     : parts_(parts), office_(parts.ledger, kRepairerRole, parts.self, parts.may_allocate) {}
@@ -23,18 +31,28 @@ void Repairer::tend(std::stop_token stop) {
   if (!office_.hold()) return leave_office();
   const hang_detection::WatchedThread watched;
   if (!live_) {
+    const std::optional<Entry> scrubbed = parts_.ledger.get(kScrubKey);
+    scrubbed_up_to_ = scrubbed ? scrubbed->value : "";
+    scrub_is_recorded_ = scrubbed.has_value();
+    scrub_recorded_at_ = Clock::now();
     spdlog::info("taking care of repairs");
     checkpoints_.emplace(parts_, live_.emplace(parts_.ledger));
     surveyor_.emplace(parts_, *live_);
   }
-  if (checkpoints_->take_failure() && step_aside()) return;
   const auto live = live_->snapshot();
   if (!live) return;
   keep_census(live);
-  if (Clock::now() >= next_scan_) repair_doubtful(without_dead_holders(*live, stop), stop);
-  if (!live_) return;
-  if (suspects_.empty() && Clock::now() >= next_scrub_) scrub_some(*live, stop);
-  check_suspects(*live, stop);
+  if (checkpoints_->take_failure()) step_aside_if_cut_off(*live, {}, 0, stop);
+  if (goes_on(stop) && Clock::now() >= next_scan_) {
+    repair_endangered(without_dead_holders(*live, stop), stop);
+  }
+  // Each may have taken a while, so the next goes by the nodes that are live by then.
+  if (goes_on(stop)) recheck_some(*live_->snapshot(), stop);
+  if (goes_on(stop) && Clock::now() >= next_retry_) retry_some(*live_->snapshot(), stop);
+  if (goes_on(stop) && suspects_.empty() && Clock::now() >= next_scrub_) {
+    scrub_some(*live_->snapshot(), stop);
+  }
+  if (goes_on(stop)) check_suspects(*live_->snapshot(), stop);
 }
 
 // Once there is a census it is kept up to date, even if the cluster shrinks.
@@ -45,11 +63,23 @@ void Repairer::keep_census(const std::shared_ptr<const LiveNodes::Snapshot>& liv
   counted_ = live;
 }
 
-bool Repairer::step_aside() {
-  if (!office_.step_aside()) return false;
+// A repair needs nothing of this node but its links. If those work, another would do no better.
+void Repairer::step_aside_if_cut_off(const LiveNodes::Snapshot& live,
+                                     const std::vector<NodeId>& holders, std::size_t may_be_silent,
+                                     std::stop_token stop) {
+  std::vector<Peer> first;
+  for (const NodeId& holder : holders) {
+    if (live.contains(holder)) first.push_back(peer_of(live.at(holder).profile));
+  }
+  std::vector<Peer> asked = store::in_random_order(peers_of(live), first);
+  asked.resize(std::min(asked.size(), kRollCallSize));
+  const RollCall roll = call_roll(parts_.client, asked, stop);
+  // A port that refuses this node is most likely dead, but a firewall can do the same.
+  const std::size_t absent = asked.size() - roll.present.size();
+  const bool cut_off = absent - roll.dead.size() > may_be_silent || absent > schedule::kFaultyNodes;
+  if (!cut_off || !office_.step_aside()) return;
   spdlog::info("leaving repairs to another voter");
   leave_office();
-  return true;
 }
 
 void Repairer::leave_office() {
@@ -69,36 +99,89 @@ LiveNodes::Snapshot Repairer::without_dead_holders(LiveNodes::Snapshot live, std
   return live;
 }
 
-void Repairer::repair_doubtful(const LiveNodes::Snapshot& live, std::stop_token stop) {
-  Seconds reading{};
-  std::set<std::string> forgotten = failed_;
-  std::map<NodeId, BlobEntry> oldest;  // By holder.
+void Repairer::repair_endangered(const LiveNodes::Snapshot& live, std::stop_token stop) {
+  const auto began = Clock::now();
+  std::map<std::string, Failure> forgotten = failed_;
+  std::map<NodeId, BlobEntry> oldest;                // By holder.
+  std::multimap<std::size_t, BlobEntry> endangered;  // By the holders that are left.
+  bool has_more = false;
   const Placement placement(live);
   std::vector<BlobEntry> misplaced;
+  Bytes weight = 0;
   for (std::string after; !stop.stop_requested();) {
-    const auto began = Clock::now();
+    hang_detection::beat();
     const std::vector<BlobEntry> page = read_blobs_after(parts_.ledger, after, kBlobsPerPage);
-    reading += Clock::now() - began;
     for (const BlobEntry& entry : page) {
       forgotten.erase(entry.key);
+      weight += scrub_weight(entry.blob);
       for (const NodeId& holder : entry.blob.holders) oldest.try_emplace(holder, entry);
-      const bool doubtful = failed_.contains(entry.key) || needs_repair(entry.blob, live, trusted_);
-      if (doubtful && repair(entry, live, stop) == Repair::kFailed && step_aside()) return;
-      if (!doubtful && misplaced.size() < kBlobsPerPage &&
-          placement.should_move_copies(entry.blob.holders)) {
+      const std::size_t left = count_live(entry.blob.holders, live);
+      const auto failure = failed_.find(entry.key);
+      if (failure != failed_.end() && failure->second.live_holders == left) continue;
+      if (left == 0) {
+        note_failure(entry, live, "none of its holders is live");
+      } else if (left < kBlobCopies || failure != failed_.end()) {
+        endangered.emplace(left, entry);
+        has_more |= endangered.size() > kBlobsPerRepairRound;
+        if (endangered.size() > kBlobsPerRepairRound) endangered.erase(--endangered.end());
+      } else if (misplaced.size() < kBlobsPerPage && !needs_repair(entry.blob, live, trusted_) &&
+                 placement.should_move_copies(entry.blob.holders)) {
         misplaced.push_back(entry);
       }
     }
     if (page.size() < kBlobsPerPage) break;
     after = page.back().key;
   }
-  for (const std::string& key : forgotten) failed_.erase(key);
+  for (const auto& [key, failure] : forgotten) failed_.erase(key);
   const auto holders = std::views::keys(oldest);
   if (unasked_holders_.empty()) unasked_holders_.insert(holders.begin(), holders.end());
   if (samples_.empty()) samples_ = std::move(oldest);
-  trusted_ = std::max(trusted_, newest_incarnation(live));
+  scrub_weight_ = weight;
+
+  const Seconds reading = Clock::now() - began;
+  for (const auto& [left, entry] : endangered) {
+    repair(entry, live, stop);
+    if (!goes_on(stop) || Clock::now() - began > 2 * reading + kScrubPeriod) return;
+  }
+  if (has_more) return;
   next_scan_ = after_rest(reading);
   if (!misplaced.empty() && Clock::now() >= next_move_) move_some(misplaced, live, stop);
+}
+
+// A node that has restarted may have done so on a wiped or old disk.
+void Repairer::recheck_some(const LiveNodes::Snapshot& live, std::stop_token stop) {
+  if (!recheck_ && newest_incarnation(live) > trusted_) recheck_ = {newest_incarnation(live)};
+  const auto began = Clock::now();
+  while (recheck_) {
+    hang_detection::beat();
+    const auto page = read_blobs_after(parts_.ledger, recheck_->checked_up_to, kBlobsPerPage);
+    for (const BlobEntry& entry : page) {
+      if (!failed_.contains(entry.key) && needs_repair(entry.blob, live, trusted_)) {
+        repair(entry, live, stop);
+      }
+      recheck_->checked_up_to = entry.key;
+      if (!goes_on(stop) || Clock::now() - began > kScrubPeriod) return;
+    }
+    if (page.size() < kBlobsPerPage) trusted_ = std::exchange(recheck_, std::nullopt)->up_to;
+  }
+}
+
+// They may be beyond repair, so they get only a share of the time, each in its turn.
+void Repairer::retry_some(const LiveNodes::Snapshot& live, std::stop_token stop) {
+  const auto began = Clock::now();
+  Bytes checked = 0;
+  while (goes_on(stop) && Clock::now() - began < kRepairPeriod) {
+    const auto next =
+        std::ranges::min_element(failed_, {}, [](auto& one) { return one.second.at; });
+    if (next == failed_.end() || next->second.at >= began) break;
+    const std::string key = next->first;
+    next->second.at = Clock::now();
+    const std::optional<BlobEntry> entry = read_blob(parts_.ledger, key);
+    if (!entry) continue;
+    repair(*entry, live, stop);
+    if (count_live(entry->blob.holders, live) > 0) checked += entry->blob.size;
+  }
+  next_retry_ = after_rest(scrub_cost(Clock::now() - began, checked));
 }
 
 // For one period at most, so that lost copies never wait long behind it. The better places may be
@@ -109,32 +192,59 @@ void Repairer::move_some(const std::vector<BlobEntry>& misplaced, const LiveNode
   bool moved = false;
   for (const BlobEntry& entry : misplaced) {
     moved |= repair(entry, live, stop) == Repair::kMoved;
-    if (Clock::now() - began > kRepairPeriod) break;
+    if (!goes_on(stop) || Clock::now() - began > kRepairPeriod) break;
   }
   if (!moved) next_move_ = after_rest(Clock::now() - began, kScrubPeriod);
 }
 
-// Finds what no restart announces: rot, and files removed under a running node.
+// Finds what no restart announces: rot, and files removed under a running node. Samples may be far
+// larger than other blobs, so the time that they take is owed to the round before there are more.
 void Repairer::scrub_some(const LiveNodes::Snapshot& live, std::stop_token stop) {
   const auto began = Clock::now();
-  Bytes checked = 0;
-  while (!samples_.empty() && suspects_.empty() && Clock::now() - began < kRepairPeriod / 2) {
+  Bytes checked = 0, weight = 0;
+  time_for_samples_ = std::min(time_for_samples_, Seconds{}) + kRepairPeriod / 2;
+  while (!samples_.empty() && suspects_.empty() && Clock::now() - began < time_for_samples_) {
     const BlobEntry sample = std::move(samples_.extract(samples_.begin()).mapped());
-    if (!is_current(sample)) continue;
+    if (failed_.contains(sample.key) || !is_current(sample)) continue;
     repair(sample, live, stop);
+    if (!goes_on(stop)) return;
     checked += sample.blob.size;
   }
+  const auto sampled = Clock::now();
   const auto page = read_blobs_after(parts_.ledger, scrubbed_up_to_, kBlobsPerPage);
   for (const BlobEntry& entry : page) {
     if (!suspects_.empty()) break;
-    repair(entry, live, stop);
-    checked += entry.blob.size;
+    if (!failed_.contains(entry.key)) {
+      repair(entry, live, stop);
+      checked += entry.blob.size;
+    }
+    if (!goes_on(stop)) return;
+    weight += scrub_weight(entry.blob);
     scrubbed_up_to_ = entry.key;
     if (Clock::now() - began > kRepairPeriod) break;
   }
+  time_for_samples_ += (Clock::now() - sampled) - (sampled - began);
   if (page.empty()) scrubbed_up_to_.clear();
-  next_scrub_ = after_rest(scrub_cost(Clock::now() - began, checked),
-                           page.empty() ? kScrubPeriod : Seconds::zero());
+  const Seconds rest =
+      page.empty() ? kScrubPeriod
+                   : scrub_rest(scrub_cost(Clock::now() - began, checked), weight, scrub_weight_);
+  next_scrub_ = after_rest({}, rest);
+  record_scrub();
+}
+
+// Only in a round that takes long, so that a small store does not load the ledger.
+void Repairer::record_scrub() {
+  if (scrubbed_up_to_.empty()) {
+    if (scrub_is_recorded_) parts_.ledger.commit_or_throw({.deletes = {kScrubKey}});
+    scrub_is_recorded_ = false;
+  } else if (Clock::now() - scrub_recorded_at_ >= kScrubRecordInterval) {
+    scrub_is_recorded_ = true;
+    parts_.ledger.commit_or_throw(
+        {.conditions = {office_.fence()}, .puts = {{kScrubKey, scrubbed_up_to_}}});
+  } else {
+    return;
+  }
+  scrub_recorded_at_ = Clock::now();
 }
 
 // It takes no rest, but returns now and then: a suspect may hold terabytes, and the copies of a
@@ -148,7 +258,7 @@ void Repairer::check_suspects(const LiveNodes::Snapshot& live, std::stop_token s
     for (const BlobEntry& entry : page) {
       if (std::ranges::count(entry.blob.holders, holder) > 0) repair(entry, live, stop);
       checked_up_to = entry.key;
-      if (Clock::now() - began > kScrubPeriod) return;
+      if (!goes_on(stop) || Clock::now() - began > kScrubPeriod) return;
     }
     if (page.size() < kBlobsPerPage) suspects_.erase(suspect);
   }
@@ -164,6 +274,15 @@ void Repairer::note_loss(const BlobEntry& entry, const NodeId& holder,
   }
   spdlog::warn("node {} has lost its copy of {}, so all its copies are checked", holder, entry.key);
   suspects_.try_emplace(holder);
+}
+
+// Returns whether it is the blob's first.
+bool Repairer::note_failure(const BlobEntry& entry, const LiveNodes::Snapshot& live,
+                            std::string_view cause) {
+  const Failure failure{count_live(entry.blob.holders, live), Clock::now()};
+  const bool is_new = failed_.insert_or_assign(entry.key, failure).second;
+  if (is_new) spdlog::warn("job {}: cannot yet repair {}: {}", entry.job, entry.key, cause);
+  return is_new;
 }
 
 bool Repairer::is_current(const BlobEntry& entry) {
@@ -189,9 +308,9 @@ Repairer::Repair Repairer::repair(const BlobEntry& entry, const LiveNodes::Snaps
     return moved ? Repair::kMoved : Repair::kUnchanged;
   } catch (const Unavailable& error) {
     if (stop.stop_requested()) throw;
-    if (failed_.insert(entry.key).second) {
-      spdlog::warn("job {}: cannot yet repair {}: {}", entry.job, entry.key, error.what());
-    }
+    // A few silent nodes are reason enough to let another voter try, but only once.
+    const bool is_new = note_failure(entry, live, error.what());
+    step_aside_if_cut_off(live, entry.blob.holders, is_new ? 0 : schedule::kFaultyNodes, stop);
     return Repair::kFailed;
   }
 }

@@ -2,6 +2,10 @@
 // failures can be survived, or the loss of a host. Since it follows the live nodes, it also keeps
 // their census, and has their hosts surveyed.
 //
+// No kind of work keeps the others waiting for longer than a stretch. In order: blobs that have
+// lost holders, those with the fewest left first; blobs whose holders have restarted; those whose
+// repair has failed before, in turn; and the scrub.
+//
 // Damage on a running node is found by the scrub, which may take long to go round. But a disk that
 // has lost one copy has often lost many. So the scrub also samples each holder in turn, and one
 // that has lost a copy becomes a suspect, all of whose blobs are checked before the scrub goes on.
@@ -35,11 +39,30 @@ class Repairer {
  private:
   enum class Repair { kUnchanged, kMoved, kFailed };
 
+  struct Failure {
+    std::size_t live_holders =
+        0;  // With any other number, the blob is tried as if for the first time.
+    Clock::time_point at;
+  };
+
+  // A pass over the blobs of the nodes that have started since `trusted_`.
+  struct Recheck {
+    Incarnation up_to;
+    std::string checked_up_to;
+  };
+
+  bool goes_on(const std::stop_token& stop) const { return live_ && !stop.stop_requested(); }
   void keep_census(const std::shared_ptr<const LiveNodes::Snapshot>& live);
-  bool step_aside();
+  void step_aside_if_cut_off(const LiveNodes::Snapshot& live, const std::vector<NodeId>& holders,
+                             std::size_t may_be_silent, std::stop_token stop);
   void leave_office();
   LiveNodes::Snapshot without_dead_holders(LiveNodes::Snapshot live, std::stop_token stop);
-  void repair_doubtful(const LiveNodes::Snapshot& live, std::stop_token stop);
+  void repair_endangered(const LiveNodes::Snapshot& live, std::stop_token stop);
+  void recheck_some(const LiveNodes::Snapshot& live, std::stop_token stop);
+  void retry_some(const LiveNodes::Snapshot& live, std::stop_token stop);
+  bool note_failure(const BlobEntry& entry, const LiveNodes::Snapshot& live,
+                    std::string_view cause);
+  void record_scrub();
   void scrub_some(const LiveNodes::Snapshot& live, std::stop_token stop);
   void check_suspects(const LiveNodes::Snapshot& live, std::stop_token stop);
   void note_loss(const BlobEntry& entry, const NodeId& holder, const LiveNodes::Snapshot& live);
@@ -56,12 +79,18 @@ class Repairer {
 
   std::shared_ptr<const LiveNodes::Snapshot> counted_;  // In the last census.
   std::set<NodeId> unasked_holders_;
-  Incarnation trusted_;           // The copies of nodes up to this one have been checked,
-  std::set<std::string> failed_;  // but for these entries.
+  Incarnation trusted_;                    // The copies of nodes up to this one have been checked,
+  std::map<std::string, Failure> failed_;  // but for these entries.
+  std::optional<Recheck> recheck_;
+  Bytes scrub_weight_ = 0;  // Of all blobs.
   std::string scrubbed_up_to_;
+  Clock::time_point scrub_recorded_at_;  // Or when this round began.
+  bool scrub_is_recorded_ = false;
+  Seconds time_for_samples_{};
   std::map<NodeId, BlobEntry> samples_;     // The oldest blob of each holder yet to be sampled.
   std::map<NodeId, std::string> suspects_;  // With the key up to which each has been checked.
   Clock::time_point next_scan_;
+  Clock::time_point next_retry_;
   Clock::time_point next_scrub_;
   Clock::time_point next_move_;
 };

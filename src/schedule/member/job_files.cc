@@ -199,9 +199,9 @@ bool JobFiles::verify_copies() {
 }
 
 Content JobFiles::keep(const ScratchFile& file, const WritersCheck& check) {
-  if (const File small = File::open(file.path()); small.size() <= kInlineBytes) {
+  if (File::open(file.path()).size() <= kInlineBytes) {
     Content content{.bytes = read_file(file.path())};
-    check(small);
+    check_bytes(content.bytes, check);
     return content;
   }
   const std::vector<Peer> live = with_retries(stop_, [&] { return sample_peers(parts_.ledger); });

@@ -126,6 +126,17 @@ TEST_F(Restoring, ASumIsGoneOnlyIfAllItsHoldersSaySo) {
   EXPECT_EQ(files_.ask_for_sums({7}), Known{});
 }
 
+TEST_F(Restoring, TheBytesOfASmallResultThatAreKeptAreThoseThatWereChecked) {
+  const ScratchFile file(reader_.disk, 4);
+  File::create(file.path()).write(0, bytes_of("evil"));
+  const auto check_on_a_disk_that_has_recovered = [&](const File& checked) {
+    File::reopen(file.path()).write(0, bytes_of("good"));
+    has_checksum(checksum(bytes_of("good")))(File::open(checked.path()));
+  };
+  EXPECT_THROW(files_.keep(file, check_on_a_disk_that_has_recovered), Corrupt);
+  EXPECT_EQ(files_.keep(file, check_on_a_disk_that_has_recovered).bytes, "good");
+}
+
 TEST_F(Restoring, ItFindsShardsWhereRepairHasPutThem) {
   nodes_[0].kill();
   nodes_[1].kill();

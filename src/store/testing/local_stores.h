@@ -1,6 +1,9 @@
 // For tests: the stores of several nodes in one process, with real sockets, folders and faults.
 #pragma once
 
+#include <fcntl.h>
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <deque>
 #include <random>
@@ -88,6 +91,22 @@ inline std::string random_content(Bytes size) {
   std::string content(size, '\0');
   std::ranges::generate(content, std::minstd_rand(size + 1));
   return content;
+}
+
+// By this process, and not from the page cache.
+inline Bytes bytes_read_from_disks() {
+  rusage usage{};
+  ::getrusage(RUSAGE_SELF, &usage);
+  return usage.ru_inblock * 512;
+}
+
+inline bool counts_disk_reads(StoreNode& node) {
+  File file = File::open(node.write_scratch(random_content(MiB)));
+  file.sync();
+  ::posix_fadvise(file.descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+  const Bytes before = bytes_read_from_disks();
+  read_file(file.path());
+  return bytes_read_from_disks() - before >= MiB;
 }
 
 }  // namespace harrow

@@ -1,0 +1,153 @@
+// The repairer and the collector, on real stores and a ledger in memory.
+#include "node/care/repairer.h"
+
+#include <gmock/gmock.h>
+
+#include "ledger/jobs/keys.h"
+#include "ledger/memory_ledger.h"
+#include "ledger/testing/eventually.h"
+#include "node/care/collector.h"
+#include "node/tunables.h"
+#include "store/testing/local_stores.h"
+
+namespace harrow {
+namespace {
+
+class Care : public testing::Test {
+ protected:
+  Care() {
+    for (const Peer& peer : nodes_.peers()) {
+      const NodeProfile profile{.id = peer.id, .host = peer.host, .address = peer.address.text()};
+      live_.push_back(register_node(ledger_, profile, ledger_.grant_lease(std::chrono::hours{1})));
+    }
+  }
+
+  // Results are checked in the order in which they are made.
+  StoredBlob result_on(const std::vector<std::size_t>& holders) {
+    const JobId job{fmt::format("job{:04}", results_++)};
+    std::vector<Peer> peers;
+    for (const std::size_t holder : holders) peers.push_back(nodes_[holder].peer);
+    StoreNode& first = nodes_[holders.front()];
+    const StoredBlob stored = first.blobs.put(job, first.write_scratch(job.value), peers);
+    ledger_.commit({.puts = {{job_keys::result_blob(job), encode(record_of(stored))}}});
+    return stored;
+  }
+
+  BlobEntry entry_of(const StoredBlob& stored) {
+    return read_blob(ledger_, job_keys::result_blob(stored.blob.job)).value();
+  }
+
+  void kill(std::size_t node) {
+    nodes_[node].kill();
+    evict(ledger_, live_[node]);
+  }
+
+  void lose(const StoredBlob& stored) {
+    for (const NodeId& holder : stored.holders) nodes_[holder].blobs.remove(stored.blob);
+  }
+
+  std::size_t copies_of(const StoredBlob& stored) {
+    return nodes_[0]
+        .blobs.ask_holders(stored_blob(stored.blob.job, entry_of(stored).blob), nodes_.peers())
+        .confirmed.size();
+  }
+
+  bool tend_until(Repairer& repairer, const std::function<bool()>& condition) {
+    return eventually([&] {
+      repairer.tend({});
+      return condition();
+    });
+  }
+
+  LocalStores nodes_{8};
+  MemoryLedger ledger_;
+  std::vector<LiveNode> live_;
+  std::size_t results_ = 0;
+  HttpServer unstarted_{{{"127.0.0.1", 0}, "secret"}};
+  GangPort port_{unstarted_};
+  GangMemory memory_{0};
+  const NodeParts parts_{.ledger = ledger_,
+                         .server = nodes_[0].server,
+                         .client = nodes_[0].client,
+                         .gang_port = port_,
+                         .gang_memory = memory_,
+                         .disk = nodes_[0].disk,
+                         .blobs = nodes_[0].blobs,
+                         .captures = nodes_[0].captures,
+                         .self = [this] { return live_[0]; },
+                         .may_allocate = [] { return true; }};
+};
+
+TEST_F(Care, ABlobThatIsBeyondRepairNeitherHoldsUpLaterOnesNorEndsTheRepairersOffice) {
+  lose(result_on({1, 2, 3}));
+  const StoredBlob later = result_on({1, 4, 5});
+  kill(1);
+  Repairer repairer(parts_);
+  ASSERT_TRUE(tend_until(repairer, [&] { return copies_of(later) == 3; }));
+  EXPECT_THAT(read_tenures(ledger_), testing::SizeIs(1));
+}
+
+TEST_F(Care, TheBlobWithTheFewestCopiesIsRepairedFirst) {
+  const StoredBlob two_left = result_on({1, 3, 4}), one_left = result_on({1, 2, 5});
+  kill(1);
+  kill(2);
+  Repairer repairer(parts_);
+  ASSERT_TRUE(tend_until(repairer, [&] { return copies_of(two_left) + copies_of(one_left) == 6; }));
+  EXPECT_LT(entry_of(one_left).modified, entry_of(two_left).modified);
+}
+
+TEST_F(Care, ARepairThatHasFailedIsTriedAgain) {
+  const StoredBlob stored = result_on({1, 2, 3}), later = result_on({1, 4, 5});
+  const Path copy = nodes_[2].blobs.find(stored.blob).value();
+  const std::string content = read_file(copy);
+  lose(stored);
+  kill(1);
+  Repairer repairer(parts_);
+  ASSERT_TRUE(tend_until(repairer, [&] { return copies_of(later) == 3; }));
+  write_file_durably(copy, content);
+  EXPECT_TRUE(tend_until(repairer, [&] { return copies_of(stored) == 3; }));
+}
+
+// The round is at the last blob, and does not come to the others in this turn.
+TEST_F(Care, TheScrubGoesOnWhereItsLastRepairerWasAndSamplesEachHolder) {
+  const StoredBlob sample = result_on({1, 2, 3}), behind = result_on({1, 2, 3});
+  result_on({4, 5, 6});
+  const StoredBlob unsampled = result_on({4, 5, 6});
+  result_on({4, 5, 6});
+  Repairer repairer(parts_);
+  const auto tend_in_turn = [&](const std::function<bool()>& condition) {
+    ledger_.commit({.puts = {{"care/scrubbed-up-to", entry_of(unsampled).key}}});
+    return tend_until(repairer, condition);
+  };
+  const auto round_has_ended = [&] { return !ledger_.get("care/scrubbed-up-to"); };
+  ASSERT_TRUE(tend_in_turn(round_has_ended));
+
+  // It leaves office, and takes it again.
+  const LiveNode self = std::exchange(live_[0], live_[7]);
+  repairer.tend({});
+  live_[0] = self;
+  for (const StoredBlob& stored : {sample, behind}) nodes_[1].blobs.remove(stored.blob);
+  nodes_[4].blobs.remove(unsampled.blob);
+  ASSERT_TRUE(tend_in_turn([&] { return copies_of(behind) == 3; }));
+  EXPECT_EQ(copies_of(sample), 3);
+  EXPECT_EQ(copies_of(unsampled), 2);
+}
+
+TEST_F(Care, ASurplusCopyOfAResultStaysUntilItsHoldersHaveConfirmedTheirs) {
+  const StoredBlob sound = result_on({1, 2, 3}), worn = result_on({1, 2, 3});
+  const StoredBlob orphaned = result_on({4, 5, 6});
+  for (const StoredBlob& stored : {sound, worn, orphaned}) {
+    const Path copy = nodes_[0].blobs.fetch(stored.blob, nodes_.peers(stored.holders));
+    std::filesystem::last_write_time(
+        copy, std::filesystem::last_write_time(copy) - std::chrono::hours{1});
+  }
+  nodes_[1].blobs.remove(worn.blob);
+  for (const std::size_t node : {4, 5, 6}) kill(node);
+  Collector(parts_, nodes_[0].peer.id).collect();
+  EXPECT_FALSE(nodes_[0].blobs.find(sound.blob));
+  EXPECT_TRUE(nodes_[0].blobs.find(worn.blob));
+  EXPECT_TRUE(nodes_[0].blobs.find(orphaned.blob));
+}
+
+}  // namespace
+}  // namespace harrow
