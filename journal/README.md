@@ -142,6 +142,10 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [L1](bug-L1-two-damaged-disks.md) | Two damaged disks and a power cut destroyed a result on all five voters |
 | [L2](bug-L2-etcd-crash-during-restart.md) | One crash of etcd during a restart lost an accepted job |
 | [L3](bug-L3-checkpoint-of-absent-holders.md) | A confirmed checkpoint was thrown away while its holders were merely away |
+| [L4](bug-L4-repair-through-own-disk.md) | A result too large for the voters' disks was never repaired |
+| [L5](bug-L5-hopeless-blob.md) | One blob that could not be repaired stopped the repair of all later jobs |
+| [L6](bug-L6-scrub-reads-cache.md) | The scrub read the page cache, and not the disk |
+| [L7](bug-L7-folders-without-identity.md) | Folders had no identity, so the collector erased sound results |
 | [L8](bug-L8-retired-voters-revive-an-old-ledger.md) | Retired voters revived an old ledger, and the true one was deleted |
 | [L9](bug-L9-too-few-voters.md) | `--voters` with two addresses gave a ledger that two failures destroyed |
 | [L10](bug-L10-output-not-written.md) | Commands exited with 0 though their output had not been written |
@@ -174,6 +178,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [W14](bug-W14-jax-range.md) | `harrow.jax` gave 0, infinity or NaN for values in range, and its gradient refused a given order |
 | [W15](bug-W15-atol-accepts-infinity.md) | `atol` accepted an infinite error |
 | [W16](bug-W16-pull-back-unchecked.md) | Turning a real form's environments back rounded outside the check |
+| [W17](bug-W17-unchecked-read.md) | A small result or sum was kept from one read, and checked on another |
 | [W18](bug-W18-replaced-entry.md) | With a name twice in an .npz file, Harrow read the first entry and numpy the last |
 | [W19](bug-W19-tree-of-another-layout.md) | A tree made for another order of axes chose which indices were open |
 | [W20](bug-W20-transpose-undone.md) | `.T` of a result was undone in arithmetic |
@@ -192,6 +197,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [C13a](bug-C13a-name-controls-terminal.md) | A job's name could control the administrator's terminal |
 | [C13b](bug-C13b-numpy-transpose.md) | `np.transpose`, `np.moveaxis` and `np.sum(keepdims=True)` raised on a result |
 | [C13c](bug-C13c-bits-depend-on-threads.md) | The bits of a large product depended on a node's threads |
+| [C13d](bug-C13d-files-from-the-future.md) | Files dated in the future were never collected |
 | [S1](bug-S1-deadlock-on-sums.md) | Jobs deadlocked on each other's partial sums, with no fault |
 | [S6](bug-S6-struck-job-waits.md) | In a full cluster, a struck job waited for another job's end |
 | [S11](bug-S11-passed-without-limit.md) | A wide job was passed without limit |
@@ -199,9 +205,11 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [S13a](bug-S13a-stale-mark.md) | A pause of etcd's leader left a mark in the ledger, and that node's drain never ended |
 | [S13b](bug-S13b-drain-gives-false-reason.md) | A job that a drain had paused said that the node was dead |
 | [S14a](bug-S14a-sum-of-absent-holders.md) | A committed sum was withdrawn while its holders were merely away |
+| [S14b](bug-S14b-two-nodes-of-one-id.md) | Two live nodes with one id evicted each other without end |
 | [T1](bug-T1-member-dropped-under-load.md) | A test of checkpoints' room failed on a busy machine, with 8 of its 10 members left |
 | [N10](bug-N10-unregistered-after-a-recovery.md) | After a recovery, a node could stay out of the cluster for good |
 | [N20](bug-N20-cut-from-leader.md) | A sound voter stopped its own member when the leader had lost its link to it |
+| [N30](bug-N30-repair-spoils-shards.md) | The repair of a checkpoint could replace good shards with wrong ones |
 | [N40](bug-N40-extra-index-of-initial-state.md) | A further open index of a circuit's initial state was summed without a word |
 | [N41](bug-N41-shared-arrays.md) | Changing the arrays of an `amplitude_network` changed the circuit's later amplitudes |
 | [N50](bug-N50-equal-steps-round-alike.md) | Hundreds of equal steps were rounded alike, and one estimate in thirty was too low |

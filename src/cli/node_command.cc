@@ -184,7 +184,7 @@ ExitCode NodeCommand::run() const {
   if (!log.empty()) redirect_output(log);
   if (!pid_file.empty()) std::ofstream(pid_file) << ::getpid() << '\n';
   start_log(config.id, log_format);
-  claim_folder(config.data);
+  claim_folder(config.data, config.id);
 
   std::promise<std::string> refusal;
   std::future<std::string> refused = refusal.get_future();

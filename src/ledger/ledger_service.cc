@@ -46,6 +46,7 @@ LedgerConfig completed(LedgerConfig config) {
   config.self.address = address.text();
   config.self.disk = disk_identity(config.folder);
   config.self.pid = getpid();
+  if (config.stamp.empty()) config.stamp = config.folder / "cluster";
   return config;
 }
 
@@ -55,23 +56,31 @@ struct LedgerService::Parts {
   const LedgerConfig config;
   const Address node = Address::parse(config.self.address);
   const std::vector<Address> founders = parse_all(config.founders);
-  HttpClient peers{{.source_ip = node.ip, .token = config.secret, .trust = config.trust}};
+  ClusterStamp stamp{config.stamp};
+  HttpClient peers{
+      {.source_ip = node.ip, .token = config.secret, .trust = config.trust, .headers = [this] {
+         return stamp.headers();
+       }}};
   Gateway gateway{ledger_credentials(config.secret, node.ip)};
-  EtcdLedger ledger{gateway, founders};
+  EtcdLedger ledger{gateway, founders, [this] { return stamp.get().value; }};
   WitnessedLedger witnessed{ledger};
   RosterKeeper rosters{config.folder / "roster"};
   std::atomic<MemberId> missed_leader{};
   const LedgerContext context{node,   founders,  peers,   gateway,
                               ledger, witnessed, rosters, missed_leader};
   LocalMember local_member{{config.folder / "member", node, config.may_found}, gateway, rosters};
-  Registration registration{context, config.self, parse_all(config.contacts), config.ailment,
-                            config.turned_away};
+  Registration registration{
+      context, stamp, config.self, parse_all(config.contacts), config.ailment, config.turned_away};
   Voter voter{context, local_member, registration};
 };
 
-LedgerService::LedgerService(LedgerConfig config, HttpServer& server)
+LedgerService::LedgerService(LedgerConfig config, HttpServer& open_server)
     : parts_(new Parts{completed(std::move(config))}) {
   Parts* parts = parts_.get();
+  serve<AskCluster>(open_server, Lane::kQuick, [parts](const AskCluster&) {
+    return ClusterReply{parts->stamp.get(), parts->founders};
+  });
+  const OwnClusterRoutes server{open_server, parts->stamp};
   serve<AskRoster>(server, Lane::kQuick, [parts](const AskRoster&) {
     return RosterReply{parts->rosters.get(), parts->voter.diagnosis()};
   });
@@ -89,6 +98,10 @@ LedgerService::LedgerService(LedgerConfig config, HttpServer& server)
     return Done{};
   });
   serve<TellRoster>(server, Lane::kDisk, [parts](const TellRoster& news) {
+    if (!parts->stamp.is_set()) {
+      parts->registration.take_hint(news.roster.leader);
+      throw Unavailable("this node does not know its cluster yet");
+    }
     parts->rosters.hear(news.roster);
     return Done{};
   });

@@ -19,6 +19,7 @@ class HttpServer;
 struct LedgerConfig {
   NodeProfile self;                    // `disk` and `pid` are filled in here.
   Path folder;                         // For the ledger alone, inside the node's folder.
+  Path stamp;                          // The file that names the cluster. By default in `folder`.
   std::string secret;                  // The cluster's.
   std::shared_ptr<const Trust> trust;  // If nodes speak TLS to each other.
 

@@ -10,6 +10,7 @@
 #include "base/random.h"
 #include "base/rest.h"
 #include "base/version.h"
+#include "ledger/etcd/messages.h"
 #include "ledger/nodes/keys.h"
 #include "ledger/tunables.h"
 #include "ledger/voters/calls.h"
@@ -39,10 +40,11 @@ void agree_on_format(Ledger& ledger) {
 
 }  // namespace
 
-Registration::Registration(const LedgerContext& context, NodeProfile profile,
+Registration::Registration(const LedgerContext& context, ClusterStamp& stamp, NodeProfile profile,
                            std::vector<Address> contacts, std::function<std::string()> ailment,
                            std::function<void(std::string)> turned_away)
     : context_(context),
+      stamp_(stamp),
       profile_(std::move(profile)),
       contacts_(std::move(contacts)),
       ailment_(std::move(ailment)),
@@ -61,6 +63,16 @@ std::string Registration::trouble() const {
   return trouble_;
 }
 
+void Registration::take_hint(const Address& node) {
+  std::lock_guard lock(mutex_);
+  hints_.insert(node);
+}
+
+std::set<Address> Registration::hints() const {
+  std::lock_guard lock(mutex_);
+  return hints_;
+}
+
 void Registration::leave() {
   renewer_.request_stop();
   reader_.request_stop();
@@ -73,6 +85,7 @@ void Registration::leave() {
 
 void Registration::keep_renewing(std::stop_token stop) {
   step_back_to(Priority::kLiveness);
+  find_cluster(stop);
   // A node that starts may have an old roster. Asking its peers for a newer one is quicker than
   // timing out on former voters.
   ask_for_roster(trouble(), stop);
@@ -90,6 +103,9 @@ void Registration::keep_renewing(std::stop_token stop) {
     } catch (const Incompatible& error) {
       set_trouble(error.what());
       return turned_away_(error.what());
+    } catch (const NameTaken& error) {
+      set_trouble(error.what());
+      pause = kRenewalInterval;
     } catch (const std::exception& error) {
       ask_for_roster(error.what(), stop);
       pause = self() || missing_witness().empty() ? kRetryInterval : kRenewalInterval;
@@ -97,10 +113,71 @@ void Registration::keep_renewing(std::stop_token stop) {
   } while (rest(pause, stop));
 }
 
+void Registration::find_cluster(std::stop_token stop) {
+  const auto began = Clock::now();
+  while (!stamp_.is_set()) {
+    try {
+      if (look_for_cluster(stop)) return;
+    } catch (const Unavailable& error) {
+      spdlog::debug("looking for this node's cluster: {}", error.what());
+    }
+    if (!rest(Clock::now() - began < kLeaseLifetime ? kRetryInterval : kRenewalInterval, stop))
+      return;
+  }
+}
+
+// A voter learns it from its own member, and the other nodes from those that know.
+bool Registration::look_for_cluster(std::stop_token stop) {
+  const GatewayReply own = context_.gateway.send({.url = client_url(context_.node) + "/v3/kv/txn",
+                                                  .body = etcd::transaction_request({}),
+                                                  .timeout = kProbeTimeout,
+                                                  .stop = stop});
+  if (const std::uint64_t cluster = own.ok() ? etcd::read_cluster(own.body) : 0) {
+    stamp_.set({cluster});
+    return true;
+  }
+  const std::set<Address> named = contacts();
+  std::vector<Address> asked = context_.founders;
+  std::ranges::copy(hints(), std::back_inserter(asked));
+  std::ranges::sample(named, std::back_inserter(asked), kAskedAtOnce,
+                      std::mt19937_64(random_word()));
+  const auto answers = call_all(context_.peers, asked, AskCluster{}, {kProbeTimeout, stop});
+  std::map<Address, ClusterReply> replies;
+  for (std::size_t i = 0; i < asked.size(); ++i) {
+    if (answers[i].reply) replies[asked[i]] = *answers[i].reply;
+  }
+  if (const auto cluster = choose_cluster(replies, context_.founders, named)) {
+    stamp_.set(*cluster);
+    return true;
+  }
+  const auto stranger =
+      std::ranges::find_if(replies, [](auto& one) { return one.second.cluster.value != 0; });
+  if (stranger == replies.end()) {
+    ask_for_roster("no node that knows this node's cluster has answered yet", stop);
+  } else {
+    set_trouble(
+        fmt::format("the node at {} was given other --voters, so it may belong to another cluster; "
+                    "if it does not, name it in --contacts",
+                    stranger->first.text()));
+  }
+  return false;
+}
+
+// Besides the founders.
+std::set<Address> Registration::contacts() const {
+  std::set<Address> contacts(contacts_.begin(), contacts_.end());
+  if (const auto roster = context_.rosters.get()) {
+    contacts.insert(roster->contacts.begin(), roster->contacts.end());
+    for (const Member& member : roster->members) contacts.insert(member.node);
+  }
+  return contacts;
+}
+
 void Registration::look_after_ledger(std::stop_token stop) {
   step_back_to(Priority::kService);
   while (rest(roster_read_at_ ? kRenewalInterval : kRetryInterval, stop)) {
     try {
+      if (!stamp_.is_set()) continue;
       check_witness();
       if (!trouble().empty()) continue;
       if (context_.ledger.take_doubt()) ask_for_audit(stop);
@@ -210,25 +287,33 @@ void Registration::ask_for_audit(std::stop_token stop) {
 }
 
 void Registration::ask_for_roster(const std::string& failure, std::stop_token stop) {
-  std::set<Address> known(context_.founders.begin(), context_.founders.end());
-  known.insert(contacts_.begin(), contacts_.end());
-  known.insert(followed_.begin(), followed_.end());
-  if (const auto roster = context_.rosters.get()) {
-    known.insert(roster->contacts.begin(), roster->contacts.end());
-  }
+  std::set<Address> known = contacts();
+  if (!context_.rosters.get()) known.merge(hints());
+  known.insert(context_.founders.begin(), context_.founders.end());
   std::vector<Address> asked;
   std::ranges::sample(known, std::back_inserter(asked), kAskedAtOnce,
                       std::mt19937_64(random_word()));
-  std::string diagnosis = failure;
+  std::string diagnosis = failure, complaint;
+  std::size_t foreign = 0;
   try {
     for (const auto& answer : call_all(context_.peers, asked, AskRoster{}, {kProbeTimeout, stop})) {
       if (is_format_complaint(answer.error)) diagnosis = answer.error;
+      // A founder's host may have gone on to another cluster, which says nothing about ours.
+      if (is_cluster_complaint(answer.error) && stamp_.is_set() && ++foreign > asked.size() / 2) {
+        complaint = answer.error;
+      }
       if (!answer.reply) continue;
       if (answer.reply->roster) context_.rosters.hear(*answer.reply->roster);
       if (!answer.reply->diagnosis.empty()) diagnosis = answer.reply->diagnosis;
     }
   } catch (const Unavailable&) {
     return;  // Stopped.
+  }
+  if (!complaint.empty()) {
+    diagnosis = fmt::format(
+        "this node's folder belongs to another cluster than the nodes that it knows ({}); "
+        "correct --voters or --data, or empty the folder if its cluster is gone",
+        complaint);
   }
   set_trouble(diagnosis);
 }

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <thread>
 
+#include "ledger/cluster_stamp.h"
 #include "ledger/context.h"
 #include "ledger/nodes/membership.h"
 #include "ledger/tunables.h"
@@ -19,8 +20,9 @@ class Registration {
  public:
   // The node stays out of the cluster while `ailment` says anything, and for good once it has been
   // `turned_away`.
-  Registration(const LedgerContext& context, NodeProfile profile, std::vector<Address> contacts,
-               std::function<std::string()> ailment, std::function<void(std::string)> turned_away);
+  Registration(const LedgerContext& context, ClusterStamp& stamp, NodeProfile profile,
+               std::vector<Address> contacts, std::function<std::string()> ailment,
+               std::function<void(std::string)> turned_away);
 
   std::optional<LiveNode> self() const;
 
@@ -28,6 +30,9 @@ class Registration {
   std::string trouble() const;
 
   bool ails() const { return !ailment_().empty(); }
+
+  // A node that may be of this one's cluster. A founder on an empty disk may know of no other.
+  void take_hint(const Address& node);
 
   // Stops registering, and ends the registration if the ledger can be reached.
   void leave();
@@ -37,6 +42,8 @@ class Registration {
   void keep_renewing(std::stop_token stop);
   void look_after_ledger(std::stop_token stop);
 
+  void find_cluster(std::stop_token stop);
+  bool look_for_cluster(std::stop_token stop);
   void stay_registered(std::stop_token stop);
   void let_crowd_pass(std::stop_token stop);
   void count_nodes();
@@ -46,12 +53,15 @@ class Registration {
   std::string missing_witness() const;
   bool renew(LeaseId lease);
   void follow_roster();
+  std::set<Address> contacts() const;
+  std::set<Address> hints() const;
   void ask_for_audit(std::stop_token stop);
   void ask_for_roster(const std::string& failure, std::stop_token stop);
   void set_self(std::optional<LiveNode> self);
   void set_trouble(std::string trouble);
 
   const LedgerContext& context_;
+  ClusterStamp& stamp_;
   const NodeProfile profile_;
   const std::vector<Address> contacts_;
   const std::function<std::string()> ailment_;
@@ -67,6 +77,7 @@ class Registration {
 
   mutable std::mutex mutex_;
   std::optional<LiveNode> self_;
+  std::set<Address> hints_;
   std::string trouble_ = "this node has only just started, and has not reached the ledger yet";
   std::string no_witness_;  // Why the last check found none.
   std::jthread renewer_;

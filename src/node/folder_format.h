@@ -1,7 +1,9 @@
-// The file that says which format a node's folder has (docs/formats/versions.md).
+// The files that say which format a node's folder has (docs/formats/versions.md), and which node it
+// belongs to. For its cluster, see ledger/cluster_stamp.h.
 #pragma once
 
 #include "base/file.h"
+#include "base/ids.h"
 
 namespace harrow {
 
@@ -9,7 +11,11 @@ namespace harrow {
 // it finds on its own.
 void check_folder_format(const Path& folder);
 
-// Checks, and writes the mark if there is none.
-void claim_folder(const Path& folder);
+// The ledger lists copies under their holders' ids, so under another id none of them would be
+// found. Throws Refused. Here too a mark that is missing or damaged passes.
+void check_folder_owner(const Path& folder, const NodeId& node);
+
+// Checks both, and only then writes the marks that are missing.
+void claim_folder(const Path& folder, const NodeId& node);
 
 }  // namespace harrow

@@ -103,6 +103,7 @@ LedgerConfig ledger_config(const NodeConfig& config, const HangWatch& hang_watch
                    .pinned = config.pinned,
                    .disk_room = disk_room(config)},
           .folder = config.data / "ledger",
+          .stamp = config.data / "cluster",
           .secret = config.secret,
           .trust = config.trust,
           .founders = texts_of(config.founders),

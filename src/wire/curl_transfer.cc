@@ -56,6 +56,7 @@ void CurlTransfer::set_hello(const std::string& token) {
 
 void CurlTransfer::set_headers(const HttpClientOptions& options) {
   HttpHeaders headers = std::move(call_.headers);
+  if (options.headers) headers.merge(options.headers());
   if (!options.token.empty()) headers.try_emplace("authorization", "Bearer " + options.token);
   if (call_.method != "GET") headers.try_emplace("content-type", kBinaryType);
   if (const auto& range = call_.range) {

@@ -82,9 +82,10 @@ struct HttpResult {
 };
 
 struct HttpClientOptions {
-  std::string source_ip;               // Empty lets the system choose.
-  std::string token;                   // Sent as the bearer token, unless empty.
-  std::shared_ptr<const Trust> trust;  // With it, every request goes inside TLS.
+  std::string source_ip;                 // Empty lets the system choose.
+  std::string token;                     // Sent as the bearer token, unless empty.
+  std::shared_ptr<const Trust> trust;    // With it, every request goes inside TLS.
+  std::function<HttpHeaders()> headers;  // Further ones, for every request.
 };
 
 // For any number of threads.

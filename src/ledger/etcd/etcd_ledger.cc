@@ -64,7 +64,9 @@ bool had_no_effect(const GatewayReply& reply) {
 
 }  // namespace
 
-EtcdLedger::EtcdLedger(Gateway& gateway, std::vector<Address> voters) : gateway_(gateway) {
+EtcdLedger::EtcdLedger(Gateway& gateway, std::vector<Address> voters,
+                       std::function<std::uint64_t()> cluster)
+    : gateway_(gateway), cluster_(std::move(cluster)) {
   set_voters(std::move(voters));
 }
 
@@ -160,6 +162,7 @@ void EtcdLedger::watch(const std::string& prefix, Revision after, const ChangeVi
   const std::stop_callback if_left(choice.left, end_it);
   const std::stop_callback if_shut_down(shutdown_.get_token(), end_it);
   const auto take_line = [&](std::string_view line) {
+    if (foreignness(choice.voter, line)) return false;
     auto changes = etcd::read_changes(line);
     if (changes && !changes->empty()) visit(std::move(*changes));
     return changes.has_value();
@@ -229,16 +232,28 @@ GatewayReply EtcdLedger::send(std::string_view path, GatewayRequest request, con
     const Choice choice = choose_along(route, attempts);
     route.answered = choice.voter;
     request.url = client_url(choice.voter).append(path);
-    GatewayReply reply = send_once(request, least_timeout);
-    const std::optional<std::string> fault = fault_of(reply, read);
+    // Only an answer shows whose member this is, which is too late for a write.
+    GatewayReply reply;
+    std::optional<std::string> fault;
+    if (request.repeat == Repeat::kNever && !was_ours_lately(choice.voter)) {
+      GatewayRequest read_first{.url = client_url(choice.voter) + "/v3/kv/txn",
+                                .body = etcd::transaction_request({}),
+                                .stop = request.stop};
+      reply = send_once(read_first, {});
+      fault = reply.ok() ? foreignness(choice.voter, reply.body) : etcd::read_error(reply.body);
+    }
+    const bool sent = !fault;
+    if (sent) reply = send_once(request, least_timeout);
+    if (sent && reply.ok()) fault = foreignness(choice.voter, reply.body);
+    const bool unreadable = !fault && reply.ok() && is_final(reply);
+    if (!fault) fault = fault_of(reply, read);
     if (!fault) return reply;
-    const bool unreadable = reply.ok() && is_final(reply);
     if (unreadable || lacks_revision(reply)) {
       doubt(choice.voter);
     } else {
       leave(choice.voter);
     }
-    if (request.repeat == Repeat::kNever && !had_no_effect(reply)) {
+    if (sent && request.repeat == Repeat::kNever && !had_no_effect(reply)) {
       throw OutcomeUnknown("the voter at {} did not confirm a write to the ledger: {}",
                            choice.voter.text(), *fault);
     }
@@ -275,8 +290,31 @@ EtcdLedger::Choice EtcdLedger::choose_along(const Route& route, std::size_t atte
   return choice;
 }
 
+// What is wrong with an answer that names another ledger.
+std::optional<std::string> EtcdLedger::foreignness(const Address& voter, std::string_view body) {
+  const std::uint64_t theirs = cluster_ ? etcd::read_cluster(body) : 0;
+  if (theirs == 0) return std::nullopt;
+  const std::uint64_t ours = cluster_();
+  if (ours == 0) return "this node does not know its cluster yet";
+  if (theirs != ours) {
+    return fmt::format("it belongs to cluster {:016x}, and this node's folder to cluster {:016x}",
+                       theirs, ours);
+  }
+  std::lock_guard lock(mutex_);
+  ours_at_[voter] = Clock::now();
+  return std::nullopt;
+}
+
+bool EtcdLedger::was_ours_lately(const Address& voter) const {
+  if (!cluster_) return true;
+  std::lock_guard lock(mutex_);
+  const auto answered = ours_at_.find(voter);
+  return answered != ours_at_.end() && Clock::now() - answered->second < kLeaseLifetime;
+}
+
 void EtcdLedger::leave(const Address& voter) {
   std::lock_guard lock(mutex_);
+  ours_at_.erase(voter);
   const auto place = std::ranges::find(voters_, voter);
   if (place == voters_.end()) return;
   if (place == voters_.begin()) std::exchange(chosen_, {}).request_stop();

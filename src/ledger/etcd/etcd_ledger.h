@@ -4,6 +4,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <mutex>
 
 #include "ledger/etcd/gateway.h"
@@ -24,7 +25,9 @@ class EtcdLedger : public Ledger {
   };
 
   // `voters` are the addresses of nodes, never none.
-  EtcdLedger(Gateway& gateway, std::vector<Address> voters);
+  // With `cluster`, which gives etcd's id of our ledger, a member of any other fails every call.
+  EtcdLedger(Gateway& gateway, std::vector<Address> voters,
+             std::function<std::uint64_t()> cluster = {});
 
   // The next call goes to the first of them.
   void set_voters(std::vector<Address> voters);
@@ -89,12 +92,17 @@ class EtcdLedger : public Ledger {
   Choice choose(const std::optional<Address>& except = {}) const;
   Choice choose_along(const Route& route, std::size_t attempt) const;  // Attempts count from 1.
   void leave(const Address& voter);
+  std::optional<std::string> foreignness(const Address& voter, std::string_view body);
+  bool was_ours_lately(const Address& voter) const;
 
   Gateway& gateway_;
+  const std::function<std::uint64_t()> cluster_;
   std::stop_source shutdown_;
   mutable std::mutex mutex_;
   std::vector<Address> voters_;  // The chosen one first.
   std::stop_source chosen_;
+  std::map<Address, Clock::time_point>
+      ours_at_;  // Each one's last answer, unless it has failed since.
   std::uint64_t failovers_ = 0;
   std::optional<Address> renewed_at_;
   std::optional<Address> second_for_renewals_;

@@ -1,5 +1,7 @@
 #include "ledger/etcd/messages.h"
 
+#include <charconv>
+
 #include <openssl/evp.h>
 
 #include <algorithm>
@@ -193,6 +195,17 @@ bool read_renewal(std::string_view reply) {
   return parse(reply.substr(0, reply.find('\n')), [](const Json& json) {
     return std::stoll(json.at("result").value("TTL", "0")) > 0;
   });
+}
+
+std::uint64_t read_cluster(std::string_view reply) {
+  constexpr std::string_view kField = R"("cluster_id":")";
+  constexpr std::size_t kHeaderBytes = 200;
+  const std::size_t field = reply.substr(0, kHeaderBytes).find(kField);
+  std::uint64_t id = 0;
+  if (field != reply.npos) {
+    std::from_chars(reply.data() + field + kField.size(), reply.data() + reply.size(), id);
+  }
+  return id;
 }
 
 std::string read_error(std::string_view reply) {

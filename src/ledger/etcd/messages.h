@@ -34,6 +34,10 @@ std::string id_request(Id<Tag, Number> id) {
 }
 
 // The sentence in an error reply.
+// The id of the ledger that has answered, from the header with which a reply begins. Zero if it has
+// none.
+std::uint64_t read_cluster(std::string_view reply);
+
 std::string read_error(std::string_view reply);
 
 }  // namespace harrow::etcd

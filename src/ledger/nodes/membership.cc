@@ -149,6 +149,12 @@ LiveNode register_node(Ledger& ledger, NodeProfile profile, LeaseId lease) {
   if (listing.live) {
     const LiveNode earlier = live_node_of(*listing.live);
     if (earlier.lease == lease) return earlier;
+    if (earlier.profile.address != profile.address) {
+      throw NameTaken(
+          "another node named {} is live at {}; stop it, or give this one an id and a folder of "
+          "its own",
+          profile.id, earlier.profile.address);
+    }
     evict(ledger, earlier);
   }
   profile.draining = listing.known && decode<NodeProfile>(listing.known->value).draining;

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/error.h"
 #include "base/ids.h"
 #include "base/units.h"
 #include "ledger/ledger.h"
@@ -80,7 +81,14 @@ std::optional<NodeProfile> live_node_for(Ledger& ledger, const std::string& name
 void mark_as_draining(Ledger& ledger, const NodeId& id);
 void mark_as_staying(Ledger& ledger, const NodeId& id);
 
-// Makes `profile` live under `lease`, and ends any earlier incarnation with the roles that it held.
+class NameTaken : public Unavailable {
+ public:
+  using Unavailable::Unavailable;
+};
+
+// Makes `profile` live under `lease`, and ends any earlier incarnation at its address with the
+// roles that it held. One at another address may be another node, so until its lease ends this
+// throws NameTaken.
 LiveNode register_node(Ledger& ledger, NodeProfile profile, LeaseId lease);
 
 // Ends this incarnation and its roles without waiting for its lease, as when its port refuses

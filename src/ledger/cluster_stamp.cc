@@ -1,0 +1,82 @@
+#include "ledger/cluster_stamp.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace harrow {
+namespace {
+
+constexpr char kClusterHeader[] = "harrow-cluster";
+constexpr char kClusterComplaint[] = "different clusters";
+
+std::string text_of(ClusterId cluster) {
+  return cluster.value == 0 ? "none" : fmt::format("{:016x}", cluster.value);
+}
+
+}  // namespace
+
+ClusterStamp::ClusterStamp(Path file) : file_(std::move(file)) {
+  try {
+    id_ = decode<ClusterId>(read_file(file_)).value;
+  } catch (const Error& error) {
+    spdlog::debug("this folder belongs to no cluster yet: {}", error.what());
+  }
+}
+
+void ClusterStamp::set(ClusterId cluster) {
+  std::lock_guard lock(setting_);
+  if (is_set()) return;
+  try {
+    write_file_durably(file_, encode(cluster));
+  } catch (const Unavailable& error) {
+    spdlog::warn("this folder's cluster is not recorded: {}", error.what());
+  }
+  id_ = cluster.value;
+  spdlog::info("this folder now belongs to cluster {}", text_of(cluster));
+}
+
+HttpHeaders ClusterStamp::headers() const {
+  return {{kClusterHeader, text_of(get())}};
+}
+
+void ClusterStamp::check_caller(const HttpRequest& request) const {
+  const auto caller = request.headers.find(kClusterHeader);
+  if (!is_set() || caller == request.headers.end() || caller->second == text_of(get())) return;
+  throw Unavailable("{}: the node that was called belongs to cluster {}, and its caller to {:.16}",
+                    kClusterComplaint, text_of(get()), caller->second);
+}
+
+bool is_cluster_complaint(std::string_view error) {
+  return error.starts_with(kClusterComplaint);
+}
+
+std::optional<ClusterId> choose_cluster(const std::map<Address, ClusterReply>& replies,
+                                        const std::vector<Address>& founders,
+                                        const std::set<Address>& contacts) {
+  struct Evidence {
+    std::size_t same_founders = 0, contacts = 0, founders = 0;
+    auto operator<=>(const Evidence&) const = default;
+  };
+  const auto is_founder = [&](const Address& node) {
+    return std::ranges::count(founders, node) > 0;
+  };
+  std::map<ClusterId, Evidence> clusters;
+  for (const auto& [node, reply] : replies) {
+    if (reply.cluster.value == 0) continue;
+    const std::size_t shared = std::ranges::count_if(reply.founders, is_founder);
+    Evidence& evidence = clusters[reply.cluster];
+    evidence.same_founders += 2 * shared > std::max(founders.size(), reply.founders.size());
+    evidence.contacts += contacts.contains(node);
+    evidence.founders += is_founder(node);
+  }
+  const auto best = std::ranges::max_element(clusters, {}, [](auto& one) { return one.second; });
+  if (best == clusters.end()) return std::nullopt;
+  const Evidence& evidence = best->second;
+  if (evidence.same_founders + evidence.contacts == 0 && 2 * evidence.founders <= founders.size()) {
+    return std::nullopt;
+  }
+  return best->first;
+}
+
+}  // namespace harrow

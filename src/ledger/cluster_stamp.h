@@ -1,0 +1,85 @@
+// Which cluster a node's folder belongs to. Two clusters may share a secret, and a host may leave
+// one for the other, so neither the secret nor an address tells them apart. A cluster is named by
+// the random number that etcd gave its ledger at the founding, which a recovery keeps.
+//
+// A folder is stamped before its node first uses the ledger, and for good. The node then takes no
+// roster, no order and no answer from any other cluster.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "base/file.h"
+#include "base/ids.h"
+#include "wire/call.h"
+
+namespace harrow {
+
+// Zero stands for none.
+using ClusterId = Id<struct ClusterTag, std::uint64_t>;
+
+// For any number of threads.
+class ClusterStamp {
+ public:
+  // A missing or damaged file means that there is no stamp yet.
+  explicit ClusterStamp(Path file);
+
+  ClusterId get() const { return {id_}; }
+  bool is_set() const { return id_ != 0; }
+  // Unless it has been set before.
+  void set(ClusterId cluster);
+
+  // What this node's calls about the ledger carry.
+  HttpHeaders headers() const;
+  // Throws Unavailable if this node has a stamp, and the node that calls has another or none. A
+  // caller that is no node, such as `harrow recover`, passes.
+  void check_caller(const HttpRequest& request) const;
+
+ private:
+  const Path file_;
+  std::mutex setting_;
+  std::atomic<std::uint64_t> id_ = 0;
+};
+
+// Whether a call failed for that reason.
+bool is_cluster_complaint(std::string_view error);
+
+// Routes that serve no other cluster's nodes.
+struct OwnClusterRoutes {
+  HttpServer& server;
+  const ClusterStamp& stamp;
+};
+
+template <typename Request, typename Handler>
+void serve(const OwnClusterRoutes& routes, Lane lane, Handler handler) {
+  const auto answer = [handler, &stamp = routes.stamp](const HttpRequest& request) {
+    const std::string& body = call_body(request);
+    stamp.check_caller(request);
+    const typename Request::Reply reply = handler(decode<Request>(body));
+    return HttpResponse{.content_type = kBinaryType, .body = encode(reply)};
+  };
+  routes.server.route(call_route(Request::kName, lane), answer);
+}
+
+struct ClusterReply {
+  ClusterId cluster;
+  std::vector<Address> founders;  // As the node that answers was told them.
+};
+
+// From a node without a stamp. Any node answers.
+struct AskCluster {
+  static constexpr char kName[] = "ledger-cluster";
+  using Reply = ClusterReply;
+};
+
+// The cluster that a node without a stamp belongs to, if the replies leave no doubt. One founder's
+// word is not enough, since its host may have gone on to another cluster. So it must have been told
+// of much the same founders, or be one of the `contacts`, or most of the founders must agree.
+std::optional<ClusterId> choose_cluster(const std::map<Address, ClusterReply>& replies,
+                                        const std::vector<Address>& founders,
+                                        const std::set<Address>& contacts);
+
+}  // namespace harrow
