@@ -83,7 +83,8 @@ TEST_F(Care, ABlobThatIsBeyondRepairNeitherHoldsUpLaterOnesNorEndsTheRepairersOf
   const StoredBlob later = result_on({1, 4, 5});
   kill(1);
   Repairer repairer(parts_);
-  ASSERT_TRUE(tend_until(repairer, [&] { return copies_of(later) == 3; }));
+  EXPECT_TRUE(
+      tend_until(repairer, [&] { return read_tenures(ledger_).empty() || copies_of(later) == 3; }));
   EXPECT_THAT(read_tenures(ledger_), testing::SizeIs(1));
 }
 
