@@ -207,12 +207,15 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [S14a](bug-S14a-sum-of-absent-holders.md) | A committed sum was withdrawn while its holders were merely away |
 | [S14b](bug-S14b-two-nodes-of-one-id.md) | Two live nodes with one id evicted each other without end |
 | [T1](bug-T1-member-dropped-under-load.md) | A test of checkpoints' room failed on a busy machine, with 8 of its 10 members left |
+| [T2](bug-T2-eased-trials.md) | Two things in the fault trials had been eased after they failed |
 | [N10](bug-N10-unregistered-after-a-recovery.md) | After a recovery, a node could stay out of the cluster for good |
 | [N20](bug-N20-cut-from-leader.md) | A sound voter stopped its own member when the leader had lost its link to it |
 | [N30](bug-N30-repair-spoils-shards.md) | The repair of a checkpoint could replace good shards with wrong ones |
 | [N40](bug-N40-extra-index-of-initial-state.md) | A further open index of a circuit's initial state was summed without a word |
 | [N41](bug-N41-shared-arrays.md) | Changing the arrays of an `amplitude_network` changed the circuit's later amplitudes |
 | [N50](bug-N50-equal-steps-round-alike.md) | Hundreds of equal steps were rounded alike, and one estimate in thirty was too low |
+| [N60](bug-N60-planner-lists-every-group.md) | Pricing a huge multiply took gigabytes |
+| [N61](bug-N61-misread-option.md) | One misread bit changed a job's options |
 
 ## Older names
 

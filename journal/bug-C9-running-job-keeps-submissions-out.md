@@ -11,7 +11,7 @@ Unless a quarter of the nodes are idle, the node writes `jobs/wanted/NODE`. The 
 while the client waits (`node/accept/node_recall.h`, `schedule/allocator/wanted_nodes.h`). Planning that a new gang has interrupted begins again in the same way, so a stream of
 short jobs cannot keep it out either. A job that needs the node says why it waits.
 
-That must not become a way to stop others' jobs. So a user has one such node at a time, and then none for as long as that one was away, and its search is cut to 45 s.
+That must not become a way to stop others' jobs. So a user has one such node at a time, and then none for as long as that one was away (3 to 60 s), and its search is cut to 45 s.
 
 Unpacking also borrowed all of the gang's memory or none. It now doubles what it has.
 
@@ -19,5 +19,5 @@ Unpacking also borrowed all of the gang's memory or none. It now doubles what it
 `test_a_job_on_every_node_gives_one_up_to_plan_anothers`, and `Allocate.AJobMakesWayWhileOneOfItsNodesIsWantedForPlanning`.
 
 ## Cost
-The running job regroups twice, and waits meanwhile if it needs every node, or if that node was its coordinator. A user's next such submission waits at least 3 s.
+The running job regroups twice, and waits meanwhile if it needs every node, or if that node was its coordinator. A user's next such submission waits at least 3 s, so one who sends dozens at once to a full cluster may need more `patience`.
 Two new keys in the ledger. Nodes of 256 GB hold back 4 GiB for planning, and never come here below some 300,000 tensors.

@@ -80,7 +80,7 @@ Their history was read independently of the code's writing. Only what was commit
 | The simulator's lease, 8 to 10 s (9b56e35) | It is now the real one, which makes that limit harder to meet. |
 | The largest gang that is formed, 24 to 16 (54bc663) | Shrunk with no reason given. It is 24 again, and passes. |
 | A job for absent nodes (8db6655) | Stricter: it now has to pause, with its figure. |
-| Trials no longer limit planning to 0.5 s (33db2e0) | No check changed. It does step round a weakness: a timed budget on a busy host gave a far dearer plan. |
+| Trials no longer limit planning to 0.5 s (33db2e0) | No check changed. It does step round a weakness: a timed budget on a busy host gave a far dearer plan. The limit is [back](bug-T2-eased-trials.md). |
 | Episodes of hangs join the soak (5128416) | No check, limit or old episode changed, but hangs now take an eighth of the 500 faults, and a seed draws other episodes. Failed seeds were repeated with their episodes named. |
 | The simulator's schedules, rearranged to add hangs (246e1a0) | As strict: the old ones keep their seeds, draws, limits and checks. 43 of them also replay with the same log before and after. |
 | Simulated nodes mark their full disks (b29d5d8) | Its seeds now replay differently, as the system does. Read independently later: the old seeds, draws and limits are kept. |
@@ -103,7 +103,7 @@ Their history was read independently of the code's writing. Only what was commit
 | That replacement (1df1cd0), read independently | Stricter. The checkpoint must now lie a quarter further on, the victim is surely a member, and every other assertion stays. The case without checkpoints is an addition, in which the bound on the resumed step is empty, and the answer is what counts. |
 | Among mixed nodes, a job may be queued on less room than its largest nodes have (f14a57e) | As strict on equal nodes: the two conditions agree for every count from 5 to 39 nodes. On mixed ones it excuses more, and rightly, since the old one demanded a pause of a job that fitted. The price is a band in which a job that should say *paused* may say *queued*, while others run: 18 of the 203 pairs of a `min_nodes` and up to two absent nodes. Only a status that gave the job's need in bytes would close it. |
 | The test of a result with no room accepts KiB in the reason (510c1d5) | As strict. It still demands the pause, both figures, and the exact answer afterwards, and no unit was ever promised. The job became real, so its sums fell from 1 MiB to 516 KiB. With a complex vector the old pattern still matches. Either way the reason begins "it needs 1 nodes", and names the disk only at its end. |
-| The soak's jobs of environments were shrunk after one was never accepted (e8b818a) | **Not as strict:** it steps round a weakness of the system, which is [documented](../docs/environments.md#limits) but not cured. No check would have reported it, since other clients' jobs got through. Jobs of 540 to 640 tensors were [soaked separately](soaks.md#the-runs). |
+| The soak's jobs of environments were shrunk after one was never accepted (e8b818a) | **Not as strict:** it steps round a weakness of the system, which is [documented](../docs/environments.md#limits) but not cured. No check would have reported it, since other clients' jobs got through. Jobs of 540 to 640 tensors were [soaked separately](soaks.md#the-runs). The jobs have their old sizes again, and the weakness is [cured](bug-C9-running-job-keeps-submissions-out.md). |
 | Their check sums each environment against its tensor (0358f81) | An addition. It divides the error by the sum's cancellation, which is sound but lenient. The separate soak did not divide. |
 | The test of a crawling disk has one slice (001c9e4) | As strict. With four slices a duplicate could finish the job, correctly, before the disk was diagnosed, so the test was wrong to demand the diagnosis. Its delays, limit and assertions are kept, and the job now has no way round the slow member. Lost is that member's crawl beside other ranges, which only the soak's slow disks now meet. |
 | The random networks gain a second generator (`tests/networks.py`) | The old seeds draw the same networks. |

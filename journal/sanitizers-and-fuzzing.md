@@ -73,6 +73,11 @@ A node sets that flag from each job's own leaves, and binds both by digest, so w
 and the target gives such a plan real leaves, so that the complex step is fuzzed too.
 It next found a pointer made from a blocked value's offset, which means nothing and is not checked. The pointer was never used.
 
+The planner's target missed [C1](bug-C1-submission-crashes-nodes.md), since it never asked for environments. It now draws those, lattices up to 2^64 elements wide, indices
+on most tensors, orders in several parts, and the planner's other options, with a ceiling of one second. On the old code it found C1 within six minutes, and
+[C8](bug-C8-planning-overruns-the-cap.md)'s table four times. Random inputs to the same target found [N60](bug-N60-planner-lists-every-group.md). After that fix it ran ten minutes
+without a finding: some 10,600 inputs, on a busy host. For those runs `tensor/simd/simd.cc`, which the planner does not compute with, was built without sanitizers; with them, clang 19 had not finished it after eight minutes.
+
 ## Sanitizers
 
 They reported nothing in our code, with no suppressions.

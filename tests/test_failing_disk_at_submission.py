@@ -11,6 +11,7 @@ from bench.workloads.circuit import Grid
 from bench.workloads.standard import Recipe
 from harrow.network import as_network
 
+from . import hostile
 from .support import SANITIZED, request
 
 # The file that FAULT names holds a call's name and a number. That call then fails once on the
@@ -50,7 +51,10 @@ size_t fread(void* into, size_t size, size_t count, FILE* file) {
   return 0;
 }
 ssize_t pread(int file, void* into, size_t size, off_t offset) {
-  return fails_on("read", file) ? -1 : REAL(pread)(file, into, size, offset);
+  if (fails_on("read", file)) return -1;
+  ssize_t count = REAL(pread)(file, into, size, offset);
+  if (count > 12 && fails_on("misread", file)) ((char*)into)[12] ^= 1;
+  return count;
 }
 ssize_t pwrite(int file, const void* from, size_t size, off_t offset) {
   return fails_on("write", file) ? -1 : REAL(pwrite)(file, from, size, offset);
@@ -61,19 +65,42 @@ int rename(const char* from, const char* to) {
 """
 
 
-@pytest.mark.skipif(SANITIZED or not shutil.which("cc"), reason="needs cc, and LD_PRELOAD")
-def test_a_failed_read_write_or_rename_is_never_blamed_on_the_job(tmp_path, monkeypatch):
-    circuit = Recipe("wide", Grid(7, 7, 10)).make(seed=0)  # Its gates are split, into a new file.
-    as_network(circuit.arrays, circuit.inputs, circuit.output, None).write(npz := io.BytesIO())
-    library, fault = tmp_path / "faults.so", tmp_path / "fault"
+pytestmark = pytest.mark.skipif(SANITIZED or not shutil.which("cc"), reason="needs LD_PRELOAD")
+
+
+@pytest.fixture(scope="module")
+def submit_with_fault(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("faults")
+    library, fault = folder / "faults.so", folder / "fault"
     compiler = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library, "-ldl"]
     subprocess.run(compiler, input=FAULTS, text=True, check=True)
-    monkeypatch.setenv("LD_PRELOAD", str(library))
-    monkeypatch.setenv("FAULT", str(fault))
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(library))
+        patch.setenv("FAULT", str(fault))
+        cluster = harrow.LocalCluster(5, memory="128MiB")
+
+    def submit(body: bytes, call: str, successes: int):
+        fault.write_text(f"{call} {successes}")
+        reply = request(cluster, "POST", "/v1/jobs", content=body)
+        fault.unlink(missing_ok=True)
+        return reply
+
+    with cluster:
+        yield submit
+
+
+def test_a_failed_read_write_or_rename_is_never_blamed_on_the_job(submit_with_fault):
+    circuit = Recipe("wide", Grid(7, 7, 10)).make(seed=0)  # Its gates are split, into a new file.
+    as_network(circuit.arrays, circuit.inputs, circuit.output, None).write(npz := io.BytesIO())
     faults = [*(("read", n) for n in range(24)), *(("write", n) for n in range(4)), ("rename", 0)]
-    with harrow.LocalCluster(5, memory="128MiB") as cluster:
-        for call, successes in faults:
-            fault.write_text(f"{call} {successes}")
-            reply = request(cluster, "POST", "/v1/jobs", content=npz.getvalue())
-            assert reply.status_code == 503, (call, successes, reply.text)
-            assert not fault.exists()
+    for fault in faults:
+        reply = submit_with_fault(npz.getvalue(), *fault)
+        assert reply.status_code == 503, (fault, reply.text)
+
+
+def test_one_misread_bit_neither_refuses_a_job_nor_changes_its_options(submit_with_fault):
+    body = hostile.with_options({"name": "as it was sent"})
+    for successes in range(12):
+        reply = submit_with_fault(body, "misread", successes)
+        assert reply.status_code in (200, 503), (successes, reply.text)
+        assert reply.status_code == 503 or reply.json()["name"] == "as it was sent"

@@ -58,8 +58,9 @@ inline constexpr std::size_t kNodesPerIdlePlanner = 4;
 inline constexpr Seconds kRecallPatience{400}, kRecallPollInterval{0.1};
 // That job may be waiting meanwhile, so the search is kept short, whatever the user asked for.
 inline constexpr Seconds kLongestRecalledSearch{45};
-// The same user has no other node recalled for as long as that one was away, and at least so long.
-inline constexpr Seconds kLeastRestAfterRecall{3};
+// The same user has no other node recalled for as long as that one was away, within these limits.
+// The longer is half of a client's usual patience.
+inline constexpr Seconds kLeastRestAfterRecall{3}, kMostRestAfterRecall{60};
 // A node that crashes while it accepts a job takes at most this long to say so before it ends. No
 // node then takes the same upload for the second time, which is longer than any client retries.
 inline constexpr std::chrono::seconds kCrashReportTime{5};

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/confinement.h"
 #include "base/error.h"
 #include "plan/geometry.h"
 #include "plan/plan.h"
@@ -93,6 +94,23 @@ TEST(MakePlan, RefusesEnvironmentsThatAreBeyondAnyMachine) {
                          .snapshot_disk = 8 * GiB}),
                 HasSubstr("makes a tensor of"));
   }
+}
+
+// The environments of a trace of three matrices of 2^27 x 2^27, each made from three small ones.
+TEST(MakePlan, RefusesAMultiplyOfBillionsOfBlocksInLittleMemory) {
+  if (!Confinement::counts_memory()) GTEST_SKIP() << "a sanitizer has its own operator new";
+  Network network;
+  for (std::size_t side = 0; side < 3; ++side) {
+    for (std::size_t k = 0; k < 3; ++k) {
+      add_index(network, 512, {3 * side + k, 3 * ((side + 1) % 3) + k});
+    }
+  }
+  const SsaPath path{{0, 1}, {9, 2}, {3, 4}, {11, 5}, {6, 7}, {13, 8}, {10, 12}, {15, 14}};
+  Confinement confinement([](Bytes) { return 8 * MiB; }, {});
+  const Confined confined(&confinement);
+  EXPECT_THAT(
+      refusal(network, kCluster, {.path = path, .gang_size = 2, .environments = network.inputs}),
+      HasSubstr("makes a tensor of"));
 }
 
 TEST(MakePlan, HonoursWhatIsAskedOfAnyNetwork) {

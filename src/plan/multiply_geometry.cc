@@ -71,6 +71,11 @@ std::vector<BlockRange> MultiplyGeometry::groups(Rank rank, const BlockMap& bloc
   return groups;
 }
 
+BlockRange MultiplyGeometry::first_group(Rank rank, const BlockMap& block_map) const {
+  const BlockRange owned = block_map.owned(rank, result_blocks_);
+  return {owned.begin, std::min(owned.end, owned.begin + blocks_per_group_)};
+}
+
 Round MultiplyGeometry::round(BlockRange group) const {
   const Uses left(left_.from_result, group), right(right_.from_result, group);
   const Panel left_panel{left.blocks.size(), left_.block_elements};

@@ -51,6 +51,8 @@ class MultiplyGeometry {
 
   // A member's result blocks, cut into the groups that it works on at once.
   std::vector<BlockRange> groups(Rank rank, const BlockMap& block_map) const;
+  // For the planner, which also prices programs of more groups than it could list.
+  BlockRange first_group(Rank rank, const BlockMap& block_map) const;
 
   Round round(BlockRange group) const;
 

@@ -19,6 +19,9 @@ int status_of(const std::exception& error) {
   if (dynamic_cast<const Refused*>(&error)) return 400;
   if (dynamic_cast<const Corrupt*>(&error)) return 422;
   if (dynamic_cast<const Unavailable*>(&error)) return 503;
+  // What the system denies this node, such as its disk, memory or a thread, another may have.
+  if (dynamic_cast<const std::system_error*>(&error)) return 503;
+  if (dynamic_cast<const std::bad_alloc*>(&error)) return 503;
   return 500;
 }
 

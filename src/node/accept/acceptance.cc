@@ -99,6 +99,8 @@ JobId Acceptance::accept(const Upload& upload, std::stop_token stop) {
     {
       const Confined confined(&until_stopped);
       options = take_options(*upload.body, (cap - gang_allowance(cap)) / kOptionsExpansion);
+      // Nothing else would show a misread option.
+      if (upload.body->size() < whole) rule_out_damage();
     }
     return find_or_create(upload, read_submission(upload, options), stop);
   } catch (const TooLarge& refusal) {

@@ -211,7 +211,7 @@ Network JobPlanner::unpack(const Upload& upload, const Path& leaf_file, const Cl
                        .free_bytes = free_disk(),
                        .quota_bytes = upload.caller.upload_quota};
   memory.allow(time_for_leaves(limits.free_bytes));  // Its work is in proportion to its files.
-  while (true) {
+  for (bool refused = false;;) {
     try {
       limits.memory = memory.size();
       return unpack_network(upload.body->path(), leaf_file, limits);
@@ -219,6 +219,10 @@ Network JobPlanner::unpack(const Upload& upload, const Path& leaf_file, const Cl
       if (limits.memory == memory.largest_size()) throw;
       const Bytes more = std::min(2 * limits.memory, memory.largest_size());
       memory.enlarge(more, more);
+    } catch (const Refused&) {
+      // A refusal is final, so it must not come from one bad read, or from a file that has gone.
+      File::open(upload.body->path());
+      if (std::exchange(refused, true)) throw;
     }
   }
 }

@@ -88,7 +88,8 @@ bool NodeRecall::is_users_turn() const {
 void NodeRecall::withdraw() {
   try {
     Ledger& ledger = marks_.ledger();
-    const Seconds away = std::max<Seconds>(Clock::now() - began_, kLeastRestAfterRecall);
+    const Seconds away =
+        std::clamp<Seconds>(Clock::now() - began_, kLeastRestAfterRecall, kMostRestAfterRecall);
     const LeaseId lease = ledger.grant_lease(std::chrono::ceil<std::chrono::seconds>(away));
     ledger.commit({.puts = {{rest_key(user_), "", lease}}});
   } catch (const Error& error) {

@@ -5,7 +5,7 @@
 // The allocator then recalls it from its job, and lends it to nobody, until the mark is gone.
 //
 // That must not let a user stop the jobs of others. So each user has one such node at a time, and
-// for at most half of the time.
+// then none for as long again, or for a minute.
 #pragma once
 
 #include <optional>

@@ -112,11 +112,6 @@ HttpResponse ClientApi::failure(const std::exception& error) const {
   HttpResponse response = HttpResponse::error(error);
   // Damage that we find in our own data is not the client's, and another node can serve it.
   if (dynamic_cast<const Corrupt*>(&error)) response.status = 503;
-  // The same goes for what the system denies this node: its disk, its memory or a thread.
-  if (dynamic_cast<const std::system_error*>(&error) ||
-      dynamic_cast<const std::bad_alloc*>(&error)) {
-    response.status = 503;
-  }
   if (response.status == 500) spdlog::error("a client's request failed: {}", error.what());
   const std::string trouble = response.status == 503 ? ledger_service_.trouble() : "";
   return trouble.empty() ? response : HttpResponse::error(503, trouble);

@@ -46,7 +46,7 @@ void add_received(const MultiplyGeometry& geometry, const BlockMap& block_map, R
 // How many owners a member's first window asks at once.
 double count_owners_asked(const MultiplyGeometry& geometry, const BlockMap& block_map, Rank member,
                           std::uint64_t window) {
-  const Round round = geometry.round(geometry.groups(member, block_map).front());
+  const Round round = geometry.round(geometry.first_group(member, block_map));
   std::set<Rank> owners;
   std::uint64_t asked = 0;
   for (std::uint64_t turn = 0; turn < std::min(geometry.terms(), kSampledTerms); ++turn) {

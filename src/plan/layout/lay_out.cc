@@ -189,6 +189,13 @@ class Search {
 
   bool hurried() const { return best_ && (deadline_.passed() || has_outlasted_its_worth()); }
 
+  // If one tensor outweighs the whole gang, a further search only sharpens the refusal's figures.
+  bool is_late_and_in_vain() const {
+    const std::optional<Bytes> each = allowance(problem_.profile);
+    const double widest = problem_.widest * size_of(problem_.network.element);
+    return !best_ && each && widest > 1.0 * *each * problem_.most_nodes && deadline_.passed();
+  }
+
   // Tuning the multiplies of a long program takes a hundred builds, which may outlast a short job.
   // The score is about its time, on its share of the cores.
   bool has_outlasted_its_worth() const {
@@ -203,6 +210,7 @@ class Search {
     for (double block = largest_block(problem_, gang_size_);
          block >= 1 && failures < kBlockSizeFailures; block /= 2) {
       failures = try_multiplies(limits_for(problem_, gang_size_, block, kept)) ? 0 : failures + 1;
+      if (is_late_and_in_vain()) break;
       if (best_ && !suits_a_thread(block, problem_)) {
         failures = 0;
       } else if (failures > 0 && is_past_the_best_size()) {

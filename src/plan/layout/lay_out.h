@@ -20,7 +20,7 @@ struct LayoutOutcome {
 
 // `path` must be valid and join all the tensors. Of the options only `gang_size` and `share` matter
 // here. Takes about 0.2 s for 4,000 tensors. After the deadline it takes the first program that
-// fits.
+// fits, or gives up if none can.
 LayoutOutcome lay_out(const Network& network, const SsaPath& path, const Slicing& slicing,
                       const ClusterProfile& profile, const PlanOptions& options,
                       const Deadline& deadline = {});

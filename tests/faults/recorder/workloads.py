@@ -18,6 +18,7 @@ from bench.workloads.lattice import Bond, Lattice
 from bench.workloads.problem import Cost, Problem, Scaled
 from bench.workloads.standard import Recipe, Shape
 
+PLANNING_SECONDS = 0.5
 RING_TENSORS = 16
 RING_BOND = 16
 UNKNOWN_COST = Cost(flops=0, largest=0)
@@ -93,8 +94,7 @@ def _real_lattice(shape: Lattice) -> Callable[[Generator], Problem]:
     return lambda rng: recipe.make(seed=int(rng.integers(1 << 30)))
 
 
-# By kind: how to make the network, and the options that it is submitted with. None limits the
-# planner by the clock, which on a busy machine can make a job a thousand times dearer.
+# By kind: how to make the network, and the options that it is submitted with.
 KINDS: dict[str, tuple[Callable[[Generator], Problem], dict]] = {
     "long": (_standard(Lattice("square", 9, 130)), {"gang_size": 3}),
     "long-odd": (_standard(Lattice("square", 5, 300, (3,)), opened=2), {"gang_size": 4}),
@@ -170,6 +170,8 @@ def make_submission(kind: str, key: str, rng: Generator) -> Submission:
             with archive.open(f"t{number}.npy", "w") as entry:
                 np.save(entry, arrays[number])
     options = {"name": key, "path": problem.ssa_path, **KINDS[kind][1]}
+    if kind != "tiny":
+        options["planning_seconds"] = PLANNING_SECONDS
     body = json.dumps(options).encode() + b"\n" + npz.getvalue()
     return Submission(key, kind, body, problem.reference.times(factor ** len(scaled)), arrays)
 
