@@ -20,10 +20,12 @@ The proof assumed that one of any five voters has a good disk. But nobody repair
 
 ## Cost
 
-Availability: in a cluster of ten nodes or more, the five voters alone no longer restart the ledger after a power cut. With two of their disks lost, that holds from eight nodes on.
+Availability: in a cluster of ten nodes or more, the five voters alone no longer restart the ledger after a power cut. With two of their disks lost or plainly old, that holds from eight nodes on.
 They say whom they wait for, and `harrow recover` overrules them. The ledger grows by one small key for each join.
 
 No rule can make the retired voters wait for nodes that they never heard of. If only such nodes know better, and are off, the old ledger can still start. The true logs are then kept.
+The same holds, by choice, for up to four known nodes if the five disks all look current: otherwise three late nodes would keep every cluster of eight down.
+`RestartRulesTest.RetiredVotersDoNotWaitForSuccessorsThatTheyNeverHeardOf` expects that failure.
 
 ## What was not chosen
 

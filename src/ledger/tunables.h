@@ -135,6 +135,9 @@ inline constexpr Seconds kProofLifetime{10};
 // A restart that is due is left to each voter in turn for this long. The first may lack a link.
 inline constexpr Seconds kConvenerTurn{3};
 
+// A member that may have missed a commit is told again after this long. It outlasts an election.
+inline constexpr Seconds kCommitReminder{8};
+
 // A log is copied in pieces of this size, which fit one call.
 inline constexpr Bytes kLogPiece = 256 * KiB;
 // Each piece reads the whole log, and a recovery first copies a whole database.

@@ -13,7 +13,7 @@ namespace harrow {
 namespace {
 
 // The field numbers of etcd's records.
-enum IdentityField { kOwner = 1 };
+enum IdentityField { kOwner = 1, kCluster = 2 };
 enum EntryField { kEntryKind = 1, kEntryTerm = 2, kEntryIndex = 3, kEntryData = 4 };
 enum StateField { kTerm = 1, kVote = 2, kCommitted = 3 };
 enum MarkerField { kMarkerIndex = 1, kMarkerTerm = 2 };
@@ -27,6 +27,7 @@ enum ChangeKind { kAddVoter = 0, kRemove = 1, kUpdate = 2, kAddLearner = 3 };
 
 struct Replay {
   MemberId owner;
+  std::uint64_t cluster = 0;
   LogPosition end;
   std::uint64_t term = 0;
   std::uint64_t vote = 0;
@@ -63,6 +64,7 @@ Replay replay(Wal& wal) {
     const protobuf::Message fields = protobuf::parse(record->data);
     if (record->kind == WalRecord::kIdentity) {
       log.owner = {fields.number[kOwner]};
+      log.cluster = fields.number[kCluster];
     } else if (record->kind == WalRecord::kState) {
       log.term = fields.number[kTerm];
       log.vote = fields.number[kVote];
@@ -144,12 +146,14 @@ std::optional<LogSummary> summarize_log(const Path& data) {
                      .committed = log.committed,
                      .settled = base.members,
                      .latest = base.members,
-                     .term = log.term};
+                     .term = log.term,
+                     .cluster = log.cluster};
   for (const auto& [index, change] : log.changes) {
     if (index <= base.position.index) continue;
     if (index <= log.committed) change_members(change, summary.settled);
     change_members(change, summary.latest);
     summary.last_change = index;
+    summary.term_of_change = log.term_at(index);
   }
   return summary;
 }

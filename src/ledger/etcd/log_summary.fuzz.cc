@@ -62,7 +62,8 @@ bool run(std::string_view input) {
     const std::optional<LogSummary> before = summarize_log(scratch_folder());
     if (!before) return false;
     commit_whole_log(scratch_folder());
-    HARROW_CHECK(summarize_log(scratch_folder()).value().committed == before->end.index);
+    HARROW_CHECK(summarize_log(scratch_folder()).value().committed ==
+                 std::max(before->committed, before->end.index));
     return true;
   } catch (const Corrupt&) {
     return false;

@@ -21,11 +21,13 @@ struct LogPosition {
 struct LogSummary {
   MemberId owner;
   LogPosition end;
-  LogIndex committed = 0;    // As far as this disk knows. It lags.
-  Members settled;           // The members as of `committed`.
-  Members latest;            // The members if the whole log commits.
-  LogIndex last_change = 0;  // Where `latest` came about, if it differs from `settled`.
-  std::uint64_t term = 0;    // The latest that its member has heard of.
+  LogIndex committed = 0;            // As far as this disk knows. It lags.
+  Members settled;                   // The members as of `committed`.
+  Members latest;                    // The members if the whole log commits.
+  LogIndex last_change = 0;          // Where `latest` came about, if it differs from `settled`.
+  std::uint64_t term = 0;            // The latest that its member has heard of.
+  std::uint64_t term_of_change = 0;  // Of the entry at `last_change`.
+  std::uint64_t cluster = 0;         // etcd's name for it.
 };
 
 // Consecutive entries of a log, as etcd encodes them.

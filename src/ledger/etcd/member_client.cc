@@ -105,10 +105,18 @@ void MemberClient::hand_over(MemberId successor) {
 }
 
 void MemberClient::campaign(const MemberStatus& own) {
+  send_as_peer(own, etcd::campaign_message(own));
+}
+
+void MemberClient::tell_committed(const MemberStatus& own, MemberId sender, LogIndex committed) {
+  send_as_peer(own, etcd::commit_message(own, sender, committed));
+}
+
+void MemberClient::send_as_peer(const MemberStatus& own, std::string message) {
   constexpr int kNoContent = 204;
   GatewayReply reply =
       gateway_.send({.url = peer_url(node_) + "/raft",
-                     .body = etcd::campaign_message(own),
+                     .body = std::move(message),
                      .timeout = kWriteTimeout,
                      .needs = Needs::kOnlyThisMember,
                      .headers = {{"X-Etcd-Cluster-ID", fmt::format("{:x}", own.cluster)},

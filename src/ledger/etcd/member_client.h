@@ -52,6 +52,8 @@ class MemberClient {
   void hand_over(MemberId successor);
   // Makes this follower stand for election, which ends its leader's term without that one's help.
   void campaign(const MemberStatus& own);
+  // In the name of another member. Its log must hold the very entry that has committed there.
+  void tell_committed(const MemberStatus& own, MemberId sender, LogIndex committed);
   // Gives its database's free pages back to the file system.
   void defragment();
   // These two concern all members.
@@ -61,6 +63,7 @@ class MemberClient {
  private:
   // Those whose names begin with `prefix`, by the rest of their names. Empty if it does not answer.
   std::map<std::string, double> metrics(std::string_view prefix);
+  void send_as_peer(const MemberStatus& own, std::string message);
   std::string order(std::string_view path, std::string body);
   std::string body_of(GatewayReply reply) const;
 

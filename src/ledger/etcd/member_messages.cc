@@ -44,6 +44,14 @@ std::string campaign_message(const MemberStatus& follower) {
          protobuf::number_field(kTerm, follower.term);
 }
 
+std::string commit_message(const MemberStatus& to, MemberId from, LogIndex committed) {
+  enum Field { kKind = 1, kTo = 2, kFrom = 3, kTerm = 4, kCommit = 8 };
+  constexpr std::uint64_t kHeartbeat = 8;
+  return protobuf::number_field(kKind, kHeartbeat) + protobuf::number_field(kTo, to.id.value) +
+         protobuf::number_field(kFrom, from.value) + protobuf::number_field(kTerm, to.term) +
+         protobuf::number_field(kCommit, committed);
+}
+
 Members read_members(std::string_view reply) {
   return parse(reply, [](const Json& json) {
     Members members;

@@ -44,6 +44,8 @@ std::string update_request(const Member& member);
 std::string successor_request(MemberId successor);
 // Raft's own message from a leader to its chosen successor: stand for election now.
 std::string campaign_message(const MemberStatus& follower);
+// The Raft message by which a leader tells how far the log has committed.
+std::string commit_message(const MemberStatus& to, MemberId from, LogIndex committed);
 Members read_members(std::string_view reply);
 MemberStatus read_status(std::string_view reply);
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "ledger/tunables.h"
 #include "ledger/voters/restart_rules.h"
 
@@ -136,6 +138,22 @@ bool LocalMember::confirm_quorum() {
     spdlog::debug("no quorum confirms this node's member: {}", error.what());
     return false;
   }
+}
+
+void LocalMember::pass_on_commit(const LogSummary& log) {
+  std::unique_lock lock(mutex_);
+  if (!process_ || !leaderless_since_ || recovering_) return;
+  // Each time puts off its election, and its disk does not show that it has heard.
+  if (told_commit_at_ && Clock::now() < *told_commit_at_ + kCommitReminder) return;
+  told_commit_at_ = Clock::now();
+  disk_.reset();  // If its term has risen it takes no notice, and the next try should know.
+  lock.unlock();
+  const auto is_other = [&](const Member& member) { return member.id != log.owner; };
+  const auto sender = std::ranges::find_if(log.latest, is_other);
+  if (sender == log.latest.end()) return;
+  MemberClient(gateway_, config_.node)
+      .tell_committed({.id = log.owner, .cluster = log.cluster, .term = log.term}, sender->id,
+                      log.last_change);
 }
 
 void LocalMember::launch(Mode mode, const Members& members) {

@@ -46,6 +46,11 @@ class LocalMember {
   // Asks the member how it is. Call it regularly, from one thread: reports rest on it.
   std::optional<Serving> observe();
 
+  // Tells a member without a leader that the last change in its log has committed. A leader may
+  // fail when only the voter that it removed knows that, and has therefore ended. The rest would
+  // wait for a quorum of the old set, which may be one more than they are.
+  void pass_on_commit(const LogSummary& log);
+
   // Stops a member whose content is wrong.
   void condemn();
 
@@ -97,6 +102,7 @@ class LocalMember {
   bool learner_ = false;
   std::string pieces_;  // Of the entries that are being copied here.
   std::optional<Clock::time_point> confirmed_at_;
+  std::optional<Clock::time_point> told_commit_at_;
   std::optional<Clock::time_point> leaderless_since_;
   std::optional<Clock::time_point> failed_at_;
 

@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "ledger/etcd/member_client.h"
+#include "ledger/etcd/protobuf.h"
 #include "ledger/nodes/membership.h"
 #include "ledger/testing/eventually.h"
 #include "ledger/testing/test_cluster.h"
@@ -86,6 +87,16 @@ class RestartTest : public testing::Test {
     return find_member(known.members, address)->id;
   }
 
+  MemberId add_sixth_voter() {
+    const MemberId learner = add_learner(5);
+    EXPECT_TRUE(eventually([&] {
+      if (find_member(member(voters_[0]).members(), learner)->learner)
+        member(voters_[0]).promote(learner);
+      return true;
+    }));
+    return learner;
+  }
+
   std::string recover(const Nodes& nodes) {
     std::vector<std::string> addresses;
     for (const std::size_t node : nodes) {
@@ -112,17 +123,44 @@ TEST_F(RestartTest, ALearnerThatRemembersItsLeaderDoesNotHoldUpTheRestart) {
 
 TEST_F(RestartTest, SixVotersRestartThoughTwoDisksAreEmpty) {
   found(6);
-  const MemberId learner = add_learner(5);
-  ASSERT_TRUE(eventually([&] {
-    if (find_member(member(voters_[0]).members(), learner)->learner)
-      member(voters_[0]).promote(learner);
-    return true;
-  }));
+  add_sixth_voter();
   cluster_->kill(cluster_->all());
   cluster_->wipe(voters_[1]);
   cluster_->wipe(voters_[2]);
   cluster_->start(cluster_->all());
   cluster_->settle();
+}
+
+// The leader and one more are gone, just as the removal of a sixth voter has committed.
+TEST_F(RestartTest, ThreeOfFiveElectALeaderThoughOnlyTheSixthKnowsThatItWasRemoved) {
+  found(6);
+  const MemberId sixth = add_sixth_voter();
+  ASSERT_TRUE(writers_->progress());
+  cluster_->kill(cluster_->all());
+  const auto log_of = [&](std::size_t node) {
+    return summarize_log(cluster_->etcd_data(node)).value();
+  };
+  const std::size_t newest =
+      std::ranges::max(cluster_->all(), {}, [&](auto node) { return log_of(node).end; });
+  const LogPosition end = log_of(newest).end;
+  using protobuf::number_field;
+  const std::string removal =
+      number_field(1, 1) + number_field(2, end.term) + number_field(3, end.index + 1) +
+      protobuf::bytes_field(4, number_field(2, 1) + number_field(3, sixth.value));
+  append_entries(cluster_->etcd_data(newest), {end.index, {removal}});
+  const Nodes left = {voters_[1], voters_[2], voters_[3]}, heard = {left[0], left[1], left[2], 5};
+  for (const std::size_t node : heard) {
+    append_entries(cluster_->etcd_data(node), read_entries(cluster_->etcd_data(newest), 0, GiB));
+    raise_marks(cluster_->etcd_data(node), end.term, node == 5 ? end.index + 1 : end.index);
+  }
+
+  cluster_->start(heard);
+  for (const std::size_t node : left) {
+    ASSERT_TRUE(comes_to_say(node, "missing"));
+    call(client_, cluster_->address(node),
+         StartMember{cluster_->report(node).ballot, EtcdLaunch::Mode::kResume},
+         {kDiskOrderTimeout});
+  }
 }
 
 TEST_F(RestartTest, TheOnlyLogWithAWriteCountsThoughItsEtcdNeverStarts) {

@@ -149,6 +149,14 @@ std::string missing_witnesses(const VoterReports& reports, const Evidence& evide
   for (const Address& node : others) {
     ++(!reports.contains(node) ? silent : reports.at(node).roster ? witnesses : lost);
   }
+  // If what has committed is not on a quorum's disks, some that look sound are old.
+  const auto is_current = [&](const Member& voter) {
+    return holds_log_of(voter, reports, evidence) &&
+           reports.at(voter.node).log->end.index >= evidence.marks.committed;
+  };
+  if (std::cmp_less(std::ranges::count_if(evidence.voter_sets.back(), is_current),
+                    quorum_of(kFullSet)))
+    lost = kFullSet;
   const bool could_hide = silent + std::min(lost, kFullSet - quorum_of(kFullSet)) >= kFullSet;
   return could_hide && witnesses < kRestartWitnesses ? unheard(others, reports) : "";
 }
@@ -318,6 +326,20 @@ bool has_quorum(const VoterReports& reports) {
   return std::ranges::any_of(std::views::values(reports), [&](const VoterReport& report) {
     return report.state == State::kServing && report.era == era;
   });
+}
+
+bool misses_commit(const Address& node, const VoterReports& reports) {
+  const auto own = reports.find(node);
+  if (own == reports.end() || !own->second.log) return false;
+  const LogSummary& log = *own->second.log;
+  const auto change = [](const LogSummary& each) {
+    return LogPosition{each.term_of_change, each.last_change};
+  };
+  return log.last_change > log.committed &&
+         std::ranges::any_of(std::views::values(reports), [&](const VoterReport& other) {
+           return other.era == own->second.era && other.log && change(*other.log) == change(log) &&
+                  other.log->committed >= log.last_change;
+         });
 }
 
 bool has_moved(const Address& node, const LogSummary& log) {

@@ -47,6 +47,10 @@ Era newest_era(const VoterReports& reports);
 // Whether a quorum of the newest era has just confirmed a read.
 bool has_quorum(const VoterReports& reports);
 
+// Whether the log of `node` ends in a change of members that only another log knows to have
+// committed.
+bool misses_commit(const Address& node, const VoterReports& reports);
+
 // Whether the node at `node` runs a member at another address than the one that its log gives it.
 bool has_moved(const Address& node, const LogSummary& log);
 

@@ -1,6 +1,7 @@
 #include "ledger/voters/restart_rules.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 
@@ -100,6 +101,21 @@ TEST_F(RestartRulesTest, WaitsForOtherNodesIfThoseMightHaveReplacedTheVoters) {
   // A long tail that never committed does not make up for a term.
   at(6).roster = {.index = 95, .members = voters({6, 7, 8, 9, 10}), .term = 3};
   expect_wait("later entries were written; missing: 10.0.0.1:7");
+}
+
+TEST_F(RestartRulesTest, WaitsForThreeOtherNodesIfDisksArePlainlyRolledBack) {
+  at(1).roster = {.index = 50, .members = five_, .contacts = {node(6), node(7), node(8)}};
+  at(4).log->end.index = at(5).log->end.index = at(4).log->committed = at(5).log->committed = 80;
+  EXPECT_EQ(decide().kind, Kind::kResume);
+  at(3).log->end.index = at(3).log->committed = 80;
+  expect_wait("waits for more nodes");
+}
+
+// A known issue. Voters 6 to 10 have taken over, and are off. These reports are also those of a
+// cluster of five after a plain power cut, which must restart.
+TEST_F(RestartRulesTest, RetiredVotersDoNotWaitForSuccessorsThatTheyNeverHeardOf) {
+  at(1).roster = {.index = 50, .members = five_, .contacts = founders_};
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decide().kind, Kind::kWait), "Kind::kWait");
 }
 
 TEST_F(RestartRulesTest, DisksAtOtherAddressesAreNamedAndNotStarted) {

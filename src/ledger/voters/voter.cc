@@ -97,7 +97,10 @@ void Voter::seek_quorum(std::stop_token stop) {
     }
   }
   set_diagnosis(restart.reason);
-  if (has_quorum(reports)) retire_if_removed(own);
+  if (has_quorum(reports)) return retire_if_removed(own);
+  if (misses_commit(context_.node, reports)) {
+    local_member_.pass_on_commit(*reports.at(context_.node).log);
+  }
 }
 
 // The turns begin again whenever another node has frozen this one, and so is at work.

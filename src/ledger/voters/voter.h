@@ -43,6 +43,7 @@ class Voter {
   bool is_concerned();
   void seek_quorum(std::stop_token stop);
   bool is_to_convene(const Restart& restart, Ballot ballot);
+
   void retire_if_removed(const VoterReport& own);
   void set_mark(const std::optional<Serving>& serving);
   void set_diagnosis(std::string diagnosis);
