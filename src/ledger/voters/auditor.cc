@@ -35,19 +35,22 @@ std::set<MemberId> Auditor::audit(const std::vector<MemberView>& views, std::sto
 
   // There are fewer than four voters only after an operator's recovery.
   const std::size_t needed = quorum_of(std::min(voters, context_.full_set()));
+  // If none differ, the rest are probably just slow, and are waited for longer.
+  const Seconds patience = disputed ? kVoterSilence : kUnauditedAllowance;
   Judgement judgement = judge(findings, needed, /*last_resort=*/false);
   if (!judgement.sound.empty()) {
     without_quorum_since_.reset();
     outvoted_.insert(judgement.diverged.begin(), judgement.diverged.end());
+    blame_unaudited(members, judgement);
   } else if (!without_quorum_since_) {
     without_quorum_since_ = Clock::now();
+    unaudited_since_.clear();
     spdlog::log(disputed ? spdlog::level::err : spdlog::level::info,
                 "no {} of the ledger's voters are shown to agree, so none is replaced yet", needed);
-  } else if (Clock::now() >= *without_quorum_since_ + kVoterSilence) {
+  } else if (Clock::now() >= *without_quorum_since_ + patience) {
     if (disputed) call_in_stopped_voters(views, stop);
     judgement = judge(findings, needed, /*last_resort=*/true);
   }
-  blame_unaudited(members, judgement);
 
   left_doubts_ = false;
   for (const Member& member : members) {
@@ -186,7 +189,6 @@ void Auditor::call_in_stopped_voters(const std::vector<MemberView>& views, std::
 
 // Damage can make the hash itself fail, or keep a member from ever being compacted as the others.
 void Auditor::blame_unaudited(const Members& members, Judgement& judgement) {
-  if (judgement.sound.empty()) return;
   std::map<MemberId, Clock::time_point> unaudited;
   for (const Member& member : members) {
     if (judgement.sound.contains(member.id) || judgement.diverged.contains(member.id)) continue;
