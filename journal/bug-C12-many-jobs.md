@@ -15,7 +15,7 @@ the status page follow the pages, also to find a job by its name. Without `paged
 
 ## Test
 
-`test_jobs_are_listed_page_by_page` in `tests/test_identity.py`, and `JobLifecycle.JobsAreListedAFewAtATimeInTheOrderOfTheirSubmission`.
+`test_jobs_are_listed_page_by_page` in `tests/test_job_identity.py`, and `JobLifecycle.JobsAreListedAFewAtATimeInTheOrderOfTheirSubmission`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ rightly delete a job and use its key again. The library also closes the connecti
 
 ## Test
 
-`test_a_name_means_the_job_submitted_last_whatever_the_clocks_say` and `test_a_late_attempt_does_not_bring_a_deleted_job_back` in `tests/test_identity.py`; `JobLifecycle.ACallMakesOneJobEvenIfThatIsDeletedMeanwhile`.
+`test_a_name_means_the_job_submitted_last_whatever_the_clocks_say` and `test_a_late_attempt_does_not_bring_a_deleted_job_back` in `tests/test_job_identity.py`; `JobLifecycle.ACallMakesOneJobEvenIfThatIsDeletedMeanwhile`.
 
 ## Cost
 

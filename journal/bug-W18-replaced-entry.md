@@ -14,7 +14,7 @@ The reader takes the last. An archive that holds both `t0` and `t0.npy`, of whic
 
 ## Test
 
-`test_of_two_entries_with_one_name_the_last_counts_as_in_numpy` in `tests/test_identity.py`.
+`test_of_two_entries_with_one_name_the_last_counts_as_in_numpy` in `tests/test_job_identity.py`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ Comparing only the bytes would have refused an honest second run of a script: qu
 
 ## Test
 
-`test_a_key_is_refused_for_another_request` and its neighbours in `tests/test_identity.py`.
+`test_a_key_is_refused_for_another_request` and its neighbours in `tests/test_job_identity.py`.
 
 ## Cost
 
