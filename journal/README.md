@@ -214,6 +214,13 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N30](bug-N30-repair-spoils-shards.md) | The repair of a checkpoint could replace good shards with wrong ones |
 | [N40](bug-N40-extra-index-of-initial-state.md) | A further open index of a circuit's initial state was summed without a word |
 | [N41](bug-N41-shared-arrays.md) | Changing the arrays of an `amplitude_network` changed the circuit's later amplitudes |
+| [N42](bug-N42-two-archives-in-one-file.md) | Of two archives in one file, Harrow read the first and numpy the last |
+| [N43](bug-N43-transpose-by-numbers.md) | `rho.transpose(1, 0)` was undone in arithmetic if the labels were 0 and 1 |
+| [N44](bug-N44-controlled-evolution-refused.md) | A controlled time evolution whose time was assigned later was refused, even if its terms commute |
+| [N45](bug-N45-name-in-the-progress-bar.md) | A job's name could still control a terminal, through Python's progress bar |
+| [N46](bug-N46-local-cluster-ends-a-later-one.md) | A `LocalCluster` took down a later cluster in its folder |
+| [N47](bug-N47-keys-that-no-header-holds.md) | An idempotency key such as "β = 0.4" could not be sent, and one that ends in a space looked like an outage |
+| [N48](bug-N48-qasm-ranges-refused.md) | OpenQASM 3's `c[0:1] = measure q[0:1]` and `pow(a, b)` were no longer read |
 | [N50](bug-N50-equal-steps-round-alike.md) | Hundreds of equal steps were rounded alike, and one estimate in thirty was too low |
 | [N60](bug-N60-planner-lists-every-group.md) | Pricing a huge multiply took gigabytes |
 | [N61](bug-N61-misread-option.md) | One misread bit changed a job's options |

@@ -140,6 +140,20 @@ def test_a_controlled_gate_gets_the_values_of_its_parameters():
     assert_acts_as(gate(Parameter("a")), Operator(gate(0.4)).data, [0.4])
 
 
+def test_a_controlled_evolution_gets_its_time_later_if_its_terms_commute():
+    def gate(hamiltonian, time):
+        evolution = library.PauliEvolutionGate(hamiltonian, time)
+        return wrapped(evolution).control(1, annotated=False)
+
+    commuting = SparsePauliOp(["ZZI", "XXY", "III"], [0.3, -0.8, 0.5])
+    exact = np.kron(np.eye(8), np.diag([1, 0])) + np.kron(
+        expm(-0.4j * commuting.to_matrix()), np.diag([0, 1])
+    )
+    assert_acts_as(gate(commuting, Parameter("t")), exact, [0.4])
+    with pytest.raises(harrow.Refused, match="assign them before"):  # Only Trotter's step is bound.
+        assert_acts_as(gate(ising(3), Parameter("t")), exact, [0.4])
+
+
 def test_a_tiny_angle_of_a_multiplexer_is_kept():
     circuit = QuantumCircuit(2)
     circuit.append(library.UCRYGate([2e-11, 0]), [0, 1])

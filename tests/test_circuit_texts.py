@@ -68,6 +68,7 @@ def test_what_qiskit_writes_gives_its_state_but_for_the_phase_that_it_leaves_out
         ("gate g(a) t { ry(a/2) t; }\ng(0.3+0.4) q;", 0.35),
         ("array[float[64], 2] a = {0.1, 0.2};\na[0] = 0.9;\nry(a[0] + a[-1]) q;", 1.1),
         ("const float a = 1;\ngate g(b) t { ry(a/2 + b) t; }\ng(-2**2) q;", -3.5),
+        ("ry(pow(2, -1.0) + pow(3, 1)) q;", 3.5),
         ("const int a = 3;\ngate g(a) t { ry(a/2) t; }\ng(1) q;", 0.5),
         (
             "float θ = τ;\nθ = θ / 8;\n/* x q;\n*/ ry(θ) q; delay[10ns] q; bit c = measure q;",
@@ -80,8 +81,20 @@ def test_the_arithmetic_of_qasm3(body, angle):
 
 
 @pytest.mark.parametrize(
+    ("part", "bits"),
+    [("1:2", "0110"), ("0:2:3", "1010"), ("3:-3:0", "1001"), ("-2:-1", "0011"), ("2:2", "0010")],
+)
+def test_a_range_of_a_register_includes_its_end(part, bits):
+    text = f"{THREE}qubit[4] q;\nbit[4] c;\nx q[{part}];\nc[{part}] = measure q[{part}];\n"
+    assert_state(text, np.eye(16)[int(bits, 2)].reshape(2, 2, 2, 2))
+
+
+@pytest.mark.parametrize(
     ("text", "complaint"),
     [
+        (THREE + "qubit[3] q;\nx q[2:1];", "is empty"),
+        (THREE + "qubit[3] q;\nx q[0:3];", "none is number 3"),
+        (THREE + "qubit[3] q;\nmeasure q[0:1];\nx q[1];", "follows a measurement"),
         (THREE + "qubit q;\nry(pi/(2^3)) q;", "line 4 .* exclusive or"),
         (THREE + "qubit q;\nry(1/2) q;", "write 1.0/2"),
         (THREE + "qubit q;\nangle[4] a = 1;\nry(a) q;", "'angle'"),

@@ -1,5 +1,6 @@
 """Commands succeed only if they did their work, and touch only what is theirs."""
 
+import dataclasses
 import json
 import shutil
 import subprocess
@@ -9,6 +10,7 @@ import numpy as np
 import pytest
 
 import harrow
+from harrow import progress
 from harrow.command import find_program
 from harrow.network import as_network
 
@@ -45,6 +47,24 @@ def test_a_jobs_name_cannot_control_a_terminal(cluster, client, flags):
     assert "\nforged" not in listing and "é名" in listing
     if flags:
         assert json.loads(listing)["jobs"][-1]["name"] == json.loads(status)["name"] == name
+
+
+def test_a_jobs_name_cannot_control_a_terminal_through_the_progress_bar(client):
+    job = client.submit(NETWORK, name="\x1b[2K\nforged\u202eé名")
+    status = dataclasses.replace(job.status(), reason="\x9b8m")
+    for text in (progress.describe(status), str(harrow.JobFailed(status))):
+        assert text.isprintable() and "8m" in text
+    assert "é名" in progress.describe(status)
+
+
+def test_a_local_cluster_leaves_alone_a_later_one_in_its_folder(tmp_path):
+    first = harrow.LocalCluster(5, "64MiB", directory=tmp_path / "cluster")
+    run_command("down", "--dir", first.directory)
+    with harrow.LocalCluster(5, "64MiB", directory=first.directory) as second:
+        first.close()
+        assert (second.directory / "cluster.json").exists()
+        assert len(second.client().nodes()) == 5
+    assert not processes_naming(tmp_path) and not list(tmp_path.iterdir())
 
 
 def test_down_keeps_the_secrets_that_up_found(tmp_path):

@@ -112,7 +112,7 @@ def test_a_late_attempt_does_not_bring_a_deleted_job_back(cluster, client, late_
 
 
 def test_the_client_marks_all_attempts_of_a_call_alike(client, monkeypatch):
-    calls, send = [], client._connection.send
+    calls, send = [], client._connection.send_while_healthy
 
     def failing_once(method, address, path, **arguments):
         if method == "POST":
@@ -121,7 +121,7 @@ def test_the_client_marks_all_attempts_of_a_call_alike(client, monkeypatch):
                 raise harrow.Unavailable("silent")
         return send(method, address, path, **arguments)
 
-    monkeypatch.setattr(client._connection, "send", failing_once)
+    monkeypatch.setattr(client._connection, "send_while_healthy", failing_once)
     for _ in range(2):
         client.submit(*number(1), idempotency_key="two calls")
     assert calls[0] == calls[1] != calls[-1]
@@ -174,3 +174,40 @@ def test_of_two_entries_with_one_name_the_last_counts_as_in_numpy(tmp_path):
         else:
             summary = json.loads(done.stdout)
             assert np.ldexp(summary["mantissa"][0][0], summary["exp2"]) == value
+
+
+@pytest.mark.parametrize("sizes", [(2, 2), (64, 2), (2, 64), (2**14, 2), (2**14, 2**14)])
+@pytest.mark.parametrize("joined", [False, True], ids=["written twice", "concatenated"])
+def test_of_two_archives_in_one_file_the_first_is_never_taken(sizes, joined, tmp_path):
+    path = tmp_path / "network.npz"
+    with open(path, "wb") as file:
+        for value, size in enumerate(sizes, start=1):
+            network = as_network([np.full(size, value / size)], ["a"], "")
+            network.write(apart := io.BytesIO())
+            file.write(apart.getvalue()) if joined else network.write(file)
+    assert np.load(path)["t0"].sum() == 2
+    done = run_command("run", path)
+    assert done.stdout.startswith("2.0000") or "save the network to a new file" in done.stderr
+
+
+def test_one_archive_is_read_whatever_its_values_and_its_kind(tmp_path, monkeypatch):
+    path = tmp_path / "network.npz"
+    like_an_end = np.frombuffer((b"PK\x05\x06" + bytes(8) + b"\x40" + bytes(19)) * 4, np.uint8)
+    structure = json.dumps({"inputs": [["a"]], "output": [], "size_dict": {"a": like_an_end.size}})
+    for most_entries_without_zip64 in (1, zipfile.ZIP_FILECOUNT_LIMIT):
+        monkeypatch.setattr(zipfile, "ZIP_FILECOUNT_LIMIT", most_entries_without_zip64)
+        np.savez(path, network=structure, t0=like_an_end)
+        for comment in (b"", b"a comment"):
+            with zipfile.ZipFile(path, "a") as archive:
+                archive.comment = comment
+            assert float(run_command("run", path).stdout.split()[0]) == like_an_end.sum()
+
+
+def test_a_key_may_be_any_printable_text(client):
+    first = client.submit(*number(1), idempotency_key="β = 0.4")
+    assert client.submit(*number(1), idempotency_key="β = 0.4").id == first.id
+    with pytest.raises(harrow.Refused, match="key 'β = 0"):
+        client.submit(*number(2), idempotency_key="β = 0.4")
+    for key in ("scan 3 ", "scan\n3"):
+        with pytest.raises(harrow.Refused, match="printable"):
+            client.submit(*number(1), idempotency_key=key)

@@ -134,6 +134,19 @@ def test_axes_that_are_moved_by_position_stay_moved(formula, labels):
     assert found.shape == expected.shape and np.allclose(found, expected)
 
 
+def test_labels_that_may_be_positions_do_not_move_axes_back():
+    values = np.array([[1, 2 + 1j], [3 - 5j, 4]])
+    rho = matrix_result(values, (0, 1))
+    turned = rho.transpose(1, 0)
+    assert np.array_equal(turned.value, values.T) and turned.labels == (1, 0)
+    for formula in (lambda: rho + turned.conj(), lambda: 2 * turned[:, :] - rho):
+        with pytest.raises(ValueError, match="labels or positions"):
+            formula()
+    assert np.array_equal((turned + matrix_result(values, (1, 0))).value, values.T + values)
+    assert np.array_equal((rho + matrix_result(values, (1, 0))).value, values + values.T)
+    assert np.array_equal((rho + rho.transpose((1, 0))).value, values + values.T)
+
+
 @pytest.fixture(params=[False, True], ids=["32 bits", "64 bits"])
 def x64(request):
     before = jax.config.jax_enable_x64

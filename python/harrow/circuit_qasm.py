@@ -200,11 +200,27 @@ class _Reader:
     def _operand(self) -> range | int:
         if (name := self._tokens.name()) not in self._qubits:
             raise Refused(f"'{name}' is not a qubit")
-        qubits, index = self._qubits[name], self._subscript()
-        if index is None:
+        qubits, indices = self._qubits[name], self._index_or_range()
+        if not indices:
             return qubits
-        register = qubits if isinstance(qubits, range) else [qubits]
-        return register[position(index, len(register), name)]
+        register = qubits if isinstance(qubits, range) else range(qubits, qubits + 1)
+        first, last = (register[position(indices[at], len(register), name)] for at in (0, -1))
+        if len(indices) == 1:
+            return first
+        step = indices[1] if len(indices) == 3 else 1
+        if not step or (last - first) * step < 0:
+            raise Refused(f"the range of '{name}' is empty")
+        return range(first, last + (1 if step > 0 else -1), step)
+
+    def _index_or_range(self) -> list[int]:
+        """The numbers of [index], [first:last] or [first:step:last], if one of those follows."""
+        if not self._tokens.accept("["):
+            return []
+        numbers = [whole(self._value())]
+        while len(numbers) < 3 and self._tokens.accept(":"):
+            numbers.append(whole(self._value()))
+        self._tokens.expect("]")
+        return numbers
 
     def _measure(self) -> None:
         qubits = self._operand()
@@ -214,7 +230,7 @@ class _Reader:
         """No expression can read a bit, so its value does not matter."""
         if name not in self._bits:
             raise Refused(f"'{name}' is not a bit")
-        self._subscript()
+        self._index_or_range()
 
     def _set_bits(self) -> None:
         if self._tokens.accept("measure"):

@@ -16,6 +16,7 @@ from qiskit import circuit as qiskit
 from qiskit.circuit import library
 from qiskit.exceptions import QiskitError
 from qiskit.quantum_info import Operator, SparsePauliOp, Statevector
+from qiskit.synthesis import LieTrotter, SuzukiTrotter
 
 from . import circuit_gates as gates
 from .circuit_gates import Circuit, Gate, controlled, rotation
@@ -201,6 +202,9 @@ def _is_standard(gate: Any) -> bool:
         return all(_is_standard(one.operation) for one in gate.definition.data)
     if type(gate) in _PLAINLY_CONTROLLED:
         return _is_standard(gate.base_gate)
+    if isinstance(gate, library.PauliEvolutionGate):
+        is_product = type(gate.synthesis) in (LieTrotter, SuzukiTrotter)
+        return is_product and gate.synthesis.atomic_evolution is None and _commute(_terms(gate))
     return _is_from(gate, "qiskit.circuit.library.standard_gates")
 
 
@@ -276,22 +280,30 @@ def _permutation(pattern: Sequence[int], qubits: list[int]) -> list[Gate]:
     return swaps
 
 
-def _evolution(gate: Any, qubits: list[int]) -> list[Gate]:
-    """exp(-iHt) itself. It is the product of its terms' exponentials only if they commute."""
-    operators = gate.operator if isinstance(gate.operator, list) else [gate.operator]
-    terms = SparsePauliOp.sum(
+def _terms(evolution: Any) -> SparsePauliOp:
+    operators = evolution.operator if isinstance(evolution.operator, list) else [evolution.operator]
+    return SparsePauliOp.sum(
         [
             one if isinstance(one, SparsePauliOp) else SparsePauliOp.from_sparse_observable(one)
             for one in operators
         ]
     )
+
+
+def _commute(terms: SparsePauliOp) -> bool:
+    x, z = (bits[terms.coeffs != 0].astype(float) for bits in (terms.paulis.x, terms.paulis.z))
+    return not any(((x @ own_z + z @ own_x) % 2).any() for own_x, own_z in zip(x, z, strict=True))
+
+
+def _evolution(gate: Any, qubits: list[int]) -> list[Gate]:
+    """exp(-iHt) itself. It is the product of its terms' exponentials only if they commute."""
     try:
         time = float(gate.time)
     except TypeError:
         raise _Unbound(gate.name) from None
-    x, z = (bits[terms.coeffs != 0].astype(float) for bits in (terms.paulis.x, terms.paulis.z))
+    terms = _terms(gate)
     listed = [term for term in terms.to_sparse_list() if term[2]]
-    if not any(((x @ own_z + z @ own_x) % 2).any() for own_x, own_z in zip(x, z, strict=True)):
+    if _commute(terms):
         return [
             part
             for letters, places, weight in listed
@@ -299,7 +311,7 @@ def _evolution(gate: Any, qubits: list[int]) -> list[Gate]:
                 letters, [qubits[i] for i in places], 2 * time * weight.real
             )
         ]
-    support = np.flatnonzero((x + z).any(axis=0)).tolist()
+    support = sorted({place for _, places, _ in listed for place in places})
     _require_small_enough(gate, len(support))
     on_support = [(letters, list(map(support.index, on)), weight) for letters, on, weight in listed]
     hamiltonian = SparsePauliOp.from_sparse_list(on_support, len(support)).to_matrix()

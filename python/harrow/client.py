@@ -111,6 +111,9 @@ class Client:
                 planning_seconds, seed, objective, reuse_plan: For the planner.
         """
         check_keywords("submit", options, SUBMIT_OPTIONS)
+        key = idempotency_key or uuid.uuid4().hex
+        if not isinstance(key, str) or not key.isprintable() or key != key.strip():
+            raise Refused(f"a key is printable text with no space at its ends, unlike {key!r:.80}")
         network = as_network(arrays, inputs, output, optimize)
         if 0 in network.shape:
             raise Refused(f"a result of shape {network.shape} is empty, so there is no job to run")
@@ -125,7 +128,7 @@ class Client:
                 network.write(file)
             file.flush()
             try:
-                job = self._upload(options, file, idempotency_key or uuid.uuid4().hex)
+                job = self._upload(options, file, key)
             except KeyboardInterrupt:
                 print("\nThe job may yet be accepted: see client.jobs().", file=sys.stderr)
                 raise
@@ -213,11 +216,11 @@ class Client:
         for chunk in body():
             digest.update(chunk)
             length += len(chunk)
-        headers = {
+        headers: dict[str, Any] = {
             "Content-Length": str(length),
             "Harrow-Call": uuid.uuid4().hex,
             "Harrow-SHA256": digest.hexdigest(),
-            "Idempotency-Key": key,
+            "Idempotency-Key": key.encode(),
         }
         longest = ACCEPTANCE_SECONDS + options.get("planning_seconds", 0)
 

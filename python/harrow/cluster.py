@@ -1,5 +1,7 @@
 """A whole cluster on this host, for trying things out and for tests."""
 
+import contextlib
+import json
 import os
 import shutil
 import tempfile
@@ -76,7 +78,7 @@ class LocalCluster:
         self.ca_file: str = self.layout.get("ca_file", "")
         # At exit, not when this object is collected: `LocalCluster().client()` must go on working.
         self._stop = weakref.finalize(
-            LocalCluster, _take_down, os.getpid(), self.directory, temporary
+            LocalCluster, _take_down, os.getpid(), self.directory, self.addresses[0], temporary
         )
 
     def __enter__(self) -> "LocalCluster":
@@ -101,9 +103,12 @@ class LocalCluster:
         self._stop()
 
 
-def _take_down(owner: int, directory: Path, temporary: str | None) -> None:
+def _take_down(owner: int, directory: Path, first_address: str, temporary: str | None) -> None:
     if os.getpid() != owner:  # A forked child inherits the object, but not the cluster.
         return
+    with contextlib.suppress(OSError, ValueError):  # `down` says what is wrong with the folder.
+        if json.loads((directory / "cluster.json").read_text())["addresses"][0] != first_address:
+            return  # Ours was taken down by other means, and this is a later one.
     command.run("down", "--dir", directory)
     if temporary:
         shutil.rmtree(temporary, ignore_errors=True)

@@ -7,6 +7,11 @@ if TYPE_CHECKING:
     from .result import Result
 
 
+def printable(text: str) -> str:
+    """Names and reasons may be other users' words, and a terminal obeys some characters."""
+    return "".join(one if one.isprintable() else ascii(one)[1:-1] for one in text)
+
+
 class HarrowError(Exception):
     """The base of all of Harrow's errors."""
 
@@ -37,7 +42,7 @@ class JobFailed(HarrowError):
     def __str__(self) -> str:
         ending = "was cancelled" if self.status.state == "cancelled" else "failed"
         reason = f": {self.status.reason}" if self.status.reason else ""
-        return f"job {self.status.id} {ending}{reason}"
+        return f"job {self.status.id} {ending}{printable(reason)}"
 
 
 class Inexact(HarrowError, ArithmeticError):

@@ -13,7 +13,7 @@ import numpy as np
 
 from .connection import Connection, Habit
 from .environments import element_type, read_environments
-from .errors import JobFailed, NotFound, Unavailable
+from .errors import JobFailed, NotFound, Unavailable, printable
 from .network import Structure
 from .progress import ProgressBar, describe
 from .records import JobStatus
@@ -120,7 +120,7 @@ class Job:
             if status.ended:
                 return job
             if time.monotonic() >= deadline:
-                reason = f": {status.reason}" if status.reason else ""
+                reason = f": {printable(status.reason)}" if status.reason else ""
                 if status.starts_in_seconds is not None:
                     reason += f"; it should start in about {status.starts_in_seconds:.0f} s"
                 raise TimeoutError(f"job {self.id} is {status.state} after {timeout} s{reason}")

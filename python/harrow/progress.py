@@ -10,6 +10,7 @@ import threading
 import time
 from typing import Any, Protocol
 
+from .errors import printable
 from .records import JobStatus
 
 # A wait that is shorter than this shows nothing.
@@ -95,7 +96,7 @@ def describe(status: JobStatus) -> str:
         parts.append(f"on {nodes} nodes" if nodes > 1 else "on 1 node")
     if status.reason:
         parts.append(status.reason)
-    return f"{status.name or status.id}: {', '.join(parts)}"
+    return printable(f"{status.name or status.id}: {', '.join(parts)}")
 
 
 def duration(seconds: float) -> str:

@@ -104,6 +104,8 @@ class Tokens:
             return lambda values: value
         name = self.name()
         if self.accept("("):
+            if name == "pow":
+                return _applied(_power, self._enclosed(","), self._enclosed(")"))
             if name not in _FUNCTIONS:
                 raise Refused(f"the function '{name}' is not known")
             return _applied(_FUNCTIONS[name], self._enclosed(")"))

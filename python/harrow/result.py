@@ -52,6 +52,10 @@ class _MovedLabels(tuple):
     """Of axes that were moved by position, as in `rho.T`. Arithmetic must not move them back."""
 
 
+class _NumberedLabels(tuple):
+    """After `rho.transpose(1, 0)`, whose numbers are its labels but may be meant as positions."""
+
+
 @dataclass(frozen=True, eq=False, repr=False)
 class Result:
     """The tensor `mantissa * 2**exp2`, with one axis for each index of the output.
@@ -139,6 +143,8 @@ class Result:
             is_label = isinstance(labels[0], tuple | None) and self.labels == labels
             return self if is_label else self._moved(labels[0])
         axes = [self._axis_of(label) for label in labels]
+        if set(labels) <= set(range(-self.ndim, self.ndim)):
+            labels = _NumberedLabels(labels)
         return self._with_entries(self.mantissa.transpose(axes), labels)
 
     @property
@@ -334,6 +340,11 @@ class Result:
                 raise ValueError(f"the labels {self.labels} and {other.labels} do not match")
             if any_moved:
                 labels = ()  # Each axis has two.
+            elif _NumberedLabels in (type(self.labels), type(other.labels)):
+                raise ValueError(
+                    "the numbers given to `transpose` may be labels or positions; for positions "
+                    "use `np.transpose`, and for labels leave it out, since axes meet by those"
+                )
             else:
                 other = other.transpose(*self.labels)
         value = operation(self._scaled(), other._scaled())

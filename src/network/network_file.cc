@@ -26,6 +26,7 @@ class Archive {
     zip_.reset(source_.open());
     source_.throw_if_failed();
     if (!zip_) throw Refused("the network file is truncated, or is not an .npz archive");
+    if (zip_get_num_entries(zip_.get(), 0) > 0) require_one_archive(File::open(path));
     for (zip_int64_t i = 0; i < zip_get_num_entries(zip_.get(), 0); ++i) {
       const char* name = zip_get_name(zip_.get(), i, 0);
       if (name && zip_name_locate(zip_.get(), name, 0) != i) replaced_[name] = i;

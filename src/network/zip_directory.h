@@ -9,4 +9,8 @@ namespace harrow {
 // Pays for every directory that libzip would read on opening `archive`. Throws TooLarge.
 void spend_on_directories(const File& archive, MemoryBudget& budget);
 
+// Throws Refused unless libzip and numpy must read the same directory. Of several archives in one
+// file numpy reads the last, and libzip whichever it likes best.
+void require_one_archive(const File& archive);
+
 }  // namespace harrow
