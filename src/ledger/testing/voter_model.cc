@@ -10,6 +10,9 @@ namespace {
 
 using State = VoterReport::State;
 
+// Stands for kElectionAllowance, which outlasts many elections.
+constexpr int kStepsToElect = 15;
+
 LogPosition end_of(const VoterModel::Disk& disk) {
   return {disk.log.empty() ? 0 : disk.log.back().term, disk.log.size()};
 }
@@ -60,7 +63,7 @@ void VoterModel::step(bool hasty) {
     lead(node);
   } else if (!node.running || !leader_of(node)) {
     if (node.running && chance(0.5)) return campaign(node);
-    if (node.running && chance(0.1)) node.stuck = true;
+    ++node.leaderless_steps;
     const bool listed = node.disk.roster && find_member(node.disk.roster->members, node.address);
     if (node.disk.owner != MemberId{} || listed) seek_quorum(node, hasty);
   }
@@ -215,7 +218,7 @@ void VoterModel::campaign(Node& node) {
     at(voter).leads = false;
   }
   node.leads = node.had_leader = true;
-  node.stuck = false;
+  node.leaderless_steps = 0;
   node.matched.clear();
   append(node);
 }
@@ -237,7 +240,8 @@ void VoterModel::lead(Node& leader) {
     follower.disk.term = leader.disk.term;
     follower.committed = std::max(follower.committed, std::min(leader.committed, matched));
     if (end_of(follower.disk) != before) follower.disk.marked = follower.committed;
-    follower.leads = follower.stuck = false;
+    follower.leads = false;
+    follower.leaderless_steps = 0;
     follower.had_leader = true;
   }
   commit(leader);
@@ -295,7 +299,8 @@ void VoterModel::stop(Node& node) {
 void VoterModel::start(Node& node) {
   node.ballot = {++last_id_};
   node.running = true;
-  node.leads = node.had_leader = node.stuck = node.failed = false;
+  node.leads = node.had_leader = node.failed = false;
+  node.leaderless_steps = 0;
   node.committed = node.disk.marked;
 }
 
@@ -493,7 +498,8 @@ VoterReport VoterModel::report(const Node& node) const {
   } else if (node.running && node.had_leader && leader_of(node)) {
     report.state = State::kServing;
   } else if (node.running) {
-    report.state = node.leads ? State::kFollowing : node.stuck ? State::kStuck : State::kElecting;
+    const bool stuck = node.leaderless_steps > kStepsToElect;
+    report.state = node.leads ? State::kFollowing : stuck ? State::kStuck : State::kElecting;
   }
   if (flaw_ == Flaw::kAsksNoOtherNode && report.roster) report.roster->contacts.clear();
   const bool ignored = flaw_ == Flaw::kIgnoresLogOfFailedEtcd && node.failed;

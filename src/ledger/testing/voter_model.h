@@ -54,7 +54,7 @@ class VoterModel {
     bool running = false;
     bool leads = false;
     bool had_leader = false;
-    bool stuck = false;
+    int leaderless_steps = 0;
     LogIndex committed = 0;
     std::map<MemberId, LogIndex> matched;
 
