@@ -29,6 +29,8 @@ The trials of `python -m bench.accuracy`, before and after the fixes of W2, W4, 
 | after | 0 of 704 | 0 | 9 of 2,108 | 3.61 |
 
 Fourteen standard networks (the small `strip`, `deep` and `fat`, other bonds, and narrow ones of 4,000 tensors) still take two runs and the same flops.
+On one core of a busy machine, a chain of dense real matrices of 768 x 768 took 1.35 times as long as before, and a complex one 1.03 times. With columns that fall over nine orders of magnitude, which
+need the compensation, they took 2.7 and 2.2 times as long. The last bits of answers have changed.
 
 ## What was not taken
 

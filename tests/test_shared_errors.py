@@ -2,6 +2,7 @@
 
 import math
 from fractions import Fraction
+from functools import reduce
 
 import numpy as np
 import pytest
@@ -171,38 +172,67 @@ def test_a_cancellation_in_turning_environments_back_is_right_or_raises():
     assert cause or np.allclose(result.environments[chosen].value, exact.value, 1e-9, 0)
 
 
-def power_of_a_sum(left, right, count, weights):
-    """Sums weights * (left @ right) ** count over the rows. Each factor is a step of its own."""
-    arrays = [left, right] * count + [weights]
-    inputs = [labels for i in range(count) for labels in (("row", i), (i,))] + [("row",)]
-    first = len(arrays)
-    path = [(2 * i, 2 * i + 1) for i in range(count)] + [(first, first + 1)]
-    path += [(first + count + i - 2, first + i) for i in range(2, count)]
-    result, cause = outcome(arrays, inputs, optimize=[*path, (first + 2 * count - 2, first - 1)])
-    excesses = (
-        sum(Fraction(a) * Fraction(b) for a, b in zip(row, right, strict=True)) - 1 for row in left
-    )
-    powers = (1 + Fraction(math.expm1(count * math.log1p(excess))) for excess in excesses)
-    exact = sum(power * Fraction(weight) for power, weight in zip(powers, weights, strict=True))
-    return abs(Fraction(float(result.value)) / exact - 1), result.error_estimate, cause
+def power_of_a_sum(lefts, right, count, weights, hidden=False, **options):
+    """Sums weights * (left @ right) ** count over the rows. Each factor is a step of its own.
+
+    `left` is the product of `lefts`, entry by entry. If the last sum is `hidden`, it is made beside
+    a larger one, and is picked out afterwards.
+    """
+    beside = np.stack([weights, hidden * abs(weights)], axis=1)
+    arrays = [*lefts, right] * count + [beside, np.array([1.0, 0])]
+    inputs = [labels for i in range(count) for labels in [("row", i)] * len(lefts) + [(i,)]]
+    inputs += [("row", "pick"), ("pick",)]
+    path = []
+
+    def join(first, second):
+        path.append((first, second))
+        return len(arrays) + len(path) - 1
+
+    each = len(lefts) + 1
+    sums = [reduce(join, range(each * i, each * (i + 1))) for i in range(count)]
+    reduce(join, [*sums, len(arrays) - 2, len(arrays) - 1])
+    result, _ = outcome(arrays, inputs, optimize=path, **options)
+
+    exactly = np.vectorize(Fraction)
+    excesses = math.prod(map(exactly, lefts)) @ exactly(right) - 1
+    powers = 1 + exactly([math.expm1(count * math.log1p(excess)) for excess in excesses])
+    exact = powers @ exactly(weights)
+    return abs(Fraction(float(result.value)) / exact - 1), result.error_estimate
 
 
-def test_what_many_short_sums_drop_is_covered_if_it_is_amplified():
-    def is_covered(seed):
-        site, rows = np.array([1] + [1e-8] * 15), np.zeros((16, 16))
-        rows[:8], rows[8:, 0] = site, 1
-        weights = np.repeat([1, 1 / 300 - 1], 8)
-        error, estimate, _ = power_of_a_sum(rows, site, 400 + seed, weights)
+ROOT = (562949.45 * 2.0**-52) ** (1 / 3)  # Adding its cube to 1 drops 0.45 of a last place.
+STILL_MISSED = pytest.mark.xfail(strict=True, reason="N51: single precision cannot see this bias")
+
+
+@pytest.mark.parametrize(
+    ("small", "factors", "verify"),
+    [
+        (1e-8, 1, None),
+        (1e-6, 1, None),
+        (ROOT, 2, True),
+        pytest.param(ROOT, 2, None, marks=STILL_MISSED),
+    ],
+)
+def test_what_many_short_sums_drop_is_covered_if_it_is_amplified(small, factors, verify):
+    """Each sum is 1 and fifteen small terms, and they are left when the ones cancel."""
+    column = np.array([1] + [small] * 15)
+    rows = np.repeat([column, np.eye(16)[0]], 8, axis=0)
+    weights = np.repeat([1, 1 / 300 - 1], 8)
+
+    def is_covered(number):
+        options = {"hidden": True, "verify": verify, "tolerance": 1e-5}
+        count = 100 + 20 * number
+        error, estimate = power_of_a_sum([rows] * factors, column, count, weights, **options)
         return error < estimate
 
-    assert all(for_each_seed(is_covered, range(40), CORES))
+    assert all(for_each_seed(is_covered, range(30), CORES))
 
 
 def test_equal_long_sums_of_equal_terms_are_covered():
     def is_covered(seed):
         entry = np.random.default_rng(seed).uniform(0.5, 1)
         left, right = np.full((16, 400), entry), np.full(400, 1 / (400 * entry))
-        error, estimate, _ = power_of_a_sum(left, right, 400 + seed, -np.ones(16))
+        error, estimate = power_of_a_sum([left], right, 400 + seed, -np.ones(16))
         return error < estimate
 
     assert all(for_each_seed(is_covered, range(40), CORES))

@@ -104,8 +104,9 @@ Checks choose_checks(const Plan& plan, const std::optional<Path>& leaf_file,
   Checks checks{.goal = goal};
   if (goal.verify == false) return checks;
 
-  // Environments that are turned back are signed sums of the plan's.
-  const bool monotonic = leaf_file && plan.given_network.empty() && all_non_negative(*leaf_file);
+  // The leaves of a norm's real form were rounded, so its error is measured whatever their signs.
+  const bool monotonic =
+      leaf_file && plan.complex_result == ComplexResult::kNone && all_non_negative(*leaf_file);
   const double bound = monotonic ? rounding_bound(plan) : INFINITY;
   if (goal.verify != true && bound <= goal.tolerance) {
     checks.assurance = Assurance::kBounded;
@@ -113,7 +114,8 @@ Checks choose_checks(const Plan& plan, const std::optional<Path>& leaf_file,
   } else {
     checks.assurance = Assurance::kMeasured;
     checks.first_runs = 2;
-    if (goal.verify != true) checks.runs.push_back(Rounding::kSingle);
+    const bool in_doubles = goal.verify == true || (leaf_file && has_lopsided_leaves(*leaf_file));
+    if (!in_doubles) checks.runs.push_back(Rounding::kSingle);
     checks.runs.insert(checks.runs.end(), kMargins.size(), Rounding::kPerturbed);
   }
   if (monotonic) checks.runs.insert(checks.runs.end(), {Rounding::kUpward, Rounding::kDownward});
@@ -157,12 +159,12 @@ Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_
                            {{run, scratch_file, add_up(run, scratch_file)}});
   };
   const double bias = bias_of_plain_sums(plan);
-  // The running estimate, over what it would be if nothing cancelled, gives the size of the terms.
-  const double without_cancellation = kRounding * std::sqrt(plan.network.inputs.size());
+  // The running estimate, over what it is in a sound network, gives the size of the terms.
+  const double if_sound = kUsualAmplification * kRounding * std::sqrt(plan.network.inputs.size());
   std::vector<Evidence> evidence(answer.outputs());
   for (std::size_t i = 0; i < evidence.size(); ++i) {
     const ResultSummary& output = answer.output(i);
-    const double terms = std::max(output.largest, output.running.rounding / without_cancellation);
+    const double terms = std::max(output.largest, output.running.rounding / if_sound);
     evidence[i] = {
         .runs = runs, .largest = output.largest, .running = output.running, .bias = bias * terms};
   }

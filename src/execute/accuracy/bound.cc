@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "execute/accuracy/tunables.h"
 #include "network/leaf_file.h"
 #include "plan/multiply_geometry.h"
 #include "tensor/tunables.h"
@@ -49,6 +50,27 @@ bool all_non_negative(const Path& leaf_file) {
   return true;
 }
 
+bool has_lopsided_leaves(const Path& leaf_file) {
+  LeafReader leaves(leaf_file);
+  const auto size = [](Complex value) {
+    return std::max(std::abs(value.real()), std::abs(value.imag()));
+  };
+  // Their bias grows with their number, and the noise of a check with the root of all the leaves'.
+  const std::size_t enough =
+      std::max<std::size_t>(kLeastLopsidedLeaves, std::sqrt(leaves.tensors()));
+  std::size_t found = 0;
+  for (std::size_t tensor = 0; tensor < leaves.tensors() && found < enough; ++tensor) {
+    if (leaves.elements(tensor) == 0) continue;
+    const std::span<const Complex> values = leaves.read(tensor, 0);
+    const double least = size(std::ranges::max(values, {}, size)) / kLopsided;
+    const auto large =
+        std::ranges::count_if(values, [&](Complex value) { return size(value) > least; });
+    const auto tiny = std::ssize(values) - std::ranges::count(values, Complex()) - large;
+    found += tiny >= kLeastTinyEntries && tiny > kLeastTinyShare * large;
+  }
+  return found == enough;
+}
+
 double rounding_bound(const Plan& plan) {
   if (!plan.program.environments.empty()) return INFINITY;           // Their sums are far too long.
   double roundings = 2.0 * (plan.slices_per_range + plan.ranges());  // They are made at random.
@@ -69,9 +91,11 @@ double bias_of_plain_sums(const Plan& plan) {
     for (const Absorb& step : phase.steps) additions += of_sum(step.summed);
     return additions;
   };
+  // An environment meets each step once, forward or backward, however often the plan repeats it.
+  const bool backward = !plan.program.environments.empty();
   double additions = 0;
   for (const Operation& operation : plan.program.operations) {
-    if (const auto* phase = std::get_if<Phase>(&operation.action))
+    if (const auto* phase = std::get_if<Phase>(&operation.action); phase && !backward)
       additions += additions_in(*phase);
     if (const auto* back = std::get_if<Gradient>(&operation.action)) {
       additions += additions_in(back->phase);

@@ -14,6 +14,11 @@ namespace harrow {
 
 bool all_non_negative(const Path& leaf_file);
 
+// Whether several leaves have many entries whose products single precision would lose in a sum.
+// Many short sums may then drop terms, which only a check in doubles sees. It looks at the first
+// page of each leaf.
+bool has_lopsided_leaves(const Path& leaf_file);
+
 // Relative to the computed result.
 double rounding_bound(const Plan& plan);
 

@@ -26,6 +26,18 @@ inline constexpr double kMostSingleDistance = 0x1p-6;
 // nearly always swamps the result. An alarm names underflow if a check is off by this share.
 inline constexpr double kSwampedDistance = 0x1p-10;
 
+// With so many lopsided leaves, the first check may be in doubles. What fewer steps drop is well
+// within the margin of one in single precision. Such a leaf has so many tiny entries, and this
+// share of its large ones: a gate with 6e-17 for cos(pi/2) has two, and a large random tensor a few
+// by chance.
+inline constexpr std::size_t kLeastLopsidedLeaves = 4;
+inline constexpr std::ptrdiff_t kLeastTinyEntries = 3;
+inline constexpr double kLeastTinyShare = 0.125;
+
+// The running estimate is this much higher if each step cancels by a factor of 2, as those of a
+// random state do without harm: see tensor/noise.h.
+inline constexpr double kUsualAmplification = 16;
+
 // After n perturbed runs, the error is taken to be kMargins[n - 1] times the root mean square of
 // their distances from the answer. That is too low with a chance of at most 0.5 / margin^n: 1 in
 // 2,000 for the first, and under 1 in 5,000 for the others. The first cannot be much wider, since

@@ -25,6 +25,11 @@ std::string explain_inexact(const Accuracy& accuracy) {
         "its largest to keep; rescale the bonds or spread the weights more evenly over the tensors",
         size);
   }
+  if (std::isinf(accuracy.log2_error)) {
+    return "the result may have no right digit, because of cancellation between its terms; choose "
+           "a "
+           "basis in which they cancel less";
+  }
   return fmt::format(
       "the result may {}, because of cancellation between its terms; if it should be zero or tiny, "
       "pass an `atol` (1e{:+.0f} would do), and otherwise raise `tolerance` or choose a basis in "

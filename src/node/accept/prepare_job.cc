@@ -61,9 +61,8 @@ Plan plan_real_or_as_given(Network network, const Path& leaf_file, const Submiss
   Plan plan = planning.search(real->network, request);
   plan.complex_result = real->complex_result;
   plan.given_network = given;
-  // The leaves of a norm's real form were rounded, so its error is measured whatever their signs.
   const auto checks_for = [&](const Plan& plan) {
-    return choose_checks(plan, std::nullopt, submission.accuracy);
+    return choose_checks(plan, leaf_file, submission.accuracy);
   };
   return finish(std::move(plan), checks_for, submission, planning);
 }
