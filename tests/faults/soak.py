@@ -60,6 +60,16 @@ def parse_arguments() -> argparse.Namespace:
         metavar="NAME",
         help="just these, in each cluster; a fault log has their names",
     )
+    parser.add_argument(
+        "--without-added",
+        action="store_true",
+        help="draw no episode of `ADDED`, to repeat a seed from before those",
+    )
+    parser.add_argument(
+        "--power-cuts",
+        action="store_true",
+        help="only power cuts, on disks that forget what was not synced; needs root",
+    )
     return parser.parse_args()
 
 
@@ -76,6 +86,8 @@ def main() -> None:
     if arguments.episodes:
         options = ["--episodes", *arguments.episodes]
     options += ["--seconds", arguments.seconds]
+    options += ["--without-added"] * arguments.without_added
+    options += ["--power-cuts"] * arguments.power_cuts
 
     def run(seed: int) -> Record:
         varied = ["--varied"] if VARIED_SEEDS[arguments.varied](seed) else []

@@ -9,6 +9,7 @@ import pytest
 from .checker import Record, check
 from .checker.figures import recoveries
 from .checker.verdict import CHECKS
+from .night.verdict import each_struck_job_resumes
 from .recorder.workloads import ring_of_slices
 
 NODES = [f"n{number}" for number in range(7)]
@@ -28,6 +29,7 @@ def job(steps: int, *gangs: dict, **changes: object) -> dict:
     status = {"id": "j", "name": "key", "state": "running", "reason": "", "result": None}
     status |= {"steps_done": steps, "steps_total": 100, "slices_done": 0, "slices_total": 1}
     status |= {"fraction_done": steps / 100}
+    status |= {"coordinator": None}
     return status | {"gangs": list(gangs), "plan": {"min_nodes": 6}} | changes
 
 
@@ -161,7 +163,27 @@ def struck_among_mixed_nodes(reason: str) -> Record:
     )
 
 
+def making_way(
+    others: list[dict], reason: str = "", state: str = "paused", **changes: dict
+) -> Record:
+    """The job needs six of the seven nodes, and stands still from 9 s to 100 s for the others."""
+    reason = reason or "it has made way for another job, and is waiting for its turn at 6 nodes"
+    waiting = job(50, state=state, reason=reason)
+    lines = {f"other {number}": line for number, line in enumerate(others)}
+    lines |= {f"waiting {time}": sight(time, waiting) for time in range(15, 96, 10)}
+    return story(resumed=100, **{"strike": None} | lines | changes)
+
+
+def late_after_a_power_cut(checkpoint: int) -> Record:
+    return story(
+        before=sight(9, job(50, gang(1, 50, checkpoint))),
+        strike=strike(1, 10, *NODES[:4], kind="power_off"),
+        late=strike(2, 10, *NODES[4:], kind="return_late"),
+    )
+
+
 OTHER_UNTIL_90 = [other_job(time) for time in range(2, 90, 10)]
+NEWCOMER = [other_job(time, id="newcomer") for time in range(22, 90, 10)]
 PAUSED = job(50, state="paused", reason="needs 6 nodes, but 5 are alive")
 BREACHES = {
     "accepted_jobs_are_on_three_disks": [
@@ -214,6 +236,9 @@ BREACHES = {
     "drained_nodes_are_left_alone": [story(drained=event("drained", 30, node="n3", since=15))],
     "drains_finish": [story(stuck=event("undrained", 50, node="n3", duties=["it votes"]))],
     "no_node_crashes": [story(crash=event("crash", 5, node="n3", code=-11))],
+    "nodes_stop_cleanly": [
+        story(stop=event("detail", 5, fault=1, exit_code=code)) for code in (-11, None)
+    ],
     "no_reply_is_a_bug": [story(bug=request("status", 5, 500))],
     "memory_stays_under_the_cap": [story(memory=event("memory", 5, node="n3", peak=65, cap=64))],
     "accepted_jobs_finish": [
@@ -251,6 +276,33 @@ BREACHES = {
                 sight(50, job(0, state="queued")),
             ],
         ),
+        making_way([]),
+        making_way(OTHER_UNTIL_90, reason="waiting for its turn at 6 nodes"),
+        making_way(OTHER_UNTIL_90, state="running"),
+        # Both would fit, if the other gave back a node that it does not need.
+        making_way([other_job(time, min_nodes=1) for time in range(2, 90, 10)]),
+        # The other has ended, or is paused itself.
+        making_way([*OTHER_UNTIL_90[:3], sight(30, done(id="k", name="k"), job="k")]),
+        making_way(
+            [*OTHER_UNTIL_90[:3]]
+            + [sight(time, PAUSED | {"id": "k", "name": "k"}, job="k") for time in (30, 90)]
+        ),
+        # It waits for a job that is newer, and that began only after it had made way.
+        making_way(NEWCOMER),
+        # It is the struck one, even if a last step is reported after the strike.
+        making_way(OTHER_UNTIL_90, strike=strike(1, 10, "n2"), heal=event("heal", 11, fault=1)),
+        making_way(
+            OTHER_UNTIL_90,
+            strike=strike(1, 10, "n2"),
+            heal=event("heal", 11, fault=1),
+            last=sight(12, job(50, gang(1, 51, 40))),
+        ),
+        # Both have had room since the node's return.
+        making_way(
+            [other_job(time, min_nodes=1) for time in range(2, 90, 10)],
+            strike=strike(1, 10, "n6"),
+            heal=event("heal", 30, fault=1),
+        ),
         story(resumed=90, paused=sight(15, PAUSED)),  # Though six nodes are well.
         story(resumed=90, second=strike(2, 10, "n2")),  # Rightly stopped, but not saying so.
         story(
@@ -264,6 +316,7 @@ BREACHES = {
         story(before=sight(9, job(50, gang(1, 50, 45)))),
         story(formed=sight(19, job(50, gang(2, 0, 0)))),
     ],
+    "late_nodes_cost_no_checkpoint": [late_after_a_power_cut(checkpoint=45)],
     "long_jobs_take_checkpoints": [
         computing(checkpoint_every=100),
         computing(checkpoint_every=25),
@@ -295,6 +348,23 @@ INNOCENT = {
     "a job that loses digits says so": lossy(ALARM, error=1e-7),
     "paused until the largest node returned": without_a_node(caps=[64, 128, 64, 64, 64, 64, 64]),
     "a first turn behind another job": queued(100, OTHER_UNTIL_90),
+    "it made way for a job that had begun": making_way(OTHER_UNTIL_90),
+    "it made way for an older job that it had passed": making_way(
+        [
+            sight(0.7, job(0, id="newcomer", name="newcomer", state="queued"), job="newcomer"),
+            *NEWCOMER,
+        ]
+    ),
+    "it made way while a node was away": making_way(
+        [other_job(time, min_nodes=1) for time in range(2, 90, 10)], strike=strike(1, 10, "n6")
+    ),
+    "it was struck, went on, and then made way": making_way(
+        OTHER_UNTIL_90,
+        strike=strike(1, 10, "n2"),
+        heal=event("heal", 11, fault=1),
+        went_on=sight(13, job(50, gang(3, 41, 40, resumed_at=40))),
+    ),
+    "late nodes bring the checkpoint back": late_after_a_power_cut(checkpoint=40),
     "too large for the smaller nodes": struck_among_mixed_nodes("needs 7 nodes, but 6 are alive"),
     "a first turn on the smaller nodes": among_mixed_nodes(says=6),
     "a first turn at the processors": on_one_host(),
@@ -324,6 +394,13 @@ def test_each_check_reports_its_breaches_and_no_other_does(name):
 @pytest.mark.parametrize("name", INNOCENT)
 def test_what_the_promises_allow_is_not_reported(name):
     assert check(INNOCENT[name]) == []
+
+
+def test_the_night_excuses_no_struck_job_for_having_made_way():
+    struck = {"strike": strike(1, 10, "n2"), "heal": event("heal", 11, fault=1)}
+    assert list(each_struck_job_resumes(making_way(OTHER_UNTIL_90, **struck)))
+    assert not list(each_struck_job_resumes(INNOCENT["it was struck, went on, and then made way"]))
+    assert not list(each_struck_job_resumes(INNOCENT["it made way while a node was away"]))
 
 
 def test_recovery_is_timed_from_the_strike():

@@ -12,10 +12,11 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from .driver.driver import Driver, Unrepaired
-from .driver.episodes import EPISODES, draw_episodes
+from .driver.episodes import EPISODES, draw_episodes, draw_power_cuts
 from .driver.view import wait_for
 from .events import EventLog
 from .host.cluster import MEMORY_CAP, MIXED_SIZES, Cluster
+from .host.disk import Disk, ImageDisk
 from .host.namespaces import require_isolation
 
 NODES = 7
@@ -59,6 +60,8 @@ def main() -> None:
     parser.add_argument("--episodes", nargs="*")
     parser.add_argument("--with-user", dest="options", action="append_const", const="--with-user")
     parser.add_argument("--varied", dest="options", action="append_const", const="--varied")
+    parser.add_argument("--without-added", action="store_true")
+    parser.add_argument("--power-cuts", action="store_true")
     arguments = parser.parse_args()
     require_isolation()
 
@@ -66,10 +69,13 @@ def main() -> None:
     options = arguments.options or []
     varied = "--varied" in options
     sizes = MIXED_SIZES if varied else NODES * [(MEMORY_CAP, 1)]
-    episodes = arguments.episodes or draw_episodes(seed, varied)
+    episodes, disk_type = draw_episodes(seed, varied, not arguments.without_added), Disk
+    if arguments.power_cuts:
+        episodes, disk_type = draw_power_cuts(seed), ImageDisk
+    episodes = arguments.episodes or episodes
     history = folder / "history.jsonl"
     log = EventLog(folder / "faults.jsonl", seed=seed, cores=len(os.sched_getaffinity(0)))
-    with Cluster(folder, sizes, log) as cluster, contextlib.suppress(Unrepaired):
+    with Cluster(folder, sizes, log, disk_type) as cluster, contextlib.suppress(Unrepaired):
         driver = Driver(cluster, log, history)
         driver.wait_for_repair()
         for node in cluster.nodes.values():

@@ -3,7 +3,8 @@
 import math
 from dataclasses import dataclass, field
 
-from .record import Job
+from ..api import has_ended
+from .record import Fault, Job
 
 # A gang that is seen further on after a longer time may have stood still for the rest of it.
 LONGEST_STEP_SECONDS = 1
@@ -75,3 +76,13 @@ def successions(job: Job) -> list[tuple[Gang, Gang]]:
             pairs.append((last, gang))
         latest[gang.range] = gang
     return pairs
+
+
+def meets(fault: Fault, job: Job) -> bool:
+    """Whether it struck a member or the coordinator of the job, while that had a gang."""
+    seen = [s for s in job.sights if s.returned < fault.struck and "gangs" in s.status]
+    if not seen or any(has_ended(sight.status) for sight in seen):
+        return False
+    last = max(seen, key=lambda sight: sight.invoked)
+    nodes = {node for gang in last.gangs for node in gang["nodes"]}
+    return bool(nodes) and bool({last.status["coordinator"], *nodes} & set(fault.nodes))

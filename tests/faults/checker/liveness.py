@@ -6,8 +6,8 @@ import re
 from collections.abc import Iterator
 
 from ..api import has_ended
-from .gangs import Gang, successions, unsaved_stretches
-from .record import Job, Record, Sight, victims
+from .gangs import Gang, gangs_of, meets, successions, unsaved_stretches
+from .record import Fault, Job, Record, Sight, victims
 from .safety import Breaches
 
 RESUME_SECONDS = 60
@@ -26,7 +26,11 @@ NOTICE_SECONDS = 20
 OVERTAKING_SECONDS = 120
 # docs/scheduling.md: a job with less work than this does not wait for processors.
 SMALL_WORK_SECONDS = 5
+# Steps that are reported this soon after a strike may have been made before it.
+REPORT_SECONDS = 4
+MADE_WAY = "it has made way for another job"
 STOPS = ("kill", "pause", "vanish", "power_off", "wipe", "roll_back", "corrupt", "destroy")
+STOPS += ("terminate", "return_late")
 # These end a lease. A job that needs the node must then say that it is paused, not queued.
 ABSENCES = (*STOPS, "isolate", "one_way", "cut_ledger", "split")
 
@@ -89,6 +93,7 @@ def _restarts_of_the_clock(record: Record, job: Job, begin: float, end: float) -
     """Each strike, and each healing of a cluster that could not have run the job."""
     moments = [fault.struck for fault in record.faults]
     moments += _rightly_queued(record, job, begin, end)
+    moments += _rightly_making_way(record, job, begin, end)
     for time in (fault.healed for fault in record.faults if fault.healed < math.inf):
         if _beyond_the_model(record, time) or _short_of_nodes(record, job, time):
             moments.append(time)
@@ -117,6 +122,65 @@ def _rightly_queued(record: Record, job: Job, begin: float, end: float) -> Itera
             or _waits_for_processors(record, job, sight.returned, sum(busy.values()))
         ):
             yield sight.returned
+
+
+def _rightly_making_way(record: Record, job: Job, begin: float, end: float) -> Iterator[float]:
+    """Where two jobs that have begun cannot both fit, one must wait. These are the moments when
+    the job says that it has made way, and the nodes that are well cannot hold it beside the others.
+
+    Those count at their fewest nodes, and only if they had begun or are older than the job.
+    """
+    said = [
+        sight.returned
+        for sight in job.sights
+        if begin < sight.returned < end
+        and sight.status["state"] == "paused"
+        and MADE_WAY in (sight.status["reason"] or "")
+    ]
+    if not said or _is_owed_a_resume(record, job, begin, end):
+        return
+    others = [
+        other
+        for other in record.jobs.values()
+        if other is not job
+        and other.sights[-1].returned > said[0]
+        and (other.sights[0].returned < job.sights[0].returned or _had_begun(other, said[0]))
+    ]
+    for time in said:
+        away = victims(record.faults_during(time, time))
+        held = sum(_room_due_to(record, other, time, away) for other in others)
+        if held and record.room.without(away) - held < record.room.enough_for(
+            job.acceptance["reply"]
+        ):
+            yield time
+
+
+def _is_owed_a_resume(record: Record, job: Job, stopped: float, went_on: float) -> bool:
+    """A fault has met its nodes, and it has not gone on since."""
+    return any(
+        stopped - REPORT_SECONDS < fault.struck < went_on
+        and meets(fault, job)
+        and not any(
+            fault.struck < gang.first_asked and gang.first_step_seen <= stopped
+            for gang in gangs_of(job)
+        )
+        for fault in record.faults
+    )
+
+
+def _had_begun(job: Job, time: float) -> bool:
+    return any(_has_started(sight.status) for sight in job.sights if sight.returned <= time)
+
+
+def _room_due_to(record: Record, job: Job, time: float, away: set[str]) -> int:
+    """What it runs on at that time, but no more than it needs."""
+    seen = [sight for sight in job.sights if sight.returned <= time]
+    whole = [sight for sight in seen if "gangs" in sight.status]
+    if not whole or job.deleted < time or any(has_ended(sight.status) for sight in seen):
+        return 0
+    last = max(whole, key=lambda sight: sight.invoked)
+    nodes = {node for gang in last.gangs for node in gang["nodes"]} - away
+    return min(record.room.on(nodes), record.room.enough_for(last.status))
 
 
 def _may_fit(record: Record, job: Job, time: float) -> bool:
@@ -190,14 +254,28 @@ def _last_status(job: Job, time: float) -> dict:
 
 def only_work_since_the_checkpoint_is_redone(record: Record) -> Breaches:
     """Unless more nodes have failed since it was written than a checkpoint survives."""
+    for faults, time, sentence in _lost_checkpoints(record):
+        if len(victims(faults)) <= TOLERATED_FAILURES:
+            yield time, sentence
+
+
+def late_nodes_cost_no_checkpoint(record: Record) -> Breaches:
+    """However many nodes are a little late after a power cut, no disk has lost anything."""
+    for faults, time, sentence in _lost_checkpoints(record):
+        if {fault.kind for fault in faults} == {"power_off", "return_late"}:
+            yield time, sentence
+
+
+def _lost_checkpoints(record: Record) -> Iterator[tuple[list[Fault], float, str]]:
+    """Each with the faults since it was written."""
     for job in record.jobs.values():
         for old, new in successions(job):
             if new.start_step >= old.checkpoint_step:
                 continue
             written = _first_report_of_checkpoint(job, old) - CHECKPOINT_WRITE_SECONDS
-            if len(victims(record.faults_during(written, new.first_seen))) <= TOLERATED_FAILURES:
-                steps = f"step {new.start_step}, not checkpoint {old.checkpoint_step}"
-                yield new.first_seen, f"{_named(job)}, epoch {new.epoch}, resumed from {steps}"
+            steps = f"step {new.start_step}, not checkpoint {old.checkpoint_step}"
+            sentence = f"{_named(job)}, epoch {new.epoch}, resumed from {steps}"
+            yield record.faults_during(written, new.first_seen), new.first_seen, sentence
 
 
 def long_jobs_take_checkpoints(record: Record) -> Breaches:

@@ -185,6 +185,12 @@ def no_node_crashes(record: Record) -> Breaches:
         yield event["time"], f"{event['node']} ended by itself, with code {event['code']}"
 
 
+def nodes_stop_cleanly(record: Record) -> Breaches:
+    for event in record.events("detail"):
+        if event.get("exit_code", 0) != 0:
+            yield event["time"], f"after SIGTERM, a node's exit code was {event['exit_code']}"
+
+
 def no_reply_is_a_bug(record: Record) -> Breaches:
     """Every request of the recorder is valid, and nothing damages it on its way."""
     for request in record.events("submit", "status", "list", "result", "cancel", "delete"):

@@ -70,6 +70,19 @@ def leader(scene: Scene) -> list[str]:
     return [members[pid] for pid in busiest_first(members, writes_made)]
 
 
+def change_of_voters(scene: Scene) -> list[str]:
+    """The voters of before, as soon as some node's log speaks of a change."""
+    voters = voter(scene)
+    words = scene.rng.choice([b"started etcd", b"now votes", b"removing the ledger's member"])
+
+    def mentions() -> int:
+        logs = (scene.history.with_name(f"{node}.log") for node in scene.view.well)
+        return sum(log.read_bytes().count(words) for log in logs)
+
+    before = mentions()
+    return voters if wait_for(lambda: mentions() > before, 2 * MOMENT_SECONDS, 0.02) else []
+
+
 def allocator(scene: Scene) -> list[str]:
     """The node whose log claims the latest epoch."""
     claims = [

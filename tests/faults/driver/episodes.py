@@ -8,10 +8,10 @@ import itertools
 import random
 import signal
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from functools import partial
 
-from . import aims, faults, hangs
+from . import aims, faults, hangs, hostile_clients
 from .aims import AIMS, Aim
 from .driver import Driver
 from .faults import Blow, Fault, Heal
@@ -22,6 +22,8 @@ LOSSES = [faults.wipe, faults.roll_back, faults.corrupt]
 SHORTEST_HANG_SECONDS = 12
 # Time enough for a slow member to be noticed, and its gang formed anew.
 THROTTLED_SECONDS = (5, 12)
+# docs/failure-model.md: a job waits 35 s for the holders of its checkpoint.
+LATE_SECONDS = (8, 20)
 # The oldest threads last as long as the node, and the newest come with its roles.
 THREAD_PLACES = [-1, -2, -3, -4, -5, -6, *range(10)]
 
@@ -145,7 +147,7 @@ def rot_two_ledgers(driver: Driver) -> None:
 
 
 def power_off(blow: Blow) -> Heal:
-    blow.node.kill()
+    blow.node.cut_power()
 
     def heal() -> None:
         time.sleep(blow.rng.choice([0, 0, 0.3, 2]))
@@ -244,6 +246,69 @@ def each_thread(driver: Driver, aim: Aim) -> None:
         driver.wait_for_repair()
 
 
+def rolling_restart(driver: Driver, first: Fault) -> None:
+    """Each node in turn, with no wait for the voters to settle."""
+    nodes, aim = driver.choose(aims.leader)
+    for node in nodes:
+        number = driver.strike(first, [node], aim)
+        time.sleep(driver.rng.uniform(0, 1))
+        driver.heal(number)
+        time.sleep(driver.rng.uniform(0, 3))
+
+
+def while_replacing_a_voter(driver: Driver, first: Fault) -> None:
+    """A second voter fails just as a successor to the first joins, or is promoted."""
+    _strike_one(driver, first, aims.voter)
+    second = driver.rng.choice([*faults.OF_PROCESSES, faults.isolate, faults.wipe])
+    _strike_one(driver, second, aims.change_of_voters)
+    driver.hold_until_jobs_go_on()
+
+
+def two_while_draining_a_voter(driver: Driver, first: Fault) -> None:
+    """A drain is no failure, so the ledger must survive two in the middle of it."""
+    nodes, aim = driver.choose(aims.voter)
+    driver.strike(faults.drain, nodes[:1], aim)
+    time.sleep(driver.rng.uniform(0, 2))
+    number = driver.strike(first, nodes[1:3], aim)
+    time.sleep(driver.rng.uniform(1, 15))
+    driver.heal(number)  # The drain can be undone only once the ledger serves.
+
+
+def blackout_while_replacing_a_voter(driver: Driver) -> None:
+    _strike_one(driver, power_off, aims.voter)
+    blackout(driver, aim=aims.change_of_voters)
+
+
+def late_return(driver: Driver) -> None:
+    """After a power cut, three members of a gang return later than the rest."""
+    nodes, aim = driver.choose(aims.patient(aims.exchange))
+    for node in driver.cluster.nodes.values():
+        node.signal(signal.SIGSTOP)
+    driver.strike(return_late, nodes[:3], aim)
+    driver.heal(driver.strike(power_off, nodes[3:], aim))
+    time.sleep(driver.rng.uniform(*LATE_SECONDS))
+
+
+def return_late(blow: Blow) -> Heal:
+    blow.node.cut_power()
+    return blow.node.restart
+
+
+def uneven_disks(driver: Driver) -> None:
+    """Two stores are small, and jobs must find the others."""
+    nodes, aim = driver.choose(driver.rng.choice([aims.exchange, aims.large_commit]))
+    driver.strike(faults.shrink_store, nodes[:2], aim)
+    time.sleep(15)
+    driver.hold_until_jobs_go_on()
+
+
+def among_hostile_clients(driver: Driver, first: Fault) -> None:
+    with hostile_clients.attacking(driver.cluster.api, driver.rng):
+        time.sleep(10)
+        in_a_gang(driver, first)
+        driver.hold_until_a_job_is_accepted()
+
+
 def _strike_one(driver: Driver, fault: Fault, aim: Aim) -> int:
     nodes, name = driver.choose(aim)
     return driver.strike(fault, nodes[:1], name, partner=nodes[1])
@@ -335,16 +400,45 @@ SWEEPS: dict[str, Episode] = {
     f"{aim.__name__}:each_thread": partial(each_thread, aim=aim)
     for aim in (aims.exchange, aims.coordinator, aims.allocator, aims.leader)
 }
-EPISODES = DRAWN | VARIED | SWEEPS
+# Those that showed bugs which the soak had missed: see journal/bug-T4-what-the-soak-lacked.md.
+ADDED: dict[str, Episode] = {
+    f"{story.__name__}:{fault.__name__}": partial(story, first=fault)
+    for story, struck in [
+        (rolling_restart, [faults.kill, faults.terminate, power_off]),
+        (while_replacing_a_voter, [faults.kill, faults.wipe, faults.pause]),
+        (two_while_draining_a_voter, [faults.kill, faults.wipe]),
+        (in_a_gang, faults.OF_LOSSY_LINKS),
+        (as_coordinator, faults.OF_LOSSY_LINKS),
+        (among_hostile_clients, [faults.kill, faults.pause]),
+    ]
+    for fault in struck
+} | {each.__name__: each for each in (blackout_while_replacing_a_voter, late_return, uneven_disks)}
+EPISODES = DRAWN | VARIED | SWEEPS | ADDED
+# For disks that forget what was not synced.
+POWER_CUTS = [
+    "blackout",
+    "blackout_twice",
+    "restart_three_voters",
+    "rolling_restart:power_off",
+    "blackout_while_replacing_a_voter",
+    "late_return",
+]
 
 
-def draw_episodes(seed: int, varied: bool) -> Iterator[str]:
-    """In a varied trial, every second one is of `VARIED`."""
-    turns = [_without_end(names, seed) for names in ([VARIED, DRAWN] if varied else [DRAWN])]
+def draw_episodes(seed: int, varied: bool, added: bool = True) -> Iterator[str]:
+    """Two are of `DRAWN`, or in a varied trial one of them of `VARIED`; the third is of `ADDED`."""
+    drawn = _without_end(DRAWN, seed)
+    turns = [_without_end(VARIED, seed) if varied else drawn, drawn]
+    if added:
+        turns.append(_without_end(ADDED, seed))
     return map(next, itertools.cycle(turns))
 
 
-def _without_end(episodes: dict[str, Episode], seed: int) -> Iterator[str]:
+def draw_power_cuts(seed: int) -> Iterator[str]:
+    return _without_end(POWER_CUTS, seed)
+
+
+def _without_end(episodes: Collection[str], seed: int) -> Iterator[str]:
     """Each once before any comes again."""
     rng = random.Random(seed)
     return itertools.chain.from_iterable(

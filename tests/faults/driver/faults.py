@@ -53,6 +53,11 @@ def kill(blow: Blow) -> Heal:
     return blow.node.restart
 
 
+def terminate(blow: Blow) -> Heal:
+    blow.note(exit_code=blow.node.terminate())
+    return blow.node.restart
+
+
 def pause(blow: Blow) -> Heal:
     blow.node.signal(signal.SIGSTOP)
     return lambda: blow.node.signal(signal.SIGCONT)
@@ -142,6 +147,26 @@ def damage_wire(blow: Blow) -> Heal:
     )
 
 
+def lose_large_packets(blow: Blow) -> Heal:
+    """As a switch port with the wrong MTU does."""
+    return blow.rules(*(f"{way} meta length > 1400 drop" for way in (blow.inward, blow.outward)))
+
+
+def lose_some_packets(blow: Blow) -> Heal:
+    percent = blow.rng.choice([5, 25, 40])
+    blow.note(percent=percent)
+    return blow.rules(
+        *(f"{way} numgen random mod 100 < {percent} drop" for way in (blow.inward, blow.outward))
+    )
+
+
+def crawl(blow: Blow) -> Heal:
+    """Its link carries 100 kB/s, and drops the rest."""
+    return blow.rules(
+        *(f"{way} limit rate over 100 kbytes/second drop" for way in (blow.inward, blow.outward))
+    )
+
+
 def wipe(blow: Blow) -> Heal:
     blow.node.kill()
     blow.node.disk.wipe()
@@ -202,8 +227,17 @@ def fill_store(blow: Blow) -> Heal:
     return lambda: blow.node.disk.make_room(blow.node.disk.store)
 
 
+def shrink_store(blow: Blow) -> Heal:
+    """It has room for some files, and not for others."""
+    disk, room = blow.node.disk, blow.rng.choice([2, 8, 24]) << 20
+    blow.note(room=room)
+    disk.leave_room(disk.store, room)
+    return lambda: disk.make_room(disk.store)
+
+
 Fault = Callable[[Blow], Heal]
 
 OF_PROCESSES = [kill, pause, vanish]
 OF_LINKS = [isolate, one_way, one_way_calls, cut_link, cut_ledger, cut_all_but_ledger, damage_wire]
+OF_LOSSY_LINKS = [lose_large_packets, lose_some_packets, crawl]
 OF_DISKS = [wipe, roll_back, corrupt, rot, fill]

@@ -30,6 +30,7 @@ MIXED_SIZES = [
 ]
 VOTERS = 5
 SAMPLE_SECONDS = 0.02
+STOP_SECONDS = 60
 _PRIVATE_MEMORY = re.compile(rb"Rss(?:Anon|Shmem):\s+(\d+) kB")
 
 
@@ -71,6 +72,23 @@ class Node:
                 _wait_for_group(process.pid)
                 self._keep_etcd_log()
 
+    def cut_power(self) -> None:
+        with self._lock:
+            self.signal(signal.SIGSTOP)
+            with self.disk.without_power():
+                self.kill()
+
+    def terminate(self) -> int | None:
+        """As a service manager stops it. Returns its exit code, or None if it had to be killed."""
+        with self._lock:
+            code = None
+            if self._process:
+                self._process.terminate()
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    code = self._process.wait(STOP_SECONDS)
+            self.kill()
+            return code
+
     def exit_code(self) -> int | None:
         """Of a node that we did not kill."""
         with self._lock:
@@ -89,14 +107,22 @@ class Node:
             self.peak_bytes = max(self.peak_bytes, private)
 
     def _keep_etcd_log(self) -> None:
-        for file in self.disk.data.glob("ledger/**/etcd.log"):
-            with file.open("rb") as source, self._log.with_suffix(".etcd.log").open("ab") as kept:
-                shutil.copyfileobj(source, kept)
+        with contextlib.suppress(OSError), self._log.with_suffix(".etcd.log").open("ab") as kept:
+            for file in self.disk.data.glob("ledger/**/etcd.log"):
+                with file.open("rb") as source:
+                    shutil.copyfileobj(source, kept)
 
 
 class Cluster:
-    def __init__(self, folder: Path, sizes: list[tuple[int, int]], log: EventLog):
+    def __init__(
+        self,
+        folder: Path,
+        sizes: list[tuple[int, int]],
+        log: EventLog,
+        disk_type: type[Disk] = Disk,
+    ):
         """`sizes` has each node's memory cap and threads."""
+        self._disk_type = disk_type
         self._sizes = {f"n{number}": size for number, size in enumerate(sizes)}
         self.caps = {name: cap for name, (cap, _) in self._sizes.items()}
         names = list(self._sizes)
@@ -136,7 +162,7 @@ class Cluster:
             node.kill()
 
     def _make_node(self, name: str, log: Path) -> Node:
-        disk = Disk(self._disks / name, self._disks / f"{name}.old")
+        disk = self._disk_type(self._disks / name, self._disks / f"{name}.old")
         cap, threads = self._sizes[name]
         options = flags(
             id=name,

@@ -1,13 +1,17 @@
 """A node's disk: small mounts of its own, and what can go wrong with them.
 
-They are in memory, so nothing is lost for want of an fsync. That needs machines that lose power.
+A `Disk` is in memory, so nothing is lost for want of an fsync. An `ImageDisk` loses that.
 """
 
 import contextlib
+import fcntl
 import os
 import random
 import shutil
+import struct
 import subprocess
+import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import BinaryIO
 
@@ -20,6 +24,7 @@ BALLAST = ".ballast"
 DAMAGED_PREFIX_BYTES = 1 << 20
 # mount would repeat the options that it finds, and in a user namespace their uid means nothing.
 _REMOUNT = ["mount", "--options-mode", "ignore", "-o"]
+_EXT4_SHUT_DOWN, _WITHOUT_FLUSHING = 0x8004587D, struct.pack("I", 2)
 
 
 class Disk:
@@ -28,9 +33,16 @@ class Disk:
         # Mounted apart, so that every store can be full while the ledger goes on.
         self.store = data / "store"
         self._old_copy = old_copy
+        self._make()
+
+    def _make(self) -> None:
         for mount in (self.data, self.store):
             mount.mkdir(parents=True)
             run("mount", "-t", "tmpfs", "-o", f"size={SIZE}", "tmpfs", mount)
+
+    def without_power(self) -> contextlib.AbstractContextManager:
+        """Kill the node inside this."""
+        return contextlib.nullcontext()
 
     def remember(self) -> None:
         """Keeps what `roll_back` will bring back."""
@@ -66,15 +78,43 @@ class Disk:
 
     def fill(self, mount: Path) -> None:
         """Shrinks the mount to about what it holds, and takes the rest."""
-        while not _resize(mount, shutil.disk_usage(mount).used + (1 << 20)):
-            continue
+        self.leave_room(mount, 1 << 20)
         with (mount / BALLAST).open("wb", buffering=0) as ballast, contextlib.suppress(OSError):
             while True:
                 ballast.write(bytes(PAGE_BYTES))
 
+    def leave_room(self, mount: Path, room: int) -> None:
+        while not _resize(mount, shutil.disk_usage(mount).used + room):
+            continue
+
     def make_room(self, mount: Path) -> None:
         (mount / BALLAST).unlink(missing_ok=True)
         run(*_REMOUNT, f"remount,size={SIZE}", mount)
+
+
+class ImageDisk(Disk):
+    """An ext4 image, which forgets at a power cut what was not synced. It needs root, and can be
+    neither filled nor shrunk."""
+
+    def _make(self) -> None:
+        self._image = self.data.with_suffix(".image")
+        self.data.mkdir(parents=True)
+        run("truncate", "--size", SIZE, self._image)
+        run("mkfs.ext4", "-q", self._image)
+        self._mount()
+
+    def _mount(self) -> None:
+        run("mount", "-o", "loop,commit=600", self._image, self.data)  # Seldom syncs by itself.
+
+    @contextlib.contextmanager
+    def without_power(self) -> Iterator[None]:
+        descriptor = os.open(self.data, os.O_RDONLY)
+        fcntl.ioctl(descriptor, _EXT4_SHUT_DOWN, _WITHOUT_FLUSHING)
+        os.close(descriptor)
+        yield
+        while subprocess.run(["umount", self.data], capture_output=True).returncode:
+            time.sleep(0.02)  # The recorder is reading a file.
+        self._mount()
 
 
 def _resize(mount: Path, size: int) -> bool:

@@ -11,6 +11,8 @@ from pathlib import Path
 from .namespaces import run
 
 ROUTER = "10.91.255.1"
+# Nodes tell strangers apart by address, so hostile clients have their own.
+HOSTILE_ADDRESS = "10.91.255.2"
 PORT = 7411
 NODE_PORT = f"{{ {PORT} }}"
 ETCD_PORTS = f"{{ {PORT + 1000}, {PORT + 2000} }}"
@@ -23,7 +25,8 @@ class Network:
         self._rules: list[str] = []
         run("mount", "-t", "tmpfs", "tmpfs", "/run")
         run("ip", "link", "set", "lo", "up")
-        run("ip", "address", "add", ROUTER, "dev", "lo")
+        for address in (ROUTER, HOSTILE_ADDRESS):
+            run("ip", "address", "add", address, "dev", "lo")
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         for node, ip in self.ips.items():
             _connect(node, ip)

@@ -12,13 +12,16 @@ from statistics import median
 
 from ..api import has_ended
 from ..checker import Record, report
-from ..checker.gangs import gangs_of, successions
-from ..checker.liveness import NOTICE_SECONDS, RESUME_SECONDS, STOPS, TOLERATED_FAILURES
+from ..checker.gangs import gangs_of, meets, successions
+from ..checker.liveness import (
+    NOTICE_SECONDS,
+    REPORT_SECONDS,
+    RESUME_SECONDS,
+    STOPS,
+    TOLERATED_FAILURES,
+)
 from ..checker.record import Fault, Job, victims
 from ..checker.safety import Breaches
-
-# Steps that are reported this soon after a strike may have been made before it.
-REPORT_SECONDS = 4
 
 
 @dataclass(frozen=True)
@@ -30,7 +33,7 @@ class Hit:
 
 def hits(record: Record) -> Iterator[Hit]:
     for job in record.accepted_jobs():
-        faults = [fault for fault in record.faults if _meets(fault, job)]
+        faults = [fault for fault in record.faults if meets(fault, job)]
         ended = next((s.returned for s in job.sights if has_ended(s.status)), record.end)
         for fault in faults:
             if _is_covered(record, fault, job):
@@ -49,15 +52,6 @@ def _resumed(job: Job, fault: Fault) -> float:
     steps = max(s.status["steps_done"] for s in [*earlier, first_after])
     further = (s.returned for s in job.sights if s.status["steps_done"] > steps)
     return min([next(further, math.inf), *(gang.first_step_seen for gang in new)])
-
-
-def _meets(fault: Fault, job: Job) -> bool:
-    seen = [s for s in job.sights if s.returned < fault.struck and "gangs" in s.status]
-    if not seen or any(has_ended(sight.status) for sight in seen):
-        return False
-    last = max(seen, key=lambda sight: sight.invoked)
-    nodes = {node for gang in last.gangs for node in gang["nodes"]}
-    return bool(nodes) and bool({last.status["coordinator"], *nodes} & set(fault.nodes))
 
 
 def _is_covered(record: Record, fault: Fault, job: Job) -> bool:
