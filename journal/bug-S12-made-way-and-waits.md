@@ -24,3 +24,15 @@ Nodes only ever go back to an earlier job, so no two take turns.
 ## Cost
 
 `Loan` has a new field. A job that fills a gap is stopped sooner if it overruns its prediction.
+
+## The checker
+
+The argument was checked independently of the code, and holds. Taking turns is possible, but it would only hide the lack of nodes from a clock: neither job would end sooner, and the job that waits has lost no node.
+`jobs_resume_within_a_minute` asked for more, so it now stops a job's clock at exactly those moments when all of this is so:
+
+- The job is `paused`, and says that it has made way.
+- The nodes that are well cannot hold it beside the jobs that are running, each counted at its fewest nodes.
+- Only jobs count that had begun when it made way, or that are older than it. So the second fault above is still reported.
+- No fault has met the job's own nodes, or it went on with a new gang after that.
+
+The night uses the same check. Its own, `each_struck_job_resumes`, is only about struck jobs, and is unchanged. `making_way` in `tests/faults/test_checker.py` has ten histories that are reported, and four that are not.
