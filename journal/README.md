@@ -110,6 +110,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [The history checker](history-checker.md) | The recorder, the fault driver and the checker meet only in two files. |
 | [Checking the checker](checking-the-checker.md) | Builds that lack a safeguard must be caught, and each change to a fault test is reviewed. |
 | [Every soak](soaks.md) | All the runs, failed ones too, and the recovery times for each kind of fault. |
+| [The promises, checked again](promises-checked-again.md) | Every run of the independent check and of the soak on the fixed code, and what each violation was. |
 | [Faults on separate machines](faults-on-machines.md) | All the runs with real power losses, skewed clocks and destroyed machines. |
 | [Faults found](faults-found.md) | Each bug that those runs or a review found, and its fix. |
 | [Sanitizers and fuzzing](sanitizers-and-fuzzing.md) | A parser pays for memory before it takes it; a hostile upload had taken 306 MiB. |
@@ -208,6 +209,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [S14b](bug-S14b-two-nodes-of-one-id.md) | Two live nodes with one id evicted each other without end |
 | [T1](bug-T1-member-dropped-under-load.md) | A test of checkpoints' room failed on a busy machine, with 8 of its 10 members left |
 | [T2](bug-T2-eased-trials.md) | Two things in the fault trials had been eased after they failed |
+| [T4](bug-T4-what-the-soak-lacked.md) | The soak reported none of the bugs that lost data or stopped the ledger |
 | [N10](bug-N10-unregistered-after-a-recovery.md) | After a recovery, a node could stay out of the cluster for good |
 | [N11](bug-N11-only-the-removed-voter-knows.md) | Two failures just after a sixth voter's removal could stop the ledger for good |
 | [N20](bug-N20-cut-from-leader.md) | A sound voter stopped its own member when the leader had lost its link to it |
