@@ -214,6 +214,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N11](bug-N11-only-the-removed-voter-knows.md) | Two failures just after a sixth voter's removal could stop the ledger for good |
 | [N20](bug-N20-cut-from-leader.md) | A sound voter stopped its own member when the leader had lost its link to it |
 | [N30](bug-N30-repair-spoils-shards.md) | The repair of a checkpoint could replace good shards with wrong ones |
+| [N31](bug-N31-checkpoint-from-an-unchecked-read.md) | A checkpoint was sent from one read of the disk, and checked on another |
 | [N40](bug-N40-extra-index-of-initial-state.md) | A further open index of a circuit's initial state was summed without a word |
 | [N41](bug-N41-shared-arrays.md) | Changing the arrays of an `amplitude_network` changed the circuit's later amplitudes |
 | [N42](bug-N42-two-archives-in-one-file.md) | Of two archives in one file, Harrow read the first and numpy the last |

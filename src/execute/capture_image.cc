@@ -4,7 +4,6 @@
 #include <cstring>
 
 #include "base/error.h"
-#include "base/file_chunks.h"
 #include "base/hang_detection/watched_thread.h"
 #include "execute/tunables.h"
 
@@ -30,10 +29,11 @@ class CaptureImage::Appender {
     buffer_.insert(buffer_.end(), bytes.begin(), bytes.end());
   }
 
-  // Returns what it has written since the last flush, which the caller must add to `spilled`.
-  Bytes flush(Section& section) {
+  // Returns what the caller must make the section's `spilled`.
+  BlockChecksums::Mark flush(Section& section) {
     empty_buffer(section);
-    return std::exchange(written_, 0);
+    written_ = 0;
+    return section.written.mark();
   }
 
   void reset() {
@@ -48,8 +48,8 @@ class CaptureImage::Appender {
   }
 
   void write(Section& section, std::span<const std::byte> bytes) {
-    section.file.write(section.spilled + written_, bytes);
-    section.spilled_checksum.add(bytes);
+    section.file.write(section.spilled.end + written_, bytes);
+    section.written.add(bytes);
     written_ += bytes.size();
   }
 
@@ -127,7 +127,7 @@ CaptureImage::Section& CaptureImage::section_with_room() {
 void CaptureImage::flush_written() {
   Section& section = sections_[filling_];
   try {
-    section.spilled += appender_->flush(section);
+    section.spilled = appender_->flush(section);
   } catch (const Unavailable& error) {
     section.failure = write_failure_ = error.what();
     appender_->reset();
@@ -155,12 +155,12 @@ bool CaptureImage::spill_some(Section& section, Appender& appender) {
   }
   try {
     std::size_t end = section.next;
-    while (end < section.end && records_[end].offset < section.spilled + kSpillTurnBytes) {
+    while (end < section.end && records_[end].offset < section.spilled.end + kSpillTurnBytes) {
       records_[end++].visit_bytes([&](auto bytes) { appender.append(section, bytes); });
     }
-    const Bytes written = appender.flush(section);
+    const BlockChecksums::Mark spilled = appender.flush(section);
     const std::lock_guard reading(section.reading);
-    section.spilled += written;
+    section.spilled = spilled;
     release(section, end);
     return true;
   } catch (const Unavailable& error) {
@@ -189,10 +189,11 @@ void CaptureImage::read(std::size_t number, Bytes offset, std::span<std::byte> i
   HARROW_CHECK(offset + into.size() <= section.size);
   std::unique_lock reading(section.reading);
   if (!section.failure.empty()) throw Unavailable("{}", section.failure);
-  const Bytes on_disk = std::min<Bytes>(into.size(), std::max(section.spilled, offset) - offset);
+  const BlockChecksums::Mark spilled = section.spilled;
+  const Bytes on_disk = std::min<Bytes>(into.size(), std::max(spilled.end, offset) - offset);
   read_pinned(section, offset + on_disk, into.subspan(on_disk));
   reading.unlock();
-  section.file.read(offset, into.first(on_disk));
+  section.written.read(section.file, spilled, offset, into.first(on_disk));
 }
 
 void CaptureImage::read_pinned(const Section& section, Bytes offset,
@@ -214,14 +215,16 @@ void CaptureImage::read_pinned(const Section& section, Bytes offset,
 void CaptureImage::finish(std::size_t number) {
   Section& section = sections_[number];
   std::unique_lock writing(section.writing);
-  // A spill may have failed after the last read. Its checksum then covers more than the file has.
+  // A spill may have failed after the last read.
   if (!section.failure.empty()) throw Unavailable("{}", section.failure);
   give_up(section, "it has been sent");
   writing.unlock();
-  section.file.resize(section.spilled);
-  const bool intact = checksum_of(section.file) == section.spilled_checksum.finish();
+  std::vector<std::byte> block(std::min(BlockChecksums::kBlock, section.spilled.end));
+  for (Bytes offset = 0; offset < section.spilled.end; offset += block.size()) {
+    const auto into = std::span(block).first(std::min(block.size(), section.spilled.end - offset));
+    section.written.read(section.file, section.spilled, offset, into);
+  }
   section.file.resize(0);
-  if (!intact) throw Corrupt("the disk has damaged {}", section.file.path().string());
 }
 
 std::string CaptureImage::write_failure() {

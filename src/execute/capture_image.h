@@ -14,7 +14,7 @@
 #include <mutex>
 #include <thread>
 
-#include "base/checksum.h"
+#include "base/block_checksums.h"
 #include "base/file.h"
 #include "execute/values.h"
 
@@ -41,7 +41,8 @@ class CaptureImage {
 
   std::size_t sections() const { return sections_.size(); }
   Bytes size(std::size_t section) const { return sections_[section].size; }
-  // Throws Unavailable if the section could not be spilled, or its pool has ended.
+  // Throws Unavailable if the section could not be spilled, or its pool has ended; and Corrupt if
+  // the disk gives other bytes than were spilled.
   void read(std::size_t section, Bytes offset, std::span<std::byte> into);
   // After its last read. Throws Corrupt if the disk has damaged what was spilled of it.
   void finish(std::size_t section);
@@ -58,16 +59,16 @@ class CaptureImage {
     void visit_bytes(const std::function<void(std::span<const std::byte>)>& visit) const;
   };
 
-  // Its first `spilled` bytes are in the file, and the rest are the records [next, end).
+  // Its bytes up to `spilled` are in the file, and the rest are the records [next, end).
   struct Section {
-    explicit Section(File sized) : file(std::move(sized)), size(file.size()) {}
+    explicit Section(File sized) : file(std::move(sized)), size(file.size()), written(size) {}
 
     File file;
     const Bytes size;
     std::size_t next = 0;
     std::size_t end = 0;
-    Bytes spilled = 0;
-    ChecksumStream spilled_checksum;
+    BlockChecksums written;
+    BlockChecksums::Mark spilled;
     std::string failure;
     // A spiller holds both to change anything, and `writing` alone while it waits for the disk.
     std::mutex writing, reading;

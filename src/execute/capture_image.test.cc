@@ -102,6 +102,20 @@ TEST_F(CaptureImageTest, DamageToWhatWasSpilledIsFound) {
   EXPECT_THROW(image_->finish(0), Corrupt);
 }
 
+// The disk gives a wrong bit once, when the bytes are read to be sent, and the right one
+// afterwards.
+TEST_F(CaptureImageTest, BytesThatTheDiskMisreadsAreNotSent) {
+  overwrite_all();
+  File file = File::reopen(folder_.path() / "0");
+  std::byte right, sent;
+  file.read(kRecord / 2, {&right, 1});
+  const std::byte wrong = right ^ std::byte{1};
+  file.write(kRecord / 2, {&wrong, 1});
+  EXPECT_THROW(image_->read(0, kRecord / 2, {&sent, 1}), Corrupt);
+  file.write(kRecord / 2, {&right, 1});
+  expect_as_captured(0);
+}
+
 TEST_F(CaptureImageTest, CannotBeReadOnceItsPoolHasEnded) {
   pieces_.clear();
   pool_.reset();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/block_checksums.h"
 #include "store/folders.h"
 #include "store/roll_call.h"
 #include "store/shards/shard_maker.h"
@@ -102,18 +103,18 @@ void keep(File& shard, const Path& path, const Disk& disk) {
   store::sync_way_to(path, disk.folder());
 }
 
-// Fills `file`, and returns the checksum of what it wrote.
-Checksum copy_capture(CaptureReader& reader, Rank rank, File& file) {
+// Fills `file`, and returns the checksums of what it wrote.
+BlockChecksums copy_capture(CaptureReader& reader, Rank rank, File& file) {
   const Bytes size = file.size();
   std::vector<std::byte> buffer(store::kCopyBuffer);
-  ChecksumStream written;
+  BlockChecksums written(size);
   for (Bytes offset = 0; offset < size; offset += buffer.size()) {
     const auto chunk = std::span(buffer).first(std::min(buffer.size(), size - offset));
     reader.read(rank, offset, chunk);
     written.add(chunk);
     file.write(offset, chunk);
   }
-  return written.finish();
+  return written;
 }
 
 }  // namespace
@@ -233,9 +234,12 @@ CapturePlacement CaptureStore::protect_again(const CheckpointId& checkpoint, Ran
     return protect(checkpoint, rank, from_holders, store::in_random_order(live), stop);
   }
   const store::Discarder discarder(file->path());
-  const WritersCheck check = has_checksum(copy_capture(*reader, rank, *file));
-  check(*file);  // Also beforehand, since the new shards may replace good ones of the same name.
-  return protect(checkpoint, rank, file->path(), live, stop, check);
+  const BlockChecksums written = copy_capture(*reader, rank, *file);
+  // No wrong byte may be sent, since the new shards may replace good ones of the same name.
+  const BodySource from_file{placement.size, [&, mark = written.mark()](auto offset, auto into) {
+                               written.read(*file, mark, offset, into);
+                             }};
+  return protect(checkpoint, rank, from_file, store::in_random_order(live), stop);
 }
 
 std::unique_ptr<CaptureReader> CaptureStore::open(const CheckpointId& checkpoint,

@@ -8,6 +8,7 @@
 #include "store/shards/shard_names.h"
 #include "store/testing/local_stores.h"
 #include "store/testing/trickle.h"
+#include "wire/call.h"
 
 namespace harrow {
 namespace {
@@ -77,6 +78,27 @@ TEST(Captures, ANodeWithNoRoomCanProtectOneAgain) {
   nodes[2].wipe();
   nodes[3].wipe();
   EXPECT_TRUE(read_all(nodes, second) == kContent);
+}
+
+// The repairer calls the roll just before it sends, and its disk goes wrong at that moment.
+TEST(Captures, ARepairersBadDiskSpoilsNoGoodShard) {
+  LocalStores nodes(5);
+  const CapturePlacement placement = protect(nodes);
+  std::atomic<bool> struck = false;
+  HttpServer bystander({{"127.0.0.1", 0}, "secret"});
+  bystander.route(call_route("are-you-there", Lane::kQuick), [&](const HttpRequest&) {
+    for (const Path& file : store::entries_of(nodes[0].disk.folder() / "scratch")) {
+      File::reopen(file).write(100, bytes_of("damage"));
+      struck = true;
+    }
+    return HttpResponse::error(503, "it takes no shard");
+  });
+  bystander.start();
+  std::vector<Peer> peers = nodes.peers();
+  peers.push_back({NodeId{"bystander"}, "host", bystander.address()});
+  EXPECT_THROW(nodes[0].captures.protect_again(kCheckpoint, 0, placement, peers), Corrupt);
+  EXPECT_TRUE(struck);
+  EXPECT_TRUE(read_all(nodes, placement) == kContent);
 }
 
 TEST(Captures, HoldersCheckTheirDisksAndNotThePageCache) {
