@@ -18,4 +18,4 @@ The list only says who founds the ledger. It then grows to five voters, and jobs
 
 ## Cost
 
-One more read for each submission.
+One more read for each submission. In a cluster of fewer than five nodes, which takes no jobs, a voter that restarts votes again only after the ledger has restarted or grown.

@@ -26,9 +26,10 @@ using Nodes = TestCluster::Nodes;
 
 class RestartTest : public testing::Test {
  protected:
-  void found(std::size_t nodes) {
+  // The last `later` nodes are not started.
+  void found(std::size_t nodes, std::size_t later = 0) {
     cluster_.emplace(std::vector<std::string>(nodes, "host"));
-    cluster_->start(cluster_->all());
+    for (std::size_t node = 0; node + later < nodes; ++node) cluster_->start({node});
     voters_ = cluster_->settle();
     writers_.emplace(cluster_->ledger());
     ASSERT_TRUE(writers_->progress());
@@ -266,14 +267,14 @@ TEST_F(RestartTest, ARecoveryAtOtherAddressesServesAndDeletesNoLog) {
 }
 
 TEST_F(RestartTest, ARecoveryPassesOverADatabaseThatIsWrongAndKeepsTheWritesOfItsLog) {
-  found(8);
+  found(8, 3);
   const std::string truth(100, 't');
   put("checked", truth);
   const std::size_t wrong = voters_[0], behind = voters_[1];
   ASSERT_TRUE(
       eventually([&] { return read_file(database(wrong)).find(truth) != std::string::npos; }));
-  // Paused, so that it is not replaced just yet.
-  cluster_->signal(behind, SIGSTOP);
+  // With three left, every write needs the disk that will be wrong.
+  cluster_->kill({behind, voters_[2]});
   ASSERT_TRUE(writers_->progress());
   cluster_->kill(cluster_->all());
   std::string bytes = read_file(database(wrong));
