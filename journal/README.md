@@ -212,6 +212,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [T4](bug-T4-what-the-soak-lacked.md) | The soak reported none of the bugs that lost data or stopped the ledger |
 | [N10](bug-N10-unregistered-after-a-recovery.md) | After a recovery, a node could stay out of the cluster for good |
 | [N11](bug-N11-only-the-removed-voter-knows.md) | Two failures just after a sixth voter's removal could stop the ledger for good |
+| [N12](bug-N12-four-voters-lose-two-disks.md) | Four voters that lose two disks wait for the operator (open) |
 | [N20](bug-N20-cut-from-leader.md) | A sound voter stopped its own member when the leader had lost its link to it |
 | [N30](bug-N30-repair-spoils-shards.md) | The repair of a checkpoint could replace good shards with wrong ones |
 | [N31](bug-N31-checkpoint-from-an-unchecked-read.md) | A checkpoint was sent from one read of the disk, and checked on another |

@@ -118,6 +118,13 @@ TEST_F(RestartRulesTest, RetiredVotersDoNotWaitForSuccessorsThatTheyNeverHeardOf
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decide().kind, Kind::kWait), "Kind::kWait");
 }
 
+// A known issue.
+TEST_F(RestartRulesTest, FourVotersDoNotRestartWithTwoEmptyDisks) {
+  at(5).log->settled = at(5).log->latest = voters({2, 3, 4, 5});
+  at(2) = at(3) = {};
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decide().kind, Kind::kResume), "Kind::kResume");
+}
+
 TEST_F(RestartRulesTest, DisksAtOtherAddressesAreNamedAndNotStarted) {
   std::swap(at(1), at(2));
   std::swap(at(3), at(4));
