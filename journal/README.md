@@ -225,10 +225,12 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N46](bug-N46-local-cluster-ends-a-later-one.md) | A `LocalCluster` took down a later cluster in its folder |
 | [N47](bug-N47-keys-that-no-header-holds.md) | An idempotency key such as "β = 0.4" could not be sent, and one that ends in a space looked like an outage |
 | [N48](bug-N48-qasm-ranges-refused.md) | OpenQASM 3's `c[0:1] = measure q[0:1]` and `pow(a, b)` were no longer read |
+| [N49](bug-N49-order-of-a-trees-output.md) | A tree's order of the open indices was dropped, which transposed the result |
 | [N50](bug-N50-equal-steps-round-alike.md) | Hundreds of equal steps were rounded alike, and one estimate in thirty was too low |
 | [N51](bug-N51-hidden-bias-of-short-sums.md) | A bias of many short sums can still pass the check in single precision (open) |
 | [N60](bug-N60-planner-lists-every-group.md) | Pricing a huge multiply took gigabytes |
 | [N61](bug-N61-misread-option.md) | One misread bit changed a job's options |
+| [N90](bug-N90-dagger-of-a-dropped-gate.md) | Open: `dagger=True` on a gate that quimb's split drops is missed |
 
 ## Older names
 

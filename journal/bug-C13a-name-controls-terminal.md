@@ -19,3 +19,5 @@ Tables, statuses and complaints go through `printable`, which writes control cha
 ## Cost
 
 None.
+
+Checked independently of the code: Python's progress bar still showed names as they were, which is N45.

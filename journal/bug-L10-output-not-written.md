@@ -19,3 +19,5 @@ Every command flushes its output before it ends, syncs it if it is a file, and e
 ## Cost
 
 One sync for each file that is written.
+
+Checked independently of the code: a closed output, a broken pipe and a full device, for `result`, `--out`, `--picture`, `submit`, `watch`, `jobs`, `nodes` and `token issue`. Each ended with 3.

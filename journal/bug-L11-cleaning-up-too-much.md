@@ -20,3 +20,5 @@ A `LocalCluster` is taken down only by the process that started it.
 ## Cost
 
 `cluster.json` has the new field `found_files`. In a folder from an earlier release, `down` leaves the two secrets.
+
+Checked independently of the code: a later cluster in the folder of a `LocalCluster` was still taken down, which is N46.

@@ -19,3 +19,5 @@ The reader takes the last. An archive that holds both `t0` and `t0.npy`, of whic
 ## Cost
 
 One look-up for each entry of the archive.
+
+Checked independently of the code: files that hold two archives were still misread, which is N42.

@@ -16,3 +16,5 @@ The three tests of trees in `tests/test_translation.py`.
 
 ## Cost
 A few calls that were right by luck must now name `output=`.
+
+Checked independently of the code: trees with other orders of the output were tried, which found N49.

@@ -15,3 +15,5 @@ axes meet by position, and the outcome has no labels if they differed. `transpos
 
 ## Cost
 `rho + rho.T` is now numpy's, where it was `2 * rho`.
+
+Checked independently of the code: over 50 formulas with three kinds of labels, against numpy. That found N43.

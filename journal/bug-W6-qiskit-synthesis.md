@@ -22,3 +22,6 @@ The first half of `tests/test_circuit_objects.py`.
 ## Cost
 An evolution whose terms do not commute is one dense matrix, which is dearer than Trotter steps, and is refused beyond 12 qubits. An inverted,
 controlled or late `prepare_state` is refused if its synthesis is off by more than 1e-13.
+
+Checked independently of the code: some 230 library gates and circuits, and most of them inverted, controlled, reversed and saved too, against qiskit's `Statevector`. That found N44. A controlled evolution is the exact one, where qiskit's is a Trotter step.
+A controlled gate that has been through QPY can differ, if QPY lost part of its base, as it does for an inverted `prepare_state`.

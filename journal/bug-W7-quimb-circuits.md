@@ -19,3 +19,5 @@ The second half of `tests/test_circuit_objects.py`.
 ## Cost
 A circuit is refused if a gate that quimb truncated lies behind one that it contracted, or if it uses `dagger` on single gates and has a gate so
 weak that the split hides it. `gate_contract=False` avoids both. Reading 3,000 gates takes 0.5 s.
+
+Checked independently of the code: over 500 random circuits with every gate, `controls`, `dagger`, `transpose`, `contract`, `parametrize`, `psi0` and copies, against a state vector. That found N90. Circuits kept as an MPS have quimb's own truncation, as documented.

@@ -14,3 +14,5 @@ They are joined on every site's index too. Also, the result now has the weakest 
 
 ## Cost
 None.
+
+Checked independently of the code: 14 kinds of state, among them a circuit's, a cyclic MPS, a MERA and a PEPS of qutrits, with terms on up to three sites in any order, against the dense vector. All agreed.

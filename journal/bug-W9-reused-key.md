@@ -25,3 +25,5 @@ Comparing only the bytes would have refused an honest second run of a script: qu
 ## Cost
 
 One more pass of XXH3 over a job's tensors. The record `key-of/JOB` has changed. A key with the same network but another name, tolerance, `atol`, `verify` or `environments` is refused too.
+
+Checked independently of the code: 15 variations of a network under its key, and five networks racing under one key at five nodes, six times. No answer was another network's. The same values in Fortran order count as another network, and are refused. That found N47.

@@ -301,3 +301,16 @@ def test_a_further_open_index_of_the_initial_state_is_not_summed():
     state[1].new_ind("ancilla", 2, mode="repeat")
     with pytest.raises(harrow.Refused, match="ancilla"):
         harrow.amplitude(with_gates(qtn.Circuit(psi0=state)), "000")
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"gate_contract": False},
+        pytest.param({}, marks=pytest.mark.xfail(strict=True, reason="quimb keeps no trace (N90)")),
+    ],
+)
+def test_the_only_dagger_of_a_circuit_counts_even_on_a_very_weak_gate(options):
+    circuit = qtn.Circuit(2, **options)
+    circuit.apply_gate("RXX", 2e-11, 0, 1, dagger=True)
+    assert harrow.amplitude(circuit, "11").value / 1e-11 == pytest.approx(1j)

@@ -41,6 +41,18 @@ def test_a_tree_for_other_axes_leaves_a_quimb_networks_outer_indices_open():
     assert result.labels == state.site_inds and np.allclose(result, expected)
 
 
+def test_the_order_of_a_trees_open_indices_is_never_dropped():
+    a, b = np.arange(16.0).reshape(2, 2, 2, 2)
+    network = qtn.Tensor(a, "ixy") & qtn.Tensor(b, "xyj")
+    tree = network.contraction_tree("greedy", output_inds="ji")
+    assert harrow.contract(network, optimize=tree).labels == ("j", "i")
+    expected = np.einsum("ixy,xyj->ji", a, b)
+    assert np.allclose(harrow.jax.contract(network, optimize=tree), expected)
+    network = qtn.Tensor(a, "ixy").transpose(*"xiy") & qtn.Tensor(b, "xyj")
+    with pytest.raises(harrow.Refused, match="give `output=`"):
+        harrow.contract(network, optimize=tree)
+
+
 @pytest.mark.parametrize(
     ("theirs", "ours", "output"),
     [(["ab", "bc"], ["ji", "jk"], "ac"), (["ab", "ab"], ["ba", "ba"], "a")],

@@ -20,6 +20,8 @@ from .network import (
     as_network,
     factors_of_power_of_ten,
     is_from_quimb,
+    is_tree,
+    output_from_tree,
 )
 from .options import check_job_keywords, given_order, ssa_pairs
 from .result import Result
@@ -48,6 +50,8 @@ def contract(
         return _contract(list(arrays), list(map(tuple, inputs)), tuple(output or ()), 0.0, options)
     network = arrays.as_network()
     inputs = [tensor.inds for tensor in network.tensors]
+    if output is None and is_tree(tree := options.get("optimize")):
+        output = output_from_tree(tree, inputs, from_quimb=True)
     output, exponent = Structure(inputs, output, {}).output, network.exponent
     if not isinstance(exponent, jax.Array):
         return _contract(list(network.arrays), inputs, output, float(exponent), options)

@@ -103,7 +103,7 @@ def as_network(
     arrays = [as_doubles(array, f"tensor {number}") for number, array in enumerate(arrays)]
     inputs = [tuple(labels) for labels in inputs]
     if output is None and is_tree(optimize):
-        output = _output_from_tree(optimize, inputs, from_quimb)
+        output = output_from_tree(optimize, inputs, from_quimb)
     return Network(Structure(inputs, output, _sizes(arrays, inputs)), arrays, factors)
 
 
@@ -145,7 +145,7 @@ def labels_from_tree(tree: Any, labels: Iterable[Hashable], inputs: Sequence[Lab
     return [ours[label] for label in labels]
 
 
-def _output_from_tree(tree: Any, inputs: Sequence[Labels], from_quimb: bool) -> Labels | None:
+def output_from_tree(tree: Any, inputs: Sequence[Labels], from_quimb: bool) -> Labels | None:
     """It refuses to guess. quimb moves a tensor's axes freely, so their positions prove little."""
     output = labels_from_tree(tree, tree.output, inputs)
     theirs, ours = list(itertools.chain(*tree.inputs)), list(itertools.chain(*inputs))
@@ -153,12 +153,15 @@ def _output_from_tree(tree: Any, inputs: Sequence[Labels], from_quimb: bool) -> 
     # The same labels in other places are either moved axes or a renaming.
     has_our_labels = list(map(Counter, tree.inputs)) == list(map(Counter, inputs))
     is_clear = is_renaming and not (has_our_labels and list(output) != list(tree.output))
-    if from_quimb and set(tree.output) == set(Structure(tree.inputs, None, {}).output):
-        return output if is_clear else None  # The outer indices stay open.
-    if not is_clear or (from_quimb and _parts_twins(output, inputs)):
+    outer = Structure(tree.inputs, None, {}).output
+    if from_quimb and not is_clear and tuple(tree.output) == outer:
+        return None  # It asked for nothing but the outer indices, in their usual order.
+    if not is_clear or (
+        from_quimb and set(tree.output) != set(outer) and _parts_twins(output, inputs)
+    ):
         raise Refused(
-            "the contraction tree does not show which indices of this network are open, since its "
-            "labels lie on other axes, or may do so; give `output=`"
+            "the contraction tree does not show which indices of this network are open, and in "
+            "what order, since its labels lie on other axes, or may do so; give `output=`"
         )
     return output
 
