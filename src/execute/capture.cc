@@ -310,13 +310,22 @@ std::vector<Bytes> section_sizes(const CaptureScope& scope, const Position& posi
   return sizes;
 }
 
+bool can_stay_in_memory(const CaptureScope& scope, const Position& position) {
+  const Contents contents(scope, position);
+  std::uint64_t pieces = 0;
+  for (ValueId value : contents.blocked) pieces += scope.context.values.share(value).pieces.size();
+  return scope.context.rank != 0 &&
+         pieces <= std::max(scope.context.bound.pinned_pieces, kPinsWithoutSpilling);
+}
+
 std::unique_ptr<CaptureImage> take_capture(const CaptureScope& scope, const Position& position,
                                            std::vector<File> files) {
   Context& context = scope.context;
   const Contents contents(scope, position);
   std::uint64_t left = 0;
   for (ValueId value : contents.blocked) left += context.values.share(value).pieces.size();
-  const std::uint64_t to_pin = std::min(left, context.bound.pinned_pieces);
+  const bool spills = context.supervisor.files_have_room();
+  const std::uint64_t to_pin = spills ? std::min(left, context.bound.pinned_pieces) : left;
 
   auto image = std::make_unique<CaptureImage>(std::move(files), to_pin);
   if (context.rank == 0) write_head(scope, contents, *image);
@@ -332,7 +341,7 @@ std::unique_ptr<CaptureImage> take_capture(const CaptureScope& scope, const Posi
     }
   }
   const unsigned streams = std::max(context.bound.large_streams, 1u);
-  image->start(context.values.pool(), divide_up(streams, kStreamsPerSpiller));
+  image->start(context.values.pool(), spills ? divide_up(streams, kStreamsPerSpiller) : 0);
   return image;
 }
 

@@ -21,6 +21,9 @@ struct CaptureScope {
 // Of this member's capture, cut as its supervisor wishes. Some may be empty.
 std::vector<Bytes> section_sizes(const CaptureScope& scope, const Position& position);
 
+// Whether all of this member's capture can be pinned, so that none of it has to be written.
+bool can_stay_in_memory(const CaptureScope& scope, const Position& position);
+
 // `files` have those sizes. No operation changes a piece that it takes as input, so the gang may go
 // on at once.
 std::unique_ptr<CaptureImage> take_capture(const CaptureScope& scope, const Position& position,

@@ -314,7 +314,9 @@ class Executor::Member {
   std::unique_ptr<CaptureImage> try_capture(const CaptureScope& scope, const Position& position) {
     const std::vector<Bytes> sizes = section_sizes(scope, position);
     std::vector<File> files = context_.supervisor.capture_files(sizes);
-    if (or_across_gang(context_, files.empty())) return nullptr;
+    const bool able = !files.empty() && (context_.supervisor.files_have_room() ||
+                                         can_stay_in_memory(scope, position));
+    if (or_across_gang(context_, !able)) return nullptr;
     // Every multiply begins with this, and would then have to wait for the pieces that it moves.
     if (has_multiply(context_.program)) context_.values.compact();
     for (const Bytes size : sizes) context_.stats.checkpoint_bytes += size;

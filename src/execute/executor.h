@@ -67,6 +67,11 @@ class Supervisor {
   // no capture is taken.
   virtual std::vector<File> capture_files(std::span<const Bytes> /*section_sizes*/) { return {}; }
 
+  // False if those files have no room behind them. The capture then stays in memory until it has
+  // been sent, and the work waits for that as far as it must. None is taken if that is not
+  // possible.
+  virtual bool files_have_room() { return true; }
+
   // Follows each capture_files(), with no image if no capture was taken. The work goes on.
   virtual void captured(const Position& /*position*/, std::unique_ptr<CaptureImage> /*image*/) {}
 };

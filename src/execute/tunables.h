@@ -29,6 +29,9 @@ inline constexpr Bytes kSpillTurnBytes = 1 * MiB;
 // Copying to a file is faster than sending, so one spiller serves this many streams.
 // More would only share the disk, and delay the pieces that are needed first.
 inline constexpr unsigned kStreamsPerSpiller = 2;
+// A capture that is not spilled may pin this many pieces, however small. Their records take less
+// memory than a spiller's buffer.
+inline constexpr std::uint64_t kPinsWithoutSpilling = 2048;
 
 // A gang first looks whether a checkpoint is overdue after this much predicted time, which gives it
 // a pace. One that is twenty times slower than predicted has then run for two seconds.

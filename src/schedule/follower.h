@@ -4,6 +4,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <thread>
@@ -35,6 +36,9 @@ class Follower {
         on_change_(std::move(on_change)),
         thread_([this](std::stop_token stop) { follow(stop); }) {}
 
+  // Whether its last attempt to read the records failed.
+  bool failing() const { return failing_; }
+
  private:
   void follow(std::stop_token stop) {
     while (!stop.stop_requested()) {
@@ -64,7 +68,14 @@ class Follower {
       }
       on_change_(records);
     };
-    const Revision revision = ledger_.scan(prefix_, put);
+    Revision revision = 0;
+    try {
+      revision = ledger_.scan(prefix_, put);
+    } catch (const Unavailable&) {
+      failing_ = true;
+      throw;
+    }
+    failing_ = false;
     on_change_(records);
     ledger_.watch(prefix_, revision, apply, stop);
   }
@@ -74,6 +85,7 @@ class Follower {
   Ledger& ledger_;
   const std::string prefix_;
   const std::function<void(const Records&)> on_change_;
+  std::atomic<bool> failing_ = false;
   std::jthread thread_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "execute/sum_file.h"
 #include "plan/cost/gang_rates.h"
 #include "plan/geometry.h"
 #include "plan/liveness.h"
@@ -125,6 +126,8 @@ JobShape shape_of(const Plan& plan, std::vector<Bytes> caps) {
       .remake_time = plan.prediction.remake_time,
       .invariant_work = WorkScale(plan).invariant(),
       .check_work = plan.checks.first_runs > 1 ? work_of_run(plan, 1) : 1,
+      .sum_bytes = sum_file_size(plan, plan.range(0)),
+      .result_bytes = sum_file_size(plan, {0, plan.slices}),
   };
   std::ranges::sort(caps);
   // Nodes of one size keep to the plan's own bound, whatever their caps would allow.

@@ -86,6 +86,10 @@ struct Order {
   std::optional<Assignment> assignment;  // Until rank 0 has it.
   Seconds checkpoint_interval{};         // Zero asks for one at the next place that suits.
   Seconds report_interval{};
+  bool in_haste = false;  // Another job waits, so that checkpoint does not wait for a marked place.
+  std::uint64_t link_test = 0;  // The number of the test that is under way, if any is.
+  // The few members whose disks are full. They send their captures from memory, and hold no shards.
+  std::vector<Rank> without_disk;
 };
 
 // One member's part of a checkpoint.
@@ -142,6 +146,19 @@ struct Failure {
   std::vector<std::uint64_t> sums_out_of_reach;
 };
 
+// How long a link took for a test's bytes, or would have at its pace. See link_test.h.
+struct LinkTime {
+  NodeId from;
+  NodeId to;  // The same node shows how much of that time is the host's load.
+  Seconds time{};
+  bool dead = false;  // Not even the first message came back.
+};
+
+struct LinkTest {
+  std::uint64_t number = 0;
+  std::vector<LinkTime> links;
+};
+
 struct Report {
   static constexpr char kName[] = "report";
   using Reply = Order;
@@ -164,6 +181,7 @@ struct Report {
   std::optional<Failure> failure;
   bool disk_crawls = false;  // Work has long been waiting for it, and got little done.
   std::optional<Headway> headway;
+  std::optional<LinkTest> link_test;
 };
 
 }  // namespace harrow::schedule

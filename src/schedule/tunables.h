@@ -53,6 +53,12 @@ inline constexpr std::size_t kJobsPerRound = 256;
 // How often a voter looks whether the allocator's role is vacant, and the allocator reconsiders.
 inline constexpr Seconds kCampaignInterval{0.5};
 
+// A recalled gang has this long to save its work and stop, if a job that a failure struck waits for
+// its nodes. With the time to notice that failure, it leaves half of the 60 s for a restore.
+inline constexpr Seconds kRecallLimitForAStruckJob{15};
+// For any other job it has this long, beyond what a checkpoint should take.
+inline constexpr Seconds kRecallLimit{20};
+
 // --- Noticing failures. Their sum must leave room for a restore within the promised 60 s.
 
 inline constexpr Seconds kTickInterval{0.05};
@@ -96,6 +102,12 @@ inline constexpr Seconds kFailureMemory{300};
 inline constexpr Seconds kSteadyTime{120};
 // A coordinator whose gangs have fallen silent on it for this long may itself be the one cut off.
 inline constexpr Seconds kResignAfter{10};
+// A coordinator commits this often even without news, and the allocator looks for that this often.
+inline constexpr Seconds kSignOfLifeInterval{4};
+inline constexpr Seconds kLookAtCommitsInterval{2};
+// One that has committed nothing for this long is replaced. It is twice a lease, so that a ledger
+// which is merely slow replaces none.
+inline constexpr Seconds kCommitSilenceLimit{20};
 // A round of the allocator or of a coordinator that takes this much of a processor will never end.
 inline constexpr Seconds kMostCpuPerRound{15};
 // A checkpoint is given up, or a job failed, at this many attempts: one might have been bad luck.
@@ -112,6 +124,45 @@ inline constexpr Seconds kWaitForHolders{35};
 // From then on too it looks for them this often, and for no more than this share of the time.
 inline constexpr Seconds kLookForHoldersInterval{1};
 inline constexpr double kLookForHoldersShare = 0.2;
+
+// --- Gangs that hardly get on: see coordinator/health.cc
+
+// A gang's pace is taken over this long.
+inline constexpr Seconds kPaceWindow{4};
+// Its links are tested if it is this many times slower than its job has been, or than predicted,
+inline constexpr double kCollapse = 5;
+inline constexpr double kCollapseAgainstPrediction = 20;
+// or if its checkpoint is this late.
+inline constexpr Seconds kLateCheckpoint{10};
+// The pause between a gang's tests; doubled, up to twice. And the least between any two of a job.
+inline constexpr Seconds kLinkTestInterval{6};
+inline constexpr Seconds kLeastLinkTestGap{0.5};
+// A member tests its links to this many peers at most, since each takes 200 KiB meanwhile.
+inline constexpr std::size_t kTestedPeers = 8;
+// A smaller gang also tests those to this many other nodes, of which most must be sound.
+inline constexpr std::size_t kWitnesses = 5;
+// A link carries the first message there and back, which is larger than a jumbo frame, and then
+// this many of the second size: 1 MiB in all. It is cut short after the limit.
+inline constexpr Bytes kFirstEchoBytes = 10 * KiB;
+inline constexpr Bytes kEchoBytes = 64 * KiB;
+inline constexpr unsigned kEchoes = 8;
+inline constexpr Seconds kEchoLimit{3};
+// Two tries, and one by the witnesses, and the reports that carry the order and the answer.
+inline constexpr Seconds kLinkTestLimit{15};
+// A link is bad if it takes this long in two tries, and this many times as long as sound ones do.
+// Sharing a link with a gang's own traffic slows it less than that.
+inline constexpr Seconds kSlowLink{0.5};
+inline constexpr double kBadLinkRatio = 20;
+// Where even the sound ones take this long, a busy node's queue can outlast the test.
+inline constexpr Seconds kSlowNetwork{1};
+// A gang is *idle* while all its members wait, one for this long, and it sends under this rate
+// (bytes/s). If its links then take less than the last figure, its connections are at fault.
+inline constexpr Seconds kIdleWait{0.25};
+inline constexpr double kIdleTraffic = 4e6;
+inline constexpr Seconds kIdleLimit{16};
+inline constexpr Seconds kFastLink{0.1};
+// A job's status mentions a gang that has shown no progress for this long.
+inline constexpr Seconds kStandstillWorthMentioning{45};
 
 // --- Commits
 
@@ -144,8 +195,10 @@ inline constexpr Seconds kLoggedCheckpointTime{2};
 inline constexpr Seconds kCheckpointRetryInterval{2};
 // A checkpoint that is due waits for a marked place for one more interval, but at least this long.
 inline constexpr Seconds kLeastPatienceForAPlace{1};
-// It is then taken anywhere, if it is no larger than at some marked place, or than this for each of
-// the job's fewest nodes, which they read back in a few seconds.
+// The gang looks up from its work at least twice in this time, so that it can save when recalled.
+inline constexpr Seconds kMostTimeBetweenPlaces{10};
+// An overdue one is taken anywhere, if it is no larger than at some marked place, or than this for
+// each of the job's fewest nodes, which they read back in a few seconds.
 inline constexpr Bytes kQuickRestoreBytes = 256 * MiB;
 // Captures are cut into sections of at least this size, so that several threads can send them, to
 // different holders. A manifest lists about 150 bytes for each, which bounds their number.

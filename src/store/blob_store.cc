@@ -81,7 +81,10 @@ std::vector<NodeId> make_copies(HttpClient& client, const Blob& blob,
 }  // namespace
 
 BlobStore::BlobStore(Peer self, Disk& disk, HttpServer& server, HttpClient& client)
-    : self_(std::move(self)), disk_(disk), client_(client) {
+    : self_(std::move(self)),
+      disk_(disk),
+      client_(client),
+      downloads_(std::make_shared<store::Downloads>()) {
   add_routes(server);
 }
 
@@ -105,6 +108,9 @@ void BlobStore::add_routes(HttpServer& server) {
       return HttpResponse::error(store::kNotHere, "it has no copy");
     }
     return HttpResponse::from_file(path);
+  });
+  serve<store::AskRelay>(server, Lane::kQuick, [this](const store::AskRelay& request) {
+    return downloads_->idle_time(request.blob);
   });
   serve<store::ConfirmBlob>(server, Lane::kDisk, [this](const store::ConfirmBlob& request) {
     store::check_addressee(request.node, self_.id);
@@ -178,7 +184,8 @@ Path BlobStore::fetch(const Blob& blob, const std::vector<Peer>& holders,
   sources.insert(sources.begin() + std::min(sources.size(), store::kHintsFirst), sure.begin(),
                  sure.end());
   std::erase_if(sources, [&](const Peer& source) { return source.id == self_.id; });
-  store::download(client_, disk_, blob, {std::move(sources)}, path_of(blob), std::move(stop));
+  store::download(client_, disk_, *downloads_, blob, {std::move(sources)}, path_of(blob),
+                  std::move(stop));
   return path_of(blob);
 }
 
@@ -186,7 +193,7 @@ Path BlobStore::fetch_once(const Blob& blob, const std::vector<Peer>& holders, c
                            std::stop_token stop) {
   store::discard(scratch);
   if (verify(blob)) return path_of(blob);
-  store::download(client_, disk_, blob, {store::in_random_order(holders)}, scratch,
+  store::download(client_, disk_, *downloads_, blob, {store::in_random_order(holders)}, scratch,
                   std::move(stop));
   return scratch;
 }
@@ -196,7 +203,7 @@ Path BlobStore::fetch_through(const Peer& relay, const Blob& blob, const std::ve
   if (verify(blob)) return path_of(blob);
   store::BlobSources sources{.in_order = store::in_random_order(holders, {relay}),
                              .first_is_relay = true};
-  store::download(client_, disk_, blob, sources, path_of(blob), std::move(stop));
+  store::download(client_, disk_, *downloads_, blob, sources, path_of(blob), std::move(stop));
   return path_of(blob);
 }
 

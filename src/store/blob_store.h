@@ -20,6 +20,10 @@
 
 namespace harrow {
 
+namespace store {
+class Downloads;
+}
+
 inline constexpr std::size_t kBlobCopies = 3;
 
 struct Blob {
@@ -112,6 +116,7 @@ class BlobStore {
   const Peer self_;
   Disk& disk_;
   HttpClient& client_;
+  const std::shared_ptr<store::Downloads> downloads_;
   // So that removing a damaged or surplus copy cannot hit one that a repair has just counted on.
   std::mutex renaming_;
   // For a repair. It takes one copy at a time, and the repairer then turns to another node.

@@ -8,6 +8,8 @@
 #include "store/testing/local_stores.h"
 #include "store/testing/trickle.h"
 #include "store/transfer/blob_download.h"
+#include "store/tunables.h"
+#include "wire/call.h"
 
 namespace harrow {
 namespace {
@@ -122,6 +124,50 @@ TEST(Blobs, FetchGoesPastAHolderThatTrickles) {
   stop.request_stop();
   EXPECT_TRUE(read_file(fetching.get()) == kContent);
   EXPECT_GT(trickle.bytes_passed(), 0);
+}
+
+TEST(Blobs, RelaysThatWaitForEachOtherTurnToTheHolders) {
+  LocalStores nodes(3);
+  const StoredBlob stored = put(nodes, std::string(96 * MiB, 'x'));  // Worth two minutes' wait.
+  StoreNode &one = nodes.add(), &other = nodes.add();
+  std::stop_source stop;
+  const auto fetch = [&](StoreNode* node, StoreNode* relay) {
+    node->blobs.fetch_through(relay->peer, stored.blob, {nodes[0].peer}, stop.get_token());
+  };
+  auto first = std::async(fetch, &one, &other), second = std::async(fetch, &other, &one);
+  const auto deadline = Clock::now() + std::chrono::seconds(60);
+  first.wait_until(deadline);
+  second.wait_until(deadline);
+  stop.request_stop();
+  EXPECT_NO_THROW(first.get());
+  EXPECT_NO_THROW(second.get());
+}
+
+// The two know of no holder, so they succeed only by waiting.
+TEST(Blobs, AChainOfRelaysIsWaitedForWhileBytesComeToItsFirst) {
+  LocalStores nodes(3);
+  const StoredBlob stored = put(nodes, std::string(48 * MiB, 'x'));
+  const Path copy = *nodes[0].blobs.find(stored.blob);
+  const auto complete_at = Clock::now() + store::kFetchingRelayPatience + store::kRelayPatience;
+  HttpServer head({{"127.0.0.1", 0}, "secret"});
+  head.route({"GET", store::kBlobRoute}, [&](const HttpRequest&) {
+    return Clock::now() < complete_at ? HttpResponse::error(store::kNotHere, "it has no copy")
+                                      : HttpResponse::from_file(copy);
+  });
+  std::atomic<bool> asked = false;
+  serve<store::AskRelay>(head, Lane::kQuick, [&](const store::AskRelay&) {
+    asked = true;
+    return std::optional(Seconds{0});
+  });
+  head.start();
+  StoreNode &second = nodes.add(), &third = nodes.add();
+  auto middle = std::async([&] {
+    second.blobs.fetch_through({{"head"}, "host", head.address()}, stored.blob, {});
+  });
+  while (!asked && middle.wait_for(Seconds{0.01}) != std::future_status::ready) continue;
+  EXPECT_NO_THROW(third.blobs.fetch_through(second.peer, stored.blob, {}));
+  EXPECT_NO_THROW(middle.get());
+  head.stop();
 }
 
 TEST(Blobs, ANodeThatReachesNoHolderSaysSo) {

@@ -59,7 +59,7 @@ void leave_out_silent(HttpClient& client, Bytes size, std::vector<Peer>& candida
 
 store::SpreadResult send_shards(HttpClient& client, const BodySource& capture,
                                 const store::ShardCode& code, const std::vector<Peer>& candidates,
-                                std::stop_token stop) {
+                                std::size_t enough, std::stop_token stop) {
   store::ShardMaker maker(capture, code);
   const auto request = [&](std::size_t shard, const Peer& peer) {
     maker.check();
@@ -74,7 +74,7 @@ store::SpreadResult send_shards(HttpClient& client, const BodySource& capture,
   store::SpreadResult result =
       store::spread(client,
                     {code.shards(), candidates, request, store::kShardPatience + syncing,
-                     store::kGiveUpAfter + syncing},
+                     store::kGiveUpAfter + syncing, enough},
                     std::move(stop));
   maker.check();
   return result;
@@ -181,7 +181,9 @@ CapturePlacement CaptureStore::protect(const CheckpointId& checkpoint, Rank rank
   for (int round = 1;; ++round) {
     const store::ShardCode code(checkpoint, rank, capture.size,
                                 choose_shard_count(capture.size, candidates));
-    store::SpreadResult result = send_shards(client_, capture, code, candidates, stop);
+    const std::size_t enough =
+        round == kRounds ? SIZE_MAX : std::max(1 + kParityShards, code.shards() - kParityShards);
+    store::SpreadResult result = send_shards(client_, capture, code, candidates, enough, stop);
     if (!result.holders.empty()) return {code.capture_size(), std::move(result.holders)};
     std::erase_if(candidates, [&](const Peer& peer) { return result.failed.contains(peer.id); });
     if (candidates.size() <= kParityShards || round == kRounds) {

@@ -8,6 +8,7 @@
 #include "store/shards/shard_names.h"
 #include "store/testing/local_stores.h"
 #include "store/testing/trickle.h"
+#include "store/transfer/spread.h"
 #include "wire/call.h"
 
 namespace harrow {
@@ -159,6 +160,23 @@ TEST(Captures, WithNoNodeToSpareNothingIsSentToOneThatIsPaused) {
     caller->read(std::as_writable_bytes(std::span(method)));
     EXPECT_NE(method, "PUT") << "the checkpoint would have waited until it was given up";
   }
+}
+
+TEST(Captures, AHolderThatStragglesWithNoneToReplaceItIsNotWaitedForToTheEnd) {
+  LocalStores nodes(4);
+  nodes[3].pause();
+  const auto request = [&](std::size_t, const Peer& peer) -> std::optional<HttpCall> {
+    if (peer.id != nodes[3].peer.id) return std::nullopt;
+    return HttpCall{.to = peer.address, .target = "/shard"};
+  };
+  std::stop_source stop;
+  auto spreading = std::async([&] {
+    const store::SpreadTask task{4, nodes.peers(), request, Seconds{0.1}, Seconds{3600}, 3};
+    return store::spread(nodes[0].client, task, stop.get_token());
+  });
+  spreading.wait_for(Seconds{60});
+  stop.request_stop();
+  EXPECT_THAT(spreading.get().failed, testing::ElementsAre(nodes[3].peer.id));
 }
 
 TEST(Captures, ReadsGoAroundHoldersThatFailUnannounced) {

@@ -27,6 +27,10 @@ inline constexpr Seconds kShardPatience{4};
 // That many times longer, if the second node would put two parts on one host.
 inline constexpr int kPatienceForAHost = 3;
 
+// With no second node to try, a shard's holder is given up once it has taken its patience and this
+// many times as long as the others, if those can hold a narrower code.
+inline constexpr double kStragglerRatio = 4;
+
 // A transfer under this rate (bytes/s) trickles. The time that it loses counts like silence, after
 // a grace for busy hosts.
 inline constexpr double kTrickleRate = 4e6;
@@ -64,9 +68,13 @@ inline constexpr std::size_t kHintsInAll = 16;
 // A relay that lacks a blob is asked again after a quarter of the time waited so far, within these.
 inline constexpr Seconds kLeastRelayPause{0.005};
 inline constexpr Seconds kLongestRelayPause{0.25};
-// It is given up after kRelayPatience, and kRelayDiskTimes the blob's disk_time: it may be the
-// third in a chain, in which each serves eight.
+// It is given up if it has not begun to fetch the blob after this long,
 inline constexpr Seconds kRelayPatience{2};
+// or once no byte has come to it, or to a relay before it, for this long. By then the first in a
+// chain has turned to the holders, so the others need not.
+inline constexpr Seconds kFetchingRelayPatience{5};
+// In any case it is given up after kRelayPatience, and this many times the blob's disk_time: it may
+// be the third in a chain, in which each serves eight.
 inline constexpr double kRelayDiskTimes = 24;
 // The source of a blob of this size is logged.
 inline constexpr Bytes kLoggedDownload = 1 * MiB;

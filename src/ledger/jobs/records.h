@@ -71,6 +71,8 @@ struct JobShape {
   // Sizes at which a gang sends much less than at those next to them, because they divide the
   // blocks.
   std::vector<Rank> aligned_sizes;
+  Bytes sum_bytes = 0;     // Of the first range, which its gang's rank 0 writes to its disk.
+  Bytes result_bytes = 0;  // The node that adds up the sums needs room for it two to four times.
 
   std::uint64_t ranges() const { return divide_up(slices, slices_per_range); }
   // A task is one range in one run, and has the number run * ranges() + range. Runs keep their
@@ -167,6 +169,9 @@ struct Progress {
   double fraction_done = 0;  // Of its predicted time.
   double work_left = 0;      // In runs of the job. Unlike the others, a failure sets it back.
   FirstAttempt first_attempt;
+  Seconds lost_to_recalls{};  // The time of gangs that were stopped unsaved, since work was saved.
+  std::set<NodeId> badly_linked;  // The nodes that it has left for their links, since then.
+  std::string hindrance;          // Why a gang that runs is hardly getting on; otherwise empty.
 
   bool operator==(const Progress&) const = default;
 };
@@ -249,6 +254,12 @@ struct Demand {
   std::optional<std::uint64_t> resigned_placement;
   // The last few nodes that asked so, each after the members that it had lost. The latest is last.
   std::vector<NodeRef> maybe_cut_off;
+  // Nodes that have failed it, and may do so again, though their exclusion is over or will be. The
+  // latest is last.
+  std::vector<NodeRef> suspects;
+  // When a failure first held it up, until it gets on again. That can be long before it is noticed.
+  std::optional<WallTime> held_up_since;
+  Bytes least_disk = 0;  // A node with a smaller disk is of no use for the work that is left.
 
   bool operator==(const Demand&) const = default;
 };
@@ -274,6 +285,9 @@ struct Borrowed {
 // What a running job gave up for another: see schedule/allocator/preemption.h.
 enum class Yield { kNone, kBriefly, kItsPlace };
 
+// Who is waiting for a job's recalled nodes, which decides how long their gangs may take to stop.
+enum class Haste { kNobody, kWaitingJob, kStruckJob };
+
 // The allocator's answer. Only it writes this.
 struct Loan {
   std::uint64_t number = 0;  // Rises with each write.
@@ -289,6 +303,10 @@ struct Loan {
   Yield yield = Yield::kNone;         // Until it runs again.
   std::optional<JobId> made_way_for;  // Likewise.
   std::optional<JobId> yielding_to;   // Until that job runs.
+  Haste haste = Haste::kNobody;
+  // Coordinators that were replaced because they committed nothing, each with the placement of its
+  // successor.
+  std::map<NodeRef, std::uint64_t> deposed;
 
   // The nodes that may be computing for the job: those lent, and those not yet given back.
   std::set<NodeId> nodes_out() const;

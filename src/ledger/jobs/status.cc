@@ -40,7 +40,10 @@ void describe_unfinished(JobStatus& status, Parts parts) {
   if (parts[kGangs]) status.gangs = living_gangs(*parts[kGangs], loan);
 
   const bool started = status.progress.started_at.has_value();
-  if (loan.nodes.empty() && !loan.reason.empty()) {
+  if (loan.nodes.empty() && !loan.reason.empty() && !status.gangs.empty()) {
+    status.state = JobState::kRunning;
+    status.reason = "it is saving its work, and will then be paused: " + loan.reason;
+  } else if (loan.nodes.empty() && !loan.reason.empty()) {
     status.state = loan.paused || started ? JobState::kPaused : JobState::kQueued;
     status.reason = loan.reason;
     status.expected_start = loan.expected_start;
@@ -50,7 +53,8 @@ void describe_unfinished(JobStatus& status, Parts parts) {
     status.reason = status.progress.trouble;
   } else {
     status.state = started ? JobState::kRunning : JobState::kQueued;
-    status.reason = status.progress.breaks.complaint();
+    status.reason = status.progress.hindrance;
+    if (status.reason.empty()) status.reason = status.progress.breaks.complaint();
     if (status.reason.empty()) status.reason = status.progress.unsaved;
     if (status.reason.empty()) status.reason = status.record.disk_warning;
   }

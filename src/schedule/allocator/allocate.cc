@@ -1,5 +1,7 @@
 #include "schedule/allocator/allocate.h"
 
+#include <utility>
+
 #include "schedule/allocator/draining.h"
 #include "schedule/allocator/expected_starts.h"
 #include "schedule/allocator/idle_nodes.h"
@@ -53,6 +55,30 @@ bool grow(std::vector<Applicant>& jobs, IdleNodes& idle, std::size_t kept_idle) 
   return unfair;
 }
 
+// Tells each job that has nodes to give back who is waiting for them. A job whose own gangs still
+// run has lost nothing yet, and is not struck.
+void set_haste(std::vector<Applicant>& jobs, const Nodes& nodes) {
+  for (Applicant& job : jobs) {
+    job.loan.haste = Haste::kNobody;
+    if (job.loan.recalled.empty()) continue;
+    for (const Applicant& other : jobs) {
+      if (&other == &job || other.target == 0 || other.running()) continue;
+      const auto would_serve = [&](const NodeRef& recalled) {
+        const LiveNode* node = find_live(nodes, recalled);
+        return node && other.can_use(*node) && !other.shuns(recalled);
+      };
+      if (std::ranges::none_of(job.loan.recalled, would_serve)) continue;
+      const bool struck = other.owed_a_resume() && other.loan.recalled.empty();
+      job.loan.haste = std::max(job.loan.haste, struck ? Haste::kStruckJob : Haste::kWaitingJob);
+    }
+  }
+}
+
+void depose_coordinator(Loan& loan) {
+  if (!loan.coordinator) return;
+  loan.deposed[*std::exchange(loan.coordinator, std::nullopt)] = loan.number + 1;
+}
+
 // On one of the job's own nodes if possible: that spreads coordinators, and a failure that strikes
 // one would have stopped a gang of the job anyway. A job with no nodes needs a coordinator only to
 // stop excluding nodes, or resting, in due time. A node that had to give the office up may be cut
@@ -68,7 +94,8 @@ void place_coordinators(std::vector<Applicant>& jobs, const Nodes& nodes, const 
     for (const Borrowed& borrowed : job.loan.nodes) candidates.push_back(borrowed.node);
     if (candidates.empty() && job.demand().excluded.empty() && !job.demand().resting) continue;
     const auto suspicion = [&](const NodeRef& node) { return job.suspicion_of(node); };
-    if (std::ranges::all_of(candidates, suspicion)) {
+    const auto doubtful = [&](const NodeRef& node) { return suspicion(node) != Suspicion{}; };
+    if (std::ranges::all_of(candidates, doubtful)) {
       for (const auto& [id, node] : nodes) candidates.push_back(ref_of(node));
     }
     if (candidates.empty()) continue;
@@ -91,6 +118,7 @@ void prune(Applicant& job, const Nodes& nodes) {
       (!find_live(nodes, *loan.coordinator) || job.demand().resigned_placement == loan.placement)) {
     loan.coordinator.reset();
   }
+  std::erase_if(loan.deposed, [&](const auto& one) { return !find_live(nodes, one.first); });
   // Gangs do not outlive their coordinator.
   const auto given_back = [&](const NodeRef& node) {
     return !loan.coordinator || (job.demand().loan_number >= loan.number && !job.uses(node));
@@ -100,13 +128,15 @@ void prune(Applicant& job, const Nodes& nodes) {
 }
 
 Loans allocate(const Queue& queue, const Loans& before, const Nodes& live, const FullDisks& full,
-               const NodeId& allocator, WallTime now) {
+               const NodeId& allocator, WallTime now, const std::set<JobId>& silent) {
   const auto loan_before = [&](const JobId& job) {
     return before.contains(job) ? before.at(job) : Loan{};
   };
   std::vector<Applicant> jobs;
   for (const auto& [id, entry] : queue) {
-    prune(jobs.emplace_back(Applicant{&id, &entry, loan_before(id)}), live);
+    jobs.push_back({&id, &entry, loan_before(id)});
+    if (silent.contains(id)) depose_coordinator(jobs.back().loan);
+    prune(jobs.back(), live);
     recall_draining(jobs.back(), live);
   }
 
@@ -116,6 +146,7 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& live, const
   for (Applicant& job : jobs) {
     job.enough_nodes = capacity.enough_for(job, job.in_order_of_keeping());
     job.takes_full_nodes = capacity.needs_full_nodes(job);
+    job.takes_suspects = capacity.needs_suspects(job);
     job.loan.paused = !job.running() && capacity.usable_by(job) < job.need();
   }
   do {
@@ -135,6 +166,7 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& live, const
   const bool nodes_are_scarce =
       meet_needs(jobs, idle) || grow(jobs, idle, capacity.kept_idle(jobs));
   for (Applicant& job : jobs) job.recall_down_to(nodes_are_scarce ? job.target : job.most());
+  set_haste(jobs, nodes);
   place_coordinators(jobs, nodes, allocator);
   note_stints(jobs, now);
   estimate_starts(jobs, capacity, now);

@@ -9,7 +9,8 @@
 //   5. Place coordinators, and estimate when the waiting jobs start (expected_starts.h).
 //
 // No node is in two loans. A node that is taken back stays `recalled`, and is lent to nobody else,
-// until the job's coordinator says that it has let go. See journal/scheduling.md.
+// until the job's coordinator says that it has let go, which it must do in time if another job
+// waits for the node. See journal/scheduling.md.
 #pragma once
 
 #include <map>
@@ -30,8 +31,8 @@ void prune(Applicant& job, const Nodes& nodes);
 
 // Returns a loan for each job in the queue. One that differs from before has the next number.
 // The `allocator` keeps work off its own node where it can: losing both roles at once takes a whole
-// lease to repair.
+// lease to repair. The coordinators of the `silent` jobs are replaced: see commit_watch.h.
 Loans allocate(const Queue& queue, const Loans& before, const Nodes& nodes, const FullDisks& full,
-               const NodeId& allocator, WallTime now);
+               const NodeId& allocator, WallTime now, const std::set<JobId>& silent = {});
 
 }  // namespace harrow::schedule

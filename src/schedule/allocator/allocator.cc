@@ -6,6 +6,7 @@
 #include "ledger/nodes/full_disks.h"
 #include "ledger/nodes/keys.h"
 #include "ledger/nodes/live_nodes.h"
+#include "schedule/allocator/commit_watch.h"
 #include "schedule/allocator/loan_book.h"
 #include "schedule/allocator/voters_hosts.h"
 #include "schedule/allocator/wanted_nodes.h"
@@ -52,6 +53,7 @@ class Inputs {
         voters_(ledger, kVoterPrefix),
         wanted_(ledger, job_keys::kWanted) {}
 
+  bool queue_is_stale() const { return follower_.failing(); }
   FullDisks full_disks() { return full_disks_.get(); }
   std::set<NodeId> voters() { return voters_.get(); }
   std::set<NodeId> wanted_for_planning() { return wanted_.get(); }
@@ -115,18 +117,21 @@ void Allocator::serve(std::stop_token stop) {
   // The book before the queue, so that a loan whose job is missing is that of an ended job.
   LoanBook book(ledger_, tenure);
   Inputs inputs(ledger_);
+  CommitWatch commits;
   const auto read_by = Clock::now() + kLedgerPatience;
   spdlog::info("allocating, in epoch {}", tenure.epoch);
   while (!stop.stop_requested() && office_.held()) {
     hang_detection::beat();
     const auto [queue, nodes] = inputs.next(stop);
-    if (!queue || !nodes) {
+    if (!queue || !nodes || inputs.queue_is_stale()) {
       if (Clock::now() > read_by) throw Unavailable("the queue or the nodes cannot be read");
       continue;
     }
+    const auto silent = commits.look(ledger_, book.loans(), Clock::now().time_since_epoch());
     const auto fewer = without_voters_hosts(*nodes, inputs.voters(), *queue, book.loans());
     const auto allocate_among = [&](const Nodes& some) {
-      return allocate(*queue, book.loans(), some, inputs.full_disks(), tenure.holder, wall_now());
+      return allocate(*queue, book.loans(), some, inputs.full_disks(), tenure.holder, wall_now(),
+                      silent);
     };
     const auto change = book.change_to(spare_wanted_nodes(
         inputs.wanted_for_planning(), fewer ? *fewer : *nodes, book.loans(), allocate_among));

@@ -4,13 +4,23 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <tuple>
 
 #include "ledger/jobs/records.h"
 #include "schedule/rooms.h"
 
 namespace harrow::schedule {
 
+// A node that does not tell the size of its disk is tried.
+inline bool has_disk(const NodeProfile& node, Bytes size) {
+  return node.disk_size == 0 || node.disk_size >= size;
+}
+
 using OwnerNodes = std::map<std::string_view, std::size_t>;
+
+// How far a node is doubted as a job's coordinator. Each part is zero, or else the higher the more
+// lately the node committed nothing, seemed cut off, or failed the job as a member.
+using Suspicion = std::tuple<std::uint64_t, std::size_t, std::size_t>;
 
 struct Applicant {
   const JobId* id = nullptr;
@@ -19,6 +29,7 @@ struct Applicant {
   std::size_t target = 0;         // The nodes that it should have; 0 if it is not admitted.
   std::size_t enough_nodes = 0;   // The fewest of its own and others that can hold it.
   bool takes_full_nodes = false;  // It cannot do without those whose disks are full.
+  bool takes_suspects = false;    // Or without those that have failed it.
   bool favoured = false;          // Others have yielded to it.
   std::string lack_of_disk;       // Why it may not begin; otherwise empty. See sum_shares.h.
 
@@ -93,15 +104,26 @@ struct Applicant {
     return std::ranges::find(demand().excluded, node) != demand().excluded.end();
   }
 
-  // Zero unless the node may be cut off. The more lately that seemed so, the higher.
-  std::size_t suspicion_of(const NodeRef& node) const {
-    const std::vector<NodeRef>& listed = demand().maybe_cut_off;
-    const auto place = std::ranges::find(listed, node);
-    return place == listed.end() ? 0 : place - listed.begin() + 1;
+  bool suspects(const NodeRef& node) const {
+    return std::ranges::count(demand().suspects, node) > 0;
+  }
+  // Such a node is no room for it.
+  bool shuns(const NodeRef& node) const {
+    return excludes(node) || (suspects(node) && !takes_suspects);
+  }
+
+  Suspicion suspicion_of(const NodeRef& node) const {
+    const auto place_in = [&](const std::vector<NodeRef>& listed) -> std::size_t {
+      const auto place = std::ranges::find(listed, node);
+      return place == listed.end() ? 0 : place - listed.begin() + 1;
+    };
+    return {loan.deposed.contains(node) ? loan.deposed.at(node) : 0,
+            place_in(demand().maybe_cut_off), place_in(demand().suspects)};
   }
 
   bool can_use(const LiveNode& node) const {
-    return room_of(entry->shape, node.profile.memory_cap) > 0 && !excludes(ref_of(node));
+    return room_of(entry->shape, node.profile.memory_cap) > 0 && !excludes(ref_of(node)) &&
+           has_disk(node.profile, demand().least_disk);
   }
 };
 

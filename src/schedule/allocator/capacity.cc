@@ -29,6 +29,17 @@ Capacity::Capacity(const Nodes& nodes, const FullDisks& full, const std::vector<
     if (before < busy_limit_of_host(node.profile)) ++busy_limit_;
     at_once_ += std::clamp(at_once_on_host(node.profile) - before, 0.0, 1.0);
     full_ += full.contains(id);
+    if (node.profile.disk_size > 0) least_disk_ = std::min(least_disk_, node.profile.disk_size);
+  }
+  std::set<NodeRef> suspects;
+  for (const Applicant& job : jobs) {
+    suspects.insert(job.demand().excluded.begin(), job.demand().excluded.end());
+    suspects.insert(job.demand().suspects.begin(), job.demand().suspects.end());
+  }
+  for (const Applicant& job : jobs) {
+    for (const Borrowed& one : job.loan.nodes) {
+      if (suspects.contains(one.node)) lent_suspects_.insert(one.node.id);
+    }
   }
   std::ranges::stable_sort(by_cap_, std::greater(),
                            [](const LiveNode* node) { return node->profile.memory_cap; });
@@ -45,7 +56,8 @@ std::size_t Capacity::busy_limit_for(const Applicant& job) const {
 }
 
 std::size_t Capacity::open_to(const Applicant& job) const {
-  const std::size_t open = live() - (job.takes_full_nodes ? 0 : set_aside_);
+  const std::size_t open =
+      live() - (job.takes_full_nodes ? 0 : set_aside_) - idle_but_shunned_by(job).size();
   const std::size_t spares = spares_among(open);
   return job.interrupted() || job.need() + spares > open ? open : open - spares;
 }
@@ -63,6 +75,9 @@ std::size_t Capacity::with_memory_for(const Applicant& job) const {
 }
 
 std::size_t Capacity::usable_by(const Applicant& job) const {
+  if (disks_matter_to(job)) {
+    return std::ranges::count_if(by_cap_, [&](const LiveNode* node) { return job.can_use(*node); });
+  }
   const auto would_serve = [&](const NodeRef& excluded) {
     const LiveNode* node = find_live(nodes_, excluded);
     return node && room_of(job.entry->shape, node->profile.memory_cap) > 0;
@@ -83,6 +98,27 @@ bool Capacity::has_room_beside(const Applicant& job, const std::set<NodeId>& tak
 
 bool Capacity::needs_full_nodes(const Applicant& job) const {
   return most_are_full() || !has_room_beside(job, full_disks_);
+}
+
+bool Capacity::needs_suspects(const Applicant& job) const {
+  if (job.demand().suspects.empty()) return false;
+  std::set<NodeId> others = job.takes_full_nodes ? FullDisks{} : full_disks_;
+  for (const NodeRef& suspect : job.demand().suspects) {
+    if (find_live(nodes_, suspect)) others.insert(suspect.id);
+  }
+  return !has_room_beside(job, others);
+}
+
+std::set<NodeId> Capacity::idle_but_shunned_by(const Applicant& job) const {
+  std::set<NodeId> shunned;
+  for (const auto* listed : {&job.demand().excluded, &job.demand().suspects}) {
+    for (const NodeRef& node : *listed) {
+      if (!job.shuns(node) || !find_live(nodes_, node) || lent_suspects_.contains(node.id))
+        continue;
+      if (job.takes_full_nodes || !full_disks_.contains(node.id)) shunned.insert(node.id);
+    }
+  }
+  return shunned;
 }
 
 double Capacity::fraction_held(const Applicant& job) const {

@@ -3,6 +3,10 @@
 // A node whose disk is full is *set aside* once it is idle, and lent only to a job that cannot do
 // without it. Such a job may still get by, if it has little to write, and its end makes room. But
 // if most disks are full the want is the cluster's, and none is set aside.
+//
+// A node that has failed a job is that job's *suspect*. While it is idle it is no room for that
+// job, so others give up their surplus, or make way, as if it were dead. Only if the job would
+// otherwise wait is the suspect tried again.
 #pragma once
 
 #include <vector>
@@ -47,6 +51,11 @@ class Capacity {
   std::size_t with_memory_for(const Applicant& job) const;
   std::size_t usable_by(const Applicant& job) const;
   bool needs_full_nodes(const Applicant& job) const;
+  bool needs_suspects(const Applicant& job) const;
+  // The idle nodes that it shuns, beyond those that are set aside.
+  std::set<NodeId> idle_but_shunned_by(const Applicant& job) const;
+  // Whether some live node's disk is too small for it.
+  bool disks_matter_to(const Applicant& job) const { return job.demand().least_disk > least_disk_; }
 
   // The fraction of the job's blocks that would fit on all the nodes which it can use.
   double fraction_held(const Applicant& job) const;
@@ -67,6 +76,8 @@ class Capacity {
   const FullDisks& full_disks_;
   std::size_t full_ = 0;
   std::size_t set_aside_ = 0;
+  std::set<NodeId> lent_suspects_;  // Of any job.
+  Bytes least_disk_ = UINT64_MAX;
 };
 
 // Null if this incarnation is over.

@@ -14,6 +14,7 @@ IdleNodes::IdleNodes(const Nodes& nodes, const FullDisks& full, const std::vecto
     for (const Borrowed& borrowed : job.loan.nodes) lent.insert(borrowed.node.id.value);
     for (const NodeRef& recalled : job.loan.recalled) lent.insert(recalled.id.value);
     excluded.insert(job.demand().excluded.begin(), job.demand().excluded.end());
+    excluded.insert(job.demand().suspects.begin(), job.demand().suspects.end());
   }
   std::map<std::string_view, double> threads_on_host;
   for (const auto& [id, node] : nodes) {
@@ -36,33 +37,50 @@ IdleNodes::IdleNodes(const Nodes& nodes, const FullDisks& full, const std::vecto
 }
 
 std::vector<Borrowed> IdleNodes::take(const Applicant& job, std::size_t count) {
-  return take_until(job, [&](const auto& taken) { return taken.size() == count; });
+  return take_until(job, Suspects::kLast, [&](const auto& taken) { return taken.size() == count; });
 }
 
 std::vector<Borrowed> IdleNodes::take_enough(const Applicant& job) {
   GangCapacity gang_capacity(job.entry->shape, job.loan.nodes);
-  return take_until(job, [&](const auto& taken) {
+  const Suspects suspects = job.takes_suspects ? Suspects::kLast : Suspects::kNone;
+  return take_until(job, suspects, [&](const auto& taken) {
     if (!taken.empty()) gang_capacity.add(taken.back().memory_cap);
     return job.is_served_by(gang_capacity);
   });
 }
 
-// Asks at the start and after each node. Those too small for an equal part of a gang come last.
-std::vector<Borrowed> IdleNodes::take_until(const Applicant& job, const Satisfied& satisfied) {
+// Asks at the start and after each node. Those too small for an equal part of a gang come late, and
+// after them those whose disks could not add up the job's sums. Last come its suspects, the latest
+// to fail it last, so that every node is tried before any is tried again.
+std::vector<Borrowed> IdleNodes::take_until(const Applicant& job, Suspects suspects,
+                                            const Satisfied& satisfied) {
   const JobShape& shape = job.entry->shape;
   std::vector<Borrowed> taken;
   bool done = satisfied(taken);
-  for (const bool even_room : {true, false}) {
-    if (done) break;
+  const auto take_those = [&](const auto& wanted) {
+    if (done) return;
     std::erase_if(nodes_, [&](const LiveNode* node) {
       const NodeProfile& profile = node->profile;
-      if (done || !job.can_use(*node)) return false;
-      if (has_even_room(shape, profile.memory_cap, shape.gang_size) != even_room) return false;
+      if (done || !wanted(*node) || !job.can_use(*node)) return false;
       if (full_.contains(profile.id) && !job.takes_full_nodes) return false;
       taken.push_back({ref_of(*node), profile.host, profile.address, profile.memory_cap});
       done = satisfied(taken);
       return true;
     });
+  };
+  const Bytes ample_disk = (shape.runs > 1 ? 3 : 2) * shape.result_bytes + shape.sum_bytes;
+  for (const bool ample : {true, false}) {
+    for (const bool even_room : {true, false}) {
+      take_those([&](const LiveNode& node) {
+        return has_disk(node.profile, ample_disk) == ample &&
+               has_even_room(shape, node.profile.memory_cap, shape.gang_size) == even_room &&
+               !job.suspects(ref_of(node));
+      });
+    }
+  }
+  if (suspects == Suspects::kNone) return taken;
+  for (const NodeRef& suspect : job.demand().suspects) {
+    take_those([&](const LiveNode& node) { return ref_of(node) == suspect; });
   }
   return taken;
 }

@@ -23,7 +23,9 @@ class IdleNodes {
 
  private:
   using Satisfied = std::function<bool(const std::vector<Borrowed>& taken)>;
-  std::vector<Borrowed> take_until(const Applicant& job, const Satisfied& satisfied);
+  enum class Suspects { kLast, kNone };
+  std::vector<Borrowed> take_until(const Applicant& job, Suspects suspects,
+                                   const Satisfied& satisfied);
 
   const FullDisks& full_;
   std::vector<const LiveNode*> nodes_;

@@ -44,7 +44,8 @@ bool is_late_to_resume(const Applicant& job, WallTime now) {
   if (job.running() || job.stranded() || !job.owed_a_resume() || job.loan.running_since)
     return false;
   const Seconds resuming = std::max(job.entry->shape.resume_time, kFailureNoticeTime);
-  return now - job.loan.stopped_at + resuming >= kStruckPatience;
+  const WallTime since = std::min(job.loan.stopped_at, job.demand().held_up_since.value_or(now));
+  return now - since + resuming >= kStruckPatience;
 }
 
 bool holds_a_node_for(const Applicant& holder, const Applicant& waiting) {
@@ -76,7 +77,7 @@ class Preemption {
   bool for_a_resume(const Applicant& job) {
     if (job.loan.running_since) return false;  // It stops only in this round.
     const auto took_its_nodes = [&](const Applicant& other) {
-      return other.loan.running_since >= job.loan.stopped_at;
+      return other.loan.running_since >= job.loan.stopped_at && !share_a_suspect(job, other);
     };
     if (make_room(job, Yield::kBriefly, took_its_nodes)) return true;
     // Struck jobs are served in turn, so any of them can be the one that is late.
@@ -84,7 +85,8 @@ class Preemption {
     if (std::ranges::none_of(jobs_, is_late)) return false;
     std::ranges::stable_sort(candidates_, std::greater(),
                              [](const Applicant* one) { return one->entry->accepted_at; });
-    return make_room(job, Yield::kBriefly, [](const Applicant&) { return true; });
+    return make_room(job, Yield::kBriefly,
+                     [&](const Applicant& other) { return !share_a_suspect(job, other); });
   }
 
   // They have already been wrong about their ends, so those do not count here either.
@@ -120,6 +122,14 @@ class Preemption {
   }
 
  private:
+  // The one that runs has got away from a node that is half dead, and the other has been left with
+  // it. They would take turns at that for as long as it lived.
+  bool share_a_suspect(const Applicant& one, const Applicant& other) const {
+    return std::ranges::any_of(capacity_.idle_but_shunned_by(one), [&](const NodeId& node) {
+      return std::ranges::count(other.demand().suspects, node, &NodeRef::id) > 0;
+    });
+  }
+
   Seconds wait_of(const Applicant& job) const {
     return job.loan.expected_start.value_or(now_) - now_;
   }

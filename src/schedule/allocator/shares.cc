@@ -50,6 +50,8 @@ class Admission {
       : jobs_(jobs), capacity_(capacity), now_(now) {}
 
   void consider(Applicant& job) {
+    // Nobody has made way for it, and a node that has failed it may be better than none.
+    if (!job.running() && !capacity_.has_nodes_for(job, needed_)) job.takes_suspects = true;
     job.loan.reason = job.running() ? "" : job.loan.paused ? shortage(job) : obstacle(job);
     if (!job.loan.reason.empty()) return;
     job.target = job.need();
@@ -61,6 +63,13 @@ class Admission {
  private:
   std::string shortage(const Applicant& job) const {
     const JobShape& shape = job.entry->shape;
+    if (capacity_.disks_matter_to(job) && capacity_.usable_by(job) == 0) {
+      return fmt::format(
+          "it needs a node with a disk of {} and {} of memory for computing, but none of the {} "
+          "live nodes{} has that; it will go on when there is one",
+          format_bytes(job.demand().least_disk), format_bytes(shape.member_bytes), capacity_.live(),
+          job.demand().excluded.empty() ? "" : ", but for those that have just failed it,");
+    }
     if (capacity_.caps_differ() && capacity_.usable_by(job) > 0 && job.needs_gang()) {
       return fmt::format(
           "it needs {} with {} of memory each for computing, or more that are smaller, but "
@@ -179,12 +188,20 @@ void align_targets(std::vector<Applicant>& jobs, std::size_t spare) {
 void leave_room_for_admitted(std::vector<Applicant>& jobs, const Capacity& capacity) {
   const auto waiting = std::ranges::find_if(
       jobs, [](const Applicant& job) { return job.target > 0 && !job.running(); });
-  if (waiting == jobs.end() || !capacity.caps_differ()) return;
+  if (waiting == jobs.end()) return;
+  if (!capacity.caps_differ() && !capacity.disks_matter_to(*waiting)) return;
   std::set<NodeId> at_targets, at_needs;
   for (const Applicant& job : jobs) {
     if (!job.running()) continue;
     at_targets.merge(job.kept_at(job.target));
     at_needs.merge(job.kept_at(job.need()));
+  }
+  if (!waiting->takes_suspects) {
+    const std::set<NodeId> shunned = capacity.idle_but_shunned_by(*waiting);
+    std::set<NodeId> closed = at_needs;
+    closed.insert(shunned.begin(), shunned.end());
+    waiting->takes_suspects = !capacity.has_room_beside(*waiting, closed);
+    if (!waiting->takes_suspects) at_targets.insert(shunned.begin(), shunned.end());
   }
   if (capacity.has_room_beside(*waiting, at_targets)) return;
   if (!capacity.has_room_beside(*waiting, at_needs)) return;
@@ -221,7 +238,9 @@ void share_out(std::vector<Applicant>& jobs, const Capacity& capacity) {
   OwnerNodes owners;
   std::vector<Applicant*> growing;
   std::size_t shared = 0;
+  std::set<NodeId> shunned;  // By the jobs that are yet to get their nodes.
   for (Applicant& job : jobs) {
+    if (job.target > 0 && !job.running()) shunned.merge(capacity.idle_but_shunned_by(job));
     owners[job.entry->owner] += job.target;
     shared += job.target;
     if (job.target > 0 && job.target < job.most()) growing.push_back(&job);
@@ -230,7 +249,8 @@ void share_out(std::vector<Applicant>& jobs, const Capacity& capacity) {
     return std::tuple(job->demand().remaining_work < kSmallWork, owners[job->entry->owner],
                       -std::int64_t{job->entry->priority}, -job->time_on(job->target));
   };
-  const std::size_t open = capacity.live() - capacity.set_aside() - capacity.kept_idle(jobs);
+  const std::size_t closed = capacity.set_aside() + capacity.kept_idle(jobs) + shunned.size();
+  const std::size_t open = capacity.live() - std::min(closed, capacity.live());
   const std::size_t limit = std::min(nodes_worth_filling(jobs, capacity), open);
   for (; shared < limit && !growing.empty(); ++shared) {
     const auto next = std::ranges::min_element(growing, {}, claim);

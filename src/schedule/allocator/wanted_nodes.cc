@@ -19,6 +19,9 @@ Loans spare_wanted_nodes(const std::set<NodeId>& wanted, const Nodes& nodes, con
         loan.reason = fmt::format("it makes way while node {} plans a large submission", *first);
       }
     }
+    const auto is_wanted = [&](const NodeRef& node) { return wanted.contains(node.id); };
+    if (std::ranges::any_of(loan.recalled, is_wanted))
+      loan.haste = std::max(loan.haste, Haste::kWaitingJob);
     // A loan's number rises only if it has changed.
     const Loan old = before.contains(job) ? before.at(job) : Loan{};
     loan.number = old.number;

@@ -102,6 +102,11 @@ void NodeBackoff::add(const NodeRef& node, Seconds now) {
   if (!backoff.excluded) {
     backoff = {true, now + backed_off(kExclusionTime, backoff.strikes), backoff.strikes + 1};
   }
+  backoff.turn = ++failures_;
+}
+
+void NodeBackoff::add_suspect(const NodeRef& node, Seconds now) {
+  backoffs_[node] = {.until = now, .turn = ++failures_};
 }
 
 bool NodeBackoff::expire(Seconds now) {
@@ -109,9 +114,12 @@ bool NodeBackoff::expire(Seconds now) {
   for (auto& [node, backoff] : backoffs_) {
     if (backoff.until <= now) let_back |= std::exchange(backoff.excluded, false);
   }
+  return let_back;
+}
+
+void NodeBackoff::forget(Seconds now) {
   std::erase_if(backoffs_,
                 [&](const auto& one) { return one.second.until + kFailureMemory <= now; });
-  return let_back;
 }
 
 bool NodeBackoff::contains(const NodeRef& node) const {
@@ -123,6 +131,13 @@ std::vector<NodeRef> NodeBackoff::nodes() const {
   for (const auto& [node, backoff] : backoffs_) {
     if (backoff.excluded) nodes.push_back(node);
   }
+  return nodes;
+}
+
+std::vector<NodeRef> NodeBackoff::suspects() const {
+  std::vector<NodeRef> nodes;
+  for (const auto& [node, backoff] : backoffs_) nodes.push_back(node);
+  std::ranges::sort(nodes, {}, [&](const NodeRef& node) { return backoffs_.at(node).turn; });
   return nodes;
 }
 

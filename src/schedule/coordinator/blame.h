@@ -41,22 +41,29 @@ Finding examine(const Gang& gang, const NodeId& coordinator, LinkRecord& record)
 class NodeBackoff {
  public:
   void add(const NodeRef& node, Seconds now);
+  // One that a predecessor blamed, whose exclusion is over.
+  void add_suspect(const NodeRef& node, Seconds now);
   // Returns whether any was let back.
   bool expire(Seconds now);
+  // Clears those that have not failed for long.
+  void forget(Seconds now);
 
   bool contains(const NodeRef& node) const;
   // Excluded now, or not long ago.
   bool suspects(const NodeRef& node) const { return backoffs_.contains(node); }
   std::vector<NodeRef> nodes() const;
+  std::vector<NodeRef> suspects() const;  // The latest to fail is last.
 
  private:
   struct Backoff {
     bool excluded = false;
     Seconds until{};  // Of its last exclusion.
     unsigned strikes = 0;
+    std::uint64_t turn = 0;  // Of its last failure, among all.
   };
 
   std::map<NodeRef, Backoff> backoffs_;
+  std::uint64_t failures_ = 0;
 };
 
 // `time`, doubled for each repeat, at most twice.

@@ -39,7 +39,9 @@ Coordinator::Coordinator(const Claim& claim, CoordinatorSettings settings, Secon
       fallback_(claim.fallback),
       write_due_(now + kCommitInterval),
       formed_at_(now),
-      faults_(claim, settings_.self, settings_.cluster_size, now) {
+      wrote_at_(now),
+      faults_(claim, settings_.self, settings_.cluster_size, now),
+      held_up_since_(claim.entry.demand.held_up_since) {
   for (const std::uint32_t run : progress_.further_runs) add_tasks(run, claim.done);
   for (const auto& [begin, end] : claim.done.runs) {
     for (auto run = begin / shape_.ranges(); run * shape_.ranges() < end; ++run) {
@@ -66,6 +68,16 @@ Coordinator::Coordinator(const Claim& claim, CoordinatorSettings settings, Secon
 void Coordinator::on_loan(const Loan& loan, Revision revision, Seconds now) {
   if (over_ || revision <= loan_revision_) return;
   now_ = now;
+  for (const auto& [node, successor] : loan.deposed) {
+    if (loan_revision_ > 0 || successor != loan.placement || node == settings_.self) continue;
+    const std::string cause =
+        fmt::format("node {}, its coordinator, committed nothing for {:.0f} s", node.id,
+                    kCommitSilenceLimit.count());
+    spdlog::warn("job {}: {}", job_, cause);
+    progress_.breaks.add(cause, wall_time());
+    note_held_up(kCommitSilenceLimit);
+    faults_.exclude_predecessor(node, cause, now);
+  }
   loan_ = loan;
   loan_revision_ = revision;
   mark_lost_loans();
@@ -94,6 +106,8 @@ void Coordinator::on_tick(Seconds now) {
   if (over_) return;
   now_ = now;
   check_gangs();
+  check_health();
+  stop_overdue_gangs();
   drop_members_that_cannot_save();
   for (auto& [epoch, gang] : gangs_) speeds_.measure(gang, now);
   ticked_at_ = now;
@@ -145,6 +159,7 @@ void Coordinator::write_if_due() {
   const bool repeat = book_.has_write_in_flight();
   actions_.write = book_.write(snapshot());
   writing_ = actions_.write.has_value();
+  if (writing_) wrote_at_ = now_;
   // A transaction that is being sent again holds none of what has happened since, so the next write
   // is still due.
   if (repeat) return;
@@ -167,7 +182,10 @@ Snapshot Coordinator::snapshot() {
       !has_concluded() && gangs_.empty() && (short_of_nodes || resting() || awaiting_holders());
   progress_.trouble = held_up ? faults_.last_trouble() : "";
   progress_.spins = faults_.spins();
+  progress_.badly_linked = faults_.badly_linked();
+  progress_.hindrance = hindrance();
   Snapshot snapshot{.progress = progress_, .demand = demand_, .end = end_};
+  snapshot.is_sign_of_life = now_ - wrote_at_ >= kSignOfLifeInterval;
   for (const auto& [epoch, gang] : gangs_) {
     if (gang.has_task()) snapshot.gangs.push_back(status_of(gang));
   }

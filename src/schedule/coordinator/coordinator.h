@@ -5,17 +5,19 @@
 // (and perhaps a duplicate), or finished. A gang that breaks is never repaired: its task goes to a
 // new gang, with a new epoch, from the newest checkpoint.
 //
-// The methods are in six files:
+// The methods are in seven files:
 //   coordinator.cc  the other events, and what is committed when
 //   reports.cc      members' reports, and the orders in reply
 //   staffing.cc     forming, growing and retiring gangs
 //   rebalancing.cc  slow members
 //   duplicates.cc   gangs that lag at the end
 //   recovery.cc     noticing failures, and doing what fault_policy.h decides
+//   health.cc       gangs that hardly get on
 // shell/ runs it on a node.
 #pragma once
 
 #include "schedule/coordinator/absent_holders.h"
+#include "schedule/coordinator/bad_links.h"
 #include "schedule/coordinator/checkpoint_policy.h"
 #include "schedule/coordinator/fault_policy.h"
 #include "schedule/coordinator/job_book.h"
@@ -44,6 +46,7 @@ struct Actions {
   std::vector<Message> messages;     // Tell of those that fail: on_unreachable.
   std::optional<Transaction> write;  // Tell its outcome: on_written. No other comes until then.
   std::vector<Discard> discards;
+  bool test_own_links = false;  // To witnesses. Tell the result: on_own_links_tested.
 };
 
 // Saved work whose holders are away.
@@ -60,6 +63,7 @@ class Coordinator {
   Order on_report(const Report& report, Seconds now);
   void on_unreachable(const Message& message, SendFailure failure, Seconds now);
   void on_written(const Outcome& outcome, Seconds now);
+  void on_own_links_tested(const std::vector<LinkTime>& links, Seconds now);
   void on_tick(Seconds now);  // Every kTickInterval.
   // Dismisses its gangs, and is over.
   void on_relieved();
@@ -97,6 +101,7 @@ class Coordinator {
   void add_run(std::uint32_t run);
   void add_tasks(std::uint32_t run, const TaskSet& done);
   Order order_for(const Gang& gang, const Report& report) const;
+  Seconds checkpoint_interval(const Gang& gang) const;
   std::optional<Borrowed> relay_for(const Gang& gang, Rank rank) const;
 
   // staffing.cc
@@ -105,6 +110,8 @@ class Coordinator {
   void assign(Gang& gang);
   void assign_task(Gang& gang, std::uint64_t task);
   void mark_retiring(std::span<const Borrowed> idle);
+  void stop_overdue_gangs();
+  Seconds recall_limit() const;
   void drop_members_that_cannot_save();
   std::size_t members_worth_dropping(const Gang& gang) const;
   void disband(Epoch epoch);
@@ -159,9 +166,23 @@ class Coordinator {
   void set_checkpoint_aside(const Manifest& manifest);
   void set_sums_aside(const std::vector<std::uint64_t>& tasks);
   bool awaiting_holders() const { return absent_.waiting(now_); }
-  void resign();
+  enum class Doubt { kOnlyItself, kAlsoLostMembers };
+  void resign(Doubt doubt);
   void note_work_saved();
   bool resting() const { return faults_.resting(now_); }
+
+  // health.cc
+  void check_health();
+  void take_pace(Gang& gang);
+  double least_pace() const;
+  void note_link_test(Gang& gang, Rank rank, const LinkTest& test);
+  void conclude_link_test(Gang& gang);
+  enum class Spares { kTrusted, kAny };
+  bool can_do_without(const Gang& gang, bool (*unfit)(const GangMember&),
+                      Spares spares = Spares::kTrusted) const;
+  void note_held_up(Seconds already);
+  void test_own_links();
+  std::string hindrance() const;
 
   const JobId job_;
   const Epoch epoch_;
@@ -202,10 +223,15 @@ class Coordinator {
   Seconds formed_at_;  // Of the newest gang.
   Seconds staffing_due_{};
   Seconds write_not_before_{};
+  Seconds wrote_at_;
   bool writing_ = false;
 
   // Failures.
   FaultPolicy faults_;
+  std::optional<WallTime> held_up_since_;  // See Demand.
+  unsigned suspects_tried_ = 0;            // In place of slow members, since work was saved.
+  Seconds link_test_due_{};
+  Seconds own_link_test_due_{};
   AbsentHolders absent_;
   std::set<std::uint64_t> interrupted_;  // Tasks that have not advanced since a failure.
 };

@@ -20,8 +20,11 @@ Remedy regroup_or(Remedy drastic, bool is_due) {
 FaultPolicy::FaultPolicy(const Claim& claim, NodeRef self, std::size_t cluster_size, Seconds now)
     : self_(std::move(self)),
       cluster_size_(cluster_size),
+      inherited_suspects_(claim.entry.demand.suspects),
       spins_(claim.progress.spins),
+      badly_linked_(claim.progress.badly_linked),
       heard_another_at_(now) {
+  for (const NodeRef& node : inherited_suspects_) excluded_.add_suspect(node, now);
   for (const NodeRef& node : claim.entry.demand.excluded) excluded_.add(node, now);
 }
 
@@ -86,6 +89,29 @@ bool FaultPolicy::should_drop_for_slow_disk(const NodeId& member, bool needed, S
   return !too_many_with(slow_disks_, member) && !(repeat && needed);
 }
 
+bool FaultPolicy::should_leave_for_bad_link(const NodeId& node, bool nothing_to_lose, Seconds now) {
+  const auto last = bad_link_at_.find(node);
+  const bool repeat = last != bad_link_at_.end() && now - last->second <= kFailureMemory;
+  if (repeat) last->second = now;
+  if (repeat && !nothing_to_lose) return false;
+  if (badly_linked_.size() >= kFaultyNodes && !badly_linked_.contains(node)) return false;
+  badly_linked_.insert(node);
+  bad_link_at_[node] = now;
+  return true;
+}
+
+void FaultPolicy::exclude_predecessor(const NodeRef& node, std::string cause, Seconds now) {
+  exclude(node, now);
+  last_trouble_ = std::move(cause);
+}
+
+// A job that rests forgets no suspect, or it could try the same few nodes for ever.
+bool FaultPolicy::expire_backoffs(Seconds now) {
+  const bool let_back = excluded_.expire(now);
+  if (rests_ == 0) excluded_.forget(now);
+  return let_back;
+}
+
 void FaultPolicy::note_report(const NodeRef& from, Seconds now) {
   if (from == self_) return;
   heard_another_at_ = now;
@@ -103,6 +129,7 @@ void FaultPolicy::note_work_saved() {
   troubled_.clear();
   rests_ = 0;
   rest_until_ = {};
+  badly_linked_.clear();
 }
 
 bool FaultPolicy::could_blame(std::size_t more_nodes) const {
@@ -116,6 +143,18 @@ std::vector<NodeRef> FaultPolicy::maybe_cut_off() const {
   if (nodes.size() > kFaultyNodes) nodes.clear();
   nodes.push_back(self_);
   return nodes;
+}
+
+std::vector<NodeRef> FaultPolicy::suspects_for_successor() const {
+  std::vector<NodeRef> nodes = inherited_suspects_;
+  std::erase_if(nodes,
+                [&](const NodeRef& node) { return node == self_ || !excluded_.suspects(node); });
+  nodes.push_back(self_);
+  return nodes;
+}
+
+bool FaultPolicy::may_regroup_on_a_guess() const {
+  return unexplained_failures_ < kAttempts;
 }
 
 Seconds FaultPolicy::stall_limit() const {

@@ -14,6 +14,7 @@
 //   fall silent, and none is heard    our own link         move the coordinator
 //   spin                              the job              fail the job
 //   have slow disks                   nothing              keep them
+//   have bad links                    the network          keep them
 #pragma once
 
 #include <set>
@@ -46,13 +47,18 @@ class FaultPolicy {
   // Notes that this member's disk is slow, and returns whether to go on without it. It is `needed`
   // if the rest of its gang could not hold the job.
   bool should_drop_for_slow_disk(const NodeId& member, bool needed, Seconds now);
+  // Likewise for a node whose links have failed a test. One that has been left before is kept,
+  // unless there is `nothing_to_lose` by leaving it again.
+  bool should_leave_for_bad_link(const NodeId& node, bool nothing_to_lose, Seconds now);
+  // The allocator has deposed it.
+  void exclude_predecessor(const NodeRef& node, std::string cause, Seconds now);
 
   // Signs of health, each of which clears some of the record.
   void note_report(const NodeRef& from, Seconds now);
   void note_step_done();
   void note_work_saved();
   // Lets back the nodes whose backoff is over, and returns whether there were any.
-  bool expire_backoffs(Seconds now) { return excluded_.expire(now); }
+  bool expire_backoffs(Seconds now);
 
   // What follows for forming gangs.
   const NodeBackoff& excluded() const { return excluded_; }
@@ -64,13 +70,18 @@ class FaultPolicy {
   bool could_blame(std::size_t more_nodes) const;
   // A gang whose members have all waited this long for each other counts as broken.
   Seconds stall_limit() const;
+  // Whether a gang that is not quite stalled may count as broken too. That must not go on for ever.
+  bool may_regroup_on_a_guess() const;
 
   // After kResign: the nodes that should not coordinate next, the likeliest to be cut off last.
   std::vector<NodeRef> maybe_cut_off() const;
+  // Those that it has blamed itself may be innocent, so these are its predecessors', and itself.
+  std::vector<NodeRef> suspects_for_successor() const;
 
   // For the job's status.
   const std::string& last_trouble() const { return last_trouble_; }
   std::uint64_t spins() const { return spins_; }
+  const std::set<NodeId>& badly_linked() const { return badly_linked_; }
 
  private:
   void exclude(const NodeRef& node, Seconds now);
@@ -82,6 +93,7 @@ class FaultPolicy {
 
   // Nodes to do without.
   NodeBackoff excluded_;
+  const std::vector<NodeRef> inherited_suspects_;
   Seconds replacement_due_{};
   std::string last_trouble_;  // Why nodes that are alive were excluded.
   LinkRecord bad_links_;
@@ -98,10 +110,12 @@ class FaultPolicy {
   std::set<NodeId> troubled_;  // Nodes that failed with troubles of their own.
   unsigned rests_ = 0;         // How often the job has paused for that.
   Seconds rest_until_{};
+  std::set<NodeId> badly_linked_;  // Nodes that were left for that.
 
   // Members whose disks have been slow lately, and when the last one was.
   std::set<NodeId> slow_disks_;
   Seconds slow_disk_at_{};
+  std::map<NodeId, Seconds> bad_link_at_;  // When each node's links last failed a test.
 
   // Whether this coordinator is the one that is cut off.
   Seconds heard_another_at_;                     // The last report from another node.

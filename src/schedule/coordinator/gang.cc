@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
+
+#include "schedule/tunables.h"
 
 namespace harrow::schedule {
 namespace {
@@ -78,6 +81,18 @@ bool Gang::stalled(Seconds limit) const {
                              [&](const GangMember& member) { return member.waiting >= limit; });
 }
 
+bool Gang::all_wait(Seconds longest) const {
+  const auto [least, most] =
+      std::ranges::minmax(members | std::views::transform(&GangMember::waiting));
+  return least > Seconds{} && most >= longest;
+}
+
+JobCosts Gang::costs() const {
+  JobCosts all;
+  for (const GangMember& member : members) all.add(member.costs);
+  return all;
+}
+
 bool Gang::all_accounted_for() const {
   return std::ranges::all_of(
       members, [](const GangMember& member) { return member.failure || member.lost; });
@@ -98,10 +113,14 @@ std::vector<Capture> Gang::add_capture(Rank rank, const Capture& capture) {
   }
   ++checkpoints;
   std::vector<Capture> captures;
+  without_disk.clear();
   for (GangMember& member : members) {
     member.cannot_save = member.capture->unwritten;
+    if (member.cannot_save) without_disk.push_back(captures.size());
     captures.push_back(*std::exchange(member.capture, std::nullopt));
   }
+  // If more lack room, so would those that hold their shards. Rank 0 always writes some of its own.
+  if (without_disk.size() > kFaultyNodes || members.front().cannot_save) without_disk.clear();
   return captures;
 }
 

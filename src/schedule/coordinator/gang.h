@@ -1,6 +1,7 @@
 // A gang, as its coordinator knows it from the members' reports.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "schedule/messages.h"
@@ -22,9 +23,34 @@ struct GangMember {
   std::optional<Failure> failure;
   bool cannot_save = false;  // Its disk would not take its part of the last checkpoint.
   bool lost = false;         // Silent or unreachable.
+  // Troubles that the job puts up with.
+  bool disk_crawls = false;
+  std::string bad_link;
 
   // What a member's running totals have gained since the last ones.
   JobCosts account(const JobCosts& totals);
+};
+
+// How a gang is getting on: see health.cc.
+struct Health {
+  Seconds window_began{};  // Of the time over which its pace is being taken.
+  JobCosts before_window;
+  unsigned looks = 0;       // In that time,
+  unsigned idle_looks = 0;  // and those that found all its members waiting.
+
+  // As of the last window.
+  bool ailing = false;  // Its pace has collapsed, or its checkpoint is late.
+  Seconds collapsed_for{};
+  Seconds idle_for{};
+  Seconds still_for{};  // With no progress at all.
+
+  // The tests of its links.
+  std::uint64_t tests = 0;
+  unsigned vain_tests = 0;  // Since it was last well.
+  Seconds test_due{};
+  std::optional<Seconds> testing_since;
+  std::set<Rank> answered;
+  std::vector<LinkTime> links;
 };
 
 struct Gang {
@@ -52,9 +78,13 @@ struct Gang {
   std::optional<Seconds> unbalanced_since;
   bool rebalancing = false;
 
-  std::uint64_t checkpoints = 0;  // Those that every member has reported on.
-  bool retiring = false;          // It ends at its next checkpoint, to be formed anew.
+  std::uint64_t checkpoints = 0;   // Those that every member has reported on.
+  std::vector<Rank> without_disk;  // See Order.
+  bool retiring = false;           // It ends at its next checkpoint, to be formed anew.
   std::optional<Seconds> broken_at;
+  Seconds saved_at{};  // Of its last checkpoint, or else when it was given its assignment.
+  std::optional<Seconds> awaited_since;  // By another job, for its recalled members.
+  Health health;
 
   Rank size() const { return members.size(); }
   bool has_task() const { return assignment.kind == Assignment::Kind::kTask; }
@@ -72,7 +102,11 @@ struct Gang {
   // Whether its assignment starts from this checkpoint, and a member may not have read it all yet.
   bool reads(const CheckpointId& checkpoint) const;
 
+  JobCosts costs() const;  // Of all its members.
+
   bool stalled(Seconds limit) const;
+  // Whether every member was waiting at its last report, and one of them for this long.
+  bool all_wait(Seconds longest) const;
   // Whether every member has said how it failed, or cannot.
   bool all_accounted_for() const;
 

@@ -191,8 +191,8 @@ void JobBook::write_snapshot(const Snapshot& snapshot, Transaction& transaction)
 }
 
 bool JobBook::is_news(const Snapshot& snapshot) const {
-  return snapshot.progress != written_.progress || snapshot.gangs != written_.gangs ||
-         snapshot.demand != written_.demand;
+  return snapshot.is_sign_of_life || snapshot.progress != written_.progress ||
+         snapshot.gangs != written_.gangs || snapshot.demand != written_.demand;
 }
 
 bool JobBook::is_ours(const std::optional<Entry>& progress) const {

@@ -28,6 +28,7 @@ struct Snapshot {
   Demand demand;
   std::optional<JobEnd> end;
   std::optional<Fallback> fallback;  // To go on with, under another coordinator.
+  bool is_sign_of_life = false;      // It is written even if nothing has changed.
 
   bool is_last() const { return end || fallback; }
 };

@@ -124,6 +124,7 @@ void Coordinator::close_inquiry(Epoch epoch) {
                gang.step, finding.message);
   if (finding.cause == Finding::Cause::kLostMembers) log_silence(job_, gang, now_);
   progress_.breaks.add(finding.message, wall_time());
+  note_held_up(gang.health.collapsed_for);
   progress_.steps_done = std::max(progress_.steps_done, steps_done());
   disband(epoch);
   const bool cut_short = gang.has_task() && !gang.duplicate;
@@ -133,8 +134,9 @@ void Coordinator::close_inquiry(Epoch epoch) {
   if (could_not_read(finding)) absent_.note_failed_read(gang.formed_at);
   if (remedy == Remedy::kSetCheckpointAside) set_checkpoint_aside(*gang.assignment.resume_from);
   if (remedy == Remedy::kSetSumsAside) set_sums_aside(gang.sums_out_of_reach());
-  if (remedy == Remedy::kResign) resign();
+  if (remedy == Remedy::kResign) resign(Doubt::kAlsoLostMembers);
   if (remedy == Remedy::kFailJob) end_job(JobState::kFailed, finding.message, std::nullopt);
+  if (remedy != Remedy::kResign && !has_concluded()) test_own_links();
   write_within({});
   staff();
 }
@@ -226,6 +228,9 @@ void Coordinator::on_sum_gone(std::uint64_t task, Seconds now) {
 void Coordinator::note_work_saved() {
   if (wall_time() - progress_.breaks.last_at >= kSteadyTime) progress_.breaks = {};
   faults_.note_work_saved();
+  progress_.lost_to_recalls = {};
+  held_up_since_.reset();
+  suspects_tried_ = 0;
   for (const AbsentHolders::Work& work : absent_.all()) {
     const auto* checkpoint = std::get_if<CheckpointId>(&work);
     if (checkpoint && !book_.find_checkpoint(*checkpoint)) absent_.remove(work);  // Superseded.
@@ -233,18 +238,22 @@ void Coordinator::note_work_saved() {
   absent_.note_work_saved();
 }
 
-void Coordinator::resign() {
-  spdlog::warn("job {}: its coordinator keeps losing members, and asks to be moved", job_);
+void Coordinator::resign(Doubt doubt) {
+  const bool proven = doubt == Doubt::kOnlyItself;
+  spdlog::warn("job {}: its coordinator {}, and asks to be moved", job_,
+               proven ? "is badly linked" : "keeps losing members");
   demand_.resigned_placement = loan_.placement;
   std::vector<NodeRef>& listed = demand_.maybe_cut_off;
-  for (const NodeRef& node : faults_.maybe_cut_off()) {
+  for (const NodeRef& node : proven ? std::vector{settings_.self} : faults_.maybe_cut_off()) {
     std::erase(listed, node);
     listed.push_back(node);
   }
   // Room for what each faulty node lists in turn.
   while (listed.size() > kFaultyNodes * (kFaultyNodes + 1)) listed.erase(listed.begin());
   demand_.excluded = {settings_.self};
-  demand_.in_use.clear();
+  demand_.held_up_since = held_up_since_;
+  demand_.suspects = faults_.suspects_for_successor();
+  demand_.in_use = nodes_in_use();
 }
 
 }  // namespace harrow::schedule

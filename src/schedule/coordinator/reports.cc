@@ -42,6 +42,8 @@ Order Coordinator::on_report(const Report& report, Seconds now) {
   member.waiting = report.waiting;
   member.waits = report.waits;
   member.headway = report.headway;
+  member.disk_crawls = report.disk_crawls;
+  if (report.link_test) note_link_test(gang, report.rank, *report.link_test);
   if (report.block_work.time > member.block_work.time) member.block_work = report.block_work;
   progress_.costs.add(member.account(report.costs));
   if (report.rank == 0 && report.serial == gang.assignment.serial) note_step(gang, report.step);
@@ -98,6 +100,7 @@ void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
   const Seconds cost = std::ranges::max(captures, {}, &Capture::cost).cost;
   const bool fresh = cost <= 2 * checkpoints_.regroup_time();
   checkpoints_.measured(cost);
+  gang.saved_at = now_;
   if (cost >= kLoggedCheckpointTime) {
     spdlog::info("job {}: its checkpoint at step {} took {:.1f} s to save", job_, capture.step,
                  cost.count());
@@ -167,8 +170,6 @@ void Coordinator::add_tasks(std::uint32_t run, const TaskSet& done) {
 }
 
 Order Coordinator::order_for(const Gang& gang, const Report& report) const {
-  const JobCosts& costs = progress_.costs;
-  const Seconds gang_time = (costs.computing + costs.waiting + costs.checkpointing) / gang.size();
   const bool hurry = gang.retiring && gang.time_left(now_) > checkpoints_.regroup_time();
   // With many gangs, their finished ranges show progress well enough.
   const bool followed_closely = report.rank == 0 && gangs_.size() <= kCloselyFollowedGangs;
@@ -176,10 +177,12 @@ Order Coordinator::order_for(const Gang& gang, const Report& report) const {
   const Seconds usual_interval = crowd ? kCrowdReportInterval : kMemberReportInterval;
   Order order{
       .dismissed = false,
-      .checkpoint_interval =
-          hurry ? Seconds{0} : checkpoints_.interval(gang_time, progress_.recoveries),
+      .checkpoint_interval = hurry ? Seconds{0} : checkpoint_interval(gang),
       .report_interval = followed_closely ? kLeaderReportInterval : usual_interval,
+      .in_haste = hurry && gang.awaited_since,
+      .link_test = gang.health.testing_since ? gang.health.tests : 0,
   };
+  order.without_disk = gang.without_disk;
   if (gang.duplicate) order.checkpoint_interval = Seconds::max();
   if (!report.has_setup) {
     order.setup = GangSetup{plan_, gang.nodes(), gang.weights, relay_for(gang, report.rank),
@@ -189,6 +192,12 @@ Order Coordinator::order_for(const Gang& gang, const Report& report) const {
     order.assignment = gang.assignment;
   }
   return order;
+}
+
+Seconds Coordinator::checkpoint_interval(const Gang& gang) const {
+  const JobCosts& costs = progress_.costs;
+  const Seconds gang_time = (costs.computing + costs.waiting + costs.checkpointing) / gang.size();
+  return checkpoints_.interval(gang_time, progress_.recoveries);
 }
 
 // The members of all gangs, in the order of their join requests, form a tree whose roots go to the

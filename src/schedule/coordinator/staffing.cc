@@ -14,13 +14,20 @@ void Coordinator::staff() {
   end_duplicates_in_the_way();
   const std::vector<Borrowed> idle = idle_nodes();
   std::span<const Borrowed> left = idle;
+  const auto trusted = [&](std::span<const Borrowed> nodes) {
+    return nodes.first(std::ranges::count_if(
+        nodes, [&](const Borrowed& one) { return !faults_.excluded().suspects(one.node); }));
+  };
   // The allocator drops an excluded node and lends its replacement in one step.
   const bool awaiting_replacement = faults_.expects_replacement(now_) &&
                                     std::ranges::any_of(loan_.nodes, [&](const Borrowed& borrowed) {
                                       return faults_.excluded().contains(borrowed.node);
                                     });
   while (!awaiting_replacement && has_work_to_give()) {
-    const std::size_t size = gang_from(shape_, left, shape_.gang_size);
+    // A smaller gang is better than one with a suspect in it, if those are few enough to be faulty.
+    const bool few = left.size() - trusted(left).size() <= kFaultyNodes;
+    std::size_t size = gang_from(shape_, few ? trusted(left) : left, shape_.gang_size);
+    if (size == 0) size = gang_from(shape_, left, 1);
     if (size == 0) break;
     assign(form_gang(left.first(size)));
     left = left.subspan(size);
@@ -29,8 +36,7 @@ void Coordinator::staff() {
   if (!resting() && all_committed() && gangs_.empty() && !left.empty()) {
     assign(form_gang(left.first(1)));
   }
-  mark_retiring(left.first(std::ranges::count_if(
-      left, [&](const Borrowed& one) { return !faults_.excluded().suspects(one.node); })));
+  mark_retiring(trusted(left));
   update_demand();
 }
 
@@ -41,7 +47,9 @@ Gang& Coordinator::form_gang(std::span<const Borrowed> members) {
                                 .loan = loan_revision_,
                                 .formed_at = now_,
                                 .asked_to_join_at = now_,
-                                .spell_began = now_};
+                                .spell_began = now_,
+                                .saved_at = now_,
+                                .health = {.window_began = now_}};
   for (const Borrowed& member : members)
     gang.members.push_back({.borrowed = member, .heard_at = now_});
   // Adding up the sums takes one node, however small.
@@ -80,7 +88,7 @@ void Coordinator::assign_task(Gang& gang, std::uint64_t task) {
     next.resume_from = *saved;
     gang.first_step = saved->step;
   }
-  gang.assigned_at = now_;
+  gang.assigned_at = gang.saved_at = now_;
   gang.step = gang.first_step;
   gang.last_step = shape_.invariant_steps + slices_in(shape_, next.task) * shape_.slice_steps;
   if (gang.resumed_at) gang.resumed_at = gang.first_step;  // Steps count within the range.
@@ -107,21 +115,54 @@ void Coordinator::mark_retiring(std::span<const Borrowed> idle) {
   }
 }
 
-// One member without room keeps its whole gang from checkpoints. Going on without it costs the work
-// since the last one, so the sooner the better; but the job must still have its fewest nodes.
+// A gang may be inside one long operation, or its checkpoints may not fit the disks. If another job
+// waits for its nodes, it then loses what it has not saved.
+void Coordinator::stop_overdue_gangs() {
+  std::vector<Epoch> overdue;
+  for (auto& [epoch, gang] : gangs_) {
+    if (!has_recalled_member(gang)) gang.awaited_since.reset();
+    if (loan_.haste == Haste::kNobody || gang.broken_at || !has_recalled_member(gang)) continue;
+    if (!gang.awaited_since) gang.awaited_since = now_;
+    if (now_ - *gang.awaited_since >= recall_limit()) overdue.push_back(epoch);
+  }
+  if (overdue.empty()) return;
+  progress_.steps_done =
+      std::max(progress_.steps_done, progress_.first_attempt.steps + steps_done());
+  Seconds most_lost{};
+  for (const Epoch epoch : overdue) {
+    if (!gangs_.contains(epoch)) continue;
+    const Seconds lost = now_ - gangs_.at(epoch).saved_at;
+    spdlog::warn("job {}: gang {} must stop for another job, with {:.0f} s of work unsaved", job_,
+                 epoch, lost.count());
+    most_lost = std::max(most_lost, lost);
+    disband(epoch);
+  }
+  progress_.lost_to_recalls += most_lost;
+  write_within({});
+  staff();
+}
+
+// Each loss makes a job wait that much longer next time, so one that can save nothing still ends.
+// Only the promise to a struck job comes before that.
+Seconds Coordinator::recall_limit() const {
+  if (loan_.haste == Haste::kStruckJob) return kRecallLimitForAStruckJob;
+  return kRecallLimit + checkpoints_.regroup_time() + progress_.lost_to_recalls;
+}
+
+// A member without room holds up its gang at each checkpoint, or keeps it from them. Going on
+// without it costs the work since the last one, so the sooner the better; but the job must still
+// have its fewest nodes. Rank 0 cannot save at all, so it goes even so. If it comes back, it gets
+// another rank.
 void Coordinator::drop_members_that_cannot_save() {
   for (auto& [epoch, gang] : gangs_) {
     const std::size_t dropped = members_worth_dropping(gang);
     if (dropped == 0) continue;
-    GangCapacity left(shape_);
-    for (const Borrowed& one : idle_nodes()) {
-      if (!faults_.excluded().suspects(one.node)) left.add(one.memory_cap);
+    const GangMember& first = gang.members.front();
+    const bool must_go =
+        first.cannot_save && dropped == 1 && !faults_.excluded().suspects(first.borrowed.node);
+    if (!must_go && !can_do_without(gang, [](const GangMember& one) { return one.cannot_save; })) {
+      continue;
     }
-    for (const GangMember& member : gang.members) {
-      if (!member.cannot_save && !is_recalled(member.borrowed.node))
-        left.add(member.borrowed.memory_cap);
-    }
-    if (!left.holds_job()) continue;
     for (GangMember& member : gang.members) {
       if (!member.cannot_save) continue;
       member.failure = Failure{Failure::Kind::kOwn, "its disk has no room for a checkpoint"};
@@ -173,6 +214,12 @@ void Coordinator::update_demand() {
   next.started = progress_.started_at.has_value();
   next.resting = resting() && gangs_.empty();
   next.excluded = faults_.excluded().nodes();
+  next.held_up_since = held_up_since_;
+  next.suspects = faults_.excluded().suspects();
+  // In a larger gang, only rank 0 writes the sum.
+  next.least_disk = all_committed()         ? 2 * shape_.result_bytes
+                    : shape_.gang_size == 1 ? shape_.sum_bytes
+                                            : 0;
   if (!loan_.recalled.empty()) next.loan_number = loan_.number;
 
   const double done =
@@ -197,6 +244,8 @@ Rank Coordinator::nodes_wanted() const {
     const bool may_grow = gang.step == gang.first_step || worth_growing(gang, shape_.gang_size);
     wanted += gang.has_task() && may_grow ? std::max(shape_.gang_size, gang.size()) : gang.size();
     wanted += members_worth_dropping(gang);
+    wanted += std::ranges::count_if(gang.members,
+                                    [](const GangMember& one) { return !one.bad_link.empty(); });
     wanted += gang.rebalancing ? count_slow_members(gang) : spares_worth_asking_for(gang);
   }
   return std::clamp<std::uint64_t>(wanted, 1, UINT32_MAX);

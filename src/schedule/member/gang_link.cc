@@ -20,7 +20,7 @@ Transport::Buffers buffer_of(std::string& bytes) {
 
 GangLink::GangLink(std::unique_ptr<Transport> transport, Mailbox& mailbox)
     : transport_(std::move(transport)), mailbox_(mailbox), tally_(transport_->size()) {
-  mailbox_.listen_to(transport_.get());
+  mailbox_.listen_to(this);
 }
 
 GangLink::~GangLink() {
@@ -28,17 +28,22 @@ GangLink::~GangLink() {
 }
 
 void GangLink::send(Rank to, Buffers buffers, Ticket ticket) {
+  std::unique_lock lock(tally_mutex_);
   tally_.sending(to, ticket);
+  lock.unlock();
   transport_->send(to, std::move(buffers), ticket);
 }
 
 void GangLink::receive(Rank from, Buffers buffers, Ticket ticket) {
+  std::unique_lock lock(tally_mutex_);
   tally_.receiving(from, ticket);
+  lock.unlock();
   transport_->receive(from, std::move(buffers), ticket);
 }
 
 std::vector<Transport::Ticket> GangLink::poll() {
   std::vector<Ticket> tickets = transport_->poll();
+  const std::lock_guard lock(tally_mutex_);
   tally_.completed(tickets);
   return tickets;
 }
@@ -50,14 +55,21 @@ std::vector<Transport::Ticket> GangLink::wait() {
   std::vector<Ticket> tickets = transport_->wait();
   mailbox_.end_waiting();
   const Clock::time_point now = Clock::now();
+  std::unique_lock lock(tally_mutex_);
   tally_.waited(now - began);
   tally_.completed(tickets);
+  lock.unlock();
   if (now - tally_sent_at_ >= kStepSampleInterval) {
     tally_sent_at_ = now;
     mailbox_.update(Mailbox::Urgency::kRoutine,
                     [&](Report& report) { report.waits = tally_.summary(); });
   }
   return tickets;
+}
+
+std::vector<Rank> GangLink::most_awaited(std::size_t count, Seconds ongoing) const {
+  const std::lock_guard lock(tally_mutex_);
+  return tally_.most_awaited(count, ongoing);
 }
 
 void GangLink::announce(const Assignment& assignment) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 
 #include "schedule/member/mailbox.h"
 #include "schedule/member/wait_tally.h"
@@ -24,6 +25,9 @@ class GangLink : public Transport {
   Clock::time_point heard_at(Rank peer) const override { return transport_->heard_at(peer); }
   void abort() override { transport_->abort(); }
 
+  // For any thread: see WaitTally.
+  std::vector<Rank> most_awaited(std::size_t count, Seconds ongoing) const;
+
   // These are for when the executor has no transfer under way.
   void announce(const Assignment& assignment);  // On rank 0,
   Assignment listen();                          // and on the others.
@@ -35,6 +39,7 @@ class GangLink : public Transport {
 
   std::unique_ptr<Transport> transport_;
   Mailbox& mailbox_;
+  mutable std::mutex tally_mutex_;  // To change it, or to read it from another thread.
   WaitTally tally_;
   Clock::time_point tally_sent_at_;
 };

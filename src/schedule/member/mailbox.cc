@@ -2,6 +2,7 @@
 
 #include "base/hang_detection/watched_thread.h"
 #include "base/random.h"
+#include "schedule/member/gang_link.h"
 
 namespace harrow::schedule {
 Mailbox::Mailbox(const JoinRequest& join_request)
@@ -24,7 +25,12 @@ Assignment Mailbox::next_assignment(std::stop_token stop) {
   return *std::exchange(assignment_, std::nullopt);
 }
 
-void Mailbox::listen_to(const Transport* transport) {
+std::vector<Rank> Mailbox::without_disk() {
+  std::lock_guard lock(mutex_);
+  return without_disk_;
+}
+
+void Mailbox::listen_to(const GangLink* transport) {
   std::lock_guard lock(mutex_);
   transport_ = transport;
 }
@@ -46,15 +52,28 @@ Report Mailbox::outgoing() {
   return report_;
 }
 
+std::vector<Rank> Mailbox::most_awaited(std::size_t count) {
+  std::lock_guard lock(mutex_);
+  if (!transport_) return {};
+  const Clock::time_point now = Clock::now();
+  return transport_->most_awaited(count, now - std::min(now, waiting_since_.load()));
+}
+
 void Mailbox::delivered(const Report& report, const Order& order) {
   std::lock_guard lock(mutex_);
   checkpoint_interval_ = order.checkpoint_interval;
+  in_haste_ = order.in_haste;
+  without_disk_ = order.without_disk;
   if (order.setup) report_.has_setup = true;
   if (report.capture) {
     report_.capture.reset();
     capturing_ = false;
   }
   if (report.finished) report_.finished.reset();
+  if (report.link_test && report_.link_test &&
+      report_.link_test->number == report.link_test->number) {
+    report_.link_test.reset();
+  }
   if (order.assignment && order.assignment->serial > report_.serial) {
     assignment_ = order.assignment;
     report_.serial = assignment_->serial;

@@ -6,6 +6,7 @@
 #include "base/hang_detection/watched_thread.h"
 #include "base/rest.h"
 #include "schedule/eviction.h"
+#include "schedule/link_test.h"
 #include "schedule/member/gang_work.h"
 #include "schedule/silence.h"
 #include "schedule/tunables.h"
@@ -30,6 +31,7 @@ Member::Member(const NodeParts& parts)
     on_join_request(join_request);
     return Done{};
   });
+  answer_link_tests(parts);
 }
 
 void Member::on_join_request(const JoinRequest& join_request) {
@@ -94,6 +96,7 @@ void Member::report_until_dismissed(const std::shared_ptr<Enlistment>& enlistmen
   const Clock::time_point joined_at = Clock::now();
   Clock::time_point answered_at = joined_at;
   bool failing = false;
+  std::uint64_t link_tests = 0;
   while (!stop.stop_requested()) {
     Report report = mailbox.outgoing();
     // Until hang detection has looked again, its findings are about the work of the previous gang.
@@ -129,8 +132,42 @@ void Member::report_until_dismissed(const std::shared_ptr<Enlistment>& enlistmen
         work_in_gang(parts_, enlistment->join_request, setup, enlistment->mailbox, stop);
       });
     }
+    if (order.setup && link_tests == 0) enlistment->members = order.setup->members;
+    const bool testing =
+        link_test_.valid() && link_test_.wait_for(Seconds{}) != std::future_status::ready;
+    if (order.link_test > link_tests && !testing) {
+      link_tests = order.link_test;
+      link_test_ = std::async(std::launch::async, [this, enlistment, link_tests] {
+        test_links_of(*enlistment, link_tests);
+      });
+    }
     mailbox.wait_to_report(order.report_interval, stop);
   }
+}
+
+// In a large gang, those to the peers that it waits for, or else to the next ranks.
+void Member::test_links_of(Enlistment& enlistment, std::uint64_t number) const {
+  const std::vector<Borrowed>& members = enlistment.members;
+  const Rank own = enlistment.join_request.rank;
+  std::vector<Rank> ranks = enlistment.mailbox.most_awaited(kTestedPeers + 1);
+  for (Rank next = 0; ranks.size() < std::min(members.size(), kTestedPeers + 1); ++next) {
+    ranks.push_back((own + next) % members.size());
+  }
+  std::vector<Peer> peers;
+  for (const Rank rank : ranks) {
+    if (rank != own && peers.size() < kTestedPeers) peers.push_back(peer_of(members[rank]));
+  }
+  LinkTest test{number};
+  try {
+    const bool small = peers.size() < kWitnesses;
+    test.links = test_links(parts_, std::move(peers),
+                            small ? choose_witnesses(parts_, members) : std::vector<Peer>{},
+                            enlistment.end.get_token());
+  } catch (const Error& error) {
+    spdlog::debug("job {}: testing links: {}", enlistment.join_request.job, error.what());
+  }
+  enlistment.mailbox.update(Mailbox::Urgency::kUrgent,
+                            [&](Report& report) { report.link_test = test; });
 }
 
 }  // namespace harrow::schedule

@@ -24,6 +24,7 @@ class Member {
     const JoinRequest join_request;
     Mailbox mailbox;
     std::stop_source end;
+    std::vector<Borrowed> members;  // Once it has the gang's setup.
   };
 
   void on_join_request(const JoinRequest& join_request);
@@ -31,11 +32,13 @@ class Member {
   void await_last_work(std::future<void>& work, Mailbox& mailbox) const;
   void report_until_dismissed(const std::shared_ptr<Enlistment>& enlistment,
                               std::future<void>& work);
+  void test_links_of(Enlistment& enlistment, std::uint64_t number) const;
 
   const NodeParts& parts_;
   std::mutex mutex_;
   std::condition_variable_any asked_to_join_;
   std::shared_ptr<Enlistment> newest_;  // Being served, or next to be.
+  std::future<void> link_test_;         // May outlast its gang, in a call to the ledger.
   std::jthread thread_;
 };
 

@@ -149,7 +149,8 @@ Supervisor::Wish MemberSupervisor::overdue_checkpoint_wish(const Position& posit
   at_unmarked_place_ = true;
   const Wish wish = wish_by_the_clock(position);
   if (wish != Wish::kDue) return wish;
-  const bool overdue = Clock::now() - saved_at_ >= mailbox_.checkpoint_interval() + patience_;
+  const bool overdue =
+      mailbox_.in_haste() || Clock::now() - saved_at_ >= mailbox_.checkpoint_interval() + patience_;
   return overdue && unmarked_places_fit_ && is_small_enough(position) ? wish : Wish::kNone;
 }
 
@@ -213,8 +214,23 @@ std::vector<File> MemberSupervisor::capture_files(std::span<const Bytes> section
     return files;
   } catch (const Unavailable& error) {
     lack_of_room_ = error.what();
-    return {};
   }
+  unused_files_.clear();
+  const bool may = std::ranges::count(mailbox_.without_disk(), join_request_.rank) > 0;
+  return may ? files_without_room(section_sizes) : std::vector<File>{};
+}
+
+// They have their sizes, but no name and no blocks.
+std::vector<File> MemberSupervisor::files_without_room(std::span<const Bytes> section_sizes) try {
+  std::vector<File> files;
+  for (const Bytes size : section_sizes) {
+    files.push_back(File::create(parts_.disk.scratch_path()));
+    store::discard(files.back().path());
+    files.back().resize(size);
+  }
+  return files;
+} catch (const Unavailable&) {
+  return {};
 }
 
 void MemberSupervisor::captured(const Position& position, std::unique_ptr<CaptureImage> image) {
@@ -227,13 +243,14 @@ void MemberSupervisor::captured(const Position& position, std::unique_ptr<Captur
     unmarked_places_fit_ = false;
     lack_of_room_.clear();
   }
-  const Capture capture{.number = ++captures_,
-                        .task = task_,
-                        .position = position,
-                        .step = step_at(position),
-                        .unwritten = !lack_of_room_.empty(),
-                        .trouble = std::exchange(lack_of_room_, {})};
+  Capture capture{.number = ++captures_,
+                  .task = task_,
+                  .position = position,
+                  .step = step_at(position),
+                  .unwritten = !lack_of_room_.empty(),
+                  .trouble = std::exchange(lack_of_room_, {})};
   if (image) {
+    capture.trouble.clear();
     Bytes shards = 0;
     for (std::size_t i = 0; i < image->sections(); ++i) shards += shard_bytes(image->size(i));
     const BlockShare block_share = BlockMap(setup_.weights).block_share(join_request_.rank);
@@ -273,9 +290,9 @@ void MemberSupervisor::protect(Capture capture, std::unique_ptr<CaptureImage> im
     if (image) send_sections(capture, *image, abandon.get_token());
   } catch (const std::exception& error) {
     capture.trouble = image->write_failure();
-    capture.unwritten = !capture.trouble.empty();
+    capture.unwritten |= !capture.trouble.empty();
     if (!abandon.stop_requested()) {
-      if (!capture.unwritten) capture.trouble = error.what();
+      if (capture.trouble.empty()) capture.trouble = error.what();
       spdlog::warn("job {}: going on without a checkpoint: {}", join_request_.job, capture.trouble);
     } else if (const Seconds spent = Clock::now() - began; spent >= kLoggedCheckpointTime) {
       spdlog::info("job {}: its task or gang ended {:.1f} s into saving a checkpoint at step {}",
@@ -340,6 +357,10 @@ std::vector<Peer> MemberSupervisor::shard_holders(std::size_t section,
     peers.push_back(peer_of(setup_.members[(join_request_.rank + distance) % size]));
   }
   peers.insert(peers.end(), outsiders.begin(), outsiders.end());
+  for (const Rank full : mailbox_.without_disk()) {
+    std::erase_if(peers,
+                  [&](const Peer& peer) { return peer.id == setup_.members.at(full).node.id; });
+  }
   return peers;
 }
 

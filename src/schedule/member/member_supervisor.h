@@ -36,10 +36,11 @@ class MemberSupervisor : public Supervisor {
   void part_way(const Position& position, double share, const ExecutionStats& so_far) override;
   void check_alive() override;
   Wish checkpoint_wish(const Position& position) override;
-  Seconds patience_for_a_place() override { return patience_; }
+  Seconds patience_for_a_place() override { return std::min(patience_, kMostTimeBetweenPlaces); }
   Wish overdue_checkpoint_wish(const Position& position) override;
   std::size_t count_sections(Bytes checkpoint_size) override;
   std::vector<File> capture_files(std::span<const Bytes> section_sizes) override;
+  bool files_have_room() override { return lack_of_room_.empty(); }
   void captured(const Position& position, std::unique_ptr<CaptureImage> image) override;
 
  private:
@@ -52,6 +53,7 @@ class MemberSupervisor : public Supervisor {
   void protect(Capture capture, std::unique_ptr<CaptureImage> image, Clock::time_point began,
                std::stop_source abandon);
   Bytes surplus_of_shards() const;
+  std::vector<File> files_without_room(std::span<const Bytes> section_sizes);
   void send_sections(Capture& capture, CaptureImage& image, std::stop_token stop) const;
   std::vector<Peer> outside_holders() const;
   std::vector<Peer> shard_holders(std::size_t section, const std::vector<Peer>& outsiders) const;

@@ -22,6 +22,9 @@ class WaitTally {
   void waited(Seconds time);
 
   Waits summary() const;
+  // Up to `count` peers, those that it has waited for most of late. A wait of `ongoing` is under
+  // way.
+  std::vector<Rank> most_awaited(std::size_t count, Seconds ongoing) const;
 
  private:
   void note(Transport::Ticket ticket, std::uint32_t& count);
@@ -29,6 +32,7 @@ class WaitTally {
   std::vector<std::uint32_t> sends_, receives_;  // Under way, by peer.
   std::unordered_multimap<Transport::Ticket, std::uint32_t*> counted_in_;
   std::vector<double> seconds_for_;  // By peer.
+  std::vector<double> lately_for_;   // Likewise, but earlier waits fade.
   double seconds_ = 0;
   double peer_seconds_ = 0;
 };

@@ -44,7 +44,8 @@ Cluster::Cluster(ClusterSettings settings)
         .address = name,
         .memory_cap = machine < settings_.caps.size() ? settings_.caps[machine] : 64 * MiB,
         .threads = 1,
-        .host_cores = 1};
+        .host_cores = 1,
+        .disk_size = machine < settings_.disks.size() ? settings_.disks[machine] : 1024 * GiB};
     start(machine);
   }
   keep_leases();

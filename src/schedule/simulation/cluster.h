@@ -6,6 +6,7 @@
 
 #include "base/hang_detection/diagnosis.h"
 #include "ledger/nodes/full_disks.h"
+#include "schedule/allocator/commit_watch.h"
 #include "schedule/allocator/loan_book.h"
 #include "schedule/simulation/members.h"
 
@@ -16,6 +17,7 @@ struct ClusterSettings {
   std::size_t nodes = 5;
   std::vector<Bytes> caps;  // Of the first nodes. The others have 64 MiB.
   std::optional<Seconds> checkpoint_interval;
+  std::vector<Bytes> disks;  // Of the first nodes. The others have 1 TiB.
   // Changes each transaction before the ledger sees it, to show that the checker can fail.
   std::function<void(Transaction&)> sabotage;
 };
@@ -66,6 +68,7 @@ class Cluster {
     Seconds renewed_at{};
     hang_detection::Diagnosis diagnosis;
     std::optional<schedule::LoanBook> book;
+    schedule::CommitWatch commits;
     bool allocating = false;
     std::map<JobId, Duty> duties;
     std::unique_ptr<FullDiskMark> disk_mark;
@@ -82,7 +85,7 @@ class Cluster {
   void watch_disk(MachineNumber machine);
 
   void follow_duties(MachineNumber machine);
-  CoordinatorShell::Io io_of(MachineNumber machine);
+  CoordinatorShell::Io io_of(MachineNumber machine, const JobId& job);
   void take_office(MachineNumber machine, CoordinatorShell& shell, const Entry& duty);
   void keep_time(MachineNumber machine, CoordinatorShell& shell);
   void look_for_holders(CoordinatorShell& shell);

@@ -76,14 +76,19 @@ bool Members::hold_together(Gang& gang) {
         one && world_.awake(gang.members[rank]) && !hangs(rank) && unlinked(gang, rank).empty();
   }
   if (whole && !broken) {
-    gang.formed = true;
-    gang.moved_at = world_.now();
+    const bool was_formed = std::exchange(gang.formed, true);
+    whole = worst_link(gang) != Link::kDropsLarge;
+    if (whole || !was_formed) gang.moved_at = world_.now();
   }
+  const bool trickles = worst_link(gang) == Link::kTrickles ||
+                        (gang.members.size() > 1 && world_.network_slowness > 1);
   const bool timed_out = !gang.formed && world_.now() - gang.began_at >= kFormingTimeout;
   for (Rank rank = 0; rank < gang.members.size(); ++rank) {
     Enlistment* one = member(gang, rank);
     if (!one || one->report.failure || !world_.awake(gang.members[rank]) || hangs(rank)) continue;
     one->report.waiting = gang.formed ? world_.now() - gang.moved_at : Seconds{};
+    if (trickles) one->report.waiting += Seconds{0.3};
+    if (gang.formed) one->report.costs.computing += kStride;
     if (!broken && !timed_out) continue;
     one->report.failure =
         Failure{.unlinked = timed_out ? unlinked(gang, rank) : std::vector<Rank>{}};
@@ -103,11 +108,39 @@ std::vector<Rank> Members::unlinked(const Gang& gang, Rank rank) const {
   return ranks;
 }
 
+Link Members::worst_link(const Gang& gang) const {
+  Link worst = gang.connections;
+  for (const MachineNumber one : gang.members) {
+    for (const MachineNumber other : gang.members) {
+      if (one < other) worst = std::max(worst, world_.link(one, other));
+    }
+  }
+  return worst;
+}
+
+void Members::spoil_connections() {
+  for (auto& [name, gang] : gangs_) gang.connections = Link::kTrickles;
+}
+
+// A file is safe once two other machines have it.
+bool Members::can_spread(MachineNumber machine) const {
+  std::size_t reached = 0;
+  for (MachineNumber other = 0; other < world_.machines.size() && reached < 2; ++other) {
+    reached += other != machine && world_.link(machine, other) == Link::kSound;
+  }
+  return reached == 2;
+}
+
+bool Members::disk_holds(const Gang& gang, Bytes size) const {
+  return world_.machines[gang.members[0]].self.profile.disk_size >= size;
+}
+
 void Members::begin(Gang& gang, Enlistment& leader) {
   const Assignment& assignment = *leader.assignment;
   const Checker::Job& job = checker_.jobs().at(leader.report.job);
   gang.serial = assignment.serial;
   if (assignment.kind == Assignment::Kind::kAssembly) {
+    if (!disk_holds(gang, 3 * job.shape.result_bytes)) return fail(gang, 0, Failure::Kind::kOwn);
     // A late order may be for fewer runs than the job has by now. Only their sums are read.
     const std::uint32_t further = assignment.further_runs.size();
     const bool whole = job.committed_in(assignment.further_runs) ==
@@ -131,6 +164,7 @@ void Members::begin(Gang& gang, Enlistment& leader) {
   }
   require(gang.members.size() >= job.shape.min_nodes, "a gang is too small for its job");
   check_rooms(gang, job.shape);
+  if (!disk_holds(gang, job.shape.sum_bytes)) return fail(gang, 0, Failure::Kind::kOwn);
   gang.step = gang.holds_invariants ? job.shape.invariant_steps : 0;
   if (const auto& manifest = assignment.resume_from) {
     if (holders_away(manifest->id)) return fail(gang, 0, Failure::Kind::kHoldersAway);
@@ -187,11 +221,15 @@ void Members::compute(Gang& gang, Enlistment& leader) {
   }
   const bool crawls =
       std::ranges::any_of(gang.members, [&](MachineNumber one) { return world_.disk_crawls(one); });
-  gang.step += nature.steps_per_node_second * work_on_blocks(gang) * kStride.count() /
-               (crawls ? 100 : 1) / shape.work_of_run(task / shape.ranges());
+  const double slowness = (crawls ? 100 : 1) * (worst_link(gang) == Link::kTrickles ? 500 : 1) *
+                          (gang.members.size() > 1 ? world_.network_slowness : 1) * world_.overload;
+  const double steps =
+      nature.steps_per_node_second * work_on_blocks(gang) * kStride.count() / slowness;
+  gang.step += steps / shape.work_of_run(task / shape.ranges());
+  leader.report.costs.work += steps * shape.runs / shape.steps();
   leader.report.step = std::min<double>(gang.step, last_step_of(shape, task) - 1);
   if (gang.step < last_step_of(shape, task)) {
-    if (world_.now() - gang.saved_at >= leader.order.checkpoint_interval)
+    if (nature.saves && world_.now() - gang.saved_at >= leader.order.checkpoint_interval)
       take_checkpoint(gang, leader);
     return;
   }
@@ -201,7 +239,8 @@ void Members::compute(Gang& gang, Enlistment& leader) {
     const auto kind = nature.spins ? Failure::Kind::kSpinning : Failure::Kind::kDeterministic;
     return fail(gang, world_.below(gang.members.size()), kind);
   }
-  if (world_.machines[gang.members[0]].disk_full_until > world_.now()) {
+  if (world_.machines[gang.members[0]].disk_full_until > world_.now() ||
+      (shape.sum_bytes > kInlineBytes && !can_spread(gang.members[0]))) {
     return fail(gang, 0, Failure::Kind::kOwn);
   }
   leader.report.finished = Finished{gang.serial, {encode(SimulatedSum{job, task})}};
@@ -221,7 +260,9 @@ void Members::take_checkpoint(Gang& gang, const Enlistment& leader) {
     Capture capture{gang.checkpoints, task, position, report.step, {}, Seconds{0.2}};
     const Machine& machine = world_.machines[gang.members[rank]];
     capture.unwritten = machine.disk_full_until > world_.now();
-    if (!capture.unwritten) capture.sections = {{1, {machine.self.profile.id}}};
+    const bool from_memory = std::ranges::count(member(gang, rank)->order.without_disk, rank) > 0;
+    if ((!capture.unwritten || from_memory) && can_spread(gang.members[rank]))
+      capture.sections = {{1, {machine.self.profile.id}}};
     member(gang, rank)->report.capture = capture;
     report_after(gang.members[rank], Seconds{world_.uniform(0, 0.2)});
   }

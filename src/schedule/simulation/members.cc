@@ -3,6 +3,7 @@
 
 #include "base/hang_detection/tunables.h"
 #include "schedule/eviction.h"
+#include "schedule/simulation/link_tests.h"
 #include "schedule/tunables.h"
 
 namespace harrow::simulation {
@@ -70,7 +71,8 @@ void Members::on_order(MachineNumber machine, const Report& sent, const Order& o
   Enlistment& enlistment = enlistments_.at(machine);
   Report& report = enlistment.report;
   enlistment.answered_at = world_.now();
-  enlistment.order = {.checkpoint_interval = order.checkpoint_interval};
+  enlistment.order = {.checkpoint_interval = order.checkpoint_interval,
+                      .without_disk = order.without_disk};
   if (sent.capture) report.capture.reset();
   if (sent.finished) report.finished.reset();
   if (order.assignment && order.assignment->serial > report.serial) {
@@ -79,6 +81,19 @@ void Members::on_order(MachineNumber machine, const Report& sent, const Order& o
     report.step = 0;
   }
   if (order.setup && !std::exchange(report.has_setup, true)) come_to_form(machine, *order.setup);
+  if (sent.link_test) report.link_test.reset();
+  if (order.setup && enlistment.gang.empty()) {
+    for (const Borrowed& one : order.setup->members)
+      enlistment.gang.push_back(world_.number_of(one.address));
+  }
+  if (order.link_test > enlistment.link_tests) {
+    enlistment.link_tests = order.link_test;
+    test_links(world_, machine, enlistment.gang,
+               [=, this, nonce = report.nonce, number = order.link_test](auto links) {
+                 if (Enlistment* still = enlisted(machine, nonce))
+                   still->report.link_test = LinkTest{number, links};
+               });
+  }
   report_after(machine, order.report_interval);
 }
 

@@ -14,6 +14,7 @@ struct Nature {
   bool poisoned = false;           // Its last task always fails.
   bool spins = false;              // It does so by spinning, on one member.
   std::uint32_t further_runs = 0;  // That its accuracy needs.
+  bool saves = true;               // Otherwise each range is one long operation.
 };
 
 class Members {
@@ -36,6 +37,8 @@ class Members {
     const auto stored = stored_.find(checkpoint);
     return stored != stored_.end() && stored->second.away_until > world_.now();
   }
+  // Only those that are open now.
+  void spoil_connections();
   void on_discard(const CheckpointId& checkpoint) { stored_.erase(checkpoint); }
 
  private:
@@ -46,6 +49,8 @@ class Members {
     std::optional<schedule::Assignment> assignment;
     Seconds joined_at{};
     Seconds answered_at{};
+    std::vector<MachineNumber> gang;
+    std::uint64_t link_tests = 0;
     std::uint64_t round = 0;  // Of its reports; an answer to an earlier one comes too late.
   };
 
@@ -62,6 +67,7 @@ class Members {
     bool holds_invariants = false;
     std::uint64_t checkpoints = 0;
     Seconds saved_at{};
+    Link connections = Link::kSound;  // Its own, whatever new ones would be.
   };
   struct Stored {
     std::uint64_t task = 0;
@@ -83,6 +89,9 @@ class Members {
   void advance(const GangName& name);
   bool hold_together(Gang& gang);
   std::vector<Rank> unlinked(const Gang& gang, Rank rank) const;
+  Link worst_link(const Gang& gang) const;
+  bool can_spread(MachineNumber machine) const;
+  bool disk_holds(const Gang& gang, Bytes size) const;
   void begin(Gang& gang, Enlistment& leader);
   void check_rooms(const Gang& gang, const JobShape& shape) const;
   double work_on_blocks(const Gang& gang);

@@ -5,6 +5,7 @@
 #include "schedule/allocator/allocator.h"
 #include "schedule/eviction.h"
 #include "schedule/simulation/cluster.h"
+#include "schedule/simulation/link_tests.h"
 #include "schedule/tunables.h"
 
 namespace harrow::simulation {
@@ -24,11 +25,17 @@ void Cluster::campaign(MachineNumber machine) {
   Process& process = processes_[machine];
   const LiveNode& self = world_.machines[machine].self;
   try {
+    // A real one steps aside once its first transaction has failed.
+    if (world_.machines[machine].commits_lost_until > world_.now()) {
+      const std::optional<Tenure> tenure = find_tenure(ledger_, kAllocatorRole);
+      if (!process.book && tenure && tenure->holder == self.profile.id) resign(ledger_, *tenure);
+    }
     if (!process.book) {
       LedgerLink link(world_, ledger_, machine);
       const Tenure tenure = harrow::campaign(link, kAllocatorRole, self);
       if (ref_of(self) != NodeRef{tenure.holder, tenure.incarnation}) return;
       process.book.emplace(link, tenure);
+      process.commits = {};
     }
     allocate(machine);
   } catch (const Unavailable&) {
@@ -47,9 +54,10 @@ void Cluster::allocate(MachineNumber machine) {
   FullDisks full;
   ledger_.scan(kFullDiskPrefix,
                [&](Entry entry) { full.insert({entry.key.substr(kFullDiskPrefix.size())}); });
+  const std::set<JobId> silent = process.commits.look(ledger_, process.book->loans(), world_.now());
   const auto change = process.book->change_to(
       schedule::allocate(queue, process.book->loans(), nodes, full,
-                         world_.machines[machine].self.profile.id, world_.now()));
+                         world_.machines[machine].self.profile.id, world_.now(), silent));
   if (!change) return;
   process.allocating = true;
   world_.on(machine, kLedgerLatency, [=, this, &process] {
@@ -90,7 +98,7 @@ void Cluster::follow_duties(MachineNumber machine) {
     const auto loan = decode<Loan>(duty.value);
     if (!held.contains(job)) {
       held[job] = {duty.created, loan.placement,
-                   std::make_unique<CoordinatorShell>(world_, job, io_of(machine))};
+                   std::make_unique<CoordinatorShell>(world_, job, io_of(machine, job))};
     }
     CoordinatorShell& shell = *held[job].shell;
     if (!shell.in_office() && loan.coordinator == ref_of(world_.machines[machine].self)) {
@@ -100,7 +108,7 @@ void Cluster::follow_duties(MachineNumber machine) {
   }
 }
 
-CoordinatorShell::Io Cluster::io_of(MachineNumber machine) {
+CoordinatorShell::Io Cluster::io_of(MachineNumber machine, const JobId& job) {
   const auto send = [=, this](const std::vector<Message>& messages) {
     for (const Message& message : messages) deliver(machine, message);
   };
@@ -115,7 +123,13 @@ CoordinatorShell::Io Cluster::io_of(MachineNumber machine) {
       on_outcome(world_.commit_from(machine, write));
     });
   };
-  return {send, discard, commit};
+  const auto test_own_links = [=, this] {
+    test_links(world_, machine, {}, [=, this](const std::vector<LinkTime>& links) {
+      handle(machine, job,
+             [&](Coordinator& it, Seconds now) { it.on_own_links_tested(links, now); });
+    });
+  };
+  return {send, discard, commit, test_own_links};
 }
 
 void Cluster::take_office(MachineNumber machine, CoordinatorShell& shell, const Entry& duty) {

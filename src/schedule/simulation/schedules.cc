@@ -1,6 +1,7 @@
 #include "schedule/simulation/schedules.h"
 
 #include "ledger/jobs/keys.h"
+#include "ledger/jobs/status.h"
 #include "ledger/nodes/membership.h"
 #include "schedule/rooms.h"
 
@@ -40,10 +41,18 @@ JobShape random_shape_for_caps(World& world, std::size_t nodes) {
   return shape;
 }
 
+JobShape random_shape_for_disks(World& world, std::size_t nodes) {
+  JobShape shape = random_shape(world, nodes);
+  shape.result_bytes = GiB;
+  shape.sum_bytes = world.chance(0.5) ? GiB : MiB;
+  return shape;
+}
+
 void plan_job(Cluster& cluster, const JobShape& shape, std::uint32_t further_runs,
               std::map<JobId, std::set<JobState>>& allowed_ends) {
   World& world = cluster.world();
-  const Nature nature{shape.steps() / shape.work.count(), world.chance(0.05), false, further_runs};
+  Nature nature{shape.steps() / shape.work.count(), world.chance(0.05), false, further_runs};
+  nature.saves = shape.result_bytes == 0 || world.chance(0.5);
   const JobId job = cluster.submit(world.chance(0.5) ? "one" : "another", shape, nature);
   allowed_ends[job] = {nature.poisoned ? JobState::kFailed : JobState::kDone};
   if (!world.chance(0.1)) return;
@@ -103,8 +112,9 @@ Checksum run_storm(Cluster& cluster, std::size_t lasting_nodes,
   world.weather = {};
   cluster.run_until([&] { return cluster.all_ended(); }, kTimeToFinish);
   for (const auto& [id, job] : cluster.checker().jobs()) {
-    require(job.end.has_value(), "job {} is stuck at step {} of {}", id, job.progress.steps_done,
-            job.shape.steps());
+    require(job.end.has_value(), "job {} is stuck at step {} of {}, with {} nodes: {}", id,
+            job.progress.steps_done, job.shape.steps(), job.loan.nodes.size(),
+            read_job_status(cluster.ledger(), id)->reason);
     require(allowed_ends.at(id).contains(job.end->state), "job {} ended as {}: {}", id,
             name_of(job.end->state), job.end->reason);
   }
@@ -167,6 +177,21 @@ void strike(Cluster& cluster, Fault fault, MachineNumber victim, MachineNumber o
     case Fault::kHangRoles:
       machine.roles_hung_until = std::max(machine.roles_hung_until, until);
       return;
+    case Fault::kLoseCommits:
+      machine.commits_lost_until = std::max(machine.commits_lost_until, until);
+      return;
+    case Fault::kDropLarge:
+      for (MachineNumber one = 0; one < world.machines.size(); ++one)
+        world.spoil(victim, one, Link::kDropsLarge, time);
+      return strike(cluster, Fault::kLoseCommits, victim, other, time);
+    case Fault::kDropLargeOnALink:
+      return world.spoil(victim, other, Link::kDropsLarge, time);
+    case Fault::kTrickle:
+      for (MachineNumber one = 0; one < world.machines.size(); ++one)
+        world.spoil(victim, one, Link::kTrickles, time);
+      return;
+    case Fault::kTrickleOnALink:
+      return world.spoil(victim, other, Link::kTrickles, time);
   }
 }
 
@@ -222,6 +247,30 @@ Checksum run_schedule_with_drains(std::uint64_t seed) {
   if (uneven) return run_storm(cluster, world.machines.size(), random_shape_for_caps);
   drain_at_random(cluster, 2 * kTimeToFinish);
   return run_storm(cluster, world.machines.size() - 1);
+}
+
+Checksum run_schedule_with_bad_links(std::uint64_t seed) {
+  Cluster cluster(settings_for(seed, {}));
+  World& world = cluster.world();
+  const auto spoil_for = [&](Seconds time) {
+    world.after(Seconds{world.uniform(0, kStormSeconds)}, [&, time] {
+      const auto fault = static_cast<Fault>(static_cast<int>(Fault::kLoseCommits) + world.below(5));
+      const MachineNumber victim = random_victim(world);
+      strike(cluster, fault, victim, world.below(world.machines.size()), time);
+    });
+  };
+  spoil_for(2 * kTimeToFinish);
+  for (auto faults = world.below(3); faults > 0; --faults) {
+    spoil_for(Seconds{world.uniform(0.1, kLongestFaultSeconds)});
+  }
+  return run_storm(cluster, world.machines.size() - 1);
+}
+
+Checksum run_schedule_with_awkward_jobs(std::uint64_t seed) {
+  ClusterSettings settings = settings_for(seed, {});
+  settings.disks.assign(settings.nodes - 1 - seed / 4 % 3, seed / 12 % 2 ? 1500 * MiB : 2500 * MiB);
+  Cluster cluster(settings);
+  return run_storm(cluster, settings.nodes, random_shape_for_disks);
 }
 
 }  // namespace harrow::simulation

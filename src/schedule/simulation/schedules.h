@@ -19,6 +19,11 @@ enum class Fault {
   kHangWork,
   kHangRoles,
   kSlowDisk,
+  kLoseCommits,
+  kDropLarge,  // On all its links, that to the ledger too.
+  kDropLargeOnALink,
+  kTrickle,  // On all its links, as when they lose a quarter of their packets.
+  kTrickleOnALink,
 };
 // Those that schedules draw from.
 inline constexpr int kFaults = static_cast<int>(Fault::kLoseCheckpoints) + 1;
@@ -37,5 +42,9 @@ Checksum run_schedule_with_hangs(std::uint64_t seed);
 Checksum run_schedule_on_uneven_nodes(std::uint64_t seed);
 // The same, while nodes are drained for a time. Among equal nodes, one is drained for good.
 Checksum run_schedule_with_drains(std::uint64_t seed);
+// The same, with links that are bad but not cut and commits that never land, of which one lasts.
+Checksum run_schedule_with_bad_links(std::uint64_t seed);
+// The same, on disks of which only some hold a job's result, and with jobs that can save nothing.
+Checksum run_schedule_with_awkward_jobs(std::uint64_t seed);
 
 }  // namespace harrow::simulation

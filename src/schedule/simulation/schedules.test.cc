@@ -60,6 +60,14 @@ TEST_F(Simulation, SchedulesWithDrainsFinishEveryJob) {
   for_each_seed(1'000, run_schedule_with_drains);
 }
 
+TEST_F(Simulation, SchedulesWithALinkThatStaysBadFinishEveryJob) {
+  for_each_seed(2'000, run_schedule_with_bad_links);
+}
+
+TEST_F(Simulation, SchedulesWithSmallDisksAndLongOperationsFinishEveryJob) {
+  for_each_seed(1'000, run_schedule_with_awkward_jobs);
+}
+
 TEST_F(Simulation, ASeedReplaysExactly) {
   for (std::uint64_t seed = 0; seed < 50; ++seed) EXPECT_EQ(run_schedule(seed), run_schedule(seed));
   EXPECT_NE(run_schedule(1), run_schedule(2));

@@ -37,6 +37,7 @@ void CoordinatorShell::handle(const CoordinatorEvent& event) {
   if (coordinator_->over()) coordinator_.reset();
   io_.send(actions.messages);
   for (const Discard& discard : actions.discards) io_.discard(discard);
+  if (actions.test_own_links) io_.test_own_links();
   if (!actions.write) return;
   io_.commit(std::move(*actions.write),
              [this, writer = std::weak_ptr(coordinator_)](const Outcome& outcome) {

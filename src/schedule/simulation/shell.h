@@ -44,6 +44,7 @@ class CoordinatorShell {
     std::function<void(const std::vector<schedule::Message>&)> send;
     std::function<void(const schedule::Discard&)> discard;
     std::function<void(Transaction, OnOutcome)> commit;  // It may answer at once, later or never.
+    std::function<void()> test_own_links = [] {};
   };
 
   CoordinatorShell(const Timeline& timeline, JobId job, Io io);

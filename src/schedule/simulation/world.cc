@@ -52,6 +52,17 @@ bool World::linked(MachineNumber from, MachineNumber to) const {
   return cut == cut_until_.end() || cut->second <= now();
 }
 
+void World::spoil(MachineNumber one, MachineNumber other, Link link, Seconds time) {
+  if (one != other) spoilt_until_[std::minmax(one, other)] = {link, now() + time};
+}
+
+Link World::link(MachineNumber one, MachineNumber other) const {
+  if (!linked(one, other) || !linked(other, one)) return Link::kDropsLarge;
+  const auto spoilt = spoilt_until_.find(std::minmax(one, other));
+  const bool is_spoilt = spoilt != spoilt_until_.end() && spoilt->second.second > now();
+  return is_spoilt ? spoilt->second.first : Link::kSound;
+}
+
 bool World::refuses(MachineNumber from, MachineNumber to) const {
   return !machines[to].up && linked(from, to) && linked(to, from);
 }
@@ -66,6 +77,9 @@ bool World::reaches_ledger(MachineNumber machine) const {
 
 Outcome World::commit_from(MachineNumber machine, const Transaction& transaction) {
   if (!reaches_ledger(machine)) return {.verdict = Verdict::kNotSent};
+  if (machines[machine].commits_lost_until > now() && !transaction.puts.empty()) {
+    return {.verdict = Verdict::kUnknown};
+  }
   if (!chance(weather.unknown_outcome)) return commit_(transaction);
   if (chance(0.4)) {
     commit_(transaction);

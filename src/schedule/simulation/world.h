@@ -15,6 +15,9 @@ namespace harrow::simulation {
 
 using MachineNumber = std::size_t;
 
+// What becomes of large messages. Small ones get through all the same.
+enum class Link { kSound, kTrickles, kDropsLarge };
+
 struct Machine {
   LiveNode self;                 // As it last registered.
   bool up = true;                // Its process runs, or is paused.
@@ -22,11 +25,12 @@ struct Machine {
   Seconds paused_until{};
   Seconds off_ledger_until{};
   Seconds disk_full_until{};
-  Seconds damaging_until{};     // Its network damages bulk data.
-  Seconds work_hung_until{};    // It reports, and claims to wait for nobody, but computes nothing.
-  Seconds disk_crawls_until{};  // Its gang works at a hundredth of the pace.
-  Seconds roles_hung_until{};   // Its allocator's and coordinators' loops stand still.
-  double slowness = 1;          // Of its computing.
+  Seconds damaging_until{};      // Its network damages bulk data.
+  Seconds work_hung_until{};     // It reports, and claims to wait for nobody, but computes nothing.
+  Seconds disk_crawls_until{};   // Its gang works at a hundredth of the pace.
+  Seconds roles_hung_until{};    // Its allocator's and coordinators' loops stand still.
+  Seconds commits_lost_until{};  // Its transactions never land, though it keeps its lease.
+  double slowness = 1;           // Of its computing.
 };
 
 // The chance of each, for each message or transaction.
@@ -55,6 +59,10 @@ class World : public Timeline {
   void send(MachineNumber from, MachineNumber to, Event arrival);
   void cut(MachineNumber from, MachineNumber to, Seconds time);
   bool linked(MachineNumber from, MachineNumber to) const;
+  // Both ways.
+  void spoil(MachineNumber one, MachineNumber other, Link link, Seconds time);
+  // One that is cut either way drops large messages too.
+  Link link(MachineNumber one, MachineNumber other) const;
   // A dead node refuses a connection at once. Any other trouble shows as a timeout.
   bool refuses(MachineNumber from, MachineNumber to) const;
   bool awake(MachineNumber machine) const;
@@ -70,6 +78,9 @@ class World : public Timeline {
 
   std::vector<Machine> machines;
   Weather weather;
+  // Of every link, and of every machine's threads. Both slow the gangs, and the tests of links.
+  double network_slowness = 1;
+  double overload = 1;
 
  private:
   void run_on(MachineNumber machine, std::uint64_t generation, const Event& event);
@@ -78,6 +89,7 @@ class World : public Timeline {
   std::mt19937_64 random_;
   const Commit commit_;
   std::map<std::pair<MachineNumber, MachineNumber>, Seconds> cut_until_;
+  std::map<std::pair<MachineNumber, MachineNumber>, std::pair<Link, Seconds>> spoilt_until_;
 };
 
 // The ledger as one machine reaches it, for code that takes a Ledger.

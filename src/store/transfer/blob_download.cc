@@ -49,14 +49,15 @@ class Arrival {
 
 class Download {
  public:
-  Download(HttpClient& client, Disk& disk, const Blob& blob, const BlobSources& sources,
-           std::stop_token stop)
+  Download(HttpClient& client, Disk& disk, Downloads& downloads, const Blob& blob,
+           const BlobSources& sources, std::stop_token stop)
       : client_(client),
         disk_(disk),
         blob_(blob),
         sources_(sources.in_order),
         has_relay_(sources.first_is_relay),
         stop_(stop),
+        moved_at_(downloads.add(blob)),
         batch_(client, stop) {}
 
   void run(const Path& path) {
@@ -87,9 +88,13 @@ class Download {
 
   void start(std::size_t source) {
     Arrival& arrival = arrivals_.try_emplace(source, disk_, blob_).first->second;
+    const auto sink = [this, &arrival](auto bytes) {
+      arrival.add(bytes);
+      *moved_at_ = Clock::now();
+    };
     batch_.start(source, {.to = sources_[source].address,
                           .target = blob_target(sources_[source].id, blob_),
-                          .sink = [&arrival](auto bytes) { arrival.add(bytes); },
+                          .sink = sink,
                           .timeout = kLongestTransfer});
   }
 
@@ -97,8 +102,22 @@ class Download {
   void await_relay() {
     const Seconds waited = Clock::now() - began_;
     if (waited > kRelayPatience + kRelayDiskTimes * disk_time(blob_.size)) return;
+    if (waited >= kLongestRelayPause) ask_relay();
+    const Seconds patience = relay_is_fetching_ ? kFetchingRelayPatience : kRelayPatience;
+    if (Clock::now() - moved_at_->load() > patience) return;
     std::this_thread::sleep_for(std::clamp(waited / 4, kLeastRelayPause, kLongestRelayPause));
     next_source_ = 0;
+  }
+
+  void ask_relay() {
+    const Clock::time_point asked_at = Clock::now();
+    const auto answers =
+        call_all(client_, {sources_[0].address}, AskRelay{blob_}, {kRelayPatience, stop_});
+    const std::optional<Seconds> idle = answers.front().reply.value_or(std::nullopt);
+    if (!idle) return;
+    relay_is_fetching_ = true;
+    *moved_at_ =
+        std::max(moved_at_->load(), asked_at - std::chrono::duration_cast<Clock::duration>(*idle));
   }
 
   // Whether that has left a good copy at `path`.
@@ -130,6 +149,8 @@ class Download {
   const std::vector<Peer>& sources_;
   const bool has_relay_;
   const std::stop_token stop_;
+  const std::shared_ptr<Downloads::MovedAt> moved_at_;
+  bool relay_is_fetching_ = false;
   const Clock::time_point began_ = Clock::now();
   std::size_t next_source_ = 0;
   bool roll_called_ = false;
@@ -140,14 +161,34 @@ class Download {
 
 }  // namespace
 
+std::shared_ptr<Downloads::MovedAt> Downloads::add(const Blob& blob) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(listed_, [](const auto& one) { return one.second.expired(); });
+  const auto moved_at = std::make_shared<MovedAt>(Clock::now());
+  listed_.emplace(blob, moved_at);
+  return moved_at;
+}
+
+std::optional<Seconds> Downloads::idle_time(const Blob& blob) {
+  const std::lock_guard lock(mutex_);
+  std::optional<Seconds> least;
+  for (auto [one, end] = listed_.equal_range(blob); one != end; ++one) {
+    const std::shared_ptr<MovedAt> moved_at = one->second.lock();
+    if (!moved_at) continue;
+    const Clock::time_point then = *moved_at;
+    least = std::min<Seconds>(least.value_or(Seconds::max()), Clock::now() - then);
+  }
+  return least;
+}
+
 std::string blob_target(const NodeId& node, const Blob& blob) {
   return fmt::format("/cluster/nodes/{}/blobs/{}/{}", url_escape(node.value),
                      checked_name(blob.job), blob.digest.hex());
 }
 
-void download(HttpClient& client, Disk& disk, const Blob& blob, const BlobSources& sources,
-              const Path& path, std::stop_token stop) {
-  Download(client, disk, blob, sources, std::move(stop)).run(path);
+void download(HttpClient& client, Disk& disk, Downloads& downloads, const Blob& blob,
+              const BlobSources& sources, const Path& path, std::stop_token stop) {
+  Download(client, disk, downloads, blob, sources, std::move(stop)).run(path);
 }
 
 }  // namespace harrow::store

@@ -27,7 +27,8 @@ class Spreader {
         for (const Part& part : parts_) result_.holders.push_back(peer(*part.holder).id);
         return result_;
       }
-      if (batch_.in_flight() == 0 || give_up_on_silence()) return result_;
+      if (batch_.in_flight() == 0 || give_up_on_silence() || give_up_on_stragglers())
+        return result_;
       if (const auto finished = batch_.next(kSilenceCheckInterval)) settle(*finished);
     }
   }
@@ -97,6 +98,8 @@ class Spreader {
 
   void award(Part& part, Candidate winner) {
     part.holder = winner;
+    ++awarded_;
+    awarded_after_ = Clock::now() - began_;
     for (const Candidate loser : std::exchange(part.trying, {})) {
       batch_.cancel(loser);
       unused_.push_back(loser);  // It may only have been slow, and another part may need it.
@@ -115,6 +118,18 @@ class Spreader {
     return hopeless;
   }
 
+  bool give_up_on_stragglers() {
+    if (awarded_ < task_.enough || !unused_.empty()) return false;
+    const Seconds spent = Clock::now() - began_;
+    if (spent < task_.patience + kStragglerRatio * awarded_after_) return false;
+    for (const Part& part : parts_) {
+      for (const Candidate candidate : part.trying) {
+        note_failure(candidate, fmt::format("unfinished after {:.3g} s", spent.count()));
+      }
+    }
+    return true;
+  }
+
   void note_failure(Candidate candidate, std::string_view cause) {
     result_.failed.insert(peer(candidate).id);
     result_.last_error = fmt::format("node {}: {}", peer(candidate).id, cause);
@@ -125,6 +140,9 @@ class Spreader {
   std::vector<Part> parts_;
   std::vector<Candidate> unused_;
   std::map<std::string_view, int> silences_;  // By host.
+  const Clock::time_point began_ = Clock::now();
+  std::size_t awarded_ = 0;
+  Seconds awarded_after_{};  // The last of those.
   SpreadResult result_;
 };
 

@@ -17,6 +17,9 @@ struct SpreadTask {
   std::function<std::optional<HttpCall>(std::size_t part, const Peer& peer)> request;
   Seconds patience;       // Of silence, before the first rival. It doubles for each further one.
   Seconds give_up_after;  // Of silence from all that are trying for a part.
+  // The caller can make do with this many nodes. Once they hold their parts, others that take far
+  // longer, and for which no rival is left, are given up.
+  std::size_t enough = SIZE_MAX;
 };
 
 struct SpreadResult {

@@ -2,7 +2,10 @@
 
 #include <pthread.h>
 
+#include <future>
+
 #include "base/hang_detection/watched_thread.h"
+#include "schedule/link_test.h"
 #include "schedule/member/job_files.h"
 #include "schedule/tunables.h"
 
@@ -111,9 +114,26 @@ void CoordinatorShell::write_until_over(std::stop_token stop) {
 
 void CoordinatorShell::keep_time(std::stop_token stop) {
   const hang_detection::WatchedThread watched(kMostCpuPerRound);
+  std::future<void> link_test;
   while (rest(kTickInterval, stop)) {
     handle([](Coordinator& it, Seconds now) { it.on_tick(now); });
+    const bool testing =
+        link_test.valid() && link_test.wait_for(Seconds{}) != std::future_status::ready;
+    if (!testing && link_test_wanted_.exchange(false)) {
+      link_test = std::async(std::launch::async, [this, stop] { test_own_links(stop); });
+    }
     hang_detection::beat();
+  }
+  const hang_detection::Waiting for_the_ledger;
+  link_test = {};
+}
+
+void CoordinatorShell::test_own_links(std::stop_token stop) {
+  try {
+    const std::vector<LinkTime> links = test_links(parts_, {}, choose_witnesses(parts_, {}), stop);
+    handle([&](Coordinator& it, Seconds now) { it.on_own_links_tested(links, now); });
+  } catch (const Error& error) {
+    spdlog::debug("job {}: testing its coordinator's links: {}", job_, error.what());
   }
 }
 
@@ -149,6 +169,7 @@ void CoordinatorShell::handle(const std::function<void(Coordinator&, Seconds now
     Actions actions = coordinator_->take_actions();
     sender_.send(std::move(actions.messages));
     sender_.discard(std::move(actions.discards));
+    if (actions.test_own_links) link_test_wanted_ = true;
     if (actions.write) write_ = std::move(actions.write);
     if (coordinator_->over()) coordinator_.reset();
   } catch (const Error& error) {
