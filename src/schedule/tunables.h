@@ -161,6 +161,9 @@ inline constexpr Seconds kIdleWait{0.25};
 inline constexpr double kIdleTraffic = 4e6;
 inline constexpr Seconds kIdleLimit{16};
 inline constexpr Seconds kFastLink{0.1};
+// A member is left once all the others have waited this long for it in the middle of their work. It
+// doubles each time, since a block may really take longer.
+inline constexpr Seconds kLongestWaitForOne{30};
 // A job's status mentions a gang that has shown no progress for this long.
 inline constexpr Seconds kStandstillWorthMentioning{45};
 

@@ -235,6 +235,20 @@ TEST(Gang, FormingCanBeStopped) {
   EXPECT_THROW(gang.port(1).form(gang.spec(1, Epoch{1}), 1h, stop.get_token()), GangBroken);
 }
 
+TEST(Gang, AGangThatKeepsGainingLinksIsGivenTheTimeToForm) {
+  constexpr Rank kSize = 14;
+  LocalGang gang(kSize);
+  std::vector<std::future<std::unique_ptr<Transport>>> forming;
+  for (Rank rank = 0; rank < kSize; ++rank) {
+    forming.push_back(std::async(std::launch::async, [&, rank] {
+      return gang.port(rank).form(gang.spec(rank, Epoch{1}), 3s);
+    }));
+    std::this_thread::sleep_for(300ms);
+  }
+  std::vector<std::unique_ptr<Transport>> members;
+  for (auto& member : forming) EXPECT_NO_THROW(members.push_back(member.get()));
+}
+
 TEST(Gang, AMemberOfAnotherEpochIsNotLetIn) {
   LocalGang gang(2);
   std::jthread stale(

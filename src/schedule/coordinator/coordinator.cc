@@ -107,6 +107,7 @@ void Coordinator::on_tick(Seconds now) {
   now_ = now;
   check_gangs();
   check_health();
+  drop_a_holdout();
   stop_overdue_gangs();
   drop_members_that_cannot_save();
   for (auto& [epoch, gang] : gangs_) speeds_.measure(gang, now);

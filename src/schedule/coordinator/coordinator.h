@@ -173,6 +173,7 @@ class Coordinator {
 
   // health.cc
   void check_health();
+  void drop_a_holdout();
   void take_pace(Gang& gang);
   double least_pace() const;
   void note_link_test(Gang& gang, Rank rank, const LinkTest& test);
@@ -230,6 +231,7 @@ class Coordinator {
   FaultPolicy faults_;
   std::optional<WallTime> held_up_since_;  // See Demand.
   unsigned suspects_tried_ = 0;            // In place of slow members, since work was saved.
+  unsigned holdouts_ = 0;
   Seconds link_test_due_{};
   Seconds own_link_test_due_{};
   AbsentHolders absent_;

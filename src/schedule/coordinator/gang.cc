@@ -87,6 +87,16 @@ bool Gang::all_wait(Seconds longest) const {
   return least > Seconds{} && most >= longest;
 }
 
+std::optional<Rank> Gang::holdout(Seconds limit) const {
+  const auto is_busy = [&](const GangMember& member) { return member.waiting < limit; };
+  const auto found = std::ranges::find_if(members, is_busy);
+  if (found == members.begin() || std::ranges::count_if(members, is_busy) != 1) return std::nullopt;
+  const bool has_begun = found->headway && found->headway->task == assignment.task &&
+                         found->headway->steps > first_step;
+  if (!has_begun || found->waiting > Seconds{} || found->cannot_save) return std::nullopt;
+  return found - members.begin();
+}
+
 JobCosts Gang::costs() const {
   JobCosts all;
   for (const GangMember& member : members) all.add(member.costs);

@@ -107,6 +107,9 @@ struct Gang {
   bool stalled(Seconds limit) const;
   // Whether every member was waiting at its last report, and one of them for this long.
   bool all_wait(Seconds longest) const;
+  // The member that has begun to compute, and waits for nobody, while all the others have waited
+  // this long. Never rank 0, or one without a disk, which have work that the others do not.
+  std::optional<Rank> holdout(Seconds limit) const;
   // Whether every member has said how it failed, or cannot.
   bool all_accounted_for() const;
 

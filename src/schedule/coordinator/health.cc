@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
 #include "schedule/coordinator/coordinator.h"
@@ -35,6 +36,21 @@ void Coordinator::check_health() {
   }
   for (const Epoch epoch : tested) {
     if (gangs_.contains(epoch)) conclude_link_test(gangs_.at(epoch));
+  }
+}
+
+// Its own node finds a thread that spins only by a budget of processor time, which is hours where
+// blocks are large.
+void Coordinator::drop_a_holdout() {
+  const Seconds limit = kLongestWaitForOne * std::exp2(holdouts_);
+  for (auto& [epoch, gang] : gangs_) {
+    if (gang.broken_at || gang.health.still_for < limit - 2 * kPaceWindow) continue;
+    const std::optional<Rank> rank = gang.holdout(limit);
+    if (!rank) continue;
+    ++holdouts_;
+    gang.members[*rank].failure = Failure{
+        Failure::Kind::kOwn, fmt::format("its gang has waited {:.0f} s for it", limit.count())};
+    return close_inquiry(epoch);
   }
 }
 

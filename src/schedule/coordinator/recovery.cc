@@ -99,7 +99,8 @@ void Coordinator::mark_lost_loans() {
 void Coordinator::drop_member_with_slow_disk(Gang& gang, GangMember& member) {
   std::vector<Borrowed> others = gang.nodes();
   std::erase(others, member.borrowed);
-  const bool needed = gang.size() > 1 && !GangCapacity(shape_, others).holds_job();
+  const bool needed = gang.size() > 1 && !GangCapacity(shape_, others).holds_job() &&
+                      !can_do_without(gang, [](const GangMember& one) { return one.disk_crawls; });
   if (!faults_.should_drop_for_slow_disk(member.borrowed.node.id, needed, now_)) return;
   if (gang.broken_at) return;
   member.failure = Failure{Failure::Kind::kOwn, "its disk is too slow"};

@@ -244,6 +244,8 @@ Rank Coordinator::nodes_wanted() const {
     const bool may_grow = gang.step == gang.first_step || worth_growing(gang, shape_.gang_size);
     wanted += gang.has_task() && may_grow ? std::max(shape_.gang_size, gang.size()) : gang.size();
     wanted += members_worth_dropping(gang);
+    wanted += std::min<std::size_t>(kFaultyNodes,
+                                    std::ranges::count_if(gang.members, &GangMember::disk_crawls));
     wanted += std::ranges::count_if(gang.members,
                                     [](const GangMember& one) { return !one.bad_link.empty(); });
     wanted += gang.rebalancing ? count_slow_members(gang) : spares_worth_asking_for(gang);

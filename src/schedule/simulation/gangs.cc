@@ -66,7 +66,8 @@ void Members::advance(const GangName& name) {
 // Returns whether the gang can compute now. Otherwise its members wait, or fail.
 bool Members::hold_together(Gang& gang) {
   const auto hangs = [&](Rank rank) {
-    return world_.machines[gang.members[rank]].work_hung_until > world_.now();
+    const Machine& machine = world_.machines[gang.members[rank]];
+    return std::max(machine.work_hung_until, machine.spins_until) > world_.now();
   };
   bool whole = true, broken = false;
   for (Rank rank = 0; rank < gang.members.size(); ++rank) {
@@ -228,6 +229,9 @@ void Members::compute(Gang& gang, Enlistment& leader) {
   gang.step += steps / shape.work_of_run(task / shape.ranges());
   leader.report.costs.work += steps * shape.runs / shape.steps();
   leader.report.step = std::min<double>(gang.step, last_step_of(shape, task) - 1);
+  for (Rank rank = 1; rank < gang.members.size(); ++rank) {
+    member(gang, rank)->report.headway = Headway{task, static_cast<double>(leader.report.step)};
+  }
   if (gang.step < last_step_of(shape, task)) {
     if (nature.saves && world_.now() - gang.saved_at >= leader.order.checkpoint_interval)
       take_checkpoint(gang, leader);

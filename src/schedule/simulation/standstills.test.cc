@@ -1,6 +1,7 @@
 // Faults that break nothing outright, and must not hold a job all the same; and troubles that are
 // no node's fault, and must move no job.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "ledger/jobs/status.h"
@@ -155,6 +156,37 @@ TEST_F(Standstill, AJobThatCannotDoWithoutASlowNodeKeepsItAndSaysSo) {
     pass(Seconds{30});
     EXPECT_EQ(status(job).reason, "");
   }
+}
+
+TEST_F(Standstill, ASlowNodeThatWasKeptIsLeftOnceThereIsABetterOne) {
+  for (const Fault fault : {Fault::kTrickle, Fault::kSlowDisk}) {
+    start(6);
+    strike(*cluster_, Fault::kKill, 5, 0, Seconds{150});
+    pass(Seconds{12});
+    const JobId job = run(long_job(5, 5));
+    strike(*cluster_, fault, member(job, 3), 0, kForEver);
+    pass(Seconds{115});
+    EXPECT_TRUE(goes_on(job, status(job).gangs.at(0))) << int(fault);
+  }
+}
+
+TEST_F(Standstill, AMemberThatSpinsUnnoticedByItsNodeIsLeft) {
+  start(7);
+  const JobId job = run(long_job(4, 4));
+  const GangStatus before = status(job).gangs.at(0);
+  cluster_->world().machines[member(job, 2)].spins_until = kForEver;
+  EXPECT_TRUE(goes_on(job, before));
+}
+
+// A known issue, which is expected to fail: see journal/bug-S14d-spinning-thread.md.
+TEST_F(Standstill, AFirstMemberThatSpinsUnnoticedByItsNodeIsNotYetLeft) {
+  start(7);
+  const JobId job = run(long_job(4, 4));
+  const GangStatus before = status(job).gangs.at(0);
+  cluster_->world().machines[member(job, 0)].spins_until = kForEver;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(goes_on(job, before)), "goes_on");
+  pass(Seconds{10});
+  EXPECT_THAT(status(job).reason, HasSubstr("has shown no progress"));
 }
 
 TEST_F(Standstill, ASlowNetworkOrAnOverloadedHostMovesNoJob) {

@@ -27,6 +27,7 @@ struct Machine {
   Seconds disk_full_until{};
   Seconds damaging_until{};      // Its network damages bulk data.
   Seconds work_hung_until{};     // It reports, and claims to wait for nobody, but computes nothing.
+  Seconds spins_until{};         // The same, but its own node does not notice.
   Seconds disk_crawls_until{};   // Its gang works at a hundredth of the pace.
   Seconds roles_hung_until{};    // Its allocator's and coordinators' loops stand still.
   Seconds commits_lost_until{};  // Its transactions never land, though it keeps its lease.

@@ -56,12 +56,12 @@ class Formation {
   ~Formation() { lobby_.stop_expecting(member_); }
 
   std::vector<ProvenLink> run(Seconds timeout, std::stop_token stop) {
-    const auto deadline = Clock::now() + std::chrono::duration_cast<Clock::duration>(timeout);
+    const auto patience = std::chrono::duration_cast<Clock::duration>(timeout);
     const auto keep_running = boost::asio::make_work_guard(loop_);
     const std::stop_callback on_stop(stop, [this] { loop_.stop(); });
     for (Rank peer = spec_.rank + 1; peer < links_.size(); ++peer) dial(peer, 0);
     answer_visitors();
-    while (unlinked_ > 0 && loop_.run_one_until(deadline) > 0) {
+    while (unlinked_ > 0 && loop_.run_one_until(linked_at_ + patience) > 0) {
     }
     if (stop.stop_requested()) throw GangBroken("the gang was stopped while it formed");
     if (unlinked_ > 0) throw timed_out(timeout);
@@ -160,6 +160,7 @@ class Formation {
                     signer_.mac_key(attempt.hello, attempt.answer, spec_.rank),
                     signer_.mac_key(attempt.hello, attempt.answer, attempt.peer)};
     if (linked(attempt.peer)) --unlinked_;
+    linked_at_ = Clock::now();
   }
 
   static bool is_open(const ProvenStream& stream) { return stream.socket.descriptor() >= 0; }
@@ -189,6 +190,9 @@ class Formation {
   std::list<Attempt> attempts_;
   std::vector<ProvenLink> links_;
   std::size_t unlinked_;
+  // The timeout runs from the last link that was made: a wide gang on busy hosts is slow, not
+  // broken.
+  Clock::time_point linked_at_ = Clock::now();
 };
 
 }  // namespace

@@ -1,0 +1,24 @@
+# S14e. A job whose checkpoint is too large for its hardware cannot resume in 60 s (open)
+
+## How it showed
+
+With 4 GiB a node, [the first step after a loss came at 63 s](overlap.md). A plan that cannot resume in time gets only a warning.
+
+## Cause
+
+The hardware. In that run the gang had read its checkpoint after 20 s. Its first step then had to exchange 14 GB for each member, which links of 340 MB/s take 41 s to carry.
+A checkpoint of 512 GiB on 16 nodes is 34 GB for each, which disks of 0.2 GB/s take 172 s to read.
+
+## Fix
+
+No schedule can do better than those figures. A job's smallest gang is already raised until it resumes in time, if the cluster has the nodes. Refusing the job would leave its user with no answer at all.
+
+The prediction allows 15 s for noticing a failure. A link that is bad but not cut, or a coordinator that cannot commit, takes 15 to 30 s to find. So a job that is predicted to resume in over 45 s can be late after those.
+
+## Test
+
+`test_every_job_that_fits_resumes_within_a_minute`, which is expected to fail.
+
+## Cost
+
+None.
