@@ -200,13 +200,28 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [C13c](bug-C13c-bits-depend-on-threads.md) | The bits of a large product depended on a node's threads |
 | [C13d](bug-C13d-files-from-the-future.md) | Files dated in the future were never collected |
 | [S1](bug-S1-deadlock-on-sums.md) | Jobs deadlocked on each other's partial sums, with no fault |
+| [S2](bug-S2-small-disks.md) | A job circled among small disks for ever, beside idle nodes that had room |
+| [S3](bug-S3-coordinator-cannot-commit.md) | A coordinator that could not commit held its job for ever |
+| [S4](bug-S4-bad-link.md) | One link that was bad, but not cut, held a job |
+| [S5](bug-S5-half-dead-node-as-room.md) | A half-dead node counted as room |
 | [S6](bug-S6-struck-job-waits.md) | In a full cluster, a struck job waited for another job's end |
+| [S7](bug-S7-recall-without-deadline.md) | A recall had no deadline |
+| [S8](bug-S8-two-cut-off-nodes.md) | Two cut-off nodes that reached each other held a job |
+| [S9](bug-S9-relays-in-a-circle.md) | Nodes that relayed a job's inputs waited for each other |
+| [S10a](bug-S10a-cut-off-member-saves-nothing.md) | A member that was cut off was not blamed for its failed saves |
+| [S10b](bug-S10b-one-full-disk.md) | One full disk stopped all checkpoints |
+| [S10c](bug-S10c-long-operation.md) | No checkpoint is taken within one long operation (open) |
+| [S10d](bug-S10d-silent-holder.md) | A save waited 15 s for a silent holder, and without limit for one that trickled |
 | [S11](bug-S11-passed-without-limit.md) | A wide job was passed without limit |
 | [S12](bug-S12-made-way-and-waits.md) | A job that made way "briefly" waited for the whole life of others |
 | [S13a](bug-S13a-stale-mark.md) | A pause of etcd's leader left a mark in the ledger, and that node's drain never ended |
 | [S13b](bug-S13b-drain-gives-false-reason.md) | A job that a drain had paused said that the node was dead |
 | [S14a](bug-S14a-sum-of-absent-holders.md) | A committed sum was withdrawn while its holders were merely away |
 | [S14b](bug-S14b-two-nodes-of-one-id.md) | Two live nodes with one id evicted each other without end |
+| [S14c](bug-S14c-slow-disk.md) | A slow disk could slow a job without limit, and without a word |
+| [S14d](bug-S14d-spinning-thread.md) | A looping thread could hold a job for hours on a large node (partly fixed) |
+| [S14e](bug-S14e-slow-resume.md) | A job whose checkpoint is too large for its hardware cannot resume in 60 s (open) |
+| [S14f](bug-S14f-wide-gang-does-not-form.md) | A wide gang could fail to form on sound machines |
 | [T1](bug-T1-member-dropped-under-load.md) | A test of checkpoints' room failed on a busy machine, with 8 of its 10 members left |
 | [T2](bug-T2-eased-trials.md) | Two things in the fault trials had been eased after they failed |
 | [T4](bug-T4-what-the-soak-lacked.md) | The soak reported none of the bugs that lost data or stopped the ledger |

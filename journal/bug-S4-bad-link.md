@@ -33,4 +33,6 @@ In a gang of over nine, a member tests only the eight peers that it waits for mo
 A link that did not finish its test was at first judged by the bytes that it had carried. On real processes with every link capped at 1 MB/s, that blamed the busiest node, behind whose queue a small echo took as long as a large one.
 It is now judged by the echoes, and nobody is blamed where even the faster links take a second.
 
+The test of a throttled node's duplicate range failed once under a load of 300, and its logs were not kept. Reading showed that a node which is given 1% of the time could be blamed for its links, so a node that is slow to reach itself now never is for a trickle.
+
 A slow member that had come back was at first replaced only by a node that was no suspect. The simulator found a job that crawled for five minutes beside a suspect which had long been well. Suspects are now tried too, at doubling intervals.

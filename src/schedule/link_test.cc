@@ -104,17 +104,22 @@ bool is_slow(const LinkTime& link) {
   return link.time >= kSlowLink;
 }
 
-// A moment's bad luck, such as a pause of either end, does not count.
+// A moment's bad luck, such as a pause of either end, does not count. Nor does a moment's good luck
+// in reaching itself, which is what would excuse the others.
 void try_slow_ones_again(const NodeParts& parts, const NodeId& self, const std::vector<Peer>& peers,
                          std::vector<LinkTime>& links, std::stop_token stop) {
-  const std::vector<Peer> slow = those_of(peers, links, is_slow);
+  std::vector<Peer> slow = those_of(peers, links, is_slow);
+  if (slow.empty()) return;
+  const auto itself = std::ranges::find(peers, self, &Peer::id);
+  if (slow.back().id != self && std::ranges::count(links, self, &LinkTime::to) > 0)
+    slow.push_back(*itself);
   const std::vector<LinkTime> second = Echoes(parts.client, self, slow, stop).run();
   for (const Peer& peer : slow) {
     const auto first = std::ranges::find(links, peer.id, &LinkTime::to);
     const auto again = std::ranges::find(second, peer.id, &LinkTime::to);
     if (again == second.end()) {
       links.erase(first);
-    } else if (again->time < first->time) {
+    } else if ((again->time < first->time) != (peer.id == self)) {
       *first = *again;
     }
   }

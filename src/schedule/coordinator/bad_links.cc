@@ -28,7 +28,9 @@ std::vector<LinkTime> bad_among(const std::vector<LinkTime>& links) {
     if (link.from == link.to) return false;
     // A node that is cut off can learn of no sound link, and has only its own host to go by.
     const Seconds usual = link.dead && sound->dead ? Seconds{} : sound->time;
-    const Seconds expected = std::max({usual, to_itself[link.from], to_itself[link.to]});
+    const Seconds load = std::max(to_itself[link.from], to_itself[link.to]);
+    if (load >= kSlowLink && !link.dead) return false;
+    const Seconds expected = std::max(usual, load);
     return link.time >= std::max(kSlowLink, kBadLinkRatio * expected);
   });
   return bad;

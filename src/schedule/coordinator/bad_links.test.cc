@@ -67,6 +67,10 @@ TEST(BadLinks, ANodeWhoseLinksAreAllSlowIsBlamedOnlyIfThoseOfOthersAreNot) {
 TEST(BadLinks, ANodeThatIsSlowToReachItselfIsOnlyBusy) {
   const auto busy = [](char from, char to) { return from == 'c' || to == 'c' ? 2 : 0.01; };
   EXPECT_EQ(blamed(tested("abcdef", "abcdef", busy), "abcdef"), "");
+  const auto throttled = [](char from, char to) {
+    return from != to && (from == 'c' || to == 'c') ? 27 : from == 'c' ? 1 : 0.01;
+  };
+  EXPECT_EQ(blamed(tested("abcdef", "abcdef", throttled), "abcdef"), "");
 }
 
 TEST(BadLinks, WhatThreeNodesShareIsNoneOfTheirFaults) {
