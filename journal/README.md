@@ -155,6 +155,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [L13](bug-L13-copied-folder.md) | A copy of a local cluster ran on the original's folders |
 | [V1](bug-V1-learner-remembers-its-leader.md) | A learner kept the ledger down for good |
 | [V2](bug-V2-removed-before-successor.md) | Two failures stopped the ledger for good, because a healthy voter was removed before its successor voted |
+| [V2b](bug-V2b-trial-under-load.md) | The trial of rolling restarts, and of drains with two kills, on real processes under load |
 | [V3](bug-V3-member-skips-writes.md) | A member that skipped every write was never found out |
 | [V4](bug-V4-paused-manager.md) | Pausing the leader's node, but not its etcd, stopped all replacement of voters |
 | [V5](bug-V5-deposed-manager.md) | A deposed manager woke and removed a second voter, so the quorum was two |

@@ -13,7 +13,7 @@ import signal
 import subprocess
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -38,6 +38,7 @@ class Trial:
         self.children: dict[str, subprocess.Popen] = {}
         self.accepted: list = []  # Each job's id, and the check of its result.
         self.checked = 0
+        self.clients: list[Future] = []
 
     def accept(self, client: harrow.Client, kind: str) -> None:
         """Runs a job. It is noted as soon as it is accepted."""
@@ -67,12 +68,14 @@ class Trial:
                     self.accept(client, kind)
 
         with ThreadPoolExecutor() as pool:
-            clients = [pool.submit(keep_submitting, kind) for kind in ("gang", "stored", "tiny")]
+            self.clients = [
+                pool.submit(keep_submitting, kind) for kind in ("gang", "stored", "tiny")
+            ]
             try:
                 yield
             finally:
                 finished.set()
-            for client in clients:
+            for client in self.clients:
                 client.result()
 
     def check_jobs(self, first: int) -> None:
@@ -140,6 +143,9 @@ class Trial:
         eventually(lambda: request(self.cluster, "DELETE", f"/v1/nodes/{drained}/drain").is_success)
 
     def end_round(self) -> None:
+        for client in self.clients:
+            if client.done():
+                client.result()
         self.voters(without=[])
         self.accept(self.client, "tiny")
         self.check_jobs(self.checked)

@@ -1,0 +1,16 @@
+# V2b. The trial of rolling restarts, and of drains with two kills, on real processes under load
+
+`python -m tests.test_voters_under_load` restarts every node in turn, or drains a voter and kills two at a step of its replacement. Three clients submit jobs meanwhile.
+After each round five nodes must vote, a new job must run, and every job that was accepted must have its right result.
+
+The clusters had six to eight nodes. Up to four of them shared four cores, on a host of 32 cores whose load average was between 90 and 460.
+
+| kind | rounds | outcome |
+|---|---|---|
+| drains, seeds 4 and 5 | 33 + 17 | Passed. All 802 jobs were right. |
+| restarts, seeds 111 and 121 | 10 + 10 | Passed. All 239 jobs were right. |
+| restarts, seeds 1 and 3 | 25 + 25 | Every round passed, but both runs **failed** at their end: in each, one client had waited over 180 s for a job. Both jobs were done later. That client submitted no more, and the last check of all jobs was not reached. |
+| drains, seed 2 | 17 | **Failed** in round 18: a submission was not served in 180 s. The logs show that the ledger kept its quorum and replaced its voters meanwhile. |
+
+All three failures fell in the same few minutes, when the load average was about 400 and the nodes' calls timed out. That points to starvation, but no run on a quiet host has
+confirmed it. No run lost a job, gave a wrong number or needed the operator. In those minutes followers also took the lead from nodes that were only starved, which cost an election each time.
