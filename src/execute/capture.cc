@@ -150,7 +150,8 @@ class RecordReader {
     Checksum stored = 0;
     fill(bytes_at(stored));
     if (stored != contents_.record_checksum(value, number, buffers)) {
-      throw Corrupt("the capture of rank {} fails a checksum before byte {}", rank_, next_);
+      throw CheckpointDamaged("the capture of rank {} fails a checksum before byte {}", rank_,
+                              next_);
     }
   }
 

@@ -4,11 +4,18 @@
 
 #include <set>
 
+#include "base/error.h"
 #include "execute/checkpoint.h"
 #include "execute/context.h"
 #include "execute/range_sum.h"
 
 namespace harrow {
+
+// The bytes that were read of a checkpoint are not those that were captured.
+class CheckpointDamaged : public Corrupt {
+ public:
+  using Corrupt::Corrupt;
+};
 
 // The work that a capture belongs to.
 struct CaptureScope {

@@ -130,7 +130,7 @@ TEST_F(ExecutorTest, NeverResumesFromADamagedCapture) {
       bytes[problem.below(bytes.size())] ^= 0x10;
       File::create(checkpoint.captures[0]).write(0, bytes_of(bytes));
       task.resume_from = &checkpoint;
-      EXPECT_THROW(run_gang(problem, plan, 1, {task}), Corrupt);
+      EXPECT_THROW(run_gang(problem, plan, 1, {task}), CheckpointDamaged);
     }
   }
 }
@@ -154,7 +154,7 @@ TEST_F(ExecutorTest, ASecondRunCheckpointsTheWorkThatSlicesShareAndResumesOnlyFr
     run_gang(problem, plan, 2, {task});
     EXPECT_EQ(read_file(task.sum_file), sum);
     task.run = 0;
-    EXPECT_THROW(run_gang(problem, plan, 2, {task}), Corrupt);
+    EXPECT_THROW(run_gang(problem, plan, 2, {task}), CheckpointDamaged);
   }
   EXPECT_GT(resumed, 5);
 }

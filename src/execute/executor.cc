@@ -194,7 +194,8 @@ class Executor::Member {
                                     position.operation >= program.invariant_operations &&
                                     position.operation <= program.operations.size();
     if (!in_range) {
-      throw Corrupt("a checkpoint is not of slices {} to {}", task.slices.begin, task.slices.end);
+      throw CheckpointDamaged("a checkpoint is not of slices {} to {}", task.slices.begin,
+                              task.slices.end);
     }
   }
 

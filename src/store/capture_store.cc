@@ -34,6 +34,14 @@ struct ConfirmShard {
   Bytes capture_size = 0;
 };
 
+struct ListShards {
+  static constexpr char kName[] = "list-shards";
+  using Reply = std::vector<std::string>;  // The names of their files.
+
+  NodeId node;
+  CheckpointId checkpoint;
+};
+
 // Where there are several hosts, none gets more shards than may be lost, if that leaves three.
 std::size_t choose_shard_count(Bytes size, const std::vector<Peer>& candidates) {
   std::map<std::string_view, std::size_t> nodes_by_host;
@@ -153,6 +161,14 @@ void CaptureStore::add_routes(HttpServer& server) {
     forget_cached(shard);
     return is_intact(shard, request.shard, request.capture_size);
   });
+  serve<ListShards>(server, Lane::kDisk, [this](const ListShards& request) {
+    store::check_addressee(request.node, self_.id);
+    ListShards::Reply names;
+    for (const Path& file : store::entries_of(folder_of(request.checkpoint))) {
+      names.push_back(file.filename());
+    }
+    return names;
+  });
   serve<RemoveCheckpoint>(server, Lane::kDisk, [this](const RemoveCheckpoint& request) {
     remove(request.checkpoint);
     return Done{};
@@ -217,6 +233,31 @@ CaptureHealth CaptureStore::examine(const CheckpointId& checkpoint, Rank rank,
   if (good + silent >= code.data_shards()) return CaptureHealth::kWorn;
   const std::size_t lacking = questions.size() - good - silent;
   return lacking > kParityShards ? CaptureHealth::kLost : CaptureHealth::kOutOfReach;
+}
+
+bool CaptureStore::within_reach(const CheckpointId& checkpoint,
+                                const std::vector<CapturePlacement>& placements,
+                                const std::vector<Peer>& live, std::stop_token stop) {
+  std::vector<Address> addresses;
+  for (const Peer& holder : live) addresses.push_back(holder.address);
+  const auto question = [&](std::size_t i) { return ListShards{live[i].id, checkpoint}; };
+  const auto answers = call_each(client_, addresses, question, {store::kShardPatience, stop});
+  std::map<NodeId, std::set<std::string>> files;
+  for (std::size_t i = 0; i < live.size(); ++i) {
+    if (const auto& names = answers[i].reply) files[live[i].id] = {names->begin(), names->end()};
+  }
+  for (Rank rank = 0; rank < placements.size(); ++rank) {
+    const std::vector<NodeId>& holders = placements[rank].holders;
+    std::size_t silent = 0, lacking = 0;
+    for (std::size_t shard = 0; shard < holders.size(); ++shard) {
+      const auto holder = files.find(holders[shard]);
+      const std::string name = store::shard_file_name({checkpoint, rank, shard, holders.size()});
+      silent += holder == files.end();
+      lacking += holder != files.end() && !holder->second.contains(name);
+    }
+    if (silent + lacking > kParityShards && lacking <= kParityShards) return false;
+  }
+  return true;
 }
 
 CapturePlacement CaptureStore::protect_again(const CheckpointId& checkpoint, Rank rank,

@@ -41,7 +41,7 @@ struct LocalCheckpoint {
 enum class CaptureHealth {
   kWhole,
   kWorn,        // Some shards are lost, or their holders do not answer.
-  kOutOfReach,  // Too few could be read now, but holders that are away may have enough.
+  kOutOfReach,  // Too few could be read now, but holders that are not live may have enough.
   kLost,        // Too many holders answer that they lack theirs.
 };
 
@@ -75,6 +75,11 @@ class CaptureStore {
   CaptureHealth examine(const CheckpointId& checkpoint, Rank rank,
                         const CapturePlacement& placement, const std::vector<Peer>& live,
                         std::stop_token stop = {});
+
+  // Whether a restore would get an answer now: of each capture, enough shards are on holders that
+  // answer, or too many are gone. They only look for their files. `placements` is by rank.
+  bool within_reach(const CheckpointId& checkpoint, const std::vector<CapturePlacement>& placements,
+                    const std::vector<Peer>& live, std::stop_token stop = {});
 
   // Rebuilds a worn capture, on this disk if it has room, and protects it anew. The old placement
   // stays readable.

@@ -163,6 +163,7 @@ class Coordinator {
   void open_inquiry(Gang& gang);
   void close_inquiry(Epoch epoch);
   void give_up_checkpoint(const Manifest& manifest);
+  void make_room_for(std::uint64_t slot, const Position& position);
   void set_checkpoint_aside(const Manifest& manifest);
   void set_sums_aside(const std::vector<std::uint64_t>& tasks);
   bool awaiting_holders() const { return absent_.waiting(now_); }

@@ -30,8 +30,13 @@ FaultPolicy::FaultPolicy(const Claim& claim, NodeRef self, std::size_t cluster_s
 
 Remedy FaultPolicy::respond_to(const Finding& finding, const Gang& broken, std::size_t gangs_left,
                                Seconds now) {
-  for (const NodeRef& culprit : finding.culprits) exclude(culprit, now);
   const std::optional<Manifest>& checkpoint = broken.assignment.resume_from;
+  if (finding.cause == Finding::Cause::kRestore && checkpoint &&
+      is_beyond_readers(checkpoint->id, finding.culprits)) {
+    last_trouble_ = finding.message;
+    return Remedy::kSetCheckpointAside;
+  }
+  for (const NodeRef& culprit : finding.culprits) exclude(culprit, now);
   switch (finding.cause) {
     case Finding::Cause::kSpinning:
       // A thread that spins cannot be ended, so each further try could cost the cluster a gang.
@@ -57,11 +62,7 @@ Remedy FaultPolicy::respond_to(const Finding& finding, const Gang& broken, std::
       return regroup_or(Remedy::kSetCheckpointAside, checkpoint.has_value());
     case Finding::Cause::kRestore:
       last_trouble_ = finding.message;
-      if (!checkpoint ||
-          !too_many_with(failed_readers_[checkpoint->id], finding.culprits.front().id))
-        break;
-      failed_readers_.erase(checkpoint->id);
-      return Remedy::kSetCheckpointAside;
+      break;
     case Finding::Cause::kSum: {
       last_trouble_ = finding.message;
       const std::vector<std::uint64_t> tasks = broken.sums_out_of_reach();
@@ -79,6 +80,17 @@ Remedy FaultPolicy::respond_to(const Finding& finding, const Gang& broken, std::
       exclude(broken.members[unexplained_failures_ % broken.size()].borrowed.node, now);
   }
   return Remedy::kOnlyRegroup;
+}
+
+// Whether the fault is no longer put down to those that read. A job that needs every node may have
+// the same member read the same capture each time, so the gangs are counted too.
+bool FaultPolicy::is_beyond_readers(const CheckpointId& checkpoint,
+                                    const std::vector<NodeRef>& readers) {
+  FailedReads& failed = failed_reads_[checkpoint];
+  for (const NodeRef& reader : readers) failed.readers.insert(reader.id);
+  if (failed.readers.size() <= kFaultyNodes && ++failed.gangs <= kFaultyNodes + 1) return false;
+  failed_reads_.erase(checkpoint);
+  return true;
 }
 
 // A slow disk is a fault only if other nodes do better. So this stops when too many are slow, and a

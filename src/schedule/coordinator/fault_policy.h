@@ -84,6 +84,12 @@ class FaultPolicy {
   const std::set<NodeId>& badly_linked() const { return badly_linked_; }
 
  private:
+  struct FailedReads {
+    std::set<NodeId> readers;
+    std::size_t gangs = 0;
+  };
+
+  bool is_beyond_readers(const CheckpointId& checkpoint, const std::vector<NodeRef>& readers);
   void exclude(const NodeRef& node, Seconds now);
   void rest_if_all_fail(const NodeRef& troubled, Seconds now);
   bool seems_cut_off(const std::vector<NodeRef>& lost, std::size_t gangs_left, Seconds now);
@@ -102,7 +108,7 @@ class FaultPolicy {
   std::uint64_t spins_;
   std::map<std::uint64_t, unsigned> deterministic_failures_;  // By task.
   std::map<CheckpointId, unsigned> failed_restores_;
-  std::map<CheckpointId, std::set<NodeId>> failed_readers_;
+  std::map<CheckpointId, FailedReads> failed_reads_;
   std::map<std::uint64_t, std::set<NodeId>> failed_fetchers_;  // By the task of the sum.
 
   // Since work was last saved.

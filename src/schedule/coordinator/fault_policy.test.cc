@@ -30,6 +30,18 @@ TEST_F(FaultPolicyTest, ACheckpointIsSetAsideOnlyOnceThreeDifferentNodesCannotRe
   EXPECT_EQ(fail(Finding::Cause::kRestore, 8), Remedy::kSetCheckpointAside);
 }
 
+TEST_F(FaultPolicyTest, ACheckpointThatManyMembersCannotReadIsSetAsideAtOnceAndNoneIsBlamed) {
+  const Finding finding{.cause = Finding::Cause::kRestore, .culprits = {node(1), node(2), node(3)}};
+  EXPECT_EQ(policy_.respond_to(finding, gang_, 0, now_), Remedy::kSetCheckpointAside);
+  EXPECT_TRUE(policy_.excluded().nodes().empty());
+}
+
+// A job that needs every node may have the same member read the same capture each time.
+TEST_F(FaultPolicyTest, ACheckpointThatOnlyOneMemberEverTriesToReadIsSetAsideInTheEnd) {
+  for (int gang = 0; gang < 3; ++gang) fail(Finding::Cause::kRestore, 3);
+  EXPECT_EQ(fail(Finding::Cause::kRestore, 3), Remedy::kSetCheckpointAside);
+}
+
 TEST_F(FaultPolicyTest, AJobRestsWhenNodeAfterNodeFailsUntilWorkIsSaved) {
   for (const int troubled : {1, 2, 3}) {
     EXPECT_FALSE(policy_.resting(now_));

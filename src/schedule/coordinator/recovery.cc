@@ -148,6 +148,18 @@ void Coordinator::give_up_checkpoint(const Manifest& manifest) {
   absent_.remove(manifest.id);
 }
 
+// The disks were meant for a checkpoint and its successor. With a third on them that is set aside,
+// none could ever supersede it, and the job would never save again. So it goes once it is passed.
+void Coordinator::make_room_for(std::uint64_t slot, const Position& position) {
+  for (const Manifest* kept : book_.checkpoints(slot)) {
+    if (!absent_.contains(kept->id) || position < kept->position) continue;
+    spdlog::warn("job {}: it has passed its checkpoint at step {}, and needs its room", job_,
+                 kept->step);
+    give_up_checkpoint(Manifest(*kept));
+    write_within({});
+  }
+}
+
 void Coordinator::set_checkpoint_aside(const Manifest& manifest) {
   if (!book_.find_checkpoint(manifest.id)) return;
   spdlog::warn("job {}: its checkpoint at step {} is out of reach, and is set aside", job_,

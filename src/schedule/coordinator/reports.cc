@@ -78,6 +78,7 @@ void Coordinator::note_step(Gang& gang, std::uint64_t step) {
 }
 
 void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
+  const bool lacked_room = std::ranges::any_of(gang.members, &GangMember::cannot_save);
   const std::vector<Capture> captures = gang.add_capture(rank, capture);
   if (captures.empty()) return;
   progress_.unsaved = describe_unsaved(gang, captures);
@@ -88,6 +89,10 @@ void Coordinator::note_capture(Gang& gang, Rank rank, const Capture& capture) {
   }
   const bool invariant = capture.position.invariant();
   const std::uint64_t slot = invariant ? invariant_slot(capture.task) : capture.task;
+  if (lacked_room && std::ranges::any_of(captures, &Capture::unwritten) &&
+      !std::ranges::all_of(captures, &Capture::saved)) {
+    make_room_for(slot, manifest.position);
+  }
   const Manifest* older = checkpoint_in(slot);
   const bool useful = std::ranges::all_of(captures, &Capture::saved) && !gang.duplicate &&
                       (invariant || capture.task == gang.assignment.task) &&

@@ -8,6 +8,7 @@
 #include "base/hang_detection/watched_thread.h"
 #include "base/priority.h"
 #include "base/seats/seat.h"
+#include "execute/capture.h"
 #include "execute/sum_file.h"
 #include "plan/layout/placement.h"
 #include "plan/memory_bound.h"
@@ -34,10 +35,11 @@ class GangWork {
   void run() {
     try {
       form_and_work();
+    } catch (const CheckpointDamaged& error) {
+      throw CheckpointLost("{}", error.what());
     } catch (const Corrupt& error) {
-      // A damaged copy is fetched anew by the next gang, and a damaged checkpoint is given up.
+      // This is of the node's own disk. A damaged copy is fetched anew by the next gang.
       if (!files_.verify_copies()) throw GangBroken("{}", error.what());
-      if (restoring_ && !supervisor_->has_advanced()) throw CheckpointLost("{}", error.what());
       throw;
     }
   }
@@ -146,7 +148,6 @@ class GangWork {
         size == 0 ? Path() : parts_.disk.create_scratch(size, Disk::Need::kRecomputable).path();
     const store::Discarder discarder(snapshot_file);
     supervisor_->begin(assignment);
-    restoring_ = checkpoint != nullptr;
     executor_->run({
         .slices = slices,
         .sum_file = sum_file,
@@ -167,7 +168,6 @@ class GangWork {
   PriorityKeeper service_;
   std::optional<MemberSupervisor> supervisor_;
   std::optional<Executor> executor_;
-  bool restoring_ = false;
 };
 
 // Of the exception being handled.

@@ -36,7 +36,7 @@ class StoredCheckpoint : public Checkpoint {
     const std::size_t sections = manifest_.captures.size() / manifest_.weights.size();
     for (Rank section = rank * sections; !into.empty(); ++section) {
       if (section == (rank + 1) * sections)
-        throw Corrupt("the capture of rank {} is too short", rank);
+        throw CheckpointLost("the capture of rank {} is too short", rank);
       const Bytes size = manifest_.captures[section].size;
       const Bytes skipped = std::min(offset, size);
       const Bytes count = std::min<Bytes>(size - skipped, into.size());
@@ -54,6 +54,7 @@ class StoredCheckpoint : public Checkpoint {
       const CaptureHealth health =
           store_.examine(manifest_.id, section, manifest_.captures[section], holders_, stop_);
       if (health == CaptureHealth::kLost) throw CheckpointLost("{}", error.what());
+      if (health == CaptureHealth::kOutOfReach) throw HoldersAway("{}", error.what());
       throw CheckpointOutOfReach("{}", error.what());
     }
   }
@@ -225,7 +226,7 @@ bool JobFiles::holders_answer(const Manifest& first_placed) {
   const Manifest manifest = as_repaired(parts_.ledger, first_placed);
   const std::vector<Peer> live = live_among(holders_of(manifest));
   return restorable(manifest.captures, live) &&
-         restorable(manifest.captures, call_roll(parts_.client, live, stop_).present);
+         parts_.captures.within_reach(manifest.id, manifest.captures, live, stop_);
 }
 
 std::map<std::uint64_t, bool> JobFiles::ask_for_sums(const std::vector<std::uint64_t>& tasks) {

@@ -31,16 +31,16 @@ class CheckpointLost : public Unavailable {
   using Unavailable::Unavailable;
 };
 
-// Too many of the checkpoint's holders have left the cluster. They may return with it.
-class HoldersAway : public Unavailable {
- public:
-  using Unavailable::Unavailable;
-};
-
 // The checkpoint may well be whole, and this node's links be at fault.
 class CheckpointOutOfReach : public Unavailable {
  public:
   using Unavailable::Unavailable;
+};
+
+// It cannot be read without holders that have left the cluster. They may return with it.
+class HoldersAway : public CheckpointOutOfReach {
+ public:
+  using CheckpointOutOfReach::CheckpointOutOfReach;
 };
 
 // These tasks' sums may be lost, or else this node's links be at fault.
@@ -77,7 +77,7 @@ class JobFiles {
   // Throws HoldersAway. Its reads throw CheckpointLost or CheckpointOutOfReach.
   std::unique_ptr<Checkpoint> open(const Manifest& manifest);
 
-  // Whether enough of them are live, and answer a roll call, for a restore to be worth trying.
+  // Whether enough of them are live, and list their shards, for a restore to be worth trying.
   bool holders_answer(const Manifest& manifest);
   // By task: true if a holder has checked its copy of the sum, and false if all answer that they
   // have none. Those of which neither is known are left out.

@@ -111,6 +111,15 @@ TEST_F(Restoring, AHolderThatHasLeftTheClusterIsNotTakenToHaveLostItsShard) {
   EXPECT_FALSE(files_.holders_answer(manifest_));
 }
 
+TEST_F(Restoring, AJobWaitsForTheOneHolderThatItNeedsBesideTwoThatAreWiped) {
+  nodes_[0].wipe();
+  nodes_[1].wipe();
+  nodes_[2].kill();
+  evict(ledger_, find_live_node(ledger_, holders_[2].id).value());
+  EXPECT_THROW(read(), HoldersAway) << "no reader is at fault";
+  EXPECT_FALSE(files_.holders_answer(manifest_)) << "a gang would be ended in vain";
+}
+
 TEST_F(Restoring, ASumIsGoneOnlyIfAllItsHoldersSaySo) {
   const JobId& job = manifest_.id.job;
   const StoredBlob sum = nodes_[0].blobs.put(job, nodes_[0].write_scratch(kContent),

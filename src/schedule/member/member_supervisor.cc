@@ -46,7 +46,6 @@ MemberSupervisor::MemberSupervisor(const NodeParts& parts, const JoinRequest& jo
 void MemberSupervisor::begin(const Assignment& assignment) {
   task_ = assignment.task;
   saves_invariants_ = assignment.saves_invariants;
-  advanced_ = false;
   awaited_step_ = assignment.resumed_at;
   saved_at_ = Clock::now();
   has_captured_ = false;
@@ -85,7 +84,6 @@ JobCosts MemberSupervisor::count_costs(const ExecutionStats& so_far) {
 
 void MemberSupervisor::reached(const Position& position, const ExecutionStats& so_far) {
   hang_detection::beat();
-  advanced_ = true;
   const Clock::time_point now = Clock::now();
   if (!awaited_step_ && now - sampled_at_ < kStepSampleInterval) return;
   sampled_at_ = now;

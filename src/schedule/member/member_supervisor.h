@@ -23,8 +23,6 @@ class MemberSupervisor : public Supervisor {
                    std::stop_token stop);
 
   void begin(const Assignment& assignment);
-  // Whether an operation has been completed since.
-  bool has_advanced() const { return advanced_; }
 
   // Counts the rest of the assignment as done, and abandons a checkpoint that served only it.
   void end();
@@ -68,7 +66,6 @@ class MemberSupervisor : public Supervisor {
 
   std::uint64_t task_ = 0;
   bool saves_invariants_ = false;
-  bool advanced_ = false;
   // Completing the step after this one shows that the job has resumed, so it is reported at once.
   std::optional<std::uint64_t> awaited_step_;
   Clock::time_point sampled_at_;

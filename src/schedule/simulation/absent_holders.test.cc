@@ -92,6 +92,17 @@ TEST_F(HoldersAway, TheirCheckpointIsKeptUntilALaterOneSupersedesIt) {
   EXPECT_EQ(status().gangs.at(0).epoch, gang);
 }
 
+TEST_F(HoldersAway, TheirCheckpointMakesRoomOnTightDisksOnceTheJobHasPassedItAndNoSooner) {
+  const std::uint64_t saved = run_and_lose_holders_for(kForEver);
+  const std::string kept = seen().checkpoints.begin()->first;
+  cluster_.members().limit_checkpoints(2);
+  ASSERT_TRUE(cluster_.run_until([&] { return step() > 0 && step() < saved; }, kForEver));
+  ASSERT_TRUE(cluster_.run_until([&] { return step() > saved - 100; }, kForEver));
+  EXPECT_TRUE(seen().checkpoints.contains(kept));
+  pass(Seconds{100});
+  EXPECT_GT(status().gangs.at(0).checkpoint_step, saved);
+}
+
 TEST_F(HoldersAway, ASumIsComputedAgainOnlyUntilTheyReturn) {
   finish_sums_and_lose_one_for(Seconds{70});
   pass(Seconds{60});

@@ -259,13 +259,14 @@ void Members::take_checkpoint(Gang& gang, const Enlistment& leader) {
   const std::uint64_t task = leader.assignment->task;
   const Position position = position_at(checker_.jobs().at(report.job).shape, task, report.step);
   gang.saved_at = world_.now();
+  const bool has_room = stored_.size() < room_for_checkpoints_;
   stored_[{report.job, report.gang, ++gang.checkpoints}] = {task, gang.weights};
   for (Rank rank = 0; rank < gang.members.size(); ++rank) {
     Capture capture{gang.checkpoints, task, position, report.step, {}, Seconds{0.2}};
     const Machine& machine = world_.machines[gang.members[rank]];
-    capture.unwritten = machine.disk_full_until > world_.now();
+    capture.unwritten = !has_room || machine.disk_full_until > world_.now();
     const bool from_memory = std::ranges::count(member(gang, rank)->order.without_disk, rank) > 0;
-    if ((!capture.unwritten || from_memory) && can_spread(gang.members[rank]))
+    if (has_room && (!capture.unwritten || from_memory) && can_spread(gang.members[rank]))
       capture.sections = {{1, {machine.self.profile.id}}};
     member(gang, rank)->report.capture = capture;
     report_after(gang.members[rank], Seconds{world_.uniform(0, 0.2)});

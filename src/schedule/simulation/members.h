@@ -39,6 +39,8 @@ class Members {
   }
   // Only those that are open now.
   void spoil_connections();
+  // The disks take a further checkpoint only while they hold fewer than so many.
+  void limit_checkpoints(std::size_t count) { room_for_checkpoints_ = count; }
   void on_discard(const CheckpointId& checkpoint) { stored_.erase(checkpoint); }
 
  private:
@@ -109,6 +111,7 @@ class Members {
   std::map<MachineNumber, Enlistment> enlistments_;
   std::map<GangName, Gang> gangs_;
   std::map<CheckpointId, Stored> stored_;
+  std::size_t room_for_checkpoints_ = SIZE_MAX;
   std::uint64_t nonces_ = 0;
 };
 
