@@ -232,6 +232,11 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N20](bug-N20-cut-from-leader.md) | A sound voter stopped its own member when the leader had lost its link to it |
 | [N30](bug-N30-repair-spoils-shards.md) | The repair of a checkpoint could replace good shards with wrong ones |
 | [N31](bug-N31-checkpoint-from-an-unchecked-read.md) | A checkpoint was sent from one read of the disk, and checked on another |
+| [N32](bug-N32-readers-blamed-for-holders.md) | A job stood still while its members were blamed for a checkpoint that none could read |
+| [N33](bug-N33-own-disk-costs-a-checkpoint.md) | A sound checkpoint was thrown away for what a member's own disk misread |
+| [N34](bug-N34-no-room-to-supersede.md) | On tight disks, a checkpoint that was set aside kept its job from ever saving again |
+| [N35](bug-N35-unreadable-copy-removed.md) | A copy that could not be read for a while was removed, even the last |
+| [N36](bug-N36-result-through-a-small-disk.md) | A result cannot be downloaded through a node whose disk has no room for it (open) |
 | [N40](bug-N40-extra-index-of-initial-state.md) | A further open index of a circuit's initial state was summed without a word |
 | [N41](bug-N41-shared-arrays.md) | Changing the arrays of an `amplitude_network` changed the circuit's later amplitudes |
 | [N42](bug-N42-two-archives-in-one-file.md) | Of two archives in one file, Harrow read the first and numpy the last |

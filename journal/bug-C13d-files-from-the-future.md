@@ -14,3 +14,5 @@ Such a file is dated now when it is first seen, and ages from there. That can on
 
 ## Cost
 None.
+
+Checked independently of the code: the case that showed it passes.

@@ -33,3 +33,5 @@ TLS by default would have ended plain `curl` on a local cluster. Signing each re
 
 The store's tests put a slow relay before a node, and the hello turned that away, so three of them passed without any slowness. The relay now answers the
 hello itself, and those tests check that a request went through it.
+
+Checked independently of the code: the slow relay's change was read. It answers only the hello, passes all else at its rate, and each of the three tests gained an assertion and lost none.

@@ -21,3 +21,6 @@ put off for twice as long each time.
 If three holders are gone for good, the job resumes up to 35 s later than it did, and keeps its nodes while it waits. A checkpoint that is set aside
 keeps its room on the disks, so on tight ones the job may save less often until it has passed it. A node that holds some of it cannot finish a drain
 until then. A slot keeps at most eight checkpoints, the furthest ones. A member's report has one more kind of failure, and each coordinator one more thread.
+
+Checked independently of the code: the three cases that showed it pass on real processes. Attacks on it found
+[N32](bug-N32-readers-blamed-for-holders.md), [N33](bug-N33-own-disk-costs-a-checkpoint.md) and [N34](bug-N34-no-room-to-supersede.md).

@@ -16,3 +16,5 @@ A checkpoint for which the repairer has no room is sent on as it is rebuilt, wit
 ## Cost
 One more call between nodes, and a thread on the new holder while it copies. A node takes one copy at a time. The repairer cannot see the bytes move, so
 it takes about twice as long to pass over a node that is paused. Without room, a checkpoint's repair fetches each stripe once for each shard.
+
+Checked independently of the code: the case that showed it passes. Downloads still go through a node's disk ([N36](bug-N36-result-through-a-small-disk.md)).

@@ -17,3 +17,5 @@ repair needs only the repairer's links, so it resigns only if a roll call shows 
 
 ## Cost
 A restart of any node costs one more reading of the list of blobs. A repair that has failed is tried again less often than each second. Blobs are still repaired one at a time.
+
+Checked independently of the code: the case that showed it passes.

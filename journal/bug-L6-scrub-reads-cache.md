@@ -9,7 +9,7 @@ as long as reading the store, began again with each repairer, and could spend ne
 
 ## Fix
 A holder drops a file's cached pages before it checks it (`forget_cached`). The rests of a round add up to a day at most. A long round notes its place in the
-ledger each minute, under `care/scrubbed-up-to`. The time that samples take is owed to the round. A copy is removed only after two reads have failed, the
+ledger each minute, under `care/scrubbed-up-to`. The time that samples take is owed to the round. A copy is removed only after two reads have been wrong, the
 second from the disk, since one wrong read used to destroy a good copy.
 
 ## Test
@@ -19,3 +19,5 @@ second from the disk, since one wrong read used to destroy a good copy.
 ## Cost
 Every check now reads the disk. A store that takes over 2.7 hours to read is scrubbed for more than a tenth of the time. A file system with a cache of its own, such as
 ZFS, may ignore the request; that was not tried.
+
+Checked independently of the code: the case that showed it passes. Two reads that failed still removed a copy, which [N35](bug-N35-unreadable-copy-removed.md) has ended.

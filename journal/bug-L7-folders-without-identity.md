@@ -27,3 +27,6 @@ that roster's leader for its cluster.
 Two files in the folder, one call and one header. A new node registers up to half a second later. The first write after a failover costs a read more. A renamed host must
 be given its old `--id`. If all voters are founded afresh, the other nodes' folders must be emptied too. A folder of format 4 is refused untouched, as before.
 A new node whose founders have nearly all gone on to one other cluster joins that one, unless `--contacts` names a node of its own; it has nothing to lose yet.
+
+Checked independently of the code: on eight real nodes, no copy was erased when five emptied founders founded a new ledger, nor when only their ledgers had been removed. A folder
+under another's id was refused; swapped folders served under their own ids. A node at a new address, an emptied one under its old name, and all nodes after `harrow recover` came back.

@@ -12,7 +12,7 @@ Only a capture's own checksums speak against it (`CheckpointDamaged`). They are 
 checksums, and that no local disk has touched. Any other damage is the member's own, and another node takes its place.
 
 ## Test
-`test_a_checkpoint_is_not_given_up_for_what_its_readers_own_disks_misread` in `tests/test_absent_holders.py`. Two tests of `ExecutorTest` now expect the narrower error.
+`test_a_checkpoint_is_not_given_up_for_what_its_readers_own_disks_misread` in `tests/test_absent_holders.py`. `ExecutorTest.NeverResumesFromADamagedCapture` now expects the narrower error.
 
 ## Cost
 None. A member whose memory damages the same restore twice can still cost a checkpoint.

@@ -19,3 +19,5 @@ replacement of one that was neither lost nor away.
 
 ## Cost
 Up to 35 s of waiting if all three holders are gone for good. A new coordinator must find out again which sums are out of reach.
+
+Checked independently of the code: by reading, for a range that counts twice or not at all when a holder returns during or after its replacement. None was found.

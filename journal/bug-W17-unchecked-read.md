@@ -15,3 +15,5 @@ before the check, and each holder compares its copy with that digest.
 
 ## Cost
 A few system calls for each small sum. It needs `/proc`, as the watch for hangs does.
+
+Checked independently of the code: the case that showed it passes. Checkpoints had the same fault ([N31](bug-N31-checkpoint-from-an-unchecked-read.md)).

@@ -154,7 +154,7 @@ TEST_F(ExecutorTest, ASecondRunCheckpointsTheWorkThatSlicesShareAndResumesOnlyFr
     run_gang(problem, plan, 2, {task});
     EXPECT_EQ(read_file(task.sum_file), sum);
     task.run = 0;
-    EXPECT_THROW(run_gang(problem, plan, 2, {task}), CheckpointDamaged);
+    EXPECT_THROW(run_gang(problem, plan, 2, {task}), Corrupt);
   }
   EXPECT_GT(resumed, 5);
 }

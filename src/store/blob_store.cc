@@ -30,12 +30,12 @@ struct TakeCopy {
   std::vector<std::pair<NodeId, std::string>> sources;  // With their addresses.
 };
 
-bool reads_as(const File& file, const Digest& digest) {
+std::optional<Digest> digest_if_readable(const File& file) {
   try {
-    return digest_of(file) == digest;
+    return digest_of(file);
   } catch (const Error& error) {
     spdlog::warn("{}", error.what());
-    return false;
+    return std::nullopt;
   }
 }
 
@@ -184,9 +184,7 @@ Path BlobStore::fetch(const Blob& blob, const std::vector<Peer>& holders,
   sources.insert(sources.begin() + std::min(sources.size(), store::kHintsFirst), sure.begin(),
                  sure.end());
   std::erase_if(sources, [&](const Peer& source) { return source.id == self_.id; });
-  store::download(client_, disk_, *downloads_, blob, {std::move(sources)}, path_of(blob),
-                  std::move(stop));
-  return path_of(blob);
+  return download_copy(blob, {std::move(sources)}, std::move(stop));
 }
 
 Path BlobStore::fetch_once(const Blob& blob, const std::vector<Peer>& holders, const Path& scratch,
@@ -203,7 +201,20 @@ Path BlobStore::fetch_through(const Peer& relay, const Blob& blob, const std::ve
   if (verify(blob)) return path_of(blob);
   store::BlobSources sources{.in_order = store::in_random_order(holders, {relay}),
                              .first_is_relay = true};
-  store::download(client_, disk_, *downloads_, blob, sources, path_of(blob), std::move(stop));
+  return download_copy(blob, sources, std::move(stop));
+}
+
+// A copy that is here could not be read. It stays until there is a good one to take its place.
+Path BlobStore::download_copy(const Blob& blob, const store::BlobSources& sources,
+                              std::stop_token stop) {
+  std::error_code ignored;
+  const bool replaces = std::filesystem::exists(path_of(blob), ignored);
+  const Path path = replaces ? disk_.scratch_path() : path_of(blob);
+  store::download(client_, disk_, *downloads_, blob, sources, path, std::move(stop));
+  if (!replaces) return path;
+  const store::Discarder discarder(path);
+  File file = File::open(path);
+  keep(blob, file);
   return path_of(blob);
 }
 
@@ -270,16 +281,19 @@ void BlobStore::take_copy(const Blob& blob, const std::vector<Peer>& sources,
   if (!confirm(blob)) throw Corrupt("its disk has damaged a copy of {} bytes", blob.size);
 }
 
-// One failed read is not enough to remove a copy, which may be the last.
+// A copy may be the last, so it is removed only if two reads agree that its bytes are wrong. Reads
+// that fail or differ show a fault on the way from the disk, which may pass.
 bool BlobStore::verify(const Blob& blob) {
   const Path path = path_of(blob);
   std::error_code ignored;
   if (!std::filesystem::exists(path, ignored)) return false;
   const File file = File::open(path);
-  if (reads_as(file, blob.digest)) return true;
+  const std::optional<Digest> first = digest_if_readable(file);
+  if (first == blob.digest) return true;
   forget_cached(file);
-  if (reads_as(file, blob.digest)) return true;
-  remove_damaged(file);
+  const std::optional<Digest> second = digest_if_readable(file);
+  if (second == blob.digest) return true;
+  if (first && first == second) remove_damaged(file);
   return false;
 }
 

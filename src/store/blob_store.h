@@ -22,7 +22,8 @@ namespace harrow {
 
 namespace store {
 class Downloads;
-}
+struct BlobSources;
+}  // namespace store
 
 inline constexpr std::size_t kBlobCopies = 3;
 
@@ -91,7 +92,7 @@ class BlobStore {
                              const std::function<void(const NodeId&)>& on_loss = {});
 
   // Reads the local copy through, perhaps from the page cache. One that is damaged on the disk too
-  // is removed. Does not change its age.
+  // is removed, but not one that cannot be read. Does not change its age.
   bool verify(const Blob& blob);
 
   // What is on this disk: copies held for others and fetched ones alike.
@@ -109,6 +110,7 @@ class BlobStore {
 
   void add_routes(HttpServer& server);
   void keep(const Blob& blob, File& file);
+  Path download_copy(const Blob& blob, const store::BlobSources& sources, std::stop_token stop);
   bool confirm(const Blob& blob);
   void take_copy(const Blob& blob, const std::vector<Peer>& sources, std::stop_token stop);
   void remove_damaged(const File& file);

@@ -170,6 +170,37 @@ TEST(Blobs, AChainOfRelaysIsWaitedForWhileBytesComeToItsFirst) {
   head.stop();
 }
 
+// Reads of the copy fail, since its name then leads to a folder. Returns where it leads.
+Path make_unreadable(StoreNode& node, const Blob& blob) {
+  const Path copy = node.blobs.find(blob).value(), target = node.folder.path() / "target";
+  store::make_folder(target / "entry");
+  std::filesystem::remove(copy);
+  std::filesystem::create_symlink(target, copy);
+  return target;
+}
+
+TEST(Blobs, ALastCopyOutlastsADiskThatCannotBeReadForAWhile) {
+  LocalStores nodes(3);
+  const StoredBlob stored = put(nodes);
+  nodes[0].wipe();
+  nodes[1].wipe();
+  const Path target = make_unreadable(nodes[2], stored.blob);
+  EXPECT_THROW(nodes[0].blobs.repair(stored, nodes.peers()), Unavailable);
+  store::discard(target);
+  File::create(target).write(0, bytes_of(kContent));
+  expect_three_good_copies(nodes, {stored.blob, nodes[0].blobs.repair(stored, nodes.peers())});
+}
+
+TEST(Blobs, ACopyThatCannotBeReadIsReplaced) {
+  LocalStores nodes(3);
+  const StoredBlob stored = put(nodes);
+  make_unreadable(nodes[2], stored.blob);
+  expect_three_good_copies(nodes, {stored.blob, nodes[0].blobs.repair(stored, nodes.peers())});
+  make_unreadable(nodes[1], stored.blob);
+  const Path fetched = nodes[1].blobs.fetch_through(nodes[0].peer, stored.blob, nodes.peers());
+  EXPECT_TRUE(read_file(fetched) == kContent);
+}
+
 TEST(Blobs, ANodeThatReachesNoHolderSaysSo) {
   LocalStores nodes(3);
   const StoredBlob stored = put(nodes);

@@ -217,10 +217,17 @@ HttpResponse ClientApi::fetch_result(const StoredBlob& result) const {
       holders.push_back(peer_of(node->profile));
     }
   }
-  HttpResponse response =
-      HttpResponse::from_file(parts_.blobs.fetch(result.blob, holders, {}, stop_.get_token()));
-  response.file_digest = result.blob.digest;
-  return response;
+  try {
+    HttpResponse response =
+        HttpResponse::from_file(parts_.blobs.fetch(result.blob, holders, {}, stop_.get_token()));
+    response.file_digest = result.blob.digest;
+    return response;
+  } catch (const Unavailable& error) {
+    std::string addresses;
+    for (const Peer& holder : holders) addresses += " " + holder.address.text();
+    if (addresses.empty()) throw;
+    throw Unavailable("{}; ask a node that holds the result:{}", error.what(), addresses);
+  }
 }
 
 void ClientApi::cancel(const HttpRequest& request, const HttpReply& reply) {
