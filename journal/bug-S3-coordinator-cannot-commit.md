@@ -22,3 +22,7 @@ The allocator could go blind on such a link in the same way, since a watch that 
 ## Cost
 
 One small commit every 4 s for each job that has a coordinator and no news, and one read by the allocator every 2 s. `Loan` has a new field.
+
+## What failed
+
+In 1 of 12,000 further schedules, the coordinator had excluded every other node before it fell silent, and so was named as its own successor again and again. The last two that were deposed now come after excluded nodes.

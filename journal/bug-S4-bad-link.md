@@ -36,3 +36,4 @@ It is now judged by the echoes, and nobody is blamed where even the faster links
 The test of a throttled node's duplicate range failed once under a load of 300, and its logs were not kept. Reading showed that a node which is given 1% of the time could be blamed for its links, so a node that is slow to reach itself now never is for a trickle.
 
 A slow member that had come back was at first replaced only by a node that was no suspect. The simulator found a job that crawled for five minutes beside a suspect which had long been well. Suspects are now tried too, at doubling intervals.
+In 3 of 12,000 further schedules, two passing faults had used up the two nodes that a job may blame between saves, and it then crawled for good. That limit now yields at the same intervals.

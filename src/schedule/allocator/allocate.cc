@@ -8,6 +8,7 @@
 #include "schedule/allocator/preemption.h"
 #include "schedule/allocator/shares.h"
 #include "schedule/allocator/sum_shares.h"
+#include "schedule/tunables.h"
 
 namespace harrow::schedule {
 namespace {
@@ -77,6 +78,9 @@ void set_haste(std::vector<Applicant>& jobs, const Nodes& nodes) {
 void depose_coordinator(Loan& loan) {
   if (!loan.coordinator) return;
   loan.deposed[*std::exchange(loan.coordinator, std::nullopt)] = loan.number + 1;
+  if (loan.deposed.size() <= kFaultyNodes) return;
+  loan.deposed.erase(
+      std::ranges::min_element(loan.deposed, {}, [](const auto& one) { return one.second; }));
 }
 
 // On one of the job's own nodes if possible: that spreads coordinators, and a failure that strikes
@@ -100,7 +104,9 @@ void place_coordinators(std::vector<Applicant>& jobs, const Nodes& nodes, const 
     }
     if (candidates.empty()) continue;
     job.loan.coordinator = std::ranges::min(candidates, {}, [&](const NodeRef& node) {
-      return std::tuple(job.excludes(node), suspicion(node), node.id == allocator, duties[node.id]);
+      // A coordinator may have excluded every other node before it fell silent.
+      return std::tuple(job.loan.deposed.contains(node), job.excludes(node), suspicion(node),
+                        node.id == allocator, duties[node.id]);
     });
     job.loan.placement = job.loan.number + 1;
     ++duties[job.loan.coordinator->id];

@@ -124,14 +124,17 @@ void Coordinator::conclude_link_test(Gang& gang) {
   const auto ids = std::views::keys(members);
   const std::vector<BadlyLinked> blamed = judge_links(links, {ids.begin(), ids.end()}, doubt);
   for (const BadlyLinked& one : blamed) members.at(one.node)->bad_link = one.trouble;
-  // A suspect may have got better. But two bad ones must not take turns faster than work is saved.
+  // A suspect may have got better, and so may the nodes that have used up the job's blame. But bad
+  // ones must not take turns faster than work is saved.
   const bool tries_suspects = health.vain_tests >> suspects_tried_ > 1;
   const bool replaceable = can_do_without(
       gang, [](const GangMember& one) { return !one.bad_link.empty(); },
       tries_suspects ? Spares::kAny : Spares::kTrusted);
   bool broken = false;
   for (const BadlyLinked& one : blamed) {
-    if (!faults_.should_leave_for_bad_link(one.node, one.dead || replaceable, now_)) continue;
+    const bool has_waited = tries_suspects && replaceable;
+    if (!faults_.should_leave_for_bad_link(one.node, one.dead || replaceable, now_) && !has_waited)
+      continue;
     members.at(one.node)->failure = Failure{Failure::Kind::kOwn, one.trouble};
     broken = true;
   }

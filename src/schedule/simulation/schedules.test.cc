@@ -62,6 +62,9 @@ TEST_F(Simulation, SchedulesWithDrainsFinishEveryJob) {
 
 TEST_F(Simulation, SchedulesWithALinkThatStaysBadFinishEveryJob) {
   for_each_seed(2'000, run_schedule_with_bad_links);
+  // In these, passing faults come first, and make a job blame nodes that are then well again.
+  for (const std::uint64_t seed : {2641, 4471, 8536, 13177})
+    EXPECT_NO_THROW(run_schedule_with_bad_links(seed)) << seed;
 }
 
 TEST_F(Simulation, SchedulesWithSmallDisksAndLongOperationsFinishEveryJob) {
