@@ -208,6 +208,26 @@ TEST_F(Standstill, ASlowNetworkOrAnOverloadedHostMovesNoJob) {
   }
 }
 
+TEST_F(Standstill, ANightOn512SoundNodesMovesNoJobForBeingStuck) {
+  start(512);
+  for (Rank user = 0; user < 40; ++user) {
+    const Rank fewest = 1 + user % 5 * 6;
+    JobShape shape{.slices = user % 3 ? 1u : 8u,
+                   .slice_steps = 100 * fewest,
+                   .min_nodes = fewest,
+                   .gang_size = fewest + user % 7};
+    shape.work = Seconds{shape.steps() / kPace};
+    // Some take fifty times as long as predicted.
+    if (user % 4 == 0) shape.work /= 50;
+    cluster_->submit(std::to_string(user), shape, {kPace});
+  }
+  ASSERT_TRUE(cluster_->run_until([&] { return cluster_->all_ended(); }, Seconds{600}));
+  for (const auto& [id, job] : cluster_->checker().jobs()) {
+    EXPECT_EQ(job.progress.recoveries + job.progress.breaks.count, 0u);
+    EXPECT_TRUE(job.loan.deposed.empty());
+  }
+}
+
 TEST_F(Standstill, ACoordinatorWithNothingToTellIsNotReplaced) {
   start(5);
   for (MachineNumber machine = 1; machine < 5; ++machine)
