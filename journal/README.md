@@ -252,6 +252,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N60](bug-N60-planner-lists-every-group.md) | Pricing a huge multiply took gigabytes |
 | [N61](bug-N61-misread-option.md) | One misread bit changed a job's options |
 | [N90](bug-N90-dagger-of-a-dropped-gate.md) | Open: `dagger=True` on a gate that quimb's split drops is missed |
+| [N100](bug-N100-base-changed-by-qpy.md) | A controlled gate from a QPY file got a wrong amplitude |
 
 ## Older names
 

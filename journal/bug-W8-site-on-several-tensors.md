@@ -16,3 +16,6 @@ They are joined on every site's index too. Also, the result now has the weakest 
 None.
 
 Checked independently of the code: 14 kinds of state, among them a circuit's, a cyclic MPS, a MERA and a PEPS of qutrits, with terms on up to three sites in any order, against the dense vector. All agreed.
+
+The test first compared with the circuit's own vector, and failed now and then: for some of its random labels, quimb's `get_psi_simplified` gives another state, as in W1.
+Harrow's values were right for the state that it was given. The test now contracts that state by itself for its reference, with the same limit.

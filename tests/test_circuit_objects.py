@@ -1,7 +1,10 @@
 """The state of a qiskit or a quimb circuit is the one that its own numbers make."""
 
+import io
+
 import numpy as np
 import pytest
+import qiskit.qpy
 import quimb.tensor as qtn
 from qiskit import QuantumCircuit
 from qiskit.circuit import (
@@ -314,3 +317,20 @@ def test_the_only_dagger_of_a_circuit_counts_even_on_a_very_weak_gate(options):
     circuit = qtn.Circuit(2, **options)
     circuit.apply_gate("RXX", 2e-11, 0, 1, dagger=True)
     assert harrow.amplitude(circuit, "11").value / 1e-11 == pytest.approx(1j)
+
+
+def test_a_controlled_gate_whose_base_a_qpy_file_has_changed_is_not_taken_on_trust():
+    preparation = qiskit.circuit.library.StatePreparation(np.array([1, 2j, 2, 4]) / 5)
+    circuit = qiskit.QuantumCircuit(3)
+    circuit.h(range(3))
+    circuit.append(preparation.inverse().control(1, annotated=False), range(3))
+    expected = qiskit.quantum_info.Statevector(circuit).data[7]
+    assert abs(harrow.amplitude(circuit, "111").value - expected) < 1e-10
+
+    qiskit.qpy.dump(circuit, file := io.BytesIO())
+    (loaded,) = qiskit.qpy.load(io.BytesIO(file.getvalue()))
+    try:
+        assert abs(harrow.amplitude(loaded, "111").value - expected) < 1e-10
+    except harrow.Refused as refusal:
+        assert "QPY" in str(refusal)
+        assert abs(harrow.amplitude(loaded.decompose(), "111").value - expected) < 1e-10

@@ -8,6 +8,7 @@ from fractions import Fraction
 import cotengra
 import jax
 import numpy as np
+import opt_einsum
 import pytest
 import quimb.tensor as qtn
 
@@ -15,7 +16,7 @@ import harrow
 import harrow.jax
 from harrow import command
 
-from .random_circuits import X, Y, Z, evolved, in_quimb, random_gates, state_vector
+from .random_circuits import X, Y, Z, evolved, in_quimb, random_gates
 
 WIDE = np.longdouble
 
@@ -25,7 +26,11 @@ def test_expectations_of_a_state_whose_sites_lie_on_several_tensors(seed):
     qubits, gates = random_gates(seed)
     gates += [("ry", [0.3 + i], [i]) for i in range(qubits)]
     gates += [("cp", [0.9], [i, i - 1]) for i in range(1, qubits)]
-    state, vector = in_quimb(qubits, gates).get_psi_simplified("ADC"), state_vector(qubits, gates)
+    state = in_quimb(qubits, gates).get_psi_simplified("ADC")
+    # Not the circuit's vector: for some of its random labels, quimb simplifies to another state.
+    labelled = [part for tensor in state for part in (tensor.data, tensor.inds)]
+    vector = opt_einsum.contract(*labelled, state.site_inds)
+    vector = vector / np.linalg.norm(vector)
     assert set(state.site_inds) - set(state.outer_inds())
     terms = {(0,): X, (2, 1): np.kron(Y, Z), (0, qubits - 1): np.kron(X, Y)}
     expected = [np.vdot(vector, evolved(vector, terms[on], list(on))) for on in terms]

@@ -15,7 +15,7 @@ import scipy.linalg
 from qiskit import circuit as qiskit
 from qiskit.circuit import library
 from qiskit.exceptions import QiskitError
-from qiskit.quantum_info import Operator, SparsePauliOp, Statevector
+from qiskit.quantum_info import Operator, SparsePauliOp, Statevector, random_statevector
 from qiskit.synthesis import LieTrotter, SuzukiTrotter
 
 from . import circuit_gates as gates
@@ -25,6 +25,8 @@ from .errors import Refused
 _MOST_QUBITS_OF_A_SMALL_MATRIX = 3  # A larger gate is taken apart, if that can be done exactly.
 _MOST_QUBITS_OF_A_COMPUTED_MATRIX = 12  # That is 256 MiB, and a minute.
 _LARGEST_ERROR_OF_SYNTHESIS = 1e-13  # What its rounding alone explains.
+_MOST_QUBITS_OF_A_COMPARISON = 12
+_GROSS_DIFFERENCE = 1e-4  # More than any synthesis explains, but for Trotter steps.
 _PAULIS = {"X": gates.X, "Y": gates.Y, "Z": gates.Z}
 _TO_Z_BASIS = {"X": gates.H, "Y": gates.H @ gates.S.conj(), "Z": gates.IDENTITY}
 
@@ -193,7 +195,39 @@ def _plainly_controlled(gate: Any, qubits: list[int]) -> list[Gate] | None:
             if not _is_standard(base):
                 raise
             return None
-    return _under_control(parts, qubits[:count], gate.ctrl_state)
+    parts = _under_control(parts, qubits[:count], gate.ctrl_state)
+    if type(gate) is qiskit.ControlledGate and not _is_standard(base):
+        _require_agreement(gate, parts, qubits)
+    return parts
+
+
+def _require_agreement(gate: Any, parts: list[Gate], qubits: list[int]) -> None:
+    """A QPY file keeps a controlled gate's definition, but not all the numbers of its base."""
+    if (
+        len(qubits) > _MOST_QUBITS_OF_A_COMPARISON
+        or gate._definition is None
+        or _has_evolution(gate.base_gate)
+    ):
+        return
+    start = random_statevector(2 ** len(qubits), seed=0)
+    ours = functools.reduce(lambda state, part: _applied(state, part, qubits), parts, start)
+    if np.linalg.norm(ours.data - start.evolve(gate.definition).data) > _GROSS_DIFFERENCE:
+        raise Refused(
+            f"'{gate.name}' is not the gate that it says it controls, as happens in a QPY file; "
+            "make it again, or `decompose` it"
+        )
+
+
+def _has_evolution(gate: Any) -> bool:
+    """Whether its definition may rightly be far from it."""
+    if isinstance(gate, library.PauliEvolutionGate):
+        return True
+    if inner := getattr(gate, "base_gate", None) or getattr(gate, "base_op", None):
+        return _has_evolution(inner)
+    if _is_standard(gate) or isinstance(gate, library.UnitaryGate):
+        return False
+    definition = getattr(gate, "definition", None)
+    return definition is not None and any(_has_evolution(one.operation) for one in definition.data)
 
 
 def _is_standard(gate: Any) -> bool:
@@ -242,11 +276,19 @@ def _product(parts: list[Gate], qubits: list[int], gate: Any) -> Operator:
     _require_small_enough(gate, len(qubits))
     product = Operator(np.eye(2 ** len(qubits)))
     for part in parts:
-        blocks = part.matrix.reshape(-1, *part.matrix.shape[-2:])
-        matrix = controlled(scipy.linalg.block_diag(*blocks), len(part.controls))
-        places = [qubits.index(one) for one in (*part.controls, *part.selectors, *part.qubits)]
-        product = product.compose(matrix, places[::-1]) if places else product * matrix[0, 0]
+        product = _applied(product, part, qubits)
     return product
+
+
+def _applied(before: Any, part: Gate, qubits: list[int]) -> Any:
+    """To an Operator or a Statevector."""
+    blocks = part.matrix.reshape(-1, *part.matrix.shape[-2:])
+    matrix = controlled(scipy.linalg.block_diag(*blocks), len(part.controls))
+    places = [qubits.index(one) for one in (*part.controls, *part.selectors, *part.qubits)]
+    if not places:
+        return before * matrix[0, 0]
+    apply = before.compose if isinstance(before, Operator) else before.evolve
+    return apply(Operator(matrix), places[::-1])
 
 
 def _require_small_enough(gate: Any, qubits: int) -> None:
