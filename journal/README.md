@@ -237,6 +237,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N34](bug-N34-no-room-to-supersede.md) | On tight disks, a checkpoint that was set aside kept its job from ever saving again |
 | [N35](bug-N35-unreadable-copy-removed.md) | A copy that could not be read for a while was removed, even the last |
 | [N36](bug-N36-result-through-a-small-disk.md) | A result cannot be downloaded through a node whose disk has no room for it (open) |
+| [N37](bug-N37-restart-beside-a-dying-node.md) | A node that was restarted at once after a kill was refused its own folder |
 | [N40](bug-N40-extra-index-of-initial-state.md) | A further open index of a circuit's initial state was summed without a word |
 | [N41](bug-N41-shared-arrays.md) | Changing the arrays of an `amplitude_network` changed the circuit's later amplitudes |
 | [N42](bug-N42-two-archives-in-one-file.md) | Of two archives in one file, Harrow read the first and numpy the last |

@@ -1,6 +1,9 @@
 """A folder knows its node and its cluster, and two nodes cannot share a name."""
 
+import contextlib
+import fcntl
 import ipaddress
+import os
 import shutil
 import subprocess
 from pathlib import Path
@@ -59,6 +62,26 @@ def test_a_folder_is_refused_untouched_under_another_nodes_name(cluster):
     assert process.poll() == 2
     assert f"belongs to node {node['id']}" in renamed["log"].read_text()
     assert content_of(renamed["data"]) == before
+
+
+def test_a_node_waits_for_the_folder_of_a_predecessor_that_is_still_dying(cluster):
+    nobody = ",".join(f"127.0.0.{i}:1" for i in range(2, 7))  # So that it joins no cluster.
+    node = newcomer(cluster, "successor", 3, id="successor", voters=nobody)
+    node["data"].mkdir(mode=0o700)
+    predecessor = os.open(node["data"], os.O_RDONLY)
+    fcntl.flock(predecessor, fcntl.LOCK_EX)
+    process = subprocess.Popen(node["command"], process_group=0)
+
+    def has_opened_it() -> bool:
+        files = Path(f"/proc/{process.pid}/fd")
+        with contextlib.suppress(OSError):
+            return node["data"].resolve() in [file.resolve() for file in files.iterdir()]
+
+    eventually(lambda: process.poll() is not None or has_opened_it())
+    os.close(predecessor)
+    eventually(lambda: process.poll() is not None or "started at" in node["log"].read_text())
+    assert process.poll() is None
+    kill(node)
 
 
 def test_a_folder_keeps_its_results_among_the_nodes_of_another_cluster(cluster):

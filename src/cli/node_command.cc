@@ -10,6 +10,7 @@
 #include <cstring>
 #include <fstream>
 #include <future>
+#include <thread>
 
 #include "base/error.h"
 #include "base/version.h"
@@ -122,12 +123,17 @@ NodeConfig make_config(const NodeCommand& command) {
   return config;
 }
 
+// A node that has just been killed holds its folder until its last thread has ended.
+constexpr Seconds kFolderLockWait{10};
+
 // Two nodes on one folder would pass for two copies of everything in it.
 File lock_folder(const Path& data) {
   make_private_folder(data);  // Other users of the machine are strangers too.
   File folder = File::open(data);
-  if (::flock(folder.descriptor(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
-    throw Refused("another node is running on {}", data.string());
+  const auto deadline = Clock::now() + kFolderLockWait;
+  while (::flock(folder.descriptor(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+    if (Clock::now() >= deadline) throw Refused("another node is running on {}", data.string());
+    std::this_thread::sleep_for(kFolderLockWait / 200);
   }
   return folder;
 }
