@@ -81,7 +81,9 @@ Strings command_line(const EtcdLaunch& launch, const Credentials& credentials) {
       // History and log are cut back as it runs, and the space is reused.
       "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=1m",
-      "--snapshot-count=10000",
+      // After a recovery, new members must copy the database. If they replayed the log instead, any
+      // damage to that database would make them differ from it, and none would pass its audit.
+      fmt::format("--snapshot-count={}", launch.mode == EtcdLaunch::Mode::kAlone ? 1 : 10000),
       "--max-wals=2",
       // None: voters/space_keeper.h has ours.
       "--quota-backend-bytes=-1",

@@ -25,6 +25,7 @@ struct Finding {
   bool votes = true;
   std::optional<Content> content;  // None if it could not be audited.
   bool damaged = false;            // It skipped the write, or an entry of its fails its checksum.
+  bool unread = false;             // Its entries were to be checked, and could not be.
 };
 
 struct Judgement {
@@ -37,7 +38,11 @@ bool is_disputed(const std::vector<Finding>& findings);
 
 // `needed` voters must agree. But as a `last_resort`, when no more disks can be heard, the content
 // of the most undamaged voters is taken, if they are two or more, or if the others' damage is
-// proven.
+// proven. A content whose entries are unread is never taken.
+//
+// If every voter is damaged, no better copy is left. The content that `needed` share is then right,
+// provided that no two of the rest agree. So there must be a finding for a voter that was not
+// heard.
 Judgement judge(const std::vector<Finding>& findings, std::size_t needed, bool last_resort);
 
 }  // namespace harrow

@@ -60,6 +60,24 @@ TEST(AuditRules, CopiesOfProvenDamageOutvoteNobody) {
   EXPECT_EQ(judged(findings_of("AAABB"), true), "?????");
 }
 
+TEST(AuditRules, NorDoCopiesWhoseEntriesCouldNotBeRead) {
+  std::vector<Finding> findings = findings_of("aaabb");
+  findings[0].unread = findings[1].unread = findings[2].unread = true;
+  EXPECT_EQ(judged(findings), "?????");
+  EXPECT_EQ(judged(findings, true), "?????");
+  findings[2].unread = false;
+  findings[3].unread = findings[4].unread = true;
+  EXPECT_EQ(judged(findings), "sssdd");
+}
+
+TEST(AuditRules, DamageThatAllShareIsOverlookedOnlyOnceAllAreHeard) {
+  EXPECT_EQ(judged(findings_of("ABAAA")), "sdsss");
+  EXPECT_EQ(judged(findings_of("ABACA")), "sdsds");
+  for (const char* letters : {"AAAB-", "AABCD"}) {
+    EXPECT_EQ(judged(findings_of(letters), true), "?????") << letters;
+  }
+}
+
 TEST(AuditRules, EvenTheLastResortNeverGuesses) {
   EXPECT_EQ(judged(findings_of("aab--"), true), "ssd??");
   EXPECT_EQ(judged(findings_of("ABc--"), true), "dds??");

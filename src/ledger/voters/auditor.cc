@@ -32,6 +32,12 @@ std::set<MemberId> Auditor::audit(const std::vector<MemberView>& views, std::sto
   std::vector<Finding> findings = inspect_all(members);
   const bool disputed = is_disputed(findings);
   if (disputed) check_entries(findings, members, stop);
+  for (const MemberView& view : views) {
+    const MemberId id = view.member.id;
+    if (!find_member(members, id) && !outvoted_.contains(id)) {
+      findings.push_back({id, !view.member.learner});
+    }
+  }
 
   // There are fewer than four voters only after an operator's recovery.
   const std::size_t needed = quorum_of(std::min(voters, context_.full_set()));
@@ -142,13 +148,18 @@ void Auditor::check_entries(std::vector<Finding>& findings, const Members& membe
   for (std::size_t i = 0; i < findings.size(); ++i) {
     Finding& finding = findings[i];
     if (!finding.votes || !finding.content) continue;
-    const auto first = std::ranges::find_if(
-        findings, [&](auto& other) { return other.votes && other.content == finding.content; });
+    const auto first = std::ranges::find_if(findings, [&](auto& other) {
+      return other.votes && other.content == finding.content && !other.unread;
+    });
     try {
       finding.damaged = &*first == &finding ? MemberClient(context_.gateway, members[i].node)
                                                   .holds_damaged_entry(kEntryCheckAllowance, stop)
                                             : first->damaged;
+      for (Finding& other : findings) {
+        if (other.unread && other.content == finding.content) other.damaged = finding.damaged;
+      }
     } catch (const Unavailable& error) {
+      finding.unread = true;
       spdlog::warn("not all entries were checked in the ledger's audit: {}", error.what());
     }
   }

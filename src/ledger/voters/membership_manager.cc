@@ -158,11 +158,10 @@ std::set<MemberId> MembershipManager::audit(Views& views, std::stop_token stop) 
   return sound;
 }
 
-// This node may be the only one that cannot reach the candidates. A join is never interrupted.
+// This node may be the only one that cannot reach the candidates, or pass an audit.
 bool MembershipManager::gives_up(const Views& views) {
   if (!needs_repair(views, context_.full_set())) failing_since_.reset();
-  if (std::ranges::any_of(views, [](auto& view) { return view.member.learner; })) return false;
-  if (!failing_since_ || Clock::now() < *failing_since_ + kManagerPatience) return false;
+  if (!failing_since_ || !has_failed_too_long(views, Clock::now() - *failing_since_)) return false;
   failing_since_.reset();
   return true;
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ledger/tunables.h"
+
 namespace harrow {
 namespace {
 
@@ -186,6 +188,13 @@ bool needs_repair(const Views& members, std::size_t wanted) {
   const Views voters = voters_in(members);
   return voters.size() != wanted || std::ranges::any_of(voters, must_go) ||
          std::ranges::any_of(voters, should_leave);
+}
+
+bool has_failed_too_long(const Views& members, Seconds time) {
+  const auto learner =
+      std::ranges::find_if(members, [](auto& view) { return view.member.learner; });
+  if (learner == members.end()) return time >= kManagerPatience;
+  return learner->health != Health::kDoubtful && time >= kManagerPatience + kCatchUpAllowance;
 }
 
 std::vector<MemberId> successors(const Views& members) {

@@ -77,6 +77,10 @@ Move next_move(const std::vector<MemberView>& members, const std::vector<Candida
 // Whether a voter is missing, has failed or is asked to leave.
 bool needs_repair(const std::vector<MemberView>& members, std::size_t wanted);
 
+// Whether a manager that has been failing at a repair for `time` should hand over. A join is given
+// longer, and is not interrupted while its learner may be receiving the database.
+bool has_failed_too_long(const std::vector<MemberView>& members, Seconds time);
+
 // The voters that are best fit to lead in place of the leader.
 std::vector<MemberId> successors(const std::vector<MemberView>& members);
 

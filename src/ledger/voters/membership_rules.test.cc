@@ -167,6 +167,18 @@ TEST_F(MembershipRulesTest, NodesThatHaveFailedToJoinComeLastAndThenInTurn) {
   EXPECT_EQ(next(), Move{.add = node(6)});
 }
 
+TEST_F(MembershipRulesTest, AManagerThatCannotFinishAJoinHandsOverInTheEnd) {
+  end(views_[1]);
+  EXPECT_FALSE(has_failed_too_long(views_, Seconds(10)));
+  EXPECT_TRUE(has_failed_too_long(views_, Seconds(40)));
+  candidates_ = {{node(5), "5"}};
+  expect_moves({{.add = node(5)}});
+  EXPECT_FALSE(has_failed_too_long(views_, Seconds(40)));
+  EXPECT_TRUE(has_failed_too_long(views_, Seconds(600)));
+  views_.back().health = Health::kDoubtful;
+  EXPECT_FALSE(has_failed_too_long(views_, Seconds(600)));
+}
+
 TEST_F(MembershipRulesTest, ARemovalThatMayYetLandIsFinishedBeforeAnyOther) {
   end(views_[1]);
   end(views_[2]);
@@ -232,6 +244,9 @@ TEST_F(MembershipRulesTest, AlwaysEndsWithFiveSoundVotersAndNoMoveLowersTheFailu
       ASSERT_GE(failures_survived(), before);
     }
     ASSERT_EQ(views_.size(), 5);
+    ASSERT_EQ(voters(), 5);
+    ASSERT_EQ(std::ranges::count(views_, Health::kSound, &MemberView::health), 5);
+    ASSERT_EQ(std::ranges::count(views_, true, &MemberView::draining), 0);
     ASSERT_FALSE(needs_repair(views_, 5));
   }
 }

@@ -14,6 +14,7 @@
 #include "ledger/testing/test_cluster.h"
 #include "ledger/testing/writers.h"
 #include "ledger/voters/membership_manager.h"
+#include "ledger/voters/recovery.h"
 
 namespace harrow {
 namespace {
@@ -39,6 +40,14 @@ class DeafPort {
   const int socket_ = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
 };
 
+// One call may time out on a busy machine.
+template <typename Ask>
+auto answer_to(Ask ask) {
+  std::optional<decltype(ask())> answer;
+  if (!eventually([&] { return answer = ask(), true; })) throw Error("the ledger does not answer");
+  return *answer;
+}
+
 class ReplacementTest : public testing::Test {
  protected:
   ~ReplacementTest() override { setenv("PATH", path_.c_str(), 1); }
@@ -57,7 +66,7 @@ class ReplacementTest : public testing::Test {
     cluster_.emplace(std::move(hosts));
     cluster_->start({0, 1, 2, 3, 4});
     voters_ = cluster_->settle();
-    founding_ = member(voters_[0]).members();
+    founding_ = answer_to([&] { return member(voters_[0]).members(); });
     writers_.emplace(cluster_->ledger());
     ASSERT_TRUE(writers_->progress());
   }
@@ -81,6 +90,16 @@ class ReplacementTest : public testing::Test {
   }
   Path database(std::size_t node) { return cluster_->etcd_data(node) / "member" / "snap" / "db"; }
   std::string log(std::size_t node) { return read_file(cluster_->folder(node) += ".log"); }
+
+  MemberStatus status_of(std::size_t node) {
+    std::optional<MemberStatus> status;
+    eventually([&] { return (status = member(node).probe().status).has_value(); });
+    return status.value();
+  }
+
+  Revision write(const Transaction& transaction) {
+    return answer_to([&] { return cluster_->ledger().commit_or_throw(transaction).revision; });
+  }
 
   pid_t etcd_of(std::size_t node) {
     pid_t pid = 0;
@@ -124,20 +143,31 @@ class ReplacementTest : public testing::Test {
     write_file_durably(database(node), bytes);
   }
 
-  // `offset` is from the start of the key.
-  void expect_to_survive_two_damaged_disks(const std::string& first, const std::string& second,
-                                           std::ptrdiff_t offset) {
-    // From the first snapshot on, a member that is new or behind gets the leader's database.
-    constexpr std::size_t kEntriesPerSnapshot = 100;
-    run_etcd_with(fmt::format("--snapshot-count={}", kEntriesPerSnapshot));
+  // Founds a ledger in which every voter's database has the entries "kept-one" and "kept-two".
+  void found_with_two_entries() {
     found(5);
     const std::string value(100, 'v');
-    cluster_->ledger().commit_or_throw({.puts = {{"kept-one", value}, {"kept-two", value}}});
-    const auto truth = cluster_->ledger().get_all({"kept-one", "kept-two"});
+    write({.puts = {{"kept-one", value}, {"kept-two", value}}});
     for (const std::size_t node : voters_) {
       ASSERT_TRUE(eventually([&] { return read_file(database(node)).find(value) != value.npos; }));
     }
+  }
+
+  // From the first snapshot on, a member that is new or behind gets the leader's database.
+  void found_with_two_entries_and_a_snapshot() {
+    constexpr std::size_t kEntriesPerSnapshot = 100;
+    run_etcd_with(fmt::format("--snapshot-count={}", kEntriesPerSnapshot));
+    found_with_two_entries();
     ASSERT_TRUE(writers_->progress(2 * kEntriesPerSnapshot));
+  }
+
+  // `offset` is from the start of the key.
+  void expect_to_survive_two_damaged_disks(const std::string& first, const std::string& second,
+                                           std::ptrdiff_t offset) {
+    found_with_two_entries_and_a_snapshot();
+    const auto truth = answer_to([&] {
+      return cluster_->ledger().get_all({"kept-one", "kept-two"});
+    });
     cut_power();
     const Nodes damaged = {voters_[0], voters_[1]};
     damage(damaged[0], first, offset);
@@ -176,6 +206,42 @@ TEST_F(ReplacementTest, NorDoTwoThatAreDamagedAlike) {
   expect_to_survive_two_damaged_disks("kept-one", "kept-one", 50);
 }
 
+// As after a recovery from a damaged disk, which all later voters have copied.
+TEST_F(ReplacementTest, DamageThatAllVotersShareDoesNotStopTheRepairOfOneThatDiffers) {
+  found_with_two_entries_and_a_snapshot();
+  cluster_->kill(cluster_->all());
+  for (const std::size_t node : voters_) damage(node, "kept-one", 50);
+  const std::size_t worse = voters_[1];
+  damage(worse, "kept-two", 50);
+  cluster_->start(cluster_->all());
+  expect_replaced({worse});
+  for (const std::size_t node : voters_) {
+    EXPECT_TRUE(eventually([&] { return member(node).entry("kept-two").has_value(); }));
+  }
+}
+
+// Its log is short, so etcd would have new members replay that, and they would differ from it.
+TEST_F(ReplacementTest, ALedgerThatIsRecoveredFromADamagedDiskGetsFiveVotersAgain) {
+  found_with_two_entries();
+  cluster_->kill(cluster_->all());
+  const std::size_t survivor = voters_[0];
+  damage(survivor, "kept-one", 50);
+  for (const std::size_t node : voters_) {
+    if (node != survivor) cluster_->wipe(node);
+  }
+  cluster_->start(cluster_->all());
+  const HttpClientOptions access{.token = kTestSecret};
+  const std::string address = cluster_->address(survivor).text();
+  // The first try refuses the disk.
+  ASSERT_TRUE(eventually(
+      [&] {
+        cluster_->report(survivor);
+        return force_recovery(plan_recovery({address}, access), access) == address;
+      },
+      Seconds(120)));
+  cluster_->settle();
+}
+
 TEST_F(ReplacementTest, MembersThatSkipEveryWriteAreFoundOut) {
   found(5);
   cut_power();
@@ -184,7 +250,7 @@ TEST_F(ReplacementTest, MembersThatSkipEveryWriteAreFoundOut) {
   for (const std::size_t node : frozen) damage(node, index, index.size() + 3);
   cluster_->start(cluster_->all());
   expect_replaced(frozen);
-  const Revision now = cluster_->ledger().commit_or_throw({.puts = {{"later", ""}}}).revision;
+  const Revision now = write({.puts = {{"later", ""}}});
   for (const std::size_t node : voters_) {
     EXPECT_TRUE(eventually([&] { return revision_of(member(node).entry("later")) == now; }));
   }
@@ -207,8 +273,8 @@ TEST_F(ReplacementTest, ALeaderThatAppliesNothingIsReplacedThoughItsNodeIsPaused
 
 TEST_F(ReplacementTest, AFollowerCanEndItsLeadersTermWithoutItsHelp) {
   found(5);
-  const std::uint64_t term = member(voters_[0]).probe().status.value().term;
-  member(voters_[1]).campaign(member(voters_[1]).probe().status.value());
+  const std::uint64_t term = status_of(voters_[0]).term;
+  member(voters_[1]).campaign(status_of(voters_[1]));
   EXPECT_TRUE(eventually([&] {
     const auto status = member(voters_[0]).probe().status;
     return status && status->term > term;
@@ -220,12 +286,11 @@ TEST_F(ReplacementTest, ARemovalThatLandsLateLeavesFourVoters) {
   found(5);
   const std::size_t leader = voters_[0], late = voters_[1], returning = voters_[2];
   cluster_->kill({late, returning});
-  cluster_->ledger().commit_or_throw(
-      {.puts = {{kRemovalKey, encode(Removal{first_id(late), true})}}});
+  write({.puts = {{kRemovalKey, encode(Removal{first_id(late), true})}}});
   cluster_->start({returning});
   ASSERT_TRUE(eventually([&] { return voters_among(member(leader).members()) != founding_; }));
   EXPECT_THROW(member(leader).remove(first_id(late)), Unavailable);
-  EXPECT_EQ(voters_among(member(leader).members()).size(), 4);
+  EXPECT_EQ(voters_among(answer_to([&] { return member(leader).members(); })).size(), 4);
   cluster_->start({late});
   expect_replaced({late, returning});
 }
@@ -275,7 +340,7 @@ TEST_F(FullLedgerTest, ItRefusesJobsInTimeAndTakesThemAgainOnceSomeAreDeleted) {
     return !has_room();
   }));
   ASSERT_TRUE(writers_->progress());
-  const Revision last = cluster_->ledger().commit_or_throw({.prefix_deletes = {"junk/"}}).revision;
+  const Revision last = write({.prefix_deletes = {"junk/"}});
   member(voters_[0]).compact(last);  // As etcd would, in a minute or two.
   EXPECT_TRUE(eventually([&] { return has_room(); }));
 }
