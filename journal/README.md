@@ -230,6 +230,11 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N11](bug-N11-only-the-removed-voter-knows.md) | Two failures just after a sixth voter's removal could stop the ledger for good |
 | [N12](bug-N12-four-voters-lose-two-disks.md) | Four voters that lose two disks wait for the operator (open) |
 | [N20](bug-N20-cut-from-leader.md) | A sound voter stopped its own member when the leader had lost its link to it |
+| [N21](bug-N21-unread-entries.md) | One read that timed out let copies of a damaged member outvote the sound ones |
+| [N22](bug-N22-damage-that-all-share.md) | Once all voters shared a damaged entry, one more flipped bit stopped their repair for good |
+| [N23](bug-N23-recovered-ledger-stays-alone.md) | A young ledger that was recovered from a damaged disk got no more voters, and so took no job |
+| [N24](bug-N24-join-that-never-ends.md) | A manager that could not pass its audit kept the lead for as long as there was a learner |
+| [N25](bug-N25-silent-voters-in-turn.md) | Two tests of the voters ran out of time on an overloaded host, and each silent voter slowed every step of a repair |
 | [N30](bug-N30-repair-spoils-shards.md) | The repair of a checkpoint could replace good shards with wrong ones |
 | [N31](bug-N31-checkpoint-from-an-unchecked-read.md) | A checkpoint was sent from one read of the disk, and checked on another |
 | [N32](bug-N32-readers-blamed-for-holders.md) | A job stood still while its members were blamed for a checkpoint that none could read |

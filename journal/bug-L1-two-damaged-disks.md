@@ -19,3 +19,5 @@ A content counts as right only if three voters share it. Before every addition, 
 ## Cost
 
 Each replacement takes three audits, each of which is one write and a hash of every member's database. While no three voters agree, repair waits 8 s or more, and the ledger may restart. If three differ, none is provably damaged and no other disk can be heard, no voter is replaced. There are two new keys and one new call, `ledger-condemn`.
+
+Checked independently of the code: damage that all voters share, a recovery from the only disk when that is damaged, and reads that fail during an audit. That found N21 to N24.

@@ -19,3 +19,5 @@ The successor is promoted first, for every kind of replacement, so there are six
 ## Cost
 
 A dead voter stays a member until its successor has caught up, and a restart in that time waits for its node. So does a paused former leader, which on waking after 8 s or more could end all leases. Writes need four disks while there are six voters. In a cluster of five nodes, a hung member is replaced only after its watchdog has stopped it.
+
+Checked independently of the code: the changed cases of `membership_rules.test.cc`, one by one. The random one had stopped asserting that all five end sound and voting, and does again. The others are as strict as before, for the new order of moves.

@@ -1,5 +1,7 @@
 #include "ledger/voters/health_check.h"
 
+#include <future>
+
 #include "ledger/tunables.h"
 
 namespace harrow {
@@ -15,16 +17,24 @@ bool is_bloated(const MemberStatus& status) {
 
 std::vector<MemberView> HealthCheck::examine(const Members& members) {
   std::erase_if(histories_, [&](const auto& known) { return !find_member(members, known.first); });
+  // Those that were silent are waited for together. The rest share one set of connections.
+  std::map<MemberId, std::future<Probe>> probes;
+  for (const Member& member : members) {
+    probes[member.id] =
+        std::async(histories_[member.id].silent ? std::launch::async : std::launch::deferred,
+                   [&] { return MemberClient(gateway_, member.node).probe(); });
+  }
   std::vector<MemberView> views;
   for (const Member& member : members) {
     History& history = histories_[member.id];
-    const Probe probe = MemberClient(gateway_, member.node).probe();
+    const Probe probe = probes[member.id].get();
+    history.silent = !probe.status && !probe.refused;
     const Health health = judge(member, probe, history);
     views.push_back(
         {.member = member,
          .health = health,
          .leads = probe.status && probe.status->leads() && probe.status->id == member.id,
-         .silent = (!probe.status && !probe.refused) || (history.stuck && health == Health::kLost),
+         .silent = history.silent || (history.stuck && health == Health::kLost),
          .bloated = probe.status && is_bloated(*probe.status),
          .ended = probe.refused});
   }
