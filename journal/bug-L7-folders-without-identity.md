@@ -30,3 +30,6 @@ A new node whose founders have nearly all gone on to one other cluster joins tha
 
 Checked independently of the code: on eight real nodes, no copy was erased when five emptied founders founded a new ledger, nor when only their ledgers had been removed. A folder
 under another's id was refused; swapped folders served under their own ids. A node at a new address, an emptied one under its old name, and all nodes after `harrow recover` came back.
+
+The first form of this fix kept a node of another format waiting for ever: it could not learn its cluster from nodes that refuse its calls, so it never read the ledger's format.
+`test_a_node_of_another_format_is_turned_away_and_leaves_no_trace` found that. Such a node now reads that one key from those nodes' ledger, and exits with code 2 as before.

@@ -91,9 +91,11 @@ def test_expectations_give_each_of_their_jobs_a_key_of_its_own(client):
     expected = harrow.expectations(state, terms).value
     counts = []
     for _ in range(2):
-        found = harrow.expectations(state, terms, client, idempotency_key="bonds", name="bonds")
+        found = harrow.expectations(
+            state, terms, client, idempotency_key="bonds", name="keyed bonds"
+        )
         np.testing.assert_allclose(found.value, expected, atol=1e-10)
-        counts.append(len(client.jobs(name="bonds")))
+        counts.append(len(client.jobs(name="keyed bonds")))
     assert counts[0] == counts[1] > 1
 
 

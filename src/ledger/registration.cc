@@ -20,6 +20,14 @@ namespace {
 
 constexpr char kFormatKey[] = "ledger/format";
 
+void require_own_format(const Entry& entry) {
+  const Version own = own_version(), founder = decode<Version>(entry.value);
+  if (founder.format == own.format) return;
+  throw Incompatible(
+      "this node runs Harrow {}, but its cluster was founded by {}; install a release of format {}",
+      own.text(), founder.text(), founder.format);
+}
+
 // The first node to arrive writes the format of the ledger's records, for good. Every node checks
 // it before it writes anything else. Throws Incompatible, or Unavailable.
 void agree_on_format(Ledger& ledger) {
@@ -31,11 +39,7 @@ void agree_on_format(Ledger& ledger) {
     if (outcome.committed()) return;
     entry = ledger.get(kFormatKey);
   }
-  const auto founder = decode<Version>(entry.value().value);
-  if (founder.format == own.format) return;
-  throw Incompatible(
-      "this node runs Harrow {}, but its cluster was founded by {}; install a release of format {}",
-      own.text(), founder.text(), founder.format);
+  require_own_format(entry.value());
 }
 
 }  // namespace
@@ -85,7 +89,12 @@ void Registration::leave() {
 
 void Registration::keep_renewing(std::stop_token stop) {
   step_back_to(Priority::kLiveness);
-  find_cluster(stop);
+  try {
+    find_cluster(stop);
+  } catch (const Incompatible& error) {
+    set_trouble(error.what());
+    return turned_away_(error.what());
+  }
   // A node that starts may have an old roster. Asking its peers for a newer one is quicker than
   // timing out on former voters.
   ask_for_roster(trouble(), stop);
@@ -143,8 +152,15 @@ bool Registration::look_for_cluster(std::stop_token stop) {
                       std::mt19937_64(random_word()));
   const auto answers = call_all(context_.peers, asked, AskCluster{}, {kProbeTimeout, stop});
   std::map<Address, ClusterReply> replies;
+  std::vector<Address> of_other_formats;
   for (std::size_t i = 0; i < asked.size(); ++i) {
     if (answers[i].reply) replies[asked[i]] = *answers[i].reply;
+    if (is_format_complaint(answers[i].error)) of_other_formats.push_back(asked[i]);
+  }
+  // Such nodes answer no call of ours. If they have a ledger, waiting for them is of no use.
+  if (of_other_formats.size() > replies.size()) {
+    const auto format = EtcdLedger(context_.gateway, of_other_formats).get(kFormatKey);
+    if (format) require_own_format(*format);
   }
   if (const auto cluster = choose_cluster(replies, context_.founders, named)) {
     stamp_.set(*cluster);
