@@ -51,6 +51,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | | what was decided |
 |---|---|
 | **[Checked by default](checked-by-default.md)** | Bound every error by a proof, or measure it by further runs, with a margin that narrows as they agree. |
+| [Trials against integers](blind-spots.md) | Try the checks on underflow, small cancellations and absorbed terms, against exact values. |
 | [Error estimates](error-estimates.md) | Always follow the cancellation in each step. That running estimate is all that an unchecked job has. |
 | [Thinly spread loss](thinly-spread-loss.md) | Since replaced: real networks carried a perturbation in their imaginary parts, and complex ones were probed. |
 | [Hidden symmetry](hidden-symmetry.md) | Since replaced: a complex job ran twice if it had a symmetry that no exact zeros enforced. |
@@ -254,7 +255,8 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N48](bug-N48-qasm-ranges-refused.md) | OpenQASM 3's `c[0:1] = measure q[0:1]` and `pow(a, b)` were no longer read |
 | [N49](bug-N49-order-of-a-trees-output.md) | A tree's order of the open indices was dropped, which transposed the result |
 | [N50](bug-N50-equal-steps-round-alike.md) | Hundreds of equal steps were rounded alike, and one estimate in thirty was too low |
-| [N51](bug-N51-hidden-bias-of-short-sums.md) | A bias of many short sums can still pass the check in single precision (open) |
+| [N51](bug-N51-hidden-bias-of-short-sums.md) | A bias of many short sums passed the check in single precision |
+| [N52](bug-N52-alarms-near-underflow.md) | Open: a right result raises `Inexact` if numbers that matter are close to underflow |
 | [N60](bug-N60-planner-lists-every-group.md) | Pricing a huge multiply took gigabytes |
 | [N61](bug-N61-misread-option.md) | One misread bit changed a job's options |
 | [N90](bug-N90-dagger-of-a-dropped-gate.md) | Open: `dagger=True` on a gate that quimb's split drops is missed |

@@ -19,3 +19,5 @@ Threads take whole strips of six rows, and each strip takes three multiplication
 ## Cost
 
 A product with both kinds of strip packs its left factor twice.
+
+Checked independently of the code: the test fails, on 2, 3 and 7 threads, with either half of the fix taken out.

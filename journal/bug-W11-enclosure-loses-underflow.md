@@ -21,3 +21,5 @@ Four tests in `tests/test_shared_errors.py`, one for each cause, which failed be
 ## Cost
 
 None measured. The plan of a signed network lists two runs fewer.
+
+Checked independently of the code: [trials against integers](blind-spots.md) found no miss.

@@ -35,3 +35,5 @@ need the compensation, they took 2.7 and 2.2 times as long. The last bits of ans
 ## What was not taken
 
 Compensating the sum over slices would have doubled every sum file and checkpoint. Compensating every sum of the fast kernels takes several times their arithmetic.
+
+Checked independently of the code: [trials against integers](blind-spots.md) found no miss in long sums. Short ones had [N51](bug-N51-hidden-bias-of-short-sums.md).

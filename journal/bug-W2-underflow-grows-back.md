@@ -25,3 +25,6 @@ A measured job whose answer underflows takes at least three runs. It raises a fa
 ## What was not taken
 
 A true running bound, or an enclosure of the moduli, grows exponentially with the depth of any signed network. Every deep circuit with one harmless underflow would have raised an alarm. (Reasoned.)
+
+Checked independently of the code: [trials against integers](blind-spots.md), which found no miss but [false alarms](bug-N52-alarms-near-underflow.md), and a subnormal factor after up to 60 steps that enlarge a tile, which raised.
+Two tests of `Verdict` were replaced, since runs that agree now excuse an underflow. That rests on the test in `Dither`, which asked only for a sum that is not zero. It now asks for more noise than any loss, in both precisions.

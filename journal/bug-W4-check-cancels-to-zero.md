@@ -21,3 +21,5 @@ The random numbers depend only on the place in the job. A run in single precisio
 ## Cost
 
 A zero that passes by `atol` takes three runs, where it took two. Without fused multiply-adds, checks use a slower kernel.
+
+Checked independently of the code: [trials against integers](blind-spots.md) found no miss.

@@ -6,8 +6,9 @@ import numpy as np
 import pytest
 
 from bench.accuracy import verdict
+from bench.accuracy.exact import exactly
 from bench.accuracy.plain_numpy import in_double, in_long_double, sweep_path, unsolved
-from bench.accuracy.trials import FAMILIES, WAYS, Outcome, Setting, run_trial
+from bench.accuracy.trials import FAMILIES, WAYS, Outcome, Setting, run_trial, way_of
 from bench.workloads.lattice import Lattice
 from bench.workloads.peps import peps_norm
 
@@ -15,7 +16,7 @@ from .support import CORES, for_each_seed
 
 SOUND = Outcome("f", 0, "plain", 0, 1e-14, 1e-14, estimate=1e-13, alarm=False, bytes_sent=0)
 # quimb's circuits take long to load, and the widest families long to judge.
-LEFT_OUT = ("amplitude", "contrived", "split", "wide")
+LEFT_OUT = ("amplitude", "blind spot", "contrived", "split", "wide")
 SAMPLED = [name for name in FAMILIES if not name.startswith(LEFT_OUT)]
 
 
@@ -30,6 +31,26 @@ def test_a_sample_of_ordinary_physics_has_no_wrong_number_without_an_alarm(clust
     assert not verdict.misses(outcomes)
     assert verdict.borderline(outcomes) >= 5
     assert verdict.times_numpy(outcomes) <= verdict.MOST_TIMES_NUMPY
+
+
+def test_a_sample_of_the_blind_spots_has_no_estimate_that_is_too_low(tmp_path):
+    setting = Setting(len(WAYS), 0, tmp_path, (), "")
+    families = [name for name in FAMILIES if name.startswith("blind spot")]
+    trials = [
+        (family, number)
+        for family in families
+        for number in (4, 7, 8)
+        if not way_of(family, number).distributed
+    ]
+    outcomes = for_each_seed(lambda i: run_trial(setting, *trials[i]), range(len(trials)), CORES)
+    assert not verdict.too_low(outcomes)
+    assert 0 < sum(outcome.alarm for outcome in outcomes) < len(outcomes)
+
+
+def test_the_judge_in_integers_neither_rounds_nor_underflows():
+    terms, tiny = np.array([1, 3j * 2.0**-200, -1]), np.full(3, (1 + 1j) * 2.0**-1000)
+    value = exactly(unsolved([(terms, ("i",)), *[(tiny, ("i",))] * 20]))
+    assert value.error_of(np.array(-3j), 10 - 200 - 20_000) == 0
 
 
 def test_the_judge_finds_a_known_value_whatever_is_sliced(tmp_path):
@@ -51,6 +72,8 @@ def test_the_judge_keeps_digits_that_doubles_lose_and_so_does_its_cache(tmp_path
     ("change", "count", "words"),
     [
         ({"error": 1.1e-10}, 1, "no alarm"),
+        ({"estimate": 9e-15, "assurance": "bounded"}, 1, "a bound of"),
+        ({"estimate": 9e-15}, 2, "estimates are below"),
         ({"alarm": True}, 2, "false alarms"),
         ({"error": 3.1e-14}, 51, "times numpy's error"),
     ],

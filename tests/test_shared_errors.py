@@ -73,6 +73,13 @@ def test_a_sector_that_underflows_for_good_raises_nothing(phase, rows):
     assert np.allclose(result.value, -phase, 1e-10, 0)
 
 
+@pytest.mark.xfail(strict=True, reason="N52: the noise that stands for an underflow is too large")
+def test_a_sector_that_stays_just_within_the_doubles_raises_nothing():
+    result, cause = outcome(**two_sectors([2.0**-50] * 20 + [2.0**50] * 20, 1))
+    assert result.value == pytest.approx(3, rel=1e-14)
+    assert cause is None
+
+
 def test_a_signed_sector_that_underflows_while_its_moduli_do_not_raises():
     transfer = np.array([[1, 0, 0], [0, 0.5, 0.5], [0, 0.5, -0.5]])
     network = chain(np.array([1.0, 1, 0]), [transfer] * 2200, np.array([0.0, 1, 0]))
@@ -201,7 +208,6 @@ def power_of_a_sum(lefts, right, count, weights, hidden=False, **options):
 
 
 ROOT = (562949.45 * 2.0**-52) ** (1 / 3)  # Adding its cube to 1 drops 0.45 of a last place.
-STILL_MISSED = pytest.mark.xfail(strict=True, reason="N51: single precision cannot see this bias")
 
 
 @pytest.mark.parametrize(
@@ -210,7 +216,7 @@ STILL_MISSED = pytest.mark.xfail(strict=True, reason="N51: single precision cann
         (1e-8, 1, None),
         (1e-6, 1, None),
         (ROOT, 2, True),
-        pytest.param(ROOT, 2, None, marks=STILL_MISSED),
+        (ROOT, 2, None),
     ],
 )
 def test_what_many_short_sums_drop_is_covered_if_it_is_amplified(small, factors, verify):

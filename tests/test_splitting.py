@@ -172,7 +172,9 @@ def test_a_doubt_that_only_splitting_has_raised_is_settled_with_whole_tensors(ru
 def test_digits_that_whole_tensors_lose_too_raise_an_alarm(run):
     with pytest.raises(harrow.Inexact) as alarm:
         run(needing_whole_tensors(low_rank.cancelling_and_picked_out_later))
-    assert alarm.value.result.stats.runs >= 3 + 3
+    stats = alarm.value.result.stats
+    assert stats.runs >= 3 + 2
+    assert stats.flops > 2e10, "only runs with whole tensors take so many"
 
 
 def test_progress_goes_on_through_a_fallback_and_ends_at_its_totals(client):

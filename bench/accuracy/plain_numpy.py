@@ -67,16 +67,17 @@ def _contract(problem: Problem, path: SsaPath, sliced: Labels, precision: type) 
         push(array.astype(np.promote_types(array.dtype, precision)), labels)
     with np.errstate(all="ignore"):
         for left, right in path:
-            push(*_multiply(tensors[left], tensors[right], uses))
+            push(*multiply(tensors[left], tensors[right], uses))
             tensors[left] = tensors[right] = None
 
     array, labels = tensors[-1]
-    array = _grouped(array, labels, problem.output, sliced).sum(axis=1)
+    rest = (*sliced, *(label for label in labels if label not in output))
+    array = grouped(array, labels, problem.output, rest).sum(axis=1)
     sizes = problem.size_dict
     return Scaled(array.reshape([sizes[label] for label in problem.output]), exp2)
 
 
-def _multiply(left: Tensor, right: Tensor, uses: Counter) -> Tensor:
+def multiply(left: Tensor, right: Tensor, uses: Counter) -> Tensor:
     """One batched matrix product. `uses` counts each label's tensors, and is kept up to date."""
     (a, a_labels), (b, b_labels) = left, right
     shared = [label for label in a_labels if label in b_labels]
@@ -85,15 +86,13 @@ def _multiply(left: Tensor, right: Tensor, uses: Counter) -> Tensor:
     inner = [label for label in shared if uses[label] == 1]
     rows = [label for label in a_labels if label not in shared]
     columns = [label for label in b_labels if label not in shared]
-    product = _grouped(a, a_labels, batch, rows, inner) @ _grouped(
-        b, b_labels, batch, inner, columns
-    )
+    product = grouped(a, a_labels, batch, rows, inner) @ grouped(b, b_labels, batch, inner, columns)
     sizes = dict(zip((*a_labels, *b_labels), a.shape + b.shape, strict=True))
     labels = (*batch, *rows, *columns)
     return product.reshape([sizes[label] for label in labels]), labels
 
 
-def _grouped(array: np.ndarray, labels: Labels, *groups: Sequence[Hashable]) -> np.ndarray:
+def grouped(array: np.ndarray, labels: Labels, *groups: Sequence[Hashable]) -> np.ndarray:
     """The array with one axis for each group of its labels."""
     axes = [[labels.index(label) for label in group] for group in groups]
     shape = [math.prod(array.shape[axis] for axis in group) for group in axes]

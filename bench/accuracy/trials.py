@@ -15,7 +15,8 @@ import harrow
 from ..workloads import lossy, low_rank, sectors
 from ..workloads.disguise import shuffle
 from ..workloads.problem import Labels, Problem
-from . import circuits, classical, dynamics, states
+from . import blind_spots, circuits, classical, dynamics, states
+from .exact import exactly
 from .plain_numpy import in_double, in_long_double, sweep_path
 
 # The share of a family's trials that aims to lose at most so many digits. Losing 4.5 to 6.5 gives
@@ -24,6 +25,9 @@ SHARES, DIGITS = [0, 0.4, 0.9, 1], [0, 3.5, 7, 9]
 SLICED_INDICES = 3
 GANG_SIZE = 3
 WIDENED_FLOPS = 4e9
+MOST_TENSORS_TO_PLAN = 40  # Of a blind spot. A long chain takes far longer to plan than to run.
+TOLERANCE = 1e-10  # Harrow's default.
+BLIND_SPOT_TOLERANCES = [10.0**-power for power in range(5, 13)]
 
 
 class Way(NamedTuple):
@@ -75,6 +79,7 @@ def _families() -> dict[str, Family]:
     }
     physical |= {name: Family(make, ()) for name, make in circuits.FAMILIES.items()}
     contrived = {"contrived": lossy.FAMILIES | sectors.FAMILIES, "split": low_rank.FAMILIES}
+    contrived["blind spot"] = blind_spots.FAMILIES
     return dict(sorted(physical.items())) | {
         f"{kind}: {name}": Family(make, ("real", "complex"))
         for kind, families in contrived.items()
@@ -107,16 +112,27 @@ class Outcome:
     alarm: bool
     bytes_sent: float
     runs: int = 1
+    tolerance: float = TOLERANCE
+    assurance: str = "measured"
+
+
+def way_of(family: str, number: int) -> Way:
+    return WAYS[(number + len(family)) % len(WAYS)]
 
 
 def run_trial(setting: Setting, family: str, number: int) -> Outcome:
     rng = np.random.default_rng([setting.seed, number, *family.encode()])
     digits = float(np.interp((number + rng.random()) / setting.trials, SHARES, DIGITS))
-    way, (make, fields) = WAYS[(number + len(family)) % len(WAYS)], FAMILIES[family]
+    way, (make, fields) = way_of(family, number), FAMILIES[family]
     if family.startswith("split"):
         way = Way(split=True)  # A job that shapes its plan is never split.
+    exact, tolerance = None, TOLERANCE
     if fields:
         problem = make(lossy.Field(fields[number % len(fields)], rng), digits)
+        if family.startswith("blind spot"):
+            exact, tolerance = exactly(problem), float(rng.choice(BLIND_SPOT_TOLERANCES))
+            own_order = way.own_order or len(problem.arrays) > MOST_TENSORS_TO_PLAN
+            way = way._replace(own_order=own_order, widened=False)
         problem, sliced, contract = _as_network(problem, way, rng)
     else:
         amplitude, way, sliced = make(rng, digits), Way(distributed=way.distributed), ()
@@ -124,12 +140,10 @@ def run_trial(setting: Setting, family: str, number: int) -> Outcome:
         problem = amplitude.problem(circuit)
         contract = partial(harrow.amplitude, circuit, amplitude.bits)
 
-    result, alarm = _result_and_alarm(contract, setting, way)
+    result, alarm = _result_and_alarm(partial(contract, tolerance=tolerance), setting, way)
     path = problem.ssa_path or _plan(problem, sliced_indices=sliced).ssa_path
-    reference, by_numpy = (
-        in_long_double(problem, path, setting.cache),
-        in_double(problem, path, sliced),
-    )
+    reference = exact or in_long_double(problem, path, setting.cache)
+    by_numpy = in_double(problem, path, sliced)
     return Outcome(
         family,
         number,
@@ -141,6 +155,8 @@ def run_trial(setting: Setting, family: str, number: int) -> Outcome:
         alarm=alarm,
         bytes_sent=result.stats.bytes_sent,
         runs=result.stats.runs,
+        tolerance=tolerance,
+        assurance=result.assurance,
     )
 
 

@@ -1,14 +1,15 @@
 """What a set of trials must show, and the table that reports them."""
 
+import math
 from collections import Counter
 from collections.abc import Callable, Sequence
 from statistics import median
 
-from .trials import Outcome
+from .trials import TOLERANCE, Outcome
 
-TOLERANCE = 1e-10
 SOUND_ERROR = 1e-12  # An alarm on a smaller error is a false one.
 MOST_FALSE_ALARMS = 0.01
+MOST_TOO_LOW = 0.001  # The share of measured estimates that may be below the error.
 MOST_TIMES_NUMPY = 3
 ONE_ROUNDING = 2.0**-53  # A smaller error is luck, and counts as this much in a ratio.
 # A family's errors span ten decades on purpose. With fewer trials than this its median rests on two
@@ -21,7 +22,12 @@ Outcomes = Sequence[Outcome]
 
 
 def misses(outcomes: Outcomes) -> list[Outcome]:
-    return [o for o in outcomes if o.error > TOLERANCE and not o.alarm]
+    return [o for o in outcomes if o.error > o.tolerance and not o.alarm]
+
+
+def too_low(outcomes: Outcomes) -> list[Outcome]:
+    """Those that were given out with an estimate below their error."""
+    return [o for o in outcomes if o.estimate < o.error and not o.alarm]
 
 
 def sound(outcomes: Outcomes) -> list[Outcome]:
@@ -67,6 +73,14 @@ def failures(outcomes: Outcomes) -> list[str]:
         f"{o.family}, trial {o.number} ({o.way}), where numpy is off by {o.numpy_error:.1e}"
         for o in misses(outcomes)
     ]
+    low = [o for o in too_low(outcomes) if o.error <= o.tolerance]  # The others are named above.
+    found += [
+        f"a bound of {o.estimate:.1e} on an error of {o.error:.1e}: {o.family}, trial {o.number}"
+        for o in low
+        if o.assurance == "bounded"
+    ]
+    if len(low) > math.ceil(MOST_TOO_LOW * len(outcomes)):
+        found.append(f"{len(low)} of {len(outcomes)} estimates are below the error")
     false_alarms, right = sum(o.alarm for o in sound(outcomes)), len(sound(outcomes))
     if false_alarms > MOST_FALSE_ALARMS * right:
         found.append(f"{false_alarms} false alarms among {right} errors below {SOUND_ERROR}")
@@ -99,7 +113,7 @@ def row(name: str, outcomes: Outcomes) -> str:
         name,
         len(outcomes),
         borderline(outcomes),
-        f"{len(misses(outcomes))}/{sum(o.error > TOLERANCE for o in outcomes)}",
+        f"{len(misses(outcomes))}/{sum(o.error > o.tolerance for o in outcomes)}",
         f"{sum(o.alarm for o in sound(outcomes))}/{len(sound(outcomes))}",
         f"{median(o.error for o in outcomes):.0e}",
         f"{median(o.numpy_error for o in outcomes):.0e}",

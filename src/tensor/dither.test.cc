@@ -124,16 +124,22 @@ TEST(Dither, ACheckSeldomCancelsToExactlyZero) {
   });
 }
 
-// Each sum has one term that is not zero, and that is 2^-1200.
+// Each sum has one term that is not zero, and that is tiny squared. The verdict lets runs that
+// agree excuse an underflow, so the noise must exceed the most that one can take: in doubles a
+// dropped block, stored at up to 2^42; and in single precision the rounding of such a block.
 TEST(Dither, ACheckPutsMoreNoiseWhereItUnderflowsThanItLoses) {
-  const Entry left = [](auto, auto term) { return term == 0 ? 1 : term == 1 ? 0x1p-600 : 0; };
-  const Entry right = [](auto, auto term) { return term == 2 ? 1 : term == 1 ? 0x1p-600 : 0; };
-  const DitherScope check(Dither{Role::kDoubleCheck});
-  for_every_kernel([&](const Kernel& kernel, ElementType type) {
-    for (const Precise sum : product(kernel, type, 4, left, right)) {
-      ASSERT_GE(std::abs(sum), 0x1p-1200L);
-    }
-  });
+  for (const Role role : {Role::kDoubleCheck, Role::kSingleCheck}) {
+    const bool single = role == Role::kSingleCheck;
+    const double tiny = single ? 0x1p-80 : 0x1p-600, most_lost = single ? 0x1p-108 : 0x1p-980;
+    const Entry left = [&](auto, auto term) { return term == 0 ? 1 : term == 1 ? tiny : 0; };
+    const Entry right = [&](auto, auto term) { return term == 2 ? 1 : term == 1 ? tiny : 0; };
+    const DitherScope check(Dither{role});
+    for_every_kernel([&](const Kernel& kernel, ElementType type) {
+      for (const Precise sum : product(kernel, single ? in_single(type) : type, 4, left, right)) {
+        ASSERT_GE(std::abs(sum), most_lost);
+      }
+    });
+  }
 }
 
 TEST(Dither, ASumOverManySlicesKeepsItsSmallTerms) {

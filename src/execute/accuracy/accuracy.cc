@@ -114,7 +114,8 @@ Checks choose_checks(const Plan& plan, const std::optional<Path>& leaf_file,
   } else {
     checks.assurance = Assurance::kMeasured;
     checks.first_runs = 2;
-    const bool in_doubles = goal.verify == true || (leaf_file && has_lopsided_leaves(*leaf_file));
+    const bool in_doubles =
+        goal.verify == true || (leaf_file && may_round_alike(plan.network, *leaf_file));
     if (!in_doubles) checks.runs.push_back(Rounding::kSingle);
     checks.runs.insert(checks.runs.end(), kMargins.size(), Rounding::kPerturbed);
   }

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <vector>
 
+#include "base/checksum.h"
 #include "execute/accuracy/tunables.h"
 #include "network/leaf_file.h"
 #include "plan/multiply_geometry.h"
@@ -35,6 +37,49 @@ double biased_additions(std::uint64_t terms) {
   return std::max(std::min(terms, kPlainTerms) - 1.0, terms / 4.0 - 1);
 }
 
+// The sizes of a leaf's entries over the largest, to about seven digits and in ascending order. Of
+// a large leaf, only those in some windows that are spread over it.
+std::vector<float> sampled_sizes(LeafReader& leaves, std::size_t tensor) {
+  const std::uint64_t elements = leaves.elements(tensor);
+  const std::uint64_t stride = std::max(kSampleWindow, divide_up(elements, kSampleWindows));
+  std::vector<double> sizes;
+  for (std::uint64_t first = 0; first < elements; first += stride) {
+    for (std::uint64_t i = first; i < std::min(elements, first + kSampleWindow); ++i) {
+      const Complex value = leaves.read(tensor, i).front();
+      sizes.push_back(std::max(std::abs(value.real()), std::abs(value.imag())));
+    }
+  }
+  std::ranges::sort(sizes);
+  std::vector<float> shares;
+  for (const double size : sizes) shares.push_back(size == 0 ? 0 : size / sizes.back());
+  return shares;
+}
+
+// Zeros count as tiny: they keep a small number apart from the large ones until a sum meets both.
+bool has_tiny_or_equal_entries(std::span<const float> sizes) {
+  std::size_t ordinary = 0;
+  for (std::size_t i = 0; i < sizes.size(); ++i) {
+    ordinary += sizes[i] * kLopsided > 1 && (i == 0 || sizes[i] != sizes[i - 1]);
+  }
+  return sizes.size() - ordinary > kLeastStructuredShare * ordinary;
+}
+
+// Each further tensor on a hyper-index multiplies entries without mixing them, and so spreads them.
+std::size_t tensors_beyond_bonds(const Network& network) {
+  std::vector<std::uint8_t> ends(network.sizes.size());
+  for (const IndexId index : network.output) ends[index] = 1;
+  std::size_t found = 0;
+  for (const Indices& indices : network.inputs) {
+    bool beyond = false;
+    for (const IndexId index : indices) {
+      beyond |= ends[index] == kMostPlainEnds && network.sizes[index] > 1;
+      if (ends[index] < kMostPlainEnds) ++ends[index];
+    }
+    found += beyond;
+  }
+  return found;
+}
+
 }  // namespace
 
 bool all_non_negative(const Path& leaf_file) {
@@ -50,25 +95,23 @@ bool all_non_negative(const Path& leaf_file) {
   return true;
 }
 
-bool has_lopsided_leaves(const Path& leaf_file) {
+bool may_round_alike(const Network& network, const Path& leaf_file) {
   LeafReader leaves(leaf_file);
-  const auto size = [](Complex value) {
-    return std::max(std::abs(value.real()), std::abs(value.imag()));
-  };
-  // Their bias grows with their number, and the noise of a check with the root of all the leaves'.
-  const std::size_t enough =
-      std::max<std::size_t>(kLeastLopsidedLeaves, std::sqrt(leaves.tensors()));
-  std::size_t found = 0;
-  for (std::size_t tensor = 0; tensor < leaves.tensors() && found < enough; ++tensor) {
-    if (leaves.elements(tensor) == 0) continue;
-    const std::span<const Complex> values = leaves.read(tensor, 0);
-    const double least = size(std::ranges::max(values, {}, size)) / kLopsided;
-    const auto large =
-        std::ranges::count_if(values, [&](Complex value) { return size(value) > least; });
-    const auto tiny = std::ssize(values) - std::ranges::count(values, Complex()) - large;
-    found += tiny >= kLeastTinyEntries && tiny > kLeastTinyShare * large;
+  std::uint64_t found = tensors_beyond_bonds(network);
+  std::vector<std::uint64_t> likenesses;
+  for (std::size_t tensor = 0; tensor < leaves.tensors(); ++tensor) {
+    if (leaves.elements(tensor) < 2) continue;
+    const std::vector<float> sizes = sampled_sizes(leaves, tensor);
+    if (has_tiny_or_equal_entries(sizes)) {
+      found += divide_up(leaves.elements(tensor), kEntriesAsOneLeaf);
+    } else {
+      likenesses.push_back(checksum(std::as_bytes(std::span(sizes))));
+    }
   }
-  return found == enough;
+  // Two of a kind are no more than a ket and its bra.
+  std::ranges::sort(likenesses);
+  for (std::size_t i = 2; i < likenesses.size(); ++i) found += likenesses[i] == likenesses[i - 2];
+  return found >= kLeastStructuredLeaves + leaves.tensors() / kLeavesPerChance;
 }
 
 double rounding_bound(const Plan& plan) {

@@ -14,10 +14,11 @@ namespace harrow {
 
 bool all_non_negative(const Path& leaf_file);
 
-// Whether several leaves have many entries whose products single precision would lose in a sum.
-// Many short sums may then drop terms, which only a check in doubles sees. It looks at the first
-// page of each leaf.
-bool has_lopsided_leaves(const Path& leaf_file);
+// Whether many sums may be rounded in the same direction, which only a check in doubles sees. That
+// takes equal sums, or terms that are tiny beside their sums. Neither is to be expected where the
+// leaves and their entries are all different, are of similar size, and are joined by plain bonds.
+// So this counts the leaves that are otherwise.
+bool may_round_alike(const Network& network, const Path& leaf_file);
 
 // Relative to the computed result.
 double rounding_bound(const Plan& plan);

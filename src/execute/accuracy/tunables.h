@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstddef>
+#include <cstdint>
 
 namespace harrow {
 
@@ -26,13 +27,21 @@ inline constexpr double kMostSingleDistance = 0x1p-6;
 // nearly always swamps the result. An alarm names underflow if a check is off by this share.
 inline constexpr double kSwampedDistance = 0x1p-10;
 
-// With so many lopsided leaves, the first check may be in doubles. What fewer steps drop is well
-// within the margin of one in single precision. Such a leaf has so many tiny entries, and this
-// share of its large ones: a gate with 6e-17 for cos(pi/2) has two, and a large random tensor a few
-// by chance.
-inline constexpr std::size_t kLeastLopsidedLeaves = 4;
-inline constexpr std::ptrdiff_t kLeastTinyEntries = 3;
-inline constexpr double kLeastTinyShare = 0.125;
+// With so many leaves that may_round_alike() counts, the first check is in doubles. A large network
+// may have one more for so many of its leaves, since random real ones have a tiny entry by chance.
+inline constexpr std::size_t kLeastStructuredLeaves = 4, kLeavesPerChance = 256;
+
+// A leaf counts if its tiny or repeated entries are this share of the others: a large random tensor
+// has a few by chance. A large one counts as many, since a check's noise averages out over its
+// entries and a bias does not.
+inline constexpr double kLeastStructuredShare = 0.125;
+inline constexpr std::uint64_t kEntriesAsOneLeaf = 16;
+
+// An index on so many tensors spreads the terms of its sum too little for any to be dropped.
+inline constexpr std::uint8_t kMostPlainEnds = 3;
+
+// A large leaf is judged by so many windows of so many entries, and so costs at most 64 pages.
+inline constexpr std::uint64_t kSampleWindows = 64, kSampleWindow = 64;
 
 // The running estimate is this much higher if each step cancels by a factor of 2, as those of a
 // random state do without harm: see tensor/noise.h.

@@ -1,0 +1,75 @@
+"""Many sums round the same way, and a cancellation that no single step shows lays that bare.
+
+A check in single precision cannot see such a bias, so these networks must be checked in doubles.
+"""
+
+import math
+
+import numpy as np
+import pytest
+
+from bench.accuracy.plain_numpy import sweep_path, unsolved
+
+from .support import CORES, for_each_seed
+from .test_shared_errors import outcome, power_of_a_sum
+
+ROWS = 16
+
+
+def accumulating(rng, steps, phase):
+    """Matrices with zeros, but without a tiny entry, add fifteen terms of 1e-16 to 1 in each step.
+
+    Half of the rows lack the small terms, and take away all but a share of the others at the end.
+    """
+    first = np.zeros((ROWS, 16))
+    first[:, 0], first[: ROWS // 2, 1:] = 1, 1.1e-16
+    tensors = [(first, ("row", 0))]
+    for step in range(steps):
+        matrix = np.eye(16)
+        matrix[1:, 0] = rng.uniform(0.9, 1, 15)
+        tensors.append((matrix, (step, step + 1)))
+    weights = np.repeat([1, 1 / 400 - 1], ROWS // 2)
+    last = np.einsum("rp,b->rbp", np.stack([weights, abs(weights)], axis=1), np.eye(16)[0])
+    return [*tensors, (last, ("row", steps, "pick")), (np.array([phase, 0]), ("pick",))]
+
+
+@pytest.mark.parametrize("phase", [1, (3 + 4j) / 4], ids=["real", "complex"])
+def test_small_terms_that_zeros_keep_apart_are_not_lost_without_an_alarm(phase):
+    def misses(seed):
+        tensors = accumulating(np.random.default_rng(seed), 200 + 10 * seed, phase)
+        problem, order = unsolved(tensors), sweep_path(len(tensors))
+        result, cause = outcome(problem.arrays, problem.inputs, optimize=order)
+        gains = sum(matrix[1:, 0].sum() for matrix, _ in tensors[1:-2]) * 1.1e-16
+        exact = phase * ROWS / 2 * (1 + (1 / 400 - 1) + gains)
+        return not cause and abs(result.value / exact - 1) > result.error_estimate
+
+    assert not any(for_each_seed(misses, range(20), CORES))
+
+
+def test_what_one_step_drops_in_each_of_many_rows_is_covered():
+    """The noise of a check averages out over the rows, and what they drop does not."""
+    pairs, small, rest = 2**17, 1e-16, 2.0**-9
+    large = np.random.default_rng(2 * pairs).uniform(1, 1.1, pairs)
+    left = np.zeros((2 * pairs, 16))
+    left[:, 0], left[::2, 1:] = np.repeat(large, 2), small
+    weights = np.resize([1, rest - 1], 2 * pairs)
+    arrays = [left, np.ones(16), np.stack([weights, abs(weights)], axis=1), np.array([1.0, 0])]
+    inputs = [("row", "term"), ("term",), ("row", "pick"), ("pick",)]
+    result, cause = outcome(arrays, inputs, optimize=sweep_path(len(arrays)), tolerance=1e-8)
+    exact = math.fsum(large) * rest + pairs * 15 * small
+    assert cause is None
+    assert abs(result.value / exact - 1) < result.error_estimate
+
+
+def test_equal_long_sums_are_covered_if_they_are_amplified():
+    def is_covered(seed):
+        entries = np.random.default_rng(seed).integers(2**19, 2**20, 2) / 2**20
+        left = np.full((ROWS, 400), entries[0])
+        left[ROWS // 2 :] *= np.resize([1.5, 0.5], 400)
+        right = np.full(400, 1 / (400 * entries[0]))
+        weights = np.repeat([1, 1 / 300 - 1], ROWS // 2)
+        options = {"hidden": True, "tolerance": 1e-4}
+        error, estimate = power_of_a_sum([left], right, 400 + seed, weights, **options)
+        return error < estimate
+
+    assert all(for_each_seed(is_covered, range(30), CORES))
