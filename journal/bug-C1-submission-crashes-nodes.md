@@ -21,5 +21,6 @@ would refuse a valid job after two of those. The handler's limit is that a crash
 they take. The first two fail on the old code. `MakePlan.RefusesEnvironmentsThatAreBeyondAnyMachine` needs no cluster.
 
 ## Cost
-One more read of the ledger, and one thread, for each submission. A new key, `jobs/quarantine/`. If a node crashes for another reason while it
-plans, that upload is refused for an hour too; any change to it, such as another name, gets past that.
+One more read of the ledger, and one thread, for each submission. A new key, `jobs/quarantine/`. Any change to the upload, such as another name, gets past the refusal.
+
+Checked independently of the code: with other signals, and crashes in other threads. That found [N64](bug-N64-crash-blamed-on-a-bystander.md).

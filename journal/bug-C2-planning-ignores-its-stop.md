@@ -24,3 +24,7 @@ that the smallest node holds back. The deadline is in processor time because the
 ## Cost
 Confined code must bear an exception at any allocation, and a destructor that allocates must leave the confinement. A loop that neither allocates nor uses a file is not interrupted.
 Under a sanitizer, which has its own `operator new`, only files are checked.
+
+## Checked independently of the code
+The stop was looked at only at every 256th allocation, so work that seldom allocates went on. Now it is at each (`ConfinedWork.EndsAtTheFirstAllocationOnceStopped`).
+The stacks of a sample of confined allocations were searched for a `noexcept` frame, which would end the node, while some thirty jobs of 4,000 tensors were planned. None had one.

@@ -23,3 +23,5 @@ and `ConfinedWork` have the rules. The planner's fuzzer, which allows no block o
 ## Cost
 Each allocation in the program reads one thread-local pointer. Memory that is reserved and never touched counts, so a job at the very edge of a small node may be refused that
 was accepted before. What C libraries allocate is not counted; libzip's part is paid for in advance, as before.
+
+Checked independently of the code: a third of the night's small shapes, padded to 4,000 tensors, with and without environments, on five nodes of 64 MiB. The same were accepted as before the fix.

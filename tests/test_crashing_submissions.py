@@ -1,9 +1,12 @@
 """No submission crashes a node, and one that does is not carried to the next."""
 
+import contextlib
+import ctypes
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from functools import reduce
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -22,10 +25,29 @@ def cluster():
         yield cluster
 
 
-def strike_the_planner(cluster: harrow.LocalCluster, number: signal.Signals) -> None:
-    planners = eventually(lambda: [node for node in range(NODES) if is_planning(cluster, node)])
-    address = cluster.addresses[planners[0]]
-    os.kill(next(node.pid for node in cluster.client().nodes() if node.address == address), number)
+def strike_the_planner(
+    cluster: harrow.LocalCluster, number: signal.Signals, send=os.kill, dead: int | None = None
+) -> int:
+    live = [node for node in range(NODES) if node != dead]
+    planners = eventually(lambda: [node for node in live if is_planning(cluster, node)])
+    send(int(Path(cluster.layout["nodes"][planners[0]]["pid_file"]).read_text()), number)
+    return planners[0]
+
+
+def to_main_thread(pid: int, number: signal.Signals) -> None:
+    assert ctypes.CDLL(None).tgkill(pid, pid, number) == 0
+
+
+def to_planning_thread(pid: int, number: signal.Signals) -> None:
+    def at_work() -> int | None:  # An idle helper of the planner's has its name too.
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(OSError):
+                ticks = (stat := (thread / "stat").read_text()).rpartition(") ")[2].split()[11]
+                if "(planner)" in stat and int(ticks) > 5:
+                    return int(thread.name)
+        return None
+
+    assert ctypes.CDLL(None).tgkill(pid, eventually(at_work), number) == 0
 
 
 def test_environments_beyond_any_machine_are_refused(cluster):
@@ -46,11 +68,14 @@ def test_environments_beyond_any_machine_are_refused(cluster):
     assert all(node.alive for node in client.nodes())
 
 
-def test_a_submission_that_crashes_a_node_is_refused_by_the_others(cluster):
+@pytest.mark.parametrize(
+    ("number", "send"), [(signal.SIGSEGV, os.kill), (signal.SIGABRT, to_planning_thread)]
+)
+def test_a_submission_that_crashes_a_node_is_refused_by_the_others(cluster, number, send):
     client = cluster.client()
     with ThreadPoolExecutor() as pool:
         submitted = pool.submit(submit, client, strip(6, 40), planning_seconds=60)
-        strike_the_planner(cluster, signal.SIGSEGV)
+        strike_the_planner(cluster, number, send)
         with pytest.raises(harrow.Refused, match="crashed while it planned this very submission"):
             submitted.result(PATIENCE_SECONDS)
     eventually(lambda: sum(node.alive for node in client.nodes()) == NODES - 1)
@@ -61,3 +86,22 @@ def test_a_submission_whose_node_is_killed_is_taken_by_another(cluster):
         solved = pool.submit(solve, cluster.client(), strip(6, 40), planning_seconds=4)
         strike_the_planner(cluster, signal.SIGKILL)
         solved.result(PATIENCE_SECONDS)
+
+
+@pytest.mark.parametrize(
+    ("number", "send"), [(signal.SIGABRT, os.kill), (signal.SIGSEGV, to_main_thread)]
+)
+def test_one_crash_that_is_not_the_planners_refuses_no_job(cluster, number, send):
+    with ThreadPoolExecutor() as pool:
+        solved = pool.submit(solve, cluster.client(), strip(6, 40), planning_seconds=4)
+        strike_the_planner(cluster, number, send)
+        solved.result(PATIENCE_SECONDS)
+
+
+def test_a_second_crash_with_one_submission_is_held_against_it(cluster):
+    with ThreadPoolExecutor() as pool:
+        submitted = pool.submit(submit, cluster.client(), strip(6, 40), planning_seconds=60)
+        first = strike_the_planner(cluster, signal.SIGSEGV, to_main_thread)
+        strike_the_planner(cluster, signal.SIGSEGV, to_main_thread, dead=first)
+        with pytest.raises(harrow.Refused, match="crashed while it planned this very submission"):
+            submitted.result(PATIENCE_SECONDS)

@@ -1,6 +1,7 @@
 """A secret or a token goes only to a server that has been verified, also without TLS."""
 
 import contextlib
+import ctypes
 import functools
 import os
 import select
@@ -91,6 +92,23 @@ def test_a_tunnel_from_localhost_still_leads_to_a_plain_cluster(cluster, token_f
         for file in token_files:
             assert harrow.connect(tunnel, file.read_text().strip(), pinned=True).nodes()
             assert run_command("nodes", "--address", tunnel, "--token-file", file).returncode == 0
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can listen as another user")
+@pytest.mark.xfail(strict=True, reason="a known issue: it looks like a tunnel")
+def test_another_users_relay_at_localhost_is_told_no_token(cluster, token_files):
+    token, heard = token_files[0].read_text().strip(), []
+    with contextlib.ExitStack() as stack:
+        own = ctypes.CDLL(None).setfsuid(65534)  # Of this thread, and of the sockets that it makes.
+        try:
+            there = stack.enter_context(
+                listening(functools.partial(relay, cluster.addresses[0], heard))
+            )
+        finally:
+            ctypes.CDLL(None).setfsuid(own)
+        with contextlib.suppress(harrow.Unauthorized):
+            harrow.connect(there, token, pinned=True).nodes()
+    assert token.encode() not in b"".join(heard)
 
 
 def test_a_wrong_token_is_reported_though_a_node_is_dead(cluster, tmp_path):

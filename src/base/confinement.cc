@@ -52,7 +52,7 @@ void Confinement::allow(Seconds processor_time) {
 }
 
 void Confinement::take(Bytes bytes) {
-  if (++allocations % kAllocationsPerClockReading == 0) heed();
+  if (++allocations % kAllocationsPerClockReading == 0 || stop_.stop_requested()) heed();
   throw_if_breached();
   if (bytes >= kLargeBlockBytes) {
     large_ += bytes;

@@ -74,6 +74,17 @@ TEST_F(ConfinedWork, EndsWhenItsTimeIsUsedUp) {
   EXPECT_EQ(outcome_of(endless), Breach::Kind::kTime);
 }
 
+TEST_F(ConfinedWork, EndsAtTheFirstAllocationOnceStopped) {
+  int allocations = 0;
+  const auto work = [&] {
+    hold(100);
+    stop_.request_stop();
+    for (;; ++allocations) hold(100);
+  };
+  EXPECT_EQ(outcome_of(work), Breach::Kind::kStopped);
+  EXPECT_EQ(allocations, 0);
+}
+
 TEST_F(ConfinedWork, EndsWhenStoppedAndStillCleansUp) {
   const TemporaryFolder parent;
   const auto endless = [&] {

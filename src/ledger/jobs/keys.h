@@ -72,9 +72,23 @@ inline std::string idempotency_of(const JobId& job) {
   return "jobs/key-of/" + job.value;
 }
 
+// An administrator may give a job any owner, also one with a '/'.
+inline std::string tag_of(const std::string& owner) {
+  return digest(bytes_of(owner)).hex().substr(0, 32);
+}
+
+// These two are counted: see ledger/users/ledger_share.h.
+inline std::string jobs_of(const std::string& owner) {
+  return "jobs/of/" + tag_of(owner) + "/";
+}
+
+inline std::string calls_of(const std::string& owner) {
+  return "jobs/call/" + tag_of(owner) + "/";
+}
+
 // Outlives its job, so that an attempt that was long on its way cannot bring a deleted job back.
 inline std::string call(const std::string& owner, const std::string& call) {
-  return "jobs/call/" + digest(bytes_of(encode(std::pair(owner, call)))).hex();
+  return calls_of(owner) + digest(bytes_of(call)).hex().substr(0, 32);
 }
 
 // All that is under this prefix goes when the job ends.

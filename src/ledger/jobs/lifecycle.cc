@@ -43,6 +43,7 @@ std::optional<JobId> try_to_create_job(Ledger& ledger, const NewJob& job, Transa
   Transaction transaction = std::move(with);
   transaction.conditions.push_back(absent(job_keys::record(id)));
   transaction.puts.push_back({job_keys::record(id), encode(job.record)});
+  transaction.puts.push_back({job_keys::jobs_of(job.record.owner) + id.value, ""});
   transaction.puts.push_back({job_keys::queue(id), encode(queue_entry_of(job.record))});
   transaction.puts.push_back({job_keys::unfinished(id), id.value});
   transaction.puts.push_back({job_keys::storage(id), encode(job.storage)});
@@ -115,13 +116,17 @@ void cancel_job(Ledger& ledger, const JobId& job) {
 }
 
 bool delete_job(Ledger& ledger, const JobId& job) {
-  const auto entries = ledger.get_all({job_keys::end(job), job_keys::idempotency_of(job)});
+  const auto entries =
+      ledger.get_all({job_keys::end(job), job_keys::idempotency_of(job), job_keys::record(job)});
   if (!entries[0]) return false;
   Transaction transaction{
       .conditions = {created_at(entries[0]->key, entries[0]->created)},
       .deletes = {job_keys::record(job), job_keys::end(job), job_keys::progress(job),
                   job_keys::result_blob(job), job_keys::idempotency_of(job)}};
   if (entries[1]) transaction.deletes.push_back(decode<KeyOfJob>(entries[1]->value).key);
+  if (const auto record = decode_entry<JobRecord>(entries[2])) {
+    transaction.deletes.push_back(job_keys::jobs_of(record->owner) + job.value);
+  }
   ledger.commit_or_throw(transaction);
   return true;
 }

@@ -1,4 +1,4 @@
-// Figures of the limit on what a user keeps on the disks: see storage.h.
+// Figures of the limits on what a user keeps: see storage.h and ledger_share.h.
 #pragma once
 
 #include "base/units.h"
@@ -9,5 +9,11 @@ namespace harrow {
 inline constexpr Bytes kUsersOfUncountedStorage = 256;
 // Well within what one transaction may read.
 inline constexpr std::size_t kJobsPerStorageRead = 64;
+
+// At most what a finished job takes of etcd's database, with a result that lies there, and a call.
+inline constexpr Bytes kLedgerBytesPerJob = 8 * KiB;
+inline constexpr Bytes kLedgerBytesPerCall = 512;
+// A user's share of the ledger is a multiple of one part in so many.
+inline constexpr Bytes kLedgerShareSteps = 64;
 
 }  // namespace harrow

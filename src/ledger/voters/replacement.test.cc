@@ -13,6 +13,7 @@
 #include "ledger/testing/slow_disk.h"
 #include "ledger/testing/test_cluster.h"
 #include "ledger/testing/writers.h"
+#include "ledger/users/ledger_share.h"
 #include "ledger/voters/membership_manager.h"
 #include "ledger/voters/recovery.h"
 
@@ -339,10 +340,12 @@ TEST_F(FullLedgerTest, ItRefusesJobsInTimeAndTakesThemAgainOnceSomeAreDeleted) {
     }
     return !has_room();
   }));
+  EXPECT_TRUE(eventually([&] { return cluster_->ledger().get(kLedgerShareKey).has_value(); }));
   ASSERT_TRUE(writers_->progress());
   const Revision last = write({.prefix_deletes = {"junk/"}});
   member(voters_[0]).compact(last);  // As etcd would, in a minute or two.
   EXPECT_TRUE(eventually([&] { return has_room(); }));
+  EXPECT_TRUE(eventually([&] { return !cluster_->ledger().get(kLedgerShareKey); }));
 }
 
 TEST_F(FullLedgerTest, ItOutlivesEtcdsAlarmAndAPowerCutDuringIt) {

@@ -4,6 +4,7 @@
 
 #include "ledger/entries.h"
 #include "ledger/tunables.h"
+#include "ledger/users/ledger_share.h"
 #include "ledger/voters/calls.h"
 
 namespace harrow {
@@ -51,15 +52,22 @@ void SpaceKeeper::note_fullness(const MemberStatus& own) {
     limit_ = quota ? std::min(kLedgerLimit, Bytes(*quota * kUsableShareOfQuota)) : kLedgerLimit;
   }
   const bool full = own.database_in_use >= *limit_;
+  const Bytes share = share_of_ledger(own.database_in_use, *limit_);
   // A write of an earlier manager's may come late, so the note is checked now and then.
-  if (noted_full_ == full && Clock::now() < noted_at_ + kAuditInterval) return;
+  if (noted_full_ == full && noted_share_ == share && Clock::now() < noted_at_ + kAuditInterval)
+    return;
   noted_full_.reset();
   if (own_.entry(kFullKey).has_value() != full) {
     spdlog::warn("the ledger is {}", full ? "full, and takes no new jobs" : "no longer full");
     context_.ledger.commit_or_throw(full ? Transaction{.puts = {{kFullKey, encode(*limit_)}}}
                                          : Transaction{.deletes = {kFullKey}});
   }
+  if (decode_entry<Bytes>(own_.entry(kLedgerShareKey)).value_or(0) != share) {
+    context_.ledger.commit_or_throw(share ? Transaction{.puts = {{kLedgerShareKey, encode(share)}}}
+                                          : Transaction{.deletes = {kLedgerShareKey}});
+  }
   noted_full_ = full;
+  noted_share_ = share;
   noted_at_ = Clock::now();
 }
 

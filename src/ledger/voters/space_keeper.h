@@ -22,7 +22,7 @@ class SpaceKeeper {
   // Frees what can be freed, and takes back etcd's alarm. etcd raises it again if need be.
   void end_alarm(const MemberStatus& own, const Members& members);
 
-  // Says in the ledger whether it is full.
+  // Says in the ledger whether it is full, and how much of it one user may hold.
   void note_fullness(const MemberStatus& own);
 
  private:
@@ -30,6 +30,7 @@ class SpaceKeeper {
   MemberClient own_;
   std::optional<Bytes> limit_;
   std::optional<bool> noted_full_;
+  Bytes noted_share_ = 0;
   Clock::time_point noted_at_;
 };
 

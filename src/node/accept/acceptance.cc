@@ -9,6 +9,7 @@
 #include "base/file_chunks.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/nodes/census.h"
+#include "ledger/users/ledger_share.h"
 #include "ledger/users/quotas.h"
 #include "ledger/voters/space_keeper.h"
 #include "network/leaf_file.h"
@@ -130,6 +131,7 @@ JobId Acceptance::find_or_create(const Upload& upload, const Submission& submiss
   }
   require_room_in_queue(parts_.ledger, config_.queue_limit);
   require_room_in_ledger(parts_.ledger);
+  if (!upload.caller.administrator) require_share_for_job(parts_.ledger, submission.owner);
   const TemporaryFolder folder(parts_.disk.scratch_path().parent_path());
   PlannedJob planned = planner_.prepare(upload, submission, folder.path(), stop);
   if (!upload.caller.administrator) {  // To spare the disks. Again the commit decides.
@@ -154,7 +156,10 @@ JobId Acceptance::repeat(const JobId& earlier, const Upload& upload, const Submi
           upload.idempotency_key, earlier);
     }
   }
-  if (!upload.call.empty()) note_call(parts_.ledger, submission.owner, upload.call, earlier);
+  if (!upload.call.empty() && !find_job_by_call(parts_.ledger, submission.owner, upload.call)) {
+    if (!upload.caller.administrator) require_share_for_call(parts_.ledger, submission.owner);
+    note_call(parts_.ledger, submission.owner, upload.call, earlier);
+  }
   return earlier;
 }
 

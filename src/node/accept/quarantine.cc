@@ -7,14 +7,17 @@
 #include <mutex>
 
 #include "base/codec.h"
+#include "base/confinement.h"
 #include "node/tunables.h"
 
 namespace harrow {
 namespace {
 
 constexpr int kCrashSignals[] = {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT};
+constexpr char kSuspect[] = "/suspect";
 
-std::atomic<bool> armed, crashed, reported;
+std::atomic<bool> armed, crashed, surely_its_fault, reported;
+std::atomic<pid_t> accepting_thread;
 std::atomic<bool> reporter_may_go;
 struct sigaction actions_before[NSIG];
 // So that the handler runs after a stack overflow too.
@@ -25,9 +28,17 @@ void release_reporter() {
   reporter_may_go.notify_all();
 }
 
+// A signal that is sent to the whole process reaches any thread. Of those, SIGABRT is how a
+// supervisor ends a process, and the others can only stand for a fault.
+bool points_at_the_upload(const siginfo_t& signal) {
+  if (signal.si_code == SI_USER || signal.si_code == SI_QUEUE) return signal.si_signo != SIGABRT;
+  return ::gettid() == accepting_thread || Confinement::current() != nullptr;
+}
+
 // The crash may have left a lock held that the reporter needs, so the wait has a limit.
-void on_crash(int number) {
+void on_crash(int number, siginfo_t* signal, void*) {
   if (armed) {
+    if (points_at_the_upload(*signal)) surely_its_fault = true;
     crashed = true;
     release_reporter();
     constexpr std::chrono::microseconds kStep{10'000};
@@ -43,8 +54,8 @@ void handle_crashes() {
   static std::once_flag once;
   std::call_once(once, [] {
     struct sigaction action {};
-    action.sa_handler = on_crash;
-    action.sa_flags = SA_ONSTACK;
+    action.sa_sigaction = on_crash;
+    action.sa_flags = SA_ONSTACK | SA_SIGINFO;
     for (const int number : kCrashSignals) ::sigaction(number, &action, &actions_before[number]);
   });
 }
@@ -54,10 +65,13 @@ std::string key_of(const Upload& upload) {
   return "jobs/quarantine/" + digest(bytes_of(identity)).hex();
 }
 
-void report(Ledger& ledger, const std::string& key, const NodeId& self, const std::string& user) {
+void report(Ledger& ledger, const std::string& key, bool guilty, const NodeId& self,
+            const std::string& user) {
   try {
-    ledger.commit({.puts = {{key, self.value, ledger.grant_lease(kQuarantineTime)}}});
-    spdlog::critical("crashed while accepting an upload of {}, which all nodes now refuse", user);
+    const LeaseId lease = ledger.grant_lease(kQuarantineTime);
+    ledger.commit({.puts = {{guilty ? key : key + kSuspect, self.value, lease}}});
+    spdlog::critical("crashed while accepting an upload of {}, which {}", user,
+                     guilty ? "all nodes now refuse" : "need not be the cause");
   } catch (const Error& error) {
     spdlog::critical("crashed while accepting an upload of {}: {}", user, error.what());
   }
@@ -68,20 +82,23 @@ void report(Ledger& ledger, const std::string& key, const NodeId& self, const st
 
 Quarantine::Quarantine(Ledger& ledger, const NodeId& self, const Upload& upload) {
   const std::string key = key_of(upload);
-  if (const std::optional<Entry> victim = ledger.get(key)) {
+  const auto marks = ledger.get_all({key, key + kSuspect});
+  if (const std::optional<Entry>& victim = marks[0]) {
     throw Refused(
         "node {} crashed while it planned this very submission, so no node takes it for {} "
         "minutes; that is a bug in Harrow, so please report it, with the network and the options",
         victim->value, kQuarantineTime / std::chrono::minutes(1));
   }
   reporter_may_go = false;
-  reporter_ = std::thread([&ledger, key, self, user = upload.caller.owner] {
-    reporter_may_go.wait(false);
-    if (crashed) report(ledger, key, self, user);
-  });
+  reporter_ =
+      std::thread([&ledger, key, self, user = upload.caller.owner, suspect = marks[1].has_value()] {
+        reporter_may_go.wait(false);
+        if (crashed) report(ledger, key, surely_its_fault || suspect, self, user);
+      });
   const stack_t stack{.ss_sp = handler_stack, .ss_size = sizeof handler_stack};
   ::sigaltstack(&stack, &stack_before_);
   handle_crashes();
+  accepting_thread = ::gettid();
   armed = true;
 }
 

@@ -3,7 +3,8 @@
 // A client takes a node that dies for one that has failed, and sends the same upload to another. So
 // a node that crashes while it accepts an upload says so in the ledger before it ends, and all
 // nodes then refuse that upload for a while. Only a fault of the program's own counts: a node that
-// is killed, or loses its power, leaves nothing against the job.
+// is killed, or loses its power, leaves nothing against the job. A crash in other work of the node
+// makes the upload only a suspect, which is refused if a second node crashes with it.
 #pragma once
 
 #include <signal.h>

@@ -60,6 +60,7 @@ ClientApi::ClientApi(const NodeConfig& config, const NodeParts& parts,
       admission_(parts),
       acceptance_(config, parts),
       waiters_(parts.ledger, parts.cluster_size),
+      copies_(parts.blobs, parts.disk),
       planner_("planner", 1),
       fetchers_("results", kResultFetches) {
   add_routes(config.disk_budget);
@@ -205,12 +206,13 @@ void ClientApi::get_result(const HttpRequest& request, const HttpReply& reply) {
   const Content& mantissa = job.result->mantissa;
   if (!mantissa.blob) return reply({.content_type = kBinaryType, .body = mantissa.bytes});
   const wire::Party party{wire::Party::kUser, request.caller.owner};
-  fetchers_.post(party, [this, reply, result = stored_blob(job.record.id, *mantissa.blob)] {
-    reply(answer([&] { return fetch_result(result); }));
+  fetchers_.post(party, [this, reply, caller = request.caller,
+                         result = stored_blob(job.record.id, *mantissa.blob)] {
+    reply(answer([&] { return fetch_result(caller, result); }));
   });
 }
 
-HttpResponse ClientApi::fetch_result(const StoredBlob& result) const {
+HttpResponse ClientApi::fetch_result(const Caller& caller, const StoredBlob& result) {
   std::vector<Peer> holders;
   for (const NodeId& id : result.holders) {
     if (const auto node = find_live_node(parts_.ledger, id)) {
@@ -218,8 +220,10 @@ HttpResponse ClientApi::fetch_result(const StoredBlob& result) const {
     }
   }
   try {
-    HttpResponse response =
-        HttpResponse::from_file(parts_.blobs.fetch(result.blob, holders, {}, stop_.get_token()));
+    const std::stop_token stop = stop_.get_token();
+    HttpResponse response = HttpResponse::from_file(
+        caller.administrator ? parts_.blobs.fetch(result.blob, holders, {}, stop)
+                             : copies_.fetch(caller.owner, result.blob, holders, stop));
     response.file_digest = result.blob.digest;
     return response;
   } catch (const Unavailable& error) {

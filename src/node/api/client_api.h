@@ -11,6 +11,7 @@
 #include "node/api/admission_control.h"
 #include "node/api/callers.h"
 #include "node/api/job_waiters.h"
+#include "node/api/result_copies.h"
 
 namespace harrow {
 
@@ -32,7 +33,7 @@ class ClientApi {
   void submit(const HttpRequest& request, const HttpReply& reply);
   void get_job(const HttpRequest& request, const HttpReply& reply);
   void get_result(const HttpRequest& request, const HttpReply& reply);
-  HttpResponse fetch_result(const StoredBlob& result) const;
+  HttpResponse fetch_result(const Caller& caller, const StoredBlob& result);
   void cancel(const HttpRequest& request, const HttpReply& reply);
   void remove(const HttpRequest& request, const HttpReply& reply);
   void list_jobs(const HttpRequest& request, const HttpReply& reply);
@@ -55,6 +56,7 @@ class ClientApi {
   std::atomic<unsigned> submissions_ = 0;  // Being planned, or waiting for that.
   std::stop_source stop_;
   JobWaiters waiters_;
+  ResultCopies copies_;
   wire::ThreadLane planner_;
   wire::ThreadLane fetchers_;
 };

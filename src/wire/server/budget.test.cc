@@ -1,6 +1,7 @@
 // Nobody can take what another needs: memory, a place for a connection, or a turn in a lane.
 #include "wire/server/budget.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <future>
@@ -53,6 +54,12 @@ TEST_F(Shares, AllUsersTogetherLeaveRoomForPeersAndTheAdministrator) {
   EXPECT_GE(peers, kMessageBudget - kClientsBudget);
   EXPECT_GE(administrator, kAdministratorsReserve);
   EXPECT_LE(total + peers + administrator, kMessageBudget);
+}
+
+// A known issue, which is expected to fail.
+TEST_F(Shares, FourUsersWhoConspireLeaveRoomForAFifth) {
+  for (int user = 0; user < 4; ++user) take_all({Party::kUser, std::to_string(user)});
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(take_all(kAda), kTlsSession), "kTlsSession");
 }
 
 TEST_F(Shares, AReplyBeyondTheBudgetIsHeldOneAtATimeAndAtNobodyElsesExpense) {
