@@ -21,4 +21,4 @@ bound, which only new jobs raise, and is counted afresh only once that passes a 
 A user who is alone on a cluster can keep results on only half of its disks; the administrator can submit for them beyond that. Two more reads of the ledger for each submission, and two scans of the stored
 blobs for a user above a 256th. Two new keys. Two users who begin at the same moment can each take half of what was left. Results of up to 2 KiB lie in the ledger, and have [a limit of their own](bug-N62-one-user-fills-the-ledger.md).
 
-Checked independently of the code: by looking for what else a user can keep. That found N62, and [N63](bug-N63-downloads-fill-every-disk.md).
+Checked independently of the code: by looking for what else a user can keep. That found N62, [N63](bug-N63-downloads-fill-every-disk.md) and [N65](bug-N65-tensors-fill-every-disk.md).

@@ -33,3 +33,6 @@ Its plan depends on the measured rates. With links of 300 MB/s or more it needs 
 finish a lagging range as a duplicate, which is no recovery. The test was wrong to assume one gang, so `tests/test_hangs.py` now gives its cluster a link rate, that of an idle machine. Its jobs, faults and limits are unchanged.
 
 The two fault trials and five other tests that had failed earlier beside a compile left no logs, so their causes are not known.
+
+Checked independently of the code: the calls in which held threads stop were sampled for a minute, at a load of 450. A call that does not mean a disk, such as a send, still counts against one, but no thread was in
+such calls for more than three samples in a row, and no disk was blamed. The fixture of `tests/test_hangs.py` changes no job, fault or assertion.

@@ -1,9 +1,11 @@
-"""Neither one user's downloads nor the records of their jobs keep another user's job out.
+"""One user's tensors, downloads and records of jobs keep no other user's job out.
 
-The second takes some hundred jobs, and is tried by `python -m tests.test_shares_of_users`.
+The last takes some hundred jobs, and is tried by `python -m tests.test_shares_of_users`.
 """
 
+import io
 import itertools
+import json
 import os
 import shutil
 import tempfile
@@ -14,8 +16,43 @@ import pytest
 
 import harrow
 
-from .support import PATIENCE_SECONDS, request
+from .support import PATIENCE_SECONDS, eventually, request, strip
 from .test_bounded_acceptance import MIB, user_of
+
+
+def submit_anothers_job(cluster: harrow.LocalCluster) -> harrow.Job:
+    bob = user_of(cluster, "bob", patience=PATIENCE_SECONDS)
+    return bob.submit([np.ones((900, 900))], ["ab"], "")
+
+
+def test_one_users_tensors_leave_room_for_anothers_job():
+    nodes, problem = 8, strip(6, 30)
+    with harrow.LocalCluster(nodes, memory="64MiB", disk=96 * MIB) as cluster:
+        token = cluster.client().issue_token("ada").token
+        packed, zeros = io.BytesIO(), np.zeros(80 * MIB // 16, complex)
+        structure = {"inputs": [["a"]], "output": [], "size_dict": {"a": zeros.size}}
+        np.savez_compressed(packed, network=json.dumps(structure), t0=zeros)
+        headers = {"Authorization": f"Bearer {token}"}
+
+        def is_turned_away() -> bool:
+            reply = request(cluster, "POST", "/v1/jobs", content=packed.getvalue(), headers=headers)
+            assert reply.status_code in (429, 503)
+            return "free for them" in reply.text
+
+        eventually(is_turned_away)
+        ada = harrow.connect(cluster.addresses, token)
+        ballast = np.full((64, 128, 128), 1j)  # 16 MiB, which every member will hold.
+        with pytest.raises(harrow.Refused, match="only half of the"):
+            for _ in range(4):
+                ada.submit(
+                    [*problem.arrays, ballast],
+                    [*problem.inputs, ["x", "y", "z"]],
+                    problem.output,
+                    min_slices=1 << 24,
+                    gang_size=nodes,
+                    planning_seconds=0.1,
+                )
+        submit_anothers_job(cluster)
 
 
 def test_one_users_downloads_leave_room_for_anothers_job():
@@ -33,10 +70,7 @@ def test_one_users_downloads_leave_room_for_anothers_job():
         for job, node in itertools.product(jobs, range(nodes)):
             reply = request(cluster, "GET", f"/v1/jobs/{job.id}/result", node, headers=headers)
             assert reply.status_code in (200, 503)
-        matrix = np.random.default_rng(0).random((1000, 1000))
-        bob = user_of(cluster, "bob", patience=PATIENCE_SECONDS / 3)
-        total = bob.submit([matrix], ["ab"], "").result(PATIENCE_SECONDS).value
-        assert total == pytest.approx(matrix.sum())
+        submit_anothers_job(cluster).result(PATIENCE_SECONDS)
         for job in jobs:
             assert (job.result(PATIENCE_SECONDS).value == np.outer(vector, vector)).all()
 

@@ -178,7 +178,7 @@ void check_total_size(const Network& network, const NetworkLimits& limits) {
                   format_bytes(limits.value_bytes));
   }
   if (bytes > static_cast<double>(limits.free_bytes)) {
-    throw Unavailable("the network's tensors take {}, and this disk has {} free",
+    throw Unavailable("the network's tensors take {}, and this disk has {} free for them",
                       format_bytes(bytes), format_bytes(limits.free_bytes));
   }
 }

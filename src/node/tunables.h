@@ -50,6 +50,8 @@ inline constexpr Seconds kMostStageTime{400};
 inline constexpr unsigned kMostSearchesOfAJob = 4;
 // A stage that reads or writes the tensors gets a second more for so many bytes of them.
 inline constexpr double kLeastLeafRate = 1e6;
+// A user's upload and its tensors together leave one part in so many of the disk's room free.
+inline constexpr Bytes kDiskPerRoomLeftByUnpacking = 4;
 // Planning that outgrows its memory borrows one part in so many more than it needs.
 inline constexpr Bytes kPlanningGrowthSteps = 4;
 // A node that cannot plan beside its gang is recalled from its job, unless one node in so many is

@@ -56,6 +56,19 @@ Bytes blob_capacity(const ClusterCensus& census) {
   return capacity;
 }
 
+// Every node that has worked for a job keeps its leaves until the job ends.
+Bytes storage_of_leaves(Bytes size, const JobShape& shape, const ClusterCensus& census) {
+  const double members =
+      std::min<double>(1.0 * shape.tasks() * shape.gang_size, census.disk_sizes.size());
+  return size * std::max(members / kBlobCopies, 1.0);
+}
+
+// A user may hold both for an hour of planning, and the tensors for as long as the job runs.
+Bytes room_to_unpack(const Upload& upload, Bytes free) {
+  if (upload.caller.administrator) return free;
+  return free - std::min(free, (free + upload.body->size()) / kDiskPerRoomLeftByUnpacking);
+}
+
 ClusterProfile gang_profile(const ClusterCensus& census, Rank gang_size) {
   ClusterProfile profile = profile_with(gang_size, census.live, census.known);
   profile.rates = census.rates.of_gang(gang_size);
@@ -184,12 +197,14 @@ NewJob JobPlanner::prepare_in(PlanningMemory& memory, const Task& task) {
              .fingerprints = fingerprints,
              .call = upload.call};
   const auto size = [](const Path& file) { return File::open(file).size(); };
-  job.storage = size(folder / kLeafFile) + size(folder / kPlanFile) +
-                sum_file_size(prepared.plan, {0, prepared.plan.slices});
+  job.storage = storage_of_leaves(size(folder / kLeafFile), job.record.shape, census) +
+                size(folder / kPlanFile) + sum_file_size(prepared.plan, {0, prepared.plan.slices});
   if (prepared.fallback) {
     job.fallback =
         write_plan(*prepared.fallback, folder / kFallbackPlanFile, common, census, disk_used);
-    job.storage += size(fallback_leaves(folder / kLeafFile)) + size(folder / kFallbackPlanFile);
+    job.storage += storage_of_leaves(size(fallback_leaves(folder / kLeafFile)),
+                                     job.fallback->record.shape, census) +
+                   size(folder / kFallbackPlanFile);
   }
   return job;
 }
@@ -207,8 +222,9 @@ Checksum JobPlanner::fingerprint(const Upload& upload, const Submission& submiss
 
 Network JobPlanner::unpack(const Upload& upload, const Path& leaf_file, const ClusterCensus& census,
                            PlanningMemory& memory) const {
+  std::filesystem::remove(leaf_file);  // That of an attempt which ran out of memory.
   NetworkLimits limits{.value_bytes = std::ranges::max(census.disk_sizes),
-                       .free_bytes = free_disk(),
+                       .free_bytes = room_to_unpack(upload, free_disk()),
                        .quota_bytes = upload.caller.upload_quota};
   memory.allow(time_for_leaves(limits.free_bytes));  // Its work is in proportion to its files.
   for (bool refused = false;;) {
