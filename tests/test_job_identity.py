@@ -1,5 +1,6 @@
 """An answer belongs to the request that it is given for."""
 
+import fcntl
 import hashlib
 import io
 import json
@@ -137,6 +138,10 @@ def test_a_name_means_the_job_submitted_last_whatever_the_clocks_say(tmp_path):
     with harrow.LocalCluster(nodes=6, memory="64MiB") as cluster:
         sound, ahead = cluster.layout["nodes"][0], cluster.layout["nodes"][5]
         kill(ahead)
+        # On a busy machine its last thread may outlast the next node's patience.
+        folder = os.open(ahead["data"], os.O_RDONLY)
+        fcntl.flock(folder, fcntl.LOCK_EX)
+        os.close(folder)
         environment = os.environ | {"LD_PRELOAD": str(library)}
         subprocess.Popen(ahead["command"], env=environment, process_group=0)
         cluster.client(ahead["id"]).submit(*number(1), name="scan")
