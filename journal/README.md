@@ -259,6 +259,10 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N52](bug-N52-alarms-near-underflow.md) | Open: a right result raises `Inexact` if numbers that matter are close to underflow |
 | [N60](bug-N60-planner-lists-every-group.md) | Pricing a huge multiply took gigabytes |
 | [N61](bug-N61-misread-option.md) | One misread bit changed a job's options |
+| [N62](bug-N62-one-user-fills-the-ledger.md) | One user's tiny jobs, or mere repeats of one, could fill the ledger, and nobody could submit |
+| [N63](bug-N63-downloads-fill-every-disk.md) | One user's downloads of their own results filled every disk |
+| [N64](bug-N64-crash-blamed-on-a-bystander.md) | A node that was aborted, or crashed in other work, got a valid job refused for an hour |
+| [N65](bug-N65-tensors-fill-every-disk.md) | The tensors of one user's running jobs filled the disks |
 | [N90](bug-N90-dagger-of-a-dropped-gate.md) | Open: `dagger=True` on a gate that quimb's split drops is missed |
 | [N100](bug-N100-base-changed-by-qpy.md) | A controlled gate from a QPY file got a wrong amplitude |
 

@@ -3,6 +3,7 @@
 import contextlib
 import io
 import json
+import select
 import socket
 from collections.abc import Iterator
 from pathlib import Path
@@ -53,6 +54,10 @@ def status_of(connection: socket.socket) -> int:
     return int(connection.recv(4096).split()[1])
 
 
+def is_answered(connection: socket.socket) -> bool:
+    return bool(select.select([connection], [], [], 0)[0])
+
+
 def scratch_of(cluster: harrow.LocalCluster, node: int) -> Path:
     return Path(cluster.layout["nodes"][node]["data"], "store", "scratch")
 
@@ -64,10 +69,17 @@ def is_planning(cluster: harrow.LocalCluster, node: int) -> bool:
 def occupy(
     held: contextlib.ExitStack, cluster: harrow.LocalCluster, node: int, token: str, body: bytes
 ) -> socket.socket:
+    def attempt() -> socket.socket | None:
+        connection = held.enter_context(upload(cluster, node, token, body))
+        eventually(lambda: is_planning(cluster, node) or is_answered(connection))
+        if not is_answered(connection):
+            return connection
+        assert status_of(connection) == 429  # It drops the last job's files before it is free.
+        connection.close()
+        return None
+
     eventually(lambda: not is_planning(cluster, node))
-    connection = held.enter_context(upload(cluster, node, token, body))
-    eventually(lambda: is_planning(cluster, node))
-    return connection
+    return eventually(attempt)
 
 
 def assert_serves(cluster: harrow.LocalCluster, addresses: list[str]) -> None:
