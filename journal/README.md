@@ -263,6 +263,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N63](bug-N63-downloads-fill-every-disk.md) | One user's downloads of their own results filled every disk |
 | [N64](bug-N64-crash-blamed-on-a-bystander.md) | A node that was aborted, or crashed in other work, got a valid job refused for an hour |
 | [N65](bug-N65-tensors-fill-every-disk.md) | The tensors of one user's running jobs filled the disks |
+| [N66](bug-N66-two-tests-that-raced.md) | Two tests raced with a node that was still clearing up |
 | [N90](bug-N90-dagger-of-a-dropped-gate.md) | Open: `dagger=True` on a gate that quimb's split drops is missed |
 | [N100](bug-N100-base-changed-by-qpy.md) | A controlled gate from a QPY file got a wrong amplitude |
 
