@@ -28,3 +28,6 @@ Each 128 KiB that is copied rereads both logs, so a voter that is far behind and
 ## What was not chosen
 
 Telling a damaged disk from a killed process by how etcd ended. A full disk, a port in use and a lack of memory all end it as damage does.
+
+Checked independently of the code: random power cuts on real processes, also during the restart, with wiped, rolled-back and ruined disks and a snapshot every 50 entries; a copy across two of the log's
+files; and a log that ends inside a record (`EtcdTest.AMemberResumesFromALogThatEndsInsideARecord`). No write was lost, but it found [N13](bug-N13-voters-interrupt-a-long-copy.md), which also changed the size of a copy's steps.

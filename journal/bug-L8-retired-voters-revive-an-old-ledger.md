@@ -25,6 +25,7 @@ They say whom they wait for, and `harrow recover` overrules them. The ledger gro
 
 No rule can make the retired voters wait for nodes that they never heard of. If only such nodes know better, and are off, the old ledger can still start. The true logs are then kept.
 The same holds, by choice, for up to four known nodes if the five disks all look current: otherwise three late nodes would keep every cluster of eight down.
+And it holds if three of the other nodes answer, but were off while the voters changed: otherwise a large cluster would wait for twelve of its sixteen contacts.
 `RestartRulesTest.RetiredVotersDoNotWaitForSuccessorsThatTheyNeverHeardOf` expects that failure.
 
 ## What was not chosen

@@ -19,3 +19,5 @@ The list only says who founds the ledger. It then grows to five voters, and jobs
 ## Cost
 
 One more read for each submission. In a cluster of fewer than five nodes, which takes no jobs, a voter that restarts votes again only after the ledger has restarted or grown.
+
+Checked independently of the code: the test fails on the engine from before the fix, whose ledger never has five voters.

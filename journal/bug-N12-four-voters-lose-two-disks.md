@@ -1,8 +1,8 @@
-# N12. Four voters that lose two disks wait for the operator (open)
+# N12. Four voters that lost two disks waited for the operator (partly open)
 
 ## How it showed
 
-The seeded search of the voters' rules reaches it, and has to call the operator's recovery there. docs/ledger.md already listed it among the reasons to wait.
+The seeded search of the voters' rules reached it, and had to call the operator's recovery there. docs/ledger.md already listed it among the reasons to wait.
 
 ## Cause
 
@@ -11,12 +11,23 @@ between them, but are no quorum. That takes three failures before a repair.
 
 ## Fix
 
-None; it was not attempted. The restart would have to rebuild a lost member under its old id from another's whole database, or run a recovery by itself, which for a while puts new writes on one disk.
+Once all are frozen, the restart appends an entry of a new term to the newest log, and marks it as committed. That completes a promotion that was under way. If the voters are
+still four, the entry removes one whose log is gone, and two of three are a quorum. The manager then grows the ledger as usual.
+
+A member that catches up from before that entry passes through a set of three voters, in which two votes win. So only one such member may start behind.
+
+Still open: both bad disks have a log, and a database that etcd cannot open. That looks like two sound disks whose etcd was killed, and removing one of those would leave writes on
+two disks while two may still go bad.
 
 ## Test
 
-`RestartRulesTest.FourVotersDoNotRestartWithTwoEmptyDisks` expects the failure.
+`RestartTest.FourVotersRestartThoughTwoDisksAreEmpty`, `RestartRulesTest.OfFourVotersWithTwoBadDisksOneWhoseLogIsGoneIsRemoved` and `OfTwoLogsFromBeforeAForcedRemovalOnlyOneStartsBehind`.
+The search now excuses only the open case, whose failure `RestartRulesTest.FourVotersDoNotRestartWithTwoDatabasesThatEtcdCannotOpen` expects.
 
 ## Cost
 
-The ledger is down until an operator runs `harrow recover`.
+Until a fourth voter has joined, a write may be on only two disks; no job is taken meanwhile. One more call, and one more field in a log's summary.
+
+## What was not chosen
+
+Running a recovery unasked. Its new era would override the true ledger if these voters were retired ones ([L8](bug-L8-retired-voters-revive-an-old-ledger.md)).

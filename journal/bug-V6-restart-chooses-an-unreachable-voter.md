@@ -20,3 +20,5 @@ nothing happens, one more voter takes it up every 3 s.
 ## Cost
 
 None beyond L2's. Two voters no longer have to join afresh after each power cut.
+
+Checked independently of the code: `EveryVoterResumesFromItsOwnDisk` fails if only three are started. The turns caused [N13](bug-N13-voters-interrupt-a-long-copy.md).

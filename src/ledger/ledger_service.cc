@@ -105,8 +105,11 @@ LedgerService::LedgerService(LedgerConfig config, HttpServer& open_server)
     parts->rosters.hear(news.roster);
     return Done{};
   });
-  serve<AskReport>(server, Lane::kDisk,
-                   [parts](const AskReport&) { return parts->local_member.report(); });
+  serve<AskReport>(server, Lane::kDisk, [parts](const AskReport&) {
+    VoterReport report = parts->local_member.report();
+    report.convening = parts->voter.convenes();
+    return report;
+  });
   serve<Freeze>(server, Lane::kDisk,
                 [parts](const Freeze& order) { return parts->local_member.freeze(order.ballot); });
   serve<ReadLog>(server, Lane::kDisk,
@@ -114,6 +117,8 @@ LedgerService::LedgerService(LedgerConfig config, HttpServer& open_server)
   serve<ExtendLog>(server, Lane::kDisk, [parts](const ExtendLog& order) {
     return parts->local_member.extend_log(order);
   });
+  serve<CloseLog>(server, Lane::kDisk,
+                  [parts](const CloseLog& order) { return parts->local_member.close_log(order); });
   serve<StartMember>(server, Lane::kDisk, [parts](const StartMember& order) {
     parts->local_member.start(order);
     return Done{};

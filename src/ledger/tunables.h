@@ -124,6 +124,9 @@ inline constexpr Seconds kBystanderInterval{10};
 
 // Members without a leader are left to elect one for this long; then they count as stuck.
 inline constexpr Seconds kElectionAllowance{30};
+// One that is stopped as stuck gets twice as long next time, up to this: etcd may need longer just
+// to open a large database.
+inline constexpr Seconds kLongestElectionAllowance{960};
 
 // For asking a member or a node how it is, and for having a node stop or start its member.
 inline constexpr Seconds kProbeTimeout{1};
@@ -140,7 +143,9 @@ inline constexpr Seconds kCommitReminder{8};
 
 // A log is copied in pieces of this size, which fit one call.
 inline constexpr Bytes kLogPiece = 256 * KiB;
-// Each piece reads the whole log, and a recovery first copies a whole database.
+// Its entries are read and appended this much at a time.
+inline constexpr Bytes kLogBatch = 2 * MiB;
+// Each batch reads the whole log, and a recovery first copies a whole database.
 inline constexpr Seconds kDiskOrderTimeout{30};
 inline constexpr Seconds kRecoveryTimeout{300};
 

@@ -179,5 +179,19 @@ TEST_F(EtcdTest, ATornEndOfTheLogIsDroppedButOtherDamageIsReported) {
   EXPECT_EQ(summarize_log(data_)->end.index, end - 1);
 }
 
+// A file that Harrow has appended to has no reserved space, so a power cut can end it anywhere.
+TEST_F(EtcdTest, AMemberResumesFromALogThatEndsInsideARecord) {
+  const std::string value(4 * KiB, 'v');
+  ledger_.commit_or_throw({.puts = {{"whole"}}});
+  ledger_.commit_or_throw({.puts = {{"torn", value}}});
+  process_.reset();
+  const LogIndex end = summarize_log(data_)->end.index;
+  const Path wal = files_in(data_ / "member" / "wal", ".wal").at(0);
+  std::filesystem::resize_file(wal, round_up(read_file(wal).find(value), 512));
+  EXPECT_EQ(summarize_log(data_)->end.index, end - 1);
+  start(EtcdLaunch::Mode::kResume);
+  EXPECT_TRUE(ledger_.get("whole"));
+}
+
 }  // namespace
 }  // namespace harrow

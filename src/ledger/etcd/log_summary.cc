@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "base/error.h"
 #include "ledger/etcd/member_messages.h"
@@ -17,7 +18,7 @@ enum IdentityField { kOwner = 1, kCluster = 2 };
 enum EntryField { kEntryKind = 1, kEntryTerm = 2, kEntryIndex = 3, kEntryData = 4 };
 enum StateField { kTerm = 1, kVote = 2, kCommitted = 3 };
 enum MarkerField { kMarkerIndex = 1, kMarkerTerm = 2 };
-enum ChangeField { kChangeKind = 2, kChangedMember = 3, kChangeDetails = 4 };
+enum ChangeField { kRequest = 1, kChangeKind = 2, kChangedMember = 3, kChangeDetails = 4 };
 enum SnapshotFileField { kFileChecksum = 1, kFileContent = 2 };
 enum SnapshotField { kStore = 1, kPlace = 2 };
 enum PlaceField { kPlaceIndex = 2, kPlaceTerm = 3 };
@@ -36,6 +37,8 @@ struct Replay {
   std::map<LogIndex, std::uint64_t> terms;  // Where each run of one term's entries begins.
   // The entries up to here are missing, or were superseded by a leader's snapshot.
   LogIndex superseded = 0;
+  LogIndex missing = 0;           // Those up to here are in no file of the log.
+  std::set<std::string> markers;  // The names of the snapshots that were written whole.
 
   // Zero if there is no such entry.
   std::uint64_t term_at(LogIndex index) const {
@@ -48,7 +51,7 @@ struct Replay {
 void take_entry(const protobuf::Message& entry, Replay& log) {
   const LogPosition at{entry.number[kEntryTerm], entry.number[kEntryIndex]};
   if (at.index > log.end.index + 1) {
-    log.superseded = at.index - 1;
+    log.superseded = log.missing = at.index - 1;
     log.terms.clear();
   }
   log.terms.erase(log.terms.lower_bound(at.index), log.terms.end());
@@ -73,6 +76,7 @@ Replay replay(Wal& wal) {
       take_entry(fields, log);
     } else if (record->kind == WalRecord::kSnapshot) {
       const LogIndex index = fields.number[kMarkerIndex];
+      log.markers.insert(fmt::format("{:016x}-{:016x}", fields.number[kMarkerTerm], index));
       if (log.term_at(index) != fields.number[kMarkerTerm]) {
         log.superseded = std::max(log.superseded, index);
       }
@@ -94,20 +98,26 @@ struct Snapshot {
   Members members;
 };
 
-// A snapshot beyond the commit mark was being received when the member stopped. etcd ignores it.
-Snapshot newest_snapshot(const Path& folder, LogIndex committed) {
+Snapshot read_snapshot(const Path& path) {
+  const std::string bytes = read_file(path);
+  const protobuf::Message file = protobuf::parse(bytes);
+  if (bytes.empty() || etcd_checksum(file.bytes[kFileContent]) != file.number[kFileChecksum]) {
+    throw Corrupt("{} fails its checksum", path.string());
+  }
+  const protobuf::Message snapshot = protobuf::parse(file.bytes[kFileContent]);
+  const protobuf::Message place = protobuf::parse(snapshot.bytes[kPlace]);
+  return {{place.number[kPlaceTerm], place.number[kPlaceIndex]},
+          etcd::read_snapshot_members(snapshot.bytes[kStore])};
+}
+
+// As in etcd, one that the log does not name, or that is beyond the commit mark, does not count: it
+// was being written or received when the member stopped.
+Snapshot newest_snapshot(const Path& folder, const Replay& log) {
   const std::vector<Path> paths = files_in(folder, ".snap");
   for (const Path& path : std::views::reverse(paths)) {
-    const std::string bytes = read_file(path);
-    const protobuf::Message file = protobuf::parse(bytes);
-    if (etcd_checksum(file.bytes[kFileContent]) != file.number[kFileChecksum]) {
-      throw Corrupt("{} fails its checksum", path.string());
-    }
-    const protobuf::Message snapshot = protobuf::parse(file.bytes[kFileContent]);
-    const protobuf::Message place = protobuf::parse(snapshot.bytes[kPlace]);
-    if (bytes.empty() || place.number[kPlaceIndex] > committed) continue;
-    return {{place.number[kPlaceTerm], place.number[kPlaceIndex]},
-            etcd::read_snapshot_members(snapshot.bytes[kStore])};
+    if (!log.markers.contains(path.stem())) continue;
+    const Snapshot snapshot = read_snapshot(path);
+    if (snapshot.position.index <= std::max(log.committed, log.missing)) return snapshot;
   }
   return {};
 }
@@ -140,7 +150,11 @@ std::optional<LogSummary> summarize_log(const Path& data) {
   Wal wal(data / "member" / "wal");
   const Replay log = replay(wal);
   if (log.owner == MemberId{}) return std::nullopt;
-  const Snapshot base = newest_snapshot(data / "member" / "snap", log.committed);
+  const Snapshot base = newest_snapshot(data / "member" / "snap", log);
+  // The changes of members in between would be missed.
+  if (base.position.index < log.missing) {
+    throw Corrupt("{} has no snapshot that reaches entry {}", data.string(), log.missing);
+  }
   LogSummary summary{.owner = log.owner,
                      .end = std::max(log.end, base.position),
                      .committed = log.committed,
@@ -149,6 +163,10 @@ std::optional<LogSummary> summarize_log(const Path& data) {
                      .term = log.term,
                      .cluster = log.cluster};
   for (const auto& [index, change] : log.changes) {
+    const protobuf::Message fields = protobuf::parse(change);
+    if (fields.number[kChangeKind] == kRemove && fields.number[kRequest] == 0) {
+      summary.forced_removal = index;
+    }
     if (index <= base.position.index) continue;
     if (index <= log.committed) change_members(change, summary.settled);
     change_members(change, summary.latest);
@@ -225,6 +243,19 @@ void move_owner(const Path& data, const Address& node) {
                             protobuf::number_field(kEntryIndex, log.end.index + 1) +
                             protobuf::bytes_field(kEntryData, change);
   append_entries(data, {log.end.index, {entry}});
+}
+
+void append_and_commit(const Path& data, LogPosition position, std::optional<MemberId> removed) {
+  std::string entry = protobuf::number_field(kEntryTerm, position.term) +
+                      protobuf::number_field(kEntryIndex, position.index);
+  if (removed) {
+    const std::string change = protobuf::number_field(kChangeKind, kRemove) +
+                               protobuf::number_field(kChangedMember, removed->value);
+    entry += protobuf::number_field(kEntryKind, kMembershipEntry) +
+             protobuf::bytes_field(kEntryData, change);
+  }
+  append_entries(data, {position.index - 1, {entry}});
+  raise_marks(data, position.term, position.index);
 }
 
 void commit_whole_log(const Path& data) {

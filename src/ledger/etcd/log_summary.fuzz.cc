@@ -29,7 +29,7 @@ void write_disk(const DiskContent& disk) {
     wal.append({WalRecord{kind, data}});
   }
   write_scratch("member/wal/0.wal", read_file(log) + disk.tail);
-  write_scratch("member/snap/0.snap",
+  write_scratch("member/snap/0000000000000001-0000000000000001.snap",
                 number_field(1, etcd_checksum(disk.snapshot)) + bytes_field(2, disk.snapshot));
 }
 
@@ -50,6 +50,7 @@ std::vector<std::string> seeds() {
                             member_json(7, "\\\"") + "\"}}}}}}}}}}";
   return {without_checksum(DiskContent{
       .records = {{WalRecord::kIdentity, number_field(1, 7)},
+                  {WalRecord::kSnapshot, number_field(1, 1) + number_field(2, 1)},
                   {WalRecord::kEntry, entry},
                   {WalRecord::kState, number_field(1, 1) + number_field(3, 1)}},
       .snapshot = bytes_field(1, store) + bytes_field(2, number_field(2, 1) + number_field(3, 1)),

@@ -28,6 +28,7 @@ struct LogSummary {
   std::uint64_t term = 0;            // The latest that its member has heard of.
   std::uint64_t term_of_change = 0;  // Of the entry at `last_change`.
   std::uint64_t cluster = 0;         // etcd's name for it.
+  LogIndex forced_removal = 0;       // The last removal of a member that no leader proposed.
 };
 
 // Consecutive entries of a log, as etcd encodes them.
@@ -53,6 +54,9 @@ void raise_marks(const Path& data, std::uint64_t term, LogIndex committed);
 
 // Appends the change that gives the log's owner this address.
 void move_owner(const Path& data, const Address& node);
+
+// Appends an entry that does nothing but remove this member, if any, and marks it as committed.
+void append_and_commit(const Path& data, LogPosition position, std::optional<MemberId> removed);
 
 // Marks the whole log as committed. An etcd that starts alone drops what is not, and that may
 // include writes which were acknowledged.

@@ -35,6 +35,7 @@ class TestCluster {
   const Address& address(std::size_t node) const { return addresses_[node]; }
   Path folder(std::size_t node) const { return root_.path() / std::to_string(node); }
   Path etcd_data(std::size_t node) const { return etcd_data_in(folder(node) / "member"); }
+  pid_t pid(std::size_t node) const { return running_.at(node); }
   Ledger& ledger() { return ledger_; }
 
   // Waits until five running nodes vote and there is no other member. Returns them, the leader

@@ -127,9 +127,7 @@ bool VoterModel::is_repaired() const {
 bool VoterModel::lacks_disks_of_four() const {
   const auto lacks = [&](const Members& members) {
     return voters_among(members).size() < kFullSet &&
-           !are_quorum(members, [&](const Member& voter) {
-             return at(voter.node).disk.owner == voter.id && !at(voter.node).disk.ruined;
-           });
+           !are_quorum(members, [&](const Member& voter) { return !at(voter.node).disk.ruined; });
   };
   const auto rank = [](const Node& node) { return std::pair(node.disk.era, end_of(node.disk)); };
   const Disk& newest = std::ranges::max_element(nodes_, {}, rank)->disk;
@@ -284,12 +282,31 @@ void VoterModel::commit(Node& leader) {
       if (log[i].roster) hear(leader, rosters_[*log[i].roster]);
     }
     leader.committed = index;
-    if (leader.disk.era != era_) return;
-    // An entry's predecessors are the same wherever it is.
-    const LogIndex common = std::min<LogIndex>(index, history_.size());
-    if (log[common - 1].id != history_[common - 1].id) throw Error("a committed entry was lost");
-    history_.insert(history_.end(), log.begin() + common, log.begin() + index);
+    if (leader.disk.era == era_) add_to_history(log, index);
+    return;
   }
+}
+
+// An entry's predecessors are the same wherever it is.
+void VoterModel::add_to_history(const std::vector<Entry>& log, LogIndex through) {
+  const LogIndex common = std::min<LogIndex>(through, history_.size());
+  if (log[common - 1].id != history_[common - 1].id) throw Error("a committed entry was lost");
+  history_.insert(history_.end(), log.begin() + common, log.begin() + through);
+}
+
+// A crash may leave the entry written, but not marked.
+void VoterModel::close(Disk& disk, const ClosingEntry& closing) {
+  Members members = members_at(disk, disk.log.size());
+  Entry entry{closing.position.term, ++last_id_, disk.log.back().members};
+  if (std::erase_if(members, [&](const Member& each) { return each.id == closing.removes; })) {
+    entry.members = memberships_.size();
+    memberships_.push_back(members);
+  }
+  disk.log.push_back(entry);
+  disk.term = entry.term;
+  if (chance(0.2)) return;
+  disk.marked = disk.log.size();
+  add_to_history(disk.log, disk.marked);
 }
 
 void VoterModel::stop(Node& node) {
@@ -447,6 +464,12 @@ bool VoterModel::convene(Convening& own) {
       is_beyond_the_model(restart, own.reports)) {
     return false;
   }
+  if (restart.closing) {
+    if (!obeys(restart.source)) return false;
+    close(at(restart.source).disk, *restart.closing);
+    own.reports[restart.source] = report(at(restart.source));
+    return true;
+  }
   // A copy may stop part of the way, or fail.
   if (!restart.copying.empty() && flaw_ != Flaw::kIgnoresLogOfFailedEtcd && chance(0.9)) {
     Node& target = at(restart.copying[chance(0.8) ? 0 : random_() % restart.copying.size()]);
@@ -509,6 +532,10 @@ VoterReport VoterModel::report(const Node& node) const {
   report.log->term = disk.term;
   for (LogIndex i = 1; i < disk.log.size(); ++i) {
     if (disk.log[i].members == disk.log[i - 1].members) continue;
+    const std::size_t voters = voters_among(members_at(disk, i + 1)).size();
+    if (voters < std::min(kFullSet - 1, voters_among(members_at(disk, i)).size())) {
+      report.log->forced_removal = i + 1;
+    }
     report.log->last_change = i + 1;
     report.log->term_of_change = disk.log[i].term;
   }

@@ -72,7 +72,7 @@ class VoterModel {
 
   // Five running voters with the whole log, none of them drained, and no other member.
   bool is_repaired() const;
-  // Whether four voters, as a log may take them to be, have lost two disks.
+  // Whether four voters, as a log may take them to be, have two ruined databases.
   bool lacks_disks_of_four() const;
   std::vector<Node*> members();
   std::vector<Node>& nodes() { return nodes_; }
@@ -106,6 +106,8 @@ class VoterModel {
   void append(Node& leader, std::optional<Members> changed = {}, std::optional<Roster> roster = {});
   void copy(const Disk& from, Disk& to, LogIndex through);
   void commit(Node& leader);
+  void add_to_history(const std::vector<Entry>& log, LogIndex through);
+  void close(Disk& disk, const ClosingEntry& closing);
   void stop(Node& node);
   void start(Node& node);
 

@@ -36,6 +36,7 @@ struct VoterReport {
   bool may_found = false;
   std::optional<Roster> roster;
   bool failed_recovery = false;  // The last recovery from this disk did not come to serve.
+  bool convening = false;        // The node is carrying out a restart.
 };
 
 using VoterReports = std::map<Address, VoterReport>;  // Of the nodes that answered.
@@ -75,6 +76,20 @@ struct ExtendLog {
   using Reply = VoterReport;
   Ballot ballot;
   LogPiece piece;
+};
+
+// An entry of a new term, with which the whole of the newest log commits.
+struct ClosingEntry {
+  LogPosition position;
+  std::optional<MemberId> removes;
+};
+
+// To the frozen node that has that log.
+struct CloseLog {
+  static constexpr char kName[] = "ledger-close-log";
+  using Reply = VoterReport;
+  Ballot ballot;
+  ClosingEntry entry;
 };
 
 // What the frozen voters know together.

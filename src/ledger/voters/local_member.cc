@@ -48,12 +48,15 @@ VoterReport LocalMember::freeze(Ballot ballot) {
 LogPiece LocalMember::read_log(const ReadLog& order) {
   std::lock_guard lock(mutex_);
   check_ballot(order.ballot);
-  const LogEntries found = read_entries(folder_.data(), order.after, kLogPiece / 2);
-  const std::string whole = encode(found);
+  if (!batch_ || batch_->after != order.after) {
+    const LogEntries found = read_entries(folder_.data(), order.after, kLogBatch);
+    batch_ = {found.after, found.after + found.entries.size(), encode(found)};
+  }
+  const std::string& whole = batch_->encoded;
   return {.offset = order.offset,
           .bytes = whole.substr(std::min<Bytes>(order.offset, whole.size()), kLogPiece),
           .last = order.offset + kLogPiece >= whole.size(),
-          .through = found.after + found.entries.size()};
+          .through = batch_->through};
 }
 
 VoterReport LocalMember::extend_log(const ExtendLog& order) {
@@ -66,6 +69,14 @@ VoterReport LocalMember::extend_log(const ExtendLog& order) {
     disk_.reset();
     append_entries(folder_.data(), decode<LogEntries>(std::exchange(pieces_, {})));
   }
+  return make_report();
+}
+
+VoterReport LocalMember::close_log(const CloseLog& order) {
+  std::lock_guard lock(mutex_);
+  check_ballot(order.ballot);
+  stop();
+  append_and_commit(folder_.data(), order.entry.position, order.entry.removes);
   return make_report();
 }
 
@@ -122,6 +133,7 @@ std::optional<Serving> LocalMember::observe() {
     return std::nullopt;
   }
   leaderless_since_.reset();
+  allowance_ = config_.election_allowance;
   disk_.reset();
   on_trial_ = false;
   learner_ = status->learner;
@@ -293,8 +305,8 @@ VoterReport::State LocalMember::state() const {
   if (!leaderless_since_) {
     return learner_ ? VoterReport::State::kLearning : VoterReport::State::kFollowing;
   }
-  return Clock::now() < *leaderless_since_ + kElectionAllowance ? VoterReport::State::kElecting
-                                                                : VoterReport::State::kStuck;
+  return Clock::now() < *leaderless_since_ + allowance_ ? VoterReport::State::kElecting
+                                                        : VoterReport::State::kStuck;
 }
 
 bool LocalMember::hung_lately() const {
@@ -330,10 +342,14 @@ void LocalMember::notice_exit() {
 }
 
 void LocalMember::stop() {
+  if (state() == VoterReport::State::kStuck) {
+    allowance_ = std::min(2 * allowance_, kLongestElectionAllowance);
+  }
   exchange_process(nullptr);
   disk_.reset();
   confirmed_at_.reset();
   pieces_ = {};
+  batch_.reset();
   trial_gateway_.reset();
   if (recovering_.exchange(false)) read_disk();
 }

@@ -11,6 +11,7 @@
 
 #include "base/priority.h"
 #include "ledger/etcd/member_client.h"
+#include "ledger/tunables.h"
 #include "ledger/voters/calls.h"
 #include "ledger/voters/member_folder.h"
 
@@ -20,6 +21,7 @@ struct LocalMemberConfig {
   Path folder;  // For this member alone.
   Address node;
   bool may_found = false;
+  Seconds election_allowance = kElectionAllowance;
 };
 
 // A member that is running and has a leader.
@@ -41,6 +43,7 @@ class LocalMember {
   // ledger has not superseded.
   LogPiece read_log(const ReadLog& order);
   VoterReport extend_log(const ExtendLog& order);
+  VoterReport close_log(const CloseLog& order);
   void start(const StartMember& order);
 
   // Asks the member how it is. Call it regularly, from one thread: reports rest on it.
@@ -101,6 +104,13 @@ class LocalMember {
   bool failed_recovery_ = false;
   bool learner_ = false;
   std::string pieces_;  // Of the entries that are being copied here.
+  struct Batch {
+    LogIndex after = 0;
+    LogIndex through = 0;
+    std::string encoded;
+  };
+  std::optional<Batch> batch_;  // The entries that are being copied from here.
+  Seconds allowance_ = config_.election_allowance;
   std::optional<Clock::time_point> confirmed_at_;
   std::optional<Clock::time_point> told_commit_at_;
   std::optional<Clock::time_point> leaderless_since_;

@@ -34,5 +34,22 @@ TEST(LocalMember, StartsOnlyOnItsLatestBallotAndNeverByItself) {
   EXPECT_TRUE(local_member->report().log);
 }
 
+// Otherwise an etcd that needs longer than that to open its database would be stopped for ever.
+TEST(LocalMember, OneThatWasStoppedAsStuckIsGivenLongerNextTime) {
+  const TemporaryFolder folder;
+  const std::vector<Address> nodes = random_loopback_addresses(2);
+  Gateway gateway(ledger_credentials("test", nodes[0].ip));
+  RosterKeeper rosters(folder.path() / "roster");
+  const Seconds allowance(0.5);
+  LocalMember member({folder.path() / "member", nodes[0], true, allowance}, gateway, rosters);
+  for (const int times : {1, 2, 4}) {
+    const Ballot ballot = member.freeze(Ballot{1}).ballot;
+    const auto began = Clock::now();
+    member.start({ballot, Mode::kFound, 0, {{.node = nodes[0]}, {.node = nodes[1], .tag = 1}}});
+    ASSERT_TRUE(eventually([&] { return member.report().state == VoterReport::State::kStuck; }));
+    EXPECT_GE(Clock::now() - began, times * allowance);
+  }
+}
+
 }  // namespace
 }  // namespace harrow

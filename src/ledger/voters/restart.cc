@@ -107,6 +107,13 @@ void carry_out(HttpClient& client, const Restart& restart, VoterReports reports,
     return checked;
   };
   Restart checked = decide_again();
+  if (checked.closing) {
+    spdlog::warn("too few voters have a usable disk; settling the members in the log at {}",
+                 checked.source.text());
+    reports[checked.source] =
+        call(client, checked.source, CloseLog{ballot, *checked.closing}, {kDiskOrderTimeout, stop});
+    checked = decide_again();
+  }
   for (const Address& node : std::vector(checked.copying)) {
     if (std::ranges::count(checked.copying, node) == 0) continue;
     copy_log(client, checked.source, node, ballot, reports, stop);

@@ -5,11 +5,13 @@
 
 #include <csignal>
 #include <fstream>
+#include <list>
 
 #include "ledger/etcd/member_client.h"
 #include "ledger/etcd/protobuf.h"
 #include "ledger/nodes/membership.h"
 #include "ledger/testing/eventually.h"
+#include "ledger/testing/slow_disk.h"
 #include "ledger/testing/test_cluster.h"
 #include "ledger/testing/writers.h"
 #include "ledger/voters/local_member.h"
@@ -132,6 +134,23 @@ TEST_F(RestartTest, SixVotersRestartThoughTwoDisksAreEmpty) {
   cluster_->settle();
 }
 
+TEST_F(RestartTest, FourVotersRestartThoughTwoDisksAreEmpty) {
+  found(5);
+  for (const std::size_t voter : voters_) cluster_->signal_node_alone(voter, SIGSTOP);
+  const Address& fifth = cluster_->address(voters_[4]);
+  ASSERT_TRUE(eventually([&] {
+    const Members members = member(voters_[0]).members();
+    if (const Member* left = find_member(members, fifth)) member(voters_[0]).remove(left->id);
+    return members.size() == 4;
+  }));
+  ASSERT_TRUE(writers_->progress());
+  cluster_->kill(cluster_->all());
+  cluster_->wipe(voters_[0]);
+  cluster_->wipe(voters_[1]);
+  cluster_->start(cluster_->all());
+  cluster_->settle();
+}
+
 // The leader and one more are gone, just as the removal of a sixth voter has committed.
 TEST_F(RestartTest, ThreeOfFiveElectALeaderThoughOnlyTheSixthKnowsThatItWasRemoved) {
   found(6);
@@ -194,6 +213,47 @@ TEST_F(RestartTest, EveryVoterResumesFromItsOwnDisk) {
   std::string logs;
   for (const std::size_t node : voters_) logs += read_file(cluster_->folder(node) += ".log");
   EXPECT_THAT(logs, HasSubstr("disks: starting 5 of 5 voters"));
+}
+
+// Members write their snapshots at the same entry, and straight to the file's final name.
+TEST_F(RestartTest, APowerCutThatTearsEveryVotersSnapshotCostsNoDisk) {
+  found(5);
+  cluster_->kill(cluster_->all());
+  for (const std::size_t node : cluster_->all()) {
+    const LogSummary log = summarize_log(cluster_->etcd_data(node)).value();
+    const std::string name = fmt::format("{:016x}-{:016x}.snap", log.end.term, log.committed);
+    write_file_durably(database(node).replace_filename(name), std::string(4001, '\0'));
+  }
+  cluster_->start(cluster_->all());
+  cluster_->settle();
+}
+
+TEST_F(RestartTest, ACopyThatOutlastsAConvenersTurnIsNotInterrupted) {
+  found(5);
+  const Nodes behind = {voters_[2], voters_[3], voters_[4]};
+  cluster_->kill({behind[0], behind[1]});
+  cluster_->signal(behind[2], SIGSTOP);
+  cluster_->save_disk(behind[2]);
+  cluster_->signal(behind[2], SIGCONT);
+  EXPECT_THAT(writers_->broken_promises(), IsEmpty());
+  writers_.reset();
+  const std::string large(kLogPiece, 'l');
+  for (Bytes size = 0; size < 10 * kLogBatch; size += large.size()) put("large", large);
+  put("last", "yes");
+  cluster_->kill(cluster_->all());
+  cluster_->roll_back(behind[2]);
+  cluster_->start(behind);
+  std::list<SlowDisk> slow;
+  for (const std::size_t node : behind) {
+    ASSERT_TRUE(comes_to_say(node, "missing"));
+    try {
+      slow.emplace_back(cluster_->pid(node), ".wal", kConvenerTurn / 6);
+    } catch (const Unavailable& error) {
+      GTEST_SKIP() << error.what();
+    }
+  }
+  cluster_->start({voters_[0], voters_[1]});
+  ASSERT_TRUE(eventually([&] { return cluster_->ledger().get("last").has_value(); }, Seconds(180)));
 }
 
 TEST_F(RestartTest, RetiredVotersWaitForTheNodesThatMayHaveReplacedThem) {

@@ -77,6 +77,7 @@ struct Evidence {
   Address source;
   const LogSummary* newest = nullptr;
   LogMarks marks;
+  LogIndex forced_removal = 0;
   // The voters. A change of members that is not known to have committed may have, or not, and then
   // there are two sets: before and after.
   std::vector<Members> voter_sets;
@@ -94,6 +95,7 @@ Evidence weigh(const VoterReports& reports) {
     const LogSummary& log = *report.log;
     marks.committed = std::max(marks.committed, log.committed);
     marks.term = std::max(marks.term, log.term);
+    evidence.forced_removal = std::max(evidence.forced_removal, log.forced_removal);
     const auto rank = [](const LogSummary& each) { return std::pair(each.end, each.committed); };
     if (evidence.newest && rank(log) <= rank(*evidence.newest)) continue;
     evidence.source = node;
@@ -167,8 +169,9 @@ std::size_t votes_needed(const LogSummary& log, const Evidence& evidence) {
   if (!find_member(log.settled, log.owner)) return 1;
   std::size_t fewest = std::min(voters_among(log.settled).size(), voters_among(log.latest).size());
   for (const Members& set : evidence.voter_sets) fewest = std::min(fewest, set.size());
-  // It may pass through a replacement as it catches up, with one voter fewer.
-  return quorum_of(std::min(fewest, kFullSet - 1));
+  // It may pass through a replacement as it catches up, with one voter fewer, or through a closing
+  // entry, with two.
+  return quorum_of(std::min(fewest, kFullSet - (log.committed < evidence.forced_removal ? 2 : 1)));
 }
 
 // Every complete log, and as many of the others as cannot elect a leader among themselves.
@@ -201,6 +204,37 @@ Restart too_few_disks(const VoterReports& reports, const Evidence& evidence, std
                       usable, evidence.voters.size(), quorum_of(evidence.voters.size()), kWayOut);
 }
 
+// Two of four voters hold every write between them, but are no quorum. While all are frozen, the
+// newest log can be given what a leader would have decided: that its last change has committed, and
+// that a voter whose log is gone is removed. That is one of the two disks that may go bad, so the
+// three that remain need survive only one more.
+template <typename Fit>
+std::optional<ClosingEntry> closing_entry(const VoterReports& reports, const Evidence& evidence,
+                                          Fit is_fit) {
+  Addresses unfit;
+  for (const Member& voter : std::views::join(evidence.voter_sets)) {
+    if (!is_fit(voter)) unfit.insert(voter.node);
+  }
+  if (unfit.size() > kFullSet - quorum_of(kFullSet) ||
+      evidence.voter_sets.back().size() < kFullSet - 1) {
+    return std::nullopt;
+  }
+  ClosingEntry entry{{std::max(evidence.marks.term, evidence.marks.newest.term) + 1,
+                      evidence.marks.newest.index + 1}};
+  const Members& latest = evidence.voter_sets.front();
+  if (std::cmp_greater_equal(std::ranges::count_if(latest, is_fit), quorum_of(latest.size()))) {
+    return entry;
+  }
+  const auto lost = std::ranges::find_if(latest, [&](const Member& voter) {
+    return std::ranges::none_of(std::views::values(reports), [&](const VoterReport& report) {
+      return report.log && report.log->owner == voter.id;
+    });
+  });
+  if (latest.size() != kFullSet - 1 || lost == latest.end()) return std::nullopt;
+  entry.removes = lost->id;
+  return entry;
+}
+
 Restart choose_members(const VoterReports& reports, const Evidence& evidence) {
   std::vector<Address> usable = usable_disks(reports, evidence);
   const auto is_fit = [&](const Member& voter) {
@@ -208,7 +242,8 @@ Restart choose_members(const VoterReports& reports, const Evidence& evidence) {
   };
   // A disk that etcd has lately failed on is tried again with the others, but is not counted on.
   const auto works = [&](const Address& node) { return !reports.at(node).damaged; };
-  if (!make_quorum(evidence, is_fit)) {
+  std::optional<ClosingEntry> closing;
+  if (!make_quorum(evidence, is_fit) && !(closing = closing_entry(reports, evidence, is_fit))) {
     return too_few_disks(reports, evidence, std::ranges::count_if(usable, works));
   }
   // One that hung is left out if the others can do without it, and without its log.
@@ -227,6 +262,7 @@ Restart choose_members(const VoterReports& reports, const Evidence& evidence) {
                   .stopping = evidence.voters,
                   .source = evidence.source,
                   .marks = evidence.marks,
+                  .closing = closing,
                   .starting = safe_to_start(usable, reports, evidence)};
   restart.stopping.insert(evidence.source);
   for (const Address& node : usable) {
@@ -241,7 +277,7 @@ Restart choose_members(const VoterReports& reports, const Evidence& evidence) {
   const auto starts = [&](const Member& voter) {
     return holds_log_of(voter, reports, evidence) && restart.starting.contains(voter.node);
   };
-  if (!make_quorum(evidence, starts)) restart.starting.clear();
+  if (closing || !make_quorum(evidence, starts)) restart.starting.clear();
   return restart;
 }
 

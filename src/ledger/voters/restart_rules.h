@@ -29,6 +29,8 @@ struct Restart {
   std::set<Address> stopping;  // All of these must be stopped at one moment.
   Address source;              // It has the newest log, and may be unable to start.
   LogMarks marks;
+  // If there is one, the source must first be given it, and the rest decided again.
+  std::optional<ClosingEntry> closing;
   // Those that cannot start until some have been given the source's entries, the newest first.
   std::vector<Address> copying;
   std::set<Address> starting;  // Those that can start as the logs are. Empty if they are no quorum.

@@ -118,10 +118,31 @@ TEST_F(RestartRulesTest, RetiredVotersDoNotWaitForSuccessorsThatTheyNeverHeardOf
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decide().kind, Kind::kWait), "Kind::kWait");
 }
 
-// A known issue.
-TEST_F(RestartRulesTest, FourVotersDoNotRestartWithTwoEmptyDisks) {
+TEST_F(RestartRulesTest, OfFourVotersWithTwoBadDisksOneWhoseLogIsGoneIsRemoved) {
   at(5).log->settled = at(5).log->latest = voters({2, 3, 4, 5});
-  at(2) = at(3) = {};
+  at(4).log->term = 7;
+  at(2).damaged = true;
+  at(3) = {};
+  ASSERT_TRUE(decide().closing);
+  EXPECT_EQ(decide().closing->position, (LogPosition{8, 106}));
+  EXPECT_EQ(decide().closing->removes, MemberId{3});
+  EXPECT_THAT(decide().starting, IsEmpty());
+  at(4) = {};
+  expect_wait("usable disk");
+}
+
+// Caught up only as far as the time of three voters, those two would be a quorum.
+TEST_F(RestartRulesTest, OfTwoLogsFromBeforeAForcedRemovalOnlyOneStartsBehind) {
+  at(5).log->forced_removal = 95;
+  EXPECT_THAT(decide().starting, IsEmpty());
+  at(3).log->end = at(4).log->end = at(5).log->end;
+  EXPECT_THAT(decide().starting, ElementsAre(node(2), node(3), node(4), node(5)));
+}
+
+// A known issue. These reports are also those of two sound disks whose etcd was just killed.
+TEST_F(RestartRulesTest, FourVotersDoNotRestartWithTwoDatabasesThatEtcdCannotOpen) {
+  at(5).log->settled = at(5).log->latest = voters({2, 3, 4, 5});
+  at(2).damaged = at(3).damaged = true;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decide().kind, Kind::kResume), "Kind::kResume");
 }
 
@@ -213,7 +234,9 @@ TEST_F(RestartRulesTest, AVoterWhosePromotionIsInFlightIsHeardButNotCountedOn) {
   at(4).log->owner = {4};
   EXPECT_THAT(decide().starting, ElementsAre(node(2), node(3), node(4), node(5)));
   at(1) = at(2) = {};
-  expect_wait("usable disk");
+  EXPECT_THAT(decide().starting, IsEmpty());
+  ASSERT_TRUE(decide().closing);
+  EXPECT_FALSE(decide().closing->removes);
 }
 
 TEST_F(RestartRulesTest, TheNewestLogNamesTheVotersWhateverStaleDisksBelieve) {

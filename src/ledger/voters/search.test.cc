@@ -172,9 +172,9 @@ class Trial {
     const bool lacked_disks = model_.lacks_disks_of_four();
     if (comes_to_be_repaired()) return;
     // The one case in which docs/ledger.md leaves it to the operator, though all are back.
-    if (!lacked_disks && !model_.lacks_disks_of_four())
+    if (model_.lacks_disks_of_four()) return recover();
+    if (!lacked_disks || !comes_to_be_repaired())
       throw Error("the ledger stayed down with all nodes back");
-    recover();
   }
 
   // Those that have been off for long boot first.

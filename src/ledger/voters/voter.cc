@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/rest.h"
 #include "ledger/nodes/keys.h"
@@ -32,6 +33,7 @@ void Voter::run(std::stop_token stop) {
       if (!stop.stop_requested()) spdlog::info("tending the voters: {}", error.what());
       pause = kRetryInterval;
     }
+    convenes_ = false;
   } while (rest(pause, stop));
 }
 
@@ -88,7 +90,8 @@ void Voter::seek_quorum(std::stop_token stop) {
     if (report.roster) context_.rosters.hear(*report.roster);
   }
   const Restart restart = decide_restart(reports, context_.founders);
-  if (is_to_convene(restart, own.ballot)) {
+  if (is_to_convene(restart, reports, own.ballot)) {
+    convenes_ = true;
     try {
       carry_out(context_.peers, restart, reports, context_.founders, stop);
     } catch (const Unavailable& error) {
@@ -103,10 +106,12 @@ void Voter::seek_quorum(std::stop_token stop) {
   }
 }
 
-// The turns begin again whenever another node has frozen this one, and so is at work.
-bool Voter::is_to_convene(const Restart& restart, Ballot ballot) {
+// The turns begin again whenever another node has frozen this one, and so is at work. Nor do
+// they run while one says so: it may need any time to copy a log, and would have to begin again.
+bool Voter::is_to_convene(const Restart& restart, const VoterReports& reports, Ballot ballot) {
   const auto own = std::ranges::find(restart.conveners, context_.node);
-  if (own == restart.conveners.end()) {
+  if (own == restart.conveners.end() ||
+      std::ranges::any_of(std::views::values(reports), &VoterReport::convening)) {
     restart_due_.reset();
     return false;
   }

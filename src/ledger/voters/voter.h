@@ -18,6 +18,7 @@ class Voter {
   Voter(const LedgerContext& context, LocalMember& local_member, const Registration& registration);
 
   bool votes() const { return votes_; }
+  bool convenes() const { return convenes_; }
 
   void want_audit() { audit_wanted_ = true; }
 
@@ -42,7 +43,7 @@ class Voter {
   Seconds attend(std::stop_token stop);
   bool is_concerned();
   void seek_quorum(std::stop_token stop);
-  bool is_to_convene(const Restart& restart, Ballot ballot);
+  bool is_to_convene(const Restart& restart, const VoterReports& reports, Ballot ballot);
 
   void retire_if_removed(const VoterReport& own);
   void set_mark(const std::optional<Serving>& serving);
@@ -56,6 +57,7 @@ class Voter {
   std::optional<Mark> mark_;
   std::optional<RestartDue> restart_due_;
   std::atomic<bool> votes_ = false;
+  std::atomic<bool> convenes_ = false;
   std::atomic<bool> audit_wanted_ = false;
   mutable std::mutex mutex_;
   std::string diagnosis_;
