@@ -229,7 +229,10 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [T4](bug-T4-what-the-soak-lacked.md) | The soak reported none of the bugs that lost data or stopped the ledger |
 | [N10](bug-N10-unregistered-after-a-recovery.md) | After a recovery, a node could stay out of the cluster for good |
 | [N11](bug-N11-only-the-removed-voter-knows.md) | Two failures just after a sixth voter's removal could stop the ledger for good |
-| [N12](bug-N12-four-voters-lose-two-disks.md) | Four voters that lose two disks wait for the operator (open) |
+| [N12](bug-N12-four-voters-lose-two-disks.md) | Four voters that lost two disks waited for the operator (partly open) |
+| [N13](bug-N13-voters-interrupt-a-long-copy.md) | A restart that had to copy a log for over 3 s never ended |
+| [N14](bug-N14-torn-snapshot.md) | A snapshot that a power cut had torn made a sound disk count as damaged |
+| [N15](bug-N15-etcd-that-is-slow-to-start.md) | An etcd that needed over 30 s to start would be stopped for ever |
 | [N20](bug-N20-cut-from-leader.md) | A sound voter stopped its own member when the leader had lost its link to it |
 | [N21](bug-N21-unread-entries.md) | One read that timed out let copies of a damaged member outvote the sound ones |
 | [N22](bug-N22-damage-that-all-share.md) | Once all voters shared a damaged entry, one more flipped bit stopped their repair for good |

@@ -22,3 +22,6 @@ with the heartbeat that the leader would have sent. No member is started or stop
 ## Cost
 
 Harrow forges one more of Raft's messages. If the removed member ended because a peer turned it away, before it had heard of the commit, no disk shows it, and the ledger waits for a missing voter.
+
+Checked independently of the code: two changes to the search, by reading. Its members used to count as stuck by chance, right after losing a leader, which real ones never do before 30 s.
+And a run that had been in N12's state was excused even if it left that state and then stayed down; now it must come back.
