@@ -269,6 +269,7 @@ N marks one that was found while the others were being fixed. Those that are sti
 | [N66](bug-N66-two-tests-that-raced.md) | Two tests raced with a node that was still clearing up |
 | [N90](bug-N90-dagger-of-a-dropped-gate.md) | Open: `dagger=True` on a gate that quimb's split drops is missed |
 | [N100](bug-N100-base-changed-by-qpy.md) | A controlled gate from a QPY file got a wrong amplitude |
+| [N110](bug-N110-stale-views.md) | After two damaged voters had been replaced, no job ran, and a node that served was not listed |
 
 ## Older names
 

@@ -12,6 +12,9 @@ A trace showed seven rounds with two silent voters, and five with one.
 In the second, both joins were done after 38 s, and took 10 s each. Why the test did not see five voters in the remaining 22 s is **not shown**: its check needs five answers in a row within a second each,
 and meanwhile a sound node's lease ended. It passed twice on one shared core, once beside eight busy loops.
 
+At a load average of 800 to 1,500 the first failed again before this fix, and so did `RestartTest.ARecoveryPassesOverADatabaseThatIsWrongAndKeepsTheWritesOfItsLog`, while its members' syncs took 1.1 to 1.5 s.
+All three passed with the fix at about 900. That is no proof that they always will on such a host.
+
 ## Fix
 
 Members that were silent at the last round are waited for together. The others are still asked in turn, since each thread needs TLS connections of its own.

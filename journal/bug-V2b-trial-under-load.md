@@ -14,3 +14,11 @@ The clusters had six to eight nodes. Up to four of them shared four cores, on a 
 
 All three failures fell in the same few minutes, when the load average was about 400 and the nodes' calls timed out. That points to starvation, but no run on a quiet host has
 confirmed it. No run lost a job, gave a wrong number or needed the operator. In those minutes followers also took the lead from nodes that were only starved, which cost an election each time.
+
+## A second run
+
+`--restarts 50 --drains 50` with seed 0, on four shared cores, with the fixes up to N25. The host's load average was between 800 and 1,500, and etcd's syncs in another cluster took over a second.
+Round 1, a restart, passed in 63 s. The run **failed** in round 2: a client had no news of its job for 180 s, and its last error was that no voter had served in 5 s. The nodes' logs were not kept.
+
+The kernel's accounts for 20 s of that run show starvation. The nodes' service threads ran for 0.9 s and waited for a processor for 138 s; etcd ran for 5 s and waited for 79 s.
+That would explain the earlier three failures too, but does not prove it. **The trial has still not been run on a quiet host.**

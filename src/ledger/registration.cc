@@ -221,6 +221,11 @@ void Registration::refresh_roster() {
   if (recent && failovers == failovers_seen_) return;
   if (context_.rosters.refresh(context_.ledger)) roster_read_at_ = Clock::now();
   failovers_seen_ = failovers;
+  // A damaged member may have confirmed a registration that the others lack, while its lease lasts.
+  if (const auto node = self(); node && !recent) {
+    const auto listed = find_live_node(context_.witnessed, profile_.id);
+    if (!listed || listed->lease != node->lease) evict(context_.ledger, *node);
+  }
 }
 
 std::string Registration::missing_witness() const {

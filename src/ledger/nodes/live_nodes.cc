@@ -43,7 +43,13 @@ void LiveNodes::follow(std::stop_token stop) {
         apply({Change::Kind::kPut, std::move(entry)}, nodes);
       });
       publish(std::move(nodes));
-      ledger_.watch(kLivePrefix, revision, on_changes, stop);
+      // No witness confirms a watch, and a damaged member's may miss changes for good.
+      std::stop_source end;
+      const std::stop_callback if_stopped(stop, [&] { end.request_stop(); });
+      const std::jthread timer([&](std::stop_token over) {
+        if (rest(kLongestSilence, over)) end.request_stop();
+      });
+      ledger_.watch(kLivePrefix, revision, on_changes, end.get_token());
     } catch (const Error& error) {
       spdlog::debug("following the live nodes: {}", error.what());
     }

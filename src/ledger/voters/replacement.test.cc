@@ -8,7 +8,9 @@
 #include <fstream>
 #include <list>
 
+#include "base/rest.h"
 #include "ledger/entries.h"
+#include "ledger/nodes/keys.h"
 #include "ledger/testing/eventually.h"
 #include "ledger/testing/slow_disk.h"
 #include "ledger/testing/test_cluster.h"
@@ -309,6 +311,28 @@ TEST_F(ReplacementTest, CandidatesThatCannotBeCalledDoNotKeepASoundOneWaiting) {
   expect_replaced({lost});
   EXPECT_THAT(voters_, Each(Not(AnyOf(5, 6, 7))));
   ports.clear();
+}
+
+// A damaged member may report no changes, and its lease alone does not make a node live.
+TEST_F(ReplacementTest, WhatADamagedMemberMadeNodesBelieveDoesNotLast) {
+  class DeafLedger : public EtcdLedger {
+   public:
+    using EtcdLedger::EtcdLedger;
+    void watch(const std::string&, Revision, const ChangeVisitor&, std::stop_token stop) override {
+      rest(kWatchLifetime, stop);
+    }
+  };
+  found(std::vector<std::string>(6, "host"));
+  DeafLedger deaf(gateway_, {cluster_->address(voters_[0]), cluster_->address(voters_[1])});
+  const LiveNodes view(deaf);
+  ASSERT_TRUE(eventually([&] { return view.snapshot() != nullptr; }));
+  cluster_->start({5});
+  const NodeId id{cluster_->address(voters_[2]).text()};
+  const auto is_live = [&] { return find_live_node(cluster_->ledger(), id).has_value(); };
+  ASSERT_TRUE(eventually(is_live));
+  write({.deletes = {kLivePrefix + id.value}});
+  EXPECT_TRUE(eventually(is_live, Seconds(90)));
+  EXPECT_TRUE(eventually([&] { return view.snapshot()->contains({cluster_->address(5).text()}); }));
 }
 
 // With an etcd whose own quota is small.
