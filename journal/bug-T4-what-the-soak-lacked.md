@@ -18,6 +18,7 @@ Every third episode is now one of `ADDED`, in `tests/faults/driver/episodes.py`:
 | rolling restarts | *rolling_restart*, by SIGKILL, SIGTERM or power cut; the new check `nodes_stop_cleanly` |
 | failures during a change of voters | *while_replacing_a_voter*, *two_while_draining_a_voter*, *blackout_while_replacing_a_voter* |
 | late returns from a power cut | *late_return*; the new check `late_nodes_cost_no_checkpoint` |
+| damaged databases at a restart | *blackout_and_rotten_ledgers* |
 | lossy links | *in_a_gang* and *as_coordinator*, with `lose_large_packets`, `lose_some_packets` and `crawl` |
 | uneven disks | *uneven_disks* |
 | a hostile client | *among_hostile_clients*: a stranger and a user hoard connections, and submit what is far too large |
@@ -27,7 +28,7 @@ The fixed trials of `test_promises.py` keep their seeds and episodes. `--without
 
 ## Test
 
-Made-up histories in `tests/faults/test_checker.py` show each new check failing. [The runs](promises-checked-again.md) include the new episodes.
+Made-up histories in `tests/faults/test_checker.py` show each new check failing. On `6b9627d`, seven of the new episodes showed V1, C8 and S7; two late returns did not show L3 there. [The runs](promises-checked-again.md) have the rest.
 
 ## Cost
 

@@ -1,13 +1,67 @@
 # The promises, checked again
 
 While the bugs of [the index](README.md#bugs) were being fixed, the promises were checked again, independently of the code. Every run is here, the failed ones too.
+None had a wrong number, a lost job or result, progress that went back, or a node that crashed or passed its cap. Some jobs stood still for over 60 s, and one checkpoint was lost.
+
+All ran on one host of 32 cores that was badly overloaded: its load was 150 to 480 for the first commits, and 400 to 1,400 from e510120 on.
+So a stall may be the host's, and a run without one is no proof of speed.
 
 ## The independent check
 
 It records what clients send and get back while nodes fail, and judges that record. It shares only the starting of nodes and some faults with `tests/faults`, and is not kept in this repository.
-Each cluster had nine nodes of 64 MiB, each its own process, with TLS, on three or four cores of a host whose load was 150 to 450. At `6b9627d` it had reported 36 violations in 1,320 faults.
+Each cluster had nine nodes of 64 MiB, each its own process, with TLS. At `6b9627d` it had reported 36 violations in 1,320 faults. Each node that is struck counts as a fault, so a power cut is nine.
+
+From seed 103 on it also had the Python client with forked workers, the command line, reused keys and names, late attempts, a hostile user and a stranger; and restarts by SIGTERM,
+late returns, damaged databases, crawling links and small disks. With *images*, every kill dropped what was not synced. A *light* run has only small jobs.
 
 | commit | seed | faults | jobs | violations |
 |---|---|---|---|---|
 | 974df17 | 101 | 79 | 209 | None. |
-| 974df17 | 102 | 98 | 178 | Two jobs stood still, for 73 and 77 s. |
+| 974df17 | 102 | 98 | 178 | Two stalls: 73 s (S4, not yet fixed), and 77 s (a). |
+| 974df17 | 103, images, only restarts | 72 | 94 | None. |
+| a87b11c | 201 | 137 | 410 | None. |
+| a87b11c | 202, images | 125 | 354 | A step back (b). A result with two copies (c). |
+| 1bfd588 | 301 | 125 | 468 | A stall of 66 s (d). |
+| 1bfd588 | 302, images, light, aimed at voters | 140 | 582 | None. |
+| 676e508 | 401 | 114 | 420 | A step back (b). A lost checkpoint (e). |
+| 676e508 | 402, images | 130 | 306 | A step back (b). No job ran for two minutes (f), reported twice. |
+| 676e508 | 403, light | 119 | 400 | None. |
+| 676e508 | 404, images, light | 116 | 451 | None. |
+| 676e508 | 405, aimed at (a) and (d) | 62 | 266 | None. |
+| 676e508 | 411, light, aimed at (f) | 45 | 95 | None. |
+| 676e508 | 412, light, aimed at (f) | 72 | 102 | Not whole after 120 s (g). |
+
+That is 658 faults under 2,040 jobs at 676e508, with six reports. Later commits were not checked in this way. Seeds 201 and 202 each first failed to start, through mistakes in the check.
+
+- **(a)** Three holders of a checkpoint were wiped or cut off, and every member that could not read it was excluded for that. Fixed since, as N32.
+- **(b)** Three or four holders of a checkpoint were away or wiped, so the job set it aside and began again, as [the failure model](../docs/failure-model.md#what-needs-the-operator) says. In seeds 202 and 401 it was seen to go back to the checkpoint when they returned.
+- **(c)** Probably the check's mistake: it gave up counting on a node if any of the job's files was collected meanwhile. That was mended, and the report did not come again.
+- **(d)** The leader had lost two links, and a voter was dead. The other voters' nodes took 3 to 5 s to answer, even themselves, so six gangs broke in 28 s. The overload is the likely cause, but that was not shown.
+- **(e)** Two of its holders were rolled back, and a third was cut off; one more disk had been wiped just before. The cluster counted as repaired in between, but *repaired* does not wait for a checkpoint's shards. The job began that range again, and its answer was right.
+- **(f)** After a power cut that had damaged two voters' databases, the ledger restarted and both were replaced. But one node was never listed as alive, and no coordinator started, until all nodes were restarted. It came once in about 20 such power cuts.
+  The likely cause, read from the code and not proven, is that the list of live nodes and a node's own registration were not read again after a damaged member had served them. This is N110.
+- **(g)** After the same fault, the lead passed five times in a minute among voters whose nodes were taken for failed, and repairs timed out. The cluster shared its three cores with another. The cause was not found.
+
+## The soak
+
+Each seed is one cluster. None of these is a full soak: on that host a cluster made one or two faults a minute. Seeds 20003 to 21007 are [those that had failed](soaks.md), with the same episodes;
+each got as far as time allowed: 21007 passed its failing episode, and 20005 and 21001 did not reach theirs. Of seed 20002, only the two failing episodes were run, five times.
+
+| commit | seed | faults | jobs | violations |
+|---|---|---|---|---|
+| 6b9627d | 30004, seven [new episodes](bug-T4-what-the-soak-lacked.md) | 22 | 19 | 15, of V1, C8 and S7: the episodes do find the old bugs. |
+| 974df17 | 30000, eight new episodes | 18 | 30 | A save took 38 s beside a crawling link (S10, not yet fixed). |
+| 974df17 | 30002, `--power-cuts` | 23 | 17 | None. |
+| 91c0ba8 | 20002 | 25 | 57 | None. |
+| 91c0ba8 | 20003 | 26 | 170 | Four runs of 6 to 7 s had no checkpoint. Saves took up to 13 s. |
+| 91c0ba8 | 20005 | 34 | 183 | A stall of 94 s (h). One job was still advancing, at nine tenths, when the recorder gave up. |
+| 1bfd588 | 30006, lossy links, small disks, hostile clients | 8 | 72 | None. Jobs left bad links in 22 to 41 s. |
+| e510120 | 21001 | 28 | 200 | Stalls of 94 s (h) and 71 s (i). |
+| e510120 | 21003 | 28 | 197 | A stall of 81 s (i). |
+| e510120 | 21007 | 28 | 171 | A stall of 73 s (i). |
+| e510120 | 31000, with the new episodes | 53 | 112 | A stall of 94 s (h). |
+
+- **(h)** With two nodes failed, a job said that it was waiting for nodes that other jobs held. All three lasted 94 s. The cause was not found.
+- **(i)** At a load of 700 to 1,400, nodes missed each other's reports, and gangs were slow to complete a first step. In two of them a gang was recalled before that step, and stopped at its deadline, so the next began again.
+
+These stalls are open: none was repeated on a quiet host.

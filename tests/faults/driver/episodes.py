@@ -279,6 +279,17 @@ def blackout_while_replacing_a_voter(driver: Driver) -> None:
     blackout(driver, aim=aims.change_of_voters)
 
 
+def blackout_and_rotten_ledgers(driver: Driver) -> None:
+    """Two voters return from a power cut with damaged databases."""
+    nodes, aim = driver.choose(aims.voter)
+    for node in driver.cluster.nodes.values():
+        node.signal(signal.SIGSTOP)
+    driver.strike(power_off, nodes, aim)
+    driver.strike(faults.rot_ledger, nodes[:2], aim)
+    driver.heal_all()
+    driver.hold_until_jobs_go_on()
+
+
 def late_return(driver: Driver) -> None:
     """After a power cut, three members of a gang return later than the rest."""
     nodes, aim = driver.choose(aims.patient(aims.exchange))
@@ -412,7 +423,15 @@ ADDED: dict[str, Episode] = {
         (among_hostile_clients, [faults.kill, faults.pause]),
     ]
     for fault in struck
-} | {each.__name__: each for each in (blackout_while_replacing_a_voter, late_return, uneven_disks)}
+} | {
+    each.__name__: each
+    for each in (
+        blackout_while_replacing_a_voter,
+        blackout_and_rotten_ledgers,
+        late_return,
+        uneven_disks,
+    )
+}
 EPISODES = DRAWN | VARIED | SWEEPS | ADDED
 # For disks that forget what was not synced.
 POWER_CUTS = [
